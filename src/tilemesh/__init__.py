@@ -1,0 +1,1 @@
+"""Tilemesh: a drone swarm that trains one 3D model of a building over a lossy radio mesh."""

@@ -1,0 +1,1 @@
+"""The tilemesh command."""

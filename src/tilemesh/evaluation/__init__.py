@@ -1,0 +1,1 @@
+"""Scoring, audit, replay and reports."""

@@ -1,0 +1,1 @@
+"""The scene model: sampling, training, merging, coding and surface extraction."""

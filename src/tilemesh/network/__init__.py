@@ -1,0 +1,1 @@
+"""The radio mesh: frames, link retransmission, routing and scheduling."""

@@ -1,0 +1,1 @@
+"""The three node roles: scout, replica and tablet."""

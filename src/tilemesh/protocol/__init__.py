@@ -1,0 +1,1 @@
+"""Messages, identifiers and the interfaces between flight software and hardware."""

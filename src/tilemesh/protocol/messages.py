@@ -1,0 +1,144 @@
+"""Messages between clients (scouts and the tablet) and replicas.
+
+No message has a field for a camera frame or for samples: the only opaque fields are a coded
+delta and a coded view, and both are parsed against the model's tile layout.
+"""
+
+from enum import IntEnum
+from typing import Annotated, Final
+
+import msgspec
+
+MAX_PAYLOAD_BYTES: Final = 6000
+"""Upper bound on one coded delta or view."""
+
+Unsigned = Annotated[int, msgspec.Meta(ge=0, lt=2**32)]
+Payload = Annotated[bytes, msgspec.Meta(max_length=MAX_PAYLOAD_BYTES)]
+
+
+class Message(msgspec.Struct, frozen=True, array_like=True):
+    """A MessagePack array that starts with an integer tag. Tags from 32 belong to replication."""
+
+
+class Quality(IntEnum):
+    """How much of a tile's state a view holds."""
+
+    EVIDENCE = 0
+    """Cell states and counts; no field values."""
+    GEOMETRY = 1
+    """Evidence and the distance field, precise enough for a usable map."""
+    FULL = 2
+    """Evidence, the finest distance field and colour."""
+
+
+class DeltaId(msgspec.Struct, frozen=True, array_like=True, order=True):
+    node_id: Unsigned
+    boot_id: Unsigned
+    sequence: Unsigned
+
+    def __str__(self) -> str:
+        return f"{self.node_id}-{self.boot_id:08x}-{self.sequence}"
+
+
+class CodedView(msgspec.Struct, frozen=True, array_like=True):
+    """A view of one tile version, coded whole or as a difference from a view the reader holds."""
+
+    tile: Unsigned
+    version: Unsigned
+    digest: Unsigned
+    """Digest of the tile state at `version`."""
+    quality: Quality
+    data: Payload
+    reference: "ViewName | None" = None
+
+
+class ViewName(msgspec.Struct, frozen=True, array_like=True):
+    """Identifies one view of a tile."""
+
+    version: Unsigned
+    digest: Unsigned
+    quality: Quality
+
+
+class ReadRequest(Message, frozen=True, tag=1):
+    """Asks for a view at `min_version` or later; answered by `ReadReply` or `Unavailable`."""
+
+    request_id: Unsigned
+    tile: Unsigned
+    quality: Quality
+    min_version: Unsigned
+    min_index: Unsigned | None
+    """Lower bound on the shard's applied log index. None requests a quorum-confirmed bound."""
+    held: ViewName | None = None
+    write_priority: Unsigned = 0
+    """If positive, the leader replies once it grants a write. Larger values are served first."""
+
+
+class ReadReply(Message, frozen=True, tag=2):
+    request_id: Unsigned
+    index: Unsigned
+    """The shard's applied log index."""
+    view: CodedView
+
+
+class Unavailable(Message, frozen=True, tag=3):
+    """The sender cannot answer `request_id` now. Never final."""
+
+    request_id: Unsigned
+    queued: bool = False
+    """The leader has queued this request for a grant; repeat it to keep its position."""
+
+
+class Redirect(Message, frozen=True, tag=4):
+    """The sender is not the leader of `shard`, or not a member, and dropped the request."""
+
+    shard: Unsigned
+    leader: Unsigned | None
+    members: Annotated[tuple[Unsigned, ...], msgspec.Meta(max_length=8)]
+
+
+class Release(Message, frozen=True, tag=5):
+    """Returns the sender's unused write grant for `tile`."""
+
+    tile: Unsigned
+
+
+class Submit(Message, frozen=True, tag=6):
+    """A tile delta. Its content is frozen until its outcome is final."""
+
+    delta_id: DeltaId
+    tile: Unsigned
+    base_version: Unsigned
+    base_quality: Quality
+    sample_count: Unsigned
+    model_hash: Unsigned
+    payload: Payload
+
+
+class Offer(Message, frozen=True, tag=7):
+    """Asks for the outcome of a delta without sending its payload."""
+
+    delta_id: DeltaId
+    tile: Unsigned
+    base_version: Unsigned
+
+
+class Status(IntEnum):
+    APPLIED = 0
+    STALE_BASE = 1
+    WRONG_MODEL = 2
+    MALFORMED = 3
+    """The payload does not decode, or the base version does not exist."""
+    BUSY = 4
+    """Not final: the delta is being replicated, or the leader cannot take it now."""
+    UNKNOWN = 5
+    """Not final: the leader has no record of the delta, so the scout sends its payload."""
+
+
+class Outcome(Message, frozen=True, tag=8):
+    """Answers `Submit` and `Offer`."""
+
+    delta_id: DeltaId
+    status: Status
+    version: Unsigned
+    """The version that the delta created if it was applied, otherwise the current version."""

@@ -1,0 +1,81 @@
+"""The mission plan: everything that a node knows before launch.
+
+Node ids are dense: 0 is the tablet, 1 to `replica_count` are replicas, and the rest are scouts.
+"""
+
+import bisect
+import math
+from typing import Final, Literal
+
+import msgspec
+
+from tilemesh.protocol.geometry import TileGrid, Vector
+
+TABLET_ID: Final = 0
+FRAME_OVERHEAD_BYTES: Final = 16
+"""Air time that every frame costs in addition to its length."""
+
+Role = Literal["tablet", "replica", "scout"]
+
+
+class Station(msgspec.Struct, frozen=True, array_like=True):
+    """The planned position and landing time of the tablet or of one replica."""
+
+    position: Vector
+    landing_s: float
+
+
+class RadioSpec(msgspec.Struct, frozen=True):
+    """The radio's data sheet. Loss rates and actual links are learned from frames only."""
+
+    bitrate_kbit_s: float = 250
+    frame_bytes: int = 250
+    range_m: float = 40
+    slab_penalty_m: float = 15
+
+    @property
+    def bytes_per_s(self) -> float:
+        return self.bitrate_kbit_s * 1000 / 8
+
+
+class MissionPlan(msgspec.Struct, frozen=True, kw_only=True):
+    """Read-only mission parameters, identical on all nodes."""
+
+    key: bytes
+    """Authenticates frames."""
+    grid: TileGrid
+    floor_levels_m: tuple[float, ...]
+    """The z coordinate of each floor's lower boundary plane, ascending."""
+    stations: tuple[Station, ...]
+    """Indexed by node id: the tablet, then the replicas."""
+    drone_count: int
+    radio: RadioSpec = RadioSpec()
+    memory_bytes: int = 2_097_152
+    flash_bytes: int = 67_108_864
+    compute_mflop_s: float = 100
+    max_base_age: int = 16
+    send_redundant: bool = False
+    merge_rule: str = "prior"
+    base: Literal["fetched", "blank"] = "fetched"
+    """Whether scouts train from the tile's current values or from its cell evidence alone."""
+    placement: Literal["across_floors", "same_floor"] = "across_floors"
+
+    @property
+    def replica_count(self) -> int:
+        return len(self.stations) - 1
+
+    def get_role(self, node_id: int) -> Role:
+        if node_id == TABLET_ID:
+            return "tablet"
+        return "replica" if node_id < len(self.stations) else "scout"
+
+    def get_node_name(self, node_id: int) -> str:
+        return "tablet" if node_id == TABLET_ID else f"{self.get_role(node_id)}-{node_id:03d}"
+
+    def get_floor(self, z: float) -> int:
+        return max(0, bisect.bisect_right(self.floor_levels_m, z) - 1)
+
+    def compute_radio_distance(self, first: Vector, second: Vector) -> float:
+        """Return the distance plus slab penalties, which `radio.range_m` bounds for a link."""
+        slab_count = abs(self.get_floor(first[2]) - self.get_floor(second[2]))
+        return math.dist(first, second) + self.radio.slab_penalty_m * slab_count

@@ -1,0 +1,1 @@
+"""Replicated shards: consensus, recovery, placement and the tile state machine."""

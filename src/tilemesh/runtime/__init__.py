@@ -1,0 +1,1 @@
+"""The process driver, the simulator, the launcher, limits and faults."""

@@ -1,0 +1,1 @@
+"""The tablet's HTTP API, web page and exports."""

@@ -1,0 +1,1 @@
+"""Buildings, flight plans, sensors and recordings."""

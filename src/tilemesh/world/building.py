@@ -1,0 +1,40 @@
+"""The true geometry of a site. Flight software never sees it."""
+
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from tilemesh.protocol.geometry import Vector
+
+
+@dataclass(frozen=True)
+class SlabHole:
+    """An axis-aligned opening in the slab at height `z`."""
+
+    minimum_xy: tuple[float, float]
+    maximum_xy: tuple[float, float]
+    z: float
+
+
+@dataclass(frozen=True)
+class Building:
+    """A triangle mesh in metres with z up. It need not be watertight or consistently wound."""
+
+    vertices: NDArray[np.float32]
+    """(vertex_count, 3)"""
+    faces: NDArray[np.int32]
+    """(face_count, 3)"""
+    face_colors: NDArray[np.uint8]
+    """(face_count, 3) RGB."""
+    bounds: tuple[Vector, Vector]
+    """Minimum and maximum corner of the volume to map."""
+    floor_levels_m: tuple[float, ...]
+    """The z coordinate of each floor's lower boundary plane, ascending."""
+    entrance: Vector
+    """A point in free space, where the tablet stands and the drones launch."""
+    generated: bool = False
+    holes: tuple[SlabHole, ...] = ()
+    """Generated buildings only."""
+    landings: tuple[Vector, ...] = ()
+    """Free points above stairwell landings, in the order in which hotspots use them."""
