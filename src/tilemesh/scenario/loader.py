@@ -1,0 +1,133 @@
+"""Loads a scenario from a TOML file or a packaged name, with `KEY=VALUE` overrides."""
+
+import difflib
+import re
+import tomllib
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any, Final
+
+import msgspec
+
+from tilemesh.scenario.errors import ScenarioError
+from tilemesh.scenario.schema import Fault, Scenario
+from tilemesh.scenario.text_files import read_text_file
+from tilemesh.scenario.validation import validate_scenario
+
+MAX_SCENARIO_BYTES: Final = 1 << 20
+_PACKAGED_DIRECTORY: Final = Path(__file__).with_name("packaged")
+
+
+def list_packaged_scenarios() -> list[str]:
+    return sorted(path.stem for path in _PACKAGED_DIRECTORY.glob("*.toml"))
+
+
+def load_scenario(
+    source: str | Path, overrides: Sequence[str] = (), seed: int | None = None
+) -> Scenario:
+    """Return the validated scenario, with `building.path` absolute.
+
+    A path in the file is relative to that file; a path in an override is relative to the
+    working directory. Raises ScenarioError for all bad input.
+    """
+    path = _find_scenario_file(source)
+    try:
+        document = tomllib.loads(read_text_file(path, MAX_SCENARIO_BYTES))
+    except (tomllib.TOMLDecodeError, RecursionError) as error:
+        raise ScenarioError(f"{path} is not valid TOML: {error}") from error
+    _resolve_building_path(document, path.parent)
+    for override in overrides:
+        _apply_override(document, override)
+    _resolve_building_path(document, Path.cwd())
+    if seed is not None:
+        document["seed"] = seed
+    return parse_scenario(document)
+
+
+def parse_scenario(document: dict[str, Any]) -> Scenario:
+    """Return the validated scenario that a TOML or JSON document describes."""
+    try:
+        scenario = msgspec.convert(document, Scenario)
+    except msgspec.ValidationError as error:
+        raise ScenarioError(_describe_error(str(error))) from error
+    validate_scenario(scenario)
+    return scenario
+
+
+def _find_scenario_file(source: str | Path) -> Path:
+    names = list_packaged_scenarios()
+    if isinstance(source, str) and source in names:
+        return _PACKAGED_DIRECTORY / f"{source}.toml"
+    if not Path(source).exists():
+        raise ScenarioError(
+            f"scenario {source} is neither a file nor a packaged name ({', '.join(names)})"
+        )
+    return Path(source)
+
+
+def _resolve_building_path(document: dict[str, Any], directory: Path) -> None:
+    building = document.get("building")
+    if isinstance(building, dict) and isinstance(building.get("path"), str):
+        try:
+            building["path"] = str((directory / Path(building["path"]).expanduser()).resolve())
+        except (RuntimeError, ValueError) as error:
+            raise ScenarioError(f"building.path = {building['path']!r}: {error}") from error
+
+
+def _apply_override(document: dict[str, Any], override: str) -> None:
+    """Set one key, such as `radio.loss=0.5` or `faults[0].at_s=30`."""
+    key, separator, text = override.partition("=")
+    names = re.findall(r"[^.\[\]\s]+", key)
+    if not separator or not names:
+        raise ScenarioError(f"--set {override}: expected KEY=VALUE, such as radio.loss=0.5")
+    container: Any = document
+    for depth, name in enumerate(names, start=1):
+        index: str | int = name
+        if isinstance(container, list) and name.isdecimal() and int(name) < len(container):
+            index = int(name)
+        elif isinstance(container, dict):
+            container.setdefault(name, [] if name == "faults" else {})
+        else:
+            raise ScenarioError(f"--set {key}: {'.'.join(names[: depth - 1])} has no entry {name}")
+        if depth == len(names):
+            container[index] = _parse_value(text)
+        container = container[index]
+
+
+def _parse_value(text: str) -> Any:
+    """Return `text` as a TOML value, or as a string if it is none."""
+    try:
+        return tomllib.loads(f"value = {text}")["value"]
+    except tomllib.TOMLDecodeError:
+        return text.strip()
+
+
+def _describe_error(message: str) -> str:
+    """Rewrite a msgspec message so that it starts with the key."""
+    problem, _, location = message.partition(" - at `$.")
+    key = location.removesuffix("`")
+    unknown = re.fullmatch(r"Object contains unknown field `(.*)`", problem, re.DOTALL)
+    if not unknown:
+        return f"{key}: {problem.replace('`', '')}{_list_choices(key)}"
+    valid_names = _get_section_type(key).__struct_fields__
+    matches = difflib.get_close_matches(unknown[1], valid_names, n=1)
+    hint = f"did you mean {matches[0]}?" if matches else f"valid keys: {', '.join(valid_names)}"
+    return f"unknown key {key}{'.' if key else ''}{unknown[1]}; {hint}"
+
+
+def _get_section_type(key: str) -> type[msgspec.Struct]:
+    if key.startswith("faults"):
+        return Fault
+    return type(getattr(Scenario(), key)) if key else Scenario
+
+
+def _list_choices(key: str) -> str:
+    """Return the values of an enumerated key as a message suffix, or an empty string."""
+    section, _, name = key.rpartition(".")
+    for field in msgspec.structs.fields(_get_section_type(section)):
+        if field.name == name:
+            info = msgspec.inspect.type_info(field.type)
+            for member in getattr(info, "types", [info]):
+                if isinstance(member, msgspec.inspect.LiteralType):
+                    return f"; valid values: {', '.join(map(str, member.values))}"
+    return ""

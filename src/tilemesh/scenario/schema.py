@@ -1,0 +1,173 @@
+"""The scenario file: every key with its default and its range.
+
+Checks that involve several keys are in `validation`. Every number has a finite range, which
+also rejects NaN and infinity.
+"""
+
+from typing import Annotated, Final, Literal
+
+import msgspec
+from msgspec import Meta
+
+from tilemesh.protocol.mission import RadioSpec
+
+MAX_DRONE_COUNT: Final = 4000
+MAX_TILE_COUNT: Final = 65_536
+MAX_DURATION_S: Final = 86_400
+MIN_REPLICA_COUNT: Final = 3
+
+Seconds = Annotated[float, Meta(ge=0, le=MAX_DURATION_S)]
+PositiveSeconds = Annotated[float, Meta(gt=0, le=MAX_DURATION_S)]
+Probability = Annotated[float, Meta(ge=0, le=1)]
+Coordinate = Annotated[float, Meta(ge=-1e7, le=1e7)]
+Point = tuple[Coordinate, Coordinate, Coordinate]
+PositiveNumber = Annotated[float, Meta(gt=0, le=1e9)]
+DroneCount = Annotated[int, Meta(ge=0, le=MAX_DRONE_COUNT)]
+ByteCount = Annotated[int, Meta(ge=1, le=2**40)]
+SideLength = Annotated[float, Meta(ge=12, le=512)]
+
+FaultKind = Literal[
+    "out_of_range", "crash", "destroy", "pause", "wipe", "rollback", "partition", "loss"
+]
+FaultTarget = Literal[
+    "hottest_leader", "scouts", "hotspot_scouts", "replicas", "leaders", "tablet", "all"
+]
+
+
+class Section(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """A table of the scenario file."""
+
+
+class BuildingSection(Section, frozen=True):
+    kind: Literal["parking", "mesh", "recording"] = "parking"
+
+    # kind = "parking"
+    floors: Annotated[int, Meta(ge=1, le=64)] = 12
+    width_m: SideLength = 64
+    depth_m: SideLength = 64
+    floor_height_m: Annotated[float, Meta(ge=2.5, le=6)] = 3
+    stairwells: Annotated[int, Meta(ge=1, le=16)] = 2
+    collapse: Annotated[float, Meta(ge=0, le=0.8)] = 0.25
+
+    # kind = "mesh" or "recording"
+    path: str | None = None
+
+    # kind = "mesh". None: declared by the file, or found from the geometry.
+    scale: PositiveNumber | None = None
+    up_axis: Literal["x", "y", "z"] | None = None
+    entrance: Point | None = None
+    floor_levels_m: Annotated[tuple[Coordinate, ...], Meta(min_length=1)] | None = None
+    bounds: tuple[Point, Point] | None = None
+
+    # kind = "recording"
+    intrinsics: tuple[PositiveNumber, PositiveNumber, Coordinate, Coordinate] | None = None
+    depth_scale: PositiveNumber = 5000
+
+
+class SwarmSection(Section, frozen=True):
+    drones: Annotated[int, Meta(ge=MIN_REPLICA_COUNT + 1, le=MAX_DRONE_COUNT)] = 240
+    replicas: Annotated[int, Meta(ge=MIN_REPLICA_COUNT, le=MAX_DRONE_COUNT)] | None = None
+    """None: `requested_replica_count`, or more if the mesh needs them to reach every floor."""
+    speed_m_s: Annotated[float, Meta(ge=0.05, le=20)] = 1.0
+    launch_interval_s: Annotated[float, Meta(ge=0, le=600)] = 0.25
+    hotspot_drones: DroneCount | None = None
+    """None: `requested_hotspot_count`."""
+    hotspot_landings: Annotated[int, Meta(ge=1, le=1024)] = 3
+    hotspot_skew: Annotated[float, Meta(ge=0, le=10)] = 1.0
+    radius_m: Annotated[float, Meta(ge=0.01, le=1)] = 0.15
+    memory_bytes: ByteCount = 2_097_152
+    flash_bytes: ByteCount = 67_108_864
+    compute_mflop_s: PositiveNumber = 100
+    flight_time_s: PositiveSeconds | None = None
+    """Battery life from launch, after which a scout lands and stops sensing. Off by default,
+    since the figures assume that batteries last; set it to size a swarm of real drones. See
+    journal/harder-physics.md."""
+
+    @property
+    def requested_replica_count(self) -> int:
+        if self.replicas is not None:
+            return self.replicas
+        return max(MIN_REPLICA_COUNT, round(self.drones / 5))
+
+    @property
+    def requested_hotspot_count(self) -> int:
+        if self.hotspot_drones is not None:
+            return self.hotspot_drones
+        return self.drones * 50 // 240
+
+
+class SensorSection(Section, frozen=True):
+    width: Annotated[int, Meta(ge=2, le=640)] = 64
+    height: Annotated[int, Meta(ge=2, le=480)] = 48
+    rate_hz: Annotated[float, Meta(ge=0.01, le=60)] = 2
+    range_m: Annotated[float, Meta(ge=0.5, le=50)] = 6
+    depth_noise: Annotated[float, Meta(ge=0, le=0.5)] = 0.01
+    pose_noise_m: Annotated[float, Meta(ge=0, le=5)] = 0.02
+    pose_drift_m: Annotated[float, Meta(ge=0, le=1)] = 0
+    """Sigma per square root of a second of a random walk in each scout's position estimate. Off
+    by default, since the figures assume known poses; set it to model odometry without loop
+    closure. See journal/harder-physics.md."""
+
+
+class RadioSection(Section, frozen=True):
+    bitrate_kbit_s: Annotated[float, Meta(ge=1, le=1e6)] = 250
+    frame_bytes: Annotated[int, Meta(ge=64, le=1400)] = 250
+    loss: Annotated[float, Meta(ge=0, lt=1)] = 0.3
+    burst_frames: Annotated[float, Meta(ge=1, le=10_000)] = 1
+    duplicate: Probability = 0.0
+    reorder: Probability = 0.0
+    range_m: Annotated[float, Meta(gt=0, le=100_000)] = 40
+    slab_penalty_m: Annotated[float, Meta(ge=0, le=100_000)] = 15
+    model: str = "range"
+    shared_channel: bool = False
+    """Neighbours contend for air time. Off by default, since the figures assume one budget per
+    radio; set it for radios on a single channel. See journal/harder-physics.md."""
+
+    def create_spec(self) -> RadioSpec:
+        return RadioSpec(self.bitrate_kbit_s, self.frame_bytes, self.range_m, self.slab_penalty_m)
+
+
+class MergeSection(Section, frozen=True):
+    max_base_age: Annotated[int, Meta(ge=0, le=255)] = 16
+    send_redundant: bool = False
+    rule: str = "prior"
+    base: Literal["fetched", "blank"] = "fetched"
+
+
+class ModelSection(Section, frozen=True):
+    tile_m: Annotated[float, Meta(ge=0.25, le=16)] = 4
+    """Horizontal edge of a tile; its height is three quarters of this."""
+
+
+class ReplicationSection(Section, frozen=True):
+    placement: Literal["across_floors", "same_floor"] = "across_floors"
+
+
+class Fault(Section, frozen=True):
+    at_s: Seconds = 120
+    kind: FaultKind = "crash"
+    target: FaultTarget = "hottest_leader"
+    count: Annotated[int, Meta(ge=1, le=MAX_DRONE_COUNT + 1)] = 1
+    floors: Annotated[tuple[Annotated[int, Meta(ge=0)], ...], Meta(min_length=1)] | None = None
+    fill_target: FaultTarget | None = None
+    """If fewer than `count` nodes match, draw the rest from this target, on any floor."""
+    duration_s: Seconds = 60
+    backlog_bytes: ByteCount | None = None
+    rollback_s: Seconds = 30
+    one_way: bool = False
+    loss: Probability | None = None
+
+
+class Scenario(Section, frozen=True):
+    name: str = "mission"
+    seed: Annotated[int, Meta(ge=0, le=2**63 - 1)] = 1
+    duration_s: PositiveSeconds = 1200
+    drain_s: Seconds = 120
+    building: BuildingSection = BuildingSection()
+    swarm: SwarmSection = SwarmSection()
+    sensor: SensorSection = SensorSection()
+    radio: RadioSection = RadioSection()
+    merge: MergeSection = MergeSection()
+    model: ModelSection = ModelSection()
+    replication: ReplicationSection = ReplicationSection()
+    faults: tuple[Fault, ...] = ()

@@ -1,0 +1,84 @@
+"""Checks of a scenario that involve several keys or the file system."""
+
+from pathlib import Path
+
+import msgspec
+
+from tilemesh.scenario.errors import ScenarioError
+from tilemesh.scenario.schema import BuildingSection, Fault, Scenario, SwarmSection
+
+_KEYS_BY_KIND = {
+    "parking": {"floors", "width_m", "depth_m", "floor_height_m", "stairwells", "collapse"},
+    "mesh": {"path", "scale", "up_axis", "entrance", "floor_levels_m", "bounds"},
+    "recording": {"path", "intrinsics", "depth_scale"},
+}
+
+
+def validate_scenario(scenario: Scenario) -> None:
+    """Raise ScenarioError, naming the key, if the values contradict each other."""
+    _validate_building(scenario.building)
+    _validate_swarm(scenario.swarm)
+    for index, fault in enumerate(scenario.faults):
+        _validate_fault(fault, f"faults[{index}]", scenario)
+
+
+def _validate_building(building: BuildingSection) -> None:
+    for field in msgspec.structs.fields(building):
+        applies = field.name == "kind" or field.name in _KEYS_BY_KIND[building.kind]
+        if not applies and getattr(building, field.name) != field.default:
+            raise ScenarioError(
+                f'building.{field.name} does not apply to building.kind = "{building.kind}"'
+            )
+    if building.kind == "parking":
+        return
+    if not building.path:
+        raise ScenarioError(f'building.path is required for building.kind = "{building.kind}"')
+    path = Path(building.path)
+    if building.kind == "mesh" and not path.is_file():
+        raise ScenarioError(f"building.path: no such file: {path}")
+    if building.kind == "recording" and not path.is_dir():
+        raise ScenarioError(f"building.path: no such directory: {path}")
+    if building.kind == "recording" and building.intrinsics is None:
+        raise ScenarioError("building.intrinsics = [fx, fy, cx, cy] is required for a recording")
+    if building.bounds and any(low >= high for low, high in zip(*building.bounds, strict=True)):
+        raise ScenarioError("building.bounds must be [minimum corner, maximum corner]")
+    levels = building.floor_levels_m
+    if levels and list(levels) != sorted(set(levels)):
+        raise ScenarioError(f"building.floor_levels_m must be ascending, got {list(levels)}")
+
+
+def _validate_swarm(swarm: SwarmSection) -> None:
+    scout_count = swarm.drones - swarm.requested_replica_count
+    if scout_count < 1:
+        raise ScenarioError(
+            f"swarm.replicas = {swarm.replicas} leaves no scout among swarm.drones = {swarm.drones}"
+        )
+    if swarm.hotspot_drones is not None and swarm.hotspot_drones > scout_count:
+        raise ScenarioError(
+            f"swarm.hotspot_drones = {swarm.hotspot_drones} exceeds the {scout_count} scouts"
+        )
+
+
+def _validate_fault(fault: Fault, key: str, scenario: Scenario) -> None:
+    end_s = scenario.duration_s + scenario.drain_s
+    if fault.at_s >= end_s:
+        raise ScenarioError(
+            f"{key}.at_s = {fault.at_s:g} is not before duration_s + drain_s = {end_s:g}; "
+            "move the fault, or remove all faults with --set faults=[]"
+        )
+    if fault.kind == "loss" and fault.loss is None:
+        raise ScenarioError(f'{key}.loss is required for kind = "loss"')
+    if fault.kind == "partition" and fault.floors is None:
+        raise ScenarioError(f'{key}.floors is required for kind = "partition"')
+    for name, is_set, kind in (
+        ("loss", fault.loss is not None, "loss"),
+        ("backlog_bytes", fault.backlog_bytes is not None, "out_of_range"),
+        ("one_way", fault.one_way, "partition"),
+    ):
+        if is_set and fault.kind != kind:
+            raise ScenarioError(f'{key}.{name} applies only to kind = "{kind}"')
+    building = scenario.building
+    if building.kind == "parking" and fault.floors and max(fault.floors) >= building.floors:
+        raise ScenarioError(
+            f"{key}.floors = {list(fault.floors)}: the floors are 0 to {building.floors - 1}"
+        )
