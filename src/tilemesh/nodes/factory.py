@@ -1,0 +1,23 @@
+"""Creates the node and the initial disk for a node id."""
+
+from tilemesh.nodes.replica import Replica
+from tilemesh.nodes.scout import Scout
+from tilemesh.nodes.tablet import Tablet, initialize_tablet_disk
+from tilemesh.protocol.hardware import Disk, Node, Platform
+from tilemesh.protocol.mission import MissionPlan
+from tilemesh.replication.store import initialize_disk
+
+
+def create_node(node_id: int, plan: MissionPlan, platform: Platform, now: float) -> Node:
+    role = plan.get_role(node_id)
+    if role == "tablet":
+        return Tablet(plan, platform, now)
+    return (Replica if role == "replica" else Scout)(node_id, plan, platform, now)
+
+
+def initialize_node_disk(node_id: int, plan: MissionPlan, disk: Disk) -> None:
+    """Prepare the disk of a replica or of the tablet before launch."""
+    if plan.get_role(node_id) == "tablet":
+        initialize_tablet_disk(plan, disk)
+    else:
+        initialize_disk(disk, node_id, plan)

@@ -1,0 +1,64 @@
+"""Messages of the tablet's feed, which replicas push under a subscription per shard."""
+
+from typing import Final
+
+import msgspec
+
+from tilemesh.protocol.messages import CodedView, Message, Quality, Unsigned
+
+
+class Holding(msgspec.Struct, frozen=True, array_like=True):
+    """The view of `tile` that the tablet has stored."""
+
+    tile: Unsigned
+    version: Unsigned
+    quality: Quality
+
+
+class Subscribe(Message, frozen=True, tag=16):
+    """Starts the feed of `shard`, replacing any subscription with another `epoch`."""
+
+    shard: Unsigned
+    epoch: Unsigned
+    min_index: Unsigned
+    """The member serves no state older than this log index."""
+    holdings: tuple[Holding, ...]
+    priority_tiles: tuple[Unsigned, ...]
+
+
+class FeedAck(Message, frozen=True, tag=17):
+    """Acknowledges views and renews the subscription."""
+
+    shard: Unsigned
+    holdings: tuple[Holding, ...]
+    accepts_refinements: bool
+    """False while new geometry needs most of the tablet's radio."""
+    requests_status: bool
+
+
+class FeedView(Message, frozen=True, tag=18):
+    index: Unsigned
+    """The shard's applied log index when the view was built."""
+    view: CodedView
+
+
+class FeedStatus(Message, frozen=True, tag=19):
+    shard: Unsigned
+    epoch: Unsigned
+    """0 if the sender has no subscription for `shard`."""
+    is_connected: bool
+    """The sender is caught up and in contact with a majority of the shard."""
+    pending_count: Unsigned
+    """Tiles whose latest version the tablet does not hold at full quality."""
+    outdated_mask: bytes
+    """Little-endian bit set over the shard's tiles: those with unsent new geometry."""
+
+
+class PositionReport(Message, frozen=True, tag=20):
+    """The positions of a replica and its attached scouts: node id and x, y, z in half metres."""
+
+    positions: tuple[tuple[Unsigned, int, int, int], ...]
+
+
+POSITION_UNIT_M: Final = 0.5
+FEED_MESSAGE_TYPES: Final = (Subscribe, FeedAck, FeedView, FeedStatus, PositionReport)

@@ -1,0 +1,81 @@
+"""What all roles share: a mesh endpoint and the coding of messages."""
+
+import functools
+import operator
+from abc import ABC, abstractmethod
+from collections.abc import Hashable
+from typing import Any, Final
+
+import msgspec
+
+from tilemesh.model.scene_model import SceneModel
+from tilemesh.network.mesh import Mesh
+from tilemesh.nodes.feed_messages import FEED_MESSAGE_TYPES
+from tilemesh.protocol.hardware import Platform, SensorFrame, TrafficClass, Transmission
+from tilemesh.protocol.messages import Message
+from tilemesh.protocol.mission import MissionPlan
+from tilemesh.replication.placement import plan_shards
+from tilemesh.replication.wire import MESSAGE_TYPES, encode_message
+
+_DECODER: Final = msgspec.msgpack.Decoder(
+    functools.reduce(operator.or_, (*MESSAGE_TYPES, *FEED_MESSAGE_TYPES))
+)
+
+
+class NodeContext:
+    """The resources of one boot of one node, shared by its components."""
+
+    def __init__(self, node_id: int, plan: MissionPlan, platform: Platform, now: float) -> None:
+        self.node_id = node_id
+        self.plan = plan
+        self.platform = platform
+        self.placement = plan_shards(plan)
+        self.model = SceneModel(plan.merge_rule, platform.charge_operations)
+        self.mesh = Mesh(node_id, plan, platform, now)
+
+    def send_message(
+        self,
+        now: float,
+        destination: int,
+        message: Message,
+        traffic_class: TrafficClass,
+        *,
+        key: Hashable | None = None,
+        priority: int = 0,
+    ) -> bool:
+        """Queue `message`; return False if the mesh has no room for it."""
+        payload = encode_message(message)
+        return self.mesh.send(now, destination, payload, traffic_class, key=key, priority=priority)
+
+
+class MeshNode(ABC):
+    """Implements the radio side of `protocol.hardware.Node`."""
+
+    def __init__(self, node_id: int, plan: MissionPlan, platform: Platform, now: float) -> None:
+        self._context = NodeContext(node_id, plan, platform, now)
+        self._mesh = self._context.mesh
+        self._malformed_message_count = 0
+
+    @abstractmethod
+    def _handle_message(self, now: float, source: int, message: Message) -> None: ...
+
+    def handle_radio_frame(self, now: float, frame: bytes) -> None:
+        for source, payload in self._mesh.handle_frame(now, frame):
+            try:
+                message = _DECODER.decode(payload)
+            except msgspec.DecodeError:
+                self._malformed_message_count += 1
+            else:
+                self._handle_message(now, source, message)
+
+    def handle_sensor_frame(self, now: float, frame: SensorFrame) -> None:
+        raise TypeError(f"{type(self).__name__} has no sensor")
+
+    def pop_transmission(self, now: float) -> Transmission | None:
+        return self._mesh.pop_transmission(now)
+
+    def get_status(self) -> dict[str, Any]:
+        return {
+            "mesh": self._mesh.get_status(),
+            "malformed_messages": self._malformed_message_count,
+        }

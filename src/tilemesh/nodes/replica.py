@@ -1,0 +1,85 @@
+"""The replica: relays frames, holds shards and feeds the tablet."""
+
+from typing import Any, Final
+
+from tilemesh.model.scene_model import WORKING_MEMORY_BYTES
+from tilemesh.nodes.feed import Feed
+from tilemesh.nodes.feed_messages import POSITION_UNIT_M, FeedAck, PositionReport, Subscribe
+from tilemesh.nodes.mesh_node import MeshNode
+from tilemesh.protocol.hardware import Platform, TrafficClass
+from tilemesh.protocol.messages import Message
+from tilemesh.protocol.mission import TABLET_ID, MissionPlan
+from tilemesh.replication.service import ReplicationService
+
+_POSITION_INTERVAL_S: Final = 20.0
+
+
+class Replica(MeshNode):
+    def __init__(self, node_id: int, plan: MissionPlan, platform: Platform, now: float) -> None:
+        super().__init__(node_id, plan, platform, now)
+        self._service = ReplicationService(
+            node_id, plan, platform, self._context.model, self._mesh, now
+        )
+        self._feed = Feed(self._context, self._service)
+        self._position_report_s = max(now, plan.stations[node_id].landing_s) + 5
+
+    def _handle_message(self, now: float, source: int, message: Message) -> None:
+        if isinstance(message, Subscribe):
+            self._feed.handle_subscribe(now, message)
+        elif isinstance(message, FeedAck):
+            self._feed.handle_ack(now, message)
+        else:
+            self._service.handle_message(now, source, message)
+
+    def poll(self, now: float) -> None:
+        self._mesh.poll(now)
+        self._service.poll(now)
+        for tile in self._service.pop_changed_tiles():
+            self._feed.note_change(now, tile)
+        if now >= self._feed.deadline_s:
+            self._feed.poll(now)
+        if now >= self._position_report_s:
+            self._report_positions(now)
+
+    def get_deadline(self) -> float:
+        return min(
+            self._mesh.get_deadline(),
+            self._service.get_deadline(),
+            self._feed.deadline_s,
+            self._position_report_s,
+        )
+
+    def get_memory_bytes(self) -> int:
+        return (
+            WORKING_MEMORY_BYTES
+            + self._mesh.get_memory_bytes()
+            + self._service.get_memory_bytes()
+            + self._feed.nbytes
+        )
+
+    def get_status(self) -> dict[str, Any]:
+        return {
+            **super().get_status(),
+            **self._service.get_status(),
+            "feed": self._feed.get_status(),
+        }
+
+    def _report_positions(self, now: float) -> None:
+        self._position_report_s = now + _POSITION_INTERVAL_S
+        context = self._context
+        positions = {
+            context.node_id: context.platform.get_position(),
+            **self._mesh.get_attached_positions(now),
+        }
+        report = PositionReport(
+            tuple(
+                (
+                    node_id,
+                    round(x / POSITION_UNIT_M),
+                    round(y / POSITION_UNIT_M),
+                    round(z / POSITION_UNIT_M),
+                )
+                for node_id, (x, y, z) in positions.items()
+            )
+        )
+        context.send_message(now, TABLET_ID, report, TrafficClass.FEED, key="positions", priority=1)

@@ -1,0 +1,302 @@
+"""A scout's conversations with shard leaders, at most one per tile.
+
+    PROBE    read the cell evidence         -> ACQUIRE if the samples are still new, else done
+    ACQUIRE  wait for a grant and the base  -> SUBMIT with a fitted delta, else release
+    SUBMIT   send or offer the frozen delta -> done when its outcome is final
+
+A delta whose outcome is unknown is never dropped or changed.
+"""
+
+from dataclasses import dataclass
+from enum import Enum
+from typing import Final
+
+from tilemesh.model.views import TileView
+from tilemesh.nodes.evidence import Delta, Evidence
+from tilemesh.nodes.mesh_node import NodeContext
+from tilemesh.nodes.shard_directory import ShardDirectory
+from tilemesh.nodes.view_cache import ViewCache, record_read
+from tilemesh.protocol.hardware import TrafficClass
+from tilemesh.protocol.messages import (
+    Message,
+    Offer,
+    Outcome,
+    Quality,
+    ReadReply,
+    ReadRequest,
+    Redirect,
+    Release,
+    Status,
+    Submit,
+    Unavailable,
+)
+
+MIN_NOVELTY_M2: Final = 0.15
+"""Less than this stays buffered until more is seen."""
+
+_BASE_CACHE_BYTES: Final = 48_000
+_WRITE_BYTES: Final = 400
+_VERSION_ENTRY_BYTES: Final = 70
+_TIMEOUT_S: Final = 2.0
+_TIMEOUT_PER_HOP_S: Final = 0.5
+_RETRY_DELAY_S: Final = 1.0
+_QUEUED_RETRY_DELAY_S: Final = 4.0
+_MAX_READ_ATTEMPT_COUNT: Final = 6
+
+
+class Lane(Enum):
+    """Why a tile is written, which decides its share of the radio."""
+
+    FRESH = (TrafficClass.DELTA, 2)
+    BACKLOG = (TrafficClass.BACKLOG, 1)
+    REDUNDANT = (TrafficClass.BACKLOG, 0)
+
+
+@dataclass(slots=True)
+class _Write:
+    tile: int
+    lane: Lane
+    request: ReadRequest | None = None
+    delta: Delta | None = None
+    target: int = 0
+    deadline_s: float = 0.0
+    is_answered: bool = True
+    """The target has replied since the last transmission, so the deadline is not a timeout."""
+    timeout_count: int = 0
+
+
+class TileWriter:
+    def __init__(self, context: NodeContext, evidence: Evidence) -> None:
+        self._context = context
+        self._evidence = evidence
+        self._directory = ShardDirectory(context)
+        self._bases = ViewCache(context.model, _BASE_CACHE_BYTES)
+        self._base_quality = (
+            Quality.GEOMETRY if context.plan.base == "fetched" else Quality.EVIDENCE
+        )
+        self._read_versions: dict[int, int] = {}
+        self._request_id = context.platform.random.getrandbits(31)
+        self._writes: dict[int, _Write] = {}
+        self._novel_share = 1.0
+        """Moving average of how often a first read leaves something to write."""
+
+    def __contains__(self, tile: int) -> bool:
+        return tile in self._writes
+
+    def __len__(self) -> int:
+        return len(self._writes)
+
+    @property
+    def nbytes(self) -> int:
+        return (
+            self._bases.nbytes
+            + self._directory.nbytes
+            + len(self._writes) * _WRITE_BYTES
+            + len(self._read_versions) * _VERSION_ENTRY_BYTES
+        )
+
+    def count_active_writes(self, lane: Lane) -> int:
+        """Count the writes in `lane`, except those stalled on an unreachable shard."""
+        return sum(w.lane is lane and w.timeout_count < 2 for w in self._writes.values())
+
+    def get_delta_bytes(self, tile: int) -> int:
+        write = self._writes.get(tile)
+        return write.delta.nbytes if write and write.delta else 0
+
+    def can_start(self, now: float, tile: int) -> bool:
+        """A shard that has not landed gets no request, and a silent one gets one at a time."""
+        route = self._directory.get_tile_route(tile)
+        if now < route.ready_s or tile in self._writes:
+            return False
+        return route.timeout_count == 0 or not self._list_shard_writes(self._get_shard(tile))
+
+    def load_cached_base(self, tile: int) -> tuple[int, TileView] | None:
+        name = self._bases.get_name(tile)
+        return None if name is None else (name.version, self._bases.load_view(tile))
+
+    def start_write(self, now: float, tile: int, lane: Lane) -> None:
+        write = self._writes[tile] = _Write(tile, lane)
+        expects_novelty = self._evidence.pending[tile].is_checked or self._novel_share > 0.5
+        self._request_view(now, write, expects_novelty or self._context.plan.send_redundant)
+
+    def offer_delta(self, now: float, delta: Delta, lane: Lane) -> None:
+        """Write a delta that was fitted on a cached base; the payload follows only if needed."""
+        write = self._writes[delta.submit.tile] = _Write(delta.submit.tile, lane, delta=delta)
+        self._evidence.record_submit(delta)
+        self._transmit(now, write, sends_payload=False)
+
+    def suspend_writes(self) -> None:
+        """Cancel reads when the link is lost. Sent deltas are offered once it is back."""
+        self._writes = {tile: write for tile, write in self._writes.items() if write.delta}
+        for write in self._writes.values():
+            write.is_answered, write.deadline_s = True, 0.0
+
+    def poll(self, now: float) -> None:
+        for write in [write for write in self._writes.values() if now >= write.deadline_s]:
+            if write.is_answered:
+                self._transmit(now, write, sends_payload=False)
+            elif self._context.mesh.is_queued(write.target, write.tile):
+                write.deadline_s = now + _RETRY_DELAY_S
+            else:
+                self._handle_timeout(now, write)
+
+    def handle_message(self, now: float, source: int, message: Message) -> None:
+        match message:
+            case ReadReply():
+                self._handle_read_reply(now, message)
+            case Outcome():
+                self._handle_outcome(now, source, message)
+            case Unavailable():
+                self._handle_unavailable(now, source, message)
+            case Redirect():
+                self._handle_redirect(now, source, message)
+
+    def _get_shard(self, tile: int) -> int:
+        return self._context.placement.tile_shards[tile]
+
+    def _list_shard_writes(self, shard: int) -> list[_Write]:
+        return [write for write in self._writes.values() if self._get_shard(write.tile) == shard]
+
+    def _find_read(self, request_id: int) -> _Write | None:
+        return next(
+            (w for w in self._writes.values() if w.request and w.request.request_id == request_id),
+            None,
+        )
+
+    def _request_view(self, now: float, write: _Write, requests_grant: bool) -> None:
+        tile = write.tile
+        self._request_id += 1
+        novelty_m2 = self._evidence.pending[tile].novelty_m2
+        write.request = ReadRequest(
+            self._request_id,
+            tile,
+            self._base_quality if requests_grant else Quality.EVIDENCE,
+            self._read_versions.get(tile, 0),
+            self._directory.get_tile_route(tile).min_index,
+            self._bases.get_name(tile) if requests_grant else None,
+            1 + min(126, int(2 * novelty_m2)) if requests_grant else 0,
+        )
+        self._transmit(now, write, sends_payload=False)
+
+    def _transmit(self, now: float, write: _Write, *, sends_payload: bool) -> None:
+        message: ReadRequest | Submit | Offer | None = write.request
+        if write.delta is not None:
+            submit = write.delta.submit
+            message = (
+                submit
+                if sends_payload
+                else Offer(submit.delta_id, submit.tile, submit.base_version)
+            )
+        assert message is not None
+        write.target = self._directory.get_tile_route(write.tile).target
+        traffic_class, priority = write.lane.value
+        if write.delta is not None:
+            priority += 1  # Finishing a write frees a grant and memory, so it precedes new reads.
+        is_queued = self._context.send_message(
+            now, write.target, message, traffic_class, key=write.tile, priority=priority
+        )
+        write.is_answered = not is_queued
+        hop_count = min(16.0, self._context.mesh.estimate_cost(write.target))
+        backoff = 1 + 0.5 * min(write.timeout_count, 4) * self._context.platform.random.random()
+        write.deadline_s = now + backoff * (_TIMEOUT_S + _TIMEOUT_PER_HOP_S * hop_count)
+
+    def _handle_timeout(self, now: float, write: _Write) -> None:
+        write.timeout_count += 1
+        self._directory.note_timeout(self._get_shard(write.tile), write.target)
+        if write.request is not None and write.timeout_count >= _MAX_READ_ATTEMPT_COUNT:
+            self._record_unavailable(write.tile)
+            del self._writes[write.tile]
+        else:
+            self._transmit(now, write, sends_payload=write.timeout_count == 1)
+
+    def _record_unavailable(self, tile: int) -> None:
+        version = self._read_versions.get(tile, 0)
+        self._context.platform.record_event("read", tile, status="unavailable", version=version)
+
+    def _handle_redirect(self, now: float, source: int, redirect: Redirect) -> None:
+        self._directory.handle_redirect(source, redirect)
+        for write in self._list_shard_writes(redirect.shard):
+            if write.target == source and not write.is_answered:
+                write.is_answered = True
+                write.deadline_s = now + (_RETRY_DELAY_S if redirect.leader is None else 0.0)
+
+    def _handle_unavailable(self, now: float, source: int, message: Unavailable) -> None:
+        write = self._find_read(message.request_id)
+        if write is None:
+            return
+        write.is_answered = True
+        if message.queued:
+            write.timeout_count = 0
+            write.deadline_s = now + _QUEUED_RETRY_DELAY_S
+        else:
+            self._record_unavailable(write.tile)
+            self._directory.note_timeout(self._get_shard(write.tile), source)
+            write.timeout_count += 1
+            write.deadline_s = now + _RETRY_DELAY_S
+
+    def _handle_read_reply(self, now: float, reply: ReadReply) -> None:
+        coded = reply.view
+        write = self._find_read(reply.request_id)
+        if write is None or write.request is None or coded.tile != write.tile:
+            return
+        tile, is_granted = write.tile, write.request.write_priority > 0
+        view = self._bases.decode_view(coded)
+        if view is None or coded.version < self._read_versions.get(tile, 0):
+            del self._writes[tile]
+            return
+        self._read_versions[tile] = coded.version
+        self._directory.note_index(self._get_shard(tile), reply.index)
+        record_read(self._context.platform, coded, view)
+        write.request, write.timeout_count = None, 0
+        is_novel = self._check_novelty(tile, view)
+        if is_granted:
+            self._bases.store_entry(tile, self._bases.create_entry(coded, view))
+            if is_novel or self._context.plan.send_redundant:
+                write.delta = self._evidence.fit_delta(tile, coded.version, view)
+            self._submit_or_release(now, write)
+        elif is_novel:
+            self._request_view(now, write, requests_grant=True)
+        else:
+            del self._writes[tile]
+
+    def _check_novelty(self, tile: int, view: TileView) -> bool:
+        """Return whether the buffered samples of `tile` add enough to `view`."""
+        pending = self._evidence.pending.get(tile)
+        is_first_read = pending is not None and not pending.is_checked
+        self._evidence.note_view(tile, view)
+        pending = self._evidence.pending.get(tile)
+        is_novel = pending is not None and pending.novelty_m2 >= MIN_NOVELTY_M2
+        if is_first_read:
+            self._novel_share += 0.2 * (is_novel - self._novel_share)
+        return is_novel
+
+    def _submit_or_release(self, now: float, write: _Write) -> None:
+        if write.delta is None:
+            del self._writes[write.tile]
+            self._context.send_message(
+                now, write.target, Release(write.tile), TrafficClass.DELTA, priority=3
+            )
+        else:
+            self._evidence.record_submit(write.delta)
+            self._transmit(now, write, sends_payload=True)
+
+    def _handle_outcome(self, now: float, source: int, outcome: Outcome) -> None:
+        write = next(
+            (
+                w
+                for w in self._writes.values()
+                if w.delta and w.delta.submit.delta_id == outcome.delta_id
+            ),
+            None,
+        )
+        if write is None or write.delta is None:
+            return
+        if outcome.status == Status.BUSY:
+            write.is_answered, write.deadline_s = True, now + 2 * _RETRY_DELAY_S
+        elif outcome.status == Status.UNKNOWN:
+            if source == write.target and not self._context.mesh.is_queued(source, write.tile):
+                self._transmit(now, write, sends_payload=True)
+        else:
+            del self._writes[write.tile]
+            self._directory.get_tile_route(write.tile).timeout_count = 0
+            self._evidence.resolve_delta(write.delta, outcome)

@@ -1,0 +1,82 @@
+"""The views that a reader holds, kept in coded form."""
+
+from collections import OrderedDict
+from typing import Final, NamedTuple
+
+from tilemesh.model.errors import MalformedDataError
+from tilemesh.model.scene_model import SceneModel
+from tilemesh.model.views import TileView
+from tilemesh.protocol.hardware import Platform
+from tilemesh.protocol.messages import CodedView, ViewName
+
+_ENTRY_OVERHEAD_BYTES: Final = 300
+
+
+class CachedView(NamedTuple):
+    name: ViewName
+    data: bytes
+    """The view, coded whole."""
+
+
+class ViewCache:
+    """At most one view per tile, with least-recently-stored eviction beyond `capacity_bytes`."""
+
+    def __init__(self, model: SceneModel, capacity_bytes: float) -> None:
+        self._model = model
+        self._capacity_bytes = capacity_bytes
+        self._views: OrderedDict[int, CachedView] = OrderedDict()
+        self.nbytes = 0
+
+    def __len__(self) -> int:
+        return len(self._views)
+
+    def get_entry(self, tile: int) -> CachedView | None:
+        return self._views.get(tile)
+
+    def get_name(self, tile: int) -> ViewName | None:
+        entry = self._views.get(tile)
+        return None if entry is None else entry.name
+
+    def load_view(self, tile: int) -> TileView:
+        name, data = self._views[tile]
+        return self._model.decode_view(data, name.quality)
+
+    def store_entry(self, tile: int, entry: CachedView) -> None:
+        replaced = self._views.pop(tile, None)
+        self.nbytes += _count_bytes(entry) - (_count_bytes(replaced) if replaced else 0)
+        self._views[tile] = entry
+        while self.nbytes > self._capacity_bytes:
+            self.nbytes -= _count_bytes(self._views.popitem(last=False)[1])
+
+    def create_entry(self, coded: CodedView, view: TileView) -> CachedView:
+        """Return the cache entry for `view`, which `coded` encodes."""
+        data = coded.data if coded.reference is None else self._model.encode_view(view)
+        return CachedView(ViewName(coded.version, coded.digest, coded.quality), data)
+
+    def decode_view(self, coded: CodedView) -> TileView | None:
+        """Decode `coded`; return None if it is malformed or its reference is not held."""
+        reference = None
+        if coded.reference is not None:
+            if coded.reference != self.get_name(coded.tile):
+                return None
+            reference = self.load_view(coded.tile)
+        try:
+            return self._model.decode_view(coded.data, coded.quality, reference)
+        except MalformedDataError:
+            return None
+
+
+def _count_bytes(entry: CachedView) -> int:
+    return len(entry.data) + _ENTRY_OVERHEAD_BYTES
+
+
+def record_read(platform: Platform, coded: CodedView, view: TileView) -> None:
+    platform.record_event(
+        "read",
+        coded.tile,
+        status="ok",
+        version=coded.version,
+        digest=f"{coded.digest:08x}",
+        quality=int(coded.quality),
+        view_digest=f"{view.digest:08x}",
+    )
