@@ -13,7 +13,7 @@ import numpy as np
 
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.scenario.schema import BuildingSection
-from tilemesh.world.parking_mesh import Rectangle, snap_to_raster
+from tilemesh.world.parking_mesh import Rectangle, floor_to_raster, snap_to_raster
 
 WALL_M: Final = 0.25
 SLAB_M: Final = 0.3
@@ -126,7 +126,7 @@ def _place_stairwells(
     """Spread the stairwells along x, on alternate walls."""
     run_m = snap_to_raster(section.floor_height_m * 5 / 6)
     length_m = 2 * WALL_M + FLOOR_LANDING_M + run_m + HALF_LANDING_M
-    last_x, far_y = snap_to_raster(outline.x1) - STAIRWELL_WIDTH_M, snap_to_raster(outline.y1)
+    last_x, far_y = floor_to_raster(outline.x1) - STAIRWELL_WIDTH_M, floor_to_raster(outline.y1)
     candidates = [
         Stairwell(Rectangle(x, y, x + STAIRWELL_WIDTH_M, y + length_m), direction)
         for x in [0, *np.arange(3, last_x - 2.9).tolist(), last_x]
@@ -158,7 +158,7 @@ def _place_ramp(
     """Return the first free strip along a wall, at a gradient of 1 in 5 or else 1 in 4."""
     for run_per_rise in (5, 4):
         length_m = snap_to_raster(run_per_rise * section.floor_height_m)
-        for y in (snap_to_raster(outline.y1) - WALL_M - _RAMP_WIDTH_M, WALL_M):
+        for y in (floor_to_raster(outline.y1) - WALL_M - _RAMP_WIDTH_M, WALL_M):
             for x in np.arange(WALL_M + _APRON_M, outline.x1 - length_m - _APRON_M).tolist():
                 ramp = Rectangle(x, y, x + length_m, y + _RAMP_WIDTH_M)
                 if is_clear(ramp.expand(_APRON_M, 0), reserved):

@@ -18,6 +18,10 @@ def snap_to_raster(length_m: float) -> float:
     return round(length_m / RASTER_M) * RASTER_M
 
 
+def floor_to_raster(length_m: float) -> float:
+    return length_m // RASTER_M * RASTER_M
+
+
 class Rectangle(NamedTuple):
     """An axis-aligned rectangle in plan view, in metres."""
 

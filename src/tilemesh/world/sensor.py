@@ -33,8 +33,8 @@ def unproject_frame(frame: SensorFrame) -> tuple[NDArray[np.float32], NDArray[np
     height, width = frame.depth.shape
     depth = frame.depth.ravel()
     has_return = (depth > 0) & np.isfinite(depth)
-    points = compute_pixel_rays(width, height, frame.intrinsics)[has_return]
-    points = (points * depth[has_return, None]) @ frame.rotation.T + frame.position
+    rays = compute_pixel_rays(width, height, frame.intrinsics)[has_return]
+    points = (rays * depth[has_return, None]) @ frame.rotation.T + frame.position
     return points.astype(np.float32), frame.color.reshape(-1, 3)[has_return]
 
 
@@ -43,7 +43,7 @@ class Sensor:
 
     def __init__(self, caster: RayCaster, section: SensorSection) -> None:
         self.section = section
-        self._caster = caster
+        self.caster = caster
         self._intrinsics = compute_intrinsics(section)
         # With z = 1 rays, the distance to a hit is its depth along the optical axis.
         self._rays = compute_pixel_rays(section.width, section.height, self._intrinsics)
@@ -59,7 +59,7 @@ class Sensor:
         position = np.array(position, dtype=np.float64)
         rotation = np.asarray(rotation, dtype=np.float64)
         directions = self._rays @ rotation.T.astype(np.float32)
-        depth, face_indices = self._caster.cast(position, directions, self._max_depths)
+        depth, face_indices = self.caster.cast(position, directions, self._max_depths)
         if random is not None:
             noise = random.standard_normal(len(depth), dtype=np.float32)
             depth *= np.maximum(1 + section.depth_noise * noise, 0.01)

@@ -1,0 +1,172 @@
+"""Everything outside the nodes: the building, the flights and the frames that scouts get.
+
+A World is a pure function of its Scenario, so every process and every host builds the same one.
+"""
+
+import math
+from collections.abc import Sequence
+from dataclasses import replace
+from typing import Final
+
+import numpy as np
+from numpy.typing import NDArray
+
+from tilemesh.protocol.geometry import TILE_CELLS, TileGrid, Vector
+from tilemesh.protocol.hardware import SensorFrame
+from tilemesh.protocol.mission import MissionPlan
+from tilemesh.scenario.errors import ScenarioError
+from tilemesh.scenario.schema import MAX_TILE_COUNT, Scenario
+from tilemesh.world.building import Building
+from tilemesh.world.flight import FlightPlan
+from tilemesh.world.flight_limit import LimitedFlightPlan
+from tilemesh.world.parking import generate_parking
+from tilemesh.world.raycast import RayCaster
+from tilemesh.world.recording import Recording
+from tilemesh.world.sensor import Sensor
+
+_NOISE_STREAM: Final = 1
+_DRIFT_STREAM: Final = 2
+_GOLDEN_RATIO: Final = (1 + math.sqrt(5)) / 2
+
+
+class World:
+    def __init__(
+        self,
+        scenario: Scenario,
+        building: Building,
+        flight_plan: FlightPlan,
+        recording: Recording | None = None,
+    ) -> None:
+        self.scenario = scenario
+        self.building = building
+        self.grid = create_grid(building.bounds, scenario.model.tile_m)
+        flight_time_s = scenario.swarm.flight_time_s
+        self.flight_plan = (
+            flight_plan if flight_time_s is None else LimitedFlightPlan(flight_plan, flight_time_s)
+        )
+        self.recording = recording
+        self._source = recording or Sensor(RayCaster(building), scenario.sensor)
+        self.caster = self._source.caster if isinstance(self._source, Sensor) else None
+        self._drift_by_node: dict[int, NDArray[np.float64]] = {}
+
+    @property
+    def is_recording(self) -> bool:
+        return self.recording is not None
+
+    @property
+    def held_out_frames(self) -> Sequence[SensorFrame]:
+        """A recording's full-resolution frames that no scout gets; otherwise empty."""
+        return self.recording.held_out_frames if self.recording else ()
+
+    def create_mission_plan(self, key: bytes) -> MissionPlan:
+        scenario = self.scenario
+        return MissionPlan(
+            key=key,
+            grid=self.grid,
+            floor_levels_m=self.building.floor_levels_m,
+            stations=self.flight_plan.stations,
+            drone_count=len(self.flight_plan.flights),
+            radio=scenario.radio.create_spec(),
+            memory_bytes=scenario.swarm.memory_bytes,
+            flash_bytes=scenario.swarm.flash_bytes,
+            compute_mflop_s=scenario.swarm.compute_mflop_s,
+            max_base_age=scenario.merge.max_base_age,
+            send_redundant=scenario.merge.send_redundant,
+            merge_rule=scenario.merge.rule,
+            base=scenario.merge.base,
+            placement=scenario.replication.placement,
+        )
+
+    def get_frame_times(self, node_id: int, until_s: float | None = None) -> NDArray[np.float64]:
+        """Return the mission times of a node's frames; only scouts have any.
+
+        They end before `duration_s` and the flight-time limit, or before `until_s` if given.
+        """
+        flight = self.flight_plan.flights.get(node_id)
+        if flight is None or flight.role != "scout":
+            return np.empty(0)
+        if until_s is None:
+            flight_time_s = self.scenario.swarm.flight_time_s or math.inf
+            until_s = min(self.scenario.duration_s, flight.launch_s + flight_time_s)
+        first_s, rate_hz = self._get_first_frame_time(node_id), self.scenario.sensor.rate_hz
+        frame_count = math.ceil((until_s - first_s) * rate_hz)
+        if self.recording:
+            frame_count = min(frame_count, len(self.recording.scout_frames[node_id]))
+        return first_s + np.arange(frame_count, dtype=np.float64) / rate_hz
+
+    def render_frame(self, node_id: int, frame_index: int, noisy: bool = True) -> SensorFrame:
+        """Return a scout's frame, a pure function of the scenario and the arguments.
+
+        `noisy` adds sensor noise and pose drift. A recorded frame gets only the drift.
+        """
+        scenario = self.scenario
+        if isinstance(self._source, Recording):
+            frame = self._source.load_scout_frame(node_id, frame_index)
+        else:
+            t = self._get_first_frame_time(node_id) + frame_index / scenario.sensor.rate_hz
+            seed = [scenario.seed, _NOISE_STREAM, node_id, frame_index]
+            frame = self._source.render_frame(
+                *self.flight_plan.flights[node_id].get_pose(t),
+                random=np.random.default_rng(seed) if noisy else None,
+            )
+        if noisy and scenario.sensor.pose_drift_m:
+            return replace(frame, position=frame.position + self._get_drift(node_id, frame_index))
+        return frame
+
+    def _get_first_frame_time(self, node_id: int) -> float:
+        """Stagger the scouts within one frame period, which evens out the host's load."""
+        phase = node_id * _GOLDEN_RATIO % 1
+        return self.flight_plan.flights[node_id].launch_s + phase / self.scenario.sensor.rate_hz
+
+    def _get_drift(self, node_id: int, frame_index: int) -> NDArray[np.float64]:
+        """Return the offset of a random walk. A longer draw starts with the same steps."""
+        if frame_index >= len(self._drift_by_node.get(node_id, ())):
+            sensor = self.scenario.sensor
+            random = np.random.default_rng([self.scenario.seed, _DRIFT_STREAM, node_id])
+            step_m = sensor.pose_drift_m / math.sqrt(sensor.rate_hz)
+            steps = random.normal(0, step_m, (2 * frame_index + 1, 3))
+            self._drift_by_node[node_id] = steps.cumsum(axis=0)
+        offset: NDArray[np.float64] = self._drift_by_node[node_id][frame_index]
+        return offset
+
+
+def build_world(scenario: Scenario) -> World:
+    """Load or generate the building, and plan the flights. Raises ScenarioError for bad input."""
+    if scenario.building.kind == "recording":
+        recording = Recording(scenario)
+        building = recording.create_building()
+        return World(scenario, building, recording.create_flight_plan(), recording)
+    building = load_building(scenario)
+    create_grid(building.bounds, scenario.model.tile_m)  # Refuses an excess before planning.
+    from tilemesh.world.flight_plan import plan_flights
+
+    return World(scenario, building, plan_flights(scenario, building))
+
+
+def load_building(scenario: Scenario) -> Building:
+    """Return the building of a scenario of kind "parking" or "mesh"."""
+    section = scenario.building
+    if section.kind == "mesh":
+        # Imported here, since importing trimesh costs more than generating a building.
+        from tilemesh.world.meshes import load_mesh_building
+
+        return load_mesh_building(section)
+    size_m = section.width_m, section.depth_m, section.floors * section.floor_height_m
+    create_grid(((0, 0, 0), size_m), scenario.model.tile_m)  # Refuses an excess before meshing.
+    return generate_parking(section, scenario.seed)
+
+
+def create_grid(bounds: tuple[Vector, Vector], tile_m: float) -> TileGrid:
+    """Return the smallest grid that starts at the minimum of `bounds` and covers them."""
+    cell_m = tile_m / TILE_CELLS[0]
+    size_m = np.subtract(bounds[1], bounds[0])
+    counts = np.ceil(size_m / (np.array(TILE_CELLS) * cell_m) - 1e-6)
+    x, y, z = (max(1, int(count)) for count in counts)
+    grid = TileGrid(bounds[0], (x, y, z), cell_m)
+    if grid.tile_count > MAX_TILE_COUNT:
+        raise ScenarioError(
+            f"building: {size_m[0]:,.0f} x {size_m[1]:,.0f} x {size_m[2]:,.0f} m needs "
+            f"{grid.tile_count:,} tiles at model.tile_m = {tile_m:g}, and the limit is "
+            f"{MAX_TILE_COUNT:,}; for a mesh, check building.scale or set building.bounds"
+        )
+    return grid
