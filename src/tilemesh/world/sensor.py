@@ -1,17 +1,33 @@
-"""A ray-cast colour and depth camera, 90 degrees wide with square pixels."""
+"""A simulated colour and depth camera, 90 degrees wide with square pixels."""
+
+import math
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from tilemesh.protocol.hardware import SensorFrame
 from tilemesh.scenario.schema import SensorSection
-from tilemesh.world.raycast import RayCaster
+from tilemesh.world.building import Building
+from tilemesh.world.sensor_raster import Rasterizer
 
 Intrinsics = tuple[float, float, float, float]
 
 
 def compute_intrinsics(section: SensorSection) -> Intrinsics:
     return section.width / 2, section.width / 2, (section.width - 1) / 2, (section.height - 1) / 2
+
+
+def compute_rotation(yaw_rad: float, pitch_rad: float = 0) -> NDArray[np.float64]:
+    """Return a camera-to-world rotation. Yaw turns from +x to +y; pitch is positive up."""
+    cos_yaw, sin_yaw = math.cos(yaw_rad), math.sin(yaw_rad)
+    cos_pitch, sin_pitch = math.cos(pitch_rad), math.sin(pitch_rad)
+    return np.array(
+        [
+            [sin_yaw, sin_pitch * cos_yaw, cos_pitch * cos_yaw],
+            [-cos_yaw, sin_pitch * sin_yaw, cos_pitch * sin_yaw],
+            [0.0, -cos_pitch, sin_pitch],
+        ]
+    )
 
 
 def compute_pixel_rays(width: int, height: int, intrinsics: Intrinsics) -> NDArray[np.float32]:
@@ -41,15 +57,16 @@ def unproject_frame(frame: SensorFrame) -> tuple[NDArray[np.float32], NDArray[np
 class Sensor:
     """Renders frames of one building from any pose."""
 
-    def __init__(self, caster: RayCaster, section: SensorSection) -> None:
+    def __init__(self, building: Building, section: SensorSection) -> None:
         self.section = section
-        self.caster = caster
+        self._rasterizer = Rasterizer(building)
         self._intrinsics = compute_intrinsics(section)
-        # With z = 1 rays, the distance to a hit is its depth along the optical axis.
-        self._rays = compute_pixel_rays(section.width, section.height, self._intrinsics)
-        self._max_depths = section.range_m / np.linalg.norm(self._rays, axis=1)
-        # Face index -1, a miss, selects the black last row.
-        self._colors = np.concatenate([caster.building.face_colors, np.zeros((1, 3), np.uint8)])
+        rays = compute_pixel_rays(section.width, section.height, self._intrinsics)
+        ray_lengths = np.linalg.norm(rays, axis=1).reshape(section.height, section.width)
+        self._min_inverse_depth = (ray_lengths / section.range_m).astype(np.float32)
+        # Index -1, a miss, selects the black last row.
+        colors = building.face_colors[self._rasterizer.face_indices]
+        self._colors = np.concatenate([colors, np.zeros((1, 3), np.uint8)])
 
     def render_frame(
         self, position: ArrayLike, rotation: ArrayLike, random: np.random.Generator | None = None
@@ -57,18 +74,16 @@ class Sensor:
         """Return the frame at the true pose; `random` adds depth noise and position noise."""
         section = self.section
         position = np.array(position, dtype=np.float64)
-        rotation = np.asarray(rotation, dtype=np.float64)
-        directions = self._rays @ rotation.T.astype(np.float32)
-        depth, face_indices = self.caster.cast(position, directions, self._max_depths)
+        rotation = np.array(rotation, dtype=np.float64, order="C")
+        inverse_depth = self._min_inverse_depth.copy()
+        hits = self._rasterizer.rasterize(
+            position, rotation, self._intrinsics[0], section.range_m, inverse_depth
+        )
+        depth = np.reciprocal(inverse_depth)
+        depth[hits < 0] = np.inf
         if random is not None:
-            noise = random.standard_normal(len(depth), dtype=np.float32)
+            noise = random.standard_normal(depth.shape, dtype=np.float32)
             depth *= np.maximum(1 + section.depth_noise * noise, 0.01)
             position += random.normal(0, section.pose_noise_m, 3)
-        return SensorFrame(
-            depth=depth.reshape(section.height, section.width),
-            color=self._colors.take(face_indices, axis=0).reshape(section.height, section.width, 3),
-            position=position,
-            rotation=rotation,
-            intrinsics=self._intrinsics,
-            range_m=section.range_m,
-        )
+        color = self._colors.take(hits, axis=0)
+        return SensorFrame(depth, color, position, rotation, self._intrinsics, section.range_m)

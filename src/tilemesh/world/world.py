@@ -6,6 +6,7 @@ A World is a pure function of its Scenario, so every process and every host buil
 import math
 from collections.abc import Sequence
 from dataclasses import replace
+from functools import cached_property
 from typing import Final
 
 import numpy as np
@@ -45,9 +46,13 @@ class World:
             flight_plan if flight_time_s is None else LimitedFlightPlan(flight_plan, flight_time_s)
         )
         self.recording = recording
-        self._source = recording or Sensor(RayCaster(building), scenario.sensor)
-        self.caster = self._source.caster if isinstance(self._source, Sensor) else None
+        self._source = recording or Sensor(building, scenario.sensor)
         self._drift_by_node: dict[int, NDArray[np.float64]] = {}
+
+    @cached_property
+    def caster(self) -> RayCaster | None:
+        """Built on first use, which must not be in a forked child. None for a recording."""
+        return None if self.recording else RayCaster(self.building)
 
     @property
     def is_recording(self) -> bool:
