@@ -1,0 +1,123 @@
+"""Admission control and memory accounting for everything that one node's mesh holds.
+
+A packet counts against a queue limit until its last fragment is first sent, and against the
+memory limit until the next hop has acknowledged all of it.
+"""
+
+from collections import Counter
+from collections.abc import Hashable
+from typing import Any, Final
+
+from tilemesh.network.packets import CLASS_COUNT, NO_NODE, URGENT_CLASSES, Packet
+from tilemesh.protocol.hardware import TrafficClass
+from tilemesh.protocol.mission import Role
+
+MEMORY_LIMIT_BYTES: Final = {"scout": 60_000, "replica": 400_000, "tablet": 8_000_000}
+CLASS_LIMIT_BYTES: Final = {"scout": 12_000, "replica": 32_000, "tablet": 64_000}
+"""Limit on the waiting payload that a node originates in one traffic class."""
+RELAY_QUOTA_BYTES: Final = 3_000
+"""Waiting payload per upstream neighbour and class at which that neighbour is told to stop."""
+
+_PACKET_OVERHEAD_BYTES: Final = 400
+_KEY_OVERHEAD_BYTES: Final = 160
+_BACKPRESSURE_SHARE: Final = 0.7
+_BULK_SHARE: Final = 0.85
+"""Share of the memory limit above which only urgent classes are admitted."""
+_ALL_BULK_CLASSES: Final = (1 << CLASS_COUNT) - 1 & ~URGENT_CLASSES
+
+
+class PacketBuffer:
+    """Counts the packets in all link queues of one node."""
+
+    def __init__(self, role: Role) -> None:
+        self.memory_bytes = 0
+        self.local_bytes = [0] * CLASS_COUNT
+        self.drops: Counter[str] = Counter()
+        self._memory_limit_bytes = MEMORY_LIMIT_BYTES[role]
+        self._class_limit_bytes = CLASS_LIMIT_BYTES[role]
+        self._relayed_bytes: dict[int, list[int]] = {}
+        self._keyed_packets: dict[tuple[int, Hashable], Packet] = {}
+        self._sent_counts = [0] * CLASS_COUNT
+        self._total_waits_s = [0.0] * CLASS_COUNT
+        self._longest_waits_s = [0.0] * CLASS_COUNT
+
+    def has_memory(self, byte_count: int, is_urgent: bool) -> bool:
+        limit = self._memory_limit_bytes * (1.0 if is_urgent else _BULK_SHARE)
+        return self.memory_bytes + byte_count <= limit
+
+    def can_admit(self, packet: Packet) -> bool:
+        if packet.upstream == NO_NODE:
+            queued_bytes = self.local_bytes[packet.traffic_class]
+            if queued_bytes and queued_bytes + len(packet.payload) > self._class_limit_bytes:
+                return False
+        is_urgent = bool(URGENT_CLASSES >> packet.traffic_class & 1)
+        return self.has_memory(_get_packet_bytes(packet), is_urgent)
+
+    def add_packet(self, now: float, packet: Packet) -> None:
+        packet.queued_at = now
+        packet.is_waiting = True
+        self.memory_bytes += _get_packet_bytes(packet)
+        self._count_waiting(packet, len(packet.payload))
+        if packet.key is not None:
+            self._keyed_packets[packet.destination, packet.key] = packet
+
+    def mark_sent(self, now: float, packet: Packet) -> None:
+        """Release the queue share of `packet`, whose last fragment is being sent."""
+        if not packet.is_waiting:
+            return
+        packet.is_waiting = False
+        self._count_waiting(packet, -len(packet.payload))
+        index, wait_s = packet.traffic_class, now - packet.queued_at
+        self._sent_counts[index] += 1
+        self._total_waits_s[index] += wait_s
+        self._longest_waits_s[index] = max(self._longest_waits_s[index], wait_s)
+
+    def remove_packet(self, packet: Packet, drop_cause: str | None = None) -> None:
+        if packet.is_waiting:
+            self._count_waiting(packet, -len(packet.payload))
+        self.memory_bytes -= _get_packet_bytes(packet)
+        if packet.key is not None and self.find_packet(packet.destination, packet.key) is packet:
+            del self._keyed_packets[packet.destination, packet.key]
+        if drop_cause:
+            self.drops[drop_cause] += 1
+
+    def find_packet(self, destination: int, key: Hashable) -> Packet | None:
+        return self._keyed_packets.get((destination, key))
+
+    def get_blocked_classes(self, neighbour: int) -> int:
+        """Return the mask of classes in which `neighbour` must start no packet for relaying."""
+        is_full = self.memory_bytes > self._memory_limit_bytes * _BACKPRESSURE_SHARE
+        mask = _ALL_BULK_CLASSES if is_full else 0
+        for index, byte_count in enumerate(self._relayed_bytes.get(neighbour, ())):
+            if byte_count > RELAY_QUOTA_BYTES:
+                mask |= 1 << index
+        return mask & ~(1 << TrafficClass.CONTROL)
+
+    def get_queue_status(self) -> dict[str, Any]:
+        """Return the depth and the waiting times of each traffic class that has been used."""
+        status = {}
+        for index in TrafficClass:
+            relayed_bytes = sum(counts[index] for counts in self._relayed_bytes.values())
+            if self._sent_counts[index] or self.local_bytes[index] or relayed_bytes:
+                status[index.name.lower()] = {
+                    "local_bytes": self.local_bytes[index],
+                    "relayed_bytes": relayed_bytes,
+                    "sent_count": self._sent_counts[index],
+                    "total_wait_s": round(self._total_waits_s[index], 3),
+                    "longest_wait_s": round(self._longest_waits_s[index], 3),
+                }
+        return status
+
+    def _count_waiting(self, packet: Packet, byte_count: int) -> None:
+        if packet.upstream == NO_NODE:
+            self.local_bytes[packet.traffic_class] += byte_count
+            return
+        counts = self._relayed_bytes.setdefault(packet.upstream, [0] * CLASS_COUNT)
+        counts[packet.traffic_class] += byte_count
+        if not any(counts):
+            del self._relayed_bytes[packet.upstream]
+
+
+def _get_packet_bytes(packet: Packet) -> int:
+    key_bytes = 0 if packet.key is None else _KEY_OVERHEAD_BYTES
+    return _PACKET_OVERHEAD_BYTES + key_bytes + len(packet.payload)

@@ -1,0 +1,141 @@
+"""The layout and authentication of radio frames.
+
+    frame   = prefix (hello | counter [ack] [sequence body]) tag
+    prefix  = 16 bits: has_ack, has_data, 14-bit sender id; neither flag marks a hello
+    hello   = version, 32-bit nonce, 32-bit echoed nonce (0 in a request)
+    counter = low 8 bits of the sender's transmission count in this session
+    ack     = echoed counter, poll bit and 7-bit base, blocked classes,
+              5-bit rate code and 3-bit bitmap length, bitmap
+    sequence = poll bit and 7-bit sequence number of `body`
+
+The tag also covers values that are not transmitted: both node ids, both session nonces and the
+full counter. A frame is therefore valid for one recipient, one session and one counter value.
+"""
+
+import hashlib
+import hmac
+import struct
+from typing import Final, NamedTuple
+
+FORMAT_VERSION: Final = 1
+MAX_NODE_COUNT: Final = 1 << 14
+TAG_BYTES: Final = 4
+DATA_OVERHEAD_BYTES: Final = 4 + TAG_BYTES
+"""Bytes of a data frame outside its body and its optional acknowledgement."""
+MIN_FRAME_BYTES: Final = 32
+MAX_FRAME_BYTES: Final = 1024
+"""Radios with longer frames are used up to this length."""
+SEQUENCE_MASK: Final = 0x7F
+HELLO_SALT: Final = b""
+
+_HAS_ACK: Final = 0x80
+_HAS_DATA: Final = 0x40
+_POLL: Final = 0x80
+_HELLO: Final = struct.Struct(">HBII")
+_TAG_CONTEXT: Final = struct.Struct(">HHI")
+
+
+class MalformedFrameError(ValueError):
+    """Bytes from the radio do not follow the wire format."""
+
+
+class Ack(NamedTuple):
+    """The receive state of one end of a link."""
+
+    echo: int
+    """The highest transmission counter received."""
+    base: int
+    """The lowest sequence number not received."""
+    bitmap: int
+    """Bit i is set if sequence number `base + 1 + i` was received."""
+    blocked_classes: int
+    """Bit mask of the traffic classes in which the peer must start no packet for relaying."""
+    rate_code: int
+
+
+class Frame(NamedTuple):
+    """The content of a session frame. `body` is empty if it carries no data."""
+
+    ack: Ack | None
+    sequence: int
+    body: bytes
+    is_poll: bool
+    """The sender requests an immediate acknowledgement."""
+
+
+def compute_tag(
+    key: bytes, salt: bytes, sender: int, recipient: int, counter: int, content: bytes
+) -> bytes:
+    context = _TAG_CONTEXT.pack(sender, recipient, counter & 0xFFFFFFFF)
+    return hashlib.blake2s(
+        content, digest_size=TAG_BYTES, key=key, salt=salt, person=context
+    ).digest()
+
+
+def verify_tag(
+    key: bytes, salt: bytes, sender: int, recipient: int, counter: int, frame: bytes
+) -> bool:
+    expected = compute_tag(key, salt, sender, recipient, counter, frame[:-TAG_BYTES])
+    return hmac.compare_digest(expected, frame[-TAG_BYTES:])
+
+
+def decode_prefix(frame: bytes) -> tuple[int, bool]:
+    """Return the claimed sender of `frame` and whether it is a hello."""
+    if not DATA_OVERHEAD_BYTES < len(frame) <= MAX_FRAME_BYTES:
+        raise MalformedFrameError(f"frame length {len(frame)} is out of range")
+    return (frame[0] & 0x3F) << 8 | frame[1], frame[0] < _HAS_DATA
+
+
+def encode_hello(sender: int, nonce: int, echo: int) -> bytes:
+    """Return a hello without its tag."""
+    return _HELLO.pack(sender, FORMAT_VERSION, nonce, echo)
+
+
+def decode_hello(frame: bytes) -> tuple[int, int]:
+    """Return the nonce and the echoed nonce of a tagged hello."""
+    if len(frame) != _HELLO.size + TAG_BYTES:
+        raise MalformedFrameError(f"hello length {len(frame)} is invalid")
+    _, version, nonce, echo = _HELLO.unpack_from(frame)
+    if version != FORMAT_VERSION or nonce == 0:
+        raise MalformedFrameError(f"hello has version {version} and nonce {nonce}")
+    return nonce, echo
+
+
+def get_ack_size(bitmap: int) -> int:
+    return 4 + (bitmap.bit_length() + 7 >> 3)
+
+
+def encode_frame(sender: int, counter: int, frame: Frame) -> bytes:
+    """Return a session frame without its tag."""
+    ack, sequence, body, is_poll = frame
+    poll = _POLL if is_poll else 0
+    flags = (_HAS_ACK if ack else 0) | (_HAS_DATA if body else 0)
+    header = [flags | sender >> 8, sender & 0xFF, counter & 0xFF]
+    if ack:
+        echo, base, bitmap, blocked_classes, rate_code = ack
+        length = bitmap.bit_length() + 7 >> 3
+        header += echo & 0xFF, poll | base & SEQUENCE_MASK, blocked_classes, rate_code << 3 | length
+        header += bitmap.to_bytes(length)
+    if body:
+        header.append(poll | sequence & SEQUENCE_MASK)
+    return bytes(header) + body
+
+
+def decode_frame(frame: bytes) -> Frame:
+    """Parse a tagged session frame. Counters and sequence numbers stay truncated."""
+    end = len(frame) - TAG_BYTES
+    offset, ack, is_poll = 3, None, False
+    if frame[0] & _HAS_ACK:
+        echo, base, blocked_classes, packed = frame[3:7]
+        offset = 7 + (packed & 7)
+        bitmap = int.from_bytes(frame[7:offset])
+        ack = Ack(echo, base & SEQUENCE_MASK, bitmap, blocked_classes, packed >> 3)
+        is_poll = base >= _POLL
+    if not frame[0] & _HAS_DATA:
+        if offset != end:
+            raise MalformedFrameError(f"acknowledgement ends at {offset}, expected {end}")
+        return Frame(ack, 0, b"", is_poll)
+    if offset + 1 >= end:
+        raise MalformedFrameError("data frame has no body")
+    sequence = frame[offset]
+    return Frame(ack, sequence & SEQUENCE_MASK, frame[offset + 1 : end], sequence >= _POLL)

@@ -1,0 +1,152 @@
+"""The packets that wait for one link, and their packing into frame bodies.
+
+Within a traffic class, packets leave by priority and then oldest first. The age includes the
+time spent at earlier hops, so a congested link is shared without regard to hop count. Packets
+for the peer itself are queued apart, since backpressure applies only to those it must relay.
+"""
+
+import bisect
+from dataclasses import dataclass
+from typing import Final
+
+from tilemesh.network.buffers import PacketBuffer
+from tilemesh.network.fragments import MAX_RECORD_HEADER_BYTES, encode_record
+from tilemesh.network.packets import Packet, encode_packet
+
+_RELAY_LANE: Final = 8
+"""Added to a traffic class for the lane of packets that the peer must relay."""
+_MIN_SPACE_BYTES: Final = MAX_RECORD_HEADER_BYTES + 3
+
+
+@dataclass(slots=True, eq=False)
+class Body:
+    """The unit of retransmission: its bytes never change."""
+
+    data: bytes
+    packets: list[Packet]
+    class_bytes: dict[int, int]
+    class_mask: int
+    sequence: int = 0
+    counter: int = 0
+    """The transmission counter of the last frame that carried it."""
+
+
+class SendQueue:
+    __slots__ = (
+        "_buffer",
+        "_lane_mask",
+        "_lanes",
+        "_node_id",
+        "_numbers",
+        "_peer",
+        "_started",
+        "_started_mask",
+        "byte_count",
+    )
+
+    def __init__(self, node_id: int, peer: int, buffer: PacketBuffer) -> None:
+        self._node_id = node_id
+        self._peer = peer
+        self._buffer = buffer
+        self._lanes: dict[int, list[Packet]] = {}
+        self._lane_mask = 0
+        self._started: dict[int, tuple[Packet, bytes, int]] = {}
+        self._started_mask = 0
+        self._numbers = bytearray(_RELAY_LANE)
+        self.byte_count = 0
+
+    def get_classes(self, blocked_classes: int = 0) -> int:
+        """Return the mask of the classes that have a fragment to send."""
+        relayed = self._lane_mask >> _RELAY_LANE & ~blocked_classes
+        return self._started_mask | self._lane_mask & 0xFF | relayed
+
+    def add_packet(self, packet: Packet) -> None:
+        packet.next_hop, packet.is_started = self._peer, False
+        lane = self._get_lane(packet)
+        bisect.insort(self._lanes.setdefault(lane, []), packet, key=_get_rank)
+        self._lane_mask |= 1 << lane
+        self.byte_count += len(packet.payload)
+
+    def remove_packet(self, packet: Packet) -> None:
+        """Remove a packet that has not been started."""
+        lane = self._get_lane(packet)
+        self._lanes[lane].remove(packet)
+        self.byte_count -= len(packet.payload)
+        if not self._lanes[lane]:
+            del self._lanes[lane]
+            self._lane_mask &= ~(1 << lane)
+            if not self._lanes:
+                self._lanes.clear()  # Frees the hash table.
+
+    def drop_expired(self, now: float) -> None:
+        for packet in [p for lane in self._lanes.values() for p in lane if p.is_expired(now)]:
+            self.remove_packet(packet)
+            self._buffer.remove_packet(packet, "expired")
+
+    def pop_all(self) -> list[Packet]:
+        """Empty the queue, restart fragment numbering, and return the packets."""
+        packets = [packet for packet, _, _ in self._started.values()]
+        self._buffer.memory_bytes -= sum(len(data) for _, data, _ in self._started.values())
+        packets += (packet for lane in self._lanes.values() for packet in lane)
+        self._lanes.clear()
+        self._started.clear()
+        self._lane_mask = self._started_mask = self.byte_count = 0
+        self._numbers = bytearray(_RELAY_LANE)
+        return packets
+
+    def build_body(self, now: float, first_class: int, blocked_classes: int, space: int) -> Body:
+        """Fill up to `space` bytes from `first_class`, and then from the others by urgency."""
+        body = Body(b"", [], {}, 0)
+        while space >= _MIN_SPACE_BYTES and (classes := self.get_classes(blocked_classes)):
+            index = first_class if classes >> first_class & 1 else get_lowest_bit(classes)
+            record = self._pop_record(now, index, blocked_classes, space, body)
+            body.data += record
+            body.class_mask |= 1 << index
+            space -= len(record)
+        return body
+
+    def _pop_record(self, now: float, index: int, blocked: int, space: int, body: Body) -> bytes:
+        if self._started_mask >> index & 1:
+            packet, data, offset = self._started.pop(index)
+            self._started_mask &= ~(1 << index)
+            self._buffer.memory_bytes -= len(data)
+            self.byte_count -= len(data) - offset
+        else:
+            packet, offset = self._start_packet(index, blocked), 0
+            data = encode_packet(packet, now, self._node_id, self._peer)
+        record, end = encode_record(index, data, offset, self._numbers[index], space)
+        if offset or end < len(data):
+            self._numbers[index] = self._numbers[index] + 1 & 0xFF
+        if end < len(data):
+            self._started[index] = packet, data, end
+            self._started_mask |= 1 << index
+            self._buffer.memory_bytes += len(data)
+            self.byte_count += len(data) - end
+            packet.reference_count += 1
+        else:
+            self._buffer.mark_sent(now, packet)
+            if not self._started:
+                self._started.clear()  # Frees the hash table.
+        body.packets.append(packet)
+        envelope_bytes = max(0, min(end, len(data) - len(packet.payload)) - offset)
+        body.class_bytes[index] = body.class_bytes.get(index, 0) + end - offset - envelope_bytes
+        return record
+
+    def _start_packet(self, index: int, blocked_classes: int) -> Packet:
+        direct = self._lanes.get(index)
+        relayed = None if blocked_classes >> index & 1 else self._lanes.get(index + _RELAY_LANE)
+        packet = min([lane[0] for lane in (direct, relayed) if lane], key=_get_rank)
+        self.remove_packet(packet)
+        packet.is_started, packet.reference_count = True, 1
+        return packet
+
+    def _get_lane(self, packet: Packet) -> int:
+        return packet.traffic_class + (0 if packet.destination == self._peer else _RELAY_LANE)
+
+
+def get_lowest_bit(mask: int) -> int:
+    return (mask & -mask).bit_length() - 1
+
+
+def _get_rank(packet: Packet) -> tuple[int, float]:
+    return -packet.priority, packet.created_at
