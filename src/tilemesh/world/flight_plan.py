@@ -1,5 +1,138 @@
-"""Flight planning."""
+"""Plans the flights of a whole swarm in any building.
 
-from tilemesh.world.flight import Flight, FlightPlan
+The plan is a pure function of the seed, the building, the swarm, the sensor and the radio's range.
+Every path starts at the entrance and keeps `swarm.radius_m` from the mesh. Node ids are in launch
+order: replicas, then sweeping scouts, then hotspot scouts, each with the longest flight first.
+"""
 
-__all__ = ["Flight", "FlightPlan"]
+import math
+from typing import Final
+
+import numpy as np
+
+from tilemesh.protocol.geometry import Vector
+from tilemesh.protocol.mission import Station
+from tilemesh.scenario.schema import Scenario
+from tilemesh.world.building import Building
+from tilemesh.world.flight import TIME, Flight, FlightPlan, FloatArray
+from tilemesh.world.planning.areas import assign_areas
+from tilemesh.world.planning.free_space import FreeSpace
+from tilemesh.world.planning.hotspots import Hotspot, plan_hotspots
+from tilemesh.world.planning.roadmap import TransitRoutes, measure_path
+from tilemesh.world.planning.stations import place_stations
+from tilemesh.world.planning.viewpoints import select_viewpoints
+from tilemesh.world.raycast import RayCaster
+
+__all__ = ["Flight", "FlightPlan", "plan_flights"]
+
+_YAW_PER_FRAME_RAD: Final = math.radians(50)
+"""Consecutive frames overlap by almost half, and consecutive turns look in different directions."""
+_MAX_YAW_RATE_RAD_S: Final = math.radians(100)
+_RANDOM_STREAM: Final = 0xF117
+
+
+def plan_flights(scenario: Scenario, building: Building) -> FlightPlan:
+    """Return the plan; raises ScenarioError if no drone can fly at the entrance."""
+    swarm = scenario.swarm
+    random = np.random.default_rng([scenario.seed, _RANDOM_STREAM])
+    caster, space = RayCaster(building), FreeSpace(building, swarm.radius_m)
+    routes = TransitRoutes(space)
+    viewpoints = select_viewpoints(space, caster, scenario.sensor, random)
+    layout = place_stations(space, caster, scenario.radio, *_get_replica_limits(scenario))
+    scout_count = swarm.drones - len(layout.landings)
+    hotspot_count = min(swarm.requested_hotspot_count, scout_count)
+    launch_gap_m = swarm.launch_interval_s * swarm.speed_m_s
+    areas = assign_areas(space, routes, viewpoints, scout_count - hotspot_count, launch_gap_m)
+    hotspots = plan_hotspots(space, routes, building.landings, viewpoints, swarm, hotspot_count)
+
+    schedule = _LaunchSchedule(scenario, space, random)
+    paths = [np.vstack([routes.find_path(voxel), position]) for voxel, position in layout.landings]
+    for path in sorted(paths, key=measure_path, reverse=True):
+        schedule.add_replica(path)
+    for area in areas:
+        schedule.add_sweeping_scout(area.floor, area.transit, area.sweep)
+    for hotspot in sorted(hotspots, key=lambda hotspot: -measure_path(hotspot.transit)):
+        for _ in range(hotspot.scout_count):
+            schedule.add_hotspot_scout(hotspot)
+    landings = [_to_vector(hotspot.transit[-1]) for hotspot in hotspots]
+    return FlightPlan(
+        schedule.stations, schedule.flights, space.sample_points, landings, layout.warnings
+    )
+
+
+def _get_replica_limits(scenario: Scenario) -> tuple[int, int]:
+    """Return the minimum and maximum count. Added replicas take at most 2/3 of the sweepers."""
+    swarm = scenario.swarm
+    count = swarm.requested_replica_count
+    sweeper_count = max(swarm.drones - count - swarm.requested_hotspot_count, 0)
+    return count, count + (sweeper_count * 2 // 3 if swarm.replicas is None else 0)
+
+
+def _to_vector(point: FloatArray) -> Vector:
+    return float(point[0]), float(point[1]), float(point[2])
+
+
+class _LaunchSchedule:
+    """Turns paths into flights, which launch in the order in which they are added."""
+
+    def __init__(self, scenario: Scenario, space: FreeSpace, random: np.random.Generator) -> None:
+        self._swarm, self._space, self._random = scenario.swarm, space, random
+        self._yaw_rate_rad_s = min(
+            _YAW_PER_FRAME_RAD * scenario.sensor.rate_hz, _MAX_YAW_RATE_RAD_S
+        )
+        self._turn_s = 2 * math.pi / self._yaw_rate_rad_s
+        self.stations = [Station(_to_vector(space.entrance), 0.0)]
+        self.flights: dict[int, Flight] = {}
+
+    def add_replica(self, path: FloatArray) -> None:
+        keyframes = self._time_launch(path)
+        landing_s = float(keyframes[-1, TIME])
+        self.stations.append(Station(_to_vector(path[-1]), landing_s))
+        self.flights[len(self.flights) + 1] = Flight(
+            keyframes,
+            role="replica",
+            floor=self._get_floor(path[-1]),
+            arrival_s=landing_s,
+            sweep_end_s=landing_s,
+        )
+
+    def add_sweeping_scout(self, floor: int, transit: FloatArray, sweep: FloatArray) -> None:
+        """Add a scout that sweeps, hovers for one turn, and then flies back and forth."""
+        arrival = self._time_launch(transit)
+        outbound = self._time_path(sweep, arrival[-1, TIME])
+        inbound = self._time_path(sweep[::-1], outbound[-1, TIME] + self._turn_s)
+        self._add_scout(floor, arrival, np.vstack([outbound, inbound]), inbound[0, TIME], False)
+
+    def add_hotspot_scout(self, hotspot: Hotspot) -> None:
+        """Add a scout that joins the lap at a random corner, or hovers if there is no lap."""
+        corners = np.roll(hotspot.corners, self._random.integers(len(hotspot.corners)), axis=0)
+        arrival = self._time_launch(np.vstack([hotspot.transit, corners[0]]))
+        lap = self._time_path(np.vstack([corners, corners[0]]), arrival[-1, TIME])
+        lap_end_s = max(lap[-1, TIME], lap[0, TIME] + self._turn_s)
+        self._add_scout(self._get_floor(corners[0]), arrival, lap, lap_end_s, True)
+
+    def _add_scout(
+        self, floor: int, arrival: FloatArray, loop: FloatArray, end_s: float, is_hotspot: bool
+    ) -> None:
+        self.flights[len(self.flights) + 1] = Flight(
+            np.vstack([arrival, loop[1:]]),
+            role="scout",
+            floor=floor,
+            arrival_s=float(arrival[-1, TIME]),
+            sweep_end_s=float(end_s),
+            period_s=float(loop[-1, TIME] - loop[0, TIME]),
+            is_hotspot=is_hotspot,
+            launch_yaw_rad=self._random.uniform(0, 2 * math.pi),
+            yaw_rate_rad_s=self._yaw_rate_rad_s,
+        )
+
+    def _get_floor(self, point: FloatArray) -> int:
+        return int(self._space.get_floors(point[None])[0])
+
+    def _time_launch(self, path: FloatArray) -> FloatArray:
+        return self._time_path(path, len(self.flights) * self._swarm.launch_interval_s)
+
+    def _time_path(self, path: FloatArray, start_s: float) -> FloatArray:
+        """Return the keyframes of flying the polyline `path` at the swarm's speed."""
+        lengths_m = np.linalg.norm(np.diff(path, axis=0, prepend=path[:1]), axis=1)
+        return np.column_stack([start_s + np.cumsum(lengths_m) / self._swarm.speed_m_s, path])

@@ -1,0 +1,1 @@
+"""The stages of the flight planner, which `world.flight_plan` ties together."""

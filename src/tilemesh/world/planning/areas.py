@@ -1,0 +1,119 @@
+"""Divides the viewpoints among the sweeping scouts, so that all finish at about the same time.
+
+One tour visits all viewpoints, floor by floor from the farthest floor. Each area is a section of
+that tour, whose length makes up for its scout's launch time and transit. An area lies on one
+floor unless there are fewer scouts than floors.
+"""
+
+import itertools
+from typing import Final, NamedTuple
+
+import numpy as np
+
+from tilemesh.world.flight import FloatArray
+from tilemesh.world.planning.free_space import FreeSpace
+from tilemesh.world.planning.roadmap import Roadmap, TransitRoutes, measure_path
+from tilemesh.world.planning.tours import find_tour
+from tilemesh.world.planning.voxel_search import IndexArray
+
+_LENGTH_TOLERANCE_M: Final = 0.1
+
+
+class Area(NamedTuple):
+    floor: int
+    transit: FloatArray
+    """The polyline from the entrance to the first viewpoint."""
+    sweep: FloatArray
+    """The polyline through all viewpoints."""
+
+
+class _Tour:
+    """The tour of all viewpoints. A section is a range of indices into it."""
+
+    def __init__(self, space: FreeSpace, routes: TransitRoutes, viewpoints: IndexArray) -> None:
+        roadmap = Roadmap(space, viewpoints)
+        floors, transits_m = space.get_floors(roadmap.points), routes.estimate_lengths(viewpoints)
+        floor_sites = [np.flatnonzero(floors == floor) for floor in np.unique(floors)]
+        floor_sites.sort(key=lambda sites: -transits_m[sites].mean())
+        order = np.concatenate([_order_sites(roadmap, sites, transits_m) for sites in floor_sites])
+        self._routes = routes
+        self._voxels, self._points = viewpoints[order], roadmap.points[order]
+        self.floors: list[int] = floors[order].tolist()
+        self._transits_m: list[float] = transits_m[order].tolist()
+        self._legs = [roadmap.find_path(*leg) for leg in itertools.pairwise(order.tolist())]
+        self._distances_m = [0.0, *itertools.accumulate(map(measure_path, self._legs))]
+
+    def measure_sweep(self, section: range) -> float:
+        return self._distances_m[section[-1]] - self._distances_m[section[0]]
+
+    def measure_flight(self, section: range) -> float:
+        """Return the length of the transit to the nearer end of `section` and of its sweep."""
+        transit_m = min(self._transits_m[section[0]], self._transits_m[section[-1]])
+        return transit_m + self.measure_sweep(section)
+
+    def cut_sections(self, limit_m: float, launch_gap_m: float, by_floor: bool) -> list[range]:
+        """Cut greedily, so that the flight of section i is within `limit_m - i * launch_gap_m`."""
+        sections, start = [], 0
+        for index in range(1, len(self.floors)):
+            if (by_floor and self.floors[index] != self.floors[start]) or (
+                self.measure_flight(range(start, index + 1)) > limit_m
+            ):
+                sections.append(range(start, index))
+                start, limit_m = index, limit_m - launch_gap_m
+        return [*sections, range(start, len(self.floors))]
+
+    def create_area(self, section: range) -> Area:
+        first, last = section[0], section[-1]
+        sweep = np.vstack([self._points[first], *(leg[1:] for leg in self._legs[first:last])])
+        if self._transits_m[last] < self._transits_m[first]:
+            first, sweep = last, sweep[::-1]
+        floor = self.floors[section[len(section) // 2]]
+        return Area(floor, self._routes.find_path(int(self._voxels[first])), sweep)
+
+
+def assign_areas(
+    space: FreeSpace,
+    routes: TransitRoutes,
+    viewpoints: IndexArray,
+    scout_count: int,
+    launch_gap_m: float,
+) -> list[Area]:
+    """Return one area per scout in launch order, the longest flight first.
+
+    `launch_gap_m` is the distance flown between two launches. Scouts share areas only if there
+    are more scouts than viewpoints.
+    """
+    if not scout_count:
+        return []
+    tour = _Tour(space, routes, viewpoints)
+    sections = _balance_sections(tour, scout_count, launch_gap_m)
+    while len(sections) < min(scout_count, len(viewpoints)):
+        longest = max(sections, key=tour.measure_sweep)
+        sections.remove(longest)
+        sections += [longest[: len(longest) // 2], longest[len(longest) // 2 :]]
+    areas = [tour.create_area(section) for section in sections]
+    areas.sort(key=lambda area: -measure_path(area.transit) - measure_path(area.sweep))
+    return list(itertools.islice(itertools.cycle(areas), scout_count))
+
+
+def _order_sites(roadmap: Roadmap, sites: IndexArray, transits_m: FloatArray) -> IndexArray:
+    """Return the `sites` of one floor in the order of a short tour from the farthest."""
+    sites = sites[np.argsort(-transits_m[sites], kind="stable")]
+    through_entrance_m = transits_m[sites, None] + transits_m[sites]
+    distances_m = roadmap.compute_distances(sites)
+    return sites[find_tour(np.where(np.isfinite(distances_m), distances_m, through_entrance_m))]
+
+
+def _balance_sections(tour: _Tour, scout_count: int, launch_gap_m: float) -> list[range]:
+    """Return at most `scout_count` sections, by bisection on the longest allowed flight."""
+    by_floor = scout_count >= len(set(tour.floors))
+    everything = range(len(tour.floors))
+    low_m = 0.0
+    high_m = 2 * tour.measure_flight(everything) + scout_count * launch_gap_m + 1
+    while high_m - low_m > _LENGTH_TOLERANCE_M:
+        limit_m = (low_m + high_m) / 2
+        if len(tour.cut_sections(limit_m, launch_gap_m, by_floor)) <= scout_count:
+            high_m = limit_m
+        else:
+            low_m = limit_m
+    return tour.cut_sections(high_m, launch_gap_m, by_floor)

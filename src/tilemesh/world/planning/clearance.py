@@ -1,0 +1,127 @@
+"""Exact distances from points to a triangle mesh. Winding and watertightness do not matter."""
+
+import math
+from typing import Final
+
+import numpy as np
+from numba import njit
+from numpy.typing import NDArray
+
+from tilemesh.protocol.geometry import Vector
+from tilemesh.world.flight import FloatArray
+
+CLEARANCE_LEVELS: Final = 255
+"""A voxel's clearance is stored in this many steps up to the truncation distance, rounded down."""
+
+_MAX_ADVANCE_STEPS: Final = 24
+
+
+@njit(cache=True, inline="always")
+def _subtract(first: Vector, second: Vector) -> Vector:
+    return first[0] - second[0], first[1] - second[1], first[2] - second[2]
+
+
+@njit(cache=True, inline="always")
+def _dot(first: Vector, second: Vector) -> float:
+    return first[0] * second[0] + first[1] * second[1] + first[2] * second[2]
+
+
+@njit(cache=True, inline="always")
+def _cross(u: Vector, v: Vector) -> Vector:
+    return u[1] * v[2] - u[2] * v[1], u[2] * v[0] - u[0] * v[2], u[0] * v[1] - u[1] * v[0]
+
+
+@njit(cache=True)
+def _get_corners(triangle: FloatArray) -> tuple[Vector, Vector, Vector]:
+    return (
+        (triangle[0, 0], triangle[0, 1], triangle[0, 2]),
+        (triangle[1, 0], triangle[1, 1], triangle[1, 2]),
+        (triangle[2, 0], triangle[2, 1], triangle[2, 2]),
+    )
+
+
+@njit(cache=True)
+def _measure_edge(point: Vector, start: Vector, end: Vector, normal: Vector) -> float:
+    """Return the squared distance to an edge, or inf if `point` is on the triangle's side of it."""
+    edge, offset = _subtract(end, start), _subtract(point, start)
+    if _dot(_cross(edge, offset), normal) > 0:
+        return math.inf
+    projection = _dot(offset, edge)
+    fraction = min(max(projection / max(_dot(edge, edge), 1e-24), 0.0), 1.0)
+    return max(_dot(offset, offset) - fraction * (2 * projection - fraction * _dot(edge, edge)), 0)
+
+
+@njit(cache=True)
+def _compute_normal(a: Vector, b: Vector, c: Vector) -> Vector:
+    """Return the unit normal, or a zero vector for a degenerate triangle."""
+    x, y, z = _cross(_subtract(b, a), _subtract(c, a))
+    length = math.sqrt(x * x + y * y + z * z)
+    return (x / length, y / length, z / length) if length > 1e-12 else (0.0, 0.0, 0.0)
+
+
+@njit(cache=True)
+def _measure_triangle(point: Vector, a: Vector, b: Vector, c: Vector, normal: Vector) -> float:
+    squared = min(
+        _measure_edge(point, a, b, normal),
+        _measure_edge(point, b, c, normal),
+        _measure_edge(point, c, a, normal),
+    )
+    return abs(_dot(_subtract(point, a), normal)) if squared == math.inf else math.sqrt(squared)
+
+
+@njit(cache=True)
+def rasterize_clearance(triangles: FloatArray, truncation: float, grid: NDArray[np.uint8]) -> None:
+    """Lower each voxel of `grid` to its distance from `triangles`.
+
+    Lengths are in voxels, and the centre of voxel (x, y, z) is the point (x, y, z).
+    """
+    scale = CLEARANCE_LEVELS / truncation
+    low, high = np.empty(3, np.int64), np.empty(3, np.int64)
+    for triangle in triangles:
+        a, b, c = _get_corners(triangle)
+        normal = _compute_normal(a, b, c)
+        for axis in range(3):
+            low[axis] = max(math.ceil(min(a[axis], b[axis], c[axis]) - truncation), 0)
+            limit = math.floor(max(a[axis], b[axis], c[axis]) + truncation) + 1
+            high[axis] = min(limit, grid.shape[axis])
+        for x in range(low[0], high[0]):
+            for y in range(low[1], high[1]):
+                for z in range(low[2], high[2]):
+                    point = (float(x), float(y), float(z))
+                    # The distance to the plane is a cheap lower bound.
+                    if abs(_dot(_subtract(point, a), normal)) * scale < grid[x, y, z]:
+                        level = _measure_triangle(point, a, b, c, normal) * scale
+                        if level < grid[x, y, z]:
+                            grid[x, y, z] = int(level)
+
+
+@njit(cache=True)
+def measure_clearance(triangles: FloatArray, position: FloatArray) -> float:
+    """Return the distance from `position` to the nearest of `triangles`."""
+    point = (position[0], position[1], position[2])
+    nearest = math.inf
+    for triangle in triangles:
+        a, b, c = _get_corners(triangle)
+        box_distance = 0.0
+        for axis in range(3):
+            below = min(a[axis], b[axis], c[axis]) - point[axis]
+            box_distance = max(box_distance, below, point[axis] - max(a[axis], b[axis], c[axis]))
+        if box_distance < nearest:
+            nearest = min(nearest, _measure_triangle(point, a, b, c, _compute_normal(a, b, c)))
+    return nearest
+
+
+def advance_sphere(
+    triangles: FloatArray, start: FloatArray, end: FloatArray, radius_m: float
+) -> FloatArray:
+    """Move a sphere from `start` towards `end`; return `end`, or where it is about to collide."""
+    position = start
+    for _ in range(_MAX_ADVANCE_STEPS):
+        step_m = measure_clearance(triangles, position) - radius_m
+        remaining_m = math.dist(position, end)
+        if step_m >= remaining_m:
+            return end
+        if step_m < 0.005:
+            break
+        position = position + (end - position) * ((step_m - 0.002) / remaining_m)
+    return position
