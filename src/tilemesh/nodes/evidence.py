@@ -37,6 +37,7 @@ class Delta:
     submit: Submit
     samples: TileSamples
     origin: PendingTile
+    base_digest: int
 
     @property
     def nbytes(self) -> int:
@@ -127,7 +128,7 @@ class Evidence:
             context.model.model_hash,
             fitted.payload,
         )
-        delta = Delta(submit, samples, origin)
+        delta = Delta(submit, samples, origin, base.digest)
         self._count_delta(delta, 1)
         return delta
 
@@ -152,6 +153,8 @@ class Evidence:
             submit.tile,
             delta=str(submit.delta_id),
             base_version=submit.base_version,
+            base_quality=int(submit.base_quality),
+            base_digest=f"{delta.base_digest:08x}",
             sample_count=submit.sample_count,
             replaces=[str(delta_id) for delta_id in delta.origin.replaces],
             first_seen_s=round(delta.origin.first_seen_s, 2),

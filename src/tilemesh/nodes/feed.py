@@ -208,7 +208,7 @@ class Feed:
                 self._update_pending(now, subscription, tile)
 
     def _send_best_view(self, now: float, subscription: _Subscription) -> bool:
-        """Do one unit of work, so that the radio is served in between. Return whether any was due."""
+        """Send at most one view, so that the radio is served in between; return whether one was."""
         in_flight = subscription.in_flight
         refinement_count = sum(sent.urgency == _Urgency.REFINEMENT for sent in in_flight.values())
         has_room = len(in_flight) - refinement_count < _GEOMETRY_WINDOW

@@ -1,4 +1,4 @@
-"""The tablet's subscription to one shard: confirm a log index, subscribe, acknowledge, fail over."""
+"""The tablet's subscription to one shard: confirm an index, subscribe, acknowledge, fail over."""
 
 import math
 from typing import Final
@@ -65,7 +65,7 @@ class ShardSubscription:
         self._directory.note_index(self._shard, index)
 
     def accepts_index(self, index: int) -> bool:
-        """Return whether state at log `index` is no older than anything an earlier boot has read."""
+        """Return whether state at log `index` is as new as any that an earlier boot has read."""
         return self._route.min_index is not None and index >= self._route.min_index
 
     def note_view(self, now: float, tile: int, is_decoded: bool) -> None:
