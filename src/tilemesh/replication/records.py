@@ -1,0 +1,76 @@
+"""Checksummed records in SQLite. SQLite itself does not detect a changed value."""
+
+import sqlite3
+import zlib
+from collections.abc import Iterator
+from typing import Final, Generic, TypeVar
+
+import msgspec
+
+_CHECKSUM_BYTES: Final = 4
+
+Value = TypeVar("Value")
+Item = int | bytes
+
+
+class CorruptRecordError(sqlite3.DatabaseError):
+    """A record fails its checksum, or one that must exist is missing."""
+
+
+class RecordTable(Generic[Value]):
+    """Maps (owner, item) to a value. The checksum covers the table name and the key as well."""
+
+    def __init__(self, name: str, owner: str, item: str, value_type: type[Value]) -> None:
+        self._name = name
+        self._decoder = msgspec.msgpack.Decoder(value_type)
+        self.schema = (
+            f"CREATE TABLE {name} ({owner} INTEGER, {item}, record BLOB,"
+            f" PRIMARY KEY ({owner}, {item}))"
+        )
+        key = f"{owner} = ? AND {item}"
+        self._insert = f"INSERT OR REPLACE INTO {name} VALUES (?, ?, ?)"
+        self._select = f"SELECT CAST(record AS BLOB) FROM {name} WHERE {key} = ?"
+        self._scan = (
+            f"SELECT {item}, CAST(record AS BLOB) FROM {name} WHERE {key} >= ? ORDER BY {item}"
+        )
+        self._select_owners = f"SELECT DISTINCT {owner} FROM {name} ORDER BY {owner}"
+        self._delete_from = f"DELETE FROM {name} WHERE {key} >= ?"
+        self._delete = f"DELETE FROM {name} WHERE {key} = ?"
+
+    def write(self, database: sqlite3.Connection, owner: int, item: Item, value: Value) -> int:
+        """Store `value` and return the size of its encoding."""
+        data = msgspec.msgpack.encode(value)
+        database.execute(self._insert, (owner, item, self._checksum(owner, item, data) + data))
+        return len(data)
+
+    def read(self, database: sqlite3.Connection, owner: int, item: Item) -> Value | None:
+        row = database.execute(self._select, (owner, item)).fetchone()
+        return None if row is None else self._decode(owner, item, row[0])
+
+    def scan(
+        self, database: sqlite3.Connection, owner: int, first_item: int = 0
+    ) -> Iterator[tuple[Item, Value]]:
+        for item, record in database.execute(self._scan, (owner, first_item)):
+            yield item, self._decode(owner, item, record)
+
+    def list_owners(self, database: sqlite3.Connection) -> list[int]:
+        rows = database.execute(self._select_owners)
+        return [owner for (owner,) in rows if isinstance(owner, int)]
+
+    def delete(self, database: sqlite3.Connection, owner: int, item: Item) -> None:
+        database.execute(self._delete, (owner, item))
+
+    def delete_from(self, database: sqlite3.Connection, owner: int, first_item: int = 0) -> None:
+        """Delete the items from `first_item` on. SQLite orders blobs after all integers."""
+        database.execute(self._delete_from, (owner, first_item))
+
+    def _checksum(self, owner: int, item: Item, data: bytes) -> bytes:
+        key = f"{self._name} {owner} {item!r}".encode()
+        return zlib.crc32(data, zlib.crc32(key)).to_bytes(_CHECKSUM_BYTES)
+
+    def _decode(self, owner: int, item: Item, record: bytes | None) -> Value:
+        record = record or b""
+        data = record[_CHECKSUM_BYTES:]
+        if record[:_CHECKSUM_BYTES] != self._checksum(owner, item, data):
+            raise CorruptRecordError(f"record ({owner}, {item!r}) of {self._name} is corrupt")
+        return self._decoder.decode(data)

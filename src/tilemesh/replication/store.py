@@ -1,0 +1,124 @@
+"""The format of a replica's database, and readers for replay and audit.
+
+A shard's applied index, tiles and outcomes change in one transaction. Its log is kept for the
+whole mission. The readers raise `CorruptRecordError` for a record that fails its checksum.
+"""
+
+import sqlite3
+import zlib
+from collections.abc import Iterator
+from typing import Final, NamedTuple
+
+import msgspec
+
+from tilemesh.protocol.hardware import Disk
+from tilemesh.protocol.messages import Status, Submit
+from tilemesh.protocol.mission import MissionPlan
+from tilemesh.replication.placement import plan_shards
+from tilemesh.replication.records import CorruptRecordError, RecordTable
+from tilemesh.replication.wire import Entry, MembershipChange
+
+FORMAT_VERSION: Final = 1
+COMPRESSION_WINDOW_BITS: Final = -12
+"""Raw deflate with a 4 kB window."""
+
+
+class ShardRecord(msgspec.Struct, array_like=True):
+    term: int = 0
+    has_lost_state: bool = False
+    """The replica started this shard from nothing or dropped log entries, and has not caught up."""
+    applied_index: int = 0
+    outcome_count: int = 0
+    version_count: int = 0
+    """The sum of the versions of the shard's tiles."""
+
+
+class OutcomeRecord(msgspec.Struct, frozen=True, array_like=True):
+    status: Status
+    version: int
+    index: int
+    """The log index of the delta; 0 if it was refused without a log entry."""
+
+
+class StoredTile(NamedTuple):
+    tile: int
+    version: int
+    data: bytes
+    """Input for `TileState.from_bytes`."""
+
+
+class LoggedDelta(NamedTuple):
+    log_index: int
+    term: int
+    submit: Submit
+
+
+SHARDS: Final = RecordTable("shards", "shard", "slot", ShardRecord)
+LOG: Final = RecordTable("log", "shard", "log_index", Entry)
+OUTCOMES: Final = RecordTable("outcomes", "shard", "delta_id", OutcomeRecord)
+TILES: Final = RecordTable("tiles", "tile", "version", bytes)
+"""Compressed states: the latest version whole, each older one XORed with its successor."""
+OVERRIDES: Final = RecordTable("overrides", "shard", "slot", MembershipChange)
+"""Written by `tilemesh recover`."""
+
+
+def initialize_disk(disk: Disk, node_id: int, plan: MissionPlan) -> None:
+    """Create the replica's shards before launch. An empty disk never means a new shard."""
+    create_tables(disk.database)
+    for shard, members in enumerate(plan_shards(plan).members):
+        if node_id in members:
+            SHARDS.write(disk.database, shard, 0, ShardRecord())
+    disk.sync()
+
+
+def create_tables(database: sqlite3.Connection) -> None:
+    for table in (SHARDS, LOG, OUTCOMES, TILES, OVERRIDES):
+        database.execute(table.schema)
+    database.execute(f"PRAGMA user_version = {FORMAT_VERSION}")
+
+
+def is_initialized(database: sqlite3.Connection) -> bool:
+    """Return False for an empty database; raise ValueError for a format from a later release."""
+    (version,) = database.execute("PRAGMA user_version").fetchone()
+    if version > FORMAT_VERSION:
+        raise ValueError(
+            f"replica database has format version {version}; "
+            f"this release reads up to {FORMAT_VERSION}"
+        )
+    return bool(version > 0)
+
+
+def list_shards(database: sqlite3.Connection) -> list[int]:
+    """Return the shards that the replica holds or once held; none for an empty database."""
+    return SHARDS.list_owners(database) if is_initialized(database) else []
+
+
+def read_shard_record(database: sqlite3.Connection, shard: int) -> ShardRecord:
+    record = SHARDS.read(database, shard, 0)
+    if record is None:
+        raise CorruptRecordError(f"the record of shard {shard} is missing")
+    return record
+
+
+def read_entries(
+    database: sqlite3.Connection, shard: int, first_index: int = 1
+) -> Iterator[tuple[int, Entry]]:
+    """Yield (index, entry) without gaps. Entries past `applied_index` may be uncommitted."""
+    for index, (item, entry) in enumerate(LOG.scan(database, shard, first_index), first_index):
+        if item != index:
+            raise CorruptRecordError(f"entry {index} of shard {shard} is missing")
+        yield index, entry
+
+
+def read_log(database: sqlite3.Connection, shard: int) -> Iterator[LoggedDelta]:
+    """Yield the deltas in the log, including refused and not yet applied ones."""
+    for index, entry in read_entries(database, shard):
+        if isinstance(entry.command, Submit):
+            yield LoggedDelta(index, entry.term, entry.command)
+
+
+def read_tiles(database: sqlite3.Connection) -> Iterator[StoredTile]:
+    """Yield the latest state of every tile that has one."""
+    for tile in TILES.list_owners(database) if is_initialized(database) else []:
+        *_, (version, data) = TILES.scan(database, tile)
+        yield StoredTile(tile, int(version), zlib.decompress(data, COMPRESSION_WINDOW_BITS))
