@@ -8,6 +8,11 @@
               5-bit rate code and 3-bit bitmap length, bitmap
     sequence = poll bit and 7-bit sequence number of `body`
 
+A bundle sends frames to several recipients in one transmission:
+
+    bundle = hello prefix, 0x80 | entry count, entry+, shared body
+    entry  = prefix with the recipient's id, length, the frame without its prefix and shared body
+
 The tag also covers values that are not transmitted: both node ids, both session nonces and the
 full counter. A frame is therefore valid for one recipient, one session and one counter value.
 """
@@ -15,6 +20,7 @@ full counter. A frame is therefore valid for one recipient, one session and one 
 import hashlib
 import hmac
 import struct
+from collections.abc import Sequence
 from typing import Final, NamedTuple
 
 FORMAT_VERSION: Final = 1
@@ -27,10 +33,13 @@ MAX_FRAME_BYTES: Final = 1024
 """Radios with longer frames are used up to this length."""
 SEQUENCE_MASK: Final = 0x7F
 HELLO_SALT: Final = b""
+BUNDLE_HEADER_BYTES: Final = 3
+MAX_BUNDLE_ENTRY_BYTES: Final = 19
 
 _HAS_ACK: Final = 0x80
 _HAS_DATA: Final = 0x40
 _POLL: Final = 0x80
+_BUNDLE: Final = 0x80
 _HELLO: Final = struct.Struct(">HBII")
 _TAG_CONTEXT: Final = struct.Struct(">HHI")
 
@@ -84,6 +93,32 @@ def decode_prefix(frame: bytes) -> tuple[int, bool]:
     if not DATA_OVERHEAD_BYTES < len(frame) <= MAX_FRAME_BYTES:
         raise MalformedFrameError(f"frame length {len(frame)} is out of range")
     return (frame[0] & 0x3F) << 8 | frame[1], frame[0] < _HAS_DATA
+
+
+def encode_bundle(sender: int, entries: Sequence[tuple[int, bytes]], body: bytes = b"") -> bytes:
+    """Join the (recipient, tagged frame) pairs `entries`, whose frames all carry `body`."""
+    parts = [sender.to_bytes(2), bytes((_BUNDLE | len(entries),))]
+    for recipient, frame in entries:
+        rest = frame[2 : len(frame) - TAG_BYTES - len(body)] + frame[-TAG_BYTES:]
+        parts += bytes((frame[0] & 0xC0 | recipient >> 8, recipient & 0xFF, len(rest))), rest
+    return b"".join(parts) + body
+
+
+def extract_frame(data: bytes, recipient: int) -> bytes:
+    """Return the frame for `recipient` if `data` is a bundle, and otherwise `data`."""
+    if len(data) < BUNDLE_HEADER_BYTES or data[0] >= _HAS_DATA or data[2] < _BUNDLE:
+        return data
+    offset, prefix, rest = BUNDLE_HEADER_BYTES, b"", b""
+    for _ in range(data[2] - _BUNDLE):
+        if offset + 3 > len(data):
+            raise MalformedFrameError(f"bundle ends inside the entry at offset {offset}")
+        flags, low_byte, length = data[offset : offset + 3]
+        offset += 3 + length
+        if (flags & 0x3F) << 8 | low_byte == recipient:
+            prefix, rest = bytes((flags & 0xC0 | data[0], data[1])), data[offset - length : offset]
+    if not prefix:
+        raise MalformedFrameError(f"bundle has no entry for node {recipient}")
+    return prefix + rest[:-TAG_BYTES] + data[offset:] + rest[-TAG_BYTES:]
 
 
 def encode_hello(sender: int, nonce: int, echo: int) -> bytes:

@@ -26,15 +26,18 @@ LINK_TIMEOUT_S: Final = 3.0
 OPEN_TIMEOUT_S: Final = 2.0
 ACK_INTERVAL_FRAMES: Final = 8
 
-_MIN_ATTEMPT_COUNT: Final = 20
-"""Unanswered frames without which `LINK_TIMEOUT_S` is doubled."""
-_HELLO_INTERVAL_S: Final = 0.08
+_MIN_ATTEMPT_COUNT: Final = 32
+"""Unanswered frames without which `LINK_TIMEOUT_S` is quadrupled."""
+_RETRY_INTERVAL_S: Final = 0.07
 _PROBE_INTERVAL_S: Final = 0.25
 """Least time between hellos on a link that is down."""
 _MAX_IN_FLIGHT: Final = 24
 _URGENT_RESERVE: Final = 6
 """Window slots that bulk classes leave free."""
 _BURST_FRAMES: Final = 2
+_INITIAL_SCOUT_SHARE: Final = 0.04
+"""A scout's rate before its first acknowledgement, and again after `_RATE_EXPIRY_S`."""
+_RATE_EXPIRY_S: Final = 2.0
 _POLL_INTERVAL_S: Final = 0.2
 _SMALL_BODY_BYTES: Final = 100
 """On a timeout, a body up to this size is sent again at once instead of a probe."""
@@ -122,13 +125,15 @@ class Link:
         self._acked_counter = self._echo = self._poll_counter = self._attempt_count = 0
         self.wakeup_at = self._retry_at = self._waiting_since = self._blocked_since = math.inf
         self._paced_until = self._polled_at = -math.inf
-        self.rate_share = 1.0
+        self.rate_share = _INITIAL_SCOUT_SHARE if self._is_scout() else 1.0
 
     @property
     def loss_rate(self) -> float:
         return self._send_window.loss_rate
 
     def add_packet(self, now: float, packet: Packet) -> None:
+        if now - self.last_heard_at > _RATE_EXPIRY_S and self._is_scout():
+            self.rate_share = min(self.rate_share, _INITIAL_SCOUT_SHARE)
         self.queue.add_packet(packet)
         self.open(now)
 
@@ -247,15 +252,15 @@ class Link:
         self.close()
 
     def _refresh_opening(self, now: float) -> None:
-        if now - self._waiting_since >= OPEN_TIMEOUT_S:
+        if now - self._waiting_since >= OPEN_TIMEOUT_S * (2 if self._is_scout() else 1):
             self._fail()
         elif now >= self._retry_at:
             self._session.request_session()
-            self._retry_at = now + _HELLO_INTERVAL_S
+            self._retry_at = now + self._get_hello_interval(now)
         self.wakeup_at = self._retry_at
 
     def _refresh_established(self, now: float) -> None:
-        timeout_factor = 1 if self._attempt_count >= _MIN_ATTEMPT_COUNT else 2
+        timeout_factor = 1 if self._attempt_count >= _MIN_ATTEMPT_COUNT else 4
         if now - self._waiting_since >= LINK_TIMEOUT_S * timeout_factor:
             self._fail()
             return
@@ -286,6 +291,9 @@ class Link:
             self.blocked_classes, self._blocked_since = 0, math.inf
         return wakeup_at
 
+    def _is_scout(self) -> bool:
+        return self._context.node_id >= self._context.station_count
+
     def _is_trunk(self) -> bool:
         """Return whether both ends are stations."""
         return max(self.peer, self._context.node_id) < self._context.station_count
@@ -293,7 +301,7 @@ class Link:
     def _get_ready_classes(self) -> int:
         """Return the classes that backpressure and the window permit, regardless of pacing."""
         window = self._send_window
-        if len(window.in_flight) >= _MAX_IN_FLIGHT:
+        if len(window.in_flight) >= min(_MAX_IN_FLIGHT, 2.5 + 60 * self.rate_share):
             return 0
         classes = self.queue.get_classes(self.blocked_classes)
         if window.lost:
@@ -353,14 +361,21 @@ class Link:
         self._attempt_count += 1
         timeout_s = min(0.25, 1.5 * self._round_trip_s + 0.02)
         if self._is_probe_due and self._attempt_count > 3:
-            timeout_s = 0.08
+            timeout_s = _RETRY_INTERVAL_S
         if is_poll:
             self._poll_counter, self._polled_at = self._session.sent_counter, now
         else:
             timeout_s += _POLL_INTERVAL_S
-        probe_time_s = 50 / (self.rate_share * self._context.bytes_per_s)
+        probe_time_s = min(0.3, 100 / (self.rate_share * self._context.bytes_per_s))
         self._retry_at = now + max(timeout_s, probe_time_s)
+        if not self._is_trunk():  # A lost body could not be sent again any earlier.
+            self._retry_at = max(self._retry_at, self._paced_until)
         self._is_probe_due = False
+
+    def _get_hello_interval(self, now: float) -> float:
+        """Return the time between unanswered hellos. Scouts back off, since there are many."""
+        backoff_s = 0.3 * self.get_silence_s(now) if self._is_scout() else 0.0
+        return min(_RETRY_INTERVAL_S + backoff_s, _PROBE_INTERVAL_S)
 
     def _create_ack(self) -> Ack:
         context, window = self._context, self._receive_window

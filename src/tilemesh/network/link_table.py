@@ -15,7 +15,7 @@ from tilemesh.network.buffers import PacketBuffer
 from tilemesh.network.frames import MalformedFrameError
 from tilemesh.network.link import Link, LinkContext
 from tilemesh.network.pacing import RateController
-from tilemesh.network.packets import CLASS_COUNT, Packet, decode_packet
+from tilemesh.network.packets import CLASS_COUNT, URGENT_CLASSES, Packet, decode_packet
 from tilemesh.protocol.hardware import TrafficClass, Transmission
 from tilemesh.protocol.mission import FRAME_OVERHEAD_BYTES, MissionPlan
 
@@ -24,6 +24,7 @@ CLASS_WEIGHTS: Final = (64, 32, 12, 6, 6, 1.5, 1.5)
 LINK_LIMITS: Final = {"scout": 8, "replica": 128, "tablet": 1024}
 """Above this count, the least recently used idle link is evicted."""
 
+_MAX_CONTROL_STREAK: Final = 3
 _LINK_BYTES: Final = 1_500
 _CHALLENGE_INTERVAL_S: Final = 0.05
 _CLASSES: Final = tuple(TrafficClass)
@@ -54,6 +55,7 @@ class LinkTable:
         self._plan = plan
         self._link_limit = LINK_LIMITS[role]
         self._challenged_at = -math.inf
+        self._control_streak = 0
         self._virtual_time = 0.0
         self._finish_times = [0.0] * CLASS_COUNT
         self._class_bytes = [0] * CLASS_COUNT
@@ -79,6 +81,7 @@ class LinkTable:
         context = self.context
         context.counters["received_frames"] += 1
         try:
+            frame = frames.extract_frame(frame, context.node_id)
             sender, is_hello = frames.decode_prefix(frame)
             self._check_sender(sender)
             if is_hello:
@@ -99,7 +102,7 @@ class LinkTable:
 
     def pop_transmission(self, now: float) -> Transmission | None:
         active_links = self.context.active_links
-        wakeup_at, classes, control_link = math.inf, 0, None
+        wakeup_at, classes, control_links = math.inf, 0, []
         for link in list(active_links.values()):
             if now >= link.wakeup_at and not link.refresh(now):
                 del active_links[link.peer]
@@ -107,11 +110,14 @@ class LinkTable:
             classes |= link.sendable_classes
             if link.wakeup_at < wakeup_at:
                 wakeup_at = link.wakeup_at
-            if link.is_control_due and (
-                control_link is None or link.last_sent_at < control_link.last_sent_at
-            ):
-                control_link = link
-        if control_link:
+            if link.is_control_due:
+                control_links.append(link)
+        streak_limit = 1 if classes & URGENT_CLASSES else _MAX_CONTROL_STREAK
+        if control_links and not (classes and self._control_streak >= streak_limit):
+            control_links.sort(key=self._get_control_rank)
+            control_link = control_links[0]
+            if len(control_links) > 1 and control_link.peer >= self.context.station_count:
+                return self._transmit_control_bundle(now, control_links)
             return self._transmit(
                 now, control_link, self._get_piggyback_class(control_link, classes)
             )
@@ -160,8 +166,10 @@ class LinkTable:
         context.counters["sent_bytes"] += air_bytes
         if body is None or traffic_class is None:
             context.counters["control_frames"] += 1
+            self._control_streak += 1
             return Transmission((link.peer,), frame)
         context.counters["data_frames"] += 1
+        self._control_streak = 0
         self._virtual_time = max(self._virtual_time, self._finish_times[traffic_class])
         self._finish_times[traffic_class] = (
             self._virtual_time + air_bytes / CLASS_WEIGHTS[traffic_class]
@@ -171,6 +179,18 @@ class LinkTable:
             self._class_bytes[index] += byte_count
             class_bytes.append((_CLASSES[index], byte_count))
         return Transmission((link.peer,), frame, tuple(class_bytes))
+
+    def _transmit_control_bundle(self, now: float, links: list[Link]) -> Transmission:
+        """Answer many scouts at once, since a busy receiver gets few turns to send."""
+        context = self.context
+        count = (context.frame_bytes - frames.BUNDLE_HEADER_BYTES) // frames.MAX_BUNDLE_ENTRY_BYTES
+        entries = [(link.peer, link.pop_frame(now, None)[0]) for link in links[:count]]
+        frame = frames.encode_bundle(context.node_id, entries)
+        context.rate_controller.record_sent(now, len(frame) + FRAME_OVERHEAD_BYTES)
+        context.counters["sent_bytes"] += len(frame) + FRAME_OVERHEAD_BYTES
+        context.counters["control_frames"] += 1
+        self._control_streak += 1
+        return Transmission(tuple(peer for peer, _ in entries), frame)
 
     def _check_sender(self, sender: int) -> None:
         node_id = self.context.node_id
@@ -200,6 +220,9 @@ class LinkTable:
         if is_eligible and now - self._challenged_at >= _CHALLENGE_INTERVAL_S:
             self._challenged_at = now
             self.get_link(sender).send_probe(now)
+
+    def _get_control_rank(self, link: Link) -> tuple[bool, float]:
+        return link.peer >= self.context.station_count, link.last_sent_at
 
     def _get_eviction_rank(self, link: Link) -> tuple[bool, bool, float]:
         is_station = link.peer < self.context.station_count

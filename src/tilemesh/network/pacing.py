@@ -19,7 +19,8 @@ _SEND_SHARE: Final = 0.55
 _MIN_RECEIVE_SHARE: Final = 0.3
 _STATION_WEIGHT: Final = 8
 """A station relays for many nodes, so it gets this multiple of a scout's rate."""
-_GAIN: Final = 0.4
+_MAX_GAIN: Final = 0.4
+_GAIN_PER_SHARE: Final = 5.0
 _LOAD_TIME_CONSTANT_S: Final = 3.0
 
 
@@ -79,7 +80,9 @@ class RateController:
         return max(_MIN_RECEIVE_SHARE, _TARGET_LOAD - reserved)
 
     def _adjust_share(self, offered: float, target: float, capacity_bytes: float) -> None:
-        self._share *= (target / max(offered, 0.25 * target)) ** _GAIN
+        # A sender learns its rate about once per frame, so low rates must change slowly.
+        gain = min(_MAX_GAIN, _GAIN_PER_SHARE * self._share * (2 if offered > target else 1))
+        self._share *= (target / max(offered, 0.25 * target)) ** gain
         if offered > target:
             self._share = min(self._share, 1.5 * self._compute_fair_share(target, capacity_bytes))
         self._share = min(1.0, max(RATE_SHARES[-1], self._share))
