@@ -14,7 +14,7 @@ from tilemesh.scenario.schema import Fault, Scenario
 from tilemesh.scenario.text_files import read_text_file
 from tilemesh.scenario.validation import validate_scenario
 
-MAX_SCENARIO_BYTES: Final = 1 << 20
+MAX_SCENARIO_CHARACTERS: Final = 1 << 20
 _PACKAGED_DIRECTORY: Final = Path(__file__).with_name("packaged")
 
 
@@ -31,10 +31,7 @@ def load_scenario(
     working directory. Raises ScenarioError for all bad input.
     """
     path = _find_scenario_file(source)
-    try:
-        document = tomllib.loads(read_text_file(path, MAX_SCENARIO_BYTES))
-    except (tomllib.TOMLDecodeError, RecursionError) as error:
-        raise ScenarioError(f"{path} is not valid TOML: {error}") from error
+    document = _read_document(path)
     _resolve_building_path(document, path.parent)
     for override in overrides:
         _apply_override(document, override)
@@ -65,6 +62,20 @@ def _find_scenario_file(source: str | Path) -> Path:
     return Path(source)
 
 
+def _read_document(path: Path) -> dict[str, Any]:
+    text = read_text_file(path, MAX_SCENARIO_CHARACTERS)
+    try:
+        return tomllib.loads(text)
+    except (ValueError, RecursionError) as error:
+        message = f"{path} is not valid TOML: {error}"
+        if location := re.search(r"at line (\d+)", str(error)):
+            line = text.split("\n")[int(location[1]) - 1]
+            message += f": {line[:120]!r}"
+            if "\\" in line:
+                message += "; write a path with backslashes in single quotes"
+        raise ScenarioError(message) from error
+
+
 def _resolve_building_path(document: dict[str, Any], directory: Path) -> None:
     building = document.get("building")
     if isinstance(building, dict) and isinstance(building.get("path"), str):
@@ -90,16 +101,17 @@ def _apply_override(document: dict[str, Any], override: str) -> None:
         else:
             raise ScenarioError(f"--set {key}: {'.'.join(names[: depth - 1])} has no entry {name}")
         if depth == len(names):
-            container[index] = _parse_value(text)
+            container[index] = _parse_value(text, expects_string=names == ["name"])
         container = container[index]
 
 
-def _parse_value(text: str) -> Any:
+def _parse_value(text: str, expects_string: bool) -> Any:
     """Return `text` as a TOML value, or as a string if it is none."""
     try:
-        return tomllib.loads(f"value = {text}")["value"]
-    except tomllib.TOMLDecodeError:
+        value = tomllib.loads(f"value = {text}")["value"]
+    except (ValueError, RecursionError):
         return text.strip()
+    return text.strip() if expects_string and not isinstance(value, str) else value
 
 
 def _describe_error(message: str) -> str:
@@ -110,8 +122,19 @@ def _describe_error(message: str) -> str:
     if not unknown:
         return f"{key}: {problem.replace('`', '')}{_list_choices(key)}"
     valid_names = _get_section_type(key).__struct_fields__
-    matches = difflib.get_close_matches(unknown[1], valid_names, n=1)
-    hint = f"did you mean {matches[0]}?" if matches else f"valid keys: {', '.join(valid_names)}"
+    matches = [
+        f"{section}.{unknown[1]}"
+        for section, value in msgspec.structs.asdict(Scenario()).items()
+        if unknown[1] in getattr(value, "__struct_fields__", ())
+    ]
+    if unknown[1] in Scenario.__struct_fields__:
+        matches.append(f"{unknown[1]} above the first table")
+    matches = matches or difflib.get_close_matches(unknown[1], valid_names, n=1)
+    hint = (
+        f"did you mean {' or '.join(matches)}?"
+        if matches
+        else f"valid keys: {', '.join(valid_names)}"
+    )
     return f"unknown key {key}{'.' if key else ''}{unknown[1]}; {hint}"
 
 

@@ -2,13 +2,13 @@
 
 from pathlib import Path
 
-import msgspec
-
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.scenario.schema import BuildingSection, Fault, Scenario, SwarmSection
 
-_KEYS_BY_KIND = {
-    "parking": {"floors", "width_m", "depth_m", "floor_height_m", "stairwells", "collapse"},
+# The generator's keys are ignored for other kinds, so that --set can replace the building of a
+# packaged scenario. The keys below are refused, since they indicate a missing or wrong `kind`.
+_KEYS_BY_KIND: dict[str, set[str]] = {
+    "parking": set(),
     "mesh": {"path", "scale", "up_axis", "entrance", "floor_levels_m", "bounds"},
     "recording": {"path", "intrinsics", "depth_scale"},
 }
@@ -23,11 +23,10 @@ def validate_scenario(scenario: Scenario) -> None:
 
 
 def _validate_building(building: BuildingSection) -> None:
-    for field in msgspec.structs.fields(building):
-        applies = field.name == "kind" or field.name in _KEYS_BY_KIND[building.kind]
-        if not applies and getattr(building, field.name) != field.default:
+    for key in sorted(set().union(*_KEYS_BY_KIND.values()) - _KEYS_BY_KIND[building.kind]):
+        if getattr(building, key) != getattr(BuildingSection(), key):
             raise ScenarioError(
-                f'building.{field.name} does not apply to building.kind = "{building.kind}"'
+                f'building.{key} does not apply to building.kind = "{building.kind}"'
             )
     if building.kind == "parking":
         return
@@ -60,12 +59,6 @@ def _validate_swarm(swarm: SwarmSection) -> None:
 
 
 def _validate_fault(fault: Fault, key: str, scenario: Scenario) -> None:
-    end_s = scenario.duration_s + scenario.drain_s
-    if fault.at_s >= end_s:
-        raise ScenarioError(
-            f"{key}.at_s = {fault.at_s:g} is not before duration_s + drain_s = {end_s:g}; "
-            "move the fault, or remove all faults with --set faults=[]"
-        )
     if fault.kind == "loss" and fault.loss is None:
         raise ScenarioError(f'{key}.loss is required for kind = "loss"')
     if fault.kind == "partition" and fault.floors is None:

@@ -15,10 +15,14 @@ from tilemesh.world.flight import Flight, FlightPlan, FloatArray
 class LimitedFlight(Flight):
     def __init__(self, flight: Flight, flight_time_s: float) -> None:
         vars(self).update(vars(flight))
+        self._planned_flight = flight
         self.stop_s = flight.launch_s + flight_time_s if flight.role == "scout" else math.inf
 
     def get_position(self, t: float) -> Vector:
         return super().get_position(min(t, self.stop_s))
+
+    def get_pose(self, t: float) -> tuple[FloatArray, FloatArray]:
+        return self._planned_flight.get_pose(t)
 
 
 class LimitedFlightPlan(FlightPlan):

@@ -26,7 +26,7 @@ from tilemesh.world.parking_layout import (
 from tilemesh.world.parking_mesh import MeshBuilder, Rectangle
 from tilemesh.world.parking_structure import add_floor_structure, add_slab
 
-_STALL_OCCUPANCY: Final = 0.35
+_STALL_OCCUPANCY: Final = 0.5
 _CAR_COLORS: Final = [
     (176, 32, 36),
     (36, 72, 150),

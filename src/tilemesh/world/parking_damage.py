@@ -1,7 +1,7 @@
 """Collapse of the slabs between floors: holes, tilted and fallen panels, and their rubble.
 
-Debris lies only on intact slab and is solid down to it, so it encloses no void. A tilted panel is
-open on three sides. Nothing comes within 1 m above or below a hole, so every hole is passable.
+Debris lies only on intact slab and is solid down to it, so it encloses no void. The void under a
+tilted panel is open at its sides. Nothing comes within 1 m above or below a hole.
 """
 
 import math

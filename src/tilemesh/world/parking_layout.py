@@ -68,8 +68,6 @@ class Layout:
     stairwells: tuple[Stairwell, ...]
     ramp: Rectangle | None
     """Rises along +x. None if there is one floor or no room."""
-    reserved: tuple[Rectangle, ...]
-    """Areas that hold no column, car or damage."""
     columns: tuple[Rectangle, ...]
     panels: tuple[Rectangle, ...]
     """The part of each bay of a slab that can collapse."""
@@ -84,7 +82,9 @@ def plan_layout(section: BuildingSection) -> Layout:
     stairwells = _place_stairwells(section, outline, entrance)
     reserved = [entrance, *(stairwell.reserved_area for stairwell in stairwells)]
     ramp = _place_ramp(section, outline, reserved) if section.floors > 1 else None
+    solids = [entrance, *(stairwell.footprint for stairwell in stairwells)]
     if ramp:
+        solids.append(ramp)
         reserved.append(ramp.expand(_APRON_M, 0))
     x_lines, y_lines = _compute_bay_lines(width_m), _compute_bay_lines(depth_m)
     bays = [
@@ -104,8 +104,7 @@ def plan_layout(section: BuildingSection) -> Layout:
         entrance=entrance,
         stairwells=tuple(stairwells),
         ramp=ramp,
-        reserved=tuple(reserved),
-        columns=tuple(column for column in columns if is_clear(column.expand(1, 1), reserved)),
+        columns=tuple(column for column in columns if is_clear(column.expand(1, 1), solids)),
         panels=tuple(panel for panel in panels if panel),
         stalls=tuple(stall for stall in stalls if is_clear(stall, reserved)),
     )
@@ -159,7 +158,7 @@ def _place_ramp(
     for run_per_rise in (5, 4):
         length_m = snap_to_raster(run_per_rise * section.floor_height_m)
         for y in (floor_to_raster(outline.y1) - WALL_M - _RAMP_WIDTH_M, WALL_M):
-            for x in np.arange(WALL_M + _APRON_M, outline.x1 - length_m - _APRON_M).tolist():
+            for x in np.arange(_APRON_M, outline.x1 - length_m - _APRON_M).tolist():
                 ramp = Rectangle(x, y, x + length_m, y + _RAMP_WIDTH_M)
                 if is_clear(ramp.expand(_APRON_M, 0), reserved):
                     return ramp

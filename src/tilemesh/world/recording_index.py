@@ -5,6 +5,7 @@
 """
 
 import math
+import re
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Final, NamedTuple
@@ -16,7 +17,7 @@ from scipy.spatial.transform import Rotation
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.scenario.text_files import read_text_file
 
-MAX_INDEX_BYTES: Final = 64 << 20
+MAX_INDEX_CHARACTERS: Final = 64 << 20
 MAX_FRAME_COUNT: Final = 20_000
 MAX_TIME_DIFFERENCE_S: Final = 0.02
 """The default of the TUM benchmark's own association tool."""
@@ -60,12 +61,21 @@ def read_recording_index(directory: Path) -> RecordingIndex:
 def _read_lines(path: Path) -> Iterator[tuple[str, str]]:
     """Yield the location and the text of each line that is neither blank nor a comment."""
     line_count = 0
-    for line_number, line in enumerate(read_text_file(path, MAX_INDEX_BYTES).split("\n"), start=1):
+    for line_number, line in enumerate(
+        read_text_file(path, MAX_INDEX_CHARACTERS).split("\n"), start=1
+    ):
         if line.strip() and not line.lstrip().startswith("#"):
             line_count += 1
             yield f"{path}, line {line_number}", line.strip()
     if line_count == 0:
         raise ScenarioError(f"{path} has no entries")
+
+
+def _split_fields(line: str, max_splits: int = 0) -> list[str]:
+    """Split at white space or commas, unless the timestamp has a decimal comma."""
+    return re.split(
+        r"\s+" if re.match(r"\d+,\d+\s", line) else r"\s*,\s*|\s+", line, maxsplit=max_splits
+    )
 
 
 def _parse_number(text: str, location: str) -> float:
@@ -82,7 +92,7 @@ def _read_image_list(path: Path) -> tuple[NDArray[np.float64], list[Path]]:
     """Return ascending timestamps and their image paths."""
     entries: set[tuple[float, Path]] = set()
     for location, line in _read_lines(path):
-        fields = line.split(maxsplit=1)
+        fields = _split_fields(line, max_splits=1)
         if len(fields) != 2:
             raise ScenarioError(f"{location}: expected 'timestamp filename', got {line[:80]!r}")
         timestamp = _parse_number(fields[0], location)
@@ -98,7 +108,7 @@ def _read_poses(path: Path) -> NDArray[np.float64]:
     """Return (pose_count, 8) rows in order of time."""
     rows = []
     for location, line in _read_lines(path):
-        fields = line.replace(",", " ").split()
+        fields = _split_fields(line)
         if len(fields) != 8:
             raise ScenarioError(
                 f"{location}: expected the 8 numbers 'timestamp tx ty tz qx qy qz qw', "

@@ -141,7 +141,11 @@ def build_world(scenario: Scenario) -> World:
         recording = Recording(scenario)
         building = recording.create_building()
         return World(scenario, building, recording.create_flight_plan(), recording)
-    building = load_building(scenario)
+    return plan_world(scenario, load_building(scenario))
+
+
+def plan_world(scenario: Scenario, building: Building) -> World:
+    """Return the world of a generated or loaded building."""
     create_grid(building.bounds, scenario.model.tile_m)  # Refuses an excess before planning.
     from tilemesh.world.flight_plan import plan_flights
 

@@ -1,0 +1,62 @@
+"""`tilemesh inspect`: shows a scenario before anything flies."""
+
+from collections.abc import Iterable
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from tilemesh.scenario.errors import ScenarioError
+from tilemesh.scenario.loader import load_scenario
+
+if TYPE_CHECKING:
+    from tilemesh.world.building import Building
+    from tilemesh.world.flight import FlightPlan
+
+
+def inspect_scenario(
+    source: Annotated[
+        str, typer.Argument(metavar="SCENARIO", help="A TOML file or a packaged name.")
+    ],
+    output_path: Annotated[
+        Path, typer.Option("--output", help="The picture: .png, .svg or .pdf.")
+    ] = Path("inspection.png"),
+    seed: Annotated[int | None, typer.Option(help="Replaces the scenario's seed.")] = None,
+    overrides: Annotated[list[str] | None, typer.Option("--set", metavar="KEY=VALUE")] = None,
+) -> None:
+    """Show a scenario's building, tiles, relays and flight paths, and what looks wrong."""
+    from tilemesh.world import inspection
+    from tilemesh.world.world import build_world, load_building, plan_world
+
+    if output_path.suffix.lower() not in (".png", ".svg", ".pdf"):
+        raise ScenarioError(f"--output {output_path}: expected a .png, .svg or .pdf file")
+    scenario = load_scenario(source, overrides or (), seed)
+    world = build_world(scenario) if scenario.building.kind == "recording" else None
+    building = world.building if world else load_building(scenario)
+    _print_rows(inspection.describe_building(building))
+    try:
+        world = world or plan_world(scenario, building)
+        _print_rows(inspection.describe_mission(world))
+    finally:
+        # A building that cannot be flown is still described, since that shows the cause.
+        _write_picture(building, world.flight_plan if world else None, output_path)
+        warnings = list(inspection.check_building(building))
+        warnings += inspection.check_mission(world) if world else []
+        _print_rows(("Warning", warning) for warning in warnings)
+    if not warnings:
+        typer.echo("No warnings.")
+
+
+def _write_picture(building: "Building", plan: "FlightPlan | None", output_path: Path) -> None:
+    from tilemesh.world.inspection_picture import draw_inspection
+
+    try:
+        draw_inspection(building, plan, output_path)
+    except OSError as error:
+        raise ScenarioError(f"--output {output_path}: {error.strerror}") from error
+    _print_rows([("Picture", str(output_path))])
+
+
+def _print_rows(rows: Iterable[tuple[str, str]]) -> None:
+    for label, text in rows:
+        typer.echo(f"{label:<12} {text}")

@@ -1,0 +1,130 @@
+import re
+from pathlib import Path
+
+import msgspec
+import pytest
+
+from tilemesh.scenario.errors import ScenarioError
+from tilemesh.scenario.loader import (
+    MAX_SCENARIO_CHARACTERS,
+    list_packaged_scenarios,
+    load_scenario,
+    parse_scenario,
+)
+from tilemesh.scenario.schema import Fault, Scenario
+
+TEXT = '# Süd\nname = "Parkhaus Süd"\n\n[radio]\nloss = 0.5\n'
+
+
+def write_scenario(directory, content):
+    path = directory / "scenario.toml"
+    path.write_bytes(content.encode() if isinstance(content, str) else content)
+    return path
+
+
+def test_empty_file_gives_the_defaults(tmp_path):
+    scenario = load_scenario(write_scenario(tmp_path, ""))
+    assert scenario == Scenario()
+    assert scenario.swarm.requested_replica_count == 48
+    assert scenario.swarm.requested_hotspot_count == 50
+
+
+@pytest.mark.parametrize("name", ["demo", "pollard", "pollard-dropout", "pollard-1000"])
+def test_packaged_scenario_survives_a_json_round_trip(name):
+    scenario = load_scenario(name)
+    assert name in list_packaged_scenarios()
+    assert scenario.name == name
+    assert parse_scenario(msgspec.json.decode(msgspec.json.encode(scenario))) == scenario
+
+
+@pytest.mark.parametrize("encoding", ["utf-8", "utf-8-sig"])
+@pytest.mark.parametrize("line_end", ["\n", "\r\n", "\r"])
+def test_byte_order_mark_and_line_ends_change_nothing(tmp_path, encoding, line_end):
+    scenario = load_scenario(
+        write_scenario(tmp_path, TEXT.replace("\n", line_end).encode(encoding))
+    )
+    assert (scenario.name, scenario.radio.loss) == ("Parkhaus Süd", 0.5)
+
+
+@pytest.mark.parametrize(
+    ("content", "message"),
+    [
+        (TEXT.encode("cp1252"), "save the file as UTF-8"),
+        (TEXT.encode("utf-16"), "save the file as UTF-8"),
+        ("[radio]\nloss = 0,5\n", "line 2"),
+        ('[building]\npath = "C:\\Users\\site.obj"\n', "single quotes"),
+        ("#" * (MAX_SCENARIO_CHARACTERS + 1), "exceeds the limit"),
+    ],
+    ids=["cp1252", "utf-16", "decimal-comma", "backslash", "oversized"],
+)
+def test_unreadable_file_names_the_cause(tmp_path, content, message):
+    with pytest.raises(ScenarioError, match=message):
+        load_scenario(write_scenario(tmp_path, content))
+
+
+def test_missing_scenario_lists_the_packaged_names():
+    with pytest.raises(ScenarioError, match=r"polard is neither .*pollard"):
+        load_scenario("polard")
+
+
+def test_overrides_apply_in_order():
+    overrides = ["radio.loss=0.1", "radio.loss=0.5", "merge.base=blank", "faults[0].floors=[1, 2]"]
+    scenario = load_scenario("demo", [*overrides, "name=007", "seed=3"], seed=9)
+    assert (scenario.radio.loss, scenario.merge.base, scenario.seed) == (0.5, "blank", 9)
+    assert scenario.faults[0].floors == (1, 2)
+    assert scenario.name == "007"
+    assert load_scenario("demo", ["name=2024"]).name == "2024"
+    assert load_scenario("demo", ["faults=[]"]).faults == ()
+    assert load_scenario("demo", ['faults=[{kind="wipe"}]']).faults == (Fault(kind="wipe"),)
+
+
+@pytest.mark.parametrize(
+    ("override", "message"),
+    [
+        ("radio.los=0.1", "unknown key radio.los; did you mean loss?"),
+        ("drones=10", "did you mean swarm.drones?"),
+        ("faults[0].when=1", "unknown key faults[0].when"),
+        ("radio.loss=30", "radio.loss: Expected float < 1"),
+        ("radio.loss=nan", "radio.loss"),
+        ("duration_s=inf", "duration_s"),
+        ("radio.loss", "expected KEY=VALUE"),
+        ("swarm.drones=1000000", "swarm.drones: Expected int <= 4000"),
+        ("swarm.replicas=24", "swarm.replicas = 24 leaves no scout"),
+        ("swarm.hotspot_drones=20", "swarm.hotspot_drones = 20 exceeds"),
+        ("faults[0].kind=melt", "valid values: crash, destroy"),
+        ("faults[1].at_s=1", "faults has no entry 1"),
+        ("faults[0].floors=[3]", "the floors are 0 to 2"),
+        ("faults[0].kind=loss", "faults[0].loss is required"),
+        ("faults[0].kind=partition", "faults[0].floors is required"),
+        ("faults[0].one_way=true", "faults[0].one_way applies only"),
+        ("building.path=site.obj", 'building.path does not apply to building.kind = "parking"'),
+        ('building={kind="mesh"}', "building.path is required"),
+        ('building={kind="mesh", path="absent.obj"}', "building.path: no such file"),
+        ('building={kind="recording", path="."}', "building.intrinsics"),
+    ],
+)
+def test_bad_value_names_its_key(override, message):
+    with pytest.raises(ScenarioError, match=re.escape(message)):
+        load_scenario("demo", [override])
+
+
+def test_paths_are_relative_to_the_file_or_to_the_working_directory(tmp_path, monkeypatch):
+    for directory in (tmp_path, tmp_path / "site"):
+        directory.mkdir(exist_ok=True)
+        (directory / "mesh.obj").touch()
+    path = write_scenario(tmp_path / "site", '[building]\nkind = "mesh"\npath = "mesh.obj"\n')
+    monkeypatch.chdir(tmp_path)
+    assert load_scenario(path).building.path == str(tmp_path / "site" / "mesh.obj")
+    overridden = load_scenario(path, ["building.path=mesh.obj"])
+    assert overridden.building.path == str(tmp_path / "mesh.obj")
+
+
+def test_every_key_is_documented():
+    manual = (Path(__file__).parents[2] / "docs" / "scenarios.md").read_text()
+    sections = [
+        value for value in msgspec.structs.astuple(Scenario()) if isinstance(value, msgspec.Struct)
+    ]
+    keys = {
+        key for section in [Scenario(), Fault(), *sections] for key in section.__struct_fields__
+    }
+    assert {key for key in keys if not re.search(rf"[`\[]{key}[`\]]", manual)} == set()

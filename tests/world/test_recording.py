@@ -1,0 +1,156 @@
+import re
+
+import numpy as np
+import pytest
+from PIL import Image
+
+from tests.sample_data import get_sample_path
+from tests.world.tum_directory import BUILDING, write_recording
+from tilemesh.scenario.errors import ScenarioError
+from tilemesh.scenario.loader import load_scenario
+from tilemesh.world import recording_index
+from tilemesh.world.inspection import check_mission
+from tilemesh.world.raycast import RayCaster
+from tilemesh.world.recording_index import read_recording_index
+from tilemesh.world.sensor import unproject_frame
+from tilemesh.world.world import build_world
+
+INDEX_FILES = ["rgb.txt", "depth.txt", "groundtruth.txt"]
+
+
+@pytest.fixture
+def scenario_path(tmp_path):
+    return write_recording(tmp_path)
+
+
+def get_frame_number(frame):
+    return round((frame.position[1] - 2) * 10)
+
+
+def list_scout_frames(world):
+    return [
+        [world.render_frame(node_id, index) for index in range(len(world.get_frame_times(node_id)))]
+        for node_id in (4, 5, 6)
+    ]
+
+
+def summarize_index(directory):
+    return [
+        (record.depth_path, record.color_path, record.position.tolist(), record.rotation.tolist())
+        for record in read_recording_index(directory).records
+    ]
+
+
+def test_every_fifth_frame_is_held_out_and_the_rest_are_dealt_in_runs(scenario_path):
+    world = build_world(load_scenario(scenario_path))
+    runs = [[get_frame_number(frame) for frame in run] for run in list_scout_frames(world)]
+    assert [get_frame_number(frame) for frame in world.held_out_frames] == [4, 9, 14, 19]
+    assert runs == [[0, 1, 2, 3, 5, 6], [7, 8, 10, 11, 12], [13, 15, 16, 17, 18]]
+    assert world.create_mission_plan(b"key").replica_count == 3
+    assert world.grid.cell_m == 0.25
+    assert list(check_mission(world)) == []
+
+
+def test_resized_frames_lie_on_the_recorded_surface_within_range(scenario_path):
+    world = build_world(load_scenario(scenario_path))
+    frame = list_scout_frames(world)[1][0]
+    offsets = unproject_frame(frame)[0] - frame.position
+    assert frame.depth.shape == (24, 32)
+    assert np.isinf(frame.depth).any()
+    assert np.linalg.norm(offsets, axis=1).max() <= 6
+    assert np.quantile(abs(RayCaster(BUILDING).cast(frame.position, offsets)[0] - 1), 0.99) < 1e-3
+
+
+@pytest.mark.parametrize(
+    "rewrite",
+    [
+        lambda text: "\ufeff" + text,
+        lambda text: text.replace("\n", "\r\n"),
+        lambda text: text.replace("\n", "\r"),
+        lambda text: text.replace(" ", "\t"),
+        lambda text: text.replace(" ", ","),
+        lambda text: text.replace("\n", "  \n\n "),
+        lambda text: text.replace("/", "\\"),
+        lambda text: text.rstrip(),
+        lambda text: "\n".join(reversed(text.splitlines())),
+        lambda text: text + text,
+    ],
+    ids=[
+        "bom",
+        "crlf",
+        "cr",
+        "tabs",
+        "commas",
+        "blanks",
+        "backslash",
+        "no-newline",
+        "reversed",
+        "repeated",
+    ],
+)
+def test_index_files_read_the_same_however_they_are_saved(scenario_path, rewrite):
+    directory = scenario_path.parent
+    expected = summarize_index(directory)
+    for name in INDEX_FILES:
+        (directory / name).write_bytes(rewrite((directory / name).read_text()).encode())
+    assert len(expected) == 20
+    assert summarize_index(directory) == expected
+
+
+@pytest.mark.parametrize(
+    ("name", "content", "message"),
+    [
+        ("groundtruth.txt", "1 0 0 0 0 0 1", "groundtruth.txt, line 1: expected the 8 numbers"),
+        ("groundtruth.txt", "#\n1 0 0 nan 0 0 0 1", "line 2: expected a finite number, got 'nan'"),
+        ("groundtruth.txt", "1 0 0 0 0 0 0 0", "the quaternion's norm is 0"),
+        ("groundtruth.txt", "1 0 0 0 0 0 0 1", "0 depth images have a colour image and a pose"),
+        ("depth.txt", "# nothing", "depth.txt has no entries"),
+        ("rgb.txt", "timestamp filename", "rgb.txt, line 1: expected a finite number"),
+        ("rgb.txt", "1305031453,011 rgb/0.png", "rgb.txt, line 1: expected a finite number"),
+        ("depth/3.png", "truncated", "cannot read the image"),
+        ("rgb/3.png", None, "3.png"),
+        ("groundtruth.txt", None, "groundtruth.txt"),
+    ],
+)
+def test_bad_recording_names_the_cause(scenario_path, name, content, message):
+    path = scenario_path.parent / name
+    path.unlink()
+    if content:
+        path.write_text(content)
+    with pytest.raises(ScenarioError, match=re.escape(message)):
+        build_world(load_scenario(scenario_path))
+
+
+def test_eight_bit_depth_is_refused(scenario_path):
+    Image.new("L", (96, 72), 100).save(scenario_path.parent / "depth" / "0.png")
+    with pytest.raises(ScenarioError, match="16-bit"):
+        build_world(load_scenario(scenario_path))
+
+
+def test_frame_limit_is_enforced(scenario_path, monkeypatch):
+    monkeypatch.setattr(recording_index, "MAX_FRAME_COUNT", 19)
+    with pytest.raises(ScenarioError, match="limit of 19 images"):
+        build_world(load_scenario(scenario_path))
+
+
+@pytest.mark.parametrize(
+    ("override", "warning"),
+    [
+        ("swarm.drones=30", "8 scouts get no frame"),
+        ("building.intrinsics=[15, 15, 47.5, 35.5]", "Consecutive frames differ"),
+        ("duration_s=1", "The first sweep ends at"),
+    ],
+)
+def test_inspection_names_a_wrong_setting(scenario_path, override, warning):
+    world = build_world(load_scenario(scenario_path, [override]))
+    assert any(warning in text for text in check_mission(world))
+
+
+def test_sample_recording_is_consistent(scenario_path):
+    overrides = [
+        f"building.path={get_sample_path('rgbd/rgbd_dataset_freiburg1_desk')}",
+        "building.intrinsics=[517.3, 516.5, 318.6, 255.3]",
+    ]
+    world = build_world(load_scenario(scenario_path, overrides))
+    assert (len(world.recording.frames), len(world.held_out_frames)) == (32, 6)
+    assert list(check_mission(world)) == []
