@@ -1,0 +1,32 @@
+"""The command line. Exit codes: 0 clean, 1 a violation or an invalid run, 2 bad input.
+
+Command modules import the heavy packages only when they run, so that bad input is refused fast.
+"""
+
+import sys
+
+import typer
+
+from tilemesh.cli.flying import create_flight_command
+from tilemesh.cli.inspect import inspect_scenario
+from tilemesh.scenario.errors import ScenarioError
+
+app = typer.Typer(
+    help="A drone swarm that trains one 3D model of a building over a lossy radio mesh.",
+    no_args_is_help=True,
+    add_completion=False,
+    pretty_exceptions_enable=False,
+)
+app.command("run", help="Fly a mission with one process per node.")(create_flight_command("run"))
+app.command("simulate", help="Fly a mission in virtual time, repeatably from its seed.")(
+    create_flight_command("simulate")
+)
+app.command("inspect")(inspect_scenario)
+
+
+def main() -> None:
+    try:
+        app()
+    except ScenarioError as error:
+        typer.echo(f"error: {error}", err=True)
+        sys.exit(2)

@@ -1,0 +1,47 @@
+"""The UDP datagram that stands in for the air: a frame with its sender and its mission time.
+
+The envelope is not charged and nodes never see it. It is authenticated, so that a stray or
+forged datagram cannot spend a radio's budget.
+"""
+
+import hashlib
+import hmac
+from typing import Final
+
+import msgspec
+
+from tilemesh.runtime.radio_budget import ClassBytes
+
+MAX_DATAGRAM_BYTES: Final = 2048
+_TAG_BYTES: Final = 8
+_FORMAT: Final = b"air-1"
+
+
+class Datagram(msgspec.Struct, array_like=True):
+    sender: int
+    sent_s: float
+    frame: bytes
+    class_bytes: ClassBytes
+
+
+class DatagramCodec:
+    def __init__(self, key: bytes) -> None:
+        derived_key = hashlib.blake2s(key).digest()
+        self._hash = hashlib.blake2s(key=derived_key, digest_size=_TAG_BYTES, person=_FORMAT)
+        self._decoder = msgspec.msgpack.Decoder(Datagram)
+
+    def encode(self, datagram: Datagram) -> bytes:
+        body = msgspec.msgpack.encode(datagram)
+        return self._compute_tag(body) + body
+
+    def decode(self, data: bytes) -> Datagram | None:
+        """Return None unless a node of this mission made `data`."""
+        body = data[_TAG_BYTES:]
+        if not hmac.compare_digest(data[:_TAG_BYTES], self._compute_tag(body)):
+            return None
+        return self._decoder.decode(body)
+
+    def _compute_tag(self, body: bytes) -> bytes:
+        keyed_hash = self._hash.copy()
+        keyed_hash.update(body)
+        return keyed_hash.digest()

@@ -1,0 +1,81 @@
+"""Which nodes a fault hits."""
+
+import random
+from collections.abc import Collection, Mapping
+
+import numpy as np
+
+from tilemesh.protocol.mission import TABLET_ID
+from tilemesh.runtime.mission import Mission
+from tilemesh.scenario.schema import Fault, FaultTarget
+
+LeaderLoads = Mapping[int, int]
+"""By leader's node id, the deltas that its busiest shard applied recently."""
+
+
+def select_targets(
+    mission: Mission, fault_index: int, candidates: Collection[int], leader_loads: LeaderLoads
+) -> list[int]:
+    """Return the nodes among `candidates` that the fault hits. Draws depend on the seed only."""
+    fault = mission.scenario.faults[fault_index]
+    if fault.kind == "partition" and fault.floors is not None:
+        return _find_visitors(mission, fault, candidates)
+    generator = random.Random(f"{mission.scenario.seed}/fault/{fault_index}")
+
+    def rank_matches(target: FaultTarget) -> list[int]:
+        nodes = [n for n in sorted(candidates) if _is_match(mission, target, n, leader_loads)]
+        if target == "hottest_leader":
+            return sorted(nodes, key=leader_loads.__getitem__, reverse=True)
+        generator.shuffle(nodes)
+        return nodes
+
+    nodes = rank_matches(fault.target)
+    if fault.floors is not None:
+        nodes = [n for n in nodes if _get_assigned_floor(mission, n) in fault.floors]
+    if fault.fill_target is not None:
+        fillers = rank_matches(fault.fill_target)
+        nodes = [n for n in nodes if n not in fillers] + fillers
+    return sorted(nodes if fault.target == "all" else nodes[: fault.count])
+
+
+def is_counted(fault: Fault) -> bool:
+    """Return whether `fault.count` applies."""
+    return fault.target != "all" and not (fault.kind == "partition" and fault.floors is not None)
+
+
+def _is_match(
+    mission: Mission, target: FaultTarget, node_id: int, leader_loads: LeaderLoads
+) -> bool:
+    role = mission.plan.get_role(node_id)
+    match target:
+        case "all":
+            return True
+        case "leaders" | "hottest_leader":
+            return node_id in leader_loads
+        case "hotspot_scouts":
+            return role == "scout" and mission.world.flight_plan.flights[node_id].is_hotspot
+        case "scouts":
+            return role == "scout"
+        case "replicas":
+            return role == "replica"
+        case "tablet":
+            return role == "tablet"
+
+
+def _get_assigned_floor(mission: Mission, node_id: int) -> int:
+    if node_id == TABLET_ID:
+        return mission.plan.get_floor(mission.plan.stations[TABLET_ID].position[2])
+    return mission.world.flight_plan.flights[node_id].floor
+
+
+def _find_visitors(mission: Mission, fault: Fault, candidates: Collection[int]) -> list[int]:
+    """Return the nodes that are on `fault.floors` at some second of the fault."""
+    scenario, get_floor = mission.scenario, mission.plan.get_floor
+    end_s = min(fault.at_s + fault.duration_s, scenario.duration_s + scenario.drain_s)
+    times = np.arange(fault.at_s, end_s).tolist()
+    floors = set(fault.floors or ())
+    return [
+        node_id
+        for node_id in sorted(candidates)
+        if any(get_floor(mission.links.position_getters[node_id](t)[2]) in floors for t in times)
+    ]

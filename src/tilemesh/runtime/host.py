@@ -1,0 +1,327 @@
+"""One boot of one node under the radio, memory and compute limits. Both drivers use it.
+
+The host reads no clock. A driver calls `advance` at `wake_s`, and `receive` for each frame
+that is addressed to the node. Invariants:
+
+- The node runs in cycles: the radio frames that had arrived when the cycle began, at most one
+  sensor frame, `poll`, and `pop_transmission`. No input can therefore starve another step.
+- A call that charges operations blocks the node for their duration. Its history records and its
+  frame wait, and the cycle then continues where it stopped.
+- History records reach the writer before the next frame leaves.
+- A node that exceeds a limit or raises is never called again.
+"""
+
+import bisect
+import math
+import random
+import traceback
+from collections.abc import Callable
+from heapq import heappop, heappush
+from typing import Any, Final
+
+import msgspec
+
+from tilemesh.protocol.hardware import Node, Transmission
+from tilemesh.runtime.disk import DATABASE_HEAP_BYTES, SqliteDisk
+from tilemesh.runtime.line_files import LineWriter
+from tilemesh.runtime.links import LinkFault, LossProcess
+from tilemesh.runtime.mission import Mission
+from tilemesh.runtime.node_platform import NodePlatform
+from tilemesh.runtime.radio_budget import ClassBytes, RadioBudget
+from tilemesh.runtime.records import Counters, Telemetry
+
+RECEIVE_BUFFER_FRAMES: Final = 64
+"""Radio frames that wait for a computing or paused node."""
+TELEMETRY_INTERVAL_S: Final = 2.0
+MAX_REORDER_DELAY_S: Final = 0.25
+"""Duplicates and reordered frames are delayed by a uniform draw up to this."""
+_SENSOR_PIXEL_BYTES: Final = 7
+_MIN_POLL_INTERVAL_S: Final = 0.001
+
+Transmitter = Callable[[int, float, Transmission], None]
+"""(sender, mission time at which the sending ended, transmission)."""
+
+
+class LimitError(Exception):
+    """A node exceeded a limit."""
+
+
+class NodeHost:
+    def __init__(
+        self,
+        mission: Mission,
+        node_id: int,
+        now: float,
+        *,
+        seed: str,
+        disk: SqliteDisk | None,
+        transmit: Transmitter,
+        publish: Callable[[bytes], None] = lambda line: None,
+        is_history_durable: bool = False,
+    ) -> None:
+        """`publish` gets each telemetry line. `is_history_durable` fsyncs the history."""
+        plan, scenario, name = mission.plan, mission.scenario, mission.names[node_id]
+        role = plan.get_role(node_id)
+        self.node_id = node_id
+        self.wake_s = now
+        """When `advance` is next due; infinite once the node has been stopped."""
+        self.violation: str | None = None
+        self.counters = Counters()
+        self.history = LineWriter(mission.directory.get_history_path(name), is_history_durable)
+        """The driver decides when to flush it, at the latest with each telemetry record."""
+        self._telemetry = LineWriter(mission.directory.get_telemetry_path(name))
+        self._mission, self._name, self._disk = mission, name, disk
+        self._transmit, self._publish = transmit, publish
+
+        self._radio = scenario.radio
+        self._budget = RadioBudget(plan.radio)
+        self._get_loss = mission.links.get_loss
+        self._random = random.Random(f"{seed}/radio")
+        self._draw_loss = LossProcess(scenario.radio.burst_frames, self._random).draw_loss
+        self._arrivals: list[tuple[float, int, bytes]] = []
+        self._last_arrival_s = now
+        self._outgoing: Transmission | None = None
+        self._outgoing_end_s = math.inf
+
+        frame_times = mission.world.get_frame_times(node_id).tolist() if role == "scout" else []
+        self._frame_times: list[float] = [*frame_times, math.inf]
+        self._frame_index = bisect.bisect_left(self._frame_times, now)
+        self._sensor_s = self._frame_times[self._frame_index]
+        self._sensor_bytes = scenario.sensor.width * scenario.sensor.height * _SENSOR_PIXEL_BYTES
+
+        self._has_limits = role != "tablet"
+        self._fixed_memory_bytes = DATABASE_HEAP_BYTES if role == "replica" else 0
+        self._operation_time_s = 1e-6 / plan.compute_mflop_s if self._has_limits else 0.0
+        self._blocked_until = now
+        self._cycle_start_s: float | None = None
+        self._is_poll_due = True
+        self._has_polled = False
+        self._deadline_s = now
+        self._telemetry_s = now
+        self._pending_backlog: LinkFault | None = None
+
+        get_position = mission.links.position_getters[node_id]
+        self._platform = NodePlatform(name, seed, disk, get_position, self._operation_time_s)
+        self._platform.now = now
+        self._close_hook: Callable[[], None] | None = None
+        try:
+            self.node: Node = mission.node_factory(node_id, plan, self._platform, now)
+            self._finish_call(now)
+        except Exception as error:
+            self._stop(now, error)
+
+    def run_tablet_hook(self, get_time: Callable[[], float]) -> None:
+        hook = self._mission.options.tablet_hook
+        if hook is not None and not self._has_limits and self.violation is None:
+            directory = self._mission.directory.get_node_directory(self._name)
+            self._close_hook = hook(self.node, directory, get_time)
+
+    def receive(
+        self, now: float, sender: int, sent_s: float, frame: bytes, class_bytes: ClassBytes
+    ) -> None:
+        """Pass a frame, whose sending ended at `sent_s`, through the link and the radio."""
+        loss = self._get_loss(sent_s, sender, self.node_id)
+        if loss is None or self.violation is not None:
+            return
+        arrival_s = self._budget.reserve_receive(now, sender, sent_s, len(frame), class_bytes)
+        if arrival_s is None:
+            self.counters.frames_dropped += 1
+            return
+        if self._draw_loss(sender, loss):
+            self.counters.frames_lost += 1
+            return
+        self._last_arrival_s = arrival_s = max(arrival_s, now, self._last_arrival_s)
+        radio, draw = self._radio, self._random.random
+        if radio.duplicate and draw() < radio.duplicate:
+            self._enqueue_frame(arrival_s + draw() * MAX_REORDER_DELAY_S, frame)
+        if radio.reorder and draw() < radio.reorder:
+            arrival_s += draw() * MAX_REORDER_DELAY_S
+        self._enqueue_frame(arrival_s, frame)
+
+    def advance(self, now: float) -> None:
+        """Do the work that is due at `now`, and set `wake_s`."""
+        is_running = now >= self._blocked_until
+        if is_running and self._platform.records:
+            self._release_records()
+        if self._outgoing is not None and self._outgoing_end_s <= now:
+            self._transmit(self.node_id, self._outgoing_end_s, self._outgoing)
+            self._outgoing, self._outgoing_end_s = None, math.inf
+        try:
+            if is_running:
+                self._run_cycle(now)
+            if self._telemetry_s <= now:
+                self._write_telemetry(now, self.node.get_status())
+        except Exception as error:
+            self._stop(now, error)
+            return
+        if self._blocked_until > now:
+            work_s = self._blocked_until
+        else:
+            work_s = self._deadline_s if self._outgoing is None else math.inf
+            work_s = min(work_s, self._sensor_s, self._arrivals[0][0] if self._arrivals else work_s)
+        self.wake_s = min(work_s, self._outgoing_end_s, self._telemetry_s)
+
+    def suspend(self, until_s: float) -> None:
+        """Do nothing before `until_s`, as a stopped process would."""
+        self._blocked_until = max(self._blocked_until, until_s)
+        self.wake_s = max(self.wake_s, until_s)
+
+    def notify_link_fault(self, link_fault: LinkFault) -> None:
+        """Make a scout build a backlog if `link_fault` asks for one."""
+        if link_fault.fault.backlog_bytes is not None and self.node_id in link_fault.nodes:
+            self._pending_backlog = link_fault
+
+    def shut_down(self, now: float) -> None:
+        """End this boot at the end of the mission."""
+        if self.violation is None:
+            self._release_records()
+            try:
+                self._write_telemetry(now, self.node.get_status())
+            except Exception as error:
+                self._stop(now, error)
+        self.close()
+
+    def close(self) -> None:
+        """End this boot as a crash does: unsynced writes and waiting output are lost."""
+        self.history.flush()
+        self.wake_s = math.inf
+        if self._close_hook is not None:
+            self._close_hook()
+        if self._disk is not None:
+            self._disk.close()
+        self._close_hook = self._disk = None
+
+    def _enqueue_frame(self, arrival_s: float, frame: bytes) -> None:
+        if arrival_s < self._blocked_until and len(self._arrivals) >= RECEIVE_BUFFER_FRAMES:
+            self.counters.frames_overflowed += 1
+            return
+        self.counters.frames_received += 1
+        heappush(self._arrivals, (arrival_s, self.counters.frames_received, frame))
+        self.wake_s = min(self.wake_s, max(arrival_s, self._blocked_until))
+
+    def _run_cycle(self, now: float) -> None:
+        """Continue the cycle until it ends or a call blocks the node."""
+        node, arrivals = self.node, self._arrivals
+        self._platform.now = now
+        if self._cycle_start_s is None:
+            self._cycle_start_s = now
+        if not self._has_polled:
+            if self._pending_backlog is not None:
+                self._start_backlog(now, self._pending_backlog)
+            while arrivals and arrivals[0][0] <= self._cycle_start_s:
+                node.handle_radio_frame(now, heappop(arrivals)[2])
+                self._is_poll_due = True
+                if self._finish_call(now):
+                    return
+            if self._sensor_s <= self._cycle_start_s and self._handle_sensor_frame(now):
+                return
+            if self._is_poll_due or (self._outgoing is None and self._deadline_s <= now):
+                node.poll(now)
+                self._is_poll_due, self._has_polled = False, True
+                if self._finish_call(now):
+                    return
+        if self._outgoing is None:
+            self._pop_transmission(now)
+        earliest_s = now + _MIN_POLL_INTERVAL_S if self._has_polled else now
+        self._deadline_s = max(node.get_deadline(), earliest_s)
+        self._cycle_start_s, self._has_polled = None, False
+
+    def _start_backlog(self, now: float, link_fault: LinkFault) -> None:
+        self._pending_backlog = None
+        if hasattr(self.node, "hold_backlog"):
+            self.node.hold_backlog(now, link_fault.fault.backlog_bytes, link_fault.end_s)
+
+    def _handle_sensor_frame(self, now: float) -> bool:
+        """Deliver the buffered frame, and shed those that were taken while it waited."""
+        frame = self._mission.world.render_frame(self.node_id, self._frame_index)
+        self.node.handle_sensor_frame(now, frame)
+        self._is_poll_due = True
+        is_blocked = self._finish_call(now)
+        next_index = bisect.bisect_right(self._frame_times, now)
+        self.counters.sensor_frames += 1
+        self.counters.sensor_frames_shed += next_index - self._frame_index - 1
+        self._frame_index, self._sensor_s = next_index, self._frame_times[next_index]
+        return is_blocked
+
+    def _pop_transmission(self, now: float) -> None:
+        transmission = self.node.pop_transmission(now)
+        if transmission is None:
+            if self._platform.operation_count or self._platform.records:
+                self._finish_call(now)
+            return
+        recipients, frame, class_bytes = transmission
+        if len(frame) > self._radio.frame_bytes:
+            raise LimitError(
+                f"sent a frame of {len(frame)} bytes; "
+                f"radio.frame_bytes is {self._radio.frame_bytes}"
+            )
+        for recipient in recipients:
+            if recipient not in self._mission.node_ids:
+                raise LimitError(f"addressed a frame to node {recipient}, which does not exist")
+        self._finish_call(now)
+        start_s = max(now, self._blocked_until)
+        self._outgoing_end_s = self._budget.reserve_send(start_s, len(frame), class_bytes)
+        self._outgoing = transmission
+        self.counters.frames_sent += 1
+
+    def _finish_call(self, now: float) -> bool:
+        """Apply the limits after a node call, and return whether the node is blocked."""
+        platform = self._platform
+        if self._has_limits:
+            memory_bytes = self.node.get_memory_bytes() + self._fixed_memory_bytes
+            if self._arrivals:
+                frame_count = min(len(self._arrivals), RECEIVE_BUFFER_FRAMES)
+                memory_bytes += frame_count * self._radio.frame_bytes
+            if self._sensor_s <= now:
+                memory_bytes += self._sensor_bytes
+            if memory_bytes > self.counters.peak_memory_bytes:
+                self._record_peak_memory(memory_bytes)
+        if platform.operation_count:
+            self.counters.operations += platform.operation_count
+            self._blocked_until = now + platform.operation_count * self._operation_time_s
+            platform.operation_count = 0
+            if self._blocked_until > now:
+                return True
+        if platform.records:
+            self._release_records()
+        return False
+
+    def _record_peak_memory(self, memory_bytes: int) -> None:
+        self.counters.peak_memory_bytes = int(memory_bytes)
+        limit = self._mission.plan.memory_bytes
+        if memory_bytes > limit:
+            raise LimitError(f"used {memory_bytes} bytes of memory; swarm.memory_bytes is {limit}")
+
+    def _release_records(self) -> None:
+        self.history.lines += self._platform.records
+        self._platform.records.clear()
+
+    def _write_telemetry(self, now: float, status: Any) -> None:
+        self._budget.update_counters(now, self.counters)
+        if self._disk is not None:
+            self.counters.flash_bytes = max(self.counters.flash_bytes, self._disk.measure_size())
+        record = Telemetry(
+            t=round(now, 6),
+            node=self._name,
+            boot=self._platform.boot_id,
+            status=dict(status),
+            counters=self.counters,
+            violation=self.violation,
+        )
+        line = msgspec.json.encode(record)
+        self.history.flush()
+        self._telemetry.lines.append(line)
+        self._telemetry.flush()
+        self._publish(line)
+        # The phase spreads the nodes' records over the interval.
+        phase_s = TELEMETRY_INTERVAL_S * self.node_id / len(self._mission.node_ids)
+        interval_index = math.floor((now - phase_s) / TELEMETRY_INTERVAL_S + 1e-6) + 1
+        self._telemetry_s = interval_index * TELEMETRY_INTERVAL_S + phase_s
+
+    def _stop(self, now: float, error: Exception) -> None:
+        reason = str(error)
+        if not isinstance(error, LimitError):
+            reason = f"raised {error!r}\n{''.join(traceback.format_exception(error))}"
+        self.violation = f"{self._name} was stopped at {now:.3f} s: it {reason}"
+        self._write_telemetry(now, {})
+        self.close()

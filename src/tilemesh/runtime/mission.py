@@ -1,0 +1,55 @@
+"""What all nodes of one run share, and the preparation of the run directory."""
+
+from collections.abc import Iterable
+from contextlib import closing
+from pathlib import Path
+
+from tilemesh.nodes.factory import create_node, initialize_node_disk
+from tilemesh.protocol.mission import TABLET_ID, MissionPlan
+from tilemesh.runtime.disk import SqliteDisk
+from tilemesh.runtime.links import Links
+from tilemesh.runtime.options import RunOptions
+from tilemesh.runtime.radio_models import load_radio_model
+from tilemesh.runtime.run_directory import RunDirectory
+from tilemesh.world.world import World
+
+
+class Mission:
+    def __init__(
+        self, world: World, plan: MissionPlan, output_directory: str | Path, options: RunOptions
+    ) -> None:
+        self.world = world
+        self.scenario = world.scenario
+        self.plan = plan
+        self.options = options
+        self.directory = RunDirectory(output_directory)
+        self.node_factory = options.node_factory or create_node
+        self.node_ids = range(plan.drone_count + 1)
+        self.names = [plan.get_node_name(node_id) for node_id in self.node_ids]
+        radio_model = load_radio_model(self.scenario.radio.model)(self.scenario, plan)
+        self.links = Links(world, plan, radio_model)
+
+    def create_directory(self) -> None:
+        """Create the run directory with every node's initialized disk."""
+        self.directory.create(self.scenario, self.plan)
+        initialize_disk = self.options.disk_initializer or initialize_node_disk
+        for node_id in self.node_ids:
+            self.directory.get_node_directory(self.names[node_id]).mkdir()
+        for node_id in self.filter_disk_owners(self.node_ids):
+            path = self.get_database_path(node_id)
+            with closing(SqliteDisk(path, flash_bytes=None, use_fsync=False)) as disk:
+                initialize_disk(node_id, self.plan, disk)
+                disk.sync()
+
+    def filter_disk_owners(self, node_ids: Iterable[int]) -> list[int]:
+        return [node_id for node_id in node_ids if self.plan.get_role(node_id) != "scout"]
+
+    def get_database_path(self, node_id: int) -> Path:
+        return self.directory.get_database_path(self.names[node_id])
+
+    def open_disk(self, node_id: int, use_fsync: bool) -> SqliteDisk | None:
+        """Return None for a scout, which has no disk."""
+        if self.plan.get_role(node_id) == "scout":
+            return None
+        flash_bytes = None if node_id == TABLET_ID else self.plan.flash_bytes
+        return SqliteDisk(self.get_database_path(node_id), flash_bytes, use_fsync)

@@ -1,0 +1,118 @@
+"""Follows a running mission through telemetry: faults, the end of the drain, and the verdict."""
+
+from collections.abc import Collection, Iterable, Sequence
+from typing import Any, Final, Literal
+
+from tilemesh.runtime.fault_injector import FaultInjector, NodeControl
+from tilemesh.runtime.fault_targets import LeaderLoads
+from tilemesh.runtime.host import TELEMETRY_INTERVAL_S
+from tilemesh.runtime.mission import Mission
+from tilemesh.runtime.records import EndReason, RunRecord, Telemetry
+
+SETTLE_S: Final = 2 * TELEMETRY_INTERVAL_S
+"""How long the swarm must look drained, since its nodes report at different times."""
+
+
+class MissionControl:
+    def __init__(
+        self,
+        mission: Mission,
+        control: NodeControl,
+        local_ids: Collection[int],
+        planned_leader_loads: LeaderLoads | None = None,
+    ) -> None:
+        """`planned_leader_loads` replaces telemetry where other hosts run some of the nodes."""
+        self.latest: dict[str, Telemetry] = {}
+        self.invalid_reasons: list[str] = []
+        self.injector = FaultInjector(mission, control, local_ids, self._get_leader_loads)
+        self._mission = mission
+        self._node_ids = {name: node_id for node_id, name in enumerate(mission.names)}
+        self._planned_leader_loads = planned_leader_loads
+        self._violations: dict[str, str] = {}
+        self._drained_since_s: float | None = None
+
+    def add_telemetry(self, records: Iterable[Telemetry]) -> None:
+        for record in records:
+            self.latest[record.node] = record
+            if record.violation is not None:
+                self._violations[record.node] = record.violation.partition("\n")[0]
+                self.injector.lost_ids.add(self._node_ids[record.node])
+
+    def get_end_reason(self, now: float) -> EndReason | None:
+        """Return why the mission ends at `now`, or None if it continues."""
+        scenario = self._mission.scenario
+        if now >= scenario.duration_s + scenario.drain_s:
+            return "timeout"
+        if now < scenario.duration_s or not self._is_drained(now):
+            self._drained_since_s = None
+            return None
+        if self._drained_since_s is None:
+            self._drained_since_s = now
+        return "drained" if now >= self._drained_since_s + SETTLE_S else None
+
+    def create_record(
+        self,
+        mode: Literal["run", "simulate"],
+        end_s: float,
+        end_reason: EndReason,
+        speed: float,
+        process_count: int,
+    ) -> RunRecord:
+        reasons = list(self.invalid_reasons)
+        if end_reason == "interrupted":
+            reasons.append(f"the run was interrupted at {end_s:.1f} s")
+        reasons += [
+            f"faults[{record.index}] ({record.kind} at {record.at_s:g} s) hit no node"
+            for record in self.injector.records
+            if not record.nodes
+        ]
+        return RunRecord(
+            mode=mode,
+            speed=round(speed, 3),
+            valid=not reasons,
+            invalid_reasons=tuple(reasons),
+            violations=tuple(self._violations.values()),
+            process_count=process_count,
+            end_s=round(end_s, 3),
+            end_reason=end_reason,
+            faults=tuple(self.injector.records),
+        )
+
+    def _get_leader_loads(self) -> LeaderLoads:
+        if self._planned_leader_loads is not None:
+            return self._planned_leader_loads
+        return {
+            self._node_ids[name]: max(record.status["leading"].values())
+            for name, record in self.latest.items()
+            if record.status.get("leading")
+        }
+
+    def _is_drained(self, now: float) -> bool:
+        """Return whether no fault is to begin, all clients are done and all shards agree."""
+        scenario = self._mission.scenario
+        if any(now < fault.at_s for fault in scenario.faults):
+            return False
+        shards: dict[str, dict[int, Any]] = {}
+        for node_id, name in enumerate(self._mission.names):
+            if node_id in self.injector.lost_ids:
+                continue
+            record = self.latest.get(name)
+            if record is None or record.t < max(scenario.duration_s, now - SETTLE_S):
+                return False
+            if self.injector.is_down(node_id) or not record.status.get("is_drained", True):
+                return False
+            for shard, status in record.status.get("shards", {}).items():
+                shards.setdefault(shard, {})[node_id] = status
+        return all(map(is_shard_converged, shards.values()))
+
+
+def is_shard_converged(statuses: dict[int, Any]) -> bool:
+    """Return whether all members of the newest configuration have applied the same log."""
+    newest = max(statuses.values(), key=lambda status: status["applied_index"])
+    members: Sequence[int] = newest["members"]
+    return all(
+        member in statuses
+        and statuses[member]["applied_index"] == newest["applied_index"]
+        and not statuses[member]["recovering"]
+        for member in members
+    )

@@ -1,0 +1,54 @@
+"""The `Platform` that both drivers give to one boot of one node."""
+
+import random
+from collections.abc import Callable
+from typing import Any
+
+import msgspec
+
+from tilemesh.protocol.geometry import Vector
+from tilemesh.protocol.hardware import Disk
+
+
+class NodePlatform:
+    """Collects what a node call did. The host reads and resets the public lists and counts."""
+
+    def __init__(
+        self,
+        name: str,
+        seed: str,
+        disk: Disk | None,
+        get_position: Callable[[float], Vector],
+        operation_time_s: float,
+    ) -> None:
+        self.random = random.Random(seed)
+        self.boot_id = self.random.getrandbits(32)
+        self.now = 0.0
+        """The mission time at which the current call started."""
+        self.operation_count = 0
+        """Operations charged during the current call."""
+        self.records: list[bytes] = []
+        """History records that the node has made but that are not yet visible."""
+        self._name = name
+        self._disk = disk
+        self._get_position = get_position
+        self._operation_time_s = operation_time_s
+
+    @property
+    def disk(self) -> Disk:
+        if self._disk is None:
+            raise RuntimeError(f"{self._name} has no disk: scouts keep their data in memory")
+        return self._disk
+
+    def get_position(self) -> Vector:
+        return self._get_position(self.now)
+
+    def charge_operations(self, operation_count: int) -> None:
+        if operation_count < 0:
+            raise ValueError(f"operation_count is {operation_count}; it must not be negative")
+        self.operation_count += int(operation_count)
+
+    def record_event(self, event: str, tile: int, **fields: Any) -> None:
+        t = round(self.now + self.operation_count * self._operation_time_s, 6)
+        header = {"t": t, "node": self._name, "boot": self.boot_id, "event": event, "tile": tile}
+        self.records.append(msgspec.json.encode(header | fields))

@@ -1,0 +1,86 @@
+"""The records that drivers store in a run directory. `FORMAT_VERSION` covers all of them."""
+
+from typing import Any, Final, Literal
+
+import msgspec
+
+FORMAT_VERSION: Final = 1
+
+EndReason = Literal["drained", "timeout", "stopped", "interrupted"]
+
+
+class Counters(msgspec.Struct, kw_only=True):
+    """What the driver measured during one boot of one node. All are cumulative."""
+
+    peak_memory_bytes: int = 0
+    flash_bytes: int = 0
+    operations: int = 0
+    sent_bytes: dict[str, int] = {}
+    """Air bytes by lowercase traffic class; `link` is link headers and per-frame overhead."""
+    received_bytes: dict[str, int] = {}
+    """Air bytes charged as a recipient, lost or not, with the keys of `sent_bytes`."""
+    busiest_senders: dict[int, int] = {}
+    """Air bytes received from each of the 8 nodes that sent the most, by node id."""
+    peak_radio_kbit_s: float = 0
+    """Sending plus receiving, over any 5 s."""
+    frames_sent: int = 0
+    frames_received: int = 0
+    frames_lost: int = 0
+    frames_dropped: int = 0
+    """Not charged: the radio was more than 8 frames behind its budget."""
+    frames_overflowed: int = 0
+    """Charged, but the receive buffer of the computing or paused node was full."""
+    datagrams_invalid: int = 0
+    sensor_frames: int = 0
+    sensor_frames_shed: int = 0
+
+
+class Telemetry(msgspec.Struct, frozen=True, kw_only=True):
+    """One line of `telemetry/NAME.jsonl`."""
+
+    t: float
+    node: str
+    boot: int
+    status: dict[str, Any]
+    """`Node.get_status()` after a JSON round trip, so all keys are strings."""
+    counters: Counters
+    violation: str | None = None
+    """Why the driver stopped the node. Set only in the last record of a boot. Lines after the
+    first hold a traceback."""
+
+
+class FaultRecord(msgspec.Struct, frozen=True, kw_only=True):
+    """One fault that was injected, and the nodes that it hit."""
+
+    index: int
+    """Position in `Scenario.faults`."""
+    kind: str
+    target: str
+    at_s: float
+    end_s: float | None
+    """The planned end, which may be after the end of the run. None for `destroy`."""
+    nodes: tuple[str, ...]
+    note: str = ""
+    """Set if fewer nodes matched than the fault asked for."""
+
+
+class RunRecord(msgspec.Struct, frozen=True, kw_only=True):
+    """`run.json`, written when the mission has ended."""
+
+    format_version: int = FORMAT_VERSION
+    mode: Literal["run", "simulate"]
+    speed: float
+    """Mission seconds per wall second, averaged over the run."""
+    valid: bool
+    invalid_reasons: tuple[str, ...]
+    violations: tuple[str, ...]
+    """Nodes that exceeded a limit or raised an exception."""
+    process_count: int
+    """Node processes that ran at the same time; 1 in the simulator."""
+    end_s: float
+    end_reason: EndReason
+    faults: tuple[FaultRecord, ...]
+    peak_pss_bytes: int = 0
+    mean_stall_share: float = 0
+    """The share of mission time that node processes lost to the host, averaged over nodes."""
+    worst_stall_share: float = 0

@@ -1,0 +1,135 @@
+"""The layout of a run directory, and its readers.
+
+A directory that holds a run is never overwritten. Readers of the line files ignore an
+incomplete last line, so they are safe during a run and after a crash.
+"""
+
+import sqlite3
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any, Final, TypeVar
+
+import msgspec
+
+from tilemesh.protocol.mission import MissionPlan
+from tilemesh.runtime.records import FORMAT_VERSION, RunRecord, Telemetry
+from tilemesh.scenario.errors import ScenarioError
+from tilemesh.scenario.schema import Scenario
+
+DATABASE_NAME: Final = "node.sqlite"
+_RUN_ENTRIES: Final = (
+    "scenario.json",
+    "plan.json",
+    "run.json",
+    "report.json",
+    "nodes",
+    "history",
+    "telemetry",
+)
+
+_T = TypeVar("_T")
+
+
+class RunDirectory:
+    """Paths and readers. Missing or damaged files raise `ScenarioError`."""
+
+    def __init__(self, path: str | Path) -> None:
+        self.path = Path(path).absolute()
+
+    def check_unused(self) -> None:
+        """Raise `ScenarioError` unless `create` may use this path."""
+        if self.path.exists() and not self.path.is_dir():
+            raise ScenarioError(f"output directory {self.path} is a file")
+        for name in _RUN_ENTRIES:
+            if (self.path / name).exists():
+                raise ScenarioError(
+                    f"output directory {self.path} already holds a run ({name} exists); "
+                    "choose another directory"
+                )
+
+    def create(self, scenario: Scenario, plan: MissionPlan) -> None:
+        self.check_unused()
+        try:
+            # mkdir is atomic, so only one of two concurrent runs gets the directory.
+            for name in ("nodes", "history", "telemetry"):
+                (self.path / name).mkdir(parents=True)
+        except OSError as error:
+            raise ScenarioError(f"cannot create output directory {self.path}: {error}") from error
+        write_json(self.path / "scenario.json", scenario)
+        (self.path / "plan.json").touch(mode=0o600)  # It holds the mission key.
+        write_json(self.path / "plan.json", plan)
+
+    def get_node_directory(self, name: str) -> Path:
+        return self.path / "nodes" / name
+
+    def get_database_path(self, name: str) -> Path:
+        """The file does not exist for a scout or a destroyed node."""
+        return self.get_node_directory(name) / DATABASE_NAME
+
+    def get_history_path(self, name: str) -> Path:
+        return self.path / "history" / f"{name}.jsonl"
+
+    def get_telemetry_path(self, name: str) -> Path:
+        return self.path / "telemetry" / f"{name}.jsonl"
+
+    def open_database(self, name: str) -> sqlite3.Connection:
+        """Open the committed state of a node's disk read-only. The caller closes it."""
+        return sqlite3.connect(f"{self.get_database_path(name).as_uri()}?mode=ro", uri=True)
+
+    def read_scenario(self) -> Scenario:
+        return read_json(self.path / "scenario.json", Scenario)
+
+    def read_plan(self) -> MissionPlan:
+        return read_json(self.path / "plan.json", MissionPlan)
+
+    def read_run(self) -> RunRecord:
+        record = read_json(self.path / "run.json", RunRecord)
+        if record.format_version > FORMAT_VERSION:
+            raise ScenarioError(
+                f"{self.path} has format version {record.format_version}; "
+                f"this release reads up to {FORMAT_VERSION}"
+            )
+        return record
+
+    def write_run(self, record: RunRecord) -> None:
+        write_json(self.path / "run.json", record)
+
+    def list_clients(self) -> list[str]:
+        """Return the names of the nodes that have a history file."""
+        return sorted(path.stem for path in (self.path / "history").glob("*.jsonl"))
+
+    def read_history(self, name: str) -> Iterator[dict[str, Any]]:
+        """Yield a node's history records in the order in which it made them."""
+        return _read_lines(self.get_history_path(name), dict[str, Any])
+
+    def read_telemetry(self, name: str) -> Iterator[Telemetry]:
+        return _read_lines(self.get_telemetry_path(name), Telemetry)
+
+    def read_final_telemetry(self, name: str) -> list[Telemetry]:
+        """Return the last record of each boot of a node. Counters restart at each boot."""
+        return list({record.boot: record for record in self.read_telemetry(name)}.values())
+
+
+def write_json(path: Path, value: object) -> None:
+    path.write_bytes(msgspec.json.format(msgspec.json.encode(value)) + b"\n")
+
+
+def read_json(path: Path, value_type: type[_T]) -> _T:
+    try:
+        return msgspec.json.decode(path.read_bytes(), type=value_type)
+    except (OSError, msgspec.DecodeError) as error:
+        raise ScenarioError(f"cannot read {path}: {error}") from error
+
+
+def _read_lines(path: Path, record_type: type[_T]) -> Iterator[_T]:
+    if not path.exists():
+        return
+    decoder = msgspec.json.Decoder(record_type)
+    with path.open("rb") as file:
+        for line_number, line in enumerate(file, 1):
+            if not line.endswith(b"\n"):
+                return
+            try:
+                yield decoder.decode(line)
+            except msgspec.DecodeError as error:
+                raise ScenarioError(f"{path}, line {line_number}: {error}") from error
