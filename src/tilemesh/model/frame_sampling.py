@@ -1,0 +1,286 @@
+"""Turns one sensor frame into oriented surface samples and crossed space.
+
+Positions are in cells from the grid's origin. A ray that returns nothing marks no surface.
+"""
+
+import math
+from typing import Final
+
+import numpy as np
+
+from tilemesh.model.kernel import Bytes, Floats, Integers, Records, compile_kernel
+from tilemesh.model.layout import (
+    CELL_COUNT,
+    CELL_SHAPE,
+    CELL_UNITS,
+    MAX_DISTANCE,
+    PATCH_COUNT,
+    SURFACE_BIAS,
+    clamp,
+    get_cell_index,
+    get_direction_sign,
+)
+from tilemesh.protocol.geometry import TILE_CELLS
+
+SAMPLE_DTYPE: Final = np.dtype(
+    [
+        ("key", np.uint16),  # site * PATCH_COUNT + patch
+        ("sample_count", np.uint16),
+        ("distance", np.int16),
+        ("weight", np.uint8),  # 0 for a single sample whose normal is a guess
+        ("u", np.uint8),  # lateral position in the patch, 0 to 127
+        ("v", np.uint8),
+        ("luma", np.uint8),
+        ("orange", np.int8),  # YCoCg chroma
+        ("green", np.int8),
+    ]
+)
+"""The weighted mean of one or more samples in one patch."""
+
+MAX_CROSSED_TILES: Final = 96
+"""Free space is recorded for this many tiles per frame."""
+PIXEL_OPERATIONS: Final = 230
+STEP_OPERATIONS: Final = 16
+
+_GRID_MARGIN_CELLS: Final = 0.3
+_STEP_CELLS: Final = 0.5
+_MAX_RELATIVE_NOISE: Final = 0.04
+
+
+@compile_kernel
+def fit_planes(depth: Floats, stride: int) -> Floats:
+    """Fit a plane to the inverse depth of each 3 x 3 window of pixels `stride` apart.
+
+    Returns (row, column, 4): the value at the centre, its gradient per column and per row, and
+    the relative RMS residual, which is infinite for a window with a missing return.
+    """
+    height, width = depth.shape
+    inverse = np.zeros((height, width), np.float32)
+    for row in range(height):
+        for column in range(width):
+            if depth[row, column] > 0:
+                inverse[row, column] = 1 / depth[row, column]
+    planes = np.full((height, width, 4), np.inf, np.float32)
+    for row in range(stride, height - stride):
+        for column in range(stride, width - stride):
+            total = squares = along_row = along_column = 0.0
+            smallest = 1.0
+            for i in range(-1, 2):
+                for j in range(-1, 2):
+                    value = float(inverse[row + i * stride, column + j * stride])
+                    total += value
+                    squares += value * value
+                    along_row += i * value
+                    along_column += j * value
+                    smallest = min(smallest, value)
+            if smallest > 0:
+                residual = squares - total * total / 9 - (along_row**2 + along_column**2) / 6
+                planes[row, column, 0] = total / 9
+                planes[row, column, 1] = along_column / (6 * stride)
+                planes[row, column, 2] = along_row / (6 * stride)
+                planes[row, column, 3] = math.sqrt(max(residual, 0.0) / 6) * 9 / total
+    return planes
+
+
+@compile_kernel
+def estimate_noise(planes: Floats) -> float:
+    """Return the relative depth noise of a frame, from a subset of its plane residuals."""
+    residuals = planes[1::4, 1::4, 3].flatten()
+    residuals = residuals[residuals < 2 * _MAX_RELATIVE_NOISE]
+    if len(residuals) < 16:
+        return 0.01
+    return min(max(float(np.median(residuals)), 0.004), _MAX_RELATIVE_NOISE)
+
+
+@compile_kernel
+def _select_plane(
+    planes: Floats, row: int, column: int, stride: int, noise: float
+) -> tuple[float, float, float]:
+    """Return the inverse depth and gradient of the flattest window that holds a pixel, or zeros."""
+    best_row, best_column = row, column
+    best = planes[row, column, 3] - 0.6 * noise  # The centred window has the least variance.
+    if best > 0.6 * noise:
+        for i in range(row - stride, row + stride + 1, stride):
+            for j in range(column - stride, column + stride + 1, stride):
+                if 0 <= i < planes.shape[0] and 0 <= j < planes.shape[1] and planes[i, j, 3] < best:
+                    best, best_row, best_column = planes[i, j, 3], i, j
+    if best > 2 * noise:
+        return 0.0, 0.0, 0.0
+    per_column, per_row = planes[best_row, best_column, 1], planes[best_row, best_column, 2]
+    offset = per_column * (column - best_column) + per_row * (row - best_row)
+    return planes[best_row, best_column, 0] + offset, per_column, per_row
+
+
+@compile_kernel
+def _rotate(rotation: Floats, x: float, y: float, z: float) -> tuple[float, float, float]:
+    return (
+        rotation[0, 0] * x + rotation[0, 1] * y + rotation[0, 2] * z,
+        rotation[1, 0] * x + rotation[1, 1] * y + rotation[1, 2] * z,
+        rotation[2, 0] * x + rotation[2, 1] * y + rotation[2, 2] * z,
+    )
+
+
+@compile_kernel
+def _classify_normal(normal: tuple[float, float, float]) -> int:
+    x, y, z = abs(normal[0]), abs(normal[1]), abs(normal[2])
+    axis = 2 if z >= max(x, y) else (0 if x >= y else 1)
+    return 2 * axis + (1 if normal[axis] < 0 else 0)
+
+
+@compile_kernel
+def _locate_coordinate(coordinate: float, cell_count: int) -> tuple[int, float]:
+    """Return a cell index, or -1 outside the grid, and the offset from that cell's lower face."""
+    if not -_GRID_MARGIN_CELLS < coordinate < cell_count + _GRID_MARGIN_CELLS:
+        return -1, 0.0
+    index = min(int(max(coordinate, 0.0)), cell_count - 1)
+    return index, coordinate - index
+
+
+@compile_kernel
+def _locate_sample(
+    sample: Records, point: tuple[float, float, float], direction: int, shape: tuple[int, int, int]
+) -> int:
+    """Set the key and position of `sample`, and return its tile or -1."""
+    axis = direction >> 1
+    bias = get_direction_sign(direction) * SURFACE_BIAS / CELL_UNITS
+    x, dx = _locate_coordinate(point[0] - bias * (axis == 0), shape[0] * TILE_CELLS[0])
+    y, dy = _locate_coordinate(point[1] - bias * (axis == 1), shape[1] * TILE_CELLS[1])
+    z, dz = _locate_coordinate(point[2] - bias * (axis == 2), shape[2] * TILE_CELLS[2])
+    if min(x, y, z) < 0:
+        return -1
+    offsets = (dx, dy, dz)
+    u = min(max(int(offsets[(axis + 1) % 3] * CELL_UNITS), 0), CELL_UNITS - 1)
+    v = min(max(int(offsets[(axis + 2) % 3] * CELL_UNITS), 0), CELL_UNITS - 1)
+    cell = get_cell_index(x % TILE_CELLS[0], y % TILE_CELLS[1], z % TILE_CELLS[2])
+    sample["key"] = (direction * CELL_COUNT + cell) * PATCH_COUNT + 2 * (u >> 7) + (v >> 7)
+    sample["distance"] = clamp(round((offsets[axis] - 0.5) * CELL_UNITS), MAX_DISTANCE)
+    sample["u"], sample["v"] = u & 127, v & 127
+    return x // TILE_CELLS[0] + shape[0] * (y // TILE_CELLS[1] + shape[1] * (z // TILE_CELLS[2]))
+
+
+@compile_kernel
+def extract_samples(
+    depth: Floats,
+    color: Bytes,
+    position: tuple[float, float, float],
+    rotation: Floats,
+    intrinsics: tuple[float, float, float, float],
+    cell_m: float,
+    shape: tuple[int, int, int],
+) -> tuple[Records, Integers, Integers]:
+    """Return the frame's samples grouped by tile, the tiles, and each group's start and end."""
+    fx, fy, cx, cy = intrinsics
+    stride = max(1, round(fx / 40))
+    planes = fit_planes(depth, stride)
+    noise = estimate_noise(planes)
+    samples = np.empty(depth.size, SAMPLE_DTYPE)
+    tiles = np.empty(depth.size, np.int32)
+    count = 0
+    for row in range(depth.shape[0]):
+        for column in range(depth.shape[1]):
+            depth_m = float(depth[row, column])
+            if not 0 < depth_m < np.inf:
+                continue
+            x, y = (column - cx) / fx, (row - cy) / fy
+            ray = _rotate(rotation, x, y, 1.0)
+            inverse, per_column, per_row = _select_plane(planes, row, column, stride, noise)
+            sample = samples[count]
+            if inverse > 0:
+                depth_m = 1 / inverse
+                a, b = per_column * fx, per_row * fy
+                normal = _rotate(rotation, -a, -b, a * x + b * y - inverse)
+                sample["weight"] = 2 if depth_m * noise < 0.06 * cell_m else 1
+            else:
+                normal = (-ray[0], -ray[1], -ray[2])
+                sample["weight"] = 0
+            scale = depth_m / cell_m
+            point = (
+                position[0] + ray[0] * scale,
+                position[1] + ray[1] * scale,
+                position[2] + ray[2] * scale,
+            )
+            tiles[count] = _locate_sample(sample, point, _classify_normal(normal), shape)
+            red, green = np.int64(color[row, column, 0]), np.int64(color[row, column, 1])
+            blue = np.int64(color[row, column, 2])
+            sample["luma"] = (red + 2 * green + blue) >> 2
+            sample["orange"] = (red - blue) >> 1
+            sample["green"] = (2 * green - red - blue) >> 2
+            sample["sample_count"] = 1
+            count += tiles[count] >= 0
+    return _group_by_tile(samples[:count], tiles[:count])
+
+
+@compile_kernel
+def _group_by_tile(samples: Records, tiles: Records) -> tuple[Records, Integers, Integers]:
+    """Counting sort. Overwrites `tiles` with group indices."""
+    group_tiles = [0][:0]
+    group = 0
+    for index in range(len(tiles)):
+        if index == 0 or group_tiles[group] != tiles[index]:
+            group = 0
+            while group < len(group_tiles) and group_tiles[group] != tiles[index]:
+                group += 1
+            if group == len(group_tiles):
+                group_tiles.append(np.int64(tiles[index]))
+        tiles[index] = group
+    bounds = np.zeros(len(group_tiles) + 1, np.int64)
+    for group in tiles:
+        bounds[group + 1] += 1
+    bounds = np.cumsum(bounds)
+    cursors = bounds.copy()
+    grouped = np.empty_like(samples)
+    for index in range(len(tiles)):
+        grouped[cursors[tiles[index]]] = samples[index]
+        cursors[tiles[index]] += 1
+    return grouped, np.array(group_tiles), bounds
+
+
+@compile_kernel
+def trace_free_space(
+    depth: Floats,
+    position: tuple[float, float, float],
+    rotation: Floats,
+    intrinsics: tuple[float, float, float, float],
+    range_m: float,
+    cell_m: float,
+    shape: tuple[int, int, int],
+) -> tuple[Bytes, Integers, int]:
+    """Return the octants that rays crossed as (tile, cell) bit masks, the tiles and the steps."""
+    fx, fy, cx, cy = intrinsics
+    octants = np.zeros((MAX_CROSSED_TILES, CELL_COUNT), np.uint8)
+    tiles = np.empty(MAX_CROSSED_TILES, np.int64)
+    tile_count = step_count = slot = 0
+    size_x, size_y, size_z = 2 * CELL_SHAPE[0], 2 * CELL_SHAPE[1], 2 * CELL_SHAPE[2]
+    stride = max(1, round(fx / 16))
+    for row in range(stride // 2, depth.shape[0], stride):
+        for column in range(stride // 2, depth.shape[1], stride):
+            if not depth[row, column] > 0:
+                continue
+            dx, dy, dz = _rotate(rotation, (column - cx) / fx, (row - cy) / fy, 1.0)
+            norm = math.sqrt(dx * dx + dy * dy + dz * dz)
+            length = min(depth[row, column] * norm * 0.97, range_m) / cell_m - 0.2
+            scale = 2 * _STEP_CELLS / norm
+            steps = int(length / _STEP_CELLS) + 1 if length > 0 else 0
+            step_count += steps
+            for step in range(steps):
+                px = 2 * position[0] + dx * scale * step
+                py = 2 * position[1] + dy * scale * step
+                pz = 2 * position[2] + dz * scale * step
+                if not (px >= 0 and py >= 0 and pz >= 0):
+                    continue
+                x, y, z = int(px), int(py), int(pz)
+                tile_x, tile_y, tile_z = x // size_x, y // size_y, z // size_z
+                if tile_x >= shape[0] or tile_y >= shape[1] or tile_z >= shape[2] or x | y | z < 0:
+                    continue
+                tile = tile_x + shape[0] * (tile_y + shape[1] * tile_z)
+                if slot == tile_count or tiles[slot] != tile:
+                    slot = 0
+                    while slot < tile_count and tiles[slot] != tile:
+                        slot += 1
+                    if slot == MAX_CROSSED_TILES:
+                        break
+                    tiles[slot] = tile
+                    tile_count = max(tile_count, slot + 1)
+                cell = get_cell_index(x % size_x >> 1, y % size_y >> 1, z % size_z >> 1)
+                octants[slot, cell] |= 1 << (4 * (x & 1) + 2 * (y & 1) + (z & 1))
+    return octants[:tile_count], tiles[:tile_count], step_count

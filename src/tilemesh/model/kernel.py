@@ -1,0 +1,27 @@
+"""The Numba decorator and the array types that all model kernels share."""
+
+from collections.abc import Callable
+from typing import Any, TypeVar, cast
+
+import numba
+import numpy as np
+from numpy.typing import NDArray
+
+Bytes = NDArray[np.uint8]
+Codes = NDArray[np.int8]
+Shorts = NDArray[np.int16]
+Integers = NDArray[np.int64]
+Floats = NDArray[np.float32]
+Records = NDArray[Any]
+ChargeOperations = Callable[[int], None]
+
+_Function = TypeVar("_Function", bound=Callable[..., Any])
+
+
+def compile_kernel(function: _Function) -> _Function:
+    """Compile `function` with Numba, keeping its signature for the type checker."""
+    return cast(_Function, numba.njit(cache=True, error_model="numpy")(function))
+
+
+def ignore_operations(operation_count: int) -> None:
+    """The `ChargeOperations` of a caller that has no compute limit."""

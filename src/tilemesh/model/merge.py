@@ -1,0 +1,151 @@
+"""Applies a decoded delta to a tile state, with integers only.
+
+An entry for which the delta has no evidence keeps its value and its weight.
+"""
+
+from typing import Final
+
+import numpy as np
+
+from tilemesh.model.kernel import Bytes, Codes, Integers, Shorts, compile_kernel
+from tilemesh.model.layout import (
+    BIT_COUNTS,
+    MAX_DISTANCE,
+    MAX_WEIGHT,
+    PATCH_COUNT,
+    clamp,
+    divide_rounded,
+)
+from tilemesh.model.merge_rules import Entries, MergeRule
+from tilemesh.model.patch_grid import sum_weights
+from tilemesh.model.site_codes import (
+    COLOR,
+    COLOR_STEPS,
+    CONFIDENCE,
+    CONFIDENCE_WEIGHTS,
+    DELTA_KIND,
+    MASK,
+    SiteCodes,
+    dequantize_patch,
+)
+from tilemesh.model.tile_state import (
+    FINE_KEY_OFFSET,
+    TileState,
+    find_slot,
+    probe_slot,
+    select_victim,
+)
+from tilemesh.model.views import TileView
+
+_FINE_THRESHOLD: Final = 8
+"""A site gets a fine entry once one of its patches is farther than this from the site's mean."""
+_BATCH_SITES: Final = 128
+"""Bounds the working memory of a merge."""
+
+
+def merge_codes(state: TileState, base: TileView, delta: SiteCodes, rule: MergeRule) -> TileState:
+    merged = state.table.copy()
+    merged["free_cells"] |= delta.cells != 0
+    table = merged["keys"], merged["features"], merged["weights"]
+    codes, base_codes = delta.to_dense(), base.codes.to_dense()
+    sites = np.flatnonzero(codes[:, MASK])
+    for start in range(0, len(sites), _BATCH_SITES):
+        batch = sites[start : start + _BATCH_SITES]
+        entries, previous = _gather_entries(*table, batch, codes, base_codes, int(base.quality))
+        values = np.asarray(rule.merge_entries(Entries(*entries)))
+        if values.shape != entries[0].shape or values.dtype != np.int64:
+            raise TypeError(f"merge_entries must return int64 values of shape {entries[0].shape}")
+        _scatter_entries(*table, batch, codes, values, previous)
+    return TileState(merged.tobytes())
+
+
+@compile_kernel
+def _gather_entries(
+    keys: Shorts,
+    features: Shorts,
+    weights: Bytes,
+    sites: Integers,
+    codes: Codes,
+    base: Codes,
+    base_kind: int,
+) -> tuple[Integers, Integers]:
+    """Return the fields of `Entries` as rows, and the (site, patch) distances before the merge.
+
+    Each site contributes its observed patches, then its three colour channels.
+    """
+    entries = np.zeros((6, len(sites) * (PATCH_COUNT + 3)), np.int64)
+    previous = np.zeros((len(sites), PATCH_COUNT), np.int64)
+    count = 0
+    for index, site in enumerate(sites):
+        coarse, fine = find_slot(keys, site), find_slot(keys, site + FINE_KEY_OFFSET)
+        evidence = CONFIDENCE_WEIGHTS[codes[site, CONFIDENCE]]
+        for patch in range(PATCH_COUNT):
+            if coarse >= 0:
+                previous[index, patch] = features[fine, patch] if fine >= 0 else features[coarse, 0]
+            if not codes[site, MASK] >> patch & 1:
+                continue
+            entries[0, count] = previous[index, patch]
+            entries[1, count] = weights[coarse, patch] if coarse >= 0 else 0
+            if base_kind > 0 and base[site, MASK] >> patch & 1:
+                entries[2, count] = dequantize_patch(base, base_kind, site, patch)
+                entries[3, count] = CONFIDENCE_WEIGHTS[base[site, CONFIDENCE]]
+            entries[4, count] = dequantize_patch(codes, DELTA_KIND, site, patch) - entries[2, count]
+            entries[5, count] = evidence
+            count += 1
+        for channel in range(3):
+            if coarse >= 0:
+                entries[0, count] = features[coarse, 1 + channel]
+                entries[1, count] = sum_weights(weights, coarse)
+            entries[4, count] = codes[site, COLOR + channel] * COLOR_STEPS[DELTA_KIND]
+            entries[5, count] = evidence * BIT_COUNTS[codes[site, MASK]]
+            count += 1
+    return entries[:, :count], previous
+
+
+@compile_kernel
+def _claim_coarse_slot(keys: Shorts, weights: Bytes, site: int) -> int:
+    slot = probe_slot(keys, site)
+    if slot < 0:
+        slot = select_victim(keys, weights)
+    if keys[slot] != site:
+        keys[slot] = site
+        weights[slot] = 0
+    return slot
+
+
+@compile_kernel
+def _scatter_entries(
+    keys: Shorts,
+    features: Shorts,
+    weights: Bytes,
+    sites: Integers,
+    codes: Codes,
+    values: Integers,
+    distances: Integers,
+) -> None:
+    cursor = 0
+    for index, site in enumerate(sites):
+        slot = _claim_coarse_slot(keys, weights, site)
+        evidence = CONFIDENCE_WEIGHTS[codes[site, CONFIDENCE]]
+        total = count = 0
+        for patch in range(PATCH_COUNT):
+            if codes[site, MASK] >> patch & 1:
+                distances[index, patch] = clamp(values[cursor], MAX_DISTANCE)
+                weights[slot, patch] = min(weights[slot, patch] + evidence, MAX_WEIGHT)
+                cursor += 1
+            if weights[slot, patch] > 0:
+                total += distances[index, patch]
+                count += 1
+        mean = features[slot, 0] = divide_rounded(total, count)
+        for channel in range(3):
+            features[slot, 1 + channel] = clamp(values[cursor + channel], 128)
+        cursor += 3
+        is_rough = False
+        for patch in range(PATCH_COUNT):
+            deviation = abs(distances[index, patch] - mean)
+            is_rough |= weights[slot, patch] > 0 and deviation > _FINE_THRESHOLD
+        fine = probe_slot(keys, site + FINE_KEY_OFFSET)
+        if fine >= 0 and (is_rough or keys[fine] >= 0):
+            keys[fine] = site + FINE_KEY_OFFSET
+            for patch in range(PATCH_COUNT):
+                features[fine, patch] = distances[index, patch]

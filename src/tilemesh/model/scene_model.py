@@ -1,0 +1,87 @@
+"""The model's public operations, each charged by operation count."""
+
+from typing import Final, NamedTuple
+
+from tilemesh.model import codec, surface, training, views
+from tilemesh.model.errors import MalformedDataError
+from tilemesh.model.kernel import ChargeOperations, ignore_operations
+from tilemesh.model.layout import SITE_COUNT
+from tilemesh.model.merge import merge_codes
+from tilemesh.model.merge_rules import load_merge_rule
+from tilemesh.model.site_codes import BLANK_CODES, SiteCodes
+from tilemesh.model.surface import Surface
+from tilemesh.model.tile_samples import TileSamples, remove_redundant
+from tilemesh.model.tile_state import TileState, compute_digest
+from tilemesh.model.views import TileView
+from tilemesh.protocol.geometry import CELL_UNKNOWN, TileGrid
+from tilemesh.protocol.messages import MAX_PAYLOAD_BYTES, Quality
+
+WORKING_MEMORY_BYTES: Final = 250_000
+"""The peak transient memory of any one call, with a sensor of 64 x 48 pixels."""
+
+_BLANK_VIEW: Final = TileView(Quality.EVIDENCE, BLANK_CODES)
+
+
+class FittedDelta(NamedTuple):
+    payload: bytes
+    """Empty if the samples add nothing to the base."""
+    sample_count: int
+    redundant_count: int
+
+
+class SceneModel:
+    def __init__(
+        self, merge_rule: str = "prior", charge_operations: ChargeOperations = ignore_operations
+    ) -> None:
+        self._rule = load_merge_rule(merge_rule)
+        self._charge_operations = charge_operations
+        self.model_hash = compute_digest(merge_rule.encode())
+
+    def create_state(self) -> TileState:
+        return TileState.create_blank()
+
+    def fit_delta(
+        self, samples: TileSamples, base: TileView, keep_redundant: bool = False
+    ) -> FittedDelta:
+        patches, free_cells, redundant_count = samples.patches, samples.free_cells, 0
+        if not keep_redundant:
+            patches, redundant_count = remove_redundant(patches, views.build_coverage(base))
+            free_cells = free_cells * (base.codes.cells == CELL_UNKNOWN)
+        base_codes = base.codes.to_dense()
+        codes = training.fit_codes(patches, base_codes, int(base.quality), self._rule.uses_prior)
+        delta = SiteCodes.from_dense(codes, training.select_free_cells(free_cells, codes))
+        self._charge_operations(400 * len(samples.patches) + 100 * SITE_COUNT)
+        if delta == BLANK_CODES:
+            return FittedDelta(b"", 0, samples.sample_count)
+        payload = codec.encode_codes(delta)
+        return FittedDelta(payload, samples.sample_count - redundant_count, redundant_count)
+
+    def merge_delta(self, state: TileState, base: TileView, payload: bytes) -> TileState:
+        if len(payload) > MAX_PAYLOAD_BYTES:
+            raise MalformedDataError(f"payload exceeds {MAX_PAYLOAD_BYTES} bytes")
+        delta = codec.decode_codes(payload)
+        self._charge_operations(600 * delta.site_count + 100 * SITE_COUNT)
+        return merge_codes(state, base, delta, self._rule)
+
+    def build_view(self, state: TileState, quality: Quality) -> TileView:
+        view = views.build_view(state, quality)
+        self._charge_operations(400 * view.codes.site_count + 40 * SITE_COUNT)
+        return view
+
+    def encode_view(self, view: TileView, reference: TileView | None = None) -> bytes:
+        self._charge_operations(100 * SITE_COUNT)
+        return codec.encode_codes(view.codes)
+
+    def decode_view(
+        self, data: bytes, quality: Quality, reference: TileView | None = None
+    ) -> TileView:
+        self._charge_operations(100 * SITE_COUNT)
+        return TileView(Quality(quality), codec.decode_codes(data))
+
+    def measure_gain(self, view: TileView, reference: TileView | None) -> float:
+        """Return the nominal m2 of new or corrected surface for a reader that holds `reference`."""
+        self._charge_operations(100 * view.codes.site_count + 8 * SITE_COUNT)
+        return views.measure_gain(view, reference or _BLANK_VIEW)
+
+    def extract_surface(self, grid: TileGrid, tile: int, view: TileView) -> Surface:
+        return surface.extract_surface(grid, tile, view)

@@ -1,0 +1,105 @@
+"""Quantized field values: the content of a view or of a delta.
+
+Kernels work on dense (row, column) int8 arrays. A site is present if its mask is not zero; every
+column of an absent site, and the detail of an absent patch, is zero.
+"""
+
+from dataclasses import dataclass
+from typing import Final
+
+import numpy as np
+
+from tilemesh.model.kernel import Bytes, Codes, Shorts, compile_kernel
+from tilemesh.model.layout import CELL_COUNT, PATCH_COUNT, ROW_COUNT
+
+MASK: Final = 0
+"""Column: bit `patch` is set for each observed patch."""
+CONFIDENCE: Final = 1
+"""Column: an index into `CONFIDENCE_WEIGHTS`."""
+DISTANCE: Final = 2
+DETAIL: Final = 3
+"""First of four columns: each patch's distance relative to the site's."""
+COLOR: Final = 7
+"""First of three columns: luma minus 128, orange and green."""
+COLUMN_COUNT: Final = 10
+
+CONFIDENCE_WEIGHTS: Final = np.array([1, 4, 16], np.int64)
+"""The weight of each patch. The last value caps the weight of one delta."""
+CODE_MINIMUMS: Final = np.array([0, 0, -31, -7, -7, -7, -7, -15, -15, -15], np.int64)
+CODE_MAXIMUMS: Final = np.array([15, 2, 31, 7, 7, 7, 7, 15, 15, 15], np.int64)
+
+DELTA_KIND: Final = 3
+"""A *kind* of content is a `Quality` or this."""
+KIND_COUNT: Final = 4
+DISTANCE_STEPS: Final = np.array([0, 48, 16, 24], np.int64)
+"""Quantizer steps by kind; 0 if the kind omits the column."""
+DETAIL_STEPS: Final = np.array([0, 80, 32, 48], np.int64)
+COLOR_STEPS: Final = np.array([0, 0, 12, 12], np.int64)
+MAX_CONFIDENCES: Final = np.array([0, 0, 0, 2], np.int64)
+
+
+@dataclass(frozen=True, slots=True)
+class SiteCodes:
+    """The sparse, immutable form of dense codes and cell states."""
+
+    data: bytes
+    """One byte per cell, then per site its index (two bytes, big-endian) and its columns."""
+
+    @staticmethod
+    def from_dense(codes: Codes, cells: Bytes) -> "SiteCodes":
+        return SiteCodes(cells.tobytes() + _gather_rows(codes).tobytes())
+
+    @property
+    def cells(self) -> Bytes:
+        return np.frombuffer(self.data, np.uint8, CELL_COUNT)
+
+    @property
+    def site_count(self) -> int:
+        return (len(self.data) - CELL_COUNT) // (2 + COLUMN_COUNT)
+
+    def to_dense(self) -> Codes:
+        return _scatter_rows(np.frombuffer(self.data, np.int8, offset=CELL_COUNT))
+
+
+BLANK_CODES: Final = SiteCodes(bytes(CELL_COUNT))
+
+
+@compile_kernel
+def _gather_rows(codes: Codes) -> Codes:
+    sites = np.flatnonzero(codes[:, MASK])
+    rows = np.empty((len(sites), 2 + COLUMN_COUNT), np.int8)
+    for index, site in enumerate(sites):
+        rows[index, 0], rows[index, 1] = site >> 8, site & 255
+        for column in range(COLUMN_COUNT):
+            rows[index, 2 + column] = codes[site, column]
+    return rows
+
+
+@compile_kernel
+def _scatter_rows(rows: Codes) -> Codes:
+    codes = np.zeros((ROW_COUNT, COLUMN_COUNT), np.int8)
+    for start in range(0, len(rows), 2 + COLUMN_COUNT):
+        site = np.int64(rows[start]) << 8 | rows[start + 1] & 255
+        for column in range(COLUMN_COUNT):
+            codes[site, column] = rows[start + 2 + column]
+    return codes
+
+
+@compile_kernel
+def dequantize_patch(codes: Codes, kind: int, site: int, patch: int) -> int:
+    """Return the sum of both levels at one patch of a view."""
+    coarse = codes[site, DISTANCE] * DISTANCE_STEPS[kind]
+    return int(coarse + codes[site, DETAIL + patch] * DETAIL_STEPS[kind])
+
+
+@compile_kernel
+def dequantize_view(codes: Codes, kind: int) -> tuple[Shorts, Bytes]:
+    """Return the (row, patch) distances and weights of a view."""
+    distances = np.zeros((ROW_COUNT, PATCH_COUNT), np.int16)
+    weights = np.zeros((ROW_COUNT, PATCH_COUNT), np.uint8)
+    for site in np.flatnonzero(codes[:, MASK]):
+        for patch in range(PATCH_COUNT):
+            if codes[site, MASK] >> patch & 1:
+                distances[site, patch] = dequantize_patch(codes, kind, site, patch)
+                weights[site, patch] = CONFIDENCE_WEIGHTS[codes[site, CONFIDENCE]]
+    return distances, weights
