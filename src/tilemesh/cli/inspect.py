@@ -6,6 +6,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
+from tilemesh.cli.arguments import Overrides, ScenarioSource, Seed
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.scenario.loader import load_scenario
 
@@ -15,14 +16,12 @@ if TYPE_CHECKING:
 
 
 def inspect_scenario(
-    source: Annotated[
-        str, typer.Argument(metavar="SCENARIO", help="A TOML file or a packaged name.")
-    ],
+    source: ScenarioSource,
     output_path: Annotated[
         Path, typer.Option("--output", help="The picture: .png, .svg or .pdf.")
     ] = Path("inspection.png"),
-    seed: Annotated[int | None, typer.Option(help="Replaces the scenario's seed.")] = None,
-    overrides: Annotated[list[str] | None, typer.Option("--set", metavar="KEY=VALUE")] = None,
+    seed: Seed = None,
+    overrides: Overrides = None,
 ) -> None:
     """Show a scenario's building, tiles, relays and flight paths, and what looks wrong."""
     from tilemesh.world import inspection

@@ -46,13 +46,13 @@ def draw_inspection(building: Building, plan: FlightPlan | None, output_path: Pa
         if index == 0:
             middle_y = (building.bounds[0][1] + building.bounds[1][1]) / 2
             columns, z_range = [0, 2], (-math.inf, math.inf)
-            axes.set(title=f"Side view, cut at y = {middle_y:.1f} m", ylabel="z (m)")
+            axes.set(title="Side view", ylabel="z (m)")
             _draw_section(axes, building, 1, middle_y)
             axes.hlines(levels, building.bounds[0][0], building.bounds[1][0], "grey", "dotted")
         else:
             cut_z = levels[index - 1] + _SECTION_HEIGHT_M
             columns, z_range = [0, 1], (boundaries[index - 1], boundaries[index])
-            axes.set(title=f"Floor {index - 1}, cut at z = {cut_z:.1f} m", ylabel="y (m)")
+            axes.set(title=f"Floor {index - 1}", ylabel="y (m)")
             _draw_section(axes, building, 2, cut_z)
         for path_index, path in enumerate(paths):
             color = colormaps["tab10"](path_index % 10)
@@ -93,6 +93,7 @@ def _draw_section(axes: Axes, building: Building, axis: int, coordinate: float) 
         x, y = points.T[columns]
         axes.scatter(x, y, s=0.2, c="black", alpha=0.3, linewidths=0)
         return
+    axes.set_title(f"{axes.get_title()}, cut at {'xyz'[axis]} = {coordinate:.1f} m")
     is_above = building.vertices[:, axis] > coordinate
     starts, ends = building.faces, np.roll(building.faces, 1, axis=1)
     # A triangle has either two crossing edges or none, so consecutive crossings form a segment.

@@ -20,6 +20,7 @@ from tilemesh.scenario.schema import MAX_TILE_COUNT, Scenario
 from tilemesh.world.building import Building
 from tilemesh.world.flight import FlightPlan
 from tilemesh.world.flight_limit import LimitedFlightPlan
+from tilemesh.world.flight_plan import plan_flights
 from tilemesh.world.parking import generate_parking
 from tilemesh.world.raycast import RayCaster
 from tilemesh.world.recording import Recording
@@ -147,8 +148,6 @@ def build_world(scenario: Scenario) -> World:
 def plan_world(scenario: Scenario, building: Building) -> World:
     """Return the world of a generated or loaded building."""
     create_grid(building.bounds, scenario.model.tile_m)  # Refuses an excess before planning.
-    from tilemesh.world.flight_plan import plan_flights
-
     return World(scenario, building, plan_flights(scenario, building))
 
 
