@@ -10,12 +10,14 @@ from matplotlib.axes import Axes
 from matplotlib.collections import LineCollection
 from matplotlib.figure import Figure
 from matplotlib.lines import Line2D
+from matplotlib.patches import Patch, Rectangle
 from numpy.typing import NDArray
 
 from tilemesh.world.building import Building
 from tilemesh.world.flight import FlightPlan
 
-_SECTION_HEIGHT_M: Final = 1.0
+_SECTION_HEIGHT_M: Final = 0.8
+_HOLE_COLOR: Final = "0.88"
 _PANEL_INCHES: Final = 4.5
 _MAX_POINT_COUNT: Final = 50_000
 _MARKERS: Final[dict[str, dict[str, Any]]] = {
@@ -54,6 +56,10 @@ def draw_inspection(building: Building, plan: FlightPlan | None, output_path: Pa
             columns, z_range = [0, 1], (boundaries[index - 1], boundaries[index])
             axes.set(title=f"Floor {index - 1}", ylabel="y (m)")
             _draw_section(axes, building, 2, cut_z)
+            for hole in building.holes:
+                if hole.z == levels[index - 1]:
+                    width, depth = np.subtract(hole.maximum_xy, hole.minimum_xy)
+                    axes.add_patch(Rectangle(hole.minimum_xy, width, depth, color=_HOLE_COLOR))
         for path_index, path in enumerate(paths):
             color = colormaps["tab10"](path_index % 10)
             axes.plot(*_mask_points(path, z_range).T[columns], color=color, linewidth=0.7, zorder=1)
@@ -67,7 +73,8 @@ def draw_inspection(building: Building, plan: FlightPlan | None, output_path: Pa
         Line2D([], [], linestyle="", label=name, **style) for name, style in _MARKERS.items()
     ]
     handles.append(Line2D([], [], label="First sweep, by scout"))
-    figure.legend(handles=handles, loc="outside lower center", ncols=len(handles))
+    holes = [Patch(color=_HOLE_COLOR, label="Hole")] if building.holes else []
+    figure.legend(handles=[*handles, *holes], loc="outside lower center", ncols=5)
     figure.savefig(output_path, dpi=110)
 
 

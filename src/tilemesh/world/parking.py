@@ -5,6 +5,7 @@ slab, the roof and the outer walls are closed except for the entrance, and their
 inside the bounds. Stairwells are undamaged, so every floor is reachable.
 """
 
+import math
 from typing import Final
 
 import numpy as np
@@ -26,7 +27,7 @@ from tilemesh.world.parking_layout import (
 from tilemesh.world.parking_mesh import MeshBuilder, Rectangle
 from tilemesh.world.parking_structure import add_floor_structure, add_slab
 
-_STALL_OCCUPANCY: Final = 0.5
+_STALL_OCCUPANCY: Final = 0.25
 _CAR_COLORS: Final = [
     (176, 32, 36),
     (36, 72, 150),
@@ -106,14 +107,15 @@ def _fill_stalls(
     collapse: float,
     random: np.random.Generator,
 ) -> None:
-    """Put cars and spalled rubble in stalls, never in two adjacent ones."""
+    """Put cars and spalled rubble in stalls, never in two side by side."""
     occupied = list(obstacles)
-    for stall in layout.stalls:
-        draw = random.random()
-        if draw > _STALL_OCCUPANCY + collapse / 4 or not is_clear(stall, occupied):
+    max_count = len(obstacles) + math.ceil(_STALL_OCCUPANCY * len(layout.stalls))
+    for index in random.permutation(len(layout.stalls)):
+        stall = layout.stalls[index]
+        if len(occupied) == max_count or not is_clear(stall, occupied):
             continue
-        occupied.append(stall.expand(1, 1))
-        if draw < _STALL_OCCUPANCY:
+        occupied.append(stall.expand(1, 0))
+        if random.random() >= collapse / 2:
             _add_car(builder, stall.center, floor_z, random)
         else:
             add_rubble_heap(builder, stall.expand(0, -1), floor_z, random.uniform(0.6, 1), random)

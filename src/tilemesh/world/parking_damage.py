@@ -40,8 +40,8 @@ def draw_damage(layout: Layout, collapse: float, random: np.random.Generator) ->
             break
         panel = layout.panels[index]
         capacity_m2 -= panel.area
-        is_small = random.random() < 0.3
-        area_m2 = random.uniform(0.25, 4) if is_small else random.uniform(0.4, 1) * panel.area
+        is_small = random.random() < 0.25
+        area_m2 = random.uniform(0.25, 4) if is_small else random.uniform(0.6, 1) * panel.area
         area_m2 = min(max(area_m2, remaining_m2 - capacity_m2), remaining_m2, panel.area)
         opening = _draw_rectangle(panel, area_m2, random)
         kinds: list[DamageKind] = ["hole", "fallen", "fallen", "tilted", "tilted"]
