@@ -2,7 +2,7 @@
 
 The plan is a pure function of the seed, the building, the swarm, the sensor and the radio's range.
 Every path starts at the entrance and keeps `swarm.radius_m` from the mesh. Node ids are in launch
-order: replicas, then sweeping scouts, then hotspot scouts, each with the longest flight first.
+order: replicas and then sweeping scouts, each with the longest flight first, then hotspot scouts.
 """
 
 import math
@@ -51,7 +51,7 @@ def plan_flights(scenario: Scenario, building: Building) -> FlightPlan:
         schedule.add_replica(path)
     for area in areas:
         schedule.add_sweeping_scout(area.floor, area.transit, area.sweep)
-    for hotspot in sorted(hotspots, key=lambda hotspot: -measure_path(hotspot.transit)):
+    for hotspot in hotspots:
         for _ in range(hotspot.scout_count):
             schedule.add_hotspot_scout(hotspot)
     landings = [_to_vector(hotspot.transit[-1]) for hotspot in hotspots]

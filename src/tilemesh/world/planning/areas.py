@@ -1,8 +1,8 @@
 """Divides the viewpoints among the sweeping scouts, so that all finish at about the same time.
 
-One tour visits all viewpoints, floor by floor from the farthest floor. Each area is a section of
-that tour, whose length makes up for its scout's launch time and transit. An area lies on one
-floor unless there are fewer scouts than floors.
+One tour visits all viewpoints, floor by floor. Each area is a section of that tour, whose length
+makes up for its scout's launch time and transit. An area lies on one floor unless there are fewer
+scouts than floors.
 """
 
 import itertools
@@ -17,6 +17,7 @@ from tilemesh.world.planning.tours import find_tour
 from tilemesh.world.planning.voxel_search import IndexArray
 
 _LENGTH_TOLERANCE_M: Final = 0.1
+_BALANCE_ROUNDS: Final = 4
 
 
 class Area(NamedTuple):
@@ -34,38 +35,37 @@ class _Tour:
         roadmap = Roadmap(space, viewpoints)
         floors, transits_m = space.get_floors(roadmap.points), routes.estimate_lengths(viewpoints)
         floor_sites = [np.flatnonzero(floors == floor) for floor in np.unique(floors)]
-        floor_sites.sort(key=lambda sites: -transits_m[sites].mean())
         order = np.concatenate([_order_sites(roadmap, sites, transits_m) for sites in floor_sites])
         self._routes = routes
         self._voxels, self._points = viewpoints[order], roadmap.points[order]
         self.floors: list[int] = floors[order].tolist()
-        self._transits_m: list[float] = transits_m[order].tolist()
+        self.transits_m: list[float] = transits_m[order].tolist()
         self._legs = [roadmap.find_path(*leg) for leg in itertools.pairwise(order.tolist())]
         self._distances_m = [0.0, *itertools.accumulate(map(measure_path, self._legs))]
 
     def measure_sweep(self, section: range) -> float:
         return self._distances_m[section[-1]] - self._distances_m[section[0]]
 
-    def measure_flight(self, section: range) -> float:
-        """Return the length of the transit to the nearer end of `section` and of its sweep."""
-        transit_m = min(self._transits_m[section[0]], self._transits_m[section[-1]])
-        return transit_m + self.measure_sweep(section)
+    def measure_transit(self, section: range) -> float:
+        """Return the length of the transit to the nearer end of `section`."""
+        return min(self.transits_m[section[0]], self.transits_m[section[-1]])
 
-    def cut_sections(self, limit_m: float, launch_gap_m: float, by_floor: bool) -> list[range]:
-        """Cut greedily, so that the flight of section i is within `limit_m - i * launch_gap_m`."""
+    def cut_sections(self, limit_m: float, leads_m: list[float], by_floor: bool) -> list[range]:
+        """Cut greedily, so that each sweep plus the lead of its nearer end is within `limit_m`."""
         sections, start = [], 0
         for index in range(1, len(self.floors)):
+            sweep_m = self._distances_m[index] - self._distances_m[start]
             if (by_floor and self.floors[index] != self.floors[start]) or (
-                self.measure_flight(range(start, index + 1)) > limit_m
+                min(leads_m[start], leads_m[index]) + sweep_m > limit_m
             ):
                 sections.append(range(start, index))
-                start, limit_m = index, limit_m - launch_gap_m
+                start = index
         return [*sections, range(start, len(self.floors))]
 
     def create_area(self, section: range) -> Area:
         first, last = section[0], section[-1]
         sweep = np.vstack([self._points[first], *(leg[1:] for leg in self._legs[first:last])])
-        if self._transits_m[last] < self._transits_m[first]:
+        if self.transits_m[last] < self.transits_m[first]:
             first, sweep = last, sweep[::-1]
         floor = self.floors[section[len(section) // 2]]
         return Area(floor, self._routes.find_path(int(self._voxels[first])), sweep)
@@ -105,15 +105,36 @@ def _order_sites(roadmap: Roadmap, sites: IndexArray, transits_m: FloatArray) ->
 
 
 def _balance_sections(tour: _Tour, scout_count: int, launch_gap_m: float) -> list[range]:
-    """Return at most `scout_count` sections, by bisection on the longest allowed flight."""
+    """Return at most `scout_count` sections whose scouts finish at about the same time.
+
+    The farther an area, the earlier its launch. The launch order thus depends on the sections and
+    they on it, so this iterates from the assumption that all areas have equal sizes.
+    """
+    transits_m = np.array(tour.transits_m)
+    section_transits_m = np.quantile(transits_m, (np.arange(scout_count) + 0.5) / scout_count)
+    attempts = []
+    for _ in range(_BALANCE_ROUNDS):
+        launch_ranks = len(section_transits_m) - np.searchsorted(section_transits_m, transits_m)
+        sections = _bisect_limit(tour, scout_count, transits_m + launch_ranks * launch_gap_m)
+        section_transits_m = np.sort([tour.measure_transit(section) for section in sections])
+        flights_m = np.sort([tour.measure_transit(s) + tour.measure_sweep(s) for s in sections])
+        ends_m = flights_m[::-1] + np.arange(len(sections)) * launch_gap_m
+        attempts.append((ends_m.max(), sections))
+    return min(attempts, key=lambda attempt: attempt[0])[1]
+
+
+def _bisect_limit(tour: _Tour, scout_count: int, leads_m: FloatArray) -> list[range]:
+    """Cut at the lowest limit that needs at most `scout_count` sections.
+
+    `leads_m` is each viewpoint's earliest arrival time, as a distance at the swarm's speed.
+    """
     by_floor = scout_count >= len(set(tour.floors))
-    everything = range(len(tour.floors))
-    low_m = 0.0
-    high_m = 2 * tour.measure_flight(everything) + scout_count * launch_gap_m + 1
+    leads = leads_m.tolist()
+    low_m, high_m = 0.0, max(leads) + tour.measure_sweep(range(len(leads))) + 1
     while high_m - low_m > _LENGTH_TOLERANCE_M:
         limit_m = (low_m + high_m) / 2
-        if len(tour.cut_sections(limit_m, launch_gap_m, by_floor)) <= scout_count:
+        if len(tour.cut_sections(limit_m, leads, by_floor)) <= scout_count:
             high_m = limit_m
         else:
             low_m = limit_m
-    return tour.cut_sections(high_m, launch_gap_m, by_floor)
+    return tour.cut_sections(high_m, leads, by_floor)

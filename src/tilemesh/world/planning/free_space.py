@@ -6,6 +6,7 @@ every shortcut that `smooth_path` takes. Flyable voxels are the free voxels that
 the entrance. Interior voxels are the flyable voxels that are worth mapping from.
 """
 
+import itertools
 import math
 from typing import Final
 
@@ -96,7 +97,7 @@ class VoxelGrid:
             return False
         return all(
             is_segment_clear(self.clearances, self._level, self._radius, start, end)
-            for start, end in zip(points[:-1], points[1:], strict=True)
+            for start, end in itertools.pairwise(points)
         )
 
     def smooth_path(self, path: FloatArray) -> FloatArray:

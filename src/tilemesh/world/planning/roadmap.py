@@ -36,7 +36,7 @@ class TransitRoutes:
         return np.vstack([self._space.entrance, corners])
 
     def estimate_lengths(self, voxels: IndexArray) -> FloatArray:
-        """Return about the length of `find_path` for each of `voxels`, at a fraction of its cost."""
+        """Return a cheap estimate of the length of `find_path` for each of `voxels`."""
         paths = (self.trace_voxels(voxel) for voxel in voxels.tolist())
         samples = (np.append(path[::_ESTIMATE_STRIDE], path[-1]) for path in paths)
         return np.array([measure_path(self._space.get_points(sample)) for sample in samples])

@@ -65,7 +65,7 @@ def _sample_targets(space: FreeSpace, random: np.random.Generator) -> FloatArray
     weights = np.where(weights.sum(axis=1, keepdims=True) > 1, 1 - weights, weights)
     points: FloatArray = corners[faces] + np.einsum("ij,ijk->ik", weights, edges[faces])
     limit = space.origin + (np.array(space.clearances.shape) - 1) * space.voxel_m
-    return points[((points >= space.origin) & (points <= limit)).all(axis=1)]
+    return points[np.flatnonzero(((points >= space.origin) & (points <= limit)).all(axis=1))]
 
 
 def _select_lattice(space: FreeSpace, range_m: float) -> IndexArray:

@@ -1,7 +1,7 @@
 """Shortest paths on a voxel grid.
 
 Voxels are flat indices into a C-ordered grid. A cost grid holds the relative cost of entering each
-voxel, or 0 if it is blocked; its outermost layer is always blocked, so no step needs a bounds check.
+voxel, or 0 if it is blocked. Its outermost layer is blocked, so no step needs a bounds check.
 """
 
 import itertools
@@ -110,7 +110,8 @@ def find_bridges(
 
     Each row is (first voxel, second voxel, cost of the path between the two sources).
     """
-    bridges = {}
+    bridges = {-1: (0, 0, 0)}  # Numba infers the types from an item.
+    bridges.clear()
     for first in range(len(owners)):
         if owners[first] < 0:
             continue
@@ -120,9 +121,7 @@ def find_bridges(
                 continue
             key = min(owners[first], owners[second]) << 32 | max(owners[first], owners[second])
             cost = costs[first] + costs[second] + AXIS_STEP_COST
-            if key not in bridges:
-                bridges[key] = (first, second, cost)
-            elif cost < bridges[key][2]:
+            if key not in bridges or cost < bridges[key][2]:
                 bridges[key] = (first, second, cost)
     rows = np.empty((len(bridges), 3), np.int64)
     for row, bridge in enumerate(bridges.values()):
