@@ -1,5 +1,6 @@
 """The tablet: subscribes to every shard and stores each view before anything can show it."""
 
+import hashlib
 import math
 from collections.abc import Sequence
 from typing import Any, Final
@@ -33,6 +34,7 @@ def initialize_tablet_disk(plan: MissionPlan, disk: Disk) -> TabletStore:
             plan.stations[TABLET_ID].position,
             tuple(int(shard) for shard in plan_shards(plan).tile_shards),
             SceneModel(plan.merge_rule).model_hash,
+            hashlib.blake2s(plan.key, digest_size=8, person=b"mission").hexdigest(),
         )
     )
     disk.sync()

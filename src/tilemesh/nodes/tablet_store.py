@@ -31,6 +31,8 @@ class MapLayout(msgspec.Struct, frozen=True):
     tile_shards: tuple[int, ...]
     """The shard of each tile."""
     model_hash: int
+    mission_id: str = ""
+    """Tells the maps of different missions apart, without revealing the mission key."""
 
 
 class StoredView(NamedTuple):
