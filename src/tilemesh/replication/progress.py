@@ -1,0 +1,95 @@
+"""The leader's knowledge of one follower, and the window of entries in flight to it."""
+
+import math
+from collections import deque
+from dataclasses import dataclass, field
+from typing import Final, NamedTuple
+
+from tilemesh.protocol.hardware import TrafficClass
+from tilemesh.replication.wire import AppendReply
+
+_WINDOW_BYTES: Final = 8000
+_WINDOW_BATCH_COUNT: Final = 24
+
+
+class SentBatch(NamedTuple):
+    round: int
+    last_index: int
+    size_bytes: int
+    sent_s: float
+
+
+@dataclass(slots=True)
+class Progress:
+    """Entries are never sent again on a timeout alone. An empty probe follows them instead, and
+    only its reply moves `next_index` back.
+    """
+
+    next_index: int
+    min_round: int
+    """A reply to an earlier round may come from before the follower's last start."""
+    contact_s: float
+    probe_round: int | None
+    """While set, entries wait for a reply to this round or a later one."""
+    nonce: int | None = None
+    match_index: int = 0
+    commit_index: int = 0
+    is_recovering: bool = False
+    counted_index: int = 0
+    counted_round: int = 0
+    """With `counted_index`, what the follower has confirmed while it was not recovering."""
+    sent_round: int = 0
+    replied_round: int = 0
+    sent_s: float = -math.inf
+    advanced_s: float = -math.inf
+    timeout_count: int = 0
+    traffic_class: TrafficClass = TrafficClass.REPLICATION
+    in_flight: deque[SentBatch] = field(default_factory=deque)
+
+    @property
+    def is_probe_due(self) -> bool:
+        return self.probe_round is not None and self.sent_round < self.probe_round
+
+    @property
+    def accepts_entries(self) -> bool:
+        if self.probe_round is not None:
+            return self.is_probe_due
+        in_flight_bytes = sum(batch.size_bytes for batch in self.in_flight)
+        return in_flight_bytes < _WINDOW_BYTES and len(self.in_flight) < _WINDOW_BATCH_COUNT
+
+    def get_waiting_s(self, now: float) -> float:
+        """Return for how long the leader has been waiting for the follower to advance."""
+        if self.in_flight and self.probe_round is None:
+            return now - max(self.in_flight[0].sent_s, self.advanced_s)
+        return now - self.sent_s
+
+    def handle_reply(self, now: float, reply: AppendReply) -> float | None:
+        """Return the round trip that `reply` measures, if it measures one."""
+        self.contact_s = now
+        self._count_reply(reply)
+        round_trip_s = None
+        if reply.match_index > self.match_index:
+            self.match_index, self.advanced_s, self.timeout_count = reply.match_index, now, 0
+        self.commit_index = max(self.commit_index, reply.match_index - reply.uncommitted_count)
+        while self.in_flight and self.in_flight[0].last_index <= self.match_index:
+            batch = self.in_flight.popleft()
+            if batch.round == reply.round:
+                round_trip_s = now - batch.sent_s
+        if self.probe_round is not None and reply.round >= self.probe_round:
+            self.probe_round = None
+            self.in_flight.clear()
+            self.match_index, self.next_index = reply.match_index, reply.match_index + 1
+        if not self.in_flight and not self.is_recovering:
+            self.timeout_count = 0
+        self.next_index = max(self.next_index, self.match_index + 1)
+        self.replied_round = max(self.replied_round, reply.round)
+        return round_trip_s
+
+    def _count_reply(self, reply: AppendReply) -> None:
+        if not reply.is_recovering:
+            self.is_recovering = False
+            self.counted_index = max(self.counted_index, reply.match_index)
+            self.counted_round = max(self.counted_round, reply.round)
+        elif reply.round > self.counted_round:
+            self.is_recovering = True
+            self.counted_index = 0

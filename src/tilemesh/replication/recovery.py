@@ -1,0 +1,80 @@
+"""Recovery after a start, when a replica cannot tell whether its disk is old.
+
+Whatever the replica promised before the start, a second member took part in the same quorum
+and remembers it. So the replica asks every other member for its term, and then catches up to
+the last index of a leader whose term is at least all of theirs.
+"""
+
+from typing import Final
+
+from tilemesh.replication.context import ReplicaContext
+from tilemesh.replication.log import ShardLog
+from tilemesh.replication.wire import Membership, Report, ReportRequest
+
+_FIRST_RETRY_S: Final = 0.75
+_MAX_RETRY_S: Final = 3.0
+
+
+class Recovery:
+    def __init__(self, context: ReplicaContext, log: ShardLog, now: float) -> None:
+        self._context = context
+        self._log = log
+        self._reports: dict[int, Report] = {}
+        self._leader_report: Report | None = None
+        """The first report of the current leader, so that the target index does not move."""
+        self._asked: set[int] = set()
+        self._retry_s = _FIRST_RETRY_S
+        self._request_s = now
+
+    def handle_report(self, source: int, report: Report) -> None:
+        """The caller has checked the nonce, and raised its term to that of `report`."""
+        self._reports[source] = report
+        previous = self._leader_report
+        if report.leader_last_index is not None and (not previous or report.term > previous.term):
+            self._leader_report = report
+
+    def note_new_leader(self, leader: int) -> None:
+        self._asked.discard(leader)
+
+    def send_requests(self, now: float, leader: int | None) -> None:
+        """Ask each member as soon as it is known, and all of them again periodically."""
+        if now >= self._request_s:
+            self._asked.clear()
+            self._request_s = now + self._retry_s
+            self._retry_s = min(1.5 * self._retry_s, _MAX_RETRY_S)
+        log = self._log
+        members = self._list_other_members() | (set() if leader is None else {leader})
+        for member in sorted(members - self._asked):
+            request = ReportRequest(log.shard, log.term, self._context.nonce)
+            self._context.send_message(member, request, key=("report_request", log.shard))
+        self._asked |= members
+
+    def is_complete(self, match_index: int) -> bool:
+        """`match_index` is how far the log is known to match that of the current term's leader."""
+        leader = self._leader_report
+        if leader is None or leader.term != self._log.term:
+            return False
+        assert leader.leader_last_index is not None
+        return match_index >= leader.leader_last_index and (
+            leader.is_forced or self._has_heard_every_member()
+        )
+
+    def _has_heard_every_member(self) -> bool:
+        members = self._list_other_members()
+        if not members <= self._reports.keys():
+            return False
+        lost_count = sum(self._reports[member].has_lost_state for member in members)
+        return lost_count + self._log.record.has_lost_state <= 1
+
+    def _list_other_members(self) -> set[int]:
+        """Return the newest committed members, and those of any later change that is pending."""
+        known: list[tuple[Membership, ...]] = [
+            tuple(self._log.get_memberships()),
+            *(report.memberships for report in self._reports.values()),
+        ]
+        committed = max((memberships[0] for memberships in known), key=lambda m: m.index)
+        members = set(committed.members)
+        for memberships in known:
+            if memberships[-1].index > committed.index:
+                members.update(memberships[-1].members)
+        return members - {self._context.node_id}

@@ -1,0 +1,90 @@
+"""Replacement of a member that has been silent for too long, run by the leader.
+
+The new replica first receives the log as a learner, which no quorum counts. One log entry then
+swaps it for the silent member. A later leader ranks the candidates alike, so it resumes where
+the learner's log ends.
+"""
+
+from typing import Final
+
+from tilemesh.replication.context import ReplicaContext
+from tilemesh.replication.leader import CONTACT_TIMEOUT_S, Leader
+from tilemesh.replication.log import ShardLog
+from tilemesh.replication.placement import rank_replacements
+from tilemesh.replication.wire import MembershipChange
+
+REPLACEMENT_OUTAGE_S: Final = 70.0
+"""Longer than a crash of a minute and the restart after it."""
+
+_MIN_OUTAGE_S: Final = 15.0
+_TARGET_S: Final = 95.0
+_CATCH_UP_BYTES_PER_S: Final = 2000
+"""With `_TARGET_S`, sets how early the copy of a long log starts."""
+_MAX_LEARNER_LAG: Final = 16
+_CANDIDATE_COUNT: Final = 8
+
+
+class Replacement:
+    def __init__(self, context: ReplicaContext, log: ShardLog, leader: Leader) -> None:
+        self._context = context
+        self._log = log
+        self._leader = leader
+        self._learner: int | None = None
+        self._attempt_count = 0
+
+    def poll(self, now: float) -> None:
+        log, leader, context = self._log, self._leader, self._context
+        membership, *pending = log.get_memberships()
+        if pending or log.commit_index < leader.first_index:
+            return
+        outage_s, absent = max(
+            (context.peers.get_outage_s(now, member), member)
+            for member in membership.members
+            if member != context.node_id
+        )
+        start_s = min(_TARGET_S - log.entry_bytes / _CATCH_UP_BYTES_PER_S, REPLACEMENT_OUTAGE_S - 5)
+        if outage_s < max(start_s, _MIN_OUTAGE_S) or now - leader.start_s < CONTACT_TIMEOUT_S:
+            self._drop_learner()
+            self._attempt_count = 0
+            return
+        if self._learner is None or self._is_unusable(now, self._learner):
+            self._choose_learner(now, membership.members, absent)
+        elif outage_s >= REPLACEMENT_OUTAGE_S and self._is_caught_up(self._learner):
+            members = tuple(self._learner if m == absent else m for m in membership.members)
+            leader.propose_command(MembershipChange(members))
+            context.counters["replacements"] += 1
+            self._learner = None
+
+    def _is_unusable(self, now: float, learner: int) -> bool:
+        peers = self._context.peers
+        return (
+            peers[learner].disk_failure_s < now
+            or (
+                now - self._leader.followers[learner].contact_s > CONTACT_TIMEOUT_S / 2
+                and peers.get_silence_s(now, learner) > CONTACT_TIMEOUT_S / 2
+            )
+            or now - self._leader.followers[learner].contact_s > 3 * CONTACT_TIMEOUT_S
+        )
+
+    def _is_caught_up(self, learner: int) -> bool:
+        match_index = self._leader.followers[learner].match_index
+        return match_index > 0 and match_index + _MAX_LEARNER_LAG >= self._log.commit_index
+
+    def _drop_learner(self) -> None:
+        if self._learner is not None:
+            del self._leader.followers[self._learner]
+            self._learner = None
+
+    def _choose_learner(self, now: float, members: tuple[int, ...], absent: int) -> None:
+        self._drop_learner()
+        context = self._context
+        remaining = tuple(member for member in members if member != absent)
+        candidates = [
+            replica
+            for replica in rank_replacements(context.plan, remaining, self._log.shard)
+            if replica != absent and now >= context.get_activation_s(replica)
+        ][:_CANDIDATE_COUNT]
+        if candidates:
+            self._learner = candidates[self._attempt_count % len(candidates)]
+            self._attempt_count += 1
+            self._leader.add_follower(now, self._learner)

@@ -1,0 +1,277 @@
+"""The replication service of one boot of one replica.
+
+Handlers only write to the open transaction and queue messages; `poll` syncs and then sends.
+Any disk error restarts the service from what is synced, as a crash would: it verifies and
+repairs its records, and recovers from its peers.
+"""
+
+import math
+import sqlite3
+from collections.abc import Callable
+from contextlib import closing
+from typing import Any, Final, NamedTuple
+
+from tilemesh.model.scene_model import SceneModel
+from tilemesh.model.tile_state import TileState
+from tilemesh.network.mesh import Mesh
+from tilemesh.protocol.hardware import Platform
+from tilemesh.protocol.messages import CodedView, Message, Quality, Redirect, ViewName
+from tilemesh.protocol.mission import MissionPlan
+from tilemesh.replication import store
+from tilemesh.replication.context import ReplicaContext
+from tilemesh.replication.liveness import Heartbeats
+from tilemesh.replication.records import CorruptRecordError
+from tilemesh.replication.shard import ClientMessage, Shard
+from tilemesh.replication.tiles import TileStore
+from tilemesh.replication.wire import Append, GroupMessage, Heartbeat, ReportRequest, VoteRequest
+
+_IDLE_TICK_S: Final = 0.5
+_BUSY_TICK_S: Final = 0.2
+_REOPEN_DELAY_S: Final = 1.0
+_WRITE_FAILURE_DELAY_S: Final = 5.0
+_WRITE_FAILURE_MEMORY_S: Final = 40.0
+_FIXED_BYTES: Final = 112_640 + 80_000
+"""SQLite's heap with a 32 kB page cache, then statements, the compressor and one state in use."""
+_COUNTERS: Final = ("applied", "refused", "duplicates_suppressed", "elections", "replacements")
+
+
+class ShardInfo(NamedTuple):
+    readable: bool
+    connected: bool
+    """In recent contact with a majority, or with a leader that is."""
+    leader: int | None
+    members: tuple[int, ...]
+    applied_index: int
+
+
+class ReplicationService:
+    def __init__(
+        self,
+        node_id: int,
+        plan: MissionPlan,
+        platform: Platform,
+        model: SceneModel,
+        mesh: Mesh,
+        now: float,
+    ) -> None:
+        self._context = ReplicaContext(node_id, plan, platform, mesh, now)
+        self._platform = platform
+        self._model = model
+        self._heartbeats = Heartbeats(self._context)
+        self._tiles = TileStore(plan, platform, model)
+        self._shards: dict[int, Shard] = {}
+        self._touched_shards: dict[int, Shard] = {}
+        self._changed_tiles: set[int] = set()
+        self._activation_s = self._context.get_activation_s(node_id)
+        self._tick_s = self._deadline_s = max(now, self._activation_s)
+        self._write_failure_s = -math.inf
+        self._is_open = False
+        self._needs_erase = False
+        self._now = now
+        try:
+            self._open_disk(now)
+        except sqlite3.Error as error:
+            self._handle_disk_error(now, error)
+
+    def handle_message(self, now: float, source: int, message: Message) -> None:
+        """The driver calls `poll` afterwards, which sends the replies."""
+        if not self._is_open or now < self._activation_s:
+            return
+        self._now = self._deadline_s = now
+        try:
+            if isinstance(message, ClientMessage):
+                self._handle_request(now, source, message)
+            elif 0 < source <= self._context.plan.replica_count:
+                self._handle_peer_message(now, source, message)
+        except sqlite3.Error as error:
+            self._handle_disk_error(now, error)
+
+    def poll(self, now: float) -> None:
+        self._now = now
+        if now < self._deadline_s:
+            return
+        try:
+            if not self._is_open:
+                self._open_disk(now)
+            if now >= self._tick_s:
+                self._run_timers(now)
+            touched, self._touched_shards = self._touched_shards, {}
+            for shard_id, shard in touched.items():
+                if shard.advance(now, self._changed_tiles):
+                    self._touched_shards[shard_id] = shard
+            self._context.flush(now)
+            self._deadline_s = now if self._touched_shards else self._tick_s
+        except sqlite3.Error as error:
+            self._handle_disk_error(now, error)
+
+    def get_deadline(self) -> float:
+        return self._deadline_s
+
+    def get_memory_bytes(self) -> int:
+        shard_bytes = sum([shard.nbytes for shard in self._shards.values()])
+        return _FIXED_BYTES + self._tiles.nbytes + self._context.peers.nbytes + shard_bytes
+
+    def get_status(self) -> dict[str, Any]:
+        context = self._context
+        return {
+            **dict.fromkeys(_COUNTERS, 0),
+            **context.counters,
+            "peak_writers": context.peak_writer_count,
+            "longest_wait_s": round(context.longest_wait_s, 3),
+            "leading": {
+                shard_id: shard.count_recent_deltas(self._now)
+                for shard_id, shard in self._shards.items()
+                if shard.group.leader
+            },
+            "shards": {
+                shard_id: {
+                    "members": list(shard.group.list_members()),
+                    "role": "leader" if shard.group.leader else "follower",
+                    "recovering": shard.group.is_recovering,
+                    "applied_index": shard.log.record.applied_index,
+                }
+                for shard_id, shard in self._shards.items()
+                if shard.group.is_member
+            },
+        }
+
+    def get_shard_info(self, now: float, shard_id: int) -> ShardInfo | None:
+        """Return None unless this replica is a member of the shard."""
+        shard = self._shards.get(shard_id)
+        if shard is None or not shard.group.is_member:
+            return None
+        group = shard.group
+        return ShardInfo(
+            shard.is_readable,
+            group.is_connected(now),
+            group.get_live_leader(now),
+            group.list_members(),
+            shard.log.record.applied_index,
+        )
+
+    def create_redirect(self, shard_id: int) -> Redirect:
+        if shard := self._shards.get(shard_id):
+            return shard.create_redirect(self._now)
+        return Redirect(shard_id, None, self._context.placement.members[shard_id])
+
+    def get_tile_version(self, tile: int) -> int:
+        return self._tiles.versions[tile]
+
+    def load_state(self, tile: int, version: int | None = None) -> TileState | None:
+        """Return a committed state, or None if the shard is not readable or `version` is gone."""
+        version = self._tiles.versions[tile] if version is None else version
+        if self._is_readable(tile) and self._tiles.has_version(tile, version):
+            try:
+                return self._tiles.load_state(tile, version)
+            except sqlite3.Error as error:
+                self._handle_disk_error(self._now, error)
+        return None
+
+    def read_view(self, tile: int, quality: Quality, held: ViewName | None) -> CodedView | None:
+        """Return the latest committed view, or None if the shard is not readable."""
+        if self._is_readable(tile):
+            try:
+                return self._tiles.read_view(tile, quality, held)
+            except sqlite3.Error as error:
+                self._handle_disk_error(self._now, error)
+        return None
+
+    def confirm_index(
+        self, now: float, shard_id: int, callback: Callable[[float, int], None]
+    ) -> bool:
+        """On the leader, call back with an applied index that no earlier read exceeded."""
+        shard = self._shards.get(shard_id)
+        if shard is None or not shard.confirm_index(callback):
+            return False
+        self._touched_shards[shard_id] = shard
+        self._deadline_s = now
+        return True
+
+    def pop_changed_tiles(self) -> list[int]:
+        if not self._changed_tiles:
+            return []
+        tiles, self._changed_tiles = sorted(self._changed_tiles), set()
+        return tiles
+
+    def _is_readable(self, tile: int) -> bool:
+        shard = self._shards.get(self._context.placement.tile_shards[tile])
+        return shard is not None and shard.is_readable
+
+    def _handle_request(self, now: float, client: int, request: ClientMessage) -> None:
+        tile_shards = self._context.placement.tile_shards
+        if request.tile >= len(tile_shards):
+            self._context.counters["invalid_messages"] += 1
+            return
+        shard_id = tile_shards[request.tile]
+        if shard := self._shards.get(shard_id):
+            shard.handle_request(now, client, request)
+            self._touched_shards[shard_id] = shard
+        else:
+            redirect = self.create_redirect(shard_id)
+            self._context.send_message(client, redirect, key=("redirect", shard_id))
+
+    def _handle_peer_message(self, now: float, source: int, message: Message) -> None:
+        self._context.peers[source].received_s = now
+        if isinstance(message, Heartbeat):
+            groups = [shard.group for shard in self._shards.values()]
+            for group in groups:
+                group.handle_heartbeat(now, source, message)
+            self._heartbeats.note_heartbeat(now, source, message, groups)
+        elif isinstance(message, GroupMessage):
+            shard_id = message.shard
+            is_request = isinstance(message, Append | VoteRequest | ReportRequest)
+            is_valid = shard_id < len(self._context.placement.members)
+            if is_request and is_valid and shard_id not in self._shards:
+                self._open_shard(now, shard_id)
+            if shard := self._shards.get(shard_id):
+                shard.group.handle_message(now, source, message)
+                self._touched_shards[shard_id] = shard
+
+    def _run_timers(self, now: float) -> None:
+        shards = self._shards.values()
+        for shard in shards:
+            shard.run_timers(now)
+        self._touched_shards.update(self._shards)
+        self._heartbeats.has_disk_failure = now - self._write_failure_s < _WRITE_FAILURE_MEMORY_S
+        self._heartbeats.send_heartbeats(now, [shard.group for shard in shards])
+        is_busy = any(shard.has_writers or shard.group.is_leader_overdue(now) for shard in shards)
+        self._tick_s = now + (_BUSY_TICK_S if is_busy else _IDLE_TICK_S)
+
+    def _open_disk(self, now: float) -> None:
+        """A shard of the initial placement that the disk lacks starts with lost state."""
+        context, database = self._context, self._context.database
+        if self._needs_erase:
+            with closing(sqlite3.connect(":memory:")) as empty_database:
+                database.rollback()
+                empty_database.backup(database)
+            context.sync_disk()
+            self._needs_erase = False
+        if not store.is_initialized(database):
+            store.create_tables(database)
+        members = context.placement.members
+        shard_ids = {s for s in range(len(members)) if context.node_id in members[s]}
+        for shard_id in sorted(shard_ids.union(store.list_shards(database))):
+            if 0 <= shard_id < len(members):
+                self._open_shard(now, shard_id)
+        context.sync_disk()
+        self._is_open = True
+
+    def _open_shard(self, now: float, shard_id: int) -> None:
+        self._shards[shard_id] = Shard(self._context, shard_id, self._tiles, self._model, now)
+
+    def _handle_disk_error(self, now: float, error: sqlite3.Error) -> None:
+        context = self._context
+        context.counters["disk_errors"] += 1
+        self._is_open = False
+        self._shards, self._touched_shards, self._changed_tiles = {}, {}, set()
+        self._tiles = TileStore(context.plan, self._platform, self._model)
+        context.discard_unsynced()
+        is_unreadable = getattr(error, "sqlite_errorcode", 0) & 0xFF in (
+            sqlite3.SQLITE_CORRUPT,
+            sqlite3.SQLITE_NOTADB,
+        )
+        self._needs_erase |= is_unreadable
+        delay_s = _REOPEN_DELAY_S
+        if not is_unreadable and not isinstance(error, CorruptRecordError):
+            self._write_failure_s, delay_s = now, _WRITE_FAILURE_DELAY_S
+        self._tick_s = self._deadline_s = max(now + delay_s, self._activation_s)

@@ -1,0 +1,137 @@
+"""One shard on one replica: its Raft group, its state machine and its clients."""
+
+from collections import deque
+from collections.abc import Callable
+from typing import Final
+
+import msgspec
+
+from tilemesh.model.scene_model import SceneModel
+from tilemesh.protocol.messages import Offer, ReadRequest, Redirect, Release, Status, Submit
+from tilemesh.replication.context import ReplicaContext
+from tilemesh.replication.group import Group
+from tilemesh.replication.log import ShardLog
+from tilemesh.replication.reads import ReadServer, send_unavailable
+from tilemesh.replication.state_machine import StateMachine
+from tilemesh.replication.tiles import TileStore
+from tilemesh.replication.writes import WriteServer
+
+ClientMessage = ReadRequest | Submit | Offer | Release
+
+_APPLY_BATCH_COUNT: Final = 8
+"""Entries applied in one call, so that the radio is served during a catch-up."""
+_RATE_WINDOW_S: Final = 20
+_FIXED_BYTES: Final = 6000
+
+
+class Shard:
+    def __init__(
+        self, context: ReplicaContext, shard: int, tiles: TileStore, model: SceneModel, now: float
+    ) -> None:
+        self._context = context
+        self._tiles = tiles
+        self.log = ShardLog(context.database, shard, context.placement.members[shard])
+        self._machine = StateMachine(context, self.log, tiles, model)
+        self.group = Group(context, self.log, now)
+        self._reads = ReadServer(context, self.log, tiles)
+        self._writes: WriteServer | None = None
+        self._applied_counts: deque[list[int]] = deque(maxlen=_RATE_WINDOW_S)
+        """[second, deltas applied in it]."""
+
+    @property
+    def nbytes(self) -> int:
+        return _FIXED_BYTES + self.group.nbytes + (self._writes.nbytes if self._writes else 0)
+
+    @property
+    def is_readable(self) -> bool:
+        return not self.group.is_recovering and self.group.is_member
+
+    @property
+    def has_writers(self) -> bool:
+        return self._writes is not None and bool(self._writes.grants)
+
+    def count_recent_deltas(self, now: float) -> int:
+        return sum(count for second, count in self._applied_counts if second > now - _RATE_WINDOW_S)
+
+    def create_redirect(self, now: float) -> Redirect:
+        return Redirect(self.log.shard, self.group.get_live_leader(now), self.group.list_members())
+
+    def handle_request(self, now: float, client: int, request: ClientMessage) -> None:
+        writes = self._get_write_server()
+        if isinstance(request, Release):
+            if writes:
+                writes.grants.close_grant(client, request.tile)
+        elif isinstance(request, ReadRequest) and (writes or self._is_local_read(request)):
+            self._handle_read(now, client, request)
+        elif writes and not isinstance(request, ReadRequest):
+            writes.handle_delta(client, request)
+        else:
+            redirect = self.create_redirect(now)
+            self._context.send_message(client, redirect, key=("redirect", self.log.shard))
+
+    def confirm_index(self, callback: Callable[[float, int], None]) -> bool:
+        """Followers may apply an entry before the leader, so the bound is its last index."""
+        leader, index = self.group.leader, self.log.last_index
+        return leader is not None and leader.confirm_index(index, lambda t: callback(t, index))
+
+    def run_timers(self, now: float) -> None:
+        self.group.run_timers(now)
+        if self._writes:
+            self._context.counters["expired_grants"] += self._writes.grants.expire_writers(now)
+
+    def advance(self, now: float, changed_tiles: set[int]) -> bool:
+        """Do the work that has become possible, and return whether more is left."""
+        self.group.advance(now)
+        writes, log = self._get_write_server(), self.log
+        if log.record.applied_index < log.commit_index:
+            self._apply_entries(now, changed_tiles)
+        has_granted = False
+        if writes:
+            writes.leader.run_confirmations(now)
+            writes.leader.send_entries(now)
+            if has_granted := writes.issue_grant(now):
+                self._record_grant_peaks(writes)
+            writes.notify_waiters()
+        return has_granted or log.record.applied_index < log.commit_index
+
+    def _get_write_server(self) -> WriteServer | None:
+        leader = self.group.leader
+        if leader is None:
+            self._writes = None
+        elif self._writes is None or self._writes.leader is not leader:
+            self._writes = WriteServer(
+                self._context, self.log, leader, self._machine, self._tiles, self._reads
+            )
+        return self._writes
+
+    def _is_local_read(self, request: ReadRequest) -> bool:
+        return request.min_index is not None and not request.write_priority and self.is_readable
+
+    def _handle_read(self, now: float, reader: int, request: ReadRequest) -> None:
+        def handle_confirmed_read(now: float, index: int) -> None:
+            self._handle_read(now, reader, msgspec.structs.replace(request, min_index=index))
+
+        if request.min_index is None:
+            if not self.confirm_index(handle_confirmed_read):
+                send_unavailable(self._context, reader, request)
+        elif request.write_priority and self._writes:
+            self._writes.request_grant(now, reader, request)
+        else:
+            self._reads.answer_request(reader, request)
+
+    def _apply_entries(self, now: float, changed_tiles: set[int]) -> None:
+        counts = self._applied_counts
+        if not counts or counts[-1][0] != int(now):
+            counts.append([int(now), 0])
+        for index, submit, outcome in self._machine.apply_entries(_APPLY_BATCH_COUNT):
+            if outcome.status == Status.APPLIED and outcome.index == index:
+                changed_tiles.add(submit.tile)
+                counts[-1][1] += 1
+                self._context.counters["applied"] += 1
+            if self._writes:
+                self._writes.handle_applied(submit, outcome)
+
+    def _record_grant_peaks(self, writes: WriteServer) -> None:
+        context, grants = self._context, writes.grants
+        context.peak_writer_count = max(context.peak_writer_count, grants.peak_writer_count)
+        context.longest_wait_s = max(context.longest_wait_s, grants.longest_wait_s)
