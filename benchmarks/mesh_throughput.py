@@ -35,13 +35,15 @@ class Workload:
         self.bulk_bytes = Counter()
         self.latencies_s = defaultdict(list)
         self.message_count = 0
+        self.undelivered_at = defaultdict(dict)
 
     def create_payload(self, traffic_class, size):
         self.message_count += 1
         return HEADER.pack(traffic_class, self.testbed.now, self.message_count).ljust(size)
 
     def record_delivery(self, node_id, source, payload):
-        traffic_class, sent_at, _ = HEADER.unpack_from(payload)
+        traffic_class, sent_at, index = HEADER.unpack_from(payload)
+        self.undelivered_at[source].pop(index, None)
         if self.testbed.now > WARM_UP_S:
             self.latencies_s[traffic_class].append(self.testbed.now - sent_at)
             if len(payload) > 100:
@@ -55,6 +57,19 @@ class Workload:
                     return
 
         self.testbed.repeat(0.1, fill_queue)
+
+    def add_windowed_flow(self, source, destination, traffic_class, window, size=750):
+        """Keep `window` messages undelivered, as an application with acknowledgements does."""
+        sent_at = self.undelivered_at[source]
+
+        def fill_window():
+            now = self.testbed.now
+            if sum(now - at < 30 for at in sent_at.values()) < window:
+                payload = self.create_payload(traffic_class, size)
+                if self.testbed.send(source, destination, payload, traffic_class):
+                    sent_at[self.message_count] = now
+
+        self.testbed.repeat(0.1, fill_window)
 
     def add_heartbeats(self, source, destination):
         control = TrafficClass.CONTROL
@@ -86,7 +101,7 @@ def create_feed(floor_count=12, side_count=2, **options):
     positions = list_building_positions(floor_count, side_count)
     workload = Workload(positions, 0, **options)
     for replica in range(1, len(positions)):
-        workload.add_bulk_flow(replica, [0], TrafficClass.FEED, backlog_bytes=700)
+        workload.add_windowed_flow(replica, 0, TrafficClass.FEED, window=3)
     workload.add_heartbeats(1, 5)
     workload.add_heartbeats(5, 1)
     return workload

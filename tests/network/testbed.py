@@ -9,8 +9,8 @@ from collections import Counter, defaultdict
 from tilemesh.network.mesh import Mesh
 from tilemesh.protocol.geometry import TileGrid
 from tilemesh.protocol.mission import FRAME_OVERHEAD_BYTES, MissionPlan, RadioSpec, Station
-
-RECEIVE_BACKLOG_FRAMES = 8
+from tilemesh.runtime.links import LossProcess
+from tilemesh.runtime.radio_budget import RadioBudget
 
 
 def create_plan(positions, scout_count=0, frame_bytes=250, landing_times=None, key=b"secret"):
@@ -49,7 +49,8 @@ class Host:
         self.random = random.Random(testbed.random.random())
         self.clock_offset_s = 0.0
         self.mesh = None
-        self.busy_until = 0.0
+        self.radio = RadioBudget(testbed.plan.radio)
+        self.losses = LossProcess(testbed.burst_frames, testbed.random)
         self.sending_until = 0.0
         self.timer_at = math.inf
         self.air_bytes = 0
@@ -86,7 +87,6 @@ class Testbed:
         self.counts = Counter()
         self._events = []
         self._order = itertools.count()
-        self._in_burst = set()
         self.hosts = [Host(self, node_id) for node_id in range(plan.drone_count + 1)]
         for host in self.hosts:
             self.start_node(host.node_id)
@@ -172,44 +172,29 @@ class Testbed:
             assert mesh.get_deadline() > host.now
             self._set_timer(host, mesh.get_deadline() - host.clock_offset_s + 1e-9)
 
-    def _charge_radio(self, host, frame, start):
-        air_bytes = len(frame) + FRAME_OVERHEAD_BYTES
-        host.air_bytes += air_bytes
-        host.busy_until = max(host.busy_until, start) + air_bytes / self.plan.radio.bytes_per_s
-
     def _transmit_frame(self, host, transmission):
         frame = transmission.frame
         assert len(frame) <= self.plan.radio.frame_bytes
         self.counts["frames"] += 1
         if self.on_transmission:
             self.on_transmission(host.node_id, transmission)
-        self._charge_radio(host, frame, self.now)
-        host.sending_until = host.busy_until
+        host.air_bytes += len(frame) + FRAME_OVERHEAD_BYTES
+        host.sending_until = end = host.radio.reserve_send(self.now, len(frame), ())
         for node_id in transmission.recipients:
-            self._schedule(host.busy_until, self._receive_frame, host, self.hosts[node_id], frame)
+            self._schedule(end, self._receive_frame, host, self.hosts[node_id], frame)
 
     def _receive_frame(self, sender, host, frame):
         radio, pair = self.plan.radio, (sender.node_id, host.node_id)
         distance_m = self.plan.compute_radio_distance(sender.get_position(), host.get_position())
         if host.mesh is None or distance_m > radio.range_m or pair in self.cut_links:
             return
-        frame_s = (radio.frame_bytes + FRAME_OVERHEAD_BYTES) / radio.bytes_per_s
-        if host.busy_until - self.now > RECEIVE_BACKLOG_FRAMES * frame_s:
+        end = host.radio.reserve_receive(self.now, sender.node_id, self.now, len(frame), ())
+        if end is None:
             self.counts["overflows"] += 1
             return
-        self._charge_radio(host, frame, self.now)
-        if self._draw_loss(pair):
+        host.air_bytes += len(frame) + FRAME_OVERHEAD_BYTES
+        if host.losses.draw_loss(sender.node_id, self.loss):
             return
         for _ in range(1 + (self.random.random() < self.duplicate)):
-            delay_s = self.random.uniform(0, 0.1) if self.random.random() < self.reorder else 0.0
-            self._schedule(host.busy_until + delay_s, self.inject_frame, host.node_id, frame)
-
-    def _draw_loss(self, pair):
-        """Draw from a two-state Markov chain whose mean burst length is `burst_frames`."""
-        if self.burst_frames == 1:
-            return self.random.random() < self.loss
-        exit_rate = 1 / self.burst_frames
-        entry_rate = exit_rate * self.loss / (1 - self.loss)
-        if self.random.random() < (exit_rate if pair in self._in_burst else entry_rate):
-            self._in_burst ^= {pair}
-        return pair in self._in_burst
+            delay_s = self.random.uniform(0, 0.25) if self.random.random() < self.reorder else 0.0
+            self._schedule(max(end, self.now) + delay_s, self.inject_frame, host.node_id, frame)

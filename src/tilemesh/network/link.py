@@ -170,7 +170,7 @@ class Link:
         if result is HelloResult.ESTABLISHED:
             self._start_session(now)
         if result is not HelloResult.ANSWERED:
-            self._is_ack_due = True
+            self._is_probe_due = True  # Repeats until the peer has joined the session.
         self.activate()
 
     def handle_frame(self, now: float, data: bytes) -> list[tuple[int, bytes]] | None:
@@ -217,9 +217,8 @@ class Link:
 
     def pop_frame(self, now: float, traffic_class: int | None) -> tuple[bytes, Body | None]:
         """Return the next frame and its body, which starts with `traffic_class` if possible."""
-        self.wakeup_at = -math.inf
-        self.last_sent_at = now
         if self._session.pending_hello is not None:
+            self.wakeup_at, self.last_sent_at = -math.inf, now
             return self._session.pop_hello(), None
         space = self._context.frame_bytes - frames.DATA_OVERHEAD_BYTES
         ack_size = frames.get_ack_size(self._receive_window.bitmap)
@@ -229,8 +228,28 @@ class Link:
             body = self._pop_body(now, traffic_class, space - ack_size * needs_ack)
         size = len(body.data) if body else 0
         ack = self._create_ack() if size + ack_size <= space else None
+        return self._finish_frame(now, ack, body), body
+
+    def has_lost_bodies(self) -> bool:
+        return bool(self._send_window.lost)
+
+    def get_multicast_position(self, traffic_class: int) -> tuple[int, int] | None:
+        """Identify the next fragment of `traffic_class`, if it is multicast and may be sent."""
+        position = self.queue.get_multicast_position(traffic_class, self.blocked_classes)
+        return position if position and self._get_window_classes() >> traffic_class & 1 else None
+
+    def pop_multicast_frame(self, now: float, traffic_class: int, space: int) -> tuple[bytes, Body]:
+        """Return a frame with only the fragment that `get_multicast_position` identifies."""
+        body = Body(b"", [], {}, 0)
+        self.queue.append_record(now, body, traffic_class, self.blocked_classes, space)
+        self._send_window.add_body(body)
+        self._send_window.in_flight.append(body)
+        return self._finish_frame(now, None, body), body
+
+    def _finish_frame(self, now: float, ack: Ack | None, body: Body | None) -> bytes:
+        self.wakeup_at, self.last_sent_at = -math.inf, now
         self._charge_pacing(now, body)
-        is_poll = self._is_probe_due or (body is not None and self._should_poll(now))
+        is_poll = self._is_probe_due or (body is not None and self._should_poll(now, body))
         frame = Frame(ack, body.sequence if body else 0, body.data if body else b"", is_poll)
         data = self._session.sign_frame(frame)
         if body:
@@ -238,7 +257,7 @@ class Link:
         if body or is_poll:
             self._start_timer(now, is_poll)
         self.sent_bytes += len(data) + FRAME_OVERHEAD_BYTES
-        return data, body
+        return data
 
     def _start_session(self, now: float) -> None:
         self._reset_state()
@@ -350,11 +369,14 @@ class Link:
         earliest = now - _BURST_FRAMES * context.frame_bytes / rate
         self._paced_until = max(self._paced_until, earliest) + air_bytes / rate
 
-    def _should_poll(self, now: float) -> bool:
+    def _should_poll(self, now: float, body: Body) -> bool:
         """Return whether no later frame would prompt an acknowledgement soon enough."""
+        classes = self._get_ready_classes()
+        if not classes or (body.class_mask & URGENT_CLASSES and not classes & URGENT_CLASSES):
+            return True
         next_frame_at = max(now, self._paced_until)
         unanswered_since = min(now, max(self._waiting_since, self._polled_at))
-        return next_frame_at - unanswered_since > _POLL_INTERVAL_S or not self._get_ready_classes()
+        return next_frame_at - unanswered_since > _POLL_INTERVAL_S
 
     def _start_timer(self, now: float, is_poll: bool) -> None:
         self._waiting_since = min(self._waiting_since, now)
@@ -399,6 +421,8 @@ class Link:
         if echo == self._poll_counter:
             self._round_trip_s += 0.2 * (min(0.3, now - self._polled_at) - self._round_trip_s)
         self._attempt_count = 0
+        loss_rate = min(0.6, self.loss_rate)
+        self.queue.transit_s = 2 * _POLL_INTERVAL_S * loss_rate / (1 - loss_rate)
         if self._send_window.in_flight:
             self._waiting_since = now
         else:

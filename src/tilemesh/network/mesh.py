@@ -14,6 +14,7 @@ from tilemesh.network.attachment import KEEP_ALIVE_INTERVAL_S, POSITION_FORMAT, 
 from tilemesh.network.link_table import LinkTable
 from tilemesh.network.packets import MAX_MESSAGE_BYTES, MAX_PRIORITY, Packet, PacketKind
 from tilemesh.network.routing import StationRouter
+from tilemesh.network.scheduler import Scheduler
 from tilemesh.protocol.geometry import Vector
 from tilemesh.protocol.hardware import Platform, TrafficClass, Transmission
 from tilemesh.protocol.mission import MissionPlan
@@ -24,6 +25,8 @@ _POSITION_EXPIRY_S: Final = 2.5 * KEEP_ALIVE_INTERVAL_S
 _PAUSE_TIMEOUT_S: Final = 8.0
 """A node whose timer is this late was paused: its sessions end, so buffered frames are void."""
 _UNREACHABLE_HOLD_S: Final = 2.0
+_MIN_MULTICAST_BYTES: Final = 100
+"""Shorter payloads are cheaper packed with each link's other messages and acknowledgements."""
 
 
 class Delivery(NamedTuple):
@@ -47,6 +50,7 @@ class Mesh:
         self._role = plan.get_role(node_id)
         self._table = LinkTable(node_id, plan, platform.random, now)
         self._context = self._table.context
+        self._scheduler = Scheduler(self._context)
         self._buffer = self._context.buffer
         self._router = (
             ScoutRouter(plan, platform, self._table, self._send_notice)
@@ -56,6 +60,7 @@ class Mesh:
         self._router.topology.update_landings(now)
         self._buffer.memory_bytes += _FIXED_BYTES
         self._router_bytes = 0
+        self._multicast_count = 0
         self._maintenance_at = now
         self._positions: dict[int, tuple[float, Vector]] = {}
         self._unreachable_until: dict[int, float] = {}
@@ -76,11 +81,6 @@ class Mesh:
         A higher `priority` goes first within `traffic_class` at every hop.
         """
         self._check_message(destination, payload, priority)
-        if now < self._unreachable_until.get(destination, now):
-            link = self._table.links.get(destination)
-            if not (link and link.is_established):
-                self._buffer.drops["no_route"] += 1
-                return False
         packet = Packet(self._node_id, destination, traffic_class, payload, now, priority, key=key)
         previous = None if key is None else self._buffer.find_packet(destination, key)
         if previous is None or previous.is_started:
@@ -90,8 +90,20 @@ class Mesh:
     def multicast(
         self, now: float, destinations: Iterable[int], payload: bytes, traffic_class: TrafficClass
     ) -> bool:
-        """Queue a message for each of `destinations`. Return whether all were accepted."""
-        results = [self.send(now, node_id, payload, traffic_class) for node_id in destinations]
+        """Queue a message for each of `destinations`. Return whether all were accepted.
+
+        Pairs of neighbours share the first transmission of each fragment.
+        """
+        packets = []
+        for destination in destinations:
+            self._check_message(destination, payload, 0)
+            packets.append(Packet(self._node_id, destination, traffic_class, payload, now))
+        direct = [packet for packet in packets if self._is_connected(packet.destination)]
+        if min(len(payload), self._context.frame_bytes) >= _MIN_MULTICAST_BYTES:
+            self._multicast_count += 1
+            for packet in direct[: len(direct) // 2 * 2]:
+                packet.multicast_id = self._multicast_count
+        results = [self._admit_packet(now, packet) for packet in packets]
         return all(results)
 
     def handle_frame(self, now: float, frame: bytes) -> list[Delivery]:
@@ -117,20 +129,20 @@ class Mesh:
     def poll(self, now: float) -> None:
         if now >= self._maintenance_at:
             self._run_maintenance(now)
-        if now >= self._table.wakeup_at:
-            self._table.wakeup_at = math.inf  # The next pop_transmission runs the link timers.
+        if now >= self._scheduler.wakeup_at:
+            self._scheduler.wakeup_at = math.inf  # The next pop_transmission runs the timers.
 
     def pop_transmission(self, now: float) -> Transmission | None:
         if now >= self._maintenance_at:
             self._run_maintenance(now)
-        transmission = self._table.pop_transmission(now)
+        transmission = self._scheduler.pop_transmission(now)
         while self._context.unrouted_packets:
             self._reroute_packets(now)
-            transmission = transmission or self._table.pop_transmission(now)
+            transmission = transmission or self._scheduler.pop_transmission(now)
         return transmission
 
     def get_deadline(self) -> float:
-        return min(self._maintenance_at, self._table.wakeup_at)
+        return min(self._maintenance_at, self._scheduler.wakeup_at)
 
     def get_memory_bytes(self) -> int:
         return self._buffer.memory_bytes
@@ -173,6 +185,7 @@ class Mesh:
     def get_status(self) -> dict[str, Any]:
         return {
             **self._table.get_status(),
+            "class_bytes": self._scheduler.get_class_bytes(),
             "load": round(self.get_load(), 3),
             "memory_bytes": self._buffer.memory_bytes,
             "queues": self._buffer.get_queue_status(),
@@ -188,7 +201,16 @@ class Mesh:
         if not 0 <= destination <= last_id or destination == self._node_id:
             raise ValueError(f"node {self._node_id} cannot send to destination {destination}")
 
+    def _is_connected(self, node_id: int) -> bool:
+        link = self._table.links.get(node_id)
+        return link is not None and link.is_established
+
     def _admit_packet(self, now: float, packet: Packet) -> bool:
+        destination = packet.destination
+        is_reported = now < self._unreachable_until.get(destination, now)
+        if is_reported and packet.source == self._node_id and not self._is_connected(destination):
+            self._buffer.drops["no_route"] += 1
+            return False
         if not self._buffer.can_admit(packet):
             self._buffer.drops[
                 "queue_full" if packet.source == self._node_id else "relay_full"

@@ -69,6 +69,8 @@ class Packet:
     """Planned links that this packet found down, and that later hops must route around."""
     is_lateral: bool = False
     """The last hop did not bring this packet closer to its destination."""
+    multicast_id: int = 0
+    """If positive, packets with this id have one payload, and their fragments are sent together."""
     key: Hashable | None = None
     upstream: int = NO_NODE
     """The neighbour from which a relayed packet arrived."""

@@ -11,7 +11,7 @@ from typing import Final
 
 from tilemesh.network.buffers import PacketBuffer
 from tilemesh.network.fragments import MAX_RECORD_HEADER_BYTES, encode_record
-from tilemesh.network.packets import Packet, encode_packet
+from tilemesh.network.packets import URGENT_CLASSES, Packet, encode_packet
 
 _RELAY_LANE: Final = 8
 """Added to a traffic class for the lane of packets that the peer must relay."""
@@ -42,6 +42,7 @@ class SendQueue:
         "_started",
         "_started_mask",
         "byte_count",
+        "transit_s",
     )
 
     def __init__(self, node_id: int, peer: int, buffer: PacketBuffer) -> None:
@@ -54,6 +55,8 @@ class SendQueue:
         self._started_mask = 0
         self._numbers = bytearray(_RELAY_LANE)
         self.byte_count = 0
+        self.transit_s = 0.0
+        """The expected time from a bulk packet's start to its arrival, which adds to its age."""
 
     def get_classes(self, blocked_classes: int = 0) -> int:
         """Return the mask of the classes that have a fragment to send."""
@@ -94,26 +97,47 @@ class SendQueue:
         self._numbers = bytearray(_RELAY_LANE)
         return packets
 
+    def get_multicast_position(self, index: int, blocked_classes: int) -> tuple[int, int] | None:
+        """Return the multicast id and the offset of the next fragment, if it has such an id."""
+        if self._started_mask >> index & 1:
+            packet, _, offset = self._started[index]
+        elif self.get_classes(blocked_classes) >> index & 1:
+            packet, offset = self._get_next_packet(index, blocked_classes), 0
+        else:
+            return None
+        is_shareable = packet.multicast_id and packet.destination == self._peer
+        return (packet.multicast_id, offset) if is_shareable else None
+
     def build_body(self, now: float, first_class: int, blocked_classes: int, space: int) -> Body:
-        """Fill up to `space` bytes from `first_class`, and then from the others by urgency."""
+        """Fill up to `space` bytes from `first_class`, and then from the others by urgency.
+
+        A multicast fragment only ever starts a body, which keeps its links at the same offset.
+        """
         body = Body(b"", [], {}, 0)
-        while space >= _MIN_SPACE_BYTES and (classes := self.get_classes(blocked_classes)):
-            index = first_class if classes >> first_class & 1 else get_lowest_bit(classes)
-            record = self._pop_record(now, index, blocked_classes, space, body)
-            body.data += record
-            body.class_mask |= 1 << index
-            space -= len(record)
+        skipped = 0
+        while space - len(body.data) >= _MIN_SPACE_BYTES and (
+            classes := self.get_classes(blocked_classes) & ~skipped
+        ):
+            index = first_class if classes >> first_class & 1 else _get_lowest_bit(classes)
+            if body.data and self.get_multicast_position(index, blocked_classes):
+                skipped |= 1 << index
+            else:
+                self.append_record(now, body, index, blocked_classes, space - len(body.data))
         return body
 
-    def _pop_record(self, now: float, index: int, blocked: int, space: int, body: Body) -> bytes:
+    def append_record(self, now: float, body: Body, index: int, blocked: int, space: int) -> None:
+        """Add the next fragment of the class `index` to `body`, in at most `space` bytes."""
         if self._started_mask >> index & 1:
             packet, data, offset = self._started.pop(index)
             self._started_mask &= ~(1 << index)
             self._buffer.memory_bytes -= len(data)
             self.byte_count -= len(data) - offset
         else:
-            packet, offset = self._start_packet(index, blocked), 0
-            data = encode_packet(packet, now, self._node_id, self._peer)
+            packet, offset = self._get_next_packet(index, blocked), 0
+            self.remove_packet(packet)
+            packet.is_started, packet.reference_count = True, 1
+            arrival_at = now if URGENT_CLASSES >> index & 1 else now + self.transit_s
+            data = encode_packet(packet, arrival_at, self._node_id, self._peer)
         record, end = encode_record(index, data, offset, self._numbers[index], space)
         if offset or end < len(data):
             self._numbers[index] = self._numbers[index] + 1 & 0xFF
@@ -130,21 +154,19 @@ class SendQueue:
         body.packets.append(packet)
         envelope_bytes = max(0, min(end, len(data) - len(packet.payload)) - offset)
         body.class_bytes[index] = body.class_bytes.get(index, 0) + end - offset - envelope_bytes
-        return record
+        body.class_mask |= 1 << index
+        body.data += record
 
-    def _start_packet(self, index: int, blocked_classes: int) -> Packet:
+    def _get_next_packet(self, index: int, blocked_classes: int) -> Packet:
         direct = self._lanes.get(index)
         relayed = None if blocked_classes >> index & 1 else self._lanes.get(index + _RELAY_LANE)
-        packet = min([lane[0] for lane in (direct, relayed) if lane], key=_get_rank)
-        self.remove_packet(packet)
-        packet.is_started, packet.reference_count = True, 1
-        return packet
+        return min([lane[0] for lane in (direct, relayed) if lane], key=_get_rank)
 
     def _get_lane(self, packet: Packet) -> int:
         return packet.traffic_class + (0 if packet.destination == self._peer else _RELAY_LANE)
 
 
-def get_lowest_bit(mask: int) -> int:
+def _get_lowest_bit(mask: int) -> int:
     return (mask & -mask).bit_length() - 1
 
 

@@ -1,0 +1,79 @@
+"""Saturated radios: goodput, fairness, control latency and memory, all in virtual time."""
+
+import gc
+import math
+import tracemalloc
+
+import pytest
+
+from benchmarks.mesh_throughput import Workload, create_feed, create_hotspot, measure_case
+from tests.network.testbed import Testbed, create_plan
+from tilemesh.network.buffers import MEMORY_LIMIT_BYTES
+from tilemesh.protocol.hardware import TrafficClass
+
+
+@pytest.mark.parametrize(("loss", "min_goodput"), [(0.3, 17_000), (0.5, 11_000)])
+def test_the_feed_fills_the_tablet_radio_and_is_shared_fairly(loss, min_goodput):
+    result = measure_case("feed", 25, frame_bytes=250, loss=loss, seed=11)
+    assert result["goodput_B_s"] > min_goodput
+    assert result["jain_index"] > 0.9
+    assert result["link_failures"] == result["drops"] == 0
+
+
+def test_a_replica_under_fifty_senders_still_sends_and_answers_quickly():
+    workload = create_hotspot(frame_bytes=250, seed=11)
+    workload.testbed.run_for(40)
+    assert workload.bulk_bytes[1] / 30 > 5_000
+    assert min(workload.bulk_bytes[scout] for scout in workload.scouts) > 0
+    assert workload.bulk_bytes.total() / 30 > 15_000
+    latencies_s = sorted(workload.latencies_s[TrafficClass.CONTROL])
+    assert latencies_s[len(latencies_s) * 9 // 10] < 0.6
+
+
+def test_backpressure_around_a_ring_does_not_deadlock():
+    angles = [2 * math.pi * index / 7 for index in range(7)]
+    ring = [(35 * math.cos(angle), 35 * math.sin(angle), 0.0) for angle in angles]
+    workload = Workload([(500.0, 0.0, 0.0), *ring], 0, 250)
+    for index in range(7):
+        workload.add_bulk_flow(index + 1, [(index + 3) % 7 + 1], TrafficClass.CATCH_UP)
+    workload.testbed.run_for(40)
+    assert workload.bulk_bytes.total() / 30 > 15_000
+    assert workload.testbed.sum_counter("link_failures") == 0
+
+
+def measure_mesh_bytes(testbed, node_id):
+    """Return the traced bytes that are freed with one node's mesh."""
+    gc.collect()
+    before = tracemalloc.get_traced_memory()[0]
+    testbed.crash_node(node_id)
+    gc.collect()
+    return before - tracemalloc.get_traced_memory()[0]
+
+
+def create_crowd():
+    plan = create_plan([(0.0, 0.0, 0.0), (5.0, 0.0, 0.0)], scout_count=200)
+    return Testbed(plan, scout_path=lambda *_: (1.0, 1.0, 1.0))
+
+
+@pytest.mark.parametrize(
+    ("create_testbed", "node_ids"),
+    [
+        (lambda: create_hotspot(frame_bytes=250).testbed, (1, 2, 3, 4)),
+        (lambda: create_feed(floor_count=4, frame_bytes=127).testbed, (1, 2, 5, 16)),
+        (create_crowd, (1, 2)),
+    ],
+    ids=["hotspot", "feed", "crowd"],
+)
+def test_memory_accounting_covers_traced_memory(create_testbed, node_ids):
+    tracemalloc.start()
+    try:
+        testbed = create_testbed()
+        testbed.run_for(5)
+        for node_id in node_ids:
+            accounted_bytes = testbed.get_mesh(node_id).get_memory_bytes()
+            traced_bytes = measure_mesh_bytes(testbed, node_id)
+            assert traced_bytes <= accounted_bytes < 1.5 * traced_bytes + 30_000
+            limit_bytes = MEMORY_LIMIT_BYTES[testbed.plan.get_role(node_id)]
+            assert testbed.hosts[node_id].peak_memory_bytes <= limit_bytes
+    finally:
+        tracemalloc.stop()

@@ -1,0 +1,136 @@
+"""Malformed, replayed and wrongly keyed frames are counted and dropped."""
+
+import random
+
+import msgspec
+import pytest
+
+from tests.network.testbed import Testbed, create_plan, list_chain_positions
+from tilemesh.network import frames
+from tilemesh.network.fragments import encode_record
+from tilemesh.network.mesh import Mesh
+from tilemesh.network.packets import Packet, PacketKind, encode_packet
+from tilemesh.protocol.hardware import TrafficClass
+
+
+def record_conversation():
+    """Return a testbed, and all frames of the handshake and the messages from node 1 to 0."""
+    testbed = Testbed(create_plan(list_chain_positions(2)), loss=0)
+    recorded = []
+    testbed.on_transmission = lambda sender, sent: sender == 1 and recorded.append(sent.frame)
+    for index in range(50):
+        testbed.send(1, 0, bytes([index]) * 100, TrafficClass.FEED)
+        testbed.run_for(0.1)
+    testbed.on_transmission = None
+    assert len(testbed.deliveries.pop(0)) == 50
+    return testbed, recorded
+
+
+def count_rejections(mesh):
+    status = mesh.get_status()
+    return sum(status.get(f"{x}_frames", 0) for x in ("malformed", "unauthenticated", "replayed"))
+
+
+@pytest.mark.parametrize("restarted", [(), (0,), (1,), (0, 1)])
+def test_replayed_frames_deliver_nothing_and_end_no_session(restarted):
+    testbed, recorded = record_conversation()
+    for node_id in restarted:
+        testbed.start_node(node_id)
+    testbed.run_for(1)
+    session_count = testbed.sum_counter("sessions")
+    for frame in recorded:
+        testbed.inject_frame(0, frame)
+        testbed.run_for(0.05)
+    assert count_rejections(testbed.get_mesh(0)) >= 50
+    testbed.send(1, 0, b"fresh", TrafficClass.FEED)
+    testbed.run_for(0.1)
+    assert [payload for _, _, payload in testbed.deliveries[0]] == [b"fresh"]
+    assert testbed.sum_counter("sessions") == session_count
+
+
+def test_a_conversation_replayed_to_a_new_boot_starts_no_session():
+    testbed, recorded = record_conversation()
+    testbed.crash_node(1)
+    testbed.start_node(0)
+    for frame in recorded:
+        testbed.inject_frame(0, frame)
+    assert not testbed.deliveries[0]
+    assert testbed.sum_counter("sessions") == 0
+
+
+def test_a_node_with_another_key_cannot_connect():
+    testbed = Testbed(create_plan(list_chain_positions(2)))
+    plan = msgspec.structs.replace(testbed.plan, key=b"other")
+    testbed.hosts[1].mesh = Mesh(1, plan, testbed.hosts[1], 0.0)
+    testbed.send(1, 0, b"x", TrafficClass.FEED)
+    testbed.run_for(10)
+    assert testbed.sum_counter("sessions") == 0
+    assert testbed.get_mesh(0).get_status()["unauthenticated_frames"] > 0
+
+
+def test_every_bit_of_a_frame_is_authenticated():
+    testbed, _ = record_conversation()
+    sender, receiver = testbed.get_mesh(1), testbed.get_mesh(0)
+    sender.send(testbed.now, 0, b"intact", TrafficClass.FEED)
+    frame = sender.pop_transmission(testbed.now).frame
+    rejection_count = count_rejections(receiver)
+    for bit in range(8 * len(frame)):
+        altered = (int.from_bytes(frame) ^ 1 << bit).to_bytes(len(frame))
+        assert receiver.handle_frame(testbed.now, altered) == []
+    assert count_rejections(receiver) - rejection_count == 8 * len(frame)
+    assert receiver.handle_frame(testbed.now, frame) == [(1, b"intact")]
+
+
+def test_random_bytes_are_counted_and_dropped():
+    testbed, _ = record_conversation()
+    mesh, generator = testbed.get_mesh(0), random.Random(1)
+    rejection_count = count_rejections(mesh)
+    for _ in range(20_000):
+        prefix = generator.choice([b"", b"\x00\x01", b"\x00\x01\x81", b"\x40\x01", b"\xc0\x01"])
+        frame = prefix + generator.randbytes(generator.choice([0, 3, 7, 13, 40, 300, 2000]))
+        assert mesh.handle_frame(testbed.now, frame) == []
+    assert count_rejections(mesh) - rejection_count == 20_000
+
+
+def create_fuzzed_body(generator, sender):
+    """Return random bytes, or a valid record with random fields and a few altered bytes."""
+    if generator.random() < 0.3:
+        return generator.randbytes(generator.randrange(60))
+    packet = Packet(
+        source=generator.choice([sender, generator.randrange(7)]),
+        destination=generator.randrange(7),
+        traffic_class=0,
+        payload=generator.randbytes(generator.choice([0, 2, 12, 90])),
+        created_at=0.0,
+        kind=generator.choice(list(PacketKind)),
+        gateway=generator.randrange(-1, 6),
+        failures=tuple((generator.randrange(5), 1) for _ in range(generator.randrange(3))),
+    )
+    data = encode_packet(packet, 1.0, sender, 1)
+    body = bytearray(encode_record(generator.randrange(7), data, 0, 0, 100)[0])
+    for _ in range(generator.randrange(3)):
+        body[generator.randrange(len(body))] ^= 1 << generator.randrange(8)
+    return bytes(body)
+
+
+@pytest.mark.parametrize("sender", [2, 4])
+def test_correctly_signed_garbage_raises_nothing_and_keeps_memory_bounded(sender):
+    plan = create_plan(list_chain_positions(4), scout_count=2)
+    testbed = Testbed(plan, loss=0, scout_path=lambda *_: (30.0, 5.0, 0.0))
+    testbed.run_for(3)
+    session = testbed.get_mesh(sender)._table.links[1]._session
+    testbed.crash_node(sender)
+    generator = random.Random(sender)
+    for index in range(6_000):
+        ack = frames.Ack(*(generator.getrandbits(width) for width in (8, 7, 48, 8, 5)))
+        body = create_fuzzed_body(generator, sender)
+        frame = frames.Frame(ack if generator.random() < 0.05 else None, index, body, False)
+        testbed.inject_frame(1, session.sign_frame(frame))
+        if frame.ack or not body:
+            retry = frames.Frame(None, index, b"\x18\x00", False)
+            testbed.inject_frame(1, session.sign_frame(retry))
+        testbed.run_for(0.0004)
+    testbed.run_for(10)
+    assert testbed.get_mesh(1).get_status()["malformed_frames"] > 1_000
+    assert len(testbed.deliveries[1]) > 100
+    assert testbed.hosts[1].peak_memory_bytes < 420_000
