@@ -1,0 +1,170 @@
+"""Runs missions and reads their maps from Python. The command line is a thin layer over this.
+
+Missions fork, so call `run_mission` and `evaluate_mission` before starting threads.
+"""
+
+import math
+from collections.abc import Callable
+from dataclasses import dataclass
+from functools import cached_property
+from pathlib import Path
+from typing import Literal, cast
+
+import numpy as np
+from numpy.typing import NDArray
+
+from tilemesh.evaluation.progress import Progress, ProgressMonitor
+from tilemesh.evaluation.report import Report
+from tilemesh.evaluation.run_evaluation import evaluate_run, read_report
+from tilemesh.evaluation.scoring_process import ScoringProcess
+from tilemesh.evaluation.tablet_views import read_tablet_views
+from tilemesh.model.scene_model import SceneModel
+from tilemesh.model.surface import Surface
+from tilemesh.nodes.tablet import Tablet
+from tilemesh.nodes.tablet_store import StoredView
+from tilemesh.protocol.geometry import TileGrid
+from tilemesh.protocol.hardware import Node
+from tilemesh.protocol.messages import Quality
+from tilemesh.runtime.launcher import launch
+from tilemesh.runtime.options import RunOptions, TabletHook
+from tilemesh.runtime.run_directory import RunDirectory
+from tilemesh.runtime.simulator import simulate
+from tilemesh.scenario.errors import ScenarioError
+from tilemesh.scenario.loader import load_scenario
+from tilemesh.scenario.schema import Scenario
+from tilemesh.viewer.endpoint import Endpoint, create_endpoint
+from tilemesh.world.world import build_world
+
+__all__ = [
+    "Mission",
+    "Progress",
+    "Report",
+    "Scenario",
+    "ScenarioError",
+    "Tile",
+    "evaluate_mission",
+    "load_scenario",
+    "run_mission",
+]
+
+
+@dataclass(frozen=True)
+class Tile:
+    """One tile as the tablet decoded it."""
+
+    tile_id: int
+    version: int
+    quality: Quality
+    received_s: float
+    cells: NDArray[np.uint8]
+    """(8, 8, 6), indexed [x, y, z]: 0 unknown, 1 free, 2 occupied."""
+    surface: Surface
+    """`vertices` in world metres, `faces`, and RGB `colors` per vertex."""
+
+
+class Mission:
+    """A finished run directory."""
+
+    def __init__(self, directory: str | Path) -> None:
+        self._files = RunDirectory(directory)
+        self._plan = self._files.read_plan()
+        self._model = SceneModel(self._plan.merge_rule)
+        self.directory: Path = self._files.path
+        self.grid: TileGrid = self._plan.grid
+
+    @cached_property
+    def report(self) -> Report:
+        return read_report(self._files)
+
+    def list_tiles(self, at_s: float = math.inf) -> list[int]:
+        """Return the ids of the tiles that the tablet held at mission time `at_s`."""
+        return sorted(tile for tile, views in self._views.items() if views[0].t <= at_s)
+
+    def read_tile(self, tile_id: int, at_s: float = math.inf) -> Tile | None:
+        """Return the tile that the tablet held at mission time `at_s`, or None if it had none."""
+        if not 0 <= tile_id < self.grid.tile_count:
+            raise IndexError(f"tile_id is {tile_id}; expected 0 to {self.grid.tile_count - 1}")
+        row = next((row for row in reversed(self._views.get(tile_id, [])) if row.t <= at_s), None)
+        if row is None:
+            return None
+        view = self._model.decode_view(row.data, row.quality)
+        surface = self._model.extract_surface(self.grid, tile_id, view)
+        return Tile(tile_id, row.version, row.quality, row.t, view.cells, surface)
+
+    @cached_property
+    def _views(self) -> dict[int, list[StoredView]]:
+        views: dict[int, list[StoredView]] = {}
+        for row in read_tablet_views(self._files).views:
+            views.setdefault(row.tile, []).append(row)
+        return views
+
+
+def run_mission(
+    scenario: Scenario | str | Path,
+    output_directory: str | Path,
+    *,
+    mode: Literal["run", "simulate"] = "simulate",
+    speed: float | None = None,
+    stop_when_usable: bool = False,
+    viewer: bool = False,
+    viewer_host: str = "127.0.0.1",
+    viewer_port: int = 0,
+    on_progress: Callable[[Progress], None] | None = None,
+) -> Mission:
+    """Fly, score and audit a mission. `on_progress` is called about every mission second.
+
+    Raises `ScenarioError` for bad input. Ctrl-C ends the nodes in order and then raises
+    `KeyboardInterrupt`; `evaluate_mission` can still score that directory.
+    """
+    if mode not in ("run", "simulate"):
+        raise ScenarioError(f"mode is {mode!r}; expected 'run' or 'simulate'")
+    if speed is not None and not 0 < speed < math.inf:
+        raise ScenarioError(f"speed is {speed}; expected a positive number")
+    scenario = scenario if isinstance(scenario, Scenario) else load_scenario(scenario)
+    directory = RunDirectory(output_directory)
+    directory.check_unused()
+    endpoint = _reserve_endpoint(viewer_host, viewer_port) if viewer else None
+    world = build_world(scenario)
+    with ScoringProcess(world, directory) as scoring:
+        monitor = ProgressMonitor(
+            scenario=scenario,
+            scoring=scoring,
+            stop_when_usable=stop_when_usable,
+            is_synchronous=stop_when_usable and mode == "simulate",
+            viewer_url=endpoint.url if endpoint else None,
+            on_progress=on_progress,
+        )
+        hook = _create_viewer_hook(endpoint) if endpoint else None
+        fly = launch if mode == "run" else simulate
+        run = fly(world, directory.path, RunOptions(speed=speed, monitor=monitor, tablet_hook=hook))
+        if run.end_reason == "interrupted":
+            raise KeyboardInterrupt
+        scoring.finish()
+    return Mission(directory.path)
+
+
+def evaluate_mission(directory: str | Path) -> Mission:
+    """Score and audit a run directory from its files, and write its reports again."""
+    evaluate_run(directory)
+    return Mission(directory)
+
+
+def _reserve_endpoint(host: str, port: int) -> Endpoint:
+    try:
+        return create_endpoint(host, port)
+    except ValueError as error:
+        raise ScenarioError(str(error)) from error
+
+
+def _create_viewer_hook(endpoint: Endpoint) -> TabletHook:
+    from tilemesh.viewer.server import start_live_viewer
+
+    def start_viewer(
+        node: Node, directory: Path, get_time: Callable[[], float]
+    ) -> Callable[[], None]:
+        set_priority_tiles = cast(Tablet, node).set_priority_tiles
+        return start_live_viewer(
+            directory, set_priority_tiles, get_time, endpoint.host, endpoint.port, endpoint.token
+        ).stop
+
+    return start_viewer

@@ -1,0 +1,56 @@
+"""`tilemesh replay`, `audit` and `report`: the commands that examine a finished run."""
+
+import sys
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+import typer
+
+RunPath = Annotated[Path, typer.Argument(metavar="DIR", help="A run directory.")]
+
+
+def replay_logs(
+    directory: RunPath,
+    as_json: Annotated[
+        bool, typer.Option("--json", help="Print one line per applied delta on each replica.")
+    ] = False,
+) -> None:
+    """Rebuild every tile from each replica's log, and compare it with the stored tile."""
+    from tilemesh.evaluation.replay import replay_run
+
+    result = replay_run(directory)
+    if as_json:
+        sys.stdout.write(msgspec.json.Encoder().encode_lines(result.applied).decode())
+    for mismatch in result.mismatches:
+        typer.echo(mismatch, err=as_json)
+    outcome = f"{len(result.mismatches):,} mismatches" if result.mismatches else "all bit-exact"
+    typer.echo(
+        f"Replayed {len(result.applied):,} deltas into {result.tile_copy_count:,} tile copies "
+        f"on {result.replica_count} replicas: {outcome}.",
+        err=as_json,
+    )
+    raise typer.Exit(1 if result.mismatches else 0)
+
+
+def audit_promises(directory: RunPath) -> None:
+    """Check the clients' history and the replicas' logs against the five promises."""
+    from tilemesh.evaluation.audit import audit_run
+
+    result = audit_run(directory)
+    for violation in result.violations:
+        typer.echo(violation)
+    typer.echo(
+        f"Checked {result.acknowledged_count:,} acknowledgements, {result.refused_count:,} "
+        f"refusals and {result.read_count:,} reads against {result.replica_count} replicas: "
+        + ("the audit FAILED." if result.violations else "all five promises hold.")
+    )
+    raise typer.Exit(1 if result.violations else 0)
+
+
+def write_reports(directory: RunPath) -> None:
+    """Score and audit a run from its files, and write report.json and report.html."""
+    from tilemesh.api import evaluate_mission
+    from tilemesh.cli.display import print_summary
+
+    raise typer.Exit(print_summary(evaluate_mission(directory)))

@@ -1,0 +1,90 @@
+"""Condenses one node's telemetry into time series that continue across its restarts."""
+
+from collections import Counter
+from dataclasses import dataclass
+from typing import Any, Final
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+from tilemesh.evaluation.parallel import map_in_workers
+from tilemesh.protocol.hardware import TrafficClass
+from tilemesh.protocol.mission import MissionPlan, Role
+from tilemesh.runtime.records import Telemetry
+from tilemesh.runtime.run_directory import RunDirectory
+
+AIR_CLASSES: Final = (*(traffic_class.name.lower() for traffic_class in TrafficClass), "link")
+
+
+@dataclass(frozen=True)
+class NodeSeries:
+    """Every series starts with a zero row at time 0."""
+
+    name: str
+    role: Role
+    final_records: tuple[Telemetry, ...]
+    """The last record of each boot, in order."""
+    times_s: NDArray[np.float64]
+    sent_bytes: NDArray[np.float64]
+    """This and the next three are cumulative, with shape (time_count, len(AIR_CLASSES))."""
+    received_bytes: NDArray[np.float64]
+    dequeued_counts: NDArray[np.float64]
+    queue_waits_s: NDArray[np.float64]
+    queued_bytes: NDArray[np.float64]
+    outbox_bytes: NDArray[np.float64]
+    backlog_bytes: NDArray[np.float64]
+
+    def interpolate_radio_bytes(self, times_s: ArrayLike) -> NDArray[np.float64]:
+        """Return the cumulative air bytes, sent and received, at `times_s`."""
+        total = (self.sent_bytes + self.received_bytes).sum(axis=1)
+        return np.asarray(np.interp(np.asarray(times_s, dtype=float), self.times_s, total))
+
+
+def read_node_series(directory: RunDirectory, plan: MissionPlan) -> list[NodeSeries]:
+    """Return the series of all nodes, indexed by node id."""
+    return list(
+        map_in_workers(
+            lambda node_id: _read_series(directory, plan, node_id),
+            range(plan.drone_count + 1),
+            chunk_size=16,
+        )
+    )
+
+
+def sum_counts(mappings: list[dict[str, Any]]) -> Counter[str]:
+    total: Counter[str] = Counter()
+    for mapping in mappings:
+        total.update(mapping)
+    return total
+
+
+def _read_series(directory: RunDirectory, plan: MissionPlan, node_id: int) -> NodeSeries:
+    name = plan.get_node_name(node_id)
+    times_s, gauges = [0.0], [(0, 0, 0)]
+    offset = np.zeros((4, len(AIR_CLASSES)))
+    totals = [offset]
+    final_records: dict[int, Telemetry] = {}
+    for record in directory.read_telemetry(name):
+        if record.boot not in final_records:
+            offset = totals[-1]
+        final_records[record.boot] = record
+        counters, status = record.counters, record.status
+        queues = status.get("mesh", {}).get("queues", {})
+        columns = (
+            counters.sent_bytes,
+            counters.received_bytes,
+            {key: queue["sent_count"] for key, queue in queues.items()},
+            {key: queue["total_wait_s"] for key, queue in queues.items()},
+        )
+        times_s.append(record.t)
+        totals.append(offset + [[column.get(key, 0) for key in AIR_CLASSES] for column in columns])
+        queued_bytes = sum(q["local_bytes"] + q["relayed_bytes"] for q in queues.values())
+        gauges.append((queued_bytes, status.get("outbox_bytes", 0), status.get("backlog_bytes", 0)))
+    return NodeSeries(
+        name,
+        plan.get_role(node_id),
+        tuple(final_records.values()),
+        np.array(times_s),
+        *np.moveaxis(np.array(totals), 1, 0),
+        *np.array(gauges, dtype=float).T,
+    )

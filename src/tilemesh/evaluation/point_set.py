@@ -1,0 +1,172 @@
+"""Surface points thinned to one per voxel: the one that was seen first."""
+
+from typing import Any, Final, NamedTuple
+
+import numpy as np
+from numba import njit
+from numpy.typing import NDArray
+
+from tilemesh.evaluation import triangles
+from tilemesh.evaluation.lattice import (
+    Lattice,
+    count_cubes,
+    create_lattice,
+    find_cube,
+    flatten_index,
+    get_span,
+)
+from tilemesh.model.surface import Surface
+from tilemesh.protocol.geometry import Vector
+
+THINNING_M: Final = 0.2
+_VOXEL_OFFSET_M: Final = 0.0731
+"""Keeps voxel faces off round coordinates, where rounding would give a plane two point layers."""
+
+
+class PointBatch(NamedTuple):
+    """Points in distinct voxels."""
+
+    voxels: NDArray[np.int32]
+    positions: NDArray[np.float32]
+    colors: NDArray[np.uint8]
+    times_s: NDArray[np.float32]
+
+
+class Matches(NamedTuple):
+    """The points near one surface."""
+
+    indices: NDArray[np.int32]
+    distances_m: NDArray[np.float32]
+    colors: NDArray[np.float32]
+    """The surface's colour at the closest point."""
+
+
+def create_voxel_lattice(bounds: tuple[Vector, Vector]) -> Lattice:
+    return create_lattice(bounds, THINNING_M, _VOXEL_OFFSET_M)
+
+
+class PointSet:
+    """A point's index never changes, and its position always stays inside its voxel."""
+
+    def __init__(self, voxels: Lattice) -> None:
+        self.voxels = voxels
+        self._slots = np.zeros(count_cubes(voxels), dtype=np.int32)
+        """Per voxel, the point's index plus one. Untouched zero pages cost no memory."""
+        self._count = 0
+        self._positions = np.empty((0, 3), dtype=np.float32)
+        self._colors = np.empty((0, 3), dtype=np.uint8)
+        self._times_s = np.empty(0, dtype=np.float32)
+
+    def __len__(self) -> int:
+        return self._count
+
+    @property
+    def positions(self) -> NDArray[np.float32]:
+        return self._positions[: self._count]
+
+    @property
+    def colors(self) -> NDArray[np.uint8]:
+        return self._colors[: self._count]
+
+    @property
+    def first_seen_s(self) -> NDArray[np.float32]:
+        return self._times_s[: self._count]
+
+    def add_points(self, batch: PointBatch) -> NDArray[np.int32]:
+        """Keep the earlier point of each voxel, and return the indices of the batch's voxels."""
+        new_voxels = batch.voxels[self._slots[batch.voxels] == 0]
+        start, self._count = self._count, self._count + len(new_voxels)
+        if self._count > len(self._times_s):
+            self._positions = np.resize(self._positions, (2 * self._count, 3))
+            self._colors = np.resize(self._colors, (2 * self._count, 3))
+            self._times_s = np.resize(self._times_s, 2 * self._count)
+        self._slots[new_voxels] = np.arange(start, self._count) + 1
+        self._times_s[start : self._count] = np.inf
+        indices = self._slots[batch.voxels] - np.int32(1)
+        is_earlier = batch.times_s < self._times_s[indices]
+        replaced = indices[is_earlier]
+        self._positions[replaced] = batch.positions[is_earlier]
+        self._colors[replaced] = batch.colors[is_earlier]
+        self._times_s[replaced] = batch.times_s[is_earlier]
+        return indices
+
+    def find_first_seen(self, queries: NDArray[Any], radius_m: float) -> NDArray[np.float32]:
+        """Return the earliest time in each query's voxel or within `radius_m`; inf if none."""
+        return _find_first_seen(
+            queries, radius_m, self.voxels, self._slots, self._positions, self._times_s
+        )
+
+    def match_surface(self, surface: Surface, max_distance_m: float) -> Matches:
+        """Return the points within `max_distance_m` of `surface`, by exact distance."""
+        return Matches(
+            *_match_surface(
+                np.ascontiguousarray(surface.vertices, dtype=np.float32),
+                np.ascontiguousarray(surface.faces, dtype=np.int32),
+                np.ascontiguousarray(surface.colors, dtype=np.uint8),
+                max_distance_m,
+                self.voxels,
+                self._slots,
+                self._positions,
+            )
+        )
+
+
+@njit(cache=True)
+def _find_first_seen(
+    queries: NDArray[Any],
+    radius_m: float,
+    voxels: Lattice,
+    slots: NDArray[np.int32],
+    positions: NDArray[np.float32],
+    times_s: NDArray[np.float32],
+) -> NDArray[np.float32]:
+    result = np.full(len(queries), np.inf, dtype=np.float32)
+    for index in range(len(queries)):
+        query = triangles.get_row(queries, index)
+        own_voxel = find_cube(voxels, query)
+        for x in get_span(voxels, 0, query, query, query, radius_m):
+            for y in get_span(voxels, 1, query, query, query, radius_m):
+                for z in get_span(voxels, 2, query, query, query, radius_m):
+                    voxel = flatten_index(voxels, x, y, z)
+                    point = slots[voxel] - 1
+                    if point < 0:
+                        continue
+                    offset = triangles.subtract(query, triangles.get_row(positions, point))
+                    if voxel == own_voxel or triangles.dot(offset, offset) <= radius_m**2:
+                        result[index] = min(result[index], times_s[point])
+    return result
+
+
+@njit(cache=True)
+def _match_surface(
+    vertices: NDArray[np.float32],
+    faces: NDArray[np.int32],
+    colors: NDArray[np.uint8],
+    max_distance_m: float,
+    voxels: Lattice,
+    slots: NDArray[np.int32],
+    positions: NDArray[np.float32],
+) -> tuple[NDArray[np.int32], NDArray[np.float32], NDArray[np.float32]]:
+    closest = {}  # type: dict[int, tuple[float, float, float, int]]
+    for face in range(len(faces)):
+        a, b, c = triangles.get_corners(vertices, faces, face)
+        for x in get_span(voxels, 0, a, b, c, max_distance_m):
+            for y in get_span(voxels, 1, a, b, c, max_distance_m):
+                for z in get_span(voxels, 2, a, b, c, max_distance_m):
+                    point = slots[flatten_index(voxels, x, y, z)] - 1
+                    if point < 0:
+                        continue
+                    position = triangles.get_row(positions, point)
+                    squared, u, v = triangles.find_closest_point(position, a, b, c)
+                    if squared <= max_distance_m**2 and (
+                        point not in closest or squared < closest[point][0]
+                    ):
+                        closest[point] = (squared, u, v, face)
+    indices = np.empty(len(closest), dtype=np.int32)
+    distances_m = np.empty(len(closest), dtype=np.float32)
+    matched_colors = np.empty((len(closest), 3), dtype=np.float32)
+    for row, (point, (squared, u, v, face)) in enumerate(closest.items()):
+        a, b, c = triangles.get_corners(colors, faces, face)
+        indices[row], distances_m[row] = point, np.sqrt(squared)
+        matched_colors[row] = triangles.interpolate(a, b, c, u, v)
+    return indices, distances_m, matched_colors

@@ -1,0 +1,81 @@
+"""Combines live scores and telemetry into the state that a display shows."""
+
+from collections import deque
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass
+from typing import Final
+
+from tilemesh.evaluation.scores import ScoreSample, find_usable_time
+from tilemesh.evaluation.scoring_process import ScoringProcess
+from tilemesh.evaluation.thresholds import STOP_AFTER_USABLE_S
+from tilemesh.runtime.records import Telemetry
+from tilemesh.scenario.schema import Scenario
+
+_RADIO_WINDOW_RECORD_COUNT: Final = 4
+
+
+@dataclass(frozen=True, kw_only=True)
+class Progress:
+    """A mission at time `t`."""
+
+    t: float
+    sample: ScoreSample | None
+    """The latest score, a few seconds older than `t`."""
+    usable_since_s: float | None
+    acknowledged_count: int
+    refused_count: int
+    radio_use: Mapping[str, float]
+    """By node name, the share of its radio's budget that it used in the last seconds."""
+    viewer_url: str | None
+
+
+@dataclass(kw_only=True)
+class ProgressMonitor:
+    """A `RunOptions.monitor`."""
+
+    scenario: Scenario
+    scoring: ScoringProcess
+    stop_when_usable: bool
+    is_synchronous: bool
+    """Wait for the scorer at each call, so that a simulation stops at a repeatable time."""
+    viewer_url: str | None
+    on_progress: Callable[[Progress], None] | None
+
+    def __post_init__(self) -> None:
+        self._recent: dict[tuple[str, int], deque[Telemetry]] = {}
+
+    def __call__(self, t: float, telemetry: Mapping[str, Telemetry]) -> bool:
+        self.scoring.refresh_samples(wait=self.is_synchronous)
+        samples = self.scoring.samples
+        usable_s = find_usable_time(samples)
+        if self.on_progress:
+            radio_use = {name: self._track_radio_use(record) for name, record in telemetry.items()}
+            deltas = [boot[-1].status.get("deltas", {}) for boot in self._recent.values()]
+            self.on_progress(
+                Progress(
+                    t=t,
+                    sample=samples[-1] if samples else None,
+                    usable_since_s=usable_s,
+                    acknowledged_count=sum(counts.get("acknowledged", 0) for counts in deltas),
+                    refused_count=sum(counts.get("refused", 0) for counts in deltas),
+                    radio_use=radio_use,
+                    viewer_url=self.viewer_url,
+                )
+            )
+        if not self.stop_when_usable or usable_s is None:
+            return False
+        return samples[-1].t - usable_s >= STOP_AFTER_USABLE_S
+
+    def _track_radio_use(self, record: Telemetry) -> float:
+        records = self._recent.setdefault(
+            (record.node, record.boot), deque([record], _RADIO_WINDOW_RECORD_COUNT)
+        )
+        if record.t > records[-1].t:
+            records.append(record)
+        budget_bytes = (record.t - records[0].t) * self.scenario.radio.create_spec().bytes_per_s
+        used_bytes = _count_air_bytes(record) - _count_air_bytes(records[0])
+        return used_bytes / budget_bytes if budget_bytes > 0 else 0.0
+
+
+def _count_air_bytes(record: Telemetry) -> int:
+    return sum(record.counters.sent_bytes.values()) + sum(record.counters.received_bytes.values())

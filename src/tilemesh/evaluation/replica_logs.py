@@ -1,0 +1,78 @@
+"""Loads every replica's log and stored tiles, grouped by tile."""
+
+import sqlite3
+import zlib
+from collections import defaultdict
+from contextlib import closing
+from dataclasses import dataclass, field
+
+import msgspec
+
+from tilemesh.protocol.messages import Submit
+from tilemesh.protocol.mission import MissionPlan
+from tilemesh.replication import store
+from tilemesh.replication.wire import MembershipChange
+from tilemesh.runtime.run_directory import RunDirectory
+
+
+@dataclass
+class TileLog:
+    """What one replica holds of one tile."""
+
+    submits: list[Submit] = field(default_factory=list)
+    """In log order, including refused and uncommitted entries."""
+    committed_count: int = 0
+    """How many of `submits` the replica has processed."""
+    log_end: tuple[int, int] = (0, 0)
+    """The term and the index of the last entry in the shard's log."""
+    stored: store.StoredTile | None = None
+
+
+@dataclass
+class ReplicaLogs:
+    tiles: dict[int, dict[str, TileLog]] = field(default_factory=lambda: defaultdict(dict))
+    """By tile, then by replica name."""
+    joined_members: dict[int, set[int]] = field(default_factory=lambda: defaultdict(set))
+    """By shard, the node ids that a membership change names."""
+    rebuilding: set[tuple[str, int]] = field(default_factory=set)
+    """(replica, shard) pairs in which the replica has lost its state and not yet caught up."""
+    replica_count: int = 0
+    errors: list[str] = field(default_factory=list)
+    """One for each disk that cannot be read."""
+
+
+def read_replica_logs(directory: RunDirectory, plan: MissionPlan) -> ReplicaLogs:
+    logs = ReplicaLogs()
+    for name in map(plan.get_node_name, range(1, plan.replica_count + 1)):
+        if not directory.get_database_path(name).exists():
+            continue
+        try:
+            with closing(directory.open_database(name)) as database:
+                tile_logs = _read_disk(database, name, logs)
+        except (sqlite3.DatabaseError, msgspec.DecodeError, zlib.error) as error:
+            logs.errors.append(f"the disk of {name} cannot be read: {error}")
+            continue
+        logs.replica_count += 1
+        for tile, tile_log in tile_logs.items():
+            logs.tiles[tile][name] = tile_log
+    return logs
+
+
+def _read_disk(database: sqlite3.Connection, name: str, logs: ReplicaLogs) -> dict[int, TileLog]:
+    tile_logs: dict[int, TileLog] = defaultdict(TileLog)
+    for shard in store.list_shards(database):
+        record = store.read_shard_record(database, shard)
+        if record.has_lost_state:
+            logs.rebuilding.add((name, shard))
+        entries = list(store.read_entries(database, shard))
+        for index, entry in entries:
+            if isinstance(entry.command, Submit):
+                tile_log = tile_logs[entry.command.tile]
+                tile_log.submits.append(entry.command)
+                tile_log.committed_count += index <= record.applied_index
+                tile_log.log_end = (entries[-1][1].term, len(entries))
+            elif isinstance(entry.command, MembershipChange):
+                logs.joined_members[shard].update(entry.command.members)
+    for stored in store.read_tiles(database):
+        tile_logs[stored.tile].stored = stored
+    return tile_logs

@@ -1,0 +1,182 @@
+"""The content of `report.json`. docs/scoring.md defines every key."""
+
+from collections.abc import Sequence
+from typing import Final, Literal
+
+import msgspec
+import numpy as np
+
+from tilemesh.evaluation import dropouts
+from tilemesh.evaluation.history import History
+from tilemesh.evaluation.node_series import AIR_CLASSES, NodeSeries, sum_counts
+from tilemesh.evaluation.scores import FinalScores
+from tilemesh.evaluation.thresholds import MIN_REFERENCE_COVERAGE
+from tilemesh.model.tile_state import MODEL_BYTES_PER_TILE
+from tilemesh.protocol.mission import TABLET_ID, MissionPlan
+from tilemesh.runtime.records import FaultRecord, RunRecord
+from tilemesh.scenario.schema import Scenario
+
+REPORT_FORMAT_VERSION: Final = 1
+
+
+class DeltaCounts(msgspec.Struct, frozen=True):
+    acknowledged: int
+    refused: int
+    duplicates_suppressed: int
+    unresolved: int
+    """Submitted, with no final outcome by the end of the run or of that scout's boot."""
+
+
+class SampleCounts(msgspec.Struct, frozen=True):
+    observed: int = 0
+    applied: int = 0
+    redundant: int = 0
+    buffered: int = 0
+    shed: int = 0
+    lost_in_crash: int = 0
+
+
+class LatencyQuantiles(msgspec.Struct, frozen=True):
+    p50: float | None
+    p99: float | None
+
+
+class HotTile(msgspec.Struct, frozen=True):
+    peak_writers: int
+    longest_wait_s: float
+
+
+class Report(FinalScores, frozen=True, kw_only=True):
+    format_version: int = REPORT_FORMAT_VERSION
+    scenario: str
+    seed: int
+    valid: bool
+    invalid_reasons: tuple[str, ...]
+    violations: tuple[str, ...]
+    mode: Literal["run", "simulate"]
+    speed: float
+    end_s: float
+    end_reason: str
+    process_count: int
+    tile_count: int
+    model_bytes: int
+    deltas: DeltaCounts
+    samples: SampleCounts
+    ack_latency_s: LatencyQuantiles
+    hot_tile: HotTile
+    election_count: int
+    replacement_count: int
+    backlog_peak_bytes: int
+    backlog_drain_s: float | None
+    dropout: dropouts.DropoutSummary | None
+    peak_memory_bytes: int
+    peak_radio_kbit_s: float
+    peak_pss_bytes: int
+    air_bytes: dict[str, int]
+    tablet_bytes: int
+    tablet_bytes_at_usable: int | None
+    faults: tuple[FaultRecord, ...]
+
+    @property
+    def is_clean(self) -> bool:
+        """Whether the run is valid and has no violation."""
+        return self.valid and not self.violations
+
+
+def build_report(
+    scenario: Scenario,
+    plan: MissionPlan,
+    run: RunRecord,
+    scores: FinalScores,
+    history: History,
+    nodes: Sequence[NodeSeries],
+    audit_violations: Sequence[str],
+) -> Report:
+    records = [record for node in nodes for record in node.final_records]
+    statuses = [record.status for record in records]
+    dropout = dropouts.summarize_dropout(plan, run.faults, history, nodes)
+    invalid_reasons = (
+        *run.invalid_reasons,
+        *_check_reference(scenario, scores),
+        *dropouts.list_invalid_reasons(scenario, dropout),
+    )
+    air_bytes = np.sum([node.sent_bytes[-1] for node in nodes], axis=0)
+    tablet_times_s, tablet_bytes = nodes[TABLET_ID].times_s, nodes[TABLET_ID].received_bytes.sum(1)
+    usable_s = scores.time_to_usable_s
+    return Report(
+        **msgspec.structs.asdict(scores),
+        scenario=scenario.name,
+        seed=scenario.seed,
+        valid=run.valid and not invalid_reasons,
+        invalid_reasons=invalid_reasons,
+        violations=(*run.violations, *audit_violations),
+        mode=run.mode,
+        speed=run.speed,
+        end_s=run.end_s,
+        end_reason=run.end_reason,
+        process_count=run.process_count,
+        tile_count=plan.grid.tile_count,
+        model_bytes=plan.grid.tile_count * MODEL_BYTES_PER_TILE,
+        deltas=DeltaCounts(
+            len(history.acks),
+            len(history.refusals),
+            sum(status.get("duplicates_suppressed", 0) for status in statuses),
+            len(history.submits.keys() - history.acks.keys() - history.refusals.keys()),
+        ),
+        samples=_count_samples(run, nodes),
+        ack_latency_s=_compute_ack_latency(history),
+        hot_tile=HotTile(
+            max((status.get("peak_writers", 0) for status in statuses), default=0),
+            max((status.get("longest_wait_s", 0.0) for status in statuses), default=0.0),
+        ),
+        election_count=sum(status.get("elections", 0) for status in statuses),
+        replacement_count=sum(status.get("replacements", 0) for status in statuses),
+        backlog_peak_bytes=int(max(node.backlog_bytes.max() for node in nodes)),
+        backlog_drain_s=dropout.drain_s if dropout else None,
+        dropout=dropout,
+        peak_memory_bytes=max(
+            (r.counters.peak_memory_bytes for r in records if r.node != nodes[TABLET_ID].name),
+            default=0,
+        ),
+        peak_radio_kbit_s=max((r.counters.peak_radio_kbit_s for r in records), default=0.0),
+        peak_pss_bytes=run.peak_pss_bytes,
+        air_bytes=dict(zip(AIR_CLASSES, map(int, air_bytes), strict=True)),
+        tablet_bytes=int(tablet_bytes[-1]),
+        tablet_bytes_at_usable=(
+            None if usable_s is None else int(np.interp(usable_s, tablet_times_s, tablet_bytes))
+        ),
+        faults=run.faults,
+    )
+
+
+def _check_reference(scenario: Scenario, scores: FinalScores) -> list[str]:
+    coverage = scores.reference_coverage or 0.0
+    if scenario.building.kind == "parking" and coverage < MIN_REFERENCE_COVERAGE:
+        return [f"reference_coverage is {coverage:.3f}, below {MIN_REFERENCE_COVERAGE:.2f}"]
+    return []
+
+
+def _count_samples(run: RunRecord, nodes: Sequence[NodeSeries]) -> SampleCounts:
+    """Samples that a scout held at the last report of a boot that crashed count as lost."""
+    down_at_end = {
+        name
+        for fault in run.faults
+        if fault.kind in {"crash", "destroy", "wipe", "rollback"}
+        and (fault.end_s is None or fault.end_s > run.end_s)
+        for name in fault.nodes
+    }
+    boots = []
+    for node in nodes:
+        for record in node.final_records:
+            counts = dict(record.status.get("samples", {}))
+            if record is not node.final_records[-1] or node.name in down_at_end or record.violation:
+                counts["lost_in_crash"] = counts.pop("buffered", 0)
+            boots.append(counts)
+    return msgspec.convert(dict(sum_counts(boots)), SampleCounts)
+
+
+def _compute_ack_latency(history: History) -> LatencyQuantiles:
+    latencies_s = [ack.t - submit.t for submit, ack in history.list_acknowledged()]
+    if not latencies_s:
+        return LatencyQuantiles(None, None)
+    return LatencyQuantiles(*np.quantile(latencies_s, (0.5, 0.99)).round(3).tolist())

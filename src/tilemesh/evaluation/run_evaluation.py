@@ -1,0 +1,88 @@
+"""Evaluates a finished run directory, and writes its result files."""
+
+from pathlib import Path
+from typing import Final
+
+import msgspec
+import trimesh
+
+from tilemesh.evaluation.audit import audit_history
+from tilemesh.evaluation.ground_truth import GroundTruth
+from tilemesh.evaluation.history import read_history
+from tilemesh.evaluation.html_report import write_html_report
+from tilemesh.evaluation.node_series import read_node_series
+from tilemesh.evaluation.report import REPORT_FORMAT_VERSION, Report, build_report
+from tilemesh.evaluation.sightings import Outage
+from tilemesh.evaluation.tablet_scorer import TabletScorer
+from tilemesh.evaluation.tablet_views import read_tablet_views
+from tilemesh.evaluation.timeline import Timeline
+from tilemesh.protocol.mission import MissionPlan
+from tilemesh.runtime.records import RunRecord
+from tilemesh.runtime.run_directory import RunDirectory, read_json, write_json
+from tilemesh.scenario.errors import ScenarioError
+from tilemesh.scenario.schema import Scenario
+from tilemesh.world.world import build_world
+
+REPORT_NAME: Final = "report.json"
+SCORES_NAME: Final = "scores.jsonl"
+
+
+def evaluate_run(path: str | Path) -> Report:
+    """Score and audit a run from its files alone."""
+    directory = RunDirectory(path)
+    directory.read_run()  # Refuses an incomplete directory before the expensive steps.
+    truth = GroundTruth(build_world(directory.read_scenario()))
+    return finish_evaluation(TabletScorer(truth, directory), directory)
+
+
+def finish_evaluation(tablet: TabletScorer, directory: RunDirectory) -> Report:
+    """Score the views that `tablet` has not read yet, and write all result files."""
+    scenario, plan, run = directory.read_scenario(), directory.read_plan(), directory.read_run()
+    sensor_end_s = min(run.end_s, scenario.duration_s)
+    tablet.scorer.truth.sightings.trace_until(run.end_s)
+    tablet.read_views()
+    scorer = tablet.scorer
+    scores = scorer.finish(run.end_s, sensor_end_s, _list_outages(scenario, plan, run))
+    history, nodes = read_history(directory), read_node_series(directory, plan)
+    violations = audit_history(directory, history).violations
+    report = build_report(scenario, plan, run, scores, history, nodes, violations)
+    (directory.path / SCORES_NAME).write_bytes(msgspec.json.Encoder().encode_lines(scorer.samples))
+    _write_truth(scorer.truth, directory.path)
+    write_json(directory.path / REPORT_NAME, report)
+    timeline = Timeline(plan, run.end_s, nodes, history, read_tablet_views(directory).views)
+    write_html_report(directory.path, report, scorer, timeline)
+    return report
+
+
+def read_report(directory: RunDirectory) -> Report:
+    report = read_json(directory.path / REPORT_NAME, Report)
+    if report.format_version > REPORT_FORMAT_VERSION:
+        raise ScenarioError(
+            f"{directory.path / REPORT_NAME} has format version {report.format_version}; "
+            f"this release reads up to {REPORT_FORMAT_VERSION}"
+        )
+    return report
+
+
+def _list_outages(scenario: Scenario, plan: MissionPlan, run: RunRecord) -> list[Outage]:
+    node_ids = {plan.get_node_name(node_id): node_id for node_id in range(plan.drone_count + 1)}
+    outages = []
+    for record in run.faults:
+        fault = scenario.faults[record.index]
+        end_s = float("inf") if record.end_s is None else fault.at_s + fault.duration_s
+        outages += [Outage(node_ids[name], fault.kind, fault.at_s, end_s) for name in record.nodes]
+    return outages
+
+
+def _write_truth(truth: GroundTruth, output_directory: Path) -> None:
+    building, reference = truth.world.building, truth.reference
+    # A recording has no faces, so its truth.ply is a point cloud as well.
+    face_colors = building.face_colors if len(building.faces) else None
+    meshes = {
+        "truth.ply": trimesh.Trimesh(
+            building.vertices, building.faces, face_colors=face_colors, process=False
+        ),
+        "reference.ply": trimesh.PointCloud(reference.positions, reference.colors),  # type: ignore[no-untyped-call]
+    }
+    for name, mesh in meshes.items():
+        mesh.export(output_directory / name)

@@ -1,0 +1,102 @@
+"""Scores a mission while it flies, in a process of its own at low priority.
+
+The caller starts no thread for this, so it can fork nodes afterwards.
+"""
+
+import multiprocessing
+import os
+from contextlib import suppress
+from multiprocessing.connection import Connection
+from types import TracebackType
+from typing import Any, Final, Self
+
+from tilemesh.evaluation.ground_truth import GroundTruth
+from tilemesh.evaluation.parallel import bind_to_parent, limit_workers
+from tilemesh.evaluation.report import Report
+from tilemesh.evaluation.run_evaluation import finish_evaluation
+from tilemesh.evaluation.scores import ScoreSample
+from tilemesh.evaluation.tablet_scorer import TabletScorer
+from tilemesh.runtime.run_directory import RunDirectory
+from tilemesh.world.world import World
+
+_NICENESS: Final = 10
+
+
+class ScoringError(RuntimeError):
+    """The scoring process ended unexpectedly, after printing its traceback."""
+
+
+class ScoringProcess:
+    """A context manager. Entering it returns once the ground truth is built."""
+
+    def __init__(self, world: World, directory: RunDirectory) -> None:
+        self._world = world
+        self._directory = directory
+        self._is_waiting = False
+        self.samples: list[ScoreSample] = []
+
+    def __enter__(self) -> Self:
+        self._connection, child_connection = multiprocessing.Pipe()
+        self._process = multiprocessing.get_context("fork").Process(
+            target=self._serve, args=(child_connection,), name="tilemesh-scorer"
+        )
+        self._process.start()
+        child_connection.close()
+        try:
+            self._receive()
+        except BaseException:
+            self._terminate()
+            raise
+        return self
+
+    def __exit__(
+        self, kind: type[BaseException] | None, error: object, traceback: TracebackType | None
+    ) -> None:
+        self._terminate()
+
+    def refresh_samples(self, *, wait: bool) -> None:
+        """Update `samples`; with `wait`, up to what the tablet has committed by now.
+
+        A scoring failure does not end the mission; `finish` raises it.
+        """
+        with suppress(ScoringError, OSError):
+            if not self._is_waiting:
+                self._connection.send(len(self.samples))
+                self._is_waiting = True
+            if wait or self._connection.poll():
+                start, samples = self._receive()
+                self.samples[start:] = samples
+                self._is_waiting = False
+
+    def finish(self) -> Report:
+        """Evaluate the finished run, and write its result files."""
+        if self._is_waiting:
+            self._receive()
+        self._connection.send(None)
+        report: Report = self._receive()
+        return report
+
+    def _receive(self) -> Any:
+        try:
+            return self._connection.recv()
+        except EOFError as error:
+            raise ScoringError(f"scoring {self._directory.path} failed") from error
+
+    def _terminate(self) -> None:
+        self._process.kill()
+        self._process.join()
+        self._connection.close()
+
+    def _serve(self, connection: Connection) -> None:
+        bind_to_parent()
+        self._connection.close()
+        tablet = TabletScorer(GroundTruth(self._world), self._directory)
+        connection.send(None)
+        os.nice(_NICENESS)
+        with limit_workers(1):
+            while (held_count := connection.recv()) is not None:
+                scorer = tablet.scorer
+                tablet.follow_run()
+                start = held_count if tablet.scorer is scorer else 0
+                connection.send((start, tablet.scorer.samples[start:]))
+        connection.send(finish_evaluation(tablet, self._directory))
