@@ -18,7 +18,7 @@ def select_targets(
 ) -> list[int]:
     """Return the nodes among `candidates` that the fault hits. Draws depend on the seed only."""
     fault = mission.scenario.faults[fault_index]
-    if fault.kind == "partition" and fault.floors is not None:
+    if fault.kind == "partition":
         return _find_visitors(mission, fault, candidates)
     generator = random.Random(f"{mission.scenario.seed}/fault/{fault_index}")
 
@@ -40,7 +40,7 @@ def select_targets(
 
 def is_counted(fault: Fault) -> bool:
     """Return whether `fault.count` applies."""
-    return fault.target != "all" and not (fault.kind == "partition" and fault.floors is not None)
+    return fault.target != "all" and fault.kind != "partition"
 
 
 def _is_match(

@@ -29,6 +29,7 @@ from tilemesh.runtime.mission import Mission
 from tilemesh.runtime.node_platform import NodePlatform
 from tilemesh.runtime.radio_budget import ClassBytes, RadioBudget
 from tilemesh.runtime.records import Counters, Telemetry
+from tilemesh.runtime.shared_channel import MAX_BACKOFF_S
 
 RECEIVE_BUFFER_FRAMES: Final = 64
 """Radio frames that wait for a computing or paused node."""
@@ -81,7 +82,9 @@ class NodeHost:
         self._arrivals: list[tuple[float, int, bytes]] = []
         self._last_arrival_s = now
         self._outgoing: Transmission | None = None
-        self._outgoing_end_s = math.inf
+        self._outgoing_s = math.inf
+        """When the outgoing frame has been sent or, while it is deferred, is tried again."""
+        self._is_deferred = False
 
         frame_times = mission.world.get_frame_times(node_id).tolist() if role == "scout" else []
         self._frame_times: list[float] = [*frame_times, math.inf]
@@ -143,9 +146,12 @@ class NodeHost:
         is_running = now >= self._blocked_until
         if is_running and self._platform.records:
             self._release_records()
-        if self._outgoing is not None and self._outgoing_end_s <= now:
-            self._transmit(self.node_id, self._outgoing_end_s, self._outgoing)
-            self._outgoing, self._outgoing_end_s = None, math.inf
+        if self._outgoing is not None and self._outgoing_s <= now:
+            if self._is_deferred:
+                self._start_sending(now, self._outgoing)
+            else:
+                self._transmit(self.node_id, self._outgoing_s, self._outgoing)
+                self._outgoing, self._outgoing_s = None, math.inf
         try:
             if is_running:
                 self._run_cycle(now)
@@ -159,7 +165,7 @@ class NodeHost:
         else:
             work_s = self._deadline_s if self._outgoing is None else math.inf
             work_s = min(work_s, self._sensor_s, self._arrivals[0][0] if self._arrivals else work_s)
-        self.wake_s = min(work_s, self._outgoing_end_s, self._telemetry_s)
+        self.wake_s = min(work_s, self._outgoing_s, self._telemetry_s)
 
     def suspend(self, until_s: float) -> None:
         """Do nothing before `until_s`, as a stopped process would."""
@@ -249,7 +255,7 @@ class NodeHost:
             if self._platform.operation_count or self._platform.records:
                 self._finish_call(now)
             return
-        recipients, frame, class_bytes = transmission
+        recipients, frame, _ = transmission
         if len(frame) > self._radio.frame_bytes:
             raise LimitError(
                 f"sent a frame of {len(frame)} bytes; "
@@ -258,10 +264,26 @@ class NodeHost:
         for recipient in recipients:
             if recipient not in self._mission.node_ids:
                 raise LimitError(f"addressed a frame to node {recipient}, which does not exist")
-        self._finish_call(now)
-        start_s = max(now, self._blocked_until)
-        self._outgoing_end_s = self._budget.reserve_send(start_s, len(frame), class_bytes)
         self._outgoing = transmission
+        if self._finish_call(now):
+            self._outgoing_s, self._is_deferred = self._blocked_until, True
+        elif self._mission.shared_channel is not None:
+            self._defer_sending(now)
+        else:
+            self._start_sending(now, transmission)
+
+    def _defer_sending(self, idle_s: float) -> None:
+        self._outgoing_s, self._is_deferred = idle_s + self._random.random() * MAX_BACKOFF_S, True
+
+    def _start_sending(self, now: float, transmission: Transmission) -> None:
+        _, frame, class_bytes = transmission
+        if (channel := self._mission.shared_channel) is not None:
+            end_s = self._budget.estimate_send_end(now, len(frame))
+            if not channel.acquire(now, self.node_id, end_s):
+                self._defer_sending(channel.get_busy_until(self.node_id))
+                return
+        self._outgoing_s = self._budget.reserve_send(now, len(frame), class_bytes)
+        self._is_deferred = False
         self.counters.frames_sent += 1
 
     def _finish_call(self, now: float) -> bool:

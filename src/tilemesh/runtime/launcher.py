@@ -60,7 +60,7 @@ def bind_socket(address: Address) -> socket.socket:
 
 def run_nodes(mission: Mission, setup: HostSetup, record_path: Path) -> RunRecord:
     """Run this host's nodes until the mission ends. Takes ownership of `setup.sockets`."""
-    warm_kernels(mission)
+    warm_kernels(mission.world, mission.plan)
     clock = MissionClock(len(mission.node_ids))
     connection, supervisor_connection = Pipe()
 

@@ -7,7 +7,7 @@ from pathlib import Path
 import msgspec
 
 from tilemesh.runtime.records import Telemetry
-from tilemesh.runtime.run_directory import RunDirectory
+from tilemesh.runtime.run_directory import RunDirectory, read_complete_lines
 
 
 class LineWriter:
@@ -18,7 +18,8 @@ class LineWriter:
         self._use_fsync = use_fsync
         self.lines: list[bytes] = []
         """Lines that are not flushed yet, without terminators."""
-        _truncate_torn_line(path)
+        if path.exists():  # A crash in the middle of an append leaves a torn line.
+            os.truncate(path, _count_bytes(read_complete_lines(path)))
 
     def flush(self) -> None:
         if not self.lines:
@@ -31,12 +32,8 @@ class LineWriter:
         self.lines.clear()
 
 
-def _truncate_torn_line(path: Path) -> None:
-    """Remove what a crash in the middle of an append left behind."""
-    if path.exists():
-        # After a power cut, blocks that were never written may read as zeros.
-        intact = path.read_bytes().partition(b"\0")[0]
-        os.truncate(path, intact.rfind(b"\n") + 1)
+def _count_bytes(lines: list[bytes]) -> int:
+    return sum(map(len, lines)) + len(lines)
 
 
 class TelemetryTail:
@@ -51,12 +48,7 @@ class TelemetryTail:
         """Return the newest record of each node that wrote one since the last call."""
         records = []
         for name, path in self._paths.items():
-            if not path.exists():
-                continue
-            with path.open("rb") as file:
-                file.seek(self._offsets[name])
-                complete = file.read().partition(b"\0")[0].rpartition(b"\n")[0]
-            if complete:
-                self._offsets[name] += len(complete) + 1
-                records.append(self._decoder.decode(complete.rpartition(b"\n")[2]))
+            if lines := read_complete_lines(path, self._offsets[name]):
+                self._offsets[name] += _count_bytes(lines)
+                records.append(self._decoder.decode(lines[-1]))
         return records

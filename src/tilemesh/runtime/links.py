@@ -3,7 +3,6 @@
 import random
 from typing import NamedTuple
 
-from tilemesh.protocol.geometry import Vector
 from tilemesh.protocol.mission import TABLET_ID, MissionPlan
 from tilemesh.runtime.radio_models import RadioModel
 from tilemesh.scenario.schema import Fault
@@ -49,8 +48,9 @@ class Links:
             if not fault.at_s <= t < fault.at_s + fault.duration_s:
                 continue
             if fault.kind == "partition":
-                is_sender_cut = self._is_partitioned(fault, nodes, sender, source)
-                is_receiver_cut = self._is_partitioned(fault, nodes, receiver, destination)
+                floors = fault.floors or ()
+                is_sender_cut = self._plan.get_floor(source[2]) in floors
+                is_receiver_cut = self._plan.get_floor(destination[2]) in floors
                 if is_sender_cut != is_receiver_cut and (is_sender_cut or not fault.one_way):
                     return None
             elif sender in nodes or receiver in nodes:
@@ -58,13 +58,6 @@ class Links:
                     return None
                 loss = fault.loss
         return loss
-
-    def _is_partitioned(
-        self, fault: Fault, nodes: frozenset[int], node_id: int, position: Vector
-    ) -> bool:
-        if fault.floors is None:
-            return node_id in nodes
-        return self._plan.get_floor(position[2]) in fault.floors
 
 
 class LossProcess:

@@ -11,6 +11,7 @@ from tilemesh.runtime.links import Links
 from tilemesh.runtime.options import RunOptions
 from tilemesh.runtime.radio_models import load_radio_model
 from tilemesh.runtime.run_directory import RunDirectory
+from tilemesh.runtime.shared_channel import SharedChannel
 from tilemesh.world.world import World
 
 
@@ -28,6 +29,8 @@ class Mission:
         self.names = [plan.get_node_name(node_id) for node_id in self.node_ids]
         radio_model = load_radio_model(self.scenario.radio.model)(self.scenario, plan)
         self.links = Links(world, plan, radio_model)
+        is_shared = self.scenario.radio.shared_channel
+        self.shared_channel = SharedChannel(plan, world.flight_plan) if is_shared else None
 
     def create_directory(self) -> None:
         """Create the run directory with every node's initialized disk."""

@@ -42,6 +42,12 @@ class RadioBudget:
         self._sender_bytes: defaultdict[int, int] = defaultdict(int)
         self._received_class_bytes = [0] * len(TrafficClass)
 
+    def estimate_send_end(self, now: float, frame_length: int) -> float:
+        """Return an upper bound on what `reserve_send` would return."""
+        return (
+            max(now, self._busy_until) + (frame_length + FRAME_OVERHEAD_BYTES) * self._byte_time_s
+        )
+
     def reserve_send(self, now: float, frame_length: int, class_bytes: ClassBytes) -> float:
         """Queue a frame behind what the radio is receiving, and return when it has been sent."""
         air_bytes = frame_length + FRAME_OVERHEAD_BYTES

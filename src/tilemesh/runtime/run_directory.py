@@ -121,15 +121,20 @@ def read_json(path: Path, value_type: type[_T]) -> _T:
         raise ScenarioError(f"cannot read {path}: {error}") from error
 
 
-def _read_lines(path: Path, record_type: type[_T]) -> Iterator[_T]:
+def read_complete_lines(path: Path, offset: int = 0) -> list[bytes]:
+    """Return the lines from byte `offset` up to a torn tail, without terminators."""
     if not path.exists():
-        return
-    decoder = msgspec.json.Decoder(record_type)
+        return []
     with path.open("rb") as file:
-        for line_number, line in enumerate(file, 1):
-            if not line.endswith(b"\n"):
-                return
-            try:
-                yield decoder.decode(line)
-            except msgspec.DecodeError as error:
-                raise ScenarioError(f"{path}, line {line_number}: {error}") from error
+        file.seek(offset)
+        # After a power cut, blocks that were never written may read as zeros.
+        return file.read().partition(b"\0")[0].split(b"\n")[:-1]
+
+
+def _read_lines(path: Path, record_type: type[_T]) -> Iterator[_T]:
+    decoder = msgspec.json.Decoder(record_type)
+    for line_number, line in enumerate(read_complete_lines(path), 1):
+        try:
+            yield decoder.decode(line)
+        except msgspec.DecodeError as error:
+            raise ScenarioError(f"{path}, line {line_number}: {error}") from error

@@ -6,18 +6,18 @@ from tilemesh.model.sampling import SampleStore, TileSamples
 from tilemesh.model.scene_model import SceneModel
 from tilemesh.model.tile_state import TileState
 from tilemesh.protocol.messages import Quality
+from tilemesh.protocol.mission import MissionPlan
 from tilemesh.replication.placement import plan_shards
-from tilemesh.runtime.mission import Mission
+from tilemesh.world.world import World
 
 _FRAME_COUNT: Final = 4
 
 
-def warm_kernels(mission: Mission) -> None:
+def warm_kernels(world: World, plan: MissionPlan) -> None:
     """Take a few frames of one scout through every stage from the sensor to the tablet."""
-    world, plan = mission.world, mission.plan
     plan_shards(plan)
     world.flight_plan.get_positions(0)
-    scout = max(mission.node_ids, key=lambda node_id: len(world.get_frame_times(node_id)))
+    scout = max(world.flight_plan.flights, key=lambda node_id: len(world.get_frame_times(node_id)))
     frame_count = len(world.get_frame_times(scout))
     model = SceneModel(plan.merge_rule)
     store = SampleStore(plan.grid, plan.send_redundant, lambda operation_count: None)

@@ -1,0 +1,158 @@
+"""A small fixed world and scripted nodes, which test the drivers without the flight software."""
+
+import math
+import time
+
+import numpy as np
+
+from tilemesh.protocol.hardware import TrafficClass, Transmission
+from tilemesh.protocol.mission import Station
+from tilemesh.runtime.launcher import launch
+from tilemesh.runtime.options import RunOptions
+from tilemesh.runtime.run_directory import RunDirectory
+from tilemesh.runtime.simulator import simulate
+from tilemesh.scenario.loader import parse_scenario
+from tilemesh.world.flight import Flight, FlightPlan
+from tilemesh.world.parking import generate_parking
+from tilemesh.world.world import World
+
+FRAME_TIME_S = 266 / 31_250
+NODE_FLOORS = (0, 0, 1, 2, 0, 1, 2)
+"""The tablet, three replicas and three scouts. The last scout is a hotspot scout."""
+
+
+def create_world(duration_s=10, drain_s=0, radio=(), swarm=(), faults=(), seed=1):
+    scenario = parse_scenario(
+        {
+            "seed": seed,
+            "duration_s": duration_s,
+            "drain_s": drain_s,
+            "building": {"floors": 3, "width_m": 12, "depth_m": 12, "stairwells": 1},
+            "swarm": {"drones": 6, "replicas": 3, **dict(swarm)},
+            "sensor": {"width": 8, "height": 6},
+            "radio": {"loss": 0, **dict(radio)},
+            "faults": list(faults),
+        }
+    )
+    positions = [(6.0, 6.0, 1.5 + 3 * floor) for floor in NODE_FLOORS]
+    flights = {
+        node_id: Flight(
+            np.array([[0.0, *positions[node_id]]]),
+            role="replica" if node_id <= 3 else "scout",
+            floor=NODE_FLOORS[node_id],
+            arrival_s=0,
+            sweep_end_s=0,
+            is_hotspot=node_id == 6,
+        )
+        for node_id in range(1, len(positions))
+    }
+    stations = [Station(position, 0) for position in positions[:4]]
+    building = generate_parking(scenario.building, seed=1)
+    return World(scenario, building, FlightPlan(stations, flights, np.array(positions)))
+
+
+class IdleNode:
+    """Records every input in its history, with the sender or 0 in place of the tile."""
+
+    def __init__(self, node_id, plan, platform, now):
+        self.node_id, self.plan, self.platform = node_id, plan, platform
+        self.memory_bytes = 1000
+        platform.record_event("boot", 0)
+
+    def handle_radio_frame(self, now, frame):
+        self.platform.record_event("frame", frame[0], sequence=int.from_bytes(frame[1:5]))
+
+    def handle_sensor_frame(self, now, frame):
+        self.platform.record_event("sensor", 0)
+
+    def poll(self, now):
+        pass
+
+    def pop_transmission(self, now):
+        return None
+
+    def get_deadline(self):
+        return math.inf
+
+    def get_memory_bytes(self):
+        return self.memory_bytes
+
+    def get_status(self):
+        return {}
+
+
+def create_sender(*recipients, interval_s=0.0, frame_bytes=250, base=IdleNode):
+    """Return a node class that sends numbered frames, as fast as it can by default."""
+
+    class Sender(base):
+        sequence = 0
+        next_s = 0.0
+
+        def pop_transmission(self, now):
+            if now < self.next_s:
+                return None
+            self.next_s, self.sequence = now + interval_s, self.sequence + 1
+            self.platform.record_event("send", 0, sequence=self.sequence)
+            frame = (bytes([self.node_id]) + self.sequence.to_bytes(4)).ljust(frame_bytes, b"x")
+            return Transmission(recipients, frame, ((TrafficClass.DELTA, frame_bytes - 10),))
+
+        def get_deadline(self):
+            return min(self.next_s, super().get_deadline())
+
+    return Sender
+
+
+class CountingReplica(IdleNode):
+    """Writes a row four times a second, and syncs every fourth."""
+
+    def __init__(self, node_id, plan, platform, now):
+        super().__init__(node_id, plan, platform, now)
+        self.database, self.write_s, self.write_count = platform.disk.database, now, 0
+        self.database.execute("CREATE TABLE IF NOT EXISTS rows (t)")
+        (row_count,) = self.database.execute("SELECT count(*) FROM rows").fetchone()
+        platform.record_event("disk", 0, row_count=row_count)
+
+    def poll(self, now):
+        if now >= self.write_s:
+            self.write_s, self.write_count = now + 0.25, self.write_count + 1
+            self.database.execute("INSERT INTO rows VALUES (?)", (now,))
+            if self.write_count % 4 == 0:
+                self.platform.disk.sync()
+                self.platform.record_event("sync", 0, row_count=self.write_count)
+
+    def get_deadline(self):
+        return self.write_s
+
+
+def create_options(node_classes, **options):
+    def create_node(node_id, plan, platform, now):
+        return node_classes.get(node_id, IdleNode)(node_id, plan, platform, now)
+
+    return RunOptions(node_factory=create_node, disk_initializer=lambda *_: None, **options)
+
+
+class FinishedRun(RunDirectory):
+    def list_events(self, node_id, event, sender=None):
+        records = self.read_history(self.read_plan().get_node_name(node_id))
+        return [r for r in records if r["event"] == event and sender in (None, r["tile"])]
+
+    def list_times(self, node_id, event, sender=None):
+        return np.array([record["t"] for record in self.list_events(node_id, event, sender)])
+
+    def get_counters(self, node_id):
+        return self.read_final_telemetry(self.read_plan().get_node_name(node_id))[-1].counters
+
+
+def fly(path, node_classes, world=None, mode="simulate", **options):
+    if mode == "run":
+        options.setdefault("speed", 2)
+    driver = launch if mode == "run" else simulate
+    driver(world or create_world(), path / "run", create_options(node_classes, **options))
+    return FinishedRun(path / "run")
+
+
+def wait_until(is_done, timeout_s=120):
+    deadline_s = time.monotonic() + timeout_s
+    while not is_done():
+        assert time.monotonic() < deadline_s
+        time.sleep(0.05)

@@ -1,0 +1,104 @@
+"""One mission on several hosts, all of them on loopback."""
+
+import os
+import shutil
+import signal
+import socket
+
+import pytest
+
+from tests.runtime.fakes import (
+    CountingReplica,
+    FinishedRun,
+    create_options,
+    create_sender,
+    create_world,
+    wait_until,
+)
+from tilemesh.runtime.collection import collect_run
+from tilemesh.runtime.deployment import plan_deployment, read_config, run_config
+from tilemesh.runtime.hosts_file import Host, list_colocated_shards, read_hosts
+from tilemesh.runtime.process_tools import fork_process
+from tilemesh.runtime.run_directory import RunDirectory
+from tilemesh.runtime.warm_up import warm_kernels
+from tilemesh.scenario.errors import ScenarioError
+
+NODES = {
+    **dict.fromkeys((1, 2, 3), create_sender(0, interval_s=0.1, base=CountingReplica)),
+    **dict.fromkeys((4, 5, 6), create_sender(0, interval_s=0.1)),
+}
+
+
+def create_hosts(host_count):
+    """Return hosts on distinct loopback addresses, whose ports no other test uses."""
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as probe:
+        probe.bind(("127.0.0.1", 0))
+        base_port = probe.getsockname()[1] - 20_000
+    return [Host(f"127.0.0.{2 + i}", base_port, f"127.0.0.{2 + i}") for i in range(host_count)]
+
+
+def test_hosts_fly_one_mission_with_a_restart_and_are_collected(tmp_path):
+    def start_host(index, directory):
+        config_path = directory / "configs" / f"host-{index}.json"
+        return fork_process(lambda: run_config(config_path, world, options))
+
+    fault = {"at_s": 16, "kind": "crash", "target": "scouts", "count": 2, "duration_s": 1}
+    world, options = create_world(24, faults=[fault]), create_options(NODES, speed=2)
+    warm_kernels(world, world.create_mission_plan(b""))
+    config = plan_deployment(world, create_hosts(3), tmp_path / "plan", 1, options)
+    plan = RunDirectory(tmp_path / "plan").read_plan()
+    assert not list_colocated_shards(plan, config.node_hosts)
+    copies = [shutil.copytree(tmp_path / "plan", tmp_path / f"copy-{i}") for i in range(4)]
+    process_ids = [start_host(index, copies[index]) for index in range(3)]
+
+    moved_id = config.node_hosts.index(2)
+    first_copy = FinishedRun(copies[2])
+    wait_until(lambda: first_copy.list_events(moved_id, "sync"))
+    os.kill(process_ids[2], signal.SIGINT)
+    os.waitpid(process_ids[2], 0)
+    shutil.rmtree(copies[3] / "nodes")
+    process_ids[2] = start_host(2, copies[3])
+    assert [os.waitpid(process_id, 0)[1] for process_id in process_ids] == [0, 0, 0]
+
+    record = collect_run(copies, tmp_path / "run")
+    run = FinishedRun(tmp_path / "run")
+    assert (record.process_count, record.end_reason, record.violations) == (7, "timeout", ())
+    assert {event["tile"] for event in run.list_events(0, "frame")} == set(range(1, 7))
+    assert [event["row_count"] for event in run.list_events(moved_id, "disk")] == [0, 0]
+    restarted_names = [
+        plan.get_node_name(n) for n in (4, 5, 6) if run.list_times(n, "boot")[-1] >= 17
+    ]
+    assert tuple(restarted_names) == record.faults[0].nodes
+    assert run.get_database_path(plan.get_node_name(moved_id)).exists()
+
+    partial = collect_run(copies[:1], tmp_path / "partial")
+    assert "no source has run" in partial.invalid_reasons[-1]
+    with pytest.raises(ScenarioError, match="mission ended"):
+        read_config(copies[0] / "configs" / "tablet.json")
+
+
+def test_config_of_another_plan_is_refused(tmp_path):
+    for name in ("first", "second"):
+        plan_deployment(create_world(), create_hosts(1), tmp_path / name, 600, create_options({}))
+    path = shutil.copy(tmp_path / "first/configs/tablet.json", tmp_path / "second/configs/x.json")
+    with pytest.raises(ScenarioError, match="different plans"):
+        read_config(path)
+
+
+def test_hosts_file(tmp_path):
+    path = tmp_path / "hosts"
+    path.write_bytes(b"\xef\xbb\xbf# swarm\r\nalpha\r\n\r\n 10.0.0.2:30000\t0.0.0.0 # second")
+    assert read_hosts(path, 7) == [
+        Host("alpha", 20_000, "alpha"),
+        Host("10.0.0.2", 30_000, "0.0.0.0"),
+    ]
+
+
+@pytest.mark.parametrize(
+    ("text", "message"),
+    [("", "lists 0 hosts"), ("a\nb:x", "line 2: expected ADDRESS"), ("a:65530", "base port")],
+)
+def test_bad_hosts_file(tmp_path, text, message):
+    (tmp_path / "hosts").write_text(text)
+    with pytest.raises(ScenarioError, match=message):
+        read_hosts(tmp_path / "hosts", 7)

@@ -1,0 +1,139 @@
+"""How a mission starts and ends, and what its run directory holds."""
+
+import time
+from contextlib import closing
+
+import pytest
+
+from tests.runtime.fakes import CountingReplica, IdleNode, create_sender, create_world, fly
+from tilemesh.runtime.clock import (
+    MissionClock,
+    SpeedGovernor,
+    describe_overload,
+    measure_stall_shares,
+)
+from tilemesh.runtime.line_files import LineWriter
+from tilemesh.runtime.run_directory import RunDirectory
+from tilemesh.scenario.errors import ScenarioError
+
+
+def create_reporter(get_status):
+    class Reporter(IdleNode):
+        def get_status(self):
+            return get_status(self.platform.now)
+
+    return Reporter
+
+
+def create_member(converged_s):
+    return create_reporter(
+        lambda now: {
+            "shards": {
+                0: {
+                    "members": [1, 2],
+                    "recovering": False,
+                    "applied_index": int(now >= converged_s),
+                }
+            }
+        }
+    )
+
+
+def test_simulation_is_repeatable_from_its_seed(tmp_path):
+    def read_history(name, seed):
+        world = create_world(3, radio={"loss": 0.3, "reorder": 0.1}, seed=seed)
+        run = fly(tmp_path / name, dict.fromkeys((4, 5), create_sender(0)), world)
+        return run.get_history_path("tablet").read_bytes()
+
+    assert read_history("first", 1) == read_history("second", 1) != read_history("third", 2)
+
+
+@pytest.mark.parametrize(
+    ("nodes", "end_reason", "end_range_s"),
+    [
+        ({}, "drained", (9, 12)),
+        ({4: create_reporter(lambda now: {"is_drained": now > 20})}, "drained", (24, 27)),
+        ({1: create_member(0), 2: create_member(20)}, "drained", (24, 27)),
+        ({1: create_member(0)}, "timeout", (35, 35)),
+    ],
+)
+def test_drain_ends_when_clients_are_done_and_shards_agree(
+    tmp_path, nodes, end_reason, end_range_s
+):
+    run = fly(tmp_path, nodes, create_world(5, drain_s=30))
+    record = run.read_run()
+    assert record.end_reason == end_reason
+    assert end_range_s[0] <= record.end_s <= end_range_s[1]
+    assert run.list_times(4, "sensor")[-1] < 5
+
+
+@pytest.mark.parametrize("mode", ["simulate", "run"])
+def test_monitor_reads_the_tablets_disk_and_stops_the_run(tmp_path, mode):
+    def monitor(t, telemetry):
+        if t < 3 or len(telemetry) < 7:
+            return False
+        with closing(RunDirectory(tmp_path / "run").open_database("tablet")) as database:
+            row_counts.append(database.execute("SELECT count(*) FROM rows").fetchone()[0])
+        return True
+
+    def start_hook(node, directory, get_time):
+        return lambda: (directory / "closed").write_text(f"{node.node_id} {get_time() >= 3}")
+
+    row_counts = []
+    world = create_world(1000)
+    run = fly(tmp_path, {0: CountingReplica}, world, mode, monitor=monitor, tablet_hook=start_hook)
+    record = run.read_run()
+    assert (record.end_reason, record.mode) == ("stopped", mode)
+    assert record.process_count == (7 if mode == "run" else 1)
+    assert row_counts[0] in range(4, 100, 4)
+    assert (run.get_node_directory("tablet") / "closed").read_text() == "0 True"
+
+
+class OverloadedNode(IdleNode):
+    """Takes 0.8 s of host time per mission second, without charging for it."""
+
+    def handle_sensor_frame(self, now, frame):
+        time.sleep(0.4)
+
+    def get_deadline(self):
+        return self.platform.now + 0.02
+
+
+def test_host_that_cannot_keep_up_makes_the_run_invalid(tmp_path):
+    record = fly(tmp_path, {4: OverloadedNode}, create_world(8), "run", speed=4).read_run()
+    assert not record.valid
+    assert "could not keep up with speed 4" in record.invalid_reasons[0]
+
+
+@pytest.mark.parametrize("capacity", [0.2, 0.7, 3])
+def test_default_speed_settles_near_the_hosts_capacity(monkeypatch, capacity):
+    """The modelled host stalls for the mission time that exceeds `capacity` per wall second."""
+    wall_s = 0.0
+    monkeypatch.setattr(time, "monotonic", lambda: wall_s)
+    clock = MissionClock(10)
+    clock.set_time(0, 1)
+    governor = SpeedGovernor(clock)
+    while clock.get_time() < 180:
+        wall_s += 0.5
+        clock.stall_s += 0.5 * max(0, clock.get_speed() - capacity)
+        governor.adjust_speed()
+    speed = clock.get_time() / wall_s
+    assert 0.85 * min(1, capacity) <= speed <= min(1, capacity)
+    assert describe_overload(*measure_stall_shares(clock.stall_s, 180), speed) is None
+
+
+def test_directory_that_holds_a_run_is_not_overwritten(tmp_path):
+    before = fly(tmp_path, {}, create_world(1)).read_run()
+    with pytest.raises(ScenarioError, match="already holds a run"):
+        fly(tmp_path, {}, create_world(2))
+    assert RunDirectory(tmp_path / "run").read_run() == before
+
+
+@pytest.mark.parametrize("tail", [b'{"t": 2', b'\0\0\0"t": 2}\n'])
+def test_torn_history_tail_is_removed_at_the_next_boot(tmp_path, tail):
+    path = tmp_path / "history.jsonl"
+    path.write_bytes(b'{"t": 1}\n' + tail)
+    writer = LineWriter(path)
+    writer.lines.append(b'{"t": 3}')
+    writer.flush()
+    assert path.read_bytes() == b'{"t": 1}\n{"t": 3}\n'
