@@ -7,6 +7,7 @@ import pytest
 
 from tests.runtime.fakes import CountingReplica, IdleNode, create_sender, create_world, fly
 from tilemesh.runtime.clock import (
+    MAX_MEAN_STALL_SHARE,
     MissionClock,
     SpeedGovernor,
     describe_overload,
@@ -118,7 +119,7 @@ def test_default_speed_settles_near_the_hosts_capacity(monkeypatch, capacity):
         clock.stall_s += 0.5 * max(0, clock.get_speed() - capacity)
         governor.adjust_speed()
     speed = clock.get_time() / wall_s
-    assert 0.85 * min(1, capacity) <= speed <= min(1, capacity)
+    assert 0.85 * min(1, capacity) <= speed <= min(1, capacity / (1 - MAX_MEAN_STALL_SHARE))
     assert describe_overload(*measure_stall_shares(clock.stall_s, 180), speed) is None
 
 

@@ -5,9 +5,6 @@ from contextlib import closing
 from pathlib import Path
 from typing import Final
 
-DATABASE_HEAP_BYTES: Final = 112_640
-"""SQLite's heap for one connection with `cache_size = -32`; counted as a replica's memory."""
-
 _PAGE_BYTES: Final = 4096
 _MAX_CHECKPOINT_PAGES: Final = 1000
 

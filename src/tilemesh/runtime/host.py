@@ -22,7 +22,7 @@ from typing import Any, Final
 import msgspec
 
 from tilemesh.protocol.hardware import Node, Transmission
-from tilemesh.runtime.disk import DATABASE_HEAP_BYTES, SqliteDisk
+from tilemesh.runtime.disk import SqliteDisk
 from tilemesh.runtime.line_files import LineWriter
 from tilemesh.runtime.links import LinkFault, LossProcess
 from tilemesh.runtime.mission import Mission
@@ -93,7 +93,6 @@ class NodeHost:
         self._sensor_bytes = scenario.sensor.width * scenario.sensor.height * _SENSOR_PIXEL_BYTES
 
         self._has_limits = role != "tablet"
-        self._fixed_memory_bytes = DATABASE_HEAP_BYTES if role == "replica" else 0
         self._operation_time_s = 1e-6 / plan.compute_mflop_s if self._has_limits else 0.0
         self._blocked_until = now
         self._cycle_start_s: float | None = None
@@ -290,7 +289,7 @@ class NodeHost:
         """Apply the limits after a node call, and return whether the node is blocked."""
         platform = self._platform
         if self._has_limits:
-            memory_bytes = self.node.get_memory_bytes() + self._fixed_memory_bytes
+            memory_bytes = self.node.get_memory_bytes()
             if self._arrivals:
                 frame_count = min(len(self._arrivals), RECEIVE_BUFFER_FRAMES)
                 memory_bytes += frame_count * self._radio.frame_bytes
