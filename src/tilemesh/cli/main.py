@@ -7,8 +7,10 @@ import sys
 
 import typer
 
+from tilemesh.cli.evaluating import audit_promises, replay_logs, write_reports
 from tilemesh.cli.flying import create_flight_command
 from tilemesh.cli.inspect import inspect_scenario
+from tilemesh.cli.viewing import export_run, view_run
 from tilemesh.scenario.errors import ScenarioError
 
 app = typer.Typer(
@@ -22,6 +24,11 @@ app.command("simulate", help="Fly a mission in virtual time, repeatably from its
     create_flight_command("simulate")
 )
 app.command("inspect")(inspect_scenario)
+app.command("export")(export_run)
+app.command("view")(view_run)
+app.command("replay")(replay_logs)
+app.command("audit")(audit_promises)
+app.command("report")(write_reports)
 
 
 def main() -> None:

@@ -1,0 +1,1 @@
+"""The HTTP API. Its models and docstrings are the OpenAPI document."""

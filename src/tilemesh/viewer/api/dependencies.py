@@ -1,0 +1,49 @@
+"""What every request handler receives: the map, and one snapshot of it."""
+
+import dataclasses
+import math
+from typing import Annotated
+
+from fastapi import Depends, Query, Request
+from pydantic import BaseModel, ConfigDict
+
+from tilemesh.viewer.archive import Snapshot
+from tilemesh.viewer.clock import LiveClock
+from tilemesh.viewer.tablet_map import TabletMap
+
+
+class ApiModel(BaseModel):
+    model_config = ConfigDict(use_attribute_docstrings=True, extra="forbid", allow_inf_nan=False)
+
+
+def _get_map(request: Request) -> TabletMap:
+    tablet_map: TabletMap = request.app.state.tablet_map
+    return tablet_map
+
+
+def _get_clock(request: Request) -> LiveClock | None:
+    clock: LiveClock | None = request.app.state.clock
+    return clock
+
+
+MapDependency = Annotated[TabletMap, Depends(_get_map)]
+ClockDependency = Annotated[LiveClock | None, Depends(_get_clock)]
+"""None for a finished run."""
+
+
+def _read_snapshot(
+    tablet_map: MapDependency,
+    clock: ClockDependency,
+    at_s: Annotated[
+        float | None,
+        Query(ge=0, description="Mission time in seconds. Default: the newest data."),
+    ] = None,
+) -> Snapshot:
+    limit_s = math.inf if at_s is None else at_s
+    snapshot = tablet_map.archive.read_snapshot(limit_s)
+    if clock is None:
+        return snapshot
+    return dataclasses.replace(snapshot, t=min(limit_s, max(snapshot.t, clock.t)))
+
+
+SnapshotDependency = Annotated[Snapshot, Depends(_read_snapshot)]

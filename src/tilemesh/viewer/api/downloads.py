@@ -1,0 +1,57 @@
+"""Exports as downloads."""
+
+import io
+import tempfile
+import threading
+import zipfile
+from pathlib import Path
+from typing import Final, Literal
+
+from fastapi import APIRouter, Response
+
+from tilemesh.viewer.api.dependencies import MapDependency, SnapshotDependency
+from tilemesh.viewer.exports import write_export
+from tilemesh.viewer.exports.content import ExportContent
+
+_MEDIA_TYPES: Final = {
+    "ply": "application/octet-stream",
+    "glb": "model/gltf-binary",
+    "las": "application/vnd.las",
+    "pdf": "application/pdf",
+    "zip": "application/zip",
+}
+_export_lock = threading.Lock()
+"""Matplotlib is not thread-safe, and one export at a time bounds the memory in use."""
+
+router = APIRouter(tags=["exports"])
+
+
+@router.get(
+    "/exports/map.{extension}",
+    response_class=Response,
+    responses={200: {"content": {media_type: {} for media_type in _MEDIA_TYPES.values()}}},
+)
+def download_export(
+    tablet_map: MapDependency,
+    snapshot: SnapshotDependency,
+    extension: Literal["ply", "glb", "las", "pdf", "zip"],
+    floor: int | None = None,
+) -> Response:
+    """The map, or one `floor` of it. `zip` holds the ROS occupancy maps (`.pgm` with `.yaml`)."""
+    content = ExportContent(tablet_map, snapshot, floor)
+    stem = f"map-{snapshot.t:.0f}s" + ("" if floor is None else f"-floor{floor}")
+    with _export_lock, tempfile.TemporaryDirectory() as directory:
+        if extension == "zip":
+            data = _compress_files(write_export(content, Path(directory, "map.pgm")))
+        else:
+            data = write_export(content, Path(directory, f"map.{extension}"))[0].read_bytes()
+    headers = {"Content-Disposition": f'attachment; filename="{stem}.{extension}"'}
+    return Response(data, headers=headers, media_type=_MEDIA_TYPES[extension])
+
+
+def _compress_files(paths: list[Path]) -> bytes:
+    buffer = io.BytesIO()
+    with zipfile.ZipFile(buffer, "w", zipfile.ZIP_DEFLATED) as archive:
+        for path in paths:
+            archive.write(path, path.name)
+    return buffer.getvalue()

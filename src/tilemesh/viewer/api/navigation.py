@@ -1,0 +1,107 @@
+"""Floor plans and routes."""
+
+import base64
+from typing import Annotated, Any
+
+import numpy as np
+from fastapi import APIRouter, Query
+from numpy.typing import NDArray
+
+from tilemesh.protocol.geometry import Vector
+from tilemesh.viewer.api.dependencies import ApiModel, MapDependency, SnapshotDependency
+from tilemesh.viewer.floor_plan import list_source_tiles
+from tilemesh.viewer.routing import MAX_WIDTH_M, REASON_MESSAGES, Body, Passage, Reason, Traveler
+from tilemesh.viewer.trust import TileState, assess_tiles
+
+router = APIRouter(tags=["navigation"])
+
+
+class Plan(ApiModel):
+    """Rasters are base64, one byte a pixel, in rows of increasing y from the grid's origin."""
+
+    floor: int
+    t: float
+    width: int
+    height: int
+    pixel_m: float
+    spaces: str
+    """Values of the layout's legend."""
+    headroom_dm: str
+    """Confirmed open height above a walkable surface, rounded down; otherwise 0."""
+    elevation_dm: str
+    """Signed height of a walkable surface above the floor's level; otherwise 0."""
+    tiles: list[int]
+    """The tiles that the plan was computed from."""
+    versions: list[int]
+    """The version of each of `tiles`."""
+
+
+class RouteAnswer(ApiModel):
+    reason: Reason | None
+    """Null if there is a route."""
+    message: str | None
+    points: list[Vector]
+    """A person's feet or a drone's centre, from the entrance to the target."""
+    length_m: float
+    tightest: Passage | None
+    """Where the smaller of width and headroom is least. Widths are measured up to 3 m."""
+    min_headroom_m: float
+    closest_point: Vector | None
+    """With `no_connection`: the reachable point that is nearest to the target."""
+    tiles: list[int]
+    """The tiles that the route crosses."""
+    versions: list[int]
+    """The version of each of `tiles`."""
+    stale_tile_count: int
+
+
+@router.get("/floors/{floor}/plan")
+def get_plan(tablet_map: MapDependency, snapshot: SnapshotDependency, floor: int) -> Plan:
+    """Free, blocked and unknown space, holes and headroom on one floor."""
+    plan = tablet_map.get_floor_plan(snapshot, tablet_map.get_floor(floor))
+    tiles = list_source_tiles(tablet_map.grid, plan.floor)
+    return Plan(
+        floor=floor,
+        t=snapshot.t,
+        width=plan.spaces.shape[0],
+        height=plan.spaces.shape[1],
+        pixel_m=plan.pixel_m,
+        spaces=_encode_raster(plan.spaces),
+        headroom_dm=_encode_raster(np.clip(plan.headroom_m * 10, 0, 255).astype(np.uint8)),
+        elevation_dm=_encode_raster(
+            np.clip(plan.elevation_m * 10, -127, 127).round().astype(np.int8)
+        ),
+        tiles=list(tiles),
+        versions=[snapshot.get_version(tile) for tile in tiles],
+    )
+
+
+@router.get("/route")
+def get_route(
+    tablet_map: MapDependency,
+    snapshot: SnapshotDependency,
+    floor: int,
+    x: float,
+    y: float,
+    traveler: Traveler = "person",
+    width_m: Annotated[
+        float, Query(gt=0, le=MAX_WIDTH_M, description="Rounded up to whole cells.")
+    ] = 0.5,
+    height_m: Annotated[
+        float | None, Query(gt=0, le=5, description="Default: 1.5 for a person, 0.5 for a drone.")
+    ] = None,
+) -> RouteAnswer:
+    """A route from the entrance through known free space, or the reason why there is none."""
+    body = Body(traveler, width_m, height_m or (1.5 if traveler == "person" else 0.5))
+    route = tablet_map.find_route(snapshot, body, tablet_map.get_floor(floor), x, y)
+    states = assess_tiles(tablet_map.layout, snapshot).states
+    return RouteAnswer(
+        **vars(route),
+        message=REASON_MESSAGES[route.reason] if route.reason else None,
+        versions=[snapshot.get_version(tile) for tile in route.tiles],
+        stale_tile_count=sum(states[tile] == TileState.STALE for tile in route.tiles),
+    )
+
+
+def _encode_raster(raster: NDArray[Any]) -> str:
+    return base64.b64encode(raster.T.tobytes()).decode()

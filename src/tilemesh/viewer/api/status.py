@@ -1,0 +1,156 @@
+"""The layout of the mission, and its progress."""
+
+from fastapi import APIRouter
+
+from tilemesh.protocol.geometry import Vector
+from tilemesh.viewer.annotations import Marker, PriorityRegion
+from tilemesh.viewer.api.dependencies import (
+    ApiModel,
+    ClockDependency,
+    MapDependency,
+    SnapshotDependency,
+)
+from tilemesh.viewer.floor_plan import LEGEND, Space
+from tilemesh.viewer.floors import find_floor_index
+from tilemesh.viewer.trust import assess_tiles
+
+router = APIRouter(tags=["status"])
+
+
+class FloorLayout(ApiModel):
+    level_m: float
+    top_m: float
+    layers: list[int]
+    """The z indices of the tiles that hold this floor's space."""
+
+
+class LegendEntry(ApiModel):
+    space: int
+    """The value in a floor plan's `spaces`."""
+    name: str
+    label: str
+    color: str
+
+
+class Layout(ApiModel):
+    mission_id: str
+    """Tile versions are comparable within one mission."""
+    is_live: bool
+    origin: Vector
+    """Coordinates are in metres with z up."""
+    tile_shape: tuple[int, int, int]
+    """Tile ids increase along x first, then y, then z."""
+    tile_size_m: Vector
+    entrance: Vector
+    floors: list[FloorLayout]
+    legend: list[LegendEntry]
+
+
+class DronePosition(ApiModel):
+    name: str
+    is_relay: bool
+    position: Vector
+    floor: int
+    t: float
+    """Mission time of the report."""
+
+
+class Status(ApiModel):
+    """Lists named `tile_*` are indexed by tile id."""
+
+    mission_id: str
+    t: float
+    """Mission time in seconds."""
+    is_receiving: bool
+    """False for a finished run, and while the tablet node is not responding."""
+    tile_versions: list[int]
+    """0 if the tablet holds no view."""
+    tile_sequences: list[int]
+    """Arrival number of the view. It also changes when only the quality improves."""
+    tile_qualities: list[int]
+    """0: no surface; 1: geometry; 2: finest geometry and colour."""
+    tile_states: list[int]
+    """0: current; 1: stale; 2: unavailable; 3: unmapped; 4: its shard has not reported yet."""
+    cut_off_tiles: list[int]
+    """Tiles whose shard has reported before and is now silent."""
+    cut_off_since_s: float | None
+    """The earliest last contact among `cut_off_tiles`."""
+    drones: list[DronePosition]
+    markers: list[Marker]
+    priority_region: PriorityRegion | None
+
+
+class FloorProgress(ApiModel):
+    mapped_area_m2: float
+    """Area that is not unknown."""
+    walkable_area_m2: float
+    hole_area_m2: float
+    total_area_m2: float
+    """Area of the tile grid, which may extend past the building."""
+
+
+@router.get("/layout")
+def get_layout(tablet_map: MapDependency, clock: ClockDependency) -> Layout:
+    """The tile grid and the floors, which are constant during a mission."""
+    return Layout(
+        mission_id=tablet_map.layout.mission_id,
+        is_live=clock is not None,
+        origin=tablet_map.grid.origin,
+        tile_shape=tablet_map.grid.shape,
+        tile_size_m=tablet_map.grid.tile_size_m,
+        entrance=tablet_map.layout.entrance,
+        floors=[
+            FloorLayout(level_m=floor.level_m, top_m=floor.top_m, layers=list(floor.layers))
+            for floor in tablet_map.floors
+        ],
+        legend=[
+            LegendEntry(space=space, name=space.name.lower(), label=label, color=color)
+            for space, (label, color) in LEGEND.items()
+        ],
+    )
+
+
+@router.get("/status")
+def get_status(
+    tablet_map: MapDependency, snapshot: SnapshotDependency, clock: ClockDependency
+) -> Status:
+    """Everything that changes, without tile content. The page polls this."""
+    trust = assess_tiles(tablet_map.layout, snapshot)
+    views = [snapshot.views.get(tile) for tile in range(tablet_map.grid.tile_count)]
+    return Status(
+        mission_id=tablet_map.layout.mission_id,
+        t=snapshot.t,
+        is_receiving=clock is not None and clock.is_running(),
+        tile_versions=[view.version if view else 0 for view in views],
+        tile_sequences=[view.sequence if view else 0 for view in views],
+        tile_qualities=[view.quality if view else 0 for view in views],
+        tile_states=list(trust.states),
+        cut_off_tiles=list(trust.cut_off_tiles),
+        cut_off_since_s=min(trust.cut_off_tiles.values(), default=None),
+        drones=[
+            DronePosition(
+                name=report.name,
+                is_relay=report.name.startswith("replica"),
+                position=report.position,
+                floor=find_floor_index(tablet_map.layout, report.position[2]),
+                t=report.t,
+            )
+            for report in (snapshot.status.positions if snapshot.status else ())
+        ],
+        markers=tablet_map.annotations.read_markers(),
+        priority_region=tablet_map.annotations.read_priority_region(),
+    )
+
+
+@router.get("/progress")
+def get_progress(tablet_map: MapDependency, snapshot: SnapshotDependency) -> list[FloorProgress]:
+    """The mapped area of each floor."""
+    return [
+        FloorProgress(
+            mapped_area_m2=plan.measure_mapped_area(),
+            walkable_area_m2=plan.measure_area(Space.FREE, Space.LOW, Space.SLOPE),
+            hole_area_m2=plan.measure_area(Space.HOLE),
+            total_area_m2=plan.spaces.size * plan.pixel_m**2,
+        )
+        for plan in (tablet_map.get_floor_plan(snapshot, floor) for floor in tablet_map.floors)
+    ]

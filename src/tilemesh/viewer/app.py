@@ -1,0 +1,75 @@
+"""Assembles the API and the static page, and serves them."""
+
+import sqlite3
+import threading
+from collections.abc import Callable
+from importlib.metadata import version
+from pathlib import Path
+
+import uvicorn
+from fastapi import FastAPI, Request
+from fastapi.exceptions import RequestValidationError
+from fastapi.responses import JSONResponse
+from fastapi.staticfiles import StaticFiles
+
+from tilemesh.viewer.access import AccessMiddleware
+from tilemesh.viewer.api import annotations, downloads, navigation, status, tiles
+from tilemesh.viewer.clock import LiveClock
+from tilemesh.viewer.endpoint import Endpoint, open_listener
+from tilemesh.viewer.tablet_map import TabletMap
+
+
+def create_app(tablet_map: TabletMap, endpoint: Endpoint, clock: LiveClock | None) -> FastAPI:
+    """`clock` is None for a finished run."""
+    app = FastAPI(
+        title="Tilemesh tablet",
+        version=version("tilemesh"),
+        description=(
+            'The map as the tablet received it. Errors are `{"detail": ...}`. On an address other '
+            "than loopback, send `Authorization: Bearer TOKEN`."
+        ),
+        docs_url=None,
+        redoc_url=None,
+    )
+    app.state.tablet_map, app.state.clock = tablet_map, clock
+    for module in (status, tiles, navigation, annotations, downloads):
+        app.include_router(module.router, prefix="/api")
+    app.mount("/", StaticFiles(directory=Path(__file__).with_name("static"), html=True))
+    app.add_middleware(AccessMiddleware, endpoint=endpoint)
+
+    @app.exception_handler(RequestValidationError)
+    def describe_invalid_request(_: Request, error: RequestValidationError) -> JSONResponse:
+        # The input is not echoed: it may hold NaN or a lone surrogate, which JSON cannot carry.
+        details = [{key: item[key] for key in ("loc", "msg", "type")} for item in error.errors()]
+        return JSONResponse({"detail": details}, 422)
+
+    @app.exception_handler(ValueError)
+    def describe_invalid_value(_: Request, error: ValueError) -> JSONResponse:
+        return JSONResponse({"detail": str(error)}, 400)
+
+    @app.exception_handler(sqlite3.Error)
+    def describe_storage_error(_: Request, error: sqlite3.Error) -> JSONResponse:
+        return JSONResponse({"detail": f"the tablet's storage failed: {error}"}, 503)
+
+    return app
+
+
+def serve_map(
+    tablet_directory: Path,
+    endpoint: Endpoint,
+    clock: LiveClock | None,
+    on_ready: Callable[[], None] = lambda: None,
+) -> None:
+    tablet_map = TabletMap(tablet_directory)
+    config = uvicorn.Config(
+        create_app(tablet_map, endpoint, clock),
+        log_level="warning",
+        lifespan="off",
+        ws="none",
+        proxy_headers=False,
+        timeout_graceful_shutdown=1,
+    )
+    with open_listener(endpoint.host, endpoint.port) as listener:
+        threading.Thread(target=tablet_map.warm_caches, daemon=True).start()
+        on_ready()
+        uvicorn.Server(config).run([listener])

@@ -1,0 +1,80 @@
+"""Read-only access to the tablet's database, at any mission time.
+
+Only committed views are visible, so a crash of the tablet cannot retract one that was served.
+"""
+
+import bisect
+import math
+import sqlite3
+import threading
+from dataclasses import dataclass
+from pathlib import Path
+
+from tilemesh.nodes.tablet_store import StoredView, SwarmStatus, TabletStore
+from tilemesh.runtime.run_directory import DATABASE_NAME, RunDirectory
+
+
+@dataclass(frozen=True)
+class Snapshot:
+    """What the tablet held at one mission time."""
+
+    t: float
+    sequence: int
+    """The number of the last view that had arrived; 0 if none had."""
+    views: dict[int, StoredView]
+    """The newest view of each mapped tile."""
+    status: SwarmStatus | None
+
+    def get_version(self, tile: int) -> int:
+        view = self.views.get(tile)
+        return view.version if view else 0
+
+    def get_sequence(self, tile: int) -> int:
+        view = self.views.get(tile)
+        return view.sequence if view else 0
+
+
+def find_tablet_directory(run_directory: Path) -> Path:
+    tablet_directory = RunDirectory(run_directory).get_node_directory("tablet")
+    if not (tablet_directory / DATABASE_NAME).is_file():
+        raise ValueError(
+            f"{run_directory} is not a run directory: {tablet_directory / DATABASE_NAME} is missing"
+        )
+    return tablet_directory
+
+
+class MapArchive:
+    """Every view that the tablet has stored. Thread-safe."""
+
+    def __init__(self, tablet_directory: Path) -> None:
+        path = (tablet_directory / DATABASE_NAME).resolve()
+        self._lock = threading.Lock()
+        self._views: list[StoredView] = []
+        try:
+            self._database = sqlite3.connect(
+                f"{path.as_uri()}?mode=ro", uri=True, check_same_thread=False
+            )
+            self._store = TabletStore(self._database)
+            self.layout = self._store.read_layout()
+        except sqlite3.Error as error:
+            raise ValueError(f"cannot read the tablet database {path}: {error}") from error
+
+    def read_snapshot(self, at_s: float = math.inf) -> Snapshot:
+        """Return the map at `at_s`, or at the last recorded time if that is earlier."""
+        with self._lock:
+            last_status = self._store.read_status()
+            self._views += self._store.read_views(self._views[-1].sequence if self._views else 0)
+            end_s = max(
+                self._views[-1].t if self._views else 0.0, last_status.t if last_status else 0.0
+            )
+            status = last_status if at_s >= end_s else self._store.read_status(at_s)
+            views = self._views[: bisect.bisect_right(self._views, at_s, key=lambda view: view.t)]
+        return Snapshot(
+            min(at_s, end_s),
+            views[-1].sequence if views else 0,
+            {view.tile: view for view in views if view.version > 0},
+            status,
+        )
+
+    def close(self) -> None:
+        self._database.close()

@@ -1,0 +1,49 @@
+"""The viewer's network address. Any address other than loopback has a token."""
+
+import ipaddress
+import secrets
+import socket
+from dataclasses import dataclass
+
+
+@dataclass(frozen=True)
+class Endpoint:
+    host: str
+    port: int
+    token: str | None = None
+
+    def __post_init__(self) -> None:
+        if not self.token and not is_loopback(self.host):
+            raise ValueError(f"host {self.host!r} is not a loopback address and requires a token")
+
+    @property
+    def url(self) -> str:
+        """The address to open in a browser, token included."""
+        host = socket.gethostname() if self.host in ("0.0.0.0", "::") else self.host
+        authority = f"[{host}]" if ":" in host else host
+        return f"http://{authority}:{self.port}/" + (f"?token={self.token}" if self.token else "")
+
+
+def is_loopback(host: str) -> bool:
+    """Return whether `host` is a loopback address. Names are never resolved."""
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"
+
+
+def open_listener(host: str, port: int) -> socket.socket:
+    try:
+        family = socket.AF_INET6 if ":" in host else socket.AF_INET
+        return socket.create_server((host, port), family=family)
+    except (OSError, OverflowError) as error:
+        raise ValueError(f"cannot listen on host {host!r}, port {port}: {error}") from error
+
+
+def create_endpoint(host: str = "127.0.0.1", port: int = 0) -> Endpoint:
+    """Check that the address can be bound, and resolve `port` 0 to a free port."""
+    if not host:
+        raise ValueError("host must not be empty; 0.0.0.0 means all interfaces")
+    with open_listener(host, port) as listener:
+        port = listener.getsockname()[1]
+    return Endpoint(host, port, None if is_loopback(host) else secrets.token_urlsafe(18))

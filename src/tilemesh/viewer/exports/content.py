@@ -1,0 +1,63 @@
+"""The part of the map that one export holds."""
+
+import dataclasses
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from tilemesh.viewer.archive import Snapshot
+from tilemesh.viewer.floors import list_layer_tiles
+from tilemesh.viewer.tablet_map import TabletMap
+
+
+class MergedSurface(NamedTuple):
+    vertices: NDArray[np.float32]
+    faces: NDArray[np.int32]
+    colors: NDArray[np.uint8]
+    tiles: NDArray[np.uint32]
+    """The tile of each vertex."""
+
+
+class ExportContent:
+    def __init__(self, tablet_map: TabletMap, snapshot: Snapshot, floor: int | None) -> None:
+        self.map = tablet_map
+        self.snapshot = snapshot
+        self.floors = tablet_map.floors if floor is None else [tablet_map.get_floor(floor)]
+        self.markers = [
+            marker
+            for marker in tablet_map.annotations.read_markers()
+            if floor in (None, marker.floor)
+        ]
+        layers = range(tablet_map.grid.shape[2]) if floor is None else self.floors[0].layers
+        self._tiles = list_layer_tiles(tablet_map.grid, layers)
+
+    def merge_surfaces(self) -> MergedSurface:
+        parts = [
+            MergedSurface(
+                np.empty((0, 3), np.float32),
+                np.empty((0, 3), np.int32),
+                np.empty((0, 3), np.uint8),
+                np.empty(0, np.uint32),
+            )
+        ]
+        vertex_count = 0
+        for tile in self._tiles:
+            if view := self.snapshot.views.get(tile):
+                surface = self.map.get_geometry(view).surface
+                tiles = np.full(len(surface.vertices), tile, np.uint32)
+                faces = surface.faces + np.int32(vertex_count)
+                parts.append(MergedSurface(surface.vertices, faces, surface.colors, tiles))
+                vertex_count += len(surface.vertices)
+        return MergedSurface(*(np.concatenate(arrays) for arrays in zip(*parts, strict=True)))
+
+    def create_metadata(self, floor: int | None = None) -> dict[str, Any]:
+        """Return the mission time and the markers, of `floor` if given, as plain data."""
+        return {
+            "mission_time_s": round(self.snapshot.t, 1),
+            "markers": [
+                {**dataclasses.asdict(marker), "position": list(marker.position)}
+                for marker in self.markers
+                if floor in (None, marker.floor)
+            ],
+        }

@@ -1,0 +1,32 @@
+"""The surface's vertices as a LAS 1.4 point cloud, in metres with z up."""
+
+import json
+from pathlib import Path
+from typing import Final
+
+import laspy
+import numpy as np
+from laspy.vlrs.vlrlist import VLRList
+
+from tilemesh.viewer.exports.content import ExportContent
+
+_METADATA_RECORD_ID: Final = 1
+
+
+def write_las(content: ExportContent, path: Path) -> None:
+    surface = content.merge_surfaces()
+    grid = content.map.grid
+    header = laspy.LasHeader(point_format=7, version="1.4")
+    header.generating_software = "Tilemesh"
+    header.global_encoding.wkt = True  # Required for point formats 6 to 10.
+    header.scales, header.offsets = np.full(3, 0.001), np.floor(grid.origin)
+    header.add_extra_dims([laspy.ExtraBytesParams(name, "u4") for name in ("tile", "tile_version")])
+    cloud = laspy.LasData(header)
+    cloud.x, cloud.y, cloud.z = surface.vertices.astype(np.float64).T
+    cloud.red, cloud.green, cloud.blue = surface.colors.T.astype(np.uint16) * 257
+    cloud.return_number[:] = cloud.number_of_returns[:] = 1
+    versions = np.array([content.snapshot.get_version(tile) for tile in range(grid.tile_count)])
+    cloud.tile, cloud.tile_version = surface.tiles, versions[surface.tiles]
+    metadata = json.dumps(content.create_metadata(), ensure_ascii=False).encode()
+    cloud.evlrs = VLRList([laspy.VLR("Tilemesh", _METADATA_RECORD_ID, "UTF-8 JSON", metadata)])
+    cloud.write(path)

@@ -1,0 +1,186 @@
+"""Classifies each position of a floor by whether a person can stand there.
+
+A pixel is free only with a mapped surface underfoot and free cells above it. Missing evidence
+always gives UNKNOWN.
+"""
+
+import math
+from dataclasses import dataclass
+from enum import IntEnum
+from typing import Final
+
+import numpy as np
+from numba import njit
+from numpy.typing import NDArray
+from scipy import ndimage
+
+from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED, TileGrid
+from tilemesh.viewer.floors import Floor, find_tile_range, list_layer_tiles
+from tilemesh.viewer.tile_geometry import PIXELS_PER_CELL
+from tilemesh.viewer.volume import Volume, find_run_end, probe_ceiling, probe_floor
+
+UPRIGHT_HEADROOM_M: Final = 1.8
+_CRAWL_HEADROOM_M: Final = 0.8
+_LEVEL_TOLERANCE_M: Final = 0.3
+"""A surface this near to the floor's level is the floor itself."""
+_SLAB_M: Final = 0.5
+"""Occupied cells this near to a floor level may be the slab, and so are no obstacle."""
+_MAX_DESCENT_M: Final = 1.5
+"""A ramp or stairs further below the floor's level show as a drop."""
+_MAX_RISER_M: Final = 0.25
+"""The largest step between neighbouring pixels of one walkable surface."""
+
+
+class Space(IntEnum):
+    UNKNOWN = 0
+    FREE = 1
+    BLOCKED = 2
+    HOLE = 3
+    LOW = 4
+    SLOPE = 5
+
+
+LEGEND: Final = {
+    Space.FREE: ("Free", "#ffffff"),
+    Space.SLOPE: ("Ramp, stairs, uneven", "#a9d4f5"),
+    Space.LOW: (f"Headroom under {UPRIGHT_HEADROOM_M} m", "#ffc233"),
+    Space.HOLE: ("Hole or drop", "#e0202e"),
+    Space.BLOCKED: ("Blocked", "#1b2028"),
+    Space.UNKNOWN: ("Unknown", "#8d949e"),
+}
+"""Label and colour on the page and on paper. Unknown space is also hatched."""
+
+
+@dataclass(frozen=True)
+class FloorPlan:
+    """Arrays are indexed [x, y], from the grid's origin."""
+
+    floor: Floor
+    pixel_m: float
+    spaces: NDArray[np.uint8]
+    elevation_m: NDArray[np.float32]
+    """Height of the walkable surface above the floor's level; 0 where there is none."""
+    headroom_m: NDArray[np.float32]
+    """Confirmed open height above the walkable surface; 0 where there is none."""
+
+    def measure_area(self, *spaces: Space) -> float:
+        return float(np.isin(self.spaces, spaces).sum() * self.pixel_m**2)
+
+    def measure_mapped_area(self) -> float:
+        return float(np.count_nonzero(self.spaces) * self.pixel_m**2)
+
+
+def list_source_tiles(grid: TileGrid, floor: Floor) -> range:
+    """Return the tiles that the plan of `floor` depends on."""
+    return list_layer_tiles(grid, find_tile_range(grid, 2, *_get_probe_interval(floor)))
+
+
+def _get_probe_interval(floor: Floor) -> tuple[float, float]:
+    return floor.level_m - _MAX_DESCENT_M, floor.top_m + UPRIGHT_HEADROOM_M
+
+
+def compute_floor_plan(volume: Volume, floor: Floor) -> FloorPlan:
+    """`volume` must be up to date in `list_source_tiles`."""
+    grid = volume.grid
+    cell_m = grid.cell_m
+    low, high = ((z - grid.origin[2]) / cell_m for z in _get_probe_interval(floor))
+    window = slice(max(math.floor(low + 1e-6), 0), math.ceil(high - 1e-6))
+    level, top = (
+        (z - grid.origin[2]) / cell_m - window.start for z in (floor.level_m, floor.top_m)
+    )
+    spaces, elevation, headroom = _probe_pixels(
+        np.ascontiguousarray(volume.cells[:, :, window]),
+        np.ascontiguousarray(volume.crossings[:, :, window]),
+        level,
+        top,
+        cell_m,
+    )
+    _classify_off_level_surfaces(spaces, elevation)
+    is_walkable = np.isin(spaces, (Space.FREE, Space.LOW, Space.SLOPE))
+    return FloorPlan(
+        floor,
+        cell_m / PIXELS_PER_CELL,
+        spaces,
+        np.where(is_walkable, elevation, 0).astype(np.float32),
+        np.where(is_walkable, headroom, 0).astype(np.float32),
+    )
+
+
+def _classify_off_level_surfaces(spaces: NDArray[np.uint8], elevation: NDArray[np.float32]) -> None:
+    """Separate slopes, which small steps connect to a floor, from obstacles' tops and drops."""
+    # Even rows and columns are pixels; the elements between them are the steps that join them.
+    graph = np.zeros((2 * spaces.shape[0] - 1, 2 * spaces.shape[1] - 1), bool)
+    graph[::2, ::2] = np.isfinite(elevation)
+    graph[1::2, ::2] = np.abs(np.diff(elevation, axis=0)) <= _MAX_RISER_M
+    graph[::2, 1::2] = np.abs(np.diff(elevation, axis=1)) <= _MAX_RISER_M
+    components = ndimage.label(graph)[0][::2, ::2]
+    is_level = np.abs(elevation) <= _LEVEL_TOLERANCE_M
+    is_connected = np.isin(components, components[is_level])
+    is_off_level = np.isfinite(elevation) & ~is_level
+    spaces[is_off_level & is_connected & (spaces == Space.FREE)] = Space.SLOPE
+    spaces[is_off_level & ~is_connected & (elevation > 0)] = Space.BLOCKED
+    spaces[is_off_level & ~is_connected & (elevation < 0)] = Space.HOLE
+
+
+@njit(cache=True, nogil=True)
+def _probe_pixels(
+    cells: NDArray[np.uint8], crossings: NDArray[np.uint8], level: float, top: float, cell_m: float
+) -> tuple[NDArray[np.uint8], NDArray[np.float32], NDArray[np.float32]]:
+    shape = crossings.shape[:2]
+    spaces = np.zeros(shape, np.uint8)
+    elevation = np.full(shape, np.nan, np.float32)
+    headroom = np.zeros(shape, np.float32)
+    for i in range(shape[0]):
+        for j in range(shape[1]):
+            column = cells[i // PIXELS_PER_CELL, j // PIXELS_PER_CELL]
+            spaces[i, j], elevation[i, j], headroom[i, j] = _probe_pixel(
+                column, crossings[i, j], level, top, cell_m
+            )
+    return spaces, elevation, headroom
+
+
+@njit(cache=True, nogil=True)
+def _probe_pixel(
+    column: NDArray[np.uint8], line: NDArray[np.uint8], level: float, top: float, cell_m: float
+) -> tuple[int, float, float]:
+    """Return the space, elevation and headroom along one probe line."""
+    layer = _find_longest_run(column, max(round(level), 0), min(round(top), len(column)))
+    slab = _SLAB_M / cell_m
+    first, stop = max(math.ceil(level + slab / 2), 0), max(math.floor(top - slab), 0)
+    has_obstacle = (column[first:stop] == CELL_OCCUPIED).any()
+    unsupported = Space.BLOCKED.value if has_obstacle else Space.UNKNOWN.value
+    if layer < 0:
+        return unsupported, math.nan, 0.0
+    floor, free_layer = probe_floor(column, line, layer, 0)
+    if math.isnan(floor):
+        return (Space.HOLE.value if free_layer + 1 <= level else unsupported), math.nan, 0.0
+    end_layer = find_run_end(column, layer)
+    elevation_m = (floor - level) * cell_m
+    headroom_m = (probe_ceiling(column, line, end_layer) - floor) * cell_m
+    if (free_layer - floor) * cell_m > _CRAWL_HEADROOM_M or (
+        free_layer < layer and find_run_end(column, free_layer) < layer
+    ):
+        # An occupied cell lies between the surface and the open space: an edge or a thin obstacle.
+        is_drop = elevation_m < -_LEVEL_TOLERANCE_M
+        return (Space.HOLE.value if is_drop else Space.BLOCKED.value), math.nan, 0.0
+    if headroom_m >= UPRIGHT_HEADROOM_M:
+        return Space.FREE.value, elevation_m, headroom_m
+    if end_layer == len(column) or column[end_layer] != CELL_OCCUPIED:
+        return unsupported, elevation_m, 0.0
+    space = Space.LOW.value if headroom_m >= _CRAWL_HEADROOM_M else Space.BLOCKED.value
+    return space, elevation_m, headroom_m
+
+
+@njit(cache=True, nogil=True)
+def _find_longest_run(column: NDArray[np.uint8], first: int, stop: int) -> int:
+    """Return the first layer of the longest run of free cells in [first, stop), or -1."""
+    best_layer, best_length, layer = -1, 0, first
+    while layer < stop:
+        if column[layer] != CELL_FREE:
+            layer += 1
+            continue
+        end_layer = min(find_run_end(column, layer), stop)
+        if end_layer - layer > best_length:
+            best_layer, best_length = layer, end_layer - layer
+        layer = end_layer
+    return best_layer

@@ -1,0 +1,55 @@
+"""The relation between floors and tiles, which need not be aligned."""
+
+import bisect
+import math
+from dataclasses import dataclass
+
+from tilemesh.nodes.tablet_store import MapLayout
+from tilemesh.protocol.geometry import TileGrid
+
+
+@dataclass(frozen=True)
+class Floor:
+    index: int
+    level_m: float
+    top_m: float
+    """The next floor's level, or the top of the grid."""
+    layers: range
+    """The z indices of the tiles that hold this floor's space."""
+
+
+def list_floors(layout: MapLayout) -> list[Floor]:
+    grid, levels = layout.grid, layout.floor_levels_m
+    tops = [*levels[1:], grid.origin[2] + grid.shape[2] * grid.tile_size_m[2]]
+    return [
+        Floor(index, level, top, find_tile_range(grid, 2, level, max(level, top - grid.cell_m)))
+        for index, (level, top) in enumerate(zip(levels, tops, strict=True))
+    ]
+
+
+def find_floor_index(layout: MapLayout, z: float) -> int:
+    return max(0, bisect.bisect_right(layout.floor_levels_m, z) - 1)
+
+
+def find_tile_range(grid: TileGrid, axis: int, low_m: float, high_m: float) -> range:
+    """Return the indices along `axis` of the tiles that overlap the interval."""
+    size, origin = grid.tile_size_m[axis], grid.origin[axis]
+    first = math.floor((low_m - origin) / size + 1e-6)
+    stop = max(math.ceil((high_m - origin) / size - 1e-6), first + 1)
+    return range(max(first, 0), min(stop, grid.shape[axis]))
+
+
+def list_layer_tiles(grid: TileGrid, layers: range) -> range:
+    layer_size = grid.shape[0] * grid.shape[1]
+    return range(layers.start * layer_size, layers.stop * layer_size)
+
+
+def list_region_tiles(
+    grid: TileGrid, floor: Floor, minimum: tuple[float, float], maximum: tuple[float, float]
+) -> list[int]:
+    return [
+        grid.get_tile_id(x, y, z)
+        for z in floor.layers
+        for y in find_tile_range(grid, 1, minimum[1], maximum[1])
+        for x in find_tile_range(grid, 0, minimum[0], maximum[0])
+    ]

@@ -1,0 +1,209 @@
+"""Routes from the entrance through known free space, or the reason why there is none."""
+
+import itertools
+import math
+from dataclasses import dataclass, field
+from typing import Final, Literal
+
+import numpy as np
+from numpy.typing import NDArray
+
+from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED, TILE_CELLS, Vector
+from tilemesh.viewer.floor_plan import FloorPlan, Space
+from tilemesh.viewer.route_graph import build_graph, measure_width, search_paths
+from tilemesh.viewer.tile_geometry import PIXELS_PER_CELL
+from tilemesh.viewer.volume import Volume
+
+MAX_WIDTH_M: Final = 3.0
+"""The widest body, and the width at which a passage is no longer measured."""
+_START_RADIUS_M: Final = 3.0
+"""A route starts this near to the entrance, since no camera looks at the launch point itself."""
+_START_COST: Final = 10.0
+_FOOT_TOLERANCE_M: Final = 0.6
+
+Traveler = Literal["person", "drone"]
+Reason = Literal[
+    "target_unknown",
+    "target_blocked",
+    "target_unsupported",
+    "target_too_tight",
+    "entrance_closed",
+    "no_connection",
+]
+REASON_MESSAGES: Final[dict[Reason, str]] = {
+    "target_unknown": "The target is in unknown space.",
+    "target_blocked": "The target is inside or on top of an obstacle.",
+    "target_unsupported": "The target is over a hole: there is no floor to stand on.",
+    "target_too_tight": "The known free space at the target is smaller than the clearance.",
+    "entrance_closed": "No known free space with this clearance is mapped at the entrance.",
+    "no_connection": "No known free space with this clearance connects the entrance to the target.",
+}
+_SPACE_REASONS: Final[dict[int, Reason]] = {
+    Space.UNKNOWN: "target_unknown",
+    Space.BLOCKED: "target_blocked",
+    Space.HOLE: "target_unsupported",
+}
+
+Node = tuple[int, int, int]
+
+
+@dataclass(frozen=True)
+class Body:
+    traveler: Traveler
+    width_m: float
+    height_m: float
+
+
+@dataclass(frozen=True)
+class Passage:
+    """The confirmed free space at one point of a route."""
+
+    position: Vector
+    width_m: float
+    headroom_m: float
+
+
+@dataclass(frozen=True)
+class Route:
+    reason: Reason | None = None
+    """None if there is a route."""
+    points: list[Vector] = field(default_factory=list)
+    """A person's feet or a drone's centre, from the entrance to the target."""
+    length_m: float = 0.0
+    tightest: Passage | None = None
+    """Where the smaller of width and headroom is least."""
+    min_headroom_m: float = 0.0
+    closest_point: Vector | None = None
+    """With `no_connection`: the reachable point that is nearest to the target."""
+    tiles: list[int] = field(default_factory=list)
+    """The tiles that the route crosses."""
+
+
+class RoutePlanner:
+    def __init__(self, volume: Volume, body: Body) -> None:
+        self._grid, self._cells = volume.grid, volume.cells.copy()
+        self._span = max(1, math.ceil(body.width_m / self._grid.cell_m - 1e-6))
+        self._graph = build_graph(
+            volume.cells,
+            volume.crossings,
+            body.height_m / self._grid.cell_m - 1e-6,
+            body.traveler == "person",
+        )
+
+    def find_route(self, entrance: Vector, plan: FloorPlan, x_m: float, y_m: float) -> Route:
+        """Return the route to (x_m, y_m), which lies within the grid, on the floor of `plan`."""
+        origin = self._grid.origin
+        pixel = int((x_m - origin[0]) / plan.pixel_m), int((y_m - origin[1]) / plan.pixel_m)
+        space_reason = _SPACE_REASONS.get(int(plan.spaces[pixel]))
+        if space_reason and self._graph.is_walking:
+            return Route(space_reason)
+        is_goal = self._mark_goals(plan, pixel)
+        if not is_goal.any():
+            is_solid = space_reason in ("target_unknown", "target_blocked")
+            return Route(space_reason if is_solid else "target_too_tight")
+        sources, source_costs = self._find_sources(entrance)
+        if not len(sources):
+            return Route("entrance_closed")
+        goal, parents = search_paths(self._graph, self._span, sources, source_costs, is_goal)
+        if goal < 0:
+            reached = self._get_positions(np.flatnonzero(parents >= 0))
+            target = self._get_positions(np.flatnonzero(is_goal))[0]
+            closest = reached[np.argmin(np.linalg.norm(reached - target, axis=1))]
+            return Route("no_connection", closest_point=_to_vector(closest))
+        nodes = [goal]
+        while parents[nodes[-1]] != nodes[-1]:
+            nodes.append(int(parents[nodes[-1]]))
+        return self._describe_path(np.array(nodes[::-1]))
+
+    def _mark_goals(self, plan: FloorPlan, pixel: tuple[int, int]) -> NDArray[np.bool_]:
+        """Mark the anchors at which the body covers `pixel` on the plan's floor."""
+        x, y = (index // PIXELS_PER_CELL for index in pixel)
+        window = np.s_[max(x - self._span + 1, 0) : x + 1, max(y - self._span + 1, 0) : y + 1]
+        z_m = self._grid.origin[2] + self._graph.floors[window] * self._grid.cell_m
+        if self._graph.is_walking:
+            tolerance_m = _FOOT_TOLERANCE_M + (self._span - 1) * self._grid.cell_m / 2
+            is_on_floor = np.abs(z_m - plan.floor.level_m - plan.elevation_m[pixel]) <= tolerance_m
+        else:
+            top_m = plan.floor.top_m - self._graph.height * self._grid.cell_m
+            is_on_floor = (z_m >= plan.floor.level_m) & (z_m <= top_m)
+        is_goal = np.zeros(self._cells.shape, bool)
+        is_goal[window] = is_on_floor & (self._graph.sizes[window] >= self._span)
+        return is_goal
+
+    def _find_sources(self, entrance: Vector) -> tuple[NDArray[np.int64], NDArray[np.float64]]:
+        """Return the anchors near the entrance with no obstacle in between, and their costs."""
+        cell_m = self._grid.cell_m
+        start = (np.array(entrance) - self._grid.origin) / cell_m
+        reach = _START_RADIUS_M / cell_m + self._span
+        window = tuple(slice(max(int(c - reach), 0), max(int(c + reach) + 1, 0)) for c in start)
+        anchors = np.argwhere(self._graph.sizes[window] >= self._span) + [s.start for s in window]
+        nodes = np.ravel_multi_index(tuple(anchors.T), self._cells.shape).astype(np.int64)
+        distances_m = np.linalg.norm(self._get_positions(nodes) - entrance, axis=1)
+        centers = anchors + np.array([self._span / 2, self._span / 2, 0.5])
+        fractions = np.linspace(0, 1, 4 * math.ceil(reach))[:, None, None]
+        samples = np.floor(start + fractions * (centers - start)).astype(int)
+        samples = np.clip(samples, 0, np.array(self._cells.shape) - 1)
+        is_solid = self._cells[samples[..., 0], samples[..., 1], samples[..., 2]] == CELL_OCCUPIED
+        is_solid &= (samples != samples[0]).any(axis=2)
+        is_source = (distances_m <= _START_RADIUS_M) & ~is_solid.any(axis=0)
+        return nodes[is_source], distances_m[is_source] / cell_m * _START_COST
+
+    def _get_positions(self, nodes: NDArray[np.int64]) -> NDArray[np.float64]:
+        x, y, z = np.unravel_index(nodes, self._cells.shape)
+        lift = 0.0 if self._graph.is_walking else math.ceil(self._graph.height) / 2
+        local = np.stack(
+            [x + self._span / 2, y + self._span / 2, self._graph.floors[x, y, z] + lift]
+        )
+        return np.asarray(local.T * self._grid.cell_m + self._grid.origin)
+
+    def _describe_path(self, nodes: NDArray[np.int64]) -> Route:
+        positions = self._get_positions(nodes)
+        anchors: list[Node] = [
+            (int(x), int(y), int(z))
+            for x, y, z in zip(*np.unravel_index(nodes, self._cells.shape), strict=True)
+        ]
+        limit = max(self._span, round(MAX_WIDTH_M / self._grid.cell_m))
+        passages = [
+            Passage(
+                _to_vector(position),
+                measure_width(self._graph, *anchor, self._span, limit) * self._grid.cell_m,
+                round(self._measure_headroom(anchor) * self._grid.cell_m, 2),
+            )
+            for anchor, position in zip(anchors, positions, strict=True)
+        ]
+        return Route(
+            points=[passage.position for passage in passages],
+            length_m=float(np.linalg.norm(np.diff(positions, axis=0), axis=1).sum()),
+            tightest=min(passages, key=lambda p: sorted((p.width_m, p.headroom_m))),
+            min_headroom_m=min(passage.headroom_m for passage in passages),
+            tiles=sorted({tile for anchor in anchors for tile in self._list_tiles(anchor)}),
+        )
+
+    def _measure_headroom(self, anchor: Node) -> float:
+        """Return the least open height in the columns that the body covers."""
+        x, y, z = anchor
+        window = np.s_[x : x + self._span, y : y + self._span]
+        graph = self._graph
+        if graph.is_walking:
+            offsets = np.nan_to_num(np.abs(graph.floors[window] - graph.floors[anchor]), nan=np.inf)
+            heights = graph.ceilings[window] - graph.floors[window]
+            return float(np.take_along_axis(heights, offsets.argmin(2)[..., None], 2).min())
+        bottom = z
+        while bottom > 0 and (self._cells[window][..., bottom - 1] == CELL_FREE).all():
+            bottom -= 1
+        return float(graph.ceilings[window][..., z].min() - bottom)
+
+    def _list_tiles(self, anchor: Node) -> list[int]:
+        extents = (self._span, self._span, math.ceil(self._graph.height))
+        ranges = [
+            range(index // size, min((index + extent - 1) // size + 1, count))
+            for index, extent, size, count in zip(
+                anchor, extents, TILE_CELLS, self._grid.shape, strict=True
+            )
+        ]
+        return [self._grid.get_tile_id(*index) for index in itertools.product(*ranges)]
+
+
+def _to_vector(position: NDArray[np.float64]) -> Vector:
+    x, y, z = position.round(3).tolist()
+    return x, y, z

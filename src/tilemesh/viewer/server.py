@@ -1,0 +1,101 @@
+"""Starts the viewer: beside a running tablet node, or for a finished run."""
+
+import json
+import logging
+import sqlite3
+import subprocess
+import sys
+import threading
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from pathlib import Path
+from typing import Final
+
+from tilemesh.viewer.annotations import AnnotationStore
+from tilemesh.viewer.archive import find_tablet_directory
+from tilemesh.viewer.endpoint import Endpoint
+
+_TICK_S: Final = 0.25
+_logger = logging.getLogger(__name__)
+
+
+class LiveViewer:
+    """The HTTP server as a child process, so that no request holds the tablet's GIL.
+
+    The child reads its settings and then the mission time from its standard input, one line at
+    a time, and exits at end of file, so it cannot outlive this process.
+    """
+
+    def __init__(
+        self,
+        tablet_directory: Path,
+        set_priority_tiles: Callable[[Sequence[int]], None],
+        get_time: Callable[[], float],
+        endpoint: Endpoint,
+    ) -> None:
+        self.url = endpoint.url
+        self._annotations = AnnotationStore(tablet_directory)
+        self._set_priority_tiles = set_priority_tiles
+        self._get_time = get_time
+        self._priority_tiles: list[int] = []
+        self._is_stopping = threading.Event()
+        self._process = subprocess.Popen(
+            [sys.executable, "-P", "-m", "tilemesh.viewer.live_process"],
+            stdin=subprocess.PIPE,
+            bufsize=0,
+        )
+        self._send_line([str(tablet_directory), endpoint.host, endpoint.port, endpoint.token])
+        self._thread = threading.Thread(target=self._run_ticks, name="viewer", daemon=True)
+        self._thread.start()
+
+    def stop(self) -> None:
+        self._is_stopping.set()
+        self._process.kill()
+        self._thread.join()
+        self._process.communicate()
+
+    def _send_line(self, value: object) -> None:
+        assert self._process.stdin is not None
+        self._process.stdin.write(json.dumps(value).encode() + b"\n")
+
+    def _run_ticks(self) -> None:
+        with suppress(BrokenPipeError):
+            while not self._is_stopping.is_set():
+                self._apply_priority_region()
+                self._send_line(self._get_time())
+                self._is_stopping.wait(_TICK_S)
+
+    def _apply_priority_region(self) -> None:
+        try:
+            region = self._annotations.read_priority_region()
+        except sqlite3.Error as error:
+            _logger.warning("cannot read the priority region: %s", error)
+            return
+        tiles = region.tiles if region else []
+        if tiles != self._priority_tiles:
+            self._priority_tiles = tiles
+            self._set_priority_tiles(tiles)
+
+
+def start_live_viewer(
+    tablet_directory: Path,
+    set_priority_tiles: Callable[[Sequence[int]], None],
+    get_time: Callable[[], float],
+    host: str,
+    port: int,
+    token: str | None = None,
+) -> LiveViewer:
+    """Serve the live map without blocking. Both callbacks are called from a background thread."""
+    return LiveViewer(
+        Path(tablet_directory), set_priority_tiles, get_time, Endpoint(host, port, token)
+    )
+
+
+def serve_run(
+    run_directory: Path | str, endpoint: Endpoint, on_ready: Callable[[], None] = lambda: None
+) -> None:
+    """Serve a finished run until SIGINT. `on_ready` is called once connections are accepted."""
+    # Imported here so that the tablet's process, which uses only the code above, stays small.
+    from tilemesh.viewer.app import serve_map
+
+    serve_map(find_tablet_directory(Path(run_directory)), endpoint, None, on_ready)

@@ -1,0 +1,50 @@
+// Requests to the tablet's HTTP API.
+
+import { state, updateState } from "./store.js";
+
+const TIMEOUT_MS = 120_000;
+
+export class ApiError extends Error {
+  constructor(status, detail) {
+    super(Array.isArray(detail) ? detail.map((item) => item.msg).join("; ") : detail);
+    this.status = status;
+  }
+}
+
+/** `query` maps names to values or to arrays of values; null values are left out. */
+export async function sendRequest(path, { method, query = {}, body, timeoutMs = TIMEOUT_MS } = {}) {
+  const parameters = new URLSearchParams();
+  for (const [name, values] of Object.entries({ at_s: state.atS, ...query })) {
+    for (const value of [values].flat()) if (value !== null) parameters.append(name, value);
+  }
+  const response = await fetch(`api/${path}?${parameters}`, {
+    method,
+    headers: body && { "Content-Type": "application/json" },
+    body: body && JSON.stringify(body),
+    signal: AbortSignal.timeout(timeoutMs),
+  });
+  if (response.ok) return response;
+  const { detail } = await response.json().catch(() => ({ detail: response.statusText }));
+  throw new ApiError(response.status, detail);
+}
+
+export async function fetchJson(path, options) {
+  return (await sendRequest(path, options)).json();
+}
+
+export function isConnectionError(error) {
+  return ["TypeError", "TimeoutError", "AbortError"].includes(error.name);
+}
+
+/** Runs an operator's action. If it fails, shows `failure` with the cause and returns false. */
+export async function runAction(failure, action) {
+  try {
+    await action();
+    updateState({ error: null });
+    return true;
+  } catch (error) {
+    const cause = isConnectionError(error) ? "no connection to the tablet" : error.message;
+    updateState({ error: `${failure}: ${cause}.` });
+    return false;
+  }
+}

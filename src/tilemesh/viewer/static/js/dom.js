@@ -1,0 +1,70 @@
+// Element construction. Strings become text nodes and are never parsed as HTML.
+
+export function getElement(id) {
+  return document.getElementById(id);
+}
+
+export function createElement(tag, properties = {}, ...children) {
+  const element = Object.assign(document.createElement(tag), properties);
+  element.append(...children.filter(Boolean));
+  return element;
+}
+
+export function createButton(label, onclick, className = "") {
+  return createElement("button", { onclick, className }, label);
+}
+
+export function createStack(...children) {
+  return createElement("div", { className: "stack" }, ...children);
+}
+
+export function createHint(text) {
+  return createElement("p", { className: "hint" }, text);
+}
+
+/** `tone` is "good", "bad", "warning" or "". */
+export function createCard(tone, title, ...children) {
+  const heading = createElement("h2", {}, title);
+  return createElement("div", { className: `card stack ${tone}` }, heading, ...children);
+}
+
+/** `facts` maps labels to values; a null value is left out. */
+export function createFacts(facts) {
+  const rows = Object.entries(facts).filter(([, value]) => value !== null);
+  const cells = rows.flatMap(([label, value]) => [
+    createElement("dt", {}, label),
+    createElement("dd", {}, String(value)),
+  ]);
+  return createElement("dl", {}, ...cells);
+}
+
+/** Fills `container` with one button for each [value, label], of which one is pressed. */
+export function fillChoice(container, options, selected, onSelect) {
+  const selectValue = (value) =>
+    options.forEach(([option], index) => {
+      container.children[index].setAttribute("aria-pressed", option === value);
+    });
+  container.replaceChildren(
+    ...options.map(([value, label]) =>
+      createButton(label, () => {
+        selectValue(value);
+        onSelect(value);
+      }),
+    ),
+  );
+  selectValue(selected);
+  return container;
+}
+
+export function createChoiceField(label, options, selected, onSelect) {
+  const group = createElement("div", { className: "choice", role: "group", ariaLabel: label });
+  fillChoice(group, options, selected, onSelect);
+  return createElement("div", { className: "field" }, createElement("span", {}, label), group);
+}
+
+/** Replaces the children only if they differ, since a replaced button loses a tap in progress. */
+export function updateChildren(container, ...children) {
+  const next = container.cloneNode();
+  next.append(...children.filter(Boolean));
+  if (!next.isEqualNode(container)) container.replaceChildren(...next.childNodes);
+}

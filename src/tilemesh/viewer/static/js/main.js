@@ -1,0 +1,27 @@
+// Loads the mission's layout and starts every part of the page.
+
+import { fetchJson } from "./api.js";
+import { findFloor } from "./grid.js";
+import { startFloorList } from "./panels/floor_list.js";
+import { startHeader } from "./panels/header.js";
+import { startLegend } from "./panels/legend.js";
+import { startNotices } from "./panels/notices.js";
+import { startSliders } from "./panels/sliders.js";
+import { updateState } from "./store.js";
+import { startSync } from "./sync.js";
+import { createTask } from "./tasks.js";
+import { startToolbox } from "./tools/toolbox.js";
+import { startStage } from "./views/stage.js";
+
+const layout = await new Promise((resolve) => {
+  createTask(async () => resolve(await fetchJson("layout")))();
+});
+updateState({ layout });
+updateState({ floor: findFloor(layout.entrance[2]) });
+startSync();
+startHeader();
+startFloorList();
+startNotices();
+startLegend();
+startSliders();
+startStage(startToolbox());

@@ -1,0 +1,46 @@
+// The legend of the current view, drawn with the same code as the map.
+
+import { createElement, getElement } from "../dom.js";
+import { state, watchState } from "../store.js";
+import { CUT_OFF_TINT, HEADROOM_BANDS, TRUST_STYLES, createHatch, getSpace } from "../views/palette.js";
+import { drawDrone, drawRelay } from "../views/symbols.js";
+
+const SWATCH_PX = 22;
+
+function createEntry(label, draw) {
+  const canvas = createElement("canvas", { width: 2 * SWATCH_PX, height: 2 * SWATCH_PX });
+  const context = canvas.getContext("2d");
+  context.scale(2, 2);
+  draw(context);
+  return createElement("li", {}, canvas, label);
+}
+
+function createAreaEntry({ name, label, color }) {
+  return createEntry(label, (context) => {
+    context.fillStyle = name === "unknown" ? createHatch(context) : color;
+    context.fillRect(0, 0, SWATCH_PX, SWATCH_PX);
+    context.strokeRect(0.5, 0.5, SWATCH_PX - 1, SWATCH_PX - 1);
+  });
+}
+
+function listAreas() {
+  const cutOff = { label: "Cut off", color: CUT_OFF_TINT };
+  return {
+    access: [...state.layout.legend, cutOff],
+    headroom: [...HEADROOM_BANDS, ...["hole", "blocked", "unknown"].map(getSpace), cutOff],
+    trust: [...TRUST_STYLES, getSpace("unknown")],
+    scene: [{ label: "Surface, colour pending", color: "#b9bcc0" }, ...["hole", "unknown"].map(getSpace)],
+  }[state.view];
+}
+
+export function startLegend() {
+  const center = [SWATCH_PX / 2, SWATCH_PX / 2];
+  watchState(["view"], () => {
+    getElement("legend").replaceChildren(
+      ...listAreas().map(createAreaEntry),
+      createEntry("Drone", (context) => drawDrone(context, center, true)),
+      createEntry("Relay", (context) => drawRelay(context, center, true)),
+      createEntry("Old position", (context) => drawDrone(context, center, false)),
+    );
+  });
+}

@@ -1,0 +1,39 @@
+// Banners for everything that limits how far the map can be trusted.
+
+import { createElement, getElement, updateChildren } from "../dom.js";
+import { formatCount, formatDuration, formatFloors } from "../format.js";
+import { TileState, listTileFloors } from "../grid.js";
+import { state, watchState } from "../store.js";
+
+function* listNotices() {
+  const { status, layout } = state;
+  if (state.error) yield ["error", state.error];
+  if (!state.isConnected) {
+    yield ["error", "No connection to the tablet. The map is frozen. Reconnecting…"];
+  } else if (status && layout.is_live && !status.is_receiving) {
+    yield ["error", "The tablet's radio is not responding. The map is frozen."];
+  }
+  if (!status) return;
+  if (status.cut_off_tiles.length) {
+    const floors = formatFloors(listTileFloors(status.cut_off_tiles));
+    const duration = formatDuration(status.t - status.cut_off_since_s);
+    yield ["cut-off", `Cut off: ${floors}. No radio contact for ${duration}. Purple areas may be out of date.`];
+  }
+  if (state.behindTileCount) {
+    const tiles = formatCount(state.behindTileCount, "tile");
+    yield ["behind", `The tablet restarted with older data and is fetching ${tiles} again.`];
+  }
+  const waitingTiles = [...status.tile_states.keys()].filter(
+    (tile) => status.tile_states[tile] === TileState.WAITING,
+  );
+  if (waitingTiles.length) {
+    yield ["waiting", `Waiting for a first report from ${formatFloors(listTileFloors(waitingTiles))}.`];
+  }
+}
+
+export function startNotices() {
+  watchState(["status", "isConnected", "error"], () => {
+    const banners = [...listNotices()].map(([className, text]) => createElement("p", { className }, text));
+    updateChildren(getElement("notices"), ...banners);
+  });
+}

@@ -1,0 +1,40 @@
+// A floor plan's rasters: decoding, patching and look-up.
+
+import { getTileIndex } from "./grid.js";
+import { state } from "./store.js";
+
+const RASTERS = { spaces: Uint8Array, headroom_dm: Uint8Array, elevation_dm: Int8Array };
+
+export function decodePlan(answer) {
+  const plan = { ...answer };
+  for (const [name, ArrayType] of Object.entries(RASTERS)) {
+    plan[name] = ArrayType.from(atob(answer[name]), (character) => character.charCodeAt(0));
+  }
+  return plan;
+}
+
+/** Replaces the pixels over `tiles` with those of `previous`, or with unknown if it is null. */
+export function revertTiles(plan, previous, tiles) {
+  const side = plan.width / state.layout.tile_shape[0];
+  for (const [i, j] of tiles.map(getTileIndex)) {
+    for (let row = j * side; row < (j + 1) * side; row++) {
+      const start = row * plan.width + i * side;
+      for (const name of Object.keys(RASTERS)) {
+        if (previous) plan[name].set(previous[name].subarray(start, start + side), start);
+        else plan[name].fill(0, start, start + side);
+      }
+    }
+  }
+}
+
+/** Returns the legend entry, headroom and surface height at (x, y), which is within the grid. */
+export function readPixel(plan, [x, y]) {
+  const { origin, legend, floors } = state.layout;
+  const row = Math.floor((y - origin[1]) / plan.pixel_m);
+  const index = row * plan.width + Math.floor((x - origin[0]) / plan.pixel_m);
+  return {
+    space: legend.find((entry) => entry.space === plan.spaces[index]),
+    headroomM: plan.headroom_dm[index] / 10,
+    z: floors[plan.floor].level_m + plan.elevation_dm[index] / 10,
+  };
+}

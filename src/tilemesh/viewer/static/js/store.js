@@ -1,0 +1,44 @@
+// The page's state. Modules change it through `updateState` and react through `watchState`.
+
+export const state = {
+  layout: null,
+  status: null,
+  progress: null,
+  /** The decoded plan of `floor`, or null while it loads. */
+  plan: null,
+  isConnected: true,
+  /** Tiles for which the tablet holds an older version than this browser has seen. */
+  behindTileCount: 0,
+  pendingSurfaceCount: 0,
+  error: null,
+  /** The time slider's position; null means the newest data. */
+  atS: null,
+  floor: 0,
+  /** "access", "headroom", "trust" or "scene". */
+  view: "access",
+  tool: "inspect",
+  isIsolated: true,
+  cutHeightM: 1.8,
+  cutDepthM: 0,
+  /** The point that the current tool works on: {floor, position}. */
+  selection: null,
+  routeTarget: null,
+  route: null,
+  measurement: [],
+};
+
+const watchers = [];
+
+export function updateState(changes) {
+  const keys = Object.keys(changes).filter((key) => state[key] !== changes[key]);
+  Object.assign(state, changes);
+  for (const watcher of watchers) {
+    if (keys.some((key) => watcher.keys.includes(key))) watcher.callback();
+  }
+}
+
+/** Calls `callback` now, and whenever one of `keys` changes. */
+export function watchState(keys, callback) {
+  watchers.push({ keys, callback });
+  callback();
+}

@@ -1,0 +1,45 @@
+// Downloads of the map as it is at the time shown.
+
+import { runAction, sendRequest } from "../api.js";
+import { createChoiceField, createElement, createStack } from "../dom.js";
+import { state } from "../store.js";
+
+const TIMEOUT_MS = 600_000;
+const OBJECT_URL_LIFETIME_MS = 60_000;
+const FORMATS = [
+  ["pdf", "Printable plans", "PDF with scale, markers and legend"],
+  ["ply", "3D mesh", "PLY, coloured"],
+  ["glb", "3D model", "GLB, coloured, with markers"],
+  ["las", "Point cloud", "LAS with tile versions"],
+  ["zip", "Robot maps", "ROS PGM and YAML, zipped"],
+];
+const SCOPES = [
+  [false, "All floors"],
+  [true, "This floor"],
+];
+
+async function downloadExport(extension, floor) {
+  const response = await sendRequest(`exports/map.${extension}`, { query: { floor }, timeoutMs: TIMEOUT_MS });
+  const download = response.headers.get("Content-Disposition").match(/filename="(.+)"/)[1];
+  const href = URL.createObjectURL(await response.blob());
+  createElement("a", { href, download }).click();
+  setTimeout(() => URL.revokeObjectURL(href), OBJECT_URL_LIFETIME_MS);
+}
+
+export function createExportTool() {
+  let isSingleFloor = false;
+  const buttons = FORMATS.map(([extension, title, description]) => {
+    const caption = createElement("span", {}, description);
+    const button = createElement("button", { className: "row" }, title, caption);
+    button.onclick = async () => {
+      [button.disabled, caption.textContent] = [true, "Preparing…"];
+      await runAction("The export failed", () => downloadExport(extension, isSingleFloor ? state.floor : null));
+      [button.disabled, caption.textContent] = [false, description];
+    };
+    return button;
+  });
+  const scope = createChoiceField("Export", SCOPES, isSingleFloor, (value) => {
+    isSingleFloor = value;
+  });
+  return { label: "Export", panel: createStack(scope, ...buttons) };
+}

@@ -1,0 +1,105 @@
+// A route from the entrance to a tapped point, recomputed as the map changes.
+
+import { ApiError, fetchJson } from "../api.js";
+import { createButton, createCard, createChoiceField, createFacts, createHint, createStack, updateChildren } from "../dom.js";
+import { formatClearance, formatCount, formatFloors, formatLength } from "../format.js";
+import { TileState, findFloor } from "../grid.js";
+import { state, updateState, watchState } from "../store.js";
+import { getContentKey, selectFloor } from "../sync.js";
+import { createTask } from "../tasks.js";
+import { listBehindTiles, readMinimumVersions, recordVersions } from "../versions.js";
+
+const REFRESH_INTERVAL_MS = 3000;
+const MAX_MEASURED_WIDTH_M = 3;
+const TRAVELERS = [
+  ["person", "Person"],
+  ["drone", "Drone"],
+];
+const WIDTHS = [0.5, 1, 1.5, 2].map((value) => [value, formatLength(value)]);
+const HEIGHTS = [0.5, 1, 1.5, 1.8].map((value) => [value, formatLength(value)]);
+const DEFAULT_HEIGHTS_M = { person: 1.5, drone: 0.5 };
+
+async function fetchRoute({ floor, position, body }) {
+  const minimumVersions = readMinimumVersions();
+  try {
+    const route = await fetchJson("route", { query: { floor, x: position[0], y: position[1], ...body } });
+    if (listBehindTiles(route.tiles, route.versions, minimumVersions).length) {
+      return { message: "The tablet restarted and is fetching tiles along the route again." };
+    }
+    recordVersions(route.tiles, route.versions);
+    return route;
+  } catch (error) {
+    if (error instanceof ApiError) return { message: error.message };
+    throw error;
+  }
+}
+
+function createFloorButton(label, position) {
+  const floor = findFloor(position[2]);
+  return floor !== state.floor && createButton(`${label}: show floor ${floor}`, () => selectFloor(floor));
+}
+
+function createRouteCard(route) {
+  if (!route) return createCard("", "Finding a route…");
+  if (route.message) {
+    const button = route.closest_point && createFloorButton("Closest", route.closest_point);
+    return createCard("bad", "No route", createHint(route.message), button);
+  }
+  const { width_m: widthM, headroom_m: headroomM, position } = route.tightest;
+  const floors = [...new Set(route.points.map((point) => findFloor(point[2])))].sort((a, b) => a - b);
+  const staleCount = route.tiles.filter((tile) => state.status.tile_states[tile] !== TileState.CURRENT).length;
+  return createCard(
+    staleCount ? "warning" : "good",
+    `Route: ${formatLength(route.length_m)}`,
+    createFacts({
+      Via: formatFloors(floors),
+      "Tightest spot": `${formatClearance(widthM)}${widthM >= MAX_MEASURED_WIDTH_M ? "+" : ""} wide, ${formatClearance(headroomM)} high`,
+      "Least headroom": formatClearance(route.min_headroom_m),
+    }),
+    staleCount && createHint(`Crosses ${formatCount(staleCount, "stale tile")}.`),
+    createFloorButton("Tightest", position),
+  );
+}
+
+export function createRouteTool() {
+  let body = { traveler: "person", width_m: 0.5, height_m: DEFAULT_HEIGHTS_M.person };
+  let answered = {};
+  const [heightField, result] = [createStack(), createStack()];
+  const setTarget = (point) => updateState({ routeTarget: point && { ...point, body }, route: null });
+  const changeBody = (changes) => {
+    body = { ...body, ...changes };
+    setTarget(state.routeTarget);
+  };
+  const renderHeightField = () =>
+    heightField.replaceChildren(
+      createChoiceField("Headroom needed", HEIGHTS, body.height_m, (value) => changeBody({ height_m: value })),
+    );
+  const selectTraveler = (traveler) => {
+    changeBody({ traveler, height_m: DEFAULT_HEIGHTS_M[traveler] });
+    renderHeightField();
+  };
+
+  const refreshRoute = createTask(async () => {
+    const target = state.routeTarget;
+    if (!target) return;
+    const key = getContentKey();
+    if (answered.target === target && answered.key === key) return;
+    const route = await fetchRoute(target);
+    answered = { target, key };
+    if (target === state.routeTarget) updateState({ route });
+  });
+  watchState(["routeTarget"], refreshRoute);
+  watchState(["status"], createTask(refreshRoute, state.layout.is_live ? REFRESH_INTERVAL_MS : 0));
+  watchState(["routeTarget", "route", "floor", "status"], () => {
+    if (!state.routeTarget) return updateChildren(result, createHint("Tap the target on the map."));
+    updateChildren(result, createRouteCard(state.route), createButton("Clear route", () => setTarget(null)));
+  });
+
+  renderHeightField();
+  const settings = createStack(
+    createChoiceField("From the entrance, for a", TRAVELERS, body.traveler, selectTraveler),
+    createChoiceField("Width needed", WIDTHS, body.width_m, (value) => changeBody({ width_m: value })),
+    heightField,
+  );
+  return { label: "Route", panel: createStack(settings, result), handlePick: setTarget };
+}

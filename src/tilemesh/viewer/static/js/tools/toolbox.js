@@ -1,0 +1,28 @@
+// The choice of tool. A tool is {label, panel, handlePick(point)} and decides what a tap does.
+
+import { fillChoice, getElement } from "../dom.js";
+import { state, updateState, watchState } from "../store.js";
+import { createExportTool } from "./export.js";
+import { createInspectTool } from "./inspect.js";
+import { createMarkerTool } from "./marker.js";
+import { createMeasureTool } from "./measure.js";
+import { createPriorityTool } from "./priority.js";
+import { createRouteTool } from "./route.js";
+
+/** Returns the handler for taps on the map. */
+export function startToolbox() {
+  const tools = {
+    inspect: createInspectTool(),
+    route: createRouteTool(),
+    marker: createMarkerTool(),
+    measure: createMeasureTool(),
+    priority: createPriorityTool(),
+    export: createExportTool(),
+  };
+  const options = Object.entries(tools).map(([name, tool]) => [name, tool.label]);
+  fillChoice(getElement("tool-choice"), options, state.tool, (tool) =>
+    updateState({ tool, selection: null, error: null }),
+  );
+  watchState(["tool"], () => getElement("tool-panel").replaceChildren(tools[state.tool].panel));
+  return (point) => tools[state.tool].handlePick?.(point);
+}

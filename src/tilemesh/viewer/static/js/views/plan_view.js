@@ -1,0 +1,162 @@
+// The floor plan from above, with x to the right and y up.
+
+import { findColumn, getColumnCount, getGridSize, getTileOrigin, listColumnTiles } from "../grid.js";
+import { readPixel } from "../plan_data.js";
+import { state } from "../store.js";
+import { beginDrawing } from "./canvas.js";
+import { CUT_OFF_TINT, HEADROOM_BANDS, TRUST_STYLES, createHatch, getSpace, parseColor } from "./palette.js";
+import { drawLabel, drawLine } from "./symbols.js";
+
+const MARGIN_PX = [76, 14];
+const MAX_ZOOM = 24;
+const MIN_LABELLED_TILE_PX = 30;
+
+/** Returns the plan as an image in which unknown space is transparent. */
+function renderPlan(plan, showsHeadroom) {
+  const image = new ImageData(plan.width, plan.height);
+  const colors = new Map(state.layout.legend.map((entry) => [entry.space, parseColor(entry.color)]));
+  const bands = HEADROOM_BANDS.map((band) => ({ ...band, color: parseColor(band.color) }));
+  const unknown = getSpace("unknown").space;
+  plan.spaces.forEach((space, index) => {
+    if (space === unknown) return;
+    const band = showsHeadroom && bands.find((entry) => plan.headroom_dm[index] >= entry.minimumDm);
+    image.data.set(band ? band.color : colors.get(space), 4 * index);
+    image.data[4 * index + 3] = 255;
+  });
+  const canvas = new OffscreenCanvas(plan.width, plan.height);
+  canvas.getContext("2d").putImageData(image, 0, 0);
+  return canvas;
+}
+
+export class PlanView {
+  #center;
+  #zoom;
+  #rendered = {};
+
+  constructor(canvas) {
+    this.canvas = canvas;
+    this.fitView();
+  }
+
+  get #pixelsPerMetre() {
+    const [width, depth] = getGridSize();
+    const { clientWidth, clientHeight } = this.canvas;
+    const fit = Math.min((clientWidth - 2 * MARGIN_PX[0]) / width, (clientHeight - 2 * MARGIN_PX[1]) / depth);
+    return this.#zoom * Math.max(fit, 0.1);
+  }
+
+  fitView() {
+    this.#center = [0, 1].map((axis) => state.layout.origin[axis] + getGridSize()[axis] / 2);
+    this.#zoom = 1;
+  }
+
+  dragView([dx, dy]) {
+    const moved = [this.#center[0] - dx / this.#pixelsPerMetre, this.#center[1] + dy / this.#pixelsPerMetre];
+    this.#center = moved.map((value, axis) => {
+      const low = state.layout.origin[axis];
+      return Math.min(Math.max(value, low), low + getGridSize()[axis]);
+    });
+  }
+
+  zoomView(factor, point) {
+    const anchor = this.#unprojectPoint(point);
+    this.#zoom = Math.min(Math.max(this.#zoom * factor, 0.5), MAX_ZOOM);
+    this.dragView(this.projectPoint(anchor).map((value, axis) => point[axis] - value));
+  }
+
+  isFloorShown(floor) {
+    return floor === state.floor;
+  }
+
+  projectPoint([x, y]) {
+    const scale = this.#pixelsPerMetre;
+    return [
+      this.canvas.clientWidth / 2 + (x - this.#center[0]) * scale,
+      this.canvas.clientHeight / 2 - (y - this.#center[1]) * scale,
+    ];
+  }
+
+  #unprojectPoint([left, top]) {
+    const scale = this.#pixelsPerMetre;
+    return [
+      this.#center[0] + (left - this.canvas.clientWidth / 2) / scale,
+      this.#center[1] - (top - this.canvas.clientHeight / 2) / scale,
+    ];
+  }
+
+  /** Returns {floor, position} on the walking surface under `point`, or null off the map. */
+  pickPoint(point) {
+    const position = this.#unprojectPoint(point);
+    if (!state.plan || findColumn(position) === null) return null;
+    return { floor: state.floor, position: [...position, readPixel(state.plan, position).z] };
+  }
+
+  drawView() {
+    const context = beginDrawing(this.canvas);
+    context.fillStyle = "#565d68";
+    context.fillRect(0, 0, this.canvas.clientWidth, this.canvas.clientHeight);
+    const [left, top, width, height] = this.#projectBox(state.layout.origin, getGridSize());
+    context.fillStyle = createHatch(context);
+    context.fillRect(left, top, width, height);
+    if (state.plan) {
+      context.save();
+      context.imageSmoothingEnabled = false;
+      context.transform(1, 0, 0, -1, left, top + height);
+      context.drawImage(this.#getImage(), 0, 0, width, height);
+      context.restore();
+    }
+    if (state.status) this.#drawTiles(context);
+    this.#drawScale(context);
+  }
+
+  #getImage() {
+    const { plan, view } = state;
+    if (this.#rendered.plan !== plan || this.#rendered.view !== view) {
+      this.#rendered = { plan, view, image: renderPlan(plan, view === "headroom") };
+    }
+    return this.#rendered.image;
+  }
+
+  #projectBox([x, y], [width, depth]) {
+    const [left, top] = this.projectPoint([x, y + depth]).map(Math.round);
+    const [right, bottom] = this.projectPoint([x + width, y]).map(Math.round);
+    return [left, top, right - left, bottom - top];
+  }
+
+  #drawTiles(context) {
+    const cutOffTiles = new Set(state.status.cut_off_tiles);
+    for (let column = 0; column < getColumnCount(); column++) {
+      const tiles = listColumnTiles(column, state.floor);
+      const box = this.#projectBox(getTileOrigin(column), state.layout.tile_size_m);
+      if (state.view === "trust") {
+        this.#drawTrust(context, tiles, box);
+      } else if (tiles.some((tile) => cutOffTiles.has(tile))) {
+        context.fillStyle = CUT_OFF_TINT;
+        context.fillRect(...box);
+      }
+    }
+  }
+
+  #drawTrust(context, tiles, [left, top, width, height]) {
+    const { tile_states: states, tile_versions: versions } = state.status;
+    const getStyle = (tile) => TRUST_STYLES[states[tile]];
+    const tile = tiles.toSorted((a, b) => getStyle(a).severity - getStyle(b).severity).at(-1);
+    if (tile === undefined) return;
+    Object.assign(context, { fillStyle: getStyle(tile).color, strokeStyle: "#12161c66", lineWidth: 1 });
+    context.fillRect(left, top, width, height);
+    context.strokeRect(left, top, width, height);
+    if (width < MIN_LABELLED_TILE_PX || !versions[tile]) return;
+    const label = [`v${versions[tile]}`, left + width / 2, top + height / 2];
+    Object.assign(context, { font: "bold 13px system-ui, sans-serif", textAlign: "center", textBaseline: "middle" });
+    Object.assign(context, { strokeStyle: "#fff", lineWidth: 3, lineJoin: "round", fillStyle: "#12161c" });
+    context.strokeText(...label);
+    context.fillText(...label);
+  }
+
+  #drawScale(context) {
+    const lengthM = [50, 20, 10, 5, 2, 1, 0.5].find((length) => length * this.#pixelsPerMetre <= 100) ?? 0.1;
+    const [left, right, y] = [10, 10 + lengthM * this.#pixelsPerMetre, this.canvas.clientHeight - 12];
+    drawLine(context, [[left, y - 7], [left, y], [right, y], [right, y - 7]], "#12161c", 3);
+    drawLabel(context, [(left + right) / 2, y], `${lengthM} m`, "#12161c", -24);
+  }
+}

@@ -1,0 +1,114 @@
+// WebGL2 resources and draw calls.
+
+import { FRAGMENT_SHADER, VERTEX_SHADER } from "./shaders.js";
+
+function createProgram(gl) {
+  const program = gl.createProgram();
+  for (const [type, source] of [
+    [gl.VERTEX_SHADER, VERTEX_SHADER],
+    [gl.FRAGMENT_SHADER, FRAGMENT_SHADER],
+  ]) {
+    const shader = gl.createShader(type);
+    gl.shaderSource(shader, source);
+    gl.compileShader(shader);
+    gl.attachShader(program, shader);
+  }
+  gl.linkProgram(program);
+  if (!gl.getProgramParameter(program, gl.LINK_STATUS)) throw new Error(gl.getProgramInfoLog(program));
+  return program;
+}
+
+export class Renderer {
+  #gl;
+  #program;
+
+  constructor(canvas) {
+    const gl = canvas.getContext("webgl2", { antialias: false, preserveDrawingBuffer: true });
+    if (!gl) throw new Error("this browser has no WebGL2");
+    this.#gl = gl;
+    this.#program = createProgram(gl);
+    gl.useProgram(this.#program);
+    gl.enable(gl.DEPTH_TEST);
+    gl.disable(gl.DITHER);
+    gl.bindTexture(gl.TEXTURE_2D, gl.createTexture());
+    gl.texParameteri(gl.TEXTURE_2D, gl.TEXTURE_MIN_FILTER, gl.NEAREST);
+    gl.texParameteri(gl.TEXTURE_2D, gl.TEXTURE_MAG_FILTER, gl.NEAREST);
+    this.setMask(new Uint8Array(4), 1, 1);
+  }
+
+  /** Uploads a mesh: float32 `positions`, RGBA `colors` and uint32 `indices`. */
+  createMesh({ positions, colors, indices }) {
+    const gl = this.#gl;
+    const mesh = { vertexArray: gl.createVertexArray(), buffers: [], indexCount: indices.length };
+    const uploadBuffer = (target, data) => {
+      mesh.buffers.push(gl.createBuffer());
+      gl.bindBuffer(target, mesh.buffers.at(-1));
+      gl.bufferData(target, data, gl.STATIC_DRAW);
+    };
+    gl.bindVertexArray(mesh.vertexArray);
+    uploadBuffer(gl.ARRAY_BUFFER, positions);
+    gl.enableVertexAttribArray(0);
+    gl.vertexAttribPointer(0, 3, gl.FLOAT, false, 0, 0);
+    uploadBuffer(gl.ARRAY_BUFFER, colors);
+    gl.enableVertexAttribArray(1);
+    gl.vertexAttribPointer(1, 4, gl.UNSIGNED_BYTE, true, 0, 0);
+    uploadBuffer(gl.ELEMENT_ARRAY_BUFFER, indices);
+    return mesh;
+  }
+
+  deleteMesh(mesh) {
+    this.#gl.deleteVertexArray(mesh.vertexArray);
+    for (const buffer of mesh.buffers) this.#gl.deleteBuffer(buffer);
+  }
+
+  setMask(pixels, width, height) {
+    const gl = this.#gl;
+    gl.texImage2D(gl.TEXTURE_2D, 0, gl.RGBA, width, height, 0, gl.RGBA, gl.UNSIGNED_BYTE, pixels);
+  }
+
+  /** `frame` holds the shader's uniforms, `meshes`, and `maskZ`, the height of the mask. */
+  drawFrame(frame, isPicking = false) {
+    const gl = this.#gl;
+    const getUniform = (name) => gl.getUniformLocation(this.#program, name);
+    const drawMesh = (mesh) => {
+      gl.bindVertexArray(mesh.vertexArray);
+      gl.drawElements(gl.TRIANGLES, mesh.indexCount, gl.UNSIGNED_INT, 0);
+    };
+    gl.viewport(0, 0, gl.canvas.width, gl.canvas.height);
+    gl.clearColor(...(isPicking ? [0, 0, 0] : [0.09, 0.11, 0.14]), 1);
+    gl.clear(gl.COLOR_BUFFER_BIT | gl.DEPTH_BUFFER_BIT);
+    gl.uniformMatrix4fv(getUniform("worldToClip"), false, frame.worldToClip);
+    gl.uniform3fv(getUniform("eye"), frame.eye);
+    gl.uniform3fv(getUniform("clipMinimum"), frame.clipMinimum);
+    gl.uniform1f(getUniform("clipMaximumZ"), frame.clipMaximumZ);
+    gl.uniform4fv(getUniform("maskBox"), frame.maskBox);
+    gl.uniform1i(getUniform("isPicking"), isPicking);
+    gl.uniform1i(getUniform("isMask"), false);
+    frame.meshes.forEach(drawMesh);
+
+    const [[x, y, width, depth], z] = [frame.maskBox, frame.maskZ];
+    const quad = this.createMesh({
+      positions: new Float32Array([x, y, z, x + width, y, z, x + width, y + depth, z, x, y + depth, z]),
+      colors: new Uint8Array(16),
+      indices: new Uint32Array([0, 1, 2, 0, 2, 3]),
+    });
+    gl.uniform1i(getUniform("isMask"), true);
+    drawMesh(quad);
+    this.deleteMesh(quad);
+  }
+
+  /** Returns the distance from the eye to the surface at a point in CSS pixels; 0 if none. */
+  pickRange(frame, [left, top]) {
+    const gl = this.#gl;
+    const ratio = gl.canvas.width / gl.canvas.clientWidth;
+    const box = [Math.floor(left * ratio), gl.canvas.height - 1 - Math.floor(top * ratio), 1, 1];
+    const pixel = new Uint8Array(4);
+    gl.enable(gl.SCISSOR_TEST);
+    gl.scissor(...box);
+    this.drawFrame(frame, true);
+    gl.readPixels(...box, gl.RGBA, gl.UNSIGNED_BYTE, pixel);
+    this.drawFrame(frame);
+    gl.disable(gl.SCISSOR_TEST);
+    return (pixel[0] + (pixel[1] << 8) + (pixel[2] << 16)) / 1000;
+  }
+}

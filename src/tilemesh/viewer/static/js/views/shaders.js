@@ -1,0 +1,48 @@
+// GLSL for the 3D view. One program draws the surface, the plan's mask, and ranges for picking.
+
+export const VERTEX_SHADER = `#version 300 es
+uniform mat4 worldToClip;
+layout(location = 0) in vec3 position;
+layout(location = 1) in vec4 color;
+out vec3 worldPosition;
+out vec3 surfaceColor;
+
+void main() {
+  worldPosition = position;
+  surfaceColor = color.rgb;
+  gl_Position = worldToClip * vec4(position, 1.0);
+}`;
+
+export const FRAGMENT_SHADER = `#version 300 es
+precision highp float;
+uniform vec3 eye;
+uniform vec3 clipMinimum;
+uniform float clipMaximumZ;
+uniform bool isPicking;
+uniform bool isMask;
+uniform sampler2D mask;
+uniform vec4 maskBox;
+in vec3 worldPosition;
+in vec3 surfaceColor;
+out vec4 result;
+
+const vec3 LIGHT = normalize(vec3(0.45, -0.3, 0.85));
+
+void main() {
+  vec3 normal = normalize(cross(dFdx(worldPosition), dFdy(worldPosition)));
+  if (any(lessThan(worldPosition, clipMinimum)) || worldPosition.z > clipMaximumZ) discard;
+  if (isMask) {
+    // Alpha is 0 where the floor is known, 1 over a hole and 0.5 where it is unknown.
+    vec4 texel = texture(mask, (worldPosition.xy - maskBox.xy) / maskBox.zw);
+    if (texel.a < 0.25) discard;
+    bool isStripe = texel.a < 0.75 && mod(gl_FragCoord.x - gl_FragCoord.y, 12.0) < 4.0;
+    result = vec4(texel.rgb * (isStripe ? 0.6 : texel.a < 0.75 ? 0.85 : 1.0), 1.0);
+  } else {
+    float shade = 0.62 + 0.55 * max(dot(normal, LIGHT), 0.0);
+    result = vec4(surfaceColor * (gl_FrontFacing ? shade : 0.25), 1.0);
+  }
+  if (isPicking) {
+    uint rangeMm = uint(distance(worldPosition, eye) * 1000.0);
+    result = vec4(vec3((uvec3(rangeMm) >> uvec3(0, 8, 16)) & 255u) / 255.0, 1.0);
+  }
+}`;

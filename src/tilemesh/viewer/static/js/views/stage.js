@@ -1,0 +1,74 @@
+// The map area: switches between the views, redraws them and routes gestures.
+
+import { getElement } from "../dom.js";
+import { formatCount } from "../format.js";
+import { state, updateState, watchState } from "../store.js";
+import { createFrameTask } from "../tasks.js";
+import { beginDrawing } from "./canvas.js";
+import { listenForGestures } from "./gestures.js";
+import { drawOverlay } from "./overlay.js";
+import { PlanView } from "./plan_view.js";
+import { SceneView } from "./scene_view.js";
+
+const BUTTON_ZOOM_FACTOR = 1.6;
+const MIN_REPORTED_SURFACE_COUNT = 32;
+
+const views = {};
+
+/** Returns the view on screen, or null if it cannot start. */
+export function getActiveView() {
+  const name = state.view === "scene" ? "scene" : "plan";
+  try {
+    views[name] ??= new (name === "scene" ? SceneView : PlanView)(getElement(name));
+  } catch (error) {
+    updateState({ error: `The 3D view cannot start: ${error.message}.` });
+  }
+  return views[name] ?? null;
+}
+
+function drawStage() {
+  const context = beginDrawing(getElement("overlay"));
+  const view = getActiveView();
+  if (!view) return;
+  view.drawView();
+  drawOverlay(context, view);
+}
+
+function describeLoading() {
+  if (!state.plan) return "Loading the floor plan…";
+  const count = state.view === "scene" ? state.pendingSurfaceCount : 0;
+  return count >= MIN_REPORTED_SURFACE_COUNT ? `Loading ${formatCount(count, "tile")}…` : "";
+}
+
+/** `onPick` receives {floor, position} for each tap on the map. */
+export function startStage(onPick) {
+  const redraw = createFrameTask(drawStage);
+  const overlay = getElement("overlay");
+  const callView = (method, ...parameters) => {
+    redraw();
+    return getActiveView()?.[method](...parameters);
+  };
+  listenForGestures(overlay, {
+    onDrag: (offset, isSecondary) => callView("dragView", offset, isSecondary),
+    onZoom: (factor, point) => callView("zoomView", factor, point),
+    onTap: (point) => {
+      const picked = callView("pickPoint", point);
+      if (picked) onPick(picked);
+    },
+  });
+  const zoomAtCenter = (factor) => callView("zoomView", factor, [overlay.clientWidth / 2, overlay.clientHeight / 2]);
+  getElement("zoom-in").onclick = () => zoomAtCenter(BUTTON_ZOOM_FACTOR);
+  getElement("zoom-out").onclick = () => zoomAtCenter(1 / BUTTON_ZOOM_FACTOR);
+  getElement("zoom-fit").onclick = () => callView("fitView");
+
+  watchState(["view"], () => {
+    getElement("scene").hidden = state.view !== "scene";
+    getElement("plan").hidden = state.view === "scene";
+  });
+  watchState(["plan", "view", "pendingSurfaceCount"], () => {
+    const textContent = describeLoading();
+    Object.assign(getElement("loading"), { textContent, hidden: !textContent });
+  });
+  watchState(Object.keys(state), redraw);
+  new ResizeObserver(redraw).observe(overlay);
+}

@@ -1,0 +1,85 @@
+"""The map on the tablet: stored views, and the plans and routes that derive from them."""
+
+import functools
+import threading
+from pathlib import Path
+from typing import Final
+
+from tilemesh.viewer.annotations import AnnotationStore
+from tilemesh.viewer.archive import MapArchive, Snapshot
+from tilemesh.viewer.floor_plan import FloorPlan, compute_floor_plan, list_source_tiles
+from tilemesh.viewer.floors import Floor, list_floors
+from tilemesh.viewer.route_graph import load_route_kernels
+from tilemesh.viewer.routing import Body, Route, RoutePlanner
+from tilemesh.viewer.tile_geometry import decode_tile
+from tilemesh.viewer.volume import Volume
+
+_CACHED_VIEWS_PER_TILE: Final = 3
+
+
+class TabletMap:
+    """Thread-safe. Every result depends on the given snapshot alone."""
+
+    def __init__(self, tablet_directory: Path) -> None:
+        self.archive = MapArchive(tablet_directory)
+        self.annotations = AnnotationStore(tablet_directory)
+        self.layout = self.archive.layout
+        self.grid = self.layout.grid
+        self.floors = list_floors(self.layout)
+        cache = functools.lru_cache(_CACHED_VIEWS_PER_TILE * self.grid.tile_count)
+        self.get_geometry = cache(functools.partial(decode_tile, self.grid))
+        self._volume = Volume(self.grid, self.get_geometry)
+        self._volume_lock = threading.Lock()
+        self._plans: dict[int, tuple[list[int], FloorPlan]] = {}
+
+    def get_floor(self, index: int) -> Floor:
+        if not 0 <= index < len(self.floors):
+            raise ValueError(f"floor must be from 0 to {len(self.floors) - 1}, got {index}")
+        return self.floors[index]
+
+    def check_position(self, x_m: float, y_m: float) -> None:
+        for axis, value in enumerate((x_m, y_m)):
+            low = self.grid.origin[axis]
+            high = low + self.grid.shape[axis] * self.grid.tile_size_m[axis]
+            if not low <= value < high:
+                raise ValueError(
+                    f"{'xy'[axis]} = {value:g} m is outside the map ({low:g} to {high:g} m)"
+                )
+
+    def get_floor_plan(self, snapshot: Snapshot, floor: Floor) -> FloorPlan:
+        tiles = list_source_tiles(self.grid, floor)
+        sequences = [snapshot.get_sequence(tile) for tile in tiles]
+        cached = self._plans.get(floor.index)
+        if cached and cached[0] == sequences:
+            return cached[1]
+        self._decode_tiles(snapshot, tiles)
+        with self._volume_lock:
+            self._volume.update_tiles(snapshot, tiles)
+            plan = compute_floor_plan(self._volume, floor)
+        self._plans[floor.index] = sequences, plan
+        return plan
+
+    def find_route(
+        self, snapshot: Snapshot, body: Body, floor: Floor, x_m: float, y_m: float
+    ) -> Route:
+        self.check_position(x_m, y_m)
+        plan = self.get_floor_plan(snapshot, floor)
+        tiles = range(self.grid.tile_count)
+        self._decode_tiles(snapshot, tiles)
+        with self._volume_lock:
+            self._volume.update_tiles(snapshot, tiles)
+            planner = RoutePlanner(self._volume, body)
+        return planner.find_route(self.layout.entrance, plan, x_m, y_m)
+
+    def warm_caches(self) -> None:
+        """Decode every floor and load the compiled kernels, ahead of the first request."""
+        snapshot = self.archive.read_snapshot()
+        for floor in self.floors:
+            self.get_floor_plan(snapshot, floor)
+        load_route_kernels()
+
+    def _decode_tiles(self, snapshot: Snapshot, tiles: range) -> None:
+        """Fill the cache outside the lock, so that a long request does not block a short one."""
+        for tile in tiles:
+            if view := snapshot.views.get(tile):
+                self.get_geometry(view)

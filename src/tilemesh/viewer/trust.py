@@ -1,0 +1,51 @@
+"""How far each tile can be trusted, from what the tablet has heard of its shard."""
+
+from dataclasses import dataclass
+from enum import IntEnum
+from typing import Final
+
+from tilemesh.nodes.tablet_store import MapLayout
+from tilemesh.viewer.archive import Snapshot
+
+CONTACT_TIMEOUT_S: Final = 25.0
+"""An idle shard reports every 10 s, so this allows one lost report and its retries."""
+
+
+class TileState(IntEnum):
+    CURRENT = 0
+    """The shard is in contact and has announced nothing newer."""
+    STALE = 1
+    """The tablet holds a view, but a newer one exists or the shard is cut off."""
+    UNAVAILABLE = 2
+    """The tablet holds no view, and one exists or the shard is cut off."""
+    UNMAPPED = 3
+    """The shard is in contact and has nothing for this tile."""
+    WAITING = 4
+    """The shard has not reported yet."""
+
+
+@dataclass(frozen=True)
+class Trust:
+    states: list[TileState]
+    """Indexed by tile."""
+    cut_off_tiles: dict[int, float]
+    """The time of the last contact, for each tile whose shard has reported and is now silent."""
+
+
+def assess_tiles(layout: MapLayout, snapshot: Snapshot) -> Trust:
+    status = snapshot.status
+    outdated_tiles = set(status.outdated_tiles if status else ())
+    trust = Trust([], {})
+    for tile, shard in enumerate(layout.tile_shards):
+        contact_s = status.shard_contact_s[shard] if status else None
+        is_held = tile in snapshot.views
+        if contact_s is None:
+            trust.states.append(TileState.STALE if is_held else TileState.WAITING)
+            continue
+        if snapshot.t - contact_s > CONTACT_TIMEOUT_S:
+            trust.cut_off_tiles[tile] = contact_s
+        if tile in trust.cut_off_tiles or tile in outdated_tiles:
+            trust.states.append(TileState.STALE if is_held else TileState.UNAVAILABLE)
+        else:
+            trust.states.append(TileState.CURRENT if is_held else TileState.UNMAPPED)
+    return trust
