@@ -38,3 +38,5 @@ class Building:
     """Generated buildings only."""
     landings: tuple[Vector, ...] = ()
     """Free points above stairwell landings, in the order in which hotspots use them."""
+    notes: tuple[str, ...] = ()
+    """What the loader inferred or could not find, as sentences for the user."""

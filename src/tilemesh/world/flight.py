@@ -24,6 +24,10 @@ TIME, X, Y, Z = range(4)
 KEYFRAME_COLUMNS: Final = 4
 
 
+def convert_to_vector(point: FloatArray) -> Vector:
+    return float(point[0]), float(point[1]), float(point[2])
+
+
 class Flight:
     """The trajectory of one drone.
 

@@ -10,11 +10,10 @@ from typing import Final
 
 import numpy as np
 
-from tilemesh.protocol.geometry import Vector
 from tilemesh.protocol.mission import Station
 from tilemesh.scenario.schema import Scenario
 from tilemesh.world.building import Building
-from tilemesh.world.flight import TIME, Flight, FlightPlan, FloatArray
+from tilemesh.world.flight import TIME, Flight, FlightPlan, FloatArray, convert_to_vector
 from tilemesh.world.planning.areas import assign_areas
 from tilemesh.world.planning.free_space import FreeSpace
 from tilemesh.world.planning.hotspots import Hotspot, plan_hotspots
@@ -54,7 +53,7 @@ def plan_flights(scenario: Scenario, building: Building) -> FlightPlan:
     for hotspot in hotspots:
         for _ in range(hotspot.scout_count):
             schedule.add_hotspot_scout(hotspot)
-    landings = [_to_vector(hotspot.transit[-1]) for hotspot in hotspots]
+    landings = [convert_to_vector(hotspot.transit[-1]) for hotspot in hotspots]
     return FlightPlan(
         schedule.stations, schedule.flights, space.sample_points, landings, layout.warnings
     )
@@ -68,10 +67,6 @@ def _get_replica_limits(scenario: Scenario) -> tuple[int, int]:
     return count, count + (sweeper_count * 2 // 3 if swarm.replicas is None else 0)
 
 
-def _to_vector(point: FloatArray) -> Vector:
-    return float(point[0]), float(point[1]), float(point[2])
-
-
 class _LaunchSchedule:
     """Turns paths into flights, which launch in the order in which they are added."""
 
@@ -81,13 +76,13 @@ class _LaunchSchedule:
             _YAW_PER_FRAME_RAD * scenario.sensor.rate_hz, _MAX_YAW_RATE_RAD_S
         )
         self._turn_s = 2 * math.pi / self._yaw_rate_rad_s
-        self.stations = [Station(_to_vector(space.entrance), 0.0)]
+        self.stations = [Station(convert_to_vector(space.entrance), 0.0)]
         self.flights: dict[int, Flight] = {}
 
     def add_replica(self, path: FloatArray) -> None:
         keyframes = self._time_launch(path)
         landing_s = float(keyframes[-1, TIME])
-        self.stations.append(Station(_to_vector(path[-1]), landing_s))
+        self.stations.append(Station(convert_to_vector(path[-1]), landing_s))
         self.flights[len(self.flights) + 1] = Flight(
             keyframes,
             role="replica",

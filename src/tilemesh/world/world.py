@@ -158,7 +158,7 @@ def load_building(scenario: Scenario) -> Building:
         # Imported here, since importing trimesh costs more than generating a building.
         from tilemesh.world.meshes import load_mesh_building
 
-        return load_mesh_building(section)
+        return load_mesh_building(section, scenario.swarm.radius_m)
     size_m = section.width_m, section.depth_m, section.floors * section.floor_height_m
     create_grid(((0, 0, 0), size_m), scenario.model.tile_m)  # Refuses an excess before meshing.
     return generate_parking(section, scenario.seed)

@@ -36,6 +36,8 @@ _MIN_VOXEL_M: Final = 0.1
 _TARGET_VOXEL_COUNT: Final = 4_000_000
 _MAX_VOXEL_COUNT: Final = 100_000_000
 _MIN_SAMPLE_SPACING_M: Final = 0.6
+GROUND_DEPTH_M: Final = 0.25
+"""A mesh usually lacks the terrain, which counts as this far above the bottom of the bounds."""
 
 _OPEN_COST: Final = 4
 _TIGHT_COST: Final = 6
@@ -54,6 +56,8 @@ class VoxelGrid:
         self.origin = low - self.voxel_m / 2
         """The centre of voxel (0, 0, 0)."""
         shape = ((high - low) / self.voxel_m + 1e-6).astype(int) + 2
+        self.ground_z = float(low[2]) + (-radius_m if building.generated else GROUND_DEPTH_M)
+        self._lowest_layer = math.ceil((self.ground_z + radius_m - self.origin[2]) / self.voxel_m)
         self._radius = radius_m / self.voxel_m
         self._level = (self._radius + 1.5) / CLEARANCE_LEVELS
         self.clearances = np.pad(np.full(shape - 2, CLEARANCE_LEVELS, np.uint8), 1)
@@ -62,14 +66,21 @@ class VoxelGrid:
         )
 
     def find_free_voxels(self) -> NDArray[np.bool_]:
-        return self.clearances >= math.ceil(math.sqrt(self._radius**2 + 0.75) / self._level)
+        free = self.clearances >= math.ceil(math.sqrt(self._radius**2 + 0.75) / self._level)
+        free[:, :, : self._lowest_layer] = False
+        return free
 
-    def find_covered_voxels(self) -> NDArray[np.bool_]:
-        """Return the voxels that have a surface somewhere above them."""
-        is_surface = self.clearances <= 0.5 / self._level
-        is_surface[:, :, -1] = False
-        covered = np.logical_or.accumulate(is_surface[:, :, ::-1], axis=2)[:, :, ::-1]
-        return np.asarray(covered, dtype=np.bool_)
+    def find_interior_voxels(self) -> NDArray[np.bool_]:
+        """Return the voxels that have a surface above them, or on all four sides."""
+        is_surface = np.pad(self.clearances[1:-1, 1:-1, 1:-1] <= 0.5 / self._level, 1)
+
+        def find_shadow(axis: int, step: int) -> NDArray[np.bool_]:
+            order = (slice(None),) * axis + (slice(None, None, step),)
+            shadow: NDArray[np.bool_] = np.logical_or.accumulate(is_surface[order], axis)[order]
+            return shadow
+
+        enclosed = find_shadow(0, 1) & find_shadow(0, -1) & find_shadow(1, 1) & find_shadow(1, -1)
+        return enclosed | find_shadow(2, -1)
 
     def get_points(self, voxels: IndexArray) -> FloatArray:
         """Return the (n, 3) centres of `voxels` in metres."""
@@ -127,7 +138,7 @@ class FreeSpace(VoxelGrid):
         labels = ndimage.label(free)[0]
         self.flyable: NDArray[np.bool_] = labels == labels.flat[entrance_voxel]
         del labels
-        self.interior = self.flyable if building.generated else self._find_interior(building)
+        self.interior = self.flyable if building.generated else self._find_interior()
         self.cost_grid = np.full(free.shape, _TIGHT_COST, np.uint8)
         self.cost_grid[self.clearances == CLEARANCE_LEVELS] = _OPEN_COST
         self.cost_grid[~self.interior] = _OUTDOOR_COST
@@ -143,11 +154,9 @@ class FreeSpace(VoxelGrid):
     def get_floors(self, points: FloatArray) -> IndexArray:
         return np.maximum(np.searchsorted(self.floor_levels_m, points[:, 2], side="right") - 1, 0)
 
-    def _find_interior(self, building: Building) -> NDArray[np.bool_]:
-        """Return the covered flyable space above the lowest floor, or all if there is no roof."""
-        heights = self.origin[2] + np.arange(self.flyable.shape[2]) * self.voxel_m
-        interior = self.flyable & self.find_covered_voxels()
-        interior &= heights >= building.floor_levels_m[0]
+    def _find_interior(self) -> NDArray[np.bool_]:
+        """Return the flyable interior, or all flyable space on a site that has none."""
+        interior = self.flyable & self.find_interior_voxels()
         return interior if interior.any() else self.flyable
 
 

@@ -167,7 +167,7 @@ def _rate_ground(
     normals = np.cross(triangles[:, 1] - triangles[:, 0], triangles[:, 2] - triangles[:, 0])
     is_level = np.abs(normals[:, 2]) > _MIN_GROUND_NORMAL_Z * np.linalg.norm(normals, axis=1)
     lowest_z = np.minimum(space.floor_levels_m[floors], points[:, 2])
-    ground_z = np.maximum(points[:, 2] - np.minimum(drops_m, _MAX_DESCENT_M), space.origin[2])
+    ground_z = np.maximum(points[:, 2] - np.minimum(drops_m, _MAX_DESCENT_M), space.ground_z)
     is_suitable = (faces >= 0) & is_level & (ground_z + space.radius_m >= lowest_z)
     touchdowns = points.copy()
     touchdowns[:, 2] = np.clip(ground_z + space.radius_m + 0.01, lowest_z, points[:, 2])

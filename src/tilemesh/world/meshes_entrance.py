@@ -1,0 +1,58 @@
+"""Finds where the tablet should stand in a building that names no entrance."""
+
+from typing import Final
+
+import numpy as np
+from scipy import ndimage
+
+from tilemesh.scenario.errors import ScenarioError
+from tilemesh.world.building import Building
+from tilemesh.world.flight import FloatArray
+from tilemesh.world.planning.clearance import CLEARANCE_LEVELS
+from tilemesh.world.planning.free_space import VoxelGrid
+from tilemesh.world.planning.voxel_search import AXIS_STEP_COST, IndexArray, grow_forest
+
+_ENTRANCE_HEIGHT_M: Final = 1.25
+_HEIGHT_PENALTY: Final = 20
+"""Metres of detour that are worth 1 m nearer to the entrance height."""
+_TIGHT_PENALTY_M: Final = 20
+_MIN_FLYABLE_M3: Final = 0.25
+
+
+def find_entrance(building: Building, radius_m: float) -> FloatArray:
+    """Return the outdoor point on the lowest floor with the shortest route to the interior's centre.
+
+    Of several separate spaces, the one with the most interior counts. If it is sealed, the
+    entrance is at its centre.
+    """
+    grid = VoxelGrid(building, radius_m)
+    free = grid.find_free_voxels()
+    labels = ndimage.label(free)[0]
+    interior = free & grid.find_interior_voxels()
+    sizes = np.bincount(labels[interior if interior.any() else free], minlength=1)
+    if sizes.max() * grid.voxel_m**3 < _MIN_FLYABLE_M3:
+        size = " x ".join(f"{length:.3g}" for length in np.ptp(building.bounds, axis=0))
+        raise ScenarioError(
+            f"the building ({size} m with its margin) has no flyable space for swarm.radius_m = "
+            f"{radius_m:g}; check building.scale and building.bounds"
+        )
+    flyable = labels == sizes.argmax()
+
+    def rate_voxels(voxels: IndexArray) -> FloatArray:
+        heights_m = grid.get_points(voxels)[:, 2] - building.floor_levels_m[0]
+        is_tight = grid.clearances.flat[voxels] < CLEARANCE_LEVELS
+        penalties_m: FloatArray = _HEIGHT_PENALTY * np.abs(heights_m - _ENTRANCE_HEIGHT_M)
+        return penalties_m + _TIGHT_PENALTY_M * is_tight
+
+    inside = np.flatnonzero(flyable & interior if interior.any() else flyable)
+    plan_points = grid.get_points(inside)[:, :2]
+    offsets_m = np.linalg.norm(plan_points - plan_points.mean(axis=0), axis=1)
+    entrance = inside[[np.argmin(offsets_m + rate_voxels(inside))]]
+    outside = np.flatnonzero(flyable & ~interior)
+    if len(outside):
+        costs = grow_forest(flyable.astype(np.uint8), entrance).costs[outside]
+        entrance = outside[
+            [np.argmin(costs * grid.voxel_m / AXIS_STEP_COST + rate_voxels(outside))]
+        ]
+    point: FloatArray = grid.get_points(entrance)[0]
+    return point
