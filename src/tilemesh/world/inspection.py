@@ -30,7 +30,7 @@ def describe_building(building: Building) -> list[Row]:
     size = " x ".join(f"{length:,.1f}" for length in np.subtract(maximum, minimum))
     face_count = len(building.faces)
     return [
-        ("Size", f"{size} m, from {_format_point(minimum)} to {_format_point(maximum)}"),
+        ("Bounds", f"{size} m, from {_format_point(minimum)} to {_format_point(maximum)}"),
         (
             "Geometry",
             f"{face_count:,} faces" if face_count else f"{len(building.vertices):,} points",
@@ -40,6 +40,7 @@ def describe_building(building: Building) -> list[Row]:
             f"{len(building.floor_levels_m)}, at z = {_format_point(building.floor_levels_m)} m",
         ),
         ("Entrance", _format_point(building.entrance)),
+        *(("Note", note) for note in building.notes),
     ]
 
 
@@ -82,7 +83,7 @@ def describe_mission(world: World) -> list[Row]:
 
 def check_building(building: Building) -> Iterator[str]:
     """Yield a warning if the size indicates a wrong unit."""
-    size_m = np.subtract(building.bounds[1], building.bounds[0]).max()
+    size_m = np.ptp(building.vertices.clip(*building.bounds), axis=0).max()
     if not building.generated and not _MIN_PLAUSIBLE_SIZE_M <= size_m <= _MAX_PLAUSIBLE_SIZE_M:
         key = "building.scale (metres per unit)" if len(building.faces) else "building.depth_scale"
         yield f"The building is {size_m:,.1f} m long. If that is wrong, set {key}."
