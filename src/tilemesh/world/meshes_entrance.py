@@ -17,10 +17,13 @@ _HEIGHT_PENALTY: Final = 20
 """Metres of detour that are worth 1 m nearer to the entrance height."""
 _TIGHT_PENALTY_M: Final = 20
 _MIN_FLYABLE_M3: Final = 0.25
+_MAX_PLINTH_M: Final = 2.0
+_FOOTPRINT_PENALTY_M: Final = 15
+"""For a point above the mesh, which may be a room that has lost its roof."""
 
 
 def find_entrance(building: Building, radius_m: float) -> FloatArray:
-    """Return the outdoor point on the lowest floor with the shortest route to the interior's centre.
+    """Return the outdoor point near the ground with the shortest route to the interior's centre.
 
     Of several separate spaces, the one with the most interior counts. If it is sealed, the
     entrance is at its centre.
@@ -37,9 +40,10 @@ def find_entrance(building: Building, radius_m: float) -> FloatArray:
             f"{radius_m:g}; check building.scale and building.bounds"
         )
     flyable = labels == sizes.argmax()
+    ground_z = max(grid.ground_z, building.floor_levels_m[0] - _MAX_PLINTH_M)
 
     def rate_voxels(voxels: IndexArray) -> FloatArray:
-        heights_m = grid.get_points(voxels)[:, 2] - building.floor_levels_m[0]
+        heights_m = grid.get_points(voxels)[:, 2] - ground_z
         is_tight = grid.clearances.flat[voxels] < CLEARANCE_LEVELS
         penalties_m: FloatArray = _HEIGHT_PENALTY * np.abs(heights_m - _ENTRANCE_HEIGHT_M)
         return penalties_m + _TIGHT_PENALTY_M * is_tight
@@ -51,8 +55,9 @@ def find_entrance(building: Building, radius_m: float) -> FloatArray:
     outside = np.flatnonzero(flyable & ~interior)
     if len(outside):
         costs = grow_forest(flyable.astype(np.uint8), entrance).costs[outside]
-        entrance = outside[
-            [np.argmin(costs * grid.voxel_m / AXIS_STEP_COST + rate_voxels(outside))]
-        ]
+        footprint = grid.find_surface_voxels().any(axis=2)
+        penalties_m = _FOOTPRINT_PENALTY_M * footprint.flat[outside // free.shape[2]]
+        penalties_m = penalties_m + rate_voxels(outside) + costs * grid.voxel_m / AXIS_STEP_COST
+        entrance = outside[[np.argmin(penalties_m)]]
     point: FloatArray = grid.get_points(entrance)[0]
     return point

@@ -14,6 +14,7 @@ from trimesh.resolvers import FilePathResolver
 
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.world.flight import FloatArray
+from tilemesh.world.planning.clearance import compute_area_vectors
 
 Axis = Literal["x", "y", "z"]
 
@@ -104,13 +105,6 @@ def read_mesh_file(path: Path) -> MeshFile:
     return MeshFile(triangles[has_area], colors[has_area], scale, up_axis, missing_assets)
 
 
-def compute_area_vectors(triangles: FloatArray) -> FloatArray:
-    """Return each triangle's normal, with its area as the length."""
-    edges = triangles[:, 1:] - triangles[:, :1]
-    area_vectors: FloatArray = np.cross(edges[:, 0], edges[:, 1]) / 2
-    return area_vectors
-
-
 def _read_bytes(path: Path, suffix: str) -> bytes:
     if suffix not in MESH_SUFFIXES:
         raise ScenarioError(f"building.path: {path} must end in one of {', '.join(MESH_SUFFIXES)}")
@@ -152,7 +146,7 @@ def _read_declarations(data: bytes, suffix: str) -> tuple[float | None, Axis | N
         if tag == "unit":
             scale = float(element.get("meter", 1))
         elif tag == "up_axis":
-            up_axis = _COLLADA_AXES[element.text.strip()]
+            up_axis = _COLLADA_AXES[str(element.text).strip()]
         elif tag == "asset":
             break
     if not 0 < scale < np.inf:

@@ -111,6 +111,13 @@ def measure_clearance(triangles: FloatArray, position: FloatArray) -> float:
     return nearest
 
 
+def compute_area_vectors(triangles: FloatArray) -> FloatArray:
+    """Return each triangle's normal, with its area as the length."""
+    edges = triangles[:, 1:] - triangles[:, :1]
+    area_vectors: FloatArray = np.cross(edges[:, 0], edges[:, 1]) / 2
+    return area_vectors
+
+
 def advance_sphere(
     triangles: FloatArray, start: FloatArray, end: FloatArray, radius_m: float
 ) -> FloatArray:

@@ -70,9 +70,13 @@ class VoxelGrid:
         free[:, :, : self._lowest_layer] = False
         return free
 
+    def find_surface_voxels(self) -> NDArray[np.bool_]:
+        """Return the voxels within half a voxel of the mesh, which no axis-parallel line skips."""
+        return np.pad(self.clearances[1:-1, 1:-1, 1:-1] <= 0.5 / self._level, 1)
+
     def find_interior_voxels(self) -> NDArray[np.bool_]:
         """Return the voxels that have a surface above them, or on all four sides."""
-        is_surface = np.pad(self.clearances[1:-1, 1:-1, 1:-1] <= 0.5 / self._level, 1)
+        is_surface = self.find_surface_voxels()
 
         def find_shadow(axis: int, step: int) -> NDArray[np.bool_]:
             order = (slice(None),) * axis + (slice(None, None, step),)

@@ -16,7 +16,7 @@ from scipy.spatial.distance import cdist
 
 from tilemesh.scenario.schema import RadioSection
 from tilemesh.world.flight import FloatArray
-from tilemesh.world.planning.clearance import advance_sphere
+from tilemesh.world.planning.clearance import advance_sphere, compute_area_vectors
 from tilemesh.world.planning.free_space import FreeSpace
 from tilemesh.world.planning.voxel_search import IndexArray
 from tilemesh.world.raycast import RayCaster
@@ -29,7 +29,7 @@ _MAX_SHIFT_PER_RANGE: Final = 0.3
 _LOWER_FLOOR_PREFERENCE: Final = 0.15
 """Spare stations go to the lower floors, which relay the traffic of all others."""
 _MAX_DESCENT_M: Final = 2.0
-_MIN_GROUND_NORMAL_Z: Final = 0.95
+_MAX_SLOPE_RAD: Final = math.radians(25)
 _TOUCHDOWN_TOLERANCE_M: Final = 0.03
 _MAX_LANDING_ATTEMPTS: Final = 32
 
@@ -163,17 +163,19 @@ def _rate_ground(
     """Return where a drone would touch down below each sample, and a penalty for poor ground."""
     points = space.sample_points
     drops_m, faces = caster.cast(points, (0, 0, -1), _MAX_DESCENT_M)
-    triangles = space.triangles[faces]
-    normals = np.cross(triangles[:, 1] - triangles[:, 0], triangles[:, 2] - triangles[:, 0])
-    is_level = np.abs(normals[:, 2]) > _MIN_GROUND_NORMAL_Z * np.linalg.norm(normals, axis=1)
+    # Rounding keeps ties independent of the processor's ray-casting code path.
+    drops_m = np.minimum(drops_m, _MAX_DESCENT_M).astype(np.float64).round(4)
+    normals = compute_area_vectors(space.triangles[faces])
+    slopes_rad = np.arctan2(np.hypot(normals[:, 0], normals[:, 1]), np.abs(normals[:, 2]))
     lowest_z = np.minimum(space.floor_levels_m[floors], points[:, 2])
-    ground_z = np.maximum(points[:, 2] - np.minimum(drops_m, _MAX_DESCENT_M), space.ground_z)
-    is_suitable = (faces >= 0) & is_level & (ground_z + space.radius_m >= lowest_z)
+    ground_z = np.maximum(points[:, 2] - drops_m, space.ground_z)
+    is_suitable = (faces >= 0) & (slopes_rad < _MAX_SLOPE_RAD)
+    is_suitable &= ground_z + space.radius_m >= lowest_z
     touchdowns = points.copy()
     touchdowns[:, 2] = np.clip(ground_z + space.radius_m + 0.01, lowest_z, points[:, 2])
-    # The height counts against car roofs, and breaks ties towards a short descent.
-    heights_m = 4 * np.abs(ground_z - lowest_z) + 0.1 * (points[:, 2] - ground_z)
-    return touchdowns, heights_m + 100 * ~is_suitable
+    # The height counts against car roofs, and the drop breaks ties towards a short descent.
+    penalties_m = 20 * slopes_rad + 4 * np.abs(ground_z - lowest_z) + 0.1 * drops_m
+    return touchdowns, np.where(is_suitable, penalties_m, 100 + drops_m)
 
 
 def _find_footprint(points: FloatArray, cell_m: float) -> FloatArray:

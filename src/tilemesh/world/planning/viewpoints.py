@@ -15,7 +15,7 @@ from scipy.spatial import KDTree
 
 from tilemesh.scenario.schema import SensorSection
 from tilemesh.world.flight import FloatArray
-from tilemesh.world.planning.clearance import CLEARANCE_LEVELS
+from tilemesh.world.planning.clearance import CLEARANCE_LEVELS, compute_area_vectors
 from tilemesh.world.planning.free_space import FreeSpace
 from tilemesh.world.planning.voxel_search import IndexArray
 from tilemesh.world.raycast import RayCaster
@@ -58,7 +58,7 @@ def _sample_targets(space: FreeSpace, random: np.random.Generator) -> FloatArray
     """Return points spread evenly over the surface that lies inside the bounds."""
     corners = space.triangles[:, 0]
     edges = space.triangles[:, 1:] - corners[:, None]
-    cumulative_m2 = np.cumsum(np.linalg.norm(np.cross(edges[:, 0], edges[:, 1]), axis=1) / 2)
+    cumulative_m2 = np.cumsum(np.linalg.norm(compute_area_vectors(space.triangles), axis=1))
     target_m2 = space.sample_spacing_m**2 / _TARGETS_PER_BLOCK_FACE
     faces = np.searchsorted(cumulative_m2, np.arange(target_m2 / 2, cumulative_m2[-1], target_m2))
     weights = random.random((len(faces), 2))
