@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 from tilemesh.evaluation import thresholds
 from tilemesh.evaluation.holes import HoleProbes
 from tilemesh.evaluation.paths import CellGraph
-from tilemesh.evaluation.point_set import PointSet
+from tilemesh.evaluation.point_set import THINNING_M, PointSet
 from tilemesh.evaluation.ray_tracing import RayTracer
 from tilemesh.evaluation.reference_coverage import estimate_reference_coverage
 from tilemesh.evaluation.sightings import Sightings
@@ -50,7 +50,9 @@ class GroundTruth:
         """Return when a perfect map of all that the flight has seen first becomes usable."""
         sightings = self.sightings
         sightings.trace_until(sightings.sweep_end_s)
-        seen_s = sightings.points.find_first_seen(self.reference.positions, thresholds.TOLERANCE_M)
+        # Among thinned points, this radius stands for the tolerance among all returns; see
+        # journal/scoring.md.
+        seen_s = sightings.points.find_first_seen(self.reference.positions, THINNING_M)
         bounds_s = []
         for group in range(len(self.zones.floor_groups)):
             floor_s = seen_s[self.reference_zones // 2 == group]

@@ -63,11 +63,13 @@ class HoleProbes:
         return candidates[_test_probes(self.bottoms[candidates], vertices, faces)]
 
     def count_open_holes(self, is_blocked: NDArray[np.bool_], states: NDArray[np.uint8]) -> int:
-        """Count holes in which most probes are unblocked and pass through a known cell."""
+        """Count holes in which most probes are unblocked, and some cell is not unknown."""
         is_known = (states[self._probe_cells] != CELL_UNKNOWN) & (self._probe_cells >= 0)
-        is_open = ~is_blocked & is_known.any(axis=1)
-        open_counts = np.bincount(self._probe_holes[is_open], minlength=len(self._probe_counts))
-        return int(np.count_nonzero(2 * open_counts > self._probe_counts))
+        open_counts, known_counts = (
+            np.bincount(self._probe_holes[mask], minlength=len(self._probe_counts))
+            for mask in (~is_blocked, is_known.any(axis=1))
+        )
+        return int(np.count_nonzero((2 * open_counts > self._probe_counts) & (known_counts > 0)))
 
 
 def _create_probes(hole: SlabHole, true_surface: TrueSurface) -> NDArray[np.float64]:

@@ -8,11 +8,14 @@ import numpy as np
 from matplotlib.axes import Axes
 from matplotlib.figure import Figure
 from numpy.typing import NDArray
+from scipy.ndimage import maximum_filter
 
+from tilemesh.evaluation.point_set import THINNING_M
 from tilemesh.evaluation.scores import FloorScore
 from tilemesh.evaluation.scoring import Scorer
 from tilemesh.evaluation.thresholds import TOLERANCE_M
 from tilemesh.model.surface import Surface
+from tilemesh.protocol.geometry import Vector
 from tilemesh.world.building import Building
 from tilemesh.world.raycast import RayCaster
 
@@ -59,14 +62,16 @@ class _Cutaway:
         pixels[is_hit] = mesh.face_colors[faces[is_hit]] / 255 * (0.45 + 0.65 * facing[:, None])
         return pixels, self._origins[is_hit] + depths_m[is_hit, None] * _VIEW_DIRECTION
 
-    def paint_points(self, pixels: NDArray[np.float64], points: NDArray[Any], colors: Any) -> None:
-        """Paint one pixel for each point inside the cutaway, the highest point last."""
-        order = np.argsort(points[:, 2])
-        order = order[(points[order, 2] >= self._bottom_m) & (points[order, 2] <= self._top_m)]
-        projected = points[order, :2] - _VIEW_DIRECTION[:2] * (self._top_m - points[order, 2:])
+    def paint_points(
+        self, pixels: NDArray[np.float64], points: NDArray[Any], color: Vector, size_m: float = 0
+    ) -> None:
+        """Paint a square for each point inside the cutaway, whatever is in front of it."""
+        points = points[(points[:, 2] >= self._bottom_m) & (points[:, 2] <= self._top_m)]
+        projected = points[:, :2] - _VIEW_DIRECTION[:2] * (self._top_m - points[:, 2:])
         columns, rows = ((projected - self._minimum) // self._pixel_m).astype(int).T
-        indices = np.ravel_multi_index((rows, columns), tuple(self._shape), mode="clip")
-        pixels[indices] = np.broadcast_to(colors, points.shape)[order]
+        mask = np.zeros(self._shape, dtype=np.bool_)
+        mask.flat[np.ravel_multi_index((rows, columns), mask.shape, mode="clip")] = True
+        pixels[maximum_filter(mask, max(1, round(size_m / self._pixel_m))).ravel()] = color
 
     def show_pixels(self, panel: Axes, pixels: NDArray[np.float64], title: str) -> None:
         panel.imshow(pixels.reshape(*self._shape, 3).clip(0, 1), origin="lower")
@@ -86,12 +91,12 @@ def draw_comparison(scorer: Scorer) -> Figure:
         cutaway = _Cutaway(building, bottom_m, top_m)
         true_pixels, _ = cutaway.render_mesh(building)
         if truth.world.is_recording:
-            cutaway.paint_points(true_pixels, building.vertices, 0.8)
+            cutaway.paint_points(true_pixels, building.vertices, (0.8, 0.8, 0.8))
         mesh = _join_surfaces(building, scorer.list_surfaces(), bottom_m, top_m)
         map_pixels, points = cutaway.render_mesh(mesh)
         errors = np.repeat(0.45 + 0.55 * true_pixels.mean(axis=1, keepdims=True), 3, axis=1)
         is_false = truth.surface.measure_distances(points, TOLERANCE_M) > TOLERANCE_M
-        cutaway.paint_points(errors, scorer.list_missed_points(), _MISSED_COLOR)
+        cutaway.paint_points(errors, scorer.list_missed_points(), _MISSED_COLOR, THINNING_M / 2)
         cutaway.paint_points(errors, points[is_false], _FALSE_COLOR)
         scores = f"recall {floor.recall:.3f}, precision {floor.precision:.3f}"
         cutaway.show_pixels(panels[0], true_pixels, f"Floor {floor.label}: truth")

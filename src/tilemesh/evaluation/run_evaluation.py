@@ -85,4 +85,4 @@ def _write_truth(truth: GroundTruth, output_directory: Path) -> None:
         "reference.ply": trimesh.PointCloud(reference.positions, reference.colors),  # type: ignore[no-untyped-call]
     }
     for name, mesh in meshes.items():
-        mesh.export(output_directory / name)
+        mesh.export(output_directory / name)  # type: ignore[no-untyped-call]

@@ -10,12 +10,18 @@ from multiprocessing.connection import Connection
 from types import TracebackType
 from typing import Any, Final, Self
 
+import numpy as np
+
 from tilemesh.evaluation.ground_truth import GroundTruth
 from tilemesh.evaluation.parallel import bind_to_parent, limit_workers
 from tilemesh.evaluation.report import Report
 from tilemesh.evaluation.run_evaluation import finish_evaluation
 from tilemesh.evaluation.scores import ScoreSample
+from tilemesh.evaluation.scoring import MapUpdate, Scorer
 from tilemesh.evaluation.tablet_scorer import TabletScorer
+from tilemesh.model.surface import Surface
+from tilemesh.model.warm_up import load_kernels
+from tilemesh.protocol.geometry import TILE_CELLS
 from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.world.world import World
 
@@ -91,6 +97,7 @@ class ScoringProcess:
         bind_to_parent()
         self._connection.close()
         tablet = TabletScorer(GroundTruth(self._world), self._directory)
+        _load_kernels(tablet.scorer.truth)
         connection.send(None)
         os.nice(_NICENESS)
         with limit_workers(1):
@@ -100,3 +107,13 @@ class ScoringProcess:
                 start = held_count if tablet.scorer is scorer else 0
                 connection.send((start, tablet.scorer.samples[start:]))
         connection.send(finish_evaluation(tablet, self._directory))
+
+
+def _load_kernels(truth: GroundTruth) -> None:
+    """Score one triangle, so that Numba compiles before launch and not beside the nodes."""
+    load_kernels()
+    corners, faces = np.eye(3, dtype=np.float32), np.array([[0, 1, 2]], dtype=np.int32)
+    surface = Surface(corners, faces, np.zeros((3, 3), dtype=np.uint8))
+    Scorer(truth.world, truth).add_update(
+        MapUpdate(1.0, 0, surface, np.zeros(TILE_CELLS, np.uint8))
+    )

@@ -33,7 +33,7 @@ class Zones:
         self.zone_count = 2 * len(self.floor_groups)
 
     def find_floors(self, points: NDArray[Any]) -> NDArray[np.intp]:
-        return np.digitize(points[:, 2] + _LEVEL_MARGIN_M, self._levels_m[1:]).astype(np.intp)
+        return np.asarray(np.digitize(points[:, 2] + _LEVEL_MARGIN_M, self._levels_m[1:]))
 
     def find_zones(self, points: NDArray[Any]) -> NDArray[np.intp]:
         is_detail = np.ones(len(points), dtype=np.bool_)
