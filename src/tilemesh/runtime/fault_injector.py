@@ -19,6 +19,7 @@ from tilemesh.runtime.fault_targets import LeaderLoads, is_counted, select_targe
 from tilemesh.runtime.links import LinkFault
 from tilemesh.runtime.mission import Mission
 from tilemesh.runtime.records import FaultRecord
+from tilemesh.scenario.schema import Fault
 
 LINK_FAULT_KINDS: Final = ("out_of_range", "partition", "loss")
 
@@ -80,6 +81,23 @@ class FaultInjector:
     def is_down(self, node_id: int) -> bool:
         return node_id in self._down_ids or node_id in self.lost_ids
 
+    def list_candidates(self, fault: Fault) -> set[int]:
+        """Return the nodes that `fault` could hit now, whatever its target."""
+        candidates = set(self._mission.node_ids) - self.lost_ids
+        if fault.kind not in LINK_FAULT_KINDS:
+            candidates -= self._down_ids
+        if fault.kind == "pause":
+            candidates -= self._pause_indices.keys()
+        return candidates
+
+    def crash_node(self, node_id: int, restart_s: float) -> None:
+        """Kill a running node, and start it again at `restart_s` unless it is lost by then."""
+        self._pause_indices.pop(node_id, None)
+        self._down_ids.add(node_id)
+        self._schedule(restart_s, partial(self._restart_node, node_id))
+        if node_id in self._local_ids:
+            self._control.kill_node(node_id)
+
     def close(self) -> None:
         """Delete the snapshots of `rollback` faults that never began."""
         for index in range(len(self._mission.scenario.faults)):
@@ -92,13 +110,8 @@ class FaultInjector:
         mission = self._mission
         fault = mission.scenario.faults[index]
         end_s = fault.at_s + fault.duration_s
-        candidates = set(mission.node_ids) - self.lost_ids
-        if fault.kind not in LINK_FAULT_KINDS:
-            candidates -= self._down_ids
-        if fault.kind == "pause":
-            candidates -= self._pause_indices.keys()
         loads = {n: load for n, load in self._get_leader_loads().items() if not self.is_down(n)}
-        nodes = select_targets(mission, index, candidates, loads)
+        nodes = select_targets(mission, index, self.list_candidates(fault), loads)
         is_short = is_counted(fault) and len(nodes) < fault.count
         self.records.append(
             FaultRecord(
@@ -132,16 +145,11 @@ class FaultInjector:
                 self._control.resume_node(node_id)
 
     def _kill_nodes(self, index: int, nodes: list[int], end_s: float) -> None:
-        kind = self._mission.scenario.faults[index].kind
         for node_id in nodes:
-            self._pause_indices.pop(node_id, None)
-            if kind == "destroy":
+            self.crash_node(node_id, end_s)
+            if self._mission.scenario.faults[index].kind == "destroy":
                 self.lost_ids.add(node_id)
-            else:
-                self._down_ids.add(node_id)
-                self._schedule(end_s, partial(self._restart_node, node_id))
             if node_id in self._local_ids:
-                self._control.kill_node(node_id)
                 self._damage_disk(index, node_id)
         self._delete_snapshots(index)
 

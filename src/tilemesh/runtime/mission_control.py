@@ -24,7 +24,7 @@ class MissionControl:
         """`planned_leader_loads` replaces telemetry where other hosts run some of the nodes."""
         self.latest: dict[str, Telemetry] = {}
         self.invalid_reasons: list[str] = []
-        self.injector = FaultInjector(mission, control, local_ids, self._get_leader_loads)
+        self.injector = FaultInjector(mission, control, local_ids, self.get_leader_loads)
         self._mission = mission
         self._node_ids = {name: node_id for node_id, name in enumerate(mission.names)}
         self._planned_leader_loads = planned_leader_loads
@@ -78,7 +78,7 @@ class MissionControl:
             faults=tuple(self.injector.records),
         )
 
-    def _get_leader_loads(self) -> LeaderLoads:
+    def get_leader_loads(self) -> LeaderLoads:
         if self._planned_leader_loads is not None:
             return self._planned_leader_loads
         return {

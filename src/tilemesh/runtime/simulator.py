@@ -143,4 +143,4 @@ class Simulator:
             host.advance(self.now)
             scheduled_s[node_id] = host.wake_s
             heappush(events, (host.wake_s, node_id))
-        self.now = until_s
+        self.now = max(self.now, until_s)

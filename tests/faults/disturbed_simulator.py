@@ -1,0 +1,189 @@
+"""The simulator, with the disturbances of a case that a scenario file cannot express."""
+
+import random
+import sqlite3
+from collections import Counter, defaultdict
+from heapq import heappop, heappush
+
+import msgspec
+
+from tests.faults.cases import FAULTS_END_S
+from tests.faults.fault_model import BoundedInjector
+from tests.faults.online_checks import OnlineChecker
+from tilemesh.nodes.factory import create_node
+from tilemesh.protocol.messages import Outcome, Status, Submit
+from tilemesh.replication.placement import plan_shards
+from tilemesh.replication.wire import decode_message
+from tilemesh.runtime.options import RunOptions
+from tilemesh.runtime.simulator import Simulator
+
+
+class PowerLoss(BaseException):
+    """Ends a node in the middle of a call. Node code cannot catch it as an `Exception`."""
+
+
+class SkewedNode:
+    """Gives a node its own clock."""
+
+    def __init__(self, create, now, offset_s, rate):
+        self._offset_s, self._rate = offset_s, rate
+        self.inner = create(now * rate + offset_s)
+        self.get_memory_bytes, self.get_status = self.inner.get_memory_bytes, self.inner.get_status
+
+    def handle_radio_frame(self, now, frame):
+        self.inner.handle_radio_frame(now * self._rate + self._offset_s, frame)
+
+    def handle_sensor_frame(self, now, frame):
+        self.inner.handle_sensor_frame(now * self._rate + self._offset_s, frame)
+
+    def poll(self, now):
+        self.inner.poll(now * self._rate + self._offset_s)
+
+    def pop_transmission(self, now):
+        return self.inner.pop_transmission(now * self._rate + self._offset_s)
+
+    def get_deadline(self):
+        return (self.inner.get_deadline() - self._offset_s) / self._rate + 1e-9
+
+    def hold_backlog(self, now, backlog_bytes, until_s):
+        now, until_s = (t * self._rate + self._offset_s for t in (now, until_s))
+        self.inner.hold_backlog(now, backlog_bytes, until_s)
+
+
+def _decode_if_known(payload):
+    try:
+        return decode_message(payload)
+    except msgspec.DecodeError:  # A message of the tablet's feed.
+        return None
+
+
+def _is_acknowledgement(message):
+    return isinstance(message, Outcome) and message.status == Status.APPLIED
+
+
+class DisturbedSimulator(Simulator):
+    def __init__(self, case, output_directory):
+        options = RunOptions(node_factory=self._create_node)
+        super().__init__(case.create_world(), output_directory, options)
+        self.shard_count = len(plan_shards(self.mission.plan).members)
+        self.checker = OnlineChecker(self.mission)
+        self.control.injector = self.injector = BoundedInjector(self, case)
+        self.counts = Counter()
+        self._case = case
+        self._random = random.Random(f"disturbances/{case.seed}")
+        self._sync_faults = list(case.sync_faults)
+        self._message_faults_end_s = max([FAULTS_END_S, *(f["at_s"] for f in case.faults)])
+        self._delayed_messages = defaultdict(list)
+        """By recipient. They outlive its restarts, as they would in a relay's queue."""
+
+    def deliver_frame(self, sender, sent_s, transmission):
+        for outage in self._case.link_outages:
+            if (
+                outage.sender == sender
+                and outage.start_s <= sent_s < outage.end_s
+                and (sent_s - outage.start_s) % outage.period_s < outage.period_s / 2
+            ):
+                recipients = tuple(r for r in transmission.recipients if r != outage.receiver)
+                transmission = transmission._replace(recipients=recipients)
+        super().deliver_frame(sender, sent_s, transmission)
+
+    def create_host(self, node_id, seed):
+        host = super().create_host(node_id, seed)
+        if any(fault.node_id == node_id for fault in self._sync_faults):
+            self._intercept_syncs(host)
+        return host
+
+    def _intercept_syncs(self, host):
+        """A crash at a `sync` stands for a crash at any write since the previous one: neither
+        the writes nor the node's output have taken effect until then."""
+        disk, advance = host._disk, host.advance
+        sync = disk.sync
+
+        def sync_or_fail():
+            fault = self._pop_sync_fault(host.node_id)
+            if fault is None or fault.kind == "crash_after_commit":
+                sync()
+            if fault is not None and fault.kind == "write_error":
+                self.injector.note_restart(host.node_id)
+                raise sqlite3.OperationalError("disk I/O error")
+            if fault is not None:
+                raise PowerLoss(fault.downtime_s)
+
+        def advance_or_crash(now):
+            try:
+                advance(now)
+            except PowerLoss as power_loss:
+                self.injector.crash_node(host.node_id, now + power_loss.args[0])
+
+        disk.sync, host.advance = sync_or_fail, advance_or_crash
+
+    def _pop_sync_fault(self, node_id):
+        for fault in self._sync_faults:
+            if fault.node_id == node_id and fault.at_s <= self.now:
+                self._sync_faults.remove(fault)
+                if self.now <= FAULTS_END_S and self.injector.allows_restart():
+                    self.counts[fault.kind] += 1
+                    return fault
+                break
+        return None
+
+    def _create_node(self, node_id, plan, platform, now):
+        def create(local_now):
+            node = create_node(node_id, plan, platform, local_now)
+            self._intercept_messages(node_id, node._mesh)
+            self._intercept_fits(node._context.model)
+            return node
+
+        max_offset_s, uniform = self._case.max_clock_offset_s, self._random.uniform
+        if max_offset_s == 0:
+            return create(now)
+        return SkewedNode(create, now, uniform(-max_offset_s, max_offset_s), uniform(0.98, 1.02))
+
+    def _intercept_fits(self, model):
+        fit_delta = model.fit_delta
+
+        def fit_and_note(samples, base, *arguments, **keywords):
+            fitted = fit_delta(samples, base, *arguments, **keywords)
+            self.checker.note_fit(fitted.payload, base)
+            return fitted
+
+        model.fit_delta = fit_and_note
+
+    def _intercept_messages(self, node_id, mesh):
+        send, handle_frame = mesh.send, mesh.handle_frame
+        replica_count = self.mission.plan.replica_count
+
+        def check_and_send(now, destination, payload, *arguments, **keywords):
+            if max(node_id, destination) > replica_count:
+                message = _decode_if_known(payload)
+                if isinstance(message, Submit):
+                    self.checker.note_submit(message)
+                elif _is_acknowledgement(message):
+                    self.checker.check_acknowledgement(self.now, message.delta_id)
+            return send(now, destination, payload, *arguments, **keywords)
+
+        def handle_and_disturb(now, frame):
+            deliveries, delayed = handle_frame(now, frame), self._delayed_messages[node_id]
+            if self.now < self._message_faults_end_s:
+                deliveries = [d for d in deliveries if self._passes_message(d, delayed)]
+            while delayed and delayed[0][0] <= self.now:
+                deliveries = [*deliveries, heappop(delayed)[1]]
+            return deliveries
+
+        mesh.send, mesh.handle_frame = check_and_send, handle_and_disturb
+
+    def _passes_message(self, delivery, delayed):
+        case, draw = self._case, self._random.random
+        if draw() < case.acknowledgement_loss and _is_acknowledgement(
+            _decode_if_known(delivery[1])
+        ):
+            self.counts["lost_acknowledgements"] += 1
+            return False
+        if draw() < case.message_loss:
+            return False
+        is_delayed = draw() < case.message_delay
+        if is_delayed or draw() < case.message_duplication:
+            delay_s = self._random.choice((0.5, 5, 25)) * draw()
+            heappush(delayed, (self.now + delay_s, delivery))
+            self.counts["delayed_messages"] += 1
+        return not is_delayed

@@ -1,0 +1,85 @@
+"""Keeps a case's faults within what the design promises to survive.
+
+Any number of nodes may crash, pause or be cut off at once. Only these are held back:
+
+- A second replica loses its disk before the swarm has healed the first loss.
+- A replica is destroyed while another is recovering, or restarts before the destroyed one is
+  replaced. The shard then waits for an operator, unless the case opts out of the progress check.
+- A replica is destroyed although the mesh or the shards cannot do without it.
+"""
+
+from tests.faults.cases import MULTI_HOP
+from tilemesh.runtime.fault_injector import FaultInjector
+
+DISK_LOSS_KINDS = ("wipe", "rollback", "destroy")
+_MEMBER_COUNT = 3
+
+
+class BoundedInjector(FaultInjector):
+    def __init__(self, simulator, case):
+        mission = simulator.mission
+        super().__init__(mission, simulator, mission.node_ids, simulator.control.get_leader_loads)
+        self.may_need_operator = False
+        self._simulator, self._case = simulator, case
+        self._replica_ids = set(range(1, mission.plan.replica_count + 1))
+        self._unhealed_kind = None
+
+    def list_candidates(self, fault):
+        candidates = super().list_candidates(fault)
+        if fault.kind == "crash" and not self.allows_restart():
+            return candidates - self._replica_ids
+        if fault.kind in DISK_LOSS_KINDS and not self._allows_disk_loss(fault.kind):
+            return candidates - self._replica_ids
+        return candidates
+
+    def allows_restart(self):
+        return self._get_unhealed_kind() != "destroy" or self._case.restarts_beside_destroyed
+
+    def note_restart(self, node_id):
+        if node_id in self._replica_ids and self._unhealed_kind == "destroy":
+            self.may_need_operator = True
+
+    def crash_node(self, node_id, restart_s):
+        self.note_restart(node_id)
+        super().crash_node(node_id, restart_s)
+
+    def _kill_nodes(self, index, nodes, end_s):
+        kind = self._case.faults[index]["kind"]
+        if kind in DISK_LOSS_KINDS:
+            for node_id in self._replica_ids.intersection(nodes):
+                self._simulator.checker.note_disk_loss(node_id)
+        super()._kill_nodes(index, nodes, end_s)
+        if kind in DISK_LOSS_KINDS and self._replica_ids.intersection(nodes):
+            self._unhealed_kind = kind
+
+    def _allows_disk_loss(self, kind):
+        if self._get_unhealed_kind() is not None:
+            return False
+        has_spare = len(self._replica_ids - self.lost_ids) > _MEMBER_COUNT
+        is_dispensable = has_spare and self._case.layout != MULTI_HOP
+        return kind != "destroy" or (is_dispensable and self._is_healed())
+
+    def _get_unhealed_kind(self):
+        if self._unhealed_kind is not None and self._is_healed():
+            self._unhealed_kind = None
+        return self._unhealed_kind
+
+    def _is_healed(self):
+        """Return whether every shard has three running members, none of them recovering."""
+        replica_ids = self._replica_ids - self.lost_ids
+        if any(map(self.is_down, replica_ids)):
+            return False
+        statuses = {n: self._simulator.hosts[n].node.get_status()["shards"] for n in replica_ids}
+        for shard in range(self._simulator.shard_count):
+            reports = {n: shards[shard] for n, shards in statuses.items() if shard in shards}
+            if not reports:
+                return False
+            members = max(reports.values(), key=lambda report: report["applied_index"])["members"]
+            if len(members) != _MEMBER_COUNT or not all(
+                member in reports
+                and not reports[member]["recovering"]
+                and set(reports[member]["members"]) == set(members)
+                for member in members
+            ):
+                return False
+        return True

@@ -1,0 +1,91 @@
+"""Bugs that the search must catch. Each function plants one through a `pytest.MonkeyPatch`."""
+
+import msgspec
+
+from tilemesh.nodes.evidence import Evidence
+from tilemesh.nodes.tablet import Tablet
+from tilemesh.protocol.messages import Status
+from tilemesh.replication.context import ReplicaContext
+from tilemesh.replication.election import Election
+from tilemesh.replication.leader import Leader
+from tilemesh.replication.reads import ReadServer
+from tilemesh.replication.state_machine import StateMachine
+
+
+def skip_duplicate_check(patch):
+    patch.setattr(StateMachine, "find_outcome", lambda self, delta_id: None)
+
+
+def check_age_before_duplicate(patch):
+    def get_final_outcome(self, delta):
+        return self.check_age(delta) or self.find_outcome(delta.delta_id)
+
+    patch.setattr(StateMachine, "get_final_outcome", get_final_outcome)
+
+
+def acknowledge_one_copy(patch):
+    patch.setattr(Leader, "is_stored", lambda self, index, min_round=0: True)
+
+
+def skip_fsync(patch):
+    """The disk syncs on its own now and then, as a write-back cache does."""
+    sync_disk = ReplicaContext.sync_disk
+
+    def sync_sometimes(self):
+        if self.random.random() < 0.2:
+            sync_disk(self)
+
+    patch.setattr(ReplicaContext, "sync_disk", sync_sometimes)
+
+
+def vote_while_recovering(patch):
+    patch.setattr(Election, "counts_vote", lambda self, vote: True)
+
+
+def read_below_version(patch):
+    """Replicas ignore the reader's minimum, and the tablet does not drop a late, older view."""
+    store_view = Tablet._store_view
+
+    def store_any_view(self, now, message):
+        if message.view.reference is None:
+            self._views._views.pop(message.view.tile, None)
+        return store_view(self, now, message)
+
+    patch.setattr(ReadServer, "is_servable", lambda self, request: True)
+    patch.setattr(Tablet, "_store_view", store_any_view)
+
+
+def rebase_by_renumbering(patch):
+    """The refused payload is sent again under the new base's version and digest."""
+    resolve_delta, fit_delta = Evidence.resolve_delta, Evidence.fit_delta
+    refused_payloads = {}
+
+    def resolve_and_keep(self, delta, outcome):
+        if outcome.status == Status.STALE_BASE:
+            refused_payloads[delta.submit.delta_id] = delta.submit.payload
+        resolve_delta(self, delta, outcome)
+
+    def fit_or_renumber(self, *arguments):
+        delta = fit_delta(self, *arguments)
+        if delta is not None and delta.origin.replaces:
+            payload = refused_payloads[delta.origin.replaces[0]]
+            self.delta_bytes += len(payload) - len(delta.submit.payload)
+            delta.submit = msgspec.structs.replace(delta.submit, payload=payload)
+        return delta
+
+    patch.setattr(Evidence, "resolve_delta", resolve_and_keep)
+    patch.setattr(Evidence, "fit_delta", fit_or_renumber)
+
+
+PLANTS = {
+    plant.__name__: plant
+    for plant in (
+        skip_duplicate_check,
+        check_age_before_duplicate,
+        acknowledge_one_copy,
+        skip_fsync,
+        vote_while_recovering,
+        read_below_version,
+        rebase_by_renumbering,
+    )
+}
