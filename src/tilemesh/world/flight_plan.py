@@ -11,22 +11,20 @@ from typing import Final
 import numpy as np
 
 from tilemesh.protocol.mission import Station
-from tilemesh.scenario.schema import Scenario
+from tilemesh.scenario.schema import Scenario, SwarmSection
 from tilemesh.world.building import Building
 from tilemesh.world.flight import TIME, Flight, FlightPlan, FloatArray, convert_to_vector
 from tilemesh.world.planning.areas import assign_areas
 from tilemesh.world.planning.free_space import FreeSpace
 from tilemesh.world.planning.hotspots import Hotspot, plan_hotspots
 from tilemesh.world.planning.roadmap import TransitRoutes, measure_path
+from tilemesh.world.planning.scan import Scan, plan_scan
 from tilemesh.world.planning.stations import place_stations
 from tilemesh.world.planning.viewpoints import select_viewpoints
 from tilemesh.world.raycast import RayCaster
 
 __all__ = ["Flight", "FlightPlan", "plan_flights"]
 
-_YAW_PER_FRAME_RAD: Final = math.radians(50)
-"""Consecutive frames overlap by almost half, and consecutive turns look in different directions."""
-_MAX_YAW_RATE_RAD_S: Final = math.radians(100)
 _RANDOM_STREAM: Final = 0xF117
 
 
@@ -40,11 +38,11 @@ def plan_flights(scenario: Scenario, building: Building) -> FlightPlan:
     layout = place_stations(space, caster, scenario.radio, *_get_replica_limits(scenario))
     scout_count = swarm.drones - len(layout.landings)
     hotspot_count = min(swarm.requested_hotspot_count, scout_count)
-    launch_gap_m = swarm.launch_interval_s * swarm.speed_m_s
-    areas = assign_areas(space, routes, viewpoints, scout_count - hotspot_count, launch_gap_m)
+    scan = plan_scan(scenario.sensor, swarm.speed_m_s)
+    areas = assign_areas(space, routes, viewpoints, scout_count - hotspot_count, swarm, scan)
     hotspots = plan_hotspots(space, routes, building.landings, viewpoints, swarm, hotspot_count)
 
-    schedule = _LaunchSchedule(scenario, space, random)
+    schedule = _LaunchSchedule(swarm, scan, space, random)
     paths = [np.vstack([routes.find_path(voxel), position]) for voxel, position in layout.landings]
     for path in sorted(paths, key=measure_path, reverse=True):
         schedule.add_replica(path)
@@ -70,12 +68,10 @@ def _get_replica_limits(scenario: Scenario) -> tuple[int, int]:
 class _LaunchSchedule:
     """Turns paths into flights, which launch in the order in which they are added."""
 
-    def __init__(self, scenario: Scenario, space: FreeSpace, random: np.random.Generator) -> None:
-        self._swarm, self._space, self._random = scenario.swarm, space, random
-        self._yaw_rate_rad_s = min(
-            _YAW_PER_FRAME_RAD * scenario.sensor.rate_hz, _MAX_YAW_RATE_RAD_S
-        )
-        self._turn_s = 2 * math.pi / self._yaw_rate_rad_s
+    def __init__(
+        self, swarm: SwarmSection, scan: Scan, space: FreeSpace, random: np.random.Generator
+    ) -> None:
+        self._swarm, self._scan, self._space, self._random = swarm, scan, space, random
         self.stations = [Station(convert_to_vector(space.entrance), 0.0)]
         self.flights: dict[int, Flight] = {}
 
@@ -94,16 +90,17 @@ class _LaunchSchedule:
     def add_sweeping_scout(self, floor: int, transit: FloatArray, sweep: FloatArray) -> None:
         """Add a scout that sweeps, hovers for one turn, and then flies back and forth."""
         arrival = self._time_launch(transit)
-        outbound = self._time_path(sweep, arrival[-1, TIME])
-        inbound = self._time_path(sweep[::-1], outbound[-1, TIME] + self._turn_s)
-        self._add_scout(floor, arrival, np.vstack([outbound, inbound]), inbound[0, TIME], False)
+        outbound = _time_path(sweep, arrival[-1, TIME], self._scan.speed_m_s)
+        end_s = outbound[-1, TIME] + self._scan.turn_s
+        inbound = _time_path(sweep[::-1], end_s, self._scan.speed_m_s)
+        self._add_scout(floor, arrival, np.vstack([outbound, inbound]), end_s, False)
 
     def add_hotspot_scout(self, hotspot: Hotspot) -> None:
         """Add a scout that joins the lap at a random corner, or hovers if there is no lap."""
         corners = np.roll(hotspot.corners, self._random.integers(len(hotspot.corners)), axis=0)
         arrival = self._time_launch(np.vstack([hotspot.transit, corners[0]]))
-        lap = self._time_path(np.vstack([corners, corners[0]]), arrival[-1, TIME])
-        lap_end_s = max(lap[-1, TIME], lap[0, TIME] + self._turn_s)
+        lap = _time_path(np.vstack([corners, corners[0]]), arrival[-1, TIME], self._scan.speed_m_s)
+        lap_end_s = max(lap[-1, TIME], lap[0, TIME] + self._scan.turn_s)
         self._add_scout(self._get_floor(corners[0]), arrival, lap, lap_end_s, True)
 
     def _add_scout(
@@ -118,16 +115,18 @@ class _LaunchSchedule:
             period_s=float(loop[-1, TIME] - loop[0, TIME]),
             is_hotspot=is_hotspot,
             launch_yaw_rad=self._random.uniform(0, 2 * math.pi),
-            yaw_rate_rad_s=self._yaw_rate_rad_s,
+            yaw_rate_rad_s=self._scan.yaw_rate_rad_s,
         )
 
     def _get_floor(self, point: FloatArray) -> int:
         return int(self._space.get_floors(point[None])[0])
 
     def _time_launch(self, path: FloatArray) -> FloatArray:
-        return self._time_path(path, len(self.flights) * self._swarm.launch_interval_s)
+        launch_s = len(self.flights) * self._swarm.launch_interval_s
+        return _time_path(path, launch_s, self._swarm.speed_m_s)
 
-    def _time_path(self, path: FloatArray, start_s: float) -> FloatArray:
-        """Return the keyframes of flying the polyline `path` at the swarm's speed."""
-        lengths_m = np.linalg.norm(np.diff(path, axis=0, prepend=path[:1]), axis=1)
-        return np.column_stack([start_s + np.cumsum(lengths_m) / self._swarm.speed_m_s, path])
+
+def _time_path(path: FloatArray, start_s: float, speed_m_s: float) -> FloatArray:
+    """Return the keyframes of flying the polyline `path`."""
+    lengths_m = np.linalg.norm(np.diff(path, axis=0, prepend=path[:1]), axis=1)
+    return np.column_stack([start_s + np.cumsum(lengths_m) / speed_m_s, path])

@@ -2,7 +2,7 @@
 
 One tour visits all viewpoints, floor by floor. Each area is a section of that tour, whose length
 makes up for its scout's launch time and transit. An area lies on one floor unless there are fewer
-scouts than floors.
+scouts than floors. Times are expressed as the distance flown in them at the swarm's speed.
 """
 
 import itertools
@@ -10,9 +10,11 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
+from tilemesh.scenario.schema import SwarmSection
 from tilemesh.world.flight import FloatArray
 from tilemesh.world.planning.free_space import FreeSpace
 from tilemesh.world.planning.roadmap import Roadmap, TransitRoutes, measure_path
+from tilemesh.world.planning.scan import Scan
 from tilemesh.world.planning.tours import find_tour
 from tilemesh.world.planning.voxel_search import IndexArray
 
@@ -31,7 +33,9 @@ class Area(NamedTuple):
 class _Tour:
     """The tour of all viewpoints. A section is a range of indices into it."""
 
-    def __init__(self, space: FreeSpace, routes: TransitRoutes, viewpoints: IndexArray) -> None:
+    def __init__(
+        self, space: FreeSpace, routes: TransitRoutes, viewpoints: IndexArray, sweep_weight: float
+    ) -> None:
         roadmap = Roadmap(space, viewpoints)
         floors, transits_m = space.get_floors(roadmap.points), routes.estimate_lengths(viewpoints)
         floor_sites = [np.flatnonzero(floors == floor) for floor in np.unique(floors)]
@@ -41,7 +45,8 @@ class _Tour:
         self.floors: list[int] = floors[order].tolist()
         self.transits_m: list[float] = transits_m[order].tolist()
         self._legs = [roadmap.find_path(*leg) for leg in itertools.pairwise(order.tolist())]
-        self._distances_m = [0.0, *itertools.accumulate(map(measure_path, self._legs))]
+        legs_m = (sweep_weight * measure_path(leg) for leg in self._legs)
+        self._distances_m = [0.0, *itertools.accumulate(legs_m)]
 
     def measure_sweep(self, section: range) -> float:
         return self._distances_m[section[-1]] - self._distances_m[section[0]]
@@ -76,23 +81,26 @@ def assign_areas(
     routes: TransitRoutes,
     viewpoints: IndexArray,
     scout_count: int,
-    launch_gap_m: float,
+    swarm: SwarmSection,
+    scan: Scan,
 ) -> list[Area]:
     """Return one area per scout in launch order, the longest flight first.
 
-    `launch_gap_m` is the distance flown between two launches. Scouts share areas only if there
-    are more scouts than viewpoints.
+    Scouts share areas only if there are more scouts than viewpoints.
     """
     if not scout_count:
         return []
-    tour = _Tour(space, routes, viewpoints)
-    sections = _balance_sections(tour, scout_count, launch_gap_m)
+    sweep_weight = swarm.speed_m_s / scan.speed_m_s
+    tour = _Tour(space, routes, viewpoints, sweep_weight)
+    sections = _balance_sections(tour, scout_count, swarm.launch_interval_s * swarm.speed_m_s)
     while len(sections) < min(scout_count, len(viewpoints)):
         longest = max(sections, key=tour.measure_sweep)
         sections.remove(longest)
         sections += [longest[: len(longest) // 2], longest[len(longest) // 2 :]]
     areas = [tour.create_area(section) for section in sections]
-    areas.sort(key=lambda area: -measure_path(area.transit) - measure_path(area.sweep))
+    areas.sort(
+        key=lambda area: -measure_path(area.transit) - sweep_weight * measure_path(area.sweep)
+    )
     return list(itertools.islice(itertools.cycle(areas), scout_count))
 
 
@@ -126,7 +134,7 @@ def _balance_sections(tour: _Tour, scout_count: int, launch_gap_m: float) -> lis
 def _bisect_limit(tour: _Tour, scout_count: int, leads_m: FloatArray) -> list[range]:
     """Cut at the lowest limit that needs at most `scout_count` sections.
 
-    `leads_m` is each viewpoint's earliest arrival time, as a distance at the swarm's speed.
+    `leads_m` is each viewpoint's earliest arrival time.
     """
     by_floor = scout_count >= len(set(tour.floors))
     leads = leads_m.tolist()

@@ -162,9 +162,9 @@ def _rate_ground(
 ) -> tuple[FloatArray, FloatArray]:
     """Return where a drone would touch down below each sample, and a penalty for poor ground."""
     points = space.sample_points
-    drops_m, faces = caster.cast(points, (0, 0, -1), _MAX_DESCENT_M)
+    distances_m, faces = caster.cast(points, (0, 0, -1), _MAX_DESCENT_M)
     # Rounding keeps ties independent of the processor's ray-casting code path.
-    drops_m = np.minimum(drops_m, _MAX_DESCENT_M).astype(np.float64).round(4)
+    drops_m = np.minimum(distances_m, _MAX_DESCENT_M).astype(np.float64).round(4)
     normals = compute_area_vectors(space.triangles[faces])
     slopes_rad = np.arctan2(np.hypot(normals[:, 0], normals[:, 1]), np.abs(normals[:, 2]))
     lowest_z = np.minimum(space.floor_levels_m[floors], points[:, 2])
