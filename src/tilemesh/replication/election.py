@@ -3,7 +3,7 @@
 from typing import Final
 
 from tilemesh.replication.context import ReplicaContext
-from tilemesh.replication.log import ShardLog
+from tilemesh.replication.log import ShardLog, is_recoverable
 from tilemesh.replication.wire import Vote, VoteRequest
 
 _RETRY_S: Final = 0.7
@@ -50,8 +50,10 @@ class Election:
         votes = self._votes
         if self._log.is_quorum([voter for voter in votes if self.counts_vote(votes[voter])]):
             return True
-        voters = self._log.get_voters()
-        return voters <= votes.keys() and sum(votes[voter].has_lost_state for voter in voters) <= 1
+        lost_voters = [voter for voter in votes if votes[voter].has_lost_state]
+        return self._log.get_voters() <= votes.keys() and is_recoverable(
+            self._log.get_memberships(), lost_voters
+        )
 
     def counts_vote(self, vote: Vote) -> bool:
         """Return whether `vote` counts toward a majority."""

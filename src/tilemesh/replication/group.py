@@ -119,7 +119,10 @@ class Group:
 
     def handle_heartbeat(self, now: float, source: int, heartbeat: Heartbeat) -> None:
         log = self.log
-        term = dict(heartbeat.leading).get(log.shard)
+        terms = {
+            s: t for s, t, followers in heartbeat.leading if self._context.node_id in followers
+        }
+        term = terms.get(log.shard)
         if term is not None and term < log.term:
             self._reject_old_leader(source)
         elif term is not None:
@@ -153,6 +156,8 @@ class Group:
         """Draw the consequences of the messages and timers since the last call."""
         if self.leader:
             self.leader.advance_commit()
+            if self._context.node_id not in self.log.get_voters():
+                self._clear_role(now)  # It was elected while its own removal was pending.
         elif self._election:
             self._election.send_requests(now)
         follower = self.follower

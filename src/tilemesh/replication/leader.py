@@ -128,7 +128,7 @@ class Leader:
             if index > log.commit_index and index >= self.first_index and self.is_stored(index):
                 log.advance_commit(index)
         for removed in voters - log.get_voters():
-            del self.followers[removed]
+            self.followers.pop(removed, None)
 
     def send_entries(self, now: float) -> None:
         """Followers at the same index share one transmission."""

@@ -71,7 +71,7 @@ class Heartbeats:
         leading, following = [], []
         for group in groups:
             if group.leader:
-                leading.append((group.log.shard, group.log.term))
+                leading.append((group.log.shard, group.log.term, tuple(group.leader.followers)))
             elif group.is_member and group.get_live_leader(now, 2.0) is not None:
                 following.append((group.log.shard, group.log.term))
         heartbeat = Heartbeat(

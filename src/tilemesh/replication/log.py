@@ -7,7 +7,7 @@ majority of the old members and of the new ones, so every quorum holds two of th
 
 import bisect
 import sqlite3
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from typing import Final
 
 from tilemesh.protocol.messages import Submit
@@ -22,6 +22,11 @@ _ENTRY_OVERHEAD_BYTES: Final = 32
 def estimate_entry_bytes(entry: Entry) -> int:
     command = entry.command
     return _ENTRY_OVERHEAD_BYTES + (len(command.payload) if isinstance(command, Submit) else 0)
+
+
+def is_recoverable(memberships: Iterable[Membership], lost_replicas: Collection[int]) -> bool:
+    """Return whether every past quorum of `memberships` has a member that has not lost state."""
+    return all(sum(m in lost_replicas for m in each.members) <= 1 for each in memberships)
 
 
 class ShardLog:

@@ -8,7 +8,7 @@ the last index of a leader whose term is at least all of theirs.
 from typing import Final
 
 from tilemesh.replication.context import ReplicaContext
-from tilemesh.replication.log import ShardLog
+from tilemesh.replication.log import ShardLog, is_recoverable
 from tilemesh.replication.wire import Membership, Report, ReportRequest
 
 _FIRST_RETRY_S: Final = 0.75
@@ -60,21 +60,19 @@ class Recovery:
         )
 
     def _has_heard_every_member(self) -> bool:
-        members = self._list_other_members()
-        if not members <= self._reports.keys():
-            return False
-        lost_count = sum(self._reports[member].has_lost_state for member in members)
-        return lost_count + self._log.record.has_lost_state <= 1
+        lost_replicas = [replica for replica, r in self._reports.items() if r.has_lost_state]
+        if self._log.record.has_lost_state:
+            lost_replicas.append(self._context.node_id)
+        return self._list_other_members() <= self._reports.keys() and is_recoverable(
+            self._list_memberships(), lost_replicas
+        )
+
+    def _list_memberships(self) -> list[Membership]:
+        """Return the newest committed membership, and any later one that is pending."""
+        known = [self._log.get_memberships(), *(r.memberships for r in self._reports.values())]
+        committed = max((memberships[0] for memberships in known), key=lambda m: m.index)
+        return [committed, *(each[-1] for each in known if each[-1].index > committed.index)]
 
     def _list_other_members(self) -> set[int]:
-        """Return the newest committed members, and those of any later change that is pending."""
-        known: list[tuple[Membership, ...]] = [
-            tuple(self._log.get_memberships()),
-            *(report.memberships for report in self._reports.values()),
-        ]
-        committed = max((memberships[0] for memberships in known), key=lambda m: m.index)
-        members = set(committed.members)
-        for memberships in known:
-            if memberships[-1].index > committed.index:
-                members.update(memberships[-1].members)
+        members = {member for each in self._list_memberships() for member in each.members}
         return members - {self._context.node_id}

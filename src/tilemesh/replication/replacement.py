@@ -5,6 +5,7 @@ swaps it for the silent member. A later leader ranks the candidates alike, so it
 the learner's log ends.
 """
 
+import math
 from typing import Final
 
 from tilemesh.replication.context import ReplicaContext
@@ -22,6 +23,7 @@ _CATCH_UP_BYTES_PER_S: Final = 2000
 """With `_TARGET_S`, sets how early the copy of a long log starts."""
 _MAX_LEARNER_LAG: Final = 16
 _CANDIDATE_COUNT: Final = 8
+_CONFIRMATION_LIFETIME_S: Final = 1.0
 
 
 class Replacement:
@@ -31,6 +33,8 @@ class Replacement:
         self._leader = leader
         self._learner: int | None = None
         self._attempt_count = 0
+        self._is_confirming = False
+        self._confirmed_s = -math.inf
 
     def poll(self, now: float) -> None:
         log, leader, context = self._log, self._leader, self._context
@@ -50,20 +54,29 @@ class Replacement:
         if self._learner is None or self._is_unusable(now, self._learner):
             self._choose_learner(now, membership.members, absent)
         elif outage_s >= REPLACEMENT_OUTAGE_S and self._is_caught_up(self._learner):
-            members = tuple(self._learner if m == absent else m for m in membership.members)
-            leader.propose_command(MembershipChange(members))
-            context.counters["replacements"] += 1
+            self._swap_member(now, membership.members, absent, self._learner)
+
+    def _swap_member(self, now: float, members: tuple[int, ...], absent: int, learner: int) -> None:
+        """A change that cannot commit would only add to the members that a recovery must hear."""
+        if now - self._confirmed_s < _CONFIRMATION_LIFETIME_S:
+            change = MembershipChange(tuple(learner if m == absent else m for m in members))
+            self._leader.propose_command(change)
+            self._context.counters["replacements"] += 1
             self._learner = None
+        elif not self._is_confirming:
+            self._is_confirming = self._leader.confirm_index(0, self._note_confirmation)
+
+    def _note_confirmation(self, now: float) -> None:
+        self._is_confirming, self._confirmed_s = False, now
 
     def _is_unusable(self, now: float, learner: int) -> bool:
+        """A learner that is heard but does not answer gets longer: catch-up has low priority."""
         peers = self._context.peers
+        unanswered_s = now - self._leader.followers[learner].contact_s
         return (
             peers[learner].disk_failure_s < now
-            or (
-                now - self._leader.followers[learner].contact_s > CONTACT_TIMEOUT_S / 2
-                and peers.get_silence_s(now, learner) > CONTACT_TIMEOUT_S / 2
-            )
-            or now - self._leader.followers[learner].contact_s > 3 * CONTACT_TIMEOUT_S
+            or min(unanswered_s, peers.get_silence_s(now, learner)) > CONTACT_TIMEOUT_S / 2
+            or unanswered_s > 3 * CONTACT_TIMEOUT_S
         )
 
     def _is_caught_up(self, learner: int) -> bool:

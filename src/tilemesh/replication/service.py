@@ -30,8 +30,8 @@ _BUSY_TICK_S: Final = 0.2
 _REOPEN_DELAY_S: Final = 1.0
 _WRITE_FAILURE_DELAY_S: Final = 5.0
 _WRITE_FAILURE_MEMORY_S: Final = 40.0
-_FIXED_BYTES: Final = 112_640 + 80_000
-"""SQLite's heap with a 32 kB page cache, then statements, the compressor and one state in use."""
+_FIXED_BYTES: Final = 80_000
+"""Statements, the compressor and one state in use. The driver accounts for SQLite's page cache."""
 _COUNTERS: Final = ("applied", "refused", "duplicates_suppressed", "elections", "replacements")
 
 

@@ -20,7 +20,7 @@ from tilemesh.protocol.messages import (
 )
 
 Members = Annotated[tuple[Unsigned, ...], msgspec.Meta(min_length=1, max_length=8)]
-ShardTerms = Annotated[tuple[tuple[Unsigned, Unsigned], ...], msgspec.Meta(max_length=256)]
+_PER_SHARD: Final = msgspec.Meta(max_length=256)
 
 
 class MembershipChange(Message, frozen=True, tag=32):
@@ -114,8 +114,10 @@ class TransferLeadership(GroupMessage, frozen=True, tag=39):
 class Heartbeat(Message, frozen=True, tag=40):
     """The only periodic message: one per pair of replicas, for all of their shards."""
 
-    leading: ShardTerms
-    following: ShardTerms
+    leading: Annotated[tuple[tuple[Unsigned, Unsigned, Members], ...], _PER_SHARD]
+    """Shard, term and followers."""
+    following: Annotated[tuple[tuple[Unsigned, Unsigned], ...], _PER_SHARD]
+    """Shard and term."""
     load_percent: Unsigned
     has_disk_failure: bool
     requests_reply: bool

@@ -1,0 +1,203 @@
+"""Runs replication services in virtual time over a faulty network, and checks what they apply."""
+
+import heapq
+import itertools
+import math
+import random
+from collections import Counter
+from unittest import mock
+
+from tests.replication.fakes import (
+    PAYLOAD,
+    FakeDisk,
+    FakeMesh,
+    FakeModel,
+    FakePlatform,
+    FakeState,
+    PowerLossError,
+)
+from tilemesh.replication.placement import plan_shards
+from tilemesh.replication.service import ReplicationService
+from tilemesh.replication.store import initialize_disk
+from tilemesh.replication.wire import decode_message, encode_message
+
+
+class Replica:
+    def __init__(self, node_id):
+        self.node_id = node_id
+        self.disk = FakeDisk()
+        self.service = None
+        self.model = None
+        self.mesh = None
+        self.clock_offset_s = 0.0
+        self.timer_s = math.inf
+        self.paused_until_s = 0.0
+
+
+class Cluster:
+    def __init__(self, plan, seed=1, loss=0.0, duplicate=0.0, delay_s=(0.02, 0.1), late=0.0):
+        """`late` is the share of messages that are held for up to 15 s."""
+        self.plan = plan
+        self.placement = plan_shards(plan)
+        self.random = random.Random(seed)
+        self.loss, self.duplicate, self.delay_s, self.late = loss, duplicate, delay_s, late
+        self.now = 0.0
+        self.cut_links = set()
+        self.filter_message = lambda source, destination, message: True
+        self.on_power_loss = lambda node_id: None
+        self.message_counts = Counter()
+        self.clients = {}
+        self.merges = {}
+        """By (tile, version): what some replica has applied and synced."""
+        self.payload_versions = {}
+        self._events = []
+        self._order = itertools.count()
+        self.replicas = {n: Replica(n) for n in range(1, plan.replica_count + 1)}
+        for node_id, replica in self.replicas.items():
+            initialize_disk(replica.disk, node_id, plan)
+
+    def start_all(self):
+        for node_id, replica in self.replicas.items():
+            if replica.service is None:
+                self.start_replica(node_id)
+        return self
+
+    def start_replica(self, node_id):
+        replica = self.replicas[node_id]
+        replica.model = FakeModel()
+        replica.mesh = FakeMesh(lambda to, payload: self.transmit(node_id, to, payload))
+        replica.disk.on_sync = lambda: self._record_merges(replica)
+        platform = FakePlatform(replica.disk, self.random.random())
+        now = self.now + replica.clock_offset_s
+        replica.service = ReplicationService(
+            node_id, self.plan, platform, replica.model, replica.mesh, now
+        )
+        self._drive(replica)
+
+    def crash_replica(self, node_id):
+        replica = self.replicas[node_id]
+        replica.service, replica.timer_s = None, math.inf
+        replica.disk.drop_unsynced()
+
+    def replace_disk(self, node_id, image=None):
+        """Crash the replica, and give it an empty disk or an earlier image."""
+        self.crash_replica(node_id)
+        self.replicas[node_id].disk = FakeDisk(image)
+
+    def isolate_replica(self, node_id):
+        for other in [*self.replicas, *self.clients]:
+            self.cut_links |= {(node_id, other), (other, node_id)}
+
+    def get_status(self, node_id):
+        return self.replicas[node_id].service.get_status()
+
+    def sum_counter(self, name):
+        live = (n for n, replica in self.replicas.items() if replica.service)
+        return sum(self.get_status(node_id).get(name, 0) for node_id in live)
+
+    def list_infos(self, shard=0):
+        return {
+            node_id: info
+            for node_id, replica in self.replicas.items()
+            if replica.service
+            and (info := replica.service.get_shard_info(self.now + replica.clock_offset_s, shard))
+        }
+
+    def find_leader(self, shard=0):
+        infos = self.list_infos(shard).items()
+        return next((n for n, info in infos if info.leader == n and info.connected), None)
+
+    def list_followers(self, shard=0):
+        leader = self.find_leader(shard)
+        return [member for member in self.list_infos(shard)[leader].members if member != leader]
+
+    def is_healthy(self, shard=0):
+        """Return whether the leader's three members are all up, recovered and connected."""
+        leader, infos = self.find_leader(shard), self.list_infos(shard)
+        return leader is not None and all(
+            member in infos
+            and infos[member].connected
+            and infos[member].members == infos[leader].members
+            and len(infos[member].members) == 3
+            for member in infos[leader].members
+        )
+
+    def schedule(self, delay_s, action, *arguments):
+        heapq.heappush(self._events, (self.now + delay_s, next(self._order), action, arguments))
+
+    def run_for(self, duration_s):
+        end_s = self.now + duration_s
+        with mock.patch("tilemesh.replication.tiles.TileState", FakeState):
+            while self._events and self._events[0][0] <= end_s:
+                self.now, _, action, arguments = heapq.heappop(self._events)
+                action(*arguments)
+        self.now = end_s
+
+    def run_until(self, predicate, timeout_s, step_s=0.25):
+        """Return how long it took for `predicate` to hold."""
+        start_s = self.now
+        while not predicate():
+            assert self.now - start_s < timeout_s, f"not reached within {timeout_s} s"
+            self.run_for(step_s)
+        return self.now - start_s
+
+    def send_message(self, source, destination, message):
+        self.transmit(source, destination, encode_message(message))
+
+    def transmit(self, source, destination, payload):
+        message = decode_message(payload)
+        self.message_counts[type(message).__name__] += 1
+        if (
+            not self.filter_message(source, destination, message)
+            or (source, destination) in self.cut_links
+            or self.random.random() < self.loss
+        ):
+            return
+        for _ in range(1 + (self.random.random() < self.duplicate)):
+            is_late = self.random.random() < self.late
+            delay_s = self.random.uniform(*((0, 15) if is_late else self.delay_s))
+            self.schedule(delay_s, self._deliver, source, destination, message)
+
+    def _deliver(self, source, destination, message):
+        replica = self.replicas.get(destination)
+        if replica is None:
+            self.clients[destination].handle_message(source, message)
+        elif self.now < replica.paused_until_s:
+            wait_s = replica.paused_until_s - self.now + 1e-6
+            self.schedule(wait_s, self._deliver, source, destination, message)
+        elif replica.service:
+            replica.service.handle_message(self.now + replica.clock_offset_s, source, message)
+            self._drive(replica)
+
+    def _fire_timer(self, replica, timer_s):
+        if timer_s == replica.timer_s:
+            replica.timer_s = math.inf
+            self._drive(replica)
+
+    def _drive(self, replica):
+        try:
+            if self.now >= replica.paused_until_s:
+                replica.service.poll(self.now + replica.clock_offset_s)
+        except PowerLossError:
+            self.crash_replica(replica.node_id)
+            self.on_power_loss(replica.node_id)
+            return
+        replica.model.merges.clear()
+        deadline_s = replica.service.get_deadline() - replica.clock_offset_s
+        timer_s = max(deadline_s, replica.paused_until_s, self.now) + 1e-6
+        if timer_s < replica.timer_s:
+            replica.timer_s = timer_s
+            self.schedule(timer_s - self.now, self._fire_timer, replica, timer_s)
+
+    def _record_merges(self, replica):
+        """Check that all replicas give each version the same delta, and each delta one version."""
+        if replica.service is None or not replica.service._is_open:
+            return
+        for merge in replica.model.merges:
+            tile, version = PAYLOAD.unpack(merge.payload)[0], merge.state.version
+            assert self.merges.setdefault((tile, version), merge) == merge, "replicas diverged"
+            first_version = self.payload_versions.setdefault(merge.payload, version)
+            assert first_version == version, "a delta was applied twice"
+            age = version - 1 - merge.base_version
+            assert age <= self.plan.max_base_age, "a stale delta was merged"
+        replica.model.merges.clear()

@@ -1,0 +1,150 @@
+"""A disk, a mesh and a model that are small and fast, for testing replication by itself."""
+
+import math
+import random
+import sqlite3
+import struct
+import zlib
+from dataclasses import dataclass
+from typing import NamedTuple
+
+from tilemesh.model.errors import MalformedDataError
+from tilemesh.protocol.geometry import TileGrid
+from tilemesh.protocol.mission import MissionPlan, Station
+
+MODEL_HASH = 7
+PAYLOAD = struct.Struct("<HHI")
+"""Tile, scout and sequence number."""
+
+
+class PowerLossError(Exception):
+    """Raised by a disk instead of a sync."""
+
+
+def create_plan(replica_count=3, tile_count=1, max_base_age=16, landing_s=2.0):
+    return MissionPlan(
+        key=b"",
+        grid=TileGrid((0.0, 0.0, 0.0), (tile_count, 1, 1)),
+        floor_levels_m=(0.0,),
+        stations=tuple(Station((2.0 * n, 0.0, 0.0), landing_s) for n in range(replica_count + 1)),
+        drone_count=replica_count + 100,
+        max_base_age=max_base_age,
+    )
+
+
+class FakeDisk:
+    def __init__(self, image=None):
+        self.database = sqlite3.connect(":memory:")
+        if image is not None:
+            source = sqlite3.connect(":memory:")
+            source.deserialize(image)
+            source.backup(self.database)
+        self.database.execute("BEGIN")
+        self.syncs_until_power_loss = math.inf
+        self.on_sync = lambda: None
+
+    def sync(self):
+        self.syncs_until_power_loss -= 1
+        if self.syncs_until_power_loss < 0:
+            raise PowerLossError
+        self.database.commit()
+        self.database.execute("BEGIN")
+        self.on_sync()
+
+    def drop_unsynced(self):
+        self.syncs_until_power_loss = math.inf
+        self.database.rollback()
+        self.database.execute("BEGIN")
+
+    def create_image(self):
+        (page_count,) = self.database.execute("PRAGMA page_count").fetchone()
+        return self.database.serialize() if page_count else None
+
+    def limit_size(self, extra_page_count):
+        (page_count,) = self.database.execute("PRAGMA page_count").fetchone()
+        self.database.execute(f"PRAGMA max_page_count = {page_count + extra_page_count}")
+
+
+class FakePlatform:
+    def __init__(self, disk, seed):
+        self.disk = disk
+        self.random = random.Random(seed)
+        self.boot_id = self.random.getrandbits(32)
+
+    def charge_operations(self, operation_count):
+        pass
+
+
+class FakeMesh:
+    def __init__(self, transmit):
+        self._transmit = transmit
+        self.load = 0.0
+
+    def send(self, now, destination, payload, traffic_class, *, key=None, priority=0):
+        self._transmit(destination, payload)
+        return True
+
+    def multicast(self, now, destinations, payload, traffic_class):
+        for destination in destinations:
+            self._transmit(destination, payload)
+        return True
+
+    def get_last_heard(self, node_id):
+        return -math.inf
+
+    def get_queued_bytes(self, traffic_class=None):
+        return 0
+
+    def get_load(self):
+        return self.load
+
+
+@dataclass(frozen=True)
+class FakeState:
+    """A version and a hash chain over every merged payload and its base."""
+
+    version: int
+    digest: int
+    nbytes = 20_000
+
+    @staticmethod
+    def from_bytes(data):
+        return FakeState(*struct.unpack("<II", data))
+
+    def to_bytes(self):
+        return struct.pack("<II", self.version, self.digest)
+
+
+class FakeView(NamedTuple):
+    state: FakeState
+    nbytes: int = 20_000
+
+
+class Merge(NamedTuple):
+    payload: bytes
+    base_version: int
+    state: FakeState
+
+
+class FakeModel:
+    model_hash = MODEL_HASH
+
+    def __init__(self):
+        self.merges = []
+
+    def create_state(self):
+        return FakeState(0, 0)
+
+    def build_view(self, state, quality):
+        return FakeView(state)
+
+    def encode_view(self, view, reference=None):
+        return view.state.to_bytes()
+
+    def merge_delta(self, state, base, payload):
+        if len(payload) < PAYLOAD.size:
+            raise MalformedDataError("payload is too short")
+        digest = zlib.crc32(base.state.to_bytes() + payload, state.digest)
+        merged = FakeState(state.version + 1, digest)
+        self.merges.append(Merge(payload[: PAYLOAD.size], base.state.version, merged))
+        return merged

@@ -1,0 +1,28 @@
+"""Bugs that the fault search must catch. Each replaces one method of the product."""
+
+from tilemesh.replication.context import ReplicaContext
+from tilemesh.replication.election import Election
+from tilemesh.replication.group import Group
+from tilemesh.replication.leader import Leader
+from tilemesh.replication.reads import ReadServer
+from tilemesh.replication.recovery import Recovery
+from tilemesh.replication.state_machine import StateMachine
+
+PLANTS = {
+    "no_duplicate_check": (StateMachine, "find_outcome", lambda self, delta_id: None),
+    "age_before_duplicate": (
+        StateMachine,
+        "get_final_outcome",
+        lambda self, delta: self.check_age(delta) or self.find_outcome(delta.delta_id),
+    ),
+    "acknowledgement_after_one_copy": (Leader, "is_stored", lambda self, index, min_round=0: True),
+    "no_fsync": (ReplicaContext, "sync_disk", lambda self: None),
+    "voting_while_recovering": (Election, "counts_vote", lambda self, vote: True),
+    "read_below_version": (
+        ReadServer,
+        "is_servable",
+        lambda self, request: request.min_index is not None,
+    ),
+    "recovery_from_leader_alone": (Recovery, "_has_heard_every_member", lambda self: True),
+    "no_recovery": (Group, "_is_first_start", lambda self, now: True),
+}

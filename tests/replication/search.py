@@ -1,0 +1,254 @@
+"""A seeded random search over faults. `python -m tests.replication.search FIRST COUNT` runs it.
+
+In three of four seeds the faults stay within what the shards survive, and progress is checked too.
+The rest also lose several disks at once, where only safety is promised.
+"""
+
+import random
+import sys
+from collections import Counter
+from unittest import mock
+
+from tests.replication.clients import Writer
+from tests.replication.cluster import Cluster
+from tests.replication.fakes import create_plan
+from tilemesh.replication import replacement
+
+FAULT_DURATION_S = 150
+
+
+class FaultSearch:
+    def __init__(self, seed):
+        self.random = choose = random.Random(seed)
+        self.is_survivable = seed % 4 != 0
+        plan = create_plan(choose.choice([3, 4, 5]), choose.choice([1, 2]), choose.choice([1, 4]))
+        self.cluster = Cluster(
+            plan,
+            seed,
+            loss=choose.choice([0, 0.1, 0.3]),
+            duplicate=choose.choice([0, 0.2]),
+            delay_s=(0.01, choose.choice([0.05, 0.4, 1.0])),
+            late=choose.choice([0, 0.02, 0.1]),
+        )
+        self.shards = range(len(self.cluster.placement.members))
+        self.images = {n: [r.disk.create_image()] for n, r in self.cluster.replicas.items()}
+        self.forgetful = {}
+        """Replicas with an old or empty disk that have not recovered: (fault, earliest end)."""
+        self.destroyed = set()
+        self.memberships = set()
+        self.counts = Counter()
+        self.cluster.on_power_loss = self._restart_later
+        for replica in self.cluster.replicas.values():
+            replica.clock_offset_s = choose.uniform(-1, 1)
+        self.cluster.start_all()
+        self.writers = [Writer(self.cluster, think_s=1.0, grant_share=0.5) for _ in range(3)]
+
+    def run(self):
+        """Half of the seeds replace members after seconds, so that changes meet other faults."""
+        if self.random.random() < 0.5:
+            return self._run_faults()
+        timeouts = {"REPLACEMENT_OUTAGE_S": 5, "_MIN_OUTAGE_S": 3, "CONTACT_TIMEOUT_S": 4}
+        with mock.patch.multiple(replacement, **timeouts):
+            return self._run_faults()
+
+    def _run_faults(self):
+        cluster = self.cluster
+        mean_gap_s = self.random.choice([2, 5, 10])
+        while cluster.now < FAULT_DURATION_S:
+            cluster.run_for(self.random.expovariate(1 / mean_gap_s))
+            self._inject_fault()
+        cluster.cut_links.clear()
+        cluster.loss = cluster.late = 0
+        if self.is_survivable:
+            self._check_progress()
+        else:
+            cluster.run_for(40)
+        for name in ("recoveries", "duplicates_suppressed", "refused", "repairs"):
+            self.counts[name] += cluster.sum_counter(name)
+        self.counts["replacements"] = len(self.memberships)
+        self.counts["applied"] = len(cluster.merges)
+        return self.counts
+
+    def _check_progress(self):
+        cluster = self.cluster
+        cluster.run_for(20)
+        cluster.run_until(lambda: self._is_healthy() or self._has_two_empty_members(), 300, 2)
+        if not self._is_healthy():
+            self.counts["awaits_operator"] += 1
+            return
+        start_s = cluster.now
+        cluster.run_until(
+            lambda: all(w.acknowledged_s and w.acknowledged_s[-1] > start_s for w in self.writers),
+            200,
+        )
+        for writer in self.writers:
+            writer.is_stopped = True
+        cluster.run_until(lambda: all(writer.is_idle for writer in self.writers), 100)
+        cluster.run_until(self._holds_every_version, 30)
+
+    def _has_two_empty_members(self):
+        """A disk was lost before a new member of the same shard had recovered."""
+        services = {n: r.service for n, r in self.cluster.replicas.items() if r.service}
+        for shard in self.shards:
+            logs = {n: s._shards[shard].log for n, s in services.items() if shard in s._shards}
+            lost = {n for n, log in logs.items() if log.record.has_lost_state}
+            newest = max(logs.values(), key=lambda log: (log.last_term, log.last_index))
+            if len(lost.intersection(newest.get_memberships()[-1].members)) > 1:
+                return bool(newest.get_memberships()[-1].index)
+        return False
+
+    def _holds_every_version(self):
+        cluster = self.cluster
+        if not self._is_healthy():
+            return False
+        for tile, version in cluster.merges:
+            shard = cluster.placement.tile_shards[tile]
+            members = cluster.list_infos(shard)[cluster.find_leader(shard)].members
+            if any(cluster.replicas[m].service.get_tile_version(tile) < version for m in members):
+                return False
+        return True
+
+    def _is_healthy(self):
+        return all(self.cluster.is_healthy(shard) for shard in self.shards)
+
+    def _inject_fault(self):
+        cluster, choose = self.cluster, self.random
+        for node_id, replica in cluster.replicas.items():
+            if replica.service:
+                self.images[node_id].append(replica.disk.create_image())
+        for shard in self.shards:
+            members = (info.members for info in cluster.list_infos(shard).values())
+            self.memberships |= {
+                (shard, m) for m in members if m != cluster.placement.members[shard]
+            }
+        if self._is_healthy():
+            self.forgetful = {n: f for n, f in self.forgetful.items() if cluster.now < f[1]}
+        node_id = choose.choice([cluster.find_leader(0), None]) or choose.choice(list(self.images))
+        faults = {
+            self._crash: 3,
+            self._crash_at_sync: 3,
+            self._crash_all: 1,
+            self._pause: 1,
+            self._cut_links: 4,
+            self._wipe: 3,
+            self._roll_back: 6,
+            self._corrupt: 2,
+            self._isolate_for_long: 0.3,
+            self._destroy: 0.5,
+        }
+        (fault,) = choose.choices(list(faults), list(faults.values()))
+        if cluster.replicas[node_id].service and fault(node_id) is not False:
+            self.counts[fault.__name__[1:]] += 1
+
+    def _restart_later(self, node_id):
+        self.cluster.schedule(self.random.choice([0.01, 0.3, 2, 8]), self._restart, node_id)
+
+    def _restart(self, node_id):
+        if node_id not in self.destroyed and not self.cluster.replicas[node_id].service:
+            self.cluster.start_replica(node_id)
+
+    def _awaits_replacement(self):
+        """A restart blocks a shard for good while one of its members is destroyed."""
+        return self.is_survivable and any(f[0] == "destroy" for f in self.forgetful.values())
+
+    def _lose_disk(self, node_id, fault):
+        """Return whether the fault is within the promise. An old disk is one that looks intact."""
+        others = [kind for n, (kind, _) in self.forgetful.items() if n != node_id]
+        previous = self.forgetful.get(node_id, [None])[0]
+        if others and (self.is_survivable or "rollback" in (fault, previous, *others)):
+            return False
+        self.forgetful[node_id] = fault, self.cluster.now + (0 if fault != "destroy" else 20)
+        return True
+
+    def _crash(self, node_id):
+        if self._awaits_replacement():
+            return False
+        self.cluster.crash_replica(node_id)
+        return self._restart_later(node_id)
+
+    def _crash_at_sync(self, node_id):
+        if self._awaits_replacement():
+            return False
+        self.cluster.replicas[node_id].disk.syncs_until_power_loss = self.random.randrange(4)
+        return None
+
+    def _crash_all(self, _):
+        return all(self._crash(node_id) is not False for node_id in self.cluster.replicas)
+
+    def _pause(self, node_id):
+        self.cluster.replicas[node_id].paused_until_s = self.cluster.now + self.random.uniform(
+            1, 15
+        )
+
+    def _cut_links(self, node_id, duration_s=None):
+        cluster = self.cluster
+        links = [(node_id, n) for n in cluster.replicas] + [(n, node_id) for n in cluster.replicas]
+        share = 1.0 if duration_s else self.random.choice([0.3, 1.0])
+        cut = {link for link in links if self.random.random() < share}
+        cluster.cut_links |= cut
+        duration_s = duration_s or self.random.uniform(1, 20)
+        cluster.schedule(duration_s, cluster.cut_links.difference_update, cut)
+
+    def _isolate_for_long(self, node_id):
+        return False if self.counts["isolate_for_long"] > 1 else self._cut_links(node_id, 85)
+
+    def _wipe(self, node_id):
+        if not self._lose_disk(node_id, "wipe"):
+            return False
+        self.cluster.replace_disk(node_id)
+        return self._restart_later(node_id)
+
+    def _roll_back(self, node_id):
+        if not self._lose_disk(node_id, "rollback"):
+            return False
+        images = self.images[node_id][-self.random.choice([3, 1000]) :]
+        self.cluster.replace_disk(node_id, self.random.choice(images))
+        return self._restart_later(node_id)
+
+    def _corrupt(self, node_id):
+        if not self._lose_disk(node_id, "wipe"):
+            return False
+        self.cluster.crash_replica(node_id)
+        table = self.random.choice(["shards", "log", "outcomes", "tiles"])
+        disk = self.cluster.replicas[node_id].disk
+        rows = disk.database.execute(f"SELECT rowid, record FROM {table}").fetchall()
+        if rows:
+            row_id, record = self.random.choice(rows)
+            damaged = bytearray(record)
+            damaged[self.random.randrange(len(damaged))] ^= 1 << self.random.randrange(8)
+            disk.database.execute(
+                f"UPDATE {table} SET record = ? WHERE rowid = ?", (bytes(damaged), row_id)
+            )
+            disk.database.commit()
+            disk.database.execute("BEGIN")
+        return self._restart_later(node_id)
+
+    def _destroy(self, node_id):
+        cluster = self.cluster
+        has_spare = len(cluster.replicas) - len(self.destroyed) > 3
+        is_calm = self._is_healthy() and all(
+            replica.service and replica.disk.syncs_until_power_loss > 9
+            for n, replica in cluster.replicas.items()
+            if n not in self.destroyed
+        )
+        if self.is_survivable and not (has_spare and is_calm):
+            return False
+        if not self._lose_disk(node_id, "destroy"):
+            return False
+        self.destroyed.add(node_id)
+        return cluster.replace_disk(node_id)
+
+
+def run_seeds(first_seed, seed_count):
+    counts = Counter()
+    for seed in range(first_seed, first_seed + seed_count):
+        try:
+            counts += FaultSearch(seed).run()
+        except Exception as error:
+            error.add_note(f"reproduce with: python -m tests.replication.search {seed} 1")
+            raise
+    return counts
+
+
+if __name__ == "__main__":
+    print(dict(run_seeds(int(sys.argv[1]), int(sys.argv[2]))))
