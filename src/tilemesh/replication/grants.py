@@ -18,9 +18,10 @@ _MIN_RESEND_INTERVAL_S: Final = 1.5
 _MAX_WRITER_COUNT: Final = 256
 _OLDEST_FIRST_INTERVAL: Final = 3
 """Every third grant ignores priorities and goes to the longest waiter, so that none starves."""
-_FINISHED_COUNT: Final = 128
+_FINISHED_COUNT: Final = 64
+_LATE_COPY_S: Final = 3.0
 _WRITER_BYTES: Final = 600
-_FINISHED_BYTES: Final = 170
+_FINISHED_BYTES: Final = 200
 
 
 @dataclass(slots=True)
@@ -52,8 +53,8 @@ class Grants:
         self._get_version = get_version
         self._count_pending = count_pending
         self._tiles: dict[int, _TileWriters] = {}
-        self._finished: dict[tuple[int, int, int], None] = {}
-        """Recently used grants, so that a late copy of the request opens no new one."""
+        self._finished: dict[tuple[int, int, int], float] = {}
+        """When grants were closed, so that a late copy of the request opens no new one."""
         self._writer_count = 0
         self._grant_count = 0
         self.peak_writer_count = 0
@@ -67,8 +68,10 @@ class Grants:
         writer_bytes = (self._writer_count + len(self._tiles)) * _WRITER_BYTES
         return writer_bytes + len(self._finished) * _FINISHED_BYTES
 
-    def is_finished(self, scout: int, request: ReadRequest) -> bool:
-        return (scout, request.tile, request.request_id) in self._finished
+    def is_finished(self, now: float, scout: int, request: ReadRequest) -> bool:
+        """This expires, since a late copy of an older message can close a grant in error."""
+        closed_s = self._finished.get((scout, request.tile, request.request_id))
+        return closed_s is not None and now - closed_s < _LATE_COPY_S
 
     def is_holder(self, scout: int, tile: int) -> bool:
         return tile in self._tiles and scout in self._tiles[tile].holders
@@ -135,11 +138,11 @@ class Grants:
         self.longest_wait_s = max(self.longest_wait_s, now - writer.queued_s)
         return writer.scout, writer.request
 
-    def close_grant(self, scout: int, tile: int) -> None:
+    def close_grant(self, now: float, scout: int, tile: int) -> None:
         if self.is_holder(scout, tile):
             holder = self._tiles[tile].holders[scout]
             self._remove_writer(self._tiles[tile].holders, holder)
-            self._finished[scout, tile, holder.request.request_id] = None
+            self._finished[scout, tile, holder.request.request_id] = now
             if len(self._finished) > _FINISHED_COUNT:
                 del self._finished[next(iter(self._finished))]
 

@@ -7,7 +7,6 @@ repairs its records, and recovers from its peers.
 
 import math
 import sqlite3
-from collections.abc import Callable
 from contextlib import closing
 from typing import Any, Final, NamedTuple
 
@@ -15,7 +14,7 @@ from tilemesh.model.scene_model import SceneModel
 from tilemesh.model.tile_state import TileState
 from tilemesh.network.mesh import Mesh
 from tilemesh.protocol.hardware import Platform
-from tilemesh.protocol.messages import CodedView, Message, Quality, Redirect, ViewName
+from tilemesh.protocol.messages import Message, Redirect
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.replication import store
 from tilemesh.replication.context import ReplicaContext
@@ -166,26 +165,6 @@ class ReplicationService:
             except sqlite3.Error as error:
                 self._handle_disk_error(self._now, error)
         return None
-
-    def read_view(self, tile: int, quality: Quality, held: ViewName | None) -> CodedView | None:
-        """Return the latest committed view, or None if the shard is not readable."""
-        if self._is_readable(tile):
-            try:
-                return self._tiles.read_view(tile, quality, held)
-            except sqlite3.Error as error:
-                self._handle_disk_error(self._now, error)
-        return None
-
-    def confirm_index(
-        self, now: float, shard_id: int, callback: Callable[[float, int], None]
-    ) -> bool:
-        """On the leader, call back with an applied index that no earlier read exceeded."""
-        shard = self._shards.get(shard_id)
-        if shard is None or not shard.confirm_index(callback):
-            return False
-        self._touched_shards[shard_id] = shard
-        self._deadline_s = now
-        return True
 
     def pop_changed_tiles(self) -> list[int]:
         if not self._changed_tiles:

@@ -1,7 +1,6 @@
 """One shard on one replica: its Raft group, its state machine and its clients."""
 
 from collections import deque
-from collections.abc import Callable
 from typing import Final
 
 import msgspec
@@ -60,19 +59,14 @@ class Shard:
         writes = self._get_write_server()
         if isinstance(request, Release):
             if writes:
-                writes.grants.close_grant(client, request.tile)
+                writes.grants.close_grant(now, client, request.tile)
         elif isinstance(request, ReadRequest) and (writes or self._is_local_read(request)):
             self._handle_read(now, client, request)
         elif writes and not isinstance(request, ReadRequest):
-            writes.handle_delta(client, request)
+            writes.handle_delta(now, client, request)
         else:
             redirect = self.create_redirect(now)
             self._context.send_message(client, redirect, key=("redirect", self.log.shard))
-
-    def confirm_index(self, callback: Callable[[float, int], None]) -> bool:
-        """Followers may apply an entry before the leader, so the bound is its last index."""
-        leader, index = self.group.leader, self.log.last_index
-        return leader is not None and leader.confirm_index(index, lambda t: callback(t, index))
 
     def run_timers(self, now: float) -> None:
         self.group.run_timers(now)
@@ -108,11 +102,13 @@ class Shard:
         return request.min_index is not None and not request.write_priority and self.is_readable
 
     def _handle_read(self, now: float, reader: int, request: ReadRequest) -> None:
-        def handle_confirmed_read(now: float, index: int) -> None:
-            self._handle_read(now, reader, msgspec.structs.replace(request, min_index=index))
-
         if request.min_index is None:
-            if not self.confirm_index(handle_confirmed_read):
+            # Followers may apply an entry before the leader, so the bound is its last index.
+            leader, index = self.group.leader, self.log.last_index
+            bounded = msgspec.structs.replace(request, min_index=index)
+            if leader is None or not leader.confirm_index(
+                index, lambda confirmed_s: self._handle_read(confirmed_s, reader, bounded)
+            ):
                 send_unavailable(self._context, reader, request)
         elif request.write_priority and self._writes:
             self._writes.request_grant(now, reader, request)

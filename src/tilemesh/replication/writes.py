@@ -62,7 +62,7 @@ class WriteServer:
     def nbytes(self) -> int:
         return self.grants.nbytes + len(self._pending) * _PENDING_BYTES
 
-    def handle_delta(self, client: int, delta: Submit | Offer) -> None:
+    def handle_delta(self, now: float, client: int, delta: Submit | Offer) -> None:
         outcome = self._machine.get_final_outcome(delta)
         pending = self._pending.get(delta.delta_id)
         is_known = pending is not None or (outcome is not None and outcome.index > 0)
@@ -71,7 +71,7 @@ class WriteServer:
             self._repeat_acknowledgement(client, delta, outcome)
         elif outcome is not None:
             self._context.counters["refused"] += not is_known
-            self.grants.close_grant(client, delta.tile)
+            self.grants.close_grant(now, client, delta.tile)
             self._send_outcome(client, delta, outcome.status)
         elif pending is not None:
             pending.client = client
@@ -80,7 +80,7 @@ class WriteServer:
             status = Status.UNKNOWN if self._can_accept(client, delta) else Status.BUSY
             self._send_outcome(client, delta, status)
         elif self._can_accept(client, delta):
-            self.grants.close_grant(client, delta.tile)
+            self.grants.close_grant(now, client, delta.tile)
             self._add_pending(delta, client)
             self.leader.propose_command(delta)
         else:
@@ -102,7 +102,7 @@ class WriteServer:
         if grants.is_holder(scout, request.tile):
             if grants.renew_grant(now, scout, request):
                 self._reads.answer_request(scout, request)
-        elif grants.is_finished(scout, request):
+        elif grants.is_finished(now, scout, request):
             return
         elif grants.add_waiter(now, scout, request):
             self._unanswered.append((scout, request))
