@@ -181,6 +181,6 @@ def test_loss_is_scored_by_what_each_scout_saw(truth, mesh):
 
     away, destroyed = finish("out_of_range", 170), finish("destroy", np.inf)
     assert away.backlog_point_count > 1000
-    assert away.backlog_recall < 0.1
+    assert away.backlog_recall < away.final_recall / 3
     assert away.final_recall + 0.1 < destroyed.final_recall
     assert destroyed.backlog_recall is None

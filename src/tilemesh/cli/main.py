@@ -7,9 +7,11 @@ import sys
 
 import typer
 
+from tilemesh.cli.deploying import collect_hosts, plan_hosts, run_planned_nodes
 from tilemesh.cli.evaluating import audit_promises, replay_logs, write_reports
 from tilemesh.cli.flying import create_flight_command
 from tilemesh.cli.inspect import inspect_scenario
+from tilemesh.cli.sweep import sweep_parameters
 from tilemesh.cli.viewing import export_run, view_run
 from tilemesh.scenario.errors import ScenarioError
 
@@ -23,12 +25,16 @@ app.command("run", help="Fly a mission with one process per node.")(create_fligh
 app.command("simulate", help="Fly a mission in virtual time, repeatably from its seed.")(
     create_flight_command("simulate")
 )
+app.command("plan")(plan_hosts)
+app.command("node")(run_planned_nodes)
+app.command("collect")(collect_hosts)
 app.command("inspect")(inspect_scenario)
 app.command("export")(export_run)
 app.command("view")(view_run)
 app.command("replay")(replay_logs)
 app.command("audit")(audit_promises)
 app.command("report")(write_reports)
+app.command("sweep")(sweep_parameters)
 
 
 def main() -> None:

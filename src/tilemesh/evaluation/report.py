@@ -15,6 +15,7 @@ from tilemesh.model.tile_state import MODEL_BYTES_PER_TILE
 from tilemesh.protocol.mission import TABLET_ID, MissionPlan
 from tilemesh.runtime.records import FaultRecord, RunRecord
 from tilemesh.scenario.schema import Scenario
+from tilemesh.world.world import World
 
 REPORT_FORMAT_VERSION: Final = 1
 
@@ -53,6 +54,8 @@ class Report(FinalScores, frozen=True, kw_only=True):
     valid: bool
     invalid_reasons: tuple[str, ...]
     violations: tuple[str, ...]
+    notes: tuple[str, ...]
+    """What was inferred about the building, and the flight planner's warnings."""
     mode: Literal["run", "simulate"]
     speed: float
     end_s: float
@@ -84,7 +87,7 @@ class Report(FinalScores, frozen=True, kw_only=True):
 
 
 def build_report(
-    scenario: Scenario,
+    world: World,
     plan: MissionPlan,
     run: RunRecord,
     scores: FinalScores,
@@ -92,6 +95,7 @@ def build_report(
     nodes: Sequence[NodeSeries],
     audit_violations: Sequence[str],
 ) -> Report:
+    scenario = world.scenario
     records = [record for node in nodes for record in node.final_records]
     statuses = [record.status for record in records]
     dropout = dropouts.summarize_dropout(plan, run.faults, history, nodes)
@@ -110,6 +114,7 @@ def build_report(
         valid=run.valid and not invalid_reasons,
         invalid_reasons=invalid_reasons,
         violations=(*run.violations, *audit_violations),
+        notes=(*world.building.notes, *world.flight_plan.warnings),
         mode=run.mode,
         speed=run.speed,
         end_s=run.end_s,

@@ -45,7 +45,7 @@ def finish_evaluation(tablet: TabletScorer, directory: RunDirectory) -> Report:
     scores = scorer.finish(run.end_s, sensor_end_s, _list_outages(scenario, plan, run))
     history, nodes = read_history(directory), read_node_series(directory, plan)
     violations = audit_history(directory, history).violations
-    report = build_report(scenario, plan, run, scores, history, nodes, violations)
+    report = build_report(scorer.truth.world, plan, run, scores, history, nodes, violations)
     (directory.path / SCORES_NAME).write_bytes(msgspec.json.Encoder().encode_lines(scorer.samples))
     _write_truth(scorer.truth, directory.path)
     write_json(directory.path / REPORT_NAME, report)

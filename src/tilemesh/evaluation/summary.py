@@ -21,6 +21,7 @@ def summarize_report(report: Report) -> list[str]:
             + (f" Note: {fault.note}." if fault.note else "")
             for fault in report.faults
         ),
+        *(f"Note: {note}" for note in report.notes),
     ]
 
 

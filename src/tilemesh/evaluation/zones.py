@@ -22,8 +22,11 @@ class Zones:
     def __init__(self, building: Building, reference_positions: NDArray[np.float32]) -> None:
         self._levels_m = np.array(building.floor_levels_m)
         self._planes_m = (*building.floor_levels_m, building.bounds[1][2])
-        self._inner_minimum = np.array(building.bounds[0][:2]) + DETAIL_MARGIN_M
-        self._inner_maximum = np.array(building.bounds[1][:2]) - DETAIL_MARGIN_M
+        # The outer walls are the bounding box of the geometry, cut to the mapped volume.
+        minimum = np.maximum(building.bounds[0], building.vertices.min(axis=0))
+        maximum = np.minimum(building.bounds[1], building.vertices.max(axis=0))
+        self._inner_minimum = minimum + DETAIL_MARGIN_M
+        self._inner_maximum = maximum - DETAIL_MARGIN_M
         counts = np.bincount(self.find_floors(reference_positions), minlength=len(self._levels_m))
         self.floor_point_counts = counts
         self.floor_groups = group_floors(counts, 0.0 if building.generated else MIN_FLOOR_SHARE)

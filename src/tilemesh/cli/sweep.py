@@ -1,0 +1,79 @@
+"""`tilemesh sweep`: flies every combination of some scenario values."""
+
+from enum import StrEnum
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from tilemesh.cli.arguments import ScenarioSource
+
+
+class Mode(StrEnum):
+    SIMULATE = "simulate"
+    RUN = "run"
+
+
+def sweep_parameters(
+    source: ScenarioSource,
+    settings: Annotated[
+        list[str] | None,
+        typer.Option("--set", metavar="KEY=A,B,C", help="The values of one key to sweep."),
+    ] = None,
+    seed_count: Annotated[
+        int, typer.Option("--seeds", min=1, help="Runs per combination, from the scenario's seed.")
+    ] = 1,
+    output_directory: Annotated[
+        Path | None,
+        typer.Option("--output", metavar="DIR", help="By default runs/sweep-SCENARIO."),
+    ] = None,
+    mode: Annotated[Mode, typer.Option(help="Virtual time or real processes.")] = Mode.SIMULATE,
+    stop_when_usable: Annotated[
+        bool, typer.Option("--stop-when-usable", help="End each run after 30 s of a usable map.")
+    ] = False,
+    job_count: Annotated[
+        int | None,
+        typer.Option("--jobs", min=1, help="Runs at once; by default up to 4, or 1 for real ones."),
+    ] = None,
+) -> None:
+    """Fly every combination of values, and write a CSV file and plots. Repeat it to resume."""
+    from rich import progress as columns
+
+    from tilemesh import api
+    from tilemesh.evaluation.parallel import count_usable_cores
+    from tilemesh.evaluation.sweep import Sweep, SweepOptions
+    from tilemesh.evaluation.sweep_plan import plan_sweep
+    from tilemesh.evaluation.sweep_results import write_results
+
+    runs = plan_sweep(source, settings or (), seed_count)
+    directory = output_directory or Path("runs", f"sweep-{Path(source).stem}")
+    default_job_count = 1 if mode is Mode.RUN else min(4, max(1, count_usable_cores() // 2))
+    sweep = Sweep(runs, directory, SweepOptions(mode.value, stop_when_usable), api.run_mission)
+    # Runs are forked from this process, so the bar uses no thread and redirects no stream.
+    with columns.Progress(
+        columns.BarColumn(),
+        columns.TextColumn("{task.description}"),
+        columns.TimeElapsedColumn(),
+        columns.TimeRemainingColumn(),
+        auto_refresh=False,
+        redirect_stdout=False,
+        redirect_stderr=False,
+        speed_estimate_period=600,
+    ) as bar:
+        task = bar.add_task("", total=len(runs), completed=sweep.count_finished())
+        try:
+            for completed, message in sweep.fly_runs(job_count or default_job_count):
+                if message:
+                    bar.console.print(message, markup=False, highlight=False, soft_wrap=True)
+                description = f"{sweep.count_finished()} of {len(runs)} runs"
+                bar.update(task, completed=completed, description=description, refresh=True)
+        except KeyboardInterrupt:
+            bar.console.print("Interrupted. The same command resumes the sweep.")
+            raise typer.Exit(130) from None
+    results = sweep.list_results()
+    for path in write_results(directory, results):
+        typer.echo(f"Wrote {path}")
+    failed_count = sum(not (result.report and result.report.is_clean) for result in results)
+    if failed_count:
+        typer.echo(f"{failed_count} of {len(runs)} runs failed, are invalid or have violations.")
+    raise typer.Exit(1 if failed_count else 0)
