@@ -1,12 +1,14 @@
 """A small fixed world and scripted nodes, which test the drivers without the flight software."""
 
 import math
+import socket
 import time
 
 import numpy as np
 
 from tilemesh.protocol.hardware import TrafficClass, Transmission
 from tilemesh.protocol.mission import Station
+from tilemesh.runtime.hosts_file import Host
 from tilemesh.runtime.launcher import launch
 from tilemesh.runtime.options import RunOptions
 from tilemesh.runtime.run_directory import RunDirectory
@@ -156,3 +158,11 @@ def wait_until(is_done, timeout_s=120):
     while not is_done():
         assert time.monotonic() < deadline_s
         time.sleep(0.05)
+
+
+def create_hosts(host_count):
+    """Return hosts on distinct loopback addresses, whose ports no other test uses."""
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as probe:
+        probe.bind(("127.0.0.1", 0))
+        base_port = probe.getsockname()[1] - 20_000
+    return [Host(f"127.0.0.{2 + i}", base_port, f"127.0.0.{2 + i}") for i in range(host_count)]

@@ -3,13 +3,13 @@
 import os
 import shutil
 import signal
-import socket
 
 import pytest
 
 from tests.runtime.fakes import (
     CountingReplica,
     FinishedRun,
+    create_hosts,
     create_options,
     create_sender,
     create_world,
@@ -27,14 +27,6 @@ NODES = {
     **dict.fromkeys((1, 2, 3), create_sender(0, interval_s=0.1, base=CountingReplica)),
     **dict.fromkeys((4, 5, 6), create_sender(0, interval_s=0.1)),
 }
-
-
-def create_hosts(host_count):
-    """Return hosts on distinct loopback addresses, whose ports no other test uses."""
-    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as probe:
-        probe.bind(("127.0.0.1", 0))
-        base_port = probe.getsockname()[1] - 20_000
-    return [Host(f"127.0.0.{2 + i}", base_port, f"127.0.0.{2 + i}") for i in range(host_count)]
 
 
 def test_hosts_fly_one_mission_with_a_restart_and_are_collected(tmp_path):

@@ -12,6 +12,7 @@ from tilemesh.cli.evaluating import audit_promises, replay_logs, write_reports
 from tilemesh.cli.flying import create_flight_command
 from tilemesh.cli.inspect import inspect_scenario
 from tilemesh.cli.sweep import sweep_parameters
+from tilemesh.cli.recovering import recover_shards
 from tilemesh.cli.viewing import export_run, view_run
 from tilemesh.scenario.errors import ScenarioError
 
@@ -31,6 +32,7 @@ app.command("collect")(collect_hosts)
 app.command("inspect")(inspect_scenario)
 app.command("export")(export_run)
 app.command("view")(view_run)
+app.command("recover")(recover_shards)
 app.command("replay")(replay_logs)
 app.command("audit")(audit_promises)
 app.command("report")(write_reports)
