@@ -53,7 +53,11 @@ def plan_flights(scenario: Scenario, building: Building) -> FlightPlan:
             schedule.add_hotspot_scout(hotspot)
     landings = [convert_to_vector(hotspot.transit[-1]) for hotspot in hotspots]
     return FlightPlan(
-        schedule.stations, schedule.flights, space.sample_points, landings, layout.warnings
+        schedule.stations,
+        schedule.flights,
+        space.sample_points,
+        landings,
+        space.warnings + layout.warnings,
     )
 
 

@@ -36,6 +36,8 @@ _MIN_VOXEL_M: Final = 0.1
 _TARGET_VOXEL_COUNT: Final = 4_000_000
 _MAX_VOXEL_COUNT: Final = 100_000_000
 _MIN_SAMPLE_SPACING_M: Final = 0.6
+_MAX_SEALED_SHARE: Final = 0.25
+"""The inside of thick walls and slabs is enclosed space too."""
 GROUND_DEPTH_M: Final = 0.25
 """A mesh usually lacks the terrain, which counts as this far above the bottom of the bounds."""
 
@@ -142,7 +144,10 @@ class FreeSpace(VoxelGrid):
         labels = ndimage.label(free)[0]
         self.flyable: NDArray[np.bool_] = labels == labels.flat[entrance_voxel]
         del labels
-        self.interior = self.flyable if building.generated else self._find_interior()
+        self.interior = self.flyable
+        self.warnings: list[str] = []
+        if not building.generated:
+            self._restrict_interior(free)
         self.cost_grid = np.full(free.shape, _TIGHT_COST, np.uint8)
         self.cost_grid[self.clearances == CLEARANCE_LEVELS] = _OPEN_COST
         self.cost_grid[~self.interior] = _OUTDOOR_COST
@@ -158,10 +163,18 @@ class FreeSpace(VoxelGrid):
     def get_floors(self, points: FloatArray) -> IndexArray:
         return np.maximum(np.searchsorted(self.floor_levels_m, points[:, 2], side="right") - 1, 0)
 
-    def _find_interior(self) -> NDArray[np.bool_]:
-        """Return the flyable interior, or all flyable space on a site that has none."""
-        interior = self.flyable & self.find_interior_voxels()
-        return interior if interior.any() else self.flyable
+    def _restrict_interior(self, free: NDArray[np.bool_]) -> None:
+        """Exclude outdoor space from `interior`, unless there is nothing else to map from."""
+        indoors = free & self.find_interior_voxels()
+        reachable = indoors & self.flyable
+        if reachable.any():
+            self.interior = reachable
+        if np.count_nonzero(reachable) < (1 - _MAX_SEALED_SHARE) * np.count_nonzero(indoors):
+            self.warnings.append(
+                f"{1 - reachable.sum() / indoors.sum():.0%} of the enclosed space cannot be reached "
+                "from the entrance; check building.entrance and swarm.radius_m, and remove doors "
+                "from the mesh"
+            )
 
 
 def _format_point(point: FloatArray) -> str:
