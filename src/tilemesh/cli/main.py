@@ -13,6 +13,7 @@ from tilemesh.cli.flying import create_flight_command
 from tilemesh.cli.inspect import inspect_scenario
 from tilemesh.cli.sweep import sweep_parameters
 from tilemesh.cli.recovering import recover_shards
+from tilemesh.cli.train import train_model
 from tilemesh.cli.viewing import export_run, view_run
 from tilemesh.scenario.errors import ScenarioError
 
@@ -36,6 +37,7 @@ app.command("recover")(recover_shards)
 app.command("replay")(replay_logs)
 app.command("audit")(audit_promises)
 app.command("report")(write_reports)
+app.command("train")(train_model)
 app.command("sweep")(sweep_parameters)
 
 

@@ -1,29 +1,165 @@
-"""Temporary zlib codec; the context model replaces it."""
+"""Lossless coding of views and deltas, whole or given a reference that both sides hold.
+
+The first byte is a checksum of the format version, the kind and the content, except that its top
+bit selects fixed-width fields. The rest is the range coder's output. No output is longer than
+`MAX_PAYLOAD_BYTES`, and decoding any input takes bounded time.
+"""
 
 import zlib
+from typing import Final, NamedTuple
 
 import numpy as np
 
+from tilemesh.model.contexts import (
+    CONTENT_DTYPE,
+    HISTORY_DTYPE,
+    OUTSIDE,
+    PADDED_CELLS,
+    PADDED_COUNT,
+)
 from tilemesh.model.errors import MalformedDataError
-from tilemesh.model.layout import CELL_COUNT, MAX_SITES, ROW_COUNT
-from tilemesh.model.site_codes import CODE_MAXIMUMS, CODE_MINIMUMS, COLUMN_COUNT, SiteCodes
+from tilemesh.model.kernel import Bytes, ChargeOperations, Record, Records, compile_kernel
+from tilemesh.model.layout import CELL_COUNT, SITE_COUNT
+from tilemesh.model.range_coder import CODER_DTYPE, TRACE_DTYPE, finish_coding, start_coding
+from tilemesh.model.site_codes import (
+    BLANK_CODES,
+    DELTA_KIND,
+    SiteCodes,
+    gather_rows,
+    scatter_rows,
+)
+from tilemesh.model.syntax import code_modelled, code_plainly
+from tilemesh.protocol.geometry import CELL_UNKNOWN
+from tilemesh.protocol.messages import MAX_PAYLOAD_BYTES, Quality
+
+FORMAT_VERSION: Final = 1
+NETWORK_NAMES: Final = ("whole view", "view difference", "full view", "delta")
+
+_PLAIN_FLAG: Final = 0x80
+_SETUP_OPERATIONS: Final = 12 * SITE_COUNT
+_WORKSPACE_DTYPE: Final = np.dtype(
+    [("coder", CODER_DTYPE), ("history", HISTORY_DTYPE)]
+    + [(name, CONTENT_DTYPE) for name in ("source", "reference", "tile")]
+)
+_NO_TRACE: Final = np.empty(0, TRACE_DTYPE)
 
 
-def encode_codes(content: SiteCodes) -> bytes:
-    codes = content.to_dense()
-    rows = codes[codes[:, 0] != 0, 1:]
-    return zlib.compress(content.cells.tobytes() + codes[:, 0].tobytes() + rows.T.tobytes(), 6, -15)
+class Content(NamedTuple):
+    kind: int
+    """A `Quality` or `DELTA_KIND`."""
+    codes: SiteCodes
 
 
-def decode_codes(data: bytes) -> SiteCodes:
-    try:
-        raw = zlib.decompressobj(-15).decompress(data, CELL_COUNT + ROW_COUNT + 9 * MAX_SITES)
-        codes = np.zeros((ROW_COUNT, COLUMN_COUNT), np.int8)
-        codes[:, 0] = np.frombuffer(raw, np.int8, ROW_COUNT, CELL_COUNT)
-        rows = np.frombuffer(raw, np.int8, offset=CELL_COUNT + ROW_COUNT)
-        codes[codes[:, 0] != 0, 1:] = rows.reshape(9, np.count_nonzero(codes[:, 0])).T
-    except (zlib.error, ValueError) as error:
-        raise MalformedDataError(str(error)) from error
-    if (codes < CODE_MINIMUMS).any() or (codes > CODE_MAXIMUMS).any() or codes[-1].any():
-        raise MalformedDataError("code out of range")
-    return SiteCodes.from_dense(codes, np.frombuffer(raw, np.uint8, CELL_COUNT))
+NO_REFERENCE: Final = Content(Quality.EVIDENCE, BLANK_CODES)
+
+
+def select_network(kind: int, reference: Content) -> int:
+    """Return an index into `NETWORK_NAMES`."""
+    if kind == DELTA_KIND:
+        return 3
+    return 2 if kind == Quality.FULL else int(reference.codes != BLANK_CODES)
+
+
+class Codec:
+    def __init__(self, networks: Records, charge_operations: ChargeOperations) -> None:
+        self._networks = networks
+        self._charge_operations = charge_operations
+
+    def encode(self, content: Content, reference: Content) -> bytes:
+        body, _, _ = self._transcode(content, reference, None, False)
+        header = _compute_checksum(content)
+        if len(body) >= MAX_PAYLOAD_BYTES:
+            body, _, _ = self._transcode(content, reference, None, True)
+            header |= _PLAIN_FLAG
+        return bytes([header]) + body
+
+    def decode(self, data: bytes, kind: int, reference: Content) -> SiteCodes:
+        if not 0 < len(data) <= MAX_PAYLOAD_BYTES:
+            raise MalformedDataError(f"expected 1 to {MAX_PAYLOAD_BYTES} bytes, got {len(data)}")
+        source, is_plain = Content(kind, BLANK_CODES), data[0] >= _PLAIN_FLAG
+        body, codes, _ = self._transcode(source, reference, data[1:], is_plain)
+        if codes is None or body != data[1:]:
+            raise MalformedDataError(f"{len(data)} bytes do not parse as one tile")
+        if data[0] & ~_PLAIN_FLAG != _compute_checksum(Content(kind, codes)):
+            raise MalformedDataError("checksum mismatch: wrong format, quality or reference")
+        return codes
+
+    def trace_decisions(self, content: Content, reference: Content) -> Records:
+        """Return the `TRACE_DTYPE` records of encoding `content`, for training."""
+        trace = np.empty(1 << 17, TRACE_DTYPE)
+        return trace[: self._transcode(content, reference, None, False, trace)[2]].copy()
+
+    def _transcode(
+        self,
+        source: Content,
+        reference: Content,
+        body: bytes | None,
+        is_plain: bool,
+        trace: Records = _NO_TRACE,
+    ) -> tuple[bytes, SiteCodes | None, int]:
+        """Return the coded bytes, the content (None if it is invalid) and the trace's length."""
+        index = select_network(source.kind, reference)
+        output, data, operation_count, trace_length = _transcode(
+            np.zeros(1, _WORKSPACE_DTYPE),
+            self._networks[index : index + 1],
+            trace,
+            (int(source.kind), source.codes.array),
+            (int(reference.kind), reference.codes.array),
+            np.frombuffer(body or b"", np.uint8),
+            body is not None,
+            is_plain,
+        )
+        self._charge_operations(operation_count + _SETUP_OPERATIONS)
+        return output.tobytes(), SiteCodes(data.tobytes()) if len(data) else None, trace_length
+
+
+def _compute_checksum(content: Content) -> int:
+    return zlib.crc32(content.codes.data, FORMAT_VERSION << 8 | content.kind) & (_PLAIN_FLAG - 1)
+
+
+@compile_kernel
+def _load_content(content: Record, kind: int, data: Bytes) -> None:
+    """Fill a zeroed `CONTENT_DTYPE` record from `SiteCodes.data`, or leave it blank if empty."""
+    content.kind = kind
+    for at in range(PADDED_COUNT):
+        content.cells[at] = OUTSIDE
+    for cell in range(CELL_COUNT):
+        content.cells[PADDED_CELLS[cell]] = data[cell] if len(data) else CELL_UNKNOWN
+    scatter_rows(data, content.codes)
+
+
+@compile_kernel
+def _transcode(
+    workspace: Records,
+    networks: Records,
+    trace: Records,
+    source: tuple[int, Bytes],
+    reference: tuple[int, Bytes],
+    body: Bytes,
+    is_decoding: bool,
+    is_plain: bool,
+) -> tuple[Bytes, Bytes, int, int]:
+    work = workspace[0]
+    coder, tile = work.coder, work.tile
+    _load_content(work.source, *source)
+    _load_content(work.reference, *reference)
+    _load_content(tile, source[0], source[1][:0])
+    coder.is_decoding = is_decoding
+    for position in range(len(body)):
+        coder.buffer[position] = body[position]
+    start_coding(coder)
+    if is_plain:
+        is_valid = code_plainly(coder, work.source, tile)
+    else:
+        is_valid = code_modelled(
+            coder, networks[0], trace, work.source, tile, work.reference, work.history
+        )
+    finish_coding(coder)
+    output = np.empty(min(coder.position, MAX_PAYLOAD_BYTES), np.uint8)
+    for position in range(len(output)):
+        output[position] = coder.buffer[position]
+    cells = np.empty(CELL_COUNT, np.uint8)
+    for cell in range(CELL_COUNT):
+        cells[cell] = tile.cells[PADDED_CELLS[cell]]
+    data = gather_rows(tile.codes, cells)
+    return output, data[: len(data) * is_valid], coder.operation_count, coder.trace_length

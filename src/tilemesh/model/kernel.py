@@ -1,7 +1,7 @@
 """The Numba decorator and the array types that all model kernels share."""
 
 from collections.abc import Callable
-from typing import Any, TypeVar, cast
+from typing import Any, Final, TypeVar, cast
 
 import numba
 import numpy as np
@@ -13,6 +13,8 @@ Shorts = NDArray[np.int16]
 Integers = NDArray[np.int64]
 Floats = NDArray[np.float32]
 Records = NDArray[Any]
+Record = Any
+"""One element of a structured array, which a kernel passes by reference."""
 ChargeOperations = Callable[[int], None]
 
 _Function = TypeVar("_Function", bound=Callable[..., Any])
@@ -25,3 +27,7 @@ def compile_kernel(function: _Function) -> _Function:
 
 def ignore_operations(operation_count: int) -> None:
     """The `ChargeOperations` of a caller that has no compute limit."""
+
+
+as_int: Final = cast(Callable[[Any], int], np.int64)
+"""Widens an array element inside a kernel, where `int` would keep its width and signedness."""

@@ -36,6 +36,7 @@ from tilemesh.model.tile_state import (
     select_victim,
 )
 from tilemesh.model.views import TileView
+from tilemesh.protocol.geometry import CELL_FREE
 
 _FINE_THRESHOLD: Final = 8
 """A site gets a fine entry once one of its patches is farther than this from the site's mean."""
@@ -45,7 +46,7 @@ _BATCH_SITES: Final = 128
 
 def merge_codes(state: TileState, base: TileView, delta: SiteCodes, rule: MergeRule) -> TileState:
     merged = state.table.copy()
-    merged["free_cells"] |= delta.cells != 0
+    merged["free_cells"] |= delta.cells == CELL_FREE
     table = merged["keys"], merged["features"], merged["weights"]
     codes, base_codes = delta.to_dense(), base.codes.to_dense()
     sites = np.flatnonzero(codes[:, MASK])

@@ -2,19 +2,20 @@
 
 from typing import Final, NamedTuple
 
-from tilemesh.model import codec, surface, training, views
-from tilemesh.model.errors import MalformedDataError
+from tilemesh.model import surface, training, views
+from tilemesh.model.codec import NO_REFERENCE, Codec, Content
 from tilemesh.model.kernel import ChargeOperations, ignore_operations
 from tilemesh.model.layout import SITE_COUNT
 from tilemesh.model.merge import merge_codes
 from tilemesh.model.merge_rules import load_merge_rule
-from tilemesh.model.site_codes import BLANK_CODES, SiteCodes
+from tilemesh.model.site_codes import BLANK_CODES, DELTA_KIND, SiteCodes
 from tilemesh.model.surface import Surface
 from tilemesh.model.tile_samples import TileSamples, remove_redundant
 from tilemesh.model.tile_state import TileState, compute_digest
 from tilemesh.model.views import TileView
+from tilemesh.model.weights import Weights, load_weights
 from tilemesh.protocol.geometry import CELL_UNKNOWN, TileGrid
-from tilemesh.protocol.messages import MAX_PAYLOAD_BYTES, Quality
+from tilemesh.protocol.messages import Quality
 
 WORKING_MEMORY_BYTES: Final = 250_000
 """The peak transient memory of any one call, with a sensor of 64 x 48 pixels."""
@@ -31,11 +32,16 @@ class FittedDelta(NamedTuple):
 
 class SceneModel:
     def __init__(
-        self, merge_rule: str = "prior", charge_operations: ChargeOperations = ignore_operations
+        self,
+        merge_rule: str = "prior",
+        charge_operations: ChargeOperations = ignore_operations,
+        weights: Weights | None = None,
     ) -> None:
+        self._weights = weights or load_weights()
+        self._codec = Codec(self._weights.context_networks, charge_operations)
         self._rule = load_merge_rule(merge_rule)
         self._charge_operations = charge_operations
-        self.model_hash = compute_digest(merge_rule.encode())
+        self.model_hash = compute_digest(f"{self._weights.digest} {merge_rule}".encode())
 
     def create_state(self) -> TileState:
         return TileState.create_blank()
@@ -49,17 +55,18 @@ class SceneModel:
             free_cells = free_cells * (base.codes.cells == CELL_UNKNOWN)
         base_codes = base.codes.to_dense()
         codes = training.fit_codes(patches, base_codes, int(base.quality), self._rule.uses_prior)
-        delta = SiteCodes.from_dense(codes, training.select_free_cells(free_cells, codes))
+        delta = SiteCodes.from_dense(codes, training.classify_cells(free_cells, codes))
         self._charge_operations(400 * len(samples.patches) + 100 * SITE_COUNT)
         if delta == BLANK_CODES:
             return FittedDelta(b"", 0, samples.sample_count)
-        payload = codec.encode_codes(delta)
+        payload = self._codec.encode(Content(DELTA_KIND, delta), _get_content(base))
         return FittedDelta(payload, samples.sample_count - redundant_count, redundant_count)
 
+    def decode_delta(self, payload: bytes, base: TileView) -> SiteCodes:
+        return self._codec.decode(payload, DELTA_KIND, _get_content(base))
+
     def merge_delta(self, state: TileState, base: TileView, payload: bytes) -> TileState:
-        if len(payload) > MAX_PAYLOAD_BYTES:
-            raise MalformedDataError(f"payload exceeds {MAX_PAYLOAD_BYTES} bytes")
-        delta = codec.decode_codes(payload)
+        delta = self.decode_delta(payload, base)
         self._charge_operations(600 * delta.site_count + 100 * SITE_COUNT)
         return merge_codes(state, base, delta, self._rule)
 
@@ -69,14 +76,14 @@ class SceneModel:
         return view
 
     def encode_view(self, view: TileView, reference: TileView | None = None) -> bytes:
-        self._charge_operations(100 * SITE_COUNT)
-        return codec.encode_codes(view.codes)
+        return self._codec.encode(_get_content(view), _get_content(reference))
 
     def decode_view(
         self, data: bytes, quality: Quality, reference: TileView | None = None
     ) -> TileView:
-        self._charge_operations(100 * SITE_COUNT)
-        return TileView(Quality(quality), codec.decode_codes(data))
+        return TileView(
+            Quality(quality), self._codec.decode(data, quality, _get_content(reference))
+        )
 
     def measure_gain(self, view: TileView, reference: TileView | None) -> float:
         """Return the nominal m2 of new or corrected surface for a reader that holds `reference`."""
@@ -84,4 +91,8 @@ class SceneModel:
         return views.measure_gain(view, reference or _BLANK_VIEW)
 
     def extract_surface(self, grid: TileGrid, tile: int, view: TileView) -> Surface:
-        return surface.extract_surface(grid, tile, view)
+        return surface.extract_surface(grid, tile, view, self._weights.decoder)
+
+
+def _get_content(view: TileView | None) -> Content:
+    return NO_REFERENCE if view is None else Content(view.quality, view.codes)

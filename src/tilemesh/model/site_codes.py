@@ -9,8 +9,8 @@ from typing import Final
 
 import numpy as np
 
-from tilemesh.model.kernel import Bytes, Codes, Shorts, compile_kernel
-from tilemesh.model.layout import CELL_COUNT, PATCH_COUNT, ROW_COUNT
+from tilemesh.model.kernel import Bytes, Codes, Shorts, as_int, compile_kernel
+from tilemesh.model.layout import CELL_COUNT, PATCH_COUNT, ROW_COUNT, SITE_COUNT
 
 MASK: Final = 0
 """Column: bit `patch` is set for each observed patch."""
@@ -35,7 +35,12 @@ DISTANCE_STEPS: Final = np.array([0, 48, 16, 24], np.int64)
 """Quantizer steps by kind; 0 if the kind omits the column."""
 DETAIL_STEPS: Final = np.array([0, 80, 32, 48], np.int64)
 COLOR_STEPS: Final = np.array([0, 0, 12, 12], np.int64)
-MAX_CONFIDENCES: Final = np.array([0, 0, 0, 2], np.int64)
+QUANTIZER_STEPS: Final = np.column_stack(
+    [[1, 1, 1, 1], [0, 0, 0, 1], DISTANCE_STEPS, *[DETAIL_STEPS] * 4, *[COLOR_STEPS] * 3]
+)
+"""(kind, column)"""
+
+_ROW_BYTES: Final = 2 + COLUMN_COUNT
 
 
 @dataclass(frozen=True, slots=True)
@@ -47,42 +52,56 @@ class SiteCodes:
 
     @staticmethod
     def from_dense(codes: Codes, cells: Bytes) -> "SiteCodes":
-        return SiteCodes(cells.tobytes() + _gather_rows(codes).tobytes())
+        return SiteCodes(gather_rows(codes, cells).tobytes())
+
+    @property
+    def array(self) -> Bytes:
+        return np.frombuffer(self.data, np.uint8)
 
     @property
     def cells(self) -> Bytes:
-        return np.frombuffer(self.data, np.uint8, CELL_COUNT)
+        """The CELL_* state of each cell. A cell that holds a site is occupied."""
+        return self.array[:CELL_COUNT]
 
     @property
     def site_count(self) -> int:
-        return (len(self.data) - CELL_COUNT) // (2 + COLUMN_COUNT)
+        return (len(self.data) - CELL_COUNT) // _ROW_BYTES
 
     def to_dense(self) -> Codes:
-        return _scatter_rows(np.frombuffer(self.data, np.int8, offset=CELL_COUNT))
+        codes = np.zeros((ROW_COUNT, COLUMN_COUNT), np.int8)
+        scatter_rows(self.array, codes)
+        return codes
 
 
 BLANK_CODES: Final = SiteCodes(bytes(CELL_COUNT))
 
 
 @compile_kernel
-def _gather_rows(codes: Codes) -> Codes:
-    sites = np.flatnonzero(codes[:, MASK])
-    rows = np.empty((len(sites), 2 + COLUMN_COUNT), np.int8)
-    for index, site in enumerate(sites):
-        rows[index, 0], rows[index, 1] = site >> 8, site & 255
-        for column in range(COLUMN_COUNT):
-            rows[index, 2 + column] = codes[site, column]
-    return rows
+def gather_rows(codes: Codes, cells: Bytes) -> Bytes:
+    """Return the content of `SiteCodes.data`."""
+    site_count = 0
+    for site in range(SITE_COUNT):
+        site_count += codes[site, MASK] != 0
+    data = np.empty(CELL_COUNT + site_count * _ROW_BYTES, np.uint8)
+    for cell in range(CELL_COUNT):
+        data[cell] = cells[cell]
+    start = CELL_COUNT
+    for site in range(SITE_COUNT):
+        if codes[site, MASK] != 0:
+            data[start], data[start + 1] = site >> 8, site & 255
+            for column in range(COLUMN_COUNT):
+                data[start + 2 + column] = codes[site, column]
+            start += _ROW_BYTES
+    return data
 
 
 @compile_kernel
-def _scatter_rows(rows: Codes) -> Codes:
-    codes = np.zeros((ROW_COUNT, COLUMN_COUNT), np.int8)
-    for start in range(0, len(rows), 2 + COLUMN_COUNT):
-        site = np.int64(rows[start]) << 8 | rows[start + 1] & 255
+def scatter_rows(data: Bytes, codes: Codes) -> None:
+    """Write the sites of `SiteCodes.data` to the blank array `codes`."""
+    for start in range(CELL_COUNT, len(data), _ROW_BYTES):
+        site = as_int(data[start]) << 8 | data[start + 1]
         for column in range(COLUMN_COUNT):
-            codes[site, column] = rows[start + 2 + column]
-    return codes
+            codes[site, column] = data[start + 2 + column]
 
 
 @compile_kernel

@@ -1,4 +1,8 @@
-"""Extracts a triangle mesh from one view, only where the view has evidence."""
+"""Extracts a triangle mesh from one view, only where the view has evidence.
+
+Each observed patch gives one quad. Quads of one direction share their vertices, and the four quads
+of a flat site become one.
+"""
 
 from dataclasses import dataclass
 from typing import Final
@@ -6,21 +10,24 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
-from tilemesh.model.kernel import Bytes, Codes, Floats, compile_kernel
-from tilemesh.model.layout import (
-    CELL_COUNT,
-    CELL_POSITIONS,
-    CELL_UNITS,
-    PATCH_COUNT,
-    SURFACE_BIAS,
-    get_direction_sign,
-)
-from tilemesh.model.site_codes import COLOR, COLOR_STEPS, MASK, dequantize_patch
+from tilemesh.model import decoder
+from tilemesh.model.decoder import COLORS, OFFSET, SLOPE_U, SLOPE_V, TRIMS, Patches
+from tilemesh.model.kernel import Bytes, Floats, Integers, compile_kernel
+from tilemesh.model.layout import CELL_COUNT, DIRECTION_COUNT, PATCH_COUNT, get_direction_sign
+from tilemesh.model.site_codes import BLANK_CODES
 from tilemesh.model.views import TileView
-from tilemesh.protocol.geometry import TileGrid
+from tilemesh.protocol.geometry import TILE_CELLS, TileGrid
 from tilemesh.protocol.messages import Quality
 
-_RGB_FROM_YCOCG: Final = np.array([[1, 1, 1], [1, 0, -1], [-1, 1, -1]], np.float32)
+RGB_FROM_YCOCG: Final = np.array([[1, 1, 1], [1, 0, -1], [-1, 1, -1]], np.float32)
+
+_LATTICE_SIZE: Final = 2 * max(TILE_CELLS) + 1
+_WELD_CELLS: Final = 0.3
+"""Corners at one lateral position are one vertex if their distances differ by less."""
+_FLAT_TOLERANCES: Final = np.array([0.03, 0.01, 0.01, 6, 6, 6], np.float32)
+"""For the position in cells (axis, u, v), and for YCoCg."""
+_MIDPOINTS: Final = np.array([(1, 0, 2), (3, 0, 6), (5, 2, 8), (7, 6, 8), (4, 0, 8)])
+"""(midpoint, end, end) in a site's 3 x 3 vertices."""
 
 
 @dataclass(frozen=True)
@@ -33,40 +40,118 @@ class Surface:
     """(vertex_count, 3) RGB; grey if the view has no colour."""
 
 
-def extract_surface(grid: TileGrid, tile: int, view: TileView) -> Surface:
-    codes = view.codes.to_dense()
-    if view.quality == Quality.EVIDENCE:
-        codes[:] = 0
-    vertices, colors = _build_quads(codes, int(view.quality))
-    corners = np.array([[0, 1, 2], [0, 2, 3]], np.int32)
-    faces = (np.arange(0, len(vertices), 4, np.int32)[:, None, None] + corners).reshape(-1, 3)
+def list_patches(view: TileView) -> Patches:
+    codes = BLANK_CODES if view.quality == Quality.EVIDENCE else view.codes
+    return Patches(*decoder.list_patches(codes.to_dense(), codes.cells, int(view.quality)))
+
+
+def extract_surface(grid: TileGrid, tile: int, view: TileView, weights: np.ndarray) -> Surface:
+    patches = list_patches(view)
+    outputs = decoder.evaluate_decoder(weights, patches.inputs)
+    is_open = patches.inputs[:, decoder.OPEN_EDGES : decoder.OPEN_EDGES + 4]
+    outputs[:, TRIMS:COLORS] = outputs[:, TRIMS:COLORS].clip(0, decoder.MAX_TRIM) * is_open
+    if view.quality == Quality.FULL:
+        patches.colors[:] += decoder.COLOR_SCALE * outputs[:, COLORS:]
+    attributes, corners = _weld_corners(patches.keys, patches.centers, patches.colors, outputs)
+    vertices, colors, faces = _triangulate(patches.keys, attributes, corners)
     return Surface(
         (vertices * grid.cell_m + grid.get_tile_origin(tile)).astype(np.float32),
         faces,
-        np.clip(colors @ _RGB_FROM_YCOCG + 128, 0, 255).astype(np.uint8),
+        (colors @ RGB_FROM_YCOCG + 128.5).clip(0, 255).astype(np.uint8),
     )
 
 
 @compile_kernel
-def _build_quads(codes: Codes, kind: int) -> tuple[Floats, Floats]:
-    sites = np.flatnonzero(codes[:, MASK])
-    vertices = np.empty((len(sites) * 16, 3), np.float32)
-    colors = np.empty((len(sites) * 16, 3), np.float32)
-    count = 0
-    for site in sites:
-        direction, cell = divmod(site, CELL_COUNT)
-        axis, sign = direction >> 1, get_direction_sign(direction)
-        for patch in range(PATCH_COUNT):
-            if not codes[site, MASK] >> patch & 1:
-                continue
-            distance = dequantize_patch(codes, kind, site, patch) + sign * SURFACE_BIAS
-            for u, v in ((0, 0), (1, 0), (1, 1), (0, 1)):
-                if sign < 0:
-                    u, v = v, u
-                vertices[count] = CELL_POSITIONS[cell]
-                vertices[count, axis] += 0.5 + distance / CELL_UNITS
-                vertices[count, (axis + 1) % 3] += ((patch >> 1) + u) / 2
-                vertices[count, (axis + 2) % 3] += ((patch & 1) + v) / 2
-                colors[count] = codes[site, COLOR:] * COLOR_STEPS[kind]
-                count += 1
-    return vertices[:count], colors[:count]
+def _weld_corners(
+    keys: Integers, centers: Floats, colors: Floats, outputs: Floats
+) -> tuple[Floats, Integers]:
+    """Return each vertex's (axis, u, v, luma, orange, green) and each patch's four vertices."""
+    heads = np.full((DIRECTION_COUNT, _LATTICE_SIZE, _LATTICE_SIZE), -1, np.int64)
+    chain, counts = np.empty(4 * len(keys), np.int64), np.zeros(4 * len(keys), np.int64)
+    attributes = np.zeros((4 * len(keys), 6), np.float32)
+    corners, values = np.empty((len(keys), 4), np.int64), np.empty(6, np.float32)
+    vertex_count = 0
+    for index in range(len(keys)):
+        direction, output = keys[index] // (PATCH_COUNT * CELL_COUNT), outputs[index]
+        for corner in range(4):
+            u_side, v_side = corner >> 1, corner & 1
+            u = (u_side - 0.5) * (1 - 2 * output[TRIMS + u_side])
+            v = (v_side - 0.5) * (1 - 2 * output[TRIMS + 2 + v_side])
+            offset = output[OFFSET] + u * output[SLOPE_U] + v * output[SLOPE_V]
+            values[0] = centers[index, 0] + get_direction_sign(direction) * offset
+            values[1], values[2] = centers[index, 1] + u / 2, centers[index, 2] + v / 2
+            values[3], values[4], values[5] = colors[index, 0], colors[index, 1], colors[index, 2]
+            at = direction, int(2 * centers[index, 1]) + u_side, int(2 * centers[index, 2]) + v_side
+            vertex = heads[at]
+            while vertex >= 0 and abs(attributes[vertex, 0] - values[0]) >= _WELD_CELLS:
+                vertex = chain[vertex]
+            if vertex < 0:
+                vertex, chain[vertex_count], heads[at] = vertex_count, heads[at], vertex_count
+                vertex_count += 1
+            counts[vertex] += 1
+            for column in range(6):
+                attributes[vertex, column] += (
+                    values[column] - attributes[vertex, column]
+                ) / counts[vertex]
+            corners[index, corner] = vertex
+    return attributes[:vertex_count], corners
+
+
+@compile_kernel
+def _flatten_site(attributes: Floats, corners: Integers, first: int, lattice: Integers) -> bool:
+    """If the four patches from `first` form one flat quad, snap its midpoints onto that quad."""
+    for patch in range(PATCH_COUNT):
+        for corner in range(4):
+            at = 3 * ((patch >> 1) + (corner >> 1)) + (patch & 1) + (corner & 1)
+            is_shared = (patch >> 1 > corner >> 1) or (patch & 1 > corner & 1)
+            if is_shared and lattice[at] != corners[first + patch, corner]:
+                return False
+            lattice[at] = corners[first + patch, corner]
+    for is_snapping in (False, True):
+        for index in range(len(_MIDPOINTS)):
+            middle = lattice[_MIDPOINTS[index, 0]]
+            start, end = lattice[_MIDPOINTS[index, 1]], lattice[_MIDPOINTS[index, 2]]
+            for column in range(6):
+                mean = (attributes[start, column] + attributes[end, column]) / 2
+                if is_snapping:
+                    attributes[middle, column] = mean
+                elif abs(attributes[middle, column] - mean) > _FLAT_TOLERANCES[column]:
+                    return False
+    return True
+
+
+@compile_kernel
+def _triangulate(
+    keys: Integers, attributes: Floats, corners: Integers
+) -> tuple[Floats, Floats, NDArray[np.int32]]:
+    """Return the vertices in cells, their YCoCg colours and the faces."""
+    quads, lattice = np.empty((len(keys), 5), np.int64), np.empty(9, np.int64)
+    quad_count = index = 0
+    while index < len(keys):
+        is_full = (
+            keys[index] % PATCH_COUNT == 0
+            and keys[min(index + 3, len(keys) - 1)] == keys[index] + 3
+        )
+        is_flat = is_full and _flatten_site(attributes, corners, index, lattice)
+        for corner in range(4):
+            quads[quad_count, corner] = corners[index + corner * is_flat, corner]
+        quads[quad_count, 4] = keys[index] // (PATCH_COUNT * CELL_COUNT)
+        quad_count += 1
+        index += PATCH_COUNT if is_flat else 1
+    vertices = np.empty((len(attributes), 3), np.float32)
+    colors, faces = np.empty_like(vertices), np.empty((2 * quad_count, 3), np.int32)
+    renumbered = np.full(len(attributes), -1, np.int64)
+    vertex_count = 0
+    for quad in range(quad_count):
+        direction = quads[quad, 4]
+        for position, corner in enumerate((0, 2, 3, 0, 3, 1)):
+            vertex = quads[quad, corner]
+            if renumbered[vertex] < 0:
+                renumbered[vertex] = vertex_count
+                for turn in range(3):
+                    vertices[vertex_count, ((direction >> 1) + turn) % 3] = attributes[vertex, turn]
+                    colors[vertex_count, turn] = attributes[vertex, 3 + turn]
+                vertex_count += 1
+            column = 2 - position % 3 if direction & 1 else position % 3
+            faces[2 * quad + position // 3, column] = renumbered[vertex]
+    return vertices[:vertex_count], colors[:vertex_count], faces

@@ -31,6 +31,7 @@ from tilemesh.model.site_codes import (
     MASK,
     dequantize_patch,
 )
+from tilemesh.protocol.geometry import CELL_OCCUPIED
 
 _EDGE_MARGIN: Final = 32
 _CROSSING_TOLERANCE: Final = 44
@@ -116,9 +117,9 @@ def fit_codes(patches: Records, base: Codes, base_kind: int, uses_prior: bool) -
 
 
 @compile_kernel
-def select_free_cells(free_cells: Bytes, codes: Codes) -> Bytes:
-    """Return `free_cells` without the cells in which the delta has surface."""
+def classify_cells(free_cells: Bytes, codes: Codes) -> Bytes:
+    """Return the cell states of a delta."""
     cells = free_cells.copy()
     for site in np.flatnonzero(codes[:, MASK]):
-        cells[site % CELL_COUNT] = 0
+        cells[site % CELL_COUNT] = CELL_OCCUPIED
     return cells

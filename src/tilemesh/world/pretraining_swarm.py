@@ -4,7 +4,7 @@ It yields the deltas and views on which the shipped model is trained and benchma
 """
 
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from typing import Final, NamedTuple
 
@@ -12,6 +12,8 @@ from tilemesh.model.sampling import SampleStore
 from tilemesh.model.scene_model import SceneModel
 from tilemesh.model.tile_state import TileState
 from tilemesh.model.views import TileView
+from tilemesh.protocol.geometry import TileGrid
+from tilemesh.protocol.hardware import SensorFrame
 from tilemesh.protocol.messages import Quality
 from tilemesh.world.world import World
 
@@ -29,6 +31,12 @@ class Write(NamedTuple):
     payload: bytes
 
 
+def find_sweep_end(world: World) -> float:
+    """Return the mission time at which the last scout completes its first sweep."""
+    flights = world.flight_plan.flights.values()
+    return max(flight.sweep_end_s for flight in flights if flight.role == "scout")
+
+
 @dataclass
 class OfflineSwarm:
     world: World
@@ -38,22 +46,26 @@ class OfflineSwarm:
     """How many versions old each base is."""
     write_delay_s: float = 12.0
     keep_redundant: bool = False
+    transform_frame: Callable[[SensorFrame], SensorFrame] = lambda frame: frame
+    grid: TileGrid | None = None
+    """Replaces the world's grid, for frames that `transform_frame` moves."""
     versions: dict[int, list[TileState]] = field(default_factory=dict)
     """Each tile's states, from version 0."""
 
     def fly(self, until_s: float) -> Iterator[Write]:
         """Feed all frames before `until_s` in order of time, then flush every buffer."""
-        world = self.world
+        world, grid = self.world, self.grid or self.world.grid
         frames = sorted(
             (t, node_id, index)
             for node_id in world.flight_plan.flights
             for index, t in enumerate(world.get_frame_times(node_id, until_s).tolist())
         )
-        stores = defaultdict[int, SampleStore](lambda: SampleStore(world.grid, self.keep_redundant))
+        stores = defaultdict[int, SampleStore](lambda: SampleStore(grid, self.keep_redundant))
         first_seen_s = defaultdict[int, dict[int, float]](dict)
         for t, node_id, index in frames:
             store, pending = stores[node_id], first_seen_s[node_id]
-            for tile in store.add_frame(world.render_frame(node_id, index)).tiles:
+            frame = self.transform_frame(world.render_frame(node_id, index))
+            for tile in store.add_frame(frame).tiles:
                 pending.setdefault(tile, t)
             for tile, seen_s in list(pending.items()):
                 if index % 4 == 0 and self._is_due(store, tile, t - seen_s):

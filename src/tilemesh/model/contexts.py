@@ -1,0 +1,316 @@
+"""The contexts from which the range coder's network predicts each symbol of a tile.
+
+A context reads only what the decoder already has: the reference, and the symbols coded so far.
+Changing a context changes the format, and needs `tilemesh train`.
+"""
+
+from typing import Final
+
+import numpy as np
+
+from tilemesh.model.kernel import Record, as_int, compile_kernel
+from tilemesh.model.layout import (
+    AXIS_DOWN,
+    AXIS_UP,
+    CELL_COUNT,
+    CELL_POSITIONS,
+    CELL_UNITS,
+    DIRECTION_COUNT,
+    NEIGHBORS,
+    PATCH_COUNT,
+    ROW_COUNT,
+    U_DOWN,
+    U_UP,
+    V_DOWN,
+    V_UP,
+    clamp,
+    divide_rounded,
+)
+from tilemesh.model.site_codes import (
+    COLOR,
+    COLUMN_COUNT,
+    CONFIDENCE,
+    DETAIL,
+    DISTANCE,
+    MASK,
+    QUANTIZER_STEPS,
+)
+from tilemesh.protocol.geometry import TILE_CELLS
+
+_Y: Final = TILE_CELLS[2] + 3
+_X: Final = (TILE_CELLS[1] + 3) * _Y
+_STRIDES: Final = np.array([_X, _Y, 1, _X, _Y], np.int64)
+PADDED_CELLS: Final = (CELL_POSITIONS + 2) @ _STRIDES[:3]
+"""Each cell's index in an array with two layers of padding below the tile and one above."""
+PADDED_COUNT: Final = (TILE_CELLS[0] + 3) * _X
+OUTSIDE: Final = 3
+"""The state of a padding cell."""
+
+CONTENT_DTYPE: Final = np.dtype(
+    [
+        ("kind", np.int64),
+        ("codes", np.int8, (ROW_COUNT, COLUMN_COUNT)),
+        ("cells", np.uint8, PADDED_COUNT),
+    ]
+)
+HISTORY_DTYPE: Final = np.dtype(
+    [
+        ("change_count", np.int64),  # Cells and masks so far that differ from the reference.
+        ("occupied_counts", np.int64, TILE_CELLS[2]),
+        ("hit_rate", np.int64),  # A moving average of site presence, out of 256.
+        ("last_values", np.int64, (DIRECTION_COUNT, COLUMN_COUNT)),
+        ("last_residuals", np.int64, COLUMN_COUNT),
+        ("activity", np.int64, COLUMN_COUNT),  # A moving average of nonzero residuals, out of 256.
+    ]
+)
+
+CELL_CONTEXTS: Final = 10
+SITE_CONTEXTS: Final = 16
+VALUE_CONTEXTS: Final = 10
+DETAIL_CONTEXTS: Final = 8
+_MISSING: Final = 1000
+_LOG_CLASSES: Final = np.array([min(count.bit_length(), 7) for count in range(257)], np.int64)
+
+
+@compile_kernel
+def _pack_cells(content: Record, first: int, second: int, third: int) -> int:
+    cells = content.cells
+    return as_int(cells[first]) * 16 + as_int(cells[second]) * 4 + as_int(cells[third])
+
+
+@compile_kernel
+def set_cell_contexts(
+    coder: Record, tile: Record, reference: Record, history: Record, cell: int
+) -> None:
+    contexts, at = coder.contexts, PADDED_CELLS[cell]
+    x, y, z = CELL_POSITIONS[cell, 0], CELL_POSITIONS[cell, 1], CELL_POSITIONS[cell, 2]
+    held = as_int(reference.cells[at])
+    changes = _LOG_CLASSES[min(history.change_count, 256)]
+    column_count = cell // TILE_CELLS[2]
+    contexts[0] = z * 9 + (x + 5) // 6 * 3 + (y + 5) // 6
+    contexts[1] = _pack_cells(tile, at - _X, at - _Y, at - 1)
+    contexts[2] = _pack_cells(tile, at - _X - _Y, at - _X + _Y, at - _X + 1)
+    contexts[3] = _pack_cells(tile, at - _X - 1, at - _Y - 1, at - _Y + 1)
+    contexts[4] = _pack_cells(tile, at - 2 * _X, at - 2 * _Y, at - 2)
+    contexts[5] = _pack_cells(reference, at, at + _X, at + _Y)
+    contexts[6] = _pack_cells(reference, at - _X, at - _Y, at - 1)
+    contexts[7] = (held * 4 + reference.cells[at + 1]) * 4 + reference.kind
+    contexts[8] = changes * 8 + 7 * history.occupied_counts[z] // max(column_count, 1)
+    contexts[9] = (contexts[1] & ~3) + held
+
+
+@compile_kernel
+def _get_mask(content: Record, site: int) -> int:
+    return as_int(content.codes[site, MASK])
+
+
+@compile_kernel
+def _classify_distance(content: Record, site: int) -> int:
+    """Return 0 for an absent site, else 1 to 7 by its distance."""
+    if content.codes[site, MASK] == 0:
+        return 0
+    distance = content.codes[site, DISTANCE] * QUANTIZER_STEPS[content.kind, DISTANCE]
+    return 4 + max(-3, min(3, (distance + 24) // 48))
+
+
+@compile_kernel
+def _has_adjacent_layer(content: Record, site: int) -> int:
+    below, above = NEIGHBORS[site, AXIS_DOWN], NEIGHBORS[site, AXIS_UP]
+    return as_int(content.codes[below, MASK] | content.codes[above, MASK] != 0)
+
+
+@compile_kernel
+def _list_directions(content: Record, cell: int) -> int:
+    directions = 0
+    for direction in range(DIRECTION_COUNT):
+        directions |= as_int(content.codes[direction * CELL_COUNT + cell, MASK] != 0) << direction
+    return directions
+
+
+@compile_kernel
+def set_site_contexts(
+    coder: Record, tile: Record, reference: Record, history: Record, site: int
+) -> None:
+    direction, cell = site // CELL_COUNT, site % CELL_COUNT
+    contexts, at, axis = coder.contexts, PADDED_CELLS[cell], direction >> 1
+    forward = _STRIDES[axis] * (1 - 2 * (direction & 1))
+    u, v, front = _STRIDES[axis + 1], _STRIDES[axis + 2], at + forward
+    left, down = as_int(NEIGHBORS[site, U_DOWN]), as_int(NEIGHBORS[site, V_DOWN])
+    left_mask, down_mask = _get_mask(tile, left), _get_mask(tile, down)
+    u_site = (axis + 1) % 3 * 2 * CELL_COUNT + cell
+    v_site = (axis + 2) % 3 * 2 * CELL_COUNT + cell
+    u_mask = _get_mask(tile, u_site) | _get_mask(tile, u_site + CELL_COUNT)
+    v_mask = _get_mask(tile, v_site) | _get_mask(tile, v_site + CELL_COUNT)
+    contexts[0] = direction * 8 + CELL_POSITIONS[cell, axis]
+    contexts[1] = left_mask * 4 + _get_mask(tile, as_int(NEIGHBORS[left, V_UP])) // 4
+    contexts[2] = down_mask * 4 + _get_mask(tile, as_int(NEIGHBORS[left, V_DOWN])) // 4
+    contexts[3] = (left_mask & 12) + (down_mask >> 1 & 1) + (down_mask >> 2 & 2) + 16 * axis
+    contexts[4] = _pack_cells(tile, front, at - forward, at + u)
+    contexts[5] = _pack_cells(tile, at - u, at - v, at + v)
+    contexts[6] = _pack_cells(tile, front + u, front + v, front - u)
+    contexts[7] = _list_directions(tile, cell)
+    contexts[8] = (
+        _get_mask(tile, as_int(NEIGHBORS[site, AXIS_DOWN])) * 4
+        + _has_adjacent_layer(tile, left) * 2
+        + _has_adjacent_layer(tile, down)
+    )
+    contexts[9] = _classify_distance(tile, left) * 8 + _classify_distance(tile, down)
+    contexts[10] = _get_mask(reference, site) * 4 + reference.cells[at]
+    contexts[11] = (
+        as_int(left_mask != _get_mask(reference, left))
+        + 2 * as_int(down_mask != _get_mask(reference, down))
+        + 4 * as_int(_get_mask(reference, as_int(NEIGHBORS[site, U_UP])) != 0)
+        + 8 * as_int(_get_mask(reference, as_int(NEIGHBORS[site, V_UP])) != 0)
+        + 16 * _has_adjacent_layer(reference, site)
+        + 32 * as_int(contexts[7] & ~_list_directions(reference, cell) != 0)
+    )
+    contexts[12] = _classify_distance(tile, u_site) * 8 + _classify_distance(
+        tile, u_site + CELL_COUNT
+    )
+    contexts[13] = _classify_distance(tile, v_site) * 8 + _classify_distance(
+        tile, v_site + CELL_COUNT
+    )
+    contexts[14] = (
+        as_int(u_mask & 3 != 0)
+        + 2 * as_int(u_mask & 12 != 0)
+        + 4 * as_int(v_mask & 5 != 0)
+        + 8 * as_int(v_mask & 10 != 0)
+        + 16 * as_int(tile.cells[front - v])
+    )
+    changes = _LOG_CLASSES[min(history.change_count, 256)]
+    contexts[15] = changes * 8 + _LOG_CLASSES[history.hit_rate >> 1]
+
+
+@compile_kernel
+def _get_value(content: Record, site: int, column: int) -> int:
+    return as_int(content.codes[site, column]) if content.codes[site, MASK] else _MISSING
+
+
+@compile_kernel
+def _get_held_value(tile: Record, reference: Record, site: int, column: int) -> int:
+    """Return the reference's value at the quantizer step of `tile`."""
+    held_step = QUANTIZER_STEPS[reference.kind, column]
+    if held_step == 0 or reference.codes[site, MASK] == 0:
+        return _MISSING
+    value = reference.codes[site, column] * held_step
+    return divide_rounded(value, QUANTIZER_STEPS[tile.kind, column])
+
+
+@compile_kernel
+def _get_adjacent_layer_value(tile: Record, site: int, column: int) -> int:
+    """Return the value of the preceding layer at the lateral position of `site`."""
+    value = _get_value(tile, as_int(NEIGHBORS[site, AXIS_DOWN]), column)
+    if column == DISTANCE and value != _MISSING:
+        return value - as_int(CELL_UNITS // QUANTIZER_STEPS[tile.kind, DISTANCE])
+    return value
+
+
+@compile_kernel
+def _pack_residuals(first: int, second: int, prediction: int) -> int:
+    high = 7 if first == _MISSING else 3 + max(-3, min(3, first - prediction))
+    low = 7 if second == _MISSING else 3 + max(-3, min(3, second - prediction))
+    return high * 8 + low
+
+
+@compile_kernel
+def set_value_contexts(
+    coder: Record, tile: Record, reference: Record, history: Record, site: int, column: int
+) -> int:
+    """Set the contexts of a confidence, distance or colour, and return its predicted value."""
+    direction, cell = site // CELL_COUNT, site % CELL_COUNT
+    contexts, axis = coder.contexts, direction >> 1
+    left_site, down_site = as_int(NEIGHBORS[site, U_DOWN]), as_int(NEIGHBORS[site, V_DOWN])
+    left, down = _get_value(tile, left_site, column), _get_value(tile, down_site, column)
+    ahead = _get_value(tile, as_int(NEIGHBORS[left_site, V_UP]), column)
+    corner = _get_value(tile, as_int(NEIGHBORS[left_site, V_DOWN]), column)
+    held, last = (
+        _get_held_value(tile, reference, site, column),
+        history.last_values[direction, column],
+    )
+    prediction = held if reference.kind == tile.kind else _MISSING
+    for candidate in (down, left, held, ahead, corner, last):
+        prediction = candidate if prediction == _MISSING else prediction
+    contexts[0] = _pack_residuals(left, down, prediction)
+    contexts[1] = _pack_residuals(corner, ahead, prediction)
+    contexts[2] = _pack_residuals(
+        _get_value(tile, as_int(NEIGHBORS[left_site, U_DOWN]), column),
+        _get_value(tile, as_int(NEIGHBORS[down_site, V_DOWN]), column),
+        prediction,
+    )
+    contexts[3] = _pack_residuals(held, last, prediction)
+    contexts[4] = (direction & 1) * 32 + 16 + max(-15, min(15, prediction))
+    contexts[5] = direction * 8 + CELL_POSITIONS[cell, axis]
+    contexts[6] = (
+        _get_mask(tile, site) * 4
+        + 2 * as_int(_get_mask(tile, site) == _get_mask(reference, site))
+        + as_int(tile.codes[site, CONFIDENCE] > 0)
+    )
+    contexts[7] = _pack_residuals(
+        _get_adjacent_layer_value(tile, left_site, column),
+        _get_adjacent_layer_value(tile, down_site, column),
+        prediction,
+    )
+    if column > DISTANCE:
+        previous = history.last_residuals[DISTANCE if column == COLOR else column - 1]
+        luma = history.last_residuals[COLOR] if column > COLOR + 1 else 0
+        contexts[8] = _pack_residuals(previous, luma, as_int(0))
+    else:
+        at, stride = PADDED_CELLS[cell], _STRIDES[axis]
+        contexts[8] = _pack_cells(tile, at - stride, at + stride, at + _STRIDES[axis + 1])
+    contexts[9] = (
+        reference.kind * 2 + as_int(_has_moved(tile, reference, left_site, down_site, column))
+    ) * 8 + _LOG_CLASSES[history.activity[column] >> 1]
+    return prediction
+
+
+@compile_kernel
+def _has_moved(tile: Record, reference: Record, left: int, down: int, column: int) -> bool:
+    """Return whether either neighbour differs from the reference."""
+    if _get_value(tile, left, column) != _get_held_value(tile, reference, left, column):
+        return True
+    return _get_value(tile, down, column) != _get_held_value(tile, reference, down, column)
+
+
+@compile_kernel
+def _has_detail(content: Record, site: int) -> int:
+    codes = content.codes
+    low, high = codes[site, DETAIL] | codes[site, DETAIL + 1], codes[site, DETAIL + 2]
+    return as_int(low | high | codes[site, DETAIL + 3] != 0)
+
+
+@compile_kernel
+def set_detail_contexts(
+    coder: Record, tile: Record, reference: Record, history: Record, site: int, patch: int
+) -> None:
+    """Set the contexts of a patch's detail, or with `patch` = PATCH_COUNT of the nonzero flag."""
+    contexts, zero = coder.contexts, as_int(0)
+    left, down = as_int(NEIGHBORS[site, U_DOWN]), as_int(NEIGHBORS[site, V_DOWN])
+    distance, column = as_int(tile.codes[site, DISTANCE]), DETAIL + patch % PATCH_COUNT
+    mask, codes = _get_mask(tile, site), tile.codes
+    contexts[0] = mask * 4 + patch % PATCH_COUNT if patch < PATCH_COUNT else mask
+    contexts[1] = _pack_residuals(
+        as_int(codes[site, DETAIL]), as_int(codes[site, DETAIL + 1]), zero
+    )
+    contexts[2] = (clamp(as_int(codes[site, DETAIL + 2]), as_int(3)) + 3) * 8 + patch
+    contexts[3] = _pack_residuals(
+        _get_value(tile, left, as_int(DISTANCE)), _get_value(tile, down, as_int(DISTANCE)), distance
+    )
+    contexts[4] = _pack_residuals(
+        _get_value(tile, left, column), _get_value(tile, down, column), zero
+    )
+    contexts[5] = _pack_residuals(
+        _get_held_value(tile, reference, site, column),
+        _get_held_value(tile, reference, site, as_int(DISTANCE)) - distance
+        if reference.codes[site, MASK]
+        else _MISSING,
+        zero,
+    )
+    contexts[6] = (
+        _has_detail(tile, left)
+        + 2 * _has_detail(tile, down)
+        + 4 * _has_detail(reference, site)
+        + 8 * as_int(mask == _get_mask(reference, site))
+        + 16 * reference.kind
+    )
+    contexts[7] = site // (2 * CELL_COUNT) * 16 + _LOG_CLASSES[history.activity[DETAIL] >> 1] * 2
+    contexts[7] += as_int(tile.codes[site, CONFIDENCE] > 0)

@@ -1,0 +1,178 @@
+"""The shared MLP, which decodes the distance, extent and colour of each patch from a view.
+
+Its input is the patch's own features and those around it, and its output corrects the plain sum of
+the two levels. As a shape prior it restores slopes that quantization flattened, and trims patches
+at edges. Distances are in cells along the patch's outward direction.
+"""
+
+from typing import Final, NamedTuple
+
+import numpy as np
+
+from tilemesh.model.kernel import Bytes, Codes, Floats, Integers, as_int, compile_kernel
+from tilemesh.model.layout import (
+    AXIS_DOWN,
+    AXIS_UP,
+    CELL_COUNT,
+    CELL_POSITIONS,
+    CELL_UNITS,
+    NEIGHBORS,
+    NO_SITE,
+    PATCH_COUNT,
+    SITE_COUNT,
+    SURFACE_BIAS,
+    get_adjacent_patch,
+    get_cell_index,
+    get_direction_sign,
+)
+from tilemesh.model.site_codes import COLOR, COLOR_STEPS, DETAIL, MASK, dequantize_patch
+from tilemesh.protocol.geometry import CELL_FREE, TILE_CELLS
+from tilemesh.protocol.messages import Quality
+
+INPUT_COUNT: Final = 64
+HIDDEN_COUNT: Final = 48
+OUTPUT_COUNT: Final = 10
+OFFSET, SLOPE_U, SLOPE_V = range(3)
+"""Outputs: the distance at the patch's centre, and its change across the patch."""
+TRIMS: Final = 3
+"""First of four outputs: the share of the patch to cut at u-, u+, v- and v+."""
+COLORS: Final = 7
+"""First of three outputs: the change of YCoCg, in units of `COLOR_SCALE`."""
+COLOR_SCALE: Final = 128
+MAX_TRIM: Final = 0.45
+OPEN_EDGES: Final = 0
+"""First of four inputs: 1 where the surface does not continue at u-, u+, v- and v+."""
+
+DECODER_DTYPE: Final = np.dtype(
+    [
+        ("hidden_weights", "<f4", (INPUT_COUNT, HIDDEN_COUNT)),
+        ("hidden_biases", "<f4", HIDDEN_COUNT),
+        ("output_weights", "<f4", (HIDDEN_COUNT, OUTPUT_COUNT)),
+        ("output_biases", "<f4", OUTPUT_COUNT),
+    ]
+)
+
+_STEPS: Final = np.array([(-1, 0), (1, 0), (0, -1), (0, 1), (-1, -1), (-1, 1), (1, -1), (1, 1)])
+_MAX_STEP_CELLS: Final = 0.75
+"""Adjacent patches whose distances differ by more belong to different surfaces."""
+
+
+class Patches(NamedTuple):
+    """The observed patches of one view, before decoding."""
+
+    keys: Integers
+    """site * PATCH_COUNT + patch"""
+    centers: Floats
+    """(patch, 3) along the direction's axis, u and v, in cells from the tile's origin."""
+    colors: Floats
+    """(patch, 3) YCoCg, with luma minus 128."""
+    inputs: Floats
+
+
+def evaluate_decoder(weights: np.ndarray, inputs: Floats) -> Floats:
+    hidden = np.maximum(inputs @ weights["hidden_weights"] + weights["hidden_biases"], 0)
+    outputs: Floats = hidden @ weights["output_weights"] + weights["output_biases"]
+    return outputs
+
+
+@compile_kernel
+def _get_coordinate(codes: Codes, kind: int, site: int, patch: int) -> float:
+    """Return a patch's position along its axis, in cells from the tile's origin."""
+    direction, cell = site // CELL_COUNT, site % CELL_COUNT
+    bias = get_direction_sign(direction) * SURFACE_BIAS
+    distance = dequantize_patch(codes, kind, site, patch) + bias
+    return float(CELL_POSITIONS[cell, direction >> 1] + 0.5 + distance / CELL_UNITS)
+
+
+@compile_kernel
+def _find_nearest(
+    codes: Codes, kind: int, site: int, patch: int, coordinate: float
+) -> tuple[int, float]:
+    """Return the layer at or next to `site` whose patch is nearest to `coordinate`, and the gap."""
+    nearest, least = as_int(NO_SITE), _MAX_STEP_CELLS
+    for other in (site, as_int(NEIGHBORS[site, AXIS_DOWN]), as_int(NEIGHBORS[site, AXIS_UP])):
+        if codes[other, MASK] >> patch & 1:
+            gap = _get_coordinate(codes, kind, other, patch) - coordinate
+            if abs(gap) < abs(least):
+                nearest, least = other, gap
+    return nearest, least if nearest != NO_SITE else 0.0
+
+
+@compile_kernel
+def _describe_neighbors(
+    codes: Codes, kind: int, site: int, patch: int, coordinate: float, row: Floats
+) -> None:
+    """Fill inputs 0 to 37 from the same direction's patches, up to two steps away."""
+    sign = get_direction_sign(site // CELL_COUNT)
+    for index in range(len(_STEPS)):
+        u, v = _STEPS[index, 0], _STEPS[index, 1]
+        column, other_patch = get_adjacent_patch(site, patch, u, v)
+        other, gap = _find_nearest(codes, kind, column, other_patch, coordinate)
+        row[OPEN_EDGES + index] = other == NO_SITE and column != NO_SITE
+        row[8 + index] = 4 * sign * gap
+        is_outward = u in (0, 2 * (patch >> 1) - 1) and v in (0, 2 * (patch & 1) - 1)
+        if other != NO_SITE and is_outward:
+            for channel in range(3):
+                change = codes[other, COLOR + channel] - codes[site, COLOR + channel]
+                row[16 + 3 * (abs(u) + 2 * abs(v) - 1) + channel] = max(-2, min(2, change / 4))
+        if index < 4:
+            row[25 + index] = column == NO_SITE
+            column, other_patch = get_adjacent_patch(column, other_patch, u, v)
+            other, gap = _find_nearest(codes, kind, column, other_patch, coordinate)
+            row[29 + index] = other == NO_SITE
+            row[33 + index] = 2 * sign * gap
+
+
+@compile_kernel
+def _describe_edges(
+    codes: Codes, cells: Bytes, kind: int, direction: int, center: Floats, row: Floats
+) -> None:
+    """Fill inputs 37 to 56 from perpendicular patches behind and in front, and from free cells."""
+    axis, sign = direction >> 1, get_direction_sign(direction)
+    halves = np.empty(3, np.int64)
+    for turn in (1, 2):
+        halves[(axis + turn) % 3] = int(2 * center[turn])
+    for depth in range(2):
+        halves[axis] = int(2 * center[0] + sign * (depth - 0.5))
+        if not 0 <= halves[axis] < 2 * TILE_CELLS[axis]:
+            continue
+        cell = get_cell_index(halves[0] >> 1, halves[1] >> 1, halves[2] >> 1)
+        for side in range(4):
+            other_axis = (axis + 1 + (side >> 1)) % 3
+            site = (2 * other_axis + (side & 1)) * CELL_COUNT + cell
+            patch = 2 * (halves[(other_axis + 1) % 3] & 1) + (halves[(other_axis + 2) % 3] & 1)
+            other, gap = _find_nearest(codes, kind, site, patch, float(center[1 + (side >> 1)]))
+            row[37 + 4 * depth + side] = other != NO_SITE
+            row[45 + 4 * depth + side] = 3 * gap
+            neighbor = NEIGHBORS[site, AXIS_UP if side & 1 else AXIS_DOWN]
+            if depth == 0 and neighbor != NO_SITE:
+                row[53 + side] = cells[neighbor % CELL_COUNT] == CELL_FREE
+
+
+@compile_kernel
+def list_patches(codes: Codes, cells: Bytes, kind: int) -> tuple[Integers, Floats, Floats, Floats]:
+    """Return the fields of `Patches`."""
+    keys = np.empty(SITE_COUNT * PATCH_COUNT, np.int64)
+    count = 0
+    for key in range(len(keys)):
+        keys[count] = key
+        count += codes[key // PATCH_COUNT, MASK] >> key % PATCH_COUNT & 1
+    centers, colors = np.empty((count, 3), np.float32), np.empty((count, 3), np.float32)
+    inputs = np.zeros((count, INPUT_COUNT), np.float32)
+    for index in range(count):
+        site, patch = keys[index] // PATCH_COUNT, keys[index] % PATCH_COUNT
+        direction, cell, row = site // CELL_COUNT, site % CELL_COUNT, inputs[index]
+        coordinate = centers[index, 0] = _get_coordinate(codes, kind, site, patch)
+        for turn in (1, 2):
+            half = patch >> (2 - turn) & 1
+            centers[index, turn] = CELL_POSITIONS[cell, ((direction >> 1) + turn) % 3] + 0.25
+            centers[index, turn] += half / 2
+            row[56 + turn] = 2 * half - 1
+        for channel in range(3):
+            colors[index, channel] = codes[site, COLOR + channel] * COLOR_STEPS[kind]
+        _describe_neighbors(codes, kind, site, patch, coordinate, row)
+        _describe_edges(codes, cells, kind, direction, centers[index], row)
+        row[59] = max(-2, min(2, get_direction_sign(direction) * codes[site, DETAIL + patch]))
+        row[60], row[61], row[62] = kind == Quality.FULL.value, direction == 4, direction == 5
+        row[63] = direction >> 1 == 1
+    return keys[:count], centers, colors, inputs

@@ -1,0 +1,52 @@
+"""The frozen weights that all nodes share, as `tilemesh train` writes them."""
+
+from dataclasses import dataclass
+from functools import cache, cached_property
+from pathlib import Path
+from typing import Final
+
+import numpy as np
+
+from tilemesh.model.codec import NETWORK_NAMES
+from tilemesh.model.decoder import DECODER_DTYPE
+from tilemesh.model.kernel import Records
+from tilemesh.model.range_coder import NETWORK_DTYPE
+from tilemesh.model.tile_state import compute_digest
+
+FORMAT_VERSION: Final = 1
+SHIPPED_PATH: Final = Path(__file__).with_name("weights.npz")
+
+
+@dataclass(frozen=True, eq=False)
+class Weights:
+    context_networks: Records
+    """One `NETWORK_DTYPE` record for each of `NETWORK_NAMES`."""
+    decoder: Records
+    """One `DECODER_DTYPE` record."""
+
+    @staticmethod
+    def create_untrained() -> "Weights":
+        """Return weights that code every decision in one bit and decode the plain sum of levels."""
+        return Weights(np.zeros(len(NETWORK_NAMES), NETWORK_DTYPE), np.zeros((), DECODER_DTYPE))
+
+    @cached_property
+    def digest(self) -> int:
+        return compute_digest(self.context_networks.tobytes() + self.decoder.tobytes())
+
+
+def save_weights(weights: Weights, path: Path) -> None:
+    with path.open("wb") as file:
+        np.savez_compressed(
+            file,
+            format_version=FORMAT_VERSION,
+            context_networks=weights.context_networks,
+            decoder=weights.decoder,
+        )
+
+
+@cache
+def load_weights(path: Path = SHIPPED_PATH) -> Weights:
+    with np.load(path) as arrays:
+        if (version := int(arrays["format_version"])) != FORMAT_VERSION:
+            raise ValueError(f"{path} has format version {version}, not {FORMAT_VERSION}")
+        return Weights(arrays["context_networks"], arrays["decoder"])
