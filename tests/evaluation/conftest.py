@@ -1,6 +1,10 @@
+import shutil
+
 import pytest
 
+from tilemesh import api
 from tilemesh.evaluation.ground_truth import GroundTruth
+from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.scenario.loader import load_scenario
 from tilemesh.world.world import build_world
 
@@ -13,6 +17,40 @@ SMALL_BUILDING = [
     "sensor.width=32",
     "sensor.height=24",
 ]
+
+TINY_MISSION = [
+    "duration_s=70",
+    "drain_s=60",
+    "building.floors=2",
+    "building.width_m=12",
+    "building.depth_m=12",
+    "building.stairwells=1",
+    "swarm.drones=8",
+    "swarm.replicas=3",
+    "swarm.hotspot_drones=3",
+    "swarm.hotspot_landings=1",
+    "sensor.width=24",
+    "sensor.height=18",
+]
+DROPOUT = [
+    "merge.max_base_age=2",
+    "merge.send_redundant=true",
+    "faults=[{at_s=25, kind='out_of_range', target='hotspot_scouts', duration_s=30,"
+    " backlog_bytes=40000}, {at_s=40, kind='crash', target='scouts', floors=[0], duration_s=5}]",
+]
+
+
+@pytest.fixture(scope="session")
+def mission(tmp_path_factory):
+    """A clean run with refusals, rebases, a dropout and a scout crash."""
+    scenario = load_scenario("demo", TINY_MISSION + DROPOUT)
+    return api.run_mission(scenario, tmp_path_factory.mktemp("mission"))
+
+
+@pytest.fixture
+def run_copy(mission, tmp_path):
+    """A copy of `mission` that a test may damage."""
+    return RunDirectory(shutil.copytree(mission.directory, tmp_path / "run"))
 
 
 @pytest.fixture(scope="session")

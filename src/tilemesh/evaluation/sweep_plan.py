@@ -19,7 +19,7 @@ _VALUE_TOKEN: Final = re.compile(r""""(?:\\.|[^"\\])*"|'[^']*'|.""", re.DOTALL)
 
 class SweepRun(NamedTuple):
     name: str
-    """A directory name that depends only on `values` and the seed."""
+    """A directory name that depends only on the values that vary, and on the seed."""
     values: dict[str, str]
     scenario: Scenario
 
@@ -41,13 +41,16 @@ def plan_sweep(source: str | Path, settings: Sequence[str], seed_count: int) -> 
     if run_count > MAX_RUN_COUNT:
         raise ScenarioError(f"the sweep has {run_count:,} runs; the limit is {MAX_RUN_COUNT:,}")
     runs = []
-    for offset, *combination in itertools.product(range(seed_count), *axes.values()):
-        run_values = dict(zip(axes, map(str, combination), strict=True))
+    for offset, combination in itertools.product(
+        range(seed_count), itertools.product(*axes.values())
+    ):
+        run_values = dict(zip(axes, combination, strict=True))
         overrides = [f"{key}={value}" for key, value in run_values.items()]
-        seed = load_scenario(source, overrides).seed + int(offset)  # type: ignore[call-overload]
+        seed = load_scenario(source, overrides).seed + offset
         run_values.pop("seed", None)
         scenario = load_scenario(source, overrides, seed)
-        runs.append(SweepRun(_create_name({**run_values, "seed": str(seed)}), run_values, scenario))
+        varying = {key: value for key, value in run_values.items() if len(axes[key]) > 1}
+        runs.append(SweepRun(_create_name({**varying, "seed": str(seed)}), run_values, scenario))
     return runs
 
 

@@ -1,0 +1,171 @@
+"""report.json, the HTML report, the commands and the Python API, on real simulated missions."""
+
+import io
+import json
+import re
+import runpy
+import sqlite3
+from contextlib import closing
+from pathlib import Path
+
+import numpy as np
+import pytest
+import trimesh
+from msgspec.structs import replace
+from rich.console import Console
+from scipy.spatial import KDTree
+from typer.testing import CliRunner
+
+from tilemesh import api
+from tilemesh.cli.display import format_progress_line, render_progress
+from tilemesh.cli.main import app
+from tilemesh.evaluation.dropouts import list_invalid_reasons
+from tilemesh.evaluation.ground_truth import GroundTruth
+from tilemesh.evaluation.scores import Failure, FloorScore, ScoreSample
+from tilemesh.evaluation.tablet_scorer import TabletScorer
+from tilemesh.runtime.run_directory import write_json
+from tilemesh.world.world import build_world
+
+REQUIRED_KEYS = """valid mode speed process_count tile_count model_bytes time_to_usable_s
+flight_bound_s reference_coverage precision_min recall_min detail_precision_min detail_recall_min
+final_recall backlog_recall color_psnr_db violations deltas.acknowledged deltas.refused
+deltas.duplicates_suppressed samples.observed samples.applied samples.redundant samples.buffered
+samples.shed samples.lost_in_crash ack_latency_s.p50 ack_latency_s.p99 surface_delay_s.p50
+surface_delay_s.p90 hot_tile.peak_writers hot_tile.longest_wait_s backlog_peak_bytes backlog_drain_s
+peak_memory_bytes peak_radio_kbit_s air_bytes.delta tablet_bytes faults"""
+
+
+def test_report_has_every_key_and_consistent_figures(mission):
+    document = json.loads((mission.directory / "report.json").read_text())
+    for key in REQUIRED_KEYS.split():
+        section, _, name = key.rpartition(".")
+        assert name in document.get(section, document), key
+    report, samples = mission.report, document["samples"]
+    assert report.is_clean
+    assert report.flight_bound_s <= report.time_to_usable_s
+    assert samples.pop("observed") == sum(samples.values())
+    assert samples["lost_in_crash"] > 0
+    assert report.backlog_peak_bytes >= report.dropout.smallest_backlog_bytes >= 40_000
+    assert 0 < report.backlog_drain_s < report.end_s - 55
+    assert report.dropout.oldest_base_age > 2
+    assert 0 < report.tablet_bytes_at_usable < report.tablet_bytes < sum(report.air_bytes.values())
+
+
+def test_scores_match_an_independent_computation_from_the_files(mission):
+    surfaces = [mission.read_tile(tile_id).surface for tile_id in mission.list_tiles()]
+    mesh = trimesh.util.concatenate([trimesh.Trimesh(s.vertices, s.faces) for s in surfaces])
+    truth, reference = (
+        trimesh.load(mission.directory / f"{n}.ply") for n in ("truth", "reference")
+    )
+    map_points = trimesh.sample.sample_surface(mesh, 600_000, seed=0)[0]
+    true_points = trimesh.sample.sample_surface(truth, 1_000_000, seed=0)[0]
+
+    def compute_worst_share(points, targets):
+        tree = KDTree(targets, balanced_tree=False, compact_nodes=False)
+        is_near = np.isfinite(tree.query(points, distance_upper_bound=0.15)[0])
+        return min(is_near[points[:, 2] < 2.95].mean(), is_near[points[:, 2] >= 2.95].mean())
+
+    recall = compute_worst_share(reference.vertices, map_points)
+    assert mission.report.recall_min == pytest.approx(recall, abs=0.005)
+    precision = compute_worst_share(map_points[:50_000], true_points)
+    assert mission.report.precision_min == pytest.approx(precision, abs=0.005)
+
+
+def test_evaluation_from_files_equals_live_scoring_and_escapes_text(mission, run_copy):
+    name = "<script>alert(1)</script>"
+    write_json(run_copy.path / "scenario.json", replace(run_copy.read_scenario(), name=name))
+    result = CliRunner().invoke(app, ["report", str(run_copy.path)])
+    assert result.exit_code == 0
+    assert f"usable map {mission.report.time_to_usable_s:.0f} s after launch" in result.output
+    assert api.Mission(run_copy.path).report == replace(mission.report, scenario=name)
+    scores = [(path / "scores.jsonl").read_bytes() for path in (mission.directory, run_copy.path)]
+    assert scores[0] == scores[1]
+    page = (run_copy.path / "report.html").read_text()
+    assert "<script" not in page
+    assert "&lt;script&gt;" in page
+    assert re.findall(r'(?:src|href)="(\w+):', page) == ["data"] * 5
+
+
+def test_live_scoring_starts_again_after_the_tablet_loses_views(run_copy):
+    tablet = TabletScorer(GroundTruth(build_world(run_copy.read_scenario())), run_copy)
+    tablet.follow_run()
+    assert tablet.scorer.time_to_usable_s is not None
+    with closing(sqlite3.connect(run_copy.get_database_path("tablet"))) as database, database:
+        database.execute("DELETE FROM views WHERE sequence > 3")
+    tablet.follow_run()
+    assert tablet.scorer.time_to_usable_s is None
+    assert 1 <= len(tablet.scorer.list_surfaces()) <= 3
+
+
+def test_pollard_dropout_is_valid_only_if_it_was_hard_enough(mission):
+    scenario = api.load_scenario("pollard-dropout")
+    limits = {"smallest_backlog_bytes": 1_500_000, "oldest_base_age": 24}
+    limits["hot_replica_radio_use"] = 0.8
+    summary = replace(mission.report.dropout, **limits)
+    assert list_invalid_reasons(scenario, summary) == []
+    for name, limit in limits.items():
+        assert len(list_invalid_reasons(scenario, replace(summary, **{name: limit * 0.99}))) == 1
+    assert list_invalid_reasons(scenario, None)
+
+
+def test_replay_and_audit_commands(mission, run_copy):
+    replay = CliRunner().invoke(app, ["replay", str(mission.directory), "--json"])
+    rows = [json.loads(line) for line in replay.stdout.splitlines()]
+    assert replay.exit_code == CliRunner().invoke(app, ["audit", str(run_copy.path)]).exit_code == 0
+    assert " ".join(rows[0]) == "replica tile version delta base_version sample_count digest"
+    digests = {(row["tile"], row["version"]): row["digest"] for row in rows}
+    reads = [r for r in run_copy.read_history("tablet") if r["status"] == "ok" and r["version"]]
+    assert reads
+    assert all(digests[read["tile"], read["version"]] == read["digest"] for read in reads)
+    run_copy.get_database_path("replica-001").write_bytes(b"not a database" * 100)
+    for command in ("replay", "audit"):
+        assert CliRunner().invoke(app, [command, str(run_copy.path)]).exit_code == 1
+
+
+@pytest.mark.parametrize("command", ["replay", "audit", "report"])
+def test_directory_without_a_run_is_bad_input(command, tmp_path):
+    with pytest.raises(api.ScenarioError, match="cannot read"):
+        CliRunner().invoke(app, [command, str(tmp_path)], catch_exceptions=False)
+
+
+def test_tiles_can_be_read_at_any_time(mission):
+    tile = mission.read_tile(mission.list_tiles()[0])
+    earlier = mission.read_tile(tile.tile_id, tile.received_s - 0.001)
+    assert (earlier.version, earlier.quality) < (tile.version, tile.quality)
+    assert mission.read_tile(tile.tile_id, at_s=0) is None
+    assert mission.list_tiles(at_s=0) == []
+    with pytest.raises(IndexError, match="tile_id"):
+        mission.read_tile(mission.grid.tile_count)
+    with pytest.raises(api.ScenarioError, match="already holds a run"):
+        api.run_mission("demo", mission.directory)
+
+
+def test_example_stops_30_s_after_the_map_is_usable(tmp_path, capsys):
+    runpy.run_path(Path(__file__).parents[2] / "examples" / "python_api.py")["main"](tmp_path)
+    report = api.Mission(tmp_path).report
+    assert report.end_reason == "stopped"
+    assert 30 <= report.end_s - report.time_to_usable_s <= 35
+    assert re.search(
+        r"0 violations\n(at \d+ s: [1-9]\d* triangles.*\n){2}", capsys.readouterr().out
+    )
+
+
+def test_display_shows_time_coverage_deltas_radio_and_url():
+    floors = (FloorScore((0,), 0.99, 0.5, None, None), FloorScore((1, 2), 0.98, 0.95, 0.9, 0.91))
+    progress = api.Progress(
+        t=42.0,
+        sample=ScoreSample(40.0, floors, None, (Failure(1, "recall", 0, 0.5, 0.9),)),
+        usable_since_s=None,
+        acknowledged_count=1234,
+        refused_count=5,
+        radio_use={"tablet": 0.25, "replica-001": 0.75},
+        viewer_url="http://127.0.0.1:8000/",
+    )
+    console = Console(file=io.StringIO(), width=80)
+    console.print(render_progress(api.load_scenario("demo"), progress))
+    screen, line = console.file.getvalue(), format_progress_line(progress)
+    for text in ("42 s", "1,234 acknowledged", "75% (replica-001)", "0.500 < 0.90 on floor 0"):
+        assert text in screen
+        assert text in line
+    assert re.search(r"1\+2 .* 95\.0%", screen)
+    assert progress.viewer_url in screen

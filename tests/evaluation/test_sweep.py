@@ -1,0 +1,118 @@
+import csv
+import shutil
+import signal
+
+import pytest
+from typer.testing import CliRunner
+
+from tests.evaluation.conftest import TINY_MISSION
+from tilemesh.cli.main import app
+from tilemesh.evaluation.sweep import Sweep, SweepOptions
+from tilemesh.evaluation.sweep_plan import plan_sweep, split_values
+from tilemesh.evaluation.sweep_results import write_results
+from tilemesh.runtime.run_directory import write_json
+from tilemesh.scenario.errors import ScenarioError
+
+OPTIONS = SweepOptions("simulate", stop_when_usable=False)
+
+
+@pytest.fixture
+def copy_mission(mission):
+    """A stand-in for `run_mission` that copies a finished run."""
+
+    def run_mission(scenario, path, **_):
+        if scenario.radio.loss == 0.9:
+            raise ScenarioError("no flyable space")
+        shutil.copytree(mission.directory, path)
+        write_json(path / "scenario.json", scenario)
+        if scenario.radio.loss == 0.8:
+            signal.pause()
+
+    return run_mission
+
+
+def read_rows(directory):
+    with (directory / "results.csv").open(newline="") as file:
+        return list(csv.DictReader(file))
+
+
+def test_values_split_outside_brackets_and_quotes():
+    assert split_values("1, [2,3],'a,b',{x=1,y=[4,5]}") == ["1", "[2,3]", "'a,b'", "{x=1,y=[4,5]}"]
+
+
+def test_plan_covers_every_combination_with_safe_names():
+    runs = plan_sweep("demo", ["swarm.drones=20,30", "name=../a,..:a", "seed=7"], 2)
+    assert len({run.name for run in runs}) == 8
+    assert {(run.scenario.swarm.drones, run.scenario.seed) for run in runs} == {
+        (drone_count, seed) for drone_count in (20, 30) for seed in (7, 8)
+    }
+    assert not any("/" in run.name for run in runs)
+
+
+@pytest.mark.parametrize(
+    ("setting", "seed_count", "message"),
+    [
+        ("radio.loss=0.1,7", 1, "radio.loss"),
+        ("radio.los=0.1", 1, "unknown key"),
+        ("radio.loss=0.1,", 1, "expected KEY="),
+        ("radio.loss=0.1,0.1", 1, "twice"),
+        ("radio.loss=0.1,0.2", 10**9, "the limit is"),
+    ],
+)
+def test_bad_settings_are_refused_before_any_run(setting, seed_count, message):
+    with pytest.raises(ScenarioError, match=message):
+        plan_sweep("demo", [setting], seed_count)
+
+
+def test_interrupted_sweep_resumes_and_keeps_finished_runs(tmp_path, copy_mission):
+    runs = plan_sweep("demo", ["radio.loss=0.1,0.8"], 1)
+    steps = Sweep(runs, tmp_path, OPTIONS, copy_mission).fly_runs(1)
+    next(step for step in steps if (tmp_path / "partial" / runs[1].name / "report.json").exists())
+    with pytest.raises(ScenarioError, match="another sweep"):
+        next(Sweep(runs, tmp_path, OPTIONS, copy_mission).fly_runs(1))
+    steps.close()
+    marker = tmp_path / "runs" / runs[0].name / "marker"
+    marker.touch()
+
+    def finish_mission(scenario, path, **_):
+        shutil.copytree(marker.parent, path)
+
+    sweep = Sweep(runs, tmp_path, OPTIONS, finish_mission)
+    assert sweep.count_finished() == 1
+    messages = [message for _, message in sweep.fly_runs(2) if message]
+    assert [message.split(":")[0] for message in messages[1:]] == [runs[1].name]
+    assert marker.exists()
+    assert all(result.report for result in sweep.list_results())
+
+
+def test_failed_run_is_recorded_and_the_rest_continue(tmp_path, copy_mission):
+    sweep = Sweep(plan_sweep("demo", ["radio.loss=0.9,0.1"], 1), tmp_path, OPTIONS, copy_mission)
+    list(sweep.fly_runs(1))
+    write_results(tmp_path, sweep.list_results())
+    rows = [(row["error"], row["valid"]) for row in read_rows(tmp_path)]
+    assert rows == [("no flyable space", ""), ("", "True")]
+
+
+def test_directory_of_something_else_is_refused(tmp_path, copy_mission):
+    runs = plan_sweep("demo", [], 1)
+    list(Sweep(runs, tmp_path, OPTIONS, copy_mission).fly_runs(1))
+    with pytest.raises(ScenarioError, match="different scenario"):
+        Sweep(plan_sweep("demo", ["radio.loss=0.5"], 1), tmp_path, OPTIONS, copy_mission)
+    with pytest.raises(ScenarioError, match="mode = simulate"):
+        Sweep(runs, tmp_path, SweepOptions("run", stop_when_usable=False), copy_mission)
+    with pytest.raises(ScenarioError, match="not empty"):
+        Sweep(runs, tmp_path / "runs", OPTIONS, copy_mission)
+
+
+def test_command_writes_csv_plots_and_reports(tmp_path):
+    settings = [*TINY_MISSION[2:], "duration_s=2", "drain_s=0", "faults=[]", "radio.loss=0,0.5"]
+    arguments = ["sweep", "demo", "--output", str(tmp_path), *(f"--set={s}" for s in settings)]
+    result = CliRunner().invoke(app, arguments, catch_exceptions=False)
+    assert result.exit_code == 0, result.output
+    rows = read_rows(tmp_path)
+    assert [(row["radio.loss"], row["time_to_usable_s"]) for row in rows] == [
+        ("0", ""),
+        ("0.5", ""),
+    ]
+    assert all((tmp_path / row["directory"] / "report.html").exists() for row in rows)
+    assert (tmp_path / "plot-radio.loss.png").read_bytes().startswith(b"\x89PNG")
