@@ -123,7 +123,7 @@ def run_mission(
     scenario = scenario if isinstance(scenario, Scenario) else load_scenario(scenario)
     directory = RunDirectory(output_directory)
     directory.check_unused()
-    endpoint = _reserve_endpoint(viewer_host, viewer_port) if viewer else None
+    endpoint = reserve_endpoint(viewer_host, viewer_port) if viewer else None
     world = build_world(scenario)
     with ScoringProcess(world, directory) as scoring:
         monitor = ProgressMonitor(
@@ -134,7 +134,7 @@ def run_mission(
             viewer_url=endpoint.url if endpoint else None,
             on_progress=on_progress,
         )
-        hook = _create_viewer_hook(endpoint) if endpoint else None
+        hook = create_viewer_hook(endpoint) if endpoint else None
         fly = launch if mode == "run" else simulate
         run = fly(world, directory.path, RunOptions(speed=speed, monitor=monitor, tablet_hook=hook))
         if run.end_reason == "interrupted":
@@ -149,14 +149,16 @@ def evaluate_mission(directory: str | Path) -> Mission:
     return Mission(directory)
 
 
-def _reserve_endpoint(host: str, port: int) -> Endpoint:
+def reserve_endpoint(host: str, port: int) -> Endpoint:
+    """Check the viewer's address before launch, and choose its port and token."""
     try:
         return create_endpoint(host, port)
     except ValueError as error:
         raise ScenarioError(str(error)) from error
 
 
-def _create_viewer_hook(endpoint: Endpoint) -> TabletHook:
+def create_viewer_hook(endpoint: Endpoint) -> TabletHook:
+    """Return the `RunOptions.tablet_hook` that serves the live page at `endpoint`."""
     from tilemesh.viewer.server import start_live_viewer
 
     def start_viewer(

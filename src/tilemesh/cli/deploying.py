@@ -83,8 +83,8 @@ def run_planned_nodes(
     config, directory = read_config(config_path)
     tablet_hook = None
     if viewer and TABLET_ID in config.node_ids:
-        endpoint = api._reserve_endpoint(viewer_host, viewer_port)
-        tablet_hook = api._create_viewer_hook(endpoint)
+        endpoint = api.reserve_endpoint(viewer_host, viewer_port)
+        tablet_hook = api.create_viewer_hook(endpoint)
         typer.echo(f"Tablet: {endpoint.url}")
     world = build_world(directory.read_scenario())
     mission_s = (time.time() - config.start_unix_s) * config.speed

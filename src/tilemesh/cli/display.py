@@ -64,7 +64,7 @@ class MissionDisplay:
 
     def show(self, progress: Progress) -> None:
         console = self._live.console
-        if progress.viewer_url and not self.has_started:
+        if progress.viewer_url and not self.has_started and not console.is_terminal:
             console.print(f"Tablet: {progress.viewer_url}", soft_wrap=True)
         self.has_started = True
         if console.is_terminal:
@@ -114,7 +114,7 @@ def _render_floors(sample: ScoreSample) -> Table:
             )
             for measure in ("recall", "precision", "detail_recall", "detail_precision")
         ]
-        bar = ProgressBar(total=1, completed=floor.recall, width=18, complete_style="cyan")
+        bar = ProgressBar(total=1, completed=floor.recall, width=14, complete_style="cyan")
         table.add_row(floor.label, bar, *cells)
     return table
 
