@@ -17,7 +17,7 @@ from tilemesh.evaluation.progress import Progress, ProgressMonitor
 from tilemesh.evaluation.report import Report
 from tilemesh.evaluation.run_evaluation import evaluate_run, read_report
 from tilemesh.evaluation.scoring_process import ScoringProcess
-from tilemesh.evaluation.tablet_views import read_tablet_views
+from tilemesh.evaluation.tablet_views import check_model, read_tablet_views
 from tilemesh.model.scene_model import SceneModel
 from tilemesh.model.surface import Surface
 from tilemesh.nodes.tablet import Tablet
@@ -93,6 +93,7 @@ class Mission:
 
     @cached_property
     def _views(self) -> dict[int, list[StoredView]]:
+        check_model(self._files, self._model)
         views: dict[int, list[StoredView]] = {}
         for row in read_tablet_views(self._files).views:
             views.setdefault(row.tile, []).append(row)
@@ -139,6 +140,7 @@ def run_mission(
         run = fly(world, directory.path, RunOptions(speed=speed, monitor=monitor, tablet_hook=hook))
         if run.end_reason == "interrupted":
             raise KeyboardInterrupt
+        monitor.announce_end(run.end_s)
         scoring.finish()
     return Mission(directory.path)
 

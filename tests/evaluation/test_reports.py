@@ -169,3 +169,15 @@ def test_display_shows_time_coverage_deltas_radio_and_url():
         assert text in line
     assert re.search(r"1\+2 .* 95\.0%", screen)
     assert progress.viewer_url in screen
+
+
+def test_run_of_another_model_or_world_is_refused(run_copy):
+    scenario, plan = run_copy.read_scenario(), run_copy.read_plan()
+    building = replace(scenario.building, width_m=16)
+    write_json(run_copy.path / "scenario.json", replace(scenario, building=building))
+    with pytest.raises(api.ScenarioError, match="no longer gives the tile grid"):
+        api.evaluate_mission(run_copy.path)
+    write_json(run_copy.path / "plan.json", replace(plan, merge_rule="mean"))
+    for command in ("replay", "audit", "report"):
+        with pytest.raises(api.ScenarioError, match="was flown with model"):
+            CliRunner().invoke(app, [command, str(run_copy.path)], catch_exceptions=False)

@@ -1,6 +1,7 @@
 """The live terminal display of a mission, and its closing summary."""
 
 import shlex
+import sys
 from pathlib import Path
 from typing import Any, Final
 
@@ -12,13 +13,14 @@ from rich.text import Text
 
 from tilemesh import api
 from tilemesh.evaluation.progress import Progress
-from tilemesh.evaluation.scores import ScoreSample
+from tilemesh.evaluation.scores import FLOOR_MEASURES, ScoreSample
 from tilemesh.evaluation.summary import summarize_report
 from tilemesh.scenario.schema import Scenario
 
 _LOG_INTERVAL_S: Final = 10.0
 """Mission seconds between lines when the output is not a terminal."""
 _INTERRUPTED_EXIT_CODE: Final = 130
+_ENDED_TEXT: Final = "ended; scoring and auditing"
 _FAILED_STYLE: Final = "yellow"
 
 
@@ -45,7 +47,7 @@ def fly_with_display(scenario: Scenario, output_directory: Path, **options: Any)
 
 def print_summary(mission: api.Mission) -> int:
     """Print a mission's results, and return the exit code that they call for."""
-    console = Console(highlight=False, markup=False, emoji=False)
+    console = Console(highlight=False, markup=False, emoji=False, soft_wrap=not sys.stdout.isatty())
     headline, *paragraphs = summarize_report(mission.report)
     console.print(f"\n{headline}", style="bold")
     for paragraph in paragraphs:
@@ -69,6 +71,8 @@ class MissionDisplay:
         self.has_started = True
         if console.is_terminal:
             self._live.update(render_progress(self._scenario, progress), refresh=True)
+        elif progress.has_ended:
+            console.print(f"{progress.t:5.0f} s | {_ENDED_TEXT}")
         elif progress.t >= self._next_line_s:
             self._next_line_s = (progress.t // _LOG_INTERVAL_S + 1) * _LOG_INTERVAL_S
             console.print(format_progress_line(progress), soft_wrap=True)
@@ -86,7 +90,8 @@ def format_progress_line(progress: Progress) -> str:
 def render_progress(scenario: Scenario, progress: Progress) -> Group:
     phase = "flying" if progress.t < scenario.duration_s else "draining"
     rows = {
-        "Time": f"{progress.t:.0f} s of {scenario.duration_s:.0f} s, {phase}",
+        "Time": f"{progress.t:.0f} s of {scenario.duration_s:.0f} s, "
+        + (_ENDED_TEXT if progress.has_ended else phase),
         "Map": _format_state(progress),
         "Deltas": _format_deltas(progress),
         "Radio": _format_radio(progress),
@@ -112,7 +117,7 @@ def _render_floors(sample: ScoreSample) -> Table:
                 "-" if (value := getattr(floor, measure)) is None else f"{value:.1%}",
                 style=_FAILED_STYLE if (floor.floors[0], measure) in failed else "green",
             )
-            for measure in ("recall", "precision", "detail_recall", "detail_precision")
+            for measure in FLOOR_MEASURES
         ]
         bar = ProgressBar(total=1, completed=floor.recall, width=14, complete_style="cyan")
         table.add_row(floor.label, bar, *cells)

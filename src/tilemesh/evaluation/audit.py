@@ -13,7 +13,7 @@ from tilemesh.evaluation.history import History, HistoryEvent, ReadEvent, Submit
 from tilemesh.evaluation.parallel import map_in_workers
 from tilemesh.evaluation.replay import TILES_PER_TASK, TileReplay, TileReplays, format_digest
 from tilemesh.evaluation.replica_logs import read_replica_logs
-from tilemesh.evaluation.tablet_views import read_tablet_views
+from tilemesh.evaluation.tablet_views import check_model, read_tablet_views
 from tilemesh.evaluation.tile_audit import TileAudit, Violation
 from tilemesh.model.errors import MalformedDataError
 from tilemesh.model.scene_model import SceneModel
@@ -63,6 +63,7 @@ class _Auditor:
         self._plan = plan = directory.read_plan()
         self._placement = plan_shards(plan)
         self._model = SceneModel(plan.merge_rule)
+        check_model(directory, self._model)
         self._blank = TileReplay(self._model, plan.max_base_age, ())
         self.logs = read_replica_logs(directory, plan)
         self.read_errors: list[Violation] = [(2, error) for error in self.logs.errors]

@@ -9,6 +9,7 @@ import numpy as np
 
 from tilemesh.evaluation.history import History
 from tilemesh.evaluation.node_series import NodeSeries
+from tilemesh.evaluation.scores import FLOOR_MEASURES, ScoreSample
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.replication.placement import plan_shards
 from tilemesh.runtime.records import FaultRecord
@@ -34,13 +35,19 @@ class DropoutSummary(msgspec.Struct, frozen=True, kw_only=True):
     """Mean over the replicas of the tile with the most writers, just before the return."""
     drain_s: float | None
     """From the return until every backlog is empty; None if one never is."""
+    largest_score_drop: float
+    """The most that any score of any floor fell below its value at the return."""
     connected_ack_p99_before_s: float | None
     connected_ack_p99_during_s: float | None
     """Of the other scouts' deltas submitted in the 60 s before the return, and during the drain."""
 
 
 def summarize_dropout(
-    plan: MissionPlan, faults: Sequence[FaultRecord], history: History, nodes: Sequence[NodeSeries]
+    plan: MissionPlan,
+    faults: Sequence[FaultRecord],
+    history: History,
+    nodes: Sequence[NodeSeries],
+    samples: Sequence[ScoreSample],
 ) -> DropoutSummary | None:
     """Return None unless an `out_of_range` fault hit a scout."""
     scouts = {node.name: node for node in nodes if node.role == "scout"}
@@ -72,6 +79,7 @@ def summarize_dropout(
         oldest_base_age=max(base_ages, default=0),
         hot_replica_radio_use=_measure_hot_radio_use(plan, history, nodes, return_s),
         drain_s=round(drain_s, 1) if np.isfinite(drain_s) else None,
+        largest_score_drop=_find_largest_drop([s for s in samples if s.t >= return_s]),
         connected_ack_p99_before_s=compute_connected_p99(return_s - _COMPARISON_WINDOW_S, return_s),
         connected_ack_p99_during_s=compute_connected_p99(return_s, return_s + drain_s),
     )
@@ -107,6 +115,13 @@ def _find_drain_time(node: NodeSeries, return_s: float) -> float:
     last_pending = np.flatnonzero((node.backlog_bytes > 0) | (node.times_s < return_s))[-1:]
     following_s = node.times_s[int(last_pending.sum()) + 1 :]
     return float(following_s[0]) if len(following_s) else np.inf
+
+
+def _find_largest_drop(samples: Sequence[ScoreSample]) -> float:
+    values = np.array(
+        [[getattr(f, name) or 0 for f in s.floors for name in FLOOR_MEASURES] for s in samples]
+    )
+    return round(float(np.max(values[:1] - values, initial=0)), 4)
 
 
 def _measure_hot_radio_use(

@@ -14,6 +14,7 @@ from matplotlib.figure import Figure
 from tilemesh.evaluation import charts
 from tilemesh.evaluation.pictures import draw_comparison
 from tilemesh.evaluation.report import Report
+from tilemesh.evaluation.scores import FLOOR_MEASURES
 from tilemesh.evaluation.scoring import Scorer
 from tilemesh.evaluation.summary import summarize_report
 from tilemesh.evaluation.timeline import STAGES, Timeline
@@ -84,12 +85,13 @@ def _format_table(caption: str, headers: Sequence[str], rows: Iterable[Sequence[
 
 
 def _format_floors(scorer: Scorer) -> str:
-    measures = ("recall", "precision", "detail_recall", "detail_precision")
     rows = []
     for floor in reversed(scorer.samples[-1].floors):
-        values = (getattr(floor, measure) for measure in measures)
+        values = (getattr(floor, measure) for measure in FLOOR_MEASURES)
         rows.append([floor.label, *("-" if value is None else f"{value:.3f}" for value in values)])
-    return _format_table("Final scores", ["floor", *(m.replace("_", " ") for m in measures)], rows)
+    return _format_table(
+        "Final scores", ["floor", *(m.replace("_", " ") for m in FLOOR_MEASURES)], rows
+    )
 
 
 def _format_traffic(report: Report, timeline: Timeline) -> list[str]:

@@ -59,7 +59,10 @@ class _Cutaway:
         a, b, c = np.moveaxis(mesh.vertices[mesh.faces[faces[is_hit]]], 1, 0)
         normals = np.cross(b - a, c - a)
         facing = np.abs(normals @ _LIGHT_DIRECTION) / (np.linalg.norm(normals, axis=1) + 1e-12)
-        pixels[is_hit] = mesh.face_colors[faces[is_hit]] / 255 * (0.45 + 0.65 * facing[:, None])
+        # Higher surface is brighter, which separates objects from a floor of the same colour.
+        height = 1 - depths_m[is_hit] / (self._top_m - self._bottom_m)
+        brightness = (0.45 + 0.65 * facing) * (0.8 + 0.8 * height)
+        pixels[is_hit] = mesh.face_colors[faces[is_hit]] / 255 * brightness[:, None]
         return pixels, self._origins[is_hit] + depths_m[is_hit, None] * _VIEW_DIRECTION
 
     def paint_points(

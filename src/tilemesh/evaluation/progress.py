@@ -2,7 +2,7 @@
 
 from collections import deque
 from collections.abc import Callable, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Final
 
 from tilemesh.evaluation.scores import ScoreSample, find_usable_time
@@ -27,6 +27,8 @@ class Progress:
     radio_use: Mapping[str, float]
     """By node name, the share of its radio's budget that it used in the last seconds."""
     viewer_url: str | None
+    has_ended: bool = False
+    """True in the last call: the nodes have stopped, and scoring and the audit begin."""
 
 
 @dataclass(kw_only=True)
@@ -43,6 +45,7 @@ class ProgressMonitor:
 
     def __post_init__(self) -> None:
         self._recent: dict[tuple[str, int], deque[Telemetry]] = {}
+        self._progress: Progress | None = None
 
     def __call__(self, t: float, telemetry: Mapping[str, Telemetry]) -> bool:
         self.scoring.refresh_samples(wait=self.is_synchronous)
@@ -51,20 +54,23 @@ class ProgressMonitor:
         if self.on_progress:
             radio_use = {name: self._track_radio_use(record) for name, record in telemetry.items()}
             deltas = [boot[-1].status.get("deltas", {}) for boot in self._recent.values()]
-            self.on_progress(
-                Progress(
-                    t=t,
-                    sample=samples[-1] if samples else None,
-                    usable_since_s=usable_s,
-                    acknowledged_count=sum(counts.get("acknowledged", 0) for counts in deltas),
-                    refused_count=sum(counts.get("refused", 0) for counts in deltas),
-                    radio_use=radio_use,
-                    viewer_url=self.viewer_url,
-                )
+            self._progress = Progress(
+                t=t,
+                sample=samples[-1] if samples else None,
+                usable_since_s=usable_s,
+                acknowledged_count=sum(counts.get("acknowledged", 0) for counts in deltas),
+                refused_count=sum(counts.get("refused", 0) for counts in deltas),
+                radio_use=radio_use,
+                viewer_url=self.viewer_url,
             )
+            self.on_progress(self._progress)
         if not self.stop_when_usable or usable_s is None:
             return False
         return samples[-1].t - usable_s >= STOP_AFTER_USABLE_S
+
+    def announce_end(self, end_s: float) -> None:
+        if self.on_progress and self._progress:
+            self.on_progress(replace(self._progress, t=end_s, viewer_url=None, has_ended=True))
 
     def _track_radio_use(self, record: Telemetry) -> float:
         records = self._recent.setdefault(

@@ -13,6 +13,7 @@ import msgspec
 
 from tilemesh.evaluation.parallel import map_in_workers
 from tilemesh.evaluation.replica_logs import TileLog, read_replica_logs
+from tilemesh.evaluation.tablet_views import check_model
 from tilemesh.model.errors import MalformedDataError
 from tilemesh.model.scene_model import SceneModel
 from tilemesh.model.tile_state import TileState
@@ -132,6 +133,7 @@ def replay_run(path: str | Path) -> ReplayResult:
     directory = RunDirectory(path)
     plan = directory.read_plan()
     logs, model = read_replica_logs(directory, plan), SceneModel(plan.merge_rule)
+    check_model(directory, model)
 
     def replay_tile(tile: int) -> tuple[list[AppliedDelta], list[str]]:
         replays = TileReplays(model, plan, tile, logs.tiles[tile])

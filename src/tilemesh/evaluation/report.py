@@ -9,7 +9,7 @@ import numpy as np
 from tilemesh.evaluation import dropouts
 from tilemesh.evaluation.history import History
 from tilemesh.evaluation.node_series import AIR_CLASSES, NodeSeries, sum_counts
-from tilemesh.evaluation.scores import FinalScores
+from tilemesh.evaluation.scores import FinalScores, ScoreSample
 from tilemesh.evaluation.thresholds import MIN_REFERENCE_COVERAGE
 from tilemesh.model.tile_state import MODEL_BYTES_PER_TILE
 from tilemesh.protocol.mission import TABLET_ID, MissionPlan
@@ -91,6 +91,7 @@ def build_report(
     plan: MissionPlan,
     run: RunRecord,
     scores: FinalScores,
+    score_samples: Sequence[ScoreSample],
     history: History,
     nodes: Sequence[NodeSeries],
     audit_violations: Sequence[str],
@@ -98,7 +99,7 @@ def build_report(
     scenario = world.scenario
     records = [record for node in nodes for record in node.final_records]
     statuses = [record.status for record in records]
-    dropout = dropouts.summarize_dropout(plan, run.faults, history, nodes)
+    dropout = dropouts.summarize_dropout(plan, run.faults, history, nodes, score_samples)
     invalid_reasons = (
         *run.invalid_reasons,
         *_check_reference(scenario, scores),

@@ -1,9 +1,11 @@
 """Evaluates a finished run directory, and writes its result files."""
 
+import sqlite3
 from pathlib import Path
 from typing import Final
 
 import msgspec
+import numpy as np
 import trimesh
 
 from tilemesh.evaluation.audit import audit_history
@@ -14,14 +16,16 @@ from tilemesh.evaluation.node_series import read_node_series
 from tilemesh.evaluation.report import REPORT_FORMAT_VERSION, Report, build_report
 from tilemesh.evaluation.sightings import Outage
 from tilemesh.evaluation.tablet_scorer import TabletScorer
-from tilemesh.evaluation.tablet_views import read_tablet_views
+from tilemesh.evaluation.tablet_views import TABLET_NAME, check_model, read_tablet_views
 from tilemesh.evaluation.timeline import Timeline
+from tilemesh.model.errors import MalformedDataError
+from tilemesh.model.scene_model import SceneModel
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.runtime.records import RunRecord
 from tilemesh.runtime.run_directory import RunDirectory, read_json, write_json
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.scenario.schema import Scenario
-from tilemesh.world.world import build_world
+from tilemesh.world.world import World, build_world
 
 REPORT_NAME: Final = "report.json"
 SCORES_NAME: Final = "scores.jsonl"
@@ -31,8 +35,15 @@ def evaluate_run(path: str | Path) -> Report:
     """Score and audit a run from its files alone."""
     directory = RunDirectory(path)
     directory.read_run()  # Refuses an incomplete directory before the expensive steps.
-    truth = GroundTruth(build_world(directory.read_scenario()))
-    return finish_evaluation(TabletScorer(truth, directory), directory)
+    plan = directory.read_plan()
+    check_model(directory, SceneModel(plan.merge_rule))
+    world = build_world(directory.read_scenario())
+    _check_world(world, plan, directory)
+    try:
+        return finish_evaluation(TabletScorer(GroundTruth(world), directory), directory)
+    except (sqlite3.DatabaseError, MalformedDataError) as error:
+        path = directory.get_database_path(TABLET_NAME)
+        raise ScenarioError(f"{path} is damaged and cannot be scored: {error}") from error
 
 
 def finish_evaluation(tablet: TabletScorer, directory: RunDirectory) -> Report:
@@ -45,7 +56,9 @@ def finish_evaluation(tablet: TabletScorer, directory: RunDirectory) -> Report:
     scores = scorer.finish(run.end_s, sensor_end_s, _list_outages(scenario, plan, run))
     history, nodes = read_history(directory), read_node_series(directory, plan)
     violations = audit_history(directory, history).violations
-    report = build_report(scorer.truth.world, plan, run, scores, history, nodes, violations)
+    report = build_report(
+        scorer.truth.world, plan, run, scores, scorer.samples, history, nodes, violations
+    )
     (directory.path / SCORES_NAME).write_bytes(msgspec.json.Encoder().encode_lines(scorer.samples))
     _write_truth(scorer.truth, directory.path)
     write_json(directory.path / REPORT_NAME, report)
@@ -62,6 +75,19 @@ def read_report(directory: RunDirectory) -> Report:
             f"this release reads up to {REPORT_FORMAT_VERSION}"
         )
     return report
+
+
+def _check_world(world: World, plan: MissionPlan, directory: RunDirectory) -> None:
+    """Refuse to score a run against a building or a flight plan other than the one it flew."""
+    rebuilt, flown = (
+        [*item.grid.shape, *item.grid.origin, *(x for s in item.stations for x in s.position)]
+        for item in (world.create_mission_plan(plan.key), plan)
+    )
+    if len(rebuilt) != len(flown) or not np.allclose(rebuilt, flown, atol=0.01):
+        raise ScenarioError(
+            f"the scenario of {directory.path} no longer gives the tile grid and the stations in "
+            "its plan.json; the building's file or the release has changed since the run"
+        )
 
 
 def _list_outages(scenario: Scenario, plan: MissionPlan, run: RunRecord) -> list[Outage]:

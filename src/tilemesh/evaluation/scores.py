@@ -1,10 +1,13 @@
 """The scorer's results, and the rule that decides whether a map is usable."""
 
 from collections.abc import Iterator, Sequence
+from typing import Final
 
 import msgspec
 
 from tilemesh.evaluation import thresholds
+
+FLOOR_MEASURES: Final = ("recall", "precision", "detail_recall", "detail_precision")
 
 
 class FloorScore(msgspec.Struct, frozen=True):

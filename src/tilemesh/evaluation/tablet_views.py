@@ -1,10 +1,14 @@
 """Reads the views that the tablet decoded from its radio."""
 
-from contextlib import closing
+import sqlite3
+from collections.abc import Iterator
+from contextlib import closing, contextmanager, suppress
 from typing import Final, NamedTuple
 
+from tilemesh.model.scene_model import SceneModel
 from tilemesh.nodes.tablet_store import StoredView, TabletStore
 from tilemesh.runtime.run_directory import RunDirectory
+from tilemesh.scenario.errors import ScenarioError
 
 TABLET_NAME: Final = "tablet"
 
@@ -16,12 +20,30 @@ class TabletViews(NamedTuple):
 
 
 def read_tablet_views(directory: RunDirectory, after_sequence: int = 0) -> TabletViews:
-    """A tablet whose disk a fault removed or emptied has no views."""
-    if not directory.get_database_path(TABLET_NAME).exists():
-        return TabletViews([], 0.0)
-    with closing(directory.open_database(TABLET_NAME)) as database:
-        if database.execute("PRAGMA user_version").fetchone() == (0,):
+    """Raises `sqlite3.DatabaseError` for a damaged file."""
+    with _open_store(directory) as store:
+        if store is None:
             return TabletViews([], 0.0)
-        store = TabletStore(database)
         status = store.read_status()
         return TabletViews(list(store.read_views(after_sequence)), status.t if status else 0.0)
+
+
+def check_model(directory: RunDirectory, model: SceneModel) -> None:
+    """Raise `ScenarioError` if the run used another model, whose data `model` would misread."""
+    with suppress(sqlite3.DatabaseError), _open_store(directory) as store:
+        if store and (model_hash := store.read_layout().model_hash) != model.model_hash:
+            raise ScenarioError(
+                f"{directory.path} was flown with model {model_hash:08x}, but this installation "
+                f"has model {model.model_hash:08x}; use the release that flew it"
+            )
+
+
+@contextmanager
+def _open_store(directory: RunDirectory) -> Iterator[TabletStore | None]:
+    """Yield None if a fault removed or emptied the tablet's disk."""
+    if not directory.get_database_path(TABLET_NAME).exists():
+        yield None
+        return
+    with closing(directory.open_database(TABLET_NAME)) as database:
+        is_empty = database.execute("PRAGMA user_version").fetchone() == (0,)
+        yield None if is_empty else TabletStore(database)
