@@ -212,6 +212,14 @@ def test_sealed_house_is_flown_from_inside(tmp_path):
     assert "cannot be reached" in outside.flight_plan.warnings[0]
 
 
+def test_cavity_is_preferred_to_the_larger_solid_around_it(tmp_path):
+    cavity = create_boxes((3, 3, 1, 9, 7, 4))
+    cavity.invert()
+    path = write_mesh(tmp_path / "cave.stl", create_boxes((0, 0, 0, 12, 10, 6)) + cavity)
+    points = create_world(path).flight_plan.flyable_points
+    assert np.array_equal(points, points.clip(*cavity.bounds))
+
+
 def test_open_shell_is_flown_inside_only(tmp_path):
     tunnel = create_boxes((0, 0, 0, 14, 5, 3))
     tunnel.update_faces(np.abs(tunnel.face_normals[:, 0]) < 0.5)

@@ -78,8 +78,12 @@ def _convert_to_world(section: BuildingSection, file: MeshFile, notes: list[str]
     triangles: FloatArray = file.triangles @ _ROTATIONS_TO_Z_UP[up_axis].T
     scale = section.scale or file.scale
     if scale is None:
-        scale = infer_scale(RayCaster(_create_building(triangles - triangles[0, 0], file.colors)))
-        notes.append(f"the file declares no unit: assuming {_UNIT_NAMES[scale]} (building.scale)")
+        caster = RayCaster(_create_building(triangles - triangles[0, 0], file.colors))
+        scale, headroom_m = infer_scale(caster)
+        notes.append(
+            f"the file declares no unit: assuming {_UNIT_NAMES[scale]}, which makes the rooms "
+            f"about {headroom_m:.1f} m high (building.scale)"
+        )
     return triangles * scale
 
 

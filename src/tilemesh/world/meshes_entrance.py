@@ -3,20 +3,26 @@
 from typing import Final
 
 import numpy as np
+from numpy.typing import NDArray
 from scipy import ndimage
 
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.world.building import Building
 from tilemesh.world.flight import FloatArray
-from tilemesh.world.planning.clearance import CLEARANCE_LEVELS
+from tilemesh.world.planning.clearance import CLEARANCE_LEVELS, compute_area_vectors
 from tilemesh.world.planning.free_space import VoxelGrid
 from tilemesh.world.planning.voxel_search import AXIS_STEP_COST, IndexArray, grow_forest
+from tilemesh.world.raycast import RayCaster
 
 _ENTRANCE_HEIGHT_M: Final = 1.25
 _HEIGHT_PENALTY: Final = 20
 """Metres of detour that are worth 1 m nearer to the entrance height."""
 _TIGHT_PENALTY_M: Final = 20
 _MIN_FLYABLE_M3: Final = 0.25
+_COMPARED_SPACE_COUNT: Final = 4
+_WINDING_RAY_COUNT: Final = 500
+_MIN_SOLID_BACK_FACE_SHARE: Final = 0.95
+_SOLID_WEIGHT: Final = 0.02
 _MAX_PLINTH_M: Final = 2.0
 _FOOTPRINT_PENALTY_M: Final = 15
 """For a point above the mesh, which may be a room that has lost its roof."""
@@ -39,7 +45,11 @@ def find_entrance(building: Building, radius_m: float) -> FloatArray:
             f"the building ({size} m with its margin) has no flyable space for swarm.radius_m = "
             f"{radius_m:g}; check building.scale and building.bounds"
         )
-    flyable = labels == sizes.argmax()
+    caster = RayCaster(building)
+    flyable = labels == max(
+        np.argsort(-sizes, kind="stable")[: min(_COMPARED_SPACE_COUNT, np.count_nonzero(sizes))],
+        key=lambda label: sizes[label] * _weigh_space(grid, caster, labels == label),
+    )
     ground_z = max(grid.ground_z, building.floor_levels_m[0] - _MAX_PLINTH_M)
 
     def rate_voxels(voxels: IndexArray) -> FloatArray:
@@ -61,3 +71,14 @@ def find_entrance(building: Building, radius_m: float) -> FloatArray:
         entrance = outside[[np.argmin(penalties_m)]]
     point: FloatArray = grid.get_points(entrance)[0]
     return point
+
+
+def _weigh_space(grid: VoxelGrid, caster: RayCaster, space: NDArray[np.bool_]) -> float:
+    """Discount a space that sees only back faces: it is probably solid, as rock around a tunnel."""
+    random = np.random.default_rng(0)
+    origins = grid.get_points(random.choice(np.flatnonzero(space), _WINDING_RAY_COUNT))
+    directions = random.normal(size=origins.shape)
+    faces = caster.cast(origins, directions)[1]
+    is_back_face = (compute_area_vectors(grid.triangles[faces]) * directions).sum(axis=1) > 0
+    is_solid = (is_back_face & (faces >= 0)).mean() >= _MIN_SOLID_BACK_FACE_SHARE
+    return _SOLID_WEIGHT if is_solid else 1.0

@@ -15,7 +15,7 @@ from tilemesh.world.planning.clearance import compute_area_vectors
 from tilemesh.world.raycast import RayCaster
 
 _PROBE_COUNT: Final = 200_000
-_MIN_UP_AREA_RATIO: Final = 1.25
+_MIN_UP_RATIO: Final = 1.25
 _HEADROOM_RANGES_M: Final = {1.0: (0.8, 30.0), 0.01: (1.5, 12.0), 0.001: (1.5, 15.0)}
 """The plausible median headroom by metres per unit. At most one unit fits any file."""
 _STANDING_HEIGHTS_M: Final = (1.0, 1.5)
@@ -29,18 +29,23 @@ _MIN_FLOOR_SHARE: Final = 0.15
 
 
 def infer_up_axis(triangles: FloatArray) -> Axis:
-    """Return y or z, whichever more surface faces: floors and ceilings outweigh parallel walls."""
-    _, area_y, area_z = np.abs(compute_area_vectors(triangles)).sum(axis=0)
-    if max(area_y, area_z) <= _MIN_UP_AREA_RATIO * min(area_y, area_z):
-        raise ScenarioError(
-            "the mesh file declares no up axis, and its geometry does not show one; "
-            'set building.up_axis to "y" or "z"'
-        )
-    return "y" if area_y > area_z else "z"
+    """Return y or z, whichever more surface faces: floors and ceilings outweigh parallel walls.
+
+    A small excess of area counts only if the mesh is also clearly shorter along that axis.
+    """
+    areas = np.abs(compute_area_vectors(triangles)).sum(axis=0)
+    extents = np.ptp(triangles, axis=(0, 1))
+    up, other = (1, 2) if areas[1] > areas[2] else (2, 1)
+    if areas[up] > _MIN_UP_RATIO * areas[other] or extents[other] > _MIN_UP_RATIO * extents[up]:
+        return "y" if up == 1 else "z"
+    raise ScenarioError(
+        "the mesh file declares no up axis, and its geometry does not show one; "
+        'set building.up_axis to "y" or "z"'
+    )
 
 
-def infer_scale(caster: RayCaster) -> float:
-    """Return 1, 0.01 or 0.001 metres per unit, whichever gives the rooms a plausible height."""
+def infer_scale(caster: RayCaster) -> tuple[float, float]:
+    """Return the metres per unit (1, 0.01 or 0.001) and the plausible headroom that they give."""
     points = _draw_probes(caster)
     gaps = caster.cast(points, (0, 0, -1))[0] + caster.cast(points, (0, 0, 1))[0]
     low, high = np.array(caster.building.bounds)
@@ -48,7 +53,7 @@ def infer_scale(caster: RayCaster) -> float:
     headroom = float(np.median(gaps) if len(gaps) else high[2] - low[2])
     for scale, (minimum_m, maximum_m) in _HEADROOM_RANGES_M.items():
         if minimum_m <= headroom * scale <= maximum_m:
-            return scale
+            return scale, headroom * scale
     raise ScenarioError(
         f"the mesh file declares no unit, and its rooms are about {headroom:.4g} units high, which "
         "fits neither m, cm nor mm; set building.scale to the metres per unit (0.0254 for inches)"

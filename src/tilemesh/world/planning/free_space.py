@@ -36,8 +36,8 @@ _MIN_VOXEL_M: Final = 0.1
 _TARGET_VOXEL_COUNT: Final = 4_000_000
 _MAX_VOXEL_COUNT: Final = 100_000_000
 _MIN_SAMPLE_SPACING_M: Final = 0.6
-_MAX_SEALED_SHARE: Final = 0.25
-"""The inside of thick walls and slabs is enclosed space too."""
+_MAX_SEALED_SHARE: Final = 0.4
+"""The inside of thick walls and rubble heaps is enclosed space too."""
 GROUND_DEPTH_M: Final = 0.25
 """A mesh usually lacks the terrain, which counts as this far above the bottom of the bounds."""
 
@@ -171,9 +171,9 @@ class FreeSpace(VoxelGrid):
             self.interior = reachable
         if np.count_nonzero(reachable) < (1 - _MAX_SEALED_SHARE) * np.count_nonzero(indoors):
             self.warnings.append(
-                f"{1 - reachable.sum() / indoors.sum():.0%} of the enclosed space cannot be reached "
-                "from the entrance; check building.entrance and swarm.radius_m, and remove doors "
-                "from the mesh"
+                f"{1 - reachable.sum() / indoors.sum():.0%} of the enclosed space cannot be "
+                "reached from the entrance; unless it is solid, check building.entrance and "
+                "swarm.radius_m, and remove doors from the mesh"
             )
 
 

@@ -32,7 +32,7 @@ _TARGETS_PER_BLOCK_FACE: Final = 2
 _MIN_NEW_TARGETS: Final = 4
 """A viewpoint that sees fewer new targets is not worth its detour."""
 _OCCLUSION_TOLERANCE_M: Final = 0.02
-_VIEWPOINTS_PER_BATCH: Final = 2048
+_VIEWPOINTS_PER_BATCH: Final = 512
 
 
 def select_viewpoints(
