@@ -27,7 +27,7 @@ _SLAB_M: Final = 0.5
 """Occupied cells this near to a floor level may be the slab, and so are no obstacle."""
 _MAX_DESCENT_M: Final = 1.5
 """A ramp or stairs further below the floor's level show as a drop."""
-_MAX_RISER_M: Final = 0.25
+_MAX_RISER_M: Final = 0.4
 """The largest step between neighbouring pixels of one walkable surface."""
 
 
@@ -42,7 +42,7 @@ class Space(IntEnum):
 
 LEGEND: Final = {
     Space.FREE: ("Free", "#ffffff"),
-    Space.SLOPE: ("Ramp, stairs, uneven", "#a9d4f5"),
+    Space.SLOPE: ("Slope, stairs, rubble", "#a9d4f5"),
     Space.LOW: (f"Headroom under {UPRIGHT_HEADROOM_M} m", "#ffc233"),
     Space.HOLE: ("Hole or drop", "#e0202e"),
     Space.BLOCKED: ("Blocked", "#1b2028"),
@@ -96,6 +96,7 @@ def compute_floor_plan(volume: Volume, floor: Floor) -> FloorPlan:
         cell_m,
     )
     _classify_off_level_surfaces(spaces, elevation)
+    _widen_holes(spaces, elevation)
     is_walkable = np.isin(spaces, (Space.FREE, Space.LOW, Space.SLOPE))
     return FloorPlan(
         floor,
@@ -120,6 +121,14 @@ def _classify_off_level_surfaces(spaces: NDArray[np.uint8], elevation: NDArray[n
     spaces[is_off_level & is_connected & (spaces == Space.FREE)] = Space.SLOPE
     spaces[is_off_level & ~is_connected & (elevation > 0)] = Space.BLOCKED
     spaces[is_off_level & ~is_connected & (elevation < 0)] = Space.HOLE
+
+
+def _widen_holes(spaces: NDArray[np.uint8], elevation: NDArray[np.float32]) -> None:
+    """Mark the floor next to a drop as a hole, since the surface overhangs edges by a pixel."""
+    is_drop = (spaces == Space.HOLE) | (elevation < -_SLAB_M)
+    is_rim = ndimage.binary_dilation(is_drop, np.ones((3, 3), bool))
+    is_floor = np.isin(spaces, (Space.FREE, Space.LOW)) & (np.abs(elevation) <= _LEVEL_TOLERANCE_M)
+    spaces[is_rim & is_floor] = Space.HOLE
 
 
 @njit(cache=True, nogil=True)

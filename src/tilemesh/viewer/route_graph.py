@@ -63,7 +63,8 @@ def build_graph(
                 end_layer = find_run_end(column, layer)
                 if end_layer > layer and is_walking:
                     floor, ceiling = _probe_support(column, crossings, x, y, layer, end_layer)
-                    _add_node(graph, x, y, layer, floor, ceiling)
+                    if not _is_beside_drop(cells, crossings, x, y, layer):
+                        _add_node(graph, x, y, layer, floor, ceiling)
                 else:
                     for z in range(layer, end_layer):
                         _add_node(graph, x, y, z, float(z), float(end_layer))
@@ -87,6 +88,27 @@ def _probe_support(
     return (total / PIXELS_PER_CELL**2 if highest - lowest <= MAX_GRADE else math.nan), ceiling
 
 
+@njit(cache=True, nogil=True)
+def _is_beside_drop(
+    cells: NDArray[np.uint8], crossings: NDArray[np.uint8], x: int, y: int, layer: int
+) -> bool:
+    """Return whether a side of the cell borders a drop, which the mapped surface may overhang."""
+    first_i, first_j = x * PIXELS_PER_CELL, y * PIXELS_PER_CELL
+    for dx, dy in _HEADINGS[:4]:
+        if not (0 <= x + dx < cells.shape[0] and 0 <= y + dy < cells.shape[1]):
+            continue
+        column = cells[x + dx, y + dy]
+        is_drop = column[layer] == CELL_FREE
+        for offset in range(PIXELS_PER_CELL):
+            i = first_i + (offset if dx == 0 else -1 if dx < 0 else PIXELS_PER_CELL)
+            j = first_j + (offset if dy == 0 else -1 if dy < 0 else PIXELS_PER_CELL)
+            floor, free_layer = probe_floor(column, crossings[i, j], layer, layer - 2)
+            is_drop &= math.isnan(floor) and free_layer < layer
+        if is_drop:
+            return True
+    return False
+
+
 @njit(cache=True, nogil=True, inline="always")
 def _add_node(graph: RouteGraph, x: int, y: int, z: int, floor: float, ceiling: float) -> None:
     """Nodes at greater x, and at equal x and greater y, must have been added."""
@@ -95,26 +117,24 @@ def _add_node(graph: RouteGraph, x: int, y: int, z: int, floor: float, ceiling: 
     graph.floors[x, y, z], graph.ceilings[x, y, z] = floor, ceiling
     size = _MAX_SIZE - 1
     for dx, dy in ((1, 0), (0, 1), (1, 1)):
-        neighbor = find_neighbor(graph, x, y, z, dx, dy)
+        neighbor = _find_neighbor(graph, x, y, z, dx, dy)
         size = min(size, graph.sizes[x + dx, y + dy, neighbor]) if neighbor >= 0 else 0
     graph.sizes[x, y, z] = size + 1
 
 
 @njit(cache=True, nogil=True, inline="always")
-def find_neighbor(graph: RouteGraph, x: int, y: int, z: int, dx: int, dy: int) -> int:
-    """Return the layer of the node that continues node (x, y, z) in another column, or -1."""
+def _find_neighbor(graph: RouteGraph, x: int, y: int, z: int, dx: int, dy: int) -> int:
+    """Return the layer of the node that continues node (x, y, z) in an adjacent column, or -1."""
     shape = graph.sizes.shape
     result = -1
     if 0 <= x + dx < shape[0] and 0 <= y + dy < shape[1]:
         if graph.is_walking:
             floor, ceiling = graph.floors[x, y, z], graph.ceilings[x, y, z]
             max_rise = MAX_GRADE * math.sqrt(dx * dx + dy * dy)
-            reach = int(max_rise) + 2
-            for layer in range(max(z - reach, 0), min(z + reach + 1, shape[2])):
+            for layer in range(max(z - 2, 0), min(z + 3, shape[2])):
                 other = graph.floors[x + dx, y + dy, layer]
                 opening = min(ceiling, graph.ceilings[x + dx, y + dy, layer]) - max(floor, other)
-                is_adjacent = max(abs(dx), abs(dy)) == 1
-                if abs(other - floor) <= max_rise and (opening >= graph.height or not is_adjacent):
+                if abs(other - floor) <= max_rise and opening >= graph.height:
                     result = layer
         elif graph.sizes[x + dx, y + dy, z]:
             result = z
@@ -122,26 +142,33 @@ def find_neighbor(graph: RouteGraph, x: int, y: int, z: int, dx: int, dy: int) -
 
 
 @njit(cache=True, nogil=True, inline="always")
-def get_size(graph: RouteGraph, x: int, y: int, z: int, dx: int, dy: int) -> int:
-    layer = find_neighbor(graph, x, y, z, dx, dy)
+def _get_size(graph: RouteGraph, x: int, y: int, z: int, dx: int, dy: int) -> int:
+    layer = _find_neighbor(graph, x, y, z, dx, dy)
     return int(graph.sizes[x + dx, y + dy, layer]) if layer >= 0 else 0
 
 
 @njit(cache=True, nogil=True)
 def measure_width(graph: RouteGraph, x: int, y: int, z: int, span: int, limit: int) -> int:
     """Return the side, up to `limit`, of the largest square of nodes that contains the body."""
-    width = span
+    width, row_layer = span, z
     for dx in range(limit - span + 1):
+        layer = row_layer
         for dy in range(limit - span + 1):
-            size = min(get_size(graph, x, y, z, -dx, -dy), limit)
+            size = min(int(graph.sizes[x - dx, y - dy, layer]), limit)
             if size >= span + max(dx, dy):
                 width = max(width, size)
+            layer = _find_neighbor(graph, x - dx, y - dy, layer, 0, -1)
+            if layer < 0:
+                break
+        row_layer = _find_neighbor(graph, x - dx, y, row_layer, -1, 0)
+        if row_layer < 0:
+            break
     return width
 
 
 @njit(cache=True, nogil=True, inline="always")
 def _get_unit_cost(graph: RouteGraph, x: int, y: int, z: int, span: int) -> float:
-    cost = 1.0 if get_size(graph, x, y, z, -1, -1) >= span + 2 else 1.0 + _EDGE_COST
+    cost = 1.0 if _get_size(graph, x, y, z, -1, -1) >= span + 2 else 1.0 + _EDGE_COST
     if not graph.is_walking:
         is_inside = 0 < z < graph.sizes.shape[2] - 1
         if not (is_inside and min(graph.sizes[x, y, z - 1], graph.sizes[x, y, z + 1]) >= span):
@@ -200,11 +227,11 @@ def _find_move(
     """Return dx, dy and the new layer (-1 if blocked) of a heading or, after those, of a climb."""
     if move < len(_HEADINGS):
         dx, dy = _HEADINGS[move]
-        layer = find_neighbor(graph, x, y, z, dx, dy)
+        layer = _find_neighbor(graph, x, y, z, dx, dy)
     else:
         dx, dy = 0, 0
         layer = z + 1 if move == len(_HEADINGS) else z - 1
     is_open = 0 <= layer < graph.sizes.shape[2] and graph.sizes[x + dx, y + dy, layer] >= span
     if is_open and dx and dy:
-        is_open = min(get_size(graph, x, y, z, dx, 0), get_size(graph, x, y, z, 0, dy)) >= span
+        is_open = min(_get_size(graph, x, y, z, dx, 0), _get_size(graph, x, y, z, 0, dy)) >= span
     return dx, dy, layer if is_open else -1

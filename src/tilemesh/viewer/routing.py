@@ -20,6 +20,9 @@ _START_RADIUS_M: Final = 3.0
 """A route starts this near to the entrance, since no camera looks at the launch point itself."""
 _START_COST: Final = 10.0
 _FOOT_TOLERANCE_M: Final = 0.6
+_HOVER_HEIGHT_M: Final = 1.0
+_VERTICAL_WEIGHT: Final = 10.0
+"""Makes the closest reachable point prefer the target's floor to the spot directly below it."""
 
 Traveler = Literal["person", "drone"]
 Reason = Literal[
@@ -74,7 +77,7 @@ class Route:
     """Where the smaller of width and headroom is least."""
     min_headroom_m: float = 0.0
     closest_point: Vector | None = None
-    """With `no_connection`: the reachable point that is nearest to the target."""
+    """Without a route: the reachable point that is nearest to the target."""
     tiles: list[int] = field(default_factory=list)
     """The tiles that the route crosses."""
 
@@ -94,26 +97,37 @@ class RoutePlanner:
         """Return the route to (x_m, y_m), which lies within the grid, on the floor of `plan`."""
         origin = self._grid.origin
         pixel = int((x_m - origin[0]) / plan.pixel_m), int((y_m - origin[1]) / plan.pixel_m)
-        space_reason = _SPACE_REASONS.get(int(plan.spaces[pixel]))
-        if space_reason and self._graph.is_walking:
-            return Route(space_reason)
         is_goal = self._mark_goals(plan, pixel)
-        if not is_goal.any():
-            is_solid = space_reason in ("target_unknown", "target_blocked")
-            return Route(space_reason if is_solid else "target_too_tight")
+        reason = self._check_target(int(plan.spaces[pixel]), is_goal)
         sources, source_costs = self._find_sources(entrance)
         if not len(sources):
-            return Route("entrance_closed")
+            return Route(reason or "entrance_closed")
+        is_goal &= reason is None
         goal, parents = search_paths(self._graph, self._span, sources, source_costs, is_goal)
         if goal < 0:
-            reached = self._get_positions(np.flatnonzero(parents >= 0))
-            target = self._get_positions(np.flatnonzero(is_goal))[0]
-            closest = reached[np.argmin(np.linalg.norm(reached - target, axis=1))]
-            return Route("no_connection", closest_point=_to_vector(closest))
+            closest = self._find_closest(np.flatnonzero(parents >= 0), plan, x_m, y_m)
+            return Route(reason or "no_connection", closest_point=closest)
         nodes = [goal]
         while parents[nodes[-1]] != nodes[-1]:
             nodes.append(int(parents[nodes[-1]]))
         return self._describe_path(np.array(nodes[::-1]))
+
+    def _check_target(self, space: int, is_goal: NDArray[np.bool_]) -> Reason | None:
+        """A drone can hover over a hole or an obstacle, so for it only `is_goal` decides."""
+        space_reason = _SPACE_REASONS.get(space)
+        if is_goal.any():
+            return space_reason if self._graph.is_walking else None
+        if space == Space.HOLE and not self._graph.is_walking:
+            return "target_too_tight"
+        return space_reason or "target_too_tight"
+
+    def _find_closest(
+        self, nodes: NDArray[np.int64], plan: FloorPlan, x_m: float, y_m: float
+    ) -> Vector:
+        positions = self._get_positions(nodes)
+        z_m = plan.floor.level_m + (0 if self._graph.is_walking else _HOVER_HEIGHT_M)
+        offsets = (positions - (x_m, y_m, z_m)) * (1, 1, _VERTICAL_WEIGHT)
+        return _to_vector(positions[np.argmin(np.einsum("ij,ij->i", offsets, offsets))])
 
     def _mark_goals(self, plan: FloorPlan, pixel: tuple[int, int]) -> NDArray[np.bool_]:
         """Mark the anchors at which the body covers `pixel` on the plan's floor."""

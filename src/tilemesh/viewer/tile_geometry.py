@@ -16,6 +16,8 @@ PIXELS_PER_CELL: Final = 2
 """Vertical probe lines per cell, along x and along y. Floor plans have one pixel per line."""
 CROSSING_STEPS: Final = 254
 """A crossing is 0 (none) or 1 plus its height within the cell, in steps of 1/254 of a cell."""
+_NOMINAL_CELL_M: Final = 0.5
+"""The cell size at which the model states areas."""
 
 
 @dataclass(frozen=True)
@@ -25,7 +27,7 @@ class TileGeometry:
     crossings: NDArray[np.uint8]
     """(16, 16, 6, 2) lowest and highest point at which each probe line meets the surface."""
     surface: Surface
-    evidence: float
+    evidence_m2: float
 
 
 def decode_tile(grid: TileGrid, stored: StoredView) -> TileGeometry:
@@ -36,7 +38,8 @@ def decode_tile(grid: TileGrid, stored: StoredView) -> TileGeometry:
     crossings = np.zeros((x * PIXELS_PER_CELL, y * PIXELS_PER_CELL, z, 2), np.uint8)
     local = (surface.vertices - np.array(grid.get_tile_origin(stored.tile))) / grid.cell_m
     rasterize_crossings(local, np.ascontiguousarray(surface.faces), crossings)
-    return TileGeometry(view.cells, crossings, surface, float(view.evidence))
+    evidence_m2 = float(view.evidence) * (grid.cell_m / _NOMINAL_CELL_M) ** 2
+    return TileGeometry(view.cells, crossings, surface, evidence_m2)
 
 
 @njit(cache=True, nogil=True)

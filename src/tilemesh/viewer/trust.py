@@ -6,9 +6,12 @@ from typing import Final
 
 from tilemesh.nodes.tablet_store import MapLayout
 from tilemesh.viewer.archive import Snapshot
+from tilemesh.viewer.floors import find_floor_index, list_floors, list_layer_tiles
 
 CONTACT_TIMEOUT_S: Final = 25.0
 """An idle shard reports every 10 s, so this allows one lost report and its retries."""
+POSITION_TIMEOUT_S: Final = 45.0
+"""Relays report positions every 20 s, so this allows one lost report."""
 
 
 class TileState(IntEnum):
@@ -49,3 +52,21 @@ def assess_tiles(layout: MapLayout, snapshot: Snapshot) -> Trust:
         else:
             trust.states.append(TileState.CURRENT if is_held else TileState.UNMAPPED)
     return trust
+
+
+def find_cut_off_floors(layout: MapLayout, snapshot: Snapshot, trust: Trust) -> dict[int, float]:
+    """Return the time of the last contact with each floor that is cut off, wholly or in part.
+
+    A floor whose drones are all silent counts too: its shards may stay in contact through their
+    members on other floors, but they receive nothing new.
+    """
+    reported_s: dict[int, float] = {}
+    for report in snapshot.status.positions if snapshot.status else ():
+        index = find_floor_index(layout, report.position[2])
+        reported_s[index] = max(report.t, reported_s.get(index, report.t))
+    contact_s = {index: t for index, t in reported_s.items() if snapshot.t - t > POSITION_TIMEOUT_S}
+    for floor in list_floors(layout):
+        for tile in trust.cut_off_tiles.keys() & list_layer_tiles(layout.grid, floor.layers):
+            t = trust.cut_off_tiles[tile]
+            contact_s[floor.index] = min(t, contact_s.get(floor.index, t))
+    return contact_s

@@ -50,6 +50,7 @@ class Region(ApiModel):
 
 @router.get("/markers")
 def list_markers(tablet_map: MapDependency) -> list[Marker]:
+    """All markers, in the order of creation."""
     return tablet_map.annotations.read_markers()
 
 
@@ -57,6 +58,7 @@ def list_markers(tablet_map: MapDependency) -> list[Marker]:
 def add_marker(
     tablet_map: MapDependency, snapshot: SnapshotDependency, marker: NewMarker
 ) -> Marker:
+    """Add a marker at the current mission time."""
     floor = tablet_map.get_floor(marker.floor)
     tablet_map.check_position(*marker.position[:2])
     return tablet_map.annotations.add_marker(
@@ -66,17 +68,20 @@ def add_marker(
 
 @router.put("/markers/{marker_id}", status_code=204)
 def update_marker(tablet_map: MapDependency, marker_id: MarkerId, content: MarkerContent) -> None:
+    """Replace the kind and the text of a marker."""
     if not tablet_map.annotations.update_marker(marker_id, content.kind, content.text):
         raise HTTPException(404, f"marker {marker_id} does not exist")
 
 
 @router.delete("/markers/{marker_id}", status_code=204)
 def delete_marker(tablet_map: MapDependency, marker_id: MarkerId) -> None:
+    """Delete a marker if it exists."""
     tablet_map.annotations.delete_marker(marker_id)
 
 
 @router.get("/priority-region")
 def get_priority_region(tablet_map: MapDependency) -> PriorityRegion | None:
+    """The priority region and its tiles, or null."""
     return tablet_map.annotations.read_priority_region()
 
 
@@ -99,4 +104,5 @@ def set_priority_region(
 
 @router.delete("/priority-region", status_code=204)
 def clear_priority_region(tablet_map: MapDependency) -> None:
+    """Return to the feed's normal order."""
     tablet_map.annotations.write_priority_region(None)

@@ -47,7 +47,7 @@ class RouteAnswer(ApiModel):
     """Where the smaller of width and headroom is least. Widths are measured up to 3 m."""
     min_headroom_m: float
     closest_point: Vector | None
-    """With `no_connection`: the reachable point that is nearest to the target."""
+    """Without a route: the reachable point that is nearest to the target."""
     tiles: list[int]
     """The tiles that the route crosses."""
     versions: list[int]

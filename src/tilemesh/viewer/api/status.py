@@ -12,7 +12,7 @@ from tilemesh.viewer.api.dependencies import (
 )
 from tilemesh.viewer.floor_plan import LEGEND, Space
 from tilemesh.viewer.floors import find_floor_index
-from tilemesh.viewer.trust import assess_tiles
+from tilemesh.viewer.trust import POSITION_TIMEOUT_S, assess_tiles, find_cut_off_floors
 
 router = APIRouter(tags=["status"])
 
@@ -52,7 +52,8 @@ class DronePosition(ApiModel):
     position: Vector
     floor: int
     t: float
-    """Mission time of the report."""
+    """Mission time at which the report arrived."""
+    is_recent: bool
 
 
 class Status(ApiModel):
@@ -73,8 +74,10 @@ class Status(ApiModel):
     """0: current; 1: stale; 2: unavailable; 3: unmapped; 4: its shard has not reported yet."""
     cut_off_tiles: list[int]
     """Tiles whose shard has reported before and is now silent."""
+    cut_off_floors: list[int]
+    """Floors that hold such tiles, or whose drones and relays are all silent."""
     cut_off_since_s: float | None
-    """The earliest last contact among `cut_off_tiles`."""
+    """The earliest last contact among `cut_off_floors`."""
     drones: list[DronePosition]
     markers: list[Marker]
     priority_region: PriorityRegion | None
@@ -116,6 +119,7 @@ def get_status(
 ) -> Status:
     """Everything that changes, without tile content. The page polls this."""
     trust = assess_tiles(tablet_map.layout, snapshot)
+    cut_off_floors = find_cut_off_floors(tablet_map.layout, snapshot, trust)
     views = [snapshot.views.get(tile) for tile in range(tablet_map.grid.tile_count)]
     return Status(
         mission_id=tablet_map.layout.mission_id,
@@ -126,7 +130,8 @@ def get_status(
         tile_qualities=[view.quality if view else 0 for view in views],
         tile_states=list(trust.states),
         cut_off_tiles=list(trust.cut_off_tiles),
-        cut_off_since_s=min(trust.cut_off_tiles.values(), default=None),
+        cut_off_floors=sorted(cut_off_floors),
+        cut_off_since_s=min(cut_off_floors.values(), default=None),
         drones=[
             DronePosition(
                 name=report.name,
@@ -134,6 +139,7 @@ def get_status(
                 position=report.position,
                 floor=find_floor_index(tablet_map.layout, report.position[2]),
                 t=report.t,
+                is_recent=snapshot.t - report.t <= POSITION_TIMEOUT_S,
             )
             for report in (snapshot.status.positions if snapshot.status else ())
         ],

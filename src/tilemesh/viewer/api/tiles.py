@@ -13,7 +13,7 @@ from tilemesh.viewer.tablet_map import TabletMap
 from tilemesh.viewer.trust import assess_tiles
 
 MAX_BATCH_TILE_COUNT: Final = 64
-_RECORD_HEADER: Final = struct.Struct("<6I")
+_RECORD_HEADER: Final = struct.Struct("<5I")
 _BINARY: Final = "application/octet-stream"
 
 router = APIRouter(tags=["tiles"])
@@ -31,8 +31,8 @@ class Tile(ApiModel):
     is_cut_off: bool
     age_s: float | None
     """Time since the view arrived."""
-    evidence: float
-    """The model's evidence weight for the tile. It grows with each observation."""
+    evidence_m2: float
+    """The area of surface that drones have observed in the tile."""
     cells: list[list[list[int]]]
     """Indexed [x][y][z]. 0: unknown; 1: free; 2: occupied."""
 
@@ -63,7 +63,7 @@ def get_tile(
         state=trust.states[tile].name.lower(),
         is_cut_off=tile in trust.cut_off_tiles,
         age_s=snapshot.t - view.t if view else None,
-        evidence=geometry.evidence if geometry else 0,
+        evidence_m2=geometry.evidence_m2 if geometry else 0,
         cells=(geometry.cells if geometry else np.zeros(TILE_CELLS, int)).tolist(),
     )
 
@@ -79,7 +79,7 @@ def get_surfaces(
 ) -> Response:
     """The coloured triangles of several tiles, as one little-endian record for each.
 
-    A record is six uint32 (tile, version, sequence, is_available, vertex_count, face_count),
+    A record is five uint32 (tile, version, is_available, vertex_count, face_count),
     then 3 float32 for each vertex, RGBA bytes for each vertex, and 3 uint32 for each face.
     A tile below its `min_version` has is_available 0 and no geometry.
     """
@@ -95,7 +95,7 @@ def get_surfaces(
 def _encode_record(tablet_map: TabletMap, snapshot: Snapshot, tile: int, min_version: int) -> bytes:
     _check_tile(tablet_map, tile)
     version = snapshot.get_version(tile)
-    name = (tile, version, snapshot.get_sequence(tile), version >= min_version)
+    name = (tile, version, version >= min_version)
     if version < max(min_version, 1):
         return _RECORD_HEADER.pack(*name, 0, 0)
     surface = tablet_map.get_geometry(snapshot.views[tile]).surface

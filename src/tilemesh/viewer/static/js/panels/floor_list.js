@@ -2,7 +2,6 @@
 
 import { createElement, getElement } from "../dom.js";
 import { formatArea, formatCount } from "../format.js";
-import { listTileFloors } from "../grid.js";
 import { state, watchState } from "../store.js";
 import { selectFloor } from "../sync.js";
 
@@ -37,7 +36,7 @@ export function startFloorList() {
   const rows = state.layout.floors.map((_, floor) => createRow(floor));
   getElement("floors").append(...rows.map((row) => row.button));
   watchState(["floor", "status", "progress"], () => {
-    const cutOffFloors = listTileFloors(state.status?.cut_off_tiles ?? []);
+    const cutOffFloors = state.status?.cut_off_floors ?? [];
     rows.forEach((row, floor) => updateRow(row, floor, cutOffFloors.includes(floor)));
   });
 }

@@ -29,7 +29,7 @@ function listAreas() {
     access: [...state.layout.legend, cutOff],
     headroom: [...HEADROOM_BANDS, ...["hole", "blocked", "unknown"].map(getSpace), cutOff],
     trust: [...TRUST_STYLES, getSpace("unknown")],
-    scene: [{ label: "Surface, colour pending", color: "#b9bcc0" }, ...["hole", "unknown"].map(getSpace)],
+    scene: [{ label: "Surface (grey until its colour arrives)", color: "#b9bcc0" }, ...["hole", "unknown"].map(getSpace)],
   }[state.view];
 }
 

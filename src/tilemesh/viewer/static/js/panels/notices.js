@@ -14,10 +14,10 @@ function* listNotices() {
     yield ["error", "The tablet's radio is not responding. The map is frozen."];
   }
   if (!status) return;
-  if (status.cut_off_tiles.length) {
-    const floors = formatFloors(listTileFloors(status.cut_off_tiles));
+  if (status.cut_off_floors.length) {
+    const floors = formatFloors(status.cut_off_floors);
     const duration = formatDuration(status.t - status.cut_off_since_s);
-    yield ["cut-off", `Cut off: ${floors}. No radio contact for ${duration}. Purple areas may be out of date.`];
+    yield ["cut-off", `Cut off: ${floors}. No radio contact for ${duration}. The map there may be out of date.`];
   }
   if (state.behindTileCount) {
     const tiles = formatCount(state.behindTileCount, "tile");

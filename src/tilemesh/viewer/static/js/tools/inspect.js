@@ -32,7 +32,7 @@ async function fetchTileCard(tileId) {
     const facts = createFacts({
       Version: tile.version,
       Received: tile.version ? `${formatDuration(tile.age_s)} ago` : null,
-      Evidence: tile.version ? Math.round(tile.evidence) : null,
+      Evidence: tile.version ? `${formatArea(tile.evidence_m2)} of surface` : null,
       "Space seen": `${Math.round((100 * tile.cells.flat(2).filter(Boolean).length) / tile.cells.flat(2).length)}%`,
       Detail: QUALITY_LABELS[tile.quality] ?? null,
     });

@@ -8,7 +8,6 @@ import { findFloor } from "../grid.js";
 import { state } from "../store.js";
 import { drawDot, drawDrone, drawLabel, drawLine, drawMarker, drawRelay, drawRing } from "./symbols.js";
 
-const RECENT_POSITION_S = 30;
 const COLORS = { route: "#008a3c", tightest: "#b85300", failure: "#b3121f", tool: "#0b57d0", ink: "#12161c" };
 
 /** Calls `draw` with the screen position of `position` if its floor is shown. */
@@ -24,9 +23,8 @@ function drawPath(context, view, positions, ...style) {
 
 function drawSwarm(context, view) {
   for (const drone of state.status.drones) {
-    const isRecent = state.status.t - drone.t <= RECENT_POSITION_S;
     const draw = drone.is_relay ? drawRelay : drawDrone;
-    drawAt(view, drone.position, (point) => draw(context, point, isRecent), drone.floor);
+    drawAt(view, drone.position, (point) => draw(context, point, drone.is_recent), drone.floor);
   }
 }
 
@@ -41,7 +39,7 @@ function drawPriorityRegion(context, view) {
 }
 
 /** Splits a route into legs that each stay on one floor and share their end points. */
-export function splitLegs(points) {
+function splitLegs(points) {
   const legs = [];
   for (const position of points) {
     const floor = findFloor(position[2]);

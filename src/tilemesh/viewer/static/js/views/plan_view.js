@@ -154,7 +154,7 @@ export class PlanView {
   }
 
   #drawScale(context) {
-    const lengthM = [50, 20, 10, 5, 2, 1, 0.5].find((length) => length * this.#pixelsPerMetre <= 100) ?? 0.1;
+    const lengthM = [50, 20, 10, 5, 2, 1, 0.5].find((length) => length * this.#pixelsPerMetre <= 90) ?? 0.1;
     const [left, right, y] = [10, 10 + lengthM * this.#pixelsPerMetre, this.canvas.clientHeight - 12];
     drawLine(context, [[left, y - 7], [left, y], [right, y], [right, y - 7]], "#12161c", 3);
     drawLabel(context, [(left + right) / 2, y], `${lengthM} m`, "#12161c", -24);

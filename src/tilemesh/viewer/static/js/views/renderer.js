@@ -18,15 +18,33 @@ function createProgram(gl) {
   return program;
 }
 
+/** Returns a framebuffer of one pixel, without the multisampling that would blend ranges. */
+function createPixelFramebuffer(gl) {
+  const framebuffer = gl.createFramebuffer();
+  gl.bindFramebuffer(gl.FRAMEBUFFER, framebuffer);
+  for (const [format, attachment] of [
+    [gl.RGBA8, gl.COLOR_ATTACHMENT0],
+    [gl.DEPTH_COMPONENT24, gl.DEPTH_ATTACHMENT],
+  ]) {
+    const renderbuffer = gl.createRenderbuffer();
+    gl.bindRenderbuffer(gl.RENDERBUFFER, renderbuffer);
+    gl.renderbufferStorage(gl.RENDERBUFFER, format, 1, 1);
+    gl.framebufferRenderbuffer(gl.FRAMEBUFFER, attachment, gl.RENDERBUFFER, renderbuffer);
+  }
+  return framebuffer;
+}
+
 export class Renderer {
   #gl;
   #program;
+  #pickFramebuffer;
 
   constructor(canvas) {
-    const gl = canvas.getContext("webgl2", { antialias: false, preserveDrawingBuffer: true });
+    const gl = canvas.getContext("webgl2", { alpha: false });
     if (!gl) throw new Error("this browser has no WebGL2");
     this.#gl = gl;
     this.#program = createProgram(gl);
+    this.#pickFramebuffer = createPixelFramebuffer(gl);
     gl.useProgram(this.#program);
     gl.enable(gl.DEPTH_TEST);
     gl.disable(gl.DITHER);
@@ -67,14 +85,20 @@ export class Renderer {
   }
 
   /** `frame` holds the shader's uniforms, `meshes`, and `maskZ`, the height of the mask. */
-  drawFrame(frame, isPicking = false) {
+  drawFrame(frame) {
+    const gl = this.#gl;
+    gl.bindFramebuffer(gl.FRAMEBUFFER, null);
+    gl.viewport(0, 0, gl.canvas.width, gl.canvas.height);
+    this.#drawMeshes(frame, false);
+  }
+
+  #drawMeshes(frame, isPicking) {
     const gl = this.#gl;
     const getUniform = (name) => gl.getUniformLocation(this.#program, name);
     const drawMesh = (mesh) => {
       gl.bindVertexArray(mesh.vertexArray);
       gl.drawElements(gl.TRIANGLES, mesh.indexCount, gl.UNSIGNED_INT, 0);
     };
-    gl.viewport(0, 0, gl.canvas.width, gl.canvas.height);
     gl.clearColor(...(isPicking ? [0, 0, 0] : [0.09, 0.11, 0.14]), 1);
     gl.clear(gl.COLOR_BUFFER_BIT | gl.DEPTH_BUFFER_BIT);
     gl.uniformMatrix4fv(getUniform("worldToClip"), false, frame.worldToClip);
@@ -100,15 +124,12 @@ export class Renderer {
   /** Returns the distance from the eye to the surface at a point in CSS pixels; 0 if none. */
   pickRange(frame, [left, top]) {
     const gl = this.#gl;
-    const ratio = gl.canvas.width / gl.canvas.clientWidth;
-    const box = [Math.floor(left * ratio), gl.canvas.height - 1 - Math.floor(top * ratio), 1, 1];
+    const { clientWidth, clientHeight } = gl.canvas;
     const pixel = new Uint8Array(4);
-    gl.enable(gl.SCISSOR_TEST);
-    gl.scissor(...box);
-    this.drawFrame(frame, true);
-    gl.readPixels(...box, gl.RGBA, gl.UNSIGNED_BYTE, pixel);
-    this.drawFrame(frame);
-    gl.disable(gl.SCISSOR_TEST);
+    gl.bindFramebuffer(gl.FRAMEBUFFER, this.#pickFramebuffer);
+    gl.viewport(-Math.floor(left), Math.floor(top) + 1 - clientHeight, clientWidth, clientHeight);
+    this.#drawMeshes(frame, true);
+    gl.readPixels(0, 0, 1, 1, gl.RGBA, gl.UNSIGNED_BYTE, pixel);
     return (pixel[0] + (pixel[1] << 8) + (pixel[2] << 16)) / 1000;
   }
 }

@@ -9,13 +9,14 @@ import { getSpace, parseColor } from "./palette.js";
 import { Renderer } from "./renderer.js";
 import { SurfaceCache } from "./surface_cache.js";
 
-/** An isolated floor is shown from this far below its level, which includes its slab. */
-const SLAB_DEPTH_M = 0.45;
+/** An isolated floor is shown from this far below its level, as in its plan. */
+const DESCENT_M = 1.5;
+const MASK_HEIGHT_M = 0.25;
 const MAX_PIXEL_RATIO = 1.5;
 
 function getClipRange() {
   const levelM = state.layout.floors[state.floor].level_m;
-  const bottomM = state.isIsolated ? levelM - SLAB_DEPTH_M : state.layout.origin[2] - 1;
+  const bottomM = state.isIsolated ? levelM - DESCENT_M : state.layout.origin[2] - 1;
   return [bottomM, levelM + state.cutHeightM];
 }
 
@@ -78,7 +79,7 @@ export class SceneView {
     const aspect = this.canvas.clientWidth / this.canvas.clientHeight;
     Object.assign(this.#camera, {
       target: state.layout.origin.map((value, axis) => value + size[axis] / 2),
-      distance: Math.hypot(size[0], size[1]) * Math.max(1.15, 1.35 / aspect),
+      distance: Math.hypot(size[0], size[1]) * Math.max(1.1, 1.3 / aspect),
       yaw: -0.45,
       pitch: 0.75,
     });
@@ -128,9 +129,9 @@ export class SceneView {
     const size = getGridSize();
     const [bottomM, topM] = getClipRange();
     const levelM = floors[state.floor].level_m;
-    // With floors below in view, the camera looks at their middle from further away.
     const extentM = state.isIsolated ? 0 : levelM - floors[0].level_m;
-    this.#camera.target[2] = levelM - extentM / 2 - size[1] / 20;
+    // Aiming below the middle compensates for perspective, which enlarges the near edge.
+    this.#camera.target[2] = levelM - extentM / 2 - this.#camera.distance / 15;
     const farM = 2 * (this.#camera.distance + Math.hypot(...size));
     return {
       worldToClip: this.#camera.getMatrix(this.canvas.width / this.canvas.height, farM),
@@ -138,7 +139,7 @@ export class SceneView {
       clipMinimum: [origin[0] - 1, origin[1] + (state.cutDepthM || -1), bottomM],
       clipMaximumZ: topM,
       maskBox: [origin[0], origin[1], size[0], size[1]],
-      maskZ: levelM + 0.1,
+      maskZ: levelM + MASK_HEIGHT_M,
       meshes: this.#surfaces.listMeshes(listShownTiles()),
     };
   }

@@ -36,10 +36,11 @@ void main() {
     vec4 texel = texture(mask, (worldPosition.xy - maskBox.xy) / maskBox.zw);
     if (texel.a < 0.25) discard;
     bool isStripe = texel.a < 0.75 && mod(gl_FragCoord.x - gl_FragCoord.y, 12.0) < 4.0;
-    result = vec4(texel.rgb * (isStripe ? 0.6 : texel.a < 0.75 ? 0.85 : 1.0), 1.0);
+    result = vec4(texel.rgb * (isStripe ? 0.35 : texel.a < 0.75 ? 0.65 : 1.0), 1.0);
   } else {
-    float shade = 0.62 + 0.55 * max(dot(normal, LIGHT), 0.0);
-    result = vec4(surfaceColor * (gl_FrontFacing ? shade : 0.25), 1.0);
+    float shade = 0.72 + 0.55 * dot(normal, LIGHT);
+    // The gamma lifts dark concrete for a screen in daylight; unobserved sides are dimmed.
+    result = vec4(pow(surfaceColor, vec3(0.7)) * shade * (gl_FrontFacing ? 1.0 : 0.6), 1.0);
   }
   if (isPicking) {
     uint rangeMm = uint(distance(worldPosition, eye) * 1000.0);

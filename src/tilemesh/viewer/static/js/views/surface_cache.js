@@ -5,7 +5,7 @@ import { state, updateState } from "../store.js";
 import { readMinimumVersions, recordVersions } from "../versions.js";
 
 const BATCH_TILE_COUNT = 64;
-const HEADER_WORD_COUNT = 6;
+const HEADER_WORD_COUNT = 5;
 
 function* parseRecords(buffer) {
   let offset = 0;
@@ -15,7 +15,7 @@ function* parseRecords(buffer) {
     return array;
   };
   while (offset < buffer.byteLength) {
-    const [tile, version, , isAvailable, vertexCount, faceCount] = readArray(Uint32Array, HEADER_WORD_COUNT);
+    const [tile, version, isAvailable, vertexCount, faceCount] = readArray(Uint32Array, HEADER_WORD_COUNT);
     const positions = readArray(Float32Array, 3 * vertexCount);
     const colors = readArray(Uint8Array, 4 * vertexCount);
     yield { tile, version, isAvailable, positions, colors, indices: readArray(Uint32Array, 3 * faceCount) };

@@ -1,0 +1,152 @@
+"""Times the page in Chromium on the map of a finished run, served as a live mission.
+
+python -m benchmarks.viewer_latency RUN_DIRECTORY
+
+The tablet's database is copied without its last views. They are then appended one at a time, as
+the tablet node would, to time the path from a stored view to the screen.
+"""
+
+import argparse
+import sqlite3
+import statistics
+import tempfile
+import time
+from contextlib import closing
+from pathlib import Path
+
+import numpy as np
+
+from tests.viewer.browser import TabletPage, launch_browser
+from tilemesh.nodes.tablet_store import TabletStore
+from tilemesh.runtime.run_directory import DATABASE_NAME, RunDirectory
+from tilemesh.viewer.endpoint import create_endpoint
+from tilemesh.viewer.floors import list_floors, list_layer_tiles
+from tilemesh.viewer.server import start_live_viewer
+
+REPEAT_COUNT = 10
+
+WAIT_FOR_FRAME = """async (condition) => {
+    const { state } = await import("/js/store.js");
+    const isMet = () => condition.tile === undefined
+        ? state[condition.key]
+        : state.plan.versions[state.plan.tiles.indexOf(condition.tile)] === condition.version;
+    while (!isMet()) await new Promise((resolve) => setTimeout(resolve, 5));
+    await new Promise((resolve) => requestAnimationFrame(() => setTimeout(resolve)));
+    return state.route?.reason ?? "found";
+}"""
+
+
+def print_times(name, times_s):
+    print(
+        f"{name}: median {statistics.median(times_s):.2f} s, worst {max(times_s):.2f} s"
+        f" of {len(times_s)}"
+    )
+
+
+def time_page_load(tablet):
+    start_s = time.perf_counter()
+    tablet.page.goto(tablet.url)
+    tablet.page.evaluate(WAIT_FOR_FRAME, {"key": "plan"})
+    return time.perf_counter() - start_s
+
+
+def time_routes(tablet, layout, traveler):
+    """Tap free points of the top floor, which is the farthest from the entrance."""
+    tablet.press_button(traveler)
+    width, spaces = tablet.read_state("[state.plan.width, [...state.plan.spaces]]")
+    pixels = np.random.default_rng(0).choice(np.flatnonzero(np.equal(spaces, 1)), REPEAT_COUNT)
+    times_s, outcomes = [], []
+    for pixel in pixels:
+        position = (np.array(divmod(pixel, width)[::-1]) + 0.5) * layout.grid.cell_m / 2
+        point = tablet.get_screen_point([*(position + layout.grid.origin[:2]), 0])
+        start_s = time.perf_counter()
+        tablet.page.touchscreen.tap(*point)
+        outcomes.append(tablet.page.evaluate(WAIT_FOR_FRAME, {"key": "route"}))
+        times_s.append(time.perf_counter() - start_s)
+    print_times(f"route, {traveler.lower()} ({outcomes.count('found')} found)", times_s)
+    tablet.press_button("Clear route")
+
+
+def time_tiles(tablet, database, views, is_3d):
+    times_s = []
+    for index, view in enumerate(views):
+        time.sleep(0.5 + 0.037 * index)  # Varies the phase of the page's polling.
+        start_s = time.perf_counter()
+        if is_3d:
+            with tablet.page.expect_response(lambda response: "api/surfaces" in response.url):
+                append_view(database, view)
+        else:
+            append_view(database, view)
+        tablet.page.evaluate(WAIT_FOR_FRAME, {"tile": view.tile, "version": view.version})
+        if is_3d:  # Reading a pixel waits until the frame has been rendered.
+            tablet.page.evaluate(
+                "const gl = document.getElementById('scene').getContext('webgl2');"
+                "gl.readPixels(0, 0, 1, 1, gl.RGBA, gl.UNSIGNED_BYTE, new Uint8Array(4))"
+            )
+        times_s.append(time.perf_counter() - start_s)
+    print_times(f"stored tile to screen, {'3D' if is_3d else 'plan'}", times_s)
+
+
+def append_view(database, view):
+    TabletStore(database).append_view(*view[1:])
+    database.commit()
+
+
+def withhold_views(database, layout):
+    """Delete the newest version of some top-floor tiles, and return those views."""
+    tiles = list_layer_tiles(layout.grid, list_floors(layout)[-1].layers)
+    all_views = list(TabletStore(database).read_views())
+    newest = {view.tile: view for view in all_views if view.tile in tiles}
+    views = list(newest.values())[: 2 * REPEAT_COUNT]
+    database.executemany(
+        "DELETE FROM views WHERE tile = ? AND version = ?",
+        [(view.tile, view.version) for view in views],
+    )
+    database.commit()
+    print(f"{len({view.tile for view in all_views})} tiles, {len(all_views)} views")
+    return [view._replace(t=all_views[-1].t) for view in views]
+
+
+def run_benchmark(browser, directory, database):
+    layout = TabletStore(database).read_layout()
+    views = withhold_views(database, layout)
+    endpoint = create_endpoint()
+    start_s = time.perf_counter()
+    viewer = start_live_viewer(directory, print, lambda: views[0].t, endpoint.host, endpoint.port)
+    try:
+        tablet = TabletPage(browser, endpoint.url)
+        print(f"server start: {time.perf_counter() - start_s:.2f} s")
+        print(f"first floor plan, server just started: {time_page_load(tablet):.2f} s")
+        tablet.wait_for_state("state.progress")
+        print(f"all floors decoded, from server start: {time.perf_counter() - start_s:.2f} s")
+        print_times("first floor plan", [time_page_load(tablet) for _ in range(REPEAT_COUNT)])
+        tablet.select_floor(len(layout.floor_levels_m) - 1)
+        tablet.press_button("Route")
+        for traveler in ("Person", "Drone"):
+            time_routes(tablet, layout, traveler)
+        time_tiles(tablet, database, views[:REPEAT_COUNT], is_3d=False)
+        tablet.press_button("3D")
+        tablet.wait_for_state("state.pendingSurfaceCount")
+        tablet.wait_for_state("!state.pendingSurfaceCount")
+        tablet.capture_map()
+        time_tiles(tablet, database, views[REPEAT_COUNT:], is_3d=True)
+    finally:
+        viewer.stop()
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("run_directory", type=Path)
+    source = RunDirectory(parser.parse_args().run_directory).open_database("tablet")
+    with (
+        tempfile.TemporaryDirectory() as directory,
+        closing(sqlite3.connect(Path(directory, DATABASE_NAME))) as database,
+        launch_browser() as browser,
+    ):
+        source.backup(database)
+        database.execute("PRAGMA journal_mode = WAL")
+        run_benchmark(browser, Path(directory), database)
+
+
+if __name__ == "__main__":
+    main()

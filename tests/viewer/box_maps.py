@@ -1,0 +1,64 @@
+"""Exact maps of buildings made of boxes, which do not depend on the scene model."""
+
+import numpy as np
+
+from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED, CELL_UNKNOWN, TileGrid
+from tilemesh.viewer.floor_plan import Space, compute_floor_plan
+from tilemesh.viewer.floors import Floor
+from tilemesh.viewer.routing import Body, RoutePlanner
+from tilemesh.viewer.tile_geometry import rasterize_crossings
+from tilemesh.viewer.volume import Volume
+
+SIZE_M = 12
+ENTRANCE = (1.25, 1.25, 1.25)
+PERSON = Body("person", 0.5, 1.5)
+DRONE = Body("drone", 0.5, 0.5)
+
+
+class BoxMap:
+    """Two floors of 12 x 12 m, at levels 0 and 3 m. The slab between them has `openings`."""
+
+    def __init__(self, openings=(), origin_z=0.0):
+        self.grid = TileGrid((0, 0, origin_z), (3, 3, 3 if origin_z else 2))
+        self.volume = Volume(self.grid, None)
+        self.volume.cells[:] = CELL_FREE
+        self.add_box((0, 0, origin_z), (SIZE_M, SIZE_M, 0.15))
+        self.add_box((0, 0, 5.85), (SIZE_M, SIZE_M, 6))
+        for x, y in np.ndindex(2 * SIZE_M, 2 * SIZE_M):
+            if not any(x0 <= x / 2 < x1 and y0 <= y / 2 < y1 for x0, y0, x1, y1 in openings):
+                self.add_box((x / 2, y / 2, 2.85), (x / 2 + 0.5, y / 2 + 0.5, 3.15))
+
+    def add_box(self, minimum, maximum):
+        self.volume.cells[self._get_cells(minimum, maximum)] = CELL_OCCUPIED
+        (x0, y0, z0), (x1, y1, z1) = (np.array([minimum, maximum]) - self.grid.origin) / 0.5
+        for z in (z0, z1):
+            vertices = np.array([(x0, y0, z), (x1, y0, z), (x1, y1, z), (x0, y1, z)])
+            faces = np.array([(0, 1, 2), (0, 2, 3)], np.int32)
+            rasterize_crossings(vertices, faces, self.volume.crossings)
+
+    def add_wall(self, x, door_y=0.0, door_width_m=0.0):
+        self.add_box((x, 0, 0), (x + 0.5, door_y, 2.9))
+        self.add_box((x, door_y + door_width_m, 0), (x + 0.5, SIZE_M, 2.9))
+
+    def add_stairs(self, x, y0, y1):
+        """Add 15 steps that rise along x, from the lower floor to the upper one at x + 7.5."""
+        for step in range(15):
+            self.add_box((x + step / 2, y0, 0), (x + step / 2 + 0.5, y1, 0.35 + 0.2 * step))
+
+    def erase_box(self, minimum, maximum):
+        x, y, z = self._get_cells(minimum, maximum)
+        self.volume.cells[x, y, z] = CELL_UNKNOWN
+        self.volume.crossings[2 * x.start : 2 * x.stop, 2 * y.start : 2 * y.stop, z] = 0
+
+    def compute_plan(self, floor):
+        return compute_floor_plan(self.volume, Floor(floor, 3.0 * floor, 3.0 * floor + 3, range(0)))
+
+    def get_space(self, floor, x, y):
+        return Space(self.compute_plan(floor).spaces[int(4 * x), int(4 * y)])
+
+    def find_route(self, body, floor, x, y):
+        return RoutePlanner(self.volume, body).find_route(ENTRANCE, self.compute_plan(floor), x, y)
+
+    def _get_cells(self, minimum, maximum):
+        low, high = (np.array([minimum, maximum]) - self.grid.origin) / 0.5
+        return tuple(map(slice, np.floor(low).astype(int), np.ceil(high).astype(int)))

@@ -1,0 +1,91 @@
+"""A simulated swarm that runs only as far as a test allows, with the real viewer process.
+
+Stepping the mission from the test makes every browser test independent of the host's speed.
+"""
+
+import math
+import queue
+import threading
+
+from tilemesh.runtime.options import RunOptions
+from tilemesh.runtime.simulator import simulate
+from tilemesh.scenario.loader import load_scenario
+from tilemesh.viewer.endpoint import create_endpoint
+from tilemesh.viewer.server import start_live_viewer
+from tilemesh.world.world import build_world
+
+SCENARIO = """
+duration_s = {duration_s}
+drain_s = 0
+[building]
+floors = 2
+width_m = 20
+depth_m = 16
+stairwells = 1
+[swarm]
+drones = 11
+replicas = 5
+hotspot_drones = 0
+[sensor]
+width = 48
+height = 36
+rate_hz = 1
+"""
+
+
+def build_small_world(directory, duration_s, faults=""):
+    path = directory / "scenario.toml"
+    path.write_text(SCENARIO.format(duration_s=duration_s) + faults)
+    return build_world(load_scenario(path))
+
+
+class SteppedSwarm:
+    def __init__(self, world, run_directory):
+        self.world = world
+        self.endpoint = create_endpoint()
+        self.t = 0.0
+        self.priority_requests = []
+        """For each boot of the tablet, the tiles that the viewer last passed to it."""
+        self._limit_s = 0.0
+        self._limits, self._arrivals = queue.Queue(), queue.Queue()
+        options = RunOptions(monitor=self._wait_for_limit, tablet_hook=self._start_viewer)
+        self._thread = threading.Thread(target=self._fly, args=(run_directory, options))
+        self._thread.start()
+        self._wait_for_arrival()
+
+    def advance_to(self, t):
+        assert t >= self.t, f"the mission is already at {self.t} s"
+        if t > self.t:
+            self._limits.put(t)
+            self._wait_for_arrival()
+
+    def stop(self):
+        self._limits.put(math.nan)
+        self._thread.join()
+
+    def _wait_for_arrival(self):
+        self.t = self._arrivals.get()
+        assert self.t is not None, "the mission has ended"
+
+    def _fly(self, run_directory, options):
+        try:
+            simulate(self.world, run_directory, options)
+        finally:
+            self._arrivals.put(None)
+
+    def _wait_for_limit(self, t, _telemetry):
+        if t >= self._limit_s:
+            self._arrivals.put(t)
+            self._limit_s = self._limits.get()
+        return math.isnan(self._limit_s)
+
+    def _start_viewer(self, node, directory, get_time):
+        boot = len(self.priority_requests)
+        self.priority_requests.append([])
+
+        def set_priority_tiles(tiles):
+            node.set_priority_tiles(tiles)
+            self.priority_requests[boot] = list(tiles)
+
+        host, port = self.endpoint.host, self.endpoint.port
+        return start_live_viewer(directory, set_priority_tiles, get_time, host, port).stop

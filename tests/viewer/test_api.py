@@ -1,0 +1,201 @@
+import base64
+import sqlite3
+import struct
+from contextlib import closing
+
+import pytest
+from fastapi.testclient import TestClient
+
+from tilemesh.viewer import annotations
+from tilemesh.viewer.app import create_app
+from tilemesh.viewer.archive import find_tablet_directory
+from tilemesh.viewer.clock import LiveClock
+from tilemesh.viewer.endpoint import Endpoint, create_endpoint, open_listener
+from tilemesh.viewer.tablet_map import TabletMap
+
+ORIGIN = "http://127.0.0.1:8000"
+MARKER = {"floor": 0, "position": [5, 5, 0], "kind": "victim", "text": "<b>助けて</b>\n'; --"}
+
+
+def create_client(run_directory, token=None, clock=None):
+    """The client calls the application directly and opens no socket."""
+    tablet_map = TabletMap(find_tablet_directory(run_directory))
+    return TestClient(create_app(tablet_map, Endpoint("127.0.0.1", 8000, token), clock), ORIGIN)
+
+
+@pytest.fixture
+def client(run_directory):
+    return create_client(run_directory)
+
+
+def test_tile_names_its_version_and_honours_the_minimum(client):
+    version = client.get("/api/status").json()["tile_versions"][2]
+    assert version > 0
+    assert client.get(f"/api/tiles/2?min_version={version}").json()["version"] == version
+    refusal = client.get(f"/api/tiles/2?min_version={version + 1}")
+    assert refusal.status_code == 409
+    assert f"the tablet has {version}" in refusal.json()["detail"]
+
+
+def test_surface_below_the_minimum_has_no_geometry(client):
+    version = client.get("/api/tiles/2").json()["version"]
+    data = client.get(
+        f"/api/surfaces?tile=2&tile=2&min_version={version + 1}&min_version=0"
+    ).content
+    refused, served = struct.unpack_from("<5I", data), struct.unpack_from("<5I", data, 20)
+    assert refused == (2, version, 0, 0, 0)
+    assert served[:3] == (2, version, 1)
+    assert len(data) == 40 + 16 * served[3] + 12 * served[4] > 40
+
+
+def test_past_times_show_only_what_had_arrived(client):
+    final_plan = client.get("/api/floors/0/plan").json()
+    versions = [client.get(f"/api/status?at_s={t}").json()["tile_versions"] for t in (0, 30, 999)]
+    assert not any(versions[0])
+    assert all(early <= late for early, late in zip(versions[1], versions[2], strict=True))
+    assert versions[1] != versions[2]
+    assert not any(base64.b64decode(client.get("/api/floors/0/plan?at_s=0").json()["spaces"]))
+    assert client.get("/api/route?floor=0&x=10&y=3&at_s=0").json()["reason"] == "target_unknown"
+    assert client.get("/api/floors/0/plan").json() == final_plan
+
+
+def test_markers_survive_a_restart_and_ids_are_not_reused(run_directory, client):
+    first, second = (client.post("/api/markers", json=MARKER).json()["id"] for _ in range(2))
+    client.delete(f"/api/markers/{second}")
+    restarted = create_client(run_directory)
+    assert [marker["text"] for marker in restarted.get("/api/markers").json()] == [MARKER["text"]]
+    assert restarted.post("/api/markers", json=MARKER).json()["id"] == second + 1
+    assert restarted.put(f"/api/markers/{first}", json={"text": "found"}).status_code == 204
+    assert restarted.put(f"/api/markers/{second}", json={"text": "found"}).status_code == 404
+    assert restarted.get("/api/markers").json()[0]["text"] == "found"
+
+
+def test_marker_limit_is_enforced(client, monkeypatch):
+    monkeypatch.setattr(annotations, "MAX_MARKER_COUNT", 1)
+    assert [client.post("/api/markers", json=MARKER).status_code for _ in range(2)] == [201, 400]
+
+
+def test_newer_annotation_format_is_refused(run_directory, client):
+    path = find_tablet_directory(run_directory) / annotations.DATABASE_NAME
+    with closing(sqlite3.connect(path)) as database:
+        database.execute("PRAGMA user_version = 99")
+    assert "format version 99" in client.post("/api/markers", json=MARKER).json()["detail"]
+
+
+@pytest.mark.parametrize(
+    ("fields", "status_code"),
+    [
+        ('"floor": 2, "position": [5, 5, 0]', 400),
+        ('"floor": -1, "position": [5, 5, 0]', 400),
+        ('"floor": 0, "position": [500, 5, 0]', 400),
+        ('"floor": 0, "position": [5, 5, NaN]', 422),
+        ('"floor": 0, "position": [5, 5, 0], "text": "\\ud800"', 422),
+        ('"floor": 0, "position": [5, 5, 0], "text": "\\u0000"', 422),
+        (f'"floor": 0, "position": [5, 5, 0], "text": "{"a" * 501}"', 422),
+        (f'"floor": 0, "position": [5, 5, 0], "text": "{"a" * 20_000}"', 413),
+    ],
+    ids=lambda value: str(value)[:60],
+)
+def test_bad_marker_is_refused(client, fields, status_code):
+    headers = {"Content-Type": "application/json"}
+    response = client.post("/api/markers", content=f"{{{fields}}}", headers=headers)
+    assert response.status_code == status_code
+    assert client.get("/api/markers").json() == []
+
+
+@pytest.mark.parametrize(
+    ("path", "status_code"),
+    [
+        ("/api/tiles/40", 404),
+        ("/api/tiles/-1", 404),
+        ("/api/surfaces?tile=1&tile=2&min_version=1", 400),
+        ("/api/floors/2/plan", 400),
+        ("/api/route?floor=0&x=nan&y=1", 400),
+        ("/api/route?floor=0&x=1&y=16", 400),
+        ("/api/route?floor=0&x=1&y=1&width_m=0", 422),
+        ("/api/status?at_s=nan", 422),
+        ("/api/exports/map.obj", 422),
+        ("/docs", 404),
+    ],
+)
+def test_bad_query_is_refused(client, path, status_code):
+    assert client.get(path).status_code == status_code
+
+
+def test_priority_region_needs_a_live_mission(run_directory, client):
+    region = {"floor": 1, "corners": [[7, 3], [1, 1]]}
+    assert client.put("/api/priority-region", json=region).status_code == 409
+    live = create_client(run_directory, clock=LiveClock())
+    assert live.put("/api/priority-region", json=region).json()["tiles"] == [20, 21]
+    outside = {"floor": 1, "corners": [[70, 3], [90, 1]]}
+    assert live.put("/api/priority-region", json=outside).status_code == 400
+    assert live.get("/api/priority-region").json()["tiles"] == [20, 21]
+    live.delete("/api/priority-region")
+    assert live.get("/api/priority-region").json() is None
+
+
+def test_status_says_when_the_tablet_node_is_silent(run_directory):
+    clock = LiveClock()
+    live = create_client(run_directory, clock=clock)
+    assert not live.get("/api/status").json()["is_receiving"]
+    clock.set_time(500)
+    status = live.get("/api/status").json()
+    assert (status["t"], status["cut_off_floors"]) == (500, [0, 1])
+
+
+def test_openapi_describes_every_operation(client):
+    paths = client.get("/openapi.json").json()["paths"]
+    assert {"/api/tiles/{tile}", "/api/route", "/api/exports/map.{extension}"} < paths.keys()
+    assert all(operation["description"] for path in paths.values() for operation in path.values())
+
+
+@pytest.mark.parametrize(
+    "headers",
+    [
+        {"Origin": "http://other.example"},
+        {"Origin": "http://127.0.0.1:8001"},
+        {"Origin": "null"},
+        {"Sec-Fetch-Site": "same-site"},
+        {"Host": "other.example:8000", "Origin": "http://other.example:8000"},
+        {"Host": "127.0.0.1.other.example"},
+    ],
+)
+def test_other_origins_cannot_write(client, headers):
+    assert client.post("/api/markers", json=MARKER, headers={"Origin": ORIGIN}).status_code == 201
+    assert client.post("/api/markers", json=MARKER, headers=headers).status_code == 403
+    assert client.delete("/api/markers/1", headers=headers).status_code == 403
+    assert len(client.get("/api/markers").json()) == 1
+
+
+def test_foreign_host_cannot_read(client):
+    assert client.get("/api/status", headers={"Host": "other.example"}).status_code == 403
+    for host in ("localhost:8000", "[::1]:8000"):
+        assert client.get("/api/status", headers={"Host": host}).is_success
+
+
+def test_token_guards_the_page_and_the_api(run_directory):
+    client = create_client(run_directory, token="secret")
+    for path in ("/", "/api/status", "/openapi.json", "/?token=wrong", "/?token=%C3%A4"):
+        assert client.get(path).status_code == 401
+    assert client.get("/api/status", headers={"Authorization": "Bearer secret"}).is_success
+    assert client.get("/?token=secret").url == f"{ORIGIN}/"
+    assert client.post("/api/markers", json=MARKER).status_code == 201
+    headers = {"Origin": "http://other.example"}
+    assert client.post("/api/markers", json=MARKER, headers=headers).status_code == 403
+
+
+def test_address_other_than_loopback_gets_a_token(monkeypatch):
+    assert (create_endpoint().host, create_endpoint().token) == ("127.0.0.1", None)
+    with pytest.raises(ValueError, match="requires a token"):
+        Endpoint("0.0.0.0", 8000)
+    monkeypatch.setattr(
+        "tilemesh.viewer.endpoint.open_listener", lambda _, port: open_listener("127.0.0.1", port)
+    )
+    first, second = create_endpoint("0.0.0.0"), create_endpoint("0.0.0.0")
+    assert first.token != second.token
+    assert first.url.endswith(f":{first.port}/?token={first.token}")
+
+
+def test_port_in_use_is_reported():
+    with open_listener("127.0.0.1", 0) as listener, pytest.raises(ValueError, match="in use"):
+        create_endpoint(port=listener.getsockname()[1])

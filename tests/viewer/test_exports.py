@@ -1,0 +1,175 @@
+"""Each export is read back by code other than the library that wrote it."""
+
+import json
+import re
+import shutil
+import struct
+import subprocess
+
+import numpy as np
+import pytest
+import yaml
+
+from tests.viewer.browser import TILEMESH
+from tilemesh.viewer.annotations import AnnotationStore
+from tilemesh.viewer.archive import find_tablet_directory
+from tilemesh.viewer.exports import export_map
+from tilemesh.viewer.floor_plan import Space
+from tilemesh.viewer.tablet_map import TabletMap
+
+NOTES = [
+    "Двое за колонной, βοήθεια",
+    r"costs $5 or $\frac{1 (a) <script>alert(1)</script>",
+    '助けて 🚑 مساعدة\nimage: "other.pgm"\n!!python/none',
+]
+
+
+@pytest.fixture(autouse=True)
+def add_markers(run_directory):
+    store = AnnotationStore(find_tablet_directory(run_directory))
+    for index, text in enumerate(NOTES):
+        store.add_marker(30, 0, (5 + 4 * index, 8, 0), "victim", text)
+
+
+@pytest.fixture
+def tablet_map(run_directory):
+    return TabletMap(find_tablet_directory(run_directory))
+
+
+def list_surfaces(tablet_map):
+    views = tablet_map.archive.read_snapshot().views
+    return [tablet_map.get_geometry(views[tile]).surface for tile in sorted(views)]
+
+
+def run_program(name, *arguments):
+    if not shutil.which(name):
+        pytest.skip(f"needs {name} on PATH")
+    return subprocess.run([name, *arguments], capture_output=True, check=True, text=True).stdout
+
+
+def list_notes(metadata):
+    return [marker["text"] for marker in metadata["markers"]]
+
+
+def read_ply(path):
+    header, body = path.read_bytes().split(b"end_header\n", 1)
+    vertex_count = int(re.search(rb"element vertex (\d+)", header)[1])
+    vertices = np.frombuffer(body, [("position", "<f4", 3), ("color", "u1", 4)], vertex_count)
+    faces = np.frombuffer(body[vertices.nbytes :], [("count", "u1"), ("indices", "<i4", 3)])
+    return vertices, faces["indices"]
+
+
+def test_ply_holds_the_tablets_triangles_and_colours(run_directory, tablet_map, tmp_path):
+    subprocess.run([*TILEMESH, "export", run_directory, "--output", tmp_path / "m.ply"], check=True)
+    vertices, faces = read_ply(tmp_path / "m.ply")
+    surfaces = list_surfaces(tablet_map)
+    triangles = np.concatenate([surface.vertices[surface.faces] for surface in surfaces])
+    assert np.array_equal(vertices["position"][faces], triangles)
+    assert np.array_equal(vertices["color"][:, :3], np.concatenate([s.colors for s in surfaces]))
+
+
+def test_time_and_floor_restrict_the_export(run_directory, tmp_path):
+    def export_heights(**options):
+        (path,) = export_map(run_directory, tmp_path / "map.PLY", **options)
+        return read_ply(path)[0]["position"][:, 2]
+
+    assert 0 == len(export_heights(at_s=0)) < len(export_heights(at_s=25)) < len(export_heights())
+    assert export_heights(floor=1).min() > 2.5
+
+
+@pytest.mark.parametrize(("name", "up_axis"), [("map.ply", 2), ("map.glb", 1)])
+def test_assimp_reads_the_mesh_upright(run_directory, tablet_map, tmp_path, name, up_axis):
+    (path,) = export_map(run_directory, tmp_path / name)
+    report = run_program("assimp", "info", path, "--raw")
+    face_count = sum(len(surface.faces) for surface in list_surfaces(tablet_map))
+    assert int(re.search(r"Faces:\s+(\d+)", report)[1]) == face_count
+    maximum = re.search(r"Maximum point\s+\((.*)\)", report)[1].split()
+    assert float(maximum[up_axis]) == pytest.approx(6, abs=0.3)
+
+
+def test_glb_carries_the_notes(run_directory, tmp_path):
+    data = export_map(run_directory, tmp_path / "map.glb")[0].read_bytes()
+    document = json.loads(data[20 : 20 + struct.unpack_from("<I", data, 12)[0]])
+    assert list_notes(document["scenes"][0]["extras"]) == NOTES
+
+
+def test_las_holds_points_versions_and_notes(run_directory, tablet_map, tmp_path):
+    """The offsets are those of the LAS 1.4 header and of point format 7."""
+    data = export_map(run_directory, tmp_path / "map.las")[0].read_bytes()
+    assert (data[:4], data[24:26], data[104]) == (b"LASF", b"\x01\x04", 7)
+    scales, offsets = np.frombuffer(data, "<f8", 6, 131).reshape(2, 3)
+    metadata_offset, _, point_count = struct.unpack_from("<QIQ", data, 235)
+    layout = [
+        ("xyz", "<i4", 3),
+        ("other", "V18"),
+        ("rgb", "<u2", 3),
+        ("tile_and_version", "<u4", 2),
+    ]
+    points = np.frombuffer(data, layout, point_count, struct.unpack_from("<I", data, 96)[0])
+    surfaces = list_surfaces(tablet_map)
+    vertices = np.concatenate([surface.vertices for surface in surfaces])
+    assert np.allclose(points["xyz"] * scales + offsets, vertices, atol=0.001)
+    assert np.array_equal(points["rgb"] >> 8, np.concatenate([s.colors for s in surfaces]))
+    snapshot = tablet_map.archive.read_snapshot()
+    for tile, version in np.unique(points["tile_and_version"], axis=0):
+        assert snapshot.get_version(tile) == version
+    assert list_notes(json.loads(data[metadata_offset + 60 :])) == NOTES
+
+
+def test_ros_maps_classify_pixels_as_the_plan_does(run_directory, tablet_map, tmp_path):
+    paths = export_map(run_directory, tmp_path / "map.pgm", at_s=25)
+    assert [path.name for path in paths] == [
+        "map.pgm",
+        "map.yaml",
+        "map_floor01.pgm",
+        "map_floor01.yaml",
+    ]
+    assert list_notes(yaml.safe_load(paths[1].read_bytes())) == NOTES
+    for floor, path in zip(tablet_map.floors, paths[1::2], strict=True):
+        description = yaml.safe_load(path.read_bytes())
+        assert (description["resolution"], description["origin"]) == (0.25, [0, 0, 0])
+        magic, size, _, pixels = (tmp_path / description["image"]).read_bytes().split(b"\n", 3)
+        assert (magic, size) == (b"P5", b"80 64")
+        occupancy = 1 - np.frombuffer(pixels, np.uint8).reshape(64, 80)[::-1].T / 255
+        spaces = tablet_map.get_floor_plan(tablet_map.archive.read_snapshot(25), floor).spaces
+        assert {Space.FREE, Space.BLOCKED, Space.UNKNOWN} <= set(spaces.flat)
+        is_free = occupancy < description["free_thresh"]
+        is_occupied = occupancy > description["occupied_thresh"]
+        assert np.array_equal(is_free, np.isin(spaces, (Space.FREE, Space.LOW)))
+        assert np.array_equal(~is_free & ~is_occupied, spaces == Space.UNKNOWN)
+
+
+def test_pdf_has_scale_time_legend_and_notes_as_text(run_directory, tmp_path):
+    (path,) = export_map(run_directory, tmp_path / "map.pdf", at_s=65)
+    assert b"\xfe\xff" + NOTES[2][:5].encode("utf-16-be") in path.read_bytes()
+    pages = run_program("pdftotext", "-layout", path, "-").split("\f")
+    for text in ("Floor 0", "Mission time 1:05", "Scale 1:125", "10 m", "Victim 3", "Unknown"):
+        assert text in pages[0]
+    assert "Floor 1" in pages[1]
+    assert NOTES[0] in pages[2]
+    assert NOTES[1] in pages[2]
+
+
+@pytest.mark.parametrize(
+    ("name", "options", "message"),
+    [
+        ("map.obj", {}, "one of the extensions"),
+        ("map.ply", {"at_s": -1}, "at_s"),
+        ("map.ply", {"at_s": float("nan")}, "at_s"),
+        ("map.ply", {"floor": 2}, "floor must be from 0 to 1"),
+        ("map.glb", {"at_s": 0}, "no surface"),
+    ],
+)
+def test_bad_input_leaves_an_existing_file(run_directory, tmp_path, name, options, message):
+    (tmp_path / name).write_text("earlier export")
+    with pytest.raises(ValueError, match=message):
+        export_map(run_directory, tmp_path / name, **options)
+    assert (tmp_path / name).read_text() == "earlier export"
+    assert {path.name for path in tmp_path.iterdir()} == {name, "run"}
+
+
+@pytest.mark.parametrize("arguments", [["view"], ["export", "--output", "map.ply"]])
+def test_command_exits_2_without_a_run(tmp_path, arguments):
+    result = subprocess.run([*TILEMESH, *arguments, "."], capture_output=True, cwd=tmp_path)
+    assert result.returncode == 2
+    assert b"is not a run directory" in result.stderr

@@ -1,0 +1,78 @@
+import numpy as np
+import pytest
+
+from tests.viewer.box_maps import BoxMap
+from tilemesh.nodes.tablet_store import MapLayout
+from tilemesh.protocol.geometry import CELL_UNKNOWN, TileGrid
+from tilemesh.viewer.floor_plan import Space
+from tilemesh.viewer.floors import list_floors, list_region_tiles
+
+
+@pytest.mark.parametrize("origin_z", [0.0, -1.2])
+def test_plan_classifies_each_kind_of_space(origin_z):
+    building = BoxMap(openings=[(8, 8, 10, 10)], origin_z=origin_z)
+    building.add_box((2, 2, 3), (4, 4, 4.4))  # A car.
+    building.add_box((6, 2, 3), (6.5, 2.5, 6))  # A column.
+    building.add_box((2, 8, 4.6), (4, 10, 6))  # A sagging ceiling.
+    building.erase_box((9, 1, 3), (11, 3, 6))
+    expected = {
+        (6, 6): Space.FREE,
+        (3, 3): Space.BLOCKED,
+        (6.2, 2.2): Space.BLOCKED,
+        (3, 9): Space.LOW,
+        (9, 9): Space.HOLE,
+        (10, 2): Space.UNKNOWN,
+    }
+    assert {point: building.get_space(1, *point) for point in expected} == expected
+    headroom_m = building.compute_plan(1).headroom_m
+    assert headroom_m[24, 24] == pytest.approx(2.7, abs=0.01)
+    assert headroom_m[12, 36] == pytest.approx(1.45, abs=0.01)
+    assert building.get_space(0, 9, 9) == Space.FREE
+
+
+def test_hole_is_widened_by_one_pixel():
+    plan = BoxMap(openings=[(8, 8, 10, 10)]).compute_plan(1)
+    assert plan.measure_area(Space.HOLE) == 2.5**2
+
+
+def test_stairs_are_a_slope_on_both_floors():
+    building = BoxMap(openings=[(2, 8, 9.5, 10)])
+    building.add_stairs(2, 8, 10)
+    assert building.get_space(0, 4, 9) == Space.SLOPE
+    assert building.get_space(1, 7.5, 9) == Space.SLOPE
+    assert building.get_space(1, 3, 9) == Space.HOLE
+
+
+@pytest.mark.parametrize(("z0", "z1"), [(0, 0.5), (0.5, 1), (1, 1.5), (1.5, 2)])
+def test_one_unknown_cell_from_floor_to_head_height_is_not_free(z0, z1):
+    building = BoxMap()
+    building.erase_box((5, 5, z0), (5.5, 5.5, z1))
+    assert building.get_space(0, 5.2, 5.2) == Space.UNKNOWN
+
+
+def test_free_cells_without_a_floor_surface_are_not_free():
+    building = BoxMap()
+    building.volume.crossings[:] = 0
+    assert not building.compute_plan(0).spaces.any()
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_removing_evidence_never_makes_a_pixel_free(seed):
+    random = np.random.default_rng(seed)
+    building = BoxMap()
+    for corner in random.uniform(0, (10, 10, 5), (25, 3)):
+        building.add_box(corner, corner + random.uniform(0.1, 1, 3))
+    was_free = [building.compute_plan(floor).spaces == Space.FREE for floor in (0, 1)]
+    building.volume.cells[random.random(building.volume.cells.shape) < 0.05] = CELL_UNKNOWN
+    for floor in (0, 1):
+        is_free = building.compute_plan(floor).spaces == Space.FREE
+        assert 0 < is_free.sum() < was_free[floor].sum()
+        assert not (is_free & ~was_free[floor]).any()
+
+
+def test_floors_that_do_not_align_with_tiles_span_several_layers():
+    grid = TileGrid((-4, 0, -1), (3, 2, 3))
+    floors = list_floors(MapLayout(grid, (0.0, 4.5), (0, 0, 1), (0,) * 18, 0))
+    assert [list(floor.layers) for floor in floors] == [[0, 1], [1, 2]]
+    assert list_region_tiles(grid, floors[1], (-9, 1), (1, 2)) == [6, 7, 12, 13]
+    assert list_region_tiles(grid, floors[1], (-9, 1), (-5, 2)) == []

@@ -1,0 +1,122 @@
+from itertools import pairwise
+
+import numpy as np
+import pytest
+
+from tests.viewer.box_maps import DRONE, PERSON, BoxMap
+from tilemesh.protocol.geometry import CELL_FREE
+from tilemesh.viewer.routing import Body
+
+
+def test_route_passes_the_door_and_marks_it_as_the_tightest_spot():
+    building = BoxMap()
+    building.add_wall(6, door_y=8, door_width_m=1)
+    route = building.find_route(PERSON, 0, 10.2, 2.2)
+    assert route.reason is None
+    assert route.points[0][:2] == (1.25, 1.25)
+    assert route.points[-1][:2] == (10.25, 2.25)
+    assert route.tightest.width_m == 1
+    assert route.tightest.position[0] == 6.25
+    assert 8 < route.tightest.position[1] < 9
+    assert route.length_m > 15
+    assert route.tiles[0] == 0
+    assert 7 in route.tiles
+
+
+@pytest.mark.parametrize("traveler", ["person", "drone"])
+@pytest.mark.parametrize(("width_m", "reason"), [(1.0, None), (1.1, "no_connection")])
+def test_width_must_fit_the_door(traveler, width_m, reason):
+    building = BoxMap()
+    building.add_wall(6, door_y=8, door_width_m=1)
+    assert building.find_route(Body(traveler, width_m, 1), 0, 10, 3).reason == reason
+
+
+@pytest.mark.parametrize(("height_m", "reason"), [(1.0, None), (1.5, "no_connection")])
+def test_height_must_fit_under_a_beam(height_m, reason):
+    building = BoxMap()
+    building.add_box((6, 0, 1.3), (6.5, 12, 3))
+    route = building.find_route(Body("person", 0.5, height_m), 0, 10, 3)
+    assert route.reason == reason
+    if reason is None:
+        assert route.tightest.headroom_m == route.min_headroom_m == pytest.approx(1.15, abs=0.01)
+
+
+def test_drone_flies_through_a_hole_and_person_needs_stairs():
+    building = BoxMap(openings=[(2, 8, 9.5, 10)])
+    assert building.find_route(DRONE, 1, 10, 2).reason is None
+    assert building.find_route(PERSON, 1, 10, 2).reason == "no_connection"
+    building.add_stairs(2, 8, 10)
+    route = building.find_route(PERSON, 1, 10, 2)
+    assert route.points[-1][2] == pytest.approx(3.15, abs=0.01)
+    assert max(abs(b[2] - a[2]) for a, b in pairwise(route.points)) < 0.45
+
+
+def test_person_does_not_cross_a_gap_or_a_narrow_ledge():
+    building = BoxMap(openings=[(2, 8, 9.5, 10), (0, 4, 5, 5), (6, 4, 12, 5)])
+    building.add_stairs(2, 8, 10)
+    route = building.find_route(PERSON, 1, 10, 2)
+    assert route.reason == "no_connection"
+    assert route.closest_point == pytest.approx((10, 5.75, 3.15), abs=0.3)
+
+
+def test_person_does_not_climb_a_barrier_that_a_drone_flies_over():
+    building = BoxMap()
+    building.add_box((6, 0, 0), (7, 12, 0.9))
+    assert building.find_route(PERSON, 0, 10, 3).reason == "no_connection"
+    assert building.find_route(DRONE, 0, 10, 3).reason is None
+
+
+@pytest.mark.parametrize("body", [PERSON, DRONE])
+def test_unknown_space_is_never_crossed(body):
+    building = BoxMap()
+    building.erase_box((6, 0, 0.5), (6.5, 12, 2.5))
+    assert building.find_route(body, 0, 10, 3).reason == "no_connection"
+
+
+@pytest.mark.parametrize("body", [PERSON, DRONE])
+def test_route_does_not_slip_between_diagonal_cells(body):
+    building = BoxMap()
+    for step in range(24):
+        building.add_box((step / 2, 11.5 - step / 2, 0), (step / 2 + 0.5, 12 - step / 2, 2.9))
+    assert building.find_route(body, 0, 10, 10).reason == "no_connection"
+
+
+def test_route_does_not_start_behind_a_wall_near_the_entrance():
+    building = BoxMap()
+    building.add_wall(2)
+    assert building.find_route(PERSON, 0, 10, 3).reason == "no_connection"
+    building.erase_box((0, 0, 0), (2, 12, 3))
+    assert building.find_route(PERSON, 0, 10, 3).reason == "entrance_closed"
+
+
+def test_each_bad_target_has_its_reason():
+    building = BoxMap(openings=[(8, 8, 10, 10)])
+    building.add_box((6, 2, 0), (7, 3, 3))
+    building.add_box((2, 8, 1.3), (4, 10, 3))
+    building.erase_box((9, 1, 0), (11, 3, 3))
+    assert building.find_route(PERSON, 0, 6.5, 2.5).reason == "target_blocked"
+    assert building.find_route(DRONE, 0, 6.5, 2.5).reason == "target_blocked"
+    assert building.find_route(PERSON, 0, 10, 2).reason == "target_unknown"
+    assert building.find_route(DRONE, 0, 10, 2).reason == "target_unknown"
+    assert building.find_route(PERSON, 0, 3, 9).reason == "target_too_tight"
+    assert building.find_route(PERSON, 1, 9, 9).reason == "target_unsupported"
+    assert building.find_route(DRONE, 1, 9, 9).reason is None
+
+
+@pytest.mark.parametrize("seed", range(8))
+@pytest.mark.parametrize("body", [PERSON, Body("person", 1, 1.5), DRONE, Body("drone", 1, 1)])
+def test_body_stays_in_free_cells_among_random_obstacles(seed, body):
+    random = np.random.default_rng(seed)
+    building = BoxMap()
+    for index, corner in enumerate(random.uniform((3, 0, 0), (9, 11, 2), (12, 3))):
+        change = building.add_box if index % 2 else building.erase_box
+        change(corner, corner + random.uniform(0.2, 1, 3))
+    route = building.find_route(body, 0, 11, 6)
+    assert route.reason is None
+    below_m, above_m = (-0.75, 1.2) if body.traveler == "person" else (body.height_m / 2,) * 2
+    for point in route.points:
+        low = np.subtract(point, (body.width_m / 2, body.width_m / 2, below_m)) / 0.5
+        high = np.add(point, (body.width_m / 2, body.width_m / 2, above_m)) / 0.5
+        cells = building.volume.cells[tuple(map(slice, low.astype(int), np.ceil(high).astype(int)))]
+        assert cells.size
+        assert (cells == CELL_FREE).all()
