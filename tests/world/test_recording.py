@@ -1,3 +1,4 @@
+import json
 import re
 
 import numpy as np
@@ -6,6 +7,7 @@ from PIL import Image
 
 from tests.sample_data import get_sample_path
 from tests.world.tum_directory import BUILDING, write_recording
+from tilemesh.api import run_mission
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.scenario.loader import load_scenario
 from tilemesh.world import recording_index
@@ -154,3 +156,12 @@ def test_sample_recording_is_consistent(scenario_path):
     world = build_world(load_scenario(scenario_path, overrides))
     assert (len(world.recording.frames), len(world.held_out_frames)) == (32, 6)
     assert list(check_mission(world)) == []
+
+
+def test_swarm_maps_a_recording(scenario_path):
+    output_directory = scenario_path.parent / "run"
+    run_mission(scenario_path, output_directory, mode="simulate")
+    report = json.loads((output_directory / "report.json").read_text())
+    assert (report["valid"], report["violations"]) == (True, [])
+    assert report["time_to_usable_s"] is not None
+    assert min(report["precision_min"], report["recall_min"]) >= 0.9
