@@ -145,3 +145,9 @@ def test_fault_that_hits_too_few_nodes_is_noted_and_none_is_invalid(tmp_path):
     assert record.faults[0].note == "count is 5, but 3 nodes matched"
     assert not record.valid
     assert record.invalid_reasons == ("faults[1] (crash at 3 s) hit no node",)
+
+
+def test_fault_after_the_end_is_noted(tmp_path):
+    record = fly(tmp_path, {}, create_world(2, faults=[create_fault("crash")])).read_run()
+    assert (record.faults[0].nodes, record.faults[0].note) == ((), "the run ended before it began")
+    assert record.valid

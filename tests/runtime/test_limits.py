@@ -103,3 +103,10 @@ def test_flash_is_bounded_and_keeps_what_was_synced(tmp_path):
             fill_disk()
         assert 800_000 < max(sizes) <= 1_000_000
         assert disk.database.execute("SELECT count(*) FROM rows").fetchone() == (len(sizes),)
+
+
+def test_unreadable_database_is_kept_and_replaced_by_an_empty_one(tmp_path):
+    (tmp_path / "disk").write_bytes(b"garbage" * 1000)
+    with closing(SqliteDisk(tmp_path / "disk", 1_000_000, use_fsync=False)) as disk:
+        assert disk.database.execute("SELECT count(*) FROM sqlite_master").fetchone() == (0,)
+    assert (tmp_path / "disk.damaged").read_bytes() == b"garbage" * 1000

@@ -11,9 +11,23 @@ _MAX_CHECKPOINT_PAGES: Final = 1000
 
 class SqliteDisk:
     def __init__(self, path: Path, flash_bytes: int | None, use_fsync: bool) -> None:
-        """Open or create the database. `flash_bytes` None means no limit."""
-        self._path = path
-        self.database = sqlite3.connect(path)
+        """Open or create the database. `flash_bytes` None means no limit.
+
+        A file that SQLite cannot open is kept as `NAME.damaged`, and the node gets an empty disk.
+        """
+        self._path, self._wal_path = path, Path(f"{path}-wal")
+        try:
+            self._open_database(flash_bytes, use_fsync)
+        except sqlite3.DatabaseError as error:
+            if error.sqlite_errorcode & 0xFF not in (sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_CORRUPT):
+                raise
+            self.close()
+            for file_path in self._list_files():
+                file_path.replace(f"{file_path}.damaged")
+            self._open_database(flash_bytes, use_fsync)
+
+    def _open_database(self, flash_bytes: int | None, use_fsync: bool) -> None:
+        self.database = sqlite3.connect(self._path)
         execute = self.database.execute
         execute(f"PRAGMA synchronous = {'FULL' if use_fsync else 'OFF'}")
         execute(f"PRAGMA page_size = {_PAGE_BYTES}")
@@ -37,8 +51,10 @@ class SqliteDisk:
         self.database.close()
 
     def measure_size(self) -> int:
-        paths = (self._path, self._path.with_name(f"{self._path.name}-wal"))
-        return sum(path.stat().st_size for path in paths if path.exists())
+        return sum(path.stat().st_size for path in self._list_files())
+
+    def _list_files(self) -> list[Path]:
+        return [path for path in (self._path, self._wal_path) if path.exists()]
 
 
 def copy_database(source: Path, destination: Path) -> None:

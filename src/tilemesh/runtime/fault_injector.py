@@ -98,6 +98,13 @@ class FaultInjector:
         if node_id in self._local_ids:
             self._control.kill_node(node_id)
 
+    def list_unreached_faults(self) -> list[FaultRecord]:
+        begun = {record.index for record in self.records}
+        indices = set(range(len(self._mission.scenario.faults))) - begun
+        return [
+            self._create_record(i, [], "the run ended before it began") for i in sorted(indices)
+        ]
+
     def close(self) -> None:
         """Delete the snapshots of `rollback` faults that never began."""
         for index in range(len(self._mission.scenario.faults)):
@@ -113,23 +120,26 @@ class FaultInjector:
         loads = {n: load for n, load in self._get_leader_loads().items() if not self.is_down(n)}
         nodes = select_targets(mission, index, self.list_candidates(fault), loads)
         is_short = is_counted(fault) and len(nodes) < fault.count
-        self.records.append(
-            FaultRecord(
-                index=index,
-                kind=fault.kind,
-                target=fault.target,
-                at_s=fault.at_s,
-                end_s=None if fault.kind == "destroy" else end_s,
-                nodes=tuple(mission.names[node_id] for node_id in nodes),
-                note=f"count is {fault.count}, but {len(nodes)} nodes matched" if is_short else "",
-            )
-        )
+        note = f"count is {fault.count}, but {len(nodes)} nodes matched" if is_short else ""
+        self.records.append(self._create_record(index, nodes, note))
         if fault.kind in LINK_FAULT_KINDS:
             self._control.add_link_fault(LinkFault(fault, frozenset(nodes)))
         elif fault.kind == "pause":
             self._pause_nodes(index, nodes, end_s)
         else:
             self._kill_nodes(index, nodes, end_s)
+
+    def _create_record(self, index: int, nodes: list[int], note: str) -> FaultRecord:
+        fault = self._mission.scenario.faults[index]
+        return FaultRecord(
+            index=index,
+            kind=fault.kind,
+            target=fault.target,
+            at_s=fault.at_s,
+            end_s=None if fault.kind == "destroy" else fault.at_s + fault.duration_s,
+            nodes=tuple(self._mission.names[node_id] for node_id in nodes),
+            note=note,
+        )
 
     def _pause_nodes(self, index: int, nodes: list[int], end_s: float) -> None:
         for node_id in nodes:

@@ -75,7 +75,7 @@ class MissionControl:
             process_count=process_count,
             end_s=round(end_s, 3),
             end_reason=end_reason,
-            faults=tuple(self.injector.records),
+            faults=(*self.injector.records, *self.injector.list_unreached_faults()),
         )
 
     def get_leader_loads(self) -> LeaderLoads:
@@ -90,7 +90,8 @@ class MissionControl:
     def _is_drained(self, now: float) -> bool:
         """Return whether no fault is to begin, all clients are done and all shards agree."""
         scenario = self._mission.scenario
-        if any(now < fault.at_s for fault in scenario.faults):
+        timeout_s = scenario.duration_s + scenario.drain_s
+        if any(now < fault.at_s <= timeout_s for fault in scenario.faults):
             return False
         shards: dict[str, dict[int, Any]] = {}
         for node_id, name in enumerate(self._mission.names):

@@ -9,8 +9,6 @@ from collections import defaultdict, deque
 from heapq import nlargest
 from typing import Final
 
-import numpy as np
-
 from tilemesh.protocol.hardware import TrafficClass
 from tilemesh.protocol.mission import FRAME_OVERHEAD_BYTES, RadioSpec
 from tilemesh.runtime.records import Counters
@@ -37,6 +35,7 @@ class RadioBudget:
         self._busy_until = 0.0
         self._idle_gaps: deque[list[float]] = deque(maxlen=_IDLE_GAP_COUNT)
         self._intervals: list[tuple[float, float]] = []
+        self._peak_busy_s = 0.0
         self._sent_bytes = 0
         self._sent_class_bytes = [0] * len(TrafficClass)
         self._sender_bytes: defaultdict[int, int] = defaultdict(int)
@@ -78,8 +77,9 @@ class RadioBudget:
         counters.received_bytes = _name_classes(self._received_class_bytes, sum(senders.values()))
         busiest = nlargest(_BUSIEST_SENDER_COUNT, senders, key=senders.__getitem__)
         counters.busiest_senders = {sender: senders[sender] for sender in busiest}
-        rate_kbit_s = round(self._measure_peak_share() * self._bitrate_kbit_s, 3)
-        counters.peak_radio_kbit_s = max(counters.peak_radio_kbit_s, rate_kbit_s)
+        self._peak_busy_s = max(self._peak_busy_s, self._measure_peak_busy_time())
+        peak_share = self._peak_busy_s / RATE_WINDOW_S
+        counters.peak_radio_kbit_s = round(peak_share * self._bitrate_kbit_s, 3)
         horizon_s = now - RATE_WINDOW_S - 1
         self._intervals = [interval for interval in self._intervals if interval[1] > horizon_s]
 
@@ -103,15 +103,21 @@ class RadioBudget:
         self._intervals.append((start_s, end_s))
         return end_s
 
-    def _measure_peak_share(self) -> float:
-        """Return the largest busy share of any window. Such a window ends with an interval."""
-        if not self._intervals:
-            return 0.0
-        starts, ends = np.array(sorted(self._intervals)).T
-        busy_s = np.cumsum(ends - starts)
-        first = np.searchsorted(ends, ends - RATE_WINDOW_S, side="right")
-        before_s = busy_s[first] - (ends[first] - np.maximum(starts[first], ends - RATE_WINDOW_S))
-        return float((busy_s - before_s).max()) / RATE_WINDOW_S
+    def _measure_peak_busy_time(self) -> float:
+        """Return the most air time in any window. Such a window ends with an interval."""
+        intervals = self._intervals
+        intervals.sort()
+        peak_s = busy_s = 0.0
+        first = 0
+        for start_s, end_s in intervals:
+            busy_s += end_s - start_s
+            window_start_s = end_s - RATE_WINDOW_S
+            while intervals[first][1] <= window_start_s:
+                busy_s -= intervals[first][1] - intervals[first][0]
+                first += 1
+            if busy_s > peak_s:
+                peak_s = max(peak_s, busy_s - max(0, window_start_s - intervals[first][0]))
+        return peak_s
 
 
 def _name_classes(class_bytes: list[int], air_bytes: int) -> dict[str, int]:

@@ -50,7 +50,7 @@ class Telemetry(msgspec.Struct, frozen=True, kw_only=True):
 
 
 class FaultRecord(msgspec.Struct, frozen=True, kw_only=True):
-    """One fault that was injected, and the nodes that it hit."""
+    """One fault of the scenario, and the nodes that it hit."""
 
     index: int
     """Position in `Scenario.faults`."""
@@ -61,7 +61,7 @@ class FaultRecord(msgspec.Struct, frozen=True, kw_only=True):
     """The planned end, which may be after the end of the run. None for `destroy`."""
     nodes: tuple[str, ...]
     note: str = ""
-    """Set if fewer nodes matched than the fault asked for."""
+    """Set if fewer nodes matched than the fault asked for, or if the run ended before it."""
 
 
 class RunRecord(msgspec.Struct, frozen=True, kw_only=True):
