@@ -27,6 +27,12 @@ def create_offer(submit):
     return Offer(submit.delta_id, submit.tile, submit.base_version)
 
 
+def create_read(min_version=0, min_index=0, write_priority=0, request_id=1):
+    return ReadRequest(
+        request_id, 0, Quality.GEOMETRY, min_version, min_index, None, write_priority
+    )
+
+
 class Client:
     """Sends what the test tells it to, and keeps the answers."""
 
@@ -51,6 +57,11 @@ class Client:
         submit = create_submit(self.node_id, sequence, base_version=base_version)
         (outcome,) = self.send_request(self.cluster.find_leader(), submit)
         return outcome
+
+    def write_versions(self, count):
+        """Write `count` deltas to a tile that has none yet."""
+        for version in range(count):
+            assert self.write_delta(version, version).version == version + 1
 
 
 class Writer(Client):
@@ -124,8 +135,8 @@ class Writer(Client):
         if self._request is None or attempt not in (None, self._attempt):
             return
         cluster, message = self.cluster, self._request
-        if is_timeout and cluster.random.random() < 0.5:
-            self._targets[self._shard] = cluster.random.choice(list(cluster.replicas))
+        if is_timeout:
+            self._targets[self._shard] = self._targets[self._shard] % len(cluster.replicas) + 1
         if attempt is not None and isinstance(message, Submit) and cluster.random.random() < 0.2:
             message = create_offer(message)
         cluster.send_message(self.node_id, self._targets[self._shard], message)

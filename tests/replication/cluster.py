@@ -15,6 +15,7 @@ from tests.replication.fakes import (
     FakePlatform,
     FakeState,
     PowerLossError,
+    create_plan,
 )
 from tilemesh.replication.placement import plan_shards
 from tilemesh.replication.service import ReplicationService
@@ -43,6 +44,8 @@ class Cluster:
         self.loss, self.duplicate, self.delay_s, self.late = loss, duplicate, delay_s, late
         self.now = 0.0
         self.cut_links = set()
+        self.draw_load = lambda: 0.0
+        self.allows_divergence = False
         self.filter_message = lambda source, destination, message: True
         self.on_power_loss = lambda node_id: None
         self.message_counts = Counter()
@@ -66,6 +69,7 @@ class Cluster:
         replica = self.replicas[node_id]
         replica.model = FakeModel()
         replica.mesh = FakeMesh(lambda to, payload: self.transmit(node_id, to, payload))
+        replica.mesh.load = self.draw_load()
         replica.disk.on_sync = lambda: self._record_merges(replica)
         platform = FakePlatform(replica.disk, self.random.random())
         now = self.now + replica.clock_offset_s
@@ -183,6 +187,8 @@ class Cluster:
             self.on_power_loss(replica.node_id)
             return
         replica.model.merges.clear()
+        is_diverged = replica.service._diverged_shard is not None
+        assert self.allows_divergence or not is_diverged, "a committed entry was replaced"
         deadline_s = replica.service.get_deadline() - replica.clock_offset_s
         timer_s = max(deadline_s, replica.paused_until_s, self.now) + 1e-6
         if timer_s < replica.timer_s:
@@ -195,9 +201,18 @@ class Cluster:
             return
         for merge in replica.model.merges:
             tile, version = PAYLOAD.unpack(merge.payload)[0], merge.state.version
+            if self.allows_divergence:
+                continue
             assert self.merges.setdefault((tile, version), merge) == merge, "replicas diverged"
             first_version = self.payload_versions.setdefault(merge.payload, version)
             assert first_version == version, "a delta was applied twice"
             age = version - 1 - merge.base_version
             assert age <= self.plan.max_base_age, "a stale delta was merged"
         replica.model.merges.clear()
+
+
+def start_cluster(replica_count=3, tile_count=1, max_base_age=4, **options):
+    cluster = Cluster(create_plan(replica_count, tile_count, max_base_age), **options).start_all()
+    shards = range(len(cluster.placement.members))
+    cluster.run_until(lambda: all(cluster.is_healthy(shard) for shard in shards), 60)
+    return cluster

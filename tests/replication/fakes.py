@@ -92,8 +92,8 @@ class FakeMesh:
     def get_last_heard(self, node_id):
         return -math.inf
 
-    def get_queued_bytes(self, traffic_class=None):
-        return 0
+    def is_queued(self, destination, key):
+        return False
 
     def get_load(self):
         return self.load

@@ -5,7 +5,6 @@ from tilemesh.replication.election import Election
 from tilemesh.replication.group import Group
 from tilemesh.replication.leader import Leader
 from tilemesh.replication.reads import ReadServer
-from tilemesh.replication.recovery import Recovery
 from tilemesh.replication.state_machine import StateMachine
 
 PLANTS = {
@@ -23,6 +22,5 @@ PLANTS = {
         "is_servable",
         lambda self, request: request.min_index is not None,
     ),
-    "recovery_from_leader_alone": (Recovery, "_has_heard_every_member", lambda self: True),
     "no_recovery": (Group, "_is_first_start", lambda self, now: True),
 }

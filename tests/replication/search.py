@@ -30,6 +30,7 @@ class FaultSearch:
             delay_s=(0.01, choose.choice([0.05, 0.4, 1.0])),
             late=choose.choice([0, 0.02, 0.1]),
         )
+        self.cluster.draw_load = lambda: choose.choice([0.0, 0.9])
         self.shards = range(len(self.cluster.placement.members))
         self.images = {n: [r.disk.create_image()] for n, r in self.cluster.replicas.items()}
         self.forgetful = {}
@@ -114,7 +115,7 @@ class FaultSearch:
     def _inject_fault(self):
         cluster, choose = self.cluster, self.random
         for node_id, replica in cluster.replicas.items():
-            if replica.service:
+            if replica.service and replica.service._is_open:
                 self.images[node_id].append(replica.disk.create_image())
         for shard in self.shards:
             members = (info.members for info in cluster.list_infos(shard).values())
@@ -132,7 +133,8 @@ class FaultSearch:
             self._cut_links: 4,
             self._wipe: 3,
             self._roll_back: 6,
-            self._corrupt: 2,
+            self._corrupt: 1,
+            self._corrupt_pages: 1,
             self._isolate_for_long: 0.3,
             self._destroy: 0.5,
         }
@@ -206,7 +208,8 @@ class FaultSearch:
         return self._restart_later(node_id)
 
     def _corrupt(self, node_id):
-        if not self._lose_disk(node_id, "wipe"):
+        is_open = self.cluster.replicas[node_id].service._is_open
+        if not is_open or not self._lose_disk(node_id, "wipe"):
             return False
         self.cluster.crash_replica(node_id)
         table = self.random.choice(["shards", "log", "outcomes", "tiles"])
@@ -221,6 +224,18 @@ class FaultSearch:
             )
             disk.database.commit()
             disk.database.execute("BEGIN")
+        return self._restart_later(node_id)
+
+    def _corrupt_pages(self, node_id):
+        """Damage random bytes of the file. Its first 100 are the header, which the driver reads."""
+        image = self.images[node_id][-1]
+        if image is None or not self._lose_disk(node_id, "rollback"):
+            return False
+        damaged = bytearray(image)
+        used_offsets = [offset for offset in range(100, len(image)) if image[offset]]
+        for offset in self.random.sample(used_offsets, self.random.choice([1, 20])):
+            damaged[offset] ^= 1 << self.random.randrange(8)
+        self.cluster.replace_disk(node_id, bytes(damaged))
         return self._restart_later(node_id)
 
     def _destroy(self, node_id):

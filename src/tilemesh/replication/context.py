@@ -38,6 +38,8 @@ class ReplicaContext:
         self.peers = Peers(plan, mesh, now)
         self.nonce = platform.boot_id
         self.counters: Counter[str] = Counter()
+        self.led_count = 1
+        """How many shards this replica leads; at least 1."""
         self.peak_writer_count = 0
         self.longest_wait_s = 0.0
         self._disk = platform.disk

@@ -62,13 +62,13 @@ class Follower:
     def _store_entries(self, append: Append) -> bool:
         """Return False if the log lacks the entry that precedes those of `append`."""
         log, index = self._log, append.previous_index
-        if index > log.last_index or log.get_term(index) != append.previous_term:
+        if not log.has_entry(index, append.previous_term):
             return False
         for index, entry in enumerate(append.entries, append.previous_index + 1):
+            if log.has_entry(index, entry.term):
+                self._context.counters["duplicate_entries"] += 1
+                continue
             if index <= log.last_index:
-                if log.get_term(index) == entry.term:
-                    self._context.counters["duplicate_entries"] += 1
-                    continue
                 log.truncate_entries(index)
             log.append_entry(entry)
         self.match_index = max(self.match_index, index)

@@ -15,7 +15,6 @@ _GRANT_TIMEOUT_S: Final = 10.0
 _MAX_GRANT_AGE_S: Final = 25.0
 _WAITER_TIMEOUT_S: Final = 15.0
 _MIN_RESEND_INTERVAL_S: Final = 1.5
-_MAX_WRITER_COUNT: Final = 256
 _OLDEST_FIRST_INTERVAL: Final = 3
 """Every third grant ignores priorities and goes to the longest waiter, so that none starves."""
 _FINISHED_COUNT: Final = 64
@@ -97,13 +96,13 @@ class Grants:
         holder.expiry_s = min(now + _GRANT_TIMEOUT_S, holder.granted_s + _MAX_GRANT_AGE_S)
         return True
 
-    def add_waiter(self, now: float, scout: int, request: ReadRequest) -> bool:
-        """Queue `request`, or refresh the scout's entry. Return False if the queue is full."""
+    def add_waiter(self, now: float, scout: int, request: ReadRequest, max_count: int) -> bool:
+        """Queue `request`, or refresh the scout's entry. Return False at `max_count` writers."""
         if self.is_waiting(scout, request.tile):
             waiter = self._tiles[request.tile].waiters[scout]
             waiter.request, waiter.expiry_s = request, now + _WAITER_TIMEOUT_S
             return True
-        if self._writer_count >= _MAX_WRITER_COUNT:
+        if self._writer_count >= max_count:
             return False
         writers = self._tiles.setdefault(request.tile, _TileWriters())
         writers.waiters[scout] = _Writer(scout, request, now, now + _WAITER_TIMEOUT_S)

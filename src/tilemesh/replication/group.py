@@ -6,12 +6,13 @@ the stored vote. While it is recovering, it counts toward no majority and serves
 
 from typing import Final
 
-from tilemesh.replication import store
+from tilemesh.replication.balancing import Balancer
 from tilemesh.replication.context import ReplicaContext
 from tilemesh.replication.election import Election
 from tilemesh.replication.follower import Follower
 from tilemesh.replication.leader import CONTACT_TIMEOUT_S, Leader
 from tilemesh.replication.log import ShardLog
+from tilemesh.replication.override import pop_override
 from tilemesh.replication.recovery import Recovery
 from tilemesh.replication.replacement import Replacement
 from tilemesh.replication.wire import (
@@ -30,10 +31,10 @@ _CLOSED_VOTE: Final = (-1, -1)
 _FIRST_ELECTION_STAGGER_S: Final = 3.0
 _RESTART_DELAY_S: Final = 1.5
 _VOTE_TIMEOUT_S: Final = 4.0
-_TIE_BREAK_S: Final = 3.0
 _SUSPICION_SHARE: Final = 0.7
 """A follower supports an election once the leader's silence reaches this share of the timeout."""
 _OVERRIDE_TERM_STEP: Final = 1000
+_OVERRIDE_CHECK_INTERVAL_S: Final = 3.0
 
 
 class Group:
@@ -43,12 +44,14 @@ class Group:
         self.leader: Leader | None = None
         self.follower: Follower | None = None
         self._replacement: Replacement | None = None
+        self._balancer: Balancer | None = None
         self._election: Election | None = None
         self._vote: tuple[int, int] | None = _CLOSED_VOTE
         """The (candidate, nonce) that has this replica's vote in the current term."""
         self._reported_membership = log.get_memberships()[0]
         self._recovery = None if self._is_first_start(now) else Recovery(context, log, now)
         self._election_s = self._plan_first_election(now)
+        self._override_check_s = now + CONTACT_TIMEOUT_S
 
     @property
     def is_recovering(self) -> bool:
@@ -138,8 +141,9 @@ class Group:
     def run_timers(self, now: float) -> None:
         if self.leader and not self.leader.has_contact(now):
             self._clear_role(now)
-        if self.leader and self._replacement:
+        if self.leader and self._replacement and self._balancer:
             self._replacement.poll(now)
+            self._balancer.poll(now)
             self.leader.send_probes(now)
         elif not self.is_member or self._context.node_id not in self.log.get_voters():
             self._election = None
@@ -149,13 +153,16 @@ class Group:
                 self._election_s = now + self._context.random.random()
         elif now >= self._election_s and self.get_live_leader(now, 1.0) is None:
             self._start_election(now, is_pre_vote=True)
-        if self._election:
+        if self.is_connected(now):
+            self._override_check_s = now + CONTACT_TIMEOUT_S
+        elif now >= self._override_check_s:
             self._check_override(now)
 
     def advance(self, now: float) -> None:
         """Draw the consequences of the messages and timers since the last call."""
-        if self.leader:
+        if self.leader and self._balancer:
             self.leader.advance_commit()
+            self._balancer.hand_over()
             if self._context.node_id not in self.log.get_voters():
                 self._clear_role(now)  # It was elected while its own removal was pending.
         elif self._election:
@@ -188,7 +195,7 @@ class Group:
     def _clear_role(self, now: float) -> None:
         if self.leader:
             self._election_s = now + _VOTE_TIMEOUT_S / 2
-        self.leader = self.follower = self._replacement = self._election = None
+        self.leader = self.follower = self._replacement = self._balancer = self._election = None
 
     def _enter_term(self, now: float, term: int) -> None:
         self._clear_role(now)
@@ -245,22 +252,28 @@ class Group:
             self._finish_recovery()
         self._election, self.leader = None, leader
         self._replacement = Replacement(self._context, self.log, leader)
+        self._balancer = Balancer(self._context, self.log, leader)
         self._context.counters["elections"] += 1
 
     def _check_override(self, now: float) -> None:
         """Take the leadership without votes if `tilemesh recover` has asked for it."""
-        database, log = self._context.database, self.log
-        change = store.OVERRIDES.read(database, log.shard, 0)
+        log = self.log
+        self._override_check_s = now + _OVERRIDE_CHECK_INTERVAL_S
+        self._context.sync_disk()  # Only a new transaction sees another process's write.
+        change = pop_override(self._context.database, log.shard, log.record.applied_index)
         if change is not None:
-            store.OVERRIDES.delete(database, log.shard, 0)
             self._enter_term(now, log.term + _OVERRIDE_TERM_STEP)
             self._vote = _CLOSED_VOTE
             self._become_leader(Leader(self._context, log, now, change))
 
     def _handle_vote_request(self, now: float, source: int, request: VoteRequest) -> None:
-        log = self.log
+        log, election = self.log, self._election
+        is_candidate = election is not None and not election.is_pre_vote
+        if is_candidate and not request.is_pre_vote and request.term == log.term:
+            self._break_tie(now, source, request)
+            return
         if request.is_pre_vote:
-            is_open = request.term > log.term and self._accepts_candidate(now, source, request)
+            is_open = request.term > log.term and self.get_live_leader(now) is None
         else:
             is_open = request.term == log.term and self._vote in (None, (source, request.nonce))
         if not is_open or (request.last_term, request.last_index) < (log.last_term, log.last_index):
@@ -274,16 +287,12 @@ class Group:
         vote = self._create_vote(request.term, request.nonce, is_pre_vote=request.is_pre_vote)
         self._context.send_message(source, vote, key=("vote", log.shard), priority=3)
 
-    def _accepts_candidate(self, now: float, source: int, request: VoteRequest) -> bool:
-        """Decide a pre-vote. Of two new candidates with equal logs, the lower id proceeds."""
-        election, log = self._election, self.log
-        if self.get_live_leader(now) is not None:
-            return False
-        if election is None or now - election.start_s > _TIE_BREAK_S:
-            return True
-        is_equal = (request.last_term, request.last_index) == (log.last_term, log.last_index)
-        has_precedence = not self.is_recovering and self._context.node_id < source
-        return election.is_pre_vote and not (is_equal and has_precedence)
+    def _break_tie(self, now: float, source: int, request: VoteRequest) -> None:
+        """Of two candidates in one term, the one with the longer log or lower id starts another."""
+        log = self.log
+        own_rank = (log.last_term, log.last_index, -self._context.node_id)
+        if own_rank > (request.last_term, request.last_index, -source):
+            self._start_election(now, is_pre_vote=False)
 
     def _handle_report_request(self, now: float, source: int, request: ReportRequest) -> None:
         if self.follower and self.follower.leader == source and request.term == self.log.term:

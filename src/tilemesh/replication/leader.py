@@ -1,6 +1,7 @@
 """The leader of one term: sends entries, commits them, and confirms who holds them."""
 
 import functools
+import math
 from collections import defaultdict
 from collections.abc import Callable
 from typing import Final, NamedTuple
@@ -17,6 +18,7 @@ CONTACT_TIMEOUT_S: Final = 12.0
 
 _BATCH_BYTES: Final = 2000
 _BATCH_ENTRY_COUNT: Final = 32
+_MAX_BATCH_INTERVAL_S: Final = 0.5
 _CATCH_UP_LAG: Final = 32
 _MAX_PROBE_INTERVAL_S: Final = 4.0
 _MAX_CONFIRMATION_COUNT: Final = 96
@@ -42,9 +44,14 @@ class Leader:
         self._log = log
         self._round = 0
         self._confirmations: list[_Confirmation] = []
+        self._released_index = self._released_round = 0
+        """Entries and confirmations up to these may be sent."""
+        self._released_s = -math.inf
         self.start_s = now
         self.is_forced = forced_change is not None
         """Leads by the operator's override, and no follower has recovered yet."""
+        self.is_transferring = False
+        """New deltas are held off, so that a successor can catch up."""
         self.first_index = self.propose_command(forced_change)
         self.followers: dict[int, Progress] = {}
         for voter in sorted(log.get_voters() - {context.node_id}):
@@ -130,21 +137,25 @@ class Leader:
         for removed in voters - log.get_voters():
             self.followers.pop(removed, None)
 
-    def send_entries(self, now: float) -> None:
-        """Followers at the same index share one transmission."""
+    def send_entries(self, now: float) -> float:
+        """Send what is due, and return when to call again for what is held back.
+
+        Followers at the same index share one transmission.
+        """
+        release_s = self._release_batch(now)
         while batches := self._group_followers():
             for (next_index, traffic_class), followers in batches.items():
                 entries = self._read_batch(next_index)
                 self._send_append(now, followers, next_index, entries, traffic_class)
         voters = self._log.get_voters()
-        needed_round = self._confirmations[-1].round if self._confirmations else 0
         idle_followers = defaultdict(list)
         for follower, progress in self.followers.items():
-            is_needed = progress.replied_round == progress.sent_round < needed_round
+            is_needed = progress.replied_round == progress.sent_round < self._released_round
             if progress.is_probe_due or (is_needed and follower in voters):
                 idle_followers[progress.next_index].append(follower)
         for next_index, followers in idle_followers.items():
             self._send_append(now, followers, next_index, (), TrafficClass.REPLICATION)
+        return release_s
 
     def send_probes(self, now: float) -> None:
         """Ask followers that are overdue for their state, behind the entries sent to them."""
@@ -161,6 +172,18 @@ class Leader:
                 self._send_append(now, [follower], progress.next_index, (), traffic_class)
                 progress.probe_round = progress.probe_round or self._round
 
+    def _release_batch(self, now: float) -> float:
+        """Frames cost more than entries do, so a busier radio collects a batch for longer."""
+        needed_round = self._confirmations[-1].round if self._confirmations else 0
+        if self._released_index == self._log.last_index and self._released_round >= needed_round:
+            return math.inf
+        release_s = self._released_s + _MAX_BATCH_INTERVAL_S * self._context.mesh.get_load()
+        if now < release_s:
+            return release_s
+        self._released_index, self._released_round = self._log.last_index, needed_round
+        self._released_s = now
+        return math.inf
+
     def _is_quorum(self, predicate: Callable[[Progress], bool]) -> bool:
         followers = [replica for replica, p in self.followers.items() if predicate(p)]
         return self._log.is_quorum([self._context.node_id, *followers])
@@ -168,7 +191,7 @@ class Leader:
     def _is_settled(self, now: float, progress: Progress) -> bool:
         return (
             progress.replied_round == progress.sent_round
-            and progress.counted_index == self._log.last_index
+            and progress.counted_index >= self._released_index
             and progress.commit_index >= self._log.commit_index
             and now - progress.contact_s < CONTACT_TIMEOUT_S / 2
         )
@@ -176,7 +199,7 @@ class Leader:
     def _group_followers(self) -> dict[tuple[int, TrafficClass], list[int]]:
         batches = defaultdict(list)
         for follower, progress in self.followers.items():
-            if progress.next_index <= self._log.last_index and progress.accepts_entries:
+            if progress.next_index <= self._released_index and progress.accepts_entries:
                 batches[progress.next_index, self._choose_class(follower)].append(follower)
         return batches
 
@@ -189,7 +212,7 @@ class Leader:
         return TrafficClass.CATCH_UP if is_behind and is_optional else TrafficClass.REPLICATION
 
     def _read_batch(self, first_index: int) -> tuple[Entry, ...]:
-        last_index = min(self._log.last_index, first_index + _BATCH_ENTRY_COUNT - 1)
+        last_index = min(self._released_index, first_index + _BATCH_ENTRY_COUNT - 1)
         entries: list[Entry] = []
         size_bytes = 0
         for _, entry in self._log.read_entries(first_index, last_index):

@@ -19,6 +19,14 @@ from tilemesh.replication.wire import Entry, Membership, MembershipChange
 _ENTRY_OVERHEAD_BYTES: Final = 32
 
 
+class DivergedLogError(CorruptRecordError):
+    """The leader contradicts a committed entry: after an override, or two old disks at once."""
+
+    def __init__(self, shard: int, index: int) -> None:
+        super().__init__(f"committed entry {index} of shard {shard} differs from the leader's")
+        self.shard = shard
+
+
 def estimate_entry_bytes(entry: Entry) -> int:
     command = entry.command
     return _ENTRY_OVERHEAD_BYTES + (len(command.payload) if isinstance(command, Submit) else 0)
@@ -95,6 +103,13 @@ class ShardLog:
     def advance_commit(self, index: int) -> None:
         assert index <= self.last_index
         self._commit_index = max(self._commit_index, index)
+
+    def has_entry(self, index: int, term: int) -> bool:
+        """Return whether the log holds the leader's entry of `term` at `index`."""
+        is_held = index <= self.last_index and self.get_term(index) == term
+        if not is_held and index <= self._commit_index:
+            raise DivergedLogError(self.shard, index)
+        return is_held
 
     def append_entry(self, entry: Entry) -> None:
         store.LOG.write(self._database, self.shard, self.last_index + 1, entry)

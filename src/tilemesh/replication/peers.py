@@ -53,8 +53,12 @@ class Peers:
         return _SILENCE_TIMEOUT_S + min(self[replica].round_trip_s, _MAX_ROUND_TRIP_ALLOWANCE_S)
 
     def get_outage_s(self, now: float, replica: int) -> float:
-        """Return for how long `replica` has been silent or unable to write."""
-        return max(self.get_silence_s(now, replica), now - self[replica].disk_failure_s)
+        """Return for how long `replica` has sent no message, or has been unable to write.
+
+        Frames do not count here: a replica whose disk does not open still relays them.
+        """
+        peer = self[replica]
+        return now - min(peer.received_s, peer.disk_failure_s)
 
     def get_reply_timeout_s(self, replica: int) -> float:
         peer = self[replica]

@@ -22,6 +22,9 @@ class ReadServer:
             and request.min_version <= self._tiles.versions[request.tile]
         )
 
+    def is_reply_queued(self, reader: int, request: ReadRequest) -> bool:
+        return self._context.mesh.is_queued(reader, ("read", request.tile))
+
     def answer_request(self, reader: int, request: ReadRequest) -> None:
         if not self.is_servable(request):
             send_unavailable(self._context, reader, request)

@@ -7,7 +7,6 @@ repairs its records, and recovers from its peers.
 
 import math
 import sqlite3
-from contextlib import closing
 from typing import Any, Final, NamedTuple
 
 from tilemesh.model.scene_model import SceneModel
@@ -19,6 +18,7 @@ from tilemesh.protocol.mission import MissionPlan
 from tilemesh.replication import store
 from tilemesh.replication.context import ReplicaContext
 from tilemesh.replication.liveness import Heartbeats
+from tilemesh.replication.log import DivergedLogError
 from tilemesh.replication.records import CorruptRecordError
 from tilemesh.replication.shard import ClientMessage, Shard
 from tilemesh.replication.tiles import TileStore
@@ -27,10 +27,11 @@ from tilemesh.replication.wire import Append, GroupMessage, Heartbeat, ReportReq
 _IDLE_TICK_S: Final = 0.5
 _BUSY_TICK_S: Final = 0.2
 _REOPEN_DELAY_S: Final = 1.0
-_WRITE_FAILURE_DELAY_S: Final = 5.0
+_WRITE_RETRY_DELAY_S: Final = 10.0
+"""A replica that cannot write ignores entries meanwhile, and so can help others recover."""
 _WRITE_FAILURE_MEMORY_S: Final = 40.0
-_FIXED_BYTES: Final = 80_000
-"""Statements, the compressor and one state in use. The driver accounts for SQLite's page cache."""
+_FIXED_BYTES: Final = 112_640 + 80_000
+"""SQLite's heap with a 32 kB page cache; then statements, the compressor and a state in use."""
 _COUNTERS: Final = ("applied", "refused", "duplicates_suppressed", "elections", "replacements")
 
 
@@ -64,8 +65,10 @@ class ReplicationService:
         self._activation_s = self._context.get_activation_s(node_id)
         self._tick_s = self._deadline_s = max(now, self._activation_s)
         self._write_failure_s = -math.inf
+        self._shard_bytes = 0
         self._is_open = False
         self._needs_erase = False
+        self._diverged_shard: int | None = None
         self._now = now
         try:
             self._open_disk(now)
@@ -95,11 +98,15 @@ class ReplicationService:
             if now >= self._tick_s:
                 self._run_timers(now)
             touched, self._touched_shards = self._touched_shards, {}
+            self._deadline_s = self._tick_s
             for shard_id, shard in touched.items():
-                if shard.advance(now, self._changed_tiles):
+                due_s = shard.advance(now, self._changed_tiles)
+                if due_s < self._tick_s:
                     self._touched_shards[shard_id] = shard
+                    self._deadline_s = min(self._deadline_s, due_s)
             self._context.flush(now)
-            self._deadline_s = now if self._touched_shards else self._tick_s
+            shard_bytes = sum(shard.nbytes for shard in self._shards.values())
+            self._shard_bytes = shard_bytes + self._context.peers.nbytes
         except sqlite3.Error as error:
             self._handle_disk_error(now, error)
 
@@ -107,8 +114,7 @@ class ReplicationService:
         return self._deadline_s
 
     def get_memory_bytes(self) -> int:
-        shard_bytes = sum([shard.nbytes for shard in self._shards.values()])
-        return _FIXED_BYTES + self._tiles.nbytes + self._context.peers.nbytes + shard_bytes
+        return _FIXED_BYTES + self._tiles.nbytes + self._shard_bytes
 
     def get_status(self) -> dict[str, Any]:
         context = self._context
@@ -196,6 +202,8 @@ class ReplicationService:
             for group in groups:
                 group.handle_heartbeat(now, source, message)
             self._heartbeats.note_heartbeat(now, source, message, groups)
+        elif isinstance(message, Append) and now - self._write_failure_s < _WRITE_RETRY_DELAY_S:
+            return
         elif isinstance(message, GroupMessage):
             shard_id = message.shard
             is_request = isinstance(message, Append | VoteRequest | ReportRequest)
@@ -211,6 +219,7 @@ class ReplicationService:
         for shard in shards:
             shard.run_timers(now)
         self._touched_shards.update(self._shards)
+        self._context.led_count = max(1, sum(shard.group.leader is not None for shard in shards))
         self._heartbeats.has_disk_failure = now - self._write_failure_s < _WRITE_FAILURE_MEMORY_S
         self._heartbeats.send_heartbeats(now, [shard.group for shard in shards])
         is_busy = any(shard.has_writers or shard.group.is_leader_overdue(now) for shard in shards)
@@ -219,21 +228,25 @@ class ReplicationService:
     def _open_disk(self, now: float) -> None:
         """A shard of the initial placement that the disk lacks starts with lost state."""
         context, database = self._context, self._context.database
-        if self._needs_erase:
-            with closing(sqlite3.connect(":memory:")) as empty_database:
-                database.rollback()
-                empty_database.backup(database)
+        if self._needs_erase or not store.is_structure_intact(database):
+            store.erase_database(database)
+            context.counters["erasures"] += 1
             context.sync_disk()
             self._needs_erase = False
         if not store.is_initialized(database):
             store.create_tables(database)
+        if self._diverged_shard is not None:
+            store.LOG.delete_from(database, self._diverged_shard)
+            store.SHARDS.write(
+                database, self._diverged_shard, 0, store.ShardRecord(has_lost_state=True)
+            )
         members = context.placement.members
         shard_ids = {s for s in range(len(members)) if context.node_id in members[s]}
         for shard_id in sorted(shard_ids.union(store.list_shards(database))):
             if 0 <= shard_id < len(members):
                 self._open_shard(now, shard_id)
         context.sync_disk()
-        self._is_open = True
+        self._is_open, self._diverged_shard = True, None
 
     def _open_shard(self, now: float, shard_id: int) -> None:
         self._shards[shard_id] = Shard(self._context, shard_id, self._tiles, self._model, now)
@@ -250,7 +263,9 @@ class ReplicationService:
             sqlite3.SQLITE_NOTADB,
         )
         self._needs_erase |= is_unreadable
-        delay_s = _REOPEN_DELAY_S
+        if isinstance(error, DivergedLogError):
+            self._diverged_shard = error.shard
+            context.counters["diverged_logs"] += 1
         if not is_unreadable and not isinstance(error, CorruptRecordError):
-            self._write_failure_s, delay_s = now, _WRITE_FAILURE_DELAY_S
-        self._tick_s = self._deadline_s = max(now + delay_s, self._activation_s)
+            self._write_failure_s = now
+        self._tick_s = self._deadline_s = max(now + _REOPEN_DELAY_S, self._activation_s)

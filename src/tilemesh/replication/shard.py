@@ -1,5 +1,6 @@
 """One shard on one replica: its Raft group, its state machine and its clients."""
 
+import math
 from collections import deque
 from typing import Final
 
@@ -73,20 +74,21 @@ class Shard:
         if self._writes:
             self._context.counters["expired_grants"] += self._writes.grants.expire_writers(now)
 
-    def advance(self, now: float, changed_tiles: set[int]) -> bool:
-        """Do the work that has become possible, and return whether more is left."""
+    def advance(self, now: float, changed_tiles: set[int]) -> float:
+        """Do the work that has become possible, and return when more of it is due."""
         self.group.advance(now)
         writes, log = self._get_write_server(), self.log
         if log.record.applied_index < log.commit_index:
             self._apply_entries(now, changed_tiles)
-        has_granted = False
+        due_s = math.inf
         if writes:
             writes.leader.run_confirmations(now)
-            writes.leader.send_entries(now)
-            if has_granted := writes.issue_grant(now):
+            due_s = writes.leader.send_entries(now)
+            if writes.issue_grant(now):
+                due_s = now
                 self._record_grant_peaks(writes)
             writes.notify_waiters()
-        return has_granted or log.record.applied_index < log.commit_index
+        return now if log.record.applied_index < log.commit_index else due_s
 
     def _get_write_server(self) -> WriteServer | None:
         leader = self.group.leader

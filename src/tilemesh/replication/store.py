@@ -7,6 +7,7 @@ whole mission. The readers raise `CorruptRecordError` for a record that fails it
 import sqlite3
 import zlib
 from collections.abc import Iterator
+from contextlib import closing
 from typing import Final, NamedTuple
 
 import msgspec
@@ -16,7 +17,7 @@ from tilemesh.protocol.messages import Status, Submit
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.replication.placement import plan_shards
 from tilemesh.replication.records import CorruptRecordError, RecordTable
-from tilemesh.replication.wire import Entry, MembershipChange
+from tilemesh.replication.wire import Entry
 
 FORMAT_VERSION: Final = 1
 COMPRESSION_WINDOW_BITS: Final = -12
@@ -40,6 +41,12 @@ class OutcomeRecord(msgspec.Struct, frozen=True, array_like=True):
     """The log index of the delta; 0 if it was refused without a log entry."""
 
 
+class Override(msgspec.Struct, frozen=True, array_like=True):
+    members: tuple[int, ...]
+    applied_index: int
+    """The shard's applied index when the operator decided."""
+
+
 class StoredTile(NamedTuple):
     tile: int
     version: int
@@ -58,8 +65,9 @@ LOG: Final = RecordTable("log", "shard", "log_index", Entry)
 OUTCOMES: Final = RecordTable("outcomes", "shard", "delta_id", OutcomeRecord)
 TILES: Final = RecordTable("tiles", "tile", "version", bytes)
 """Compressed states: the latest version whole, each older one XORed with its successor."""
-OVERRIDES: Final = RecordTable("overrides", "shard", "slot", MembershipChange)
+OVERRIDES: Final = RecordTable("overrides", "shard", "slot", Override)
 """Written by `tilemesh recover`."""
+_TABLES: Final = (SHARDS, LOG, OUTCOMES, TILES, OVERRIDES)
 
 
 def initialize_disk(disk: Disk, node_id: int, plan: MissionPlan) -> None:
@@ -72,7 +80,7 @@ def initialize_disk(disk: Disk, node_id: int, plan: MissionPlan) -> None:
 
 
 def create_tables(database: sqlite3.Connection) -> None:
-    for table in (SHARDS, LOG, OUTCOMES, TILES, OVERRIDES):
+    for table in _TABLES:
         database.execute(table.schema)
     database.execute(f"PRAGMA user_version = {FORMAT_VERSION}")
 
@@ -86,6 +94,25 @@ def is_initialized(database: sqlite3.Connection) -> bool:
             f"this release reads up to {FORMAT_VERSION}"
         )
     return bool(version > 0)
+
+
+def is_structure_intact(database: sqlite3.Connection) -> bool:
+    """A damaged index can hide a record, which no checksum would show."""
+    expected = {table.schema.encode() for table in _TABLES} if is_initialized(database) else set()
+    try:
+        rows = database.execute("SELECT CAST(sql AS BLOB) FROM sqlite_schema WHERE sql NOT NULL")
+        if {schema for (schema,) in rows} != expected:
+            return False
+        return database.execute("PRAGMA integrity_check(1)").fetchall() == [("ok",)]
+    except UnicodeDecodeError:  # SQLite's error message quotes the damaged schema.
+        return False
+
+
+def erase_database(database: sqlite3.Connection) -> None:
+    """Overwrite all pages, which also works where a damaged one makes DROP TABLE fail."""
+    database.rollback()
+    with closing(sqlite3.connect(":memory:")) as empty_database:
+        empty_database.backup(database)
 
 
 def list_shards(database: sqlite3.Connection) -> list[int]:

@@ -22,7 +22,7 @@ from tilemesh.replication.cache import ByteCache
 from tilemesh.replication.records import CorruptRecordError
 
 _STATE_CACHE_BYTES: Final = 130_000
-_VIEW_CACHE_BYTES: Final = 200_000
+_VIEW_CACHE_BYTES: Final = 120_000
 _CODED_VIEW_CACHE_BYTES: Final = 30_000
 _COMPRESSION_MEMORY_LEVEL: Final = 4
 _DEFLATE_OPERATIONS_PER_BYTE: Final = 15

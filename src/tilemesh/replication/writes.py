@@ -8,7 +8,6 @@ from collections import Counter
 from dataclasses import dataclass
 from typing import Final
 
-from tilemesh.protocol.hardware import TrafficClass
 from tilemesh.protocol.messages import DeltaId, Offer, Outcome, ReadRequest, Status, Submit
 from tilemesh.replication.context import ReplicaContext
 from tilemesh.replication.grants import Grants
@@ -21,8 +20,10 @@ from tilemesh.replication.tiles import TileStore
 
 _MAX_PENDING_COUNT: Final = 48
 _MAX_PENDING_COUNT_FOR_GRANTS: Final = 16
-_MAX_QUEUED_BASE_BYTES: Final = 2500
+_MAX_QUEUED_BASE_COUNT: Final = 8
 """A grant waits for the radio here, where its base does not age, and not in the mesh."""
+_MAX_WRITER_COUNT: Final = 300
+"""Waiters and holders per replica, shared equally by the shards that it leads."""
 _PENDING_BYTES: Final = 350
 
 
@@ -51,6 +52,7 @@ class WriteServer:
         self._pending: dict[DeltaId, _PendingDelta] = {}
         self._pending_counts: Counter[int] = Counter()
         self._unanswered: list[tuple[int, ReadRequest]] = []
+        self._queued_bases: list[tuple[int, ReadRequest]] = []
         self.grants = Grants(
             context.plan.max_base_age, self._versions.__getitem__, self._pending_counts.__getitem__
         )
@@ -104,7 +106,7 @@ class WriteServer:
                 self._reads.answer_request(scout, request)
         elif grants.is_finished(now, scout, request):
             return
-        elif grants.add_waiter(now, scout, request):
+        elif grants.add_waiter(now, scout, request, _MAX_WRITER_COUNT // self._context.led_count):
             self._unanswered.append((scout, request))
         else:
             send_unavailable(self._context, scout, request)
@@ -113,14 +115,16 @@ class WriteServer:
         """Send the base of one new grant, and return whether there was one to issue."""
         if (
             not self.grants
+            or self.leader.is_transferring
             or len(self._pending) >= _MAX_PENDING_COUNT_FOR_GRANTS
-            or self._context.mesh.get_queued_bytes(TrafficClass.BASE) > _MAX_QUEUED_BASE_BYTES
+            or self._is_radio_full()
         ):
             return False
         grant = self.grants.pop_grant(now, self._reads.is_servable)
         if grant is not None:
             self._context.counters["grants"] += 1
             self._reads.answer_request(*grant)
+            self._queued_bases.append(grant)
         return grant is not None
 
     def notify_waiters(self) -> None:
@@ -130,9 +134,15 @@ class WriteServer:
                 send_unavailable(self._context, scout, request, is_queued=True)
         self._unanswered.clear()
 
+    def _is_radio_full(self) -> bool:
+        """Only the bases of grants count: other reads have a lower priority in the mesh."""
+        if len(self._queued_bases) >= _MAX_QUEUED_BASE_COUNT:
+            self._queued_bases = [g for g in self._queued_bases if self._reads.is_reply_queued(*g)]
+        return len(self._queued_bases) >= _MAX_QUEUED_BASE_COUNT
+
     def _can_accept(self, client: int, delta: Submit | Offer) -> bool:
         """A delta without a grant must neither outdate a granted base nor be stale on arrival."""
-        if len(self._pending) >= _MAX_PENDING_COUNT:
+        if len(self._pending) >= _MAX_PENDING_COUNT or self.leader.is_transferring:
             return False
         age = self._versions[delta.tile] + self._pending_counts[delta.tile] - delta.base_version
         return age <= self._context.plan.max_base_age and (

@@ -1,0 +1,15 @@
+import pytest
+
+from tests.replication.clients import Client
+from tests.replication.cluster import start_cluster
+
+
+@pytest.fixture
+def cluster():
+    """One shard with one tile on three replicas, with a leader."""
+    return start_cluster()
+
+
+@pytest.fixture
+def client(cluster):
+    return Client(cluster)

@@ -1,0 +1,126 @@
+import pytest
+
+from tests.replication.clients import Client, Writer, create_read, create_submit
+from tests.replication.cluster import start_cluster
+from tests.replication.fakes import FakeDisk
+from tilemesh.protocol.messages import Outcome, ReadReply, Status
+from tilemesh.replication import store
+from tilemesh.replication.records import CorruptRecordError
+from tilemesh.runtime.disk import SqliteDisk
+
+DAMAGES = {
+    "changed": "UPDATE {0} SET record = x'00' || record WHERE rowid = (SELECT min(rowid) FROM {0})",
+    "missing": "DELETE FROM {0} WHERE rowid = (SELECT max(rowid) FROM {0})",
+}
+
+
+def damage_table(disk, table, damage="changed"):
+    disk.database.execute(DAMAGES[damage].format(table))
+    disk.sync()
+
+
+def assert_all_replicas_are_intact(cluster, version):
+    cluster.run_for(8)
+    cluster.run_until(cluster.is_healthy, 20)
+    databases = [replica.disk.database for replica in cluster.replicas.values()]
+    for database in databases:
+        assert len(list(store.read_log(database, 0))) == version
+        (tile,) = store.read_tiles(database)
+        assert tile.data == cluster.merges[0, version].state.to_bytes()
+
+
+@pytest.mark.parametrize("damage", DAMAGES)
+@pytest.mark.parametrize("table", ["shards", "log", "outcomes", "tiles"])
+def test_damaged_record_is_repaired_at_start(cluster, client, table, damage):
+    client.write_versions(3)
+    leader = cluster.find_leader()
+    cluster.crash_replica(leader)
+    damage_table(cluster.replicas[leader].disk, table, damage)
+    cluster.start_all()
+    assert_all_replicas_are_intact(cluster, 3)
+    assert cluster.get_status(leader)["repairs"] == 1
+    assert client.write_delta(2).version == 3
+
+
+def test_corrupt_outcome_gives_no_answer_and_the_replica_heals(cluster, client):
+    client.write_versions(3)
+    leader = cluster.find_leader()
+    damage_table(cluster.replicas[leader].disk, "outcomes")
+    assert client.send_request(leader, create_submit(client.node_id, 0)) == []
+    assert_all_replicas_are_intact(cluster, 3)
+    assert client.write_delta(0).version == 1
+
+
+def test_corrupt_tile_gives_no_read_and_the_replica_heals(cluster, client):
+    client.write_versions(1)
+    follower = cluster.list_followers()[0]
+    cluster.crash_replica(follower)
+    cluster.start_all().run_until(cluster.is_healthy, 10)
+    damage_table(cluster.replicas[follower].disk, "tiles")
+    assert client.send_request(follower, create_read()) == []
+    assert_all_replicas_are_intact(cluster, 1)
+    assert isinstance(client.send_request(follower, create_read())[0], ReadReply)
+
+
+def test_record_under_another_key_fails_its_checksum(cluster, client):
+    client.write_versions(2)
+    database = cluster.replicas[1].disk.database
+    database.execute(
+        "UPDATE log SET record = (SELECT record FROM log WHERE log_index = 3) WHERE log_index = 2"
+    )
+    with pytest.raises(CorruptRecordError, match=r"\(0, 2\) of log"):
+        list(store.read_log(database, 0))
+
+
+def test_database_with_a_damaged_page_is_erased_and_refilled(cluster, client, tmp_path):
+    client.write_versions(3)
+    follower = cluster.list_followers()[0]
+    image = bytearray(cluster.replicas[follower].disk.create_image())
+    image[4096:] = b"\xff" * (len(image) - 4096)
+    (tmp_path / "node.sqlite").write_bytes(image)
+    cluster.crash_replica(follower)
+    cluster.replicas[follower].disk = SqliteDisk(tmp_path / "node.sqlite", 2**20, use_fsync=False)
+    cluster.start_all()
+    assert_all_replicas_are_intact(cluster, 3)
+    assert cluster.get_status(follower)["erasures"] == 1
+
+
+def test_follower_with_a_full_disk_is_no_second_copy(cluster, client):
+    full, crashed = cluster.list_followers()
+    cluster.replicas[full].disk.limit_size(0)
+    cluster.crash_replica(crashed)
+    submit = create_submit(client.node_id, 1, padding_bytes=5000)
+    assert client.send_request(cluster.find_leader(), submit, wait_s=30) == []
+    assert cluster.get_status(full)["disk_errors"] > 0
+    cluster.start_all().run_until(cluster.find_leader, 30)
+    answers = client.send_request(cluster.find_leader(), submit, wait_s=3)
+    assert answers[-1] == Outcome(submit.delta_id, Status.APPLIED, 1)
+
+
+def test_leader_with_a_full_disk_is_replaced():
+    cluster = start_cluster(replica_count=4)
+    full = cluster.find_leader()
+    cluster.replicas[full].disk.limit_size(2)
+    writer = Writer(cluster, padding_bytes=1000)
+    cluster.run_until(lambda: cluster.sum_counter("replacements"), 120)
+    cluster.run_until(cluster.is_healthy, 10)
+    assert full not in cluster.list_followers()
+    assert len(writer.acknowledged_s) > 30
+
+
+def test_later_format_version_is_refused_and_left_alone():
+    cluster = start_cluster()
+    Client(cluster).write_versions(1)
+    cluster.crash_replica(1)
+    disk = cluster.replicas[1].disk
+    disk.database.execute(f"PRAGMA user_version = {store.FORMAT_VERSION + 1}")
+    disk.sync()
+    image = disk.create_image()
+    with pytest.raises(ValueError, match="format version 2"):
+        cluster.start_replica(1)
+    assert disk.create_image() == image
+
+
+def test_readers_accept_an_empty_database():
+    database = FakeDisk().database
+    assert (store.list_shards(database), list(store.read_tiles(database))) == ([], [])

@@ -1,0 +1,34 @@
+import gc
+import tracemalloc
+
+from tests.replication.clients import Client, Writer
+from tests.replication.cluster import start_cluster
+from tests.replication.fakes import FakeState, FakeView
+from tilemesh.protocol.messages import Quality, ReadRequest
+from tilemesh.replication import service
+
+
+def test_accounting_covers_full_queues_and_caches(monkeypatch):
+    """The fake states are tiny, so the overhead of each cache entry decides."""
+    monkeypatch.setattr(FakeState, "nbytes", 200)
+    monkeypatch.setattr(FakeView.__new__, "__defaults__", (260,))
+    tracemalloc.start()
+    cluster = start_cluster(tile_count=300)
+    for _ in range(60):
+        Writer(cluster, think_s=0.1)
+    cluster.run_for(8)
+    leader = cluster.find_leader()
+    for client in [Client(cluster) for _ in range(200)]:
+        for tile in cluster.placement.get_tiles(0)[:3]:
+            request = ReadRequest(1000 + tile, tile, Quality.FULL, 0, 1, None, 5)
+            cluster.send_message(client.node_id, leader, request)
+    cluster.run_for(1)
+    accounted_bytes = cluster.replicas[leader].service.get_memory_bytes()
+    gc.collect()
+    traced_bytes = tracemalloc.get_traced_memory()[0]
+    cluster.replicas[leader].service = None
+    gc.collect()
+    freed_bytes = traced_bytes - tracemalloc.get_traced_memory()[0]
+    tracemalloc.stop()
+    assert 200_000 < freed_bytes <= accounted_bytes - service._FIXED_BYTES
+    assert accounted_bytes < 900_000

@@ -1,0 +1,126 @@
+import pytest
+
+from tests.replication.clients import Client, Writer, create_submit
+from tests.replication.cluster import Cluster, start_cluster
+from tests.replication.fakes import create_plan
+from tilemesh.protocol.messages import Status
+
+
+def list_versions(cluster):
+    return [r.service.get_tile_version(0) for r in cluster.replicas.values() if r.service]
+
+
+def test_preferred_leader_serves_within_a_second_of_landing():
+    cluster = Cluster(create_plan(landing_s=30)).start_all()
+    cluster.run_for(29.9)
+    assert not cluster.message_counts
+    assert cluster.run_until(cluster.is_healthy, 5) <= 1.1
+    assert cluster.find_leader() == cluster.placement.members[0][0]
+
+
+@pytest.mark.parametrize("rank", range(3))
+def test_member_destroyed_before_the_first_contact_is_replaced_after_its_landing_time(rank):
+    cluster = Cluster(create_plan(replica_count=4, landing_s=100)).start_all()
+    cluster.replace_disk(cluster.placement.members[0][rank])
+    cluster.run_for(110)
+    assert Client(cluster).write_delta(1).status == Status.APPLIED
+    assert cluster.sum_counter("replacements") == 0
+    cluster.run_until(cluster.is_healthy, 100)
+
+
+def test_launch_image_that_starts_after_the_landing_time_is_recovering():
+    cluster = Cluster(create_plan(landing_s=5))
+    cluster.run_for(6)
+    cluster.start_replica(1)
+    cluster.start_replica(2)
+    cluster.run_for(30)
+    assert cluster.find_leader() is None
+    cluster.start_replica(3)
+    cluster.run_until(cluster.is_healthy, 10)
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_shard_acknowledges_within_10_s_of_its_leaders_crash(seed):
+    cluster = start_cluster(seed=seed, delay_s=(0.03, 0.3))
+    writers = [Writer(cluster) for _ in range(4)]
+    cluster.run_for(10)
+    cluster.crash_replica(cluster.find_leader())
+    cluster.run_for(1)
+    count = sum(len(writer.acknowledged_s) for writer in writers)
+    cluster.run_until(lambda: sum(len(writer.acknowledged_s) for writer in writers) > count, 9)
+
+
+def test_loss_and_delay_alone_cause_no_replacement():
+    cluster = start_cluster(replica_count=4, loss=0.3, delay_s=(0.03, 1.0))
+    Writer(cluster)
+    cluster.run_for(600)
+    assert cluster.sum_counter("replacements") == 0
+
+
+def test_isolated_follower_does_not_depose_the_leader_when_it_returns(cluster):
+    cluster.isolate_replica(cluster.list_followers()[0])
+    cluster.run_for(40)
+    cluster.cut_links.clear()
+    cluster.run_until(cluster.is_healthy, 10)
+    assert cluster.sum_counter("elections") == 1
+
+
+def test_leader_that_hears_nothing_is_replaced(cluster):
+    old_leader = cluster.find_leader()
+    cluster.cut_links |= {(replica, old_leader) for replica in cluster.replicas}
+    cluster.run_until(lambda: cluster.find_leader() not in (None, old_leader), 25)
+
+
+@pytest.mark.parametrize("wiped_count", [0, 1])
+def test_whole_shard_restarts_after_a_power_cut(cluster, client, wiped_count):
+    client.write_versions(3)
+    leader = cluster.find_leader()
+    for node_id in cluster.replicas:
+        cluster.crash_replica(node_id)
+    if wiped_count:
+        cluster.replace_disk(leader)
+    cluster.start_all().run_until(cluster.is_healthy, 10)
+    assert list_versions(cluster) == [3] * 3
+
+
+def test_wiped_replica_elects_no_member_that_lacks_an_acknowledged_delta(cluster, client):
+    leader, (wiped, lagging) = cluster.find_leader(), cluster.list_followers()
+    cluster.isolate_replica(lagging)
+    client.write_versions(1)
+    cluster.cut_links.clear()
+    cluster.isolate_replica(leader)
+    cluster.replace_disk(wiped)
+    cluster.start_all().run_for(40)
+    assert cluster.find_leader() is None
+    cluster.cut_links.clear()
+    cluster.run_until(cluster.is_healthy, 15)
+    cluster.run_for(3)
+    assert list_versions(cluster) == [1] * 3
+
+
+def test_rolled_back_replica_does_not_help_the_leader_that_it_voted_out(cluster, client):
+    old_leader, (first, second) = cluster.find_leader(), cluster.list_followers()
+    images = {node_id: cluster.replicas[node_id].disk.create_image() for node_id in (first, second)}
+    cluster.isolate_replica(old_leader)
+    cluster.run_until(lambda: cluster.list_infos()[first].leader in (first, second), 8)
+    new_leader = cluster.list_infos()[first].leader
+    (outcome,) = client.send_request(new_leader, create_submit(client.node_id, 1))
+    assert outcome.status == Status.APPLIED
+
+    voter = first + second - new_leader
+    cluster.cut_links.clear()
+    cluster.isolate_replica(new_leader)
+    cluster.replace_disk(voter, images[voter])
+    cluster.start_all()
+    assert cluster.list_infos()[old_leader].leader == old_leader
+    assert client.send_request(old_leader, create_submit(client.node_id, 2), wait_s=20) == []
+
+
+def test_two_empty_disks_stop_the_shard(cluster, client):
+    client.write_versions(1)
+    leader = cluster.find_leader()
+    for follower in cluster.list_followers():
+        cluster.replace_disk(follower)
+    cluster.start_all().run_for(30)
+    assert client.send_request(leader, create_submit(client.node_id, 5), wait_s=30) == []
+    assert cluster.find_leader() is None

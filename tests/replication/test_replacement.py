@@ -1,0 +1,99 @@
+import pytest
+
+from tests.replication.clients import Client, Writer, create_read
+from tests.replication.cluster import start_cluster
+from tilemesh.protocol.messages import Redirect
+from tilemesh.replication.wire import Append
+
+
+def list_members(cluster):
+    return cluster.list_infos()[cluster.find_leader()].members
+
+
+@pytest.mark.parametrize("role", ["leader", "follower"])
+def test_destroyed_member_is_replaced_within_120_s_under_load(role):
+    cluster = start_cluster(replica_count=5, loss=0.1)
+    for _ in range(5):
+        Writer(cluster, padding_bytes=300)
+    cluster.run_for(60)
+    destroyed = cluster.find_leader() if role == "leader" else cluster.list_followers()[0]
+    cluster.replace_disk(destroyed)
+    cluster.run_until(cluster.is_healthy, 120)
+    version = len(cluster.merges)
+    cluster.run_for(10)
+    assert destroyed not in list_members(cluster)
+    for member in list_members(cluster):
+        assert cluster.replicas[member].service.get_tile_version(0) >= version > 100
+
+
+def test_crash_of_a_minute_causes_no_copy():
+    cluster = start_cluster(replica_count=4)
+    Client(cluster).write_versions(5)
+    cluster.crash_replica(cluster.find_leader())
+    cluster.run_for(60)
+    cluster.start_all().run_for(60)
+    assert cluster.is_healthy()
+    assert sum(0 in replica.service._shards for replica in cluster.replicas.values()) == 3
+
+
+def test_next_candidate_is_tried_when_the_best_is_dead():
+    cluster = start_cluster(replica_count=5)
+    cluster.replace_disk(cluster.list_followers()[0])
+    candidates = []
+
+    def destroy_first_candidate(_, destination, message):
+        is_new = destination not in (*cluster.placement.members[0], *candidates)
+        if isinstance(message, Append) and is_new:
+            candidates.append(destination)
+            if len(candidates) == 1:
+                cluster.replace_disk(destination)
+        return True
+
+    cluster.filter_message = destroy_first_candidate
+    cluster.run_until(cluster.is_healthy, 120)
+    assert candidates[1] in list_members(cluster)
+
+
+def test_copy_resumes_after_the_learners_crash():
+    cluster = start_cluster(replica_count=4, delay_s=(0.2, 0.3))
+    (learner,) = set(cluster.replicas) - set(cluster.placement.members[0])
+    writers = [Writer(cluster, padding_bytes=1500) for _ in range(3)]
+    cluster.run_until(lambda: len(cluster.merges) > 100, 200)
+    for writer in writers:
+        writer.is_stopped = True
+    cluster.replace_disk(cluster.list_followers()[0])
+    shards = cluster.replicas[learner].service._shards
+    cluster.run_until(lambda: 0 in shards and shards[0].log.record.applied_index > 50, 100)
+    assert shards[0].log.last_index < 90
+    cluster.crash_replica(learner)
+    cluster.start_replica(learner)
+    cluster.run_until(cluster.is_healthy, 100)
+    assert 0 < cluster.get_status(learner)["applied"] < len(cluster.merges) - 45
+
+
+@pytest.mark.parametrize("fault", ["crash", "wipe", "partition"])
+def test_replaced_member_that_returns_redirects(fault):
+    cluster = start_cluster(replica_count=4)
+    client, old_member = Client(cluster), cluster.list_followers()[0]
+    {
+        "crash": cluster.crash_replica,
+        "wipe": cluster.replace_disk,
+        "partition": cluster.isolate_replica,
+    }[fault](old_member)
+    cluster.run_for(100)
+    cluster.cut_links.clear()
+    cluster.start_all().run_for(10)
+    (answer,) = client.send_request(old_member, create_read())
+    assert isinstance(answer, Redirect)
+    assert answer.members == list_members(cluster)
+    assert old_member not in cluster.list_infos()
+    assert cluster.sum_counter("elections") == 1
+
+
+def test_member_that_is_replaced_while_it_hears_the_leader_stops_serving():
+    cluster = start_cluster(replica_count=4, tile_count=4)
+    old_member = cluster.list_followers()[0]
+    cluster.cut_links |= {(old_member, replica) for replica in cluster.replicas}
+    cluster.run_for(100)
+    cluster.cut_links.clear()
+    cluster.run_until(lambda: old_member not in cluster.list_infos(), 20)

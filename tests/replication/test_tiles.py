@@ -1,0 +1,48 @@
+import random
+from unittest import mock
+
+import pytest
+
+from tests.replication.fakes import FakeDisk, FakeModel, FakePlatform, FakeState, create_plan
+from tilemesh.protocol.messages import Quality, ViewName
+from tilemesh.replication import store
+from tilemesh.replication.tiles import TileStore
+
+
+@pytest.fixture(autouse=True)
+def use_fake_states():
+    with mock.patch("tilemesh.replication.tiles.TileState", FakeState):
+        yield
+
+
+def create_tiles(version_count, max_base_age):
+    """Return a store that has just reopened tile 0, its database, and the tile's states."""
+    plan, platform = create_plan(max_base_age=max_base_age), FakePlatform(FakeDisk(), 1)
+    store.create_tables(platform.disk.database)
+    states = [FakeState(0, 0)]
+    tiles = TileStore(plan, platform, FakeModel())
+    for version in range(1, version_count + 1):
+        states.append(FakeState(version, random.Random(version).getrandbits(32)))
+        assert tiles.store_state(0, states[-1]) == version
+    tiles = TileStore(plan, platform, FakeModel())
+    assert tiles.load_version(0) == version_count
+    return tiles, platform.disk.database, states
+
+
+@pytest.mark.parametrize("max_base_age", [0, 1, 16])
+@pytest.mark.parametrize("version_count", [1, 16, 17, 40])
+def test_exactly_the_allowed_bases_are_kept(version_count, max_base_age):
+    tiles, database, states = create_tiles(version_count, max_base_age)
+    for version, state in enumerate(states):
+        assert tiles.has_version(0, version) == (version_count - version <= max_base_age)
+        assert not tiles.has_version(0, version) or tiles.load_state(0, version) == state
+    assert len(list(store.TILES.scan(database, 0))) == min(version_count, max_base_age + 1)
+
+
+def test_view_is_a_difference_only_from_a_held_view_that_matches():
+    tiles, _, states = create_tiles(8, 4)
+    held = ViewName(6, states[6].digest, Quality.GEOMETRY)
+    assert tiles.read_view(0, Quality.FULL, held).reference == held
+    for version, digest in ((6, 1), (2, states[2].digest), (9, 1)):
+        name = ViewName(version, digest, Quality.GEOMETRY)
+        assert tiles.read_view(0, Quality.FULL, name).reference is None

@@ -1,0 +1,138 @@
+import msgspec
+import pytest
+
+from tests.replication.clients import create_offer, create_submit
+from tilemesh.protocol.messages import Outcome, Redirect, Status
+from tilemesh.replication import store
+from tilemesh.replication.wire import Append, AppendReply
+
+
+def list_statuses(messages):
+    return [message.status for message in messages if isinstance(message, Outcome)]
+
+
+def count_synced_copies(cluster, submit):
+    for replica in cluster.replicas.values():
+        replica.disk.drop_unsynced()
+    logs = (store.read_log(replica.disk.database, 0) for replica in cluster.replicas.values())
+    return sum(any(delta.submit == submit for delta in log) for log in logs)
+
+
+def test_delta_is_acknowledged_only_once_a_second_replica_has_it(cluster, client):
+    leader, submit = cluster.find_leader(), create_submit(client.node_id, 1)
+    cluster.filter_message = lambda _, __, message: not isinstance(message, Append)
+    assert client.send_request(leader, submit, wait_s=5) == []
+    assert count_synced_copies(cluster, submit) == 1
+    cluster.filter_message = lambda *_: True
+    cluster.run_until(lambda: client.inbox, 10, step_s=0.01)
+    assert client.inbox == [Outcome(submit.delta_id, Status.APPLIED, 1)]
+    assert count_synced_copies(cluster, submit) >= 2
+
+
+def test_duplicate_is_acknowledged_with_its_first_version_even_when_its_base_is_stale(
+    cluster, client
+):
+    client.write_versions(8)
+    submit = create_submit(client.node_id, 0)
+    for message in (submit, create_offer(submit)):
+        answers = client.send_request(cluster.find_leader(), message)
+        assert answers == [Outcome(submit.delta_id, Status.APPLIED, 1)]
+    assert [replica.service.get_tile_version(0) for replica in cluster.replicas.values()] == [8] * 3
+    assert cluster.sum_counter("duplicates_suppressed") == 1
+
+
+def test_duplicate_in_the_log_is_applied_once(cluster, client):
+    client.write_versions(1)
+    leader = cluster.replicas[cluster.find_leader()].service._shards[0].group.leader
+    leader.propose_command(create_submit(client.node_id, 0))
+    cluster.run_for(2)
+    assert cluster.sum_counter("duplicates_suppressed") == 3
+    assert len(cluster.merges) == 1
+
+
+def test_repeated_acknowledgement_needs_a_second_holder_after_the_request(cluster, client):
+    client.write_versions(1)
+    leader, offer = cluster.find_leader(), create_offer(create_submit(client.node_id, 0))
+    for follower in cluster.list_followers():
+        cluster.crash_replica(follower)
+    assert Status.APPLIED not in list_statuses(client.send_request(leader, offer, wait_s=30))
+
+
+def test_reply_from_before_a_wipe_does_not_count(cluster, client):
+    leader, (wiped, isolated) = cluster.find_leader(), cluster.list_followers()
+    held_replies = []
+
+    def hold_replies(source, _, message):
+        if isinstance(message, AppendReply) and not message.is_recovering:
+            held_replies.append(message)
+            return False
+        return True
+
+    cluster.isolate_replica(isolated)
+    cluster.filter_message = hold_replies
+    client.send_request(leader, create_submit(client.node_id, 1))
+    cluster.replace_disk(wiped)
+    cluster.start_replica(wiped)
+    cluster.run_for(1)
+    cluster.filter_message = lambda *_: True
+    assert held_replies[-1].match_index == 2
+    cluster.send_message(wiped, leader, held_replies[-1])
+    cluster.run_for(5)
+    assert client.inbox == []
+
+
+def test_base_is_accepted_up_to_the_age_limit_and_refused_beyond_it(cluster, client):
+    client.write_versions(5)
+    assert client.write_delta(10, base_version=0).status == Status.STALE_BASE
+    assert client.write_delta(11, base_version=1) == Outcome(
+        create_submit(client.node_id, 11).delta_id, Status.APPLIED, 6
+    )
+
+
+def test_age_is_checked_again_at_apply(cluster, client):
+    leader = cluster.replicas[cluster.find_leader()].service._shards[0].group.leader
+    for sequence in range(6):
+        leader.propose_command(create_submit(client.node_id, sequence))
+    cluster.run_for(2)
+    assert len(cluster.merges) == 5
+    assert client.write_delta(5).status == Status.STALE_BASE
+
+
+@pytest.mark.parametrize(
+    ("changes", "status"),
+    [
+        ({"payload": b"x"}, Status.MALFORMED),
+        ({"base_version": 3}, Status.MALFORMED),
+        ({"model_hash": 1}, Status.WRONG_MODEL),
+    ],
+)
+def test_bad_delta_is_refused_for_good(cluster, client, changes, status):
+    submit = msgspec.structs.replace(create_submit(client.node_id, 99), **changes)
+    assert list_statuses(client.send_request(cluster.find_leader(), submit)) == [status]
+    client.write_versions(3)
+    assert list_statuses(client.send_request(cluster.find_leader(), submit)) == [status]
+    assert len(cluster.merges) == 3
+
+
+def test_offer_of_an_unknown_delta_asks_for_the_payload(cluster, client):
+    offer = create_offer(create_submit(client.node_id, 1))
+    assert list_statuses(client.send_request(cluster.find_leader(), offer)) == [Status.UNKNOWN]
+
+
+def test_follower_redirects_a_write(cluster, client):
+    answers = client.send_request(cluster.list_followers()[0], create_submit(client.node_id, 1))
+    assert answers == [Redirect(0, cluster.find_leader(), cluster.placement.members[0])]
+
+
+def test_delta_for_a_tile_outside_the_grid_is_counted_and_dropped(cluster, client):
+    assert client.send_request(cluster.find_leader(), create_submit(client.node_id, 1, 50)) == []
+    assert cluster.sum_counter("invalid_messages") == 1
+
+
+def test_write_costs_one_append_and_one_reply_per_follower_and_an_idle_shard_none(cluster, client):
+    cluster.run_for(5)
+    cluster.message_counts.clear()
+    client.write_versions(10)
+    cluster.run_for(60)
+    assert (cluster.message_counts["Append"], cluster.message_counts["AppendReply"]) == (20, 20)
+    assert {info.applied_index for info in cluster.list_infos().values()} == {11}
