@@ -188,7 +188,7 @@ class Cluster:
             return
         replica.model.merges.clear()
         is_diverged = replica.service._diverged_shard is not None
-        assert self.allows_divergence or not is_diverged, "a committed entry was replaced"
+        assert self.allows_divergence or not is_diverged, "the logs diverged"
         deadline_s = replica.service.get_deadline() - replica.clock_offset_s
         timer_s = max(deadline_s, replica.paused_until_s, self.now) + 1e-6
         if timer_s < replica.timer_s:

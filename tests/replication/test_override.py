@@ -7,6 +7,7 @@ from tests.replication.clients import Client, create_submit
 from tests.replication.cluster import start_cluster
 from tilemesh.cli.main import app
 from tilemesh.protocol.messages import Status
+from tilemesh.replication import store
 from tilemesh.replication.override import diagnose_shard, write_override
 from tilemesh.runtime.disk import SqliteDisk
 from tilemesh.runtime.run_directory import RunDirectory, write_json
@@ -79,6 +80,7 @@ def test_member_with_entries_that_the_override_dropped_takes_the_survivors_log(c
     cluster.cut_links.clear()
     cluster.run_for(30)
     assert cluster.get_status(other)["diverged_logs"] == 1
+    assert len(list(store.read_log(cluster.replicas[other].disk.database, ~0))) == 3
     assert cluster.is_healthy()
     assert [replica.service.get_tile_version(0) for replica in cluster.replicas.values()] == [0] * 3
 

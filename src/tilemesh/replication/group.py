@@ -11,7 +11,7 @@ from tilemesh.replication.context import ReplicaContext
 from tilemesh.replication.election import Election
 from tilemesh.replication.follower import Follower
 from tilemesh.replication.leader import CONTACT_TIMEOUT_S, Leader
-from tilemesh.replication.log import ShardLog
+from tilemesh.replication.log import DivergedLogError, ShardLog
 from tilemesh.replication.override import pop_override
 from tilemesh.replication.recovery import Recovery
 from tilemesh.replication.replacement import Replacement
@@ -205,13 +205,13 @@ class Group:
         self.log.save_record()
 
     def _follow_leader(self, now: float, leader: int) -> Follower:
-        assert self.leader is None, "two leaders in one term"
+        if self.leader or (self.follower and self.follower.leader != leader):
+            raise DivergedLogError(self.log.shard, f"term {self.log.term} has two leaders")
         self._election, self._vote, self._election_s = None, _CLOSED_VOTE, now
         if self.follower is None:
             self.follower = Follower(self._context, self.log, now, leader)
             if self._recovery:
                 self._recovery.note_new_leader(leader)
-        assert self.follower.leader == leader, "two leaders in one term"
         return self.follower
 
     def _reject_old_leader(self, source: int) -> None:

@@ -20,10 +20,10 @@ _ENTRY_OVERHEAD_BYTES: Final = 32
 
 
 class DivergedLogError(CorruptRecordError):
-    """The leader contradicts a committed entry: after an override, or two old disks at once."""
+    """The leader contradicts this log: only after an override, or with two old disks at once."""
 
-    def __init__(self, shard: int, index: int) -> None:
-        super().__init__(f"committed entry {index} of shard {shard} differs from the leader's")
+    def __init__(self, shard: int, cause: str) -> None:
+        super().__init__(f"shard {shard} has diverged: {cause}")
         self.shard = shard
 
 
@@ -108,7 +108,7 @@ class ShardLog:
         """Return whether the log holds the leader's entry of `term` at `index`."""
         is_held = index <= self.last_index and self.get_term(index) == term
         if not is_held and index <= self._commit_index:
-            raise DivergedLogError(self.shard, index)
+            raise DivergedLogError(self.shard, f"committed entry {index} is not of term {term}")
         return is_held
 
     def append_entry(self, entry: Entry) -> None:

@@ -28,6 +28,8 @@ _TABLET_NEIGHBOUR_FOLLOWER_COST: Final = 0.3
 _MEMBERSHIP_COST: Final = 0.6
 _FLOOR_POLICY_COST: Final = 4.0
 _OUT_OF_RANGE_COST: Final = 20.0
+_FOLLOWER_LINK_WEIGHT: Final = 0.15
+"""Followers rarely talk to each other, so the floor policy outranks a direct link between them."""
 
 _Array = NDArray[np.float64]
 
@@ -155,7 +157,7 @@ def _choose_members(
             link_costs[leader]
             + block_distances[shard] / 2
             + _TABLET_NEIGHBOUR_FOLLOWER_COST * is_tablet_neighbour
-        )[pairs].sum(axis=1) + link_costs[pairs[:, 0], pairs[:, 1]] / 2
+        )[pairs].sum(axis=1) + _FOLLOWER_LINK_WEIGHT * link_costs[pairs[:, 0], pairs[:, 1]]
         is_one_floor = (floors[pairs] == floors[leader]).all(axis=1)
         costs += _FLOOR_POLICY_COST * (is_one_floor != (plan.placement == "same_floor"))
         options.append((pairs, costs))

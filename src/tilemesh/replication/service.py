@@ -236,10 +236,7 @@ class ReplicationService:
         if not store.is_initialized(database):
             store.create_tables(database)
         if self._diverged_shard is not None:
-            store.LOG.delete_from(database, self._diverged_shard)
-            store.SHARDS.write(
-                database, self._diverged_shard, 0, store.ShardRecord(has_lost_state=True)
-            )
+            store.archive_log(database, self._diverged_shard)
         members = context.placement.members
         shard_ids = {s for s in range(len(members)) if context.node_id in members[s]}
         for shard_id in sorted(shard_ids.union(store.list_shards(database))):

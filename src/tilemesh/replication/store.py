@@ -7,7 +7,7 @@ whole mission. The readers raise `CorruptRecordError` for a record that fails it
 import sqlite3
 import zlib
 from collections.abc import Iterator
-from contextlib import closing
+from contextlib import closing, suppress
 from typing import Final, NamedTuple
 
 import msgspec
@@ -113,6 +113,16 @@ def erase_database(database: sqlite3.Connection) -> None:
     database.rollback()
     with closing(sqlite3.connect(":memory:")) as empty_database:
         empty_database.backup(database)
+
+
+def archive_log(database: sqlite3.Connection, shard: int) -> None:
+    """Start `shard` from nothing. `read_log(database, ~shard)` reads the last archived log."""
+    LOG.delete_from(database, ~shard)
+    with suppress(CorruptRecordError):
+        for index, entry in read_entries(database, shard):
+            LOG.write(database, ~shard, index, entry)
+    LOG.delete_from(database, shard)
+    SHARDS.write(database, shard, 0, ShardRecord(has_lost_state=True))
 
 
 def list_shards(database: sqlite3.Connection) -> list[int]:
