@@ -5,16 +5,20 @@ import multiprocessing
 import os
 import signal
 import sys
+from collections import deque
 from collections.abc import Callable, Iterator, Sequence
-from concurrent.futures import ProcessPoolExecutor
+from concurrent.futures import Future, ProcessPoolExecutor
 from contextlib import contextmanager
 from contextvars import ContextVar
 from typing import Any, Final, TypeVar
+
+from tilemesh.scenario.errors import ScenarioError
 
 Task = TypeVar("Task")
 Result = TypeVar("Result")
 
 _PR_SET_PDEATHSIG: Final = 1
+_CHUNKS_PER_WORKER: Final = 3
 _worker_function: Callable[[Any], Any]
 _worker_limit = ContextVar("worker_limit", default=sys.maxsize)
 
@@ -22,8 +26,10 @@ _worker_limit = ContextVar("worker_limit", default=sys.maxsize)
 def count_usable_cores() -> int:
     """Return the core count, limited by CPU affinity, `TILEMESH_WORKERS` and `limit_workers`."""
     core_count = len(os.sched_getaffinity(0))
-    configured_count = int(os.environ.get("TILEMESH_WORKERS", core_count))
-    return max(1, min(core_count, configured_count, _worker_limit.get()))
+    setting = os.environ.get("TILEMESH_WORKERS") or str(core_count)
+    if not setting.isdecimal() or int(setting) == 0:
+        raise ScenarioError(f"TILEMESH_WORKERS is {setting!r}; expected a positive integer")
+    return min(core_count, int(setting), _worker_limit.get())
 
 
 @contextmanager
@@ -52,7 +58,14 @@ def map_in_workers(
     yield function(tasks[0])
     context = multiprocessing.get_context("fork")
     with ProcessPoolExecutor(worker_count, context, _set_function, (function,)) as executor:
-        yield from executor.map(_call_function, tasks[1:], chunksize=chunk_size)
+        # A bounded window keeps results from piling up when the consumer is the bottleneck.
+        futures: deque[Future[list[Any]]] = deque()
+        for start in range(1, len(tasks), chunk_size):
+            futures.append(executor.submit(_call_function, tasks[start : start + chunk_size]))
+            if len(futures) >= _CHUNKS_PER_WORKER * worker_count:
+                yield from futures.popleft().result()
+        while futures:
+            yield from futures.popleft().result()
 
 
 def bind_to_parent() -> None:
@@ -67,5 +80,5 @@ def _set_function(function: Callable[[Any], Any]) -> None:
     _worker_function = function
 
 
-def _call_function(task: Any) -> Any:
-    return _worker_function(task)
+def _call_function(tasks: Sequence[Any]) -> list[Any]:
+    return list(map(_worker_function, tasks))

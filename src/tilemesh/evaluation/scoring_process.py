@@ -13,7 +13,7 @@ from typing import Any, Final, Self
 import numpy as np
 
 from tilemesh.evaluation.ground_truth import GroundTruth
-from tilemesh.evaluation.parallel import bind_to_parent, limit_workers
+from tilemesh.evaluation.parallel import bind_to_parent, count_usable_cores, limit_workers
 from tilemesh.evaluation.report import Report
 from tilemesh.evaluation.run_evaluation import finish_evaluation
 from tilemesh.evaluation.scores import ScoreSample
@@ -42,6 +42,7 @@ class ScoringProcess:
         self.samples: list[ScoreSample] = []
 
     def __enter__(self) -> Self:
+        count_usable_cores()  # Raises for a bad setting here, where the caller can handle it.
         self._connection, child_connection = multiprocessing.Pipe()
         self._process = multiprocessing.get_context("fork").Process(
             target=self._serve, args=(child_connection,), name="tilemesh-scorer"
