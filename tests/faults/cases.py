@@ -52,7 +52,8 @@ class SyncFault(NamedTuple):
     at_s: float
     kind: str
     """`crash_before_commit`, `crash_after_commit` or `write_error`."""
-    downtime_s: float
+    duration_s: float
+    """For how long the node stays down, or every `sync` fails."""
 
 
 @dataclass
@@ -67,6 +68,8 @@ class Case:
     sync_faults: list[SyncFault] = field(default_factory=list)
     max_clock_offset_s: float = 0
     """Each boot draws its own offset and a rate error of up to 2%."""
+    resets_clocks: bool = False
+    """Each boot's clock starts at zero, as on a board without a real-time clock."""
     message_loss: float = 0
     """Like the three keys below, it applies end to end, above the mesh's retransmission."""
     acknowledgement_loss: float = 0
@@ -142,6 +145,8 @@ class _CaseBuilder:
         case.message_duplication = choose((0, 0.1))
         case.message_delay = choose((0, 0.05))
         getattr(self, f"add_{case.mix}")()
+        case.radio["bitrate_kbit_s"] = choose((250, 250, 250, 60))
+        case.resets_clocks = choose((False, False, False, True))
         return case
 
     def add_everything(self):

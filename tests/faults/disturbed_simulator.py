@@ -97,17 +97,20 @@ class DisturbedSimulator(Simulator):
         """A crash at a `sync` stands for a crash at any write since the previous one: neither
         the writes nor the node's output have taken effect until then."""
         disk, advance = host._disk, host.advance
-        sync = disk.sync
+        sync, failing_until_s = disk.sync, 0.0
 
         def sync_or_fail():
+            nonlocal failing_until_s
             fault = self._pop_sync_fault(host.node_id)
-            if fault is None or fault.kind == "crash_after_commit":
-                sync()
             if fault is not None and fault.kind == "write_error":
                 self.injector.note_restart(host.node_id)
+                failing_until_s = self.now + fault.duration_s
+            if self.now < failing_until_s:
                 raise sqlite3.OperationalError("disk I/O error")
+            if fault is None or fault.kind == "crash_after_commit":
+                sync()
             if fault is not None:
-                raise PowerLoss(fault.downtime_s)
+                raise PowerLoss(fault.duration_s)
 
         def advance_or_crash(now):
             try:
@@ -135,6 +138,8 @@ class DisturbedSimulator(Simulator):
             return node
 
         max_offset_s, uniform = self._case.max_clock_offset_s, self._random.uniform
+        if self._case.resets_clocks:
+            return SkewedNode(create, now, -now, 1)
         if max_offset_s == 0:
             return create(now)
         return SkewedNode(create, now, uniform(-max_offset_s, max_offset_s), uniform(0.98, 1.02))

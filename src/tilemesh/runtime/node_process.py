@@ -10,8 +10,9 @@ import secrets
 import select
 import signal
 import socket
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from multiprocessing.connection import Connection
+from operator import attrgetter
 from typing import Final
 
 from tilemesh.protocol.hardware import Transmission
@@ -48,7 +49,7 @@ class NodeProcess:
         self._catch_up_s = min(0.05, _CATCH_UP_FRAMES * compute_frame_time(mission.plan.radio))
         self._was_paused = False
         signal.signal(signal.SIGCONT, self._note_resume)
-        self._now = self._boot_s = max(0.0, clock.get_time())
+        self._now = self._radio_s = self._boot_s = max(0.0, clock.get_time())
         self._host = NodeHost(
             mission,
             node_id,
@@ -88,13 +89,24 @@ class NodeProcess:
         stall_s = earliest_s - max(host.wake_s, self._now)
         if stall_s > 0:
             self._clock.stall_s[host.node_id] += stall_s
-        self._receive_frames(wall_s)
+        self._receive_frames()
         while host.wake_s <= wall_s:
             self._now = max(self._now, host.wake_s, earliest_s)
             host.advance(self._now)
         host.history.flush()
 
-    def _receive_frames(self, wall_s: float) -> None:
+    def _receive_frames(self) -> None:
+        """Pass frames to the radio in the order of their mission times, not of their arrival."""
+        datagrams = sorted(self._read_datagrams(), key=attrgetter("sent_s"))
+        wall_s = self._clock.get_time()
+        for datagram in datagrams:
+            sent_s = min(datagram.sent_s, wall_s)  # Another host's clock may be ahead.
+            self._radio_s = max(self._radio_s, self._now, sent_s)
+            self._host.receive(
+                self._radio_s, datagram.sender, sent_s, datagram.frame, datagram.class_bytes
+            )
+
+    def _read_datagrams(self) -> Iterator[Datagram]:
         for _ in range(_MAX_DATAGRAMS_PER_WAKE):
             try:
                 datagram = self._codec.decode(self._socket.recv(MAX_DATAGRAM_BYTES))
@@ -103,17 +115,7 @@ class NodeProcess:
             if datagram is None:
                 self._host.counters.datagrams_invalid += 1
             elif datagram.sent_s >= self._boot_s:
-                if datagram.sent_s > wall_s:
-                    wall_s = self._clock.get_time()
-                # Another host's clock may be ahead of this one.
-                sent_s = min(datagram.sent_s, wall_s)
-                self._host.receive(
-                    max(self._now, sent_s),
-                    datagram.sender,
-                    sent_s,
-                    datagram.frame,
-                    datagram.class_bytes,
-                )
+                yield datagram
 
     def _send_frame(self, sender: int, sent_s: float, transmission: Transmission) -> None:
         self._host.history.flush()
