@@ -77,6 +77,15 @@ def test_config_of_another_plan_is_refused(tmp_path):
         read_config(path)
 
 
+def test_host_with_other_flights_is_refused(tmp_path):
+    plan_deployment(create_world(), create_hosts(1), tmp_path, 600, create_options({}))
+    world = create_world()
+    positions = world.flight_plan.get_positions(0)
+    world.flight_plan.get_positions = lambda t: positions + 0.01
+    with pytest.raises(ScenarioError, match="other flights"):
+        run_config(tmp_path / "configs" / "tablet.json", world)
+
+
 def test_hosts_file(tmp_path):
     path = tmp_path / "hosts"
     path.write_bytes(b"\xef\xbb\xbf# swarm\r\nalpha\r\n\r\n 10.0.0.2:30000\t0.0.0.0 # second")

@@ -30,6 +30,7 @@ from tilemesh.scenario.errors import ScenarioError
 from tilemesh.world.world import World
 
 _DEFAULT_OPTIONS: Final = RunOptions()
+_FLIGHT_TOLERANCE_M: Final = 0.01
 
 
 class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -40,6 +41,8 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     key: bytes
     start_unix_s: float
     speed: Annotated[float, msgspec.Meta(gt=0)]
+    flight_checksum_m: float
+    """Each host plans the flights again; this shows whether it got the same ones."""
     hosts: tuple[Host, ...]
     node_hosts: tuple[int, ...]
     """Each node's index into `hosts`."""
@@ -68,6 +71,7 @@ def plan_deployment(
         key=plan.key,
         start_unix_s=time.time() + start_in_s,
         speed=options.speed or 1.0,
+        flight_checksum_m=_compute_flight_checksum(world),
         hosts=tuple(hosts),
         node_hosts=node_hosts,
     )
@@ -104,10 +108,11 @@ def run_config(path: Path, world: World, options: RunOptions = _DEFAULT_OPTIONS)
     """Run the nodes of the config at `path` until the mission ends, from their present disks."""
     config, directory = read_config(path)
     plan = directory.read_plan()
-    if world.create_mission_plan(plan.key) != plan:
+    flight_error_m = abs(_compute_flight_checksum(world) - config.flight_checksum_m)
+    if world.create_mission_plan(plan.key) != plan or flight_error_m > _FLIGHT_TOLERANCE_M:
         raise ScenarioError(
-            f"this host derives another mission plan from {directory.path}/scenario.json; "
-            "all hosts need the same release of Tilemesh and the same building file"
+            f"this host derives other flights from {directory.path}/scenario.json; all hosts "
+            "need the same release of Tilemesh, building file and processor family"
         )
     mission = Mission(world, plan, directory.path, replace(options, speed=config.speed))
     addresses = _resolve_addresses(config)
@@ -127,6 +132,12 @@ def run_config(path: Path, world: World, options: RunOptions = _DEFAULT_OPTIONS)
         planned_leader_loads=_estimate_leader_loads(world, plan),
     )
     return run_nodes(mission, setup, directory.path / "results" / f"{path.stem}.json")
+
+
+def _compute_flight_checksum(world: World) -> float:
+    """Return the sum of all nodes' coordinates at every tenth second."""
+    times = range(0, int(world.scenario.duration_s) + 1, 10)
+    return float(sum(world.flight_plan.get_positions(t).sum() for t in times))
 
 
 def _resolve_addresses(config: NodeConfig) -> list[Address]:
