@@ -3,6 +3,7 @@
 Usage: python -m benchmarks.mesh_throughput [CASE ...] [--loss 0.3] [--frame-bytes 250] ...
 """
 
+import functools
 import statistics
 import struct
 import time
@@ -34,25 +35,33 @@ class Workload:
         self.scouts = range(len(positions), plan.drone_count + 1)
         self.bulk_bytes = Counter()
         self.latencies_s = defaultdict(list)
+        self.measured_classes = set(TrafficClass) - {TrafficClass.CONTROL}
         self.message_count = 0
         self.undelivered_at = defaultdict(dict)
+
+    def draw_size(self, mean_size):
+        return self.testbed.random.randint(mean_size // 2, mean_size * 3 // 2)
 
     def create_payload(self, traffic_class, size):
         self.message_count += 1
         return HEADER.pack(traffic_class, self.testbed.now, self.message_count).ljust(size)
+
+    def send(self, source, destination, traffic_class, size):
+        payload = self.create_payload(traffic_class, size)
+        return self.testbed.send(source, destination, payload, traffic_class)
 
     def record_delivery(self, node_id, source, payload):
         traffic_class, sent_at, index = HEADER.unpack_from(payload)
         self.undelivered_at[source].pop(index, None)
         if self.testbed.now > WARM_UP_S:
             self.latencies_s[traffic_class].append(self.testbed.now - sent_at)
-            if len(payload) > 100:
+            if traffic_class in self.measured_classes:
                 self.bulk_bytes[source] += len(payload)
 
     def add_bulk_flow(self, source, destinations, traffic_class, size=750, backlog_bytes=6000):
         def fill_queue():
             while self.testbed.get_mesh(source).get_queued_bytes(traffic_class) < backlog_bytes:
-                payload = self.create_payload(traffic_class, size)
+                payload = self.create_payload(traffic_class, self.draw_size(size))
                 if not self.testbed.multicast(source, destinations, payload, traffic_class):
                     return
 
@@ -64,21 +73,14 @@ class Workload:
 
         def fill_window():
             now = self.testbed.now
-            if sum(now - at < 30 for at in sent_at.values()) < window:
-                payload = self.create_payload(traffic_class, size)
-                if self.testbed.send(source, destination, payload, traffic_class):
-                    sent_at[self.message_count] = now
+            has_room = sum(now - at < 30 for at in sent_at.values()) < window
+            if has_room and self.send(source, destination, traffic_class, self.draw_size(size)):
+                sent_at[self.message_count] = now
 
         self.testbed.repeat(0.1, fill_window)
 
     def add_heartbeats(self, source, destination):
-        control = TrafficClass.CONTROL
-        self.testbed.repeat(
-            0.5,
-            lambda: self.testbed.send(
-                source, destination, self.create_payload(control, 30), control
-            ),
-        )
+        self.testbed.repeat(0.5, lambda: self.send(source, destination, TrafficClass.CONTROL, 30))
 
 
 def create_link(**options):
@@ -127,12 +129,59 @@ def create_followers(**options):
     return workload
 
 
+def create_mission(**options):
+    """The feed of 24 replicas among the reads, writes and heartbeats of 96 scouts."""
+    positions = list_building_positions(floor_count=6)
+    workload = Workload(positions, 96, **options)
+    testbed, generator = workload.testbed, workload.testbed.random
+    scout_positions = {
+        scout: (generator.uniform(0, 64), generator.uniform(0, 64), 3.0 * (scout % 6) + 1)
+        for scout in workload.scouts
+    }
+    testbed.scout_path = lambda scout, t: scout_positions[scout]
+
+    def list_nearest(position):
+        distance = functools.partial(testbed.plan.compute_radio_distance, position)
+        return sorted(range(1, len(positions)), key=lambda replica: distance(positions[replica]))
+
+    followers = {replica: list_nearest(positions[replica])[1:3] for replica in range(1, 25)}
+    for replica, peers in followers.items():
+        workload.add_windowed_flow(replica, 0, TrafficClass.FEED, window=4)
+        for peer in peers:
+            workload.add_heartbeats(replica, peer)
+
+    def send_requests(scout, leaders):
+        for _ in range(generator.randrange(3)):
+            size = generator.randrange(100, 500) if generator.random() < 0.15 else 25
+            workload.send(scout, generator.choice(leaders), TrafficClass.DELTA, size)
+
+    def answer_message(node_id, source, payload):
+        workload.record_delivery(node_id, source, payload)
+        if payload[0] == TrafficClass.DELTA and len(payload) >= 100:
+            entry = workload.create_payload(TrafficClass.REPLICATION, len(payload))
+            testbed.multicast(node_id, followers[node_id], entry, TrafficClass.REPLICATION)
+        if payload[0] == TrafficClass.DELTA:
+            size = generator.randrange(100, 800) if generator.random() < 0.3 else 25
+            workload.send(node_id, source, TrafficClass.BASE, size)
+        elif payload[0] == TrafficClass.REPLICATION and len(payload) >= 100:
+            workload.send(node_id, source, TrafficClass.REPLICATION, 20)
+        elif payload[0] == TrafficClass.FEED and generator.random() < 0.8:
+            workload.send(node_id, source, TrafficClass.CONTROL, 25)
+
+    for scout, position in scout_positions.items():
+        testbed.repeat(0.25, functools.partial(send_requests, scout, list_nearest(position)[:3]))
+    testbed.on_delivery = answer_message
+    workload.measured_classes = {TrafficClass.FEED}
+    return workload
+
+
 CASES = {
     "link": create_link,
     "chain": create_chain,
     "feed": create_feed,
     "hotspot": create_hotspot,
     "followers": create_followers,
+    "mission": create_mission,
 }
 
 
@@ -150,6 +199,8 @@ def measure_case(name, duration_s, **options):
         "goodput_B_s": workload.bulk_bytes.total() / duration_s,
         "jain_index": sum(shares) ** 2 / (len(shares) * sum(share**2 for share in shares)),
         "control_p99_s": float(np.quantile(control_s, 0.99)),
+        "delta_p99_s": float(np.quantile(workload.latencies_s[TrafficClass.DELTA] or [0.0], 0.99)),
+        "frames_per_s": testbed.counts["frames"] / testbed.now,
         "overflow_%": 100 * testbed.counts["overflows"] / testbed.counts["frames"],
         "link_failures": testbed.sum_counter("link_failures"),
         "drops": sum(sum(host.mesh.get_status()["drops"].values()) for host in testbed.hosts),

@@ -6,6 +6,7 @@ import pytest
 
 from tests.network.testbed import Testbed, create_plan, list_chain_positions
 from tilemesh.network.packets import MAX_MESSAGE_BYTES
+from tilemesh.network.scheduler import CLASS_WEIGHTS
 from tilemesh.protocol.hardware import TrafficClass
 
 
@@ -112,7 +113,9 @@ def test_backlogged_classes_share_the_radio_by_weight():
             pass
     testbed.run_for(1)
     classes = [payload[0] for payload in list_payloads(testbed, 0)]
-    assert 5 < classes.count(TrafficClass.FEED) / classes.count(TrafficClass.BACKLOG) < 12
+    ratio = classes.count(TrafficClass.FEED) / classes.count(TrafficClass.BACKLOG)
+    expected = CLASS_WEIGHTS[TrafficClass.FEED] / CLASS_WEIGHTS[TrafficClass.BACKLOG]
+    assert ratio == pytest.approx(expected, rel=0.35)
 
 
 def test_a_full_class_does_not_refuse_or_delay_control_messages():

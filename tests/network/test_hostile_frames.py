@@ -103,10 +103,10 @@ def create_fuzzed_body(generator, sender):
         payload=generator.randbytes(generator.choice([0, 2, 12, 90])),
         created_at=0.0,
         kind=generator.choice(list(PacketKind)),
-        gateway=generator.randrange(-1, 6),
+        gateway=generator.randrange(6),
         failures=tuple((generator.randrange(5), 1) for _ in range(generator.randrange(3))),
     )
-    data = encode_packet(packet, 1.0, sender, 1)
+    data = encode_packet(packet, 1.0, sender, 1, station_count=4)
     body = bytearray(encode_record(generator.randrange(7), data, 0, 0, 100)[0])
     for _ in range(generator.randrange(3)):
         body[generator.randrange(len(body))] ^= 1 << generator.randrange(8)
@@ -122,7 +122,7 @@ def test_correctly_signed_garbage_raises_nothing_and_keeps_memory_bounded(sender
     testbed.crash_node(sender)
     generator = random.Random(sender)
     for index in range(6_000):
-        ack = frames.Ack(*(generator.getrandbits(width) for width in (8, 7, 48, 8, 5)))
+        ack = frames.Ack(*(generator.getrandbits(width) for width in (8, 7, 48, 7, 5, 1)))
         body = create_fuzzed_body(generator, sender)
         frame = frames.Frame(ack if generator.random() < 0.05 else None, index, body, False)
         testbed.inject_frame(1, session.sign_frame(frame))

@@ -68,14 +68,17 @@ class ScoutRouter:
 
     def run_maintenance(self, now: float) -> None:
         self._scan_stations(now)
+        departed = []
         for link in list(self._table.links.values()):
             idle_s = now - link.last_heard_at
             if self._get_range_share(link.peer) > 1:
                 self._table.remove_link(link)
                 if idle_s < _REPLY_WINDOW_S:
-                    self._send_notice(now, link.peer, PacketKind.DETACHED, b"")
+                    departed.append(link.peer)
             elif idle_s > _IDLE_EXPIRY_S and link.is_established:
                 self._table.remove_link(link)
+        for peer in departed:
+            self._send_notice(now, peer, PacketKind.DETACHED, b"")
         self._maintain_gateway(now)
 
     def choose_link(self, now: float, packet: Packet) -> Link | None:
@@ -105,7 +108,7 @@ class ScoutRouter:
         if link is None:
             return cost + 0.3
         cost += 0.0 if link.is_established else 0.2
-        cost += 0.3 * (1 - link.rate_share) + max(0.0, link.loss_rate - 0.6) * 5
+        cost += 0.3 * (1 - link.flow.rate_share) + max(0.0, link.send_window.loss_rate - 0.6) * 5
         return cost + max(0.0, link.get_silence_s(now) - 1.0)
 
     def _is_down(self, peer: int) -> bool:

@@ -15,14 +15,16 @@ from tilemesh.protocol.mission import Role
 MEMORY_LIMIT_BYTES: Final = {"scout": 60_000, "replica": 400_000, "tablet": 8_000_000}
 CLASS_LIMIT_BYTES: Final = {"scout": 12_000, "replica": 32_000, "tablet": 64_000}
 """Limit on the waiting payload that a node originates in one traffic class."""
-RELAY_QUOTA_BYTES: Final = 3_000
+RELAY_QUOTA_BYTES: Final = 4_500
 """Waiting payload per upstream neighbour and class at which that neighbour is told to stop."""
 
 _PACKET_OVERHEAD_BYTES: Final = 400
 _KEY_OVERHEAD_BYTES: Final = 160
 _BACKPRESSURE_SHARE: Final = 0.7
-_BULK_SHARE: Final = 0.85
+_BULK_SHARE: Final = 0.92
 """Share of the memory limit above which only urgent classes are admitted."""
+_RELAY_RESERVE_BYTES: Final = 50_000
+"""Kept for relayed packets, whose sender cannot be told that they were dropped."""
 _ALL_BULK_CLASSES: Final = (1 << CLASS_COUNT) - 1 & ~URGENT_CLASSES
 
 
@@ -35,6 +37,7 @@ class PacketBuffer:
         self.drops: Counter[str] = Counter()
         self._memory_limit_bytes = MEMORY_LIMIT_BYTES[role]
         self._class_limit_bytes = CLASS_LIMIT_BYTES[role]
+        self._relay_reserve_bytes = _RELAY_RESERVE_BYTES if role == "replica" else 0
         self._relayed_bytes: dict[int, list[int]] = {}
         self._keyed_packets: dict[tuple[int, Hashable], Packet] = {}
         self._sent_counts = [0] * CLASS_COUNT
@@ -46,12 +49,13 @@ class PacketBuffer:
         return self.memory_bytes + byte_count <= limit
 
     def can_admit(self, packet: Packet) -> bool:
+        byte_count = _get_packet_bytes(packet)
         if packet.upstream == NO_NODE:
             queued_bytes = self.local_bytes[packet.traffic_class]
             if queued_bytes and queued_bytes + len(packet.payload) > self._class_limit_bytes:
                 return False
-        is_urgent = bool(URGENT_CLASSES >> packet.traffic_class & 1)
-        return self.has_memory(_get_packet_bytes(packet), is_urgent)
+            byte_count += self._relay_reserve_bytes
+        return self.has_memory(byte_count, bool(URGENT_CLASSES >> packet.traffic_class & 1))
 
     def add_packet(self, now: float, packet: Packet) -> None:
         packet.queued_at = now
@@ -88,9 +92,9 @@ class PacketBuffer:
         """Return the mask of classes in which `neighbour` must start no packet for relaying."""
         is_full = self.memory_bytes > self._memory_limit_bytes * _BACKPRESSURE_SHARE
         mask = _ALL_BULK_CLASSES if is_full else 0
-        for index, byte_count in enumerate(self._relayed_bytes.get(neighbour, ())):
-            if byte_count > RELAY_QUOTA_BYTES:
-                mask |= 1 << index
+        counts = self._relayed_bytes.get(neighbour)
+        if counts and max(counts) > RELAY_QUOTA_BYTES:
+            mask |= sum(1 << index for index, n in enumerate(counts) if n > RELAY_QUOTA_BYTES)
         return mask & ~(1 << TrafficClass.CONTROL)
 
     def get_queue_status(self) -> dict[str, Any]:

@@ -4,7 +4,7 @@
     prefix  = 16 bits: has_ack, has_data, 14-bit sender id; neither flag marks a hello
     hello   = version, 32-bit nonce, 32-bit echoed nonce (0 in a request)
     counter = low 8 bits of the sender's transmission count in this session
-    ack     = echoed counter, poll bit and 7-bit base, blocked classes,
+    ack     = echoed counter, poll bit and 7-bit base, busy bit and blocked classes,
               5-bit rate code and 3-bit bitmap length, bitmap
     sequence = poll bit and 7-bit sequence number of `body`
 
@@ -60,6 +60,8 @@ class Ack(NamedTuple):
     blocked_classes: int
     """Bit mask of the traffic classes in which the peer must start no packet for relaying."""
     rate_code: int
+    is_busy: bool
+    """This radio is loaded enough that air time matters more than latency."""
 
 
 class Frame(NamedTuple):
@@ -147,9 +149,10 @@ def encode_frame(sender: int, counter: int, frame: Frame) -> bytes:
     flags = (_HAS_ACK if ack else 0) | (_HAS_DATA if body else 0)
     header = [flags | sender >> 8, sender & 0xFF, counter & 0xFF]
     if ack:
-        echo, base, bitmap, blocked_classes, rate_code = ack
+        echo, base, bitmap, blocked_classes, rate_code, is_busy = ack
         length = bitmap.bit_length() + 7 >> 3
-        header += echo & 0xFF, poll | base & SEQUENCE_MASK, blocked_classes, rate_code << 3 | length
+        header += echo & 0xFF, poll | base & SEQUENCE_MASK
+        header += is_busy << 7 | blocked_classes, rate_code << 3 | length
         header += bitmap.to_bytes(length)
     if body:
         header.append(poll | sequence & SEQUENCE_MASK)
@@ -161,10 +164,10 @@ def decode_frame(frame: bytes) -> Frame:
     end = len(frame) - TAG_BYTES
     offset, ack, is_poll = 3, None, False
     if frame[0] & _HAS_ACK:
-        echo, base, blocked_classes, packed = frame[3:7]
+        echo, base, load, packed = frame[3:7]
         offset = 7 + (packed & 7)
         bitmap = int.from_bytes(frame[7:offset])
-        ack = Ack(echo, base & SEQUENCE_MASK, bitmap, blocked_classes, packed >> 3)
+        ack = Ack(echo, base & SEQUENCE_MASK, bitmap, load & 0x7F, packed >> 3, load > 0x7F)
         is_poll = base >= _POLL
     if not frame[0] & _HAS_DATA:
         if offset != end:

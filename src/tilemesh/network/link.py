@@ -1,92 +1,48 @@
 """The reliable, unordered channel to one neighbour.
 
-A link is silent unless it has data. It fails only when frames that demand an answer stay
-unanswered for `LINK_TIMEOUT_S` despite many probes, which also detects a one-way link. Whenever a
-session ends, the packets that the peer has not acknowledged are handed back for routing.
+A link is silent unless it has data. While either radio is busy, it trades latency for air time:
+short bodies wait for more data, and acknowledgements wait for a frame in their direction. Whenever
+a session ends, the packets that the peer has not acknowledged are handed back for routing.
 """
 
 import math
-import random
-from collections import Counter
-from dataclasses import dataclass, field
 from typing import Final
 
 from tilemesh.network import frames
-from tilemesh.network.buffers import PacketBuffer
+from tilemesh.network.flow_control import MAX_IN_FLIGHT, FlowControl
 from tilemesh.network.fragments import Reassembler
 from tilemesh.network.frames import Ack, Frame
-from tilemesh.network.pacing import RATE_SHARES, RateController
+from tilemesh.network.link_context import LinkContext
 from tilemesh.network.packets import URGENT_CLASSES, Packet
+from tilemesh.network.retry_timer import ACK_DELAY_S, RETRY_INTERVAL_S, RetryTimer
 from tilemesh.network.send_queue import Body, SendQueue
 from tilemesh.network.session import HelloResult, Session
 from tilemesh.network.windows import ReceiveWindow, SendWindow
 from tilemesh.protocol.mission import FRAME_OVERHEAD_BYTES
 
-LINK_TIMEOUT_S: Final = 3.0
-OPEN_TIMEOUT_S: Final = 2.0
-ACK_INTERVAL_FRAMES: Final = 8
-
-_MIN_ATTEMPT_COUNT: Final = 32
-"""Unanswered frames without which `LINK_TIMEOUT_S` is quadrupled."""
-_RETRY_INTERVAL_S: Final = 0.07
-_PROBE_INTERVAL_S: Final = 0.25
-"""Least time between hellos on a link that is down."""
-_MAX_IN_FLIGHT: Final = 24
-_URGENT_RESERVE: Final = 6
-"""Window slots that bulk classes leave free."""
-_BURST_FRAMES: Final = 2
-_INITIAL_SCOUT_SHARE: Final = 0.04
-"""A scout's rate before its first acknowledgement, and again after `_RATE_EXPIRY_S`."""
-_RATE_EXPIRY_S: Final = 2.0
-_POLL_INTERVAL_S: Final = 0.2
-_SMALL_BODY_BYTES: Final = 100
-"""On a timeout, a body up to this size is sent again at once instead of a probe."""
+_OPEN_TIMEOUT_S: Final = 2.0
+"""Doubled for scouts, whose hellos back off."""
+_HELLO_INTERVAL_S: Final = 0.25
+"""Time between hellos on a link that is down, and between a scout's hellos after backing off."""
+_ACK_INTERVAL_FRAMES: Final = 8
+_BULK_HOLD_S: Final = 0.25
+_URGENT_HOLD_S: Final = 0.05
 _BLOCKED_PROBE_S: Final = 0.4
-_DEADLOCK_TIMEOUT_S: Final = 2.0
-"""After this long under backpressure, a relay sends one body anyway, so no cycle stays stuck."""
-
-
-@dataclass(slots=True)
-class LinkContext:
-    """What all links of one node share."""
-
-    node_id: int
-    key: bytes
-    frame_bytes: int
-    bytes_per_s: float
-    station_count: int
-    random: random.Random
-    buffer: PacketBuffer
-    rate_controller: RateController
-    counters: Counter[str] = field(default_factory=Counter)
-    active_links: dict[int, "Link"] = field(default_factory=dict)
-    """The links that have something to send or a timer."""
-    unrouted_packets: list[Packet] = field(default_factory=list)
-    """Packets handed back by links whose session ended."""
+_BACKPRESSURE_CHECK_S: Final = 0.05
 
 
 class Link:
     __slots__ = (
-        "_acked_counter",
         "_advertised_classes",
-        "_attempt_count",
-        "_blocked_since",
         "_context",
-        "_echo",
-        "_has_news",
-        "_is_ack_due",
+        "_held_since",
         "_is_probe_due",
-        "_paced_until",
-        "_poll_counter",
-        "_polled_at",
+        "_is_scout",
+        "_is_trunk",
         "_reassembler",
-        "_receive_window",
-        "_retry_at",
-        "_round_trip_s",
-        "_send_window",
         "_session",
-        "_waiting_since",
-        "blocked_classes",
+        "_timer",
+        "flow",
         "is_control_due",
         "is_down",
         "is_established",
@@ -94,7 +50,8 @@ class Link:
         "last_sent_at",
         "peer",
         "queue",
-        "rate_share",
+        "receive_window",
+        "send_window",
         "sendable_classes",
         "sent_bytes",
         "wakeup_at",
@@ -102,50 +59,44 @@ class Link:
 
     def __init__(self, context: LinkContext, peer: int) -> None:
         self.peer = peer
-        self.queue = SendQueue(context.node_id, peer, context.buffer)
+        self.queue = SendQueue(context, peer)
+        self.send_window = SendWindow(context.buffer)
         self.is_down = False
         """The last attempt to use this link failed, and no handshake has succeeded since."""
         self.last_heard_at = self.last_sent_at = -math.inf
         self.sent_bytes = 0
         self._context = context
+        self._is_scout = context.node_id >= context.station_count
+        self._is_trunk = not self._is_scout and peer < context.station_count
         self._session = Session(context.key, context.node_id, peer, context.random)
-        self._send_window = SendWindow(context.buffer)
         self._reassembler = Reassembler(context.buffer)
-        self._round_trip_s = 0.04
         self._reset_state()
 
     def _reset_state(self) -> None:
-        packets = self._send_window.pop_all() + self.queue.pop_all()
-        self._context.unrouted_packets += dict.fromkeys(packets)
+        context = self._context
+        context.unrouted_packets += dict.fromkeys(self.send_window.pop_all() + self.queue.pop_all())
         self._reassembler.clear()
-        self._receive_window = ReceiveWindow()
-        self.is_established = self.is_control_due = False
-        self._has_news = self._is_ack_due = self._is_probe_due = False
-        self.sendable_classes = self.blocked_classes = self._advertised_classes = 0
-        self._acked_counter = self._echo = self._poll_counter = self._attempt_count = 0
-        self.wakeup_at = self._retry_at = self._waiting_since = self._blocked_since = math.inf
-        self._paced_until = self._polled_at = -math.inf
-        self.rate_share = _INITIAL_SCOUT_SHARE if self._is_scout() else 1.0
-
-    @property
-    def loss_rate(self) -> float:
-        return self._send_window.loss_rate
+        self.receive_window = ReceiveWindow()
+        self.flow = FlowControl(context.bytes_per_s, self._is_scout)
+        self._timer = RetryTimer(context.frame_bytes / context.bytes_per_s)
+        self.is_established = self.is_control_due = self._is_probe_due = False
+        self.sendable_classes = self._advertised_classes = 0
+        self.wakeup_at = self._held_since = math.inf
 
     def add_packet(self, now: float, packet: Packet) -> None:
-        if now - self.last_heard_at > _RATE_EXPIRY_S and self._is_scout():
-            self.rate_share = min(self.rate_share, _INITIAL_SCOUT_SHARE)
+        self.flow.expire_rate(now)
         self.queue.add_packet(packet)
         self.open(now)
 
     def open(self, now: float) -> None:
         """Start the handshake unless the link is established or opening."""
-        if not self.is_established and self._waiting_since == math.inf:
-            self._waiting_since = self._retry_at = now
+        if not self.is_established and self._timer.waiting_since == math.inf:
+            self._timer.waiting_since = self._timer.retry_at = now
         self.activate()
 
     def send_probe(self, now: float) -> None:
         """Send one hello on a link that has no session, at a limited rate."""
-        if now - self.last_sent_at >= _PROBE_INTERVAL_S:
+        if now - self.last_sent_at >= _HELLO_INTERVAL_S:
             self._session.request_session()
             self.activate()
 
@@ -160,7 +111,12 @@ class Link:
 
     def get_silence_s(self, now: float) -> float:
         """Return how long the peer has left frames unanswered."""
-        return max(0.0, now - self._waiting_since)
+        return max(0.0, now - self._timer.waiting_since)
+
+    def get_multicast_position(self, traffic_class: int) -> tuple[int, int] | None:
+        """Identify the next fragment of `traffic_class`, if it is multicast and may be sent."""
+        position = self.queue.get_multicast_position(traffic_class, self.flow.blocked_classes)
+        return position if position and self.send_window.has_room(traffic_class) else None
 
     def handle_hello(self, now: float, nonce: int, echo: int) -> None:
         result = self._session.handle_hello(nonce, echo)
@@ -175,7 +131,7 @@ class Link:
 
     def handle_frame(self, now: float, data: bytes) -> list[tuple[int, bytes]] | None:
         """Return the packets that a session frame completes, or None if its tag is invalid."""
-        session = self._session
+        session, context = self._session, self._context
         counter = session.verify_frame(data)
         if counter is None:
             if not session.complete_handshake(data):
@@ -184,23 +140,24 @@ class Link:
             counter = data[2]
         advance = counter - session.received_counter
         if not session.record_counter(counter):
-            self._context.counters["replayed_frames"] += 1
+            context.counters["replayed_frames"] += 1
             return []
         ack, sequence, body, is_poll = frames.decode_frame(data)
         self.last_heard_at = now
         self.activate()
         if advance > 0:
-            air_bytes = min(advance, _MAX_IN_FLIGHT) * (len(data) + FRAME_OVERHEAD_BYTES)
-            self._context.rate_controller.record_offered(now, self.peer, air_bytes)
+            air_bytes = min(advance, MAX_IN_FLIGHT) * (len(data) + FRAME_OVERHEAD_BYTES)
+            context.rate_controller.record_offered(now, self.peer, air_bytes)
             if ack:
                 self._handle_ack(now, ack)
-        if is_poll or (body and counter - self._acked_counter >= ACK_INTERVAL_FRAMES):
-            self._is_ack_due = True
+        window = self.receive_window
+        if is_poll or (body and counter - window.acked_counter >= _ACK_INTERVAL_FRAMES):
+            window.ack_at = now
         if not body:
             return []
-        self._has_news = True
-        if not self._receive_window.add_sequence(sequence):
-            self._context.counters["duplicate_bodies"] += 1
+        window.ack_at = min(window.ack_at, now + ACK_DELAY_S)
+        if not window.add_sequence(sequence):
+            context.counters["duplicate_bodies"] += 1
             return []
         return self._reassembler.add_body(body)
 
@@ -210,9 +167,8 @@ class Link:
             self._refresh_established(now)
         else:
             self._refresh_opening(now)
-        self.is_control_due = (
-            self._is_ack_due or self._is_probe_due or self._session.pending_hello is not None
-        )
+        if self._session.pending_hello is not None:
+            self.is_control_due = True
         return self.is_control_due or self.sendable_classes != 0 or self.wakeup_at < math.inf
 
     def pop_frame(self, now: float, traffic_class: int | None) -> tuple[bytes, Body | None]:
@@ -220,44 +176,27 @@ class Link:
         if self._session.pending_hello is not None:
             self.wakeup_at, self.last_sent_at = -math.inf, now
             return self._session.pop_hello(), None
+        if traffic_class is None:
+            return self._finish_frame(now, self._create_ack(), None), None
         space = self._context.frame_bytes - frames.DATA_OVERHEAD_BYTES
-        ack_size = frames.get_ack_size(self._receive_window.bitmap)
-        body = None
-        if traffic_class is not None:
-            needs_ack = self._has_news or self._is_ack_due
-            body = self._pop_body(now, traffic_class, space - ack_size * needs_ack)
-        size = len(body.data) if body else 0
-        ack = self._create_ack() if size + ack_size <= space else None
+        shared_space = space - frames.get_ack_size(self.receive_window.bitmap)
+        needs_ack = self.receive_window.ack_at < math.inf
+        body = self.send_window.pop_lost(traffic_class)
+        if body:
+            self._context.counters["retransmissions"] += 1
+        else:
+            body = self.queue.build_body(
+                now, traffic_class, self.flow.blocked_classes, shared_space if needs_ack else space
+            )
+            self._held_since = math.inf
+        ack = self._create_ack() if len(body.data) <= shared_space else None
         return self._finish_frame(now, ack, body), body
-
-    def has_lost_bodies(self) -> bool:
-        return bool(self._send_window.lost)
-
-    def get_multicast_position(self, traffic_class: int) -> tuple[int, int] | None:
-        """Identify the next fragment of `traffic_class`, if it is multicast and may be sent."""
-        position = self.queue.get_multicast_position(traffic_class, self.blocked_classes)
-        return position if position and self._get_window_classes() >> traffic_class & 1 else None
 
     def pop_multicast_frame(self, now: float, traffic_class: int, space: int) -> tuple[bytes, Body]:
         """Return a frame with only the fragment that `get_multicast_position` identifies."""
         body = Body(b"", [], {}, 0)
-        self.queue.append_record(now, body, traffic_class, self.blocked_classes, space)
-        self._send_window.add_body(body)
-        self._send_window.in_flight.append(body)
+        self.queue.append_record(now, body, traffic_class, self.flow.blocked_classes, space)
         return self._finish_frame(now, None, body), body
-
-    def _finish_frame(self, now: float, ack: Ack | None, body: Body | None) -> bytes:
-        self.wakeup_at, self.last_sent_at = -math.inf, now
-        self._charge_pacing(now, body)
-        is_poll = self._is_probe_due or (body is not None and self._should_poll(now, body))
-        frame = Frame(ack, body.sequence if body else 0, body.data if body else b"", is_poll)
-        data = self._session.sign_frame(frame)
-        if body:
-            body.counter = self._session.sent_counter
-        if body or is_poll:
-            self._start_timer(now, is_poll)
-        self.sent_bytes += len(data) + FRAME_OVERHEAD_BYTES
-        return data
 
     def _start_session(self, now: float) -> None:
         self._reset_state()
@@ -271,160 +210,119 @@ class Link:
         self.close()
 
     def _refresh_opening(self, now: float) -> None:
-        if now - self._waiting_since >= OPEN_TIMEOUT_S * (2 if self._is_scout() else 1):
+        silence_s = self.get_silence_s(now)
+        if silence_s >= _OPEN_TIMEOUT_S * (2 if self._is_scout else 1):
             self._fail()
-        elif now >= self._retry_at:
+        elif now >= self._timer.retry_at:
             self._session.request_session()
-            self._retry_at = now + self._get_hello_interval(now)
-        self.wakeup_at = self._retry_at
+            backoff_s = 0.3 * silence_s if self._is_scout else 0.0
+            self._timer.retry_at = now + min(RETRY_INTERVAL_S + backoff_s, _HELLO_INTERVAL_S)
+        self.is_control_due, self.wakeup_at = False, self._timer.retry_at
 
     def _refresh_established(self, now: float) -> None:
-        timeout_factor = 1 if self._attempt_count >= _MIN_ATTEMPT_COUNT else 4
-        if now - self._waiting_since >= LINK_TIMEOUT_S * timeout_factor:
-            self._fail()
-            return
-        if now >= self._retry_at:
-            self._handle_timeout()
-        wakeup_at = self._refresh_backpressure(now)
+        timer, flow = self._timer, self.flow
+        if now >= timer.retry_at:
+            if timer.has_expired(now):
+                self._fail()
+                return
+            timer.retry_at, self._is_probe_due = math.inf, True
+            if timer.attempt_count < 6:
+                self.send_window.suspect_short_body()
+        wakeup_at = math.inf
+        if self._advertised_classes or flow.blocked_classes:
+            wakeup_at = self._refresh_backpressure(now)
+        ack_at = self.receive_window.ack_at
+        self.is_control_due = self._is_probe_due or now >= ack_at
         classes = self._get_ready_classes()
-        if classes and now < self._paced_until:
-            classes &= URGENT_CLASSES if self._is_trunk() else 0
-            wakeup_at = min(wakeup_at, self._paced_until)
+        if classes and not self.is_control_due and now < (until := self._hold_data(now, classes)):
+            classes, wakeup_at = 0, min(wakeup_at, until)
+        if classes and now < flow.paced_until:
+            classes &= URGENT_CLASSES if self._is_trunk else 0
+            wakeup_at = min(wakeup_at, flow.paced_until)
         self.sendable_classes = classes
-        self.wakeup_at = min(wakeup_at, self._retry_at)
+        self.wakeup_at = min(wakeup_at, timer.retry_at, ack_at)
 
     def _refresh_backpressure(self, now: float) -> float:
         """Maintain backpressure in both directions, and return when to check it again."""
-        wakeup_at = math.inf
-        if self._advertised_classes:
-            if self._advertised_classes & ~self._context.buffer.get_blocked_classes(self.peer):
-                self._is_ack_due = True
-            wakeup_at = now + 0.05
-        if not self.queue.get_classes() & ~self.queue.get_classes(self.blocked_classes):
-            self._blocked_since = math.inf
-            return wakeup_at
-        self._blocked_since = min(self._blocked_since, now)
-        if self._waiting_since == math.inf:
-            self._retry_at = min(self._retry_at, now + _BLOCKED_PROBE_S)
-        if self._is_trunk() and now - self._blocked_since >= _DEADLOCK_TIMEOUT_S:
-            self.blocked_classes, self._blocked_since = 0, math.inf
-        return wakeup_at
+        queue, timer = self.queue, self._timer
+        is_blocked = queue.get_classes() != queue.get_classes(self.flow.blocked_classes)
+        if is_blocked and timer.waiting_since == math.inf:
+            timer.retry_at = min(timer.retry_at, now + _BLOCKED_PROBE_S)
+        if self._is_trunk:
+            self.flow.break_deadlock(now, is_blocked)
+        if not self._advertised_classes:
+            return math.inf
+        if self._advertised_classes & ~self._context.buffer.get_blocked_classes(self.peer):
+            self._is_probe_due = True  # Repeats until the peer knows that it may send again.
+        return now + _BACKPRESSURE_CHECK_S
 
-    def _is_scout(self) -> bool:
-        return self._context.node_id >= self._context.station_count
+    def _is_busy(self) -> bool:
+        return self.flow.is_peer_busy or self._context.rate_controller.is_busy
 
-    def _is_trunk(self) -> bool:
-        """Return whether both ends are stations."""
-        return max(self.peer, self._context.node_id) < self._context.station_count
+    def _hold_data(self, now: float, classes: int) -> float:
+        """Return until when the queued data waits for more."""
+        is_full = self.queue.byte_count >= self._context.frame_bytes * 7 // 8
+        if is_full or self.send_window.lost or not self._is_busy():
+            return now
+        self._held_since = min(self._held_since, now)
+        return self._held_since + (_URGENT_HOLD_S if classes & URGENT_CLASSES else _BULK_HOLD_S)
 
     def _get_ready_classes(self) -> int:
         """Return the classes that backpressure and the window permit, regardless of pacing."""
-        window = self._send_window
-        if len(window.in_flight) >= min(_MAX_IN_FLIGHT, 2.5 + 60 * self.rate_share):
+        if len(self.send_window.in_flight) >= self.flow.in_flight_limit:
             return 0
-        classes = self.queue.get_classes(self.blocked_classes)
-        if window.lost:
-            for body in window.lost:
-                classes |= body.class_mask
-            return classes
-        return classes & self._get_window_classes()
+        return self.send_window.filter_classes(self.queue.get_classes(self.flow.blocked_classes))
 
-    def _get_window_classes(self) -> int:
-        """Return the classes for which the window has room."""
-        free_count = self._send_window.get_free_count()
-        has_memory = self._context.buffer.has_memory(0, is_urgent=False)
-        if free_count > _URGENT_RESERVE and (has_memory or len(self._send_window.in_flight) < 2):
-            return -1
-        return URGENT_CLASSES if free_count else 0
-
-    def _handle_timeout(self) -> None:
-        self._retry_at = math.inf
-        self._is_probe_due = True
-        window = self._send_window
-        if (
-            window.in_flight
-            and self._attempt_count < 6
-            and len(window.in_flight[-1].data) <= _SMALL_BODY_BYTES
-        ):
-            window.lost.append(window.in_flight.pop())
-
-    def _pop_body(self, now: float, traffic_class: int, space: int) -> Body:
-        window, mask = self._send_window, 1 << traffic_class
-        is_urgent = mask & URGENT_CLASSES & self._get_window_classes()
-        body = window.pop_lost(mask if is_urgent else -1) if window.lost else None
+    def _finish_frame(self, now: float, ack: Ack | None, body: Body | None) -> bytes:
+        self.wakeup_at, self.last_sent_at = -math.inf, now
+        flow, counter = self.flow, self._session.sent_counter + 1
+        is_poll, self._is_probe_due = self._is_probe_due, False
         if body:
-            self._context.counters["retransmissions"] += 1
-        else:
-            body = self.queue.build_body(now, traffic_class, self.blocked_classes, space)
-            window.add_body(body)
-        window.in_flight.append(body)
-        return body
+            is_retransmission = body.counter > 0
+            self.send_window.record_transmission(body, counter)
+            if not (self._is_trunk and body.class_mask & URGENT_CLASSES):
+                air_bytes = len(body.data) + frames.DATA_OVERHEAD_BYTES + FRAME_OVERHEAD_BYTES
+                flow.charge_frame(now, air_bytes, self._context.frame_bytes)
+            is_poll = is_poll or self._should_poll(body, is_retransmission)
+        if body or is_poll:
+            retry_at = now + flow.get_probe_interval()
+            if not self._is_trunk:  # A lost body could not be sent again any earlier.
+                retry_at = max(retry_at, flow.paced_until)
+            self._timer.start(now, counter, is_poll, retry_at)
+        frame = Frame(ack, body.sequence if body else 0, body.data if body else b"", is_poll)
+        data = self._session.sign_frame(frame)
+        self.sent_bytes += len(data) + FRAME_OVERHEAD_BYTES
+        return data
 
-    def _charge_pacing(self, now: float, body: Body | None) -> None:
-        if body is None or (body.class_mask & URGENT_CLASSES and self._is_trunk()):
-            return
-        context = self._context
-        rate = self.rate_share * context.bytes_per_s
-        air_bytes = len(body.data) + frames.DATA_OVERHEAD_BYTES + FRAME_OVERHEAD_BYTES
-        earliest = now - _BURST_FRAMES * context.frame_bytes / rate
-        self._paced_until = max(self._paced_until, earliest) + air_bytes / rate
-
-    def _should_poll(self, now: float, body: Body) -> bool:
-        """Return whether no later frame would prompt an acknowledgement soon enough."""
-        classes = self._get_ready_classes()
-        if not classes or (body.class_mask & URGENT_CLASSES and not classes & URGENT_CLASSES):
+    def _should_poll(self, body: Body, is_retransmission: bool) -> bool:
+        """Return whether to request an acknowledgement of `body` without the usual delay."""
+        window = self.send_window
+        if window.is_near_stall() or len(window.in_flight) >= self.flow.in_flight_limit:
             return True
-        next_frame_at = max(now, self._paced_until)
-        unanswered_since = min(now, max(self._waiting_since, self._polled_at))
-        return next_frame_at - unanswered_since > _POLL_INTERVAL_S
-
-    def _start_timer(self, now: float, is_poll: bool) -> None:
-        self._waiting_since = min(self._waiting_since, now)
-        self._attempt_count += 1
-        timeout_s = min(0.25, 1.5 * self._round_trip_s + 0.02)
-        if self._is_probe_due and self._attempt_count > 3:
-            timeout_s = _RETRY_INTERVAL_S
-        if is_poll:
-            self._poll_counter, self._polled_at = self._session.sent_counter, now
-        else:
-            timeout_s += _POLL_INTERVAL_S
-        probe_time_s = min(0.3, 100 / (self.rate_share * self._context.bytes_per_s))
-        self._retry_at = now + max(timeout_s, probe_time_s)
-        if not self._is_trunk():  # A lost body could not be sent again any earlier.
-            self._retry_at = max(self._retry_at, self._paced_until)
-        self._is_probe_due = False
-
-    def _get_hello_interval(self, now: float) -> float:
-        """Return the time between unanswered hellos. Scouts back off, since there are many."""
-        backoff_s = 0.3 * self.get_silence_s(now) if self._is_scout() else 0.0
-        return min(_RETRY_INTERVAL_S + backoff_s, _PROBE_INTERVAL_S)
+        is_urgent = body.class_mask & URGENT_CLASSES
+        if self._is_busy() and not (is_urgent and is_retransmission):
+            return False
+        return not self._get_ready_classes() & (URGENT_CLASSES if is_urgent else -1)
 
     def _create_ack(self) -> Ack:
-        context, window = self._context, self._receive_window
-        self._has_news = self._is_ack_due = False
-        self._acked_counter = self._session.received_counter
-        self._advertised_classes = context.buffer.get_blocked_classes(self.peer)
-        rate_code = context.rate_controller.get_rate_code(self.peer)
+        controller, window = self._context.rate_controller, self.receive_window
+        window.ack_at, window.acked_counter = math.inf, self._session.received_counter
+        self._advertised_classes = self._context.buffer.get_blocked_classes(self.peer)
         return Ack(
-            self._acked_counter, window.base, window.bitmap, self._advertised_classes, rate_code
+            window.acked_counter,
+            window.base,
+            window.bitmap,
+            self._advertised_classes,
+            controller.get_rate_code(self.peer),
+            controller.is_busy,
         )
 
     def _handle_ack(self, now: float, ack: Ack) -> None:
-        sent_counter = self._session.sent_counter
+        window, sent_counter = self.send_window, self._session.sent_counter
         echo = sent_counter - (sent_counter - ack.echo & 0xFF)
-        self.blocked_classes = ack.blocked_classes
-        self.rate_share = RATE_SHARES[ack.rate_code]
-        self._send_window.handle_ack(ack, echo)
-        if echo <= self._echo:
-            return
-        self._echo = echo
-        if echo == self._poll_counter:
-            self._round_trip_s += 0.2 * (min(0.3, now - self._polled_at) - self._round_trip_s)
-        self._attempt_count = 0
-        loss_rate = min(0.6, self.loss_rate)
-        self.queue.transit_s = 2 * _POLL_INTERVAL_S * loss_rate / (1 - loss_rate)
-        if self._send_window.in_flight:
-            self._waiting_since = now
-        else:
-            self._waiting_since = self._retry_at = math.inf
+        self.flow.handle_ack(now, ack)
+        if window.in_flight or window.lost:
+            window.handle_ack(ack, echo)
+            self.queue.transit_s = window.estimate_transit_s()
+        if self._timer.handle_echo(now, echo, bool(window.in_flight)) and not window.in_flight:
             self._is_probe_due = False

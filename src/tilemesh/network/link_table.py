@@ -9,15 +9,16 @@ from typing import Any, Final
 from tilemesh.network import frames
 from tilemesh.network.buffers import PacketBuffer
 from tilemesh.network.frames import MalformedFrameError
-from tilemesh.network.link import Link, LinkContext
+from tilemesh.network.link import Link
+from tilemesh.network.link_context import LinkContext
 from tilemesh.network.pacing import RateController
 from tilemesh.network.packets import Packet, decode_packet
 from tilemesh.protocol.mission import FRAME_OVERHEAD_BYTES, MissionPlan
 
-LINK_LIMITS: Final = {"scout": 8, "replica": 128, "tablet": 1024}
+LINK_LIMITS: Final = {"scout": 10, "replica": 128, "tablet": 1024}
 """Above this count, the least recently used idle link is evicted."""
 
-_LINK_BYTES: Final = 1_500
+_LINK_BYTES: Final = 1_700
 _CHALLENGE_INTERVAL_S: Final = 0.05
 
 
@@ -45,8 +46,7 @@ class LinkTable:
         """Return the link to `peer`, which is created without a session if there is none."""
         link = self.links.get(peer)
         if link is None:
-            if len(self.links) >= self._link_limit:
-                self.remove_link(min(self.links.values(), key=self._get_eviction_rank))
+            self._evict_idle_links()
             link = self.links[peer] = Link(self.context, peer)
             self.context.buffer.memory_bytes += _LINK_BYTES
         return link
@@ -88,7 +88,11 @@ class LinkTable:
             "link_count": sum(link.is_established for link in self.links.values()),
             "down_links": [link.peer for link in self.links.values() if link.is_down],
             "busiest_links": [
-                {"peer": link.peer, "sent_bytes": link.sent_bytes, "loss": round(link.loss_rate, 2)}
+                {
+                    "peer": link.peer,
+                    "sent_bytes": link.sent_bytes,
+                    "loss": round(link.send_window.loss_rate, 2),
+                }
                 for link in busiest
             ],
         }
@@ -106,6 +110,8 @@ class LinkTable:
             context.counters["unauthenticated_frames"] += 1
         elif echo and sender not in self.links:
             context.counters["replayed_frames"] += 1
+        elif sender not in self.links and not context.buffer.has_memory(_LINK_BYTES, True):
+            context.counters["refused_hellos"] += 1
         else:
             context.rate_controller.record_offered(now, sender, len(frame) + FRAME_OVERHEAD_BYTES)
             self.get_link(sender).handle_hello(now, nonce, echo)
@@ -122,7 +128,15 @@ class LinkTable:
             self._challenged_at = now
             self.get_link(sender).send_probe(now)
 
-    def _get_eviction_rank(self, link: Link) -> tuple[bool, bool, float]:
-        is_station = link.peer < self.context.station_count
-        last_used_at = max(link.last_heard_at, link.last_sent_at)
-        return link.peer in self.context.active_links, is_station, last_used_at
+    def _evict_idle_links(self) -> None:
+        """Make room for one link. An active link stays: rerouting its packets could evict again."""
+        excess_count = len(self.links) + 1 - self._link_limit
+        if excess_count > 0:
+            idle = [
+                link for peer, link in self.links.items() if peer not in self.context.active_links
+            ]
+            for link in heapq.nsmallest(excess_count, idle, key=self._get_eviction_rank):
+                self.remove_link(link)
+
+    def _get_eviction_rank(self, link: Link) -> tuple[bool, float]:
+        return link.peer < self.context.station_count, max(link.last_heard_at, link.last_sent_at)

@@ -262,7 +262,7 @@ class Mesh:
         packets = self._context.unrouted_packets
         while packets:
             packet = packets.pop(0)
-            if packet.kind is PacketKind.POSITION and packet.next_hop != packet.destination:
+            if packet.kind is PacketKind.POSITION:
                 self._buffer.remove_packet(packet)
             else:
                 self._route_packet(now, packet)

@@ -13,7 +13,9 @@ RATE_SHARES: Final = tuple(2 ** (-code / 4) for code in range(MAX_RATE_CODE + 1)
 """By rate code: the permitted share of the radio's air time."""
 
 _INTERVAL_S: Final = 0.25
-_TARGET_LOAD: Final = 1.0
+_TARGET_LOAD: Final = 1.1
+"""Above 1, since arrivals are bursty and a frame that overflows costs the receiver nothing."""
+_BUSY_LOAD: Final = 0.4
 _SEND_SHARE: Final = 0.55
 """Share of the radio that is kept for this node's own frames while it has a backlog."""
 _MIN_RECEIVE_SHARE: Final = 0.3
@@ -28,6 +30,7 @@ class RateController:
     def __init__(self, now: float, bytes_per_s: float, station_count: int) -> None:
         self.load = 0.0
         """Smoothed share of the radio in use."""
+        self.is_busy = False
         self._bytes_per_s = bytes_per_s
         self._station_count = station_count
         self._interval_s = max(_INTERVAL_S, 7_500 / bytes_per_s)
@@ -43,11 +46,13 @@ class RateController:
         return self._codes[neighbour < self._station_count]
 
     def record_offered(self, now: float, neighbour: int, air_bytes: int) -> None:
-        self.update_rate(now)
+        if now - self._started_at >= self._interval_s:
+            self.update_rate(now)
         self._offered_bytes[neighbour] = self._offered_bytes.get(neighbour, 0) + air_bytes
 
     def record_sent(self, now: float, air_bytes: int) -> None:
-        self.update_rate(now)
+        if now - self._started_at >= self._interval_s:
+            self.update_rate(now)
         self._sent_bytes += air_bytes
         if self._idle_since < now:
             self._idle_s += now - self._idle_since
@@ -71,6 +76,7 @@ class RateController:
         self._adjust_share(offered, self._get_receive_target(sent, elapsed_s), capacity_bytes)
         weight = 1 - math.exp(-elapsed_s / _LOAD_TIME_CONSTANT_S)
         self.load += weight * (min(1.0, offered + sent) - self.load)
+        self.is_busy = self.load > _BUSY_LOAD
         self._started_at, self._sent_bytes, self._idle_s = now, 0, 0.0
         self._offered_bytes.clear()
 

@@ -1,12 +1,12 @@
 """Packets: a message with the envelope that takes it across the mesh.
 
-    packet   = flags [source destination age [gateway] [failures]] payload
-    flags    = 2-bit kind, has_failures, is_lateral, is_routed, 2-bit priority
+    packet   = flags [source] [destination age] [gateway] [failures] payload
+    flags    = has_source, 2-bit kind, has_failures, is_lateral, has_destination, 2-bit priority
     failures = count, then that many pairs of node ids
 
-A packet from one end of a link to the other has no routing fields. `gateway` is present if the
-source or the destination is a scout. The age grows by at least one unit at each hop, so the
-lifetime also limits the hop count. No field depends on synchronized clocks.
+The source and the destination are omitted where they are the ends of the link. `gateway` is
+present if either of them is a scout that is not on this link. The age grows by at least one unit
+at each hop, so the lifetime also limits the hop count. No field depends on synchronized clocks.
 """
 
 import struct
@@ -30,11 +30,12 @@ LIFETIMES_S: Final = (10.0, 10.0, 30.0, 20.0, 20.0, 30.0, 30.0)
 NO_NODE: Final = -1
 
 _AGE_UNIT_S: Final = 0.125
-_ROUTED: Final = 0x04
+_HAS_SOURCE: Final = 0x80
+_HAS_DESTINATION: Final = 0x04
 _LATERAL: Final = 0x08
 _HAS_FAILURES: Final = 0x10
 _KIND_SHIFT: Final = 5
-_ROUTE: Final = struct.Struct(">HHB")
+_ROUTE: Final = struct.Struct(">HB")
 _EDGE: Final = struct.Struct(">HH")
 
 Edge = tuple[int, int]
@@ -87,16 +88,20 @@ class Packet:
         return now - self.created_at > LIFETIMES_S[self.traffic_class]
 
 
-def encode_packet(packet: Packet, now: float, sender: int, recipient: int) -> bytes:
-    flags = packet.kind << _KIND_SHIFT | packet.priority
-    if packet.source == sender and packet.destination == recipient:
-        return bytes((flags,)) + packet.payload
-    age = min(255, int(max(0.0, now - packet.created_at) / _AGE_UNIT_S + 1e-6) + 1)
-    header = _ROUTE.pack(packet.source, packet.destination, age)
-    flags |= _ROUTED | (_LATERAL if packet.is_lateral else 0)
-    if packet.gateway != NO_NODE:
+def encode_packet(
+    packet: Packet, now: float, sender: int, recipient: int, station_count: int
+) -> bytes:
+    flags, header = packet.kind << _KIND_SHIFT | packet.priority, b""
+    if packet.source != sender:
+        flags |= _HAS_SOURCE
+        header += packet.source.to_bytes(2)
+    if packet.destination != recipient:
+        flags |= _HAS_DESTINATION | (_LATERAL if packet.is_lateral else 0)
+        age = min(255, int(max(0.0, now - packet.created_at) / _AGE_UNIT_S + 1e-6) + 1)
+        header += _ROUTE.pack(packet.destination, age)
+    if max(sender, recipient) < station_count <= max(packet.source, packet.destination):
         header += packet.gateway.to_bytes(2)
-    if packet.failures:
+    if packet.failures and packet.destination != recipient:
         flags |= _HAS_FAILURES
         header += bytes((len(packet.failures),))
         header += b"".join(_EDGE.pack(*edge) for edge in packet.failures)
@@ -109,11 +114,10 @@ def decode_packet(
     """Parse a reassembled packet that `recipient` received from its neighbour `sender`."""
     station_count = len(plan.stations)
     try:
-        flags = data[0]
-        packet = Packet(
-            sender, recipient, traffic_class, b"", now, flags & 3, _KINDS[flags >> _KIND_SHIFT]
-        )
-        offset = _decode_route(packet, data, plan) if flags & _ROUTED else 1
+        kind = _KINDS[data[0] >> _KIND_SHIFT & 3]
+        packet = Packet(sender, recipient, traffic_class, b"", now, data[0] & 3, kind)
+        is_routed = data[0] & (_HAS_SOURCE | _HAS_DESTINATION)
+        offset = _decode_route(packet, data, plan) if is_routed else 1
     except (IndexError, struct.error) as error:
         raise MalformedFrameError(f"packet envelope is invalid: {error}") from error
     if not 0 <= len(data) - offset <= MAX_MESSAGE_BYTES:
@@ -128,21 +132,27 @@ def decode_packet(
 
 
 def _decode_route(packet: Packet, data: bytes, plan: MissionPlan) -> int:
-    """Set the routing fields of `packet` from `data`, and return the offset of the payload."""
-    station_count = len(plan.stations)
-    packet.source, packet.destination, age = _ROUTE.unpack_from(data, 1)
-    packet.created_at -= age * _AGE_UNIT_S
-    packet.is_lateral = bool(data[0] & _LATERAL)
-    offset = 1 + _ROUTE.size
+    """Set the routing fields of `packet`, which names the link's ends. Return the next offset."""
+    station_count, flags, offset = len(plan.stations), data[0], 1
+    is_trunk = max(packet.source, packet.destination) < station_count
+    if flags & _HAS_SOURCE:
+        packet.source, offset = data[1] << 8 | data[2], 3
+    if flags & _HAS_DESTINATION:
+        packet.destination, age = _ROUTE.unpack_from(data, offset)
+        packet.created_at -= age * _AGE_UNIT_S
+        packet.is_lateral = bool(flags & _LATERAL)
+        offset += _ROUTE.size
     lowest, highest = sorted((packet.source, packet.destination))
     if lowest == highest or lowest >= station_count or highest > plan.drone_count:
         raise MalformedFrameError(f"no route exists between nodes {lowest} and {highest}")
-    if highest >= station_count:
+    if is_trunk and highest >= station_count:
         packet.gateway = data[offset] << 8 | data[offset + 1]
         offset += 2
-    if data[0] & _HAS_FAILURES:
+        if packet.gateway >= station_count:
+            raise MalformedFrameError(f"gateway {packet.gateway} is not a station")
+    if flags & _HAS_FAILURES:
         start, offset = offset + 1, offset + 1 + data[offset] * _EDGE.size
         packet.failures = tuple(_EDGE.iter_unpack(data[start:offset]))
-    if packet.gateway >= station_count or any(max(e) >= station_count for e in packet.failures):
-        raise MalformedFrameError("gateway or failed link names a node that is not a station")
+        if any(max(edge) >= station_count for edge in packet.failures):
+            raise MalformedFrameError("a failed link names a node that is not a station")
     return offset

@@ -30,12 +30,12 @@ def estimate_delay(link: Link | None, now: float, traffic_class: int, bytes_per_
     """Return the expected seconds for a new packet to cross `link`."""
     if link is None:
         return _UNOPENED_COST_S
-    rate = bytes_per_s * link.rate_share * (1.01 - link.loss_rate)
+    rate = bytes_per_s * link.flow.rate_share * (1.01 - link.send_window.loss_rate)
     delay_s = (link.queue.byte_count + _BASE_COST_BYTES) / rate
-    delay_s += max(0.0, link.get_silence_s(now) - 0.4)
+    delay_s += max(0.0, link.get_silence_s(now) - 0.8)
     if not link.is_established:
         delay_s += _UNOPENED_COST_S
-    return delay_s + _BLOCKED_COST_S * (link.blocked_classes >> traffic_class & 1)
+    return delay_s + _BLOCKED_COST_S * (link.flow.blocked_classes >> traffic_class & 1)
 
 
 class StationRouter:

@@ -8,13 +8,15 @@ import math
 from typing import Final
 
 from tilemesh.network import frames
-from tilemesh.network.link import Link, LinkContext
+from tilemesh.network.link import Link
+from tilemesh.network.link_context import LinkContext
 from tilemesh.network.packets import CLASS_COUNT, URGENT_CLASSES
+from tilemesh.network.retry_timer import ACK_DELAY_S
 from tilemesh.network.send_queue import Body
 from tilemesh.protocol.hardware import TrafficClass, Transmission
 from tilemesh.protocol.mission import FRAME_OVERHEAD_BYTES
 
-CLASS_WEIGHTS: Final = (64, 32, 12, 6, 6, 1.5, 1.5)
+CLASS_WEIGHTS: Final = (64, 32, 24, 6, 6, 1.5, 1.5)
 """By traffic class: the relative share of the radio while several classes are backlogged."""
 
 _MAX_CONTROL_STREAK: Final = 3
@@ -72,13 +74,27 @@ class Scheduler:
     def _transmit_control(self, now: float, links: list[Link], classes: int) -> Transmission:
         context = self._context
         links.sort(key=lambda link: (link.peer >= context.station_count, link.last_sent_at))
-        if len(links) == 1 or links[0].peer < context.station_count:
-            return self._transmit_frame(now, links[0], self._get_piggyback_class(links[0], classes))
+        first = links[0]
+        if first.peer >= context.station_count and (len(links) > 2 or not first.sendable_classes):
+            links += self._list_early_acks(now)
+        if first.peer < context.station_count or len(links) <= (2 if first.sendable_classes else 1):
+            return self._transmit_frame(now, first, self._get_piggyback_class(first, classes))
         # A receiver with many senders gets few turns to send, so it answers several at once.
         count = (context.frame_bytes - frames.BUNDLE_HEADER_BYTES) // frames.MAX_BUNDLE_ENTRY_BYTES
         entries = [(link.peer, link.pop_frame(now, None)[0]) for link in links[:count]]
         frame = frames.encode_bundle(context.node_id, entries)
         return self._record_frame(now, tuple(peer for peer, _ in entries), frame, None, None)
+
+    def _list_early_acks(self, now: float) -> list[Link]:
+        """Return the links to scouts whose delayed acknowledgement can join a bundle now."""
+        return [
+            link
+            for link in self._context.active_links.values()
+            if link.receive_window.ack_at < now + 0.7 * ACK_DELAY_S
+            and link.peer >= self._context.station_count
+            and not link.is_control_due
+            and not link.queue.byte_count
+        ]
 
     def _get_piggyback_class(self, link: Link, all_classes: int) -> int | None:
         """Return the class of data to add to a control frame, unless another has its turn."""
@@ -95,7 +111,7 @@ class Scheduler:
         active_links = self._context.active_links.values()
         links = [link for link in active_links if link.sendable_classes >> index & 1]
         link = min(links, key=lambda link: link.last_sent_at)
-        if link.has_lost_bodies() or not link.get_multicast_position(index):
+        if link.send_window.lost or not link.get_multicast_position(index):
             return self._transmit_frame(now, link, index)
         # The link that is furthest behind goes first, so that it catches up with its partner.
         positions = {other: p for other in links if (p := other.get_multicast_position(index))}

@@ -9,8 +9,8 @@ import bisect
 from dataclasses import dataclass
 from typing import Final
 
-from tilemesh.network.buffers import PacketBuffer
 from tilemesh.network.fragments import MAX_RECORD_HEADER_BYTES, encode_record
+from tilemesh.network.link_context import LinkContext
 from tilemesh.network.packets import URGENT_CLASSES, Packet, encode_packet
 
 _RELAY_LANE: Final = 8
@@ -34,9 +34,9 @@ class Body:
 class SendQueue:
     __slots__ = (
         "_buffer",
+        "_context",
         "_lane_mask",
         "_lanes",
-        "_node_id",
         "_numbers",
         "_peer",
         "_started",
@@ -45,10 +45,10 @@ class SendQueue:
         "transit_s",
     )
 
-    def __init__(self, node_id: int, peer: int, buffer: PacketBuffer) -> None:
-        self._node_id = node_id
+    def __init__(self, context: LinkContext, peer: int) -> None:
+        self._context = context
         self._peer = peer
-        self._buffer = buffer
+        self._buffer = context.buffer
         self._lanes: dict[int, list[Packet]] = {}
         self._lane_mask = 0
         self._started: dict[int, tuple[Packet, bytes, int]] = {}
@@ -137,7 +137,8 @@ class SendQueue:
             self.remove_packet(packet)
             packet.is_started, packet.reference_count = True, 1
             arrival_at = now if URGENT_CLASSES >> index & 1 else now + self.transit_s
-            data = encode_packet(packet, arrival_at, self._node_id, self._peer)
+            node_id, station_count = self._context.node_id, self._context.station_count
+            data = encode_packet(packet, arrival_at, node_id, self._peer, station_count)
         record, end = encode_record(index, data, offset, self._numbers[index], space)
         if offset or end < len(data):
             self._numbers[index] = self._numbers[index] + 1 & 0xFF
@@ -160,7 +161,9 @@ class SendQueue:
     def _get_next_packet(self, index: int, blocked_classes: int) -> Packet:
         direct = self._lanes.get(index)
         relayed = None if blocked_classes >> index & 1 else self._lanes.get(index + _RELAY_LANE)
-        return min([lane[0] for lane in (direct, relayed) if lane], key=_get_rank)
+        if direct and relayed:
+            return min(direct[0], relayed[0], key=_get_rank)
+        return (direct or self._lanes[index + _RELAY_LANE])[0]
 
     def _get_lane(self, packet: Packet) -> int:
         return packet.traffic_class + (0 if packet.destination == self._peer else _RELAY_LANE)

@@ -1,15 +1,17 @@
 """Selective retransmission: the two sliding windows of a link.
 
 An acknowledgement echoes the newest transmission counter that the peer has received. Every body
-sent up to that counter is therefore either acknowledged or lost, and is never retransmitted on
-suspicion alone.
+sent up to that counter is therefore either acknowledged or lost, and only short bodies are
+ever retransmitted on suspicion.
 """
 
+import math
+import operator
 from typing import Final
 
 from tilemesh.network.buffers import PacketBuffer
 from tilemesh.network.frames import SEQUENCE_MASK, Ack, MalformedFrameError
-from tilemesh.network.packets import Packet
+from tilemesh.network.packets import URGENT_CLASSES, Packet
 from tilemesh.network.send_queue import Body
 
 WINDOW_SIZE: Final = 48
@@ -17,14 +19,25 @@ WINDOW_SIZE: Final = 48
 
 _BODY_OVERHEAD_BYTES: Final = 480
 _LOSS_GAIN: Final = 0.02
+_URGENT_RESERVE: Final = 6
+"""Window slots that bulk classes leave free."""
+_OVERDUE_BODY_COUNT: Final = 12
+_SHORT_BODY_BYTES: Final = 100
+_RETRANSMISSION_DELAY_S: Final = 0.4
+
+_get_sequence: Final = operator.attrgetter("sequence")
 
 
 class ReceiveWindow:
-    __slots__ = ("base", "bitmap")
+    __slots__ = ("ack_at", "acked_counter", "base", "bitmap")
 
     def __init__(self) -> None:
         self.base = 0
         self.bitmap = 0
+        self.ack_at = math.inf
+        """When the next acknowledgement is due."""
+        self.acked_counter = 0
+        """The transmission counter that the last acknowledgement echoed."""
 
     def add_sequence(self, sequence: int) -> bool:
         """Record a truncated sequence number. Return False if it is a duplicate."""
@@ -51,21 +64,53 @@ class SendWindow:
         self.lost: list[Body] = []
         self.loss_rate = 0.3
 
-    def get_free_count(self) -> int:
-        return WINDOW_SIZE - self._next_sequence + self._base
+    def has_room(self, traffic_class: int) -> bool:
+        """Return whether a new body may start with `traffic_class`."""
+        return bool(self._get_open_classes() >> traffic_class & 1)
 
-    def add_body(self, body: Body) -> None:
-        """Assign the next sequence number to a new `body`."""
-        body.sequence = self._next_sequence
-        self._next_sequence += 1
-        self._buffer.memory_bytes += _BODY_OVERHEAD_BYTES + len(body.data)
+    def filter_classes(self, queued_classes: int) -> int:
+        """Return the classes on whose turn a body can be sent.
 
-    def pop_lost(self, class_mask: int) -> Body | None:
-        """Return the oldest lost body that carries a class in `class_mask`."""
-        matches = [body for body in self.lost if body.class_mask & class_mask]
+        A lost body is also sent on the turn of a class that waits for the window to open.
+        """
+        for body in self.lost:
+            queued_classes |= body.class_mask
+        if self.lost or not queued_classes:
+            return queued_classes
+        return queued_classes & self._get_open_classes()
+
+    def is_near_stall(self) -> bool:
+        """Return whether acknowledgements are overdue, or an old body holds the window back."""
+        span = self._next_sequence - self._base
+        return len(self.in_flight) >= _OVERDUE_BODY_COUNT or span > WINDOW_SIZE // 2
+
+    def estimate_transit_s(self) -> float:
+        """Return the expected time that a packet spends waiting for retransmissions."""
+        loss_rate = min(0.6, self.loss_rate)
+        return _RETRANSMISSION_DELAY_S * loss_rate / (1 - loss_rate)
+
+    def record_transmission(self, body: Body, counter: int) -> None:
+        """Note that the frame with `counter` carries `body`, which is numbered if it is new."""
+        if not body.counter:
+            body.sequence = self._next_sequence
+            self._next_sequence += 1
+            self._buffer.memory_bytes += _BODY_OVERHEAD_BYTES + len(body.data)
+        body.counter = counter
+        self.in_flight.append(body)
+
+    def suspect_short_body(self) -> None:
+        """Treat the last body as lost if sending it again costs little more than a probe."""
+        if self.in_flight and len(self.in_flight[-1].data) <= _SHORT_BODY_BYTES:
+            self.lost.append(self.in_flight.pop())
+
+    def pop_lost(self, traffic_class: int) -> Body | None:
+        """Return the oldest lost body. An urgent class passes over those of other classes."""
+        matches, mask = self.lost, 1 << traffic_class
+        if matches and mask & URGENT_CLASSES and self.has_room(traffic_class):
+            matches = [body for body in matches if body.class_mask & mask]
         if not matches:
             return None
-        body = min(matches, key=lambda body: body.sequence)
+        body = min(matches, key=_get_sequence)
         self.lost.remove(body)
         return body
 
@@ -90,6 +135,14 @@ class SendWindow:
         self.in_flight, self.lost = [], []
         self._base = self._next_sequence = 0
         return [packet for body in bodies for packet in body.packets]
+
+    def _get_open_classes(self) -> int:
+        free_count = WINDOW_SIZE - self._next_sequence + self._base
+        if free_count > _URGENT_RESERVE and (
+            len(self.in_flight) < 2 or self._buffer.has_memory(0, is_urgent=False)
+        ):
+            return -1
+        return URGENT_CLASSES if free_count else 0
 
     def _resolve_body(self, body: Body, received: int) -> bool:
         offset = body.sequence - self._base

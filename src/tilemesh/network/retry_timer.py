@@ -1,0 +1,71 @@
+"""When a link probes its peer, and when it gives up.
+
+A link fails only when frames that demand an answer stay unanswered for `LINK_TIMEOUT_S` and for
+many attempts. An answer must echo a new transmission counter, so a one-way link fails too.
+"""
+
+import math
+from typing import Final
+
+LINK_TIMEOUT_S: Final = 3.0
+ACK_DELAY_S: Final = 0.2
+"""The longest that a receiver waits for a frame on which to piggyback an acknowledgement."""
+RETRY_INTERVAL_S: Final = 0.07
+
+_MIN_ATTEMPT_COUNT: Final = 32
+"""At 50% loss, a working link leaves this many probes unanswered once in 10,000 times."""
+_MAX_SILENCE_S: Final = 4 * LINK_TIMEOUT_S
+_MAX_RETRY_TIMEOUT_S: Final = 0.25
+_ROUND_TRIP_GAIN: Final = 0.2
+
+
+class RetryTimer:
+    __slots__ = (
+        "_echo",
+        "_poll_counter",
+        "_polled_at",
+        "_round_trip_s",
+        "attempt_count",
+        "retry_at",
+        "waiting_since",
+    )
+
+    def __init__(self, frame_time_s: float) -> None:
+        self.attempt_count = 0
+        """Frames that demanded an answer since the last answer."""
+        self._polled_at = -math.inf
+        self.retry_at = self.waiting_since = math.inf
+        self._echo = self._poll_counter = 0
+        self._round_trip_s = 4 * frame_time_s
+
+    def has_expired(self, now: float) -> bool:
+        limit_s = LINK_TIMEOUT_S if self.attempt_count >= _MIN_ATTEMPT_COUNT else _MAX_SILENCE_S
+        return now - self.waiting_since >= limit_s
+
+    def start(self, now: float, counter: int, is_poll: bool, earliest_retry_at: float) -> None:
+        """Expect an answer to the frame with the transmission `counter`."""
+        if now < self.waiting_since:
+            self.waiting_since = now
+        self.attempt_count += 1
+        timeout_s = min(_MAX_RETRY_TIMEOUT_S, 1.5 * self._round_trip_s + 0.02)
+        if not is_poll:
+            timeout_s += ACK_DELAY_S
+        else:
+            self._poll_counter, self._polled_at = counter, now
+            if now - self.waiting_since > 2 * _MAX_RETRY_TIMEOUT_S:
+                timeout_s = RETRY_INTERVAL_S
+        self.retry_at = max(now + timeout_s, earliest_retry_at)
+
+    def handle_echo(self, now: float, echo: int, is_waiting: bool) -> bool:
+        """Return whether `echo` is new. `is_waiting`: later frames still need an answer."""
+        if echo <= self._echo:
+            return False
+        self._echo, self.attempt_count = echo, 0
+        if echo == self._poll_counter:
+            sample_s = min(_MAX_RETRY_TIMEOUT_S, now - self._polled_at)
+            self._round_trip_s += _ROUND_TRIP_GAIN * (sample_s - self._round_trip_s)
+        if is_waiting:
+            self.waiting_since = now
+        else:
+            self.waiting_since = self.retry_at = math.inf
+        return True
