@@ -6,6 +6,7 @@ python benchmarks/model_quality.py demo --set merge.rule=mean --set merge.base=b
 import argparse
 from collections import Counter
 from collections.abc import Mapping
+from dataclasses import replace
 
 import numpy as np
 
@@ -13,9 +14,10 @@ from tilemesh.evaluation.ground_truth import GroundTruth
 from tilemesh.evaluation.scoring import MapUpdate, Scorer
 from tilemesh.model.scene_model import SceneModel
 from tilemesh.model.tile_state import TileState
+from tilemesh.model.weights import Weights, load_weights
 from tilemesh.protocol.messages import Quality
 from tilemesh.scenario.loader import load_scenario
-from tilemesh.world.pretraining_swarm import OfflineSwarm
+from tilemesh.world.pretraining_swarm import OfflineSwarm, find_sweep_end
 from tilemesh.world.world import World, build_world
 
 SCORE_NAMES = {
@@ -44,8 +46,7 @@ def create_parser(description: str) -> argparse.ArgumentParser:
 def load_world(arguments: argparse.Namespace) -> tuple[World, float]:
     """Return the world and the mission time at which its sensors stop."""
     world = build_world(load_scenario(arguments.scenario, arguments.overrides, arguments.seed))
-    sweeps = [flight for flight in world.flight_plan.flights.values() if flight.role == "scout"]
-    return world, arguments.until_s or max(flight.sweep_end_s for flight in sweeps)
+    return world, arguments.until_s or find_sweep_end(world)
 
 
 def score_updates(world: World, truth: GroundTruth, updates: list[MapUpdate]) -> str:
@@ -77,10 +78,14 @@ def main() -> None:
     parser = create_parser(__doc__)
     parser.add_argument("--base-age", type=int, default=0, help="versions by which bases lag")
     parser.add_argument("--write-delay-s", type=float, default=12.0)
+    parser.add_argument("--no-decoder", action="store_true", help="use the plain sum of levels")
     arguments = parser.parse_args()
     world, until_s = load_world(arguments)
     merge = world.scenario.merge
-    model = SceneModel(merge.rule)
+    weights = load_weights()
+    if arguments.no_decoder:
+        weights = replace(weights, decoder=Weights.create_untrained().decoder)
+    model = SceneModel(merge.rule, weights=weights)
     quality = Quality.EVIDENCE if merge.base == "blank" else Quality.GEOMETRY
     swarm = OfflineSwarm(
         world, model, quality, arguments.base_age, arguments.write_delay_s, merge.send_redundant

@@ -1,1 +1,1 @@
-"""The scene model: sampling, training, merging, coding and surface extraction."""
+"""The scene model: sampling, local training, merging, views, codecs and surfaces."""

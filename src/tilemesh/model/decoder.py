@@ -40,8 +40,21 @@ COLORS: Final = 7
 """First of three outputs: the change of YCoCg, in units of `COLOR_SCALE`."""
 COLOR_SCALE: Final = 128
 MAX_TRIM: Final = 0.45
-OPEN_EDGES: Final = 0
-"""First of four inputs: 1 where the surface does not continue at u-, u+, v- and v+."""
+
+# The first input of each group. Groups of four are ordered u-, u+, v-, v+.
+OPEN_EDGES: Final = 0  # Eight neighbours, the diagonals last: the surface does not continue.
+_NEIGHBOR_GAP: Final = 8
+_NEIGHBOR_COLOR: Final = 16  # The three sites nearest to the patch, by channel.
+_IS_BORDER: Final = 25
+_SECOND_OPEN: Final = 29  # Two patches away.
+_SECOND_GAP: Final = 33
+_HAS_CROSSING: Final = 37  # Four behind the patch, then four in front.
+_CROSSING_GAP: Final = 45
+_IS_FREE: Final = 53
+_PATCH_HALF: Final = 57  # Along u and v.
+_OWN_DETAIL: Final = 59
+_FLAGS: Final = 60  # FULL quality, faces up, faces down, faces along y.
+_GAP_SCALE: Final = 3
 
 DECODER_DTYPE: Final = np.dtype(
     [
@@ -55,6 +68,7 @@ DECODER_DTYPE: Final = np.dtype(
 _STEPS: Final = np.array([(-1, 0), (1, 0), (0, -1), (0, 1), (-1, -1), (-1, 1), (1, -1), (1, 1)])
 _MAX_STEP_CELLS: Final = 0.75
 """Adjacent patches whose distances differ by more belong to different surfaces."""
+_MAX_REACH_CELLS: Final = 0.65
 
 
 class Patches(NamedTuple):
@@ -73,6 +87,18 @@ def evaluate_decoder(weights: np.ndarray, inputs: Floats) -> Floats:
     hidden = np.maximum(inputs @ weights["hidden_weights"] + weights["hidden_biases"], 0)
     outputs: Floats = hidden @ weights["output_weights"] + weights["output_biases"]
     return outputs
+
+
+@compile_kernel
+def limit_trims(inputs: Floats, outputs: Floats) -> None:
+    """Trim only open edges, and end those at a concave corner on the other surface."""
+    for index in range(len(inputs)):
+        for side in range(4):
+            trim = max(0.0, min(MAX_TRIM, outputs[index, TRIMS + side]))
+            reach = (2 * (side & 1) - 1) * inputs[index, _CROSSING_GAP + 4 + side] / _GAP_SCALE
+            if inputs[index, _HAS_CROSSING + 4 + side] and 0 < reach < _MAX_REACH_CELLS:
+                trim = 0.45 - 2 * reach
+            outputs[index, TRIMS + side] = trim * inputs[index, OPEN_EDGES + side]
 
 
 @compile_kernel
@@ -102,37 +128,38 @@ def _find_nearest(
 def _describe_neighbors(
     codes: Codes, kind: int, site: int, patch: int, coordinate: float, row: Floats
 ) -> None:
-    """Fill inputs 0 to 37 from the same direction's patches, up to two steps away."""
+    """Fill the inputs from the same direction's patches, up to two steps away."""
     sign = get_direction_sign(site // CELL_COUNT)
     for index in range(len(_STEPS)):
         u, v = _STEPS[index, 0], _STEPS[index, 1]
         column, other_patch = get_adjacent_patch(site, patch, u, v)
         other, gap = _find_nearest(codes, kind, column, other_patch, coordinate)
         row[OPEN_EDGES + index] = other == NO_SITE and column != NO_SITE
-        row[8 + index] = 4 * sign * gap
+        row[_NEIGHBOR_GAP + index] = 4 * sign * gap
         is_outward = u in (0, 2 * (patch >> 1) - 1) and v in (0, 2 * (patch & 1) - 1)
         if other != NO_SITE and is_outward:
             for channel in range(3):
                 change = codes[other, COLOR + channel] - codes[site, COLOR + channel]
-                row[16 + 3 * (abs(u) + 2 * abs(v) - 1) + channel] = max(-2, min(2, change / 4))
+                slot = 3 * (abs(u) + 2 * abs(v) - 1) + channel
+                row[_NEIGHBOR_COLOR + slot] = max(-2, min(2, change / 4))
         if index < 4:
-            row[25 + index] = column == NO_SITE
+            row[_IS_BORDER + index] = column == NO_SITE
             column, other_patch = get_adjacent_patch(column, other_patch, u, v)
             other, gap = _find_nearest(codes, kind, column, other_patch, coordinate)
-            row[29 + index] = other == NO_SITE
-            row[33 + index] = 2 * sign * gap
+            row[_SECOND_OPEN + index] = other == NO_SITE
+            row[_SECOND_GAP + index] = 2 * sign * gap
 
 
 @compile_kernel
 def _describe_edges(
     codes: Codes, cells: Bytes, kind: int, direction: int, center: Floats, row: Floats
 ) -> None:
-    """Fill inputs 37 to 56 from perpendicular patches behind and in front, and from free cells."""
+    """Fill the inputs from perpendicular patches behind and in front, and from free cells."""
     axis, sign = direction >> 1, get_direction_sign(direction)
     halves = np.empty(3, np.int64)
     for turn in (1, 2):
         halves[(axis + turn) % 3] = int(2 * center[turn])
-    for depth in range(2):
+    for depth in range(3):
         halves[axis] = int(2 * center[0] + sign * (depth - 0.5))
         if not 0 <= halves[axis] < 2 * TILE_CELLS[axis]:
             continue
@@ -142,11 +169,12 @@ def _describe_edges(
             site = (2 * other_axis + (side & 1)) * CELL_COUNT + cell
             patch = 2 * (halves[(other_axis + 1) % 3] & 1) + (halves[(other_axis + 2) % 3] & 1)
             other, gap = _find_nearest(codes, kind, site, patch, float(center[1 + (side >> 1)]))
-            row[37 + 4 * depth + side] = other != NO_SITE
-            row[45 + 4 * depth + side] = 3 * gap
+            slot = 4 * min(depth, 1) + side
+            if other != NO_SITE and not row[_HAS_CROSSING + slot]:
+                row[_HAS_CROSSING + slot], row[_CROSSING_GAP + slot] = 1, _GAP_SCALE * gap
             neighbor = NEIGHBORS[site, AXIS_UP if side & 1 else AXIS_DOWN]
             if depth == 0 and neighbor != NO_SITE:
-                row[53 + side] = cells[neighbor % CELL_COUNT] == CELL_FREE
+                row[_IS_FREE + side] = cells[neighbor % CELL_COUNT] == CELL_FREE
 
 
 @compile_kernel
@@ -167,12 +195,15 @@ def list_patches(codes: Codes, cells: Bytes, kind: int) -> tuple[Integers, Float
             half = patch >> (2 - turn) & 1
             centers[index, turn] = CELL_POSITIONS[cell, ((direction >> 1) + turn) % 3] + 0.25
             centers[index, turn] += half / 2
-            row[56 + turn] = 2 * half - 1
+            row[_PATCH_HALF + turn - 1] = 2 * half - 1
         for channel in range(3):
             colors[index, channel] = codes[site, COLOR + channel] * COLOR_STEPS[kind]
         _describe_neighbors(codes, kind, site, patch, coordinate, row)
         _describe_edges(codes, cells, kind, direction, centers[index], row)
-        row[59] = max(-2, min(2, get_direction_sign(direction) * codes[site, DETAIL + patch]))
-        row[60], row[61], row[62] = kind == Quality.FULL.value, direction == 4, direction == 5
-        row[63] = direction >> 1 == 1
+        row[_OWN_DETAIL] = max(
+            -2, min(2, get_direction_sign(direction) * codes[site, DETAIL + patch])
+        )
+        flags = kind == Quality.FULL.value, direction == 4, direction == 5, direction >> 1 == 1
+        for offset, flag in enumerate(flags):
+            row[_FLAGS + offset] = flag
     return keys[:count], centers, colors, inputs

@@ -8,7 +8,7 @@ from typing import Final
 
 import numpy as np
 
-from tilemesh.model.kernel import Bytes, Floats, Integers, Records, compile_kernel
+from tilemesh.model.kernel import Bytes, Floats, Integers, Record, Records, as_int, compile_kernel
 from tilemesh.model.layout import (
     CELL_COUNT,
     CELL_SHAPE,
@@ -44,12 +44,14 @@ STEP_OPERATIONS: Final = 16
 
 _GRID_MARGIN_CELLS: Final = 0.3
 _STEP_CELLS: Final = 0.5
-_MAX_RELATIVE_NOISE: Final = 0.04
+_MIN_NOISE, _DEFAULT_NOISE, _MAX_NOISE = 0.004, 0.01, 0.04
+"""Depth noise as a share of the depth."""
+_NOISE_BINS, _NOISE_BIN_WIDTH = 80, 0.001
 
 
 @compile_kernel
-def fit_planes(depth: Floats, stride: int) -> Floats:
-    """Fit a plane to the inverse depth of each 3 x 3 window of pixels `stride` apart.
+def fit_planes(depth: Floats) -> Floats:
+    """Fit a plane to the inverse depth of each 3 x 3 window of pixels.
 
     Returns (row, column, 4): the value at the centre, its gradient per column and per row, and
     the relative RMS residual, which is infinite for a window with a missing return.
@@ -61,13 +63,13 @@ def fit_planes(depth: Floats, stride: int) -> Floats:
             if depth[row, column] > 0:
                 inverse[row, column] = 1 / depth[row, column]
     planes = np.full((height, width, 4), np.inf, np.float32)
-    for row in range(stride, height - stride):
-        for column in range(stride, width - stride):
+    for row in range(1, height - 1):
+        for column in range(1, width - 1):
             total = squares = along_row = along_column = 0.0
             smallest = 1.0
             for i in range(-1, 2):
                 for j in range(-1, 2):
-                    value = float(inverse[row + i * stride, column + j * stride])
+                    value = float(inverse[row + i, column + j])
                     total += value
                     squares += value * value
                     along_row += i * value
@@ -76,32 +78,41 @@ def fit_planes(depth: Floats, stride: int) -> Floats:
             if smallest > 0:
                 residual = squares - total * total / 9 - (along_row**2 + along_column**2) / 6
                 planes[row, column, 0] = total / 9
-                planes[row, column, 1] = along_column / (6 * stride)
-                planes[row, column, 2] = along_row / (6 * stride)
+                planes[row, column, 1] = along_column / 6
+                planes[row, column, 2] = along_row / 6
                 planes[row, column, 3] = math.sqrt(max(residual, 0.0) / 6) * 9 / total
     return planes
 
 
 @compile_kernel
 def estimate_noise(planes: Floats) -> float:
-    """Return the relative depth noise of a frame, from a subset of its plane residuals."""
-    residuals = planes[1::4, 1::4, 3].flatten()
-    residuals = residuals[residuals < 2 * _MAX_RELATIVE_NOISE]
-    if len(residuals) < 16:
-        return 0.01
-    return min(max(float(np.median(residuals)), 0.004), _MAX_RELATIVE_NOISE)
+    """Return the relative depth noise of a frame, as the median of its plane residuals."""
+    counts = np.zeros(_NOISE_BINS, np.int64)
+    total = 0
+    for row in range(1, planes.shape[0], 3):
+        for column in range(1, planes.shape[1], 3):
+            if planes[row, column, 3] < _NOISE_BINS * _NOISE_BIN_WIDTH:
+                counts[min(int(planes[row, column, 3] / _NOISE_BIN_WIDTH), _NOISE_BINS - 1)] += 1
+                total += 1
+    if total < 16:
+        return _DEFAULT_NOISE
+    index, below = 0, counts[0]
+    while 2 * below < total:
+        index += 1
+        below += counts[index]
+    return min(max((index + 0.5) * _NOISE_BIN_WIDTH, _MIN_NOISE), _MAX_NOISE)
 
 
 @compile_kernel
 def _select_plane(
-    planes: Floats, row: int, column: int, stride: int, noise: float
+    planes: Floats, row: int, column: int, noise: float
 ) -> tuple[float, float, float]:
     """Return the inverse depth and gradient of the flattest window that holds a pixel, or zeros."""
     best_row, best_column = row, column
     best = planes[row, column, 3] - 0.6 * noise  # The centred window has the least variance.
     if best > 0.6 * noise:
-        for i in range(row - stride, row + stride + 1, stride):
-            for j in range(column - stride, column + stride + 1, stride):
+        for i in range(row - 1, row + 2):
+            for j in range(column - 1, column + 2):
                 if 0 <= i < planes.shape[0] and 0 <= j < planes.shape[1] and planes[i, j, 3] < best:
                     best, best_row, best_column = planes[i, j, 3], i, j
     if best > 2 * noise:
@@ -138,7 +149,7 @@ def _locate_coordinate(coordinate: float, cell_count: int) -> tuple[int, float]:
 
 @compile_kernel
 def _locate_sample(
-    sample: Records, point: tuple[float, float, float], direction: int, shape: tuple[int, int, int]
+    sample: Record, point: tuple[float, float, float], direction: int, shape: tuple[int, int, int]
 ) -> int:
     """Set the key and position of `sample`, and return its tile or -1."""
     axis = direction >> 1
@@ -167,11 +178,10 @@ def extract_samples(
     intrinsics: tuple[float, float, float, float],
     cell_m: float,
     shape: tuple[int, int, int],
-) -> tuple[Records, Integers, Integers]:
+) -> tuple[Records, Records, Records]:
     """Return the frame's samples grouped by tile, the tiles, and each group's start and end."""
     fx, fy, cx, cy = intrinsics
-    stride = max(1, round(fx / 40))
-    planes = fit_planes(depth, stride)
+    planes = fit_planes(depth)
     noise = estimate_noise(planes)
     samples = np.empty(depth.size, SAMPLE_DTYPE)
     tiles = np.empty(depth.size, np.int32)
@@ -183,7 +193,7 @@ def extract_samples(
                 continue
             x, y = (column - cx) / fx, (row - cy) / fy
             ray = _rotate(rotation, x, y, 1.0)
-            inverse, per_column, per_row = _select_plane(planes, row, column, stride, noise)
+            inverse, per_column, per_row = _select_plane(planes, row, column, noise)
             sample = samples[count]
             if inverse > 0:
                 depth_m = 1 / inverse
@@ -200,8 +210,8 @@ def extract_samples(
                 position[2] + ray[2] * scale,
             )
             tiles[count] = _locate_sample(sample, point, _classify_normal(normal), shape)
-            red, green = np.int64(color[row, column, 0]), np.int64(color[row, column, 1])
-            blue = np.int64(color[row, column, 2])
+            red, green = as_int(color[row, column, 0]), as_int(color[row, column, 1])
+            blue = as_int(color[row, column, 2])
             sample["luma"] = (red + 2 * green + blue) >> 2
             sample["orange"] = (red - blue) >> 1
             sample["green"] = (2 * green - red - blue) >> 2
@@ -211,28 +221,25 @@ def extract_samples(
 
 
 @compile_kernel
-def _group_by_tile(samples: Records, tiles: Records) -> tuple[Records, Integers, Integers]:
+def _group_by_tile(samples: Records, tiles: Records) -> tuple[Records, Records, Records]:
     """Counting sort. Overwrites `tiles` with group indices."""
-    group_tiles = [0][:0]
-    group = 0
+    group_tiles, bounds = np.empty(len(tiles), np.int32), np.zeros(len(tiles) + 2, np.int32)
+    group = group_count = 0
     for index in range(len(tiles)):
         if index == 0 or group_tiles[group] != tiles[index]:
             group = 0
-            while group < len(group_tiles) and group_tiles[group] != tiles[index]:
+            while group < group_count and group_tiles[group] != tiles[index]:
                 group += 1
-            if group == len(group_tiles):
-                group_tiles.append(np.int64(tiles[index]))
+            group_tiles[group], group_count = tiles[index], max(group_count, group + 1)
         tiles[index] = group
-    bounds = np.zeros(len(group_tiles) + 1, np.int64)
-    for group in tiles:
-        bounds[group + 1] += 1
-    bounds = np.cumsum(bounds)
-    cursors = bounds.copy()
-    grouped = np.empty_like(samples)
+        bounds[group + 2] += 1
+    for group in range(group_count):
+        bounds[group + 2] += bounds[group + 1]
+    grouped = np.empty(len(samples), SAMPLE_DTYPE)
     for index in range(len(tiles)):
-        grouped[cursors[tiles[index]]] = samples[index]
-        cursors[tiles[index]] += 1
-    return grouped, np.array(group_tiles), bounds
+        grouped[bounds[tiles[index] + 1]] = samples[index]
+        bounds[tiles[index] + 1] += 1
+    return grouped, group_tiles[:group_count], bounds[: group_count + 1]
 
 
 @compile_kernel

@@ -40,8 +40,7 @@ FREE_CELL_AREA_M2: Final = 0.02
 """The surface area that one new free cell is worth."""
 
 MAX_WEIGHT: Final = 255
-CONFIDENT_WEIGHT: Final = 4
-"""The patch weight from which further samples are redundant; a distant sample weighs 1."""
+"""The evidence for a patch saturates here; a distant sample weighs 1."""
 
 CELL_SHAPE: Final = np.array(TILE_CELLS, np.int64)
 CELL_POSITIONS: Final = np.ascontiguousarray(np.indices(TILE_CELLS).reshape(3, -1).T)

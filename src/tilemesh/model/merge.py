@@ -7,7 +7,7 @@ from typing import Final
 
 import numpy as np
 
-from tilemesh.model.kernel import Bytes, Codes, Integers, Shorts, compile_kernel
+from tilemesh.model.kernel import Bytes, Codes, Integers, Shorts, as_int, compile_kernel
 from tilemesh.model.layout import (
     BIT_COUNTS,
     MAX_DISTANCE,
@@ -19,11 +19,14 @@ from tilemesh.model.layout import (
 from tilemesh.model.merge_rules import Entries, MergeRule
 from tilemesh.model.patch_grid import sum_weights
 from tilemesh.model.site_codes import (
+    BASE_WEIGHT,
     COLOR,
     COLOR_STEPS,
     CONFIDENCE,
     CONFIDENCE_WEIGHTS,
     DELTA_KIND,
+    DETAIL,
+    DETAIL_STEPS,
     MASK,
     SiteCodes,
     dequantize_patch,
@@ -89,8 +92,10 @@ def _gather_entries(
             entries[1, count] = weights[coarse, patch] if coarse >= 0 else 0
             if base_kind > 0 and base[site, MASK] >> patch & 1:
                 entries[2, count] = dequantize_patch(base, base_kind, site, patch)
-                entries[3, count] = CONFIDENCE_WEIGHTS[base[site, CONFIDENCE]]
-            entries[4, count] = dequantize_patch(codes, DELTA_KIND, site, patch) - entries[2, count]
+                entries[3, count] = BASE_WEIGHT
+            fitted = dequantize_patch(codes, as_int(DELTA_KIND), site, patch)
+            fitted += base[site, DETAIL + patch] * DETAIL_STEPS[base_kind]
+            entries[4, count] = fitted - entries[2, count]
             entries[5, count] = evidence
             count += 1
         for channel in range(3):
@@ -110,7 +115,8 @@ def _claim_coarse_slot(keys: Shorts, weights: Bytes, site: int) -> int:
         slot = select_victim(keys, weights)
     if keys[slot] != site:
         keys[slot] = site
-        weights[slot] = 0
+        for patch in range(PATCH_COUNT):
+            weights[slot, patch] = 0
     return slot
 
 

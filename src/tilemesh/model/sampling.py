@@ -4,25 +4,38 @@ Every observed sample is counted exactly once: as redundant, as buffered, or in 
 `take_samples` or `shed_samples` returns. Forgetting a tile costs repeated evidence, never surface.
 """
 
+import itertools
+import math
 from collections import OrderedDict
 from collections.abc import Sequence
 from typing import Final, NamedTuple
 
 import numpy as np
 
-from tilemesh.model import frame_sampling, tile_samples
-from tilemesh.model.kernel import Bytes, ChargeOperations, Records, ignore_operations
-from tilemesh.model.layout import CELL_COUNT, MAX_WEIGHT, ROW_COUNT, SITE_COUNT
-from tilemesh.model.tile_samples import RECORD_OPERATIONS, TileSamples
-from tilemesh.model.views import TileView, build_coverage
-from tilemesh.protocol.geometry import CELL_UNKNOWN, TileGrid
+from tilemesh.model import coverage, frame_sampling, tile_samples
+from tilemesh.model.kernel import Bytes, ChargeOperations, Floats, Records, ignore_operations
+from tilemesh.model.layout import (
+    CELL_COUNT,
+    FREE_CELL_AREA_M2,
+    MAX_WEIGHT,
+    PATCH_AREA_M2,
+    ROW_COUNT,
+    SITE_COUNT,
+)
+from tilemesh.model.tile_samples import FRAME_WEIGHT_LIMIT, RECORD_OPERATIONS, TileSamples
+from tilemesh.model.views import TileView
+from tilemesh.protocol.geometry import CELL_UNKNOWN, TileGrid, Vector
 from tilemesh.protocol.hardware import SensorFrame
 
 __all__ = ["FrameCounts", "SampleStore", "TileSamples"]
 
 MAX_REMEMBERED_TILES: Final = 128
-_MEMORY_BYTES: Final = ROW_COUNT + CELL_COUNT + 260
+_MEMORY_BYTES: Final = ROW_COUNT + CELL_COUNT + 300
 _ALL_OCTANTS: Final = 255
+_MAX_IMAGE_PIXELS: Final = 64 * 48
+
+_Camera = tuple[Vector, Floats, tuple[float, float, float, float]]
+"""The position in cells, the rotation and the intrinsics."""
 
 
 class FrameCounts(NamedTuple):
@@ -30,6 +43,7 @@ class FrameCounts(NamedTuple):
     """Depth pixels with a return inside the grid."""
     redundant: int
     shed: int
+    """Always 0: the caller decides what to shed."""
     tiles: Sequence[int]
     """The tiles whose buffers gained surface or free space."""
 
@@ -65,35 +79,23 @@ class SampleStore:
         return self._buffers[tile].nbytes if tile in self._buffers else 0
 
     def add_frame(self, frame: SensorFrame) -> FrameCounts:
-        grid = self._grid
+        """Buffer a frame. A large one is split into interleaved images to bound the memory."""
+        grid, (fx, fy, cx, cy) = self._grid, frame.intrinsics
         x, y, z = ((frame.position - grid.origin) / grid.cell_m).tolist()
-        fx, fy, cx, cy = map(float, frame.intrinsics)
-        camera = (x, y, z), np.array(frame.rotation, np.float32, order="C"), (fx, fy, cx, cy)
-        depth, cell_m = np.array(frame.depth, np.float32, order="C"), float(grid.cell_m)
-        samples, tiles, bounds = frame_sampling.extract_samples(
-            depth, np.array(frame.color, order="C"), *camera, cell_m, grid.shape
-        )
-        changed_tiles = {}
-        kept_count = 0
-        for index, tile in enumerate(tiles.tolist()):
-            if added := self._add_samples(tile, samples[bounds[index] : bounds[index + 1]]):
-                kept_count += added
-                changed_tiles[tile] = True
-        octants, tiles, step_count = frame_sampling.trace_free_space(
-            depth, *camera, float(frame.range_m), cell_m, grid.shape
-        )
-        found = np.empty(CELL_COUNT, np.uint8)
-        for index, tile in enumerate(tiles.tolist()):
-            if tile_samples.accumulate_octants(self._recall(tile)[1], octants[index], found):
-                self._open_buffer(tile).free_cells |= found
-                changed_tiles[tile] = True
-        self._charge_operations(
-            depth.size * frame_sampling.PIXEL_OPERATIONS
-            + (len(samples) + kept_count) * RECORD_OPERATIONS
-            + step_count * frame_sampling.STEP_OPERATIONS
-            + (len(tiles) + len(changed_tiles)) * 2 * SITE_COUNT
-        )
-        return FrameCounts(len(samples), len(samples) - kept_count, 0, list(changed_tiles))
+        rotation = np.array(frame.rotation, np.float32, order="C")
+        step = math.ceil(math.sqrt(frame.depth.size / _MAX_IMAGE_PIXELS))
+        changed_tiles: dict[int, None] = {}
+        observed_count, count_before = 0, self.sample_count
+        for row, column in itertools.product(range(step), repeat=2):
+            depth = np.array(frame.depth[row::step, column::step], np.float32, order="C")
+            color = np.array(frame.color[row::step, column::step], order="C")
+            intrinsics = fx / step, fy / step, (cx - column) / step, (cy - row) / step
+            camera = (x, y, z), rotation, intrinsics
+            observed_count += self._add_surface(depth, color, camera, changed_tiles)
+            if row == column == 0:
+                self._add_free_space(depth, camera, float(frame.range_m), changed_tiles)
+        redundant_count = observed_count - (self.sample_count - count_before)
+        return FrameCounts(observed_count, redundant_count, 0, list(changed_tiles))
 
     def get_novelty(self, tile: int) -> float:
         """Return the buffered area, in nominal m2, that is not known to be mapped."""
@@ -101,43 +103,44 @@ class SampleStore:
         if buffer is None:
             return 0.0
         memory = self._memories.get(tile)
-        coverage = np.zeros(ROW_COUNT, np.uint8) if memory is None else memory[:ROW_COUNT]
-        self._charge_operations(len(buffer.patches) * RECORD_OPERATIONS + CELL_COUNT)
-        return tile_samples.measure_novelty(buffer.patches, buffer.free_cells, coverage)
+        mapped = np.zeros(ROW_COUNT, np.uint8) if memory is None else memory[:ROW_COUNT]
+        classes, _ = self._classify_patches(buffer.patches, mapped)
+        patch_count = float(coverage.NOVELTY_SHARES.take(classes).sum())
+        free_count = int(np.count_nonzero(buffer.free_cells))
+        return PATCH_AREA_M2 * patch_count + FREE_CELL_AREA_M2 * free_count
 
     def note_view(self, tile: int, view: TileView) -> int:
         """Remember what `view` maps, and return the count of buffered samples that this drops."""
-        coverage, crossed = self._recall(tile)
-        view_coverage = build_coverage(view)
-        is_known = view.cells.ravel() != CELL_UNKNOWN
-        coverage |= view_coverage
+        mapped, crossed = self._recall(tile)
+        is_known = view.codes.cells != CELL_UNKNOWN
+        coverage.cover_view(mapped, view.codes.to_dense(), int(view.quality))
         crossed[is_known] = _ALL_OCTANTS
-        self._charge_operations(4 * SITE_COUNT)
+        self._charge_operations(8 * SITE_COUNT)
         buffer = self._buffers.get(tile)
-        if buffer is None or self._keep_redundant:
+        if buffer is None:
             return 0
-        self._charge_operations(len(buffer.patches) * RECORD_OPERATIONS)
-        patches, dropped_count = tile_samples.remove_redundant(buffer.patches, view_coverage)
-        if len(patches) == 0:
-            dropped_count = buffer.sample_count  # Counts in records saturate; this one is exact.
         buffer.free_cells[is_known] = 0
-        self._replace_patches(buffer, patches, -dropped_count)
-        if len(patches) == 0 and not buffer.free_cells.any():
+        if self._keep_redundant:
+            return 0
+        classes, _ = self._classify_patches(buffer.patches, mapped)
+        kept = buffer.select_patches(classes != coverage.MAPPED)
+        dropped_count = buffer.sample_count - kept.sample_count
+        self._replace_patches(buffer, kept.patches, -dropped_count)
+        if buffer.is_empty:
             self._close_buffer(tile)
         return dropped_count
 
     def take_samples(self, tile: int) -> TileSamples:
         """Remove and return the buffer of `tile`, whose surface from now on counts as mapped."""
-        samples = self._close_buffer(tile)
-        tile_samples.set_coverage(self._recall(tile)[0], samples.patches, True)
-        self._charge_operations(len(samples.patches) * 8)
+        samples, mapped = self._close_buffer(tile), self._recall(tile)[0]
+        mapped[:] = self._classify_patches(samples.patches, mapped)[1]
         return samples
 
     def restore_samples(self, tile: int, samples: TileSamples) -> None:
         """Undo `take_samples`, coalescing `samples` with what was buffered since."""
-        if len(samples.patches) == 0 and not samples.free_cells.any():
+        if samples.is_empty:
             return
-        tile_samples.set_coverage(self._recall(tile)[0], samples.patches, False)
+        coverage.uncover_patches(self._recall(tile)[0], samples.patches)
         buffer = self._open_buffer(tile)
         buffer.free_cells |= samples.free_cells
         patches = tile_samples.coalesce_samples(buffer.patches, samples.patches, MAX_WEIGHT)
@@ -151,15 +154,47 @@ class SampleStore:
             memory[ROW_COUNT:][samples.free_cells != 0] = 0
         return samples.sample_count
 
-    def _add_samples(self, tile: int, samples: Records) -> int:
-        if not self._keep_redundant:
-            samples, _ = tile_samples.remove_redundant(samples, self._recall(tile)[0])
-        if len(samples) > 0:
-            buffer = self._open_buffer(tile)
-            limit = tile_samples.FRAME_WEIGHT_LIMIT
-            patches = tile_samples.coalesce_samples(buffer.patches, samples, limit)
-            self._replace_patches(buffer, patches, len(samples))
+    def _add_surface(
+        self, depth: Floats, color: Bytes, camera: _Camera, changed_tiles: dict[int, None]
+    ) -> int:
+        """Buffer the samples of one image, and return how many it has."""
+        samples, tiles, bounds = frame_sampling.extract_samples(
+            depth, color, *camera, float(self._grid.cell_m), self._grid.shape
+        )
+        operation_count = depth.size * frame_sampling.PIXEL_OPERATIONS
+        for tile, (start, end) in zip(
+            tiles.tolist(), itertools.pairwise(bounds.tolist()), strict=True
+        ):
+            kept = samples[start:end]
+            if not self._keep_redundant:
+                kept = kept[: coverage.remove_mapped(kept, self._recall(tile)[0])]
+            if len(kept) > 0:
+                buffer = self._open_buffer(tile)
+                patches = tile_samples.coalesce_samples(buffer.patches, kept, FRAME_WEIGHT_LIMIT)
+                self._replace_patches(buffer, patches, len(kept))
+                changed_tiles[tile] = None
+                operation_count += len(kept) * RECORD_OPERATIONS + 2 * SITE_COUNT
+        self._charge_operations(operation_count + len(samples) * RECORD_OPERATIONS)
         return len(samples)
+
+    def _add_free_space(
+        self, depth: Floats, camera: _Camera, range_m: float, changed_tiles: dict[int, None]
+    ) -> None:
+        octants, tiles, step_count = frame_sampling.trace_free_space(
+            depth, *camera, range_m, float(self._grid.cell_m), self._grid.shape
+        )
+        found = np.empty(CELL_COUNT, np.uint8)
+        for index, tile in enumerate(tiles.tolist()):
+            if tile_samples.accumulate_octants(self._recall(tile)[1], octants[index], found):
+                self._open_buffer(tile).free_cells |= found
+                changed_tiles[tile] = None
+        self._charge_operations(
+            step_count * frame_sampling.STEP_OPERATIONS + len(tiles) * 8 * CELL_COUNT
+        )
+
+    def _classify_patches(self, patches: Records, mapped: Bytes) -> tuple[Bytes, Bytes]:
+        self._charge_operations(len(patches) * coverage.CLASSIFY_OPERATIONS + SITE_COUNT)
+        return coverage.classify_patches(patches, mapped)
 
     def _recall(self, tile: int) -> tuple[Bytes, Bytes]:
         """Return the coverage and the crossed octants of `tile`, evicting the least recent tile."""

@@ -2,15 +2,17 @@
 
 from typing import Final, NamedTuple
 
-from tilemesh.model import surface, training, views
+import numpy as np
+
+from tilemesh.model import coverage, surface, training, views
 from tilemesh.model.codec import NO_REFERENCE, Codec, Content
 from tilemesh.model.kernel import ChargeOperations, ignore_operations
-from tilemesh.model.layout import SITE_COUNT
+from tilemesh.model.layout import ROW_COUNT, SITE_COUNT
 from tilemesh.model.merge import merge_codes
 from tilemesh.model.merge_rules import load_merge_rule
 from tilemesh.model.site_codes import BLANK_CODES, DELTA_KIND, SiteCodes
 from tilemesh.model.surface import Surface
-from tilemesh.model.tile_samples import TileSamples, remove_redundant
+from tilemesh.model.tile_samples import TileSamples
 from tilemesh.model.tile_state import TileState, compute_digest
 from tilemesh.model.views import TileView
 from tilemesh.model.weights import Weights, load_weights
@@ -18,7 +20,7 @@ from tilemesh.protocol.geometry import CELL_UNKNOWN, TileGrid
 from tilemesh.protocol.messages import Quality
 
 WORKING_MEMORY_BYTES: Final = 250_000
-"""The peak transient memory of any one call, with a sensor of 64 x 48 pixels."""
+"""The peak transient memory of any one call, except `extract_surface`, which no drone runs."""
 
 _BLANK_VIEW: Final = TileView(Quality.EVIDENCE, BLANK_CODES)
 
@@ -31,6 +33,8 @@ class FittedDelta(NamedTuple):
 
 
 class SceneModel:
+    """Stateless and thread-safe. Arbitrary bytes can only raise `MalformedDataError`."""
+
     def __init__(
         self,
         merge_rule: str = "prior",
@@ -49,23 +53,28 @@ class SceneModel:
     def fit_delta(
         self, samples: TileSamples, base: TileView, keep_redundant: bool = False
     ) -> FittedDelta:
-        patches, free_cells, redundant_count = samples.patches, samples.free_cells, 0
-        if not keep_redundant:
-            patches, redundant_count = remove_redundant(patches, views.build_coverage(base))
-            free_cells = free_cells * (base.codes.cells == CELL_UNKNOWN)
-        base_codes = base.codes.to_dense()
-        codes = training.fit_codes(patches, base_codes, int(base.quality), self._rule.uses_prior)
-        delta = SiteCodes.from_dense(codes, training.classify_cells(free_cells, codes))
-        self._charge_operations(400 * len(samples.patches) + 100 * SITE_COUNT)
+        """Train on `samples`. Only with `keep_redundant` are patches of `base` sent again."""
+        base_codes, base_kind = base.codes.to_dense(), int(base.quality)
+        mapped = np.zeros(ROW_COUNT, np.uint8)
+        coverage.cover_view(mapped, base_codes, base_kind)
+        classes, _ = coverage.classify_patches(samples.patches, mapped)
+        is_kept = classes != coverage.EXPLAINED if keep_redundant else classes <= coverage.SUPPORTED
+        kept = samples.select_patches(is_kept)
+        free_cells = samples.free_cells * (base.codes.cells == CELL_UNKNOWN)
+        uses_prior = self._rule.uses_prior
+        codes = training.fit_codes(kept.patches, free_cells, base_codes, base_kind, uses_prior)
+        delta = SiteCodes.from_dense(*codes)
+        self._charge_operations(400 * len(samples.patches) + 60 * SITE_COUNT)
         if delta == BLANK_CODES:
             return FittedDelta(b"", 0, samples.sample_count)
         payload = self._codec.encode(Content(DELTA_KIND, delta), _get_content(base))
-        return FittedDelta(payload, samples.sample_count - redundant_count, redundant_count)
+        return FittedDelta(payload, kept.sample_count, samples.sample_count - kept.sample_count)
 
     def decode_delta(self, payload: bytes, base: TileView) -> SiteCodes:
         return self._codec.decode(payload, DELTA_KIND, _get_content(base))
 
     def merge_delta(self, state: TileState, base: TileView, payload: bytes) -> TileState:
+        """Return the next version of `state`. `base` is the view that `payload` was fitted on."""
         delta = self.decode_delta(payload, base)
         self._charge_operations(600 * delta.site_count + 100 * SITE_COUNT)
         return merge_codes(state, base, delta, self._rule)

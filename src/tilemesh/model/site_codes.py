@@ -9,8 +9,8 @@ from typing import Final
 
 import numpy as np
 
-from tilemesh.model.kernel import Bytes, Codes, Shorts, as_int, compile_kernel
-from tilemesh.model.layout import CELL_COUNT, PATCH_COUNT, ROW_COUNT, SITE_COUNT
+from tilemesh.model.kernel import Bytes, Codes, as_int, compile_kernel
+from tilemesh.model.layout import CELL_COUNT, ROW_COUNT, SITE_COUNT
 
 MASK: Final = 0
 """Column: bit `patch` is set for each observed patch."""
@@ -18,20 +18,23 @@ CONFIDENCE: Final = 1
 """Column: an index into `CONFIDENCE_WEIGHTS`."""
 DISTANCE: Final = 2
 DETAIL: Final = 3
-"""First of four columns: each patch's distance relative to the site's."""
+"""First of four columns: each patch's distance relative to the site's. A delta's detail adds
+to that of its base."""
 COLOR: Final = 7
 """First of three columns: luma minus 128, orange and green."""
 COLUMN_COUNT: Final = 10
 
 CONFIDENCE_WEIGHTS: Final = np.array([1, 4, 16], np.int64)
-"""The weight of each patch. The last value caps the weight of one delta."""
+"""The weight of each of a delta's patches. The last value caps it."""
+BASE_WEIGHT: Final = 2
+"""The weight that a view reports for each distance that it holds."""
 CODE_MINIMUMS: Final = np.array([0, 0, -31, -7, -7, -7, -7, -15, -15, -15], np.int64)
 CODE_MAXIMUMS: Final = np.array([15, 2, 31, 7, 7, 7, 7, 15, 15, 15], np.int64)
 
 DELTA_KIND: Final = 3
 """A *kind* of content is a `Quality` or this."""
 KIND_COUNT: Final = 4
-DISTANCE_STEPS: Final = np.array([0, 48, 16, 24], np.int64)
+DISTANCE_STEPS: Final = np.array([0, 48, 24, 24], np.int64)
 """Quantizer steps by kind; 0 if the kind omits the column."""
 DETAIL_STEPS: Final = np.array([0, 80, 32, 48], np.int64)
 COLOR_STEPS: Final = np.array([0, 0, 12, 12], np.int64)
@@ -109,16 +112,3 @@ def dequantize_patch(codes: Codes, kind: int, site: int, patch: int) -> int:
     """Return the sum of both levels at one patch of a view."""
     coarse = codes[site, DISTANCE] * DISTANCE_STEPS[kind]
     return int(coarse + codes[site, DETAIL + patch] * DETAIL_STEPS[kind])
-
-
-@compile_kernel
-def dequantize_view(codes: Codes, kind: int) -> tuple[Shorts, Bytes]:
-    """Return the (row, patch) distances and weights of a view."""
-    distances = np.zeros((ROW_COUNT, PATCH_COUNT), np.int16)
-    weights = np.zeros((ROW_COUNT, PATCH_COUNT), np.uint8)
-    for site in np.flatnonzero(codes[:, MASK]):
-        for patch in range(PATCH_COUNT):
-            if codes[site, MASK] >> patch & 1:
-                distances[site, patch] = dequantize_patch(codes, kind, site, patch)
-                weights[site, patch] = CONFIDENCE_WEIGHTS[codes[site, CONFIDENCE]]
-    return distances, weights

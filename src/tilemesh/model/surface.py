@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 
 from tilemesh.model import decoder
 from tilemesh.model.decoder import COLORS, OFFSET, SLOPE_U, SLOPE_V, TRIMS, Patches
-from tilemesh.model.kernel import Bytes, Floats, Integers, compile_kernel
+from tilemesh.model.kernel import Bytes, Floats, Integers, as_int, compile_kernel
 from tilemesh.model.layout import CELL_COUNT, DIRECTION_COUNT, PATCH_COUNT, get_direction_sign
 from tilemesh.model.site_codes import BLANK_CODES
 from tilemesh.model.views import TileView
@@ -24,6 +24,8 @@ RGB_FROM_YCOCG: Final = np.array([[1, 1, 1], [1, 0, -1], [-1, 1, -1]], np.float3
 _LATTICE_SIZE: Final = 2 * max(TILE_CELLS) + 1
 _WELD_CELLS: Final = 0.3
 """Corners at one lateral position are one vertex if their distances differ by less."""
+_OVERLAP_CELLS: Final = 0.06
+"""Surfaces continue this far past the tile's border, which hides the step to the next tile."""
 _FLAT_TOLERANCES: Final = np.array([0.03, 0.01, 0.01, 6, 6, 6], np.float32)
 """For the position in cells (axis, u, v), and for YCoCg."""
 _MIDPOINTS: Final = np.array([(1, 0, 2), (3, 0, 6), (5, 2, 8), (7, 6, 8), (4, 0, 8)])
@@ -48,8 +50,7 @@ def list_patches(view: TileView) -> Patches:
 def extract_surface(grid: TileGrid, tile: int, view: TileView, weights: np.ndarray) -> Surface:
     patches = list_patches(view)
     outputs = decoder.evaluate_decoder(weights, patches.inputs)
-    is_open = patches.inputs[:, decoder.OPEN_EDGES : decoder.OPEN_EDGES + 4]
-    outputs[:, TRIMS:COLORS] = outputs[:, TRIMS:COLORS].clip(0, decoder.MAX_TRIM) * is_open
+    decoder.limit_trims(patches.inputs, outputs)
     if view.quality == Quality.FULL:
         patches.colors[:] += decoder.COLOR_SCALE * outputs[:, COLORS:]
     attributes, corners = _weld_corners(patches.keys, patches.centers, patches.colors, outputs)
@@ -126,7 +127,7 @@ def _triangulate(
 ) -> tuple[Floats, Floats, NDArray[np.int32]]:
     """Return the vertices in cells, their YCoCg colours and the faces."""
     quads, lattice = np.empty((len(keys), 5), np.int64), np.empty(9, np.int64)
-    quad_count = index = 0
+    quad_count, index = 0, as_int(0)
     while index < len(keys):
         is_full = (
             keys[index] % PATCH_COUNT == 0
@@ -149,7 +150,10 @@ def _triangulate(
             if renumbered[vertex] < 0:
                 renumbered[vertex] = vertex_count
                 for turn in range(3):
-                    vertices[vertex_count, ((direction >> 1) + turn) % 3] = attributes[vertex, turn]
+                    axis, value = ((direction >> 1) + turn) % 3, attributes[vertex, turn]
+                    if turn > 0 and not 0.01 < value < TILE_CELLS[axis] - 0.01:
+                        value += _OVERLAP_CELLS if value > 1 else -_OVERLAP_CELLS
+                    vertices[vertex_count, axis] = value
                     colors[vertex_count, turn] = attributes[vertex, 3 + turn]
                 vertex_count += 1
             column = 2 - position % 3 if direction & 1 else position % 3

@@ -1,4 +1,4 @@
-"""The order and binarization of a tile's symbols: all cell states, then the sites of occupied cells.
+"""The order and binarization of a tile's symbols: cell states, then the occupied cells' sites.
 
 `source` holds the content to encode, and is blank when decoding. `tile` starts blank and receives
 each symbol as it is coded, so both directions see the same contexts.
@@ -32,7 +32,6 @@ from tilemesh.model.site_codes import (
 )
 from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED, CELL_UNKNOWN, TILE_CELLS
 
-SYMBOL_NAMES: Final = "cell mask detail confidence distance luma orange green".split()
 _CELL, _SITE, _DETAIL, _FIRST_VALUE = range(4)
 _VALUE_COLUMNS: Final = np.array([CONFIDENCE, DISTANCE, COLOR, COLOR + 1, COLOR + 2])
 _CONTEXT_COUNTS: Final = np.array(
@@ -42,7 +41,7 @@ _CONTEXT_COUNTS: Final = np.array(
 _FIRST_CONTEXTS: Final = np.cumsum(_CONTEXT_COUNTS) - _CONTEXT_COUNTS
 _UNARY_NODES: Final = 6
 _RESIDUAL_NODES: Final = 2 + 2 * _UNARY_NODES
-FIRST_NODES: Final = np.cumsum([0, 2, 17, 1 + _RESIDUAL_NODES] + [_RESIDUAL_NODES] * 4)
+_FIRST_NODES: Final = np.cumsum([0, 2, 17, 1 + _RESIDUAL_NODES] + [_RESIDUAL_NODES] * 4)
 _FULL_MASK: Final = 15
 _PLAIN_BITS: Final = np.array([int(span).bit_length() for span in CODE_MAXIMUMS - CODE_MINIMUMS])
 
@@ -61,7 +60,7 @@ _SCAN_ORDER: Final = _build_scan_order()
 def _select_symbol(coder: Record, network: Record, symbol: int) -> int:
     """Evaluate the contexts that were set for a `symbol` type, and return its first node."""
     select_contexts(coder, network, _FIRST_CONTEXTS[symbol], _CONTEXT_COUNTS[symbol])
-    return as_int(FIRST_NODES[symbol])
+    return as_int(_FIRST_NODES[symbol])
 
 
 @compile_kernel

@@ -1,45 +1,29 @@
-"""One tile's buffered samples, and the kernels that filter and coalesce them.
-
-A *coverage* array holds one byte per site: bit `patch` is set if the map has that patch, and bit
-`4 + patch` if it has it with `CONFIDENT_WEIGHT`.
-"""
+"""One tile's buffered samples, and the kernels that coalesce them."""
 
 from dataclasses import dataclass, field
 from typing import Final
 
 import numpy as np
+from numpy.typing import NDArray
 
 from tilemesh.model.frame_sampling import SAMPLE_DTYPE
-from tilemesh.model.kernel import Bytes, Records, compile_kernel
+from tilemesh.model.kernel import Bytes, Records, as_int, compile_kernel
 from tilemesh.model.layout import (
-    AXIS_DOWN,
-    AXIS_UP,
     BIT_COUNTS,
     CELL_COUNT,
-    CONFIDENT_WEIGHT,
-    DIRECTION_COUNT,
-    FREE_CELL_AREA_M2,
     MAX_WEIGHT,
-    NEIGHBORS,
-    PATCH_AREA_M2,
     PATCH_COUNT,
     SITE_COUNT,
     divide_rounded,
-    get_adjacent_patch,
 )
 
 FRAME_WEIGHT_LIMIT: Final = 3
 """The samples of one frame share its pose error, so together they weigh at most this per patch."""
 RECORD_OPERATIONS: Final = 50
 
-_FREE_OCTANTS: Final = 5
+_FREE_OCTANTS: Final = 4
 """A cell is free once rays have crossed this many of its octants."""
-_LAYER_MARGIN: Final = 56
-"""A sample farther than this from its site's origin may match the adjacent layer."""
-_EDGE_MARGIN: Final = 40
-"""A sample this near to a mapped patch is redundant."""
-_REFINEMENT_SHARE: Final = 0.1
-_OBJECT_BYTES: Final = 420
+_OBJECT_BYTES: Final = 520
 
 
 @dataclass(slots=True)
@@ -55,62 +39,15 @@ class TileSamples:
     def nbytes(self) -> int:
         return self.patches.nbytes + CELL_COUNT + _OBJECT_BYTES
 
+    @property
+    def is_empty(self) -> bool:
+        return len(self.patches) == 0 and not self.free_cells.any()
 
-@compile_kernel
-def _has_patch(coverage: Bytes, site: int, bit: int, distance: int) -> bool:
-    bits = coverage[site]
-    if abs(distance) > _LAYER_MARGIN:
-        bits |= coverage[NEIGHBORS[site, AXIS_UP if distance > 0 else AXIS_DOWN]]
-    return bool(bits >> bit & 1)
-
-
-@compile_kernel
-def _touches_mapped_patch(coverage: Bytes, sample: Records) -> bool:
-    site, patch = divmod(np.int64(sample["key"]), PATCH_COUNT)
-    u_step = int(sample["u"] > 127 - _EDGE_MARGIN) - int(sample["u"] < _EDGE_MARGIN)
-    v_step = int(sample["v"] > 127 - _EDGE_MARGIN) - int(sample["v"] < _EDGE_MARGIN)
-    for u, v in ((u_step, 0), (0, v_step), (u_step, v_step)):
-        other_site, other_patch = get_adjacent_patch(site, patch, u, v)
-        if (u != 0 or v != 0) and _has_patch(coverage, other_site, other_patch, sample["distance"]):
-            return True
-    return False
-
-
-@compile_kernel
-def _crosses_mapped_patch(coverage: Bytes, sample: Records) -> bool:
-    """Return whether a perpendicular mapped patch spans the sample's lateral position."""
-    site, patch = divmod(np.int64(sample["key"]), PATCH_COUNT)
-    direction, cell = divmod(site, CELL_COUNT)
-    half = 1 if sample["distance"] > 0 else 0
-    for other in range(DIRECTION_COUNT):
-        turn = ((other >> 1) - (direction >> 1)) % 3
-        other_patch = 2 * (patch & 1) + half if turn == 1 else 2 * half + (patch >> 1)
-        if turn != 0 and coverage[other * CELL_COUNT + cell] >> other_patch & 1:
-            return True
-    return False
-
-
-@compile_kernel
-def is_redundant(coverage: Bytes, sample: Records) -> bool:
-    site, patch = divmod(np.int64(sample["key"]), PATCH_COUNT)
-    if _has_patch(coverage, site, 4 + patch, sample["distance"]):
-        return True
-    if _has_patch(coverage, site, patch, sample["distance"]):
-        return bool(sample["weight"] < 2)
-    if sample["weight"] == 0 and _crosses_mapped_patch(coverage, sample):
-        return True
-    return _touches_mapped_patch(coverage, sample)
-
-
-@compile_kernel
-def remove_redundant(samples: Records, coverage: Bytes) -> tuple[Records, int]:
-    """Return the records that `coverage` does not explain, and the sample count of the others."""
-    is_kept = np.empty(len(samples), np.bool_)
-    removed_count = 0
-    for index in range(len(samples)):
-        is_kept[index] = not is_redundant(coverage, samples[index])
-        removed_count += 0 if is_kept[index] else samples[index]["sample_count"]
-    return samples[is_kept], removed_count
+    def select_patches(self, is_selected: NDArray[np.bool_]) -> "TileSamples":
+        """Return some of the patches. Counts in records saturate, so the rest goes with them."""
+        removed_count = int(self.patches["sample_count"][~is_selected].sum())
+        sample_count = self.sample_count - removed_count if is_selected.any() else 0
+        return TileSamples(self.patches[is_selected], self.free_cells, sample_count)
 
 
 @compile_kernel
@@ -132,7 +69,7 @@ def coalesce_samples(patches: Records, samples: Records, weight_limit: int) -> R
     sums = np.zeros((group_count, 10), np.int32)
     for index in range(len(samples)):
         sample = samples[index]
-        group, share = groups[sample["key"]], max(1, 4 * np.int32(sample["weight"]))
+        group, share = groups[sample["key"]], max(1, 4 * as_int(sample["weight"]))
         sums[group, 0] = sample["key"]
         sums[group, 1] += sample["sample_count"]
         sums[group, 2] += sample["weight"]
@@ -144,19 +81,21 @@ def coalesce_samples(patches: Records, samples: Records, weight_limit: int) -> R
         sums[group, 8] += share * sample["orange"]
         sums[group, 9] += share * sample["green"]
     rows = np.full(group_count, -1, np.int64)
-    for index in range(len(patches)):
+    row_count, new_count = len(patches), group_count
+    for index in range(row_count):
         if groups[patches[index]["key"]] >= 0:
             rows[groups[patches[index]["key"]]] = index
-    row_count = len(patches)
-    result = np.zeros(row_count + np.count_nonzero(rows < 0), SAMPLE_DTYPE)
-    result[:row_count] = patches
+            new_count -= 1
+    result = np.zeros(row_count + new_count, SAMPLE_DTYPE)
+    for index in range(row_count):
+        result[index] = patches[index]
     for group in range(group_count):
         if rows[group] < 0:
             rows[group] = row_count
             row_count += 1
-        row, divisor = result[rows[group]], np.int64(sums[group, 3])
+        row, divisor = result[rows[group]], as_int(sums[group, 3])
         gained = min(sums[group, 2], weight_limit)
-        old = max(4 * np.int64(row["weight"]), 1) if row["sample_count"] else 0
+        old = max(4 * as_int(row["weight"]), 1) if row["sample_count"] else 0
         new = max(4 * gained, 1)
         row["key"] = sums[group, 0]
         row["sample_count"] = min(row["sample_count"] + sums[group, 1], 65535)
@@ -180,31 +119,3 @@ def accumulate_octants(crossed: Bytes, octants: Bytes, found: Bytes) -> int:
         found[cell] = BIT_COUNTS[before] < _FREE_OCTANTS <= BIT_COUNTS[crossed[cell]]
         found_count += found[cell]
     return found_count
-
-
-@compile_kernel
-def measure_novelty(patches: Records, free_cells: Bytes, coverage: Bytes) -> float:
-    novelty_m2 = FREE_CELL_AREA_M2 * np.count_nonzero(free_cells)
-    for index in range(len(patches)):
-        sample = patches[index]
-        site, patch = divmod(np.int64(sample["key"]), PATCH_COUNT)
-        if is_redundant(coverage, sample):
-            continue
-        is_mapped = _has_patch(coverage, site, patch, sample["distance"])
-        if is_mapped or _crosses_mapped_patch(coverage, sample):
-            novelty_m2 += _REFINEMENT_SHARE * PATCH_AREA_M2
-        else:
-            novelty_m2 += PATCH_AREA_M2
-    return novelty_m2
-
-
-@compile_kernel
-def set_coverage(coverage: Bytes, patches: Records, is_mapped: bool) -> None:
-    for index in range(len(patches)):
-        site, patch = divmod(np.int64(patches[index]["key"]), PATCH_COUNT)
-        if not is_mapped:
-            coverage[site] &= ~(0x11 << patch)
-        elif patches[index]["weight"] >= CONFIDENT_WEIGHT or coverage[site] >> patch & 1:
-            coverage[site] |= 0x11 << patch
-        else:
-            coverage[site] |= 1 << patch

@@ -16,6 +16,7 @@ import numpy as np
 from tilemesh.model.errors import MalformedDataError
 from tilemesh.model.kernel import Bytes, Records, Shorts, compile_kernel
 from tilemesh.model.layout import CELL_COUNT, MAX_DISTANCE, MAX_SITES, PATCH_COUNT, SITE_COUNT
+from tilemesh.model.patch_grid import sum_weights
 
 FORMAT_VERSION: Final = 1
 SLOT_COUNT: Final = MAX_SITES
@@ -120,7 +121,7 @@ def select_victim(keys: Shorts, weights: Bytes) -> int:
     for slot in range(SLOT_COUNT):
         if keys[slot] >= FINE_KEY_OFFSET:
             return slot
-        weight = np.int64(weights[slot].sum())
+        weight = sum_weights(weights, slot)
         if weight < least_weight:
             victim, least_weight = slot, weight
     return victim

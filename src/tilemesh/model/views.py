@@ -6,7 +6,7 @@ from typing import Final
 import numpy as np
 
 from tilemesh.model import patch_grid
-from tilemesh.model.kernel import Bytes, Codes, Shorts, compile_kernel
+from tilemesh.model.kernel import Bytes, Codes, Shorts, as_int, compile_kernel
 from tilemesh.model.layout import (
     AXIS_DOWN,
     AXIS_UP,
@@ -14,29 +14,27 @@ from tilemesh.model.layout import (
     CELL_COUNT,
     CELL_UNITS,
     FREE_CELL_AREA_M2,
-    MAX_SITES,
     NEIGHBORS,
     NO_SITE,
     PATCH_AREA_M2,
     PATCH_COUNT,
     ROW_COUNT,
+    SITE_COUNT,
+    SURFACE_BIAS,
+    get_direction_sign,
 )
 from tilemesh.model.site_codes import (
-    COLOR,
-    COLOR_STEPS,
     COLUMN_COUNT,
-    DETAIL,
-    DETAIL_STEPS,
-    DISTANCE,
     DISTANCE_STEPS,
     MASK,
     SiteCodes,
     dequantize_patch,
 )
 from tilemesh.model.tile_state import FINE_KEY_OFFSET, SLOT_COUNT, TileState, compute_digest
-from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED, TILE_CELLS
+from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED, CELL_UNKNOWN, TILE_CELLS
 from tilemesh.protocol.messages import Quality
 
+_OCCUPYING_OFFSET: Final = CELL_UNITS // 2 + 28
 _CORRECTION_DISTANCE: Final = 64
 """A patch that moved by more than this counts as corrected surface."""
 _UPGRADE_SHARE: Final = 0.05
@@ -75,11 +73,6 @@ def build_view(state: TileState, quality: Quality) -> TileView:
     return TileView(Quality(quality), SiteCodes.from_dense(codes, cells))
 
 
-def build_coverage(view: TileView) -> Bytes:
-    """Return the patches of `view` as a coverage array (see `tile_samples`)."""
-    return view.codes.to_dense()[:, MASK].astype(np.uint8) * np.uint8(0x11)
-
-
 def measure_gain(view: TileView, reference: TileView) -> float:
     new_cell_count = np.count_nonzero(view.codes.cells != reference.codes.cells)
     patch_count = _count_gained_patches(
@@ -107,49 +100,47 @@ def expand_table(keys: Shorts, features: Shorts, counts: Bytes) -> tuple[Shorts,
 
 
 @compile_kernel
+def _occupy_cells(cells: Bytes, distances: Shorts, weights: Bytes, site: int) -> None:
+    """Mark the cell of `site`, and each adjacent cell into which one of its patches reaches."""
+    cells[site % CELL_COUNT] = CELL_OCCUPIED
+    for patch in range(PATCH_COUNT):
+        offset = distances[site, patch] + get_direction_sign(site // CELL_COUNT) * SURFACE_BIAS
+        neighbor = NEIGHBORS[site, AXIS_UP if offset > 0 else AXIS_DOWN]
+        if weights[site, patch] > 0 and abs(offset) > _OCCUPYING_OFFSET and neighbor != NO_SITE:
+            cells[neighbor % CELL_COUNT] = CELL_OCCUPIED
+
+
+@compile_kernel
 def _quantize_tile(
     distances: Shorts, weights: Bytes, colors: Shorts, free_cells: Bytes, kind: int
 ) -> tuple[Codes, Bytes]:
     codes = np.zeros((ROW_COUNT, COLUMN_COUNT), np.int8)
     patch_grid.consolidate_layers(distances, weights, colors, codes)
-    patch_grid.limit_sites(weights, MAX_SITES)
-    cells = np.where(free_cells != 0, CELL_FREE, 0).astype(np.uint8)
-    for site in patch_grid.list_sites(weights):
+    cells = np.empty(CELL_COUNT, np.uint8)
+    for cell in range(CELL_COUNT):
+        cells[cell] = CELL_FREE if free_cells[cell] else CELL_UNKNOWN
+    for site in range(SITE_COUNT):
         codes[site, MASK] = patch_grid.get_patch_mask(weights, site)
-        mean = patch_grid.average_patches(distances, weights, site)
-        cells[site % CELL_COUNT] = CELL_OCCUPIED
-        neighbor = NEIGHBORS[site, AXIS_UP if mean > 0 else AXIS_DOWN]
-        if abs(mean) > CELL_UNITS // 2 + 12 and neighbor != NO_SITE:
-            cells[neighbor % CELL_COUNT] = CELL_OCCUPIED
-        step = DISTANCE_STEPS[kind]
-        if step > 0:
-            code = patch_grid.quantize_near_neighbors(codes, site, DISTANCE, mean, step)
-            codes[site, DISTANCE] = code
-            for patch in range(PATCH_COUNT):
-                if weights[site, patch] > 0:
-                    codes[site, DETAIL + patch] = patch_grid.quantize_sparsely(
-                        distances[site, patch] - code * step, DETAIL_STEPS[kind], DETAIL
-                    )
-        step = COLOR_STEPS[kind]
-        if step > 0:
-            for channel in range(3):
-                codes[site, COLOR + channel] = patch_grid.quantize_near_neighbors(
-                    codes, site, COLOR + channel, colors[site, channel], step
-                )
+        if codes[site, MASK] != 0:
+            _occupy_cells(cells, distances, weights, site)
+            if DISTANCE_STEPS[kind] > 0:
+                code = patch_grid.quantize_distance(codes, kind, distances, weights, site)
+                patch_grid.quantize_site(codes, kind, distances, colors, site, code)
     return codes, cells
 
 
 @compile_kernel
 def _count_gained_patches(codes: Codes, kind: int, held: Codes, held_kind: int) -> float:
     count = 0.0
-    for site in np.flatnonzero(codes[:, MASK]):
-        for patch in range(PATCH_COUNT):
+    for site in range(SITE_COUNT):
+        for patch in range(PATCH_COUNT if codes[site, MASK] else 0):
             if not codes[site, MASK] >> patch & 1:
                 continue
             distance = dequantize_patch(codes, kind, site, patch)
             is_held = False
             for layer in range(-1, 2):
-                other = site if layer == 0 else NEIGHBORS[site, AXIS_UP if layer > 0 else AXIS_DOWN]
+                step = AXIS_UP if layer > 0 else AXIS_DOWN
+                other = as_int(NEIGHBORS[site, step]) if layer else site
                 if held[other, MASK] >> patch & 1:
                     held_distance = dequantize_patch(held, held_kind, other, patch)
                     change = abs(held_distance + layer * CELL_UNITS - distance)

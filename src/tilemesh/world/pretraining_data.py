@@ -103,7 +103,7 @@ def collect_examples(building_index: int) -> Examples:
                 random.integers(1, len(versions) + 2, 2).clip(0, len(versions) - 1)
             )
             older = max(0, newer - 1) if random.random() < 0.4 else older
-            held_quality = quality if random.random() < 0.8 else Quality(random.integers(3))
+            held_quality = quality if random.random() < 0.8 else Quality(int(random.integers(3)))
             if quality == Quality.FULL and random.random() < 0.5:
                 held_quality = Quality.GEOMETRY
             content = Content(quality, model.build_view(versions[newer], quality).codes)

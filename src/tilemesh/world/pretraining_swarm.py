@@ -17,7 +17,7 @@ from tilemesh.protocol.hardware import SensorFrame
 from tilemesh.protocol.messages import Quality
 from tilemesh.world.world import World
 
-_MIN_NOVELTY_M2: Final = 0.1
+_MIN_NOVELTY_M2: Final = 0.15
 _NOVELTY_DELAY_M2_S: Final = 8.0
 """A tile is written no sooner than this divided by its novelty."""
 
