@@ -41,9 +41,12 @@ class FakeDisk:
             source.backup(self.database)
         self.database.execute("BEGIN")
         self.syncs_until_power_loss = math.inf
+        self.is_failing = False
         self.on_sync = lambda: None
 
     def sync(self):
+        if self.is_failing:
+            raise sqlite3.OperationalError("disk I/O error")
         self.syncs_until_power_loss -= 1
         if self.syncs_until_power_loss < 0:
             raise PowerLossError

@@ -97,6 +97,16 @@ def test_follower_with_a_full_disk_is_no_second_copy(cluster, client):
     assert answers[-1] == Outcome(submit.delta_id, Status.APPLIED, 1)
 
 
+def test_replica_outlasts_a_disk_on_which_every_sync_fails(cluster, client):
+    leader = cluster.find_leader()
+    cluster.replicas[leader].disk.is_failing = True
+    assert client.send_request(leader, create_submit(client.node_id, 0), wait_s=10) == []
+    assert cluster.get_status(leader)["disk_errors"] > 1
+    client.write_versions(2)
+    cluster.replicas[leader].disk.is_failing = False
+    assert_all_replicas_are_intact(cluster, 2)
+
+
 def test_leader_with_a_full_disk_is_replaced():
     cluster = start_cluster(replica_count=4)
     full = cluster.find_leader()

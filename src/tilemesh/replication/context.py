@@ -3,6 +3,7 @@
 import sqlite3
 from collections import Counter
 from collections.abc import Hashable, Sequence
+from contextlib import suppress
 from typing import Final, NamedTuple
 
 from tilemesh.network.mesh import Mesh
@@ -90,6 +91,10 @@ class ReplicaContext:
         """Drop the writes and messages since the last `flush`, as a crash would."""
         self._outbox.clear()
         self.nonce = self.random.getrandbits(32)
+        with suppress(sqlite3.Error):  # `restart_transaction` tries again.
+            self.database.rollback()
+
+    def restart_transaction(self) -> None:
         self.database.rollback()
         self._disk.sync()
 

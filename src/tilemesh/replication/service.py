@@ -94,6 +94,7 @@ class ReplicationService:
             return
         try:
             if not self._is_open:
+                self._context.restart_transaction()
                 self._open_disk(now)
             if now >= self._tick_s:
                 self._run_timers(now)
