@@ -98,12 +98,12 @@ def create_chain(**options):
     return workload
 
 
-def create_feed(floor_count=12, side_count=2, **options):
+def create_feed(floor_count=12, side_count=2, window=3, **options):
     """48 replicas on 12 floors, all sending to the tablet."""
     positions = list_building_positions(floor_count, side_count)
     workload = Workload(positions, 0, **options)
     for replica in range(1, len(positions)):
-        workload.add_windowed_flow(replica, 0, TrafficClass.FEED, window=3)
+        workload.add_windowed_flow(replica, 0, TrafficClass.FEED, window)
     workload.add_heartbeats(1, 5)
     workload.add_heartbeats(5, 1)
     return workload
@@ -179,6 +179,7 @@ CASES = {
     "link": create_link,
     "chain": create_chain,
     "feed": create_feed,
+    "feed-192": functools.partial(create_feed, side_count=4, window=1),
     "hotspot": create_hotspot,
     "followers": create_followers,
     "mission": create_mission,

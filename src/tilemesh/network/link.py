@@ -1,8 +1,8 @@
 """The reliable, unordered channel to one neighbour.
 
 A link is silent unless it has data. While either radio is busy, it trades latency for air time:
-short bodies wait for more data, and acknowledgements wait for a frame in their direction. Whenever
-a session ends, the packets that the peer has not acknowledged are handed back for routing.
+short bodies wait for more data, and acknowledgements of bulk data wait for a frame in their
+direction. Whenever a session ends, the unacknowledged packets are handed back for routing.
 """
 
 import math
@@ -269,21 +269,22 @@ class Link:
 
     def _get_ready_classes(self) -> int:
         """Return the classes that backpressure and the window permit, regardless of pacing."""
-        if len(self.send_window.in_flight) >= self.flow.in_flight_limit:
-            return 0
-        return self.send_window.filter_classes(self.queue.get_classes(self.flow.blocked_classes))
+        classes = self.send_window.filter_classes(self.queue.get_classes(self.flow.blocked_classes))
+        in_flight_count = len(self.send_window.in_flight)
+        if in_flight_count < self.flow.in_flight_limit:
+            return classes
+        return classes & URGENT_CLASSES if self._is_trunk and in_flight_count < MAX_IN_FLIGHT else 0
 
     def _finish_frame(self, now: float, ack: Ack | None, body: Body | None) -> bytes:
         self.wakeup_at, self.last_sent_at = -math.inf, now
         flow, counter = self.flow, self._session.sent_counter + 1
         is_poll, self._is_probe_due = self._is_probe_due, False
         if body:
-            is_retransmission = body.counter > 0
             self.send_window.record_transmission(body, counter)
             if not (self._is_trunk and body.class_mask & URGENT_CLASSES):
                 air_bytes = len(body.data) + frames.DATA_OVERHEAD_BYTES + FRAME_OVERHEAD_BYTES
                 flow.charge_frame(now, air_bytes, self._context.frame_bytes)
-            is_poll = is_poll or self._should_poll(body, is_retransmission)
+            is_poll = is_poll or self._should_poll(body)
         if body or is_poll:
             retry_at = now + flow.get_probe_interval()
             if not self._is_trunk:  # A lost body could not be sent again any earlier.
@@ -294,13 +295,13 @@ class Link:
         self.sent_bytes += len(data) + FRAME_OVERHEAD_BYTES
         return data
 
-    def _should_poll(self, body: Body, is_retransmission: bool) -> bool:
+    def _should_poll(self, body: Body) -> bool:
         """Return whether to request an acknowledgement of `body` without the usual delay."""
         window = self.send_window
         if window.is_near_stall() or len(window.in_flight) >= self.flow.in_flight_limit:
             return True
         is_urgent = body.class_mask & URGENT_CLASSES
-        if self._is_busy() and not (is_urgent and is_retransmission):
+        if self._is_busy() and not is_urgent:
             return False
         return not self._get_ready_classes() & (URGENT_CLASSES if is_urgent else -1)
 
