@@ -21,6 +21,7 @@ from tilemesh.world.world import build_world
 TOLERANCE_M = 0.15
 STEP_M = 0.4
 """Rays start this far above a mapped floor, and a true floor further below it is a drop."""
+FALL_M = 0.75
 TARGETS_PER_FLOOR = 10
 BODIES = [Body("person", 0.5, 1.5), Body("person", 1.0, 1.8), Body("drone", 0.5, 0.5)]
 
@@ -60,7 +61,10 @@ def list_route_defects(route, body, caster):
     lifts_m = [0.0]
     if body.traveler == "person":
         depths_m, headrooms_m = measure_columns(caster, points)
-        defects += ["unsupported"] * bool((depths_m > STEP_M).any())
+        if depths_m.max() > STEP_M:
+            defects.append(
+                f"true floor over {FALL_M if depths_m.max() > FALL_M else STEP_M} m below"
+            )
         defects += ["too low"] * bool((headrooms_m < body.height_m - TOLERANCE_M).any())
         lifts_m = [0.6, body.height_m - TOLERANCE_M]
     steps = np.diff(points, axis=0)

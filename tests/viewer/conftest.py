@@ -18,6 +18,7 @@ def recorded_run(tmp_path_factory):
 def run_directory(recorded_run, tmp_path):
     """A private copy of the tablet's part of a finished run."""
     shutil.copytree(recorded_run / "nodes" / "tablet", tmp_path / "run" / "nodes" / "tablet")
+    shutil.copy(recorded_run / "plan.json", tmp_path / "run")
     return tmp_path / "run"
 
 

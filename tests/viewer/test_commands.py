@@ -32,11 +32,11 @@ def test_time_slider_shows_the_map_of_that_time(browser, finished_run_url):
     final_area = wait_until(lambda: tablet.read_state("state.progress?.[0].mapped_area_m2"))
     tablet.page.get_by_label("Mission time").fill("0")
     tablet.wait_for_state(
-        "state.progress[0].mapped_area_m2 === 0 && !state.plan.spaces.some(Boolean)"
+        "state.progress?.[0].mapped_area_m2 === 0 && !state.plan.spaces.some(Boolean)"
     )
     assert tablet.page.inner_text("#clock") == "0:00"
     tablet.page.get_by_label("Mission time").press("End")
-    tablet.wait_for_state(f"state.progress[0].mapped_area_m2 === {final_area}")
+    tablet.wait_for_state(f"state.progress?.[0].mapped_area_m2 === {final_area}")
     assert tablet.problems == []
 
 

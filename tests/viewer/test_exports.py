@@ -173,3 +173,11 @@ def test_command_exits_2_without_a_run(tmp_path, arguments):
     result = subprocess.run([*TILEMESH, *arguments, "."], capture_output=True, cwd=tmp_path)
     assert result.returncode == 2
     assert b"is not a run directory" in result.stderr
+
+
+def test_map_of_another_model_is_refused(run_directory, tmp_path):
+    plan = json.loads((run_directory / "plan.json").read_text())
+    other_rule = "mean" if plan["merge_rule"] == "prior" else "prior"
+    (run_directory / "plan.json").write_text(json.dumps({**plan, "merge_rule": other_rule}))
+    with pytest.raises(ValueError, match="flown with model"):
+        export_map(run_directory, tmp_path / "map.ply")

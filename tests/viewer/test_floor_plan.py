@@ -4,8 +4,8 @@ import pytest
 from tests.viewer.box_maps import BoxMap
 from tilemesh.nodes.tablet_store import MapLayout
 from tilemesh.protocol.geometry import CELL_UNKNOWN, TileGrid
-from tilemesh.viewer.floor_plan import Space
-from tilemesh.viewer.floors import list_floors, list_region_tiles
+from tilemesh.viewer.floor_plan import Space, compute_floor_plan
+from tilemesh.viewer.floors import Floor, list_floors, list_region_tiles
 
 
 @pytest.mark.parametrize("origin_z", [0.0, -1.2])
@@ -28,6 +28,13 @@ def test_plan_classifies_each_kind_of_space(origin_z):
     assert headroom_m[24, 24] == pytest.approx(2.7, abs=0.01)
     assert headroom_m[12, 36] == pytest.approx(1.45, abs=0.01)
     assert building.get_space(0, 9, 9) == Space.FREE
+
+
+def test_open_space_above_a_low_roof_does_not_hide_the_room():
+    building = BoxMap(openings=[(0, 0, 12, 12)])
+    building.add_box((4, 4, 1.6), (8, 8, 1.9))
+    plan = compute_floor_plan(building.volume, Floor(0, 0, 6, range(2)))
+    assert plan.spaces[24, 24] == Space.LOW
 
 
 def test_hole_is_widened_by_one_pixel():

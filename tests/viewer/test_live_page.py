@@ -203,6 +203,9 @@ def test_route_or_the_reason_why_there_is_none(swarm, tablet):
     expect(panel).to_contain_text("no floor to stand on")
     tablet.press_button("Drone")
     expect(panel).to_contain_text("Viafloors 0")
+    tablet.press_button("Move start")
+    tablet.tap_position(find_position(tablet, Space.FREE, radius=2))
+    expect(panel).to_contain_text("Viafloor 1")
     with tablet.page.expect_request(lambda request: "width_m=2" in request.url):
         tablet.press_button("2.0 m", group="Width needed")
 
@@ -275,6 +278,11 @@ def test_marker_and_priority_survive_a_crash_of_the_tablet(swarm, tablet):
     expect(page.locator(".row span")).to_have_text(["written while offline", NOTE])
     assert (page.title(), page.locator("img").count()) == ("Tilemesh", 0)
 
+    tablet.press_button("Inspect")
+    tablet.tap_position((12, 6, 0))
+    expect(page.locator(".note")).to_have_text(NOTE)
+
+    tablet.press_button("Markers")
     page.on("dialog", lambda dialog: dialog.accept())
     page.locator(".row").first.tap()
     tablet.press_button("Delete")

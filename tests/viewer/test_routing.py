@@ -86,7 +86,13 @@ def test_route_does_not_start_behind_a_wall_near_the_entrance():
     building.add_wall(2)
     assert building.find_route(PERSON, 0, 10, 3).reason == "no_connection"
     building.erase_box((0, 0, 0), (2, 12, 3))
-    assert building.find_route(PERSON, 0, 10, 3).reason == "entrance_closed"
+    assert building.find_route(PERSON, 0, 10, 3).reason == "start_closed"
+
+
+def test_route_does_not_skip_a_gap_near_the_entrance():
+    building = BoxMap()
+    building.erase_box((2, 0, 0), (2.5, 12, 3))
+    assert building.find_route(PERSON, 0, 10, 3).reason == "no_connection"
 
 
 def test_each_bad_target_has_its_reason():

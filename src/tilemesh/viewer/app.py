@@ -70,6 +70,7 @@ def serve_map(
         timeout_graceful_shutdown=1,
     )
     with open_listener(endpoint.host, endpoint.port) as listener:
+        tablet_map.warm_entrance_floor()
         threading.Thread(target=tablet_map.warm_caches, daemon=True).start()
         on_ready()
         uvicorn.Server(config).run([listener])

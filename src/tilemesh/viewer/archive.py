@@ -10,6 +10,8 @@ import threading
 from dataclasses import dataclass
 from pathlib import Path
 
+from tilemesh.evaluation.tablet_views import TABLET_NAME, check_model
+from tilemesh.model.scene_model import SceneModel
 from tilemesh.nodes.tablet_store import StoredView, SwarmStatus, TabletStore
 from tilemesh.runtime.run_directory import DATABASE_NAME, RunDirectory
 
@@ -35,12 +37,13 @@ class Snapshot:
 
 
 def find_tablet_directory(run_directory: Path) -> Path:
-    tablet_directory = RunDirectory(run_directory).get_node_directory("tablet")
-    if not (tablet_directory / DATABASE_NAME).is_file():
-        raise ValueError(
-            f"{run_directory} is not a run directory: {tablet_directory / DATABASE_NAME} is missing"
-        )
-    return tablet_directory
+    """Raises ValueError unless `run_directory` holds a map that this release can decode."""
+    directory = RunDirectory(run_directory)
+    path = directory.get_database_path(TABLET_NAME)
+    if not path.is_file():
+        raise ValueError(f"{run_directory} is not a run directory: {path} is missing")
+    check_model(directory, SceneModel(directory.read_plan().merge_rule))
+    return path.parent
 
 
 class MapArchive:

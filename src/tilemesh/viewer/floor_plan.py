@@ -27,6 +27,8 @@ _SLAB_M: Final = 0.5
 """Occupied cells this near to a floor level may be the slab, and so are no obstacle."""
 _MAX_DESCENT_M: Final = 1.5
 """A ramp or stairs further below the floor's level show as a drop."""
+_MAX_ROOM_HEIGHT_M: Final = 3.0
+"""Space further above the floor's level, such as a roof or a gallery, does not decide a pixel."""
 _MAX_RISER_M: Final = 0.4
 """The largest step between neighbouring pixels of one walkable surface."""
 
@@ -152,8 +154,30 @@ def _probe_pixels(
 def _probe_pixel(
     column: NDArray[np.uint8], line: NDArray[np.uint8], level: float, top: float, cell_m: float
 ) -> tuple[int, float, float]:
-    """Return the space, elevation and headroom along one probe line."""
-    layer = _find_longest_run(column, max(round(level), 0), min(round(top), len(column)))
+    """Return the space, elevation and headroom along one probe line.
+
+    The lowest run of free cells to crawl in decides, so that the sky does not hide a room. If it
+    has no floor at this level the longest run decides, which may lie on a ramp above.
+    """
+    first = max(round(level), 0)
+    stop = min(round(min(top, level + _MAX_ROOM_HEIGHT_M / cell_m)), len(column))
+    layer = _select_run(column, first, stop, _CRAWL_HEADROOM_M / cell_m)
+    result = _probe_run(column, line, layer, level, stop, cell_m)
+    if result[0] == Space.HOLE.value or result[1] < -_LEVEL_TOLERANCE_M:
+        layer = _select_run(column, first, stop, math.inf)
+        return _probe_run(column, line, layer, level, stop, cell_m)
+    return result
+
+
+@njit(cache=True, nogil=True)
+def _probe_run(
+    column: NDArray[np.uint8],
+    line: NDArray[np.uint8],
+    layer: int,
+    level: float,
+    top: float,
+    cell_m: float,
+) -> tuple[int, float, float]:
     slab = _SLAB_M / cell_m
     first, stop = max(math.ceil(level + slab / 2), 0), max(math.floor(top - slab), 0)
     has_obstacle = (column[first:stop] == CELL_OCCUPIED).any()
@@ -181,10 +205,13 @@ def _probe_pixel(
 
 
 @njit(cache=True, nogil=True)
-def _find_longest_run(column: NDArray[np.uint8], first: int, stop: int) -> int:
-    """Return the first layer of the longest run of free cells in [first, stop), or -1."""
+def _select_run(column: NDArray[np.uint8], first: int, stop: int, sufficient_length: float) -> int:
+    """Return the first layer of a run of free cells in [first, stop), or -1 if there is none.
+
+    That is the lowest run of `sufficient_length`, or else the longest.
+    """
     best_layer, best_length, layer = -1, 0, first
-    while layer < stop:
+    while layer < stop and best_length < sufficient_length:
         if column[layer] != CELL_FREE:
             layer += 1
             continue

@@ -6,9 +6,13 @@ import signal
 import sys
 import threading
 from pathlib import Path
+from typing import Final
 
 from tilemesh.viewer.clock import LiveClock
 from tilemesh.viewer.endpoint import Endpoint
+
+_NICENESS: Final = 5
+"""On a busy host, the radio loop takes precedence over routes and exports."""
 
 
 def _follow_parent(clock: LiveClock) -> None:
@@ -19,6 +23,7 @@ def _follow_parent(clock: LiveClock) -> None:
 
 def main() -> None:
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # The parent handles Ctrl-C.
+    os.nice(_NICENESS)
     directory, host, port, token = json.loads(sys.stdin.readline())
     clock = LiveClock()
     threading.Thread(target=_follow_parent, args=(clock,), daemon=True).start()

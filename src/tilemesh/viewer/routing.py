@@ -1,4 +1,4 @@
-"""Routes from the entrance through known free space, or the reason why there is none."""
+"""Routes through known free space, or the reason why there is none."""
 
 import itertools
 import math
@@ -10,15 +10,19 @@ from numpy.typing import NDArray
 
 from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED, TILE_CELLS, Vector
 from tilemesh.viewer.floor_plan import FloorPlan, Space
-from tilemesh.viewer.route_graph import build_graph, measure_width, search_paths
+from tilemesh.viewer.route_graph import build_graph, measure_width
+from tilemesh.viewer.route_search import COST_PER_CELL, search_paths
 from tilemesh.viewer.tile_geometry import PIXELS_PER_CELL
 from tilemesh.viewer.volume import Volume
 
 MAX_WIDTH_M: Final = 3.0
 """The widest body, and the width at which a passage is no longer measured."""
 _START_RADIUS_M: Final = 3.0
-"""A route starts this near to the entrance, since no camera looks at the launch point itself."""
+"""A route begins this near to its start, since no camera looks at the launch point itself."""
+_START_SPREAD_M: Final = 0.5
+"""It begins at the nearest nodes only, so that it cannot skip a gap just behind them."""
 _START_COST: Final = 10.0
+"""Cost per length between the start and the first node of a route."""
 _FOOT_TOLERANCE_M: Final = 0.6
 _HOVER_HEIGHT_M: Final = 1.0
 _VERTICAL_WEIGHT: Final = 10.0
@@ -30,7 +34,7 @@ Reason = Literal[
     "target_blocked",
     "target_unsupported",
     "target_too_tight",
-    "entrance_closed",
+    "start_closed",
     "no_connection",
 ]
 REASON_MESSAGES: Final[dict[Reason, str]] = {
@@ -38,8 +42,8 @@ REASON_MESSAGES: Final[dict[Reason, str]] = {
     "target_blocked": "The target is inside or on top of an obstacle.",
     "target_unsupported": "The target is over a hole: there is no floor to stand on.",
     "target_too_tight": "The known free space at the target is smaller than the clearance.",
-    "entrance_closed": "No known free space with this clearance is mapped at the entrance.",
-    "no_connection": "No known free space with this clearance connects the entrance to the target.",
+    "start_closed": "No known free space with this clearance is mapped at the start.",
+    "no_connection": "No known free space with this clearance connects the start to the target.",
 }
 _SPACE_REASONS: Final[dict[int, Reason]] = {
     Space.UNKNOWN: "target_unknown",
@@ -71,7 +75,7 @@ class Route:
     reason: Reason | None = None
     """None if there is a route."""
     points: list[Vector] = field(default_factory=list)
-    """A person's feet or a drone's centre, from the entrance to the target."""
+    """A person's feet or a drone's centre, from near the start to the target."""
     length_m: float = 0.0
     tightest: Passage | None = None
     """Where the smaller of width and headroom is least."""
@@ -87,23 +91,25 @@ class RoutePlanner:
         self._grid, self._cells = volume.grid, volume.cells.copy()
         self._span = max(1, math.ceil(body.width_m / self._grid.cell_m - 1e-6))
         self._graph = build_graph(
-            volume.cells,
+            self._cells,
             volume.crossings,
             body.height_m / self._grid.cell_m - 1e-6,
             body.traveler == "person",
         )
 
-    def find_route(self, entrance: Vector, plan: FloorPlan, x_m: float, y_m: float) -> Route:
+    def find_route(self, start_m: Vector, plan: FloorPlan, x_m: float, y_m: float) -> Route:
         """Return the route to (x_m, y_m), which lies within the grid, on the floor of `plan`."""
         origin = self._grid.origin
         pixel = int((x_m - origin[0]) / plan.pixel_m), int((y_m - origin[1]) / plan.pixel_m)
         is_goal = self._mark_goals(plan, pixel)
         reason = self._check_target(int(plan.spaces[pixel]), is_goal)
-        sources, source_costs = self._find_sources(entrance)
+        sources, source_costs = self._find_sources(start_m)
         if not len(sources):
-            return Route(reason or "entrance_closed")
+            return Route(reason or "start_closed")
         is_goal &= reason is None
-        goal, parents = search_paths(self._graph, self._span, sources, source_costs, is_goal)
+        goal, parents = search_paths(
+            self._graph, self._span, sources, source_costs, is_goal.ravel()
+        )
         if goal < 0:
             closest = self._find_closest(np.flatnonzero(parents >= 0), plan, x_m, y_m)
             return Route(reason or "no_connection", closest_point=closest)
@@ -144,15 +150,15 @@ class RoutePlanner:
         is_goal[window] = is_on_floor & (self._graph.sizes[window] >= self._span)
         return is_goal
 
-    def _find_sources(self, entrance: Vector) -> tuple[NDArray[np.int64], NDArray[np.float64]]:
-        """Return the anchors near the entrance with no obstacle in between, and their costs."""
+    def _find_sources(self, start_m: Vector) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
+        """Return the anchors near `start_m` with no obstacle in between, and their costs."""
         cell_m = self._grid.cell_m
-        start = (np.array(entrance) - self._grid.origin) / cell_m
+        start = (np.array(start_m) - self._grid.origin) / cell_m
         reach = _START_RADIUS_M / cell_m + self._span
         window = tuple(slice(max(int(c - reach), 0), max(int(c + reach) + 1, 0)) for c in start)
         anchors = np.argwhere(self._graph.sizes[window] >= self._span) + [s.start for s in window]
         nodes = np.ravel_multi_index(tuple(anchors.T), self._cells.shape).astype(np.int64)
-        distances_m = np.linalg.norm(self._get_positions(nodes) - entrance, axis=1)
+        distances_m = np.linalg.norm(self._get_positions(nodes) - start_m, axis=1)
         centers = anchors + np.array([self._span / 2, self._span / 2, 0.5])
         fractions = np.linspace(0, 1, 4 * math.ceil(reach))[:, None, None]
         samples = np.floor(start + fractions * (centers - start)).astype(int)
@@ -160,7 +166,9 @@ class RoutePlanner:
         is_solid = self._cells[samples[..., 0], samples[..., 1], samples[..., 2]] == CELL_OCCUPIED
         is_solid &= (samples != samples[0]).any(axis=2)
         is_source = (distances_m <= _START_RADIUS_M) & ~is_solid.any(axis=0)
-        return nodes[is_source], distances_m[is_source] / cell_m * _START_COST
+        is_source &= distances_m <= distances_m[is_source].min(initial=np.inf) + _START_SPREAD_M
+        costs = distances_m[is_source] / cell_m * _START_COST * COST_PER_CELL
+        return nodes[is_source], costs.astype(np.int64)
 
     def _get_positions(self, nodes: NDArray[np.int64]) -> NDArray[np.float64]:
         x, y, z = np.unravel_index(nodes, self._cells.shape)

@@ -9,13 +9,14 @@ import threading
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from pathlib import Path
-from typing import Final
+from typing import IO, Final
 
 from tilemesh.viewer.annotations import AnnotationStore
-from tilemesh.viewer.archive import find_tablet_directory
 from tilemesh.viewer.endpoint import Endpoint
 
 _TICK_S: Final = 0.25
+_RESTART_DELAY_S: Final = 3.0
+_SERVER_COMMAND: Final = (sys.executable, "-P", "-m", "tilemesh.viewer.live_process")
 _logger = logging.getLogger(__name__)
 
 
@@ -23,7 +24,8 @@ class LiveViewer:
     """The HTTP server as a child process, so that no request holds the tablet's GIL.
 
     The child reads its settings and then the mission time from its standard input, one line at
-    a time, and exits at end of file, so it cannot outlive this process.
+    a time, and exits at end of file, so it cannot outlive this process. It is restarted if it
+    ends earlier.
     """
 
     def __init__(
@@ -39,31 +41,30 @@ class LiveViewer:
         self._get_time = get_time
         self._priority_tiles: list[int] = []
         self._is_stopping = threading.Event()
-        self._process = subprocess.Popen(
-            [sys.executable, "-P", "-m", "tilemesh.viewer.live_process"],
-            stdin=subprocess.PIPE,
-            bufsize=0,
-        )
-        self._send_line([str(tablet_directory), endpoint.host, endpoint.port, endpoint.token])
-        self._thread = threading.Thread(target=self._run_ticks, name="viewer", daemon=True)
+        self._settings = [str(tablet_directory), endpoint.host, endpoint.port, endpoint.token]
+        self._thread = threading.Thread(target=self._supervise_server, name="viewer", daemon=True)
         self._thread.start()
 
     def stop(self) -> None:
         self._is_stopping.set()
-        self._process.kill()
         self._thread.join()
-        self._process.communicate()
 
-    def _send_line(self, value: object) -> None:
-        assert self._process.stdin is not None
-        self._process.stdin.write(json.dumps(value).encode() + b"\n")
+    def _supervise_server(self) -> None:
+        while True:
+            with subprocess.Popen(_SERVER_COMMAND, stdin=subprocess.PIPE, bufsize=0) as process:
+                assert process.stdin is not None
+                with suppress(BrokenPipeError):
+                    self._run_ticks(process.stdin)
+                process.kill()
+            if self._is_stopping.wait(_RESTART_DELAY_S):
+                return
 
-    def _run_ticks(self) -> None:
-        with suppress(BrokenPipeError):
-            while not self._is_stopping.is_set():
-                self._apply_priority_region()
-                self._send_line(self._get_time())
-                self._is_stopping.wait(_TICK_S)
+    def _run_ticks(self, pipe: IO[bytes]) -> None:
+        pipe.write(json.dumps(self._settings).encode() + b"\n")
+        while not self._is_stopping.is_set():
+            self._apply_priority_region()
+            pipe.write(f"{self._get_time()}\n".encode())
+            self._is_stopping.wait(_TICK_S)
 
     def _apply_priority_region(self) -> None:
         try:
@@ -97,5 +98,6 @@ def serve_run(
     """Serve a finished run until SIGINT. `on_ready` is called once connections are accepted."""
     # Imported here so that the tablet's process, which uses only the code above, stays small.
     from tilemesh.viewer.app import serve_map
+    from tilemesh.viewer.archive import find_tablet_directory
 
     serve_map(find_tablet_directory(Path(run_directory)), endpoint, None, on_ready)

@@ -5,11 +5,12 @@ import threading
 from pathlib import Path
 from typing import Final
 
+from tilemesh.protocol.geometry import Vector
 from tilemesh.viewer.annotations import AnnotationStore
 from tilemesh.viewer.archive import MapArchive, Snapshot
 from tilemesh.viewer.floor_plan import FloorPlan, compute_floor_plan, list_source_tiles
-from tilemesh.viewer.floors import Floor, list_floors
-from tilemesh.viewer.route_graph import load_route_kernels
+from tilemesh.viewer.floors import Floor, find_floor_index, list_floors
+from tilemesh.viewer.route_search import load_route_kernels
 from tilemesh.viewer.routing import Body, Route, RoutePlanner
 from tilemesh.viewer.tile_geometry import decode_tile
 from tilemesh.viewer.volume import Volume
@@ -60,8 +61,15 @@ class TabletMap:
         return plan
 
     def find_route(
-        self, snapshot: Snapshot, body: Body, floor: Floor, x_m: float, y_m: float
+        self,
+        snapshot: Snapshot,
+        body: Body,
+        floor: Floor,
+        x_m: float,
+        y_m: float,
+        start: Vector | None = None,
     ) -> Route:
+        """`start` is a point in open space; by default the entrance."""
         self.check_position(x_m, y_m)
         plan = self.get_floor_plan(snapshot, floor)
         tiles = range(self.grid.tile_count)
@@ -69,7 +77,12 @@ class TabletMap:
         with self._volume_lock:
             self._volume.update_tiles(snapshot, tiles)
             planner = RoutePlanner(self._volume, body)
-        return planner.find_route(self.layout.entrance, plan, x_m, y_m)
+        return planner.find_route(start or self.layout.entrance, plan, x_m, y_m)
+
+    def warm_entrance_floor(self) -> None:
+        """Compute the plan that the page opens with."""
+        floor = self.floors[find_floor_index(self.layout, self.layout.entrance[2])]
+        self.get_floor_plan(self.archive.read_snapshot(), floor)
 
     def warm_caches(self) -> None:
         """Decode every floor and load the compiled kernels, ahead of the first request."""

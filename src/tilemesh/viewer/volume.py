@@ -6,7 +6,6 @@ free cells only; the surface refines where it ends, and never adds a cell to it.
 
 import math
 from collections.abc import Callable, Iterable
-from typing import Final
 
 import numpy as np
 from numba import njit
@@ -16,9 +15,6 @@ from tilemesh.nodes.tablet_store import StoredView
 from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED, CELL_UNKNOWN, TILE_CELLS, TileGrid
 from tilemesh.viewer.archive import Snapshot
 from tilemesh.viewer.tile_geometry import CROSSING_STEPS, PIXELS_PER_CELL, TileGeometry
-
-MAX_GRADE: Final = 0.9
-"""The steepest rise per run that a person walks: 42 degrees, a steep flight of stairs."""
 
 
 class Volume:

@@ -11,6 +11,7 @@ from tilemesh.viewer.annotations import Marker, MarkerKind, PriorityRegion
 from tilemesh.viewer.api.dependencies import (
     ApiModel,
     ClockDependency,
+    Coordinate,
     MapDependency,
     SnapshotDependency,
 )
@@ -20,7 +21,6 @@ MAX_TEXT_LENGTH: Final = 500
 
 router = APIRouter(tags=["annotations"])
 MarkerId = Annotated[int, Path(ge=1, lt=2**63)]
-Coordinate = Annotated[float, Field(ge=-1e9, le=1e9)]
 
 
 def _check_text(text: str) -> str:

@@ -5,11 +5,13 @@ import math
 from typing import Annotated
 
 from fastapi import Depends, Query, Request
-from pydantic import BaseModel, ConfigDict
+from pydantic import BaseModel, ConfigDict, Field
 
 from tilemesh.viewer.archive import Snapshot
 from tilemesh.viewer.clock import LiveClock
 from tilemesh.viewer.tablet_map import TabletMap
+
+Coordinate = Annotated[float, Field(ge=-1e9, le=1e9)]
 
 
 class ApiModel(BaseModel):

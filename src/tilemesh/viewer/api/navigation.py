@@ -8,7 +8,7 @@ from fastapi import APIRouter, Query
 from numpy.typing import NDArray
 
 from tilemesh.protocol.geometry import Vector
-from tilemesh.viewer.api.dependencies import ApiModel, MapDependency, SnapshotDependency
+from tilemesh.viewer.api.dependencies import ApiModel, Coordinate, MapDependency, SnapshotDependency
 from tilemesh.viewer.floor_plan import list_source_tiles
 from tilemesh.viewer.routing import MAX_WIDTH_M, REASON_MESSAGES, Body, Passage, Reason, Traveler
 from tilemesh.viewer.trust import TileState, assess_tiles
@@ -41,7 +41,7 @@ class RouteAnswer(ApiModel):
     """Null if there is a route."""
     message: str | None
     points: list[Vector]
-    """A person's feet or a drone's centre, from the entrance to the target."""
+    """A person's feet or a drone's centre, from within 3 m of the start to the target."""
     length_m: float
     tightest: Passage | None
     """Where the smaller of width and headroom is least. Widths are measured up to 3 m."""
@@ -90,10 +90,15 @@ def get_route(
     height_m: Annotated[
         float | None, Query(gt=0, le=5, description="Default: 1.5 for a person, 0.5 for a drone.")
     ] = None,
+    start: Annotated[
+        list[Coordinate] | None,
+        Query(min_length=3, max_length=3, description="x, y and z. Default: the entrance."),
+    ] = None,
 ) -> RouteAnswer:
-    """A route from the entrance through known free space, or the reason why there is none."""
+    """A route through known free space, or the reason why there is none."""
     body = Body(traveler, width_m, height_m or (1.5 if traveler == "person" else 0.5))
-    route = tablet_map.find_route(snapshot, body, tablet_map.get_floor(floor), x, y)
+    start_m = (start[0], start[1], start[2]) if start else None
+    route = tablet_map.find_route(snapshot, body, tablet_map.get_floor(floor), x, y, start_m)
     states = assess_tiles(tablet_map.layout, snapshot).states
     return RouteAnswer(
         **vars(route),

@@ -81,7 +81,8 @@ def get_surfaces(
 
     A record is five uint32 (tile, version, is_available, vertex_count, face_count),
     then 3 float32 for each vertex, RGBA bytes for each vertex, and 3 uint32 for each face.
-    A tile below its `min_version` has is_available 0 and no geometry.
+    Faces ascend by their lowest z. A tile below its `min_version` has is_available 0 and no
+    geometry.
     """
     min_versions = min_version or [0] * len(tile)
     if len(min_versions) != len(tile):
@@ -99,6 +100,7 @@ def _encode_record(tablet_map: TabletMap, snapshot: Snapshot, tile: int, min_ver
     if version < max(min_version, 1):
         return _RECORD_HEADER.pack(*name, 0, 0)
     surface = tablet_map.get_geometry(snapshot.views[tile]).surface
+    faces = surface.faces[np.argsort(surface.vertices[surface.faces, 2].min(axis=1))]
     colors = np.full((len(surface.colors), 4), 255, np.uint8)
     colors[:, :3] = surface.colors
     return b"".join(
@@ -106,7 +108,7 @@ def _encode_record(tablet_map: TabletMap, snapshot: Snapshot, tile: int, min_ver
             _RECORD_HEADER.pack(*name, len(surface.vertices), len(surface.faces)),
             surface.vertices.astype("<f4").tobytes(),
             colors.tobytes(),
-            surface.faces.astype("<u4").tobytes(),
+            faces.astype("<u4").tobytes(),
         )
     )
 

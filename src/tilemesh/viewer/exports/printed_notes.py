@@ -85,7 +85,8 @@ def _find_families(text: str) -> list[str]:
     regular = {
         entry.name
         for entry in font_manager.fontManager.ttflist
-        if entry.style == "normal" and not entry.name.startswith(("Last Resort", "cm"))
+        if (entry.style, entry.weight) == ("normal", 400)
+        and not entry.name.startswith(("Last Resort", "cm"))
     }
     families: list[str] = []
     for family in [_DEFAULT_FAMILY, *sorted(regular)]:

@@ -22,6 +22,9 @@ export const state = {
   cutDepthM: 0,
   /** The point that the current tool works on: {floor, position}. */
   selection: null,
+  /** Null means the entrance. */
+  routeStart: null,
+  isMovingStart: false,
   routeTarget: null,
   route: null,
   measurement: [],

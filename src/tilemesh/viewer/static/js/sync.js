@@ -14,10 +14,12 @@ const STATUS_TIMEOUT_MS = 8000;
 
 export const refreshStatus = createTask(async () => {
   const minimumVersions = readMinimumVersions();
+  const { atS } = state;
   const status = await fetchJson("status", { timeoutMs: STATUS_TIMEOUT_MS }).catch((error) => {
     updateState({ isConnected: false });
     throw error;
   });
+  if (atS !== state.atS) return;
   if (status.mission_id !== state.layout.mission_id) return location.reload();
   const tiles = [...status.tile_versions.keys()];
   const behindTiles = listBehindTiles(tiles, status.tile_versions, minimumVersions);
@@ -52,10 +54,12 @@ async function refreshPlan() {
 let progressKey = null;
 
 async function refreshProgress() {
-  if (!state.plan || progressKey === getContentKey()) return;
-  const key = getContentKey();
-  updateState({ progress: await fetchJson("progress") });
+  if (!state.plan || (state.progress && progressKey === getContentKey())) return;
+  const [key, atS] = [getContentKey(), state.atS];
+  const progress = await fetchJson("progress");
+  if (atS !== state.atS) return;
   progressKey = key;
+  updateState({ progress });
 }
 
 export function selectFloor(floor) {

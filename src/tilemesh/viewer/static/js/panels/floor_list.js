@@ -28,7 +28,11 @@ function updateRow(row, floor, isCutOff) {
   row.button.setAttribute("aria-pressed", floor === state.floor);
   row.button.classList.toggle("cut-off", isCutOff);
   row.area.textContent = progress ? formatArea(progress.mapped_area_m2) : "…";
-  row.remark.textContent = isCutOff ? "CUT OFF" : markerCount ? formatCount(markerCount, "marker") : "";
+  row.remark.textContent = isCutOff
+    ? "CUT OFF"
+    : markerCount
+      ? formatCount(markerCount, "marker")
+      : "";
   row.bar.style.width = `${100 * share}%`;
 }
 

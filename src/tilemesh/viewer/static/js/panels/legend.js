@@ -2,7 +2,13 @@
 
 import { createElement, getElement } from "../dom.js";
 import { state, watchState } from "../store.js";
-import { CUT_OFF_TINT, HEADROOM_BANDS, TRUST_STYLES, createHatch, getSpace } from "../views/palette.js";
+import {
+  CUT_OFF_TINT,
+  HEADROOM_BANDS,
+  TRUST_STYLES,
+  createHatch,
+  getSpace,
+} from "../views/palette.js";
 import { drawDrone, drawRelay } from "../views/symbols.js";
 
 const SWATCH_PX = 22;
@@ -28,8 +34,15 @@ function listAreas() {
   return {
     access: [...state.layout.legend, cutOff],
     headroom: [...HEADROOM_BANDS, ...["hole", "blocked", "unknown"].map(getSpace), cutOff],
-    trust: [...TRUST_STYLES, getSpace("unknown")],
-    scene: [{ label: "Surface (grey until its colour arrives)", color: "#b9bcc0" }, ...["hole", "unknown"].map(getSpace)],
+    trust: [
+      ...TRUST_STYLES,
+      { ...getSpace("blocked"), label: "Blocked or hole" },
+      getSpace("unknown"),
+    ],
+    scene: [
+      { label: "Surface (grey at first)", color: "#b9bcc0" },
+      ...["hole", "unknown"].map(getSpace),
+    ],
   }[state.view];
 }
 

@@ -17,7 +17,10 @@ function* listNotices() {
   if (status.cut_off_floors.length) {
     const floors = formatFloors(status.cut_off_floors);
     const duration = formatDuration(status.t - status.cut_off_since_s);
-    yield ["cut-off", `Cut off: ${floors}. No radio contact for ${duration}. The map there may be out of date.`];
+    yield [
+      "cut-off",
+      `Cut off: ${floors}. No radio contact for ${duration}. The map there may be out of date.`,
+    ];
   }
   if (state.behindTileCount) {
     const tiles = formatCount(state.behindTileCount, "tile");
@@ -27,13 +30,18 @@ function* listNotices() {
     (tile) => status.tile_states[tile] === TileState.WAITING,
   );
   if (waitingTiles.length) {
-    yield ["waiting", `Waiting for a first report from ${formatFloors(listTileFloors(waitingTiles))}.`];
+    yield [
+      "waiting",
+      `Waiting for a first report from ${formatFloors(listTileFloors(waitingTiles))}.`,
+    ];
   }
 }
 
 export function startNotices() {
   watchState(["status", "isConnected", "error"], () => {
-    const banners = [...listNotices()].map(([className, text]) => createElement("p", { className }, text));
+    const banners = [...listNotices()].map(([className, text]) =>
+      createElement("p", { className }, text),
+    );
     updateChildren(getElement("notices"), ...banners);
   });
 }

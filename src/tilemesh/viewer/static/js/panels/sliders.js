@@ -32,7 +32,7 @@ function startCutaway() {
 function startTimeline() {
   const slider = getElement("time");
   const timeline = getElement("timeline");
-  slider.oninput = () => updateState({ atS: slider.valueAsNumber });
+  slider.oninput = () => updateState({ atS: slider.valueAsNumber, progress: null, route: null });
   watchState(["status"], () => {
     if (!state.status || !timeline.hidden) return;
     slider.max = Math.ceil(state.status.t);

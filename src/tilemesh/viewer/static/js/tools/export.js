@@ -19,7 +19,10 @@ const SCOPES = [
 ];
 
 async function downloadExport(extension, floor) {
-  const response = await sendRequest(`exports/map.${extension}`, { query: { floor }, timeoutMs: TIMEOUT_MS });
+  const response = await sendRequest(`exports/map.${extension}`, {
+    query: { floor },
+    timeoutMs: TIMEOUT_MS,
+  });
   const download = response.headers.get("Content-Disposition").match(/filename="(.+)"/)[1];
   const href = URL.createObjectURL(await response.blob());
   createElement("a", { href, download }).click();
@@ -33,7 +36,9 @@ export function createExportTool() {
     const button = createElement("button", { className: "row" }, title, caption);
     button.onclick = async () => {
       [button.disabled, caption.textContent] = [true, "Preparing…"];
-      await runAction("The export failed", () => downloadExport(extension, isSingleFloor ? state.floor : null));
+      await runAction("The export failed", () =>
+        downloadExport(extension, isSingleFloor ? state.floor : null),
+      );
       [button.disabled, caption.textContent] = [false, description];
     };
     return button;

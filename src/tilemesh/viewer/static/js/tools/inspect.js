@@ -1,15 +1,28 @@
 // What is at a tapped point, and how far its tile can be trusted.
 
 import { fetchJson } from "../api.js";
-import { createCard, createFacts, createHint, createStack, updateChildren } from "../dom.js";
+import {
+  createCard,
+  createElement,
+  createFacts,
+  createHint,
+  createStack,
+  updateChildren,
+} from "../dom.js";
 import { formatArea, formatClearance, formatDuration } from "../format.js";
 import { TileState, findColumn, getColumnCount, listColumnTiles } from "../grid.js";
 import { readPixel } from "../plan_data.js";
 import { state, updateState, watchState } from "../store.js";
 import { createTask } from "../tasks.js";
 import { readMinimumVersions, recordVersions } from "../versions.js";
+import { MARKER_KINDS } from "../views/symbols.js";
 
-const QUALITY_LABELS = { evidence: "No surface", geometry: "Shape only", full: "Finest, in colour" };
+const MARKER_RADIUS_M = 2;
+const QUALITY_LABELS = {
+  evidence: "No surface",
+  geometry: "Shape only",
+  full: "Finest, in colour",
+};
 const SPACE_TONES = { free: "good", hole: "bad", blocked: "bad" };
 
 function describeState(tile) {
@@ -29,17 +42,26 @@ async function fetchTileCard(tileId) {
     const tile = await fetchJson(`tiles/${tileId}`, { query: { min_version: minVersion } });
     recordVersions([tileId], [tile.version]);
     const [tone, explanation] = describeState(tile);
+    const cells = tile.cells.flat(2);
     const facts = createFacts({
       Version: tile.version,
       Received: tile.version ? `${formatDuration(tile.age_s)} ago` : null,
       Evidence: tile.version ? `${formatArea(tile.evidence_m2)} of surface` : null,
-      "Space seen": `${Math.round((100 * tile.cells.flat(2).filter(Boolean).length) / tile.cells.flat(2).length)}%`,
+      "Space seen": `${Math.round((100 * cells.filter(Boolean).length) / cells.length)}%`,
       Detail: QUALITY_LABELS[tile.quality] ?? null,
     });
     return createCard(tone, `Tile ${tileId}: ${tile.state}`, createHint(explanation), facts);
   } catch (error) {
-    const cause = error.status === 409 ? "The tablet is fetching this tile again." : "The tablet did not answer.";
-    return createCard("bad", `Tile ${tileId}: unavailable`, createHint(cause), createFacts({ Version: minVersion }));
+    const cause =
+      error.status === 409
+        ? "The tablet is fetching this tile again."
+        : "The tablet did not answer.";
+    return createCard(
+      "bad",
+      `Tile ${tileId}: unavailable`,
+      createHint(cause),
+      createFacts({ Version: minVersion }),
+    );
   }
 }
 
@@ -53,12 +75,24 @@ function createPointCard({ floor, position }) {
   return createCard(SPACE_TONES[space.name] ?? "", space.label, facts);
 }
 
+function createMarkerCards({ floor, position: [x, y] }) {
+  const isNear = (marker) =>
+    Math.hypot(marker.position[0] - x, marker.position[1] - y) <= MARKER_RADIUS_M;
+  return state.status.markers
+    .filter((marker) => marker.floor === floor && isNear(marker))
+    .map((marker) => {
+      const note = createElement("p", { className: "note", dir: "auto" }, marker.text);
+      return createCard("", `${MARKER_KINDS[marker.kind].label} ${marker.id}`, note);
+    });
+}
+
 function createFloorCard() {
   const progress = state.progress?.[state.floor];
   if (!progress) return null;
   const columns = Array.from({ length: getColumnCount() }, (_, column) => column);
   const tiles = columns.flatMap((column) => listColumnTiles(column, state.floor));
-  const countTiles = (value) => tiles.filter((tile) => state.status.tile_states[tile] === value).length;
+  const countTiles = (value) =>
+    tiles.filter((tile) => state.status.tile_states[tile] === value).length;
   const facts = createFacts({
     Mapped: formatArea(progress.mapped_area_m2),
     Walkable: formatArea(progress.walkable_area_m2),
@@ -76,13 +110,19 @@ export function createInspectTool() {
   const hint = createHint("Tap the map to see what is there and how recent it is.");
   const refreshTiles = createTask(async () => {
     const selection = state.tool === "inspect" && state.selection;
-    const tileIds = selection ? listColumnTiles(findColumn(selection.position), selection.floor) : [];
+    const tileIds = selection
+      ? listColumnTiles(findColumn(selection.position), selection.floor)
+      : [];
     updateChildren(tiles, ...(await Promise.all(tileIds.map(fetchTileCard))));
   });
   watchState(["selection", "status", "isConnected"], refreshTiles);
   watchState(["selection", "plan", "progress", "status"], () => {
     hint.hidden = Boolean(state.selection);
-    updateChildren(point, state.selection && createPointCard(state.selection));
+    const { selection } = state;
+    updateChildren(
+      point,
+      ...(selection ? [...createMarkerCards(selection), createPointCard(selection)] : []),
+    );
     updateChildren(summary, createFloorCard());
   });
   return {

@@ -1,7 +1,14 @@
 // Adds, edits and deletes markers. A note stays in the editor until the tablet has stored it.
 
 import { runAction, sendRequest } from "../api.js";
-import { createButton, createChoiceField, createElement, createHint, createStack, updateChildren } from "../dom.js";
+import {
+  createButton,
+  createChoiceField,
+  createElement,
+  createHint,
+  createStack,
+  updateChildren,
+} from "../dom.js";
 import { formatClock } from "../format.js";
 import { state, updateState, watchState } from "../store.js";
 import { refreshStatus, selectFloor } from "../sync.js";
@@ -34,7 +41,9 @@ function createEditor(marker, closeEditor) {
   };
   const deleteMarker = ({ target }) => {
     if (confirm(`Delete marker ${marker.id}?`)) {
-      submitRequest(target, "The marker was not deleted", `markers/${marker.id}`, { method: "DELETE" });
+      submitRequest(target, "The marker was not deleted", `markers/${marker.id}`, {
+        method: "DELETE",
+      });
     }
   };
   return createStack(
@@ -79,13 +88,20 @@ export function createMarkerTool() {
   };
   closeEditor();
   watchState(["tool", "selection"], () => {
-    if (state.tool === "marker" && draft && !state.selection) updateState({ selection: draft.point });
+    if (state.tool === "marker" && draft && !state.selection)
+      updateState({ selection: draft.point });
   });
   watchState(["status"], () => {
     const rows = (state.status?.markers ?? []).map((marker) =>
-      createRow(marker, () => openEditor({ floor: marker.floor, position: marker.position }, marker)),
+      createRow(marker, () =>
+        openEditor({ floor: marker.floor, position: marker.position }, marker),
+      ),
     );
     updateChildren(list, ...rows.reverse());
   });
-  return { label: "Markers", panel: createStack(editor, list), handlePick: (point) => openEditor(point, null) };
+  return {
+    label: "Markers",
+    panel: createStack(editor, list),
+    handlePick: (point) => openEditor(point, null),
+  };
 }

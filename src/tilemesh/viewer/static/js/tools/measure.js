@@ -1,13 +1,23 @@
 // The straight distance between two tapped points, which may be on different floors.
 
-import { createButton, createCard, createFacts, createHint, createStack, updateChildren } from "../dom.js";
+import {
+  createButton,
+  createCard,
+  createFacts,
+  createHint,
+  createStack,
+  updateChildren,
+} from "../dom.js";
 import { formatLength } from "../format.js";
 import { state, updateState, watchState } from "../store.js";
 
 function createResult([first, second]) {
   if (!second) return createHint(`Tap the ${first ? "second" : "first"} point.`);
   const [dx, dy, dz] = first.position.map((value, axis) => second.position[axis] - value);
-  const facts = createFacts({ Horizontal: formatLength(Math.hypot(dx, dy)), Vertical: formatLength(Math.abs(dz)) });
+  const facts = createFacts({
+    Horizontal: formatLength(Math.hypot(dx, dy)),
+    Vertical: formatLength(Math.abs(dz)),
+  });
   return createCard("", `Distance: ${formatLength(Math.hypot(dx, dy, dz))}`, facts);
 }
 
@@ -18,7 +28,9 @@ export function createMeasureTool() {
     updateChildren(panel, createResult(state.measurement), state.measurement.length && clearButton);
   });
   const handlePick = (point) => {
-    updateState({ measurement: state.measurement.length === 1 ? [...state.measurement, point] : [point] });
+    updateState({
+      measurement: state.measurement.length === 1 ? [...state.measurement, point] : [point],
+    });
   };
   return { label: "Measure", panel, handlePick };
 }

@@ -1,20 +1,30 @@
 // The area whose tiles come first over the radio, marked by two opposite corners.
 
 import { runAction, sendRequest } from "../api.js";
-import { createButton, createCard, createFacts, createHint, createStack, updateChildren } from "../dom.js";
+import {
+  createButton,
+  createCard,
+  createFacts,
+  createHint,
+  createStack,
+  updateChildren,
+} from "../dom.js";
 import { state, updateState, watchState } from "../store.js";
 import { refreshStatus } from "../sync.js";
 
 const FULL_QUALITY = 2;
 
 async function changeRegion(options) {
-  await runAction("The priority area was not changed", () => sendRequest("priority-region", options));
+  await runAction("The priority area was not changed", () =>
+    sendRequest("priority-region", options),
+  );
   refreshStatus();
 }
 
 function createRegionCard(region) {
   const { tile_versions: versions, tile_qualities: qualities } = state.status;
-  const countTiles = (predicate) => `${region.tiles.filter(predicate).length} of ${region.tiles.length}`;
+  const countTiles = (predicate) =>
+    `${region.tiles.filter(predicate).length} of ${region.tiles.length}`;
   return createCard(
     "good",
     `Priority on floor ${region.floor}`,
@@ -26,7 +36,8 @@ function createRegionCard(region) {
 }
 
 function describeNextStep() {
-  if (!state.layout.is_live) return "This run has finished. An area can be prioritized only during a mission.";
+  if (!state.layout.is_live)
+    return "This run has finished. An area can be prioritized only during a mission.";
   if (state.selection) return "Tap the opposite corner.";
   return "Tap one corner of an area. Its tiles will come first over the radio, at the finest detail.";
 }

@@ -1,7 +1,16 @@
-// A route from the entrance to a tapped point, recomputed as the map changes.
+// A route from the entrance, or from a chosen start, to a tapped point, recomputed as the map changes.
 
 import { ApiError, fetchJson } from "../api.js";
-import { createButton, createCard, createChoiceField, createFacts, createHint, createStack, updateChildren } from "../dom.js";
+import {
+  createButton,
+  createCard,
+  createChoiceField,
+  createElement,
+  createFacts,
+  createHint,
+  createStack,
+  updateChildren,
+} from "../dom.js";
 import { formatClearance, formatCount, formatFloors, formatLength } from "../format.js";
 import { TileState, findFloor } from "../grid.js";
 import { state, updateState, watchState } from "../store.js";
@@ -11,6 +20,8 @@ import { listBehindTiles, readMinimumVersions, recordVersions } from "../version
 
 const REFRESH_INTERVAL_MS = 3000;
 const MAX_MEASURED_WIDTH_M = 3;
+const START_HEIGHT_M = 1;
+const MIN_REPORTED_START_GAP_M = 1;
 const TRAVELERS = [
   ["person", "Person"],
   ["drone", "Drone"],
@@ -19,10 +30,19 @@ const WIDTHS = [0.5, 1, 1.5, 2].map((value) => [value, formatLength(value)]);
 const HEIGHTS = [0.5, 1, 1.5, 1.8].map((value) => [value, formatLength(value)]);
 const DEFAULT_HEIGHTS_M = { person: 1.5, drone: 0.5 };
 
-async function fetchRoute({ floor, position, body }) {
+/** Returns the point of open space from which a route to `target` is requested. */
+function getStart({ start }) {
+  if (!start) return state.layout.entrance;
+  return start.position.with(2, start.position[2] + START_HEIGHT_M);
+}
+
+async function fetchRoute(target) {
+  const { floor, position, body } = target;
   const minimumVersions = readMinimumVersions();
   try {
-    const route = await fetchJson("route", { query: { floor, x: position[0], y: position[1], ...body } });
+    const route = await fetchJson("route", {
+      query: { floor, x: position[0], y: position[1], start: getStart(target), ...body },
+    });
     if (listBehindTiles(route.tiles, route.versions, minimumVersions).length) {
       return { message: "The tablet restarted and is fetching tiles along the route again." };
     }
@@ -36,7 +56,9 @@ async function fetchRoute({ floor, position, body }) {
 
 function createFloorButton(label, position) {
   const floor = findFloor(position[2]);
-  return floor !== state.floor && createButton(`${label}: show floor ${floor}`, () => selectFloor(floor));
+  return (
+    floor !== state.floor && createButton(`${label}: show floor ${floor}`, () => selectFloor(floor))
+  );
 }
 
 function createRouteCard(route) {
@@ -46,16 +68,25 @@ function createRouteCard(route) {
     return createCard("bad", "No route", createHint(route.message), button);
   }
   const { width_m: widthM, headroom_m: headroomM, position } = route.tightest;
-  const floors = [...new Set(route.points.map((point) => findFloor(point[2])))].sort((a, b) => a - b);
-  const staleCount = route.tiles.filter((tile) => state.status.tile_states[tile] !== TileState.CURRENT).length;
+  const floors = [...new Set(route.points.map((point) => findFloor(point[2])))].sort(
+    (a, b) => a - b,
+  );
+  const staleCount = route.tiles.filter(
+    (tile) => state.status.tile_states[tile] !== TileState.CURRENT,
+  ).length;
+  const [start, first] = [getStart(state.routeTarget), route.points[0]];
+  const gapM = Math.hypot(first[0] - start[0], first[1] - start[1]);
   return createCard(
     staleCount ? "warning" : "good",
     `Route: ${formatLength(route.length_m)}`,
     createFacts({
       Via: formatFloors(floors),
-      "Tightest spot": `${formatClearance(widthM)}${widthM >= MAX_MEASURED_WIDTH_M ? "+" : ""} wide, ${formatClearance(headroomM)} high`,
+      "Tightest spot": `${formatClearance(widthM)}${widthM >= MAX_MEASURED_WIDTH_M ? "+" : ""} wide`,
+      "Headroom there": formatClearance(headroomM),
       "Least headroom": formatClearance(route.min_headroom_m),
     }),
+    gapM >= MIN_REPORTED_START_GAP_M &&
+      createHint(`The first ${formatLength(gapM)} from the start are not confirmed.`),
     staleCount && createHint(`Crosses ${formatCount(staleCount, "stale tile")}.`),
     createFloorButton("Tightest", position),
   );
@@ -65,14 +96,17 @@ export function createRouteTool() {
   let body = { traveler: "person", width_m: 0.5, height_m: DEFAULT_HEIGHTS_M.person };
   let answered = {};
   const [heightField, result] = [createStack(), createStack()];
-  const setTarget = (point) => updateState({ routeTarget: point && { ...point, body }, route: null });
+  const setTarget = (point) =>
+    updateState({ routeTarget: point && { ...point, body, start: state.routeStart }, route: null });
   const changeBody = (changes) => {
     body = { ...body, ...changes };
     setTarget(state.routeTarget);
   };
   const renderHeightField = () =>
     heightField.replaceChildren(
-      createChoiceField("Headroom needed", HEIGHTS, body.height_m, (value) => changeBody({ height_m: value })),
+      createChoiceField("Headroom needed", HEIGHTS, body.height_m, (value) =>
+        changeBody({ height_m: value }),
+      ),
     );
   const selectTraveler = (traveler) => {
     changeBody({ traveler, height_m: DEFAULT_HEIGHTS_M[traveler] });
@@ -83,23 +117,41 @@ export function createRouteTool() {
     const target = state.routeTarget;
     if (!target) return;
     const key = getContentKey();
-    if (answered.target === target && answered.key === key) return;
+    if (state.route && answered.target === target && answered.key === key) return;
+    const { atS } = state;
     const route = await fetchRoute(target);
     answered = { target, key };
-    if (target === state.routeTarget) updateState({ route });
+    if (target === state.routeTarget && atS === state.atS) updateState({ route });
   });
   watchState(["routeTarget"], refreshRoute);
   watchState(["status"], createTask(refreshRoute, state.layout.is_live ? REFRESH_INTERVAL_MS : 0));
-  watchState(["routeTarget", "route", "floor", "status"], () => {
-    if (!state.routeTarget) return updateChildren(result, createHint("Tap the target on the map."));
-    updateChildren(result, createRouteCard(state.route), createButton("Clear route", () => setTarget(null)));
+  const setStart = (routeStart) => {
+    updateState({ routeStart, isMovingStart: false });
+    setTarget(state.routeTarget);
+  };
+  watchState(["routeTarget", "routeStart", "isMovingStart", "route", "floor", "status"], () => {
+    const { routeTarget, routeStart, isMovingStart } = state;
+    const hint = createHint(`Tap the ${isMovingStart ? "start" : "target"} on the map.`);
+    const startButton =
+      routeStart || isMovingStart
+        ? createButton("From entrance", () => setStart(null))
+        : createButton("Move start", () => updateState({ isMovingStart: true }));
+    const clearButton = routeTarget && createButton("Clear route", () => setTarget(null));
+    updateChildren(
+      result,
+      routeTarget && !isMovingStart ? createRouteCard(state.route) : hint,
+      createElement("div", { className: "choice" }, startButton, clearButton),
+    );
   });
 
   renderHeightField();
   const settings = createStack(
-    createChoiceField("From the entrance, for a", TRAVELERS, body.traveler, selectTraveler),
-    createChoiceField("Width needed", WIDTHS, body.width_m, (value) => changeBody({ width_m: value })),
+    createChoiceField("Route for a", TRAVELERS, body.traveler, selectTraveler),
+    createChoiceField("Width needed", WIDTHS, body.width_m, (value) =>
+      changeBody({ width_m: value }),
+    ),
     heightField,
   );
-  return { label: "Route", panel: createStack(settings, result), handlePick: setTarget };
+  const handlePick = (point) => (state.isMovingStart ? setStart : setTarget)(point);
+  return { label: "Route", panel: createStack(settings, result), handlePick };
 }

@@ -50,15 +50,22 @@ export class Camera {
     const depth = dotVectors(offset, forward);
     if (depth <= 0) return null;
     const scale = (FOCAL_LENGTH * height) / 2 / depth;
-    return [width / 2 + dotVectors(offset, right) * scale, height / 2 - dotVectors(offset, up) * scale];
+    return [
+      width / 2 + dotVectors(offset, right) * scale,
+      height / 2 - dotVectors(offset, up) * scale,
+    ];
   }
 
   /** Returns the position at `rangeM` from the eye along the ray through a pixel. */
   unprojectPoint([left, top], width, height, rangeM) {
     const { right, up, forward, eye } = this.getFrame();
-    const [x, y] = [left - width / 2, height / 2 - top].map((value) => (2 * value) / (FOCAL_LENGTH * height));
+    const [x, y] = [left - width / 2, height / 2 - top].map(
+      (value) => (2 * value) / (FOCAL_LENGTH * height),
+    );
     const scale = rangeM / Math.hypot(x, y, 1);
-    return eye.map((value, axis) => value + (forward[axis] + right[axis] * x + up[axis] * y) * scale);
+    return eye.map(
+      (value, axis) => value + (forward[axis] + right[axis] * x + up[axis] * y) * scale,
+    );
   }
 
   orbitTarget([dx, dy]) {

@@ -1,7 +1,9 @@
 // Canvas sizing for high-density screens.
 
 export function resizeCanvas(canvas, ratio = devicePixelRatio) {
-  const [width, height] = [canvas.clientWidth, canvas.clientHeight].map((size) => Math.round(size * ratio));
+  const [width, height] = [canvas.clientWidth, canvas.clientHeight].map((size) =>
+    Math.round(size * ratio),
+  );
   if (canvas.width !== width || canvas.height !== height) Object.assign(canvas, { width, height });
 }
 

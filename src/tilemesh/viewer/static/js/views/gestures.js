@@ -26,7 +26,8 @@ export function listenForGestures(element, { onTap, onDrag, onZoom }) {
   element.onpointermove = (event) => {
     const start = pointers.get(event.pointerId);
     if (!start) return;
-    if (isTap && Math.hypot(event.offsetX - start[0], event.offsetY - start[1]) < TAP_TOLERANCE_PX) return;
+    if (isTap && Math.hypot(event.offsetX - start[0], event.offsetY - start[1]) < TAP_TOLERANCE_PX)
+      return;
     isTap = false;
     const before = summarizePointers(pointers);
     pointers.set(event.pointerId, getPoint(event));

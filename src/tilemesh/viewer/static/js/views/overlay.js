@@ -6,37 +6,10 @@
 import { formatClearance, formatLength } from "../format.js";
 import { findFloor } from "../grid.js";
 import { state } from "../store.js";
-import { drawDot, drawDrone, drawLabel, drawLine, drawMarker, drawRelay, drawRing } from "./symbols.js";
+import { LabelLayer } from "./labels.js";
+import { INK, MARKER_KINDS, drawDot, drawDrone, drawLine, drawRelay, drawRing } from "./symbols.js";
 
-const COLORS = { route: "#008a3c", tightest: "#b85300", failure: "#b3121f", tool: "#0b57d0", ink: "#12161c" };
-
-/** Calls `draw` with the screen position of `position` if its floor is shown. */
-function drawAt(view, position, draw, floor = findFloor(position[2])) {
-  const point = view.isFloorShown(floor) && view.projectPoint(position);
-  if (point) draw(point);
-}
-
-function drawPath(context, view, positions, ...style) {
-  const points = positions.map((position) => view.projectPoint(position));
-  if (points.every(Boolean)) drawLine(context, points, ...style);
-}
-
-function drawSwarm(context, view) {
-  for (const drone of state.status.drones) {
-    const draw = drone.is_relay ? drawRelay : drawDrone;
-    drawAt(view, drone.position, (point) => draw(context, point, drone.is_recent), drone.floor);
-  }
-}
-
-function drawPriorityRegion(context, view) {
-  const region = state.status.priority_region;
-  if (!region || !view.isFloorShown(region.floor)) return;
-  const [[x0, y0], [x1, y1]] = [region.minimum, region.maximum];
-  const z = state.layout.floors[region.floor].level_m;
-  const corners = [[x0, y0, z], [x1, y0, z], [x1, y1, z], [x0, y1, z], [x0, y0, z]];
-  drawPath(context, view, corners, COLORS.tool, 4, [14, 6]);
-  drawAt(view, [(x0 + x1) / 2, y1, z], (point) => drawLabel(context, point, "Priority", COLORS.tool, 0));
-}
+const COLORS = { route: "#008a3c", tightest: "#b85300", failure: "#b3121f", tool: "#0b57d0" };
 
 /** Splits a route into legs that each stay on one floor and share their end points. */
 function splitLegs(points) {
@@ -49,68 +22,122 @@ function splitLegs(points) {
   return legs;
 }
 
-function drawRoute(context, view) {
-  const { route, routeTarget: target } = state;
-  if (!target) return;
-  const legs = splitLegs(route?.points ?? []);
-  const isShown = (leg) => view.isFloorShown(leg.floor);
-  for (const leg of legs.filter(isShown)) drawPath(context, view, leg.points, COLORS.route, 6);
-  legs.slice(1).forEach((leg, index) => {
-    const previous = legs[index];
-    if (isShown(leg) === isShown(previous)) return;
-    const text = isShown(leg) ? `From floor ${previous.floor}` : `To floor ${leg.floor}`;
-    const point = view.projectPoint(leg.points[0]);
-    if (point) drawLabel(context, point, text, COLORS.route, isShown(leg) ? 24 : 52);
-  });
-  if (route?.tightest) {
-    const { position, width_m: widthM, headroom_m: headroomM } = route.tightest;
-    drawAt(view, position, (point) => {
-      drawRing(context, point, COLORS.tightest);
-      drawLabel(context, point, `Tightest ${formatClearance(Math.min(widthM, headroomM))}`, COLORS.tightest);
+export class Overlay {
+  #context;
+  #view;
+  #labels;
+
+  constructor(context, view) {
+    this.#context = context;
+    this.#view = view;
+    this.#labels = new LabelLayer(context);
+  }
+
+  drawOverlay() {
+    const { status, layout, selection } = state;
+    this.#drawSwarm();
+    if (status.priority_region) this.#drawPriorityRegion(status.priority_region);
+    if (state.route?.points) this.#drawLegs(splitLegs(state.route.points));
+    this.#drawSymbol(drawDot, { position: layout.entrance }, INK, "Entrance");
+    if (state.routeStart) this.#drawSymbol(drawDot, state.routeStart, COLORS.route, "Start");
+    if (state.routeTarget) this.#drawRouteSymbols(state.route, state.routeTarget);
+    this.#drawMeasurement(state.measurement);
+    for (const marker of status.markers) {
+      const { label, color } = MARKER_KINDS[marker.kind];
+      this.#drawSymbol(drawDot, marker, color, `${label} ${marker.id}`);
+    }
+    if (selection) this.#drawSymbol(drawRing, selection, COLORS.tool);
+    this.#labels.drawLabels();
+  }
+
+  /** Draws at a point if its floor is shown. The label names any floor but the selected one. */
+  #drawSymbol(draw, { position, floor = findFloor(position[2]) }, color, text) {
+    const point = this.#view.isFloorShown(floor) && this.#view.projectPoint(position);
+    if (!point) return;
+    draw?.(this.#context, point, color);
+    if (text)
+      this.#labels.addLabel(point, floor === state.floor ? text : `${text}, floor ${floor}`, color);
+  }
+
+  #drawPath(positions, ...style) {
+    const points = positions.map((position) => this.#view.projectPoint(position));
+    if (!points.every(Boolean)) return;
+    drawLine(this.#context, points, ...style);
+    for (const point of points) this.#labels.reservePoint(point);
+  }
+
+  /** Only the selected floor's drones are drawn, since the overlay shows through the slabs. */
+  #drawSwarm() {
+    for (const drone of state.status.drones) {
+      const point = drone.floor === state.floor && this.#view.projectPoint(drone.position);
+      if (point) (drone.is_relay ? drawRelay : drawDrone)(this.#context, point, drone.is_recent);
+    }
+  }
+
+  #drawPriorityRegion({ floor, minimum: [x0, y0], maximum: [x1, y1] }) {
+    if (!this.#view.isFloorShown(floor)) return;
+    const z = state.layout.floors[floor].level_m;
+    this.#drawPath(
+      [
+        [x0, y0, z],
+        [x1, y0, z],
+        [x1, y1, z],
+        [x0, y1, z],
+        [x0, y0, z],
+      ],
+      COLORS.tool,
+      4,
+      [14, 6],
+    );
+    this.#drawSymbol(null, { floor, position: [(x0 + x1) / 2, y1, z] }, COLORS.tool, "Priority");
+  }
+
+  /** The selected floor's legs are solid. Others are dotted: those in view, and those adjacent. */
+  #drawLegs(legs) {
+    const isSelected = (leg) => leg?.floor === state.floor;
+    legs.forEach((leg, index) => {
+      const [previous, next] = [legs[index - 1], legs[index + 1]];
+      if (isSelected(leg)) {
+        this.#drawPath(leg.points, COLORS.route, 6);
+        for (const [other, position, word] of [
+          [previous, leg.points[0], "From"],
+          [next, leg.points.at(-1), "To"],
+        ]) {
+          const place = { floor: leg.floor, position };
+          if (other) this.#drawSymbol(null, place, COLORS.route, `${word} floor ${other.floor}`);
+        }
+      } else if (this.#view.isFloorShown(leg.floor) || isSelected(previous) || isSelected(next)) {
+        this.#drawPath(leg.points, COLORS.route, 3, [4, 6]);
+      }
     });
   }
-  if (route?.closest_point) {
-    drawAt(view, route.closest_point, (point) => {
-      drawRing(context, point, COLORS.failure);
-      drawLabel(context, point, "Closest reachable", COLORS.failure, 32);
-    });
-  }
-  const [text, color] = route?.message ? ["No route", COLORS.failure] : ["Target", COLORS.route];
-  const drawTarget = (point) => {
-    drawDot(context, point, 9, color);
-    drawLabel(context, point, text, color, -24);
-  };
-  drawAt(view, target.position, drawTarget, target.floor);
-}
 
-function drawMeasurement(context, view) {
-  const ends = state.measurement.map((end) => end.position);
-  if (!state.measurement.some((end) => view.isFloorShown(end.floor))) return;
-  drawPath(context, view, ends, COLORS.tool, 3);
-  for (const point of ends.map((end) => view.projectPoint(end))) {
-    if (point) drawDot(context, point, 7, COLORS.tool);
+  #drawRouteSymbols(route, target) {
+    if (route?.tightest) {
+      const size = formatClearance(Math.min(route.tightest.width_m, route.tightest.headroom_m));
+      this.#drawSymbol(drawRing, route.tightest, COLORS.tightest, `Tightest ${size}`);
+    }
+    if (route?.closest_point) {
+      this.#drawSymbol(
+        drawRing,
+        { position: route.closest_point },
+        COLORS.route,
+        "Closest reachable",
+      );
+    }
+    if (route?.message) this.#drawSymbol(drawDot, target, COLORS.failure, "No route");
+    else this.#drawSymbol(drawDot, target, COLORS.route, "Target");
   }
-  if (ends.length < 2) return;
-  const middle = view.projectPoint(ends[0].map((value, axis) => (value + ends[1][axis]) / 2));
-  const length = Math.hypot(...ends[0].map((value, axis) => value - ends[1][axis]));
-  if (middle) drawLabel(context, middle, formatLength(length), COLORS.tool, -20);
-}
 
-export function drawOverlay(context, view) {
-  if (!state.status) return;
-  drawSwarm(context, view);
-  drawPriorityRegion(context, view);
-  drawAt(view, state.layout.entrance, (point) => {
-    drawDot(context, point, 9, COLORS.ink);
-    drawLabel(context, point, "Entrance", COLORS.ink, 24);
-  });
-  drawRoute(context, view);
-  drawMeasurement(context, view);
-  for (const marker of state.status.markers) {
-    drawAt(view, marker.position, (point) => drawMarker(context, point, marker), marker.floor);
-  }
-  if (state.selection) {
-    const { position, floor } = state.selection;
-    drawAt(view, position, (point) => drawRing(context, point, COLORS.tool), floor);
+  #drawMeasurement(ends) {
+    if (!ends.some((end) => this.#view.isFloorShown(end.floor))) return;
+    const [first, second] = ends.map((end) => end.position);
+    if (second) {
+      this.#drawPath([first, second], COLORS.tool, 3);
+      const position = first.map((value, axis) => (value + second[axis]) / 2);
+      const length = Math.hypot(...first.map((value, axis) => value - second[axis]));
+      this.#drawSymbol(null, { floor: state.floor, position }, COLORS.tool, formatLength(length));
+    }
+    for (const end of ends) this.#drawSymbol(drawDot, end, COLORS.tool);
   }
 }

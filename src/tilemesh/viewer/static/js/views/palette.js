@@ -6,8 +6,8 @@ export const CUT_OFF_TINT = "#9c27d04d";
 
 /** A walkable pixel takes the first band whose minimum it reaches. */
 export const HEADROOM_BANDS = [
-  { minimumDm: 22, label: "2.2 m or more", color: "#ffffff" },
-  { minimumDm: 18, label: "1.8 to 2.2 m", color: "#bfe8c8" },
+  { minimumDm: 22, label: "2.2 m or more", color: "#a8e0b4" },
+  { minimumDm: 18, label: "1.8 to 2.2 m", color: "#eef7d2" },
   { minimumDm: 13, label: "1.3 to 1.8 m", color: "#ffd84d" },
   { minimumDm: 1, label: "Under 1.3 m", color: "#f58518" },
 ];

@@ -1,25 +1,45 @@
 // The floor plan from above, with x to the right and y up.
 
-import { findColumn, getColumnCount, getGridSize, getTileOrigin, listColumnTiles } from "../grid.js";
+import {
+  findColumn,
+  getColumnCount,
+  getGridSize,
+  getTileOrigin,
+  listColumnTiles,
+} from "../grid.js";
 import { readPixel } from "../plan_data.js";
 import { state } from "../store.js";
 import { beginDrawing } from "./canvas.js";
-import { CUT_OFF_TINT, HEADROOM_BANDS, TRUST_STYLES, createHatch, getSpace, parseColor } from "./palette.js";
-import { drawLabel, drawLine } from "./symbols.js";
+import {
+  CUT_OFF_TINT,
+  HEADROOM_BANDS,
+  TRUST_STYLES,
+  createHatch,
+  getSpace,
+  parseColor,
+} from "./palette.js";
+import { INK, drawLine, drawText } from "./symbols.js";
 
 const MARGIN_PX = [76, 14];
+/** Under the trust colours the plan is grey, so that they look as they do in the legend. */
+const TRUST_BACKDROP = { blocked: "#1b2028", hole: "#1b2028" };
 const MAX_ZOOM = 24;
 const MIN_LABELLED_TILE_PX = 30;
 
 /** Returns the plan as an image in which unknown space is transparent. */
-function renderPlan(plan, showsHeadroom) {
+function renderPlan(plan, view) {
   const image = new ImageData(plan.width, plan.height);
-  const colors = new Map(state.layout.legend.map((entry) => [entry.space, parseColor(entry.color)]));
+  const getColor = (entry) =>
+    view === "trust" ? (TRUST_BACKDROP[entry.name] ?? "#ffffff") : entry.color;
+  const colors = new Map(
+    state.layout.legend.map((entry) => [entry.space, parseColor(getColor(entry))]),
+  );
   const bands = HEADROOM_BANDS.map((band) => ({ ...band, color: parseColor(band.color) }));
   const unknown = getSpace("unknown").space;
   plan.spaces.forEach((space, index) => {
     if (space === unknown) return;
-    const band = showsHeadroom && bands.find((entry) => plan.headroom_dm[index] >= entry.minimumDm);
+    const band =
+      view === "headroom" && bands.find((entry) => plan.headroom_dm[index] >= entry.minimumDm);
     image.data.set(band ? band.color : colors.get(space), 4 * index);
     image.data[4 * index + 3] = 255;
   });
@@ -41,7 +61,10 @@ export class PlanView {
   get #pixelsPerMetre() {
     const [width, depth] = getGridSize();
     const { clientWidth, clientHeight } = this.canvas;
-    const fit = Math.min((clientWidth - 2 * MARGIN_PX[0]) / width, (clientHeight - 2 * MARGIN_PX[1]) / depth);
+    const fit = Math.min(
+      (clientWidth - 2 * MARGIN_PX[0]) / width,
+      (clientHeight - 2 * MARGIN_PX[1]) / depth,
+    );
     return this.#zoom * Math.max(fit, 0.1);
   }
 
@@ -51,7 +74,10 @@ export class PlanView {
   }
 
   dragView([dx, dy]) {
-    const moved = [this.#center[0] - dx / this.#pixelsPerMetre, this.#center[1] + dy / this.#pixelsPerMetre];
+    const moved = [
+      this.#center[0] - dx / this.#pixelsPerMetre,
+      this.#center[1] + dy / this.#pixelsPerMetre,
+    ];
     this.#center = moved.map((value, axis) => {
       const low = state.layout.origin[axis];
       return Math.min(Math.max(value, low), low + getGridSize()[axis]);
@@ -112,7 +138,7 @@ export class PlanView {
   #getImage() {
     const { plan, view } = state;
     if (this.#rendered.plan !== plan || this.#rendered.view !== view) {
-      this.#rendered = { plan, view, image: renderPlan(plan, view === "headroom") };
+      this.#rendered = { plan, view, image: renderPlan(plan, view) };
     }
     return this.#rendered.image;
   }
@@ -142,21 +168,36 @@ export class PlanView {
     const getStyle = (tile) => TRUST_STYLES[states[tile]];
     const tile = tiles.toSorted((a, b) => getStyle(a).severity - getStyle(b).severity).at(-1);
     if (tile === undefined) return;
-    Object.assign(context, { fillStyle: getStyle(tile).color, strokeStyle: "#12161c66", lineWidth: 1 });
+    Object.assign(context, {
+      fillStyle: getStyle(tile).color,
+      strokeStyle: "#12161c66",
+      lineWidth: 1,
+    });
     context.fillRect(left, top, width, height);
     context.strokeRect(left, top, width, height);
     if (width < MIN_LABELLED_TILE_PX || !versions[tile]) return;
-    const label = [`v${versions[tile]}`, left + width / 2, top + height / 2];
-    Object.assign(context, { font: "bold 13px system-ui, sans-serif", textAlign: "center", textBaseline: "middle" });
-    Object.assign(context, { strokeStyle: "#fff", lineWidth: 3, lineJoin: "round", fillStyle: "#12161c" });
-    context.strokeText(...label);
-    context.fillText(...label);
+    drawText(context, [left + width / 2, top + height / 2], `v${versions[tile]}`, 13);
   }
 
   #drawScale(context) {
-    const lengthM = [50, 20, 10, 5, 2, 1, 0.5].find((length) => length * this.#pixelsPerMetre <= 90) ?? 0.1;
-    const [left, right, y] = [10, 10 + lengthM * this.#pixelsPerMetre, this.canvas.clientHeight - 12];
-    drawLine(context, [[left, y - 7], [left, y], [right, y], [right, y - 7]], "#12161c", 3);
-    drawLabel(context, [(left + right) / 2, y], `${lengthM} m`, "#12161c", -24);
+    const lengthM =
+      [50, 20, 10, 5, 2, 1, 0.5].find((length) => length * this.#pixelsPerMetre <= 90) ?? 0.1;
+    const [left, right, y] = [
+      10,
+      10 + lengthM * this.#pixelsPerMetre,
+      this.canvas.clientHeight - 12,
+    ];
+    drawLine(
+      context,
+      [
+        [left, y - 7],
+        [left, y],
+        [right, y],
+        [right, y - 7],
+      ],
+      INK,
+      3,
+    );
+    drawText(context, [(left + right) / 2, y - 18], `${lengthM} m`, 15);
   }
 }

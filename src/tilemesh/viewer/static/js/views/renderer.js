@@ -14,11 +14,12 @@ function createProgram(gl) {
     gl.attachShader(program, shader);
   }
   gl.linkProgram(program);
-  if (!gl.getProgramParameter(program, gl.LINK_STATUS)) throw new Error(gl.getProgramInfoLog(program));
+  if (!gl.getProgramParameter(program, gl.LINK_STATUS))
+    throw new Error(gl.getProgramInfoLog(program));
   return program;
 }
 
-/** Returns a framebuffer of one pixel, without the multisampling that would blend ranges. */
+/** Returns a framebuffer of one pixel, so that picking leaves the screen unchanged. */
 function createPixelFramebuffer(gl) {
   const framebuffer = gl.createFramebuffer();
   gl.bindFramebuffer(gl.FRAMEBUFFER, framebuffer);
@@ -34,13 +35,37 @@ function createPixelFramebuffer(gl) {
   return framebuffer;
 }
 
+/** Returns what `countFacesBelow` needs to skip the faces that the cutaway hides. */
+function measureFaces(positions, indices) {
+  const faceBottoms = new Float32Array(indices.length / 3);
+  const getZ = (index) => positions[3 * indices[index] + 2];
+  let maxFaceHeight = 0;
+  for (let face = 0; face < faceBottoms.length; face++) {
+    const [a, b, c] = [getZ(3 * face), getZ(3 * face + 1), getZ(3 * face + 2)];
+    faceBottoms[face] = Math.min(a, b, c);
+    maxFaceHeight = Math.max(maxFaceHeight, Math.max(a, b, c) - faceBottoms[face]);
+  }
+  return { faceBottoms, maxFaceHeight };
+}
+
+function countFacesBelow({ faceBottoms }, z) {
+  let [low, high] = [0, faceBottoms.length];
+  while (low < high) {
+    const middle = (low + high) >> 1;
+    if (faceBottoms[middle] < z) low = middle + 1;
+    else high = middle;
+  }
+  return low;
+}
+
 export class Renderer {
   #gl;
   #program;
   #pickFramebuffer;
 
   constructor(canvas) {
-    const gl = canvas.getContext("webgl2", { alpha: false });
+    // Multisampling made a frame 2.4 times slower without a GPU, and dense screens do not need it.
+    const gl = canvas.getContext("webgl2", { alpha: false, antialias: false });
     if (!gl) throw new Error("this browser has no WebGL2");
     this.#gl = gl;
     this.#program = createProgram(gl);
@@ -54,10 +79,14 @@ export class Renderer {
     this.setMask(new Uint8Array(4), 1, 1);
   }
 
-  /** Uploads a mesh: float32 `positions`, RGBA `colors` and uint32 `indices`. */
+  /** Uploads a mesh: float32 `positions`, RGBA `colors` and uint32 `indices`, lowest face first. */
   createMesh({ positions, colors, indices }) {
     const gl = this.#gl;
-    const mesh = { vertexArray: gl.createVertexArray(), buffers: [], indexCount: indices.length };
+    const mesh = {
+      vertexArray: gl.createVertexArray(),
+      buffers: [],
+      ...measureFaces(positions, indices),
+    };
     const uploadBuffer = (target, data) => {
       mesh.buffers.push(gl.createBuffer());
       gl.bindBuffer(target, mesh.buffers.at(-1));
@@ -96,8 +125,11 @@ export class Renderer {
     const gl = this.#gl;
     const getUniform = (name) => gl.getUniformLocation(this.#program, name);
     const drawMesh = (mesh) => {
+      const first = countFacesBelow(mesh, frame.clipMinimum[2] - mesh.maxFaceHeight);
+      const stop = countFacesBelow(mesh, frame.clipMaximumZ);
+      if (first === stop) return;
       gl.bindVertexArray(mesh.vertexArray);
-      gl.drawElements(gl.TRIANGLES, mesh.indexCount, gl.UNSIGNED_INT, 0);
+      gl.drawElements(gl.TRIANGLES, 3 * (stop - first), gl.UNSIGNED_INT, 12 * first);
     };
     gl.clearColor(...(isPicking ? [0, 0, 0] : [0.09, 0.11, 0.14]), 1);
     gl.clear(gl.COLOR_BUFFER_BIT | gl.DEPTH_BUFFER_BIT);
@@ -112,7 +144,20 @@ export class Renderer {
 
     const [[x, y, width, depth], z] = [frame.maskBox, frame.maskZ];
     const quad = this.createMesh({
-      positions: new Float32Array([x, y, z, x + width, y, z, x + width, y + depth, z, x, y + depth, z]),
+      positions: new Float32Array([
+        x,
+        y,
+        z,
+        x + width,
+        y,
+        z,
+        x + width,
+        y + depth,
+        z,
+        x,
+        y + depth,
+        z,
+      ]),
       colors: new Uint8Array(16),
       indices: new Uint32Array([0, 1, 2, 0, 2, 3]),
     });

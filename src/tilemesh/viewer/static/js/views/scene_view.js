@@ -12,7 +12,7 @@ import { SurfaceCache } from "./surface_cache.js";
 /** An isolated floor is shown from this far below its level, as in its plan. */
 const DESCENT_M = 1.5;
 const MASK_HEIGHT_M = 0.25;
-const MAX_PIXEL_RATIO = 1.5;
+const MAX_PIXEL_RATIO = 2;
 
 function getClipRange() {
   const levelM = state.layout.floors[state.floor].level_m;
@@ -56,7 +56,11 @@ export class SceneView {
       if (state.view === "scene") this.drawView();
     });
     const loadSurfaces = createTask(async () => {
-      while (state.view === "scene" && state.status && (await this.#surfaces.loadBatch(listShownTiles()))) {
+      while (
+        state.view === "scene" &&
+        state.status &&
+        (await this.#surfaces.loadBatch(listShownTiles()))
+      ) {
         redraw();
       }
     });
@@ -106,8 +110,15 @@ export class SceneView {
   /** Returns {floor, position} of the surface under `point`, or null if there is none. */
   pickPoint(point) {
     const rangeM = this.#renderer.pickRange(this.#createFrame(), point);
-    const position = this.#camera.unprojectPoint(point, this.canvas.clientWidth, this.canvas.clientHeight, rangeM);
-    return rangeM && findColumn(position) !== null ? { floor: findFloor(position[2]), position } : null;
+    const position = this.#camera.unprojectPoint(
+      point,
+      this.canvas.clientWidth,
+      this.canvas.clientHeight,
+      rangeM,
+    );
+    return rangeM && findColumn(position) !== null
+      ? { floor: findFloor(position[2]), position }
+      : null;
   }
 
   /** Draws only if the image would change, since the status changes several times a second. */
@@ -118,7 +129,11 @@ export class SceneView {
     const { plan } = state;
     if (key === this.#drawnKey && plan === this.#maskPlan) return;
     if (plan !== this.#maskPlan) {
-      this.#renderer.setMask(plan ? renderMask(plan) : new Uint8Array(4), plan?.width ?? 1, plan?.height ?? 1);
+      this.#renderer.setMask(
+        plan ? renderMask(plan) : new Uint8Array(4),
+        plan?.width ?? 1,
+        plan?.height ?? 1,
+      );
     }
     [this.#drawnKey, this.#maskPlan] = [key, plan];
     this.#renderer.drawFrame(frame);

@@ -6,7 +6,7 @@ import { state, updateState, watchState } from "../store.js";
 import { createFrameTask } from "../tasks.js";
 import { beginDrawing } from "./canvas.js";
 import { listenForGestures } from "./gestures.js";
-import { drawOverlay } from "./overlay.js";
+import { Overlay } from "./overlay.js";
 import { PlanView } from "./plan_view.js";
 import { SceneView } from "./scene_view.js";
 
@@ -31,7 +31,7 @@ function drawStage() {
   const view = getActiveView();
   if (!view) return;
   view.drawView();
-  drawOverlay(context, view);
+  if (state.status) new Overlay(context, view).drawOverlay();
 }
 
 function describeLoading() {
@@ -56,7 +56,8 @@ export function startStage(onPick) {
       if (picked) onPick(picked);
     },
   });
-  const zoomAtCenter = (factor) => callView("zoomView", factor, [overlay.clientWidth / 2, overlay.clientHeight / 2]);
+  const zoomAtCenter = (factor) =>
+    callView("zoomView", factor, [overlay.clientWidth / 2, overlay.clientHeight / 2]);
   getElement("zoom-in").onclick = () => zoomAtCenter(BUTTON_ZOOM_FACTOR);
   getElement("zoom-out").onclick = () => zoomAtCenter(1 / BUTTON_ZOOM_FACTOR);
   getElement("zoom-fit").onclick = () => callView("fitView");

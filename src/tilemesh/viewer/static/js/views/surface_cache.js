@@ -15,10 +15,20 @@ function* parseRecords(buffer) {
     return array;
   };
   while (offset < buffer.byteLength) {
-    const [tile, version, isAvailable, vertexCount, faceCount] = readArray(Uint32Array, HEADER_WORD_COUNT);
+    const [tile, version, isAvailable, vertexCount, faceCount] = readArray(
+      Uint32Array,
+      HEADER_WORD_COUNT,
+    );
     const positions = readArray(Float32Array, 3 * vertexCount);
     const colors = readArray(Uint8Array, 4 * vertexCount);
-    yield { tile, version, isAvailable, positions, colors, indices: readArray(Uint32Array, 3 * faceCount) };
+    yield {
+      tile,
+      version,
+      isAvailable,
+      positions,
+      colors,
+      indices: readArray(Uint32Array, 3 * faceCount),
+    };
   }
 }
 
@@ -47,7 +57,10 @@ export class SurfaceCache {
     const query = { tile: batch, min_version: batch.map((tile) => minimumVersions[tile]) };
     const response = await sendRequest("surfaces", { query });
     const records = [...parseRecords(await response.arrayBuffer())];
-    recordVersions(batch, records.map((record) => record.version));
+    recordVersions(
+      batch,
+      records.map((record) => record.version),
+    );
     for (const record of records) {
       this.#sequences.set(record.tile, sequences[record.tile]);
       if (!record.isAvailable) continue;

@@ -1,6 +1,6 @@
-// Symbols and labels at screen positions, in CSS pixels.
+// Symbols at screen positions, in CSS pixels.
 
-const INK = "#12161c";
+export const INK = "#12161c";
 
 export const MARKER_KINDS = {
   victim: { label: "Victim", color: "#c2007a" },
@@ -14,9 +14,9 @@ function paintPath(context, fillStyle, strokeStyle, lineWidth = 2) {
   context.stroke();
 }
 
-export function drawDot(context, [x, y], radius, color) {
+export function drawDot(context, [x, y], color) {
   context.beginPath();
-  context.arc(x, y, radius, 0, 2 * Math.PI);
+  context.arc(x, y, 8, 0, 2 * Math.PI);
   paintPath(context, color, "#fff");
 }
 
@@ -57,22 +57,14 @@ export function drawLine(context, points, color, width, dash = []) {
   context.setLineDash([]);
 }
 
-/** Draws `text` in a box `offset` pixels below (x, y), kept inside the canvas's width. */
-export function drawLabel(context, [x, y], text, color, offset = -30) {
-  Object.assign(context, { font: "bold 15px system-ui, sans-serif", textAlign: "center", textBaseline: "middle" });
-  const width = context.measureText(text).width + 16;
-  const limit = context.canvas.clientWidth;
-  if (x < 0 || x > limit) return;
-  const center = Math.min(Math.max(x, width / 2 + 2), limit - width / 2 - 2);
-  context.beginPath();
-  context.roundRect(center - width / 2, y + offset - 12, width, 24, 6);
-  paintPath(context, color, "#fff", 1.5);
-  context.fillStyle = "#fff";
-  context.fillText(text, center, y + offset + 1);
-}
-
-export function drawMarker(context, point, marker) {
-  const { label, color } = MARKER_KINDS[marker.kind];
-  drawDot(context, point, 8, color);
-  drawLabel(context, point, `${label} ${marker.id}`, color, -23);
+/** Draws dark text with a white outline, centred on (x, y). */
+export function drawText(context, [x, y], text, sizePx) {
+  Object.assign(context, {
+    font: `bold ${sizePx}px system-ui, sans-serif`,
+    textAlign: "center",
+    textBaseline: "middle",
+  });
+  Object.assign(context, { strokeStyle: "#fff", lineWidth: 4, lineJoin: "round", fillStyle: INK });
+  context.strokeText(text, x, y);
+  context.fillText(text, x, y);
 }

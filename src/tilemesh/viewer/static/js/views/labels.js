@@ -1,0 +1,99 @@
+// Places labels next to their points so that they cover neither each other nor a route.
+
+import { drawLine } from "./symbols.js";
+
+const HEIGHT_PX = 24;
+const PADDING_PX = 8;
+const GAPS_PX = [16, 42, 68];
+const DIRECTIONS = [
+  [0, -1],
+  [0, 1],
+  [1, 0],
+  [-1, 0],
+  [1, -1],
+  [-1, -1],
+  [1, 1],
+  [-1, 1],
+];
+const RESERVED_RADIUS_PX = 8;
+
+function overlapsBox(a, b) {
+  return (
+    Math.abs(a.x - b.x) < (a.width + b.width) / 2 && Math.abs(a.y - b.y) < (a.height + b.height) / 2
+  );
+}
+
+export class LabelLayer {
+  #context;
+  #labels = [];
+  #occupied = [];
+
+  constructor(context) {
+    this.#context = context;
+  }
+
+  /** Keeps labels off `point`. */
+  reservePoint([x, y]) {
+    this.#occupied.push({ x, y, width: 2 * RESERVED_RADIUS_PX, height: 2 * RESERVED_RADIUS_PX });
+  }
+
+  addLabel(point, text, color) {
+    const { clientWidth, clientHeight } = this.#context.canvas;
+    if (point[0] < 0 || point[0] > clientWidth || point[1] < 0 || point[1] > clientHeight) return;
+    this.reservePoint(point);
+    this.#labels.push({ point, text, color });
+  }
+
+  drawLabels() {
+    const context = this.#context;
+    Object.assign(context, {
+      font: "bold 15px system-ui, sans-serif",
+      textAlign: "center",
+      textBaseline: "middle",
+    });
+    const boxes = this.#labels.map(({ point, text }) =>
+      this.#placeBox(point, context.measureText(text).width + 2 * PADDING_PX),
+    );
+    this.#labels.forEach(({ point, color }, index) => {
+      const { x, y } = boxes[index];
+      const share = RESERVED_RADIUS_PX / Math.hypot(x - point[0], y - point[1]);
+      drawLine(
+        context,
+        [
+          [point[0] + (x - point[0]) * share, point[1] + (y - point[1]) * share],
+          [x, y],
+        ],
+        color,
+        2,
+      );
+    });
+    this.#labels.forEach(({ text, color }, index) => {
+      const { x, y, width, height } = boxes[index];
+      context.beginPath();
+      context.roundRect(x - width / 2, y - height / 2, width, height, 6);
+      Object.assign(context, { fillStyle: color, strokeStyle: "#fff", lineWidth: 1.5 });
+      context.fill();
+      context.stroke();
+      context.fillStyle = "#fff";
+      context.fillText(text, x, y + 1);
+    });
+  }
+
+  #placeBox(point, width) {
+    const { clientWidth, clientHeight } = this.#context.canvas;
+    const candidates = GAPS_PX.flatMap((gap) =>
+      DIRECTIONS.map(([dx, dy]) => ({
+        x: point[0] + dx * (gap + width / 2),
+        y: point[1] + dy * (gap + HEIGHT_PX / 2),
+        width,
+        height: HEIGHT_PX,
+      })),
+    );
+    const isClear = (box) =>
+      Math.abs(2 * box.x - clientWidth) <= clientWidth - width &&
+      Math.abs(2 * box.y - clientHeight) <= clientHeight - HEIGHT_PX &&
+      !this.#occupied.some((other) => overlapsBox(box, other));
+    this.#occupied.push(candidates.find(isClear) ?? candidates[0]);
+    return this.#occupied.at(-1);
+  }
+}

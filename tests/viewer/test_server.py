@@ -1,0 +1,28 @@
+import subprocess
+
+from tests.viewer.browser import is_serving, wait_until
+from tilemesh.viewer import server
+from tilemesh.viewer.archive import find_tablet_directory
+from tilemesh.viewer.endpoint import create_endpoint
+
+
+def test_server_process_is_restarted_after_a_crash_and_ends_with_stop(run_directory, monkeypatch):
+    processes = []
+
+    class RecordedProcess(subprocess.Popen):
+        def __init__(self, *arguments, **options):
+            super().__init__(*arguments, **options)
+            processes.append(self)
+
+    monkeypatch.setattr(subprocess, "Popen", RecordedProcess)
+    monkeypatch.setattr(server, "_RESTART_DELAY_S", 0)
+    endpoint = create_endpoint()
+    viewer = server.start_live_viewer(
+        find_tablet_directory(run_directory), print, lambda: 1.0, endpoint.host, endpoint.port
+    )
+    try:
+        wait_until(lambda: processes)[0].kill()
+        wait_until(lambda: len(processes) == 2 and is_serving(endpoint.url))
+    finally:
+        viewer.stop()
+    assert not is_serving(endpoint.url)
