@@ -82,14 +82,16 @@ class FakeMesh:
     def __init__(self, transmit):
         self._transmit = transmit
         self.load = 0.0
+        self.starved_class = None
 
     def send(self, now, destination, payload, traffic_class, *, key=None, priority=0):
-        self._transmit(destination, payload)
+        if traffic_class != self.starved_class:
+            self._transmit(destination, payload)
         return True
 
     def multicast(self, now, destinations, payload, traffic_class):
         for destination in destinations:
-            self._transmit(destination, payload)
+            self.send(now, destination, payload, traffic_class)
         return True
 
     def get_last_heard(self, node_id):

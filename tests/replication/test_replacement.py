@@ -2,6 +2,7 @@ import pytest
 
 from tests.replication.clients import Client, Writer, create_read
 from tests.replication.cluster import start_cluster
+from tilemesh.protocol.hardware import TrafficClass
 from tilemesh.protocol.messages import Redirect
 from tilemesh.replication.wire import Append
 
@@ -24,6 +25,20 @@ def test_destroyed_member_is_replaced_within_120_s_under_load(role):
     assert destroyed not in list_members(cluster)
     for member in list_members(cluster):
         assert cluster.replicas[member].service.get_tile_version(0) >= version > 100
+
+
+@pytest.mark.parametrize("fault", ["destroy", "crash"])
+def test_copy_finishes_when_the_catch_up_class_gets_no_air_time(fault):
+    cluster = start_cluster(replica_count=4)
+    for _ in range(5):
+        Writer(cluster, padding_bytes=100)
+    cluster.run_for(30)
+    cluster.replicas[cluster.find_leader()].mesh.starved_class = TrafficClass.CATCH_UP
+    cluster.crash_replica(cluster.list_followers()[0])
+    if fault == "crash":
+        cluster.run_for(30)
+        cluster.start_all()
+    cluster.run_until(cluster.is_healthy, 120 if fault == "destroy" else 40)
 
 
 def test_crash_of_a_minute_causes_no_copy():

@@ -2,13 +2,15 @@
 
 from typing import Final
 
+import msgspec
+
 from tilemesh.protocol.hardware import TrafficClass
 from tilemesh.replication.context import ReplicaContext
-from tilemesh.replication.log import ShardLog, estimate_entry_bytes
-from tilemesh.replication.wire import Append, AppendReply
+from tilemesh.replication.log import ShardLog
+from tilemesh.replication.wire import Append, AppendReply, encode_message
 
-_REORDER_BUFFER_BYTES: Final = 24_000
-_ENTRY_OBJECT_BYTES: Final = 300
+_REORDER_BUFFER_BYTES: Final = 16_000
+_BUFFER_ENTRY_BYTES: Final = 150
 
 
 class Follower:
@@ -23,7 +25,8 @@ class Follower:
         self.is_reply_due = False
         self.nbytes = 0
         self._round = 0
-        self._early_appends: dict[int, Append] = {}
+        self._early_appends: dict[int, bytes] = {}
+        """Encoded, by previous index: the mesh may reorder messages."""
 
     def handle_append(self, now: float, append: Append) -> None:
         self.contact_s = now
@@ -34,9 +37,9 @@ class Follower:
             return
         for previous_index in sorted(self._early_appends):
             if previous_index <= self.match_index:
-                early_append = self._early_appends.pop(previous_index)
-                self.nbytes -= _estimate_append_bytes(early_append)
-                self._store_entries(early_append)
+                payload = self._early_appends.pop(previous_index)
+                self.nbytes -= len(payload) + _BUFFER_ENTRY_BYTES
+                self._store_entries(msgspec.msgpack.decode(payload, type=Append))
 
     def infer_commit(self) -> None:
         """The leader syncs before it sends, so the two copies of its entry are a majority of three.
@@ -76,15 +79,12 @@ class Follower:
         return True
 
     def _buffer_append(self, append: Append) -> None:
-        size_bytes = _estimate_append_bytes(append)
+        payload = encode_message(append)
+        size_bytes = len(payload) + _BUFFER_ENTRY_BYTES
         if (
             append.entries
             and append.previous_index not in self._early_appends
             and self.nbytes + size_bytes <= _REORDER_BUFFER_BYTES
         ):
-            self._early_appends[append.previous_index] = append
+            self._early_appends[append.previous_index] = payload
             self.nbytes += size_bytes
-
-
-def _estimate_append_bytes(append: Append) -> int:
-    return sum(_ENTRY_OBJECT_BYTES + estimate_entry_bytes(entry) for entry in append.entries)

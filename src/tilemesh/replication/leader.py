@@ -1,6 +1,5 @@
 """The leader of one term: sends entries, commits them, and confirms who holds them."""
 
-import functools
 import math
 from collections import defaultdict
 from collections.abc import Callable
@@ -20,6 +19,7 @@ _BATCH_BYTES: Final = 2000
 _BATCH_ENTRY_COUNT: Final = 32
 _MAX_BATCH_INTERVAL_S: Final = 0.5
 _CATCH_UP_LAG: Final = 32
+_CATCH_UP_TIMEOUT_S: Final = 20.0
 _MAX_PROBE_INTERVAL_S: Final = 4.0
 _MAX_CONFIRMATION_COUNT: Final = 96
 _CONFIRMATION_BYTES: Final = 600
@@ -143,7 +143,7 @@ class Leader:
         Followers at the same index share one transmission.
         """
         release_s = self._release_batch(now)
-        while batches := self._group_followers():
+        while batches := self._group_followers(now):
             for (next_index, traffic_class), followers in batches.items():
                 entries = self._read_batch(next_index)
                 self._send_append(now, followers, next_index, entries, traffic_class)
@@ -166,9 +166,8 @@ class Leader:
             backoff_s = min(timeout_s * (1 + progress.timeout_count / 2), _MAX_PROBE_INTERVAL_S)
             if progress.get_waiting_s(now) > max(timeout_s, backoff_s):
                 progress.timeout_count += 1
-                traffic_class = (
-                    progress.traffic_class if progress.in_flight else TrafficClass.REPLICATION
-                )
+                is_trailing = progress.in_flight and now < progress.urgent_s
+                traffic_class = progress.traffic_class if is_trailing else TrafficClass.REPLICATION
                 self._send_append(now, [follower], progress.next_index, (), traffic_class)
                 progress.probe_round = progress.probe_round or self._round
 
@@ -196,20 +195,27 @@ class Leader:
             and now - progress.contact_s < CONTACT_TIMEOUT_S / 2
         )
 
-    def _group_followers(self) -> dict[tuple[int, TrafficClass], list[int]]:
+    def _group_followers(self, now: float) -> dict[tuple[int, TrafficClass], list[int]]:
         batches = defaultdict(list)
         for follower, progress in self.followers.items():
-            if progress.next_index <= self._released_index and progress.accepts_entries:
-                batches[progress.next_index, self._choose_class(follower)].append(follower)
+            if progress.next_index <= self._released_index and progress.accepts_entries(now):
+                batches[progress.next_index, self._choose_class(now, progress)].append(follower)
         return batches
 
-    def _choose_class(self, follower: int) -> TrafficClass:
-        """Old entries yield to other traffic, unless commits are waiting for this follower."""
-        progress = self.followers[follower]
-        is_current = functools.partial(_is_current, self._log.commit_index)
-        is_optional = self._is_quorum(lambda p: p is not progress and is_current(p))
-        is_behind = progress.next_index + _CATCH_UP_LAG < self._log.commit_index
-        return TrafficClass.CATCH_UP if is_behind and is_optional else TrafficClass.REPLICATION
+    def _choose_class(self, now: float, progress: Progress) -> TrafficClass:
+        """Old entries yield to other traffic for a while, unless commits wait for this follower.
+
+        On a saturated radio, a hot shard's log grows faster than the catch-up class sends it.
+        """
+        min_index = self._log.commit_index - _CATCH_UP_LAG
+        if progress.next_index >= min_index or not self._is_quorum(
+            lambda p: p is not progress and p.timeout_count < 2 and p.counted_index >= min_index
+        ):
+            progress.urgent_s = math.inf
+            return TrafficClass.REPLICATION
+        if progress.urgent_s == math.inf:
+            progress.urgent_s = now + _CATCH_UP_TIMEOUT_S
+        return TrafficClass.CATCH_UP if now < progress.urgent_s else TrafficClass.REPLICATION
 
     def _read_batch(self, first_index: int) -> tuple[Entry, ...]:
         last_index = min(self._released_index, first_index + _BATCH_ENTRY_COUNT - 1)
@@ -252,7 +258,3 @@ class Leader:
                 batch = SentBatch(self._round, progress.next_index - 1, size_bytes, now)
                 progress.in_flight.append(batch)
                 self._context.counters["entries_sent"] += len(entries)
-
-
-def _is_current(commit_index: int, progress: Progress) -> bool:
-    return progress.timeout_count < 2 and progress.counted_index + _CATCH_UP_LAG >= commit_index

@@ -9,6 +9,7 @@ from tilemesh.protocol.hardware import TrafficClass
 from tilemesh.replication.wire import AppendReply
 
 _WINDOW_BYTES: Final = 8000
+_URGENT_CATCH_UP_WINDOW_BYTES: Final = 3000
 _WINDOW_BATCH_COUNT: Final = 24
 
 
@@ -32,6 +33,8 @@ class Progress:
     probe_round: int | None
     """While set, entries wait for a reply to this round or a later one."""
     nonce: int | None = None
+    urgent_s: float = math.inf
+    """When its catch-up stops yielding to other traffic."""
     match_index: int = 0
     commit_index: int = 0
     is_recovering: bool = False
@@ -50,12 +53,12 @@ class Progress:
     def is_probe_due(self) -> bool:
         return self.probe_round is not None and self.sent_round < self.probe_round
 
-    @property
-    def accepts_entries(self) -> bool:
+    def accepts_entries(self, now: float) -> bool:
         if self.probe_round is not None:
             return self.is_probe_due
         in_flight_bytes = sum(batch.size_bytes for batch in self.in_flight)
-        return in_flight_bytes < _WINDOW_BYTES and len(self.in_flight) < _WINDOW_BATCH_COUNT
+        window_bytes = _URGENT_CATCH_UP_WINDOW_BYTES if now >= self.urgent_s else _WINDOW_BYTES
+        return in_flight_bytes < window_bytes and len(self.in_flight) < _WINDOW_BATCH_COUNT
 
     def get_waiting_s(self, now: float) -> float:
         """Return for how long the leader has been waiting for the follower to advance."""

@@ -18,6 +18,8 @@ REPLACEMENT_OUTAGE_S: Final = 70.0
 """Longer than a crash of a minute and the restart after it."""
 
 _MIN_OUTAGE_S: Final = 15.0
+_URGENT_LEAD_S: Final = 6.0
+"""This long before the swap, the copy starts at the latest, and stops yielding."""
 _TARGET_S: Final = 95.0
 _CATCH_UP_BYTES_PER_S: Final = 2000
 """With `_TARGET_S`, sets how early the copy of a long log starts."""
@@ -46,13 +48,18 @@ class Replacement:
             for member in membership.members
             if member != context.node_id
         )
-        start_s = min(_TARGET_S - log.entry_bytes / _CATCH_UP_BYTES_PER_S, REPLACEMENT_OUTAGE_S - 5)
+        start_s = min(
+            _TARGET_S - log.entry_bytes / _CATCH_UP_BYTES_PER_S,
+            REPLACEMENT_OUTAGE_S - _URGENT_LEAD_S,
+        )
         if outage_s < max(start_s, _MIN_OUTAGE_S) or now - leader.start_s < CONTACT_TIMEOUT_S:
             self._drop_learner()
             self._attempt_count = 0
             return
         if self._learner is None or self._is_unusable(now, self._learner):
             self._choose_learner(now, membership.members, absent)
+        elif outage_s < REPLACEMENT_OUTAGE_S - _URGENT_LEAD_S:
+            leader.followers[self._learner].urgent_s = now + 1
         elif outage_s >= REPLACEMENT_OUTAGE_S and self._is_caught_up(self._learner):
             self._swap_member(now, membership.members, absent, self._learner)
 
@@ -100,4 +107,4 @@ class Replacement:
         if candidates:
             self._learner = candidates[self._attempt_count % len(candidates)]
             self._attempt_count += 1
-            self._leader.add_follower(now, self._learner)
+            self._leader.add_follower(now, self._learner).urgent_s = now + 1
