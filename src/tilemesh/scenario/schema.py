@@ -121,7 +121,7 @@ class RadioSection(Section, frozen=True):
     model: str = "range"
     shared_channel: bool = False
     """Neighbours contend for air time. Off by default, since the figures assume one budget per
-    radio; set it for radios on a single channel. See journal/harder-physics.md."""
+    radio; set it for radios on a single channel. See journal/shared-channel.md."""
 
     def create_spec(self) -> RadioSpec:
         return RadioSpec(self.bitrate_kbit_s, self.frame_bytes, self.range_m, self.slab_penalty_m)

@@ -1,0 +1,62 @@
+# The fault search
+
+## Problem
+
+The promises must hold under interleavings that nobody thought of. The search must reach those often
+enough, cost a few seconds a seed, and be shown to fail when it should.
+
+## Design
+
+- **Narrow mixes.** A seed draws from one of five mixes, and only one of them has every fault kind.
+  `elections` repeats one episode: a replica falls behind, and just as it returns a second one
+  restarts and a leader is cut off.
+- **Faults above the mesh.** The link layer removes duplicate frames and repairs losses, so frame
+  faults alone hardly reach the replicas. The search also drops, duplicates and delays whole
+  messages, and keeps the delayed ones across the recipient's restarts.
+- **Crashes at commits only.** Nothing leaves a node during a call, and nothing is durable before a
+  commit. A crash between two writes is therefore the same as one just before the next commit.
+- **Checks at the moment.** The audit sees final disks, by which time a follower has usually caught
+  up. So each acknowledgement is checked when it is sent, through a second connection to each disk.
+- **No trust in the scout's record.** A scout that renumbers its base can also record the new base's
+  digest. The search records what each payload was really fitted on.
+- **A bounded fault model, decided at run time.** Whether a second disk loss is within the promise
+  depends on whether the first has healed, which no static schedule knows.
+
+A seed costs about 3.5 CPU-seconds on a busy AMD EPYC host, for an average of 155 mission seconds
+and 165 acknowledged deltas. A third of that is the model, and a quarter the runtime.
+
+## Planted bugs
+
+| Plant | Seeds that failed |
+|---|---|
+| No duplicate check | 25 of 25 |
+| Acknowledgement after one copy | 25 of 25 |
+| No fsync (one sync in five happens) | 25 of 25 |
+| Age checked before duplicate | 14 of 25 |
+| A rebase that only changes the base number | 8 of 25 |
+| A read below the reader's version | 7 of 25 |
+| Voting while recovering | 14 of 100 |
+
+Voting while recovering failed 13 of the 20 `elections` seeds and 1 of the other 80, which is the
+case for narrow mixes. (A fifteenth seed failed on the first bug below.) The read plant removes the
+replica's check and the tablet's; the failures that were inspected came from the tablet's.
+
+## Bugs found
+
+| Bug | Frequency | Cause |
+|---|---|---|
+| A tile never reaches a wiped tablet | 3 of 925 seeds | A delayed `FeedAck` from the tablet's previous boot was applied to its new subscription. The feed then sent differences from a view that the tablet no longer had, forever |
+| A replica stops on a disk error | 1 of 925 | The error handler called `sync` to reopen the transaction, and that failed too. It took two one-off errors 45 ms apart, so the search's disk errors now last for seconds |
+| Acknowledged deltas are lost | 3 of 600 | A replica took an unused disk and a clock before its landing time as proof of a first start, and skipped recovery. A rollback to the pre-launch disk with a clock that restarts from zero looks the same |
+
+The last one was suspected from reading the code, but 925 seeds with clock offsets of up to 20 s
+had not produced it. It appeared once clocks could restart from zero. Suppressing the false first
+start took two of those seeds from 26 and 60 violations to none.
+
+A seed reproduces a failure only on the same code, since any change of timing changes the run. A
+regression test therefore has to build its interleaving directly.
+
+## Not covered
+
+Corrupt records, a full disk, `tilemesh recover`, memory pressure, more than six replicas, and a
+disk that acknowledges an fsync without doing it.
