@@ -1,0 +1,61 @@
+"""Check a finished run against the promises in promises.md.
+
+    python -m tests.independent.check RUN_DIRECTORY
+
+The exit code is 0 if all hold, 1 for a violation and 2 if the directory cannot be read.
+"""
+
+import argparse
+import sys
+from collections import Counter
+from pathlib import Path
+
+from tests.independent import progress_checks, read_checks, write_checks
+from tests.independent.observations import load_observations
+
+PRINTED_VIOLATIONS_PER_CHECK = 5
+CHECKS = {
+    name: function
+    for module in (write_checks, read_checks, progress_checks)
+    for name, function in vars(module).items()
+    if name.startswith("check_")
+}
+
+
+def find_violations(observations):
+    """Return the messages of each check that fails, by its name."""
+    results = {name: list(check(observations)) for name, check in CHECKS.items()}
+    return {name: messages for name, messages in results.items() if messages}
+
+
+def count_records(observations):
+    """Return how much there was to check, since an empty run passes every check."""
+    counts = Counter(record["event"] for record in observations.history)
+    counts["unavailable"] = counts["read"] - len(observations.successful_reads)
+    counts["rebased"] = sum(len(submit["replaces"]) for submit in observations.submissions.values())
+    counts["log_entries"] = len(observations.log)
+    return dict(counts)
+
+
+def main(arguments=None):
+    parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
+    parser.add_argument("run_directory", type=Path)
+    run_directory = parser.parse_args(arguments).run_directory
+    try:
+        observations = load_observations(run_directory)
+    except (OSError, ValueError) as error:
+        parser.error(f"cannot read {run_directory}: {error}")
+    violations = find_violations(observations)
+    for name, messages in violations.items():
+        print(f"FAILED {name}: {len(messages)} violations")
+        for message in messages[:PRINTED_VIOLATIONS_PER_CHECK]:
+            print(f"  {message}")
+    print(f"Records: {count_records(observations)}")
+    if not observations.is_drained:
+        print(f"Progress was not checked: end_reason is {observations.run['end_reason']!r}")
+    print(f"{len(violations)} of {len(CHECKS)} checks failed")
+    return 1 if violations else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,176 @@
+"""Each check passes on a correct record and fails on a record with the matching defect."""
+
+import ast
+import sys
+from pathlib import Path
+
+import pytest
+
+from tests.independent.check import CHECKS, find_violations, main
+from tests.independent.observations import Observations
+
+TILE = 7
+REPLICAS = ("replica-001", "replica-002", "replica-003")
+
+
+def create_record(t, event, node="scout-004", **fields):
+    return {"t": t, "node": node, "boot": 1, "event": event, "tile": TILE, **fields}
+
+
+def create_read(t, version, **fields):
+    content = {"digest": f"state{version}", "quality": 1, "view_digest": f"view{version}"}
+    return create_record(t, "read", status="ok", version=version, **content, **fields)
+
+
+def create_submit(t, delta, base_version, replaces=()):
+    base = {"base_version": base_version, "base_digest": f"view{base_version}"}
+    return create_record(t, "submit", delta=delta, sample_count=9, replaces=[*replaces], **base)
+
+
+def create_entry(replica, version, delta):
+    content = {"base_version": version - 1, "sample_count": 9, "digest": f"state{version}"}
+    return {"replica": replica, "tile": TILE, "version": version, "delta": delta, **content}
+
+
+def create_fault(kind, nodes, at_s, end_s):
+    return {"kind": kind, "nodes": [*nodes], "at_s": at_s, "end_s": end_s}
+
+
+class Example:
+    """A correct run at max_base_age 0: delta `a` is applied, `b` refused and rebased as `c`."""
+
+    def __init__(self):
+        self.history = {
+            "first_read": create_read(10, 0),
+            "submit_a": create_submit(20, "a", 0),
+            "submit_b": create_submit(25, "b", 0),
+            "ack_a": create_record(30, "ack", delta="a", version=1),
+            "refuse_b": create_record(40, "refuse", delta="b", reason="stale_base", version=1),
+            "base_read": create_read(50, 1),
+            "submit_c": create_submit(60, "c", 1, replaces=["b"]),
+            "ack_c": create_record(70, "ack", delta="c", version=2),
+            "tablet_first": create_read(55, 1, node="tablet"),
+            "tablet_last": create_read(80, 2, node="tablet"),
+        }
+        self.log = [
+            create_entry(replica, version, delta)
+            for replica in REPLICAS
+            for version, delta in [(1, "a"), (2, "c")]
+        ]
+        self.run = {"end_reason": "drained", "faults": [], "violations": []}
+        self.replay_error = None
+
+    def change(self, name, **fields):
+        self.history[name] |= fields
+
+    def keep_copies(self, delta, count):
+        self.log = [
+            entry
+            for entry in self.log
+            if entry["delta"] != delta or entry["replica"] in REPLICAS[:count]
+        ]
+
+    def add_entry(self, version, delta):
+        self.log.append(create_entry(REPLICAS[0], version, delta))
+
+    def add_fault(self, *arguments):
+        self.run["faults"].append(create_fault(*arguments))
+
+    def find_violations(self):
+        history = list(self.history.values())
+        return find_violations(Observations(history, self.log, self.replay_error, 0, 3, self.run))
+
+
+DEFECTS = [
+    ("acknowledged_survives", lambda run: run.keep_copies("c", 0)),
+    ("two_live_copies", lambda run: run.keep_copies("c", 1)),
+    ("two_live_copies", lambda run: run.add_fault("pause", REPLICAS[1:], 55, 75)),
+    ("replay_matches_stored_tiles", lambda run: setattr(run, "replay_error", "tile 7 differs")),
+    ("applied_once", lambda run: run.add_entry(3, "a")),
+    ("versions_consecutive", lambda run: run.keep_copies("a", 2)),
+    ("versions_consecutive", lambda run: run.add_entry(2, "c")),
+    ("replicas_agree", lambda run: run.log[0].update(digest="other")),
+    ("acknowledged_version", lambda run: run.change("ack_a", version=2)),
+    ("delta_ids_unique", lambda run: run.change("submit_c", delta="a")),
+    ("outcomes_consistent", lambda run: run.change("refuse_b", delta="a")),
+    ("outcomes_consistent", lambda run: run.change("ack_a", node="scout-005")),
+    ("real_time_order", lambda run: run.change("submit_a", t=75)),
+    ("evidence_resubmitted_once", lambda run: run.change("submit_c", replaces=["a"])),
+    ("evidence_resubmitted_once", lambda run: run.change("submit_c", replaces=["b", "b"])),
+    ("evidence_resubmitted_once", lambda run: run.change("submit_a", replaces=["b"])),
+    ("base_age", lambda run: run.log[-1].update(base_version=0)),
+    ("base_age", lambda run: run.log[-1].update(base_version=2)),
+    ("refusal_reason", lambda run: run.change("refuse_b", reason="busy")),
+    ("refusal_reason", lambda run: run.change("refuse_b", version=0)),
+    ("refusal_reason", lambda run: run.change("refuse_b", version=3)),
+    ("refused_not_applied", lambda run: run.add_entry(3, "b")),
+    ("base_was_read", lambda run: run.change("submit_c", base_digest="view0")),
+    ("base_was_read", lambda run: run.change("base_read", boot=2)),
+    ("answers_name_version", lambda run: run.change("tablet_first", version=None)),
+    ("reads_monotonic", lambda run: run.change("tablet_last", version=0, boot=2)),
+    ("reads_match_log", lambda run: run.change("tablet_last", digest="other")),
+    ("reads_match_log", lambda run: run.change("tablet_last", version=3)),
+    ("views_deterministic", lambda run: run.change("tablet_first", view_digest="other")),
+    ("views_deterministic", lambda run: run.change("tablet_first", version=0, tile=TILE + 1)),
+    ("reads_follow_submission", lambda run: run.change("tablet_last", t=56)),
+    ("applied_was_submitted", lambda run: run.add_entry(3, "invented")),
+    ("applied_was_submitted", lambda run: run.change("submit_a", sample_count=8)),
+    ("no_node_stopped", lambda run: run.run["violations"].append("scout-004: out of memory")),
+    ("every_delta_resolved", lambda run: run.history.pop("ack_c")),
+    ("three_copies", lambda run: run.keep_copies("c", 2)),
+    ("tablet_current", lambda run: run.history.pop("tablet_last")),
+]
+
+
+def test_correct_run_passes():
+    assert Example().find_violations() == {}
+
+
+@pytest.mark.parametrize(("name", "plant_defect"), DEFECTS, ids=[name for name, _ in DEFECTS])
+def test_check_detects_defect(name, plant_defect):
+    run = Example()
+    plant_defect(run)
+    assert f"check_{name}" in run.find_violations()
+
+
+def test_every_check_has_a_defect_and_a_promise():
+    assert {f"check_{name}" for name, _ in DEFECTS} == set(CHECKS)
+    promises = Path(__file__).with_name("promises.md").read_text()
+    assert [name for name in CHECKS if f"`{name.removeprefix('check_')}`" not in promises] == []
+
+
+@pytest.mark.parametrize(("destroyed_s", "is_violation"), [(50, True), (75, False)])
+def test_only_a_later_disk_loss_excuses_a_single_copy(destroyed_s, is_violation):
+    run = Example()
+    run.keep_copies("c", 1)
+    run.add_fault("destroy", REPLICAS[2:], destroyed_s, None)
+    assert ("check_two_live_copies" in run.find_violations()) == is_violation
+
+
+@pytest.mark.parametrize(("crashed_s", "is_violation"), [(52, True), (65, False)])
+def test_only_a_later_crash_excuses_a_missing_outcome(crashed_s, is_violation):
+    run = Example()
+    del run.history["ack_c"]
+    run.add_fault("crash", ["scout-004"], crashed_s, crashed_s + 1)
+    assert ("check_every_delta_resolved" in run.find_violations()) == is_violation
+
+
+def test_missing_run_directory_is_bad_input(tmp_path, capsys):
+    with pytest.raises(SystemExit) as exit_info:
+        main([str(tmp_path)])
+    assert exit_info.value.code == 2
+    assert "run.json" in capsys.readouterr().err
+
+
+def test_checker_imports_only_the_standard_library():
+    modules = set()
+    for path in Path(__file__).parent.glob("*.py"):
+        if not path.name.startswith("test_"):
+            for node in ast.walk(ast.parse(path.read_text())):
+                if isinstance(node, ast.Import):
+                    modules.update(alias.name for alias in node.names)
+                elif isinstance(node, ast.ImportFrom):
+                    modules.add(node.module)
+    external = {module for module in modules if not module.startswith("tests.independent")}
+    assert external
+    assert external <= sys.stdlib_module_names

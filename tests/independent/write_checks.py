@@ -1,0 +1,168 @@
+"""Promises 1, 2 and 4. Each check yields one message per violation; promises.md lists them."""
+
+from collections import Counter, defaultdict
+
+# Bounds the error of comparing two nodes' timestamps, or one with a fault's scheduled time.
+CLOCK_TOLERANCE_S = 1.0
+DISK_LOSS_KINDS = {"destroy", "wipe", "rollback"}
+OUTAGE_KINDS = DISK_LOSS_KINDS | {"crash", "pause", "out_of_range"}
+FINAL_REASONS = {"stale_base", "wrong_model", "malformed"}
+
+
+def iterate_acknowledged(observations):
+    """Yield (submit, ack) pairs."""
+    for ack in observations.select_events("ack"):
+        if submit := observations.submissions.get(ack["delta"]):
+            yield submit, ack
+
+
+def check_acknowledged_survives(observations):
+    for ack in observations.select_events("ack"):
+        if ack["delta"] not in observations.holders:
+            yield f"acknowledged delta {ack['delta']} is on no replica"
+
+
+def list_possible_holders(observations, submit, disk_losses):
+    """Return the replicas that hold the delta, or that may have held it and lost their disk."""
+    earliest_s = submit["t"] - CLOCK_TOLERANCE_S
+    lost = {replica for replica, start_s, _ in disk_losses if start_s >= earliest_s}
+    return observations.holders.get(submit["delta"], set()) | lost
+
+
+def check_two_live_copies(observations):
+    """Two possible holders must each have been up at some time between submit and ack."""
+    disk_losses = observations.list_replica_faults(DISK_LOSS_KINDS)
+    outages = observations.list_replica_faults(OUTAGE_KINDS)
+    for submit, ack in iterate_acknowledged(observations):
+        down = {
+            replica
+            for replica, start_s, end_s in outages
+            if start_s + CLOCK_TOLERANCE_S < submit["t"] and ack["t"] < end_s - CLOCK_TOLERANCE_S
+        }
+        live = list_possible_holders(observations, submit, disk_losses) - down
+        if len(live) < 2:
+            yield f"delta {ack['delta']} was acknowledged at {ack['t']} s by only {sorted(live)}"
+
+
+def check_replay_matches_stored_tiles(observations):
+    if observations.replay_error is not None:
+        yield f"tilemesh replay failed: {observations.replay_error}"
+
+
+def check_applied_once(observations):
+    positions = defaultdict(set)
+    for entry in observations.log:
+        positions[entry["delta"]].add((entry["tile"], entry["version"]))
+    for delta, found in positions.items():
+        if len(found) > 1:
+            yield f"delta {delta} is applied at (tile, version) {sorted(found)}"
+
+
+def check_versions_consecutive(observations):
+    versions = defaultdict(list)
+    for entry in observations.log:
+        versions[entry["replica"], entry["tile"]].append(entry["version"])
+    for (replica, tile), found in versions.items():
+        if sorted(found) != list(range(1, len(found) + 1)):
+            yield f"{replica} has versions {found} of tile {tile}, expected 1 to {len(found)}"
+
+
+def check_replicas_agree(observations):
+    for entry in observations.log:
+        other = observations.entries_by_version[entry["tile"], entry["version"]]
+        if entry | {"replica": other["replica"]} != other:
+            yield f"replicas disagree: {entry} and {other}"
+
+
+def check_acknowledged_version(observations):
+    for ack in observations.select_events("ack"):
+        entry = observations.entries_by_version.get((ack["tile"], ack["version"]))
+        if entry is None or entry["delta"] != ack["delta"]:
+            yield f"{ack} contradicts the log entry at that version: {entry}"
+
+
+def check_delta_ids_unique(observations):
+    keys = ("node", "boot", "tile", "base_version", "base_digest", "sample_count")
+    for submit in observations.select_events("submit"):
+        first = observations.submissions[submit["delta"]]
+        if any(submit[key] != first[key] for key in keys):
+            yield f"one delta id has two contents: {first} and {submit}"
+
+
+def check_outcomes_consistent(observations):
+    """An outcome goes to the delta's submitter, and a final outcome never changes."""
+    events = {}
+    for outcome in observations.select_events("ack", "refuse"):
+        submit = observations.submissions.get(outcome["delta"])
+        if submit is None or any(submit[key] != outcome[key] for key in ("node", "tile")):
+            yield f"{outcome} does not match its submission: {submit}"
+        if events.setdefault(outcome["delta"], outcome["event"]) != outcome["event"]:
+            yield f"delta {outcome['delta']} was both acknowledged and refused"
+
+
+def check_real_time_order(observations):
+    """A delta submitted after another's acknowledgement gets the higher version."""
+    pairs_by_tile = defaultdict(list)
+    for submit, ack in iterate_acknowledged(observations):
+        pairs_by_tile[ack["tile"]].append((submit, ack))
+    for pairs in pairs_by_tile.values():
+        latest_submit_s = float("-inf")
+        for submit, ack in sorted(pairs, key=lambda pair: pair[1]["version"]):
+            if ack["t"] + CLOCK_TOLERANCE_S < latest_submit_s:
+                yield f"{ack} precedes the submission of a lower version at {latest_submit_s} s"
+            latest_submit_s = max(latest_submit_s, submit["t"])
+
+
+def check_evidence_resubmitted_once(observations):
+    """`replaces` names only deltas that this scout already knows to be refused, each once."""
+    refused = set()
+    replacement_counts = Counter()
+    for record in observations.select_events("submit", "refuse"):
+        if record["event"] == "refuse":
+            refused.add((record["node"], record["tile"], record["delta"]))
+            continue
+        for delta in record["replaces"]:
+            replacement_counts[delta] += 1
+            if (record["node"], record["tile"], delta) not in refused:
+                yield f"delta {record['delta']} replaces {delta} without a refusal of it"
+    for delta, count in replacement_counts.items():
+        if count > 1:
+            yield f"the evidence of delta {delta} was resubmitted {count} times"
+
+
+def check_base_age(observations):
+    for entry in observations.entries_by_version.values():
+        age = entry["version"] - 1 - entry["base_version"]
+        if not 0 <= age <= observations.max_base_age:
+            yield f"{entry} was applied at base age {age}, limit {observations.max_base_age}"
+
+
+def check_refusal_reason(observations):
+    for refusal in observations.select_events("refuse"):
+        submit = observations.submissions.get(refusal["delta"])
+        if refusal.get("reason") not in FINAL_REASONS:
+            yield f"{refusal} has no final reason"
+        elif refusal["reason"] == "stale_base" and submit:
+            if refusal["version"] - submit["base_version"] <= observations.max_base_age:
+                yield f"{refusal} refuses base {submit['base_version']}, which is not stale"
+            if (refusal["tile"], refusal["version"]) not in observations.entries_by_version:
+                yield f"{refusal} names a version that no log has"
+
+
+def check_refused_not_applied(observations):
+    for refusal in observations.select_events("refuse"):
+        if holders := observations.holders.get(refusal["delta"]):
+            yield f"refused delta {refusal['delta']} is applied on {sorted(holders)}"
+
+
+def check_base_was_read(observations):
+    """A base other than version 0 is a view that this boot of the scout read earlier."""
+    views = set()
+    for record in observations.select_events("read", "submit"):
+        prefix = (record["node"], record["boot"], record["tile"])
+        if record["event"] == "read":
+            views.add((*prefix, record.get("version"), record.get("view_digest")))
+            continue
+        base = (*prefix, record["base_version"], record["base_digest"])
+        if record["base_version"] > 0 and base not in views:
+            yield f"{record} names a base that its scout had not read"
