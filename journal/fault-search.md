@@ -37,7 +37,7 @@ and 165 acknowledged deltas. A third of that is the model, and a quarter the run
 | A read below the reader's version | 7 of 25 |
 | Voting while recovering | 14 of 100 |
 
-Voting while recovering failed 13 of the 20 `elections` seeds and 1 of the other 80, which is the
+Voting while recovering failed 12 of the 20 `elections` seeds and 2 of the other 80, which is the
 case for narrow mixes. (A fifteenth seed failed on the first bug below.) The read plant removes the
 replica's check and the tablet's; the failures that were inspected came from the tablet's.
 
