@@ -1,0 +1,83 @@
+"""Distributes an append-only sequence of chunks from the tablet to every node.
+
+Relays cache all chunks and form a binary tree, so no chunk crosses a link twice. Each node pulls
+the chunks that it lacks; a request for a chunk that does not exist yet waits at the holder.
+"""
+
+import math
+import struct
+from collections import defaultdict
+from collections.abc import Callable
+from typing import Final
+
+from benchmarks.alternatives.transport import Kind
+from tilemesh.network.mesh import Mesh
+from tilemesh.protocol.hardware import TrafficClass
+from tilemesh.protocol.mission import TABLET_ID, MissionPlan
+
+_HEADER: Final = struct.Struct(">BI")
+_REQUEST_TIMEOUT_S: Final = 20.0
+_WINDOW_CHUNKS: Final = 3
+_MAX_CHILD_COUNT: Final = 2
+
+
+def plan_parents(plan: MissionPlan) -> dict[int, int]:
+    """Return each relay's parent. The tree takes short links, and more children only if forced."""
+    positions = [station.position for station in plan.stations]
+    parents: dict[int, int] = {}
+    child_counts = {TABLET_ID: 0}
+    while len(child_counts) < len(positions):
+        *_, parent, child = min(
+            (distance_m > plan.radio.range_m, count >= _MAX_CHILD_COUNT, distance_m, parent, child)
+            for parent, count in child_counts.items()
+            for child in range(len(positions))
+            if child not in child_counts
+            for distance_m in [plan.compute_radio_distance(positions[parent], positions[child])]
+        )
+        parents[child], child_counts[child] = parent, 0
+        child_counts[parent] += 1
+    return parents
+
+
+class ChunkCache:
+    def __init__(self, mesh: Mesh, select_holder: Callable[[float], int | None]) -> None:
+        """`select_holder(now)` returns the node to ask for a chunk, or None."""
+        self._mesh, self._select_holder = mesh, select_holder
+        self.chunks: list[bytes] = []
+        """The gapless prefix of the sequence."""
+        self.nbytes = 0
+        self._early_chunks: dict[int, bytes] = {}
+        self._requested_s: dict[int, float] = {}
+        self._waiting_s: dict[int, dict[int, float]] = defaultdict(dict)
+
+    def add_chunk(self, index: int, chunk: bytes) -> None:
+        if index >= len(self.chunks) and index not in self._early_chunks:
+            self._early_chunks[index] = chunk
+            self.nbytes += len(chunk)
+        while len(self.chunks) in self._early_chunks:
+            self._requested_s.pop(len(self.chunks), None)
+            self.chunks.append(self._early_chunks.pop(len(self.chunks)))
+
+    def handle_message(self, now: float, source: int, message: bytes) -> None:
+        kind, index = _HEADER.unpack_from(message)
+        if kind == Kind.CHUNK:
+            self.add_chunk(index, message[_HEADER.size :])
+        else:
+            self._waiting_s[index][source] = now
+        self.exchange_chunks(now)
+
+    def exchange_chunks(self, now: float) -> None:
+        """Send the requests that are due, and answer those that can be answered."""
+        for index in range(len(self.chunks), len(self.chunks) + _WINDOW_CHUNKS):
+            is_due = now - self._requested_s.get(index, -math.inf) >= _REQUEST_TIMEOUT_S
+            if not is_due or index in self._early_chunks:
+                continue
+            holder, request = self._select_holder(now), _HEADER.pack(Kind.CHUNK_REQUEST, index)
+            if holder is not None and self._mesh.send(now, holder, request, TrafficClass.CONTROL):
+                self._requested_s[index] = now
+        for index in [index for index in self._waiting_s if index < len(self.chunks)]:
+            message = _HEADER.pack(Kind.CHUNK, index) + self.chunks[index]
+            for node_id, asked_s in self._waiting_s.pop(index).items():
+                is_expired = now - asked_s >= _REQUEST_TIMEOUT_S
+                if not (is_expired or self._mesh.send(now, node_id, message, TrafficClass.BASE)):
+                    self._waiting_s[index][node_id] = asked_s

@@ -1,0 +1,192 @@
+"""A scout's voxel map: hit counts, crossed space and colour, in a fixed pool of tile blocks."""
+
+from collections.abc import Callable
+from typing import Final
+
+import numpy as np
+
+from benchmarks.alternatives import voxel_rays
+from benchmarks.alternatives.voxel_codec import OPTIONAL, REQUIRED, Occupancy
+from benchmarks.alternatives.voxel_settings import VoxelSettings
+from tilemesh.model.kernel import (
+    Bytes,
+    ChargeOperations,
+    Floats,
+    Integers,
+    Records,
+    Shorts,
+    compile_kernel,
+)
+from tilemesh.protocol.geometry import TILE_CELLS, TileGrid
+from tilemesh.protocol.hardware import SensorFrame
+
+CELL_COUNT: Final = int(np.prod(TILE_CELLS))
+
+_BIT_COUNTS: Final = np.bitwise_count(np.arange(256))
+_CELL_DEMANDS: Final = np.select([_BIT_COUNTS >= 7, _BIT_COUNTS >= 4], [REQUIRED, OPTIONAL], 0)
+"""By the mask of a cell's octants that rays have crossed."""
+_FREE_CELL_VOXELS: Final = 0.3
+"""A new free cell is worth this many new voxels."""
+_FREE_RAY_STRIDE: Final = 3
+_PIXEL_OPERATIONS: Final = 120
+_STEP_OPERATIONS: Final = 16
+_VOXEL_OPERATIONS: Final = 6
+_BLOCK_OVERHEAD_BYTES: Final = 300
+
+
+class VoxelMap:
+    def __init__(
+        self,
+        grid: TileGrid,
+        settings: VoxelSettings,
+        memory_bytes: int,
+        select_victim: Callable[[], int],
+        charge_operations: ChargeOperations,
+    ) -> None:
+        """`select_victim` returns the tile to evict when the pool is full."""
+        self._grid, self._settings = grid, settings
+        self._select_victim, self._charge_operations = select_victim, charge_operations
+        self._voxel_count = int(np.prod(settings.voxel_shape))
+        dtype = np.dtype(
+            [
+                ("hits", np.uint16, self._voxel_count),
+                ("colors", np.uint8, (CELL_COUNT, 3)),
+                ("octants", np.uint8, CELL_COUNT),
+                ("sent_voxels", np.uint8, -(-self._voxel_count // 8)),
+                ("sent_cells", np.uint8, CELL_COUNT // 8),
+            ]
+        )
+        self._block_bytes = dtype.itemsize + _BLOCK_OVERHEAD_BYTES
+        self._blocks = np.zeros(min(memory_bytes // self._block_bytes, grid.tile_count), dtype)
+        self._slots: dict[int, int] = {}
+
+    @property
+    def nbytes(self) -> int:
+        return len(self._slots) * self._block_bytes
+
+    def add_frame(self, frame: SensorFrame, open_tile: Callable[[int], None]) -> None:
+        """Integrate `frame`, calling `open_tile` for each tile before it changes."""
+        fx, fy, cx, cy = frame.intrinsics
+        rows, columns = np.indices(frame.depth.shape)
+        directions = np.stack([(columns - cx) / fx, (rows - cy) / fy, np.ones(rows.shape)], -1)
+        rays = (directions @ frame.rotation.T).astype(np.float32)
+        depth = np.array(frame.depth, np.float32)
+        position = (frame.position - self._grid.origin).astype(np.float32)
+        edge, colors = self._settings.tile_voxels, np.array(frame.color).reshape(-1, 3)
+        tiles, voxels = self._index_points(voxel_rays.locate_returns(depth, rays, position), edge)
+        for tile in voxel_rays.list_distinct_tiles(tiles):
+            block = self._open_block(tile, open_tile)
+            _add_hits(block["hits"], block["colors"], tile, tiles, voxels, colors, edge)
+        subset = np.s_[1::_FREE_RAY_STRIDE, 1::_FREE_RAY_STRIDE]
+        points = voxel_rays.list_crossed_points(
+            depth[subset], rays[subset], position, float(frame.range_m), self._grid.cell_m / 2
+        )
+        tiles, octants = self._index_points(points, 2 * TILE_CELLS[0])
+        for tile in voxel_rays.list_distinct_tiles(tiles):
+            _add_octants(self._open_block(tile, open_tile)["octants"], tile, tiles, octants)
+        self._charge_operations(depth.size * _PIXEL_OPERATIONS + len(points) * _STEP_OPERATIONS)
+
+    def classify_tile(self, tile: int) -> Occupancy:
+        """Return 0, `OPTIONAL` or `REQUIRED` for each voxel and each cell."""
+        block, settings = self._blocks[self._slots[tile]], self._settings
+        self._charge_operations(self._voxel_count * _VOXEL_OPERATIONS)
+        voxels = _classify_voxels(
+            block["hits"].reshape(settings.voxel_shape),
+            settings.min_hits,
+            float(settings.optional_ratio),
+            float(settings.noise_ratio),
+        )
+        cells = _CELL_DEMANDS[block["octants"]].astype(np.uint8).reshape(TILE_CELLS)
+        return Occupancy(voxels, cells)
+
+    def measure_new_area(self, tile: int) -> float:
+        """Return the m2 of surface, and its equivalent in free space, that were not sent."""
+        demand, sent = self.classify_tile(tile), self.get_sent(tile)
+        voxel_count = np.count_nonzero((demand.voxels == REQUIRED) > sent.voxels)
+        cell_count = np.count_nonzero((demand.cells == REQUIRED) > sent.cells)
+        voxel_m = self._grid.tile_size_m[0] / self._settings.tile_voxels
+        return float(voxel_count + _FREE_CELL_VOXELS * cell_count) * voxel_m**2
+
+    def get_sent(self, tile: int) -> Occupancy:
+        block = self._blocks[self._slots[tile]]
+        voxels = np.unpackbits(block["sent_voxels"], count=self._voxel_count)
+        cells = np.unpackbits(block["sent_cells"])
+        return Occupancy(voxels.reshape(self._settings.voxel_shape), cells.reshape(TILE_CELLS))
+
+    def set_sent(self, tile: int, sent: Occupancy) -> None:
+        block = self._blocks[self._slots[tile]]
+        block["sent_voxels"], block["sent_cells"] = map(np.packbits, sent)
+
+    def get_colors(self, tile: int) -> Bytes:
+        """Return the RGB colour of each cell, as (cell, 3)."""
+        return np.array(self._blocks[self._slots[tile]]["colors"])
+
+    def _index_points(self, points: Floats, edge: int) -> tuple[Integers, Shorts]:
+        shapes = np.array([(edge, edge, edge * 3 // 4), self._grid.shape])
+        return voxel_rays.index_points(points, edge / self._grid.tile_size_m[0], *shapes)
+
+    def _open_block(self, tile: int, open_tile: Callable[[int], None]) -> Records:
+        if tile not in self._slots:
+            slot = len(self._slots)
+            if slot == len(self._blocks):
+                slot = self._slots.pop(self._select_victim())
+                self._blocks[slot] = 0
+            self._slots[tile] = slot
+        open_tile(tile)
+        block: Records = self._blocks[self._slots[tile]]
+        return block
+
+
+@compile_kernel
+def _add_octants(masks: Bytes, tile: int, tiles: Integers, octants: Shorts) -> None:
+    for index in range(len(tiles)):
+        if tiles[index] == tile:
+            x, y, z = octants[index, 0], octants[index, 1], octants[index, 2]
+            cell = (x // 2 * TILE_CELLS[1] + y // 2) * TILE_CELLS[2] + z // 2
+            masks[cell] |= 1 << (4 * (x & 1) + 2 * (y & 1) + (z & 1))
+
+
+@compile_kernel
+def _add_hits(
+    hits: Records,
+    cell_colors: Bytes,
+    tile: int,
+    tiles: Integers,
+    voxels: Shorts,
+    colors: Bytes,
+    edge: int,
+) -> None:
+    for pixel in np.flatnonzero(tiles == tile):
+        x, y, z = voxels[pixel, 0], voxels[pixel, 1], voxels[pixel, 2]
+        voxel = (x * edge + y) * (edge * 3 // 4) + z
+        hits[voxel] = min(hits[voxel] + 1, 65535)
+        x, y, z = x * TILE_CELLS[0] // edge, y * TILE_CELLS[0] // edge, z * TILE_CELLS[0] // edge
+        color = cell_colors[(x * TILE_CELLS[1] + y) * TILE_CELLS[2] + z]
+        share = 0.125 if color[0] or color[1] or color[2] else 1.0
+        for channel in range(3):
+            color[channel] = round((1 - share) * color[channel] + share * colors[pixel, channel])
+
+
+@compile_kernel
+def _classify_voxels(
+    hits: Records, min_hits: int, optional_ratio: float, noise_ratio: float
+) -> Bytes:
+    demand = np.zeros(hits.shape, np.uint8)
+    last_x, last_y, last_z = hits.shape[0] - 1, hits.shape[1] - 1, hits.shape[2] - 1
+    for x, y, z in np.ndindex(hits.shape):
+        count = hits[x, y, z]
+        if count == 0:
+            continue
+        rival = max(
+            hits[max(x - 1, 0), y, z],
+            hits[min(x + 1, last_x), y, z],
+            hits[x, max(y - 1, 0), z],
+            hits[x, min(y + 1, last_y), z],
+            hits[x, y, max(z - 1, 0)],
+            hits[x, y, min(z + 1, last_z)],
+        )
+        if count >= min_hits and count * optional_ratio >= rival:
+            demand[x, y, z] = REQUIRED
+        elif count * noise_ratio >= rival:
+            demand[x, y, z] = OPTIONAL
+    return demand

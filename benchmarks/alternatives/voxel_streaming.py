@@ -1,0 +1,288 @@
+"""Voxel streaming: each scout sends differences of its own voxel map straight to the tablet.
+
+A message is one coded stream of (more, tile, is_color, is_first, content) blocks. A tile is in at
+most one unacknowledged message of a scout, so both ends code it against the same state.
+"""
+
+import math
+from collections import defaultdict
+from collections.abc import Sequence
+from dataclasses import dataclass
+from functools import partial
+from typing import Any, Final, NamedTuple
+
+import numpy as np
+
+from benchmarks.alternatives import voxel_codec
+from benchmarks.alternatives.map_log import MapRow
+from benchmarks.alternatives.transport import Collector, MeshEndpoint, Relay, Uplink
+from benchmarks.alternatives.voxel_codec import Occupancy, Stream
+from benchmarks.alternatives.voxel_fusion import FusedTile
+from benchmarks.alternatives.voxel_map import CELL_COUNT, VoxelMap
+from benchmarks.alternatives.voxel_settings import VoxelSettings
+from tilemesh.evaluation.scoring import MapUpdate
+from tilemesh.protocol.hardware import Node, Platform, SensorFrame, TrafficClass
+from tilemesh.protocol.mission import MissionPlan
+from tilemesh.world.world import World
+
+_WORKING_MEMORY_BYTES: Final = 250_000
+_RESERVED_MEMORY_BYTES: Final = 150_000
+"""For the mesh, the uplink and the driver's frame buffers."""
+_TILE_RECORD_BYTES: Final = 250
+_MIN_NEW_AREA_M2: Final = 0.5
+_MIN_GROWTH_SHARE: Final = 0.03
+_OWN_CLASS: Final = TrafficClass.FEED
+_OTHER_CLASS: Final = TrafficClass.BACKLOG
+_BATCH_SHARE: Final = 0.5
+"""A tile joins a message that is being sent anyway at this share of its delay."""
+_PATH_STEP_S: Final = 1.0
+_SENSOR_STOPPED_S: Final = 5.0
+_IN_VIEW_S: Final = 5.0
+
+
+class Assignment(NamedTuple):
+    """What the flight plan tells a scout before launch."""
+
+    tiles: frozenset[int]
+    """The tiles to which its sweep passes closer than any other scout's."""
+    arrival_s: float
+    """Infinite for a hotspot scout, which has no area."""
+    sweep_end_s: float
+
+
+def assign_tiles(world: World) -> dict[int, Assignment]:
+    flights = {n: f for n, f in world.flight_plan.flights.items() if f.role == "scout"}
+    centers = np.array([world.grid.get_tile_center(tile) for tile in range(world.grid.tile_count)])
+    distances_m = []
+    for flight in flights.values():
+        times_s = np.arange(flight.arrival_s, flight.sweep_end_s + _PATH_STEP_S, _PATH_STEP_S)
+        path = np.array([flight.get_position(t) for t in times_s])
+        # Height counts several times, since a slab hides the tiles of another floor.
+        offsets = (centers[:, None] - path) * (1, 1, 4)
+        distances_m.append(np.linalg.norm(offsets, axis=-1).min(axis=1) + 4 * flight.is_hotspot)
+    owners = np.argmin(distances_m, axis=0)
+    return {
+        node_id: Assignment(
+            frozenset(np.flatnonzero(owners == index).tolist()),
+            math.inf if flight.is_hotspot else flight.arrival_s,
+            flight.sweep_end_s,
+        )
+        for index, (node_id, flight) in enumerate(flights.items())
+    }
+
+
+@dataclass(slots=True)
+class _TileRecord:
+    seen_s: float
+    weight: float = 0.0
+    is_changed: bool = True
+    new_area_m2: float = 0.0
+    pending_since_s: float = math.inf
+    grown_s: float = 0.0
+    is_first: bool = True
+    needs_color: bool = False
+
+
+class VoxelScout(MeshEndpoint):
+    def __init__(
+        self,
+        node_id: int,
+        plan: MissionPlan,
+        platform: Platform,
+        now: float,
+        settings: VoxelSettings,
+        assignment: Assignment,
+    ) -> None:
+        super().__init__(node_id, plan, platform, now)
+        self._settings, self._assignment = settings, assignment
+        self._logits = voxel_codec.load_logits()
+        self._uplink = Uplink(self._mesh, platform.boot_id, self._counts)
+        self._fixed_bytes = _WORKING_MEMORY_BYTES + self._logits.nbytes
+        map_bytes = int(0.96 * (plan.memory_bytes - self._fixed_bytes - _RESERVED_MEMORY_BYTES))
+        self._map = VoxelMap(
+            plan.grid, settings, map_bytes, self._evict_tile, platform.charge_operations
+        )
+        self._tiles: dict[int, _TileRecord] = {}
+        self._sensed_s = self._measured_s = now
+
+    def handle_sensor_frame(self, now: float, frame: SensorFrame) -> None:
+        self._sensed_s = now
+        self._map.add_frame(frame, self._open_tile)
+
+    def get_memory_bytes(self) -> int:
+        return (
+            super().get_memory_bytes()
+            + self._fixed_bytes
+            + self._map.nbytes
+            + self._uplink.nbytes
+            + _TILE_RECORD_BYTES * len(self._tiles)
+        )
+
+    def get_status(self) -> dict[str, Any]:
+        is_pending = any(item.new_area_m2 or item.needs_color for item in self._tiles.values())
+        is_drained = not (is_pending or self._uplink.count_uploads())
+        return {**super().get_status(), "is_drained": is_drained}
+
+    def _handle_message(self, now: float, source: int, message: bytes) -> None:
+        self._uplink.handle_acknowledgement(now, message)
+
+    def _open_tile(self, tile: int) -> None:
+        record = self._tiles.setdefault(tile, _TileRecord(self._sensed_s))
+        record.seen_s, record.is_changed = self._sensed_s, True
+        if tile in self._assignment.tiles:
+            record.weight = 1.0
+        elif self._sensed_s >= self._assignment.arrival_s:
+            record.weight = self._settings.neighbor_weight
+        else:
+            record.weight = self._settings.transit_weight
+
+    def _evict_tile(self) -> int:
+        """Forget the least recently seen tile of the lowest weight that is not in view."""
+        tile, record = min(
+            self._tiles.items(),
+            key=lambda item: (
+                item[1].seen_s > self._sensed_s - _IN_VIEW_S,
+                item[1].weight,
+                item[1].seen_s,
+            ),
+        )
+        del self._tiles[tile]
+        self._counts.update(evicted_tiles=1, evicted_area_m2=round(record.new_area_m2))
+        return tile
+
+    def _run_tick(self, now: float) -> None:
+        if now >= self._measured_s + 0.9:
+            self._measured_s = now
+            self._measure_tiles(now)
+        if not self._mesh.is_attached(now):
+            return
+        self._uplink.transmit_due(now)
+        free = {n: item for n, item in self._tiles.items() if n not in self._uplink.busy_tiles}
+        own = {tile: record for tile, record in free.items() if record.weight == 1}
+        if self._uplink.count_uploads(_OWN_CLASS) < self._settings.window:
+            self._send_tiles(now, self._select_tiles(now, own), _OWN_CLASS)
+        if self._uplink.count_uploads() == 0:
+            self._send_tiles(now, self._select_tiles(now, free), _OTHER_CLASS)
+        color_s = self._assignment.sweep_end_s + self._settings.color_delay_s
+        if self._uplink.count_uploads() == 0 and now >= color_s:
+            tiles = [tile for tile, record in own.items() if record.needs_color]
+            self._send_tiles(now, tiles, _OTHER_CLASS, is_color=True)
+
+    def _measure_tiles(self, now: float) -> None:
+        for tile, record in self._tiles.items():
+            if not record.is_changed:
+                continue
+            area_m2 = self._map.measure_new_area(tile)
+            area_m2 = area_m2 if area_m2 >= _MIN_NEW_AREA_M2 else 0.0
+            if area_m2 > (1 + _MIN_GROWTH_SHARE) * record.new_area_m2:
+                record.grown_s = now
+            record.pending_since_s = min(record.pending_since_s, now) if area_m2 else math.inf
+            record.is_changed, record.new_area_m2 = False, area_m2
+
+    def _select_tiles(self, now: float, records: dict[int, _TileRecord]) -> list[int]:
+        """Return the tiles for one message, most valuable first; none unless one is due."""
+        settings, progress = self._settings, {}
+        if now - self._sensed_s > _SENSOR_STOPPED_S:
+            return [tile for tile, record in records.items() if record.new_area_m2]
+        for tile, record in records.items():
+            if record.new_area_m2:
+                age_s = now - record.pending_since_s
+                progress[tile] = min(
+                    max((now - record.grown_s) / settings.settle_s, age_s / settings.max_wait_s),
+                    age_s * record.weight * record.new_area_m2 / settings.delay_m2_s,
+                )
+        if max(progress.values(), default=0) < 1:
+            return []
+        tiles = [tile for tile, share in progress.items() if share >= _BATCH_SHARE]
+        return sorted(tiles, key=lambda tile: -records[tile].weight * records[tile].new_area_m2)
+
+    def _send_tiles(
+        self, now: float, tiles: Sequence[int], traffic_class: TrafficClass, is_color: bool = False
+    ) -> None:
+        if not tiles:
+            return
+        stream, coded = Stream(self._logits), []
+        for tile in tiles:
+            if stream.byte_count < self._settings.message_bytes:
+                self._code_tile(stream, tile, is_color)
+                coded.append(tile)
+        stream.code_integer(0, 1)
+        label = "color" if is_color else ("own" if traffic_class == _OWN_CLASS else "other")
+        self._counts.update({f"{label}_bytes": stream.byte_count, f"{label}_blocks": len(coded)})
+        self._uplink.send(now, stream.finish(), coded, traffic_class)
+
+    def _code_tile(self, stream: Stream, tile: int, is_color: bool) -> None:
+        record, sent = self._tiles[tile], self._map.get_sent(tile)
+        stream.code_integer(1, 1)
+        stream.code_integer(tile, (self._plan.grid.tile_count - 1).bit_length())
+        stream.code_integer(2 * record.is_first + is_color, 2)
+        self._platform.charge_operations(sent.voxels.size * voxel_codec.BIT_OPERATIONS)
+        if is_color:
+            stream.code_colors(self._map.get_colors(tile), sent)
+            record.needs_color = False
+            return
+        self._map.set_sent(tile, stream.code_occupancy(self._map.classify_tile(tile), sent))
+        record.needs_color = record.weight == 1 and (
+            record.needs_color or record.is_first or record.new_area_m2 > 8 * _MIN_NEW_AREA_M2
+        )
+        record.is_first, record.new_area_m2, record.pending_since_s = False, 0.0, math.inf
+
+
+class VoxelTablet(Collector):
+    def __init__(
+        self, plan: MissionPlan, platform: Platform, now: float, settings: VoxelSettings
+    ) -> None:
+        super().__init__(plan, platform, now)
+        self._blank = voxel_codec.create_blank(settings.voxel_shape)
+        self._received: dict[tuple[int, int], Occupancy] = {}
+        self._tiles: dict[int, FusedTile] = defaultdict(partial(FusedTile, settings.voxel_shape))
+
+    def _handle_upload(self, now: float, source: int, body: bytes) -> None:
+        stream = Stream(voxel_codec.load_logits(), body)
+        while stream.code_integer(0, 1):
+            tile = stream.code_integer(0, (self._plan.grid.tile_count - 1).bit_length())
+            is_first, is_color = divmod(stream.code_integer(0, 2), 2)
+            before, fused = (
+                self._blank if is_first else self._received[source, tile],
+                self._tiles[tile],
+            )
+            if is_color:
+                fused.set_colors(stream.code_colors(np.zeros((CELL_COUNT, 3), np.uint8), before))
+            else:
+                after = self._received[source, tile] = stream.code_occupancy(self._blank, before)
+                fused.add_votes(before, after)
+            self._log_tile(now, tile, fused.to_bytes())
+
+
+class VoxelStreaming:
+    settings_type: Final = VoxelSettings
+    scenario_overrides: Final[tuple[str, ...]] = ()
+
+    def __init__(self, world: World, settings: VoxelSettings) -> None:
+        self._world, self._settings = world, settings
+        self._assignments = assign_tiles(world)
+
+    def create_node(self, node_id: int, plan: MissionPlan, platform: Platform, now: float) -> Node:
+        role = plan.get_role(node_id)
+        if role == "tablet":
+            return VoxelTablet(plan, platform, now, self._settings)
+        if role == "replica":
+            return Relay(node_id, plan, platform, now)
+        return VoxelScout(node_id, plan, platform, now, self._settings, self._assignments[node_id])
+
+    def decode_row(self, row: MapRow) -> MapUpdate:
+        fused = FusedTile(self._settings.voxel_shape, row.data)
+        return MapUpdate(row.t, row.tile, *fused.extract_map(self._world.grid, row.tile))
+
+    def load_kernels(self, frame: SensorFrame) -> None:
+        grid, logits = self._world.grid, voxel_codec.load_logits()
+        tiles: list[int] = []
+        voxel_map = VoxelMap(grid, self._settings, 1 << 22, int, lambda count: None)
+        voxel_map.add_frame(frame, tiles.append)
+        stream, fused = Stream(logits), FusedTile(self._settings.voxel_shape)
+        stream.code_integer(0, 1)
+        before = voxel_map.get_sent(tiles[0])
+        after = stream.code_occupancy(voxel_map.classify_tile(tiles[0]), before)
+        stream.code_colors(voxel_map.get_colors(tiles[0]), after)
+        stream.finish()
+        fused.extract_map(grid, tiles[0])
