@@ -1,0 +1,100 @@
+"""Measures hot tiles and the loss of one replica. Every run is also independently checked.
+
+python -m benchmarks.fault_missions hot-tiles pollard --set duration_s=240
+python -m benchmarks.fault_missions failover demo --at-s 30 --set merge.send_redundant=true
+
+Prints one line for each mission. The exit code is 1 if any misses a criterion.
+"""
+
+import argparse
+import sys
+import tempfile
+from concurrent.futures import ProcessPoolExecutor, as_completed
+from pathlib import Path
+
+from tests.missions.failover import measure_failover
+from tests.missions.hot_tiles import HOT_TILE_OVERRIDES, measure_hot_tiles
+from tilemesh.runtime.launcher import launch
+from tilemesh.runtime.options import RunOptions
+from tilemesh.runtime.simulator import simulate
+from tilemesh.scenario.loader import load_scenario
+from tilemesh.world.world import build_world
+
+DRIVERS = {"simulate": simulate, "run": launch}
+
+
+def create_world(arguments, overrides):
+    scenario = load_scenario(arguments.scenario, [*overrides, *arguments.set], arguments.seed)
+    return build_world(scenario)
+
+
+def fly_hot_tiles(arguments, output_directory, max_base_age):
+    world = create_world(arguments, [*HOT_TILE_OVERRIDES, f"merge.max_base_age={max_base_age}"])
+    DRIVERS[arguments.mode](world, output_directory, RunOptions())
+    return measure_hot_tiles(world, output_directory)
+
+
+def fly_failover(arguments, output_directory, kind, replica_id):
+    fault = f'faults=[{{at_s={arguments.at_s}, kind="{kind}", duration_s=60}}]'
+    return measure_failover(create_world(arguments, [fault]), output_directory, replica_id)
+
+
+def list_hot_tile_missions(arguments):
+    return {f"max_base_age-{age}": (fly_hot_tiles, age) for age in arguments.ages}
+
+
+def list_failover_missions(arguments):
+    replica_ids = arguments.replicas
+    if replica_ids is None:
+        replica_ids = range(1, len(create_world(arguments, []).flight_plan.stations))
+    return {
+        f"{kind}-{replica_id}": (fly_failover, kind, replica_id)
+        for kind in arguments.kinds
+        for replica_id in replica_ids
+    }
+
+
+def parse_arguments():
+    common = argparse.ArgumentParser(add_help=False)
+    common.add_argument("scenario")
+    common.add_argument("--seed", type=int)
+    common.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
+    common.add_argument("--workers", type=int, default=1, help="missions that fly at once")
+    common.add_argument("--output", type=Path, help="keep the run directories here")
+    parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
+    commands = parser.add_subparsers(required=True)
+
+    hot_tiles = commands.add_parser("hot-tiles", parents=[common])
+    hot_tiles.add_argument("--ages", type=int, nargs="+", default=[16, 4])
+    hot_tiles.add_argument("--mode", choices=DRIVERS, default="simulate")
+    hot_tiles.set_defaults(list_missions=list_hot_tile_missions)
+
+    failover = commands.add_parser("failover", parents=[common])
+    failover.add_argument("--at-s", type=int, required=True, help="the fault's mission time")
+    failover.add_argument("--replicas", type=int, nargs="+", help="node ids; default: each in turn")
+    kinds = ["crash", "destroy"]
+    failover.add_argument("--kinds", nargs="+", choices=kinds, default=kinds)
+    failover.set_defaults(list_missions=list_failover_missions)
+    return parser.parse_args()
+
+
+def main():
+    arguments = parse_arguments()
+    failed_count = 0
+    with tempfile.TemporaryDirectory() as temporary, ProcessPoolExecutor(arguments.workers) as pool:
+        directory = arguments.output or Path(temporary)
+        names = {
+            pool.submit(fly, arguments, directory / name, *parameters): name
+            for name, (fly, *parameters) in arguments.list_missions(arguments).items()
+        }
+        for future in as_completed(names):
+            result = future.result()
+            failures = result.list_failures()
+            failed_count += bool(failures)
+            verdict = f"FAILED {failures}" if failures else "ok"
+            print(f"{names[future]}: {verdict}: {result}", flush=True)
+    return 1 if failed_count else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,133 @@
+"""Measures how the shards of one replica recover from its crash or destruction."""
+
+import math
+from collections import defaultdict
+from typing import NamedTuple
+
+from tests.missions.flights import MessageTap, list_violations, simulate_fault
+from tilemesh.protocol.messages import Offer, Outcome, ReadRequest, Status, Submit
+from tilemesh.replication.placement import plan_shards
+
+MAX_OUTAGE_S = 10
+MAX_REPAIR_S = 120
+PENDING_WINDOW_S = 5
+"""A write request this long before the fault is still pending unless it was acknowledged."""
+
+
+class FailoverResult(NamedTuple):
+    replica_id: int
+    kind: str
+    acks_per_s: float
+    """On the replica's shards, in the 20 s before the fault."""
+    outages_s: dict[int, float]
+    """For each of its shards that had a writer, the wait for the first acknowledgement by a
+    survivor: from the fault, or from the first write request if none was pending then."""
+    repairs_s: dict[int, float]
+    """After a destroy, the time until each of its shards had three caught-up members."""
+    is_drained: bool
+    violations: list[str]
+
+    def list_failures(self):
+        failures = list(self.violations)
+        for name, limit_s in (("outages_s", MAX_OUTAGE_S), ("repairs_s", MAX_REPAIR_S)):
+            if exceeded := {s: t for s, t in getattr(self, name).items() if t > limit_s}:
+                failures.append(f"{name} exceeds {limit_s}: {exceeded}")
+        if not self.outages_s:
+            failures.append("no shard of the replica had a writer")
+        if not self.is_drained:
+            failures.append("the run did not drain")
+        return failures
+
+
+class WriteTap(MessageTap):
+    """Keeps the times of write requests and acknowledgements by shard."""
+
+    def __init__(self, tile_shards):
+        self.requests, self.acks = defaultdict(list), defaultdict(list)
+        self._tile_shards, self._delta_tiles = tile_shards, {}
+
+    def note_sent(self, now, scout_id, message):
+        if isinstance(message, Submit | Offer):
+            self._delta_tiles[message.delta_id] = message.tile
+        elif not (isinstance(message, ReadRequest) and message.write_priority > 0):
+            return
+        self.requests[self._tile_shards[message.tile]].append((now, (scout_id, message.tile)))
+
+    def accept_delivery(self, now, scout_id, source_id, message):
+        if isinstance(message, Outcome) and message.status == Status.APPLIED:
+            tile = self._delta_tiles[message.delta_id]
+            self.acks[self._tile_shards[tile]].append((now, (scout_id, tile), source_id))
+        return True
+
+    def measure_outage(self, shard, replica_id, fault_s):
+        """Return the shard's outage in seconds, or None if no scout asked to write."""
+        answered_s, resumed_s = {}, math.inf
+        for t, writer, source_id in self.acks[shard]:
+            if t > fault_s and (source_id != replica_id or t > fault_s + MAX_OUTAGE_S):
+                resumed_s = t
+                break
+            answered_s[writer] = t
+        request_times = [
+            t
+            for t, writer in self.requests[shard]
+            if t > max(fault_s - PENDING_WINDOW_S, answered_s.get(writer, 0))
+        ]
+        return round(resumed_s - max(fault_s, min(request_times)), 1) if request_times else None
+
+
+class RepairMonitor:
+    """Follows the replica's shards through the telemetry of the other replicas."""
+
+    def __init__(self, plan, replica_id, fault_s):
+        self.repairs_s = {}
+        self._plan, self._replica_id, self._fault_s = plan, replica_id, fault_s
+        self._previous_indices = {}
+
+    def observe_telemetry(self, t, latest):
+        if t < self._fault_s:
+            return False
+        statuses = defaultdict(dict)
+        for node_id in range(1, self._plan.replica_count + 1):
+            for shard, status in latest[self._plan.get_node_name(node_id)].status["shards"].items():
+                if node_id != self._replica_id:
+                    statuses[int(shard)][node_id] = status
+                elif t == self._fault_s and node_id in status["members"]:
+                    self.repairs_s[int(shard)] = math.inf
+        for shard, repair_s in self.repairs_s.items():
+            if repair_s == math.inf and self._has_three_copies(shard, statuses[shard]):
+                self.repairs_s[shard] = t - self._fault_s
+        return False
+
+    def _has_three_copies(self, shard, statuses):
+        """Every member must have applied what any had applied one second earlier."""
+        newest = max(statuses.values(), key=lambda status: status["applied_index"])
+        required_index = self._previous_indices.get(shard, newest["applied_index"])
+        self._previous_indices[shard] = newest["applied_index"]
+        members = [statuses[member] for member in newest["members"] if member in statuses]
+        return len(members) == 3 and all(
+            not status["recovering"] and status["applied_index"] >= required_index
+            for status in members
+        )
+
+
+def measure_failover(world, output_directory, replica_id):
+    """Aim the one fault of `world`, whose `at_s` must be a whole second, at `replica_id`."""
+    (fault,) = world.scenario.faults
+    plan = world.create_mission_plan(bytes(32))
+    tap = WriteTap(plan_shards(plan).tile_shards)
+    monitor = RepairMonitor(plan, replica_id, fault.at_s)
+    observations = simulate_fault(
+        world, output_directory, replica_id, tap, monitor.observe_telemetry
+    )
+    shards = sorted(monitor.repairs_s)
+    outages_s = {shard: tap.measure_outage(shard, replica_id, fault.at_s) for shard in shards}
+    ack_times = [t for shard in shards for t, _, _ in tap.acks[shard]]
+    return FailoverResult(
+        replica_id=replica_id,
+        kind=fault.kind,
+        acks_per_s=sum(fault.at_s - 20 <= t < fault.at_s for t in ack_times) / 20,
+        outages_s={shard: t for shard, t in outages_s.items() if t is not None},
+        repairs_s=monitor.repairs_s if fault.kind == "destroy" else {},
+        is_drained=observations.is_drained,
+        violations=list_violations(observations),
+    )

@@ -1,0 +1,62 @@
+"""Simulates a mission with a chosen fault target, and taps the scouts' messages."""
+
+from pathlib import Path
+from unittest import mock
+
+from tests.independent.check import find_violations
+from tests.independent.observations import load_observations
+from tilemesh.nodes.factory import create_node
+from tilemesh.replication.wire import decode_message
+from tilemesh.runtime.options import RunOptions
+from tilemesh.runtime.simulator import simulate
+from tilemesh.scenario.loader import load_scenario
+from tilemesh.world.world import build_world
+
+
+class MessageTap:
+    """Sees what every scout sends and receives. The default changes nothing."""
+
+    def note_sent(self, now, scout_id, message):
+        pass
+
+    def accept_delivery(self, now, scout_id, source_id, message):
+        return True
+
+    def create_node(self, node_id, plan, platform, now):
+        node = create_node(node_id, plan, platform, now)
+        if plan.get_role(node_id) == "scout":
+            self._intercept_mesh(node_id, node._mesh)
+        return node
+
+    def _intercept_mesh(self, scout_id, mesh):
+        send, handle_frame = mesh.send, mesh.handle_frame
+
+        def note_and_send(now, destination, payload, *arguments, **keywords):
+            self.note_sent(now, scout_id, decode_message(payload))
+            return send(now, destination, payload, *arguments, **keywords)
+
+        def handle_and_filter(now, frame):
+            return [
+                delivery
+                for delivery in handle_frame(now, frame)
+                if self.accept_delivery(now, scout_id, delivery[0], decode_message(delivery[1]))
+            ]
+
+        mesh.send, mesh.handle_frame = note_and_send, handle_and_filter
+
+
+def build_small_world(*overrides):
+    return build_world(load_scenario(Path(__file__).with_name("small.toml"), overrides))
+
+
+def simulate_fault(world, output_directory, target_id, tap, monitor=None):
+    """Simulate `world` with every fault aimed at `target_id`, and return the observations."""
+    options = RunOptions(node_factory=tap.create_node, monitor=monitor)
+    with mock.patch("tilemesh.runtime.fault_injector.select_targets", return_value=[target_id]):
+        simulate(world, output_directory, options)
+    return load_observations(output_directory)
+
+
+def list_violations(observations):
+    """Return the first message of each independent check that fails."""
+    return [f"{name}: {messages[0]}" for name, messages in find_violations(observations).items()]

@@ -1,0 +1,95 @@
+"""Measures a mission in which 50 scouts write to the same tiles over a duplicating radio."""
+
+from collections import Counter, defaultdict
+from itertools import pairwise
+from typing import NamedTuple
+
+from tests.independent.observations import load_observations
+from tests.missions.flights import list_violations
+from tilemesh.runtime.run_directory import RunDirectory
+
+HOT_TILE_OVERRIDES = (
+    "swarm.hotspot_drones=50",
+    "swarm.hotspot_landings=1",
+    "merge.send_redundant=true",
+    "radio.loss=0.3",
+    "radio.duplicate=0.15",
+    "faults=[]",
+)
+MAX_REFUSED_SHARE = 0.05
+MAX_ACK_GAP_S = 60
+"""A scout starves if it circles the landing for longer without any acknowledgement."""
+
+
+class HotTileResult(NamedTuple):
+    acknowledged: int
+    refused_share: float
+    duplicate_frames: int
+    """Frames and frame bodies that a replica's mesh received more than once."""
+    duplicate_deltas: int
+    """Submissions that reached a leader which already had the delta."""
+    hottest_tile_writers: int
+    fewest_scout_acks: int
+    longest_ack_gap_s: float
+    replacements: int
+    is_drained: bool
+    violations: list[str]
+
+    def list_failures(self):
+        criteria = {
+            "refused_share": self.refused_share < MAX_REFUSED_SHARE,
+            "duplicate_frames": self.duplicate_frames > 0,
+            "longest_ack_gap_s": self.longest_ack_gap_s <= MAX_ACK_GAP_S,
+            "replacements": self.replacements == 0,
+            "is_drained": self.is_drained,
+            "violations": not self.violations,
+        }
+        return [f"{name} is {getattr(self, name)}" for name, holds in criteria.items() if not holds]
+
+
+def list_hotspot_ack_times(world, plan, acks):
+    """Return (arrival_s, acknowledgement times) for each hotspot scout."""
+    times = defaultdict(list)
+    for ack in acks:
+        times[ack["node"]].append(ack["t"])
+    return [
+        (flight.arrival_s, times[plan.get_node_name(node_id)])
+        for node_id, flight in world.flight_plan.flights.items()
+        if flight.is_hotspot
+    ]
+
+
+def compute_longest_gap(times, start_s, end_s):
+    bounded = [start_s, *(t for t in times if start_s < t < end_s), end_s]
+    return max(later - earlier for earlier, later in pairwise(bounded))
+
+
+def measure_hot_tiles(world, run_directory):
+    observations, directory = load_observations(run_directory), RunDirectory(run_directory)
+    plan = directory.read_plan()
+    acks, refusals = observations.select_events("ack"), observations.select_events("refuse")
+    statuses = [
+        record.status
+        for node_id in range(1, plan.replica_count + 1)
+        for record in directory.read_final_telemetry(plan.get_node_name(node_id))
+    ]
+    ack_times = list_hotspot_ack_times(world, plan, acks)
+    end_s = world.scenario.duration_s
+    gaps_s = [compute_longest_gap(times, arrival_s, end_s) for arrival_s, times in ack_times]
+    writer_counts = Counter(tile for tile, _ in {(ack["tile"], ack["node"]) for ack in acks})
+    return HotTileResult(
+        acknowledged=len(acks),
+        refused_share=round(len(refusals) / (len(acks) + len(refusals)), 4),
+        duplicate_frames=sum(
+            status["mesh"].get(counter, 0)
+            for status in statuses
+            for counter in ("replayed_frames", "duplicate_bodies")
+        ),
+        duplicate_deltas=sum(status["duplicates_suppressed"] for status in statuses),
+        hottest_tile_writers=max(writer_counts.values()),
+        fewest_scout_acks=min(len(times) for _, times in ack_times),
+        longest_ack_gap_s=round(max(gaps_s), 1),
+        replacements=sum(status["replacements"] for status in statuses),
+        is_drained=observations.is_drained,
+        violations=list_violations(observations),
+    )

@@ -1,0 +1,27 @@
+"""Fifty scouts on the same tiles, at 30% loss and 15% duplication."""
+
+import pytest
+
+from tests.missions.flights import build_small_world
+from tests.missions.hot_tiles import HOT_TILE_OVERRIDES, compute_longest_gap, measure_hot_tiles
+from tilemesh.runtime.simulator import simulate
+
+
+@pytest.mark.parametrize("max_base_age", [16, 4])
+def test_hot_tiles_apply_once_and_starve_no_scout(tmp_path, max_base_age):
+    world = build_small_world(
+        *HOT_TILE_OVERRIDES,
+        f"merge.max_base_age={max_base_age}",
+        "swarm.drones=55",
+        "duration_s=100",
+        "sensor.rate_hz=0.5",
+    )
+    simulate(world, tmp_path)
+    result = measure_hot_tiles(world, tmp_path)
+    assert result.list_failures() == []
+    assert result.hottest_tile_writers >= 50
+
+
+@pytest.mark.parametrize(("times", "expected_s"), [([], 90), ([5, 80], 70), ([20, 30, 150], 70)])
+def test_longest_gap_includes_both_ends(times, expected_s):
+    assert compute_longest_gap(times, 10, 100) == expected_s
