@@ -71,7 +71,7 @@ class Cluster:
         replica.mesh = FakeMesh(lambda to, payload: self.transmit(node_id, to, payload))
         replica.mesh.load = self.draw_load()
         replica.disk.on_sync = lambda: self._record_merges(replica)
-        platform = FakePlatform(replica.disk, self.random.random())
+        platform = FakePlatform(replica.disk, self.random.random(), lambda: self._locate(node_id))
         now = self.now + replica.clock_offset_s
         replica.service = ReplicationService(
             node_id, self.plan, platform, replica.model, replica.mesh, now
@@ -161,6 +161,11 @@ class Cluster:
             is_late = self.random.random() < self.late
             delay_s = self.random.uniform(*((0, 15) if is_late else self.delay_s))
             self.schedule(delay_s, self._deliver, source, destination, message)
+
+    def _locate(self, node_id):
+        """A replica waits at the launch point until half a second before it lands."""
+        stations = self.plan.stations
+        return stations[node_id if self.now > stations[node_id].landing_s - 0.5 else 0].position
 
     def _deliver(self, source, destination, message):
         replica = self.replicas.get(destination)

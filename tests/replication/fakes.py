@@ -69,7 +69,8 @@ class FakeDisk:
 
 
 class FakePlatform:
-    def __init__(self, disk, seed):
+    def __init__(self, disk, seed, get_position=None):
+        self.get_position = get_position
         self.disk = disk
         self.random = random.Random(seed)
         self.boot_id = self.random.getrandbits(32)

@@ -22,5 +22,5 @@ PLANTS = {
         "is_servable",
         lambda self, request: request.min_index is not None,
     ),
-    "no_recovery": (Group, "_is_first_start", lambda self, now: True),
+    "no_recovery": (Group, "_is_first_start", lambda self: True),
 }

@@ -147,6 +147,9 @@ class FaultSearch:
 
     def _restart(self, node_id):
         if node_id not in self.destroyed and not self.cluster.replicas[node_id].service:
+            is_clock_reset = self.random.random() < 0.2
+            offset_s = -self.cluster.now if is_clock_reset else self.random.uniform(-1, 5)
+            self.cluster.replicas[node_id].clock_offset_s = offset_s
             self.cluster.start_replica(node_id)
 
     def _awaits_replacement(self):

@@ -28,15 +28,27 @@ def test_member_destroyed_before_the_first_contact_is_replaced_after_its_landing
     cluster.run_until(cluster.is_healthy, 100)
 
 
-def test_launch_image_that_starts_after_the_landing_time_is_recovering():
+@pytest.mark.parametrize("clock_offset_s", [0, -6])
+def test_launch_image_that_starts_at_its_station_is_recovering(clock_offset_s):
     cluster = Cluster(create_plan(landing_s=5))
     cluster.run_for(6)
+    for replica in cluster.replicas.values():
+        replica.clock_offset_s = clock_offset_s
     cluster.start_replica(1)
     cluster.start_replica(2)
     cluster.run_for(30)
     assert cluster.find_leader() is None
     cluster.start_replica(3)
     cluster.run_until(cluster.is_healthy, 10)
+
+
+def test_replica_whose_clock_is_ahead_sends_nothing_from_the_launch_point():
+    cluster = Cluster(create_plan(landing_s=30))
+    for replica in cluster.replicas.values():
+        replica.clock_offset_s = 100
+    cluster.start_all().run_for(29)
+    assert not cluster.message_counts
+    cluster.run_until(cluster.is_healthy, 5)
 
 
 @pytest.mark.parametrize("seed", range(5))

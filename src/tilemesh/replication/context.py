@@ -1,5 +1,6 @@
 """The resources that all shards of one replica share."""
 
+import math
 import sqlite3
 from collections import Counter
 from collections.abc import Hashable, Sequence
@@ -9,12 +10,12 @@ from typing import Final, NamedTuple
 from tilemesh.network.mesh import Mesh
 from tilemesh.protocol.hardware import Platform, TrafficClass
 from tilemesh.protocol.messages import Message
-from tilemesh.protocol.mission import MissionPlan
+from tilemesh.protocol.mission import TABLET_ID, MissionPlan
 from tilemesh.replication.peers import Peers
 from tilemesh.replication.placement import plan_shards
 from tilemesh.replication.wire import encode_message
 
-_MIN_ACTIVATION_S: Final = 1.0
+_MAX_LAUNCH_RADIUS_M: Final = 2.0
 
 
 class _Outgoing(NamedTuple):
@@ -44,6 +45,9 @@ class ReplicaContext:
         self.peak_writer_count = 0
         self.longest_wait_s = 0.0
         self._disk = platform.disk
+        self._get_position = platform.get_position
+        flight_m = math.dist(plan.stations[TABLET_ID].position, plan.stations[node_id].position)
+        self._launch_radius_m = min(flight_m / 3, _MAX_LAUNCH_RADIUS_M)
         self._outbox: list[_Outgoing] = []
         self._synced_change_count = -1
 
@@ -52,8 +56,15 @@ class ReplicaContext:
         return self._disk.database
 
     def get_activation_s(self, replica: int) -> float:
-        """Before its own clock shows this time, a replica takes part in no shard."""
-        return max(self.plan.stations[replica].landing_s, _MIN_ACTIVATION_S)
+        """Return when `replica` should have landed. Only timers depend on this."""
+        return self.plan.stations[replica].landing_s
+
+    def is_at_launch_point(self) -> bool:
+        return self._measure_launch_distance() < self._launch_radius_m
+
+    def has_departed(self) -> bool:
+        """A replica takes part in no shard until this holds, and never flies back."""
+        return self._measure_launch_distance() >= 2 * self._launch_radius_m
 
     def send_message(
         self,
@@ -97,6 +108,9 @@ class ReplicaContext:
     def restart_transaction(self) -> None:
         self.database.rollback()
         self._disk.sync()
+
+    def _measure_launch_distance(self) -> float:
+        return math.dist(self._get_position(), self.plan.stations[TABLET_ID].position)
 
     def _transmit(self, now: float, outgoing: _Outgoing) -> None:
         destinations = []

@@ -49,7 +49,7 @@ class Group:
         self._vote: tuple[int, int] | None = _CLOSED_VOTE
         """The (candidate, nonce) that has this replica's vote in the current term."""
         self._reported_membership = log.get_memberships()[0]
-        self._recovery = None if self._is_first_start(now) else Recovery(context, log, now)
+        self._recovery = None if self._is_first_start() else Recovery(context, log, now)
         self._election_s = self._plan_first_election(now)
         self._override_check_s = now + CONTACT_TIMEOUT_S
 
@@ -178,17 +178,19 @@ class Group:
         if follower and follower.is_reply_due:
             follower.send_reply(is_recovering=self.is_recovering)
 
-    def _is_first_start(self, now: float) -> bool:
-        """No earlier start can have promised anything if the activation time is still ahead."""
+    def _is_first_start(self) -> bool:
+        """No earlier start can have promised anything if the drone is still at the launch point."""
         is_unused = self.log.term == 0 and not self.log.record.has_lost_state
-        return is_unused and now < self._context.get_activation_s(self._context.node_id)
+        return is_unused and self._context.is_at_launch_point()
 
     def _plan_first_election(self, now: float) -> float:
         """The preferred leader tries first; the others allow for its landing and its election."""
         context, members = self._context, self.list_members()
         rank = members.index(context.node_id) if context.node_id in members else len(members)
         if self.is_recovering:
-            return now + _RESTART_DELAY_S + 0.5 * rank
+            return (
+                max(now, context.get_activation_s(context.node_id)) + _RESTART_DELAY_S + 0.5 * rank
+            )
         landings_s = [context.get_activation_s(member) for member in members]
         return max(landings_s[0], sorted(landings_s)[1]) + _FIRST_ELECTION_STAGGER_S * rank
 

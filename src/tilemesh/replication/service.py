@@ -66,6 +66,8 @@ class ReplicationService:
         self._tick_s = self._deadline_s = max(now, self._activation_s)
         self._write_failure_s = -math.inf
         self._shard_bytes = 0
+        self._is_active = False
+        """The landing time has passed and the drone has left the launch point."""
         self._is_open = False
         self._needs_erase = False
         self._diverged_shard: int | None = None
@@ -77,7 +79,7 @@ class ReplicationService:
 
     def handle_message(self, now: float, source: int, message: Message) -> None:
         """The driver calls `poll` afterwards, which sends the replies."""
-        if not self._is_open or now < self._activation_s:
+        if not (self._is_open and self._is_active):
             return
         self._now = self._deadline_s = now
         try:
@@ -91,6 +93,10 @@ class ReplicationService:
     def poll(self, now: float) -> None:
         self._now = now
         if now < self._deadline_s:
+            return
+        self._is_active = self._is_active or self._context.has_departed()
+        if not self._is_active:
+            self._deadline_s = now + _IDLE_TICK_S
             return
         try:
             if not self._is_open:
