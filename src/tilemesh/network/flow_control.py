@@ -13,7 +13,7 @@ _INITIAL_SCOUT_SHARE: Final = 0.04
 """A scout's rate before its first acknowledgement, and again after `_RATE_EXPIRY_S`."""
 _RATE_EXPIRY_S: Final = 2.0
 _PROBE_BUDGET_BYTES: Final = 100
-_MAX_PROBE_INTERVAL_S: Final = 0.3
+_MIN_PROBE_SHARE: Final = 0.01
 _DEADLOCK_TIMEOUT_S: Final = 2.0
 
 
@@ -61,8 +61,7 @@ class FlowControl:
 
     def get_probe_interval(self) -> float:
         """Return the least time between probes, so that many senders cannot flood the peer."""
-        interval_s = _PROBE_BUDGET_BYTES / (self.rate_share * self._bytes_per_s)
-        return min(_MAX_PROBE_INTERVAL_S, interval_s)
+        return _PROBE_BUDGET_BYTES / (max(self.rate_share, _MIN_PROBE_SHARE) * self._bytes_per_s)
 
     def break_deadlock(self, now: float, is_blocked: bool) -> None:
         """Ignore backpressure that has lasted long, until the next acknowledgement.

@@ -14,16 +14,14 @@ from tilemesh.network.fragments import Reassembler
 from tilemesh.network.frames import Ack, Frame
 from tilemesh.network.link_context import LinkContext
 from tilemesh.network.packets import URGENT_CLASSES, Packet
-from tilemesh.network.retry_timer import ACK_DELAY_S, RETRY_INTERVAL_S, RetryTimer
+from tilemesh.network.retry_timer import ACK_DELAY_S, RetryTimer
 from tilemesh.network.send_queue import Body, SendQueue
 from tilemesh.network.session import HelloResult, Session
 from tilemesh.network.windows import ReceiveWindow, SendWindow
 from tilemesh.protocol.mission import FRAME_OVERHEAD_BYTES
 
-_OPEN_TIMEOUT_S: Final = 2.0
-"""Doubled for scouts, whose hellos back off."""
-_HELLO_INTERVAL_S: Final = 0.25
-"""Time between hellos on a link that is down, and between a scout's hellos after backing off."""
+_OPEN_TIMEOUT_RETRIES: Final = 29
+"""In retry intervals: 2 s on the default radio. Doubled for scouts, whose hellos back off."""
 _ACK_INTERVAL_FRAMES: Final = 8
 _BULK_HOLD_S: Final = 0.25
 _URGENT_HOLD_S: Final = 0.05
@@ -96,7 +94,7 @@ class Link:
 
     def send_probe(self, now: float) -> None:
         """Send one hello on a link that has no session, at a limited rate."""
-        if now - self.last_sent_at >= _HELLO_INTERVAL_S:
+        if now - self.last_sent_at >= 3.5 * self._timer.get_retry_interval():
             self._session.request_session()
             self.activate()
 
@@ -210,13 +208,13 @@ class Link:
         self.close()
 
     def _refresh_opening(self, now: float) -> None:
-        silence_s = self.get_silence_s(now)
-        if silence_s >= _OPEN_TIMEOUT_S * (2 if self._is_scout else 1):
+        silence_s, interval_s = self.get_silence_s(now), self._timer.get_retry_interval()
+        if silence_s >= _OPEN_TIMEOUT_RETRIES * interval_s * (2 if self._is_scout else 1):
             self._fail()
         elif now >= self._timer.retry_at:
             self._session.request_session()
             backoff_s = 0.3 * silence_s if self._is_scout else 0.0
-            self._timer.retry_at = now + min(RETRY_INTERVAL_S + backoff_s, _HELLO_INTERVAL_S)
+            self._timer.retry_at = now + interval_s + min(backoff_s, 2.5 * interval_s)
         self.is_control_due, self.wakeup_at = False, self._timer.retry_at
 
     def _refresh_established(self, now: float) -> None:

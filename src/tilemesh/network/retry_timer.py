@@ -10,18 +10,21 @@ from typing import Final
 LINK_TIMEOUT_S: Final = 3.0
 ACK_DELAY_S: Final = 0.2
 """The longest that a receiver waits for a frame on which to piggyback an acknowledgement."""
-RETRY_INTERVAL_S: Final = 0.07
 
+_MIN_FRAME_TIME_S: Final = 0.00875
+"""Timers scale with the air time of a frame, but not below this, which covers compute delays."""
 _MIN_ATTEMPT_COUNT: Final = 32
 """At 50% loss, a working link leaves this many probes unanswered once in 10,000 times."""
-_MAX_SILENCE_S: Final = 4 * LINK_TIMEOUT_S
-_MAX_RETRY_TIMEOUT_S: Final = 0.25
+_MAX_SILENCE_RETRIES: Final = 170
+_MAX_ROUND_TRIP_FRAMES: Final = 30
+"""Limit on a round trip sample, in frame times: both radios' backlogs and some slack."""
 _ROUND_TRIP_GAIN: Final = 0.2
 
 
 class RetryTimer:
     __slots__ = (
         "_echo",
+        "_frame_time_s",
         "_poll_counter",
         "_polled_at",
         "_round_trip_s",
@@ -36,24 +39,32 @@ class RetryTimer:
         self._polled_at = -math.inf
         self.retry_at = self.waiting_since = math.inf
         self._echo = self._poll_counter = 0
+        self._frame_time_s = max(frame_time_s, _MIN_FRAME_TIME_S)
         self._round_trip_s = 4 * frame_time_s
 
     def has_expired(self, now: float) -> bool:
-        limit_s = LINK_TIMEOUT_S if self.attempt_count >= _MIN_ATTEMPT_COUNT else _MAX_SILENCE_S
-        return now - self.waiting_since >= limit_s
+        silence_s = now - self.waiting_since
+        if self.attempt_count >= _MIN_ATTEMPT_COUNT:
+            return silence_s >= LINK_TIMEOUT_S
+        return silence_s >= _MAX_SILENCE_RETRIES * self.get_retry_interval()
+
+    def get_retry_interval(self) -> float:
+        """Return the time between frames to a silent peer: 70 ms, or more on a slow radio."""
+        return 8 * self._frame_time_s
 
     def start(self, now: float, counter: int, is_poll: bool, earliest_retry_at: float) -> None:
         """Expect an answer to the frame with the transmission `counter`."""
         if now < self.waiting_since:
             self.waiting_since = now
         self.attempt_count += 1
-        timeout_s = min(_MAX_RETRY_TIMEOUT_S, 1.5 * self._round_trip_s + 0.02)
+        max_timeout_s = _MAX_ROUND_TRIP_FRAMES * self._frame_time_s
+        timeout_s = min(max_timeout_s, 1.5 * self._round_trip_s + 0.02)
         if not is_poll:
             timeout_s += ACK_DELAY_S
         else:
             self._poll_counter, self._polled_at = counter, now
-            if now - self.waiting_since > 2 * _MAX_RETRY_TIMEOUT_S:
-                timeout_s = RETRY_INTERVAL_S
+            if now - self.waiting_since > 2 * max_timeout_s:
+                timeout_s = self.get_retry_interval()
         self.retry_at = max(now + timeout_s, earliest_retry_at)
 
     def handle_echo(self, now: float, echo: int, is_waiting: bool) -> bool:
@@ -62,7 +73,7 @@ class RetryTimer:
             return False
         self._echo, self.attempt_count = echo, 0
         if echo == self._poll_counter:
-            sample_s = min(_MAX_RETRY_TIMEOUT_S, now - self._polled_at)
+            sample_s = min(_MAX_ROUND_TRIP_FRAMES * self._frame_time_s, now - self._polled_at)
             self._round_trip_s += _ROUND_TRIP_GAIN * (sample_s - self._round_trip_s)
         if is_waiting:
             self.waiting_since = now

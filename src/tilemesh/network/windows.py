@@ -23,7 +23,7 @@ _URGENT_RESERVE: Final = 6
 """Window slots that bulk classes leave free."""
 _OVERDUE_BODY_COUNT: Final = 12
 _SHORT_BODY_BYTES: Final = 100
-_RETRANSMISSION_DELAY_S: Final = 0.4
+_RETRANSMISSION_DELAY_S: Final = 0.8
 
 _get_sequence: Final = operator.attrgetter("sequence")
 
@@ -86,7 +86,7 @@ class SendWindow:
 
     def estimate_transit_s(self) -> float:
         """Return the expected time that a packet spends waiting for retransmissions."""
-        loss_rate = min(0.6, self.loss_rate)
+        loss_rate = min(0.5, self.loss_rate)
         return _RETRANSMISSION_DELAY_S * loss_rate / (1 - loss_rate)
 
     def record_transmission(self, body: Body, counter: int) -> None:
