@@ -46,10 +46,10 @@ def read_below_version(patch):
     """Replicas ignore the reader's minimum, and the tablet does not drop a late, older view."""
     store_view = Tablet._store_view
 
-    def store_any_view(self, now, message):
-        if message.view.reference is None:
-            self._views._views.pop(message.view.tile, None)
-        return store_view(self, now, message)
+    def store_any_view(self, now, coded):
+        if coded.reference is None:
+            self._views.discard_entry(coded.tile)
+        return store_view(self, now, coded)
 
     patch.setattr(ReadServer, "is_servable", lambda self, request: True)
     patch.setattr(Tablet, "_store_view", store_any_view)

@@ -29,6 +29,7 @@ from tilemesh.protocol.hardware import SensorFrame
 
 __all__ = ["FrameCounts", "SampleStore", "TileSamples"]
 
+MIN_REMEMBERED_TILES: Final = 24
 MAX_REMEMBERED_TILES: Final = 128
 _MEMORY_BYTES: Final = ROW_COUNT + CELL_COUNT + 300
 _ALL_OCTANTS: Final = 255
@@ -146,6 +147,13 @@ class SampleStore:
         patches = tile_samples.coalesce_samples(buffer.patches, samples.patches, MAX_WEIGHT)
         self._replace_patches(buffer, patches, samples.sample_count)
         self._charge_operations(len(patches) * RECORD_OPERATIONS + 2 * SITE_COUNT)
+
+    def forget_oldest_tile(self) -> bool:
+        """Forget what is mapped in one tile; return False if only the tiles in view remain."""
+        if len(self._memories) <= MIN_REMEMBERED_TILES:
+            return False
+        self._memories.popitem(last=False)
+        return True
 
     def shed_samples(self, tile: int) -> int:
         """Drop the buffer of `tile` and return its sample count. Later frames can refill it."""

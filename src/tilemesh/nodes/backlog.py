@@ -8,9 +8,7 @@ from tilemesh.nodes.mesh_node import NodeContext
 from tilemesh.nodes.tile_writer import TileWriter
 from tilemesh.protocol.messages import Quality
 
-_MAX_FITS_PER_FRAME: Final = 4
-_FILL_SHARE: Final = 0.7
-"""An uncoalesced backlog reaches its size after this share of the dropout."""
+_MAX_FITS_PER_FRAME: Final = 16
 
 
 class Backlog:
@@ -23,31 +21,29 @@ class Backlog:
         self._held_deltas: dict[int, list[Delta]] = {}
         self._held_bytes = 0
         self._target_bytes = 0
-        self._hold_interval_s = (0.0, 0.0)
+        self._hold_until_s = 0.0
         self.returned_s = 0.0
         self.tiles: set[int] = set()
         """Tiles with unresolved evidence from before the last reconnection."""
 
-    def hold(self, now: float, target_bytes: int, until_s: float) -> None:
+    def hold(self, target_bytes: int, until_s: float) -> None:
         self._target_bytes = target_bytes
-        self._hold_interval_s = (now, until_s)
+        self._hold_until_s = until_s
 
     def count_bytes(self) -> int:
-        return self._held_bytes + sum(
+        if self._held_deltas:
+            return self._held_bytes + self._evidence.count_buffered_bytes()
+        return sum(
             self._evidence.get_buffered_bytes(tile) + self._writer.get_delta_bytes(tile)
             for tile in self.tiles
         )
 
     def fit_held_deltas(self, now: float) -> None:
         """Turn the oldest buffered samples into deltas on cached bases, towards the target size."""
-        start_s, until_s = self._hold_interval_s
-        if not self._target_bytes or now >= until_s:
+        if not self._target_bytes or now >= self._hold_until_s:
             return
-        due_bytes = self._target_bytes * min(
-            1.0, (now - start_s) / (_FILL_SHARE * (until_s - start_s))
-        )
         for tile in list(self._evidence.pending)[:_MAX_FITS_PER_FRAME]:
-            if self._held_bytes >= due_bytes:
+            if self._held_bytes >= self._target_bytes:
                 break
             delta = self._evidence.fit_delta(
                 tile, *(self._writer.load_cached_base(tile) or self._create_blank_base())

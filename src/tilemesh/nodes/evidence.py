@@ -13,7 +13,7 @@ from tilemesh.nodes.mesh_node import NodeContext
 from tilemesh.protocol.hardware import SensorFrame
 from tilemesh.protocol.messages import DeltaId, Outcome, Status, Submit
 
-_PENDING_TILE_BYTES: Final = 260
+_PENDING_TILE_BYTES: Final = 300
 _DELTA_OVERHEAD_BYTES: Final = 300
 _GROWTH_M2: Final = 0.25
 
@@ -25,6 +25,8 @@ class PendingTile:
     first_seen_s: float
     grown_s: float
     """When the novelty last grew noticeably."""
+    mean_seen_s: float
+    """The mean time at which the new surface was seen."""
     novelty_m2: float = 0.0
     is_checked: bool = False
     """The novelty accounts for a view of the tile."""
@@ -71,6 +73,9 @@ class Evidence:
     def get_buffered_bytes(self, tile: int) -> int:
         return self._store.get_tile_nbytes(tile)
 
+    def count_buffered_bytes(self) -> int:
+        return sum(map(self._store.get_tile_nbytes, self.pending))
+
     def add_frame(self, now: float, frame: SensorFrame) -> None:
         counts = self._store.add_frame(frame)
         self._sample_counts["observed"] += counts.observed
@@ -79,9 +84,12 @@ class Evidence:
         for tile in counts.tiles:
             pending = self.pending.get(tile)
             if pending is None:
-                pending = self.pending[tile] = PendingTile(now, now)
+                pending = self.pending[tile] = PendingTile(now, now, now)
             novelty_m2 = self._store.get_novelty(tile)
-            if novelty_m2 - pending.novelty_m2 >= _GROWTH_M2:
+            growth_m2 = novelty_m2 - pending.novelty_m2
+            if growth_m2 > 0:
+                pending.mean_seen_s += (now - pending.mean_seen_s) * growth_m2 / novelty_m2
+            if growth_m2 >= _GROWTH_M2:
                 pending.grown_s = now
             pending.novelty_m2 = novelty_m2
 
@@ -93,6 +101,9 @@ class Evidence:
             self.pending[tile].is_checked = True
         else:
             self.pending.pop(tile, None)
+
+    def forget_mapped_tile(self) -> bool:
+        return self._store.forget_oldest_tile()
 
     def shed_least_novel_tile(self) -> bool:
         """Free memory at the least loss of new surface; return False if nothing is buffered."""
@@ -140,6 +151,7 @@ class Evidence:
         pending = self.pending.setdefault(tile, origin)
         if pending is not origin:
             pending.first_seen_s = min(pending.first_seen_s, origin.first_seen_s)
+            pending.mean_seen_s = min(pending.mean_seen_s, origin.mean_seen_s)
             pending.replaces += origin.replaces
         pending.novelty_m2 = max(
             pending.novelty_m2, origin.novelty_m2, self._store.get_novelty(tile)

@@ -1,8 +1,8 @@
 """The replica's side of the tablet's feed.
 
-Each changed tile is sent as a difference from the view that the tablet holds. New geometry
-goes first and sooner the more surface it adds; colour and fine detail follow once the tile has
-settled. A tile has at most one view in flight, and each subscription a bounded window.
+Each changed tile is sent as a difference from the view that the tablet holds, in batches that fill
+frames. New geometry goes first, and sooner the more surface it adds; colour and fine detail follow
+while the tablet's radio has room. A tile has at most one view in flight.
 """
 
 import math
@@ -11,7 +11,7 @@ from enum import IntEnum
 from typing import Any, Final, NamedTuple
 
 from tilemesh.model.views import TileView
-from tilemesh.nodes.feed_messages import FeedAck, FeedStatus, FeedView, Holding, Subscribe
+from tilemesh.nodes.feed_messages import FeedAck, FeedStatus, FeedViews, Holding, Subscribe
 from tilemesh.nodes.mesh_node import NodeContext
 from tilemesh.nodes.view_cache import CachedView, ViewCache
 from tilemesh.protocol.hardware import TrafficClass
@@ -25,14 +25,17 @@ _VIEW_TIMEOUT_S: Final = 15.0
 _CACHE_BYTES: Final = 160_000
 _TILE_ENTRY_BYTES: Final = 200
 
-_GEOMETRY_WINDOW: Final = 16
-_REFINEMENT_WINDOW: Final = 3
-_GAIN_DELAY_M2_S: Final = 4.0
+_GEOMETRY_WINDOW: Final = 32
+_REFINEMENT_WINDOW: Final = 8
+_BATCH_BYTES: Final = 400
+_VIEW_HEADER_BYTES: Final = 20
+_VIEW_PRICE_M2_S: Final = 20.0
 """A tile waits this divided by its gain, in case more deltas follow."""
+_BATCH_PRICE_M2_S: Final = 80.0
+"""Due tiles wait for others of the shard until their gains times their waits add up to this."""
 _MIN_GAIN_M2: Final = 0.1
-_LARGE_GAIN_M2: Final = 2.0
-_SETTLE_S: Final = 30.0
-"""A tile is refined once it has gained no surface for this long."""
+_LARGE_GAIN_M2: Final = 10.0
+_FIRST_REFINEMENT_S: Final = 10.0
 _REFINEMENT_INTERVAL_S: Final = 60.0
 
 
@@ -48,6 +51,7 @@ class _Urgency(IntEnum):
 @dataclass(slots=True)
 class _PendingTile:
     changed_s: float
+    """When the oldest unsent gain was applied."""
     gain_m2: float | None = None
     """None until the latest version has been compared with the tablet's view."""
 
@@ -70,6 +74,14 @@ class _Subscription:
     pending: dict[int, _PendingTile] = field(default_factory=dict)
     in_flight: dict[int, _SentView] = field(default_factory=dict)
     refine_after_s: dict[int, float] = field(default_factory=dict)
+
+    def note_sent_view(self, now: float, tile: int, sent: _SentView) -> None:
+        self.in_flight[tile] = sent
+        self.pending[tile].gain_m2 = 0.0
+        if sent.entry.name.quality == Quality.FULL:
+            self.refine_after_s[tile] = now + _REFINEMENT_INTERVAL_S
+        else:
+            self.refine_after_s.setdefault(tile, now + _FIRST_REFINEMENT_S)
 
 
 class Feed:
@@ -110,7 +122,7 @@ class Feed:
                 now,
                 frozenset(request.priority_tiles),
             )
-            self._note_holdings(subscription, request.holdings)
+            self._note_holdings(now, subscription, request.holdings)
             self._rescan_tiles(now, subscription)
         self._send_status(now, request.shard)
         self.deadline_s = now
@@ -119,12 +131,12 @@ class Feed:
         if self._redirect_if_not_member(now, ack.shard):
             return
         subscription = self._subscriptions.get(ack.shard)
+        if subscription is not None and subscription.epoch != ack.epoch:
+            subscription = None
         if subscription is not None:
             subscription.renewed_s = now
             subscription.accepts_refinements = ack.accepts_refinements
-            self._note_holdings(subscription, ack.holdings)
-            for holding in ack.holdings:
-                self._update_pending(now, subscription, holding.tile)
+            self._note_holdings(now, subscription, ack.holdings)
             self.deadline_s = now
         if subscription is None or ack.requests_status:
             self._send_status(now, ack.shard)
@@ -144,7 +156,7 @@ class Feed:
                 continue
             self._expire_sent_views(now, subscription)
             if subscription.pending:
-                has_sent = self._can_serve(now, subscription) and self._send_best_view(
+                has_sent = self._can_serve(now, subscription) and self._send_batch(
                     now, subscription
                 )
                 self.deadline_s = min(self.deadline_s, now + (0.02 if has_sent else 2 * _TICK_S))
@@ -167,7 +179,9 @@ class Feed:
         info = self._service.get_shard_info(now, subscription.shard)
         return info is not None and info.readable and info.applied_index >= subscription.min_index
 
-    def _note_holdings(self, subscription: _Subscription, holdings: tuple[Holding, ...]) -> None:
+    def _note_holdings(
+        self, now: float, subscription: _Subscription, holdings: tuple[Holding, ...]
+    ) -> None:
         tile_shards = self._context.placement.tile_shards
         for holding in holdings:
             tile = holding.tile
@@ -179,6 +193,7 @@ class Feed:
             sent = subscription.in_flight.get(tile)
             if sent is not None and _is_same_view(holding, sent.entry):
                 self._acknowledged_views.store_entry(tile, subscription.in_flight.pop(tile).entry)
+            self._update_pending(now, subscription, tile)
 
     def _rescan_tiles(self, now: float, subscription: _Subscription) -> None:
         for tile in self._context.placement.get_tiles(subscription.shard):
@@ -186,17 +201,13 @@ class Feed:
 
     def _update_pending(self, now: float, subscription: _Subscription, tile: int) -> None:
         """Keep `tile` pending exactly while the tablet lacks its latest view at full quality."""
-        if tile not in subscription.holdings and tile not in self._context.placement.get_tiles(
-            subscription.shard
-        ):
-            return
         version = self._service.get_tile_version(tile)
         held = subscription.holdings.get(tile)
         if version == 0 or (held and (held.version, held.quality) >= (version, Quality.FULL)):
             subscription.pending.pop(tile, None)
             return
         pending = subscription.pending.setdefault(tile, _PendingTile(now))
-        if not pending.gain_m2:
+        if pending.gain_m2 is not None and pending.gain_m2 < _MIN_GAIN_M2:
             pending.changed_s = now
         pending.gain_m2 = 0.0 if held and held.version >= version else None
 
@@ -205,29 +216,35 @@ class Feed:
             if now - sent.sent_s > _VIEW_TIMEOUT_S:
                 del subscription.in_flight[tile]
                 self._timeout_count += 1
+                self._acknowledged_views.discard_entry(tile)  # The next view is sent whole.
                 self._update_pending(now, subscription, tile)
 
-    def _send_best_view(self, now: float, subscription: _Subscription) -> bool:
-        """Send at most one view, so that the radio is served in between; return whether one was."""
-        in_flight = subscription.in_flight
-        refinement_count = sum(sent.urgency == _Urgency.REFINEMENT for sent in in_flight.values())
-        has_room = len(in_flight) - refinement_count < _GEOMETRY_WINDOW
-        can_refine = subscription.accepts_refinements and refinement_count < _REFINEMENT_WINDOW
-        best: tuple[_Urgency, float, int] | None = None
+    def _send_batch(self, now: float, subscription: _Subscription) -> bool:
+        """Send at most one message, so that the radio is served in between."""
+        info = self._service.get_shard_info(now, subscription.shard)
         for tile, pending in subscription.pending.items():
-            if tile in in_flight:
-                continue
-            if pending.gain_m2 is None:
+            if pending.gain_m2 is None and tile not in subscription.in_flight:
                 pending.gain_m2 = self._measure_gain(subscription, tile)
-            urgency = _get_urgency(now, subscription, tile)
-            if urgency is None or not (
-                urgency == _Urgency.PRIORITY_REGION
-                or (can_refine if urgency == _Urgency.REFINEMENT else has_room)
-            ):
-                continue
-            candidate = (urgency, pending.gain_m2, tile)
-            best = candidate if best is None else max(best, candidate)
-        return best is not None and self._send_view(now, subscription, best[2], best[0])
+        urgency, tiles = _select_tiles(now, subscription)
+        views: list[tuple[CodedView, CachedView]] = []
+        for tile in tiles:
+            if sum(len(coded.data) + _VIEW_HEADER_BYTES for coded, _ in views) >= _BATCH_BYTES:
+                break
+            if view := self._encode_view(subscription, tile, urgency):
+                views.append(view)
+        if info is None or not views:
+            return False
+        is_refinement = urgency == _Urgency.REFINEMENT
+        message = FeedViews(info.applied_index, is_refinement, tuple(coded for coded, _ in views))
+        if not self._context.send_message(
+            now, TABLET_ID, message, TrafficClass.FEED, priority=urgency
+        ):
+            return False
+        for coded, entry in views:
+            subscription.note_sent_view(now, coded.tile, _SentView(now, urgency, entry))
+            self._view_counts[urgency] += 1
+            self._view_bytes[urgency] += len(coded.data)
+        return True
 
     def _load_reference(self, subscription: _Subscription, tile: int) -> TileView | None:
         """Return the tablet's view of `tile`, if this replica still has it."""
@@ -244,13 +261,12 @@ class Feed:
         quality = Quality.GEOMETRY if reference is None else reference.quality
         return model.measure_gain(model.build_view(state, quality), reference)
 
-    def _send_view(
-        self, now: float, subscription: _Subscription, tile: int, urgency: _Urgency
-    ) -> bool:
+    def _encode_view(
+        self, subscription: _Subscription, tile: int, urgency: _Urgency
+    ) -> tuple[CodedView, CachedView] | None:
         state = self._service.load_state(tile)
-        info = self._service.get_shard_info(now, subscription.shard)
-        if state is None or info is None:
-            return False
+        if state is None:
+            return None
         held = subscription.holdings.get(tile)
         is_geometry = urgency in (_Urgency.SMALL_GAIN, _Urgency.LARGE_GAIN)
         quality = max(
@@ -267,20 +283,7 @@ class Feed:
             model.encode_view(view, reference),
             None if reference is None else self._acknowledged_views.get_name(tile),
         )
-        message = FeedView(info.applied_index, coded)
-        if not self._context.send_message(
-            now, TABLET_ID, message, TrafficClass.FEED, key=tile, priority=urgency
-        ):
-            return False
-        entry = self._acknowledged_views.create_entry(coded, view)
-        subscription.in_flight[tile] = _SentView(now, urgency, entry)
-        subscription.refine_after_s[tile] = now + (
-            _SETTLE_S if is_geometry else _REFINEMENT_INTERVAL_S
-        )
-        subscription.pending[tile].gain_m2 = 0.0
-        self._view_counts[urgency] += 1
-        self._view_bytes[urgency] += len(coded.data)
-        return True
+        return coded, self._acknowledged_views.create_entry(coded, view)
 
     def _send_status(self, now: float, shard: int) -> None:
         subscription = self._subscriptions.get(shard)
@@ -310,16 +313,32 @@ def _is_same_view(holding: Holding, entry: CachedView) -> bool:
     return (holding.version, holding.quality) == (entry.name.version, entry.name.quality)
 
 
-def _get_urgency(now: float, subscription: _Subscription, tile: int) -> _Urgency | None:
-    """Return how urgent a pending tile is, or None if it is not due."""
-    pending = subscription.pending[tile]
-    gain_m2 = pending.gain_m2 or 0.0
-    is_new = gain_m2 >= _MIN_GAIN_M2
-    is_settled = now >= subscription.refine_after_s.get(tile, 0.0)
-    if tile in subscription.priority_tiles:
-        held = subscription.holdings.get(tile)
-        if is_new or is_settled or held is None or held.quality < Quality.FULL:
-            return _Urgency.PRIORITY_REGION
-    if is_new and (now - pending.changed_s) * gain_m2 >= _GAIN_DELAY_M2_S:
-        return _Urgency.LARGE_GAIN if gain_m2 >= _LARGE_GAIN_M2 else _Urgency.SMALL_GAIN
-    return _Urgency.REFINEMENT if is_settled and not is_new else None
+def _select_tiles(now: float, subscription: _Subscription) -> tuple[_Urgency, list[int]]:
+    """Return the most urgent kind of tile that is due and within its window, best tile first."""
+    priority_tiles, refinements, waiting_costs = [], [], {}
+    for tile, pending in subscription.pending.items():
+        if tile in subscription.in_flight:
+            continue
+        gain_m2, held = pending.gain_m2 or 0.0, subscription.holdings.get(tile)
+        is_new = gain_m2 >= _MIN_GAIN_M2
+        is_refinable = now >= subscription.refine_after_s.get(tile, 0.0)
+        lacks_color = held is None or held.quality < Quality.FULL
+        if tile in subscription.priority_tiles and (is_new or is_refinable or lacks_color):
+            priority_tiles.append(tile)
+        elif is_new and gain_m2 * (now - pending.changed_s) >= _VIEW_PRICE_M2_S:
+            waiting_costs[tile] = gain_m2 * (now - pending.changed_s)
+        elif is_refinable and (held is not None or not is_new):
+            refinements.append(tile)
+    if priority_tiles:
+        return _Urgency.PRIORITY_REGION, priority_tiles
+    refinement_count = sum(
+        s.urgency == _Urgency.REFINEMENT for s in subscription.in_flight.values()
+    )
+    has_room = len(subscription.in_flight) - refinement_count < _GEOMETRY_WINDOW
+    if has_room and sum(waiting_costs.values()) >= _BATCH_PRICE_M2_S:
+        gains_m2 = {tile: subscription.pending[tile].gain_m2 or 0.0 for tile in waiting_costs}
+        is_large = sum(gains_m2.values()) >= _LARGE_GAIN_M2
+        tiles = sorted(gains_m2, key=gains_m2.__getitem__, reverse=True)
+        return _Urgency.LARGE_GAIN if is_large else _Urgency.SMALL_GAIN, tiles
+    can_refine = subscription.accepts_refinements and refinement_count < _REFINEMENT_WINDOW
+    return _Urgency.REFINEMENT, [*waiting_costs, *refinements] if can_refine and refinements else []

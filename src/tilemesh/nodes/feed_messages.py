@@ -30,16 +30,20 @@ class FeedAck(Message, frozen=True, tag=17):
     """Acknowledges views and renews the subscription."""
 
     shard: Unsigned
+    epoch: Unsigned
     holdings: tuple[Holding, ...]
     accepts_refinements: bool
     """False while new geometry needs most of the tablet's radio."""
     requests_status: bool
 
 
-class FeedView(Message, frozen=True, tag=18):
+class FeedViews(Message, frozen=True, tag=18):
+    """Views of tiles of one shard."""
+
     index: Unsigned
-    """The shard's applied log index when the view was built."""
-    view: CodedView
+    """The shard's applied log index when the views were built."""
+    is_refinement: bool
+    views: tuple[CodedView, ...]
 
 
 class FeedStatus(Message, frozen=True, tag=19):
@@ -61,4 +65,4 @@ class PositionReport(Message, frozen=True, tag=20):
 
 
 POSITION_UNIT_M: Final = 0.5
-FEED_MESSAGE_TYPES: Final = (Subscribe, FeedAck, FeedView, FeedStatus, PositionReport)
+FEED_MESSAGE_TYPES: Final = (Subscribe, FeedAck, FeedViews, FeedStatus, PositionReport)

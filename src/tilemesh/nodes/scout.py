@@ -7,26 +7,27 @@ from tilemesh.model.scene_model import WORKING_MEMORY_BYTES
 from tilemesh.nodes.backlog import Backlog
 from tilemesh.nodes.evidence import Evidence, PendingTile
 from tilemesh.nodes.mesh_node import MeshNode
-from tilemesh.nodes.tile_writer import MIN_NOVELTY_M2, Lane, TileWriter
+from tilemesh.nodes.shard_directory import ShardDirectory
+from tilemesh.nodes.tile_writer import TileWriter
+from tilemesh.nodes.write_schedule import (
+    MIN_NOVELTY_M2,
+    Lane,
+    NoveltyForecast,
+    compute_redundant_urgency,
+    compute_urgency,
+)
 from tilemesh.protocol.hardware import Platform, SensorFrame
 from tilemesh.protocol.messages import Message
 from tilemesh.protocol.mission import MissionPlan
 
 _TICK_S: Final = 0.5
-_MEMORY_MARGIN_BYTES: Final = 100_000
+_MEMORY_MARGIN_BYTES: Final = 90_000
 """Room for the driver's frame buffers and for what one sensor frame adds."""
 _DROPOUT_S: Final = 20.0
 """After this long without a gateway, buffered evidence returns as backlog."""
 _SENSOR_STOPPED_S: Final = 5.0
-
-_SETTLE_S: Final = 3.0
-"""A tile is written once it has stopped growing for this long..."""
-_MAX_WAIT_S: Final = 15.0
-"""...or at this age..."""
-_NOVELTY_DELAY_M2_S: Final = 8.0
-"""...but not before this divided by its novelty."""
-_REDUNDANT_WAIT_S: Final = 5.0
-_WINDOWS: Final = {Lane.FRESH: 5, Lane.BACKLOG: 2, Lane.REDUNDANT: 1}
+_PIGGYBACK_URGENCY: Final = 0.4
+"""A tile this close to due shares frames with a due tile of the same shard."""
 _MAX_WRITE_COUNT: Final = 32
 
 
@@ -34,7 +35,9 @@ class Scout(MeshNode):
     def __init__(self, node_id: int, plan: MissionPlan, platform: Platform, now: float) -> None:
         super().__init__(node_id, plan, platform, now)
         self._evidence = Evidence(self._context)
-        self._writer = TileWriter(self._context, self._evidence)
+        self._directory = ShardDirectory(self._context)
+        self._forecast = NoveltyForecast()
+        self._writer = TileWriter(self._context, self._evidence, self._directory, self._forecast)
         self._backlog = Backlog(self._context, self._evidence, self._writer)
         self._tick_s = self._sensed_s = now
         self._attached_s = math.inf
@@ -42,7 +45,7 @@ class Scout(MeshNode):
 
     def hold_backlog(self, now: float, backlog_bytes: int, until_s: float) -> None:
         """Coalesce nothing before `until_s`, or until deltas and samples fill `backlog_bytes`."""
-        self._backlog.hold(now, backlog_bytes, until_s)
+        self._backlog.hold(backlog_bytes, until_s)
 
     def handle_sensor_frame(self, now: float, frame: SensorFrame) -> None:
         self._sensed_s = self._tick_s = now
@@ -51,8 +54,16 @@ class Scout(MeshNode):
             self._backlog.fit_held_deltas(now)
         limit_bytes = self._context.plan.memory_bytes - _MEMORY_MARGIN_BYTES
         while self.get_memory_bytes() > limit_bytes:
-            if not (self._backlog.coalesce_tile() or self._evidence.shed_least_novel_tile()):
+            if not self._free_memory():
                 break
+
+    def _free_memory(self) -> bool:
+        """Give up the cheapest thing: what is known to be mapped, separate deltas, then samples."""
+        return (
+            self._evidence.forget_mapped_tile()
+            or self._backlog.coalesce_tile()
+            or self._evidence.shed_least_novel_tile()
+        )
 
     def _handle_message(self, now: float, source: int, message: Message) -> None:
         write_count = len(self._writer)
@@ -82,6 +93,8 @@ class Scout(MeshNode):
             + self._mesh.get_memory_bytes()
             + self._evidence.nbytes
             + self._writer.nbytes
+            + self._directory.nbytes
+            + self._forecast.nbytes
         )
 
     def get_status(self) -> dict[str, Any]:
@@ -110,44 +123,53 @@ class Scout(MeshNode):
     def _is_worth_writing(self, pending: PendingTile) -> bool:
         return self._context.plan.send_redundant or pending.novelty_m2 >= MIN_NOVELTY_M2
 
-    def _select_lane(self, now: float, tile: int, pending: PendingTile) -> Lane | None:
-        """Return the lane in which `tile` is due, or None while it should keep coalescing."""
-        if not self._is_worth_writing(pending):
-            return None
+    def _rank_tile(self, now: float, tile: int, pending: PendingTile) -> tuple[float, Lane]:
+        """Return how urgent the tile is, with 1 meaning due, and its lane."""
+        novelty_m2 = self._forecast.predict_novelty(pending)
         if tile in self._backlog.tiles:
-            return Lane.BACKLOG
-        age_s = now - pending.first_seen_s
+            return 1 + novelty_m2, Lane.BACKLOG
         if pending.novelty_m2 < MIN_NOVELTY_M2:
-            return Lane.REDUNDANT if age_s >= _REDUNDANT_WAIT_S else None
-        is_settled = now - pending.grown_s >= _SETTLE_S or age_s >= _MAX_WAIT_S
-        is_due = is_settled and age_s * pending.novelty_m2 >= _NOVELTY_DELAY_M2_S
-        return Lane.FRESH if is_due or now - self._sensed_s > _SENSOR_STOPPED_S else None
+            return compute_redundant_urgency(now, pending), Lane.REDUNDANT
+        if now - self._sensed_s > _SENSOR_STOPPED_S:
+            return 1 + novelty_m2, Lane.FRESH
+        round_trip_s = self._directory.get_tile_route(tile).round_trip_s
+        return compute_urgency(now, pending, novelty_m2, round_trip_s), Lane.FRESH
 
     def _start_writes(self, now: float) -> None:
-        """Fill each lane's window: the most new surface first, then the oldest samples."""
+        """Fill each lane's window, the most urgent tile first."""
         writer, pending_tiles = self._writer, self._evidence.pending
         self._retire_backlog_tiles()
-        free_counts = {
-            lane: size - writer.count_active_writes(lane) for lane, size in _WINDOWS.items()
-        }
-        due = [
-            (
-                -pending.novelty_m2 if lane is not Lane.REDUNDANT else 0.0,
-                pending.first_seen_s,
-                tile,
-                lane,
-            )
-            for tile, pending in pending_tiles.items()
-            if (lane := self._select_lane(now, tile, pending)) and free_counts[lane] > 0
-        ]
-        for _, _, tile, lane in sorted(due):
+        free_counts = {lane: lane.window - writer.count_active_writes(lane) for lane in Lane}
+        candidates = []
+        for tile, pending in pending_tiles.items():
+            if self._is_worth_writing(pending):
+                urgency, lane = self._rank_tile(now, tile, pending)
+                if urgency >= _PIGGYBACK_URGENCY and free_counts[lane] > 0:
+                    candidates.append((urgency, tile, lane))
+        started_shards = set()
+        for urgency, tile, lane in sorted(candidates, reverse=True):
+            shard = self._context.placement.tile_shards[tile]
             if (
-                free_counts[lane] > 0
+                (urgency >= 1 or shard in started_shards)
+                and free_counts[lane] > 0
                 and len(writer) < _MAX_WRITE_COUNT
                 and writer.can_start(now, tile)
+                and not self._awaits_forecast(tile)
             ):
                 free_counts[lane] -= 1
+                started_shards.add(shard)
                 self._start_write(now, tile, lane)
+
+    def _awaits_forecast(self, tile: int) -> bool:
+        """Return whether a read in the same shard will soon tell if `tile` is already mapped."""
+        pending_tiles, tile_shards = self._evidence.pending, self._context.placement.tile_shards
+        segment = self._forecast.get_unknown_segment(pending_tiles[tile])
+        return segment is not None and any(
+            other in pending_tiles
+            and tile_shards[other] == tile_shards[tile]
+            and self._forecast.get_unknown_segment(pending_tiles[other]) == segment
+            for other in self._writer.list_tiles()
+        )
 
     def _start_write(self, now: float, tile: int, lane: Lane) -> None:
         """Backlog is fitted on its cached base, which saves the download if it is still valid."""

@@ -20,6 +20,9 @@ class ShardRoute:
     min_index: int | None = None
     """The highest log index read in this boot; None until a quorum has confirmed one."""
     timeout_count: int = 0
+    """Timeouts and redirects since the last answer."""
+    round_trip_s: float = 0.0
+    """A moving average over recent reads."""
 
     @property
     def target(self) -> int:
@@ -68,6 +71,7 @@ class ShardDirectory:
         route = self._routes.get(redirect.shard)
         if route is None or route.target != source:
             return
+        route.timeout_count += 1
         hinted = [] if redirect.leader is None else [redirect.leader]
         # Members keep their rotation order, so that leaderless redirects visit each in turn.
         known = [replica for replica in route.candidates[1:] if replica in redirect.members]

@@ -10,8 +10,8 @@ from tilemesh.nodes.view_cache import ViewCache
 from tilemesh.protocol.hardware import TrafficClass
 from tilemesh.protocol.messages import Message, Quality, ReadRequest, Redirect
 
-_ACK_DELAY_S: Final = 1.5
-_ACK_BATCH_COUNT: Final = 6
+_ACK_DELAY_S: Final = 1.0
+_ACK_BATCH_COUNT: Final = 10
 _ACTIVE_POLL_INTERVAL_S: Final = 5.0
 _IDLE_POLL_INTERVAL_S: Final = 10.0
 _ACTIVE_S: Final = 20.0
@@ -148,7 +148,9 @@ class ShardSubscription:
         self._restart(now)
 
     def _send_ack(self, now: float, accepts_refinements: bool, *, requests_status: bool) -> None:
-        ack = FeedAck(self._shard, self._pop_holdings(), accepts_refinements, requests_status)
+        ack = FeedAck(
+            self._shard, self._epoch, self._pop_holdings(), accepts_refinements, requests_status
+        )
         self._ack_s = now if self._unacknowledged else math.inf
         self._send(now, self._member, ack)
 

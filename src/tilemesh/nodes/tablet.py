@@ -6,14 +6,14 @@ from collections.abc import Sequence
 from typing import Any, Final
 
 from tilemesh.model.scene_model import SceneModel
-from tilemesh.nodes.feed_messages import POSITION_UNIT_M, FeedStatus, FeedView, PositionReport
+from tilemesh.nodes.feed_messages import POSITION_UNIT_M, FeedStatus, FeedViews, PositionReport
 from tilemesh.nodes.mesh_node import MeshNode
 from tilemesh.nodes.shard_directory import ShardDirectory
 from tilemesh.nodes.subscription import ShardSubscription
 from tilemesh.nodes.tablet_store import MapLayout, ReportedPosition, SwarmStatus, TabletStore
 from tilemesh.nodes.view_cache import CachedView, ViewCache, record_read
 from tilemesh.protocol.hardware import Disk, Platform
-from tilemesh.protocol.messages import Message, Quality, ReadReply, Redirect, ViewName
+from tilemesh.protocol.messages import CodedView, Message, ReadReply, Redirect, ViewName
 from tilemesh.protocol.mission import TABLET_ID, MissionPlan
 from tilemesh.replication.placement import plan_shards
 
@@ -21,7 +21,7 @@ _TICK_S: Final = 0.25
 _STATUS_INTERVAL_S: Final = 2.0
 _DRAINED_AFTER_S: Final = 15.0
 _GEOMETRY_RATE_WINDOW_S: Final = 4.0
-_REFINEMENT_LOAD_LIMIT: Final = 0.25
+_REFINEMENT_LOAD_LIMIT: Final = 0.04
 """Refinements pause while geometry views take more than this share of the bit rate."""
 
 
@@ -72,9 +72,9 @@ class Tablet(MeshNode):
 
     def _handle_message(self, now: float, source: int, message: Message) -> None:
         match message:
-            case FeedView() if subscription := self._find_subscription(message.view.tile):
-                if subscription.accepts_index(message.index):
-                    subscription.note_view(now, message.view.tile, self._store_view(now, message))
+            case FeedViews():
+                for coded in message.views:
+                    self._handle_view(now, message, coded)
             case ReadReply() if subscription := self._find_subscription(message.view.tile):
                 if message.request_id == subscription.request_id:
                     subscription.note_confirmed_index(now, message.index)
@@ -129,13 +129,17 @@ class Tablet(MeshNode):
         tile_shards = self._context.placement.tile_shards
         return self._subscriptions[tile_shards[tile]] if tile < len(tile_shards) else None
 
-    def _store_view(self, now: float, message: FeedView) -> bool:
-        """Store the view unless it is late or cannot be decoded; return whether it was stored."""
-        coded = message.view
+    def _handle_view(self, now: float, message: FeedViews, coded: CodedView) -> None:
         self._view_s = now
         self._view_bytes += len(coded.data)
-        if coded.quality == Quality.GEOMETRY:
+        if not message.is_refinement:
             self._recent_geometry_bytes += len(coded.data)
+        subscription = self._find_subscription(coded.tile)
+        if subscription is not None and subscription.accepts_index(message.index):
+            subscription.note_view(now, coded.tile, self._store_view(now, coded))
+
+    def _store_view(self, now: float, coded: CodedView) -> bool:
+        """Store the view unless it is late or cannot be decoded; return whether it was stored."""
         held = self._views.get_name(coded.tile)
         if held is not None and (coded.version, coded.quality) <= (held.version, held.quality):
             return False

@@ -1,14 +1,13 @@
 """A scout's conversations with shard leaders, at most one per tile.
 
-    PROBE    read the cell evidence         -> ACQUIRE if the samples are still new, else done
-    ACQUIRE  wait for a grant and the base  -> SUBMIT with a fitted delta, else release
-    SUBMIT   send or offer the frozen delta -> done when its outcome is final
+    READ    fetch the base               -> SUBMIT with a fitted delta, unless nothing is new
+    SUBMIT  send or offer the frozen delta -> done when its outcome is final
 
+A read asks for a write grant only where writers compete: for a rebase, and with `send_redundant`.
 A delta whose outcome is unknown is never dropped or changed.
 """
 
 from dataclasses import dataclass
-from enum import Enum
 from typing import Final
 
 from tilemesh.model.views import TileView
@@ -16,6 +15,7 @@ from tilemesh.nodes.evidence import Delta, Evidence
 from tilemesh.nodes.mesh_node import NodeContext
 from tilemesh.nodes.shard_directory import ShardDirectory
 from tilemesh.nodes.view_cache import ViewCache, record_read
+from tilemesh.nodes.write_schedule import MIN_NOVELTY_M2, Lane, NoveltyForecast
 from tilemesh.protocol.hardware import TrafficClass
 from tilemesh.protocol.messages import (
     Message,
@@ -31,31 +31,24 @@ from tilemesh.protocol.messages import (
     Unavailable,
 )
 
-MIN_NOVELTY_M2: Final = 0.15
-"""Less than this stays buffered until more is seen."""
-
 _BASE_CACHE_BYTES: Final = 48_000
 _WRITE_BYTES: Final = 400
 _VERSION_ENTRY_BYTES: Final = 70
 _TIMEOUT_S: Final = 2.0
 _TIMEOUT_PER_HOP_S: Final = 0.5
 _RETRY_DELAY_S: Final = 1.0
-_QUEUED_RETRY_DELAY_S: Final = 4.0
+_QUEUED_RETRY_DELAY_S: Final = 7.0
 _MAX_READ_ATTEMPT_COUNT: Final = 6
-
-
-class Lane(Enum):
-    """Why a tile is written, which decides its share of the radio."""
-
-    FRESH = (TrafficClass.DELTA, 2)
-    BACKLOG = (TrafficClass.BACKLOG, 1)
-    REDUNDANT = (TrafficClass.BACKLOG, 0)
+_MAX_ROUND_TRIP_S: Final = 5.0
+_REMAINDER_M2: Final = 1.0
+"""If a read explains most samples, a remainder smaller than this waits for more."""
 
 
 @dataclass(slots=True)
 class _Write:
     tile: int
     lane: Lane
+    started_s: float
     request: ReadRequest | None = None
     delta: Delta | None = None
     target: int = 0
@@ -66,10 +59,17 @@ class _Write:
 
 
 class TileWriter:
-    def __init__(self, context: NodeContext, evidence: Evidence) -> None:
+    def __init__(
+        self,
+        context: NodeContext,
+        evidence: Evidence,
+        directory: ShardDirectory,
+        forecast: NoveltyForecast,
+    ) -> None:
         self._context = context
         self._evidence = evidence
-        self._directory = ShardDirectory(context)
+        self._directory = directory
+        self._forecast = forecast
         self._bases = ViewCache(context.model, _BASE_CACHE_BYTES)
         self._base_quality = (
             Quality.GEOMETRY if context.plan.base == "fetched" else Quality.EVIDENCE
@@ -77,8 +77,6 @@ class TileWriter:
         self._read_versions: dict[int, int] = {}
         self._request_id = context.platform.random.getrandbits(31)
         self._writes: dict[int, _Write] = {}
-        self._novel_share = 1.0
-        """Moving average of how often a first read leaves something to write."""
 
     def __contains__(self, tile: int) -> bool:
         return tile in self._writes
@@ -90,7 +88,6 @@ class TileWriter:
     def nbytes(self) -> int:
         return (
             self._bases.nbytes
-            + self._directory.nbytes
             + len(self._writes) * _WRITE_BYTES
             + len(self._read_versions) * _VERSION_ENTRY_BYTES
         )
@@ -99,29 +96,45 @@ class TileWriter:
         """Count the writes in `lane`, except those stalled on an unreachable shard."""
         return sum(w.lane is lane and w.timeout_count < 2 for w in self._writes.values())
 
+    def list_tiles(self) -> list[int]:
+        return list(self._writes)
+
     def get_delta_bytes(self, tile: int) -> int:
         write = self._writes.get(tile)
         return write.delta.nbytes if write and write.delta else 0
 
     def can_start(self, now: float, tile: int) -> bool:
-        """A shard that has not landed gets no request, and a silent one gets one at a time."""
+        """A shard gets no request before it has landed, and one at a time until it answers."""
         route = self._directory.get_tile_route(tile)
         if now < route.ready_s or tile in self._writes:
             return False
-        return route.timeout_count == 0 or not self._list_shard_writes(self._get_shard(tile))
+        is_answering = route.timeout_count == 0 and route.min_index is not None
+        return is_answering or not self._list_shard_writes(self._get_shard(tile))
 
     def load_cached_base(self, tile: int) -> tuple[int, TileView] | None:
         name = self._bases.get_name(tile)
         return None if name is None else (name.version, self._bases.load_view(tile))
 
     def start_write(self, now: float, tile: int, lane: Lane) -> None:
-        write = self._writes[tile] = _Write(tile, lane)
-        expects_novelty = self._evidence.pending[tile].is_checked or self._novel_share > 0.5
-        self._request_view(now, write, expects_novelty or self._context.plan.send_redundant)
+        pending = self._evidence.pending[tile]
+        requests_grant = self._context.plan.send_redundant or bool(pending.replaces)
+        priority = lane.write_priority + min(90, int(2 * self._forecast.predict_novelty(pending)))
+        self._request_id += 1
+        request = ReadRequest(
+            self._request_id,
+            tile,
+            self._base_quality,
+            self._read_versions.get(tile, 0),
+            self._directory.get_tile_route(tile).min_index,
+            self._bases.get_name(tile),
+            priority if requests_grant else 0,
+        )
+        write = self._writes[tile] = _Write(tile, lane, now, request)
+        self._transmit(now, write, sends_payload=False)
 
     def offer_delta(self, now: float, delta: Delta, lane: Lane) -> None:
         """Write a delta that was fitted on a cached base; the payload follows only if needed."""
-        write = self._writes[delta.submit.tile] = _Write(delta.submit.tile, lane, delta=delta)
+        write = self._writes[delta.submit.tile] = _Write(delta.submit.tile, lane, now, delta=delta)
         self._evidence.record_submit(delta)
         self._transmit(now, write, sends_payload=False)
 
@@ -163,21 +176,6 @@ class TileWriter:
             None,
         )
 
-    def _request_view(self, now: float, write: _Write, requests_grant: bool) -> None:
-        tile = write.tile
-        self._request_id += 1
-        novelty_m2 = self._evidence.pending[tile].novelty_m2
-        write.request = ReadRequest(
-            self._request_id,
-            tile,
-            self._base_quality if requests_grant else Quality.EVIDENCE,
-            self._read_versions.get(tile, 0),
-            self._directory.get_tile_route(tile).min_index,
-            self._bases.get_name(tile) if requests_grant else None,
-            1 + min(126, int(2 * novelty_m2)) if requests_grant else 0,
-        )
-        self._transmit(now, write, sends_payload=False)
-
     def _transmit(self, now: float, write: _Write, *, sends_payload: bool) -> None:
         message: ReadRequest | Submit | Offer | None = write.request
         if write.delta is not None:
@@ -189,9 +187,11 @@ class TileWriter:
             )
         assert message is not None
         write.target = self._directory.get_tile_route(write.tile).target
-        traffic_class, priority = write.lane.value
-        if write.delta is not None:
-            priority += 1  # Finishing a write frees a grant and memory, so it precedes new reads.
+        # Finishing a write frees a grant and memory, so it precedes new reads.
+        traffic_class, priority = (
+            write.lane.traffic_class,
+            write.lane.mesh_priority + bool(write.delta),
+        )
         is_queued = self._context.send_message(
             now, write.target, message, traffic_class, key=write.tile, priority=priority
         )
@@ -248,37 +248,33 @@ class TileWriter:
         self._directory.note_index(self._get_shard(tile), reply.index)
         record_read(self._context.platform, coded, view)
         write.request, write.timeout_count = None, 0
-        is_novel = self._check_novelty(tile, view)
+        route = self._directory.get_tile_route(tile)
+        route.round_trip_s += 0.3 * (
+            min(now - write.started_s, _MAX_ROUND_TRIP_S) - route.round_trip_s
+        )
+        self._bases.store_entry(tile, self._bases.create_entry(coded, view))
+        if self._check_novelty(tile, view) or self._context.plan.send_redundant:
+            write.delta = self._evidence.fit_delta(tile, coded.version, view)
+        if write.delta is not None:
+            self._evidence.record_submit(write.delta)
+            self._transmit(now, write, sends_payload=True)
+            return
+        del self._writes[tile]
         if is_granted:
-            self._bases.store_entry(tile, self._bases.create_entry(coded, view))
-            if is_novel or self._context.plan.send_redundant:
-                write.delta = self._evidence.fit_delta(tile, coded.version, view)
-            self._submit_or_release(now, write)
-        elif is_novel:
-            self._request_view(now, write, requests_grant=True)
-        else:
-            del self._writes[tile]
+            self._context.send_message(
+                now, write.target, Release(tile), TrafficClass.DELTA, priority=3
+            )
 
     def _check_novelty(self, tile: int, view: TileView) -> bool:
         """Return whether the buffered samples of `tile` add enough to `view`."""
         pending = self._evidence.pending.get(tile)
-        is_first_read = pending is not None and not pending.is_checked
+        if pending is None:
+            return False
+        before_m2 = pending.novelty_m2
         self._evidence.note_view(tile, view)
-        pending = self._evidence.pending.get(tile)
-        is_novel = pending is not None and pending.novelty_m2 >= MIN_NOVELTY_M2
-        if is_first_read:
-            self._novel_share += 0.2 * (is_novel - self._novel_share)
-        return is_novel
-
-    def _submit_or_release(self, now: float, write: _Write) -> None:
-        if write.delta is None:
-            del self._writes[write.tile]
-            self._context.send_message(
-                now, write.target, Release(write.tile), TrafficClass.DELTA, priority=3
-            )
-        else:
-            self._evidence.record_submit(write.delta)
-            self._transmit(now, write, sends_payload=True)
+        after_m2 = pending.novelty_m2 if tile in self._evidence.pending else 0.0
+        self._forecast.note_read(pending, before_m2, after_m2)
+        return after_m2 >= max(MIN_NOVELTY_M2, min(_REMAINDER_M2, before_m2 / 2))
 
     def _handle_outcome(self, now: float, source: int, outcome: Outcome) -> None:
         write = next(

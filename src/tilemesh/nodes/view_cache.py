@@ -41,9 +41,13 @@ class ViewCache:
         name, data = self._views[tile]
         return self._model.decode_view(data, name.quality)
 
+    def discard_entry(self, tile: int) -> None:
+        if entry := self._views.pop(tile, None):
+            self.nbytes -= _count_bytes(entry)
+
     def store_entry(self, tile: int, entry: CachedView) -> None:
-        replaced = self._views.pop(tile, None)
-        self.nbytes += _count_bytes(entry) - (_count_bytes(replaced) if replaced else 0)
+        self.discard_entry(tile)
+        self.nbytes += _count_bytes(entry)
         self._views[tile] = entry
         while self.nbytes > self._capacity_bytes:
             self.nbytes -= _count_bytes(self._views.popitem(last=False)[1])
