@@ -38,8 +38,18 @@ at the end of the run.
 | `flight_time_s = 150` | 315 s | 0.986 | 0.992 | 0.967 | 7.8 MB |
 | `flight_time_s = 100` | never | 0.986 | 0.693 | 0.965 | 6.4 MB |
 
-- The map stayed usable where the drift's sigma per axis at the end of the mission was up to 0.13 m,
-  and failed at 0.20 m and more. The tolerance is 0.15 m.
+`pollard` with `duration_s = 240` and `drain_s = 30`, tag `baseline`:
+
+| Setting | Usable at | Precision | Recall | Detail precision | Bytes into the tablet |
+|---|---|---|---|---|---|
+| Default | 160 s | 0.999 | 1.000 | 0.998 | 2.8 MB |
+| `pose_drift_m = 0.005` | 160 s | 0.994 | 0.996 | 0.983 | 3.1 MB |
+| `pose_drift_m = 0.01` | 170 s | 0.942 | 0.945 | 0.876 | 3.4 MB |
+| `flight_time_s = 150` | 160 s | 0.999 | 0.992 | 0.998 | 2.5 MB |
+
+- The map stayed usable where the drift's sigma per axis at the end of the mission was up to 0.15 m,
+  which is the tolerance, and failed at 0.20 m and more. Drift grows with time, so these shortened
+  missions understate it: over 1,200 s, a `pose_drift_m` of 0.005 reaches 0.17 m. That was not run.
 - Drift also costs bandwidth: on `demo`, up to twice the bytes into the tablet.
-- Stopping the scouts after their first sweep was expected to be neutral. It made the map slightly
-  better and cut the tablet's bytes by 22% to 40%: patrols sent updates that added no accuracy.
+- Stopping the scouts near the end of their first sweep cut the tablet's bytes by 11% to 40% at an
+  equal F-score: patrols send updates that add no accuracy.
