@@ -13,9 +13,8 @@ from concurrent.futures import ProcessPoolExecutor, as_completed
 from pathlib import Path
 
 from tests.missions.failover import measure_failover
-from tests.missions.hot_tiles import HOT_TILE_OVERRIDES, measure_hot_tiles
+from tests.missions.hot_tiles import HOT_TILE_OVERRIDES, create_resending_options, measure_hot_tiles
 from tilemesh.runtime.launcher import launch
-from tilemesh.runtime.options import RunOptions
 from tilemesh.runtime.simulator import simulate
 from tilemesh.scenario.loader import load_scenario
 from tilemesh.world.world import build_world
@@ -30,7 +29,9 @@ def create_world(arguments, overrides):
 
 def fly_hot_tiles(arguments, output_directory, max_base_age):
     world = create_world(arguments, [*HOT_TILE_OVERRIDES, f"merge.max_base_age={max_base_age}"])
-    DRIVERS[arguments.mode](world, output_directory, RunOptions())
+    DRIVERS[arguments.mode](
+        world, output_directory, create_resending_options(arguments.resend_share)
+    )
     return measure_hot_tiles(world, output_directory)
 
 
@@ -67,6 +68,9 @@ def parse_arguments():
     hot_tiles = commands.add_parser("hot-tiles", parents=[common])
     hot_tiles.add_argument("--ages", type=int, nargs="+", default=[16, 4])
     hot_tiles.add_argument("--mode", choices=DRIVERS, default="simulate")
+    hot_tiles.add_argument(
+        "--resend-share", type=float, default=0.15, help="share of deltas that are sent twice"
+    )
     hot_tiles.set_defaults(list_missions=list_hot_tile_missions)
 
     failover = commands.add_parser("failover", parents=[common])

@@ -1,11 +1,16 @@
 """Measures a mission in which 50 scouts write to the same tiles over a duplicating radio."""
 
+import random
 from collections import Counter, defaultdict
 from itertools import pairwise
 from typing import NamedTuple
 
 from tests.independent.observations import load_observations
 from tests.missions.flights import list_violations
+from tilemesh.nodes.factory import create_node
+from tilemesh.protocol.messages import Submit
+from tilemesh.replication.wire import decode_message
+from tilemesh.runtime.options import RunOptions
 from tilemesh.runtime.run_directory import RunDirectory
 
 HOT_TILE_OVERRIDES = (
@@ -39,12 +44,42 @@ class HotTileResult(NamedTuple):
         criteria = {
             "refused_share": self.refused_share < MAX_REFUSED_SHARE,
             "duplicate_frames": self.duplicate_frames > 0,
+            "duplicate_deltas": self.duplicate_deltas > 0,
             "longest_ack_gap_s": self.longest_ack_gap_s <= MAX_ACK_GAP_S,
             "replacements": self.replacements == 0,
             "is_drained": self.is_drained,
             "violations": not self.violations,
         }
         return [f"{name} is {getattr(self, name)}" for name, holds in criteria.items() if not holds]
+
+
+def create_resending_options(resend_share):
+    """Return options whose scouts send `resend_share` of their deltas twice.
+
+    The mesh drops duplicated frames at each hop, so `radio.duplicate` alone hardly ever exercises
+    the leader's duplicate check.
+    """
+
+    def create_resending_node(node_id, plan, platform, now):
+        node = create_node(node_id, plan, platform, now)
+        if plan.get_role(node_id) == "scout":
+            node._mesh.send = add_resends(node._mesh.send, random.Random(node_id), resend_share)
+        return node
+
+    return RunOptions(node_factory=create_resending_node)
+
+
+def add_resends(send, generator, resend_share):
+    copies = []
+
+    def send_with_copy(now, destination, payload, traffic_class, **keywords):
+        if copies:
+            send(now, *copies.pop())
+        if isinstance(decode_message(payload), Submit) and generator.random() < resend_share:
+            copies.append((destination, payload, traffic_class))
+        return send(now, destination, payload, traffic_class, **keywords)
+
+    return send_with_copy
 
 
 def list_hotspot_ack_times(world, plan, acks):

@@ -3,7 +3,12 @@
 import pytest
 
 from tests.missions.flights import build_small_world
-from tests.missions.hot_tiles import HOT_TILE_OVERRIDES, compute_longest_gap, measure_hot_tiles
+from tests.missions.hot_tiles import (
+    HOT_TILE_OVERRIDES,
+    compute_longest_gap,
+    create_resending_options,
+    measure_hot_tiles,
+)
 from tilemesh.runtime.simulator import simulate
 
 
@@ -16,7 +21,7 @@ def test_hot_tiles_apply_once_and_starve_no_scout(tmp_path, max_base_age):
         "duration_s=100",
         "sensor.rate_hz=0.5",
     )
-    simulate(world, tmp_path)
+    simulate(world, tmp_path, create_resending_options(0.15))
     result = measure_hot_tiles(world, tmp_path)
     assert result.list_failures() == []
     assert result.hottest_tile_writers >= 50
