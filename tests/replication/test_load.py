@@ -3,6 +3,7 @@ import pytest
 from tests.replication.clients import Writer
 from tests.replication.cluster import start_cluster
 from tilemesh.protocol.messages import Status
+from tilemesh.replication.pacing import BacklogPacer
 
 
 def start_loaded_cluster(loads):
@@ -39,3 +40,23 @@ def test_busy_radio_sends_several_entries_in_one_append():
     cluster.run_for(30)
     appends_per_follower = cluster.message_counts["Append"] / 2
     assert len(cluster.merges) > 2 * appends_per_follower
+
+
+def test_backlog_rests_in_proportion_to_the_time_that_a_batch_took():
+    pacer = BacklogPacer()
+    assert pacer.start_batch(10.0) == 10.0
+    assert pacer.start_batch(10.0) > 10.0
+    assert pacer.start_batch(10.1) == pytest.approx(10.17)
+    assert pacer.start_batch(10.2) == 10.2
+
+
+def test_shard_serves_again_after_every_member_has_lost_its_tiles():
+    cluster = start_cluster()
+    writers = [Writer(cluster) for _ in range(5)]
+    cluster.run_until(lambda: len(cluster.merges) > 200, 100)
+    for node_id, replica in cluster.replicas.items():
+        cluster.crash_replica(node_id)
+        replica.disk.database.execute("DELETE FROM tiles")
+        replica.disk.sync()
+    restart_s = cluster.start_all().now
+    cluster.run_until(lambda: all(w.acknowledged_s[-1] > restart_s + 1 for w in writers), 20)

@@ -11,6 +11,7 @@ from tilemesh.network.mesh import Mesh
 from tilemesh.protocol.hardware import Platform, TrafficClass
 from tilemesh.protocol.messages import Message
 from tilemesh.protocol.mission import TABLET_ID, MissionPlan
+from tilemesh.replication.pacing import BacklogPacer
 from tilemesh.replication.peers import Peers
 from tilemesh.replication.placement import plan_shards
 from tilemesh.replication.wire import encode_message
@@ -38,6 +39,7 @@ class ReplicaContext:
         self.mesh = mesh
         self.random = platform.random
         self.peers = Peers(plan, mesh, now)
+        self.pacer = BacklogPacer()
         self.nonce = platform.boot_id
         self.counters: Counter[str] = Counter()
         self.led_count = 1

@@ -118,7 +118,8 @@ class Group:
             case Report() if message.nonce == self._context.nonce:
                 self._handle_report(now, source, message)
             case TransferLeadership() if is_current and not self.is_recovering and self.is_member:
-                self._start_election(now, is_pre_vote=False)
+                if not self.log.has_backlog:
+                    self._start_election(now, is_pre_vote=False)
 
     def handle_heartbeat(self, now: float, source: int, heartbeat: Heartbeat) -> None:
         log = self.log
@@ -151,7 +152,11 @@ class Group:
             if not self._election.is_pre_vote and now - self._election.start_s > _VOTE_TIMEOUT_S:
                 self._election = None
                 self._election_s = now + self._context.random.random()
-        elif now >= self._election_s and self.get_live_leader(now, 1.0) is None:
+        elif (
+            now >= self._election_s
+            and self.get_live_leader(now, 1.0) is None
+            and not self.log.has_backlog
+        ):
             self._start_election(now, is_pre_vote=True)
         if self.is_connected(now):
             self._override_check_s = now + CONTACT_TIMEOUT_S

@@ -17,6 +17,7 @@ from tilemesh.replication.store import ShardRecord
 from tilemesh.replication.wire import Entry, Membership, MembershipChange
 
 _ENTRY_OVERHEAD_BYTES: Final = 32
+_BACKLOG_COUNT: Final = 24
 
 
 class DivergedLogError(CorruptRecordError):
@@ -75,6 +76,11 @@ class ShardLog:
     @property
     def commit_index(self) -> int:
         return self._commit_index
+
+    @property
+    def has_backlog(self) -> bool:
+        """Whether more entries await their apply than normal operation leaves."""
+        return self._commit_index - self.record.applied_index > _BACKLOG_COUNT
 
     @property
     def nbytes(self) -> int:

@@ -18,8 +18,10 @@ from tilemesh.replication.writes import WriteServer
 
 ClientMessage = ReadRequest | Submit | Offer | Release
 
-_APPLY_BATCH_COUNT: Final = 8
+_APPLY_BATCH_COUNT: Final = 4
 """Entries applied in one call, so that the radio is served during a catch-up."""
+_MAX_UNAPPLIED_COUNT: Final = 96
+"""A new leader takes no write before it is this close, since it tracks each unapplied delta."""
 _RATE_WINDOW_S: Final = 20
 _FIXED_BYTES: Final = 6000
 
@@ -54,7 +56,9 @@ class Shard:
         return sum(count for second, count in self._applied_counts if second > now - _RATE_WINDOW_S)
 
     def create_redirect(self, now: float) -> Redirect:
-        return Redirect(self.log.shard, self.group.get_live_leader(now), self.group.list_members())
+        is_unready = self.group.leader is not None and self._writes is None
+        leader = None if is_unready else self.group.get_live_leader(now)
+        return Redirect(self.log.shard, leader, self.group.list_members())
 
     def handle_request(self, now: float, client: int, request: ClientMessage) -> None:
         writes = self._get_write_server()
@@ -78,23 +82,26 @@ class Shard:
         """Do the work that has become possible, and return when more of it is due."""
         self.group.advance(now)
         writes, log = self._get_write_server(), self.log
-        if log.record.applied_index < log.commit_index:
+        leader, due_s = self.group.leader, math.inf
+        apply_s = self._context.pacer.start_batch(now) if log.has_backlog and not leader else now
+        if log.record.applied_index < log.commit_index and apply_s == now:
             self._apply_entries(now, changed_tiles)
-        due_s = math.inf
+        if leader:
+            leader.run_confirmations(now)
+            due_s = leader.send_entries(now)
         if writes:
-            writes.leader.run_confirmations(now)
-            due_s = writes.leader.send_entries(now)
             if writes.issue_grant(now):
                 due_s = now
                 self._record_grant_peaks(writes)
             writes.notify_waiters()
-        return now if log.record.applied_index < log.commit_index else due_s
+        return min(due_s, apply_s) if log.record.applied_index < log.commit_index else due_s
 
     def _get_write_server(self) -> WriteServer | None:
         leader = self.group.leader
-        if leader is None:
+        if self._writes and self._writes.leader is not leader:
             self._writes = None
-        elif self._writes is None or self._writes.leader is not leader:
+        unapplied_count = self.log.last_index - self.log.record.applied_index
+        if leader and self._writes is None and unapplied_count <= _MAX_UNAPPLIED_COUNT:
             self._writes = WriteServer(
                 self._context, self.log, leader, self._machine, self._tiles, self._reads
             )
