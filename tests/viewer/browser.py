@@ -52,9 +52,9 @@ def wait_until(predicate, interval_s=0.1):
     return result
 
 
-def is_serving(url):
+def is_serving(url, headers=None):
     try:
-        return httpx.get(f"{url}api/layout", trust_env=False).is_success
+        return httpx.get(f"{url}api/layout", headers=headers, trust_env=False).is_success
     except httpx.TransportError:
         return False
 

@@ -1,6 +1,7 @@
+import dataclasses
 import subprocess
 
-from tests.viewer.browser import is_serving, wait_until
+from tests.viewer.browser import TIMEOUT_S, is_serving, wait_until
 from tilemesh.viewer import server
 from tilemesh.viewer.archive import find_tablet_directory
 from tilemesh.viewer.endpoint import create_endpoint
@@ -26,3 +27,19 @@ def test_server_process_is_restarted_after_a_crash_and_ends_with_stop(run_direct
     finally:
         viewer.stop()
     assert not is_serving(endpoint.url)
+
+
+def test_page_works_through_the_url_with_a_token(browser, run_directory):
+    endpoint = dataclasses.replace(create_endpoint(), token="secret")
+    directory = find_tablet_directory(run_directory)
+    viewer = server.start_live_viewer(directory, print, lambda: 1.0, *dataclasses.astuple(endpoint))
+    try:
+        url = endpoint.url.partition("?")[0]
+        wait_until(lambda: is_serving(url, {"Authorization": "Bearer secret"}))
+        page = browser.new_page()
+        assert page.goto(url).status == 401
+        page.goto(endpoint.url)
+        page.wait_for_selector("#floor-0 .area:has-text('m²')", timeout=TIMEOUT_S * 1000)
+        assert page.url == url
+    finally:
+        viewer.stop()

@@ -179,41 +179,40 @@ class RoutePlanner:
         return np.asarray(local.T * self._grid.cell_m + self._grid.origin)
 
     def _describe_path(self, nodes: NDArray[np.int64]) -> Route:
-        positions = self._get_positions(nodes)
         anchors: list[Node] = [
             (int(x), int(y), int(z))
             for x, y, z in zip(*np.unravel_index(nodes, self._cells.shape), strict=True)
         ]
-        limit = max(self._span, round(MAX_WIDTH_M / self._grid.cell_m))
-        passages = [
-            Passage(
-                _to_vector(position),
-                measure_width(self._graph, *anchor, self._span, limit) * self._grid.cell_m,
-                round(self._measure_headroom(anchor) * self._grid.cell_m, 2),
-            )
-            for anchor, position in zip(anchors, positions, strict=True)
-        ]
+        passages = list(map(self._measure_passage, anchors, self._get_positions(nodes)))
+        points = [passage.position for passage in passages]
         return Route(
-            points=[passage.position for passage in passages],
-            length_m=float(np.linalg.norm(np.diff(positions, axis=0), axis=1).sum()),
+            points=points,
+            length_m=sum(itertools.starmap(math.dist, itertools.pairwise(points))),
             tightest=min(passages, key=lambda p: sorted((p.width_m, p.headroom_m))),
             min_headroom_m=min(passage.headroom_m for passage in passages),
             tiles=sorted({tile for anchor in anchors for tile in self._list_tiles(anchor)}),
         )
 
-    def _measure_headroom(self, anchor: Node) -> float:
-        """Return the least open height in the columns that the body covers."""
+    def _measure_passage(self, anchor: Node, position: NDArray[np.float64]) -> Passage:
+        """Measure all columns that the body covers, which on a slope differ from the anchor's."""
         x, y, z = anchor
+        graph, cell_m = self._graph, self._grid.cell_m
         window = np.s_[x : x + self._span, y : y + self._span]
-        graph = self._graph
         if graph.is_walking:
             offsets = np.nan_to_num(np.abs(graph.floors[window] - graph.floors[anchor]), nan=np.inf)
-            heights = graph.ceilings[window] - graph.floors[window]
-            return float(np.take_along_axis(heights, offsets.argmin(2)[..., None], 2).min())
-        bottom = z
-        while bottom > 0 and (self._cells[window][..., bottom - 1] == CELL_FREE).all():
-            bottom -= 1
-        return float(graph.ceilings[window][..., z].min() - bottom)
+            layers = offsets.argmin(axis=2, keepdims=True)
+            floors = np.take_along_axis(graph.floors[window], layers, 2)
+            headroom = (np.take_along_axis(graph.ceilings[window], layers, 2) - floors).min()
+            position = np.array([*position[:2], self._grid.origin[2] + floors.mean() * cell_m])
+        else:
+            bottom = z
+            while bottom > 0 and (self._cells[window][..., bottom - 1] == CELL_FREE).all():
+                bottom -= 1
+            headroom = graph.ceilings[window][..., z].min() - bottom
+        width = measure_width(
+            graph, x, y, z, self._span, max(self._span, round(MAX_WIDTH_M / cell_m))
+        )
+        return Passage(_to_vector(position), width * cell_m, round(float(headroom) * cell_m, 2))
 
     def _list_tiles(self, anchor: Node) -> list[int]:
         extents = (self._span, self._span, math.ceil(self._graph.height))

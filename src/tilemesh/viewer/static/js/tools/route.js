@@ -22,6 +22,7 @@ const REFRESH_INTERVAL_MS = 3000;
 const MAX_MEASURED_WIDTH_M = 3;
 const START_HEIGHT_M = 1;
 const MIN_REPORTED_START_GAP_M = 1;
+const MIN_REPORTED_CLIMB_M = 0.5;
 const TRAVELERS = [
   ["person", "Person"],
   ["drone", "Drone"],
@@ -75,6 +76,9 @@ function createRouteCard(route) {
     (tile) => state.status.tile_states[tile] !== TileState.CURRENT,
   ).length;
   const [start, first] = [getStart(state.routeTarget), route.points[0]];
+  const isClimbing =
+    state.routeTarget.body.traveler === "person" &&
+    route.points.some((point) => Math.abs(point[2] - first[2]) > MIN_REPORTED_CLIMB_M);
   const gapM = Math.hypot(first[0] - start[0], first[1] - start[1]);
   return createCard(
     staleCount ? "warning" : "good",
@@ -87,6 +91,7 @@ function createRouteCard(route) {
     }),
     gapM >= MIN_REPORTED_START_GAP_M &&
       createHint(`The first ${formatLength(gapM)} from the start are not confirmed.`),
+    isClimbing && createHint("Check slopes on site: they may be rubble or fallen slabs."),
     staleCount && createHint(`Crosses ${formatCount(staleCount, "stale tile")}.`),
     createFloorButton("Tightest", position),
   );

@@ -2,7 +2,7 @@
 
 import { state } from "../store.js";
 
-export const CUT_OFF_TINT = "#9c27d04d";
+export const CUT_OFF_TINT = "#9c27d036";
 
 /** A walkable pixel takes the first band whose minimum it reaches. */
 export const HEADROOM_BANDS = [
