@@ -48,8 +48,10 @@ replica's check and the tablet's; the failures that were inspected came from the
 | A tile never reaches a wiped tablet | 3 of 925 seeds | A delayed `FeedAck` from the tablet's previous boot was applied to its new subscription. The feed then sent differences from a view that the tablet no longer had, forever |
 | A replica stops on a disk error | 1 of 925 | The error handler called `sync` to reopen the transaction, and that failed too. It took two one-off errors 45 ms apart, so the search's disk errors now last for seconds |
 | Acknowledged deltas are lost | 3 of 600 | A replica took an unused disk and a clock before its landing time as proof of a first start, and skipped recovery. A rollback to the pre-launch disk with a clock that restarts from zero looks the same |
+| A shard stops for good after one wipe | 2 of 700 | A member was wiped while a learner replaced another that had only crashed. The learner's empty start counted as a second lost disk, so neither finished recovery, although all three held the whole log |
+| A tile reaches the tablet after 8 minutes | 3 of 600 | The feed batches tiles until their gains times their waits reach a price. A shard's last tile, with a gain of 0.165 m2, needed 485 s to reach it alone |
 
-The last one was suspected from reading the code, but 925 seeds with clock offsets of up to 20 s
+The loss of deltas was suspected from reading the code, but 925 seeds with clock offsets of up to 20 s
 had not produced it. It appeared once clocks could restart from zero. Suppressing the false first
 start took two of those seeds from 26 and 60 violations to none.
 
