@@ -8,7 +8,7 @@ from tilemesh.protocol.messages import CodedView, Message, Quality, Unsigned
 
 
 class Holding(msgspec.Struct, frozen=True, array_like=True):
-    """The view of `tile` that the tablet has stored."""
+    """The view of `tile` that the tablet has stored; version 0 if it has none."""
 
     tile: Unsigned
     version: Unsigned
@@ -31,6 +31,8 @@ class FeedAck(Message, frozen=True, tag=17):
 
     shard: Unsigned
     epoch: Unsigned
+    sequences: tuple[Unsigned, ...]
+    """The batches received. The tablet has stored their views, except as `holdings` says."""
     holdings: tuple[Holding, ...]
     accepts_refinements: bool
     """False while new geometry needs most of the tablet's radio."""
@@ -38,8 +40,9 @@ class FeedAck(Message, frozen=True, tag=17):
 
 
 class FeedViews(Message, frozen=True, tag=18):
-    """Views of tiles of one shard."""
+    """A batch of views of one shard's tiles."""
 
+    sequence: Unsigned
     index: Unsigned
     """The shard's applied log index when the views were built."""
     is_refinement: bool

@@ -3,21 +3,24 @@
 import math
 from typing import Final
 
-from tilemesh.nodes.feed_messages import FeedAck, FeedStatus, Holding, Subscribe
+from tilemesh.nodes.feed_messages import FeedAck, FeedStatus, FeedViews, Holding, Subscribe
 from tilemesh.nodes.mesh_node import NodeContext
 from tilemesh.nodes.shard_directory import ShardDirectory
 from tilemesh.nodes.view_cache import ViewCache
 from tilemesh.protocol.hardware import TrafficClass
-from tilemesh.protocol.messages import Message, Quality, ReadRequest, Redirect
+from tilemesh.protocol.messages import Message, Quality, ReadRequest, Redirect, ViewName
 
-_ACK_DELAY_S: Final = 1.0
-_ACK_BATCH_COUNT: Final = 10
+_ACK_DELAY_S: Final = 0.5
 _ACTIVE_POLL_INTERVAL_S: Final = 5.0
 _IDLE_POLL_INTERVAL_S: Final = 10.0
+_MAX_POLL_INTERVAL_S: Final = 14.0
+_POLLS_PER_S: Final = 10.0
+"""Over all shards, unless that exceeds the longest interval."""
 _ACTIVE_S: Final = 20.0
 _MISSED_POLL_LIMIT: Final = 2
 _MAX_HOLDING_COUNT: Final = 1000
 """Per message; the remainder follows in acknowledgements."""
+_NO_VIEW: Final = ViewName(0, 0, Quality.EVIDENCE)
 
 
 class ShardSubscription:
@@ -36,7 +39,8 @@ class ShardSubscription:
         self._member = min(self._route.candidates, key=context.mesh.estimate_cost)
         self._epoch = 0
         self._is_subscribed = False
-        self._unacknowledged: dict[int, None] = {}
+        self._sequences: list[int] = []
+        self._unreported_tiles: dict[int, None] = {}
         self._missed_poll_count = 0
         self._ack_s = math.inf
         self._poll_s = self._route.ready_s
@@ -68,13 +72,13 @@ class ShardSubscription:
         """Return whether state at log `index` is as new as any that an earlier boot has read."""
         return self._route.min_index is not None and index >= self._route.min_index
 
-    def note_view(self, now: float, tile: int, is_decoded: bool) -> None:
+    def note_batch(self, now: float, batch: FeedViews, rejected_tiles: list[int]) -> None:
+        """Acknowledge `batch`. For tiles whose view was not stored, report what is held instead."""
         self._view_s = now
-        self._unacknowledged[tile] = None
-        is_full = len(self._unacknowledged) >= _ACK_BATCH_COUNT
-        self._ack_s = now if is_full else min(self._ack_s, now + _ACK_DELAY_S)
-        if is_decoded:
-            self.outdated_tiles.discard(tile)
+        self._sequences.append(batch.sequence)
+        self._unreported_tiles.update(dict.fromkeys(rejected_tiles))
+        self._ack_s = min(self._ack_s, now + _ACK_DELAY_S)
+        self.outdated_tiles -= {view.tile for view in batch.views}.difference(rejected_tiles)
 
     def handle_status(self, now: float, source: int, status: FeedStatus) -> None:
         if source != self._member:
@@ -92,7 +96,9 @@ class ShardSubscription:
         mask = int.from_bytes(status.outdated_mask, "little")
         self.outdated_tiles = {tile for bit, tile in enumerate(self._tiles) if mask >> bit & 1}
         is_active = now - self._view_s < _ACTIVE_S
-        self._poll_s = now + (_ACTIVE_POLL_INTERVAL_S if is_active else _IDLE_POLL_INTERVAL_S)
+        interval_s = _ACTIVE_POLL_INTERVAL_S if is_active else _IDLE_POLL_INTERVAL_S
+        shared_interval_s = len(self._context.placement.members) / _POLLS_PER_S
+        self._poll_s = now + min(_MAX_POLL_INTERVAL_S, max(interval_s, shared_interval_s))
 
     def handle_redirect(self, now: float, source: int, redirect: Redirect) -> None:
         if self._route.min_index is None:
@@ -115,6 +121,7 @@ class ShardSubscription:
     def _restart(self, at_s: float) -> None:
         self._epoch = self._context.platform.random.randrange(1, 2**32)
         self._is_subscribed = False
+        self._sequences.clear()
         self._missed_poll_count = 0
         self._poll_s = at_s
 
@@ -131,7 +138,7 @@ class ShardSubscription:
         elif self._is_subscribed:
             self._send_ack(now, accepts_refinements, requests_status=True)
         else:
-            self._unacknowledged = dict.fromkeys(self._tiles)
+            self._unreported_tiles = dict.fromkeys(filter(self._views.get_name, self._tiles))
             holdings = self._pop_holdings()
             self._send(
                 now,
@@ -148,20 +155,21 @@ class ShardSubscription:
         self._restart(now)
 
     def _send_ack(self, now: float, accepts_refinements: bool, *, requests_status: bool) -> None:
+        holdings = self._pop_holdings()
+        sequences, self._sequences = tuple(self._sequences), []
         ack = FeedAck(
-            self._shard, self._epoch, self._pop_holdings(), accepts_refinements, requests_status
+            self._shard, self._epoch, sequences, holdings, accepts_refinements, requests_status
         )
-        self._ack_s = now if self._unacknowledged else math.inf
+        self._ack_s = now if self._unreported_tiles else math.inf
         self._send(now, self._member, ack)
 
     def _pop_holdings(self) -> tuple[Holding, ...]:
-        names = [
-            (tile, name) for tile in self._unacknowledged if (name := self._views.get_name(tile))
-        ]
-        self._unacknowledged = dict.fromkeys(tile for tile, _ in names[_MAX_HOLDING_COUNT:])
-        return tuple(
-            Holding(tile, name.version, name.quality) for tile, name in names[:_MAX_HOLDING_COUNT]
-        )
+        tiles = list(self._unreported_tiles)
+        self._unreported_tiles = dict.fromkeys(tiles[_MAX_HOLDING_COUNT:])
+        names = {
+            tile: self._views.get_name(tile) or _NO_VIEW for tile in tiles[:_MAX_HOLDING_COUNT]
+        }
+        return tuple(Holding(tile, name.version, name.quality) for tile, name in names.items())
 
     def _send(self, now: float, destination: int, message: Message) -> None:
         self._context.send_message(now, destination, message, TrafficClass.CONTROL)

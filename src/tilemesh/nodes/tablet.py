@@ -72,9 +72,8 @@ class Tablet(MeshNode):
 
     def _handle_message(self, now: float, source: int, message: Message) -> None:
         match message:
-            case FeedViews():
-                for coded in message.views:
-                    self._handle_view(now, message, coded)
+            case FeedViews() if message.views:
+                self._handle_batch(now, message)
             case ReadReply() if subscription := self._find_subscription(message.view.tile):
                 if message.request_id == subscription.request_id:
                     subscription.note_confirmed_index(now, message.index)
@@ -129,14 +128,16 @@ class Tablet(MeshNode):
         tile_shards = self._context.placement.tile_shards
         return self._subscriptions[tile_shards[tile]] if tile < len(tile_shards) else None
 
-    def _handle_view(self, now: float, message: FeedViews, coded: CodedView) -> None:
+    def _handle_batch(self, now: float, batch: FeedViews) -> None:
+        view_bytes = sum(len(coded.data) for coded in batch.views)
         self._view_s = now
-        self._view_bytes += len(coded.data)
-        if not message.is_refinement:
-            self._recent_geometry_bytes += len(coded.data)
-        subscription = self._find_subscription(coded.tile)
-        if subscription is not None and subscription.accepts_index(message.index):
-            subscription.note_view(now, coded.tile, self._store_view(now, coded))
+        self._view_bytes += view_bytes
+        if not batch.is_refinement:
+            self._recent_geometry_bytes += view_bytes
+        subscription, *others = {self._find_subscription(coded.tile) for coded in batch.views}
+        if subscription is not None and not others and subscription.accepts_index(batch.index):
+            rejected_tiles = [view.tile for view in batch.views if not self._store_view(now, view)]
+            subscription.note_batch(now, batch, rejected_tiles)
 
     def _store_view(self, now: float, coded: CodedView) -> bool:
         """Store the view unless it is late or cannot be decoded; return whether it was stored."""
