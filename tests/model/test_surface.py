@@ -98,3 +98,16 @@ def test_gain_is_the_new_area():
     assert MODEL.measure_gain(newer, older) == pytest.approx(8, abs=1.5)
     assert MODEL.measure_gain(newer, None) > newer.evidence == pytest.approx(16, abs=1)
     assert 0 < MODEL.measure_gain(MODEL.build_view(whole, Quality.FULL), newer) < 2
+
+
+def test_cell_halved_by_a_wall_that_no_ray_hit_is_not_free():
+    frames = render_frames([create_wall(2.25)], [(2.1, 1, 1.5), (2.1, 3, 1.5)], pose_noise_m=0)
+    frames = [replace(f, depth=np.where(np.isinf(f.depth), f.depth, np.float32(0))) for f in frames]
+    cells = MODEL.build_view(apply_frames(MODEL, MODEL.create_state(), frames), Quality.FULL).cells
+    assert (cells[3] == CELL_FREE).any()
+    assert (cells[4] == CELL_UNKNOWN).all()
+
+
+def test_uniform_colour_is_not_shifted_by_the_decoder():
+    view = MODEL.build_view(map_scene([create_floor(0.2, slope=0.3)]), Quality.FULL)
+    assert len(np.unique(MODEL.extract_surface(GRID, 0, view).colors, axis=0)) == 1

@@ -49,6 +49,8 @@ _UNKNOWN_DISTANCE_SLACK: Final = 64
 _LAYER_TOLERANCE: Final = 112
 """A patch in the adjacent layer within this distance is the same surface."""
 _EDGE_MARGIN: Final = 36
+_SPILL_MARGIN: Final = 24
+"""Pose noise spills samples this far past a rim. Such patches must not vouch for each other."""
 _NOVELTY_MARGIN: Final = 60
 _BORDER_MARGIN: Final = 40
 _CROSSING_TOLERANCE: Final = 68
@@ -125,27 +127,27 @@ def _is_sliver(coverage: Bytes, observed: Bytes, sample: Record, margin: int) ->
 
 
 @compile_kernel
-def _touches_perpendicular(coverage: Bytes, sample: Record) -> bool:
-    site, patch = as_int(sample["key"]) // PATCH_COUNT, as_int(sample["key"]) % PATCH_COUNT
-    direction, cell = site // CELL_COUNT, site % CELL_COUNT
-    along = sample["distance"] + get_direction_sign(direction) * SURFACE_BIAS
+def _has_perpendicular(coverage: Bytes, sample: Record, height: int) -> bool:
+    """Return whether a perpendicular patch is near the point `height` in front of `sample`."""
+    site, patch = divmod(as_int(sample["key"]), PATCH_COUNT)
+    direction, cell = divmod(site, CELL_COUNT)
+    position = sample["distance"] + get_direction_sign(direction) * (SURFACE_BIAS + height)
+    step = max(-1, min(1, (position + CELL_UNITS // 2) // CELL_UNITS))
+    half = as_int(position >= 0)
     u, v = 128 * (patch >> 1) + sample["u"] - 128, 128 * (patch & 1) + sample["v"] - 128
     for other in range(DIRECTION_COUNT):
         turn = ((other >> 1) - (direction >> 1)) % 3
         if turn == 0:
             continue
+        other_site, other_patch = get_adjacent_patch(
+            other * CELL_COUNT + cell,
+            2 * (patch & 1) + half if turn == 1 else 2 * half + (patch >> 1),
+            step * (turn == 2),
+            step * (turn == 1),
+        )
         distance = (u if turn == 1 else v) - get_direction_sign(other) * SURFACE_BIAS
-        for position in (along - _EDGE_MARGIN, along + _EDGE_MARGIN):
-            half = as_int(position >= 0)
-            step = as_int(position >= CELL_UNITS // 2) - as_int(position < -CELL_UNITS // 2)
-            other_site, other_patch = get_adjacent_patch(
-                other * CELL_COUNT + cell,
-                2 * (patch & 1) + half if turn == 1 else 2 * half + (patch >> 1),
-                step * (turn == 2),
-                step * (turn == 1),
-            )
-            if _has_patch(coverage, other_site, other_patch, distance, as_int(_CROSSING_TOLERANCE)):
-                return True
+        if _has_patch(coverage, other_site, other_patch, distance, as_int(_CROSSING_TOLERANCE)):
+            return True
     return False
 
 
@@ -163,14 +165,17 @@ def _touches_border(sample: Record) -> bool:
 
 @compile_kernel
 def _classify_patch(coverage: Bytes, observed: Bytes, sample: Record) -> int:
-    """`observed` adds every buffered patch with a known normal to what is mapped."""
+    """`observed` adds the buffered patches that are not in doubt to what is mapped."""
     if _is_sliver(coverage, observed, sample, as_int(_EDGE_MARGIN)):
         return EXPLAINED
     neighbor_count = 0
     for u_step, v_step in ((-1, 0), (1, 0), (0, -1), (0, 1)):
         neighbor_count += _has_same_surface(observed, sample, u_step, v_step)
     is_supported = sample["weight"] >= _SUPPORT_WEIGHT
-    if _touches_perpendicular(coverage, sample):
+    height = as_int(_EDGE_MARGIN)
+    if _has_perpendicular(coverage, sample, -height) or _has_perpendicular(
+        coverage, sample, height
+    ):
         return SUPPORTED if neighbor_count >= (1 if is_supported else 3) else EXPLAINED
     if _touches_border(sample) and not (is_supported and neighbor_count >= 3):
         return SUPPORTED if is_supported or neighbor_count >= 2 else EXPLAINED
@@ -186,8 +191,10 @@ def classify_patches(patches: Records, mapped: Bytes) -> tuple[Bytes, Bytes]:
     """Return each patch's class, and `mapped` with the patches up to SUPPORTED added."""
     classes, coverage, observed = np.empty(len(patches), np.uint8), mapped.copy(), mapped.copy()
     for index in range(len(patches)):
-        if patches[index]["weight"] > 0:
-            _cover_sample(observed, patches[index])
+        sample = patches[index]
+        edge_gap = min(sample["u"], sample["v"], 127 - sample["u"], 127 - sample["v"])
+        if sample["weight"] > 0 and edge_gap >= _SPILL_MARGIN:
+            _cover_sample(observed, sample)
     previous_minimum = 1 << 16
     for minimum in _SAMPLE_COUNT_PASSES:
         for index in range(len(patches)):

@@ -55,6 +55,8 @@ _PATCH_HALF: Final = 57  # Along u and v.
 _OWN_DETAIL: Final = 59
 _FLAGS: Final = 60  # FULL quality, faces up, faces down, faces along y.
 _GAP_SCALE: Final = 3
+_COLOR_INPUT_CODES: Final = 4
+_COLOR_INPUT_UNIT: Final = _COLOR_INPUT_CODES * COLOR_STEPS[Quality.FULL] / COLOR_SCALE
 
 DECODER_DTYPE: Final = np.dtype(
     [
@@ -90,9 +92,19 @@ def evaluate_decoder(weights: np.ndarray, inputs: Floats) -> Floats:
 
 
 @compile_kernel
-def limit_trims(inputs: Floats, outputs: Floats) -> None:
-    """Trim only open edges, and end those at a concave corner on the other surface."""
+def limit_outputs(inputs: Floats, outputs: Floats) -> None:
+    """Keep the decoder's outputs to what the view supports.
+
+    Only open edges are trimmed, and those at a concave corner end on the other surface. A colour
+    stays between the site's own and its neighbours'.
+    """
     for index in range(len(inputs)):
+        for channel in range(3):
+            low = high = 0.0
+            for neighbor in range(3):
+                change = inputs[index, _NEIGHBOR_COLOR + 3 * neighbor + channel] * _COLOR_INPUT_UNIT
+                low, high = min(low, change), max(high, change)
+            outputs[index, COLORS + channel] = max(low, min(high, outputs[index, COLORS + channel]))
         for side in range(4):
             trim = max(0.0, min(MAX_TRIM, outputs[index, TRIMS + side]))
             reach = (2 * (side & 1) - 1) * inputs[index, _CROSSING_GAP + 4 + side] / _GAP_SCALE
@@ -141,7 +153,7 @@ def _describe_neighbors(
             for channel in range(3):
                 change = codes[other, COLOR + channel] - codes[site, COLOR + channel]
                 slot = 3 * (abs(u) + 2 * abs(v) - 1) + channel
-                row[_NEIGHBOR_COLOR + slot] = max(-2, min(2, change / 4))
+                row[_NEIGHBOR_COLOR + slot] = max(-2, min(2, change / _COLOR_INPUT_CODES))
         if index < 4:
             row[_IS_BORDER + index] = column == NO_SITE
             column, other_patch = get_adjacent_patch(column, other_patch, u, v)

@@ -44,6 +44,11 @@ STEP_OPERATIONS: Final = 16
 
 _GRID_MARGIN_CELLS: Final = 0.3
 _STEP_CELLS: Final = 0.5
+_DEPTH_MARGIN: Final = 0.03
+_HIT_MARGIN_CELLS: Final = 0.2
+_MAX_CORRECTION: Final = 0.8
+"""Plane fitting moves a sample along its ray by at most this many standard deviations. More would
+pull the far wall of a small hole onto the floor's plane, and so close the hole."""
 _MIN_NOISE, _DEFAULT_NOISE, _MAX_NOISE = 0.004, 0.01, 0.04
 """Depth noise as a share of the depth."""
 _NOISE_BINS, _NOISE_BIN_WIDTH = 80, 0.001
@@ -196,7 +201,8 @@ def extract_samples(
             inverse, per_column, per_row = _select_plane(planes, row, column, noise)
             sample = samples[count]
             if inverse > 0:
-                depth_m = 1 / inverse
+                limit_m = _MAX_CORRECTION * noise * depth_m
+                depth_m += max(-limit_m, min(limit_m, 1 / inverse - depth_m))
                 a, b = per_column * fx, per_row * fy
                 normal = _rotate(rotation, -a, -b, a * x + b * y - inverse)
                 sample["weight"] = 2 if depth_m * noise < 0.06 * cell_m else 1
@@ -265,7 +271,8 @@ def trace_free_space(
                 continue
             dx, dy, dz = _rotate(rotation, (column - cx) / fx, (row - cy) / fy, 1.0)
             norm = math.sqrt(dx * dx + dy * dy + dz * dz)
-            length = min(depth[row, column] * norm * 0.97, range_m) / cell_m - 0.2
+            length = depth[row, column] * norm * (1 - _DEPTH_MARGIN) / cell_m - _HIT_MARGIN_CELLS
+            length = min(length, range_m / cell_m - _HIT_MARGIN_CELLS)
             scale = 2 * _STEP_CELLS / norm
             steps = int(length / _STEP_CELLS) + 1 if length > 0 else 0
             step_count += steps

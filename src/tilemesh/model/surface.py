@@ -50,9 +50,8 @@ def list_patches(view: TileView) -> Patches:
 def extract_surface(grid: TileGrid, tile: int, view: TileView, weights: np.ndarray) -> Surface:
     patches = list_patches(view)
     outputs = decoder.evaluate_decoder(weights, patches.inputs)
-    decoder.limit_trims(patches.inputs, outputs)
-    if view.quality == Quality.FULL:
-        patches.colors[:] += decoder.COLOR_SCALE * outputs[:, COLORS:]
+    decoder.limit_outputs(patches.inputs, outputs)
+    patches.colors[:] += decoder.COLOR_SCALE * outputs[:, COLORS:]
     attributes, corners = _weld_corners(patches.keys, patches.centers, patches.colors, outputs)
     vertices, colors, faces = _triangulate(patches.keys, attributes, corners)
     return Surface(

@@ -9,7 +9,6 @@ from numpy.typing import NDArray
 from tilemesh.model.frame_sampling import SAMPLE_DTYPE
 from tilemesh.model.kernel import Bytes, Records, as_int, compile_kernel
 from tilemesh.model.layout import (
-    BIT_COUNTS,
     CELL_COUNT,
     MAX_WEIGHT,
     PATCH_COUNT,
@@ -21,8 +20,9 @@ FRAME_WEIGHT_LIMIT: Final = 3
 """The samples of one frame share its pose error, so together they weigh at most this per patch."""
 RECORD_OPERATIONS: Final = 50
 
-_FREE_OCTANTS: Final = 4
-"""A cell is free once rays have crossed this many of its octants."""
+_HALVES: Final = (0x0F, 0xF0, 0x33, 0xCC, 0x55, 0xAA)
+_IS_FREE: Final = np.array([all(octants & half for half in _HALVES) for octants in range(256)])
+"""A cell is free once rays have crossed all six of its halves, which no wall through it allows."""
 _OBJECT_BYTES: Final = 520
 
 
@@ -116,6 +116,6 @@ def accumulate_octants(crossed: Bytes, octants: Bytes, found: Bytes) -> int:
     for cell in range(CELL_COUNT):
         before = crossed[cell]
         crossed[cell] = before | octants[cell]
-        found[cell] = BIT_COUNTS[before] < _FREE_OCTANTS <= BIT_COUNTS[crossed[cell]]
+        found[cell] = _IS_FREE[crossed[cell]] and not _IS_FREE[before]
         found_count += found[cell]
     return found_count
