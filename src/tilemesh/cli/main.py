@@ -11,8 +11,8 @@ from tilemesh.cli.deploying import collect_hosts, plan_hosts, run_planned_nodes
 from tilemesh.cli.evaluating import audit_promises, replay_logs, write_reports
 from tilemesh.cli.flying import create_flight_command
 from tilemesh.cli.inspect import inspect_scenario
-from tilemesh.cli.sweep import sweep_parameters
 from tilemesh.cli.recovering import recover_shards
+from tilemesh.cli.sweep import sweep_parameters
 from tilemesh.cli.train import train_model
 from tilemesh.cli.viewing import export_run, view_run
 from tilemesh.scenario.errors import ScenarioError
