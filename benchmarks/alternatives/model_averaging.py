@@ -14,7 +14,7 @@ from msgspec import Meta
 
 from benchmarks.alternatives.broadcast import ChunkCache, plan_parents
 from benchmarks.alternatives.map_log import MapRow
-from benchmarks.alternatives.transport import Collector, Kind, MeshEndpoint, Relay, Uplink
+from benchmarks.alternatives.transport import Collector, Kind, MeshEndpoint, Relay, Sender, Uplink
 from tilemesh.evaluation.scoring import MapUpdate
 from tilemesh.model import warm_up
 from tilemesh.model.sampling import SampleStore
@@ -26,7 +26,6 @@ from tilemesh.protocol.messages import Quality
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.world.world import World
 
-_MESSAGE_BYTES: Final = 1000
 _CHUNK_BYTES: Final = 2000
 _BASE_QUALITY: Final = Quality.GEOMETRY
 _HOLDER_RANGE_SHARE: Final = 0.85
@@ -35,10 +34,15 @@ _HOLDER_RANGE_SHARE: Final = 0.85
 class AveragingSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """journal/alternatives.md has the measurements behind the defaults."""
 
-    first_round_share: Annotated[float, Meta(ge=0)] = 0.9
+    first_round_share: Annotated[float, Meta(ge=0)] = 0.87
     """The first round starts at this share of the time by which all scouts have swept."""
-    min_novelty_m2: Annotated[float, Meta(gt=0)] = 4.0
+    min_novelty_m2: Annotated[float, Meta(gt=0)] = 5.0
     """Sparsification: a tile with less new surface is left for a later round."""
+    skips_transit: bool = True
+    """Train only from the arrival at the scout's area, since all scouts see the same transit."""
+    message_bytes: Annotated[int, Meta(ge=1, le=8000)] = 600
+    min_timeout_s: Annotated[float, Meta(gt=0)] = 30.0
+    """For retransmission. All scouts upload at once, so the queues are long."""
     quorum_share: Annotated[float, Meta(gt=0, le=1)] = 0.98
     """A round ends once this share of the scouts has uploaded..."""
     silence_timeout_s: Annotated[float, Meta(gt=0)] = 40.0
@@ -61,14 +65,16 @@ class AveragingScout(MeshEndpoint):
         plan: MissionPlan,
         platform: Platform,
         now: float,
-        min_novelty_m2: float,
+        settings: AveragingSettings,
+        arrival_s: float,
         first_round_s: float,
     ) -> None:
         super().__init__(node_id, plan, platform, now)
-        self._min_novelty_m2, self._first_round_s = min_novelty_m2, first_round_s
+        self._settings, self._first_round_s = settings, first_round_s
+        self._training_s = arrival_s if settings.skips_transit else 0.0
         self._model = SceneModel(plan.merge_rule, platform.charge_operations)
         self._samples = SampleStore(plan.grid, False, platform.charge_operations)
-        self._uplink = Uplink(self._mesh, platform.boot_id, self._counts)
+        self._uplink = Uplink(self._mesh, platform.boot_id, self._counts, settings.min_timeout_s)
         self._cache = ChunkCache(self._mesh, self._select_holder)
         self._differences: dict[int, list[tuple[int, bytes]]] = defaultdict(list)
         self._chunk_count = self._round_index = 0
@@ -76,7 +82,8 @@ class AveragingScout(MeshEndpoint):
         self._unsent_tiles: list[int] | None = None
 
     def handle_sensor_frame(self, now: float, frame: SensorFrame) -> None:
-        self._samples.add_frame(frame)
+        if now >= self._training_s:
+            self._samples.add_frame(frame)
 
     def get_memory_bytes(self) -> int:
         own_bytes = self._samples.nbytes + self._cache.nbytes + self._uplink.nbytes
@@ -120,7 +127,7 @@ class AveragingScout(MeshEndpoint):
         if self._unsent_tiles is None:
             self._unsent_tiles = self._samples.list_tiles()
         batch, byte_count = TileBatch(self._round_index, False, []), 0
-        while self._unsent_tiles and byte_count < _MESSAGE_BYTES:
+        while self._unsent_tiles and byte_count < self._settings.message_bytes:
             tile = self._unsent_tiles.pop()
             if payload := self._fit_tile(tile):
                 batch.tiles.append((tile, payload))
@@ -131,7 +138,7 @@ class AveragingScout(MeshEndpoint):
 
     def _fit_tile(self, tile: int) -> bytes:
         model = self._model
-        if self._samples.get_novelty(tile) < self._min_novelty_m2:
+        if self._samples.get_novelty(tile) < self._settings.min_novelty_m2:
             return b""
         base = None
         for round_index, difference in self._differences.get(tile, ()):
@@ -139,7 +146,7 @@ class AveragingScout(MeshEndpoint):
                 base = model.decode_view(difference, _BASE_QUALITY, base)
         base = base or model.build_view(model.create_state(), _BASE_QUALITY)
         self._samples.note_view(tile, base)
-        if self._samples.get_novelty(tile) < self._min_novelty_m2:
+        if self._samples.get_novelty(tile) < self._settings.min_novelty_m2:
             return b""
         return model.fit_delta(self._samples.take_samples(tile), base, False).payload
 
@@ -184,7 +191,7 @@ class AveragingTablet(Collector):
         else:
             self._cache.handle_message(now, source, message)
 
-    def _handle_upload(self, now: float, source: int, body: bytes) -> None:
+    def _handle_upload(self, now: float, sender: Sender, body: bytes) -> None:
         batch = msgspec.msgpack.decode(body, type=TileBatch)
         for tile, payload in batch.tiles:
             base = self._round_views[batch.round_index].get(tile, self._blank_view)
@@ -193,7 +200,7 @@ class AveragingTablet(Collector):
         if batch.round_index == len(self._round_views) - 1:
             self._uploaded_s = now
             if batch.is_last:
-                self._finished_scouts.add(source)
+                self._finished_scouts.add(sender.node_id)
 
     def _run_tick(self, now: float) -> None:
         scout_count = self._plan.drone_count - self._plan.replica_count
@@ -239,8 +246,9 @@ class ModelAveraging:
             return AveragingTablet(plan, platform, now, self._settings)
         if role == "replica":
             return CachingRelay(node_id, plan, platform, now, self._parents[node_id])
+        arrival_s = self._world.flight_plan.flights[node_id].arrival_s
         return AveragingScout(
-            node_id, plan, platform, now, self._settings.min_novelty_m2, self._first_round_s
+            node_id, plan, platform, now, self._settings, arrival_s, self._first_round_s
         )
 
     def decode_row(self, row: MapRow) -> MapUpdate:

@@ -11,7 +11,7 @@ from collections import Counter, deque
 from collections.abc import Collection
 from dataclasses import dataclass
 from enum import IntEnum
-from typing import Any, Final
+from typing import Any, Final, NamedTuple
 
 from benchmarks.alternatives import map_log
 from tilemesh.network.mesh import Mesh
@@ -20,7 +20,6 @@ from tilemesh.protocol.mission import TABLET_ID, MissionPlan
 
 _HEADER: Final = struct.Struct(">BHH")
 """Kind, 16 bits of the scout's boot id, sequence number."""
-_MIN_TIMEOUT_S: Final = 6.0
 _MAX_TIMEOUT_S: Final = 35.0
 """Longer than the lifetime of any packet in the mesh."""
 _MESSAGE_OVERHEAD_BYTES: Final = 500
@@ -35,6 +34,11 @@ class Kind(IntEnum):
     ACKNOWLEDGEMENT = 1
     CHUNK_REQUEST = 2
     CHUNK = 3
+
+
+class Sender(NamedTuple):
+    node_id: int
+    boot: int
 
 
 class MeshEndpoint:
@@ -105,11 +109,14 @@ class _Upload:
 class Uplink:
     """A scout's unacknowledged messages. The caller limits their count."""
 
-    def __init__(self, mesh: Mesh, boot_id: int, counts: Counter[str]) -> None:
+    def __init__(
+        self, mesh: Mesh, boot_id: int, counts: Counter[str], min_timeout_s: float = 6.0
+    ) -> None:
+        self._min_timeout_s = min_timeout_s
         self._mesh, self._boot, self._counts = mesh, boot_id & 0xFFFF, counts
         self._uploads: dict[int, _Upload] = {}
         self._sequence = 0
-        self.round_trip_s = 1.0
+        self._round_trip_s = 1.0
         self.busy_tiles: set[int] = set()
         """The tiles of all unacknowledged messages."""
 
@@ -131,7 +138,7 @@ class Uplink:
 
     def transmit_due(self, now: float) -> None:
         for sequence, upload in self._uploads.items():
-            timeout_s = max(_MIN_TIMEOUT_S, 3 * self.round_trip_s) * upload.send_count
+            timeout_s = max(self._min_timeout_s, 3 * self._round_trip_s) * upload.send_count
             is_due = now - upload.sent_s >= min(timeout_s, _MAX_TIMEOUT_S)
             if not is_due or self._mesh.is_queued(TABLET_ID, sequence):
                 continue
@@ -147,9 +154,9 @@ class Uplink:
         self.busy_tiles.difference_update(upload.tiles)
         sample_s = now - upload.sent_s
         if upload.send_count == 1:
-            self.round_trip_s = max(sample_s, 0.7 * self.round_trip_s + 0.3 * sample_s)
+            self._round_trip_s = max(sample_s, 0.7 * self._round_trip_s + 0.3 * sample_s)
         else:
-            self.round_trip_s = min(1.5 * self.round_trip_s, _MAX_TIMEOUT_S)
+            self._round_trip_s = min(1.5 * self._round_trip_s, _MAX_TIMEOUT_S)
 
 
 class Collector(MeshEndpoint, ABC):
@@ -160,7 +167,7 @@ class Collector(MeshEndpoint, ABC):
         self._handled: set[tuple[int, bytes]] = set()
 
     @abstractmethod
-    def _handle_upload(self, now: float, source: int, body: bytes) -> None: ...
+    def _handle_upload(self, now: float, sender: Sender, body: bytes) -> None: ...
 
     def _handle_message(self, now: float, source: int, message: bytes) -> None:
         identifier = message[1 : _HEADER.size]
@@ -172,7 +179,8 @@ class Collector(MeshEndpoint, ABC):
             return
         self._handled.add((source, identifier))
         self._counts.update(upload_bytes=len(message), uploads=1)
-        self._handle_upload(now, source, message[_HEADER.size :])
+        _, boot, _ = _HEADER.unpack_from(message)
+        self._handle_upload(now, Sender(source, boot), message[_HEADER.size :])
 
     def _log_tile(self, now: float, tile: int, data: bytes) -> None:
         map_log.append_row(self._platform.disk.database, map_log.MapRow(now, tile, data))

@@ -18,13 +18,13 @@ class VoxelSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """The same holds for a voxel whose neighbour has this many times its hits."""
     noise_ratio: Positive = 8.0
     """A voxel whose neighbour has this many times its hits is never sent."""
-    settle_s: Positive = 4.0
+    settle_s: Positive = 2.0
     """A tile is sent once it has not grown for this long..."""
-    max_wait_s: Positive = 20.0
+    max_wait_s: Positive = 5.0
     """...or at this age..."""
     delay_m2_s: Positive = 10.0
     """...but not before this divided by its weighted new area."""
-    neighbor_weight: Positive = 0.1
+    neighbor_weight: Positive = 0.3
     """The weight of a tile that another scout owns, seen from this scout's area."""
     transit_weight: Positive = 0.001
     """The weight of a tile that was seen only in transit or by a hotspot scout."""

@@ -1,6 +1,6 @@
 """Voxel streaming: each scout sends differences of its own voxel map straight to the tablet.
 
-A message is one coded stream of (more, tile, is_color, is_first, content) blocks. A tile is in at
+A message is one coded stream of (more, tile, is_first, is_color, content) blocks. A tile is in at
 most one unacknowledged message of a scout, so both ends code it against the same state.
 """
 
@@ -15,7 +15,7 @@ import numpy as np
 
 from benchmarks.alternatives import voxel_codec
 from benchmarks.alternatives.map_log import MapRow
-from benchmarks.alternatives.transport import Collector, MeshEndpoint, Relay, Uplink
+from benchmarks.alternatives.transport import Collector, MeshEndpoint, Relay, Sender, Uplink
 from benchmarks.alternatives.voxel_codec import Occupancy, Stream
 from benchmarks.alternatives.voxel_fusion import FusedTile
 from benchmarks.alternatives.voxel_map import CELL_COUNT, VoxelMap
@@ -25,7 +25,8 @@ from tilemesh.protocol.hardware import Node, Platform, SensorFrame, TrafficClass
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.world.world import World
 
-_WORKING_MEMORY_BYTES: Final = 250_000
+_WORKING_MEMORY_BYTES: Final = 420_000
+"""The transient memory of integrating one frame of 64 x 48 pixels."""
 _RESERVED_MEMORY_BYTES: Final = 150_000
 """For the mesh, the uplink and the driver's frame buffers."""
 _TILE_RECORD_BYTES: Final = 250
@@ -234,22 +235,20 @@ class VoxelTablet(Collector):
     ) -> None:
         super().__init__(plan, platform, now)
         self._blank = voxel_codec.create_blank(settings.voxel_shape)
-        self._received: dict[tuple[int, int], Occupancy] = {}
+        self._received: dict[tuple[Sender, int], Occupancy] = {}
         self._tiles: dict[int, FusedTile] = defaultdict(partial(FusedTile, settings.voxel_shape))
 
-    def _handle_upload(self, now: float, source: int, body: bytes) -> None:
+    def _handle_upload(self, now: float, sender: Sender, body: bytes) -> None:
         stream = Stream(voxel_codec.load_logits(), body)
         while stream.code_integer(0, 1):
             tile = stream.code_integer(0, (self._plan.grid.tile_count - 1).bit_length())
             is_first, is_color = divmod(stream.code_integer(0, 2), 2)
-            before, fused = (
-                self._blank if is_first else self._received[source, tile],
-                self._tiles[tile],
-            )
+            before = self._blank if is_first else self._received[sender, tile]
+            fused = self._tiles[tile]
             if is_color:
                 fused.set_colors(stream.code_colors(np.zeros((CELL_COUNT, 3), np.uint8), before))
             else:
-                after = self._received[source, tile] = stream.code_occupancy(self._blank, before)
+                after = self._received[sender, tile] = stream.code_occupancy(self._blank, before)
                 fused.add_votes(before, after)
             self._log_tile(now, tile, fused.to_bytes())
 
