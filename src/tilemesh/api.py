@@ -4,6 +4,7 @@ Missions fork, so call `run_mission` and `evaluate_mission` before starting thre
 """
 
 import math
+import secrets
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import cached_property
@@ -135,7 +136,7 @@ def run_mission(
             viewer_url=endpoint.url if endpoint else None,
             on_progress=on_progress,
         )
-        hook = create_viewer_hook(endpoint) if endpoint else None
+        hook = create_viewer_hook(endpoint, secrets.token_hex(8)) if endpoint else None
         fly = launch if mode == "run" else simulate
         run = fly(world, directory.path, RunOptions(speed=speed, monitor=monitor, tablet_hook=hook))
         if run.end_reason == "interrupted":
@@ -159,16 +160,21 @@ def reserve_endpoint(host: str, port: int) -> Endpoint:
         raise ScenarioError(str(error)) from error
 
 
-def create_viewer_hook(endpoint: Endpoint) -> TabletHook:
-    """Return the `RunOptions.tablet_hook` that serves the live page at `endpoint`."""
+def create_viewer_hook(endpoint: Endpoint, run_id: str = "") -> TabletHook:
+    """Return the `RunOptions.tablet_hook` that serves the live page at `endpoint`.
+
+    Simulations of one seed share their mission key. `run_id` lets a browser tell them apart, and
+    is stored in no run file.
+    """
     from tilemesh.viewer.server import start_live_viewer
 
     def start_viewer(
         node: Node, directory: Path, get_time: Callable[[], float]
     ) -> Callable[[], None]:
         set_priority_tiles = cast(Tablet, node).set_priority_tiles
+        host, port, token = endpoint.host, endpoint.port, endpoint.token
         return start_live_viewer(
-            directory, set_priority_tiles, get_time, endpoint.host, endpoint.port, endpoint.token
+            directory, set_priority_tiles, get_time, host, port, token, run_id
         ).stop
 
     return start_viewer

@@ -3,7 +3,9 @@
 import re
 import signal
 import subprocess
+from contextlib import contextmanager
 
+import httpx
 import pytest
 
 from tests.viewer.browser import (
@@ -16,6 +18,7 @@ from tests.viewer.browser import (
     wait_until,
 )
 from tests.viewer.swarm import SCENARIO
+from tilemesh.viewer.endpoint import create_endpoint
 
 MIN_TARGET_PX = 48
 
@@ -51,6 +54,40 @@ def test_controls_are_large_and_on_screen(browser, finished_run_url, viewport):
         )
         assert min(min(box["width"], box["height"]) for box in boxes) >= MIN_TARGET_PX
         assert max(box["right"] for box in boxes) <= viewport["width"]
+
+
+def test_open_page_takes_a_simulation_of_the_same_seed_for_a_new_mission(browser, tmp_path):
+    (tmp_path / "scenario.toml").write_text(SCENARIO.format(duration_s=1200))
+    endpoint = create_endpoint()
+
+    @contextmanager
+    def simulate_mission(name, speed):
+        options = ["--output", name, "--port", str(endpoint.port), "--speed", str(speed)]
+        command = [*TILEMESH, "simulate", "scenario.toml", *options]
+        with subprocess.Popen(command, cwd=tmp_path, stdout=subprocess.DEVNULL) as process:
+            try:
+                yield
+            finally:
+                process.kill()
+        wait_until(lambda: not is_serving(endpoint.url))
+
+    with simulate_mission("first", speed=5):
+        tablet = TabletPage(browser, endpoint.url)
+        tablet.load_page()
+        tablet.wait_for_state("state.status.tile_versions.some(Boolean)")
+    with simulate_mission("second", speed=0.01):
+        tablet.page.wait_for_event("load")
+        tablet.wait_for_state("state.isConnected && state.plan")
+        assert tablet.read_state("state.behindTileCount") == 0
+        assert not any(tablet.read_state("state.status.tile_versions"))
+
+
+def test_finished_runs_of_one_seed_have_different_mission_ids(finished_run_url, run_directory):
+    def read_mission_id(url):
+        return httpx.get(f"{url}api/layout", trust_env=False).json()["mission_id"]
+
+    with serve_finished_run(run_directory) as url:
+        assert read_mission_id(url) != read_mission_id(finished_run_url)
 
 
 def test_real_tablet_process_serves_the_page_and_no_server_outlives_it(browser, tmp_path):

@@ -58,9 +58,10 @@ def serve_map(
     tablet_directory: Path,
     endpoint: Endpoint,
     clock: LiveClock | None,
+    run_id: str,
     on_ready: Callable[[], None] = lambda: None,
 ) -> None:
-    tablet_map = TabletMap(tablet_directory)
+    tablet_map = TabletMap(tablet_directory, run_id)
     config = uvicorn.Config(
         create_app(tablet_map, endpoint, clock),
         log_level="warning",

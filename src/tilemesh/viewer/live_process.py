@@ -24,7 +24,7 @@ def _follow_parent(clock: LiveClock) -> None:
 def main() -> None:
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # The parent handles Ctrl-C.
     os.nice(_NICENESS)
-    directory, host, port, token = json.loads(sys.stdin.readline())
+    directory, run_id, host, port, token = json.loads(sys.stdin.readline())
     clock = LiveClock()
     threading.Thread(target=_follow_parent, args=(clock,), daemon=True).start()
 
@@ -32,7 +32,7 @@ def main() -> None:
     from tilemesh.viewer.app import serve_map
 
     try:
-        serve_map(Path(directory), Endpoint(host, port, token), clock)
+        serve_map(Path(directory), Endpoint(host, port, token), clock, run_id)
     except ValueError as error:
         print(f"viewer: {error}", file=sys.stderr, flush=True)
     os._exit(1)  # A normal exit would abort on the lock that the reading thread holds on stdin.

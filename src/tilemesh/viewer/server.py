@@ -8,6 +8,7 @@ import sys
 import threading
 from collections.abc import Callable, Sequence
 from contextlib import suppress
+from dataclasses import astuple
 from pathlib import Path
 from typing import IO, Final
 
@@ -34,6 +35,7 @@ class LiveViewer:
         set_priority_tiles: Callable[[Sequence[int]], None],
         get_time: Callable[[], float],
         endpoint: Endpoint,
+        run_id: str,
     ) -> None:
         self.url = endpoint.url
         self._annotations = AnnotationStore(tablet_directory)
@@ -41,7 +43,7 @@ class LiveViewer:
         self._get_time = get_time
         self._priority_tiles: list[int] = []
         self._is_stopping = threading.Event()
-        self._settings = [str(tablet_directory), endpoint.host, endpoint.port, endpoint.token]
+        self._settings = [str(tablet_directory), run_id, *astuple(endpoint)]
         self._thread = threading.Thread(target=self._supervise_server, name="viewer", daemon=True)
         self._thread.start()
 
@@ -85,10 +87,14 @@ def start_live_viewer(
     host: str,
     port: int,
     token: str | None = None,
+    run_id: str = "",
 ) -> LiveViewer:
-    """Serve the live map without blocking. Both callbacks are called from a background thread."""
+    """Serve the live map without blocking. Both callbacks are called from a background thread.
+
+    `run_id` extends the mission id, and must be the same after a restart of the tablet.
+    """
     return LiveViewer(
-        Path(tablet_directory), set_priority_tiles, get_time, Endpoint(host, port, token)
+        Path(tablet_directory), set_priority_tiles, get_time, Endpoint(host, port, token), run_id
     )
 
 
@@ -100,4 +106,7 @@ def serve_run(
     from tilemesh.viewer.app import serve_map
     from tilemesh.viewer.archive import find_tablet_directory
 
-    serve_map(find_tablet_directory(Path(run_directory)), endpoint, None, on_ready)
+    tablet_directory = find_tablet_directory(Path(run_directory))
+    # plan.json is written once, so an open page reloads for another run but not for the same one.
+    run_id = f"{Path(run_directory, 'plan.json').stat().st_mtime_ns:x}"
+    serve_map(tablet_directory, endpoint, None, run_id, on_ready)

@@ -21,10 +21,12 @@ _CACHED_VIEWS_PER_TILE: Final = 3
 class TabletMap:
     """Thread-safe. Every result depends on the given snapshot alone."""
 
-    def __init__(self, tablet_directory: Path) -> None:
+    def __init__(self, tablet_directory: Path, run_id: str = "") -> None:
+        """`run_id` distinguishes runs that share a mission key, as simulations of one seed do."""
         self.archive = MapArchive(tablet_directory)
         self.annotations = AnnotationStore(tablet_directory)
         self.layout = self.archive.layout
+        self.mission_id = self.layout.mission_id + run_id
         self.grid = self.layout.grid
         self.floors = list_floors(self.layout)
         cache = functools.lru_cache(_CACHED_VIEWS_PER_TILE * self.grid.tile_count)

@@ -96,7 +96,7 @@ class FloorProgress(ApiModel):
 def get_layout(tablet_map: MapDependency, clock: ClockDependency) -> Layout:
     """The tile grid and the floors, which are constant during a mission."""
     return Layout(
-        mission_id=tablet_map.layout.mission_id,
+        mission_id=tablet_map.mission_id,
         is_live=clock is not None,
         origin=tablet_map.grid.origin,
         tile_shape=tablet_map.grid.shape,
@@ -122,7 +122,7 @@ def get_status(
     cut_off_floors = find_cut_off_floors(tablet_map.layout, snapshot, trust)
     views = [snapshot.views.get(tile) for tile in range(tablet_map.grid.tile_count)]
     return Status(
-        mission_id=tablet_map.layout.mission_id,
+        mission_id=tablet_map.mission_id,
         t=snapshot.t,
         is_receiving=clock is not None and clock.is_running(),
         tile_versions=[view.version if view else 0 for view in views],
