@@ -73,10 +73,7 @@ class FaultSearch:
     def _check_progress(self):
         cluster = self.cluster
         cluster.run_for(20)
-        cluster.run_until(lambda: self._is_healthy() or self._has_two_empty_members(), 300, 2)
-        if not self._is_healthy():
-            self.counts["awaits_operator"] += 1
-            return
+        cluster.run_until(self._is_healthy, 300, step_s=2)
         start_s = cluster.now
         cluster.run_until(
             lambda: all(w.acknowledged_s and w.acknowledged_s[-1] > start_s for w in self.writers),
@@ -86,17 +83,6 @@ class FaultSearch:
             writer.is_stopped = True
         cluster.run_until(lambda: all(writer.is_idle for writer in self.writers), 100)
         cluster.run_until(self._holds_every_version, 30)
-
-    def _has_two_empty_members(self):
-        """A disk was lost before a new member of the same shard had recovered."""
-        services = {n: r.service for n, r in self.cluster.replicas.items() if r.service}
-        for shard in self.shards:
-            logs = {n: s._shards[shard].log for n, s in services.items() if shard in s._shards}
-            lost = {n for n, log in logs.items() if log.record.has_lost_state}
-            newest = max(logs.values(), key=lambda log: (log.last_term, log.last_index))
-            if len(lost.intersection(newest.get_memberships()[-1].members)) > 1:
-                return bool(newest.get_memberships()[-1].index)
-        return False
 
     def _holds_every_version(self):
         cluster = self.cluster

@@ -41,6 +41,29 @@ def test_copy_finishes_when_the_catch_up_class_gets_no_air_time(fault):
     cluster.run_until(cluster.is_healthy, 120 if fault == "destroy" else 40)
 
 
+def test_member_wiped_right_after_a_swap_recovers():
+    cluster = start_cluster(replica_count=4)
+    Client(cluster).write_versions(3)
+    absent, wiped = cluster.list_followers()
+    cluster.crash_replica(absent)
+    cluster.run_until(lambda: absent not in cluster.list_infos()[wiped].members, 100, step_s=0.005)
+    cluster.replace_disk(wiped)
+    cluster.start_all().run_until(cluster.is_healthy, 20)
+
+
+def test_deposed_leader_does_not_end_a_learners_recovery():
+    cluster = start_cluster(replica_count=4)
+    leader, followers = cluster.find_leader(), cluster.list_followers()
+    (learner,) = set(cluster.replicas) - {leader, *followers}
+    for follower in followers:
+        cluster.isolate_replica(follower)
+    cluster.replicas[leader].service._shards[0].group.leader.add_follower(cluster.now, learner)
+    cluster.run_for(10)
+    shard = cluster.replicas[learner].service._shards[0]
+    assert shard.log.last_index == 1
+    assert shard.group.is_recovering
+
+
 def test_crash_of_a_minute_causes_no_copy():
     cluster = start_cluster(replica_count=4)
     Client(cluster).write_versions(5)

@@ -176,7 +176,7 @@ class Group:
         if self._recovery and follower and self._recovery.is_complete(follower.match_index):
             self._finish_recovery()
             follower.is_reply_due = True
-        if self._recovery and self.is_member:
+        if self._recovery and (self.is_member or self.get_live_leader(now) is not None):
             self._recovery.send_requests(now, self.get_live_leader(now))
         if follower and not self.is_recovering:
             follower.infer_commit()
@@ -306,8 +306,18 @@ class Group:
             # The leader of this term has restarted.
             self.follower.contact_s = now - 2 * CONTACT_TIMEOUT_S
         self._send_report(now, source, request.nonce)
+        leader, log = self.leader, self.log
 
-    def _send_report(self, now: float, destination: int, nonce: int) -> None:
+        def release_learner(confirmed_s: float) -> None:
+            if source not in log.get_voters():
+                self._send_report(confirmed_s, source, request.nonce, is_learner=True)
+
+        if leader and source in leader.followers and source not in log.get_voters():
+            leader.confirm_index(log.last_index, release_learner)
+
+    def _send_report(
+        self, now: float, destination: int, nonce: int, *, is_learner: bool = False
+    ) -> None:
         log, leader = self.log, self.leader
         if leader:
             leader.note_nonce(now, destination, nonce)
@@ -318,9 +328,9 @@ class Group:
             tuple(log.get_memberships()),
             log.record.has_lost_state,
             log.last_index if leader else None,
-            leader is not None and leader.is_forced,
+            is_learner or (leader is not None and leader.is_forced),
         )
-        self._context.send_message(destination, report, key=("report", log.shard))
+        self._context.send_message(destination, report, key=("report", log.shard, is_learner))
 
     def _handle_report(self, now: float, source: int, report: Report) -> None:
         if report.memberships[0].index > self._reported_membership.index:

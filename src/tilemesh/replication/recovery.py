@@ -2,7 +2,8 @@
 
 Whatever the replica promised before the start, a second member took part in the same quorum
 and remembers it. So the replica asks every other member for its term, and then catches up to
-the last index of a leader whose term is at least all of theirs.
+the last index of a leader whose term is at least all of theirs. A learner asks only the
+leader, who first has a quorum confirm that it still leads and that the learner is no member.
 """
 
 from typing import Final
@@ -30,7 +31,10 @@ class Recovery:
         """The caller has checked the nonce, and raised its term to that of `report`."""
         self._reports[source] = report
         previous = self._leader_report
-        if report.leader_last_index is not None and (not previous or report.term > previous.term):
+        if report.leader_last_index is not None and (
+            not previous
+            or (report.term, report.is_sufficient) > (previous.term, previous.is_sufficient)
+        ):
             self._leader_report = report
 
     def note_new_leader(self, leader: int) -> None:
@@ -56,7 +60,7 @@ class Recovery:
             return False
         assert leader.leader_last_index is not None
         return match_index >= leader.leader_last_index and (
-            leader.is_forced or self._has_heard_every_member()
+            leader.is_sufficient or self._has_heard_every_member()
         )
 
     def _has_heard_every_member(self) -> bool:

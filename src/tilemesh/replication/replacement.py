@@ -87,8 +87,9 @@ class Replacement:
         )
 
     def _is_caught_up(self, learner: int) -> bool:
-        match_index = self._leader.followers[learner].match_index
-        return match_index > 0 and match_index + _MAX_LEARNER_LAG >= self._log.commit_index
+        """It must have recovered too, or its empty start would count as a member's lost disk."""
+        index = self._leader.followers[learner].counted_index
+        return index > 0 and index + _MAX_LEARNER_LAG >= self._log.commit_index
 
     def _drop_learner(self) -> None:
         if self._learner is not None:

@@ -103,8 +103,9 @@ class Report(GroupMessage, frozen=True, tag=38):
     has_lost_state: bool
     leader_last_index: Unsigned | None
     """The sender's last log index if it leads `term`."""
-    is_forced: bool
-    """The sender leads by the operator's override, so other members need not be heard."""
+    is_sufficient: bool
+    """Other members need not be heard: the sender leads by the operator's override, or a quorum
+    has confirmed, after the request, that the recipient is a learner and no member."""
 
 
 class TransferLeadership(GroupMessage, frozen=True, tag=39):

@@ -1,0 +1,43 @@
+# Write grants for hot tiles
+
+## Problem
+
+Fifty scouts that read a tile, fit and submit outrun any age limit. In the message-level test cluster
+(50 writers on one tile for 240 s, 0.03 to 0.4 s per message, 15% duplicates, no bandwidth limit):
+
+| `max_base_age` | Grants | End-to-end loss | Applied | Refused | Fewest per writer |
+|---|---|---|---|---|---|
+| 4 | no | 5% | 924 | 74.5% | 8 |
+| 4 | yes | 5% | 408 | 0% | 3 |
+| 4 | yes | 30% | 63 | 10.0% | 0 |
+| 16 | no | 5% | 2,044 | 39.8% | 27 |
+| 16 | yes | 5% | 958 | 0% | 9 |
+| 16 | yes | 30% | 217 | 6.1% | 1 |
+
+Grants do not raise throughput where the radio is free: they halve it, since the slowest holder holds
+up the tile. They remove the wasted bases and fits. They also rely on the mesh's per-hop retries: with
+30% of whole messages lost, holders outlast their grants and the 5% target is missed.
+
+On the real mesh, with 30% frame loss and 15% duplication, 50 hotspot scouts on one landing and
+`send_redundant` for 150 s, none of 6,961 deltas was refused at age 16 and none of 6,470 at age 4. The
+longest wait was 28 s. A grant was held for 0.17 s at the median and 1.9 s at p99.
+
+## Decisions
+
+- **The reply is the grant** and carries the base, so a write is two round trips.
+- **Every third grant goes to the longest waiter.** Adding age to the priority would need a rate in the
+  priority's unit, which the scout chooses.
+- **Grants expire after 10 s.** On `pollard` they are held for 0.3 s at the median, 6.3 s at p99 and
+  9.8 s at p99.9, and 2% expire. I guessed that expired grants caused the long waits, but 5 s did not
+  help (one run each: longest wait 49 s against 43 s, 784 expiries against 502).
+- The longest waits, 40 to 130 s, are at the replicas by the entrance, whose tiles every scout crosses
+  at launch, and along the stairwell. Their radios are saturated.
+
+## Bugs
+
+- **Grants starved behind plain reads.** The leader granted only while under 2.5 kB of bases were
+  queued, but reads without a grant filled that queue; one leader issued none for 28 s. It now counts
+  only its own grants' replies, which have the higher priority.
+- **A request was ignored for good** (search seed 291). A late copy of a refused delta closed the
+  scout's next grant, whose reply had been lost, and the filter for late copies then dropped every
+  repeat of the request. The filter now lasts 3 s.
