@@ -14,6 +14,7 @@ from typing import Literal, cast
 import numpy as np
 from numpy.typing import NDArray
 
+from tilemesh.evaluation.extensions import check_extensions
 from tilemesh.evaluation.progress import Progress, ProgressMonitor
 from tilemesh.evaluation.report import Report
 from tilemesh.evaluation.run_evaluation import evaluate_run, read_report
@@ -123,6 +124,7 @@ def run_mission(
     if speed is not None and not 0 < speed < math.inf:
         raise ScenarioError(f"speed is {speed}; expected a positive number")
     scenario = scenario if isinstance(scenario, Scenario) else load_scenario(scenario)
+    check_extensions(scenario)
     directory = RunDirectory(output_directory)
     directory.check_unused()
     endpoint = reserve_endpoint(viewer_host, viewer_port) if viewer else None

@@ -70,6 +70,9 @@ def test_violation_exits_1(scenario_path, tmp_path):
     [
         (("run", "demo", "--set", "radio.los=0.5"), "radio.los"),
         (("run", "demo", "--speed", "nan"), "--speed"),
+        (("simulate", "demo", "--set", "merge.rule=absent"), "error: merge.rule 'absent'"),
+        (("inspect", "demo", "--set", "radio.model=absent"), "error: radio.model: 'absent'"),
+        (("sweep", "demo", "--set", "merge.rule=prior,absent"), "error: merge.rule 'absent'"),
         (("node", "--config", "missing.json"), "missing.json"),
     ],
 )

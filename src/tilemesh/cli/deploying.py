@@ -39,12 +39,14 @@ def plan_hosts(
 ) -> None:
     """Write each node's config and initialized disk, for one host or many."""
     scenario = load_scenario(source, overrides or (), seed)
+    from tilemesh.evaluation.extensions import check_extensions
     from tilemesh.runtime.deployment import plan_deployment
     from tilemesh.runtime.hosts_file import list_colocated_shards, read_hosts
     from tilemesh.runtime.options import RunOptions
     from tilemesh.runtime.run_directory import RunDirectory
     from tilemesh.world.world import build_world
 
+    check_extensions(scenario)
     hosts = read_hosts(hosts_path, scenario.swarm.drones + 1)
     directory = RunDirectory(output_directory)
     directory.check_unused()

@@ -24,12 +24,14 @@ def inspect_scenario(
     overrides: Overrides = None,
 ) -> None:
     """Show a scenario's building, tiles, relays and flight paths, and what looks wrong."""
+    from tilemesh.evaluation.extensions import check_extensions
     from tilemesh.world import inspection
     from tilemesh.world.world import build_world, load_building, plan_world
 
     if output_path.suffix.lower() not in (".png", ".svg", ".pdf"):
         raise ScenarioError(f"--output {output_path}: expected a .png, .svg or .pdf file")
     scenario = load_scenario(source, overrides or (), seed)
+    check_extensions(scenario)
     world = build_world(scenario) if scenario.building.kind == "recording" else None
     building = world.building if world else load_building(scenario)
     _print_rows(inspection.describe_building(building))

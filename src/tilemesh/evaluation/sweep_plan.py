@@ -8,6 +8,7 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import Final, NamedTuple
 
+from tilemesh.evaluation.extensions import check_extensions
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.scenario.loader import load_scenario
 from tilemesh.scenario.schema import Scenario
@@ -49,6 +50,7 @@ def plan_sweep(source: str | Path, settings: Sequence[str], seed_count: int) -> 
         seed = load_scenario(source, overrides).seed + offset
         run_values.pop("seed", None)
         scenario = load_scenario(source, overrides, seed)
+        check_extensions(scenario)
         varying = {key: value for key, value in run_values.items() if len(axes[key]) > 1}
         runs.append(SweepRun(_create_name({**varying, "seed": str(seed)}), run_values, scenario))
     return runs
