@@ -1,5 +1,6 @@
 """report.json, the HTML report, the commands and the Python API, on real simulated missions."""
 
+import dataclasses
 import io
 import json
 import re
@@ -169,6 +170,8 @@ def test_display_shows_time_coverage_deltas_radio_and_url():
         assert text in line
     assert re.search(r"1\+2 .* 95\.0%", screen)
     assert progress.viewer_url in screen
+    assert "as of" not in line
+    assert "(as of 40 s)" in format_progress_line(dataclasses.replace(progress, t=90.0))
 
 
 def test_run_of_another_model_or_world_is_refused(run_copy):

@@ -53,9 +53,10 @@ def test_byte_order_mark_and_line_ends_change_nothing(tmp_path, encoding, line_e
         (TEXT.encode("utf-16"), "save the file as UTF-8"),
         ("[radio]\nloss = 0,5\n", "line 2"),
         ('[building]\npath = "C:\\Users\\site.obj"\n', "single quotes"),
+        ("[faults]\nat_s = 30\n", "in double brackets"),
         ("#" * (MAX_SCENARIO_CHARACTERS + 1), "exceeds the limit"),
     ],
-    ids=["cp1252", "utf-16", "decimal-comma", "backslash", "oversized"],
+    ids=["cp1252", "utf-16", "decimal-comma", "backslash", "single-brackets", "oversized"],
 )
 def test_unreadable_file_names_the_cause(tmp_path, content, message):
     with pytest.raises(ScenarioError, match=message):
@@ -65,6 +66,21 @@ def test_unreadable_file_names_the_cause(tmp_path, content, message):
 def test_missing_scenario_lists_the_packaged_names():
     with pytest.raises(ScenarioError, match=r"polard is neither .*pollard"):
         load_scenario("polard")
+
+
+def test_mesh_given_as_the_scenario_gets_the_scenario_to_write(tmp_path):
+    (tmp_path / "site.GLB").write_bytes(b"glTF\xfb")
+    with pytest.raises(ScenarioError, match="is a mesh, not a scenario") as error:
+        load_scenario(tmp_path / "site.GLB")
+    suggested = load_scenario(write_scenario(tmp_path, str(error.value).partition("\n")[2]))
+    assert suggested.building.path == str(tmp_path / "site.GLB")
+
+
+def test_recording_has_smaller_tiles_unless_the_size_is_given(tmp_path):
+    text = '[building]\nkind = "recording"\npath = "."\nintrinsics = [500, 500, 320, 240]\n'
+    path = write_scenario(tmp_path, text)
+    assert load_scenario(path).model.tile_m == 2
+    assert load_scenario(path, ["model.tile_m=4"]).model.tile_m == 4
 
 
 def test_overrides_apply_in_order():

@@ -81,6 +81,8 @@ class MissionDisplay:
 def format_progress_line(progress: Progress) -> str:
     floors = progress.sample.floors if progress.sample else ()
     coverage = " ".join(f"{floor.recall:.0%}" for floor in floors) or "none yet"
+    if progress.sample and progress.t - progress.sample.t > _LOG_INTERVAL_S:
+        coverage += f" (as of {progress.sample.t:.0f} s)"  # A simulation can outrun its scoring.
     return (
         f"{progress.t:5.0f} s | coverage per floor {coverage} | deltas {_format_deltas(progress)}"
         f" | radio {_format_radio(progress)} | {_format_state(progress)}"

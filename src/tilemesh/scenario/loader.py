@@ -10,7 +10,7 @@ from typing import Any, Final
 import msgspec
 
 from tilemesh.scenario.errors import ScenarioError
-from tilemesh.scenario.schema import Fault, Scenario
+from tilemesh.scenario.schema import MESH_SUFFIXES, RECORDING_TILE_M, Fault, ModelSection, Scenario
 from tilemesh.scenario.text_files import read_text_file
 from tilemesh.scenario.validation import validate_scenario
 
@@ -48,6 +48,8 @@ def parse_scenario(document: dict[str, Any]) -> Scenario:
     except msgspec.ValidationError as error:
         raise ScenarioError(_describe_error(str(error))) from error
     validate_scenario(scenario)
+    if scenario.building.kind == "recording" and "tile_m" not in document.get("model", {}):
+        return msgspec.structs.replace(scenario, model=ModelSection(tile_m=RECORDING_TILE_M))
     return scenario
 
 
@@ -58,6 +60,11 @@ def _find_scenario_file(source: str | Path) -> Path:
     if not Path(source).exists():
         raise ScenarioError(
             f"scenario {source} is neither a file nor a packaged name ({', '.join(names)})"
+        )
+    if Path(source).suffix.lower() in MESH_SUFFIXES:
+        raise ScenarioError(
+            f"{source} is a mesh, not a scenario; name it in a TOML file:\n"
+            f"[building]\nkind = \"mesh\"\npath = '{source}'"
         )
     return Path(source)
 
@@ -119,6 +126,8 @@ def _describe_error(message: str) -> str:
     problem, _, location = message.partition(" - at `$.")
     key = location.removesuffix("`")
     unknown = re.fullmatch(r"Object contains unknown field `(.*)`", problem, re.DOTALL)
+    if key == "faults" and problem.endswith("got `object`"):
+        return "faults: expected a list; start each fault with [[faults]], in double brackets"
     if not unknown:
         return f"{key}: {problem.replace('`', '')}{_list_choices(key)}"
     valid_names = _get_section_type(key).__struct_fields__

@@ -15,6 +15,9 @@ MAX_DRONE_COUNT: Final = 4000
 MAX_TILE_COUNT: Final = 65_536
 MAX_DURATION_S: Final = 86_400
 MIN_REPLICA_COUNT: Final = 3
+MESH_SUFFIXES: Final = (".dae", ".glb", ".obj", ".ply", ".stl")
+RECORDING_TILE_M: Final = 2
+"""The default `model.tile_m` of a recording, whose furniture 0.5 m cells do not resolve."""
 
 Seconds = Annotated[float, Meta(ge=0, le=MAX_DURATION_S)]
 PositiveSeconds = Annotated[float, Meta(gt=0, le=MAX_DURATION_S)]

@@ -41,7 +41,9 @@ def load_mesh_building(
 ) -> Building:
     """Return the building, with an entrance for drones of `radius_m`; raises ScenarioError."""
     file = read_mesh_file(Path(str(section.path)))
-    notes = [f"{name} was not found, so its colours are missing" for name in file.missing_assets]
+    notes = [
+        f"{name} was not found, so any colours in it are missing" for name in file.missing_assets
+    ]
     triangles = _convert_to_world(section, file, notes)
     offset = _find_offset(triangles, notes)
     building = _create_building(triangles - offset, file.colors)

@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 from trimesh.resolvers import FilePathResolver
 
 from tilemesh.scenario.errors import ScenarioError
+from tilemesh.scenario.schema import MESH_SUFFIXES
 from tilemesh.world.flight import FloatArray
 from tilemesh.world.planning.clearance import compute_area_vectors
 
@@ -20,7 +21,6 @@ Axis = Literal["x", "y", "z"]
 
 MAX_MESH_BYTES: Final = 512 * 2**20
 MAX_FACE_COUNT: Final = 5_000_000
-MESH_SUFFIXES: Final = (".dae", ".glb", ".obj", ".ply", ".stl")
 
 _ASSET_DIRECTORIES: Final = (
     ".",
