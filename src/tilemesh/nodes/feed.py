@@ -9,8 +9,21 @@ import math
 from typing import Any, Final
 
 from tilemesh.model.views import TileView
-from tilemesh.nodes.feed_messages import FeedAck, FeedStatus, FeedViews, Holding, Subscribe
-from tilemesh.nodes.feed_schedule import MIN_GAIN_M2, SentBatch, Subscription, Urgency
+from tilemesh.nodes.feed_messages import (
+    VIEW_HEADER_BYTES,
+    FeedAck,
+    FeedStatus,
+    FeedViews,
+    Holding,
+    Subscribe,
+)
+from tilemesh.nodes.feed_schedule import (
+    MIN_GAIN_M2,
+    SentBatch,
+    Subscription,
+    Urgency,
+    compute_view_price,
+)
 from tilemesh.nodes.mesh_node import NodeContext
 from tilemesh.nodes.view_cache import CachedView, ViewCache
 from tilemesh.protocol.hardware import TrafficClass
@@ -23,7 +36,6 @@ _SUBSCRIPTION_TIMEOUT_S: Final = 40.0
 _BATCH_TIMEOUT_S: Final = 15.0
 _CACHE_BYTES: Final = 160_000
 _BATCH_BYTES: Final = 400
-_VIEW_HEADER_BYTES: Final = 20
 _IN_FLIGHT_S: Final = 2.0
 """The windows of all shards add up to this much of the tablet's bit rate."""
 
@@ -68,6 +80,7 @@ class Feed:
                 renewed_s=now,
                 priority_tiles=frozenset(request.priority_tiles),
                 window_bytes=_IN_FLIGHT_S * context.plan.radio.bytes_per_s / shard_count,
+                view_price=compute_view_price(context.plan),
                 sequence=context.platform.random.getrandbits(31),
             )
             self._note_holdings(now, subscription, request.holdings)
@@ -168,7 +181,7 @@ class Feed:
             ):
                 coded, entries[tile] = view
                 coded_views.append(coded)
-                message_bytes += len(coded.data) + _VIEW_HEADER_BYTES
+                message_bytes += len(coded.data) + VIEW_HEADER_BYTES
         info = self._service.get_shard_info(now, subscription.shard)
         if info is None or not entries:
             return False

@@ -67,5 +67,7 @@ class PositionReport(Message, frozen=True, tag=20):
     positions: tuple[tuple[Unsigned, int, int, int], ...]
 
 
+VIEW_HEADER_BYTES: Final = 20
+"""The typical size of a `CodedView` without its data."""
 POSITION_UNIT_M: Final = 0.5
 FEED_MESSAGE_TYPES: Final = (Subscribe, FeedAck, FeedViews, FeedStatus, PositionReport)

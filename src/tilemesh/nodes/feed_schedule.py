@@ -3,27 +3,59 @@
 Geometry is due once its new area times its wait reaches a price, which rises with the round trip
 to the tablet. All shards together keep only a few seconds of the tablet's radio in flight, so
 under load tiles coalesce here, where the best can still be chosen, and not in the relays' queues.
+The state of each tile is one row of an array, since a shard may have thousands of tiles.
 """
 
+import bisect
+import math
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from enum import IntEnum
-from typing import Final, NamedTuple
+from typing import Any, Final, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
 
 from tilemesh.nodes.feed_messages import Holding
 from tilemesh.nodes.view_cache import CachedView
 from tilemesh.protocol.messages import Quality
+from tilemesh.protocol.mission import MissionPlan
 
 MIN_GAIN_M2: Final = 0.1
 """Smaller changes travel as refinements."""
 
-_VIEW_PRICE_M2_S: Final = 20.0
-_BATCH_PRICE_M2_S: Final = 80.0
-"""Due tiles wait for others of the shard until their waiting costs add up to this."""
+_VIEW_PRICE_M2_S: Final = 0.004
+"""Per tile of the map, at 250 kbit/s: all of them share the tablet's radio."""
+_MIN_VIEW_PRICE_M2_S: Final = 0.5
+_BATCH_PRICE: Final = 4.0
+"""Due tiles wait for others of the shard until their waiting costs add up to this many views."""
 _IDLE_ROUND_TRIP_S: Final = 2.0
 _MAX_PRICE_FACTOR: Final = 16.0
 _FIRST_REFINEMENT_S: Final = 10.0
 _REFINEMENT_INTERVAL_S: Final = 60.0
-_TILE_ENTRY_BYTES: Final = 250
+_MAX_TILES_PER_CALL: Final = 64
+"""Bounds the time and the memory that one call takes in a large shard."""
+_FIXED_BYTES: Final = 1000
+_SENT_VIEW_BYTES: Final = 500
+
+_TILE_ROW: Final = np.dtype(
+    [
+        ("held_version", np.uint32),  # Of the tablet's view; 0 if it has none.
+        ("held_quality", np.uint8),
+        ("is_priority", np.bool_),
+        ("is_pending", np.bool_),  # The tablet does not hold the latest version at full quality.
+        ("is_in_flight", np.bool_),
+        ("changed_s", np.float32),  # When the oldest unsent gain was applied.
+        ("gain_m2", np.float32),  # NaN until the latest version is compared with the held view.
+        ("refine_after_s", np.float32),  # 0 until a view has been sent.
+    ]
+)
+
+
+def compute_view_price(plan: MissionPlan) -> float:
+    """Return the waiting cost, in m2 times seconds, that one view is worth on an idle path."""
+    load = plan.grid.tile_count * 250 / plan.radio.bitrate_kbit_s
+    return max(_MIN_VIEW_PRICE_M2_S, _VIEW_PRICE_M2_S * load)
 
 
 class Urgency(IntEnum):
@@ -32,14 +64,6 @@ class Urgency(IntEnum):
     REFINEMENT = 0
     GEOMETRY = 2
     PRIORITY_REGION = 3
-
-
-@dataclass(slots=True)
-class PendingView:
-    changed_s: float
-    """When the oldest unsent gain was applied."""
-    gain_m2: float | None = None
-    """None until the latest version has been compared with the tablet's view."""
 
 
 class SentBatch(NamedTuple):
@@ -55,47 +79,71 @@ class Subscription:
     epoch: int
     min_index: int
     renewed_s: float
-    priority_tiles: frozenset[int]
+    tiles: tuple[int, ...]
+    """The shard's tiles, ascending."""
     window_bytes: float
+    view_price: float
     sequence: int
     """Of the last batch. It starts at random, so that no other subscription's ack matches."""
     accepts_refinements: bool = False
     round_trip_s: float = 0.0
-    holdings: dict[int, Holding] = field(default_factory=dict)
-    pending: dict[int, PendingView] = field(default_factory=dict)
-    """Tiles whose latest version the tablet does not hold at full quality."""
     batches: dict[int, SentBatch] = field(default_factory=dict)
-    refine_after_s: dict[int, float] = field(default_factory=dict)
+    _rows: NDArray[Any] = field(init=False)
+
+    def __post_init__(self) -> None:
+        self._rows = np.zeros(len(self.tiles), _TILE_ROW)
+
+    def __contains__(self, tile: int) -> bool:
+        index = bisect.bisect_left(self.tiles, tile)
+        return self.tiles[index : index + 1] == (tile,)
 
     def count_bytes(self) -> int:
         views = [view for batch in self.batches.values() for view in batch.views.values()]
-        entry_count = len(self.holdings) + len(self.pending) + len(views)
-        return entry_count * _TILE_ENTRY_BYTES + sum(len(view.data) for view in views)
+        return _FIXED_BYTES + self._rows.nbytes + sum(_SENT_VIEW_BYTES + len(v.data) for v in views)
 
-    def list_unsent_tiles(self) -> list[int]:
-        """Return the pending tiles that have no view in flight."""
-        in_flight = {tile for batch in self.batches.values() for tile in batch.views}
-        return [tile for tile in self.pending if tile not in in_flight]
+    def count_pending_tiles(self) -> int:
+        return int(np.count_nonzero(self._rows["is_pending"]))
+
+    def encode_outdated_mask(self) -> bytes:
+        is_outdated = self._rows["gain_m2"] >= MIN_GAIN_M2
+        return np.packbits(is_outdated, bitorder="little").tobytes().rstrip(b"\0")
+
+    def list_unmeasured_tiles(self) -> list[int]:
+        rows = self._rows
+        return self._list_tiles(np.isnan(rows["gain_m2"]) & ~rows["is_in_flight"])
+
+    def get_holding(self, tile: int) -> Holding:
+        row = self._get_row(tile)
+        return Holding(tile, int(row["held_version"]), Quality(int(row["held_quality"])))
+
+    def note_holding(self, holding: Holding) -> None:
+        row = self._get_row(holding.tile)
+        row["held_version"], row["held_quality"] = holding.version, holding.quality
+
+    def note_priority_tiles(self, tiles: Iterable[int]) -> None:
+        for tile in filter(self.__contains__, tiles):
+            self._get_row(tile)["is_priority"] = True
+
+    def note_gain(self, tile: int, gain_m2: float) -> None:
+        self._get_row(tile)["gain_m2"] = gain_m2
 
     def note_version(self, now: float, tile: int, version: int) -> None:
-        held = self.holdings.get(tile)
-        if version == 0 or (held and (held.version, held.quality) >= (version, Quality.FULL)):
-            self.pending.pop(tile, None)
-            return
-        pending = self.pending.setdefault(tile, PendingView(now))
-        if pending.gain_m2 is not None and pending.gain_m2 < MIN_GAIN_M2:
-            pending.changed_s = now
-        pending.gain_m2 = 0.0 if held and held.version >= version else None
+        row, held = self._get_row(tile), self.get_holding(tile)
+        if row["gain_m2"] < MIN_GAIN_M2:
+            row["changed_s"] = now
+        row["is_pending"] = version > 0 and (held.version, held.quality) < (version, Quality.FULL)
+        row["gain_m2"] = 0.0 if held.version >= version else math.nan
 
     def note_batch(self, sequence: int, batch: SentBatch) -> None:
         self.sequence = sequence
         self.batches[sequence] = batch
         for tile, view in batch.views.items():
-            self.pending[tile].gain_m2 = 0.0
+            row = self._get_row(tile)
+            row["is_in_flight"], row["gain_m2"] = True, 0.0
             if view.name.quality == Quality.FULL:
-                self.refine_after_s[tile] = batch.sent_s + _REFINEMENT_INTERVAL_S
-            else:
-                self.refine_after_s.setdefault(tile, batch.sent_s + _FIRST_REFINEMENT_S)
+                row["refine_after_s"] = batch.sent_s + _REFINEMENT_INTERVAL_S
+            elif not row["refine_after_s"]:
+                row["refine_after_s"] = batch.sent_s + _FIRST_REFINEMENT_S
 
     def pop_batch(self, now: float, sequence: int) -> dict[int, CachedView]:
         """Remove an acknowledged or expired batch, and return its views."""
@@ -104,31 +152,41 @@ class Subscription:
             return {}
         if batch.urgency != Urgency.REFINEMENT:
             self.round_trip_s += 0.5 * (now - batch.sent_s - self.round_trip_s)
+        for tile in batch.views:
+            self._get_row(tile)["is_in_flight"] = False
         return batch.views
 
     def select_tiles(self, now: float) -> tuple[Urgency, list[int]]:
         """Return the most urgent kind of tile that is due and within its window, best first."""
         price_factor = min(_MAX_PRICE_FACTOR, max(1.0, self.round_trip_s / _IDLE_ROUND_TRIP_S) ** 2)
-        priority_tiles, refinements, waiting_costs = [], [], {}
-        for tile in self.list_unsent_tiles():
-            pending, held = self.pending[tile], self.holdings.get(tile)
-            is_new = (pending.gain_m2 or 0.0) >= MIN_GAIN_M2
-            waiting_cost = (pending.gain_m2 or 0.0) * (now - pending.changed_s) / price_factor
-            is_refinable = now >= self.refine_after_s.get(tile, 0.0)
-            lacks_color = held is None or held.quality < Quality.FULL
-            if tile in self.priority_tiles and (is_new or is_refinable or lacks_color):
-                priority_tiles.append(tile)
-            elif is_new and waiting_cost >= _VIEW_PRICE_M2_S:
-                waiting_costs[tile] = waiting_cost
-            elif is_refinable:
-                refinements.append(tile)
-        if priority_tiles and self._has_room(Urgency.PRIORITY_REGION):
-            return Urgency.PRIORITY_REGION, priority_tiles
-        due_tiles = sorted(waiting_costs, key=lambda tile: -(self.pending[tile].gain_m2 or 0.0))
-        if sum(waiting_costs.values()) >= _BATCH_PRICE_M2_S:
+        price = self.view_price * price_factor
+        rows, gains_m2 = self._rows, self._rows["gain_m2"]
+        is_unsent = rows["is_pending"] & ~rows["is_in_flight"]
+        is_new, is_refinable = gains_m2 >= MIN_GAIN_M2, rows["refine_after_s"] <= now
+        lacks_color = rows["held_quality"] < int(Quality.FULL)
+        is_priority = is_unsent & rows["is_priority"] & (is_new | is_refinable | lacks_color)
+        if is_priority.any() and self._has_room(Urgency.PRIORITY_REGION):
+            return Urgency.PRIORITY_REGION, self._list_tiles(is_priority)
+        is_unsent &= ~is_priority
+        waiting_costs = gains_m2 * (now - rows["changed_s"]) / price_factor
+        is_due = is_unsent & is_new & (waiting_costs >= _VIEW_PRICE_M2_S)
+        due_tiles = self._list_tiles(is_due, -gains_m2)
+        if waiting_costs[is_due].sum() >= _BATCH_PRICE_M2_S:
             return Urgency.GEOMETRY, due_tiles if self._has_room(Urgency.GEOMETRY) else []
-        can_refine = self.accepts_refinements and self._has_room(Urgency.REFINEMENT)
-        return Urgency.REFINEMENT, due_tiles + refinements if can_refine else []
+        if not (self.accepts_refinements and self._has_room(Urgency.REFINEMENT)):
+            return Urgency.REFINEMENT, []
+        return Urgency.REFINEMENT, due_tiles + self._list_tiles(is_unsent & is_refinable & ~is_due)
+
+    def _get_row(self, tile: int) -> Any:
+        return self._rows[bisect.bisect_left(self.tiles, tile)]
+
+    def _list_tiles(self, mask: NDArray[np.bool_], keys: NDArray[Any] | None = None) -> list[int]:
+        """Return the first tiles of `mask` by `keys`, by default the oldest change first."""
+        (indices,) = mask.nonzero()
+        if not len(indices):
+            return []
+        order = (self._rows["changed_s"] if keys is None else keys)[indices].argsort(kind="stable")
+        return [self.tiles[index] for index in indices[order[:_MAX_TILES_PER_CALL]].tolist()]
 
     def _has_room(self, urgency: Urgency) -> bool:
         """A priority region covers few shards, so each of them gets a larger window."""

@@ -13,6 +13,7 @@ from tilemesh.nodes.write_schedule import (
     MIN_NOVELTY_M2,
     Lane,
     NoveltyForecast,
+    compute_price,
     compute_redundant_urgency,
     compute_urgency,
 )
@@ -52,6 +53,8 @@ class Scout(MeshNode):
         self._evidence.add_frame(now, frame)
         if not self._is_attached:
             self._backlog.fit_held_deltas(now)
+        elif self._context.plan.send_redundant:
+            self._writer.send_load_reads(now)
         limit_bytes = self._context.plan.memory_bytes - _MEMORY_MARGIN_BYTES
         while self.get_memory_bytes() > limit_bytes:
             if not self._free_memory():
@@ -132,8 +135,8 @@ class Scout(MeshNode):
             return compute_redundant_urgency(now, pending), Lane.REDUNDANT
         if now - self._sensed_s > _SENSOR_STOPPED_S:
             return 1 + novelty_m2, Lane.FRESH
-        round_trip_s = self._directory.get_tile_route(tile).round_trip_s
-        return compute_urgency(now, pending, novelty_m2, round_trip_s), Lane.FRESH
+        price = compute_price(self._context.plan, self._directory.get_tile_route(tile).round_trip_s)
+        return compute_urgency(now, pending, novelty_m2, price), Lane.FRESH
 
     def _start_writes(self, now: float) -> None:
         """Fill each lane's window, the most urgent tile first."""

@@ -6,7 +6,13 @@ from collections.abc import Sequence
 from typing import Any, Final
 
 from tilemesh.model.scene_model import SceneModel
-from tilemesh.nodes.feed_messages import POSITION_UNIT_M, FeedStatus, FeedViews, PositionReport
+from tilemesh.nodes.feed_messages import (
+    POSITION_UNIT_M,
+    VIEW_HEADER_BYTES,
+    FeedStatus,
+    FeedViews,
+    PositionReport,
+)
 from tilemesh.nodes.mesh_node import MeshNode
 from tilemesh.nodes.shard_directory import ShardDirectory
 from tilemesh.nodes.subscription import ShardSubscription
@@ -20,8 +26,8 @@ from tilemesh.replication.placement import plan_shards
 _TICK_S: Final = 0.25
 _STATUS_INTERVAL_S: Final = 2.0
 _DRAINED_AFTER_S: Final = 15.0
-_GEOMETRY_RATE_WINDOW_S: Final = 4.0
-_REFINEMENT_LOAD_LIMIT: Final = 0.04
+_GEOMETRY_RATE_WINDOW_S: Final = 8.0
+_REFINEMENT_LOAD_LIMIT: Final = 0.03
 """Refinements pause while geometry views take more than this share of the bit rate."""
 
 
@@ -133,7 +139,7 @@ class Tablet(MeshNode):
         self._view_s = now
         self._view_bytes += view_bytes
         if not batch.is_refinement:
-            self._recent_geometry_bytes += view_bytes
+            self._recent_geometry_bytes += view_bytes + VIEW_HEADER_BYTES * len(batch.views)
         subscription, *others = {self._find_subscription(coded.tile) for coded in batch.views}
         if subscription is not None and not others and subscription.accepts_index(batch.index):
             rejected_tiles = [view.tile for view in batch.views if not self._store_view(now, view)]

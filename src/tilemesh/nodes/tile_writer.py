@@ -14,7 +14,7 @@ from tilemesh.model.views import TileView
 from tilemesh.nodes.evidence import Delta, Evidence
 from tilemesh.nodes.mesh_node import NodeContext
 from tilemesh.nodes.shard_directory import ShardDirectory
-from tilemesh.nodes.view_cache import ViewCache, record_read
+from tilemesh.nodes.tile_reader import TileReader
 from tilemesh.nodes.write_schedule import MIN_NOVELTY_M2, Lane, NoveltyForecast
 from tilemesh.protocol.hardware import TrafficClass
 from tilemesh.protocol.messages import (
@@ -31,14 +31,13 @@ from tilemesh.protocol.messages import (
     Unavailable,
 )
 
-_BASE_CACHE_BYTES: Final = 48_000
 _WRITE_BYTES: Final = 400
-_VERSION_ENTRY_BYTES: Final = 70
 _TIMEOUT_S: Final = 2.0
 _TIMEOUT_PER_HOP_S: Final = 0.5
 _RETRY_DELAY_S: Final = 1.0
 _QUEUED_RETRY_DELAY_S: Final = 7.0
 _MAX_READ_ATTEMPT_COUNT: Final = 6
+_CONTENTION_S: Final = 10.0
 _MAX_ROUND_TRIP_S: Final = 5.0
 _REMAINDER_M2: Final = 1.0
 """If a read explains most samples, a remainder smaller than this waits for more."""
@@ -70,12 +69,9 @@ class TileWriter:
         self._evidence = evidence
         self._directory = directory
         self._forecast = forecast
-        self._bases = ViewCache(context.model, _BASE_CACHE_BYTES)
-        self._base_quality = (
-            Quality.GEOMETRY if context.plan.base == "fetched" else Quality.EVIDENCE
-        )
-        self._read_versions: dict[int, int] = {}
-        self._request_id = context.platform.random.getrandbits(31)
+        self._reader = TileReader(context, directory)
+        self._contended: tuple[float, int] | None = None
+        """When a grant last had to wait, and for which tile."""
         self._writes: dict[int, _Write] = {}
 
     def __contains__(self, tile: int) -> bool:
@@ -86,11 +82,7 @@ class TileWriter:
 
     @property
     def nbytes(self) -> int:
-        return (
-            self._bases.nbytes
-            + len(self._writes) * _WRITE_BYTES
-            + len(self._read_versions) * _VERSION_ENTRY_BYTES
-        )
+        return self._reader.nbytes + len(self._writes) * _WRITE_BYTES
 
     def count_active_writes(self, lane: Lane) -> int:
         """Count the writes in `lane`, except those stalled on an unreachable shard."""
@@ -112,23 +104,13 @@ class TileWriter:
         return is_answering or not self._list_shard_writes(self._get_shard(tile))
 
     def load_cached_base(self, tile: int) -> tuple[int, TileView] | None:
-        name = self._bases.get_name(tile)
-        return None if name is None else (name.version, self._bases.load_view(tile))
+        return self._reader.load_cached_base(tile)
 
     def start_write(self, now: float, tile: int, lane: Lane) -> None:
         pending = self._evidence.pending[tile]
         requests_grant = self._context.plan.send_redundant or bool(pending.replaces)
         priority = lane.write_priority + min(90, int(2 * self._forecast.predict_novelty(pending)))
-        self._request_id += 1
-        request = ReadRequest(
-            self._request_id,
-            tile,
-            self._base_quality,
-            self._read_versions.get(tile, 0),
-            self._directory.get_tile_route(tile).min_index,
-            self._bases.get_name(tile),
-            priority if requests_grant else 0,
-        )
+        request = self._reader.create_base_request(tile, priority if requests_grant else 0)
         write = self._writes[tile] = _Write(tile, lane, now, request)
         self._transmit(now, write, sends_payload=False)
 
@@ -152,6 +134,11 @@ class TileWriter:
                 write.deadline_s = now + _RETRY_DELAY_S
             else:
                 self._handle_timeout(now, write)
+
+    def send_load_reads(self, now: float) -> None:
+        """Keep the followers of a contended tile as busy as its leader."""
+        if self._contended is not None and now - self._contended[0] < _CONTENTION_S:
+            self._reader.send_load_reads(now, self._contended[1])
 
     def handle_message(self, now: float, source: int, message: Message) -> None:
         match message:
@@ -186,7 +173,8 @@ class TileWriter:
                 else Offer(submit.delta_id, submit.tile, submit.base_version)
             )
         assert message is not None
-        write.target = self._directory.get_tile_route(write.tile).target
+        route = self._directory.get_tile_route(write.tile)
+        write.target = route.target
         # Finishing a write frees a grant and memory, so it precedes new reads.
         traffic_class, priority = (
             write.lane.traffic_class,
@@ -198,20 +186,17 @@ class TileWriter:
         write.is_answered = not is_queued
         hop_count = min(16.0, self._context.mesh.estimate_cost(write.target))
         backoff = 1 + 0.5 * min(write.timeout_count, 4) * self._context.platform.random.random()
-        write.deadline_s = now + backoff * (_TIMEOUT_S + _TIMEOUT_PER_HOP_S * hop_count)
+        round_trip_s = max(route.round_trip_s, _TIMEOUT_PER_HOP_S * hop_count)
+        write.deadline_s = now + backoff * (_TIMEOUT_S + round_trip_s)
 
     def _handle_timeout(self, now: float, write: _Write) -> None:
         write.timeout_count += 1
         self._directory.note_timeout(self._get_shard(write.tile), write.target)
         if write.request is not None and write.timeout_count >= _MAX_READ_ATTEMPT_COUNT:
-            self._record_unavailable(write.tile)
+            self._reader.record_unavailable(write.tile)
             del self._writes[write.tile]
         else:
             self._transmit(now, write, sends_payload=write.timeout_count == 1)
-
-    def _record_unavailable(self, tile: int) -> None:
-        version = self._read_versions.get(tile, 0)
-        self._context.platform.record_event("read", tile, status="unavailable", version=version)
 
     def _handle_redirect(self, now: float, source: int, redirect: Redirect) -> None:
         self._directory.handle_redirect(source, redirect)
@@ -226,10 +211,12 @@ class TileWriter:
             return
         write.is_answered = True
         if message.queued:
+            if self._context.mesh.estimate_cost(source) == 1:
+                self._contended = now, write.tile
             write.timeout_count = 0
             write.deadline_s = now + _QUEUED_RETRY_DELAY_S
         else:
-            self._record_unavailable(write.tile)
+            self._reader.record_unavailable(write.tile)
             self._directory.note_timeout(self._get_shard(write.tile), source)
             write.timeout_count += 1
             write.deadline_s = now + _RETRY_DELAY_S
@@ -238,22 +225,16 @@ class TileWriter:
         coded = reply.view
         write = self._find_read(reply.request_id)
         if write is None or write.request is None or coded.tile != write.tile:
+            if coded.quality == Quality.FULL and coded.tile not in self._writes:
+                self._reader.accept_reply(reply)
             return
         tile, is_granted = write.tile, write.request.write_priority > 0
-        view = self._bases.decode_view(coded)
-        if view is None or coded.version < self._read_versions.get(tile, 0):
-            del self._writes[tile]
-            return
-        self._read_versions[tile] = coded.version
-        self._directory.note_index(self._get_shard(tile), reply.index)
-        record_read(self._context.platform, coded, view)
         write.request, write.timeout_count = None, 0
         route = self._directory.get_tile_route(tile)
-        route.round_trip_s += 0.3 * (
-            min(now - write.started_s, _MAX_ROUND_TRIP_S) - route.round_trip_s
-        )
-        self._bases.store_entry(tile, self._bases.create_entry(coded, view))
-        if self._check_novelty(tile, view) or self._context.plan.send_redundant:
+        round_trip_s = min(now - write.started_s, _MAX_ROUND_TRIP_S)
+        route.round_trip_s += 0.3 * (round_trip_s - route.round_trip_s)
+        view = self._reader.accept_base(reply)
+        if view and (self._check_novelty(tile, view) or self._context.plan.send_redundant):
             write.delta = self._evidence.fit_delta(tile, coded.version, view)
         if write.delta is not None:
             self._evidence.record_submit(write.delta)

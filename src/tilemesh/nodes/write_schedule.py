@@ -10,11 +10,14 @@ from typing import Final
 
 from tilemesh.nodes.evidence import PendingTile
 from tilemesh.protocol.hardware import TrafficClass
+from tilemesh.protocol.mission import MissionPlan
 
 MIN_NOVELTY_M2: Final = 0.15
 """Less than this stays buffered until more is seen."""
 
-_PRICE_M2_S: Final = 60.0
+_PRICE_M2_S: Final = 0.6
+"""Per tile that a replica's radio must serve, at 250 kbit/s: small sites have air time to spare."""
+_MIN_PRICE_M2_S: Final = 2.0
 _IDLE_ROUND_TRIP_S: Final = 0.5
 _MAX_PRICE_FACTOR: Final = 8.0
 _SETTLE_S: Final = 5.0
@@ -31,7 +34,7 @@ class Lane(Enum):
     """Why a tile is written, which decides its share of the radios and of the write grants."""
 
     FRESH = (TrafficClass.DELTA, 2, 6, 32)
-    BACKLOG = (TrafficClass.BACKLOG, 2, 4, 16)
+    BACKLOG = (TrafficClass.BACKLOG, 2, 10, 16)
     REDUNDANT = (TrafficClass.BACKLOG, 0, 3, 1)
 
     def __init__(
@@ -80,11 +83,15 @@ def _get_segment(pending: PendingTile) -> int:
     return int(pending.mean_seen_s // _SEGMENT_S)
 
 
-def compute_urgency(
-    now: float, pending: PendingTile, novelty_m2: float, round_trip_s: float
-) -> float:
-    """Return the cost of the wait so far over the price of a write; the tile is due at 1."""
-    price = _PRICE_M2_S * min(_MAX_PRICE_FACTOR, max(1.0, round_trip_s / _IDLE_ROUND_TRIP_S))
+def compute_price(plan: MissionPlan, round_trip_s: float) -> float:
+    """Return the waiting cost, in m2 times seconds, that one write is worth."""
+    load = plan.grid.tile_count / plan.replica_count * 250 / plan.radio.bitrate_kbit_s
+    congestion = min(_MAX_PRICE_FACTOR, max(1.0, round_trip_s / _IDLE_ROUND_TRIP_S))
+    return max(_MIN_PRICE_M2_S, _PRICE_M2_S * load) * congestion
+
+
+def compute_urgency(now: float, pending: PendingTile, novelty_m2: float, price: float) -> float:
+    """Return the cost of the wait so far over `price`; the tile is due at 1."""
     if now - pending.grown_s >= _SETTLE_S:
         price /= _SETTLED_DISCOUNT
     return novelty_m2 * (now - pending.mean_seen_s) / price

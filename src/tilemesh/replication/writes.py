@@ -20,7 +20,7 @@ from tilemesh.replication.tiles import TileStore
 
 _MAX_PENDING_COUNT: Final = 48
 _MAX_PENDING_COUNT_FOR_GRANTS: Final = 16
-_MAX_QUEUED_BASE_COUNT: Final = 8
+_MAX_QUEUED_BASE_COUNT: Final = 32
 """A grant waits for the radio here, where its base does not age, and not in the mesh."""
 _MAX_WRITER_COUNT: Final = 300
 """Waiters and holders per replica, shared equally by the shards that it leads."""
