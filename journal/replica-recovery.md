@@ -62,5 +62,10 @@ each batch before it read the next frame. The swap needs entries stored, not app
 
 ## Not solved
 
+Replacement time grows with the log, and 120 s has little margin on saturated radios. Before the
+learner's pacing, `benchmarks.fault_missions` measured 143 to 289 s for logs of 5,000 entries, and 127
+and 161 s for a neighbour of the tablet in `pollard` with `send_redundant`. Neither was measured again.
+Untried: an earlier start, a larger window, and a different learner for each of a lost replica's shards.
+
 A member that restarts while another is destroyed and not yet replaced blocks the shard until
 `tilemesh recover`. It may have forgotten a vote for the destroyed one, and nobody can tell it so.
