@@ -4,6 +4,7 @@ from pathlib import Path
 import msgspec
 import pytest
 
+from tilemesh.scenario import schema
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.scenario.loader import (
     MAX_SCENARIO_CHARACTERS,
@@ -133,6 +134,12 @@ def test_paths_are_relative_to_the_file_or_to_the_working_directory(tmp_path, mo
     assert load_scenario(path).building.path == str(tmp_path / "site" / "mesh.obj")
     overridden = load_scenario(path, ["building.path=mesh.obj"])
     assert overridden.building.path == str(tmp_path / "mesh.obj")
+
+
+def test_switches_name_journal_entries_that_exist():
+    entries = re.findall(r"journal/[\w-]+\.md", Path(schema.__file__).read_text())
+    assert entries
+    assert [entry for entry in entries if not (Path(__file__).parents[2] / entry).is_file()] == []
 
 
 def test_every_key_is_documented():

@@ -84,7 +84,7 @@ def draw_delays(report: Report, timeline: Timeline) -> Figure:
     for stage, label in enumerate(STAGES):
         stages.plot(times_s, quantiles_s[:, 0, stage], color=f"C{stage}", label=label)
         stages.plot(times_s, quantiles_s[:, 1, stage], ":", color=f"C{stage}")
-    stages.set_yscale("symlog", linthresh=1)
+    _set_log_scale(stages, linear_below=1)
     _label_panel(stages, "A delta's stages, by time of submission (median; dotted: p90)", "s")
     for column, label in enumerate(("submitted", "acknowledged", "on the tablet"), 1):
         counts, _ = np.histogram(timeline.delta_times_s[:, column], edges_s)
@@ -97,12 +97,12 @@ def draw_delays(report: Report, timeline: Timeline) -> Figure:
         ("backlog_bytes", "scout", "scout: backlog"),
     ):
         queues.plot(times_s, timeline.sample_gauge(gauge, role).max(axis=0) / 1000, label=label)
-    queues.set_yscale("symlog", linthresh=1)
+    _set_log_scale(queues, linear_below=1)
     _label_panel(queues, "Queues of the fullest node", "kB")
     counts = timeline.compute_class_rates("dequeued_counts")
     waits_s = timeline.compute_class_rates("queue_waits_s") / np.where(counts > 0, counts, np.nan)
     waits.plot(times_s, waits_s[:-1].T, label=AIR_CLASSES[:-1])
-    waits.set_yscale("symlog", linthresh=0.1)
+    _set_log_scale(waits, linear_below=0.1)
     _label_panel(waits, "Mean wait in one radio queue, by traffic class", "s")
     return figure
 
@@ -120,6 +120,13 @@ def _create_panels(report: Report, count: int) -> tuple[Figure, list[Axes]]:
                 panel.axvline(t, color=color, lw=1, label=label * (panel is panels[0]))
     panels[-1].set(xlabel="mission time (s); shaded: faults", xlim=(0, max(report.end_s, 1)))
     return figure, panels
+
+
+def _set_log_scale(panel: Axes, linear_below: float) -> None:
+    """Span at least one decade, so that the ticks are powers of ten."""
+    panel.set_yscale("symlog", linthresh=linear_below)
+    panel.set_ylim(top=max(panel.get_ylim()[1], 10 * linear_below))
+    panel.yaxis.set_major_formatter("{x:g}")
 
 
 def _label_panel(panel: Axes, title: str, unit: str) -> None:

@@ -133,8 +133,12 @@ class RadioSection(Section, frozen=True):
 class MergeSection(Section, frozen=True):
     max_base_age: Annotated[int, Meta(ge=0, le=255)] = 16
     send_redundant: bool = False
+    """Scouts also submit evidence that is already mapped. Off by default, since that costs air
+    time for no better map; set it to test full radios. See journal/merge-rule.md."""
     rule: str = "prior"
     base: Literal["fetched", "blank"] = "fetched"
+    """With "blank", scouts train without the tile's values. It saves no bytes and enlarges
+    the views; set it only to compare. See journal/merge-rule.md."""
 
 
 class ModelSection(Section, frozen=True):
@@ -144,6 +148,8 @@ class ModelSection(Section, frozen=True):
 
 class ReplicationSection(Section, frozen=True):
     placement: Literal["across_floors", "same_floor"] = "across_floors"
+    """With "same_floor", a shard's replicas are near its tiles, but the loss of that floor takes
+    all of them and the map is no faster; set it only to compare. See journal/tile-ownership.md."""
 
 
 class Fault(Section, frozen=True):
