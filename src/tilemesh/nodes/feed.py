@@ -18,7 +18,6 @@ from tilemesh.nodes.feed_messages import (
     Subscribe,
 )
 from tilemesh.nodes.feed_schedule import (
-    MIN_GAIN_M2,
     SentBatch,
     Subscription,
     Urgency,
@@ -63,8 +62,11 @@ class Feed:
             "views": {urgency.name.lower(): n for urgency, n in self._view_counts.items()},
             "view_bytes": {urgency.name.lower(): n for urgency, n in self._view_bytes.items()},
             "timeouts": self._timeout_count,
-            "pending": sum(len(s.pending) for s in self._subscriptions.values()),
+            "pending": self.count_pending_tiles(),
         }
+
+    def count_pending_tiles(self) -> int:
+        return sum(s.count_pending_tiles() for s in self._subscriptions.values())
 
     def handle_subscribe(self, now: float, request: Subscribe) -> None:
         if self._redirect_if_not_member(now, request.shard):
@@ -78,13 +80,14 @@ class Feed:
                 epoch=request.epoch,
                 min_index=request.min_index,
                 renewed_s=now,
-                priority_tiles=frozenset(request.priority_tiles),
+                tiles=context.placement.get_tiles(request.shard),
                 window_bytes=_IN_FLIGHT_S * context.plan.radio.bytes_per_s / shard_count,
                 view_price=compute_view_price(context.plan),
                 sequence=context.platform.random.getrandbits(31),
             )
+            subscription.note_priority_tiles(request.priority_tiles)
             self._note_holdings(now, subscription, request.holdings)
-            for tile in context.placement.get_tiles(request.shard):
+            for tile in subscription.tiles:
                 self._note_version(now, subscription, tile)
         self._send_status(now, request.shard)
         self.deadline_s = now
@@ -115,11 +118,13 @@ class Feed:
         self.deadline_s = math.inf
         self._subscription_bytes = 0
         for shard, subscription in list(self._subscriptions.items()):
-            if now - subscription.renewed_s > _SUBSCRIPTION_TIMEOUT_S:
+            # After a disk error, every tile reads as version 0 until the shard is open again.
+            is_closed = self._service.get_shard_info(now, shard) is None
+            if is_closed or now - subscription.renewed_s > _SUBSCRIPTION_TIMEOUT_S:
                 del self._subscriptions[shard]
                 continue
             self._expire_batches(now, subscription)
-            if subscription.pending:
+            if subscription.count_pending_tiles():
                 has_sent = self._can_serve(now, subscription) and self._send_batch(
                     now, subscription
                 )
@@ -147,7 +152,7 @@ class Feed:
         self, now: float, subscription: Subscription, views: dict[int, CachedView]
     ) -> None:
         for tile, view in views.items():
-            subscription.holdings[tile] = Holding(tile, view.name.version, view.name.quality)
+            subscription.note_holding(Holding(tile, view.name.version, view.name.quality))
             self._acknowledged_views.store_entry(tile, view)
             self._note_version(now, subscription, tile)
 
@@ -155,10 +160,9 @@ class Feed:
         self, now: float, subscription: Subscription, holdings: tuple[Holding, ...]
     ) -> None:
         """A late report only makes a view travel again, since the tablet's versions never fall."""
-        tile_shards = self._context.placement.tile_shards
         for holding in holdings:
-            if holding.tile < len(tile_shards) and tile_shards[holding.tile] == subscription.shard:
-                subscription.holdings[holding.tile] = holding
+            if holding.tile in subscription:
+                subscription.note_holding(holding)
                 self._note_version(now, subscription, holding.tile)
 
     def _expire_batches(self, now: float, subscription: Subscription) -> None:
@@ -170,9 +174,8 @@ class Feed:
 
     def _send_batch(self, now: float, subscription: Subscription) -> bool:
         """Send at most one message, so that the radio is served in between."""
-        for tile in subscription.list_unsent_tiles():
-            if subscription.pending[tile].gain_m2 is None:
-                subscription.pending[tile].gain_m2 = self._measure_gain(subscription, tile)
+        for tile in subscription.list_unmeasured_tiles():
+            subscription.note_gain(tile, self._measure_gain(subscription, tile))
         urgency, tiles = subscription.select_tiles(now)
         coded_views, entries, message_bytes = [], {}, 0
         for tile in tiles:
@@ -198,7 +201,7 @@ class Feed:
 
     def _load_reference(self, subscription: Subscription, tile: int) -> TileView | None:
         """Return the tablet's view of `tile`, if this replica still has it."""
-        held, entry = subscription.holdings.get(tile), self._acknowledged_views.get_entry(tile)
+        held, entry = subscription.get_holding(tile), self._acknowledged_views.get_entry(tile)
         if entry is None or held != Holding(tile, entry.name.version, entry.name.quality):
             return None
         return self._acknowledged_views.load_view(tile)
@@ -217,10 +220,9 @@ class Feed:
         state = self._service.load_state(tile)
         if state is None:
             return None
-        held = subscription.holdings.get(tile)
         quality = max(
             Quality.GEOMETRY if urgency == Urgency.GEOMETRY else Quality.FULL,
-            held.quality if held else Quality.EVIDENCE,
+            subscription.get_holding(tile).quality,
         )
         model = self._context.model
         view, reference = model.build_view(state, quality), self._load_reference(subscription, tile)
@@ -240,18 +242,12 @@ class Feed:
             status = FeedStatus(shard, 0, False, 0, b"")
         else:
             info = self._service.get_shard_info(now, shard)
-            pending = subscription.pending
-            mask = sum(
-                1 << bit
-                for bit, tile in enumerate(self._context.placement.get_tiles(shard))
-                if tile in pending and (pending[tile].gain_m2 or 0) >= MIN_GAIN_M2
-            )
             status = FeedStatus(
                 shard,
                 subscription.epoch,
                 info is not None and info.connected and self._can_serve(now, subscription),
-                len(pending),
-                mask.to_bytes((mask.bit_length() + 7) // 8, "little"),
+                subscription.count_pending_tiles(),
+                subscription.encode_outdated_mask(),
             )
         self._context.send_message(
             now, TABLET_ID, status, TrafficClass.CONTROL, key=("status", shard)

@@ -168,10 +168,10 @@ class Subscription:
         if is_priority.any() and self._has_room(Urgency.PRIORITY_REGION):
             return Urgency.PRIORITY_REGION, self._list_tiles(is_priority)
         is_unsent &= ~is_priority
-        waiting_costs = gains_m2 * (now - rows["changed_s"]) / price_factor
-        is_due = is_unsent & is_new & (waiting_costs >= _VIEW_PRICE_M2_S)
+        waiting_costs = gains_m2 * (now - rows["changed_s"]) / price
+        is_due = is_unsent & is_new & (waiting_costs >= 1)
         due_tiles = self._list_tiles(is_due, -gains_m2)
-        if waiting_costs[is_due].sum() >= _BATCH_PRICE_M2_S:
+        if waiting_costs[is_due].sum() >= _BATCH_PRICE:
             return Urgency.GEOMETRY, due_tiles if self._has_room(Urgency.GEOMETRY) else []
         if not (self.accepts_refinements and self._has_room(Urgency.REFINEMENT)):
             return Urgency.REFINEMENT, []

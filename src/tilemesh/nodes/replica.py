@@ -62,6 +62,7 @@ class Replica(MeshNode):
             **super().get_status(),
             **self._service.get_status(),
             "feed": self._feed.get_status(),
+            "is_drained": not self._feed.count_pending_tiles(),
         }
 
     def _report_positions(self, now: float) -> None:

@@ -55,6 +55,9 @@ class Scout(MeshNode):
             self._backlog.fit_held_deltas(now)
         elif self._context.plan.send_redundant:
             self._writer.send_load_reads(now)
+        self._enforce_memory_limit()
+
+    def _enforce_memory_limit(self) -> None:
         limit_bytes = self._context.plan.memory_bytes - _MEMORY_MARGIN_BYTES
         while self.get_memory_bytes() > limit_bytes:
             if not self._free_memory():
@@ -86,6 +89,7 @@ class Scout(MeshNode):
                 self._start_writes(now)
             else:
                 self._tick_s = now + 0.01
+            self._enforce_memory_limit()
 
     def get_deadline(self) -> float:
         return min(self._mesh.get_deadline(), self._tick_s)

@@ -20,6 +20,8 @@ _ACTIVE_S: Final = 20.0
 _MISSED_POLL_LIMIT: Final = 2
 _MAX_HOLDING_COUNT: Final = 1000
 """Per message; the remainder follows in acknowledgements."""
+_MAX_PRIORITY_TILE_COUNT: Final = 1000
+"""Per shard, so that a subscription fits one message."""
 _NO_VIEW: Final = ViewName(0, 0, Quality.EVIDENCE)
 
 
@@ -40,6 +42,8 @@ class ShardSubscription:
         self._epoch = 0
         self._is_subscribed = False
         self._sequences: list[int] = []
+        self._rejected_tiles: list[int] = []
+        """Reported in the same message as `_sequences`, which alone would claim them as stored."""
         self._unreported_tiles: dict[int, None] = {}
         self._missed_poll_count = 0
         self._ack_s = math.inf
@@ -58,7 +62,7 @@ class ShardSubscription:
             self._send_ack(now, accepts_refinements, requests_status=False)
 
     def set_priority_tiles(self, now: float, tiles: frozenset[int]) -> None:
-        priority_tiles = tuple(tile for tile in self._tiles if tile in tiles)
+        priority_tiles = tuple(filter(tiles.__contains__, self._tiles))[:_MAX_PRIORITY_TILE_COUNT]
         if priority_tiles != self._priority_tiles:
             self._priority_tiles = priority_tiles
             self._restart(max(now, self._route.ready_s))
@@ -76,7 +80,7 @@ class ShardSubscription:
         """Acknowledge `batch`. For tiles whose view was not stored, report what is held instead."""
         self._view_s = now
         self._sequences.append(batch.sequence)
-        self._unreported_tiles.update(dict.fromkeys(rejected_tiles))
+        self._rejected_tiles += rejected_tiles
         self._ack_s = min(self._ack_s, now + _ACK_DELAY_S)
         self.outdated_tiles -= {view.tile for view in batch.views}.difference(rejected_tiles)
 
@@ -121,7 +125,7 @@ class ShardSubscription:
     def _restart(self, at_s: float) -> None:
         self._epoch = self._context.platform.random.randrange(1, 2**32)
         self._is_subscribed = False
-        self._sequences.clear()
+        self._sequences, self._rejected_tiles = [], []
         self._missed_poll_count = 0
         self._poll_s = at_s
 
@@ -155,8 +159,9 @@ class ShardSubscription:
         self._restart(now)
 
     def _send_ack(self, now: float, accepts_refinements: bool, *, requests_status: bool) -> None:
-        holdings = self._pop_holdings()
-        sequences, self._sequences = tuple(self._sequences), []
+        self._unreported_tiles = dict.fromkeys(self._rejected_tiles) | self._unreported_tiles
+        holdings, sequences = self._pop_holdings(), tuple(self._sequences)
+        self._sequences, self._rejected_tiles = [], []
         ack = FeedAck(
             self._shard, self._epoch, sequences, holdings, accepts_refinements, requests_status
         )

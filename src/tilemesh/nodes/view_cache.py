@@ -9,7 +9,7 @@ from tilemesh.model.views import TileView
 from tilemesh.protocol.hardware import Platform
 from tilemesh.protocol.messages import CodedView, ViewName
 
-_ENTRY_OVERHEAD_BYTES: Final = 300
+_ENTRY_OVERHEAD_BYTES: Final = 360
 
 
 class CachedView(NamedTuple):
