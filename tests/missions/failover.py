@@ -88,7 +88,9 @@ class RepairMonitor:
             return False
         statuses = defaultdict(dict)
         for node_id in range(1, self._plan.replica_count + 1):
-            for shard, status in latest[self._plan.get_node_name(node_id)].status["shards"].items():
+            record = latest[self._plan.get_node_name(node_id)]
+            # A node that raised an exception reports no shards; the checker lists it.
+            for shard, status in record.status.get("shards", {}).items():
                 if node_id != self._replica_id:
                     statuses[int(shard)][node_id] = status
                 elif t == self._fault_s and node_id in status["members"]:

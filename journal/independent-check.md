@@ -1,0 +1,84 @@
+# An independent check of the promises
+
+## Problem
+
+The audit imports the model and the log reader, and was written with the implementation in view. A
+wrong assumption that both share would pass. The checker in `tests/independent/` was written from the
+docs and from run directories alone. It has 25 checks, and 37 planted record defects show that each
+can fail. The missions in `tests/missions/` came later and do use the simulator's internals.
+
+## Decisions
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| Two copies at the acknowledgement | Counting copies at the end: catch-up hides a late second copy | Also subtract the replicas that were down from submission to acknowledgement. The test schedule takes three of four replicas down for that purpose |
+| A single final copy | Excusing it whenever the run lost a disk | Only a disk lost after the submission excuses it |
+| Start of an outage | The fault's time: an idle shard then looks unavailable | The fault's time if a write request was pending, otherwise the first request. Acknowledgements still in flight from the dead leader do not end it |
+| Starvation | The wait for one grant: a waiting scout coalesces and writes other tiles | 60 s without any acknowledgement while on the landing, fixed before the first run. The wait for one grant is reported below |
+
+**Wrong guess:** that 15% frame duplication tests the duplicate check. With 50 scouts on a small
+building, replicas received 7,382 and 8,617 duplicate frames and **no** duplicate delta, because each
+hop drops them. `pollard` had 61 and 67 in about 40,000 deltas. The mission now also sends 15% of the
+deltas twice, end to end, and fails if no leader sees one.
+
+## What the checker can see
+
+One simulated flight of `faults.toml` with each bug of `tests/faults/plants.py`:
+
+| Planted bug | Failed checks |
+|---|---|
+| No duplicate check | 7 |
+| Acknowledgement after one copy | 8 |
+| No fsync | 1 (`three_copies`, not a promise check) |
+| Rebase by renumbering | 2, only because two nodes were stopped: a history holds no payload |
+| Age before duplicate | None. `test_lost_acknowledgement.py` provokes it, and `refused_not_applied` then fails |
+| Voting while recovering; a read below the reader's version | None |
+
+One schedule rarely reaches those races, so the checker does not replace the fault search. On a
+`pollard` run with 57,023 deltas it takes 29 s with two replay workers.
+
+## Real processes
+
+18 drones at 100 kbit/s, 30% loss, 15% duplication, 20% reordering, `send_redundant`, `max_base_age`
+2 or 4. Every run drained with no violation. (Their 16 x 12 sensor leaves `reference_coverage` under
+0.90, so they are not valid map measurements.)
+
+| Schedule | Acknowledged, by seed | Refused |
+|---|---|---|
+| 58 crashes and pauses of replicas, scouts and the tablet, two every 6 s | 1,216; 1,354 | 6; 14 |
+| 10 partitions, half of them one-way, with loss bursts; in each, scouts restart and the tablet is wiped, rolled back or crashed | 1,173; 1,173; 1,019 | 11; 20; 23 |
+| A leader wiped or rolled back every 45 s, once together with a crash of all nodes | 2,146; 2,906; 3,164 | 5; 29; 20 |
+| Two destroys, a replica paused until after its replacement, four scouts away for 200 s | 2,490; 3,525 | 32; 22 |
+
+## Hot tiles
+
+`python -m benchmarks.fault_missions hot-tiles pollard --set duration_s=200 --set drain_s=300`,
+simulated, at about commit `6cadaba`:
+
+| `max_base_age` | Acknowledged | Refused | Duplicate deltas at leaders | Applied twice | Longest gap of a hotspot scout | Longest wait for one grant |
+|---|---|---|---|---|---|---|
+| 16 | 56,506 | 0.42% | 8,454 | 0 | 49.7 s | 75 s |
+| 4 | 57,023 | 0.79% | 8,528 | 0 | 52.3 s | 192 s |
+
+No replica was replaced. Neither run drained within 300 s: the last deltas were acknowledged at 457 s
+and 441 s, and the tablet was still receiving views at 500 s.
+
+## Failover
+
+`python -m benchmarks.fault_missions failover SCENARIO --at-s T`, simulated. No run lost a delta.
+
+| Scenario | Fault | Longest outage | Three copies after |
+|---|---|---|---|
+| `demo`, `send_redundant`, at 30 s | Each of 5 replicas crashed, and destroyed | 4.4 s | 77 to 101 s |
+| `demo`, `send_redundant`, at 600 s (5,000 entries a shard) | Replicas 2 and 4 destroyed | 4.4 s | **143 to 289 s** |
+| `pollard`, at 100 s | The hot leader (38) and two neighbours of the tablet (46, 48) destroyed | 1.9 s | 73 to 81 s |
+| `pollard`, `send_redundant`, at 100 s, before the write schedule | 38 destroyed | 5.4 s | 83 to 89 s |
+| The same | 48 destroyed | 6.8 s | **127 and 161 s** |
+
+## Found
+
+- **Repair time grows with the log.** The learner applied about 40 entries a second at 90% of its
+  processor, with a third of its radio in use. Behind the tablet's neighbour, the radios were at 70%.
+- **The final flush can collapse a gateway.** With replica 38 destroyed in `pollard`, 59 scouts were
+  still busy 120 s after the sensors stopped. Their gateway ran at 85 to 93% of its radio and had
+  expired 1,331 queued messages, while the swarm completed 20 reads a second.
