@@ -110,7 +110,7 @@ def create_feed(floor_count=12, side_count=2, window=3, **options):
 
 
 def create_hotspot(**options):
-    """50 scouts send to one replica, which echoes to them and has heartbeats with another."""
+    """50 scouts send to one replica, which sends bulk data and heartbeats to another."""
     workload = Workload(list_chain_positions(3), 50, **options)
     for scout in workload.scouts:
         workload.add_bulk_flow(scout, [1], TrafficClass.DELTA, size=400, backlog_bytes=800)

@@ -1,7 +1,7 @@
 """Distributes an append-only sequence of chunks from the tablet to every node.
 
 Relays cache all chunks and form a binary tree, so no chunk crosses a link twice. Each node pulls
-the chunks that it lacks; a request for a chunk that does not exist yet waits at the holder.
+the chunks that it lacks; a request for a chunk that does not exist yet waits at its recipient.
 """
 
 import math
@@ -40,9 +40,9 @@ def plan_parents(plan: MissionPlan) -> dict[int, int]:
 
 
 class ChunkCache:
-    def __init__(self, mesh: Mesh, select_holder: Callable[[float], int | None]) -> None:
-        """`select_holder(now)` returns the node to ask for a chunk, or None."""
-        self._mesh, self._select_holder = mesh, select_holder
+    def __init__(self, mesh: Mesh, select_source: Callable[[float], int | None]) -> None:
+        """`select_source(now)` returns the node to request a chunk from, or None."""
+        self._mesh, self._select_source = mesh, select_source
         self.chunks: list[bytes] = []
         """The gapless prefix of the sequence."""
         self.nbytes = 0
@@ -72,12 +72,12 @@ class ChunkCache:
             is_due = now - self._requested_s.get(index, -math.inf) >= _REQUEST_TIMEOUT_S
             if not is_due or index in self._early_chunks:
                 continue
-            holder, request = self._select_holder(now), _HEADER.pack(Kind.CHUNK_REQUEST, index)
-            if holder is not None and self._mesh.send(now, holder, request, TrafficClass.CONTROL):
+            source, request = self._select_source(now), _HEADER.pack(Kind.CHUNK_REQUEST, index)
+            if source is not None and self._mesh.send(now, source, request, TrafficClass.CONTROL):
                 self._requested_s[index] = now
         for index in [index for index in self._waiting_s if index < len(self.chunks)]:
             message = _HEADER.pack(Kind.CHUNK, index) + self.chunks[index]
-            for node_id, asked_s in self._waiting_s.pop(index).items():
-                is_expired = now - asked_s >= _REQUEST_TIMEOUT_S
+            for node_id, requested_s in self._waiting_s.pop(index).items():
+                is_expired = now - requested_s >= _REQUEST_TIMEOUT_S
                 if not (is_expired or self._mesh.send(now, node_id, message, TrafficClass.BASE)):
-                    self._waiting_s[index][node_id] = asked_s
+                    self._waiting_s[index][node_id] = requested_s

@@ -28,7 +28,7 @@ from tilemesh.world.world import World
 
 _CHUNK_BYTES: Final = 2000
 _BASE_QUALITY: Final = Quality.GEOMETRY
-_HOLDER_RANGE_SHARE: Final = 0.85
+_SOURCE_RANGE_SHARE: Final = 0.85
 
 
 class AveragingSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -75,7 +75,7 @@ class AveragingScout(MeshEndpoint):
         self._model = SceneModel(plan.merge_rule, platform.charge_operations)
         self._samples = SampleStore(plan.grid, False, platform.charge_operations)
         self._uplink = Uplink(self._mesh, platform.boot_id, self._counts, settings.min_timeout_s)
-        self._cache = ChunkCache(self._mesh, self._select_holder)
+        self._cache = ChunkCache(self._mesh, self._select_source)
         self._differences: dict[int, list[tuple[int, bytes]]] = defaultdict(list)
         self._chunk_count = self._round_index = 0
         self._uploaded_round = -1
@@ -92,14 +92,14 @@ class AveragingScout(MeshEndpoint):
     def get_status(self) -> dict[str, Any]:
         return {**super().get_status(), "is_drained": False}  # Rounds continue until the timeout.
 
-    def _select_holder(self, now: float) -> int | None:
+    def _select_source(self, now: float) -> int | None:
         plan, position = self._plan, self._platform.get_position()
         relays = [
             relay
             for relay, station in enumerate(plan.stations[1:], 1)
             if station.landing_s <= now
             and plan.compute_radio_distance(position, station.position)
-            <= _HOLDER_RANGE_SHARE * plan.radio.range_m
+            <= _SOURCE_RANGE_SHARE * plan.radio.range_m
         ]
         return self._platform.random.choice(relays) if relays else None
 

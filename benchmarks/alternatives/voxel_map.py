@@ -40,12 +40,12 @@ class VoxelMap:
         grid: TileGrid,
         settings: VoxelSettings,
         memory_bytes: int,
-        select_victim: Callable[[], int],
+        evict_tile: Callable[[], int],
         charge_operations: ChargeOperations,
     ) -> None:
-        """`select_victim` returns the tile to evict when the pool is full."""
+        """`evict_tile` returns the tile whose block is reused when the pool is full."""
         self._grid, self._settings = grid, settings
-        self._select_victim, self._charge_operations = select_victim, charge_operations
+        self._evict_tile, self._charge_operations = evict_tile, charge_operations
         self._voxel_count = int(np.prod(settings.voxel_shape))
         dtype = np.dtype(
             [
@@ -129,7 +129,7 @@ class VoxelMap:
         if tile not in self._slots:
             slot = len(self._slots)
             if slot == len(self._blocks):
-                slot = self._slots.pop(self._select_victim())
+                slot = self._slots.pop(self._evict_tile())
                 self._blocks[slot] = 0
             self._slots[tile] = slot
         open_tile(tile)
@@ -177,7 +177,7 @@ def _classify_voxels(
         count = hits[x, y, z]
         if count == 0:
             continue
-        rival = max(
+        max_neighbor_hits = max(
             hits[max(x - 1, 0), y, z],
             hits[min(x + 1, last_x), y, z],
             hits[x, max(y - 1, 0), z],
@@ -185,8 +185,8 @@ def _classify_voxels(
             hits[x, y, max(z - 1, 0)],
             hits[x, y, min(z + 1, last_z)],
         )
-        if count >= min_hits and count * optional_ratio >= rival:
+        if count >= min_hits and count * optional_ratio >= max_neighbor_hits:
             demand[x, y, z] = REQUIRED
-        elif count * noise_ratio >= rival:
+        elif count * noise_ratio >= max_neighbor_hits:
             demand[x, y, z] = OPTIONAL
     return demand

@@ -158,12 +158,12 @@ class VoxelScout(MeshEndpoint):
         if not self._mesh.is_attached(now):
             return
         self._uplink.transmit_due(now)
-        free = {n: item for n, item in self._tiles.items() if n not in self._uplink.busy_tiles}
-        own = {tile: record for tile, record in free.items() if record.weight == 1}
+        idle = {n: item for n, item in self._tiles.items() if n not in self._uplink.busy_tiles}
+        own = {tile: record for tile, record in idle.items() if record.weight == 1}
         if self._uplink.count_uploads(_OWN_CLASS) < self._settings.window:
             self._send_tiles(now, self._select_tiles(now, own), _OWN_CLASS)
         if self._uplink.count_uploads() == 0:
-            self._send_tiles(now, self._select_tiles(now, free), _OTHER_CLASS)
+            self._send_tiles(now, self._select_tiles(now, idle), _OTHER_CLASS)
         color_s = self._assignment.sweep_end_s + self._settings.color_delay_s
         if self._uplink.count_uploads() == 0 and now >= color_s:
             tiles = [tile for tile, record in own.items() if record.needs_color]

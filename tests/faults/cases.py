@@ -36,7 +36,7 @@ MULTI_HOP = Layout(6, 4, 2, range_m=21, seed=3)
 
 
 class LinkOutage(NamedTuple):
-    """Frames from `sender` to `receiver` vanish during the first half of each period."""
+    """Frames from `sender` to `receiver` are lost during the first half of each period."""
 
     sender: int
     receiver: int
@@ -46,7 +46,7 @@ class LinkOutage(NamedTuple):
 
 
 class SyncFault(NamedTuple):
-    """Strikes a node's first `sync` after `at_s`."""
+    """Affects a node's first `sync` after `at_s`."""
 
     node_id: int
     at_s: float

@@ -50,7 +50,7 @@ def measure_mesh_bytes(testbed, node_id):
     return before - tracemalloc.get_traced_memory()[0]
 
 
-def create_crowd():
+def create_hotspot_testbed():
     plan = create_plan([(0.0, 0.0, 0.0), (5.0, 0.0, 0.0)], scout_count=200)
     return Testbed(plan, scout_path=lambda *_: (1.0, 1.0, 1.0))
 
@@ -60,7 +60,7 @@ def create_crowd():
     [
         (lambda: create_hotspot(frame_bytes=250).testbed, (1, 2, 3, 4)),
         (lambda: create_feed(floor_count=4, frame_bytes=127).testbed, (1, 2, 5, 16)),
-        (create_crowd, (1, 2)),
+        (create_hotspot_testbed, (1, 2)),
     ],
     ids=["hotspot", "feed", "crowd"],
 )

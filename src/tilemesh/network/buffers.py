@@ -71,10 +71,10 @@ class PacketBuffer:
             return
         packet.is_waiting = False
         self._count_waiting(packet, -len(packet.payload))
-        index, wait_s = packet.traffic_class, now - packet.queued_at
-        self._sent_counts[index] += 1
-        self._total_waits_s[index] += wait_s
-        self._longest_waits_s[index] = max(self._longest_waits_s[index], wait_s)
+        traffic_class, wait_s = packet.traffic_class, now - packet.queued_at
+        self._sent_counts[traffic_class] += 1
+        self._total_waits_s[traffic_class] += wait_s
+        self._longest_waits_s[traffic_class] = max(self._longest_waits_s[traffic_class], wait_s)
 
     def remove_packet(self, packet: Packet, drop_cause: str | None = None) -> None:
         if packet.is_waiting:
@@ -94,21 +94,25 @@ class PacketBuffer:
         mask = _ALL_BULK_CLASSES if is_full else 0
         counts = self._relayed_bytes.get(neighbour)
         if counts and max(counts) > RELAY_QUOTA_BYTES:
-            mask |= sum(1 << index for index, n in enumerate(counts) if n > RELAY_QUOTA_BYTES)
+            mask |= sum(
+                1 << traffic_class
+                for traffic_class, n in enumerate(counts)
+                if n > RELAY_QUOTA_BYTES
+            )
         return mask & ~(1 << TrafficClass.CONTROL)
 
     def get_queue_status(self) -> dict[str, Any]:
         """Return the depth and the waiting times of each traffic class that has been used."""
         status = {}
-        for index in TrafficClass:
-            relayed_bytes = sum(counts[index] for counts in self._relayed_bytes.values())
-            if self._sent_counts[index] or self.local_bytes[index] or relayed_bytes:
-                status[index.name.lower()] = {
-                    "local_bytes": self.local_bytes[index],
+        for traffic_class in TrafficClass:
+            relayed_bytes = sum(counts[traffic_class] for counts in self._relayed_bytes.values())
+            if self._sent_counts[traffic_class] or self.local_bytes[traffic_class] or relayed_bytes:
+                status[traffic_class.name.lower()] = {
+                    "local_bytes": self.local_bytes[traffic_class],
                     "relayed_bytes": relayed_bytes,
-                    "sent_count": self._sent_counts[index],
-                    "total_wait_s": round(self._total_waits_s[index], 3),
-                    "longest_wait_s": round(self._longest_waits_s[index], 3),
+                    "sent_count": self._sent_counts[traffic_class],
+                    "total_wait_s": round(self._total_waits_s[traffic_class], 3),
+                    "longest_wait_s": round(self._longest_waits_s[traffic_class], 3),
                 }
         return status
 

@@ -27,6 +27,10 @@ _BULK_HOLD_S: Final = 0.25
 _URGENT_HOLD_S: Final = 0.05
 _BLOCKED_PROBE_S: Final = 0.4
 _BACKPRESSURE_CHECK_S: Final = 0.05
+_MIN_HELLO_PROBE_RETRIES: Final = 3.5
+"""In retry intervals: the least time between hellos that probe a link without a session."""
+_MAX_SPECULATIVE_ATTEMPTS: Final = 6
+"""From this many unanswered frames on, a timeout sends a probe without the last short body."""
 
 
 class Link:
@@ -94,7 +98,7 @@ class Link:
 
     def send_probe(self, now: float) -> None:
         """Send one hello on a link that has no session, at a limited rate."""
-        if now - self.last_sent_at >= 3.5 * self._timer.get_retry_interval():
+        if now - self.last_sent_at >= _MIN_HELLO_PROBE_RETRIES * self._timer.get_retry_interval():
             self._session.request_session()
             self.activate()
 
@@ -224,8 +228,8 @@ class Link:
                 self._fail()
                 return
             timer.retry_at, self._is_probe_due = math.inf, True
-            if timer.attempt_count < 6:
-                self.send_window.suspect_short_body()
+            if timer.attempt_count < _MAX_SPECULATIVE_ATTEMPTS:
+                self.send_window.mark_short_body_lost()
         wakeup_at = math.inf
         if self._advertised_classes or flow.blocked_classes:
             wakeup_at = self._refresh_backpressure(now)

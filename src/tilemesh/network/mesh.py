@@ -25,6 +25,8 @@ _POSITION_EXPIRY_S: Final = 2.5 * KEEP_ALIVE_INTERVAL_S
 _PAUSE_TIMEOUT_S: Final = 8.0
 """A node whose timer is this late was paused: its sessions end, so buffered frames are void."""
 _UNREACHABLE_HOLD_S: Final = 2.0
+_MAX_INHERITED_AGE_S: Final = 5.0
+"""A replacement keeps its predecessor's age, and so its position in the queue, up to this."""
 _MIN_MULTICAST_BYTES: Final = 100
 """Shorter payloads are cheaper packed with each link's other messages and acknowledgements."""
 
@@ -206,15 +208,13 @@ class Mesh:
         return link is not None and link.is_established
 
     def _admit_packet(self, now: float, packet: Packet) -> bool:
-        destination = packet.destination
-        is_reported = now < self._unreachable_until.get(destination, now)
-        if is_reported and packet.source == self._node_id and not self._is_connected(destination):
+        destination, is_local = packet.destination, packet.source == self._node_id
+        is_unreachable = now < self._unreachable_until.get(destination, now)
+        if is_unreachable and is_local and not self._is_connected(destination):
             self._buffer.drops["no_route"] += 1
             return False
         if not self._buffer.can_admit(packet):
-            self._buffer.drops[
-                "queue_full" if packet.source == self._node_id else "relay_full"
-            ] += 1
+            self._buffer.drops["queue_full" if is_local else "relay_full"] += 1
             return False
         self._buffer.add_packet(now, packet)
         is_routed = self._route_packet(now, packet)
@@ -223,15 +223,15 @@ class Mesh:
 
     def _replace_packet(self, now: float, previous: Packet, packet: Packet) -> bool:
         """Queue `packet` instead of `previous`, which stays queued if `packet` does not fit."""
-        self._table.links[previous.next_hop].queue.remove_packet(previous)
-        self._table.links[previous.next_hop].activate()
+        link = self._table.links[previous.next_hop]
+        link.queue.remove_packet(previous)
+        link.activate()
         self._buffer.remove_packet(previous)
         if not self._buffer.can_admit(packet):
             self._buffer.add_packet(previous.queued_at, previous)
-            self._table.links[previous.next_hop].add_packet(now, previous)
+            link.add_packet(now, previous)
         else:
-            # Keeps the position in the queue, unless that would use up much of the lifetime.
-            packet.created_at = max(previous.created_at, now - 5.0)
+            packet.created_at = max(previous.created_at, now - _MAX_INHERITED_AGE_S)
         return self._admit_packet(now, packet)
 
     def _relay_packet(self, now: float, packet: Packet) -> None:

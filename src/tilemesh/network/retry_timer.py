@@ -1,4 +1,4 @@
-"""When a link probes its peer, and when it gives up.
+"""When a link probes its peer, and when it fails.
 
 A link fails only when frames that demand an answer stay unanswered for `LINK_TIMEOUT_S` and for
 many attempts. An answer must echo a new transmission counter, so a one-way link fails too.

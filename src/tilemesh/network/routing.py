@@ -19,14 +19,14 @@ SCOUT_LINK_EXPIRY_S: Final = 40.0
 
 _SCOUT_ROUTE_LIMIT: Final = 256
 _SCOUT_ROUTE_BYTES: Final = 100
-_GREETED_NEIGHBOUR_COUNT: Final = 12
+_INITIAL_LINK_COUNT: Final = 12
 _BASE_COST_BYTES: Final = 500
 _UNOPENED_COST_S: Final = 0.1
 _BLOCKED_COST_S: Final = 1.0
 _LATERAL_COST_S: Final = 0.4
 
 
-def estimate_delay(link: Link | None, now: float, traffic_class: int, bytes_per_s: float) -> float:
+def _estimate_delay(link: Link | None, now: float, traffic_class: int, bytes_per_s: float) -> float:
     """Return the expected seconds for a new packet to cross `link`."""
     if link is None:
         return _UNOPENED_COST_S
@@ -51,7 +51,7 @@ class StationRouter:
         self._neighbours = tuple(iterate_bits(self.topology.adjacency[node_id]))
         self._scout_gateways: dict[int, int] = {}
         self._scout_limit = plan.drone_count if node_id == TABLET_ID else _SCOUT_ROUTE_LIMIT
-        self._has_greeted = False
+        self._has_opened_links = False
 
     def get_memory_bytes(self) -> int:
         return self.topology.get_memory_bytes() + _SCOUT_ROUTE_BYTES * len(self._scout_gateways)
@@ -75,8 +75,8 @@ class StationRouter:
 
     def run_maintenance(self, now: float) -> None:
         self.topology.update_landings(now)
-        if not self._has_greeted and self.is_attached():
-            self._greet_neighbours(now)
+        if not self._has_opened_links and self.is_attached():
+            self._open_shortest_links(now)
         for link in list(self._table.links.values()):
             if link.peer in self._neighbours:
                 if link.is_down:
@@ -96,16 +96,16 @@ class StationRouter:
             return link if link and link.is_established else None
         return self._choose_station_link(now, packet, packet.gateway)
 
-    def _greet_neighbours(self, now: float) -> None:
-        """Open the shortest links, so that neighbours notice a landing or a restart at once."""
-        self._has_greeted = True
+    def _open_shortest_links(self, now: float) -> None:
+        """Start handshakes, so that near neighbours notice a landing or a restart at once."""
+        self._has_opened_links = True
         stations = self._plan.stations
         position = stations[self._node_id].position
         landed = [peer for peer in self._neighbours if self.topology.landed_mask >> peer & 1]
         landed.sort(
             key=lambda peer: self._plan.compute_radio_distance(position, stations[peer].position)
         )
-        for peer in landed[:_GREETED_NEIGHBOUR_COUNT]:
+        for peer in landed[:_INITIAL_LINK_COUNT]:
             self._table.get_link(peer).open(now)
 
     def _choose_station_link(self, now: float, packet: Packet, target: int) -> Link | None:
@@ -147,19 +147,20 @@ class StationRouter:
     ) -> Link:
         """Choose among `closer`, or a lateral hop if that spreads bulk traffic to the tablet."""
         links, bytes_per_s = self._table.links, self._plan.radio.bytes_per_s
-        index, hop_count = packet.traffic_class, hop_counts[self._node_id]
+        traffic_class, hop_count = packet.traffic_class, hop_counts[self._node_id]
         delay_s, peer = min(
-            (estimate_delay(links.get(peer), now, index, bytes_per_s), peer) for peer in closer
+            (_estimate_delay(links.get(peer), now, traffic_class, bytes_per_s), peer)
+            for peer in closer
         )
         if (
             delay_s > _LATERAL_COST_S
             and packet.destination == TABLET_ID
             and hop_count > 1
             and not packet.is_lateral
-            and not URGENT_CLASSES >> index & 1
+            and not URGENT_CLASSES >> traffic_class & 1
         ):
             for other in self._list_candidates(packet, hop_counts, hop_count):
-                lateral_s = estimate_delay(links.get(other), now, index, bytes_per_s)
+                lateral_s = _estimate_delay(links.get(other), now, traffic_class, bytes_per_s)
                 if lateral_s + _LATERAL_COST_S < delay_s and not self._probe_if_down(now, other):
                     delay_s, peer = lateral_s + _LATERAL_COST_S, other
         packet.is_lateral = hop_counts[peer] == hop_count

@@ -19,12 +19,12 @@ from tilemesh.protocol.mission import FRAME_OVERHEAD_BYTES
 CLASS_WEIGHTS: Final = (64, 32, 24, 6, 6, 1.5, 1.5)
 """By traffic class: the relative share of the radio while several classes are backlogged."""
 
-_MAX_CONTROL_STREAK: Final = 3
+_MAX_CONSECUTIVE_CONTROL_FRAMES: Final = 3
 _PAIR_OVERHEAD_BYTES: Final = 23
 """Bytes of a two-entry bundle outside one body."""
 _CLASSES: Final = tuple(TrafficClass)
 _CLASSES_BY_MASK: Final = tuple(
-    tuple(index for index in range(CLASS_COUNT) if mask >> index & 1)
+    tuple(traffic_class for traffic_class in range(CLASS_COUNT) if mask >> traffic_class & 1)
     for mask in range(1 << CLASS_COUNT)
 )
 
@@ -34,7 +34,7 @@ class Scheduler:
         self.wakeup_at = math.inf
         """When a link timer is next due, as of the last `pop_transmission` that returned None."""
         self._context = context
-        self._control_streak = 0
+        self._control_frame_count = 0
         self._virtual_time = 0.0
         self._finish_times = [0.0] * CLASS_COUNT
         self._class_bytes = [0] * CLASS_COUNT
@@ -42,8 +42,8 @@ class Scheduler:
     def get_class_bytes(self) -> dict[str, int]:
         """Return the payload bytes transmitted in each class, retransmissions included."""
         return {
-            index.name.lower(): byte_count
-            for index, byte_count in zip(_CLASSES, self._class_bytes, strict=True)
+            traffic_class.name.lower(): byte_count
+            for traffic_class, byte_count in zip(_CLASSES, self._class_bytes, strict=True)
             if byte_count
         }
 
@@ -59,8 +59,8 @@ class Scheduler:
                 wakeup_at = link.wakeup_at
             if link.is_control_due:
                 control_links.append(link)
-        streak_limit = 1 if classes & URGENT_CLASSES else _MAX_CONTROL_STREAK
-        if control_links and not (classes and self._control_streak >= streak_limit):
+        control_limit = 1 if classes & URGENT_CLASSES else _MAX_CONSECUTIVE_CONTROL_FRAMES
+        if control_links and not (classes and self._control_frame_count >= control_limit):
             return self._transmit_control(now, control_links, classes)
         if classes:
             return self._transmit_data(now, self._choose_class(classes))
@@ -100,41 +100,47 @@ class Scheduler:
         """Return the class of data to add to a control frame, unless another has its turn."""
         if not link.sendable_classes:
             return None
-        index = self._choose_class(link.sendable_classes)
-        if link.get_multicast_position(index):
+        traffic_class = self._choose_class(link.sendable_classes)
+        if link.get_multicast_position(traffic_class):
             return None
         earliest = max(self._virtual_time, self._finish_times[self._choose_class(all_classes)])
-        slack = self._context.frame_bytes / CLASS_WEIGHTS[index]
-        return index if self._finish_times[index] <= earliest + slack else None
+        slack = self._context.frame_bytes / CLASS_WEIGHTS[traffic_class]
+        return traffic_class if self._finish_times[traffic_class] <= earliest + slack else None
 
-    def _transmit_data(self, now: float, index: int) -> Transmission:
+    def _transmit_data(self, now: float, traffic_class: int) -> Transmission:
         active_links = self._context.active_links.values()
-        links = [link for link in active_links if link.sendable_classes >> index & 1]
+        links = [link for link in active_links if link.sendable_classes >> traffic_class & 1]
         link = min(links, key=lambda link: link.last_sent_at)
-        if link.send_window.lost or not link.get_multicast_position(index):
-            return self._transmit_frame(now, link, index)
+        if link.send_window.lost or not link.get_multicast_position(traffic_class):
+            return self._transmit_frame(now, link, traffic_class)
         # The link that is furthest behind goes first, so that it catches up with its partner.
-        positions = {other: p for other in links if (p := other.get_multicast_position(index))}
+        positions = {
+            other: position
+            for other in links
+            if (position := other.get_multicast_position(traffic_class))
+        }
         earliest = min(positions.values())
         group = [other for other, position in positions.items() if position == earliest]
         if len(group) == 1:
-            return self._transmit_frame(now, group[0], index)
-        return self._transmit_pair(now, group[0], group[1], index)
+            return self._transmit_frame(now, group[0], traffic_class)
+        return self._transmit_pair(now, group[0], group[1], traffic_class)
 
-    def _transmit_frame(self, now: float, link: Link, index: int | None) -> Transmission:
-        frame, body = link.pop_frame(now, index)
-        return self._record_frame(now, (link.peer,), frame, body, index)
+    def _transmit_frame(self, now: float, link: Link, traffic_class: int | None) -> Transmission:
+        frame, body = link.pop_frame(now, traffic_class)
+        return self._record_frame(now, (link.peer,), frame, body, traffic_class)
 
-    def _transmit_pair(self, now: float, first: Link, second: Link, index: int) -> Transmission:
+    def _transmit_pair(
+        self, now: float, first: Link, second: Link, traffic_class: int
+    ) -> Transmission:
         """Send the next fragment of one multicast payload on two links at once."""
         space = self._context.frame_bytes - _PAIR_OVERHEAD_BYTES
-        first_frame, body = first.pop_multicast_frame(now, index, space)
-        second_frame, _ = second.pop_multicast_frame(now, index, space)
+        first_frame, body = first.pop_multicast_frame(now, traffic_class, space)
+        second_frame, _ = second.pop_multicast_frame(now, traffic_class, space)
         entries = (first.peer, first_frame), (second.peer, second_frame)
         shared = body.data[2:]  # Only the fragment number, the second byte, can differ.
         frame = frames.encode_bundle(self._context.node_id, entries, shared)
         self._context.counters["multicast_frames"] += 1
-        return self._record_frame(now, (first.peer, second.peer), frame, body, index)
+        return self._record_frame(now, (first.peer, second.peer), frame, body, traffic_class)
 
     def _record_frame(
         self,
@@ -142,20 +148,22 @@ class Scheduler:
         recipients: tuple[int, ...],
         frame: bytes,
         body: Body | None,
-        index: int | None,
+        traffic_class: int | None,
     ) -> Transmission:
-        """Charge `frame` to the radio and, if it has a `body`, to the traffic class `index`."""
+        """Charge `frame` to the radio and, if it has a `body`, to `traffic_class`."""
         counters, air_bytes = self._context.counters, len(frame) + FRAME_OVERHEAD_BYTES
         self._context.rate_controller.record_sent(now, air_bytes)
         counters["sent_bytes"] += air_bytes
-        if body is None or index is None:
+        if body is None or traffic_class is None:
             counters["control_frames"] += 1
-            self._control_streak += 1
+            self._control_frame_count += 1
             return Transmission(recipients, frame)
         counters["data_frames"] += 1
-        self._control_streak = 0
-        self._virtual_time = max(self._virtual_time, self._finish_times[index])
-        self._finish_times[index] = self._virtual_time + air_bytes / CLASS_WEIGHTS[index]
+        self._control_frame_count = 0
+        self._virtual_time = max(self._virtual_time, self._finish_times[traffic_class])
+        self._finish_times[traffic_class] = (
+            self._virtual_time + air_bytes / CLASS_WEIGHTS[traffic_class]
+        )
         class_bytes = []
         for body_class, byte_count in body.class_bytes.items():
             self._class_bytes[body_class] += byte_count

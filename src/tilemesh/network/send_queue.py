@@ -7,14 +7,15 @@ for the peer itself are queued apart, since backpressure applies only to those i
 
 import bisect
 from dataclasses import dataclass
+from itertools import chain
 from typing import Final
 
 from tilemesh.network.fragments import MAX_RECORD_HEADER_BYTES, encode_record
 from tilemesh.network.link_context import LinkContext
 from tilemesh.network.packets import URGENT_CLASSES, Packet, encode_packet
 
-_RELAY_LANE: Final = 8
-"""Added to a traffic class for the lane of packets that the peer must relay."""
+_RELAY_OFFSET: Final = 8
+"""Added to a traffic class for the subqueue of packets that the peer must relay."""
 _MIN_SPACE_BYTES: Final = MAX_RECORD_HEADER_BYTES + 3
 
 
@@ -35,12 +36,12 @@ class SendQueue:
     __slots__ = (
         "_buffer",
         "_context",
-        "_lane_mask",
-        "_lanes",
         "_numbers",
         "_peer",
         "_started",
         "_started_mask",
+        "_subqueue_mask",
+        "_subqueues",
         "byte_count",
         "transit_s",
     )
@@ -49,40 +50,41 @@ class SendQueue:
         self._context = context
         self._peer = peer
         self._buffer = context.buffer
-        self._lanes: dict[int, list[Packet]] = {}
-        self._lane_mask = 0
+        self._subqueues: dict[int, list[Packet]] = {}
+        self._subqueue_mask = 0
         self._started: dict[int, tuple[Packet, bytes, int]] = {}
         self._started_mask = 0
-        self._numbers = bytearray(_RELAY_LANE)
+        self._numbers = bytearray(_RELAY_OFFSET)
         self.byte_count = 0
         self.transit_s = 0.0
         """The expected time from a bulk packet's start to its arrival, which adds to its age."""
 
     def get_classes(self, blocked_classes: int = 0) -> int:
         """Return the mask of the classes that have a fragment to send."""
-        relayed = self._lane_mask >> _RELAY_LANE & ~blocked_classes
-        return self._started_mask | self._lane_mask & 0xFF | relayed
+        relayed = self._subqueue_mask >> _RELAY_OFFSET & ~blocked_classes
+        return self._started_mask | self._subqueue_mask & 0xFF | relayed
 
     def add_packet(self, packet: Packet) -> None:
         packet.next_hop, packet.is_started = self._peer, False
-        lane = self._get_lane(packet)
-        bisect.insort(self._lanes.setdefault(lane, []), packet, key=_get_rank)
-        self._lane_mask |= 1 << lane
+        index = self._get_subqueue_index(packet)
+        bisect.insort(self._subqueues.setdefault(index, []), packet, key=_get_rank)
+        self._subqueue_mask |= 1 << index
         self.byte_count += len(packet.payload)
 
     def remove_packet(self, packet: Packet) -> None:
         """Remove a packet that has not been started."""
-        lane = self._get_lane(packet)
-        self._lanes[lane].remove(packet)
+        index = self._get_subqueue_index(packet)
+        self._subqueues[index].remove(packet)
         self.byte_count -= len(packet.payload)
-        if not self._lanes[lane]:
-            del self._lanes[lane]
-            self._lane_mask &= ~(1 << lane)
-            if not self._lanes:
-                self._lanes.clear()  # Frees the hash table.
+        if not self._subqueues[index]:
+            del self._subqueues[index]
+            self._subqueue_mask &= ~(1 << index)
+            if not self._subqueues:
+                self._subqueues.clear()  # Frees the hash table.
 
     def drop_expired(self, now: float) -> None:
-        for packet in [p for lane in self._lanes.values() for p in lane if p.is_expired(now)]:
+        packets = chain.from_iterable(self._subqueues.values())
+        for packet in [packet for packet in packets if packet.is_expired(now)]:
             self.remove_packet(packet)
             self._buffer.remove_packet(packet, "expired")
 
@@ -90,19 +92,21 @@ class SendQueue:
         """Empty the queue, restart fragment numbering, and return the packets."""
         packets = [packet for packet, _, _ in self._started.values()]
         self._buffer.memory_bytes -= sum(len(data) for _, data, _ in self._started.values())
-        packets += (packet for lane in self._lanes.values() for packet in lane)
-        self._lanes.clear()
+        packets += chain.from_iterable(self._subqueues.values())
+        self._subqueues.clear()
         self._started.clear()
-        self._lane_mask = self._started_mask = self.byte_count = 0
-        self._numbers = bytearray(_RELAY_LANE)
+        self._subqueue_mask = self._started_mask = self.byte_count = 0
+        self._numbers = bytearray(_RELAY_OFFSET)
         return packets
 
-    def get_multicast_position(self, index: int, blocked_classes: int) -> tuple[int, int] | None:
+    def get_multicast_position(
+        self, traffic_class: int, blocked_classes: int
+    ) -> tuple[int, int] | None:
         """Return the multicast id and the offset of the next fragment, if it has such an id."""
-        if self._started_mask >> index & 1:
-            packet, _, offset = self._started[index]
-        elif self.get_classes(blocked_classes) >> index & 1:
-            packet, offset = self._get_next_packet(index, blocked_classes), 0
+        if self._started_mask >> traffic_class & 1:
+            packet, _, offset = self._started[traffic_class]
+        elif self.get_classes(blocked_classes) >> traffic_class & 1:
+            packet, offset = self._get_next_packet(traffic_class, blocked_classes), 0
         else:
             return None
         is_shareable = packet.multicast_id and packet.destination == self._peer
@@ -118,33 +122,39 @@ class SendQueue:
         while space - len(body.data) >= _MIN_SPACE_BYTES and (
             classes := self.get_classes(blocked_classes) & ~skipped
         ):
-            index = first_class if classes >> first_class & 1 else _get_lowest_bit(classes)
-            if body.data and self.get_multicast_position(index, blocked_classes):
-                skipped |= 1 << index
+            traffic_class = first_class if classes >> first_class & 1 else _get_lowest_bit(classes)
+            if body.data and self.get_multicast_position(traffic_class, blocked_classes):
+                skipped |= 1 << traffic_class
             else:
-                self.append_record(now, body, index, blocked_classes, space - len(body.data))
+                self.append_record(
+                    now, body, traffic_class, blocked_classes, space - len(body.data)
+                )
         return body
 
-    def append_record(self, now: float, body: Body, index: int, blocked: int, space: int) -> None:
-        """Add the next fragment of the class `index` to `body`, in at most `space` bytes."""
-        if self._started_mask >> index & 1:
-            packet, data, offset = self._started.pop(index)
-            self._started_mask &= ~(1 << index)
+    def append_record(
+        self, now: float, body: Body, traffic_class: int, blocked_classes: int, space: int
+    ) -> None:
+        """Add the next fragment of `traffic_class` to `body`, in at most `space` bytes."""
+        if self._started_mask >> traffic_class & 1:
+            packet, data, offset = self._started.pop(traffic_class)
+            self._started_mask &= ~(1 << traffic_class)
             self._buffer.memory_bytes -= len(data)
             self.byte_count -= len(data) - offset
         else:
-            packet, offset = self._get_next_packet(index, blocked), 0
+            packet, offset = self._get_next_packet(traffic_class, blocked_classes), 0
             self.remove_packet(packet)
             packet.is_started, packet.reference_count = True, 1
-            arrival_at = now if URGENT_CLASSES >> index & 1 else now + self.transit_s
+            arrival_at = now if URGENT_CLASSES >> traffic_class & 1 else now + self.transit_s
             node_id, station_count = self._context.node_id, self._context.station_count
             data = encode_packet(packet, arrival_at, node_id, self._peer, station_count)
-        record, end = encode_record(index, data, offset, self._numbers[index], space)
+        record, end = encode_record(
+            traffic_class, data, offset, self._numbers[traffic_class], space
+        )
         if offset or end < len(data):
-            self._numbers[index] = self._numbers[index] + 1 & 0xFF
+            self._numbers[traffic_class] = self._numbers[traffic_class] + 1 & 0xFF
         if end < len(data):
-            self._started[index] = packet, data, end
-            self._started_mask |= 1 << index
+            self._started[traffic_class] = packet, data, end
+            self._started_mask |= 1 << traffic_class
             self._buffer.memory_bytes += len(data)
             self.byte_count += len(data) - end
             packet.reference_count += 1
@@ -154,19 +164,25 @@ class SendQueue:
                 self._started.clear()  # Frees the hash table.
         body.packets.append(packet)
         envelope_bytes = max(0, min(end, len(data) - len(packet.payload)) - offset)
-        body.class_bytes[index] = body.class_bytes.get(index, 0) + end - offset - envelope_bytes
-        body.class_mask |= 1 << index
+        body.class_bytes[traffic_class] = (
+            body.class_bytes.get(traffic_class, 0) + end - offset - envelope_bytes
+        )
+        body.class_mask |= 1 << traffic_class
         body.data += record
 
-    def _get_next_packet(self, index: int, blocked_classes: int) -> Packet:
-        direct = self._lanes.get(index)
-        relayed = None if blocked_classes >> index & 1 else self._lanes.get(index + _RELAY_LANE)
+    def _get_next_packet(self, traffic_class: int, blocked_classes: int) -> Packet:
+        direct = self._subqueues.get(traffic_class)
+        relayed = (
+            None
+            if blocked_classes >> traffic_class & 1
+            else self._subqueues.get(traffic_class + _RELAY_OFFSET)
+        )
         if direct and relayed:
             return min(direct[0], relayed[0], key=_get_rank)
-        return (direct or self._lanes[index + _RELAY_LANE])[0]
+        return (direct or self._subqueues[traffic_class + _RELAY_OFFSET])[0]
 
-    def _get_lane(self, packet: Packet) -> int:
-        return packet.traffic_class + (0 if packet.destination == self._peer else _RELAY_LANE)
+    def _get_subqueue_index(self, packet: Packet) -> int:
+        return packet.traffic_class + (0 if packet.destination == self._peer else _RELAY_OFFSET)
 
 
 def _get_lowest_bit(mask: int) -> int:

@@ -2,7 +2,7 @@
 
 An acknowledgement echoes the newest transmission counter that the peer has received. Every body
 sent up to that counter is therefore either acknowledged or lost, and only short bodies are
-ever retransmitted on suspicion.
+ever retransmitted speculatively.
 """
 
 import math
@@ -98,7 +98,7 @@ class SendWindow:
         body.counter = counter
         self.in_flight.append(body)
 
-    def suspect_short_body(self) -> None:
+    def mark_short_body_lost(self) -> None:
         """Treat the last body as lost if sending it again costs little more than a probe."""
         if self.in_flight and len(self.in_flight[-1].data) <= _SHORT_BODY_BYTES:
             self.lost.append(self.in_flight.pop())
