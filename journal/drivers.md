@@ -94,3 +94,7 @@ usable map at 70 s and a clean audit. Greedy colouring separates all 48 shards o
 
 - SQLite's heap was counted twice on replicas, by the driver and by the replication service.
 - A database with a damaged header raised in the driver, before the replica could refill it.
+- A fault scheduled after `duration_s + drain_s` hit no node, yet the run was valid, so shortening a
+  scenario silently removed its crash. Only an early stop now excuses a fault that never began.
+- On several hosts, a new history file was fsynced but its directory entry was not, so POSIX allowed
+  a power cut to lose the whole file. Found by reading; no loss was observed.

@@ -17,7 +17,8 @@ from tests.runtime.fakes import (
 )
 from tilemesh.runtime.collection import collect_run
 from tilemesh.runtime.deployment import plan_deployment, read_config, run_config
-from tilemesh.runtime.hosts_file import Host, list_colocated_shards, read_hosts
+from tilemesh.runtime.host_assignment import list_colocated_shards
+from tilemesh.runtime.hosts_file import Host, read_hosts
 from tilemesh.runtime.process_tools import fork_process
 from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.runtime.warm_up import warm_kernels

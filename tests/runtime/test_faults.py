@@ -147,7 +147,18 @@ def test_fault_that_hits_too_few_nodes_is_noted_and_none_is_invalid(tmp_path):
     assert record.invalid_reasons == ("faults[1] (crash at 3 s) hit no node",)
 
 
-def test_fault_after_the_end_is_noted(tmp_path):
-    record = fly(tmp_path, {}, create_world(2, faults=[create_fault("crash")])).read_run()
+@pytest.mark.parametrize(("drain_s", "end_reason"), [(0, "timeout"), (20, "drained")])
+def test_fault_after_the_scenarios_end_makes_the_run_invalid(tmp_path, drain_s, end_reason):
+    world = create_world(2, drain_s, faults=[create_fault("crash", at_s=30)])
+    record = fly(tmp_path, {}, world).read_run()
+    assert (record.end_reason, record.valid) == (end_reason, False)
+    assert record.invalid_reasons == (
+        "faults[0] (crash at 30 s) hit no node: the run ended before it began",
+    )
+
+
+def test_fault_after_an_early_stop_is_only_noted(tmp_path):
+    world = create_world(10, faults=[create_fault("crash")])
+    record = fly(tmp_path, {}, world, monitor=lambda t, telemetry: True).read_run()
     assert (record.faults[0].nodes, record.faults[0].note) == ((), "the run ended before it began")
-    assert record.valid
+    assert (record.end_reason, record.valid) == ("stopped", True)

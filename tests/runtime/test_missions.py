@@ -1,20 +1,21 @@
 """How a mission starts and ends, and what its run directory holds."""
 
+import os
 import time
 from contextlib import closing
 
 import pytest
 
 from tests.runtime.fakes import CountingReplica, IdleNode, create_sender, create_world, fly
-from tilemesh.runtime.clock import (
+from tilemesh.runtime.clock import MissionClock
+from tilemesh.runtime.line_files import LineWriter
+from tilemesh.runtime.run_directory import RunDirectory
+from tilemesh.runtime.stalls import (
     MAX_MEAN_STALL_SHARE,
-    MissionClock,
     SpeedGovernor,
     describe_overload,
     measure_stall_shares,
 )
-from tilemesh.runtime.line_files import LineWriter
-from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.scenario.errors import ScenarioError
 
 
@@ -138,3 +139,13 @@ def test_torn_history_tail_is_removed_at_the_next_boot(tmp_path, tail):
     writer.lines.append(b'{"t": 3}')
     writer.flush()
     assert path.read_bytes() == b'{"t": 1}\n{"t": 3}\n'
+
+
+def test_durable_history_syncs_its_directory_entry_once(tmp_path, monkeypatch):
+    synced_inodes, path = [], tmp_path / "history.jsonl"
+    monkeypatch.setattr(os, "fsync", lambda fd: synced_inodes.append(os.fstat(fd).st_ino))
+    writer = LineWriter(path, use_fsync=True)
+    for line in (b"1", b"2"):
+        writer.lines.append(line)
+        writer.flush()
+    assert synced_inodes == [path.stat().st_ino, tmp_path.stat().st_ino, path.stat().st_ino]

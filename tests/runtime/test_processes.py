@@ -38,7 +38,7 @@ def is_running(process_id):
 
 
 @pytest.mark.parametrize(
-    ("victims", "signal_number"),
+    ("targets", "signal_number"),
     [
         ({"launcher"}, signal.SIGINT),
         ({"launcher"}, signal.SIGKILL),
@@ -46,7 +46,7 @@ def is_running(process_id):
         ({"launcher", "supervisor"}, signal.SIGKILL),
     ],
 )
-def test_all_processes_end_with_the_launcher(tmp_path, victims, signal_number):
+def test_all_processes_end_with_the_launcher(tmp_path, targets, signal_number):
     command = [sys.executable, "-c", LAUNCHER_PROGRAM, str(tmp_path)]
     with subprocess.Popen(command, cwd=Path(__file__).parents[2]) as launcher:
         try:
@@ -56,12 +56,12 @@ def test_all_processes_end_with_the_launcher(tmp_path, victims, signal_number):
             node_process_ids = {status["process_id"] for status in statuses}
             assert len(node_process_ids) == 7
             process_ids = {"launcher": launcher.pid, "supervisor": statuses[0]["parent_id"]}
-            for victim in sorted(victims):
-                os.kill(process_ids[victim], signal_number)
+            for target in sorted(targets):
+                os.kill(process_ids[target], signal_number)
             wait_until(lambda: not any(map(is_running, [*node_process_ids, *process_ids.values()])))
         finally:
             launcher.kill()
-    if victims == {"launcher"}:
+    if targets == {"launcher"}:
         record = run.read_run()
         assert (record.end_reason, record.valid) == ("interrupted", False)
 

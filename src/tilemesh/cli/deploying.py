@@ -41,7 +41,8 @@ def plan_hosts(
     scenario = load_scenario(source, overrides or (), seed)
     from tilemesh.evaluation.extensions import check_extensions
     from tilemesh.runtime.deployment import plan_deployment
-    from tilemesh.runtime.hosts_file import list_colocated_shards, read_hosts
+    from tilemesh.runtime.host_assignment import list_colocated_shards
+    from tilemesh.runtime.hosts_file import read_hosts
     from tilemesh.runtime.options import RunOptions
     from tilemesh.runtime.run_directory import RunDirectory
     from tilemesh.world.world import build_world

@@ -4,7 +4,6 @@ Hosts exchange nothing but radio datagrams. Each one derives the mission time fr
 clock and draws the faults from the seed, so any of them can start or restart at any time.
 """
 
-import os
 import secrets
 import socket
 import time
@@ -17,19 +16,19 @@ import msgspec
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.replication.placement import plan_shards
 from tilemesh.runtime.fault_targets import LeaderLoads
-from tilemesh.runtime.hosts_file import Host, assign_hosts
+from tilemesh.runtime.host_assignment import assign_hosts
+from tilemesh.runtime.hosts_file import Host
 from tilemesh.runtime.launcher import bind_socket, run_nodes
 from tilemesh.runtime.mission import Mission
 from tilemesh.runtime.node_process import Address
-from tilemesh.runtime.options import RunOptions
+from tilemesh.runtime.options import DEFAULT_OPTIONS, RunOptions
 from tilemesh.runtime.process_tools import raise_open_file_limit
 from tilemesh.runtime.records import FORMAT_VERSION, RunRecord
-from tilemesh.runtime.run_directory import RunDirectory, read_json, write_json
+from tilemesh.runtime.run_directory import RunDirectory, read_json, sync_path, write_json
 from tilemesh.runtime.supervisor import HostSetup
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.world.world import World
 
-_DEFAULT_OPTIONS: Final = RunOptions()
 _FLIGHT_TOLERANCE_M: Final = 0.01
 
 
@@ -53,7 +52,7 @@ def plan_deployment(
     hosts: list[Host],
     output_directory: str | Path,
     start_in_s: float,
-    options: RunOptions = _DEFAULT_OPTIONS,
+    options: RunOptions = DEFAULT_OPTIONS,
 ) -> NodeConfig:
     """Write a run directory with initialized disks and configs; return host 0's config."""
     plan = world.create_mission_plan(secrets.token_bytes(32))
@@ -104,7 +103,7 @@ def read_config(path: Path) -> tuple[NodeConfig, RunDirectory]:
     return config, directory
 
 
-def run_config(path: Path, world: World, options: RunOptions = _DEFAULT_OPTIONS) -> RunRecord:
+def run_config(path: Path, world: World, options: RunOptions = DEFAULT_OPTIONS) -> RunRecord:
     """Run the nodes of the config at `path` until the mission ends, from their present disks."""
     config, directory = read_config(path)
     plan = directory.read_plan()
@@ -162,9 +161,7 @@ def _sync_files(mission: Mission, config: NodeConfig) -> None:
         node_directory.mkdir(parents=True, exist_ok=True)
         paths += [node_directory, *node_directory.iterdir()]
     for path in paths:
-        descriptor = os.open(path, os.O_RDONLY)
-        os.fsync(descriptor)
-        os.close(descriptor)
+        sync_path(path)
 
 
 def _estimate_leader_loads(world: World, plan: MissionPlan) -> LeaderLoads:

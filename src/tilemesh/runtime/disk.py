@@ -57,10 +57,14 @@ class SqliteDisk:
         return [path for path in (self._path, self._wal_path) if path.exists()]
 
 
+def connect_read_only(path: Path) -> sqlite3.Connection:
+    return sqlite3.connect(f"{path.as_uri()}?mode=ro", uri=True)
+
+
 def copy_database(source: Path, destination: Path) -> None:
     """Copy the committed state of a database that may be in use."""
     with (
-        closing(sqlite3.connect(f"{source.as_uri()}?mode=ro", uri=True)) as reader,
+        closing(connect_read_only(source)) as reader,
         closing(sqlite3.connect(destination)) as writer,
     ):
         writer.execute("PRAGMA synchronous = OFF")

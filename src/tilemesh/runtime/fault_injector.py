@@ -24,7 +24,7 @@ from tilemesh.scenario.schema import Fault
 LINK_FAULT_KINDS: Final = ("out_of_range", "partition", "loss")
 
 
-class NodeControl(Protocol):
+class Driver(Protocol):
     """What a driver can do to the nodes that it runs."""
 
     def start_node(self, node_id: int) -> None: ...
@@ -42,7 +42,7 @@ class FaultInjector:
     def __init__(
         self,
         mission: Mission,
-        control: NodeControl,
+        driver: Driver,
         local_ids: Collection[int],
         get_leader_loads: Callable[[], LeaderLoads],
     ) -> None:
@@ -50,7 +50,7 @@ class FaultInjector:
         self.records: list[FaultRecord] = []
         self.lost_ids: set[int] = set()
         """Nodes that never return."""
-        self._mission, self._control = mission, control
+        self._mission, self._driver = mission, driver
         self._local_ids = frozenset(local_ids)
         self._get_leader_loads = get_leader_loads
         self._down_ids: set[int] = set()
@@ -96,7 +96,7 @@ class FaultInjector:
         self._down_ids.add(node_id)
         self._schedule(restart_s, partial(self._restart_node, node_id))
         if node_id in self._local_ids:
-            self._control.kill_node(node_id)
+            self._driver.kill_node(node_id)
 
     def list_unreached_faults(self) -> list[FaultRecord]:
         begun = {record.index for record in self.records}
@@ -123,7 +123,7 @@ class FaultInjector:
         note = f"count is {fault.count}, but {len(nodes)} nodes matched" if is_short else ""
         self.records.append(self._create_record(index, nodes, note))
         if fault.kind in LINK_FAULT_KINDS:
-            self._control.add_link_fault(LinkFault(fault, frozenset(nodes)))
+            self._driver.add_link_fault(LinkFault(fault, frozenset(nodes)))
         elif fault.kind == "pause":
             self._pause_nodes(index, nodes, end_s)
         else:
@@ -145,14 +145,14 @@ class FaultInjector:
         for node_id in nodes:
             self._pause_indices[node_id] = index
             if node_id in self._local_ids:
-                self._control.pause_node(node_id, end_s)
+                self._driver.pause_node(node_id, end_s)
             self._schedule(end_s, partial(self._resume_node, index, node_id))
 
     def _resume_node(self, index: int, node_id: int) -> None:
         if self._pause_indices.get(node_id) == index:
             del self._pause_indices[node_id]
             if node_id in self._local_ids and node_id not in self.lost_ids:
-                self._control.resume_node(node_id)
+                self._driver.resume_node(node_id)
 
     def _kill_nodes(self, index: int, nodes: list[int], end_s: float) -> None:
         for node_id in nodes:
@@ -166,7 +166,7 @@ class FaultInjector:
     def _restart_node(self, node_id: int) -> None:
         self._down_ids.discard(node_id)
         if node_id in self._local_ids and node_id not in self.lost_ids:
-            self._control.start_node(node_id)
+            self._driver.start_node(node_id)
 
     def _damage_disk(self, index: int, node_id: int) -> None:
         kind = self._mission.scenario.faults[index].kind

@@ -19,7 +19,7 @@ def select_targets(
     """Return the nodes among `candidates` that the fault hits. Draws depend on the seed only."""
     fault = mission.scenario.faults[fault_index]
     if fault.kind == "partition":
-        return _find_visitors(mission, fault, candidates)
+        return _find_nodes_on_floors(mission, fault, candidates)
     generator = random.Random(f"{mission.scenario.seed}/fault/{fault_index}")
 
     def rank_matches(target: FaultTarget) -> list[int]:
@@ -68,7 +68,7 @@ def _get_assigned_floor(mission: Mission, node_id: int) -> int:
     return mission.world.flight_plan.flights[node_id].floor
 
 
-def _find_visitors(mission: Mission, fault: Fault, candidates: Collection[int]) -> list[int]:
+def _find_nodes_on_floors(mission: Mission, fault: Fault, candidates: Collection[int]) -> list[int]:
     """Return the nodes that are on `fault.floors` at some second of the fault."""
     scenario, get_floor = mission.scenario, mission.plan.get_floor
     end_s = min(fault.at_s + fault.duration_s, scenario.duration_s + scenario.drain_s)

@@ -2,7 +2,8 @@
 
 The calling process forks a supervisor, which forks the nodes. They form a process group of their
 own, so Ctrl-C reaches only the caller, which ends them in order. If the caller is killed the
-supervisor ends the nodes, and if the supervisor is killed the nodes end by themselves.
+supervisor ends the nodes, and if the supervisor is killed the nodes end by themselves. A paused
+node cannot: it ends on the SIGHUP that the kernel sends to its newly orphaned process group.
 """
 
 import contextlib
@@ -19,7 +20,7 @@ from tilemesh.runtime.clock import MissionClock
 from tilemesh.runtime.line_files import TelemetryTail
 from tilemesh.runtime.mission import Mission
 from tilemesh.runtime.node_process import Address
-from tilemesh.runtime.options import RunOptions
+from tilemesh.runtime.options import DEFAULT_OPTIONS, RunOptions
 from tilemesh.runtime.process_tools import fork_process, raise_open_file_limit
 from tilemesh.runtime.records import EndReason, RunRecord, Telemetry
 from tilemesh.runtime.run_directory import write_json
@@ -28,12 +29,13 @@ from tilemesh.runtime.warm_up import warm_kernels
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.world.world import World
 
-_DEFAULT_OPTIONS: Final = RunOptions()
 _RECEIVE_BUFFER_BYTES: Final = 1 << 20
+"""Linux silently caps this at `net.core.rmem_max`."""
+_MONITOR_TIMEOUT_S: Final = 0.25
 
 
 def launch(
-    world: World, output_directory: str | Path, options: RunOptions = _DEFAULT_OPTIONS
+    world: World, output_directory: str | Path, options: RunOptions = DEFAULT_OPTIONS
 ) -> RunRecord:
     """Fly the mission of `world` as processes on this host, and write its run directory."""
     plan = world.create_mission_plan(secrets.token_bytes(32))
@@ -111,7 +113,7 @@ def _monitor_mission(
     tail = TelemetryTail(mission.directory, mission.names)
     latest: dict[str, Telemetry] = {}
     next_call_s = 1.0 if monitor is not None else math.inf
-    while not connection.poll(clock.get_timeout(next_call_s, 0.25)):
+    while not connection.poll(clock.get_timeout(next_call_s, _MONITOR_TIMEOUT_S)):
         now = clock.get_time()
         if monitor is not None and now >= next_call_s:
             next_call_s = math.floor(now) + 1

@@ -7,7 +7,7 @@ from pathlib import Path
 import msgspec
 
 from tilemesh.runtime.records import Telemetry
-from tilemesh.runtime.run_directory import RunDirectory, read_complete_lines
+from tilemesh.runtime.run_directory import RunDirectory, read_complete_lines, sync_path
 
 
 class LineWriter:
@@ -25,10 +25,13 @@ class LineWriter:
         if not self.lines:
             return
         with self._path.open("ab") as file:
+            is_new = file.tell() == 0
             file.write(b"\n".join(self.lines) + b"\n")
             if self._use_fsync:
                 file.flush()
                 os.fsync(file.fileno())
+                if is_new:  # fsync(2) of a file does not cover its directory entry.
+                    sync_path(self._path.parent)
         self.lines.clear()
 
 

@@ -1,15 +1,15 @@
-"""Follows a running mission through telemetry: faults, the end of the drain, and the verdict."""
+"""Follows a running mission through telemetry: faults, the end of the drain, and validity."""
 
 from collections.abc import Collection, Iterable, Sequence
 from typing import Any, Final, Literal
 
-from tilemesh.runtime.fault_injector import FaultInjector, NodeControl
+from tilemesh.runtime.fault_injector import Driver, FaultInjector
 from tilemesh.runtime.fault_targets import LeaderLoads
 from tilemesh.runtime.host import TELEMETRY_INTERVAL_S
 from tilemesh.runtime.mission import Mission
-from tilemesh.runtime.records import EndReason, RunRecord, Telemetry
+from tilemesh.runtime.records import EndReason, FaultRecord, RunRecord, Telemetry
 
-SETTLE_S: Final = 2 * TELEMETRY_INTERVAL_S
+_MIN_DRAINED_S: Final = 2 * TELEMETRY_INTERVAL_S
 """How long the swarm must look drained, since its nodes report at different times."""
 
 
@@ -17,14 +17,14 @@ class MissionControl:
     def __init__(
         self,
         mission: Mission,
-        control: NodeControl,
+        driver: Driver,
         local_ids: Collection[int],
         planned_leader_loads: LeaderLoads | None = None,
     ) -> None:
         """`planned_leader_loads` replaces telemetry where other hosts run some of the nodes."""
         self.latest: dict[str, Telemetry] = {}
         self.invalid_reasons: list[str] = []
-        self.injector = FaultInjector(mission, control, local_ids, self.get_leader_loads)
+        self.injector = FaultInjector(mission, driver, local_ids, self.get_leader_loads)
         self._mission = mission
         self._node_ids = {name: node_id for node_id, name in enumerate(mission.names)}
         self._planned_leader_loads = planned_leader_loads
@@ -48,7 +48,7 @@ class MissionControl:
             return None
         if self._drained_since_s is None:
             self._drained_since_s = now
-        return "drained" if now >= self._drained_since_s + SETTLE_S else None
+        return "drained" if now >= self._drained_since_s + _MIN_DRAINED_S else None
 
     def create_record(
         self,
@@ -61,11 +61,10 @@ class MissionControl:
         reasons = list(self.invalid_reasons)
         if end_reason == "interrupted":
             reasons.append(f"the run was interrupted at {end_s:.1f} s")
-        reasons += [
-            f"faults[{record.index}] ({record.kind} at {record.at_s:g} s) hit no node"
-            for record in self.injector.records
-            if not record.nodes
-        ]
+        begun, unreached = self.injector.records, self.injector.list_unreached_faults()
+        reasons += [_describe_missed_fault(record) for record in begun if not record.nodes]
+        if end_reason in ("drained", "timeout"):  # An early stop excuses the faults after it.
+            reasons += [f"{_describe_missed_fault(record)}: {record.note}" for record in unreached]
         return RunRecord(
             mode=mode,
             speed=round(speed, 3),
@@ -75,7 +74,7 @@ class MissionControl:
             process_count=process_count,
             end_s=round(end_s, 3),
             end_reason=end_reason,
-            faults=(*self.injector.records, *self.injector.list_unreached_faults()),
+            faults=(*begun, *unreached),
         )
 
     def get_leader_loads(self) -> LeaderLoads:
@@ -98,16 +97,20 @@ class MissionControl:
             if node_id in self.injector.lost_ids:
                 continue
             record = self.latest.get(name)
-            if record is None or record.t < max(scenario.duration_s, now - SETTLE_S):
+            if record is None or record.t < max(scenario.duration_s, now - _MIN_DRAINED_S):
                 return False
             if self.injector.is_down(node_id) or not record.status.get("is_drained", True):
                 return False
             for shard, status in record.status.get("shards", {}).items():
                 shards.setdefault(shard, {})[node_id] = status
-        return all(map(is_shard_converged, shards.values()))
+        return all(map(_is_shard_converged, shards.values()))
 
 
-def is_shard_converged(statuses: dict[int, Any]) -> bool:
+def _describe_missed_fault(record: FaultRecord) -> str:
+    return f"faults[{record.index}] ({record.kind} at {record.at_s:g} s) hit no node"
+
+
+def _is_shard_converged(statuses: dict[int, Any]) -> bool:
     """Return whether all members of the newest configuration have applied the same log."""
     newest = max(statuses.values(), key=lambda status: status["applied_index"])
     members: Sequence[int] = newest["members"]

@@ -31,7 +31,7 @@ _MAX_DATAGRAMS_PER_WAKE: Final = 4096
 
 
 class NodeProcess:
-    """`control` carries link faults. The process ends in order when its other end is closed."""
+    """`supervisor` carries link faults. The process ends in order when its other end is closed."""
 
     def __init__(
         self,
@@ -40,10 +40,10 @@ class NodeProcess:
         clock: MissionClock,
         radio_socket: socket.socket,
         addresses: Sequence[Address],
-        control: Connection,
+        supervisor: Connection,
         is_history_durable: bool,
     ) -> None:
-        self._mission, self._clock, self._control = mission, clock, control
+        self._mission, self._clock, self._supervisor = mission, clock, supervisor
         self._socket, self._addresses = radio_socket, addresses
         self._codec = DatagramCodec(mission.plan.key)
         self._catch_up_s = min(0.05, _CATCH_UP_FRAMES * compute_frame_time(mission.plan.radio))
@@ -65,14 +65,14 @@ class NodeProcess:
         host, clock = self._host, self._clock
         poller = select.poll()
         poller.register(self._socket, select.POLLIN)
-        poller.register(self._control, select.POLLIN)
+        poller.register(self._supervisor, select.POLLIN)
         with contextlib.suppress(EOFError, ConnectionError):
-            self._control.send("ready")
+            self._supervisor.send("ready")
             while host.violation is None:
                 timeout_ms = 1000 * clock.get_timeout(host.wake_s, MAX_SLEEP_S)
                 for descriptor, _ in poller.poll(timeout_ms):
                     if descriptor != self._socket.fileno():
-                        link_fault = self._control.recv()
+                        link_fault = self._supervisor.recv()
                         self._mission.links.add_fault(link_fault)
                         host.notify_link_fault(link_fault)
                 self._run_due_events()
@@ -80,17 +80,17 @@ class NodeProcess:
 
     def _run_due_events(self) -> None:
         host = self._host
-        wall_s = self._clock.get_time()
+        clock_s = self._clock.get_time()
         if self._was_paused:
             self._was_paused = False
-            wall_s = self._clock.get_time()
-            host.suspend(wall_s)
-        earliest_s = wall_s - self._catch_up_s
+            clock_s = self._clock.get_time()  # The pause may have followed the first read.
+            host.suspend(clock_s)
+        earliest_s = clock_s - self._catch_up_s
         stall_s = earliest_s - max(host.wake_s, self._now)
         if stall_s > 0:
             self._clock.stall_s[host.node_id] += stall_s
         self._receive_frames()
-        while host.wake_s <= wall_s:
+        while host.wake_s <= clock_s:
             self._now = max(self._now, host.wake_s, earliest_s)
             host.advance(self._now)
         host.history.flush()
@@ -98,9 +98,9 @@ class NodeProcess:
     def _receive_frames(self) -> None:
         """Pass frames to the radio in the order of their mission times, not of their arrival."""
         datagrams = sorted(self._read_datagrams(), key=attrgetter("sent_s"))
-        wall_s = self._clock.get_time()
+        clock_s = self._clock.get_time()
         for datagram in datagrams:
-            sent_s = min(datagram.sent_s, wall_s)  # Another host's clock may be ahead.
+            sent_s = min(datagram.sent_s, clock_s)  # Another host's clock may be ahead.
             self._radio_s = max(self._radio_s, self._now, sent_s)
             self._host.receive(
                 self._radio_s, datagram.sender, sent_s, datagram.frame, datagram.class_bytes

@@ -3,6 +3,7 @@
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Final
 
 from tilemesh.protocol.hardware import Disk, Node, Platform
 from tilemesh.protocol.mission import MissionPlan
@@ -34,3 +35,6 @@ class RunOptions:
     """Called in the calling process about every mission second."""
     tablet_hook: TabletHook | None = None
     """Called in the tablet's process at each of its boots."""
+
+
+DEFAULT_OPTIONS: Final = RunOptions()

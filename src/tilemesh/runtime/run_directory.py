@@ -4,6 +4,7 @@ A directory that holds a run is never overwritten. Readers of the line files ign
 incomplete last line, so they are safe during a run and after a crash.
 """
 
+import os
 import sqlite3
 from collections.abc import Iterator
 from pathlib import Path
@@ -12,6 +13,7 @@ from typing import Any, Final, TypeVar
 import msgspec
 
 from tilemesh.protocol.mission import MissionPlan
+from tilemesh.runtime.disk import connect_read_only
 from tilemesh.runtime.records import FORMAT_VERSION, RunRecord, Telemetry
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.scenario.schema import Scenario
@@ -74,7 +76,7 @@ class RunDirectory:
 
     def open_database(self, name: str) -> sqlite3.Connection:
         """Open the committed state of a node's disk read-only. The caller closes it."""
-        return sqlite3.connect(f"{self.get_database_path(name).as_uri()}?mode=ro", uri=True)
+        return connect_read_only(self.get_database_path(name))
 
     def read_scenario(self) -> Scenario:
         return read_json(self.path / "scenario.json", Scenario)
@@ -108,6 +110,15 @@ class RunDirectory:
     def read_final_telemetry(self, name: str) -> list[Telemetry]:
         """Return the last record of each boot of a node. Counters restart at each boot."""
         return list({record.boot: record for record in self.read_telemetry(name)}.values())
+
+
+def sync_path(path: Path) -> None:
+    """Make the content of a file, or the entries of a directory, durable."""
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
 
 
 def write_json(path: Path, value: object) -> None:

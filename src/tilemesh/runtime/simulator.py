@@ -15,17 +15,16 @@ from tilemesh.runtime.host import NodeHost
 from tilemesh.runtime.links import LinkFault
 from tilemesh.runtime.mission import Mission
 from tilemesh.runtime.mission_control import MissionControl
-from tilemesh.runtime.options import RunOptions
+from tilemesh.runtime.options import DEFAULT_OPTIONS, RunOptions
 from tilemesh.runtime.process_tools import raise_open_file_limit
 from tilemesh.runtime.records import EndReason, RunRecord, Telemetry
 from tilemesh.world.world import World
 
-_DEFAULT_OPTIONS: Final = RunOptions()
 _decode_telemetry: Final = msgspec.json.Decoder(Telemetry).decode
 
 
 def simulate(
-    world: World, output_directory: str | Path, options: RunOptions = _DEFAULT_OPTIONS
+    world: World, output_directory: str | Path, options: RunOptions = DEFAULT_OPTIONS
 ) -> RunRecord:
     """Fly the mission of `world` in virtual time, and write its run directory."""
     return Simulator(world, output_directory, options).run()

@@ -18,12 +18,7 @@ from typing import Final, NamedTuple
 
 import msgspec
 
-from tilemesh.runtime.clock import (
-    MissionClock,
-    SpeedGovernor,
-    describe_overload,
-    measure_stall_shares,
-)
+from tilemesh.runtime.clock import MissionClock
 from tilemesh.runtime.fault_targets import LeaderLoads
 from tilemesh.runtime.line_files import TelemetryTail
 from tilemesh.runtime.links import LinkFault
@@ -32,9 +27,11 @@ from tilemesh.runtime.mission_control import MissionControl
 from tilemesh.runtime.node_process import MAX_SLEEP_S, Address, NodeProcess
 from tilemesh.runtime.process_tools import fork_process, measure_pss
 from tilemesh.runtime.records import EndReason, RunRecord
+from tilemesh.runtime.stalls import SpeedGovernor, describe_overload, measure_stall_shares
 
 _TICK_S: Final = 0.1
-_SURVEY_INTERVAL_S: Final = 0.5
+_SAMPLE_INTERVAL_S: Final = 0.5
+"""Wall seconds between reads of the telemetry, the memory use and the stalls."""
 _SHUTDOWN_TIMEOUT_S: Final = 10.0
 
 
@@ -53,7 +50,7 @@ class HostSetup:
 
 class _Child(NamedTuple):
     process_id: int
-    control: Connection
+    connection: Connection
 
 
 class Supervisor:
@@ -67,7 +64,7 @@ class Supervisor:
         self._local_ids = list(setup.sockets)
         self._children: dict[int, _Child] = {}
         self._undelivered_faults: dict[int, list[LinkFault]] = {}
-        """By paused node, which cannot read its control connection."""
+        """By paused node, which cannot read its connection."""
         self._control = MissionControl(mission, self, self._local_ids, setup.planned_leader_loads)
         self._tail = TelemetryTail(mission.directory, (mission.names[n] for n in self._local_ids))
         self._pss_bytes: dict[int, int] = {}
@@ -103,10 +100,10 @@ class Supervisor:
         )
 
     def start_node(self, node_id: int) -> None:
-        control, child_control = Pipe()
+        connection, child_connection = Pipe()
 
         def run_node() -> None:
-            control.close()
+            connection.close()
             self._close_inherited_descriptors(node_id)
             NodeProcess(
                 self._mission,
@@ -114,12 +111,12 @@ class Supervisor:
                 self._clock,
                 self._setup.sockets[node_id],
                 self._setup.addresses,
-                child_control,
+                child_connection,
                 is_history_durable=self._setup.start_unix_s is not None,
             ).run()
 
-        self._children[node_id] = _Child(fork_process(run_node), control)
-        child_control.close()
+        self._children[node_id] = _Child(fork_process(run_node), connection)
+        child_connection.close()
 
     def kill_node(self, node_id: int) -> None:
         process_id = self._children[node_id].process_id
@@ -146,12 +143,12 @@ class Supervisor:
             self._undelivered_faults[node_id].append(link_fault)
             return
         with contextlib.suppress(ConnectionError):  # `_reap_children` reports a dead node.
-            self._children[node_id].control.send(link_fault)
+            self._children[node_id].connection.send(link_fault)
 
     def _close_inherited_descriptors(self, node_id: int) -> None:
         self._launcher.close()
         for child in self._children.values():
-            child.control.close()
+            child.connection.close()
         for other_id, radio_socket in self._setup.sockets.items():
             if other_id != node_id:
                 radio_socket.close()
@@ -167,28 +164,29 @@ class Supervisor:
                 self.start_node(node_id)
         if start_unix_s is None:
             for child in self._children.values():
-                while not child.control.poll(_TICK_S) and self._receive_end_reason(0) is None:
+                while not child.connection.poll(_TICK_S) and self._receive_end_reason(0) is None:
                     pass
             self._clock.set_time(-MAX_SLEEP_S * speed, speed)
 
     def _fly(self) -> EndReason:
         clock, control = self._clock, self._control
         governor = SpeedGovernor(clock) if self._mission.options.speed is None else None
-        survey_order = cycle(self._local_ids)
-        survey_wall_s = 0.0
+        sample_order = cycle(self._local_ids)
+        next_sample_wall_s = 0.0
         while True:
             timeout_s = clock.get_timeout(control.injector.next_action_s, _TICK_S)
             if end_reason := self._receive_end_reason(timeout_s):
                 return end_reason
             self._reap_children()
-            control.injector.advance(clock.get_time())
-            if time.monotonic() >= survey_wall_s:
-                survey_wall_s = time.monotonic() + _SURVEY_INTERVAL_S
+            now = clock.get_time()
+            control.injector.advance(now)
+            if time.monotonic() >= next_sample_wall_s:
+                next_sample_wall_s = time.monotonic() + _SAMPLE_INTERVAL_S
                 control.add_telemetry(self._tail.read_latest())
-                self._measure_memory([next(survey_order), next(survey_order)])
+                self._measure_memory([next(sample_order), next(sample_order)])
                 if governor is not None:
                     governor.adjust_speed()
-            if end_reason := control.get_end_reason(clock.get_time()):
+            if end_reason := control.get_end_reason(now):
                 return end_reason
 
     def _receive_end_reason(self, timeout_s: float) -> EndReason | None:
@@ -218,7 +216,7 @@ class Supervisor:
 
     def _forget_child(self, node_id: int) -> None:
         child = self._children.pop(node_id)
-        child.control.close()
+        child.connection.close()
         self._undelivered_faults.pop(node_id, None)
         self._pss_bytes.pop(child.process_id, None)
 
@@ -233,7 +231,7 @@ class Supervisor:
         for node_id in list(self._undelivered_faults):
             self.kill_node(node_id)
         for child in self._children.values():
-            child.control.close()
+            child.connection.close()
         deadline_s = time.monotonic() + _SHUTDOWN_TIMEOUT_S
         while self._children and time.monotonic() < deadline_s:
             time.sleep(0.01)

@@ -9,7 +9,7 @@ from tilemesh.world.world import World
 
 def warm_kernels(world: World, plan: MissionPlan) -> None:
     load_kernels()
-    SceneModel(plan.merge_rule)
+    SceneModel(plan.merge_rule)  # Imports the merge rule's entry point.
     plan_shards(plan)
     world.flight_plan.get_positions(0)
     scout = next((n for n in world.flight_plan.flights if len(world.get_frame_times(n))), None)
