@@ -14,7 +14,7 @@ from tilemesh.protocol.hardware import SensorFrame
 from tilemesh.protocol.messages import DeltaId, Outcome, Status, Submit
 
 _PENDING_TILE_BYTES: Final = 300
-_DELTA_OVERHEAD_BYTES: Final = 300
+_DELTA_OVERHEAD_BYTES: Final = 600
 _GROWTH_M2: Final = 0.25
 
 

@@ -34,6 +34,8 @@ from tilemesh.protocol.messages import (
 _WRITE_BYTES: Final = 400
 _TIMEOUT_S: Final = 2.0
 _TIMEOUT_PER_HOP_S: Final = 0.5
+_SLOW_RADIO_KBIT_S: Final = 50.0
+"""Below this bit rate, timeouts grow with the frame time, or retries would fill the radios."""
 _RETRY_DELAY_S: Final = 1.0
 _QUEUED_RETRY_DELAY_S: Final = 7.0
 _MAX_READ_ATTEMPT_COUNT: Final = 6
@@ -187,6 +189,7 @@ class TileWriter:
         hop_count = min(16.0, self._context.mesh.estimate_cost(write.target))
         backoff = 1 + 0.5 * min(write.timeout_count, 4) * self._context.platform.random.random()
         round_trip_s = max(route.round_trip_s, _TIMEOUT_PER_HOP_S * hop_count)
+        backoff *= max(1.0, _SLOW_RADIO_KBIT_S / self._context.plan.radio.bitrate_kbit_s)
         write.deadline_s = now + backoff * (_TIMEOUT_S + round_trip_s)
 
     def _handle_timeout(self, now: float, write: _Write) -> None:
