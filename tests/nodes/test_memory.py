@@ -1,0 +1,180 @@
+"""Checks the drones' memory accounting against `tracemalloc`, with the real model."""
+
+import gc
+import tracemalloc
+
+import msgspec
+import pytest
+
+from tests.nodes.swarm import build_small_world
+from tilemesh.model.scene_model import WORKING_MEMORY_BYTES
+from tilemesh.model.warm_up import load_kernels
+from tilemesh.nodes.feed_messages import FeedViews, Holding
+from tilemesh.nodes.feed_schedule import Subscription
+from tilemesh.nodes.scout import _MEMORY_MARGIN_BYTES, Scout
+from tilemesh.protocol.messages import Quality
+from tilemesh.protocol.mission import TABLET_ID
+from tilemesh.replication.placement import plan_shards
+from tilemesh.runtime.node_platform import NodePlatform
+
+BACKLOG_BYTES = 1_500_000
+UNACCOUNTED_BYTES = 30_000
+"""Fixed objects and the libraries' free lists, which the working memory's slack covers."""
+LARGE_FLOORS = ("building.width_m=64", "building.depth_m=64", "swarm.speed_m_s=4")
+
+
+@pytest.fixture(autouse=True)
+def stop_tracing():
+    load_kernels()
+    yield
+    tracemalloc.stop()
+
+
+@pytest.fixture(scope="module")
+def world():
+    sensor = ("sensor.width=64", "sensor.height=48")
+    return build_small_world(*LARGE_FLOORS, *sensor, "swarm.drones=5", "duration_s=900")
+
+
+class TracedScout:
+    """A scout without a link. Nothing else allocates while memory is traced."""
+
+    def __init__(self, world, frame_count, **plan_changes):
+        self.plan = msgspec.structs.replace(world.create_mission_plan(bytes(32)), **plan_changes)
+        node_id = self.plan.drone_count
+        self.frames = [world.render_frame(node_id, index) for index in range(frame_count)]
+        self.platform = NodePlatform("scout", "1", None, lambda now: (0.0, 0.0, 0.0), 0.0)
+        self.now = 0.0
+        self.peak_bytes = 0
+        plan_shards(self.plan)
+        gc.collect()
+        tracemalloc.start()
+        self.node = Scout(node_id, self.plan, self.platform, self.now)
+
+    def check_call(self, method, *arguments):
+        """The accounting covers what the call retains, and its peak."""
+        before_bytes = self.node.get_memory_bytes()
+        tracemalloc.reset_peak()
+        method(self.now, *arguments)
+        self.platform.records.clear()
+        current_bytes, peak_bytes = tracemalloc.get_traced_memory()
+        accounted_bytes = self.node.get_memory_bytes()
+        assert current_bytes <= accounted_bytes - WORKING_MEMORY_BYTES + UNACCOUNTED_BYTES
+        assert peak_bytes <= max(before_bytes, accounted_bytes) <= self.plan.memory_bytes
+        self.peak_bytes = max(self.peak_bytes, peak_bytes)
+
+    def sense_frames(self):
+        for frame in self.frames:
+            self.now += 0.5
+            self.check_call(self.node.handle_sensor_frame, frame)
+            self.check_call(self.node.poll)
+
+    def reconnect(self):
+        """Let the scout see a gateway, after its sensor has stopped. Replies need the margin."""
+        self.node._mesh.is_attached = lambda now: True
+        for _ in range(1000):
+            self.now = max(self.now, self.node.get_deadline()) + 0.001
+            self.check_call(self.node.poll)
+            assert self.node.get_memory_bytes() <= self.plan.memory_bytes - _MEMORY_MARGIN_BYTES
+
+    def count_samples(self):
+        counts = self.node.get_status()["samples"]
+        assert 2 * counts["observed"] == sum(counts.values())
+        return counts
+
+
+@pytest.mark.parametrize("send_redundant", [False, True])
+def test_scout_accounts_for_a_full_outbox_and_its_return(world, send_redundant):
+    scout = TracedScout(world, 120 if send_redundant else 500, send_redundant=send_redundant)
+    scout.node.hold_backlog(0.0, BACKLOG_BYTES, 1e6)
+    scout.sense_frames()
+    assert scout.node.get_status()["backlog_bytes"] >= BACKLOG_BYTES
+    assert scout.peak_bytes > BACKLOG_BYTES
+    scout.reconnect()
+    assert scout.count_samples()["shed"] == 0
+
+
+def test_scout_without_a_link_sheds_samples_to_stay_within_its_memory(world):
+    scout = TracedScout(world, 700)
+    scout.sense_frames()
+    counts = scout.count_samples()
+    assert counts["shed"] > 0
+    assert counts["buffered"] > 0
+    assert scout.peak_bytes > 0.7 * scout.plan.memory_bytes
+    scout.reconnect()
+
+
+def test_feed_state_of_a_large_shard_is_small_and_accounted_for():
+    """All of a third of 12,288 tiles are held, changed again, and in the priority region."""
+    tiles = tuple(range(8192, 12_288))
+    tracemalloc.start()
+    subscription = Subscription(
+        shard=0,
+        view_price=1.0,
+        epoch=1,
+        min_index=0,
+        renewed_s=0.0,
+        tiles=tiles,
+        window_bytes=1e3,
+        sequence=0,
+    )
+    subscription.note_priority_tiles(tiles)
+    for tile in tiles:
+        subscription.note_holding(Holding(tile, 1, Quality.GEOMETRY))
+        subscription.note_version(1.0, tile, 2)
+    assert 0 < len(subscription.list_unmeasured_tiles()) < 200
+    assert subscription.select_tiles(2.0)[1]
+    current_bytes, peak_bytes = tracemalloc.get_traced_memory()
+    assert subscription.count_pending_tiles() == len(tiles)
+    assert current_bytes - UNACCOUNTED_BYTES <= subscription.count_bytes() < 32 * len(tiles)
+    assert peak_bytes - current_bytes < WORKING_MEMORY_BYTES
+
+
+def test_replica_accounts_for_its_shards_and_the_feed(start_swarm):
+    """Only the last seconds are traced: the replica restarts, and feeds a wiped tablet."""
+    swarm = start_swarm(*LARGE_FLOORS, "radio.range_m=200", "swarm.drones=11", "duration_s=50")
+    swarm.run_for(40)
+    gc.collect()
+    tracemalloc.start()
+    for node_id in swarm.replica_ids:
+        swarm.restart_node(node_id)
+    swarm.restart_node(TABLET_ID, wipes_disk=True)
+    swarm.get_node(TABLET_ID).set_priority_tiles(swarm.placement.get_tiles(0))
+    swarm.deliveries.clear()
+    peaks = []
+    for node_id in swarm.replica_ids:
+        node = swarm.get_node(node_id)
+        node.poll = trace_growth(node, node.poll, peaks)
+    swarm.wait_until(lambda: len(swarm.read_tablet_map()) > 250)
+    sources = [envelope.source for envelope in swarm.list_deliveries(FeedViews)]
+    node_id = max(swarm.replica_ids, key=sources.count)
+    del node
+    swarm.deliveries.clear()
+    accounted_bytes = swarm.get_node(node_id).get_memory_bytes()
+    feed_bytes = swarm.get_node(node_id)._feed.nbytes
+    freed_feed_bytes = measure_freed_bytes(swarm.get_node(node_id), "_feed")
+    freed_bytes = freed_feed_bytes + measure_freed_bytes(swarm.simulator.hosts[node_id], "node")
+    assert 30_000 < freed_feed_bytes <= feed_bytes
+    assert 2 * freed_feed_bytes < freed_bytes <= accounted_bytes - WORKING_MEMORY_BYTES
+    assert max(peaks) <= WORKING_MEMORY_BYTES
+
+
+def trace_growth(node, method, peaks):
+    """Wrap `method` to record its peak memory beyond the growth that `node` accounts for."""
+
+    def call(*arguments):
+        traced_bytes, accounted_bytes = tracemalloc.get_traced_memory()[0], node.get_memory_bytes()
+        tracemalloc.reset_peak()
+        method(*arguments)
+        growth_bytes = max(0, node.get_memory_bytes() - accounted_bytes)
+        peaks.append(tracemalloc.get_traced_memory()[1] - traced_bytes - growth_bytes)
+
+    return call
+
+
+def measure_freed_bytes(owner, attribute):
+    gc.collect()
+    traced_bytes = tracemalloc.get_traced_memory()[0]
+    setattr(owner, attribute, None)
+    gc.collect()
+    return traced_bytes - tracemalloc.get_traced_memory()[0]

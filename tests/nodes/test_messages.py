@@ -1,0 +1,115 @@
+import random
+import typing
+
+import msgspec
+import pytest
+from msgspec import inspect
+
+from tilemesh.nodes.feed_messages import FeedViews
+from tilemesh.nodes.mesh_node import _DECODER
+from tilemesh.protocol.messages import MAX_PAYLOAD_BYTES, Outcome, Status, Submit
+from tilemesh.protocol.mission import TABLET_ID
+from tilemesh.replication.wire import GroupMessage, encode_message
+
+MESSAGE_TYPES = typing.get_args(_DECODER.type)
+EDGE_VALUES = (0, 1, 2, 3, 255, 2**16, 2**31, 2**32 - 1)
+
+
+def list_leaves(type_info, field_name=None):
+    """Yield the name and type of each scalar that `type_info` can hold at any depth."""
+    match type_info:
+        case inspect.StructType():
+            for field in type_info.fields:
+                yield from list_leaves(field.type, f"{type_info.cls.__name__}.{field.name}")
+        case inspect.UnionType(types=items) | inspect.TupleType(item_types=items):
+            for item in items:
+                yield from list_leaves(item, field_name)
+        case inspect.VarTupleType():
+            yield from list_leaves(type_info.item_type, field_name)
+        case _:
+            yield field_name, type_info
+
+
+def test_only_coded_deltas_coded_views_and_a_tile_mask_are_opaque():
+    leaves = list(list_leaves(inspect.type_info(_DECODER.type)))
+    plain_types = (inspect.IntType, inspect.BoolType, inspect.EnumType, inspect.NoneType)
+    opaque = {name: leaf for name, leaf in leaves if not isinstance(leaf, plain_types)}
+    assert {name.split(".")[0] for name, _ in leaves} >= {t.__name__ for t in MESSAGE_TYPES}
+    assert set(opaque) == {"Submit.payload", "CodedView.data", "FeedStatus.outdated_mask"}
+    assert opaque["Submit.payload"].max_length == MAX_PAYLOAD_BYTES
+    assert opaque["CodedView.data"].max_length == MAX_PAYLOAD_BYTES
+
+
+def test_frame_as_a_payload_is_neither_applied_nor_stored(start_swarm):
+    swarm = start_swarm()
+    swarm.drain()
+    tiles, stored = swarm.read_tiles(), swarm.read_tablet_views()
+    submit, feed = swarm.list_deliveries(Submit)[-1], swarm.list_deliveries(FeedViews)[-1]
+    frame = swarm.world.render_frame(submit.source, 20)
+    pixels = frame.depth.tobytes() + frame.color.tobytes()
+    replace = msgspec.structs.replace
+
+    with pytest.raises(msgspec.ValidationError):
+        _DECODER.decode(encode_message(replace(submit.message, payload=bytes(64 * 48 * 2))))
+
+    delta_id = replace(submit.message.delta_id, sequence=10**6)
+    view = replace(feed.message.views[0], version=10**6, data=pixels, reference=None)
+    swarm.inject(feed.source, TABLET_ID, replace(feed.message, views=(view,)))
+    swarm.inject(
+        submit.source,
+        submit.destination,
+        replace(submit.message, delta_id=delta_id, payload=pixels),
+    )
+    swarm.drain()
+    outcomes = [e.message for e in swarm.list_deliveries(Outcome)]
+    assert {o.status for o in outcomes if o.delta_id == delta_id} == {Status.MALFORMED}
+    assert (swarm.read_tiles(), swarm.read_tablet_views()) == (tiles, stored)
+
+
+def mutate_bytes(generator, payload):
+    start = generator.randrange(len(payload))
+    end = start + generator.choice([0, 1, 1, 1, len(payload)])
+    return payload[:start] + generator.randbytes(generator.randrange(3)) + payload[end:]
+
+
+def mutate_value(generator, value):
+    """Change one scalar of a decoded MessagePack value, keeping its type."""
+    if isinstance(value, list) and value:
+        index = generator.randrange(len(value))
+        return [*value[:index], mutate_value(generator, value[index]), *value[index + 1 :]]
+    if isinstance(value, bytes):
+        return mutate_bytes(generator, value or b"\0")
+    if isinstance(value, bool):
+        return not value
+    return generator.choice(EDGE_VALUES)
+
+
+def test_mutated_messages_raise_on_no_role(start_swarm):
+    """Mutations of recent traffic refer to open requests. Forged Raft messages are out of scope."""
+    swarm, generator = start_swarm("drain_s=1"), random.Random(1)
+    swarm.wait_until(lambda: swarm.list_deliveries(FeedViews))
+    dropped = []
+
+    def drop_some(envelope):
+        is_dropped = generator.random() < 0.3 and not isinstance(envelope.message, GroupMessage)
+        dropped.extend([envelope] * is_dropped)
+        return not is_dropped
+
+    swarm.accept_delivery = drop_some
+    client_envelopes = [e for e in swarm.deliveries if not isinstance(e.message, GroupMessage)]
+    while swarm.now < swarm.world.scenario.duration_s - 1:
+        for _, source, destination, message in dropped * 5 + generator.choices(
+            client_envelopes, k=60
+        ):
+            payload = encode_message(message)
+            mutated = mutate_value(generator, msgspec.msgpack.decode(payload))
+            for receiver in (destination, generator.choice(swarm.mission.node_ids)):
+                if receiver != source:
+                    swarm.inject(source, receiver, mutate_bytes(generator, payload))
+                    swarm.inject(source, receiver, msgspec.msgpack.encode(mutated))
+        dropped.clear()
+        for host in swarm.simulator.hosts.values():
+            host._platform.operation_count = 0
+        swarm.run_for(1)
+    for node_id in swarm.mission.node_ids:
+        assert swarm.get_node(node_id).get_status()["malformed_messages"] > 0

@@ -1,0 +1,125 @@
+from collections import Counter
+
+import pytest
+
+from tilemesh.protocol.messages import Offer, Outcome, ReadRequest, Status, Submit
+
+DROPOUT = 'faults=[{at_s=20, kind="out_of_range", target="scouts", count=2, duration_s=30%s}]'
+HOT_TILES = ("merge.send_redundant=true", "merge.max_base_age=2", "swarm.hotspot_drones=4")
+
+
+def count_samples(swarm):
+    """Return the scouts' sample counts, after checking that each scout's add up."""
+    total = Counter()
+    for scout_id in swarm.scout_ids:
+        counts = swarm.get_node(scout_id).get_status()["samples"]
+        assert min(counts.values()) >= 0
+        states = ("applied", "redundant", "buffered", "shed")
+        assert counts["observed"] == sum(counts[state] for state in states)
+        total.update(counts)
+    return total
+
+
+@pytest.mark.parametrize(
+    "overrides",
+    [
+        ("radio.duplicate=0.2", "radio.reorder=0.2"),
+        (*HOT_TILES, DROPOUT % ", backlog_bytes=60000"),
+        (DROPOUT % "",),
+    ],
+    ids=["duplication", "held backlog", "coalesced backlog"],
+)
+def test_every_observed_sample_is_in_exactly_one_state(start_swarm, overrides):
+    swarm = start_swarm("duration_s=55", *overrides)
+    swarm.wait_until(lambda: count_samples(swarm) is not None and swarm.now >= 58)
+    swarm.drain()
+    counts = count_samples(swarm)
+    assert counts["applied"] > 0
+    assert counts["shed"] == 0
+    acknowledged = [record["delta"] for record in swarm.read_history("ack")]
+    sample_counts = {r["delta"]: r["sample_count"] for r in swarm.read_history("submit")}
+    assert counts["applied"] == sum(sample_counts[delta] for delta in acknowledged)
+    assert len(acknowledged) == sum(version for version, _ in swarm.read_tiles().values())
+
+
+def test_duplicated_deltas_and_outcomes_change_nothing(start_swarm):
+    swarm = start_swarm()
+    swarm.drain()
+    tiles, counts = swarm.read_tiles(), count_samples(swarm)
+    envelopes = swarm.list_deliveries(Submit | Offer | Outcome)
+    for envelope in envelopes:
+        swarm.inject(envelope.source, envelope.destination, envelope.message)
+    swarm.drain()
+    suppressed_count = sum(
+        swarm.get_node(n).get_status()["duplicates_suppressed"] for n in swarm.replica_ids
+    )
+    assert suppressed_count >= sum(version for version, _ in tiles.values())
+    assert (swarm.read_tiles(), count_samples(swarm)) == (tiles, counts)
+
+
+def test_stale_delta_is_fitted_again_on_a_newer_base(start_swarm):
+    """One delta and its offers are withheld until other scouts have outdated its base."""
+    swarm = start_swarm("duration_s=50", *HOT_TILES)
+    swarm.wait_until(lambda: swarm.now >= 25)
+    tiles = swarm.read_tiles()
+    tile, withheld = max(tiles, key=tiles.get), []
+
+    def withhold_delta(envelope):
+        message = envelope.message
+        if not withheld and isinstance(message, Submit) and message.tile == tile:
+            withheld.append(message)
+        return not (
+            withheld
+            and isinstance(message, Submit | Offer)
+            and message.delta_id == withheld[0].delta_id
+        )
+
+    swarm.accept_delivery = withhold_delta
+    swarm.wait_until(
+        lambda: withheld and swarm.read_tiles()[tile][0] > withheld[0].base_version + 2
+    )
+    swarm.accept_delivery = lambda envelope: True
+    swarm.drain()
+
+    stale, outcomes = withheld[0], [e.message for e in swarm.list_deliveries(Outcome)]
+    statuses = {o.status for o in outcomes if o.delta_id == stale.delta_id}
+    assert statuses & {Status.APPLIED, Status.STALE_BASE} == {Status.STALE_BASE}
+    (record,) = [r for r in swarm.read_history("submit") if str(stale.delta_id) in r["replaces"]]
+    submits = {str(e.message.delta_id): e.message for e in swarm.list_deliveries(Submit)}
+    rebased = submits[record["delta"]]
+    assert rebased.base_version > stale.base_version + 2
+    assert rebased.payload != stale.payload
+    assert count_samples(swarm)["shed"] == 0
+    assert record["base_digest"] in {
+        read["view_digest"]
+        for read in swarm.read_history("read")
+        if (read["node"], read["tile"], read["version"], read["status"])
+        == (record["node"], tile, rebased.base_version, "ok")
+    }
+    assert record["delta"] in {ack["delta"] for ack in swarm.read_history("ack")}
+
+
+def test_writes_resume_after_every_replica_has_restarted(start_swarm):
+    fault = '{at_s=22, kind="crash", target="replicas", count=3, duration_s=45}'
+    swarm = start_swarm(f"faults=[{fault}]")
+    swarm.drain()
+    submitted = {record["delta"] for record in swarm.read_history("submit")}
+    assert submitted == {
+        r["delta"] for r in swarm.read_history("ack") + swarm.read_history("refuse")
+    }
+    assert max(record["t"] for record in swarm.read_history("ack")) > 67
+
+
+def test_request_timeout_grows_on_a_slow_radio(start_swarm):
+    """No read is answered. Retries at a fast radio's interval would fill a slow one."""
+    intervals_s = []
+    for bitrate_kbit_s in (250, 10):
+        swarm = start_swarm(
+            "swarm.drones=4", "radio.loss=0", f"radio.bitrate_kbit_s={bitrate_kbit_s}"
+        )
+        swarm.accept_delivery = lambda e, swarm=swarm: e.destination not in swarm.scout_ids
+        swarm.run_for(90)
+        requests = [e for e in swarm.list_deliveries(ReadRequest) if e.source in swarm.scout_ids]
+        first, second, *_ = (e.t for e in requests if e.message == requests[0].message)
+        intervals_s.append(second - first)
+    assert intervals_s[1] > 2 * intervals_s[0]
