@@ -56,3 +56,25 @@ Larger quotas cost fairness: 6,000 lowered Jain's index in `mission` from 0.96 t
 
 At 50% loss the hotspot's control p99 is 2.0 s, and about 8 scout links fail falsely in 70 s. Those
 scouts reroute or reconnect by themselves.
+
+## A crowd at the entrance
+
+In `pollard-1000`, about 300 scouts are in range of the first replicas when they land. Those replicas
+then sent almost nothing for 100 s: the feed stood at 1% coverage at 170 s, and four live replicas
+were replaced. A link was evicted only when another was created, and only if it was idle. During the
+rush none was idle, so the table grew to 189 links, which used the whole 400 kB of the mesh. From
+then on new hellos were refused before any eviction, and the replica's own messages for lack of
+memory, replication included.
+
+A replica now evicts first, and refuses a scout's hello at the link limit. With 300 scouts and three
+replicas in the test bed:
+
+| Link limit | Scouts served after 40 s | Own replication messages refused |
+|---|---|---|
+| 128, not enforced | 143 | 286 |
+| 128 | 268 | 0 |
+| 96 | 300 | 0 |
+| 64 | 300 | 0 |
+
+At 128 the links alone kept the mesh above its backpressure threshold. The limit is 80, which leaves
+room for 50 hotspot scouts and the neighbouring stations.

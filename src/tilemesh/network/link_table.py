@@ -15,8 +15,8 @@ from tilemesh.network.pacing import RateController
 from tilemesh.network.packets import Packet, decode_packet
 from tilemesh.protocol.mission import FRAME_OVERHEAD_BYTES, MissionPlan
 
-LINK_LIMITS: Final = {"scout": 10, "replica": 128, "tablet": 1024}
-"""Above this count, the least recently used idle link is evicted."""
+LINK_LIMITS: Final = {"scout": 10, "replica": 80, "tablet": 1024}
+"""Above this count, the least recently used idle link is evicted, or a scout's hello refused."""
 
 _LINK_BYTES: Final = 1_700
 _CHALLENGE_INTERVAL_S: Final = 0.05
@@ -110,11 +110,18 @@ class LinkTable:
             context.counters["unauthenticated_frames"] += 1
         elif echo and sender not in self.links:
             context.counters["replayed_frames"] += 1
-        elif sender not in self.links and not context.buffer.has_memory(_LINK_BYTES, True):
+        elif sender not in self.links and not self._make_room(sender):
             context.counters["refused_hellos"] += 1
         else:
             context.rate_controller.record_offered(now, sender, len(frame) + FRAME_OVERHEAD_BYTES)
             self.get_link(sender).handle_hello(now, nonce, echo)
+
+    def _make_room(self, peer: int) -> bool:
+        """Return whether `peer` may open a link. A crowd of scouts waits at the link limit."""
+        self._evict_idle_links()
+        if peer >= self.context.station_count and len(self.links) >= self._link_limit:
+            return False
+        return self.context.buffer.has_memory(_LINK_BYTES, True)
 
     def _reject_frame(self, now: float, sender: int) -> None:
         """Count a frame with an invalid tag, and offer a session if its sender may have lost one.

@@ -1,0 +1,35 @@
+"""Hundreds of scouts wait at the entrance when the first replicas land."""
+
+from tests.network.testbed import Testbed, create_plan
+from tilemesh.protocol.hardware import TrafficClass
+
+SCOUT_IDS = range(4, 304)
+
+
+def test_a_crowd_of_scouts_does_not_silence_a_replica():
+    positions = [(0.0, 0.0, 0.0), (15.0, 0.0, 0.0), (15.0, 0.0, 3.0), (15.0, 5.0, 0.0)]
+    plan = create_plan(positions, scout_count=len(SCOUT_IDS), landing_times=[0, 2, 2, 2])
+    testbed = Testbed(plan, scout_path=lambda *_: (1.0, 1.0, 1.0))
+    served, accepted = set(), []
+
+    def answer_request(node_id, source, payload):
+        if payload == b"request":
+            testbed.send(node_id, source, b"reply", TrafficClass.BASE, key=1)
+        elif payload == b"reply":
+            served.add(node_id)
+
+    def send_request(scout):
+        if scout not in served:
+            testbed.send(scout, 1 + scout % 3, b"request", TrafficClass.DELTA, key=1)
+
+    def send_entry():
+        accepted.append(testbed.send(1, 2, bytes(100), TrafficClass.REPLICATION))
+
+    testbed.on_delivery = answer_request
+    for scout in SCOUT_IDS:
+        testbed.repeat(3, lambda scout=scout: send_request(scout))
+    testbed.run_for(3)
+    testbed.repeat(0.1, send_entry)
+    testbed.run_for(45)
+    assert all(accepted)
+    assert served == set(SCOUT_IDS)
