@@ -15,6 +15,7 @@ def _check_speed(speed: float | None) -> float | None:
 ScenarioSource = Annotated[
     str, typer.Argument(metavar="SCENARIO", help="A TOML file or a packaged name, such as demo.")
 ]
+RunPath = Annotated[Path, typer.Argument(metavar="DIR", help="A run directory.")]
 OutputDirectory = Annotated[
     Path, typer.Option("--output", metavar="DIR", help="The run directory to create.")
 ]

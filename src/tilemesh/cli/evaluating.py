@@ -1,13 +1,12 @@
 """`tilemesh replay`, `audit` and `report`: the commands that examine a finished run."""
 
 import sys
-from pathlib import Path
 from typing import Annotated
 
 import msgspec
 import typer
 
-RunPath = Annotated[Path, typer.Argument(metavar="DIR", help="A run directory.")]
+from tilemesh.cli.arguments import RunPath
 
 
 def replay_logs(

@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from tilemesh.cli.evaluating import RunPath
+from tilemesh.cli.arguments import RunPath
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.scenario.errors import ScenarioError
 

@@ -7,14 +7,12 @@ from typing import Annotated
 
 import typer
 
-from tilemesh.cli.arguments import ViewerHost, ViewerPort
+from tilemesh.cli.arguments import RunPath, ViewerHost, ViewerPort
 from tilemesh.scenario.errors import ScenarioError
-
-_RunDirectory = Annotated[Path, typer.Argument(metavar="DIR", help="A run directory.")]
 
 
 def export_run(
-    run_directory: _RunDirectory,
+    run_directory: RunPath,
     output_path: Annotated[
         Path,
         typer.Option(
@@ -36,9 +34,7 @@ def export_run(
             typer.echo(path)
 
 
-def view_run(
-    run_directory: _RunDirectory, host: ViewerHost = "127.0.0.1", port: ViewerPort = 0
-) -> None:
+def view_run(run_directory: RunPath, host: ViewerHost = "127.0.0.1", port: ViewerPort = 0) -> None:
     """Serve a finished run's map to a browser, with a time slider."""
     from tilemesh.viewer.endpoint import create_endpoint
     from tilemesh.viewer.server import serve_run

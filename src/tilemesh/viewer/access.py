@@ -49,7 +49,7 @@ class AccessMiddleware:
             name = host[1:].partition("]")[0] if host.startswith("[") else host.partition(":")[0]
             if is_loopback(name.lower()):
                 return None
-            return _refuse(403, f"Host {host!r} is not a loopback address")
+            return _create_refusal(403, f"Host {host!r} is not a loopback address")
         if request.method == "GET" and self._is_token(request.query_params.get("token", "")):
             response: Response = RedirectResponse("/", 303)
             response.set_cookie(
@@ -59,7 +59,7 @@ class AccessMiddleware:
         bearer = request.headers.get("authorization", "").removeprefix("Bearer ")
         if self._is_token(bearer) or self._is_token(request.cookies.get(self._cookie_name, "")):
             return None
-        response = _refuse(401, "a token is required: open the URL that tilemesh printed")
+        response = _create_refusal(401, "a token is required: open the URL that tilemesh printed")
         response.headers["WWW-Authenticate"] = "Bearer"
         return response
 
@@ -74,15 +74,15 @@ def _check_write(request: Request) -> Response | None:
     headers = request.headers
     origin = headers.get("origin")
     if origin is not None and origin.partition("://")[2] != headers.get("host"):
-        return _refuse(403, f"Origin {origin!r} may not write")
+        return _create_refusal(403, f"Origin {origin!r} may not write")
     if headers.get("sec-fetch-site", "same-origin") != "same-origin":
-        return _refuse(403, "another site may not write")
+        return _create_refusal(403, "another site may not write")
     if "transfer-encoding" in headers:
-        return _refuse(411, "Content-Length is required")
+        return _create_refusal(411, "Content-Length is required")
     if int(headers.get("content-length", 0)) > MAX_BODY_BYTES:
-        return _refuse(413, f"the request body exceeds {MAX_BODY_BYTES} bytes")
+        return _create_refusal(413, f"the request body exceeds {MAX_BODY_BYTES} bytes")
     return None
 
 
-def _refuse(status_code: int, detail: str) -> Response:
+def _create_refusal(status_code: int, detail: str) -> Response:
     return JSONResponse({"detail": detail}, status_code)

@@ -56,7 +56,7 @@ class AnnotationStore:
     def read_markers(self) -> list[Marker]:
         return [
             Marker(marker_id, t, floor, (x, y, z), kind, text)
-            for marker_id, t, floor, x, y, z, kind, text in self._query("SELECT * FROM markers")
+            for marker_id, t, floor, x, y, z, kind, text in self._read_rows("SELECT * FROM markers")
         ]
 
     def add_marker(
@@ -83,7 +83,7 @@ class AnnotationStore:
             database.execute("DELETE FROM markers WHERE id = ?", (marker_id,))
 
     def read_priority_region(self) -> PriorityRegion | None:
-        rows = self._query("SELECT value FROM priority_region")
+        rows = self._read_rows("SELECT value FROM priority_region")
         return msgspec.json.decode(rows[0][0], type=PriorityRegion | None) if rows else None
 
     def write_priority_region(self, region: PriorityRegion | None) -> None:
@@ -91,7 +91,7 @@ class AnnotationStore:
             statement = "INSERT OR REPLACE INTO priority_region VALUES (0, ?)"
             database.execute(statement, (msgspec.json.encode(region),))
 
-    def _query(self, statement: str) -> list[sqlite3.Row]:
+    def _read_rows(self, statement: str) -> list[sqlite3.Row]:
         if not self._path.exists():
             return []
         with closing(sqlite3.connect(self._path)) as database:

@@ -103,8 +103,8 @@ export class Overlay {
           [previous, leg.points[0], "From"],
           [next, leg.points.at(-1), "To"],
         ]) {
-          const place = { floor: leg.floor, position };
-          if (other) this.#drawSymbol(null, place, COLORS.route, `${word} floor ${other.floor}`);
+          const anchor = { floor: leg.floor, position };
+          if (other) this.#drawSymbol(null, anchor, COLORS.route, `${word} floor ${other.floor}`);
         }
       } else if (this.#view.isFloorShown(leg.floor) || isSelected(previous) || isSelected(next)) {
         this.#drawPath(leg.points, COLORS.route, 3, [4, 6]);
