@@ -23,6 +23,17 @@ Tile size and sensor size on `freiburg1_desk` (32 frames, 8 drones, simulated, c
 Smaller tiles were expected to be more accurate throughout. Below 2 m, recall and F-score fall. The
 likely cause, not isolated, is that 26 frames of 64 x 48 pixels leave small cells without a sample.
 
+At commit abea1dc, one simulated run each:
+
+| `tile_m` | Usable at | Precision | Recall | F-score at 0.10 m | Bytes into the tablet |
+|---|---|---|---|---|---|
+| 4 | never | 0.989 | 0.876 | 0.851 | 4,384 |
+| 2 | 5 s | 1.000 | 0.933 | 0.904 | 9,275 |
+
+The shortest scenario file, which sets no tile size, therefore no longer gave a usable map. A
+recording's default is now 2 m. A size of 1 m scores 0.924 (on real processes) for twice the bytes,
+and needs eight times the tiles, which a recording of a whole building may not have.
+
 ## The comparison with Open3D
 
 The first result gave Open3D a recall of 0.005. `ScalableTSDFVolume` of Open3D 0.20.0 extracted no
@@ -36,9 +47,10 @@ Its truncation distance was chosen by F-score at 0.10 m:
 | 6.2 cm | 0.880 | **0.886** | 0.862 | 0.810 |
 | 3.1 cm | 0.916 | **0.919** | 0.915 | 0.897 |
 
-Tilemesh's recall is above that of a TSDF of the same frames, but its depth error is not below the
-3.1 cm TSDF's (docs/recordings.md). Three runs on real processes, across changes of the model, gave
-median depth errors of 2.4, 3.1 and 1.9 cm, so differences of a few millimetres mean little.
+Tilemesh's recall was above that of a 3.1 cm TSDF of the same frames (0.945 against 0.936), and after
+later changes of the model is just below it (0.931). Its depth error is higher (docs/recordings.md).
+Four runs on real processes, across those changes, gave median depth errors of 2.4, 3.1, 1.9 and
+2.3 cm, so differences of a few millimetres mean little.
 
 ## Detecting wrong settings
 
@@ -71,3 +83,16 @@ quoting, truncation to nothing). None was misread. The rejections name the line 
   packaged scenarios, and is now a warning of `inspect`. Generator keys beside `kind = "mesh"` made it
   impossible to replace a packaged building with `--set`, and are now ignored. The converse, `path`
   without `kind`, stays an error, since it would silently map the wrong building.
+
+## Found by using the installed package
+
+- An unknown `merge.rule` ended in a traceback from the scoring process. `inspect` accepted it, and a
+  sweep did not check it beforehand. Both extension points are now loaded before any work starts.
+- A mesh given as the scenario was answered with "save the file as UTF-8", and `[faults]` with
+  "Expected array, got object". Both messages now say what to write.
+- A fast simulation printed "coverage 0%" at 60 s for a map that had arrived by 15 s, since scoring
+  lagged. The line now gives the time of its scores.
+- With fixed prices for writes and views, small buildings were slow on idle radios: the duplex was
+  usable at 115 s against a flight bound of 48 s. Only outdoor free cells were missing, so I blamed the
+  rule that a ray must cross all six halves of a cell. That was wrong: with prices that scale with the
+  site, and the same rule, it is usable at 50 s.

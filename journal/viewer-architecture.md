@@ -38,6 +38,11 @@ the browser keeps the minimum versions, by mission id, in local storage. An answ
 at the time of its request: comparing at arrival would reject answers that a later status had merely overtaken.
 A plan is patched tile by tile, so one old tile does not hold back a floor.
 
+The mission id was a hash of the mission key, which a simulation derives from its seed. A browser took a second
+simulation on the same port for a tablet that had been rolled back, and hid its tiles. A random key would end
+repeatability, and an id on the tablet's disk would not survive a wipe. So the process that starts the mission
+draws a run id, and the server appends it to the id that it serves.
+
 ## Bugs seen in screenshots
 
 - Labels at the end of a route covered each other. They are now placed around their points, off the route.
@@ -64,3 +69,20 @@ A plan is patched tile by tile, so one old tile does not hold back a floor.
 "Never" means not by 180 s. A slow radio was expected to show a gain in surface too. At 25 kbit/s it shows none:
 two seeds are worse and one is better. The cause was not traced. Priority orders only the feed, so it cannot
 help while deltas wait to reach the replicas.
+
+Measured again after writes and views were scheduled by their cost of waiting (commit abea1dc unless named). On
+`demo` the region is 8 8 16 16 on floor 2. The last two columns come from the histories of the region's deltas:
+
+| Mission | Marked at | Finest detail | Region's surface | Other surface | Submit to ack, p50 | Ack to tablet, p90 |
+|---|---|---|---|---|---|---|
+| `pollard`, seed 1, floor 9 | 100 | 211, 104 | 149, 145 | 154, 154 | | |
+| `pollard`, seed 2, floor 2 (c234ce2) | 120 | 120, 120 | 129, 121 | 154, 153 | | |
+| `demo` at 25 kbit/s, seed 1 | 25 | 110, 52 | 60, 59 | 88, 95 | 8.5, 5.0 | 7.1, 1.2 |
+| Seed 2 | 25 | 111, 54 | 64, 69 | 111, 93 | 23.9, 13.0 | 16.1, 2.5 |
+| Seed 3 | 25 | 65, 53 | 80, 79 | 115, 110 | 5.6, 7.1 | 12.4, 1.0 |
+
+On the slow radio, detail now comes 12 to 58 s sooner, and surface still does not. The feed does its part: with
+priority, 90% of the acknowledged deltas are on the tablet within 2.5 s. But the last of the region's four tiles
+gets its first acknowledgement only at 52 to 54 s, and without priority the median delta already reaches the
+tablet within 0.4 to 3.7 s. The wait is before the replicas, and scouts do not know the region. Passing it on to
+them was not tried. In the second row the tiles already had their finest detail when they were marked.
