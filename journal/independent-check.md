@@ -63,6 +63,9 @@ simulated, at about commit `6cadaba`:
 No replica was replaced. Neither run drained within 300 s: the last deltas were acknowledged at 457 s
 and 441 s, and the tablet was still receiving views at 500 s.
 
+At commit `abea1dc`, age 4, stopped at 180 s: 30,868 acknowledged and 1.2% refused, but one hotspot
+scout went **70 s** without an acknowledgement (the next worst, 54 s), which misses the 60 s limit.
+
 ## Failover
 
 `python -m benchmarks.fault_missions failover SCENARIO --at-s T`, simulated. No run lost a delta.
@@ -75,10 +78,21 @@ and 441 s, and the tablet was still receiving views at 500 s.
 | `pollard`, `send_redundant`, at 100 s, before the write schedule | 38 destroyed | 5.4 s | 83 to 89 s |
 | The same | 48 destroyed | 6.8 s | **127 and 161 s** |
 
+Again at commit `abea1dc`:
+
+| Scenario | Fault | Longest outage | Three copies after |
+|---|---|---|---|
+| `demo`, `send_redundant`, at 600 s | Replica 4 destroyed | 5.9 s | **159 to 257 s** |
+| `pollard`, at 100 s | 38 destroyed | 4.4 s | 73 to 81 s |
+| `pollard`, at 100 s | 38 crashed; 48 crashed | 4.4 s; 0.8 s | |
+
 ## Found
 
 - **Repair time grows with the log.** The learner applied about 40 entries a second at 90% of its
   processor, with a third of its radio in use. Behind the tablet's neighbour, the radios were at 70%.
 - **The final flush can collapse a gateway.** With replica 38 destroyed in `pollard`, 59 scouts were
   still busy 120 s after the sensors stopped. Their gateway ran at 85 to 93% of its radio and had
-  expired 1,331 queued messages, while the swarm completed 20 reads a second.
+  expired 1,331 queued messages, while the swarm completed 20 reads a second. At `abea1dc`
+  the same mission drained, after 114 s.
+- **The tablet can report `is_drained` false with a complete map.** With replica 38 crashed, it held
+  every tile's last version at full quality by 305 s, and the run still timed out at 320 s.
