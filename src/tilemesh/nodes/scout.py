@@ -53,8 +53,6 @@ class Scout(MeshNode):
         self._evidence.add_frame(now, frame)
         if not self._is_attached:
             self._backlog.fit_held_deltas(now)
-        elif self._context.plan.send_redundant:
-            self._writer.send_load_reads(now)
         self._enforce_memory_limit()
 
     def _enforce_memory_limit(self) -> None:

@@ -21,7 +21,6 @@ from tilemesh.protocol.messages import (
     Message,
     Offer,
     Outcome,
-    Quality,
     ReadReply,
     ReadRequest,
     Redirect,
@@ -39,7 +38,6 @@ _SLOW_RADIO_KBIT_S: Final = 50.0
 _RETRY_DELAY_S: Final = 1.0
 _QUEUED_RETRY_DELAY_S: Final = 7.0
 _MAX_READ_ATTEMPT_COUNT: Final = 6
-_CONTENTION_S: Final = 10.0
 _MAX_ROUND_TRIP_S: Final = 5.0
 _REMAINDER_M2: Final = 1.0
 """If a read explains most samples, a remainder smaller than this waits for more."""
@@ -72,8 +70,6 @@ class TileWriter:
         self._directory = directory
         self._forecast = forecast
         self._reader = TileReader(context, directory)
-        self._contended: tuple[float, int] | None = None
-        """When a grant last had to wait, and for which tile."""
         self._writes: dict[int, _Write] = {}
 
     def __contains__(self, tile: int) -> bool:
@@ -112,7 +108,7 @@ class TileWriter:
         pending = self._evidence.pending[tile]
         requests_grant = self._context.plan.send_redundant or bool(pending.replaces)
         priority = lane.write_priority + min(90, int(2 * self._forecast.predict_novelty(pending)))
-        request = self._reader.create_base_request(tile, priority if requests_grant else 0)
+        request = self._reader.create_request(tile, priority if requests_grant else 0)
         write = self._writes[tile] = _Write(tile, lane, now, request)
         self._transmit(now, write, sends_payload=False)
 
@@ -136,11 +132,6 @@ class TileWriter:
                 write.deadline_s = now + _RETRY_DELAY_S
             else:
                 self._handle_timeout(now, write)
-
-    def send_load_reads(self, now: float) -> None:
-        """Keep the followers of a contended tile as busy as its leader."""
-        if self._contended is not None and now - self._contended[0] < _CONTENTION_S:
-            self._reader.send_load_reads(now, self._contended[1])
 
     def handle_message(self, now: float, source: int, message: Message) -> None:
         match message:
@@ -214,8 +205,6 @@ class TileWriter:
             return
         write.is_answered = True
         if message.queued:
-            if self._context.mesh.estimate_cost(source) == 1:
-                self._contended = now, write.tile
             write.timeout_count = 0
             write.deadline_s = now + _QUEUED_RETRY_DELAY_S
         else:
@@ -228,15 +217,13 @@ class TileWriter:
         coded = reply.view
         write = self._find_read(reply.request_id)
         if write is None or write.request is None or coded.tile != write.tile:
-            if coded.quality == Quality.FULL and coded.tile not in self._writes:
-                self._reader.accept_reply(reply)
             return
         tile, is_granted = write.tile, write.request.write_priority > 0
         write.request, write.timeout_count = None, 0
         route = self._directory.get_tile_route(tile)
         round_trip_s = min(now - write.started_s, _MAX_ROUND_TRIP_S)
         route.round_trip_s += 0.3 * (round_trip_s - route.round_trip_s)
-        view = self._reader.accept_base(reply)
+        view = self._reader.accept_reply(reply)
         if view and (self._check_novelty(tile, view) or self._context.plan.send_redundant):
             write.delta = self._evidence.fit_delta(tile, coded.version, view)
         if write.delta is not None:
