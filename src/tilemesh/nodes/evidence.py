@@ -80,7 +80,6 @@ class Evidence:
         counts = self._store.add_frame(frame)
         self._sample_counts["observed"] += counts.observed
         self._sample_counts["redundant"] += counts.redundant
-        self._sample_counts["shed"] += counts.shed
         for tile in counts.tiles:
             pending = self.pending.get(tile)
             if pending is None:

@@ -33,6 +33,8 @@ _IDLE_ROUND_TRIP_S: Final = 2.0
 _MAX_PRICE_FACTOR: Final = 16.0
 _FIRST_REFINEMENT_S: Final = 10.0
 _REFINEMENT_INTERVAL_S: Final = 60.0
+_QUIET_S: Final = 20.0
+"""A tile that has not changed for this long is refined regardless of the interval."""
 _MAX_TILES_PER_CALL: Final = 64
 """Bounds the time and the memory that one call takes in a large shard."""
 _FIXED_BYTES: Final = 1000
@@ -162,7 +164,8 @@ class Subscription:
         price = self.view_price * price_factor
         rows, gains_m2 = self._rows, self._rows["gain_m2"]
         is_unsent = rows["is_pending"] & ~rows["is_in_flight"]
-        is_new, is_refinable = gains_m2 >= MIN_GAIN_M2, rows["refine_after_s"] <= now
+        is_new = gains_m2 >= MIN_GAIN_M2
+        is_refinable = np.minimum(rows["refine_after_s"], rows["changed_s"] + _QUIET_S) <= now
         lacks_color = rows["held_quality"] < int(Quality.FULL)
         is_priority = is_unsent & rows["is_priority"] & (is_new | is_refinable | lacks_color)
         if is_priority.any() and self._has_room(Urgency.PRIORITY_REGION):

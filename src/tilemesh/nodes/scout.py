@@ -158,7 +158,7 @@ class Scout(MeshNode):
                 (urgency >= 1 or shard in started_shards)
                 and free_counts[lane] > 0
                 and len(writer) < _MAX_WRITE_COUNT
-                and writer.can_start(now, tile)
+                and writer.can_start(now, tile, lane)
                 and not self._awaits_forecast(tile)
             ):
                 free_counts[lane] -= 1

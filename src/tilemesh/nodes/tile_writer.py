@@ -38,6 +38,7 @@ _SLOW_RADIO_KBIT_S: Final = 50.0
 _RETRY_DELAY_S: Final = 1.0
 _QUEUED_RETRY_DELAY_S: Final = 7.0
 _MAX_READ_ATTEMPT_COUNT: Final = 6
+_SLOW_ROUND_TRIP_S: Final = 1.5
 _MAX_ROUND_TRIP_S: Final = 5.0
 _REMAINDER_M2: Final = 1.0
 """If a read explains most samples, a remainder smaller than this waits for more."""
@@ -93,13 +94,20 @@ class TileWriter:
         write = self._writes.get(tile)
         return write.delta.nbytes if write and write.delta else 0
 
-    def can_start(self, now: float, tile: int) -> bool:
-        """A shard gets no request before it has landed, and one at a time until it answers."""
+    def can_start(self, now: float, tile: int, lane: Lane) -> bool:
+        """A shard gets no request before it has landed, and one at a time until it answers.
+
+        A slow shard gets one per lane, since more would only lengthen its queues. Backlog is
+        exempt: it is finite, and its grants go first.
+        """
         route = self._directory.get_tile_route(tile)
         if now < route.ready_s or tile in self._writes:
             return False
-        is_answering = route.timeout_count == 0 and route.min_index is not None
-        return is_answering or not self._list_shard_writes(self._get_shard(tile))
+        writes = self._list_shard_writes(self._get_shard(tile))
+        if route.timeout_count or route.min_index is None:
+            return not writes
+        is_slow = route.round_trip_s > _SLOW_ROUND_TRIP_S and lane is not Lane.BACKLOG
+        return not (is_slow and any(write.lane is lane for write in writes))
 
     def load_cached_base(self, tile: int) -> tuple[int, TileView] | None:
         return self._reader.load_cached_base(tile)
