@@ -8,7 +8,7 @@ import pytest
 from tests.model.scenes import GRID, collect_samples, create_floor, create_wall, render_frames
 from tilemesh.model.frame_sampling import fit_planes
 from tilemesh.model.layout import CELL_COUNT, CELL_POSITIONS, CELL_UNITS, SURFACE_BIAS
-from tilemesh.model.sampling import MAX_REMEMBERED_TILES, SampleStore
+from tilemesh.model.sampling import MAX_CACHED_TILES, SampleStore
 from tilemesh.model.scene_model import WORKING_MEMORY_BYTES, SceneModel
 from tilemesh.model.warm_up import load_kernels
 from tilemesh.protocol.geometry import TileGrid
@@ -119,7 +119,7 @@ def test_frame_outside_the_grid_is_ignored(coordinate):
 
 def test_store_accounts_for_its_memory_and_forgets_old_tiles():
     load_kernels()
-    frames, tile_count = render_frames(ROOM, POSITIONS[:1], frame_count=2), 2 * MAX_REMEMBERED_TILES
+    frames, tile_count = render_frames(ROOM, POSITIONS[:1], frame_count=2), 2 * MAX_CACHED_TILES
     gc.collect()
     tracemalloc.start()
     store = SampleStore(TileGrid((0, 0, 0), (tile_count, 1, 1)))

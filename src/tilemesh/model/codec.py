@@ -28,14 +28,14 @@ from tilemesh.model.site_codes import (
     gather_rows,
     scatter_rows,
 )
-from tilemesh.model.syntax import code_modelled, code_plainly
+from tilemesh.model.syntax import code_fixed_width, code_with_contexts
 from tilemesh.protocol.geometry import CELL_UNKNOWN
 from tilemesh.protocol.messages import MAX_PAYLOAD_BYTES, Quality
 
 FORMAT_VERSION: Final = 1
 NETWORK_NAMES: Final = ("whole view", "view difference", "full view", "delta")
 
-_PLAIN_FLAG: Final = 0x80
+_FIXED_WIDTH_FLAG: Final = 0x80
 _SETUP_OPERATIONS: Final = 12 * SITE_COUNT
 _WORKSPACE_DTYPE: Final = np.dtype(
     [("coder", CODER_DTYPE), ("history", HISTORY_DTYPE)]
@@ -70,17 +70,17 @@ class Codec:
         header = _compute_checksum(content)
         if len(body) >= MAX_PAYLOAD_BYTES:
             body, _, _ = self._transcode(content, reference, None, True)
-            header |= _PLAIN_FLAG
+            header |= _FIXED_WIDTH_FLAG
         return bytes([header]) + body
 
     def decode(self, data: bytes, kind: int, reference: Content) -> SiteCodes:
         if not 0 < len(data) <= MAX_PAYLOAD_BYTES:
             raise MalformedDataError(f"expected 1 to {MAX_PAYLOAD_BYTES} bytes, got {len(data)}")
-        source, is_plain = Content(kind, BLANK_CODES), data[0] >= _PLAIN_FLAG
-        body, codes, _ = self._transcode(source, reference, data[1:], is_plain)
+        source, is_fixed_width = Content(kind, BLANK_CODES), data[0] >= _FIXED_WIDTH_FLAG
+        body, codes, _ = self._transcode(source, reference, data[1:], is_fixed_width)
         if codes is None or body != data[1:]:
             raise MalformedDataError(f"{len(data)} bytes do not parse as one tile")
-        if data[0] & ~_PLAIN_FLAG != _compute_checksum(Content(kind, codes)):
+        if data[0] & ~_FIXED_WIDTH_FLAG != _compute_checksum(Content(kind, codes)):
             raise MalformedDataError("checksum mismatch: wrong format, quality or reference")
         return codes
 
@@ -94,7 +94,7 @@ class Codec:
         source: Content,
         reference: Content,
         body: bytes | None,
-        is_plain: bool,
+        is_fixed_width: bool,
         trace: Records = _NO_TRACE,
     ) -> tuple[bytes, SiteCodes | None, int]:
         """Return the coded bytes, the content (None if it is invalid) and the trace's length."""
@@ -107,22 +107,23 @@ class Codec:
             (int(reference.kind), reference.codes.array),
             np.frombuffer(body or b"", np.uint8),
             body is not None,
-            is_plain,
+            is_fixed_width,
         )
         self._charge_operations(operation_count + _SETUP_OPERATIONS)
         return output.tobytes(), SiteCodes(data.tobytes()) if len(data) else None, trace_length
 
 
 def _compute_checksum(content: Content) -> int:
-    return zlib.crc32(content.codes.data, FORMAT_VERSION << 8 | content.kind) & (_PLAIN_FLAG - 1)
+    checksum = zlib.crc32(content.codes.data, FORMAT_VERSION << 8 | content.kind)
+    return checksum & (_FIXED_WIDTH_FLAG - 1)
 
 
 @compile_kernel
 def _load_content(content: Record, kind: int, data: Bytes) -> None:
     """Fill a zeroed `CONTENT_DTYPE` record from `SiteCodes.data`, or leave it blank if empty."""
     content.kind = kind
-    for at in range(PADDED_COUNT):
-        content.cells[at] = OUTSIDE
+    for padded_cell in range(PADDED_COUNT):
+        content.cells[padded_cell] = OUTSIDE
     for cell in range(CELL_COUNT):
         content.cells[PADDED_CELLS[cell]] = data[cell] if len(data) else CELL_UNKNOWN
     scatter_rows(data, content.codes)
@@ -137,7 +138,7 @@ def _transcode(
     reference: tuple[int, Bytes],
     body: Bytes,
     is_decoding: bool,
-    is_plain: bool,
+    is_fixed_width: bool,
 ) -> tuple[Bytes, Bytes, int, int]:
     work = workspace[0]
     coder, tile = work.coder, work.tile
@@ -148,10 +149,10 @@ def _transcode(
     for position in range(len(body)):
         coder.buffer[position] = body[position]
     start_coding(coder)
-    if is_plain:
-        is_valid = code_plainly(coder, work.source, tile)
+    if is_fixed_width:
+        is_valid = code_fixed_width(coder, work.source, tile)
     else:
-        is_valid = code_modelled(
+        is_valid = code_with_contexts(
             coder, networks[0], trace, work.source, tile, work.reference, work.history
         )
     finish_coding(coder)

@@ -82,19 +82,19 @@ def _pack_cells(content: Record, first: int, second: int, third: int) -> int:
 def set_cell_contexts(
     coder: Record, tile: Record, reference: Record, history: Record, cell: int
 ) -> None:
-    contexts, at = coder.contexts, PADDED_CELLS[cell]
+    contexts, center = coder.contexts, PADDED_CELLS[cell]
     x, y, z = CELL_POSITIONS[cell, 0], CELL_POSITIONS[cell, 1], CELL_POSITIONS[cell, 2]
-    held = as_int(reference.cells[at])
+    held = as_int(reference.cells[center])
     changes = _LOG_CLASSES[min(history.change_count, 256)]
     column_count = cell // TILE_CELLS[2]
     contexts[0] = z * 9 + (x + 5) // 6 * 3 + (y + 5) // 6
-    contexts[1] = _pack_cells(tile, at - _X, at - _Y, at - 1)
-    contexts[2] = _pack_cells(tile, at - _X - _Y, at - _X + _Y, at - _X + 1)
-    contexts[3] = _pack_cells(tile, at - _X - 1, at - _Y - 1, at - _Y + 1)
-    contexts[4] = _pack_cells(tile, at - 2 * _X, at - 2 * _Y, at - 2)
-    contexts[5] = _pack_cells(reference, at, at + _X, at + _Y)
-    contexts[6] = _pack_cells(reference, at - _X, at - _Y, at - 1)
-    contexts[7] = (held * 4 + reference.cells[at + 1]) * 4 + reference.kind
+    contexts[1] = _pack_cells(tile, center - _X, center - _Y, center - 1)
+    contexts[2] = _pack_cells(tile, center - _X - _Y, center - _X + _Y, center - _X + 1)
+    contexts[3] = _pack_cells(tile, center - _X - 1, center - _Y - 1, center - _Y + 1)
+    contexts[4] = _pack_cells(tile, center - 2 * _X, center - 2 * _Y, center - 2)
+    contexts[5] = _pack_cells(reference, center, center + _X, center + _Y)
+    contexts[6] = _pack_cells(reference, center - _X, center - _Y, center - 1)
+    contexts[7] = (held * 4 + reference.cells[center + 1]) * 4 + reference.kind
     contexts[8] = changes * 8 + 7 * history.occupied_counts[z] // max(column_count, 1)
     contexts[9] = (contexts[1] & ~3) + held
 
@@ -132,9 +132,9 @@ def set_site_contexts(
     coder: Record, tile: Record, reference: Record, history: Record, site: int
 ) -> None:
     direction, cell = site // CELL_COUNT, site % CELL_COUNT
-    contexts, at, axis = coder.contexts, PADDED_CELLS[cell], direction >> 1
+    contexts, center, axis = coder.contexts, PADDED_CELLS[cell], direction >> 1
     forward = _STRIDES[axis] * (1 - 2 * (direction & 1))
-    u, v, front = _STRIDES[axis + 1], _STRIDES[axis + 2], at + forward
+    u, v, front = _STRIDES[axis + 1], _STRIDES[axis + 2], center + forward
     left, down = as_int(NEIGHBORS[site, U_DOWN]), as_int(NEIGHBORS[site, V_DOWN])
     left_mask, down_mask = _get_mask(tile, left), _get_mask(tile, down)
     u_site = (axis + 1) % 3 * 2 * CELL_COUNT + cell
@@ -145,8 +145,8 @@ def set_site_contexts(
     contexts[1] = left_mask * 4 + _get_mask(tile, as_int(NEIGHBORS[left, V_UP])) // 4
     contexts[2] = down_mask * 4 + _get_mask(tile, as_int(NEIGHBORS[left, V_DOWN])) // 4
     contexts[3] = (left_mask & 12) + (down_mask >> 1 & 1) + (down_mask >> 2 & 2) + 16 * axis
-    contexts[4] = _pack_cells(tile, front, at - forward, at + u)
-    contexts[5] = _pack_cells(tile, at - u, at - v, at + v)
+    contexts[4] = _pack_cells(tile, front, center - forward, center + u)
+    contexts[5] = _pack_cells(tile, center - u, center - v, center + v)
     contexts[6] = _pack_cells(tile, front + u, front + v, front - u)
     contexts[7] = _list_directions(tile, cell)
     contexts[8] = (
@@ -155,7 +155,7 @@ def set_site_contexts(
         + _has_adjacent_layer(tile, down)
     )
     contexts[9] = _classify_distance(tile, left) * 8 + _classify_distance(tile, down)
-    contexts[10] = _get_mask(reference, site) * 4 + reference.cells[at]
+    contexts[10] = _get_mask(reference, site) * 4 + reference.cells[center]
     contexts[11] = (
         as_int(left_mask != _get_mask(reference, left))
         + 2 * as_int(down_mask != _get_mask(reference, down))
@@ -255,8 +255,10 @@ def set_value_contexts(
         luma = history.last_residuals[COLOR] if column > COLOR + 1 else 0
         contexts[8] = _pack_residuals(previous, luma, as_int(0))
     else:
-        at, stride = PADDED_CELLS[cell], _STRIDES[axis]
-        contexts[8] = _pack_cells(tile, at - stride, at + stride, at + _STRIDES[axis + 1])
+        center, stride = PADDED_CELLS[cell], _STRIDES[axis]
+        contexts[8] = _pack_cells(
+            tile, center - stride, center + stride, center + _STRIDES[axis + 1]
+        )
     contexts[9] = (
         reference.kind * 2 + as_int(_has_moved(tile, reference, left_site, down_site, column))
     ) * 8 + _LOG_CLASSES[history.activity[column] >> 1]

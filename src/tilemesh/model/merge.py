@@ -109,7 +109,7 @@ def _gather_entries(
 
 
 @compile_kernel
-def _claim_coarse_slot(keys: Shorts, weights: Bytes, site: int) -> int:
+def _allocate_coarse_slot(keys: Shorts, weights: Bytes, site: int) -> int:
     slot = probe_slot(keys, site)
     if slot < 0:
         slot = select_victim(keys, weights)
@@ -132,7 +132,7 @@ def _scatter_entries(
 ) -> None:
     cursor = 0
     for index, site in enumerate(sites):
-        slot = _claim_coarse_slot(keys, weights, site)
+        slot = _allocate_coarse_slot(keys, weights, site)
         evidence = CONFIDENCE_WEIGHTS[codes[site, CONFIDENCE]]
         total = count = 0
         for patch in range(PATCH_COUNT):
@@ -147,12 +147,12 @@ def _scatter_entries(
         for channel in range(3):
             features[slot, 1 + channel] = clamp(values[cursor + channel], 128)
         cursor += 3
-        is_rough = False
+        needs_fine_entry = False
         for patch in range(PATCH_COUNT):
             deviation = abs(distances[index, patch] - mean)
-            is_rough |= weights[slot, patch] > 0 and deviation > _FINE_THRESHOLD
+            needs_fine_entry |= weights[slot, patch] > 0 and deviation > _FINE_THRESHOLD
         fine = probe_slot(keys, site + FINE_KEY_OFFSET)
-        if fine >= 0 and (is_rough or keys[fine] >= 0):
+        if fine >= 0 and (needs_fine_entry or keys[fine] >= 0):
             keys[fine] = site + FINE_KEY_OFFSET
             for patch in range(PATCH_COUNT):
                 features[fine, patch] = distances[index, patch]

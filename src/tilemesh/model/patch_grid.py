@@ -38,7 +38,7 @@ from tilemesh.model.site_codes import (
     QUANTIZER_STEPS,
 )
 
-_LAYER_REACH: Final = 176
+_MAX_LAYER_DISTANCE: Final = 176
 """A patch may belong to any layer whose origin is within this distance."""
 _SAME_SURFACE_DISTANCE: Final = 100
 _ANCHOR_SUPPORT: Final = 200
@@ -128,9 +128,9 @@ def consolidate_layers(distances: Shorts, weights: Bytes, colors: Shorts, anchor
             if target == NO_SITE or (other_weight and abs(moved - other) > _SAME_SURFACE_DISTANCE):
                 continue
             mean = divide_rounded(moved * weight + other * other_weight, weight + other_weight)
-            if abs(mean) > _LAYER_REACH:
+            if abs(mean) > _MAX_LAYER_DISTANCE:
                 continue
-            can_stay = abs(mean + distance - moved) <= _LAYER_REACH
+            can_stay = abs(mean + distance - moved) <= _MAX_LAYER_DISTANCE
             support = _measure_support(weights, anchors, site)
             if can_stay and support > _measure_support(weights, anchors, target):
                 continue

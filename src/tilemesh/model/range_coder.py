@@ -50,17 +50,17 @@ TRACE_DTYPE: Final = np.dtype(
 """One decision, recorded for training. `rows` indexes the embeddings and is padded with -1."""
 
 _WORD_MASK: Final = 0xFFFFFFFF
-_HALF: Final = 1 << 15
+_HALF_PROBABILITY: Final = 1 << 15
 
 
 def _build_sigmoid_table() -> np.ndarray:
     """Return 16-bit probabilities by logit, from integers so that all processors agree."""
-    one, decay = 1 << 48, 272_814_902_101_423  # exp(-1 / WEIGHT_SCALE) in 48-bit fixed point
-    power, upper_half = one, []
+    fixed_one, step_factor = 1 << 48, 272_814_902_101_423  # 1 and exp(-1 / WEIGHT_SCALE)
+    exponential, probabilities = fixed_one, []
     for _ in range(MAX_LOGIT + 1):
-        upper_half.append(min((one << 16) // (one + power), 65535))
-        power = power * decay >> 48
-    return np.array([65536 - value for value in upper_half[:0:-1]] + upper_half, np.int64)
+        probabilities.append(min((fixed_one << 16) // (fixed_one + exponential), 65535))
+        exponential = exponential * step_factor >> 48
+    return np.array([65536 - value for value in probabilities[:0:-1]] + probabilities, np.int64)
 
 
 _PROBABILITIES: Final = _build_sigmoid_table()
@@ -96,13 +96,13 @@ def finish_coding(coder: Record) -> None:
 @compile_kernel
 def code_bit(coder: Record, probability: int, bit: bool) -> bool:
     """Code one bit that is set with `probability` / 65,536."""
-    middle = coder.low + ((coder.high - coder.low) * probability >> 16)
+    split = coder.low + ((coder.high - coder.low) * probability >> 16)
     if coder.is_decoding:
-        bit = coder.value <= middle
+        bit = coder.value <= split
     if bit:
-        coder.high = middle
+        coder.high = split
     else:
-        coder.low = middle + 1
+        coder.low = split + 1
     while (coder.low ^ coder.high) >> 24 == 0:
         _shift_byte(coder, coder.low >> 24)
         coder.low = coder.low << 8 & _WORD_MASK
@@ -115,31 +115,32 @@ def code_bits(coder: Record, value: int, bit_count: int) -> int:
     """Code the low `bit_count` bits of `value` without a model."""
     result = 0
     for position in range(bit_count):
-        result |= as_int(code_bit(coder, _HALF, value >> position & 1 != 0)) << position
+        result |= as_int(code_bit(coder, _HALF_PROBABILITY, value >> position & 1 != 0)) << position
     coder.operation_count += 12 * bit_count
     return result
 
 
 @compile_kernel
-def select_contexts(coder: Record, network: Record, first: int, count: int) -> None:
-    """Compute the hidden layer from `coder.contexts[:count]` and the embeddings from `first` on."""
+def select_contexts(coder: Record, network: Record, first_context: int, context_count: int) -> None:
+    """Compute the hidden layer from the first `context_count` values of `coder.contexts`."""
     hidden, embeddings = coder.hidden, network.embeddings
     for unit in range(HIDDEN_COUNT):
         hidden[unit] = 0
-    for index in range(count):
-        row = (first + index) * CONTEXT_VALUES + (coder.contexts[index] & CONTEXT_VALUES - 1)
+    for index in range(context_count):
+        value = coder.contexts[index] & CONTEXT_VALUES - 1
+        row = (first_context + index) * CONTEXT_VALUES + value
         coder.contexts[index] = row
         start = np.uint64(row * HIDDEN_COUNT)
         for unit in range(HIDDEN_COUNT):
             hidden[unit] += embeddings[start + np.uint64(unit)]
-    for index in range(count, MAX_CONTEXTS):
+    for index in range(context_count, MAX_CONTEXTS):
         coder.contexts[index] = -1
-    coder.operation_count += count * (HIDDEN_COUNT + 12)
+    coder.operation_count += context_count * (HIDDEN_COUNT + 12)
 
 
 @compile_kernel
 def code_decision(coder: Record, network: Record, trace: Record, node: int, bit: bool) -> bool:
-    """Code one bit under the selected contexts, and record it if `trace` has room."""
+    """Code one bit under the selected contexts, and record it unless `trace` is full."""
     if coder.trace_length < len(trace):
         entry = trace[coder.trace_length]
         entry.node, entry.bit = node, bit

@@ -1,7 +1,7 @@
-"""A scout's buffer of samples, and its bounded memory of what is already mapped.
+"""A scout's buffer of samples, and its bounded LRU cache of what is already mapped.
 
 Every observed sample is counted exactly once: as redundant, as buffered, or in what
-`take_samples` or `shed_samples` returns. Forgetting a tile costs repeated evidence, never surface.
+`take_samples` or `shed_samples` returns. An eviction costs repeated evidence, never surface.
 """
 
 import itertools
@@ -29,9 +29,9 @@ from tilemesh.protocol.hardware import SensorFrame
 
 __all__ = ["FrameCounts", "SampleStore", "TileSamples"]
 
-MIN_REMEMBERED_TILES: Final = 24
-MAX_REMEMBERED_TILES: Final = 128
-_MEMORY_BYTES: Final = ROW_COUNT + CELL_COUNT + 300
+MIN_CACHED_TILES: Final = 24
+MAX_CACHED_TILES: Final = 128
+_CACHE_ENTRY_BYTES: Final = ROW_COUNT + CELL_COUNT + 300
 _ALL_OCTANTS: Final = 255
 _MAX_IMAGE_PIXELS: Final = 64 * 48
 
@@ -62,7 +62,7 @@ class SampleStore:
         self._keep_redundant = keep_redundant
         self._charge_operations = charge_operations
         self._buffers: dict[int, TileSamples] = {}
-        self._memories: OrderedDict[int, Bytes] = OrderedDict()
+        self._coverage_cache: OrderedDict[int, Bytes] = OrderedDict()
         self._buffer_bytes = 0
         self.sample_count = 0
 
@@ -71,7 +71,7 @@ class SampleStore:
 
     @property
     def nbytes(self) -> int:
-        return self._buffer_bytes + len(self._memories) * _MEMORY_BYTES
+        return self._buffer_bytes + len(self._coverage_cache) * _CACHE_ENTRY_BYTES
 
     def list_tiles(self) -> list[int]:
         return list(self._buffers)
@@ -103,16 +103,16 @@ class SampleStore:
         buffer = self._buffers.get(tile)
         if buffer is None:
             return 0.0
-        memory = self._memories.get(tile)
-        mapped = np.zeros(ROW_COUNT, np.uint8) if memory is None else memory[:ROW_COUNT]
+        entry = self._coverage_cache.get(tile)
+        mapped = np.zeros(ROW_COUNT, np.uint8) if entry is None else entry[:ROW_COUNT]
         classes, _ = self._classify_patches(buffer.patches, mapped)
         patch_count = float(coverage.NOVELTY_SHARES.take(classes).sum())
         free_count = int(np.count_nonzero(buffer.free_cells))
         return PATCH_AREA_M2 * patch_count + FREE_CELL_AREA_M2 * free_count
 
     def note_view(self, tile: int, view: TileView) -> int:
-        """Remember what `view` maps, and return the count of buffered samples that this drops."""
-        mapped, crossed = self._recall(tile)
+        """Cache what `view` maps, and return the count of buffered samples that this drops."""
+        mapped, crossed = self._get_cache_entry(tile)
         is_known = view.codes.cells != CELL_UNKNOWN
         coverage.cover_view(mapped, view.codes.to_dense(), int(view.quality))
         crossed[is_known] = _ALL_OCTANTS
@@ -133,7 +133,7 @@ class SampleStore:
 
     def take_samples(self, tile: int) -> TileSamples:
         """Remove and return the buffer of `tile`, whose surface from now on counts as mapped."""
-        samples, mapped = self._close_buffer(tile), self._recall(tile)[0]
+        samples, mapped = self._close_buffer(tile), self._get_cache_entry(tile)[0]
         mapped[:] = self._classify_patches(samples.patches, mapped)[1]
         return samples
 
@@ -141,7 +141,7 @@ class SampleStore:
         """Undo `take_samples`, coalescing `samples` with what was buffered since."""
         if samples.is_empty:
             return
-        coverage.uncover_patches(self._recall(tile)[0], samples.patches)
+        coverage.uncover_patches(self._get_cache_entry(tile)[0], samples.patches)
         buffer = self._open_buffer(tile)
         buffer.free_cells |= samples.free_cells
         patches = tile_samples.coalesce_samples(buffer.patches, samples.patches, MAX_WEIGHT)
@@ -149,17 +149,17 @@ class SampleStore:
         self._charge_operations(len(patches) * RECORD_OPERATIONS + 2 * SITE_COUNT)
 
     def forget_oldest_tile(self) -> bool:
-        """Forget what is mapped in one tile; return False if only the tiles in view remain."""
-        if len(self._memories) <= MIN_REMEMBERED_TILES:
+        """Evict the least recently used cache entry; return False at `MIN_CACHED_TILES`."""
+        if len(self._coverage_cache) <= MIN_CACHED_TILES:
             return False
-        self._memories.popitem(last=False)
+        self._coverage_cache.popitem(last=False)
         return True
 
     def shed_samples(self, tile: int) -> int:
         """Drop the buffer of `tile` and return its sample count. Later frames can refill it."""
         samples = self._close_buffer(tile)
-        if (memory := self._memories.get(tile)) is not None:
-            memory[ROW_COUNT:][samples.free_cells != 0] = 0
+        if (entry := self._coverage_cache.get(tile)) is not None:
+            entry[ROW_COUNT:][samples.free_cells != 0] = 0
         return samples.sample_count
 
     def _add_surface(
@@ -175,7 +175,7 @@ class SampleStore:
         ):
             kept = samples[start:end]
             if not self._keep_redundant:
-                kept = kept[: coverage.remove_mapped(kept, self._recall(tile)[0])]
+                kept = kept[: coverage.remove_mapped(kept, self._get_cache_entry(tile)[0])]
             if len(kept) > 0:
                 buffer = self._open_buffer(tile)
                 patches = tile_samples.coalesce_samples(buffer.patches, kept, FRAME_WEIGHT_LIMIT)
@@ -193,7 +193,8 @@ class SampleStore:
         )
         found = np.empty(CELL_COUNT, np.uint8)
         for index, tile in enumerate(tiles.tolist()):
-            if tile_samples.accumulate_octants(self._recall(tile)[1], octants[index], found):
+            _, crossed = self._get_cache_entry(tile)
+            if tile_samples.accumulate_octants(crossed, octants[index], found):
                 self._open_buffer(tile).free_cells |= found
                 changed_tiles[tile] = None
         self._charge_operations(
@@ -204,15 +205,15 @@ class SampleStore:
         self._charge_operations(len(patches) * coverage.CLASSIFY_OPERATIONS + SITE_COUNT)
         return coverage.classify_patches(patches, mapped)
 
-    def _recall(self, tile: int) -> tuple[Bytes, Bytes]:
+    def _get_cache_entry(self, tile: int) -> tuple[Bytes, Bytes]:
         """Return the coverage and the crossed octants of `tile`, evicting the least recent tile."""
-        memory = self._memories.get(tile)
-        if memory is None:
-            if len(self._memories) == MAX_REMEMBERED_TILES:
-                self._memories.popitem(last=False)
-            memory = self._memories[tile] = np.zeros(ROW_COUNT + CELL_COUNT, np.uint8)
-        self._memories.move_to_end(tile)
-        return memory[:ROW_COUNT], memory[ROW_COUNT:]
+        entry = self._coverage_cache.get(tile)
+        if entry is None:
+            if len(self._coverage_cache) == MAX_CACHED_TILES:
+                self._coverage_cache.popitem(last=False)
+            entry = self._coverage_cache[tile] = np.zeros(ROW_COUNT + CELL_COUNT, np.uint8)
+        self._coverage_cache.move_to_end(tile)
+        return entry[:ROW_COUNT], entry[ROW_COUNT:]
 
     def _open_buffer(self, tile: int) -> TileSamples:
         buffer = self._buffers.get(tile)

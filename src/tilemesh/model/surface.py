@@ -81,12 +81,13 @@ def _weld_corners(
             values[0] = centers[index, 0] + get_direction_sign(direction) * offset
             values[1], values[2] = centers[index, 1] + u / 2, centers[index, 2] + v / 2
             values[3], values[4], values[5] = colors[index, 0], colors[index, 1], colors[index, 2]
-            at = direction, int(2 * centers[index, 1]) + u_side, int(2 * centers[index, 2]) + v_side
-            vertex = heads[at]
+            u_index, v_index = int(2 * centers[index, 1]), int(2 * centers[index, 2])
+            key = direction, u_index + u_side, v_index + v_side
+            vertex = heads[key]
             while vertex >= 0 and abs(attributes[vertex, 0] - values[0]) >= _WELD_CELLS:
                 vertex = chain[vertex]
             if vertex < 0:
-                vertex, chain[vertex_count], heads[at] = vertex_count, heads[at], vertex_count
+                vertex, chain[vertex_count], heads[key] = vertex_count, heads[key], vertex_count
                 vertex_count += 1
             counts[vertex] += 1
             for column in range(6):
@@ -102,11 +103,11 @@ def _flatten_site(attributes: Floats, corners: Integers, first: int, lattice: In
     """If the four patches from `first` form one flat quad, snap its midpoints onto that quad."""
     for patch in range(PATCH_COUNT):
         for corner in range(4):
-            at = 3 * ((patch >> 1) + (corner >> 1)) + (patch & 1) + (corner & 1)
+            position = 3 * ((patch >> 1) + (corner >> 1)) + (patch & 1) + (corner & 1)
             is_shared = (patch >> 1 > corner >> 1) or (patch & 1 > corner & 1)
-            if is_shared and lattice[at] != corners[first + patch, corner]:
+            if is_shared and lattice[position] != corners[first + patch, corner]:
                 return False
-            lattice[at] = corners[first + patch, corner]
+            lattice[position] = corners[first + patch, corner]
     for is_snapping in (False, True):
         for index in range(len(_MIDPOINTS)):
             middle = lattice[_MIDPOINTS[index, 0]]

@@ -43,7 +43,9 @@ _UNARY_NODES: Final = 6
 _RESIDUAL_NODES: Final = 2 + 2 * _UNARY_NODES
 _FIRST_NODES: Final = np.cumsum([0, 2, 17, 1 + _RESIDUAL_NODES] + [_RESIDUAL_NODES] * 4)
 _FULL_MASK: Final = 15
-_PLAIN_BITS: Final = np.array([int(span).bit_length() for span in CODE_MAXIMUMS - CODE_MINIMUMS])
+_FIXED_WIDTH_BITS: Final = np.array(
+    [int(span).bit_length() for span in CODE_MAXIMUMS - CODE_MINIMUMS]
+)
 
 
 def _build_scan_order() -> np.ndarray:
@@ -144,7 +146,7 @@ def _code_values(
 
 
 @compile_kernel
-def code_modelled(
+def code_with_contexts(
     coder: Record,
     network: Record,
     trace: Records,
@@ -155,15 +157,15 @@ def code_modelled(
 ) -> bool:
     """Code a tile under the context model. Return False if it has more than `MAX_SITES` sites."""
     for cell in range(CELL_COUNT):
-        at = PADDED_CELLS[cell]
+        padded_cell = PADDED_CELLS[cell]
         contexts.set_cell_contexts(coder, tile, reference, history, cell)
         node = _select_symbol(coder, network, as_int(_CELL))
-        if code_decision(coder, network, trace, node, source.cells[at] == CELL_OCCUPIED):
-            tile.cells[at] = CELL_OCCUPIED
+        if code_decision(coder, network, trace, node, source.cells[padded_cell] == CELL_OCCUPIED):
+            tile.cells[padded_cell] = CELL_OCCUPIED
             history.occupied_counts[cell % TILE_CELLS[2]] += 1
-        elif code_decision(coder, network, trace, node + 1, source.cells[at] == CELL_FREE):
-            tile.cells[at] = CELL_FREE
-        history.change_count += tile.cells[at] != reference.cells[at]
+        elif code_decision(coder, network, trace, node + 1, source.cells[padded_cell] == CELL_FREE):
+            tile.cells[padded_cell] = CELL_FREE
+        history.change_count += tile.cells[padded_cell] != reference.cells[padded_cell]
     site_count = 0
     for site in _SCAN_ORDER:
         if tile.cells[PADDED_CELLS[site % CELL_COUNT]] != CELL_OCCUPIED:
@@ -182,12 +184,12 @@ def code_modelled(
 
 
 @compile_kernel
-def code_plainly(coder: Record, source: Record, tile: Record) -> bool:
+def code_fixed_width(coder: Record, source: Record, tile: Record) -> bool:
     """Code a tile in fixed-width fields, which always fit a payload. Return False if invalid."""
     is_valid, site_count = True, 0
-    for at in PADDED_CELLS:
-        tile.cells[at] = code_bits(coder, as_int(source.cells[at]), as_int(2))
-        is_valid &= CELL_UNKNOWN <= tile.cells[at] <= CELL_OCCUPIED
+    for padded_cell in PADDED_CELLS:
+        tile.cells[padded_cell] = code_bits(coder, as_int(source.cells[padded_cell]), as_int(2))
+        is_valid &= CELL_UNKNOWN <= tile.cells[padded_cell] <= CELL_OCCUPIED
     for site in range(SITE_COUNT):
         if tile.cells[PADDED_CELLS[site % CELL_COUNT]] != CELL_OCCUPIED:
             continue
@@ -199,7 +201,7 @@ def code_plainly(coder: Record, source: Record, tile: Record) -> bool:
             is_absent = 0 <= patch < PATCH_COUNT and not tile.codes[site, MASK] >> patch & 1
             if QUANTIZER_STEPS[tile.kind, column] > 0 and not is_absent:
                 offset = source.codes[site, column] - CODE_MINIMUMS[column]
-                value = code_bits(coder, offset, _PLAIN_BITS[column]) + CODE_MINIMUMS[column]
+                value = code_bits(coder, offset, _FIXED_WIDTH_BITS[column]) + CODE_MINIMUMS[column]
                 tile.codes[site, column] = value
                 is_valid &= value <= CODE_MAXIMUMS[column]
         is_valid &= tile.codes[site, MASK] != 0
