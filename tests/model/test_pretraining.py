@@ -7,8 +7,9 @@ from tilemesh.model.codec import NO_REFERENCE
 from tilemesh.model.scene_model import SceneModel
 from tilemesh.model.weights import Weights, load_weights, save_weights
 from tilemesh.protocol.messages import Quality
-from tilemesh.world.pretraining import train_context_network, train_decoder
+from tilemesh.world.pretraining_contexts import train_context_network
 from tilemesh.world.pretraining_data import collect_examples
+from tilemesh.world.pretraining_decoder import train_decoder
 
 
 @pytest.fixture(scope="module")

@@ -5,7 +5,6 @@ waits at its first keyframe before launch, and after the last keyframe it either
 loop or stays where it is. The camera is level, and the drone yaws at a constant rate.
 """
 
-import math
 from array import array
 from bisect import bisect_right
 from collections.abc import Mapping, Sequence
@@ -17,6 +16,7 @@ from numpy.typing import NDArray
 
 from tilemesh.protocol.geometry import Vector
 from tilemesh.protocol.mission import Role, Station
+from tilemesh.world.sensor import compute_rotation
 
 FloatArray = NDArray[np.float64]
 
@@ -79,9 +79,7 @@ class Flight:
     def get_pose(self, t: float) -> tuple[FloatArray, FloatArray]:
         """Return the camera's position (3,) and its camera-to-world rotation (3, 3)."""
         yaw = self.launch_yaw_rad + self.yaw_rate_rad_s * max(t - self.launch_s, 0.0)
-        cosine, sine = math.cos(yaw), math.sin(yaw)
-        rotation = np.array([[sine, 0.0, cosine], [-cosine, 0.0, sine], [0.0, -1.0, 0.0]])
-        return np.array(self.get_position(t)), rotation
+        return np.array(self.get_position(t)), compute_rotation(yaw)
 
     def _find_keyframes(self, t: float) -> tuple[int, int, float]:
         """Return the offsets of the keyframes around `t`, and the weight of the second."""

@@ -80,7 +80,7 @@ class _LaunchSchedule:
         self.flights: dict[int, Flight] = {}
 
     def add_replica(self, path: FloatArray) -> None:
-        keyframes = self._time_launch(path)
+        keyframes = self._compute_launch_keyframes(path)
         landing_s = float(keyframes[-1, TIME])
         self.stations.append(Station(convert_to_vector(path[-1]), landing_s))
         self.flights[len(self.flights) + 1] = Flight(
@@ -93,17 +93,19 @@ class _LaunchSchedule:
 
     def add_sweeping_scout(self, floor: int, transit: FloatArray, sweep: FloatArray) -> None:
         """Add a scout that sweeps, hovers for one turn, and then flies back and forth."""
-        arrival = self._time_launch(transit)
-        outbound = _time_path(sweep, arrival[-1, TIME], self._scan.speed_m_s)
+        arrival = self._compute_launch_keyframes(transit)
+        outbound = _compute_keyframes(sweep, arrival[-1, TIME], self._scan.speed_m_s)
         end_s = outbound[-1, TIME] + self._scan.turn_s
-        inbound = _time_path(sweep[::-1], end_s, self._scan.speed_m_s)
+        inbound = _compute_keyframes(sweep[::-1], end_s, self._scan.speed_m_s)
         self._add_scout(floor, arrival, np.vstack([outbound, inbound]), end_s, False)
 
     def add_hotspot_scout(self, hotspot: Hotspot) -> None:
         """Add a scout that joins the lap at a random corner, or hovers if there is no lap."""
         corners = np.roll(hotspot.corners, self._random.integers(len(hotspot.corners)), axis=0)
-        arrival = self._time_launch(np.vstack([hotspot.transit, corners[0]]))
-        lap = _time_path(np.vstack([corners, corners[0]]), arrival[-1, TIME], self._scan.speed_m_s)
+        arrival = self._compute_launch_keyframes(np.vstack([hotspot.transit, corners[0]]))
+        lap = _compute_keyframes(
+            np.vstack([corners, corners[0]]), arrival[-1, TIME], self._scan.speed_m_s
+        )
         lap_end_s = max(lap[-1, TIME], lap[0, TIME] + self._scan.turn_s)
         self._add_scout(self._get_floor(corners[0]), arrival, lap, lap_end_s, True)
 
@@ -125,12 +127,12 @@ class _LaunchSchedule:
     def _get_floor(self, point: FloatArray) -> int:
         return int(self._space.get_floors(point[None])[0])
 
-    def _time_launch(self, path: FloatArray) -> FloatArray:
+    def _compute_launch_keyframes(self, path: FloatArray) -> FloatArray:
         launch_s = len(self.flights) * self._swarm.launch_interval_s
-        return _time_path(path, launch_s, self._swarm.speed_m_s)
+        return _compute_keyframes(path, launch_s, self._swarm.speed_m_s)
 
 
-def _time_path(path: FloatArray, start_s: float, speed_m_s: float) -> FloatArray:
+def _compute_keyframes(path: FloatArray, start_s: float, speed_m_s: float) -> FloatArray:
     """Return the keyframes of flying the polyline `path`."""
     lengths_m = np.linalg.norm(np.diff(path, axis=0, prepend=path[:1]), axis=1)
     return np.column_stack([start_s + np.cumsum(lengths_m) / speed_m_s, path])

@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 
 from tilemesh.protocol.geometry import Vector
 from tilemesh.world.building import Building
+from tilemesh.world.vectors import cross, dot, multiply
 
 _LEAF_TRIANGLES: Final = 8
 _GROUP_LEAVES: Final = 32
@@ -167,15 +168,6 @@ def _project_corner(
     )
 
 
-@njit(cache=True, inline="always")
-def _compute_cross_product(a: Vector, b: Vector, scale: float) -> Vector:
-    return (
-        scale * (a[1] * b[2] - a[2] * b[1]),
-        scale * (a[2] * b[0] - a[0] * b[2]),
-        scale * (a[0] * b[1] - a[1] * b[0]),
-    )
-
-
 @njit(cache=True, inline="always", error_model="numpy")
 def _clip_span(edge: Vector, row: int, first: float, last: float) -> tuple[float, float]:
     """Restrict the columns to those where edge . (column, row, 1) >= 0."""
@@ -203,14 +195,13 @@ def _draw_triangle(
         rows = a[1] / a[2], b[1] / b[2], c[1] / c[2]
         top = max(top, min(rows) - _EDGE_TOLERANCE_PIXELS)
         bottom = min(bottom, max(rows) + _EDGE_TOLERANCE_PIXELS)
-    normal = _compute_cross_product(b, c, 1.0)
-    determinant = a[0] * normal[0] + a[1] * normal[1] + a[2] * normal[2]
+    determinant = dot(a, cross(b, c))
     if top > bottom or abs(determinant) < 1e-9:
         return
     # Each edge function is a barycentric coordinate over the depth, so their sum is 1 / depth.
-    u = _compute_cross_product(b, c, 1 / determinant)
-    v = _compute_cross_product(c, a, 1 / determinant)
-    w = _compute_cross_product(a, b, 1 / determinant)
+    u = multiply(cross(b, c), 1 / determinant)
+    v = multiply(cross(c, a), 1 / determinant)
+    w = multiply(cross(a, b), 1 / determinant)
     slope = u[0] + v[0] + w[0]
     for row in range(math.ceil(top), math.floor(bottom) + 1):
         first, last = _clip_span(u, row, 0.0, width - 1.0)

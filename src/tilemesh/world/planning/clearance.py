@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 
 from tilemesh.protocol.geometry import Vector
 from tilemesh.world.flight import FloatArray
+from tilemesh.world.vectors import cross, dot, get_row, subtract
 
 CLEARANCE_LEVELS: Final = 255
 """A voxel's clearance is stored in this many steps up to the truncation distance, rounded down."""
@@ -16,45 +17,26 @@ CLEARANCE_LEVELS: Final = 255
 _MAX_ADVANCE_STEPS: Final = 24
 
 
-@njit(cache=True, inline="always")
-def _subtract(first: Vector, second: Vector) -> Vector:
-    return first[0] - second[0], first[1] - second[1], first[2] - second[2]
-
-
-@njit(cache=True, inline="always")
-def _dot(first: Vector, second: Vector) -> float:
-    return first[0] * second[0] + first[1] * second[1] + first[2] * second[2]
-
-
-@njit(cache=True, inline="always")
-def _cross(u: Vector, v: Vector) -> Vector:
-    return u[1] * v[2] - u[2] * v[1], u[2] * v[0] - u[0] * v[2], u[0] * v[1] - u[1] * v[0]
-
-
 @njit(cache=True)
 def _get_corners(triangle: FloatArray) -> tuple[Vector, Vector, Vector]:
-    return (
-        (triangle[0, 0], triangle[0, 1], triangle[0, 2]),
-        (triangle[1, 0], triangle[1, 1], triangle[1, 2]),
-        (triangle[2, 0], triangle[2, 1], triangle[2, 2]),
-    )
+    return get_row(triangle, 0), get_row(triangle, 1), get_row(triangle, 2)
 
 
 @njit(cache=True)
 def _measure_edge(point: Vector, start: Vector, end: Vector, normal: Vector) -> float:
     """Return the squared distance to an edge, or inf if `point` is on the triangle's side of it."""
-    edge, offset = _subtract(end, start), _subtract(point, start)
-    if _dot(_cross(edge, offset), normal) > 0:
+    edge, offset = subtract(end, start), subtract(point, start)
+    if dot(cross(edge, offset), normal) > 0:
         return math.inf
-    projection = _dot(offset, edge)
-    fraction = min(max(projection / max(_dot(edge, edge), 1e-24), 0.0), 1.0)
-    return max(_dot(offset, offset) - fraction * (2 * projection - fraction * _dot(edge, edge)), 0)
+    projection = dot(offset, edge)
+    fraction = min(max(projection / max(dot(edge, edge), 1e-24), 0.0), 1.0)
+    return max(dot(offset, offset) - fraction * (2 * projection - fraction * dot(edge, edge)), 0)
 
 
 @njit(cache=True)
 def _compute_normal(a: Vector, b: Vector, c: Vector) -> Vector:
     """Return the unit normal, or a zero vector for a degenerate triangle."""
-    x, y, z = _cross(_subtract(b, a), _subtract(c, a))
+    x, y, z = cross(subtract(b, a), subtract(c, a))
     length = math.sqrt(x * x + y * y + z * z)
     return (x / length, y / length, z / length) if length > 1e-12 else (0.0, 0.0, 0.0)
 
@@ -66,7 +48,7 @@ def _measure_triangle(point: Vector, a: Vector, b: Vector, c: Vector, normal: Ve
         _measure_edge(point, b, c, normal),
         _measure_edge(point, c, a, normal),
     )
-    return abs(_dot(_subtract(point, a), normal)) if squared == math.inf else math.sqrt(squared)
+    return abs(dot(subtract(point, a), normal)) if squared == math.inf else math.sqrt(squared)
 
 
 @njit(cache=True)
@@ -89,7 +71,7 @@ def rasterize_clearance(triangles: FloatArray, truncation: float, grid: NDArray[
                 for z in range(low[2], high[2]):
                     point = (float(x), float(y), float(z))
                     # The distance to the plane is a cheap lower bound.
-                    if abs(_dot(_subtract(point, a), normal)) * scale < grid[x, y, z]:
+                    if abs(dot(subtract(point, a), normal)) * scale < grid[x, y, z]:
                         level = _measure_triangle(point, a, b, c, normal) * scale
                         if level < grid[x, y, z]:
                             grid[x, y, z] = int(level)

@@ -57,27 +57,27 @@ def place_stations(
     attempts = []
     count = min_count
     while True:
-        landings = planner.spread_stations(count)
-        uncovered_share, fragile_count = planner.measure_faults(landings)
-        warnings = _describe_faults(count, uncovered_share, fragile_count)
-        attempts.append((uncovered_share + fragile_count / count, landings, warnings))
+        landings = planner.distribute_stations(count)
+        uncovered_share, separable_count = planner.measure_unmet_goals(landings)
+        warnings = _describe_unmet_goals(count, uncovered_share, separable_count)
+        attempts.append((uncovered_share + separable_count / count, landings, warnings))
         if not warnings or count >= max_count:
             return StationLayout(*min(attempts, key=lambda attempt: attempt[0])[1:])
         count = min(count + 1 + count // 12, max_count)
 
 
-def _describe_faults(count: int, uncovered_share: float, fragile_count: int) -> list[str]:
-    advice = "raise swarm.replicas or radio.range_m"
+def _describe_unmet_goals(count: int, uncovered_share: float, separable_count: int) -> list[str]:
+    remedy = "raise swarm.replicas or radio.range_m"
     warnings = []
     if uncovered_share:
         warnings.append(
             f"{uncovered_share:.1%} of the flyable space is farther than "
-            f"{_COVERAGE_PER_RANGE:.0%} of the radio range from all {count} replicas; {advice}"
+            f"{_COVERAGE_PER_RANGE:.0%} of the radio range from all {count} replicas; {remedy}"
         )
-    if fragile_count:
+    if separable_count:
         warnings.append(
-            f"{fragile_count} of {count} replicas have no route to the tablet that survives the "
-            f"loss of any one other replica; {advice}"
+            f"{separable_count} of {count} replicas have no route to the tablet that survives the "
+            f"loss of any one other replica; {remedy}"
         )
     return warnings
 
@@ -86,14 +86,14 @@ class _StationPlanner:
     def __init__(self, space: FreeSpace, caster: RayCaster, radio: RadioSection) -> None:
         self._space, self._radio = space, radio
         self._floors = space.get_floors(space.sample_points)
-        self._touchdowns, self._penalties_m = _rate_ground(space, caster, self._floors)
+        self._touchdowns, self._penalties_m = _score_ground(space, caster, self._floors)
         self._tablet_distances_m = self._measure_links(self._touchdowns, space.entrance[None])[:, 0]
         self._footprints = [
             _find_footprint(space.sample_points[self._floors == floor], space.sample_spacing_m)
             for floor in range(len(space.floor_levels_m))
         ]
 
-    def spread_stations(self, count: int) -> list[Landing]:
+    def distribute_stations(self, count: int) -> list[Landing]:
         """Return `count` landings. Samples are reused only if a floor has too few."""
         areas = np.array([len(footprint) for footprint in self._footprints])
         landings: list[Landing] = []
@@ -101,10 +101,10 @@ class _StationPlanner:
             samples = np.flatnonzero(self._floors == floor)
             for center in _bisect_footprint(self._footprints[floor], floor_count):
                 landings.append(self._find_landing(samples, center, landings))
-        self._approach_tablet(landings)
+        self._move_into_tablet_range(landings)
         return landings
 
-    def measure_faults(self, landings: list[Landing]) -> tuple[float, int]:
+    def measure_unmet_goals(self, landings: list[Landing]) -> tuple[float, int]:
         """Return the share of space out of range, and how many stations one loss can cut off."""
         positions = np.array([landing.position for landing in landings])
         is_uncovered = np.ones(len(self._floors), np.bool_)
@@ -116,7 +116,7 @@ class _StationPlanner:
             )
         nodes = np.vstack([self._space.entrance, positions])
         links = self._measure_links(nodes, nodes) <= self._radio.range_m * _LINK_PER_RANGE
-        return float(is_uncovered.mean()), _count_fragile_nodes(links)
+        return float(is_uncovered.mean()), _count_separable_nodes(links)
 
     def _measure_links(self, first: FloatArray, second: FloatArray) -> FloatArray:
         """Return `MissionPlan.compute_radio_distance` for all pairs."""
@@ -142,7 +142,7 @@ class _StationPlanner:
                 return attempts[-1]
         return attempts[0]
 
-    def _approach_tablet(self, landings: list[Landing]) -> None:
+    def _move_into_tablet_range(self, landings: list[Landing]) -> None:
         """Move stations that are nearly in range of the tablet until it has parallel paths."""
         range_m = self._radio.range_m
         positions = np.array([landing.position for landing in landings])
@@ -157,7 +157,7 @@ class _StationPlanner:
                     landings[index] = landing
 
 
-def _rate_ground(
+def _score_ground(
     space: FreeSpace, caster: RayCaster, floors: IndexArray
 ) -> tuple[FloatArray, FloatArray]:
     """Return where a drone would touch down below each sample, and a penalty for poor ground."""
@@ -206,11 +206,11 @@ def _bisect_footprint(points: FloatArray, count: int) -> Iterator[FloatArray]:
     yield from _bisect_footprint(ordered[split:], count - count // 2)
 
 
-def _count_fragile_nodes(links: NDArray[np.bool_]) -> int:
+def _count_separable_nodes(links: NDArray[np.bool_]) -> int:
     """Return how many nodes are cut off from node 0 by the loss of some one other node."""
-    is_fragile = np.zeros(len(links), np.bool_)
+    is_separable = np.zeros(len(links), np.bool_)
     for lost in range(1, len(links)):
         remaining = np.delete(np.arange(len(links)), lost)
         labels = connected_components(csr_array(links[np.ix_(remaining, remaining)]))[1]
-        is_fragile[remaining] |= labels != labels[0]
-    return int(is_fragile.sum())
+        is_separable[remaining] |= labels != labels[0]
+    return int(is_separable.sum())

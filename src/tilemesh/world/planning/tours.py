@@ -14,13 +14,13 @@ def find_tour(distances: FloatArray) -> IndexArray:
     """
     # A last point at distance 0 from all others leaves the end of the tour free.
     padded = np.pad(distances, (0, 1))
-    tour = np.append(_visit_nearest(distances), len(distances))
+    tour = np.append(_build_nearest_neighbour_tour(distances), len(distances))
     while _reverse_sections(padded, tour) | _move_sections(padded, tour):
         pass
     return tour[:-1]
 
 
-def _visit_nearest(distances: FloatArray) -> IndexArray:
+def _build_nearest_neighbour_tour(distances: FloatArray) -> IndexArray:
     tour = [0]
     penalties = np.zeros(len(distances))
     for _ in range(len(distances) - 1):
@@ -30,7 +30,7 @@ def _visit_nearest(distances: FloatArray) -> IndexArray:
 
 
 @njit(cache=True)
-def _reverse(tour: IndexArray, first: int, last: int) -> None:
+def _reverse_range(tour: IndexArray, first: int, last: int) -> None:
     for offset in range((last - first + 1) // 2):
         tour[first + offset], tour[last - offset] = tour[last - offset], tour[first + offset]
 
@@ -43,7 +43,7 @@ def _reverse_sections(distances: FloatArray, tour: IndexArray) -> bool:
         for last in range(first + 1, len(tour) - 1):
             a, b, c, d = tour[first - 1], tour[first], tour[last], tour[last + 1]
             if distances[a, c] + distances[b, d] < distances[a, b] + distances[c, d] - 1e-6:
-                _reverse(tour, first, last)
+                _reverse_range(tour, first, last)
                 improved = True
     return improved
 
@@ -62,11 +62,11 @@ def _move_sections(distances: FloatArray, tour: IndexArray) -> bool:
                 if detour >= saving or first - 1 <= gap <= last:
                     continue
                 if gap > last:
-                    _reverse(tour, last + 1, gap)
-                    _reverse(tour, first, gap)
+                    _reverse_range(tour, last + 1, gap)
+                    _reverse_range(tour, first, gap)
                 else:
-                    _reverse(tour, gap + 1, first - 1)
-                    _reverse(tour, gap + 1, last)
+                    _reverse_range(tour, gap + 1, first - 1)
+                    _reverse_range(tour, gap + 1, last)
                 improved = True
                 break
     return improved
