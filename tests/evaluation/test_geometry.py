@@ -5,6 +5,7 @@ import pytest
 import trimesh
 
 from tilemesh.evaluation import triangles
+from tilemesh.evaluation.holes import HoleProbes
 from tilemesh.evaluation.lattice import Lattice, count_cubes
 from tilemesh.evaluation.point_set import PointBatch, PointSet, create_voxel_lattice
 from tilemesh.evaluation.ray_tracing import RayTracer
@@ -115,3 +116,23 @@ def test_ray_crosses_cells_and_holes_up_to_its_end(depth, layers, point_count, h
 def test_small_floors_join_their_smaller_neighbour():
     assert group_floors(np.array([1, 500, 10, 300, 0]), 0.02) == [(0, 1), (2, 3, 4)]
     assert group_floors(np.array([1, 500, 0]), 0.0) == [(0,), (1,), (2,)]
+
+
+def test_blocked_probes_equal_a_test_of_every_face():
+    holes = [SlabHole((0.5, 0.5), (3.5, 3.5), z) for z in (1.0, 3.0)]
+    true_surface = create_true_surface([[(0, 0, 0), (4, 0, 0), (0, 4, 0)]])
+    probes = HoleProbes(holes, np.ones(2, np.bool_), true_surface, CELLS)
+    random = np.random.default_rng(4)
+    corners = np.float32(random.uniform(0, 4, (40, 1, 3)) + random.uniform(-0.7, 0.7, (40, 3, 3)))
+    expected = [
+        index
+        for index, bottom in enumerate(probes.bottoms.tolist())
+        if any(
+            triangles.intersects_vertical_segment(tuple(bottom), 0.7, *map(tuple, triangle))
+            for triangle in corners.tolist()
+        )
+    ]
+    vertices, faces = create_mesh(corners)
+    assert 10 < len(expected) < len(probes.bottoms)
+    assert probes.find_blocked_probes(Surface(vertices, faces, faces)).tolist() == expected
+    assert len(probes.find_blocked_probes(Surface(vertices[:0], faces[:0], faces[:0]))) == 0

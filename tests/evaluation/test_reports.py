@@ -184,3 +184,11 @@ def test_run_of_another_model_or_world_is_refused(run_copy):
     for command in ("replay", "audit", "report"):
         with pytest.raises(api.ScenarioError, match="was flown with model"):
             CliRunner().invoke(app, [command, str(run_copy.path)], catch_exceptions=False)
+
+
+def test_tablet_database_of_a_later_release_is_refused(run_copy):
+    with closing(sqlite3.connect(run_copy.get_database_path("tablet"))) as database:
+        database.execute("PRAGMA user_version = 99")
+    for command in ("replay", "audit", "report"):
+        with pytest.raises(api.ScenarioError, match="format version 99"):
+            CliRunner().invoke(app, [command, str(run_copy.path)], catch_exceptions=False)

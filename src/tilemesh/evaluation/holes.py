@@ -13,8 +13,9 @@ from tilemesh.evaluation.lattice import Lattice, find_cube
 from tilemesh.evaluation.thresholds import MIN_HOLE_SIZE_M, TOLERANCE_M
 from tilemesh.evaluation.true_surface import TrueSurface
 from tilemesh.model.surface import Surface
-from tilemesh.protocol.geometry import CELL_UNKNOWN
+from tilemesh.protocol.geometry import CELL_UNKNOWN, Vector
 from tilemesh.world.building import SlabHole
+from tilemesh.world.vectors import get_row
 
 _PROBE_LENGTH_M: Final = 0.7
 """Centred on the slab, and longer than its thickness plus the tolerance on both sides."""
@@ -53,14 +54,12 @@ class HoleProbes:
         ).reshape(-1, 2)
 
     def find_blocked_probes(self, surface: Surface) -> NDArray[np.intp]:
-        if len(surface.faces) == 0:
-            return np.empty(0, dtype=np.intp)
-        vertices = np.ascontiguousarray(surface.vertices, dtype=np.float32)
-        minimum = vertices.min(axis=0) - np.array([0.0, 0.0, _PROBE_LENGTH_M])
-        is_near = (self.bottoms >= minimum) & (self.bottoms <= vertices.max(axis=0))
-        candidates = np.flatnonzero(is_near.all(axis=1))
-        faces = np.ascontiguousarray(surface.faces, dtype=np.int32)
-        return candidates[_test_probes(self.bottoms[candidates], vertices, faces)]
+        """Return the indices of the probes that intersect `surface`."""
+        return _find_blocked_probes(
+            self.bottoms,
+            np.ascontiguousarray(surface.vertices, dtype=np.float32),
+            np.ascontiguousarray(surface.faces, dtype=np.int32),
+        )
 
     def count_open_holes(self, is_blocked: NDArray[np.bool_], states: NDArray[np.uint8]) -> int:
         """Count holes in which most probes are unblocked, and some cell is not unknown."""
@@ -84,15 +83,41 @@ def _create_probes(hole: SlabHole, true_surface: TrueSurface) -> NDArray[np.floa
     return np.asarray(points[:: len(heights)][(distances_m > TOLERANCE_M).all(axis=1)])
 
 
+@njit(cache=True, inline="always")
+def _overlaps_box(bottom: Vector, low: Vector, high: Vector, margin_m: float) -> bool:
+    """Test the probe that starts at `bottom` against a box extended by `margin_m`."""
+    return (
+        low[0] - margin_m <= bottom[0] <= high[0] + margin_m
+        and low[1] - margin_m <= bottom[1] <= high[1] + margin_m
+        and low[2] - _PROBE_LENGTH_M - margin_m <= bottom[2] <= high[2] + margin_m
+    )
+
+
 @njit(cache=True)
-def _test_probes(
+def _find_blocked_probes(
     bottoms: NDArray[np.float64], vertices: NDArray[np.float32], faces: NDArray[np.int32]
-) -> NDArray[np.bool_]:
-    is_blocked = np.zeros(len(bottoms), dtype=np.bool_)
+) -> NDArray[np.intp]:
+    low, high = triangles.compute_point_bounds(vertices)
+    candidates = np.array(
+        [
+            probe
+            for probe in range(len(bottoms))
+            if _overlaps_box(get_row(bottoms, probe), low, high, 0.0)
+        ]
+    )
+    is_blocked = np.zeros(len(candidates), dtype=np.bool_)
+    probe_low, probe_high = triangles.compute_point_bounds(bottoms[candidates])
     for face in range(len(faces)):
         a, b, c = triangles.get_corners(vertices, faces, face)
-        for probe in range(len(bottoms)):
-            bottom = triangles.get_row(bottoms, probe)
-            if triangles.intersects_vertical_segment(bottom, _PROBE_LENGTH_M, a, b, c):
-                is_blocked[probe] = True
-    return is_blocked
+        low, high = triangles.compute_bounds(a, b, c)
+        if high[2] < probe_low[2] - triangles.CULLING_MARGIN_M:
+            continue
+        if low[2] > probe_high[2] + _PROBE_LENGTH_M + triangles.CULLING_MARGIN_M:
+            continue
+        for index in range(len(candidates)):
+            bottom = get_row(bottoms, candidates[index])
+            if _overlaps_box(bottom, low, high, triangles.CULLING_MARGIN_M):
+                is_blocked[index] |= triangles.intersects_vertical_segment(
+                    bottom, _PROBE_LENGTH_M, a, b, c
+                )
+    return candidates[is_blocked]

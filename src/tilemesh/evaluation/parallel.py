@@ -1,6 +1,7 @@
 """An ordered parallel map over forked workers, which inherit the function and all that it reads."""
 
 import ctypes
+import gc
 import multiprocessing
 import os
 import signal
@@ -77,6 +78,7 @@ def bind_to_parent() -> None:
 def _set_function(function: Callable[[Any], Any]) -> None:
     global _worker_function
     bind_to_parent()
+    gc.freeze()  # A collection would write to every inherited object, and so copy its page.
     _worker_function = function
 
 

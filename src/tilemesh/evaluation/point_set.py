@@ -17,6 +17,7 @@ from tilemesh.evaluation.lattice import (
 )
 from tilemesh.model.surface import Surface
 from tilemesh.protocol.geometry import Vector
+from tilemesh.world.vectors import dot, get_row, subtract
 
 THINNING_M: Final = 0.2
 _VOXEL_OFFSET_M: Final = 0.0731
@@ -98,16 +99,14 @@ class PointSet:
 
     def match_surface(self, surface: Surface, max_distance_m: float) -> Matches:
         """Return the points within `max_distance_m` of `surface`, by exact distance."""
+        vertices = np.ascontiguousarray(surface.vertices, dtype=np.float32)
+        faces = np.ascontiguousarray(surface.faces, dtype=np.int32)
+        colors = np.ascontiguousarray(surface.colors, dtype=np.uint8)
+        pairs = _find_closest_faces(
+            vertices, faces, max_distance_m, self.voxels, self._slots, self._positions
+        )
         return Matches(
-            *_match_surface(
-                np.ascontiguousarray(surface.vertices, dtype=np.float32),
-                np.ascontiguousarray(surface.faces, dtype=np.int32),
-                np.ascontiguousarray(surface.colors, dtype=np.uint8),
-                max_distance_m,
-                self.voxels,
-                self._slots,
-                self._positions,
-            )
+            pairs[:, 0].copy(), *_measure_matches(pairs, vertices, faces, colors, self._positions)
         )
 
 
@@ -122,7 +121,7 @@ def _find_first_seen(
 ) -> NDArray[np.float32]:
     result = np.full(len(queries), np.inf, dtype=np.float32)
     for index in range(len(queries)):
-        query = triangles.get_row(queries, index)
+        query = get_row(queries, index)
         own_voxel = find_cube(voxels, query)
         for x in get_span(voxels, 0, query, query, query, radius_m):
             for y in get_span(voxels, 1, query, query, query, radius_m):
@@ -131,42 +130,71 @@ def _find_first_seen(
                     point = slots[voxel] - 1
                     if point < 0:
                         continue
-                    offset = triangles.subtract(query, triangles.get_row(positions, point))
-                    if voxel == own_voxel or triangles.dot(offset, offset) <= radius_m**2:
+                    offset = subtract(query, get_row(positions, point))
+                    if voxel == own_voxel or dot(offset, offset) <= radius_m**2:
                         result[index] = min(result[index], times_s[point])
     return result
 
 
 @njit(cache=True)
-def _match_surface(
+def _find_closest_faces(
     vertices: NDArray[np.float32],
     faces: NDArray[np.int32],
-    colors: NDArray[np.uint8],
     max_distance_m: float,
     voxels: Lattice,
     slots: NDArray[np.int32],
     positions: NDArray[np.float32],
-) -> tuple[NDArray[np.int32], NDArray[np.float32], NDArray[np.float32]]:
-    closest = {}  # type: dict[int, tuple[float, float, float, int]]
+) -> NDArray[np.int32]:
+    """Return a (point, closest face) row for each point within `max_distance_m` of the mesh."""
+    if len(faces) == 0:
+        return np.empty((0, 2), dtype=np.int32)
+    low, high = triangles.compute_point_bounds(vertices)
+    xs = get_span(voxels, 0, low, low, high, max_distance_m)
+    ys = get_span(voxels, 1, low, low, high, max_distance_m)
+    zs = get_span(voxels, 2, low, low, high, max_distance_m)
+    # Per voxel in the surface's bounds: the distance so far, and its point and face.
+    closest_m2 = np.full((len(xs), len(ys), len(zs)), np.nextafter(max_distance_m**2, np.inf))
+    closest = np.full((len(xs), len(ys), len(zs), 2), -1, dtype=np.int32)
     for face in range(len(faces)):
         a, b, c = triangles.get_corners(vertices, faces, face)
+        low, high = triangles.compute_bounds(a, b, c)
+        face_ys = get_span(voxels, 1, a, b, c, max_distance_m)
+        face_zs = get_span(voxels, 2, a, b, c, max_distance_m)
         for x in get_span(voxels, 0, a, b, c, max_distance_m):
-            for y in get_span(voxels, 1, a, b, c, max_distance_m):
-                for z in get_span(voxels, 2, a, b, c, max_distance_m):
+            for y in face_ys:
+                for z in face_zs:
                     point = slots[flatten_index(voxels, x, y, z)] - 1
                     if point < 0:
                         continue
-                    position = triangles.get_row(positions, point)
-                    squared, u, v = triangles.find_closest_point(position, a, b, c)
-                    if squared <= max_distance_m**2 and (
-                        point not in closest or squared < closest[point][0]
-                    ):
-                        closest[point] = (squared, u, v, face)
-    indices = np.empty(len(closest), dtype=np.int32)
-    distances_m = np.empty(len(closest), dtype=np.float32)
-    matched_colors = np.empty((len(closest), 3), dtype=np.float32)
-    for row, (point, (squared, u, v, face)) in enumerate(closest.items()):
+                    i, j, k = x - xs.start, y - ys.start, z - zs.start
+                    position = get_row(positions, point)
+                    box_m2 = triangles.compute_squared_box_distance(position, low, high)
+                    if box_m2 > closest_m2[i, j, k] + triangles.CULLING_MARGIN_M**2:
+                        continue
+                    distance_m2, _, _ = triangles.find_closest_point(position, a, b, c)
+                    if distance_m2 < closest_m2[i, j, k]:
+                        closest_m2[i, j, k] = distance_m2
+                        closest[i, j, k, 0], closest[i, j, k, 1] = point, face
+    pairs = closest.reshape(-1, 2)
+    return pairs[pairs[:, 0] >= 0]
+
+
+@njit(cache=True)
+def _measure_matches(
+    pairs: NDArray[np.int32],
+    vertices: NDArray[np.float32],
+    faces: NDArray[np.int32],
+    colors: NDArray[np.uint8],
+    positions: NDArray[np.float32],
+) -> tuple[NDArray[np.float32], NDArray[np.float32]]:
+    """Return the distance of each (point, face) pair, and the face's colour at that distance."""
+    distances_m = np.empty(len(pairs), dtype=np.float32)
+    matched_colors = np.empty((len(pairs), 3), dtype=np.float32)
+    for row in range(len(pairs)):
+        position, face = get_row(positions, pairs[row, 0]), pairs[row, 1]
+        a, b, c = triangles.get_corners(vertices, faces, face)
+        distance_m2, u, v = triangles.find_closest_point(position, a, b, c)
         a, b, c = triangles.get_corners(colors, faces, face)
-        indices[row], distances_m[row] = point, np.sqrt(squared)
+        distances_m[row] = np.sqrt(distance_m2)
         matched_colors[row] = triangles.interpolate(a, b, c, u, v)
-    return indices, distances_m, matched_colors
+    return distances_m, matched_colors

@@ -8,12 +8,12 @@ import numpy as np
 from numba import njit
 from numpy.typing import NDArray
 
-from tilemesh.evaluation import triangles
 from tilemesh.evaluation.lattice import Lattice, count_cubes, find_cube, flatten_index
 from tilemesh.evaluation.point_set import PointBatch, create_voxel_lattice
 from tilemesh.protocol.geometry import Vector
 from tilemesh.protocol.hardware import SensorFrame
 from tilemesh.world.building import SlabHole
+from tilemesh.world.vectors import dot, get_row, subtract
 
 _END_MARGIN_M: Final = 1e-3
 """A ray that ends on a cell's face does not cross the cell behind that face."""
@@ -43,6 +43,7 @@ class RayTracer:
         # Both masks are all False between calls of trace_frames.
         self._voxel_mask = np.zeros(count_cubes(self._voxels), dtype=np.bool_)
         self._cell_mask = np.zeros(count_cubes(cells), dtype=np.bool_)
+        self._cell_buffer = np.empty(count_cubes(cells), dtype=np.int32)
 
     def trace_frames(self, frames: Iterable[tuple[float, SensorFrame]]) -> Trace:
         """Trace one or more (time, frame) pairs, given in order of time."""
@@ -63,7 +64,7 @@ class RayTracer:
             colors = frame.color.reshape(-1, 3)[pixels]
             times_s = np.full(len(pixels), t, dtype=np.float32)
             batches.append((voxels, ends[pixels].astype(np.float32), colors, times_s))
-            cells = _mark_cells(position, ends, self._cells, self._cell_mask)
+            cells = _mark_cells(position, ends, self._cells, self._cell_mask, self._cell_buffer)
             cell_batches.append((cells, np.full(len(cells), t, dtype=np.float32)))
             _mark_holes(position, ends, float(frame.range_m), self._holes, float(t), hole_times_s)
         points = PointBatch(*map(np.concatenate, zip(*batches, strict=True)))
@@ -90,9 +91,9 @@ def _compute_ray_ends(
             ray = ((column - cx) / fx, (row - cy) / fy, 1.0)
             scale = float(depth[row, column])
             if math.isinf(scale):
-                scale = range_m / math.sqrt(triangles.dot(ray, ray))
+                scale = range_m / math.sqrt(dot(ray, ray))
             for axis in range(3):
-                offset = scale * triangles.dot(triangles.get_row(rotation, axis), ray)
+                offset = scale * dot(get_row(rotation, axis), ray)
                 ends[row * width + column, axis] = position[axis] + offset
     return ends
 
@@ -112,7 +113,7 @@ def _mark_voxels(
         is_valid = 0.0 < depth[pixel] < np.inf
         for axis in range(3):
             is_valid &= bounds[0, axis] <= ends[pixel, axis] <= bounds[1, axis]
-        voxel = find_cube(voxels, triangles.get_row(ends, pixel))
+        voxel = find_cube(voxels, get_row(ends, pixel))
         if is_valid and not mask[voxel]:
             mask[voxel] = True
             pixels[count], marked[count] = pixel, voxel
@@ -131,37 +132,48 @@ def _start_traversal(start: float, offset: float) -> tuple[int, int, float, floa
     return index, -1, (index - start) / offset, -1.0 / offset
 
 
+@njit(cache=True, inline="always")
+def _is_in_range(index: int, size: int) -> bool:
+    """Return `0 <= index < size`, with one unsigned comparison."""
+    return bool(np.uint64(index) < np.uint64(size))
+
+
 @njit(cache=True, error_model="numpy")
 def _mark_cells(
     position: NDArray[np.float64],
     ends: NDArray[np.float64],
     cells: Lattice,
     mask: NDArray[np.bool_],
+    marked: NDArray[np.int32],
 ) -> NDArray[np.int32]:
-    """Walk each ray through the lattice and return the cells that were not yet in `mask`."""
-    marked = []
+    """Traverse the lattice along each ray, and return the cells that were not yet in `mask`.
+
+    `marked` is a scratch buffer with one element per cell.
+    """
+    count = 0
     camera = (position[0], position[1], position[2])
-    start, scale = triangles.subtract(camera, cells.origin), 1.0 / cells.spacing_m
+    start, scale = subtract(camera, cells.origin), 1.0 / cells.spacing_m
+    size_x, size_y, size_z = cells.shape
     for pixel in range(len(ends)):
-        ray = triangles.subtract(triangles.get_row(ends, pixel), camera)
-        limit = 1.0 - _END_MARGIN_M / math.sqrt(triangles.dot(ray, ray))
+        ray = subtract(get_row(ends, pixel), camera)
+        limit = 1.0 - _END_MARGIN_M / math.sqrt(dot(ray, ray))
         x, step_x, next_x, delta_x = _start_traversal(start[0] * scale, ray[0] * scale)
         y, step_y, next_y, delta_y = _start_traversal(start[1] * scale, ray[1] * scale)
         z, step_z, next_z, delta_z = _start_traversal(start[2] * scale, ray[2] * scale)
         entry = 0.0
         while entry < limit:
-            if 0 <= x < cells.shape[0] and 0 <= y < cells.shape[1] and 0 <= z < cells.shape[2]:
-                cell = flatten_index(cells, x, y, z)
+            if _is_in_range(x, size_x) & _is_in_range(y, size_y) & _is_in_range(z, size_z):
+                cell = np.uint64(flatten_index(cells, x, y, z))
                 if not mask[cell]:
-                    mask[cell] = True
-                    marked.append(np.int32(cell))
+                    mask[cell], marked[count] = True, cell
+                    count += 1
             if next_x <= next_y and next_x <= next_z:
                 x, entry, next_x = x + step_x, next_x, next_x + delta_x
             elif next_y <= next_z:
                 y, entry, next_y = y + step_y, next_y, next_y + delta_y
             else:
                 z, entry, next_z = z + step_z, next_z, next_z + delta_z
-    return np.array(marked)
+    return marked[:count].copy()
 
 
 @njit(cache=True)

@@ -5,14 +5,18 @@ import zlib
 from collections import defaultdict
 from contextlib import closing
 from dataclasses import dataclass, field
+from typing import Final, Self
 
 import msgspec
 
+from tilemesh.evaluation.parallel import map_in_workers
 from tilemesh.protocol.messages import Submit
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.replication import store
 from tilemesh.replication.wire import MembershipChange
 from tilemesh.runtime.run_directory import RunDirectory
+
+_REPLICAS_PER_TASK: Final = 4
 
 
 @dataclass
@@ -40,21 +44,39 @@ class ReplicaLogs:
     errors: list[str] = field(default_factory=list)
     """One for each disk that cannot be read."""
 
+    def merge(self, other: Self) -> None:
+        """Add the logs of other replicas."""
+        for tile, tile_logs in other.tiles.items():
+            self.tiles[tile].update(tile_logs)
+        for shard, node_ids in other.joined_members.items():
+            self.joined_members[shard] |= node_ids
+        self.rebuilding |= other.rebuilding
+        self.replica_count += other.replica_count
+        self.errors += other.errors
+
 
 def read_replica_logs(directory: RunDirectory, plan: MissionPlan) -> ReplicaLogs:
+    names = map(plan.get_node_name, range(1, plan.replica_count + 1))
+    existing_names = [name for name in names if directory.get_database_path(name).exists()]
     logs = ReplicaLogs()
-    for name in map(plan.get_node_name, range(1, plan.replica_count + 1)):
-        if not directory.get_database_path(name).exists():
-            continue
-        try:
-            with closing(directory.open_database(name)) as database:
-                tile_logs = _read_disk(database, name, logs)
-        except (sqlite3.DatabaseError, msgspec.DecodeError, zlib.error) as error:
-            logs.errors.append(f"the disk of {name} cannot be read: {error}")
-            continue
-        logs.replica_count += 1
-        for tile, tile_log in tile_logs.items():
-            logs.tiles[tile][name] = tile_log
+    for disk_logs in map_in_workers(
+        lambda name: _read_replica(directory, name), existing_names, chunk_size=_REPLICAS_PER_TASK
+    ):
+        logs.merge(disk_logs)
+    return logs
+
+
+def _read_replica(directory: RunDirectory, name: str) -> ReplicaLogs:
+    logs = ReplicaLogs()
+    try:
+        with closing(directory.open_database(name)) as database:
+            tile_logs = _read_disk(database, name, logs)
+    except (sqlite3.DatabaseError, msgspec.DecodeError, zlib.error) as error:
+        logs.errors.append(f"the disk of {name} cannot be read: {error}")
+        return logs
+    logs.replica_count = 1
+    for tile, tile_log in tile_logs.items():
+        logs.tiles[tile][name] = tile_log
     return logs
 
 

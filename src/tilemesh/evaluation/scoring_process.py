@@ -26,6 +26,8 @@ from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.world.world import World
 
 _NICENESS: Final = 10
+_CORES_PER_LIVE_WORKER: Final = 4
+"""Workers are forked only for a large batch, so they run only while the scorer lags."""
 
 
 class ScoringError(RuntimeError):
@@ -101,7 +103,7 @@ class ScoringProcess:
         _load_kernels(tablet.scorer.truth)
         connection.send(None)
         os.nice(_NICENESS)
-        with limit_workers(1):
+        with limit_workers(max(1, count_usable_cores() // _CORES_PER_LIVE_WORKER)):
             while (held_count := connection.recv()) is not None:
                 scorer = tablet.scorer
                 tablet.follow_run()

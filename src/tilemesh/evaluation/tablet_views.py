@@ -46,4 +46,8 @@ def _open_store(directory: RunDirectory) -> Iterator[TabletStore | None]:
         return
     with closing(directory.open_database(TABLET_NAME)) as database:
         is_empty = database.execute("PRAGMA user_version").fetchone() == (0,)
-        yield None if is_empty else TabletStore(database)
+        try:
+            store = None if is_empty else TabletStore(database)
+        except ValueError as error:
+            raise ScenarioError(f"{directory.get_database_path(TABLET_NAME)}: {error}") from error
+        yield store

@@ -97,7 +97,7 @@ class TileAudit:
         submit = self._submits.get(ack.delta)
         if not holders:
             yield 1, f"{self._describe(ack)} was acknowledged, but is on no replica"
-        elif len(holders | self._list_lost_disks((submit or ack).t)) < 2:
+        elif len(holders) < 2 and self._list_lost_disks((submit or ack).t) <= holders:
             yield 1, f"{self._describe(ack)} was acknowledged, but is only on {min(holders)}"
 
     @cached_property

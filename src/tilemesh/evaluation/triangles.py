@@ -4,17 +4,17 @@ Vectors are 3-tuples of float64, so that no test allocates. A triangle may be de
 equal corners represent a point.
 """
 
-from typing import Any
+import math
+from typing import Any, Final
 
 from numba import njit
 from numpy.typing import NDArray
 
 from tilemesh.protocol.geometry import Vector
+from tilemesh.world.vectors import cross, dot, get_row, subtract
 
-
-@njit(cache=True, inline="always")
-def get_row(array: NDArray[Any], index: int) -> Vector:
-    return 1.0 * array[index, 0], 1.0 * array[index, 1], 1.0 * array[index, 2]
+CULLING_MARGIN_M: Final = 1e-3
+"""Added to bounding-box tests, so that rounding never culls what the exact test accepts."""
 
 
 @njit(cache=True, inline="always")
@@ -29,21 +29,6 @@ def get_corners(
 
 
 @njit(cache=True, inline="always")
-def subtract(a: Vector, b: Vector) -> Vector:
-    return a[0] - b[0], a[1] - b[1], a[2] - b[2]
-
-
-@njit(cache=True, inline="always")
-def dot(a: Vector, b: Vector) -> float:
-    return a[0] * b[0] + a[1] * b[1] + a[2] * b[2]
-
-
-@njit(cache=True, inline="always")
-def cross(a: Vector, b: Vector) -> Vector:
-    return a[1] * b[2] - a[2] * b[1], a[2] * b[0] - a[0] * b[2], a[0] * b[1] - a[1] * b[0]
-
-
-@njit(cache=True, inline="always")
 def interpolate(a: Vector, b: Vector, c: Vector, u: float, v: float) -> Vector:
     """Return `a + u * (b - a) + v * (c - a)`."""
     w = 1.0 - u - v
@@ -52,6 +37,34 @@ def interpolate(a: Vector, b: Vector, c: Vector, u: float, v: float) -> Vector:
         w * a[1] + u * b[1] + v * c[1],
         w * a[2] + u * b[2] + v * c[2],
     )
+
+
+@njit(cache=True, inline="always")
+def compute_bounds(a: Vector, b: Vector, c: Vector) -> tuple[Vector, Vector]:
+    return (
+        (min(a[0], b[0], c[0]), min(a[1], b[1], c[1]), min(a[2], b[2], c[2])),
+        (max(a[0], b[0], c[0]), max(a[1], b[1], c[1]), max(a[2], b[2], c[2])),
+    )
+
+
+@njit(cache=True)
+def compute_point_bounds(points: NDArray[Any]) -> tuple[Vector, Vector]:
+    """Return the minimum and maximum corner; (inf, -inf) if `points` is empty."""
+    low, high = (math.inf, math.inf, math.inf), (-math.inf, -math.inf, -math.inf)
+    for index in range(len(points)):
+        point = get_row(points, index)
+        low, high = compute_bounds(low, point, point)[0], compute_bounds(high, point, point)[1]
+    return low, high
+
+
+@njit(cache=True, inline="always")
+def compute_squared_box_distance(point: Vector, low: Vector, high: Vector) -> float:
+    offset = (
+        max(low[0] - point[0], point[0] - high[0], 0.0),
+        max(low[1] - point[1], point[1] - high[1], 0.0),
+        max(low[2] - point[2], point[2] - high[2], 0.0),
+    )
+    return dot(offset, offset)
 
 
 @njit(cache=True, inline="always")

@@ -17,6 +17,7 @@ from tilemesh.evaluation.lattice import (
     get_span,
 )
 from tilemesh.world.building import Building
+from tilemesh.world.vectors import cross, dot, get_row, subtract
 
 SAMPLE_EDGE_M: Final = 0.15
 """Map triangles are divided until no edge is longer, and each part is sampled at its centroid."""
@@ -69,15 +70,15 @@ def sample_triangles(
     divisions = np.empty(len(faces), dtype=np.int64)
     for face in range(len(faces)):
         a, b, c = triangles.get_corners(vertices, faces, face)
-        ab, bc, ca = triangles.subtract(b, a), triangles.subtract(c, b), triangles.subtract(a, c)
-        longest = max(triangles.dot(ab, ab), triangles.dot(bc, bc), triangles.dot(ca, ca))
+        ab, bc, ca = subtract(b, a), subtract(c, b), subtract(a, c)
+        longest = max(dot(ab, ab), dot(bc, bc), dot(ca, ca))
         divisions[face] = math.ceil(math.sqrt(longest) / SAMPLE_EDGE_M)
     points = np.empty(((divisions**2).sum(), 3))
     areas = np.empty(len(points))
     index = 0
     for face, count in enumerate(divisions):
         a, b, c = triangles.get_corners(vertices, faces, face)
-        normal = triangles.cross(triangles.subtract(b, a), triangles.subtract(c, a))
+        normal = cross(subtract(b, a), subtract(c, a))
         for row in range(count):
             for column in range(count):
                 # Parts beyond the diagonal are mirrored onto the inverted parts inside it.
@@ -85,7 +86,7 @@ def sample_triangles(
                 if row + column >= count:
                     u, v = 1.0 - u, 1.0 - v
                 points[index] = triangles.interpolate(a, b, c, u, v)
-                areas[index] = 0.5 * math.sqrt(triangles.dot(normal, normal)) / count**2
+                areas[index] = 0.5 * math.sqrt(dot(normal, normal)) / count**2
                 index += 1
     return points, areas
 
@@ -126,7 +127,7 @@ def _measure_distances(
     squared = np.full(len(points), np.inf)
     previous_face = 0
     for index in range(len(points)):
-        point = triangles.get_row(points, index)
+        point = get_row(points, index)
         cube = find_cube(lattice, point)
         if cube < 0:
             continue
