@@ -7,7 +7,7 @@ must run in a seeded simulator that crashes it between two writes, and over a me
 
 ## Options
 
-These figures are from the library survey that preceded the code; they were not measured again.
+These findings date from before the first commit; they were not checked again.
 
 | Option | Finding |
 |---|---|

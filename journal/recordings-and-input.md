@@ -73,7 +73,7 @@ check now uses the upper quartile and 0.06. It still misses the last row, where 
 
 ## Text files
 
-Scenario and index files were tried in 63 variants (byte order marks, line ends, white space, case,
+Scenario and index files were tried in 63 forms (byte order marks, line ends, white space, case,
 quoting, truncation to nothing). None was misread. The rejections name the line or the key.
 
 - A TOML error gives only a line number, and a no-break space is invisible there. The message now

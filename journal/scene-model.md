@@ -2,7 +2,7 @@
 
 ## Problem
 
-The starting design was one signed distance field per tile, on a hash grid whose finest level is
+The first design was one signed distance field per tile, on a hash grid whose finest level is
 0.25 m. Slabs and walls are 0.2 to 0.3 m thick, and real meshes have single-skin decks and walls.
 Seen from both sides, such a surface may have no grid vertex inside it: the two observations average
 to a positive value and the surface disappears.

@@ -45,12 +45,12 @@ Without faults, 165 s:
 - **Batching** (hold entries for 0.5 s times the radio's load) costs 0.1 s at the median and carries 7%
   more deltas on 4% less air. A delta is about 40 B, so frames and their acknowledgements are half
   of all air time, and the number of messages matters more than their size.
-- **Multicast gains little**: 5% of the replication class per delta. The design expected deltas of
+- **Multicast gains little**: 5% of the replication class per delta. The first design expected deltas of
   400 B; the mesh shares only messages of 100 B or more, and most appends are smaller.
 - **Leadership transfer is close to a draw.** It fired three times. A second pair of runs, with the
   crash, agreed: the longest wait fell from 67 to 38 s and the delay p90 from 21.0 to 19.4 s, but the
   ack p99 rose from 3.2 to 4.4 s. A saturated leader is usually also its scouts' gateway, so it goes on
-  relaying what it no longer leads. It stays, since surface delay and starvation are nearer the main job.
+  relaying what it no longer leads. It stays, since surface delay and starvation matter more to the map.
 - **Moving members away from the tablet gained nothing**, so the small penalty stays.
 
 ## Messages that are not sent

@@ -16,10 +16,10 @@ CPU seconds for a drone's search to three targets on the top floor, each change 
 | Search | Time |
 |---|---|
 | Numba Dijkstra with helper functions that take the graph's arrays | 2.0 to 2.2 s |
-| Links precomputed as int8, flat indices, no helper calls, integer heap keys | 0.33 to 0.62 s |
+| Links precomputed as int8, flat indices, no function calls, integer heap keys | 0.33 to 0.62 s |
 | Bucket queue in place of the heap | 0.17 to 0.39 s |
 
-The helpers were marked `inline="always"`, which was expected to make them free. Reference counting of the
+The helper functions were marked `inline="always"`, which was expected to make them free. Reference counting of the
 arrays is the likely cost, but that was not isolated. Building the graph takes 0.08 s for a drone and 0.3 s for a
 person, so it is rebuilt for each request and nothing has to be invalidated.
 

@@ -1,4 +1,4 @@
-"""Keeps a case's faults within what the design promises to survive.
+"""Keeps a case's faults within those that docs/guarantees.md covers.
 
 Any number of nodes may crash, pause or be cut off at once. Only these are held back:
 
