@@ -26,7 +26,7 @@ could not be the baseline. The learned codec ([codecs](codecs.md)) landed before
 largest gain of the project, 325 s to 155 s, therefore lies before the tag, and only 12 s of headroom
 lay after it.
 
-The design expected the tablet's radio to be the limit, with 750 B a view. At 53 B a view it is the
+The first design expected the tablet's radio to be the limit, with 750 B a view. At 53 B a view it is the
 flight. What remained to gain was mostly outside `pollard`'s one number: air time, `pollard-1000`,
 which the baseline's feed could not serve, and dropouts.
 

@@ -59,8 +59,9 @@ reference row has a price of 40 m²·s and no remainder rule; every other row ch
 | `merge.rule = "mean"` | 150 | 147.6 | 38.5 | 18,547 | 82 | 6.3 | 13.3 |
 | `replication.placement = "same_floor"` | 150 | 147.6 | 41.0 | 17,700 | 160 | 9.1 | 19.0 |
 
-Chosen: price 60 with the remainder rule. Spending more air buys at most 0.8 s, and the time is
-sampled every 5 s. Writing without a read saves two messages per write and loses them again to
+The first choice was price 60 with the remainder rule. It crossed at 149.9 s, too near a sample, so
+the price is now 38 in `pollard` and scales with the site ([tablet feed](tablet-feed.md)). Half that
+price buys 0.8 s for 15% more air. Writing without a read saves two messages per write and loses them again to
 redundant deltas and refusals, so it was removed.
 
 The gain has a cost. Without grants, the scouts that wait at the entrance when its replicas land all

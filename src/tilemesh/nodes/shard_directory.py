@@ -83,7 +83,7 @@ class ShardDirectory:
         route.candidates = [*list(ordered)[: _MAX_CANDIDATE_COUNT - 1], source]
 
     def _add_nearest_replica(self, shard: int, route: ShardRoute) -> None:
-        """Replacements come from the neighbourhood, and may outlive every member we know."""
+        """Replacements come from the neighbourhood, and may outlive every known member."""
         plan = self._plan
         others = set(range(1, plan.replica_count + 1)).difference(route.candidates)
         if others and len(route.candidates) < _MAX_CANDIDATE_COUNT:
