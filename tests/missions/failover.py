@@ -23,7 +23,9 @@ class FailoverResult(NamedTuple):
     """For each of its shards that had a writer, the wait for the first acknowledgement by a
     survivor: from the fault, or from the first write request if none was pending then."""
     repairs_s: dict[int, float]
-    """After a destroy, the time until each of its shards had three caught-up members."""
+    """After a destroy, the time until three recovered members stored each shard's log."""
+    applies_s: dict[int, float]
+    """The time until all three had also applied it, which has no limit but must happen."""
     is_drained: bool
     violations: list[str]
 
@@ -32,6 +34,8 @@ class FailoverResult(NamedTuple):
         for name, limit_s in (("outages_s", MAX_OUTAGE_S), ("repairs_s", MAX_REPAIR_S)):
             if exceeded := {s: t for s, t in getattr(self, name).items() if t > limit_s}:
                 failures.append(f"{name} exceeds {limit_s}: {exceeded}")
+        if math.inf in self.applies_s.values():
+            failures.append(f"a new member never applied its log: {self.applies_s}")
         if not self.outages_s:
             failures.append("no shard of the replica had a writer")
         if not self.is_drained:
@@ -78,7 +82,9 @@ class WriteTap(MessageTap):
 class RepairMonitor:
     """Follows the replica's shards through the telemetry of the other replicas."""
 
-    def __init__(self, plan, replica_id, fault_s):
+    def __init__(self, plan, replica_id, fault_s, index_key):
+        """`index_key` names the index in a shard's status that all members must reach."""
+        self._index_key = index_key
         self.repairs_s = {}
         self._plan, self._replica_id, self._fault_s = plan, replica_id, fault_s
         self._previous_indices = {}
@@ -101,14 +107,14 @@ class RepairMonitor:
         return False
 
     def _has_three_copies(self, shard, statuses):
-        """Every member must have applied what any had applied one second earlier."""
-        newest = max(statuses.values(), key=lambda status: status["applied_index"])
-        required_index = self._previous_indices.get(shard, newest["applied_index"])
-        self._previous_indices[shard] = newest["applied_index"]
+        """Every member must have the index that any had one second earlier."""
+        key = self._index_key
+        newest = max(statuses.values(), key=lambda status: status[key])
+        required_index = self._previous_indices.get(shard, newest[key])
+        self._previous_indices[shard] = newest[key]
         members = [statuses[member] for member in newest["members"] if member in statuses]
         return len(members) == 3 and all(
-            not status["recovering"] and status["applied_index"] >= required_index
-            for status in members
+            not status["recovering"] and status[key] >= required_index for status in members
         )
 
 
@@ -117,10 +123,13 @@ def measure_failover(world, output_directory, replica_id):
     (fault,) = world.scenario.faults
     plan = world.create_mission_plan(bytes(32))
     tap = WriteTap(plan_shards(plan).tile_shards)
-    monitor = RepairMonitor(plan, replica_id, fault.at_s)
-    observations = simulate_fault(
-        world, output_directory, replica_id, tap, monitor.observe_telemetry
-    )
+    monitor = RepairMonitor(plan, replica_id, fault.at_s, "commit_index")
+    apply_monitor = RepairMonitor(plan, replica_id, fault.at_s, "applied_index")
+
+    def observe_telemetry(t, latest):
+        return monitor.observe_telemetry(t, latest) or apply_monitor.observe_telemetry(t, latest)
+
+    observations = simulate_fault(world, output_directory, replica_id, tap, observe_telemetry)
     shards = sorted(monitor.repairs_s)
     outages_s = {shard: tap.measure_outage(shard, replica_id, fault.at_s) for shard in shards}
     ack_times = [t for shard in shards for t, _, _ in tap.acks[shard]]
@@ -130,6 +139,7 @@ def measure_failover(world, output_directory, replica_id):
         acks_per_s=sum(fault.at_s - 20 <= t < fault.at_s for t in ack_times) / 20,
         outages_s={shard: t for shard, t in outages_s.items() if t is not None},
         repairs_s=monitor.repairs_s if fault.kind == "destroy" else {},
+        applies_s=apply_monitor.repairs_s if fault.kind == "destroy" else {},
         is_drained=observations.is_drained,
         violations=list_violations(observations),
     )

@@ -33,7 +33,7 @@ class FaultSearch:
         self.cluster.draw_load = lambda: choose.choice([0.0, 0.9])
         self.shards = range(len(self.cluster.placement.members))
         self.images = {n: [r.disk.create_image()] for n, r in self.cluster.replicas.items()}
-        self.forgetful = {}
+        self.unrecovered = {}
         """Replicas with an old or empty disk that have not recovered: (fault, earliest end)."""
         self.destroyed = set()
         self.memberships = set()
@@ -109,7 +109,7 @@ class FaultSearch:
                 (shard, m) for m in members if m != cluster.placement.members[shard]
             }
         if self._is_healthy():
-            self.forgetful = {n: f for n, f in self.forgetful.items() if cluster.now < f[1]}
+            self.unrecovered = {n: f for n, f in self.unrecovered.items() if cluster.now < f[1]}
         node_id = choose.choice([cluster.find_leader(0), None]) or choose.choice(list(self.images))
         faults = {
             self._crash: 3,
@@ -140,15 +140,15 @@ class FaultSearch:
 
     def _awaits_replacement(self):
         """A restart blocks a shard for good while one of its members is destroyed."""
-        return self.is_survivable and any(f[0] == "destroy" for f in self.forgetful.values())
+        return self.is_survivable and any(f[0] == "destroy" for f in self.unrecovered.values())
 
     def _lose_disk(self, node_id, fault):
         """Return whether the fault is within the promise. An old disk is one that looks intact."""
-        others = [kind for n, (kind, _) in self.forgetful.items() if n != node_id]
-        previous = self.forgetful.get(node_id, [None])[0]
+        others = [kind for n, (kind, _) in self.unrecovered.items() if n != node_id]
+        previous = self.unrecovered.get(node_id, [None])[0]
         if others and (self.is_survivable or "rollback" in (fault, previous, *others)):
             return False
-        self.forgetful[node_id] = fault, self.cluster.now + (0 if fault != "destroy" else 20)
+        self.unrecovered[node_id] = fault, self.cluster.now + (0 if fault != "destroy" else 20)
         return True
 
     def _crash(self, node_id):

@@ -57,6 +57,13 @@ def test_members_follow_the_floor_policy():
     assert all(len(list_floors(same, members)) == 1 for members in plan_shards(same).members)
 
 
+def test_replica_that_is_already_a_learner_ranks_after_an_equally_near_one():
+    plan = create_plan()
+    remaining = plan_shards(plan).members[0][:2]
+    best, second, *_ = rank_replacements(plan, remaining, 0)
+    assert rank_replacements(plan, remaining, 0, learners=[best])[0] == second
+
+
 def test_tiles_near_the_replicas_are_spread_when_most_of_the_grid_is_empty():
     plan = create_plan(floor_count=2, shape=(100, 100, 2))
     near_tiles = [

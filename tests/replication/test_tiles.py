@@ -23,7 +23,8 @@ def create_tiles(version_count, max_base_age):
     tiles = TileStore(plan, platform, FakeModel())
     for version in range(1, version_count + 1):
         states.append(FakeState(version, random.Random(version).getrandbits(32)))
-        assert tiles.store_state(0, states[-1]) == version
+        tiles.store_state(0, states[-1])
+        assert tiles.versions[0] == version
     tiles = TileStore(plan, platform, FakeModel())
     assert tiles.load_version(0) == version_count
     return tiles, platform.disk.database, states

@@ -43,7 +43,7 @@ class Balancer:
                 self._leader.is_transferring, self._successor = True, successor
                 self._timeout_s = now + _TRANSFER_TIMEOUT_S
 
-    def hand_over(self) -> None:
+    def request_transfer(self) -> None:
         """Ask the successor to start an election once it holds the whole log."""
         log, successor = self._log, self._successor
         progress = None if successor is None else self._leader.followers.get(successor)

@@ -44,6 +44,8 @@ class ReplicaContext:
         self.counters: Counter[str] = Counter()
         self.led_count = 1
         """How many shards this replica leads; at least 1."""
+        self.learners: dict[int, int] = {}
+        """By shard, the replicas to which this one is copying a log."""
         self.peak_writer_count = 0
         self.longest_wait_s = 0.0
         self._disk = platform.disk

@@ -22,6 +22,7 @@ class Follower:
         """When the leader last said that it leads this shard."""
         self.match_index = log.commit_index
         """The log is known to equal the leader's up to this index."""
+        self.leader_commit_index = 0
         self.is_reply_due = False
         self.nbytes = 0
         self._round = 0
@@ -31,6 +32,8 @@ class Follower:
     def handle_append(self, now: float, append: Append) -> None:
         self.contact_s = now
         self._round = max(self._round, append.round)
+        self.leader_commit_index = max(self.leader_commit_index, append.commit_index)
+        self._context.pacer.note_append(now, append)
         self.is_reply_due = True
         if not self._store_entries(append):
             self._buffer_append(append)

@@ -164,10 +164,10 @@ class Group:
             self._check_override(now)
 
     def advance(self, now: float) -> None:
-        """Draw the consequences of the messages and timers since the last call."""
+        """Update the commit index and the recovery state, and send the messages that are due."""
         if self.leader and self._balancer:
             self.leader.advance_commit()
-            self._balancer.hand_over()
+            self._balancer.request_transfer()
             if self._context.node_id not in self.log.get_voters():
                 self._clear_role(now)  # It was elected while its own removal was pending.
         elif self._election:
@@ -202,6 +202,7 @@ class Group:
     def _clear_role(self, now: float) -> None:
         if self.leader:
             self._election_s = now + _VOTE_TIMEOUT_S / 2
+            self._context.learners.pop(self.log.shard, None)
         self.leader = self.follower = self._replacement = self._balancer = self._election = None
 
     def _enter_term(self, now: float, term: int) -> None:

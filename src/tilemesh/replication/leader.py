@@ -9,16 +9,16 @@ from tilemesh.protocol.hardware import TrafficClass
 from tilemesh.protocol.messages import Submit
 from tilemesh.replication.context import ReplicaContext
 from tilemesh.replication.log import ShardLog, estimate_entry_bytes
+from tilemesh.replication.pacing import CATCH_UP_LAG
 from tilemesh.replication.progress import Progress, SentBatch
 from tilemesh.replication.wire import Append, AppendReply, Entry, MembershipChange
 
 CONTACT_TIMEOUT_S: Final = 12.0
-"""A leader and a follower that exchange no message about their shard for this long are apart."""
+"""Without a message about their shard for this long, leader and follower are disconnected."""
 
 _BATCH_BYTES: Final = 2000
 _BATCH_ENTRY_COUNT: Final = 32
 _MAX_BATCH_INTERVAL_S: Final = 0.5
-_CATCH_UP_LAG: Final = 32
 _CATCH_UP_TIMEOUT_S: Final = 20.0
 _MAX_PROBE_INTERVAL_S: Final = 4.0
 _MAX_CONFIRMATION_COUNT: Final = 96
@@ -160,7 +160,7 @@ class Leader:
     def send_probes(self, now: float) -> None:
         """Ask followers that are overdue for their state, behind the entries sent to them."""
         for follower, progress in self.followers.items():
-            if self._is_settled(now, progress):
+            if self._is_up_to_date(now, progress):
                 continue
             timeout_s = self._context.peers.get_reply_timeout_s(follower)
             backoff_s = min(timeout_s * (1 + progress.timeout_count / 2), _MAX_PROBE_INTERVAL_S)
@@ -187,7 +187,7 @@ class Leader:
         followers = [replica for replica, p in self.followers.items() if predicate(p)]
         return self._log.is_quorum([self._context.node_id, *followers])
 
-    def _is_settled(self, now: float, progress: Progress) -> bool:
+    def _is_up_to_date(self, now: float, progress: Progress) -> bool:
         return (
             progress.replied_round == progress.sent_round
             and progress.counted_index >= self._released_index
@@ -198,7 +198,7 @@ class Leader:
     def _group_followers(self, now: float) -> dict[tuple[int, TrafficClass], list[int]]:
         batches = defaultdict(list)
         for follower, progress in self.followers.items():
-            if progress.next_index <= self._released_index and progress.accepts_entries(now):
+            if progress.next_index <= self._released_index and progress.accepts_entries():
                 batches[progress.next_index, self._choose_class(now, progress)].append(follower)
         return batches
 
@@ -207,7 +207,7 @@ class Leader:
 
         On a saturated radio, a hot shard's log grows faster than the catch-up class sends it.
         """
-        min_index = self._log.commit_index - _CATCH_UP_LAG
+        min_index = self._log.commit_index - CATCH_UP_LAG
         if progress.next_index >= min_index or not self._is_quorum(
             lambda p: p is not progress and p.timeout_count < 2 and p.counted_index >= min_index
         ):
@@ -248,6 +248,7 @@ class Leader:
             entries,
         )
         self._context.multicast_message(followers, append, traffic_class)
+        self._context.pacer.note_append(now, append)
         size_bytes = sum(map(estimate_entry_bytes, entries))
         for follower in followers:
             progress = self.followers[follower]

@@ -6,6 +6,7 @@ through its own log.
 
 import functools
 import itertools
+from collections.abc import Collection
 from dataclasses import dataclass
 from typing import Final
 
@@ -27,6 +28,7 @@ _TABLET_NEIGHBOUR_LEADER_COST: Final = 0.5
 _TABLET_NEIGHBOUR_FOLLOWER_COST: Final = 0.3
 _MEMBERSHIP_COST: Final = 0.6
 _FLOOR_POLICY_COST: Final = 4.0
+_SECOND_COPY_COST: Final = 2.0
 _OUT_OF_RANGE_COST: Final = 20.0
 _FOLLOWER_LINK_WEIGHT: Final = 0.15
 """Followers rarely talk to each other, so the floor policy outranks a direct link between them."""
@@ -77,8 +79,13 @@ def plan_shards(plan: MissionPlan) -> Placement:
     )
 
 
-def rank_replacements(plan: MissionPlan, remaining: tuple[int, ...], shard: int) -> list[int]:
-    """Order the other replicas by their suitability to join the `remaining` members."""
+def rank_replacements(
+    plan: MissionPlan, remaining: tuple[int, ...], shard: int, learners: Collection[int] = ()
+) -> list[int]:
+    """Order the other replicas by their suitability to join the `remaining` members.
+
+    `learners` already receive a copy from the caller; a second copy would share that link.
+    """
     stations = plan.stations
     floors = {plan.get_floor(stations[member].position[2]) for member in remaining}
 
@@ -94,6 +101,7 @@ def rank_replacements(plan: MissionPlan, remaining: tuple[int, ...], shard: int)
             sum(distances)
             + _OUT_OF_RANGE_COST * sum(distance > 1 for distance in distances)
             + _FLOOR_POLICY_COST * (is_one_floor != (plan.placement == "same_floor"))
+            + _SECOND_COPY_COST * (replica in learners)
             + 0.1 * ((replica + shard) % MEMBER_COUNT)
         )
 

@@ -9,7 +9,7 @@ from tilemesh.protocol.hardware import TrafficClass
 from tilemesh.replication.wire import AppendReply
 
 _WINDOW_BYTES: Final = 8000
-_URGENT_CATCH_UP_WINDOW_BYTES: Final = 3000
+"""A batch is confirmed after about 1.5 s at 30% loss, so this also limits the rate of a copy."""
 _WINDOW_BATCH_COUNT: Final = 24
 
 
@@ -53,12 +53,11 @@ class Progress:
     def is_probe_due(self) -> bool:
         return self.probe_round is not None and self.sent_round < self.probe_round
 
-    def accepts_entries(self, now: float) -> bool:
+    def accepts_entries(self) -> bool:
         if self.probe_round is not None:
             return self.is_probe_due
         in_flight_bytes = sum(batch.size_bytes for batch in self.in_flight)
-        window_bytes = _URGENT_CATCH_UP_WINDOW_BYTES if now >= self.urgent_s else _WINDOW_BYTES
-        return in_flight_bytes < window_bytes and len(self.in_flight) < _WINDOW_BATCH_COUNT
+        return in_flight_bytes < _WINDOW_BYTES and len(self.in_flight) < _WINDOW_BATCH_COUNT
 
     def get_waiting_s(self, now: float) -> float:
         """Return for how long the leader has been waiting for the follower to advance."""

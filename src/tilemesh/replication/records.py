@@ -37,11 +37,10 @@ class RecordTable(Generic[Value]):
         self._delete_from = f"DELETE FROM {name} WHERE {key} >= ?"
         self._delete = f"DELETE FROM {name} WHERE {key} = ?"
 
-    def write(self, database: sqlite3.Connection, owner: int, item: Item, value: Value) -> int:
-        """Store `value` and return the size of its encoding."""
+    def write(self, database: sqlite3.Connection, owner: int, item: Item, value: Value) -> None:
         data = msgspec.msgpack.encode(value)
-        database.execute(self._insert, (owner, item, self._checksum(owner, item, data) + data))
-        return len(data)
+        record = self._compute_checksum(owner, item, data) + data
+        database.execute(self._insert, (owner, item, record))
 
     def read(self, database: sqlite3.Connection, owner: int, item: Item) -> Value | None:
         row = database.execute(self._select, (owner, item)).fetchone()
@@ -64,13 +63,13 @@ class RecordTable(Generic[Value]):
         """Delete the items from `first_item` on. SQLite orders blobs after all integers."""
         database.execute(self._delete_from, (owner, first_item))
 
-    def _checksum(self, owner: int, item: Item, data: bytes) -> bytes:
+    def _compute_checksum(self, owner: int, item: Item, data: bytes) -> bytes:
         key = f"{self._name} {owner} {item!r}".encode()
         return zlib.crc32(data, zlib.crc32(key)).to_bytes(_CHECKSUM_BYTES)
 
     def _decode(self, owner: int, item: Item, record: bytes | None) -> Value:
         record = record or b""
         data = record[_CHECKSUM_BYTES:]
-        if record[:_CHECKSUM_BYTES] != self._checksum(owner, item, data):
+        if record[:_CHECKSUM_BYTES] != self._compute_checksum(owner, item, data):
             raise CorruptRecordError(f"record ({owner}, {item!r}) of {self._name} is corrupt")
         return self._decoder.decode(data)

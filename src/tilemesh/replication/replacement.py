@@ -1,8 +1,8 @@
 """Replacement of a member that has been silent for too long, run by the leader.
 
 The new replica first receives the log as a learner, which no quorum counts. One log entry then
-swaps it for the silent member. A later leader ranks the candidates alike, so it resumes where
-the learner's log ends.
+swaps it for the silent member. A later leader ranks the candidates alike, so it usually resumes
+where the learner's log ends.
 """
 
 import math
@@ -21,8 +21,10 @@ _MIN_OUTAGE_S: Final = 15.0
 _URGENT_LEAD_S: Final = 6.0
 """This long before the swap, the copy starts at the latest, and stops yielding."""
 _TARGET_S: Final = 95.0
-_CATCH_UP_BYTES_PER_S: Final = 2000
+_CATCH_UP_BYTES_PER_S: Final = 1000
 """With `_TARGET_S`, sets how early the copy of a long log starts."""
+_URGENT_BYTES_PER_S: Final = 2000
+"""With `_TARGET_S`, sets how early the copy of a long log stops yielding."""
 _MAX_LEARNER_LAG: Final = 16
 _CANDIDATE_COUNT: Final = 8
 _CONFIRMATION_LIFETIME_S: Final = 1.0
@@ -33,10 +35,13 @@ class Replacement:
         self._context = context
         self._log = log
         self._leader = leader
-        self._learner: int | None = None
         self._attempt_count = 0
         self._is_confirming = False
         self._confirmed_s = -math.inf
+
+    @property
+    def _learner(self) -> int | None:
+        return self._context.learners.get(self._log.shard)
 
     def poll(self, now: float) -> None:
         log, leader, context = self._log, self._leader, self._context
@@ -48,20 +53,23 @@ class Replacement:
             for member in membership.members
             if member != context.node_id
         )
-        start_s = min(
-            _TARGET_S - log.entry_bytes / _CATCH_UP_BYTES_PER_S,
-            REPLACEMENT_OUTAGE_S - _URGENT_LEAD_S,
-        )
-        if outage_s < max(start_s, _MIN_OUTAGE_S) or now - leader.start_s < CONTACT_TIMEOUT_S:
+        start_s = self._compute_start_s(_CATCH_UP_BYTES_PER_S)
+        if outage_s < start_s or now - leader.start_s < CONTACT_TIMEOUT_S:
             self._drop_learner()
             self._attempt_count = 0
             return
         if self._learner is None or self._is_unusable(now, self._learner):
             self._choose_learner(now, membership.members, absent)
-        elif outage_s < REPLACEMENT_OUTAGE_S - _URGENT_LEAD_S:
-            leader.followers[self._learner].urgent_s = now + 1
         elif outage_s >= REPLACEMENT_OUTAGE_S and self._is_caught_up(self._learner):
             self._swap_member(now, membership.members, absent, self._learner)
+        else:
+            is_urgent = outage_s >= self._compute_start_s(_URGENT_BYTES_PER_S)
+            leader.followers[self._learner].urgent_s = now if is_urgent else now + 1
+
+    def _compute_start_s(self, bytes_per_s: int) -> float:
+        """Return the outage at which a copy at `bytes_per_s` must start to end at `_TARGET_S`."""
+        start_s = _TARGET_S - self._log.entry_bytes / bytes_per_s
+        return max(min(start_s, REPLACEMENT_OUTAGE_S - _URGENT_LEAD_S), _MIN_OUTAGE_S)
 
     def _swap_member(self, now: float, members: tuple[int, ...], absent: int, learner: int) -> None:
         """A change that cannot commit would only add to the members that a recovery must hear."""
@@ -69,7 +77,7 @@ class Replacement:
             change = MembershipChange(tuple(learner if m == absent else m for m in members))
             self._leader.propose_command(change)
             self._context.counters["replacements"] += 1
-            self._learner = None
+            del self._context.learners[self._log.shard]
         elif not self._is_confirming:
             self._is_confirming = self._leader.confirm_index(0, self._note_confirmation)
 
@@ -93,19 +101,20 @@ class Replacement:
 
     def _drop_learner(self) -> None:
         if self._learner is not None:
-            del self._leader.followers[self._learner]
-            self._learner = None
+            del self._leader.followers[self._context.learners.pop(self._log.shard)]
 
     def _choose_learner(self, now: float, members: tuple[int, ...], absent: int) -> None:
         self._drop_learner()
-        context = self._context
+        context, shard = self._context, self._log.shard
         remaining = tuple(member for member in members if member != absent)
         candidates = [
             replica
-            for replica in rank_replacements(context.plan, remaining, self._log.shard)
+            for replica in rank_replacements(
+                context.plan, remaining, shard, context.learners.values()
+            )
             if replica != absent and now >= context.get_activation_s(replica)
         ][:_CANDIDATE_COUNT]
         if candidates:
-            self._learner = candidates[self._attempt_count % len(candidates)]
+            learner = context.learners[shard] = candidates[self._attempt_count % len(candidates)]
             self._attempt_count += 1
-            self._leader.add_follower(now, self._learner).urgent_s = now + 1
+            self._leader.add_follower(now, learner).urgent_s = now + 1

@@ -140,6 +140,7 @@ class ReplicationService:
                     "members": list(shard.group.list_members()),
                     "role": "leader" if shard.group.leader else "follower",
                     "recovering": shard.group.is_recovering,
+                    "commit_index": shard.log.commit_index,
                     "applied_index": shard.log.record.applied_index,
                 }
                 for shard_id, shard in self._shards.items()
@@ -262,6 +263,7 @@ class ReplicationService:
         self._shards, self._touched_shards, self._changed_tiles = {}, {}, set()
         self._tiles = TileStore(context.plan, self._platform, self._model)
         context.discard_unsynced()
+        context.learners.clear()
         is_unreadable = getattr(error, "sqlite_errorcode", 0) & 0xFF in (
             sqlite3.SQLITE_CORRUPT,
             sqlite3.SQLITE_NOTADB,

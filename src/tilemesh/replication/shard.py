@@ -83,7 +83,7 @@ class Shard:
         self.group.advance(now)
         writes, log = self._get_write_server(), self.log
         leader, due_s = self.group.leader, math.inf
-        apply_s = self._context.pacer.start_batch(now) if log.has_backlog and not leader else now
+        apply_s = self._schedule_apply(now)
         if log.record.applied_index < log.commit_index and apply_s == now:
             self._apply_entries(now, changed_tiles)
         if leader:
@@ -95,6 +95,14 @@ class Shard:
                 self._record_grant_peaks(writes)
             writes.notify_waiters()
         return min(due_s, apply_s) if log.record.applied_index < log.commit_index else due_s
+
+    def _schedule_apply(self, now: float) -> float:
+        """Return when the next batch may be applied. Only a follower's backlog waits."""
+        if self.group.leader or not self.log.has_backlog:
+            return now
+        follower = self.group.follower
+        commit_index = max(self.log.commit_index, follower.leader_commit_index if follower else 0)
+        return self._context.pacer.start_batch(now, commit_index - self.log.record.applied_index)
 
     def _get_write_server(self) -> WriteServer | None:
         leader = self.group.leader

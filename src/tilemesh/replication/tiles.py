@@ -24,6 +24,8 @@ from tilemesh.replication.records import CorruptRecordError
 _STATE_CACHE_BYTES: Final = 130_000
 _VIEW_CACHE_BYTES: Final = 120_000
 _CODED_VIEW_CACHE_BYTES: Final = 30_000
+_MAX_REFERENCE_AGE: Final = 16
+"""Rebuilding an older view costs more compute than its difference saves in air time."""
 _COMPRESSION_MEMORY_LEVEL: Final = 4
 _DEFLATE_OPERATIONS_PER_BYTE: Final = 15
 _INFLATE_OPERATIONS_PER_BYTE: Final = 4
@@ -88,6 +90,8 @@ class TileStore:
     def read_view(self, tile: int, quality: Quality, held: ViewName | None) -> CodedView:
         """Code the latest view, as a difference from `held` if that can be rebuilt here."""
         version = self.versions[tile]
+        if held is not None and version - held.version > _MAX_REFERENCE_AGE:
+            held = None
         coded = self._coded_views.get_value((tile, version, quality, held))
         if coded is None:
             digest, view = self.load_view(tile, version, quality)
@@ -98,8 +102,8 @@ class TileStore:
             self._coded_views.store_value((tile, version, quality, held), coded, len(data) + 300)
         return coded
 
-    def store_state(self, tile: int, state: TileState) -> int:
-        """Make `state` the next version of `tile`, and return that version."""
+    def store_state(self, tile: int, state: TileState) -> None:
+        """Make `state` the next version of `tile`."""
         previous, data = self.versions[tile], state.to_bytes()
         if previous > 0:
             difference = _xor_bytes(self.load_state(tile, previous).to_bytes(), data)
@@ -110,7 +114,6 @@ class TileStore:
             store.TILES.delete(self._database, tile, previous - self._max_base_age)
         self.versions[tile] = previous + 1
         self._states.store_value((tile, previous + 1), state, state.nbytes)
-        return previous + 1
 
     def _load_reference(self, tile: int, held: ViewName | None) -> TileView | None:
         if held is None or not self.has_version(tile, held.version):

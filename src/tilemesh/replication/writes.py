@@ -117,7 +117,7 @@ class WriteServer:
             not self.grants
             or self.leader.is_transferring
             or len(self._pending) >= _MAX_PENDING_COUNT_FOR_GRANTS
-            or self._is_radio_full()
+            or self._is_base_queue_full()
         ):
             return False
         grant = self.grants.pop_grant(now, self._reads.is_servable)
@@ -134,7 +134,7 @@ class WriteServer:
                 send_unavailable(self._context, scout, request, is_queued=True)
         self._unanswered.clear()
 
-    def _is_radio_full(self) -> bool:
+    def _is_base_queue_full(self) -> bool:
         """Only the bases of grants count: other reads have a lower priority in the mesh."""
         if len(self._queued_bases) >= _MAX_QUEUED_BASE_COUNT:
             self._queued_bases = [g for g in self._queued_bases if self._reads.is_reply_queued(*g)]
