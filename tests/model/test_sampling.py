@@ -114,7 +114,7 @@ def test_ray_without_a_usable_return_marks_no_surface(depth_m):
 def test_frame_outside_the_grid_is_ignored(coordinate):
     (frame, *_) = render_frames(ROOM, POSITIONS[:1])
     counts = SampleStore(GRID).add_frame(replace(frame, position=np.full(3, coordinate)))
-    assert counts == (0, 0, 0, [])
+    assert counts == (0, 0, [])
 
 
 def test_store_accounts_for_its_memory_and_forgets_old_tiles():

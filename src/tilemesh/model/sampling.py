@@ -43,8 +43,6 @@ class FrameCounts(NamedTuple):
     observed: int
     """Depth pixels with a return inside the grid."""
     redundant: int
-    shed: int
-    """Always 0: the caller decides what to shed."""
     tiles: Sequence[int]
     """The tiles whose buffers gained surface or free space."""
 
@@ -96,7 +94,7 @@ class SampleStore:
             if row == column == 0:
                 self._add_free_space(depth, camera, float(frame.range_m), changed_tiles)
         redundant_count = observed_count - (self.sample_count - count_before)
-        return FrameCounts(observed_count, redundant_count, 0, list(changed_tiles))
+        return FrameCounts(observed_count, redundant_count, list(changed_tiles))
 
     def get_novelty(self, tile: int) -> float:
         """Return the buffered area, in nominal m2, that is not known to be mapped."""
