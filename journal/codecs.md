@@ -47,3 +47,17 @@ A range decoder turns any bytes into symbols. Ours re-encodes as it decodes and 
 canonical encoding, with a 7-bit checksum. So a payload cannot carry extra bytes, and a wrong
 reference is nearly always detected. Content that the model codes badly falls back to fixed-width
 fields, which always fit 6,000 bytes.
+
+## Bug: a stale compiled codec
+
+Renaming variables in the codec changed the result of a simulation. The frames were identical, and
+the first difference was the arrival time of a FULL view. Numba invalidates a cached kernel only
+when the kernel's own file changes, but the kernel embeds the constants and functions of other
+files. The FULL distance step had changed from 16 to 24 in `site_codes.py`, and the cached coder
+still computed its contexts with 16. Encoder and decoder shared the error, so every test and audit
+passed; a fresh installation coded FULL views differently under the same model hash. On `demo` with
+70 s of flight the tablet received 124,006 bytes with the stale kernel and 114,303 with a fresh one.
+
+`compile_kernel` now puts a digest of the model's sources into each cache file's name, and
+`tests/model/test_kernel_cache.py` fails without it. Kernels in `world` and `evaluation` still use
+Numba's own rule: after editing `vectors.py`, `triangles.py` or `lattice.py`, delete the `*.nbi` files.

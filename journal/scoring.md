@@ -52,6 +52,30 @@ So a live run waits about 41 s in all and spends 0.4 of a core in flight; scorin
 took 80 s and 1.4 GB. Tracing all 1,200 s of a mission costs 230 CPU-seconds. Doing that before
 launch would waste most of it on a run that stops when usable.
 
+## Second profile
+
+`tilemesh report` on a 200 s `pollard` run took 154 s on one core under the profiler. The largest
+items that could shrink without changing a score:
+
+| Item | Before | Change | Effect by itself, on 701 views of `demo` |
+|---|---|---|---|
+| Hole probes | 17.6 s | NumPy compared all probes with each view's bounds, and each remaining probe met every face. One kernel now culls by view and by face | 0.12 s to under 0.03 s |
+| Point matching | 14.8 s | A dense array replaces a typed dictionary, and a box distance skips faces that cannot be closer | 0.62 s to 0.31 s |
+| Cell traversal | 18.0 s | Unsigned range tests, and a preallocated result | 0.86 s to 0.73 s for 3,800 frames |
+
+Together, on another 200 s run with six workers: 60 s to 50 s, and 165 to 135 CPU-seconds, with
+byte-identical `report.json`, `scores.jsonl` and `map.png` (one run each).
+
+Reading the replicas' disks in workers, with the workers' inherited objects frozen for the garbage
+collector, gained less than expected. The audit of 56,506 deltas took 17.1 and 18.2 s before, and
+16.9 and 15.0 s after. The wrong guess was that hot tiles unbalance the workers: the largest task
+held 3% of the events. The largest item is decoding each delta and view once (37% of the time on
+one core), which the audit cannot omit. Imports, history and logs take 7 s in the parent process.
+
+The live scorer was limited to one core, so it could not catch up, and some runs with
+`--stop-when-usable` ended 45 s late. It may now fork one worker per four cores when a large batch is
+pending. The lag was not measured again.
+
 ## The flight bound
 
 The bound needs the time at which some return first falls within 0.15 m of each reference point,
