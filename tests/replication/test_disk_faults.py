@@ -1,3 +1,6 @@
+import sqlite3
+from contextlib import closing
+
 import pytest
 
 from tests.replication.clients import Client, Writer, create_read, create_submit
@@ -134,3 +137,13 @@ def test_later_format_version_is_refused_and_left_alone():
 def test_readers_accept_an_empty_database():
     database = FakeDisk().database
     assert (store.list_shards(database), list(store.read_tiles(database))) == ([], [])
+
+
+@pytest.mark.parametrize("page_bytes", [1024, 4096, 8192])
+def test_database_in_wal_mode_is_erased_at_any_page_size(tmp_path, page_bytes):
+    with closing(sqlite3.connect(tmp_path / "node.sqlite")) as database:
+        database.executescript(f"PRAGMA page_size = {page_bytes}; PRAGMA journal_mode = WAL")
+        store.create_tables(database)
+        store.erase_database(database)
+        assert not store.is_initialized(database)
+        assert store.is_structure_intact(database)

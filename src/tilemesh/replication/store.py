@@ -111,7 +111,10 @@ def is_structure_intact(database: sqlite3.Connection) -> bool:
 def erase_database(database: sqlite3.Connection) -> None:
     """Overwrite all pages, which also works where a damaged one makes DROP TABLE fail."""
     database.rollback()
+    (page_bytes,) = database.execute("PRAGMA page_size").fetchone()
     with closing(sqlite3.connect(":memory:")) as empty_database:
+        # A backup into a database in WAL mode fails unless the page sizes are equal.
+        empty_database.execute(f"PRAGMA page_size = {page_bytes}")
         empty_database.backup(database)
 
 
