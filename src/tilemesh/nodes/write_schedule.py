@@ -23,7 +23,7 @@ _MAX_PRICE_FACTOR: Final = 8.0
 _SETTLE_S: Final = 5.0
 _SETTLED_DISCOUNT: Final = 3.0
 """Waiting saves no write once the tile has stopped growing."""
-_REDUNDANT_WAIT_S: Final = 1.5
+_REDUNDANT_WAIT_S: Final = 5.0
 
 _SEGMENT_S: Final = 8.0
 _SEGMENT_COUNT: Final = 32
@@ -34,7 +34,7 @@ class Lane(Enum):
     """Why a tile is written, which decides its share of the radios and of the write grants."""
 
     FRESH = (TrafficClass.DELTA, 2, 6, 32)
-    BACKLOG = (TrafficClass.BACKLOG, 2, 10, 16)
+    BACKLOG = (TrafficClass.BACKLOG, 2, 4, 16)
     REDUNDANT = (TrafficClass.BACKLOG, 0, 3, 1)
 
     def __init__(

@@ -24,8 +24,6 @@ from tilemesh.replication.records import CorruptRecordError
 _STATE_CACHE_BYTES: Final = 130_000
 _VIEW_CACHE_BYTES: Final = 120_000
 _CODED_VIEW_CACHE_BYTES: Final = 30_000
-_MAX_REFERENCE_AGE: Final = 16
-"""Rebuilding an older view costs more compute than its difference saves in air time."""
 _COMPRESSION_MEMORY_LEVEL: Final = 4
 _DEFLATE_OPERATIONS_PER_BYTE: Final = 15
 _INFLATE_OPERATIONS_PER_BYTE: Final = 4
@@ -90,8 +88,6 @@ class TileStore:
     def read_view(self, tile: int, quality: Quality, held: ViewName | None) -> CodedView:
         """Code the latest view, as a difference from `held` if that can be rebuilt here."""
         version = self.versions[tile]
-        if held is not None and version - held.version > _MAX_REFERENCE_AGE:
-            held = None
         coded = self._coded_views.get_value((tile, version, quality, held))
         if coded is None:
             digest, view = self.load_view(tile, version, quality)
