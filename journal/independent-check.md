@@ -90,6 +90,8 @@ Again at commit `abea1dc`:
 
 - **Repair time grows with the log.** The learner applied about 40 entries a second at 90% of its
   processor, with a third of its radio in use. Behind the tablet's neighbour, the radios were at 70%.
+  The times above are until the log was applied. [replica-recovery.md](replica-recovery.md#long-logs)
+  has the later changes, and the times until it is stored.
 - **The final flush can collapse a gateway.** With replica 38 destroyed in `pollard`, 59 scouts were
   still busy 120 s after the sensors stopped. Their gateway ran at 85 to 93% of its radio and had
   expired 1,331 queued messages, while the swarm completed 20 reads a second. At `abea1dc`

@@ -41,3 +41,6 @@ longest wait was 28 s. A grant was held for 0.17 s at the median and 1.9 s at p9
 - **A request was ignored for good** (search seed 291). A late copy of a refused delta closed the
   scout's next grant, whose reply had been lost, and the filter for late copies then dropped every
   repeat of the request. The filter now lasts 3 s.
+- **Every leader was limited to 8 grants/s.** It issued no grant while 8 of its bases were queued in
+  the mesh. But a base stays queued for about 1 s, until its link acknowledgement, even on a free
+  radio. That kept `pollard-dropout` from draining. The cap, `_MAX_QUEUED_BASE_COUNT`, is now 32.
