@@ -25,17 +25,16 @@ class FailoverResult(NamedTuple):
     repairs_s: dict[int, float]
     """After a destroy, the time until three recovered members stored each shard's log."""
     applies_s: dict[int, float]
-    """The time until all three had also applied it, which has no limit but must happen."""
+    """The time until all three had also applied it."""
     is_drained: bool
     violations: list[str]
 
     def list_failures(self):
         failures = list(self.violations)
-        for name, limit_s in (("outages_s", MAX_OUTAGE_S), ("repairs_s", MAX_REPAIR_S)):
+        limits_s = {"outages_s": MAX_OUTAGE_S, "repairs_s": MAX_REPAIR_S, "applies_s": MAX_REPAIR_S}
+        for name, limit_s in limits_s.items():
             if exceeded := {s: t for s, t in getattr(self, name).items() if t > limit_s}:
                 failures.append(f"{name} exceeds {limit_s}: {exceeded}")
-        if math.inf in self.applies_s.values():
-            failures.append(f"a new member never applied its log: {self.applies_s}")
         if not self.outages_s:
             failures.append("no shard of the replica had a writer")
         if not self.is_drained:

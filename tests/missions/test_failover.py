@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.missions.failover import MAX_REPAIR_S, WriteTap, measure_failover
+from tests.missions.failover import WriteTap, measure_failover
 from tests.missions.flights import build_small_world
 
 
@@ -14,7 +14,6 @@ def test_shards_recover_from_the_loss_of_a_replica(tmp_path, kind, replica_id):
     result = measure_failover(world, tmp_path, replica_id)
     assert result.list_failures() == []
     assert bool(result.repairs_s) == (kind == "destroy")
-    assert all(apply_s <= MAX_REPAIR_S for apply_s in result.applies_s.values())
 
 
 @pytest.mark.parametrize(
