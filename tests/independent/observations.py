@@ -12,6 +12,7 @@ from functools import cached_property
 from pathlib import Path
 
 TILEMESH_EXECUTABLE = Path(sys.executable).with_name("tilemesh")
+RESTART_KINDS = {"crash", "wipe", "rollback"}
 
 
 @dataclass
@@ -53,6 +54,21 @@ class Observations:
         for entry in self.log:
             holders[entry["delta"]].add(entry["replica"])
         return dict(holders)
+
+    def get_acknowledged_versions(self, before_s=float("inf")):
+        """Return each tile's highest version that was acknowledged before `before_s`."""
+        versions = {}
+        for ack in self.select_events("ack"):
+            if ack["t"] < before_s:
+                versions[ack["tile"]] = max(versions.get(ack["tile"], 0), ack["version"])
+        return versions
+
+    def list_restart_times(self, node):
+        return [
+            fault["end_s"]
+            for fault in self.run["faults"]
+            if fault["kind"] in RESTART_KINDS and node in fault["nodes"] and fault["end_s"]
+        ]
 
     def list_replica_faults(self, kinds):
         """Return (replica, start_s, end_s) for each replica that a fault of `kinds` hit."""

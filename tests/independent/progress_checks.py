@@ -39,10 +39,6 @@ def check_tablet_current(observations):
         for read in observations.successful_reads
         if read["node"] == "tablet"
     }
-    acknowledged_versions = {}
-    for ack in observations.select_events("ack"):
-        highest = acknowledged_versions.get(ack["tile"], 0)
-        acknowledged_versions[ack["tile"]] = max(highest, ack["version"])
-    for tile, version in acknowledged_versions.items():
+    for tile, version in observations.get_acknowledged_versions().items():
         if (held := held_versions.get(tile, 0)) < version:
             yield f"the tablet ended with version {held} of tile {tile}, expected {version}"

@@ -24,6 +24,17 @@ def check_reads_monotonic(observations):
         highest_versions[key] = max(highest, read["version"])
 
 
+def check_restarted_tablet_current(observations):
+    """After a restart, the tablet accepts no view older than a version acknowledged before it."""
+    tablet_reads = [r for r in iterate_versioned_reads(observations) if r["node"] == "tablet"]
+    for restart_s in observations.list_restart_times("tablet"):
+        minimums = observations.get_acknowledged_versions(restart_s - CLOCK_TOLERANCE_S)
+        for read in tablet_reads:
+            minimum = minimums.get(read["tile"], 0)
+            if read["t"] > restart_s and read["version"] < minimum:
+                yield f"{read} follows a restart at {restart_s} s, expected version >= {minimum}"
+
+
 def check_reads_match_log(observations):
     for read in iterate_versioned_reads(observations):
         if read["version"] != 0:

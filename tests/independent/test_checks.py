@@ -76,6 +76,10 @@ class Example:
     def add_fault(self, *arguments):
         self.run["faults"].append(create_fault(*arguments))
 
+    def restart_tablet(self, restart_s, read_version):
+        self.add_fault("wipe", ["tablet"], restart_s - 3, restart_s)
+        self.history["tablet_last"] = create_read(80, read_version, node="tablet")
+
     def find_violations(self):
         history = list(self.history.values())
         return find_violations(Observations(history, self.log, self.replay_error, 0, 3, self.run))
@@ -98,6 +102,7 @@ DEFECTS = [
     ("evidence_resubmitted_once", lambda run: run.change("submit_c", replaces=["a"])),
     ("evidence_resubmitted_once", lambda run: run.change("submit_c", replaces=["b", "b"])),
     ("evidence_resubmitted_once", lambda run: run.change("submit_a", replaces=["b"])),
+    ("rebase_has_newer_base", lambda run: run.change("submit_c", base_version=0)),
     ("base_age", lambda run: run.log[-1].update(base_version=0)),
     ("base_age", lambda run: run.log[-1].update(base_version=2)),
     ("refusal_reason", lambda run: run.change("refuse_b", reason="busy")),
@@ -108,6 +113,7 @@ DEFECTS = [
     ("base_was_read", lambda run: run.change("base_read", boot=2)),
     ("answers_name_version", lambda run: run.change("tablet_first", version=None)),
     ("reads_monotonic", lambda run: run.change("tablet_last", version=0, boot=2)),
+    ("restarted_tablet_current", lambda run: run.restart_tablet(75, read_version=1)),
     ("reads_match_log", lambda run: run.change("tablet_last", digest="other")),
     ("reads_match_log", lambda run: run.change("tablet_last", version=3)),
     ("views_deterministic", lambda run: run.change("tablet_first", view_digest="other")),
@@ -153,6 +159,12 @@ def test_only_a_later_crash_excuses_a_missing_outcome(crashed_s, is_violation):
     del run.history["ack_c"]
     run.add_fault("crash", ["scout-004"], crashed_s, crashed_s + 1)
     assert ("check_every_delta_resolved" in run.find_violations()) == is_violation
+
+
+def test_restarted_tablet_may_lag_a_later_acknowledgement():
+    run = Example()
+    run.restart_tablet(65, read_version=1)
+    assert "check_restarted_tablet_current" not in run.find_violations()
 
 
 def test_missing_run_directory_is_bad_input(tmp_path, capsys):

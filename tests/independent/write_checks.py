@@ -130,6 +130,14 @@ def check_evidence_resubmitted_once(observations):
             yield f"the evidence of delta {delta} was resubmitted {count} times"
 
 
+def check_rebase_has_newer_base(observations):
+    for submit in observations.submissions.values():
+        for delta in submit["replaces"]:
+            refused = observations.submissions.get(delta)
+            if refused and submit["base_version"] <= refused["base_version"]:
+                yield f"{submit} has no newer base than the delta that it replaces: {refused}"
+
+
 def check_base_age(observations):
     for entry in observations.entries_by_version.values():
         age = entry["version"] - 1 - entry["base_version"]
