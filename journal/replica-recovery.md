@@ -53,8 +53,9 @@ each batch before it read the next frame. The swap needs entries stored, not app
 ## Long logs
 
 With `send_redundant`, three copies took up to 289 s. That figure was the time until the new member had
-*applied* the log. A delta is durable once it is *stored*, so the 120 s target now refers to that.
-This is a weaker criterion, so `benchmarks.fault_missions` prints both times, and so do the tables.
+*applied* the log. A delta is durable once it is *stored*, so the work below shortens that time, at
+the cost of the other. For one commit the check limited only the stored time. That was a weaker test,
+so it holds both to 120 s again, and `benchmarks.fault_missions` reports the `send_redundant` misses.
 
 Each mission ran once up to the fault and was then forked for each variant, so all variants start
 from the same state. One run each; seconds for each of the destroyed replica's shards.
