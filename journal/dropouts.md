@@ -1,6 +1,6 @@
 # The return from a dropout
 
-## The design
+## Design
 
 A scout without a gateway keeps coalescing samples per tile, so its natural backlog is a few hundred
 kB. `backlog_bytes` forces the hard case: it fits a delta per tile and frame on its cached bases until
