@@ -98,3 +98,8 @@ usable map at 70 s and a clean audit. Greedy colouring separates all 48 shards o
   scenario silently removed its crash. Only an early stop now excuses a fault that never began.
 - On several hosts, a new history file was fsynced but its directory entry was not, so POSIX allowed
   a power cut to lose the whole file. Found by reading; no loss was observed.
+- A frame that was in flight when its sender was paused left after the pause with its old mission
+  time, so the receiver recorded it up to 43 ms before the pause had ended. It failed a test once.
+- A SIGSTOP between the check for a pause and the read of the socket let all frames of the pause
+  bypass the 64-frame buffer, in about one of 20 test runs. Reading the socket first still failed 2
+  of 48 runs; it is now read before the check, and again after a pause.

@@ -71,6 +71,13 @@ def test_pause_stops_a_node_and_then_delivers_its_buffer(tmp_path, mode):
 
 
 @both_drivers
+def test_frame_in_flight_at_a_pause_arrives_after_the_pause(tmp_path, mode):
+    world = create_world(8, faults=[create_fault("pause", "scouts", floors=[1])])
+    times = fly(tmp_path, {5: create_sender(0)}, world, mode).list_times(0, "frame")
+    assert count_between(times, 4, 5.99) == 0 < count_between(times, 6, 8)
+
+
+@both_drivers
 def test_out_of_range_cuts_both_directions_and_requests_a_backlog(tmp_path, mode):
     class Holder(IdleNode):
         def hold_backlog(self, now, backlog_bytes, until_s):

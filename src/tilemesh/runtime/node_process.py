@@ -48,6 +48,7 @@ class NodeProcess:
         self._codec = DatagramCodec(mission.plan.key)
         self._catch_up_s = min(0.05, _CATCH_UP_FRAMES * compute_frame_time(mission.plan.radio))
         self._was_paused = False
+        self._resumed_s = 0.0
         signal.signal(signal.SIGCONT, self._note_resume)
         self._now = self._radio_s = self._boot_s = max(0.0, clock.get_time())
         self._host = NodeHost(
@@ -80,26 +81,27 @@ class NodeProcess:
 
     def _run_due_events(self) -> None:
         host = self._host
+        # Read before the check for a pause, so that frames of a pause meet the buffer's limit.
+        datagrams = list(self._read_datagrams())
         clock_s = self._clock.get_time()
         if self._was_paused:
             self._was_paused = False
-            clock_s = self._clock.get_time()  # The pause may have followed the first read.
+            datagrams += self._read_datagrams()  # The pause may have followed both reads.
+            clock_s = self._clock.get_time()
             host.suspend(clock_s)
         earliest_s = clock_s - self._catch_up_s
         stall_s = earliest_s - max(host.wake_s, self._now)
         if stall_s > 0:
             self._clock.stall_s[host.node_id] += stall_s
-        self._receive_frames()
+        self._receive_frames(datagrams, clock_s)
         while host.wake_s <= clock_s:
             self._now = max(self._now, host.wake_s, earliest_s)
             host.advance(self._now)
         host.history.flush()
 
-    def _receive_frames(self) -> None:
+    def _receive_frames(self, datagrams: list[Datagram], clock_s: float) -> None:
         """Pass frames to the radio in the order of their mission times, not of their arrival."""
-        datagrams = sorted(self._read_datagrams(), key=attrgetter("sent_s"))
-        clock_s = self._clock.get_time()
-        for datagram in datagrams:
+        for datagram in sorted(datagrams, key=attrgetter("sent_s")):
             sent_s = min(datagram.sent_s, clock_s)  # Another host's clock may be ahead.
             self._radio_s = max(self._radio_s, self._now, sent_s)
             self._host.receive(
@@ -120,6 +122,7 @@ class NodeProcess:
     def _send_frame(self, sender: int, sent_s: float, transmission: Transmission) -> None:
         self._host.history.flush()
         recipients, frame, class_bytes = transmission
+        sent_s = max(sent_s, self._resumed_s)  # A frame that a pause interrupted ends after it.
         data = self._codec.encode(Datagram(sender, sent_s, frame, class_bytes))
         for recipient in recipients:
             if recipient != sender:
@@ -128,4 +131,4 @@ class NodeProcess:
                     self._socket.sendto(data, self._addresses[recipient])
 
     def _note_resume(self, *_: object) -> None:
-        self._was_paused = True
+        self._was_paused, self._resumed_s = True, self._clock.get_time()
