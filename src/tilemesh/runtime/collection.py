@@ -50,12 +50,13 @@ def _collect_node(name: str, sources: Sequence[RunDirectory], output: RunDirecto
         source: max((record.t for record in source.read_telemetry(name)), default=-1)
         for source in sources
     }
-    ordered = sorted((s for s in sources if end_times_s[s] >= 0), key=end_times_s.__getitem__)
-    if not ordered:
-        return False
+    # A power cut can erase a source's telemetry, which is not synced, and leave its history.
+    ordered = sorted(sources, key=end_times_s.__getitem__)
     for get_path in (RunDirectory.get_history_path, RunDirectory.get_telemetry_path):
         if lines := _merge_boots([get_path(source, name) for source in ordered]):
             get_path(output, name).write_bytes(b"\n".join(lines) + b"\n")
+    if end_times_s[ordered[-1]] < 0:
+        return False
     if ordered[-1].get_node_directory(name).exists():
         shutil.copytree(ordered[-1].get_node_directory(name), output.get_node_directory(name))
     return True
