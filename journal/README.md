@@ -1,0 +1,41 @@
+# Journal
+
+One entry per design decision: the problem, the options with their measurements, the wrong guesses
+and the bugs. An entry's figures describe the commit that was measured. The current ones are in
+[docs/](../docs/performance.md).
+
+| Area | Entry | Decision |
+|---|---|---|
+| Measurement | [baseline](baseline.md) | Speed is measured against the tag `baseline`, which fixes the flights, the limits and the scoring |
+| | [alternatives](alternatives.md) | Compare with tuned voxel streaming and whole-model averaging, on the same flights and radios |
+| | [scoring](scoring.md) | Score with exact point-to-triangle distances, incrementally and during the flight |
+| | [harder-physics](harder-physics.md) | Pose drift and a flight-time limit are switches, off by default |
+| | [shared-channel](shared-channel.md) | Model a shared channel as carrier sense with a backoff, off by default |
+| Model | [scene-model](scene-model.md) | Keep one distance per facing direction, since a single signed field loses thin surfaces |
+| | [decoder](decoder.md) | Run the MLP only where a surface is extracted, to undo quantization and noise |
+| | [codecs](codecs.md) | Code views and deltas with a range coder and a learned context network |
+| | [merge-rule](merge-rule.md) | Train on a fetched base, and merge with that base as a prior |
+| Network | [mesh-link-layer](mesh-link-layer.md) | Use selective repeat on each hop instead of erasure coding |
+| | [mesh-congestion](mesh-congestion.md) | Let the receiver advertise a rate, since loss says nothing about congestion |
+| | [mesh-routing](mesh-routing.md) | Route on the planned graph, and carry failed links in the packet |
+| Replication | [own-replication](own-replication.md) | Implement Raft here, since it must tolerate an empty or old disk |
+| | [tile-ownership](tile-ownership.md) | Give each block of tiles one Raft group, with its members across floors |
+| | [replica-recovery](replica-recovery.md) | Treat every start as a possible loss of the disk, except at the launch point |
+| | [write-grants](write-grants.md) | Admit the writers of a hot tile by advisory grants |
+| Nodes | [write-schedule](write-schedule.md) | Write a tile when its new area times its age reaches a price, usually without a grant |
+| | [tablet-feed](tablet-feed.md) | Push differences from each shard's nearest member, within one window for all shards |
+| | [dropouts](dropouts.md) | Coalesce a backlog per tile and offer it by id; why the hot radios do not fill, and what limits the drain |
+| | [scale](scale.md) | What broke at 1,000 drones and on real machines, and what stops 10,000 |
+| | [node-review](node-review.md) | Check the nodes' memory accounting against `tracemalloc`, and test outcomes, not timings |
+| World | [parking-generator](parking-generator.md) | Generate slabs from a raster, and count only removed slab as collapsed |
+| | [flight-planner](flight-planner.md) | Plan every building with one voxel planner: a lattice of viewpoints plus a set cover |
+| | [mesh-loading](mesh-loading.md) | Infer a mesh's unit from its room heights, and its up axis from projected area |
+| | [recordings-and-input](recordings-and-input.md) | Play a recording once through the unchanged swarm, and detect wrong settings by reprojection |
+| | [sensor-rendering](sensor-rendering.md) | Rasterize sensor frames instead of casting rays |
+| Runtime | [drivers](drivers.md) | Enforce all limits in one class that reads no clock, for processes and the simulator |
+| Testing | [audit](audit.md) | Replay the logs with a separate apply rule, from files alone |
+| | [fault-search](fault-search.md) | Draw faults from narrow mixes, and check each acknowledgement when it is sent |
+| | [independent-check](independent-check.md) | Check the promises with code that shares nothing with the implementation |
+| Viewer | [viewer-architecture](viewer-architecture.md) | Serve from a child process, draw with plain WebGL2, and keep minimum versions in the browser |
+| | [viewer-floor-plans](viewer-floor-plans.md) | Derive plans from cells and surface together, and widen holes by one pixel |
+| | [viewer-routes](viewer-routes.md) | Search one cell graph for people and drones, with a bucket queue |
