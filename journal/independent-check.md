@@ -4,7 +4,7 @@
 
 The audit imports the model and the log reader, and was written with the implementation in view. A
 wrong assumption that both share would pass. The checker in `tests/independent/` was written from the
-docs and from run directories alone. It has 25 checks, and 37 planted record defects show that each
+docs and from run directories alone. It has 27 checks, and 39 planted record defects show that each
 can fail. The missions in `tests/missions/` came later and do use the simulator's internals.
 
 ## Decisions
@@ -98,3 +98,56 @@ Again at commit `abea1dc`:
   the same mission drained, after 114 s.
 - **The tablet can report `is_drained` false with a complete map.** With replica 38 crashed, it held
   every tile's last version at full quality by 305 s, and the run still timed out at 320 s.
+
+## The final check
+
+At commit `0c24050`. No run broke a promise. The docs had gained two promises that a history shows,
+and each got a check: `restarted_tablet_current` and `rebase_has_newer_base`. Both are shown to fail
+on planted records only, not on a planted bug.
+
+### Real processes, new seeds
+
+The schedules above. All 13 runs drained and passed the 27 checks and the audit. The third seed of a
+row ran at `04a07d8`, after two fixes to the runtime.
+
+| Schedule | Seeds | Acknowledged | Refused |
+|---|---|---|---|
+| `faults.toml` | 9101; 9111; 9121 | 880; 893; 857 | 17; 9; 14 |
+| Crashes and pauses | 9102; 9112; 9122 | 1,600; 1,437; 1,337 | 10; 22; 20 |
+| Partitions | 9104; 9114; 9124 | 1,137; 1,249; 1,234 | 21; 22; 18 |
+| Wipes and rollbacks | 9103; 9113 | 2,711; 2,508 | 14; 23 |
+| Replacements | 9105; 9115 | 3,065; 3,429 | 34; 39 |
+
+These histories hold one `unavailable` read in all, so they say little about that answer.
+
+### Hot tiles again
+
+Simulated, with `duration_s=200`. The small building is `tests/missions/small.toml` with 55 drones.
+
+| Building, seed | `max_base_age` | Acknowledged | Refused | Duplicate deltas at leaders | Longest gap of a hotspot scout |
+|---|---|---|---|---|---|
+| `pollard`, 1 | 16 | 47,463 | 0.58% | 7,120 | 48.6 s |
+| `pollard`, 1 | 4 | 47,795 | 0.53% | 7,177 | 52.5 s |
+| `pollard`, 9106 | 16 | 50,225 | 0.52% | 7,544 | 31.6 s |
+| `pollard`, 9106 | 4 | 49,641 | 0.30% | 7,480 | 33.6 s |
+| Small, 901 | 16 | 7,015 | 0.01% | 1,116 | 7.6 s |
+| Small, 901 | 4 | 5,348 | 0 | 860 | 12.8 s |
+
+No delta was applied twice, no replica was replaced, and the 70 s gap did not recur. The small missions
+drained. **No `pollard` mission drained** within `drain_s=60`, so the benchmark reports those four as
+failed, and the three checks of a drained run did not apply.
+
+### Failover again
+
+| Scenario | Fault | Longest outage | Stored | Applied |
+|---|---|---|---|---|
+| `pollard`, at 100 s | 38 crashed; 38 destroyed | 3.8 s | 71 to 73 s | 77 to 87 s |
+| `demo`, `send_redundant`, seed 9107, at 30 s | Each of 5 replicas crashed, and destroyed | 6.1 s | 73 to 77 s | 85 to **137 s** |
+
+All 12 missions drained, the two of `pollard` 86 and 98 s after the sensors stopped. **Three of the five
+destroys in `demo` miss the 120 s limit**, each in one shard: its log was applied after 121, 135 and
+137 s. Before a backlog could be deferred, the default seed took 77 to 101 s.
+
+Commit `5fbcf8c` applied that limit to the stored log alone, which these three would have passed. It
+applies to both times again, and `applies_s` is computed as `repairs_s` was before, so the test is as
+strict as it was.
