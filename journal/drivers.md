@@ -103,3 +103,6 @@ usable map at 70 s and a clean audit. Greedy colouring separates all 48 shards o
 - A SIGSTOP between the check for a pause and the read of the socket let all frames of the pause
   bypass the 64-frame buffer, in about one of 20 test runs. Reading the socket first still failed 2
   of 48 runs; it is now read before the check, and again after a pause.
+- The flood test failed once on real processes with 831 frames against a limit of 830.9. It compared the
+  count with the recorded end of the run, which is rounded to 1 ms; the gap was 0.47 ms. It now uses the
+  time of the last frame, with which one extra frame fails.

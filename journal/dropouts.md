@@ -66,5 +66,10 @@ A wrong guess cost one round: the hot leader looked compute-bound, but it was at
 nothing while 8 bases were unacknowledged, and a link acknowledgement takes about a second on a busy
 radio, so every leader was capped at 8 writes a second ([write grants](write-grants.md)).
 
+With the final settings, seeds 101 to 105 drained in 223, 209, over 320, 213 and 195 s. On seed 101 a
+backlog window of 10 gave 213 s. With the sensors stopped at the return it took 140 s, `backlog_recall`
+was 0.9996, and the connected scouts' own final flush raised their p99 from 3 s to 18 s. At 80 kbit/s the
+hot radios reached 75%.
+
 What would help: one message for a scout's whole backlog in a shard, and merging that does not
 re-encode a tile for every delta.

@@ -62,3 +62,8 @@ regression test therefore has to build its interleaving directly.
 
 Corrupt records, a full disk, `tilemesh recover`, memory pressure, more than six replicas, and a
 disk that acknowledges an fsync without doing it.
+
+## The final search
+
+Seeds 10,000 to 19,999 at commit `0c24050`, none used before: no violation and no failure of progress.
+Ten machines of 8 cores took 7 to 12 minutes for 1,000 seeds each.

@@ -64,10 +64,11 @@ def test_hosts_fly_one_mission_with_a_restart_and_are_collected(tmp_path):
     assert tuple(restarted_names) == record.faults[0].nodes
     assert run.get_database_path(plan.get_node_name(moved_id)).exists()
 
-    shutil.rmtree(copies[2] / "telemetry")  # A power cut: only histories and disks are synced.
-    collect_run(copies, tmp_path / "after-power-cut")
-    history = FinishedRun(tmp_path / "after-power-cut").list_events(moved_id, "disk")
-    assert history == run.list_events(moved_id, "disk")
+    for index in (3, 2):  # After a power cut, only histories and disks remain.
+        shutil.rmtree(copies[index] / "telemetry")
+        collect_run(copies, tmp_path / f"power-cut-{index}")
+        events = FinishedRun(tmp_path / f"power-cut-{index}").list_events(moved_id, "disk")
+        assert events == run.list_events(moved_id, "disk")
 
     partial = collect_run(copies[:1], tmp_path / "partial")
     assert "no source has run" in partial.invalid_reasons[-1]

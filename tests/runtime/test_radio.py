@@ -46,8 +46,10 @@ def test_flooded_node_stays_within_its_bitrate_and_still_sends(tmp_path, mode):
     nodes = {0: create_sender(1), **dict.fromkeys((4, 5, 6), create_sender(0))}
     run = fly(tmp_path, nodes, create_world(7), mode)
     end_s = run.read_run().end_s
-    frame_count = len(run.list_times(0, "frame")) + len(run.list_times(1, "frame"))
-    assert frame_count <= end_s * FRAMES_PER_S
+    times = [*run.list_times(0, "frame"), *run.list_times(1, "frame")]
+    frame_count = len(times)
+    assert max(times) <= end_s + 0.1  # `end_s` is rounded, and read just before the clock stops.
+    assert frame_count <= (max(times) + 1e-5) * FRAMES_PER_S
     assert len(run.list_times(1, "frame")) > 0
     counters = run.get_counters(0)
     assert counters.frames_dropped > 0

@@ -118,6 +118,8 @@ class TabletPage:
         for kind, fraction in [("touchStart", 0), ("touchMove", 0.5), ("touchMove", 1)]:
             points = [{"x": x, "y": y} for x, y in (start + fraction * (end - start)).tolist()]
             session.send("Input.dispatchTouchEvent", {"type": kind, "touchPoints": points})
+        # Lifting while in motion starts a fling, and Chromium drops a tap that ends a fling.
+        self.page.wait_for_timeout(300)
         session.send("Input.dispatchTouchEvent", {"type": "touchEnd", "touchPoints": []})
 
     def capture_map(self):

@@ -46,11 +46,7 @@ def collect_run(source_paths: Sequence[Path], output_directory: Path) -> RunReco
 
 def _collect_node(name: str, sources: Sequence[RunDirectory], output: RunDirectory) -> bool:
     """Copy one node's files, and return whether any source has run it."""
-    end_times_s = {
-        source: max((record.t for record in source.read_telemetry(name)), default=-1)
-        for source in sources
-    }
-    # A power cut can erase a source's telemetry, which is not synced, and leave its history.
+    end_times_s = {source: _find_last_record_time(source, name) for source in sources}
     ordered = sorted(sources, key=end_times_s.__getitem__)
     for get_path in (RunDirectory.get_history_path, RunDirectory.get_telemetry_path):
         if lines := _merge_boots([get_path(source, name) for source in ordered]):
@@ -60,6 +56,13 @@ def _collect_node(name: str, sources: Sequence[RunDirectory], output: RunDirecto
     if ordered[-1].get_node_directory(name).exists():
         shutil.copytree(ordered[-1].get_node_directory(name), output.get_node_directory(name))
     return True
+
+
+def _find_last_record_time(source: RunDirectory, name: str) -> float:
+    """Return -1 if `source` has no record. A power cut can erase telemetry, which is not synced."""
+    times_s = [record.t for record in source.read_telemetry(name)]
+    times_s += [record["t"] for record in source.read_history(name)]
+    return max(times_s, default=-1)
 
 
 class _BootLine(msgspec.Struct):
