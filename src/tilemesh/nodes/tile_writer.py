@@ -73,9 +73,6 @@ class TileWriter:
         self._reader = TileReader(context, directory)
         self._writes: dict[int, _Write] = {}
 
-    def __contains__(self, tile: int) -> bool:
-        return tile in self._writes
-
     def __len__(self) -> int:
         return len(self._writes)
 
