@@ -21,10 +21,10 @@ from typing import cast
 from tilemesh.model.scene_model import SceneModel
 from tilemesh.model.warm_up import load_kernels
 from tilemesh.protocol.hardware import Platform
-from tilemesh.protocol.messages import Submit, ViewName
+from tilemesh.protocol.messages import Submit, ViewId
 from tilemesh.protocol.mission import MissionPlan
-from tilemesh.replication import store
-from tilemesh.replication.tiles import TileStore
+from tilemesh.replication.storage import store
+from tilemesh.replication.storage.tiles import TileStore
 from tilemesh.runtime.disk import SqliteDisk
 from tilemesh.runtime.run_directory import RunDirectory
 
@@ -76,14 +76,14 @@ def replay_submits(
     readers = defaultdict[tuple[int, int], list[Submit]](list)
     for submit in submits if is_leader else []:
         readers[submit.tile, submit.base_version].append(submit)
-    held_views: dict[tuple[int, int], ViewName] = {}
+    held_views: dict[tuple[int, int], ViewId] = {}
     for submit in submits:
         tile = submit.tile
         for reader in readers[tile, tiles.versions[tile]]:
             key = reader.delta_id.node_id, tile
             with meter.measure_step("serve a base"):
                 coded = tiles.read_view(tile, reader.base_quality, held_views.get(key))
-            held_views[key] = ViewName(coded.version, coded.digest, coded.quality)
+            held_views[key] = ViewId(coded.version, coded.digest, coded.quality)
         with meter.measure_step("apply: load the base"):
             _, base = tiles.load_view(tile, submit.base_version, submit.base_quality)
         with meter.measure_step("apply: load the state"):

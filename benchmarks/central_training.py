@@ -8,12 +8,12 @@ filter and no merging.
 
 from model_quality import create_parser, load_world, report_views
 
-from tilemesh.evaluation.ground_truth import GroundTruth
-from tilemesh.model.sampling import SampleStore
+from tilemesh.evaluation.scoring.ground_truth import GroundTruth
+from tilemesh.model.field.tile_state import TileState
+from tilemesh.model.sampling.sample_store import SampleStore
 from tilemesh.model.scene_model import SceneModel
-from tilemesh.model.tile_state import TileState
 from tilemesh.protocol.messages import Quality
-from tilemesh.world.pretraining_swarm import OfflineSwarm
+from tilemesh.training.swarm import OfflineSwarm
 from tilemesh.world.world import World
 
 
@@ -37,7 +37,7 @@ def main() -> None:
     print(f"Central training on {until_s:.0f} s of frames")
     report_views(world, truth, model, train_centrally(world, model, until_s), until_s)
     swarm = OfflineSwarm(world, model)
-    delta_count = sum(bool(write.payload) for write in swarm.fly(until_s))
+    delta_count = sum(bool(write.payload) for write in swarm.run_until(until_s))
     print(f"Federated, {delta_count / len(swarm.versions):.1f} deltas a tile")
     states = {tile: versions[-1] for tile, versions in swarm.versions.items()}
     report_views(world, truth, model, states, until_s)

@@ -14,8 +14,8 @@ from pathlib import Path
 
 from tests.missions.failover import measure_failover
 from tests.missions.hot_tiles import HOT_TILE_OVERRIDES, create_resending_options, measure_hot_tiles
-from tilemesh.runtime.launcher import launch
-from tilemesh.runtime.simulator import simulate
+from tilemesh.runtime.processes.launcher import launch
+from tilemesh.runtime.simulator.simulator import simulate
 from tilemesh.scenario.loader import load_scenario
 from tilemesh.world.world import build_world
 
@@ -27,7 +27,7 @@ def create_world(arguments, overrides):
     return build_world(scenario)
 
 
-def fly_hot_tiles(arguments, output_directory, max_base_age):
+def run_hot_tiles(arguments, output_directory, max_base_age):
     world = create_world(arguments, [*HOT_TILE_OVERRIDES, f"merge.max_base_age={max_base_age}"])
     DRIVERS[arguments.mode](
         world, output_directory, create_resending_options(arguments.resend_share)
@@ -35,13 +35,13 @@ def fly_hot_tiles(arguments, output_directory, max_base_age):
     return measure_hot_tiles(world, output_directory)
 
 
-def fly_failover(arguments, output_directory, kind, replica_id):
+def run_failover(arguments, output_directory, kind, replica_id):
     fault = f'faults=[{{at_s={arguments.at_s}, kind="{kind}", duration_s=60}}]'
     return measure_failover(create_world(arguments, [fault]), output_directory, replica_id)
 
 
 def list_hot_tile_missions(arguments):
-    return {f"max_base_age-{age}": (fly_hot_tiles, age) for age in arguments.ages}
+    return {f"max_base_age-{age}": (run_hot_tiles, age) for age in arguments.ages}
 
 
 def list_failover_missions(arguments):
@@ -49,7 +49,7 @@ def list_failover_missions(arguments):
     if replica_ids is None:
         replica_ids = range(1, len(create_world(arguments, []).flight_plan.stations))
     return {
-        f"{kind}-{replica_id}": (fly_failover, kind, replica_id)
+        f"{kind}-{replica_id}": (run_failover, kind, replica_id)
         for kind in arguments.kinds
         for replica_id in replica_ids
     }
@@ -88,8 +88,8 @@ def main():
     with tempfile.TemporaryDirectory() as temporary, ProcessPoolExecutor(arguments.workers) as pool:
         directory = arguments.output or Path(temporary)
         names = {
-            pool.submit(fly, arguments, directory / name, *parameters): name
-            for name, (fly, *parameters) in arguments.list_missions(arguments).items()
+            pool.submit(run_fake_mission, arguments, directory / name, *parameters): name
+            for name, (run_fake_mission, *parameters) in arguments.list_missions(arguments).items()
         }
         for future in as_completed(names):
             result = future.result()

@@ -10,14 +10,14 @@ from dataclasses import replace
 
 import numpy as np
 
-from tilemesh.evaluation.ground_truth import GroundTruth
-from tilemesh.evaluation.scoring import MapUpdate, Scorer
+from tilemesh.evaluation.scoring.ground_truth import GroundTruth
+from tilemesh.evaluation.scoring.scorer import MapUpdate, Scorer
+from tilemesh.model.field.tile_state import TileState
 from tilemesh.model.scene_model import SceneModel
-from tilemesh.model.tile_state import TileState
 from tilemesh.model.weights import Weights, load_weights
 from tilemesh.protocol.messages import Quality
 from tilemesh.scenario.loader import load_scenario
-from tilemesh.world.pretraining_swarm import OfflineSwarm
+from tilemesh.training.swarm import OfflineSwarm
 from tilemesh.world.world import World, build_world
 
 SCORE_NAMES = {
@@ -91,7 +91,7 @@ def main() -> None:
         world, model, quality, arguments.base_age, arguments.write_delay_s, merge.send_redundant
     )
     totals = Counter[str]()
-    for write in swarm.fly(until_s):
+    for write in swarm.run_until(until_s):
         totals.update({"bases": 1, "base bytes": len(model.encode_view(write.base))})
         if write.payload:
             older, newer = (

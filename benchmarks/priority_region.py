@@ -16,7 +16,7 @@ import numpy as np
 
 from tilemesh.protocol.messages import Quality
 from tilemesh.runtime.options import RunOptions
-from tilemesh.runtime.simulator import simulate
+from tilemesh.runtime.simulator.simulator import simulate
 from tilemesh.scenario.loader import load_scenario
 from tilemesh.viewer.archive import find_tablet_directory
 from tilemesh.viewer.floors import list_region_tiles
@@ -31,7 +31,7 @@ def list_tiles(tablet_map, arguments):
     return list_region_tiles(tablet_map.grid, floor, arguments.corners[:2], arguments.corners[2:])
 
 
-def fly_mission(arguments, directory, has_priority):
+def run_scenario(arguments, directory, has_priority):
     """Return (t, m2 in the region, share of it at full quality, m2 elsewhere) for each second."""
     run_directory = directory / f"priority-{has_priority}"
     tablets = []
@@ -73,7 +73,7 @@ def main():
     parser.add_argument("--set", dest="overrides", action="append", default=[])
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory, multiprocessing.Pool(2) as pool:
-        runs = pool.map(functools.partial(fly_mission, arguments, Path(directory)), [False, True])
+        runs = pool.map(functools.partial(run_scenario, arguments, Path(directory)), [False, True])
     inside_m2, outside_m2 = (max(rows[-1, column] for rows in runs) for column in (1, 3))
     print(f"Mission time at which the tablet holds {SHARE:.0%} (inf: not by --until-s)")
     for name, rows in zip(("without priority", "with priority"), runs, strict=True):

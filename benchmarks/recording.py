@@ -20,14 +20,14 @@ import open3d
 import trimesh
 import typer
 
-from tilemesh.evaluation.ground_truth import GroundTruth
-from tilemesh.evaluation.scoring import MapUpdate, Scorer
-from tilemesh.model.surface import Surface
+from tilemesh.evaluation.scoring.ground_truth import GroundTruth
+from tilemesh.evaluation.scoring.scorer import MapUpdate, Scorer
+from tilemesh.model.surface.extraction import Surface
 from tilemesh.protocol.geometry import TILE_CELLS
 from tilemesh.protocol.hardware import SensorFrame
 from tilemesh.scenario.loader import load_scenario
 from tilemesh.world.raycast import RayCaster
-from tilemesh.world.sensor import unproject_frame
+from tilemesh.world.sensor.camera import unproject_frame
 from tilemesh.world.world import World, build_world
 
 TRUNCATION_VOXELS = 3
@@ -36,7 +36,7 @@ HEADER = """\
 |---|---|---|---|---|---|---|"""
 
 
-def fly_swarm(scenario_path: Path, options: list[str], output_directory: Path) -> Surface:
+def run_swarm(scenario_path: Path, options: list[str], output_directory: Path) -> Surface:
     command = [str(Path(sys.executable).with_name("tilemesh"))]
     map_path = output_directory / "map.ply"
     for arguments in (
@@ -118,7 +118,7 @@ def main(
     if world.recording is None:
         raise typer.BadParameter('the scenario needs building.kind = "recording"')
     options = [f"--set={override}" for override in overrides or ()]
-    surfaces = {"Tilemesh": fly_swarm(scenario_path, options, output_directory)}
+    surfaces = {"Tilemesh": run_swarm(scenario_path, options, output_directory)}
     scout_frames = [
         world.render_frame(node_id, index)
         for node_id in world.recording.scout_frames

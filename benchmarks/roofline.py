@@ -10,7 +10,7 @@ import argparse
 
 import numpy as np
 
-from tilemesh.evaluation.node_series import AIR_CLASSES, NodeSeries, read_node_series
+from tilemesh.evaluation.reports.node_series import AIR_CLASSES, NodeSeries, read_node_series
 from tilemesh.evaluation.run_evaluation import read_report
 from tilemesh.evaluation.tablet_views import read_tablet_views
 from tilemesh.protocol.mission import FRAME_OVERHEAD_BYTES, TABLET_ID

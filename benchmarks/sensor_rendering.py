@@ -11,9 +11,9 @@ import trimesh
 
 from tilemesh.scenario.schema import BuildingSection, SensorSection
 from tilemesh.world.building import Building
-from tilemesh.world.parking import generate_parking
+from tilemesh.world.parking.generator import generate_parking
 from tilemesh.world.raycast import RayCaster
-from tilemesh.world.sensor import Sensor, compute_ray_directions, compute_rotation
+from tilemesh.world.sensor.camera import Sensor, compute_ray_directions, compute_rotation
 
 FRAME_COUNT = 2000
 

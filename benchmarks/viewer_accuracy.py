@@ -13,7 +13,7 @@ import numpy as np
 from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.viewer.archive import find_tablet_directory
 from tilemesh.viewer.floor_plan import UPRIGHT_HEADROOM_M, Space
-from tilemesh.viewer.routing import Body
+from tilemesh.viewer.routing import BodySize
 from tilemesh.viewer.tablet_map import TabletMap
 from tilemesh.world.raycast import RayCaster
 from tilemesh.world.world import build_world
@@ -23,7 +23,7 @@ STEP_M = 0.4
 """Rays start this far above a mapped floor, and a true floor further below it is a drop."""
 FALL_M = 0.75
 TARGETS_PER_FLOOR = 10
-BODIES = [Body("person", 0.5, 1.5), Body("person", 1.0, 1.8), Body("drone", 0.5, 0.5)]
+BODIES = [BodySize("person", 0.5, 1.5), BodySize("person", 1.0, 1.8), BodySize("drone", 0.5, 0.5)]
 
 
 def measure_columns(caster, positions):

@@ -15,7 +15,7 @@ import raptorq
 
 from benchmarks.mesh_throughput import Workload
 from tests.network.testbed import list_chain_positions
-from tilemesh.network.frames import DATA_OVERHEAD_BYTES
+from tilemesh.network.link.frames import DATA_OVERHEAD_BYTES
 from tilemesh.protocol.hardware import TrafficClass
 from tilemesh.protocol.mission import FRAME_OVERHEAD_BYTES, RadioSpec
 

@@ -12,10 +12,10 @@ from model_quality import create_parser, load_world
 from scipy.ndimage import minimum_filter
 from skimage.measure import marching_cubes
 
-from tilemesh.evaluation.scoring import MapUpdate, Scorer
-from tilemesh.model.surface import Surface
+from tilemesh.evaluation.scoring.scorer import MapUpdate, Scorer
+from tilemesh.model.surface.extraction import Surface
 from tilemesh.protocol.geometry import TILE_CELLS
-from tilemesh.world.sensor import unproject_frame
+from tilemesh.world.sensor.camera import unproject_frame
 
 VOXEL_M = 0.25
 MARGIN_M = 1.125

@@ -14,7 +14,7 @@ import msgspec
 from benchmarks.alternatives.model_averaging import ModelAveraging
 from benchmarks.alternatives.runner import AlternativeReport, run_system
 from benchmarks.alternatives.voxel_streaming import VoxelStreaming
-from tilemesh.evaluation.sightings import CRASH_KINDS
+from tilemesh.evaluation.scoring.visibility import CRASH_KINDS
 from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.scenario.loader import load_scenario
@@ -78,7 +78,7 @@ def check_faults(scenario: Scenario) -> None:
             )
 
 
-def fly_alternative(arguments: argparse.Namespace) -> AlternativeReport:
+def run_alternative(arguments: argparse.Namespace) -> AlternativeReport:
     system_type = SYSTEMS[arguments.name]
     settings = parse_settings(system_type.settings_type, arguments.tune)
     overrides = [*system_type.scenario_overrides, *arguments.set]
@@ -100,7 +100,7 @@ def fly_alternative(arguments: argparse.Namespace) -> AlternativeReport:
 def main(argv: Sequence[str] | None = None) -> int:
     """Return 0 for a valid run, 1 for an invalid one or a violation, and 2 for bad input."""
     try:
-        report = fly_alternative(create_parser().parse_args(argv))
+        report = run_alternative(create_parser().parse_args(argv))
     except ScenarioError as error:
         print(f"error: {error}", file=sys.stderr)
         return 2

@@ -15,12 +15,12 @@ from msgspec import Meta
 from benchmarks.alternatives.broadcast import ChunkCache, plan_parents
 from benchmarks.alternatives.map_log import MapRow
 from benchmarks.alternatives.transport import Collector, Kind, MeshEndpoint, Relay, Sender, Uplink
-from tilemesh.evaluation.scoring import MapUpdate
+from tilemesh.evaluation.scoring.scorer import MapUpdate
 from tilemesh.model import warm_up
-from tilemesh.model.sampling import SampleStore
+from tilemesh.model.field.tile_state import TileState
+from tilemesh.model.field.views import TileView
+from tilemesh.model.sampling.sample_store import SampleStore
 from tilemesh.model.scene_model import WORKING_MEMORY_BYTES, SceneModel
-from tilemesh.model.tile_state import TileState
-from tilemesh.model.views import TileView
 from tilemesh.protocol.hardware import Node, Platform, SensorFrame, TrafficClass
 from tilemesh.protocol.messages import Quality
 from tilemesh.protocol.mission import MissionPlan
@@ -145,7 +145,7 @@ class AveragingScout(MeshEndpoint):
             if round_index < self._round_index:
                 base = model.decode_view(difference, _BASE_QUALITY, base)
         base = base or model.build_view(model.create_state(), _BASE_QUALITY)
-        self._samples.note_view(tile, base)
+        self._samples.record_view(tile, base)
         if self._samples.get_novelty(tile) < self._settings.min_novelty_m2:
             return b""
         return model.fit_delta(self._samples.take_samples(tile), base, False).payload

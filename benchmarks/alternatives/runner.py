@@ -9,20 +9,20 @@ import msgspec
 import numpy as np
 
 from benchmarks.alternatives import map_log
-from tilemesh.evaluation.node_series import read_node_series, sum_counts
 from tilemesh.evaluation.parallel import limit_workers
-from tilemesh.evaluation.scores import FinalScores
-from tilemesh.evaluation.scoring import MapUpdate, Scorer
-from tilemesh.evaluation.sightings import Outage
-from tilemesh.evaluation.thresholds import SAMPLE_INTERVAL_S, STOP_AFTER_USABLE_S
+from tilemesh.evaluation.reports.node_series import read_node_series, sum_counts
+from tilemesh.evaluation.scoring.scorer import MapUpdate, Scorer
+from tilemesh.evaluation.scoring.scores import FinalScores
+from tilemesh.evaluation.scoring.thresholds import SAMPLE_INTERVAL_S, STOP_AFTER_USABLE_S
+from tilemesh.evaluation.scoring.visibility import Outage
 from tilemesh.protocol.hardware import Node, Platform, SensorFrame
 from tilemesh.protocol.mission import TABLET_ID, MissionPlan
 from tilemesh.runtime.json_files import write_json
-from tilemesh.runtime.launcher import launch
 from tilemesh.runtime.options import RunOptions
+from tilemesh.runtime.processes.launcher import launch
 from tilemesh.runtime.records import FaultRecord, RunRecord, Telemetry
 from tilemesh.runtime.run_directory import RunDirectory
-from tilemesh.runtime.simulator import simulate
+from tilemesh.runtime.simulator.simulator import simulate
 from tilemesh.world.world import World
 
 REPORT_FORMAT_VERSION: Final = 1
@@ -112,7 +112,7 @@ def run_system(
     if run.end_reason == "interrupted":
         raise KeyboardInterrupt
     plan = directory.read_plan()
-    log.scorer.truth.sightings.trace_until(run.end_s)
+    log.scorer.truth.visibility.trace_until(run.end_s)
     log.score_until(math.ceil(run.end_s / SAMPLE_INTERVAL_S) * SAMPLE_INTERVAL_S)
     sensor_end_s = min(run.end_s, world.scenario.duration_s)
     scores = log.scorer.finish(run.end_s, sensor_end_s, _list_outages(world, plan, run))

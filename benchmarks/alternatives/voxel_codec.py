@@ -11,14 +11,14 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from tilemesh.model.kernel import Bytes, Codes, Integers, Record, compile_kernel
-from tilemesh.model.range_coder import (
+from tilemesh.model.codec.range_coder import (
     CODER_DTYPE,
     code_bit,
     code_bits,
     finish_coding,
     start_coding,
 )
+from tilemesh.model.kernel import Bytes, Codes, Integers, Record, compile_kernel
 from tilemesh.protocol.geometry import TILE_CELLS
 
 OPTIONAL: Final = 1

@@ -11,7 +11,7 @@ import numpy as np
 
 from benchmarks.alternatives.voxel_codec import Occupancy, find_occupied_cells
 from tilemesh.model.kernel import Bytes, Floats, Integers, compile_kernel
-from tilemesh.model.surface import Surface
+from tilemesh.model.surface.extraction import Surface
 from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED, TILE_CELLS, TileGrid
 
 _OUTVOTED_RATIO: Final = 4

@@ -20,7 +20,7 @@ from benchmarks.alternatives.voxel_codec import Occupancy, Stream
 from benchmarks.alternatives.voxel_fusion import FusedTile
 from benchmarks.alternatives.voxel_map import CELL_COUNT, VoxelMap
 from benchmarks.alternatives.voxel_settings import VoxelSettings
-from tilemesh.evaluation.scoring import MapUpdate
+from tilemesh.evaluation.scoring.scorer import MapUpdate
 from tilemesh.protocol.hardware import Node, Platform, SensorFrame, TrafficClass
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.world.world import World

@@ -16,19 +16,19 @@ from numpy.typing import NDArray
 
 from tilemesh.evaluation.extensions import check_extensions
 from tilemesh.evaluation.progress import Progress, ProgressMonitor
-from tilemesh.evaluation.report import Report
+from tilemesh.evaluation.reports.report import Report
 from tilemesh.evaluation.run_evaluation import evaluate_run, read_report
-from tilemesh.evaluation.scoring_process import ScoringProcess
+from tilemesh.evaluation.scoring.scoring_process import ScoringProcess
 from tilemesh.evaluation.tablet_views import check_model, group_views_by_tile, read_tablet_views
 from tilemesh.model.scene_model import SceneModel
-from tilemesh.model.surface import Surface
-from tilemesh.nodes.tablet_store import StoredView
+from tilemesh.model.surface.extraction import Surface
+from tilemesh.nodes.tablet.store import StoredView
 from tilemesh.protocol.geometry import TileGrid
 from tilemesh.protocol.messages import Quality
-from tilemesh.runtime.launcher import launch
 from tilemesh.runtime.options import RunOptions
+from tilemesh.runtime.processes.launcher import launch
 from tilemesh.runtime.run_directory import RunDirectory
-from tilemesh.runtime.simulator import simulate
+from tilemesh.runtime.simulator.simulator import simulate
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.scenario.loader import load_scenario
 from tilemesh.scenario.schema import Scenario

@@ -3,7 +3,7 @@ import shutil
 import pytest
 
 from tilemesh import api
-from tilemesh.evaluation.ground_truth import GroundTruth
+from tilemesh.evaluation.scoring.ground_truth import GroundTruth
 from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.scenario.loader import load_scenario
 from tilemesh.world.world import build_world

@@ -3,9 +3,9 @@
 import numpy as np
 import trimesh
 
-from tilemesh.evaluation.lattice import get_tile_slices
-from tilemesh.evaluation.scoring import MapUpdate
-from tilemesh.model.surface import Surface
+from tilemesh.evaluation.scoring.lattice import get_tile_slices
+from tilemesh.evaluation.scoring.scorer import MapUpdate
+from tilemesh.model.surface.extraction import Surface
 from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED
 
 
@@ -27,7 +27,7 @@ def create_true_cells(truth):
     """Return the states of the cells that the first sweep saw, indexed [x, y, z]."""
     states = np.where(truth.is_occupied, CELL_OCCUPIED, 0).astype(np.uint8)
     states[truth.seen_free_cells] = CELL_FREE
-    return states.reshape(truth.sightings.cells.shape)
+    return states.reshape(truth.visibility.cells.shape)
 
 
 def create_updates(grid, t, triangles, cells, colors=None):

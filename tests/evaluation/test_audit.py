@@ -8,11 +8,11 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from tilemesh.evaluation.audit import audit_run
+from tilemesh.evaluation.audit.replay import replay_run
+from tilemesh.evaluation.audit.run_audit import audit_run
 from tilemesh.evaluation.history import read_history
-from tilemesh.evaluation.replay import replay_run
 from tilemesh.protocol.messages import Submit
-from tilemesh.replication import store
+from tilemesh.replication.storage import store
 from tilemesh.runtime.records import FaultRecord
 
 REPLICAS = ("replica-001", "replica-002", "replica-003")

@@ -4,14 +4,14 @@ import numpy as np
 import pytest
 import trimesh
 
-from tilemesh.evaluation import triangles
-from tilemesh.evaluation.holes import HoleProbes
-from tilemesh.evaluation.lattice import Lattice, count_cubes
-from tilemesh.evaluation.point_set import PointBatch, PointSet, create_voxel_lattice
-from tilemesh.evaluation.ray_tracing import RayTracer
-from tilemesh.evaluation.true_surface import TrueSurface, sample_triangles
-from tilemesh.evaluation.zones import group_floors
-from tilemesh.model.surface import Surface
+from tilemesh.evaluation.scoring import triangles
+from tilemesh.evaluation.scoring.holes import HoleProbes
+from tilemesh.evaluation.scoring.lattice import Lattice, count_cubes
+from tilemesh.evaluation.scoring.point_set import PointBatch, PointSet, create_voxel_lattice
+from tilemesh.evaluation.scoring.ray_tracing import RayTracer
+from tilemesh.evaluation.scoring.true_surface import TrueSurface, sample_triangles
+from tilemesh.evaluation.scoring.zones import group_floors
+from tilemesh.model.surface.extraction import Surface
 from tilemesh.protocol.hardware import SensorFrame
 from tilemesh.world.building import Building, SlabHole
 

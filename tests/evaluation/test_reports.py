@@ -23,13 +23,13 @@ from typer.testing import CliRunner
 from tilemesh import api
 from tilemesh.cli.display import format_progress_line, render_progress
 from tilemesh.cli.main import app
-from tilemesh.evaluation.dropouts import list_invalid_reasons
-from tilemesh.evaluation.ground_truth import GroundTruth
 from tilemesh.evaluation.progress import ProgressMonitor
+from tilemesh.evaluation.reports.dropouts import list_invalid_reasons
 from tilemesh.evaluation.run_evaluation import read_report
-from tilemesh.evaluation.scores import Failure, FloorScore, ScoreSample
-from tilemesh.evaluation.scoring_process import ScoringError, ScoringProcess
-from tilemesh.evaluation.tablet_scorer import TabletScorer
+from tilemesh.evaluation.scoring.ground_truth import GroundTruth
+from tilemesh.evaluation.scoring.scores import Failure, FloorScore, ScoreSample
+from tilemesh.evaluation.scoring.scoring_process import ScoringError, ScoringProcess
+from tilemesh.evaluation.scoring.tablet_scorer import TabletScorer
 from tilemesh.runtime.json_files import write_json
 from tilemesh.runtime.records import Counters, Telemetry
 from tilemesh.world.world import build_world

@@ -10,9 +10,9 @@ from tests.evaluation.maps import (
     create_updates,
     subdivide_building,
 )
-from tilemesh.evaluation.ground_truth import GroundTruth
-from tilemesh.evaluation.scoring import Scorer
-from tilemesh.evaluation.sightings import Outage
+from tilemesh.evaluation.scoring.ground_truth import GroundTruth
+from tilemesh.evaluation.scoring.scorer import Scorer
+from tilemesh.evaluation.scoring.visibility import Outage
 from tilemesh.protocol.geometry import CELL_FREE, CELL_UNKNOWN
 from tilemesh.scenario.loader import load_scenario
 from tilemesh.world.world import World, build_world
@@ -22,7 +22,7 @@ UPDATE_S = 120.0
 
 @pytest.fixture(scope="module")
 def mesh(truth):
-    assert truth.sightings.sweep_end_s < UPDATE_S
+    assert truth.visibility.sweep_end_s < UPDATE_S
     return subdivide_building(truth.world.building)
 
 
@@ -48,7 +48,7 @@ def test_truth_is_usable_with_perfect_scores(truth, mesh):
     assert final.final_recall == final.f_score_10cm == final.open_hole_share == 1
     assert final.color_psnr_db > 35
     assert final.reference_coverage >= 0.9
-    assert 0 < final.flight_bound_s <= truth.sightings.sweep_end_s
+    assert 0 < final.flight_bound_s <= truth.visibility.sweep_end_s
     delays_s = UPDATE_S + 1 - scorer.find_first_seen()
     assert final.surface_delay_s.p50 == pytest.approx(np.median(delays_s), abs=0.1)
 
@@ -131,7 +131,7 @@ def test_missing_path_fails_condition_3(truth, mesh):
 
 
 def test_path_cannot_cross_true_surface(truth):
-    is_free = np.zeros(truth.sightings.cells.shape, dtype=bool)
+    is_free = np.zeros(truth.visibility.cells.shape, dtype=bool)
     x, y, _ = (int(coordinate / 0.5) for coordinate in truth.world.building.entrance)
     is_free[x, y, :] = True  # A shaft through the slabs above the entrance.
     assert truth.cell_graph.list_unreachable_floors(is_free.ravel()) == [1, 2]

@@ -8,9 +8,9 @@ from typer.testing import CliRunner
 from tests.evaluation.conftest import TINY_MISSION
 from tilemesh import api
 from tilemesh.cli.main import app
-from tilemesh.evaluation.sweep import Sweep, SweepOptions
-from tilemesh.evaluation.sweep_plan import plan_sweep, split_values
-from tilemesh.evaluation.sweep_results import write_results
+from tilemesh.evaluation.sweeps.plan import plan_sweep, split_values
+from tilemesh.evaluation.sweeps.results import write_results
+from tilemesh.evaluation.sweeps.sweep import Sweep, SweepOptions
 from tilemesh.runtime.json_files import write_json
 from tilemesh.scenario.errors import ScenarioError
 
@@ -67,10 +67,10 @@ def test_bad_settings_are_refused_before_any_run(setting, seed_count, message):
 
 def test_interrupted_sweep_resumes_and_keeps_finished_runs(tmp_path, copy_mission):
     runs = plan_sweep("demo", ["radio.loss=0.1,0.8"], 1)
-    steps = Sweep(runs, tmp_path, OPTIONS, copy_mission).fly_runs(1)
+    steps = Sweep(runs, tmp_path, OPTIONS, copy_mission).run_missions(1)
     next(step for step in steps if (tmp_path / "partial" / runs[1].name / "report.json").exists())
     with pytest.raises(ScenarioError, match="another sweep"):
-        next(Sweep(runs, tmp_path, OPTIONS, copy_mission).fly_runs(1))
+        next(Sweep(runs, tmp_path, OPTIONS, copy_mission).run_missions(1))
     steps.close()
     marker = tmp_path / "runs" / runs[0].name / "marker"
     marker.touch()
@@ -80,7 +80,7 @@ def test_interrupted_sweep_resumes_and_keeps_finished_runs(tmp_path, copy_missio
 
     sweep = Sweep(runs, tmp_path, OPTIONS, finish_mission)
     assert sweep.count_finished() == 1
-    messages = [message for _, message in sweep.fly_runs(2) if message]
+    messages = [message for _, message in sweep.run_missions(2) if message]
     assert [message.split(":")[0] for message in messages[1:]] == [runs[1].name]
     assert marker.exists()
     assert all(result.report for result in sweep.list_results())
@@ -88,7 +88,7 @@ def test_interrupted_sweep_resumes_and_keeps_finished_runs(tmp_path, copy_missio
 
 def test_failed_run_is_recorded_and_the_rest_continue(tmp_path, copy_mission):
     sweep = Sweep(plan_sweep("demo", ["radio.loss=0.9,0.1"], 1), tmp_path, OPTIONS, copy_mission)
-    list(sweep.fly_runs(1))
+    list(sweep.run_missions(1))
     write_results(tmp_path, sweep.list_results())
     rows = [(row["error"], row["valid"]) for row in read_rows(tmp_path)]
     assert rows == [("no flyable space", ""), ("", "True")]
@@ -96,7 +96,7 @@ def test_failed_run_is_recorded_and_the_rest_continue(tmp_path, copy_mission):
 
 def test_directory_with_other_content_is_refused(tmp_path, copy_mission):
     runs = plan_sweep("demo", [], 1)
-    list(Sweep(runs, tmp_path, OPTIONS, copy_mission).fly_runs(1))
+    list(Sweep(runs, tmp_path, OPTIONS, copy_mission).run_missions(1))
     with pytest.raises(ScenarioError, match="different scenario"):
         Sweep(plan_sweep("demo", ["radio.loss=0.5"], 1), tmp_path, OPTIONS, copy_mission)
     with pytest.raises(ScenarioError, match="mode = simulate"):

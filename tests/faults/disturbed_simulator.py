@@ -12,10 +12,10 @@ from tests.faults.fault_model import BoundedInjector
 from tests.faults.online_checks import OnlineChecker
 from tilemesh.nodes.factory import create_node
 from tilemesh.protocol.messages import Outcome, Status, Submit
-from tilemesh.replication.placement import plan_shards
+from tilemesh.replication.sharding.placement import plan_shards
 from tilemesh.replication.wire import decode_message
 from tilemesh.runtime.options import RunOptions
-from tilemesh.runtime.simulator import Simulator
+from tilemesh.runtime.simulator.simulator import Simulator
 
 
 class PowerLoss(BaseException):
@@ -103,7 +103,7 @@ class DisturbedSimulator(Simulator):
             nonlocal failing_until_s
             fault = self._pop_sync_fault(host.node_id)
             if fault is not None and fault.kind == "write_error":
-                self.injector.note_restart(host.node_id)
+                self.injector.record_restart(host.node_id)
                 failing_until_s = self.now + fault.duration_s
             if self.now < failing_until_s:
                 raise sqlite3.OperationalError("disk I/O error")
@@ -149,7 +149,7 @@ class DisturbedSimulator(Simulator):
 
         def fit_and_note(samples, base, *arguments, **keywords):
             fitted = fit_delta(samples, base, *arguments, **keywords)
-            self.checker.note_fit(fitted.payload, base)
+            self.checker.record_fit(fitted.payload, base)
             return fitted
 
         model.fit_delta = fit_and_note
@@ -162,7 +162,7 @@ class DisturbedSimulator(Simulator):
             if max(node_id, destination) > replica_count:
                 message = _decode_if_known(payload)
                 if isinstance(message, Submit):
-                    self.checker.note_submit(message)
+                    self.checker.record_submit(message)
                 elif _is_acknowledgement(message):
                     self.checker.check_acknowledgement(self.now, message.delta_id)
             return send(now, destination, payload, *arguments, **keywords)

@@ -9,7 +9,7 @@ Any number of nodes may crash, pause or be cut off at once. Only these are held 
 """
 
 from tests.faults.cases import MULTI_HOP
-from tilemesh.runtime.fault_injector import FaultInjector
+from tilemesh.runtime.faults.injector import FaultInjector
 
 DISK_LOSS_KINDS = ("wipe", "rollback", "destroy")
 _MEMBER_COUNT = 3
@@ -35,19 +35,19 @@ class BoundedInjector(FaultInjector):
     def allows_restart(self):
         return self._get_unhealed_kind() != "destroy" or self._case.restarts_beside_destroyed
 
-    def note_restart(self, node_id):
+    def record_restart(self, node_id):
         if node_id in self._replica_ids and self._unhealed_kind == "destroy":
             self.may_need_operator = True
 
     def crash_node(self, node_id, restart_s):
-        self.note_restart(node_id)
+        self.record_restart(node_id)
         super().crash_node(node_id, restart_s)
 
     def _kill_nodes(self, index, nodes, end_s):
         kind = self._case.faults[index]["kind"]
         if kind in DISK_LOSS_KINDS:
             for node_id in self._replica_ids.intersection(nodes):
-                self._simulator.checker.note_disk_loss(node_id)
+                self._simulator.checker.record_disk_loss(node_id)
         super()._kill_nodes(index, nodes, end_s)
         if kind in DISK_LOSS_KINDS and self._replica_ids.intersection(nodes):
             self._unhealed_kind = kind

@@ -3,8 +3,8 @@
 from collections import defaultdict
 
 from tilemesh.protocol.messages import Submit
-from tilemesh.replication import store
-from tilemesh.replication.placement import plan_shards
+from tilemesh.replication.sharding.placement import plan_shards
+from tilemesh.replication.storage import store
 
 
 class SyncedLog:
@@ -37,14 +37,14 @@ class OnlineChecker:
         self._submits = {}
         self._fits = set()
 
-    def note_fit(self, payload, base):
+    def record_fit(self, payload, base):
         self._fits.add((payload, f"{base.digest:08x}"))
 
-    def note_submit(self, submit):
+    def record_submit(self, submit):
         if self._submits.setdefault(submit.delta_id, submit) != submit:
             self.violations.append(f"promise 2: delta {submit.delta_id} changed after it was sent")
 
-    def note_disk_loss(self, node_id):
+    def record_disk_loss(self, node_id):
         """No leader can know that a copy was lost just after its holder confirmed it."""
         for shard in range(len(self._placement.members)):
             for delta_id in self._list_deltas(node_id, shard):

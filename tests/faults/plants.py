@@ -2,14 +2,14 @@
 
 import msgspec
 
-from tilemesh.nodes.evidence import Evidence
-from tilemesh.nodes.tablet import Tablet
+from tilemesh.nodes.scout.evidence import Evidence
+from tilemesh.nodes.tablet.node import Tablet
 from tilemesh.protocol.messages import Status
 from tilemesh.replication.context import ReplicaContext
-from tilemesh.replication.election import Election
-from tilemesh.replication.leader import Leader
-from tilemesh.replication.reads import ReadServer
-from tilemesh.replication.state_machine import StateMachine
+from tilemesh.replication.raft.election import Election
+from tilemesh.replication.raft.leader import Leader
+from tilemesh.replication.sharding.reads import ReadServer
+from tilemesh.replication.sharding.state_machine import StateMachine
 
 
 def skip_duplicate_check(patch):

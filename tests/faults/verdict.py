@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 from tests.faults.cases import create_case
 from tests.faults.disturbed_simulator import DisturbedSimulator
-from tilemesh.evaluation.audit import audit_history
+from tilemesh.evaluation.audit.run_audit import audit_history
 from tilemesh.evaluation.history import read_history
 from tilemesh.evaluation.parallel import limit_workers
 from tilemesh.evaluation.tablet_views import read_tablet_views

@@ -5,8 +5,8 @@ from collections import defaultdict
 from typing import NamedTuple
 
 from tests.missions.flights import MessageTap, list_violations, simulate_fault
-from tilemesh.protocol.messages import Offer, Outcome, ReadRequest, Status, Submit
-from tilemesh.replication.placement import plan_shards
+from tilemesh.protocol.messages import Outcome, OutcomeQuery, ReadRequest, Status, Submit
+from tilemesh.replication.sharding.placement import plan_shards
 
 MAX_OUTAGE_S = 10
 MAX_REPAIR_S = 120
@@ -49,8 +49,8 @@ class WriteTap(MessageTap):
         self.requests, self.acks = defaultdict(list), defaultdict(list)
         self._tile_shards, self._delta_tiles = tile_shards, {}
 
-    def note_sent(self, now, scout_id, message):
-        if isinstance(message, Submit | Offer):
+    def record_sent(self, now, scout_id, message):
+        if isinstance(message, Submit | OutcomeQuery):
             self._delta_tiles[message.delta_id] = message.tile
         elif not (isinstance(message, ReadRequest) and message.write_priority > 0):
             return

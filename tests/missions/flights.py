@@ -8,7 +8,7 @@ from tests.independent.observations import load_observations
 from tilemesh.nodes.factory import create_node
 from tilemesh.replication.wire import decode_message
 from tilemesh.runtime.options import RunOptions
-from tilemesh.runtime.simulator import simulate
+from tilemesh.runtime.simulator.simulator import simulate
 from tilemesh.scenario.loader import load_scenario
 from tilemesh.world.world import build_world
 
@@ -16,7 +16,7 @@ from tilemesh.world.world import build_world
 class MessageTap:
     """Sees what every scout sends and receives. The default changes nothing."""
 
-    def note_sent(self, now, scout_id, message):
+    def record_sent(self, now, scout_id, message):
         pass
 
     def accept_delivery(self, now, scout_id, source_id, message):
@@ -31,8 +31,8 @@ class MessageTap:
     def _intercept_mesh(self, scout_id, mesh):
         send, handle_frame = mesh.send, mesh.handle_frame
 
-        def note_and_send(now, destination, payload, *arguments, **keywords):
-            self.note_sent(now, scout_id, decode_message(payload))
+        def record_and_send(now, destination, payload, *arguments, **keywords):
+            self.record_sent(now, scout_id, decode_message(payload))
             return send(now, destination, payload, *arguments, **keywords)
 
         def handle_and_filter(now, frame):
@@ -42,7 +42,7 @@ class MessageTap:
                 if self.accept_delivery(now, scout_id, delivery[0], decode_message(delivery[1]))
             ]
 
-        mesh.send, mesh.handle_frame = note_and_send, handle_and_filter
+        mesh.send, mesh.handle_frame = record_and_send, handle_and_filter
 
 
 def build_small_world(*overrides):
@@ -52,7 +52,7 @@ def build_small_world(*overrides):
 def simulate_fault(world, output_directory, target_id, tap, monitor=None):
     """Simulate `world` with every fault aimed at `target_id`, and return the observations."""
     options = RunOptions(node_factory=tap.create_node, monitor=monitor)
-    with mock.patch("tilemesh.runtime.fault_injector.select_targets", return_value=[target_id]):
+    with mock.patch("tilemesh.runtime.faults.injector.select_targets", return_value=[target_id]):
         simulate(world, output_directory, options)
     return load_observations(output_directory)
 

@@ -9,7 +9,7 @@ from tests.missions.hot_tiles import (
     create_resending_options,
     measure_hot_tiles,
 )
-from tilemesh.runtime.simulator import simulate
+from tilemesh.runtime.simulator.simulator import simulate
 
 
 @pytest.mark.parametrize("max_base_age", [16, 4])

@@ -22,7 +22,7 @@ class AcknowledgementDropper(MessageTap):
         return True
 
 
-def fly_dropout(output_directory):
+def run_dropout(output_directory):
     """Return the observations, and the version in each dropped acknowledgement by delta id."""
     dropout = f'at_s={DROPOUT_START_S}, duration_s={RETURN_S - DROPOUT_START_S}, target="scouts"'
     world = build_small_world(
@@ -50,7 +50,7 @@ def list_stale_deltas(observations, deltas):
 
 
 def test_applied_delta_is_acknowledged_after_its_base_went_stale(tmp_path):
-    observations, dropped_versions = fly_dropout(tmp_path)
+    observations, dropped_versions = run_dropout(tmp_path)
     assert list_stale_deltas(observations, dropped_versions)
     late_versions = {
         ack["delta"]: ack["version"]
@@ -64,5 +64,5 @@ def test_applied_delta_is_acknowledged_after_its_base_went_stale(tmp_path):
 
 def test_checking_age_first_would_refuse_the_applied_delta(tmp_path, monkeypatch):
     check_age_before_duplicate(monkeypatch)
-    observations, _ = fly_dropout(tmp_path)
+    observations, _ = run_dropout(tmp_path)
     assert any("refused_not_applied" in violation for violation in list_violations(observations))

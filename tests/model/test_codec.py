@@ -13,13 +13,17 @@ from tests.model.scenes import (
     create_wall,
     render_frames,
 )
-from tilemesh.model import range_coder
-from tilemesh.model.codec import FORMAT_VERSION, NO_REFERENCE, Codec, Content, select_network
+from tilemesh.model.codec import range_coder
+from tilemesh.model.codec.tile_codec import (
+    FORMAT_VERSION,
+    NO_REFERENCE,
+    Codec,
+    Content,
+    select_network,
+)
 from tilemesh.model.errors import MalformedDataError
-from tilemesh.model.kernel import ignore_operations
-from tilemesh.model.layout import CELL_COUNT, MAX_SITES, get_cell_index
-from tilemesh.model.scene_model import SceneModel
-from tilemesh.model.site_codes import (
+from tilemesh.model.field.layout import CELL_COUNT, MAX_SITES, get_cell_index
+from tilemesh.model.field.site_codes import (
     BLANK_CODES,
     DELTA_KIND,
     DISTANCE,
@@ -27,8 +31,10 @@ from tilemesh.model.site_codes import (
     MASK,
     SiteCodes,
 )
-from tilemesh.model.tile_state import TileState
-from tilemesh.model.views import TileView
+from tilemesh.model.field.tile_state import TileState
+from tilemesh.model.field.views import TileView
+from tilemesh.model.kernel import ignore_operations
+from tilemesh.model.scene_model import SceneModel
 from tilemesh.model.weights import Weights, load_weights
 from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED
 from tilemesh.protocol.messages import MAX_PAYLOAD_BYTES, Quality

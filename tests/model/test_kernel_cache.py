@@ -9,7 +9,8 @@ import tilemesh
 
 PROGRAM = """
 import numpy as np
-from tilemesh.model import layout, patch_grid
+from tilemesh.model.field import layout
+from tilemesh.model.field import patch_grid
 print(patch_grid.sum_weights(np.ones((1, 8), np.uint8), 0), layout.PATCH_COUNT)
 """
 
@@ -24,6 +25,6 @@ def test_kernel_is_recompiled_when_a_constant_of_another_module_changes(tmp_path
     ignore = shutil.ignore_patterns("__pycache__", "viewer")
     shutil.copytree(Path(tilemesh.__file__).parent, package, ignore=ignore)
     assert run_program(tmp_path) == ["4", "4"]
-    layout = package / "model" / "layout.py"
+    layout = package / "model" / "field" / "layout.py"
     layout.write_text(layout.read_text().replace("PATCH_COUNT: Final = 4", "PATCH_COUNT = 5"))
     assert run_program(tmp_path) == ["5", "5"]

@@ -11,10 +11,9 @@ from tests.model.scenes import (
     create_random_codes,
     render_frames,
 )
-from tilemesh.model import site_codes
-from tilemesh.model.codec import Codec, Content
-from tilemesh.model.kernel import ignore_operations
-from tilemesh.model.layout import (
+from tilemesh.model.codec.tile_codec import Codec, Content
+from tilemesh.model.field import site_codes
+from tilemesh.model.field.layout import (
     CELL_COUNT,
     CELL_POSITIONS,
     CELL_UNITS,
@@ -22,7 +21,11 @@ from tilemesh.model.layout import (
     SITE_COUNT,
     SURFACE_BIAS,
 )
-from tilemesh.model.merge import merge_codes
+from tilemesh.model.field.merge import merge_codes
+from tilemesh.model.field.site_codes import DELTA_KIND
+from tilemesh.model.field.tile_state import MODEL_BYTES_PER_TILE, TileState
+from tilemesh.model.field.views import expand_table
+from tilemesh.model.kernel import ignore_operations
 from tilemesh.model.merge_rules import (
     BUILT_IN_RULES,
     ENTRY_POINT_GROUP,
@@ -31,11 +34,8 @@ from tilemesh.model.merge_rules import (
     load_merge_rule,
     merge_with_prior,
 )
-from tilemesh.model.sampling import TileSamples
+from tilemesh.model.sampling.sample_store import TileSamples
 from tilemesh.model.scene_model import SceneModel
-from tilemesh.model.site_codes import DELTA_KIND
-from tilemesh.model.tile_state import MODEL_BYTES_PER_TILE, TileState
-from tilemesh.model.views import expand_table
 from tilemesh.model.weights import load_weights
 from tilemesh.protocol.messages import Quality
 

@@ -2,14 +2,14 @@ import numpy as np
 import pytest
 
 from tests.model.scenes import apply_frames, create_floor, render_frames
-from tilemesh.model import decoder
-from tilemesh.model.codec import NO_REFERENCE
+from tilemesh.model.codec.tile_codec import NO_REFERENCE
 from tilemesh.model.scene_model import SceneModel
+from tilemesh.model.surface import decoder
 from tilemesh.model.weights import Weights, load_weights, save_weights
 from tilemesh.protocol.messages import Quality
-from tilemesh.world.pretraining_contexts import train_context_network
-from tilemesh.world.pretraining_data import collect_examples
-from tilemesh.world.pretraining_decoder import train_decoder
+from tilemesh.training.contexts import train_context_network
+from tilemesh.training.examples import collect_examples
+from tilemesh.training.surface_decoder import train_decoder
 
 
 @pytest.fixture(scope="module")

@@ -6,14 +6,14 @@ import numpy as np
 import pytest
 
 from tests.model.scenes import GRID, collect_samples, create_floor, create_wall, render_frames
-from tilemesh.model.frame_sampling import fit_planes
-from tilemesh.model.layout import CELL_COUNT, CELL_POSITIONS, CELL_UNITS, SURFACE_BIAS
-from tilemesh.model.sampling import MAX_CACHED_TILES, SampleStore
+from tilemesh.model.field.layout import CELL_COUNT, CELL_POSITIONS, CELL_UNITS, SURFACE_BIAS
+from tilemesh.model.sampling.frame_sampling import fit_planes
+from tilemesh.model.sampling.sample_store import MAX_CACHED_TILES, SampleStore
 from tilemesh.model.scene_model import WORKING_MEMORY_BYTES, SceneModel
 from tilemesh.model.warm_up import load_kernels
 from tilemesh.protocol.geometry import TileGrid
 from tilemesh.protocol.messages import Quality
-from tilemesh.world.sensor import unproject_frame
+from tilemesh.world.sensor.camera import unproject_frame
 
 ROOM = [create_floor(0.15), create_floor(2.85), create_wall(0.2), create_wall(3.6)]
 POSITIONS = [(1.2, 1, 1.5), (2.6, 3, 1.5), (1.2, 3, 1.5), (2.6, 1, 1.5)]
@@ -58,7 +58,7 @@ def test_every_sample_is_counted_once(keep_redundant):
         observed, redundant = add_frames(store, render_frames(ROOM, [position], seed))
         store.restore_samples(0, store.take_samples(0))
         base = model.build_view(state, Quality.GEOMETRY)
-        redundant += store.note_view(0, base)
+        redundant += store.record_view(0, base)
         observed_total += observed
         resolved_total += redundant
         assert observed_total == resolved_total + store.sample_count
@@ -82,7 +82,7 @@ def test_patrol_of_mapped_space_is_silent_but_new_surface_is_not(keep_redundant)
     payload = model.fit_delta(collect_samples(render_frames(ROOM, POSITIONS)), blank).payload
     state = model.merge_delta(model.create_state(), blank, payload)
     store = SampleStore(GRID, keep_redundant)
-    store.note_view(0, model.build_view(state, Quality.GEOMETRY))
+    store.record_view(0, model.build_view(state, Quality.GEOMETRY))
     add_frames(store, render_frames(ROOM, POSITIONS, seed=1, frame_count=30))
     assert store.get_novelty(0) < 0.15
     shelf = [(x, y, 0.8) for x in (1.5, 2.5) for y in (1.5, 2.5)]

@@ -5,8 +5,8 @@ import random
 import pytest
 
 from tests.network.testbed import Testbed, create_plan, list_chain_positions
+from tilemesh.network.mac.scheduler import CLASS_WEIGHTS
 from tilemesh.network.packets import MAX_MESSAGE_BYTES
-from tilemesh.network.scheduler import CLASS_WEIGHTS
 from tilemesh.protocol.hardware import TrafficClass
 
 

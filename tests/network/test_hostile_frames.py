@@ -6,8 +6,8 @@ import msgspec
 import pytest
 
 from tests.network.testbed import Testbed, create_plan, list_chain_positions
-from tilemesh.network import frames
-from tilemesh.network.fragments import encode_record
+from tilemesh.network.link import frames
+from tilemesh.network.link.fragments import encode_record
 from tilemesh.network.mesh import Mesh
 from tilemesh.network.packets import Packet, PacketKind, encode_packet
 from tilemesh.protocol.hardware import TrafficClass

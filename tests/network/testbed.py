@@ -9,8 +9,8 @@ from collections import Counter, defaultdict
 from tilemesh.network.mesh import Mesh
 from tilemesh.protocol.geometry import TileGrid
 from tilemesh.protocol.mission import FRAME_OVERHEAD_BYTES, MissionPlan, RadioSpec, Station
-from tilemesh.runtime.links import LossProcess
 from tilemesh.runtime.radio_budget import RadioBudget
+from tilemesh.world.radio.links import LossProcess
 
 
 def create_plan(positions, scout_count=0, frame_bytes=250, landing_times=None, key=b"secret"):

@@ -9,13 +9,13 @@ from tilemesh.model.scene_model import SceneModel
 from tilemesh.network.mesh import Delivery
 from tilemesh.nodes.factory import create_node
 from tilemesh.nodes.mesh_node import _DECODER
-from tilemesh.nodes.tablet_store import TabletStore
+from tilemesh.nodes.tablet.store import TabletStore
 from tilemesh.protocol.messages import Message, Quality
 from tilemesh.protocol.mission import TABLET_ID
-from tilemesh.replication.placement import plan_shards
+from tilemesh.replication.sharding.placement import plan_shards
 from tilemesh.replication.wire import encode_message
 from tilemesh.runtime.options import RunOptions
-from tilemesh.runtime.simulator import Simulator
+from tilemesh.runtime.simulator.simulator import Simulator
 from tilemesh.scenario.loader import load_scenario
 from tilemesh.world.world import build_world
 
@@ -60,7 +60,7 @@ class Swarm:
     def wait_until(self, predicate):
         self._should_stop = predicate
         self.simulator.control._drained_since_s = None
-        end_reason = self.simulator._fly(0.0)
+        end_reason = self.simulator._run_mission(0.0)
         assert end_reason == "stopped", f"the mission ended at {self.now} s: {end_reason}"
 
     def run_for(self, duration_s):
@@ -71,7 +71,7 @@ class Swarm:
         """Finish the mission, which must drain and leave every tile on the tablet in full."""
         self._should_stop = lambda: False
         self.simulator.control._drained_since_s = None
-        assert self.simulator._fly(0.0) == "drained"
+        assert self.simulator._run_mission(0.0) == "drained"
         expected = {tile: (*name, Quality.FULL) for tile, name in self.read_tiles().items()}
         assert expected
         assert self.read_tablet_map() == expected
@@ -136,12 +136,12 @@ class Swarm:
         def handle_and_filter(now, frame):
             if self._injections:
                 return [self._injections.pop()]
-            return [d for d in handle_frame(now, frame) if self._note_delivery(now, node_id, d)]
+            return [d for d in handle_frame(now, frame) if self._record_delivery(now, node_id, d)]
 
         node._mesh.handle_frame = handle_and_filter
         return node
 
-    def _note_delivery(self, now, destination, delivery):
+    def _record_delivery(self, now, destination, delivery):
         envelope = Envelope(now, delivery.source, destination, _DECODER.decode(delivery.payload))
         is_accepted = self.accept_delivery(envelope)
         if is_accepted:

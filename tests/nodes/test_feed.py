@@ -3,7 +3,7 @@ import sqlite3
 import pytest
 from msgspec.structs import replace
 
-from tilemesh.nodes.feed_messages import FeedAck, FeedStatus, FeedViews, Holding, Subscribe
+from tilemesh.nodes.feed_messages import FeedAck, FeedStatus, FeedViews, StoredVersion, Subscribe
 from tilemesh.protocol.messages import Quality, Submit
 from tilemesh.protocol.mission import TABLET_ID
 
@@ -110,8 +110,9 @@ def test_delayed_ack_from_before_a_wipe_hides_no_tile(start_swarm):
     swarm = start_swarm()
     wait_for_sensors_to_stop(swarm)
     old_acks = swarm.list_deliveries(FeedAck)
-    holdings = tuple(
-        Holding(tile, version, Quality.FULL) for tile, (version, _) in swarm.read_tiles().items()
+    stored_versions = tuple(
+        StoredVersion(tile, version, Quality.FULL)
+        for tile, (version, _) in swarm.read_tiles().items()
     )
     swarm.deliveries.clear()
     swarm.accept_delivery = lambda envelope: not isinstance(envelope.message, FeedViews)
@@ -122,7 +123,9 @@ def test_delayed_ack_from_before_a_wipe_hides_no_tile(start_swarm):
     )
     for envelope in old_acks:
         for replica_id in swarm.replica_ids:
-            swarm.inject(TABLET_ID, replica_id, replace(envelope.message, holdings=holdings))
+            swarm.inject(
+                TABLET_ID, replica_id, replace(envelope.message, stored_versions=stored_versions)
+            )
     swarm.accept_delivery = lambda envelope: True
     swarm.drain()
 
@@ -209,7 +212,9 @@ def test_subscription_of_a_large_shard_fits_a_message(start_swarm):
         tablet._views.store_entry(tile, entry)
     tablet._subscriptions[0]._tiles = tiles
     tablet.set_priority_tiles(tiles)
-    holding = Holding(tiles[-1], 300, entry.name.quality)
+    stored_version = StoredVersion(tiles[-1], 300, entry.name.quality)
     swarm.wait_until(
-        lambda: any(holding in e.message.holdings for e in swarm.list_deliveries(FeedAck))
+        lambda: any(
+            stored_version in e.message.stored_versions for e in swarm.list_deliveries(FeedAck)
+        )
     )

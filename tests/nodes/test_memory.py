@@ -9,12 +9,12 @@ import pytest
 from tests.nodes.swarm import build_small_world
 from tilemesh.model.scene_model import WORKING_MEMORY_BYTES
 from tilemesh.model.warm_up import load_kernels
-from tilemesh.nodes.feed_messages import FeedViews, Holding
-from tilemesh.nodes.feed_schedule import Subscription
-from tilemesh.nodes.scout import _MEMORY_MARGIN_BYTES, Scout
+from tilemesh.nodes.feed_messages import FeedViews, StoredVersion
+from tilemesh.nodes.replica.feed_schedule import Subscription
+from tilemesh.nodes.scout.node import _MEMORY_MARGIN_BYTES, Scout
 from tilemesh.protocol.messages import Quality
 from tilemesh.protocol.mission import TABLET_ID
-from tilemesh.replication.placement import plan_shards
+from tilemesh.replication.sharding.placement import plan_shards
 from tilemesh.runtime.node_platform import NodePlatform
 
 BACKLOG_BYTES = 1_500_000
@@ -110,7 +110,7 @@ def test_feed_state_of_a_large_shard_is_small_and_accounted_for():
     tracemalloc.start()
     subscription = Subscription(
         shard=0,
-        view_price=1.0,
+        flush_threshold=1.0,
         epoch=1,
         min_index=0,
         renewed_s=0.0,
@@ -118,10 +118,10 @@ def test_feed_state_of_a_large_shard_is_small_and_accounted_for():
         window_bytes=1e3,
         sequence=0,
     )
-    subscription.note_priority_tiles(tiles)
+    subscription.record_priority_tiles(tiles)
     for tile in tiles:
-        subscription.note_holding(Holding(tile, 1, Quality.GEOMETRY))
-        subscription.note_version(1.0, tile, 2)
+        subscription.record_stored_version(StoredVersion(tile, 1, Quality.GEOMETRY))
+        subscription.record_version(1.0, tile, 2)
     assert 0 < len(subscription.list_unmeasured_tiles(1.0)) < 200
     assert subscription.select_tiles(2.0)[1]
     current_bytes, peak_bytes = tracemalloc.get_traced_memory()

@@ -2,9 +2,16 @@ from collections import Counter
 
 import pytest
 
-from tilemesh.nodes.scout import Scout
-from tilemesh.nodes.write_schedule import Lane
-from tilemesh.protocol.messages import Offer, Outcome, ReadRequest, Status, Submit, Unavailable
+from tilemesh.nodes.scout.node import Scout
+from tilemesh.nodes.scout.write_schedule import WriteClass
+from tilemesh.protocol.messages import (
+    Outcome,
+    OutcomeQuery,
+    ReadRequest,
+    Status,
+    Submit,
+    Unavailable,
+)
 
 DROPOUT = 'faults=[{at_s=20, kind="out_of_range", target="scouts", count=2, duration_s=30%s}]'
 HOT_TILES = ("merge.send_redundant=true", "merge.max_base_age=2", "swarm.hotspot_drones=4")
@@ -48,7 +55,7 @@ def test_duplicated_deltas_and_outcomes_change_nothing(start_swarm):
     swarm = start_swarm()
     swarm.drain()
     tiles, counts = swarm.read_tiles(), count_samples(swarm)
-    envelopes = swarm.list_deliveries(Submit | Offer | Outcome)
+    envelopes = swarm.list_deliveries(Submit | OutcomeQuery | Outcome)
     for envelope in envelopes:
         swarm.inject(envelope.source, envelope.destination, envelope.message)
     swarm.drain()
@@ -72,7 +79,7 @@ def test_stale_delta_is_fitted_again_on_a_newer_base(start_swarm):
             withheld.append(message)
         return not (
             withheld
-            and isinstance(message, Submit | Offer)
+            and isinstance(message, Submit | OutcomeQuery)
             and message.delta_id == withheld[0].delta_id
         )
 
@@ -143,29 +150,29 @@ def test_scout_requests_no_base_older_than_its_own_acknowledged_delta(start_swar
 
 
 def test_redundant_writes_await_an_unresolved_backlog_for_180_s(start_swarm, monkeypatch):
-    lanes, start_write = {True: set(), False: set()}, Scout._start_write
+    write_classes, start_write = {True: set(), False: set()}, Scout._start_write
 
-    def record_lane(scout, now, tile, lane):
-        lanes[bool(scout._backlog.tiles)].add(lane)
-        start_write(scout, now, tile, lane)
+    def record_write_class(scout, now, tile, write_class):
+        write_classes[bool(scout._backlog.tiles)].add(write_class)
+        start_write(scout, now, tile, write_class)
 
-    monkeypatch.setattr(Scout, "_start_write", record_lane)
+    monkeypatch.setattr(Scout, "_start_write", record_write_class)
     swarm = start_swarm("duration_s=250", *HOT_TILES, DROPOUT % "")
     swarm.run_for(45)
     scouts = {i: swarm.get_node(i) for i in swarm.scout_ids if not swarm.get_node(i)._is_attached}
     swarm.accept_delivery = lambda e: (
         not (
             e.source in scouts
-            and isinstance(e.message, Submit | Offer)
+            and isinstance(e.message, Submit | OutcomeQuery)
             and swarm.placement.tile_shards[e.message.tile] == 1
         )
     )
     swarm.run_for(22)
     assert [bool(scout._backlog.tiles) for scout in scouts.values()] == [True, True]
-    assert Lane.BACKLOG in lanes[True]
-    assert Lane.REDUNDANT in lanes[False] - lanes[True]
+    assert WriteClass.BACKLOG in write_classes[True]
+    assert WriteClass.REDUNDANT in write_classes[False] - write_classes[True]
 
-    swarm.wait_until(lambda: Lane.REDUNDANT in lanes[True] or swarm.now > 245)
+    swarm.wait_until(lambda: WriteClass.REDUNDANT in write_classes[True] or swarm.now > 245)
     assert 230 <= swarm.now <= 245
 
 
@@ -176,7 +183,7 @@ def test_returning_scout_resumes_redundant_writes_once_its_backlog_is_resolved(s
     scout = next(scout for scout in scouts if scout._backlog.tiles)
     swarm.wait_until(lambda: not scout._backlog.tiles)
     deadline_s = swarm.now + 10
-    swarm.wait_until(lambda: scout._writer.count_active_writes(Lane.REDUNDANT))
+    swarm.wait_until(lambda: scout._writer.count_active_writes(WriteClass.REDUNDANT))
     assert swarm.now < deadline_s
 
 

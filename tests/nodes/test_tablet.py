@@ -2,7 +2,7 @@ import pytest
 from msgspec.structs import replace
 
 from tilemesh.nodes.feed_messages import FeedAck, FeedViews
-from tilemesh.protocol.messages import CodedView, Quality, ReadReply, ViewName
+from tilemesh.protocol.messages import CodedView, Quality, ReadReply, ViewId
 from tilemesh.protocol.mission import TABLET_ID
 
 
@@ -23,7 +23,7 @@ class ViewSource:
         return self.swarm.model.build_view(self.states[version], quality)
 
     def encode_view(self, version, quality, reference=None):
-        name = reference and ViewName(reference[0], self.states[reference[0]].digest, reference[1])
+        name = reference and ViewId(reference[0], self.states[reference[0]].digest, reference[1])
         data = self.swarm.model.encode_view(
             self.build_view(version, quality), reference and self.build_view(*reference)
         )

@@ -1,8 +1,8 @@
 import numpy as np
 
 from tests.model.scenes import create_random_codes
+from tilemesh.model.field.views import TileView
 from tilemesh.model.scene_model import SceneModel
-from tilemesh.model.views import TileView
 from tilemesh.nodes.view_cache import ViewCache
 from tilemesh.protocol.messages import CodedView, Quality
 

@@ -5,8 +5,8 @@ from collections import Counter
 from tests.replication.fakes import MODEL_HASH, PAYLOAD, FakeState
 from tilemesh.protocol.messages import (
     DeltaId,
-    Offer,
     Outcome,
+    OutcomeQuery,
     Quality,
     ReadReply,
     ReadRequest,
@@ -23,8 +23,8 @@ def create_submit(scout, sequence, tile=0, base_version=0, padding_bytes=0):
     return Submit(delta_id, tile, base_version, Quality.GEOMETRY, 1, MODEL_HASH, payload)
 
 
-def create_offer(submit):
-    return Offer(submit.delta_id, submit.tile, submit.base_version)
+def create_outcome_query(submit):
+    return OutcomeQuery(submit.delta_id, submit.tile, submit.base_version)
 
 
 def create_read(min_version=0, min_index=0, write_priority=0, request_id=1):
@@ -138,7 +138,7 @@ class Writer(Client):
         if is_timeout:
             self._targets[self._shard] = self._targets[self._shard] % len(cluster.replicas) + 1
         if attempt is not None and isinstance(message, Submit) and cluster.random.random() < 0.2:
-            message = create_offer(message)
+            message = create_outcome_query(message)
         cluster.send_message(self.node_id, self._targets[self._shard], message)
         self._retry_after(self.timeout_s, is_timeout=True)
 

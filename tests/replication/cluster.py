@@ -17,9 +17,9 @@ from tests.replication.fakes import (
     PowerLossError,
     create_plan,
 )
-from tilemesh.replication.placement import plan_shards
 from tilemesh.replication.service import ReplicationService
-from tilemesh.replication.store import initialize_disk
+from tilemesh.replication.sharding.placement import plan_shards
+from tilemesh.replication.storage.store import initialize_disk
 from tilemesh.replication.wire import decode_message, encode_message
 
 
@@ -131,7 +131,7 @@ class Cluster:
 
     def run_for(self, duration_s):
         end_s = self.now + duration_s
-        with mock.patch("tilemesh.replication.tiles.TileState", FakeState):
+        with mock.patch("tilemesh.replication.storage.tiles.TileState", FakeState):
             while self._events and self._events[0][0] <= end_s:
                 self.now, _, action, arguments = heapq.heappop(self._events)
                 action(*arguments)

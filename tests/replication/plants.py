@@ -2,13 +2,13 @@
 
 import msgspec
 
+from tilemesh.replication.admission.shared_bases import SharedBases
 from tilemesh.replication.context import ReplicaContext
-from tilemesh.replication.election import Election
-from tilemesh.replication.group import Group
-from tilemesh.replication.leader import Leader
-from tilemesh.replication.reads import ReadServer
-from tilemesh.replication.shared_bases import SharedBases
-from tilemesh.replication.state_machine import StateMachine
+from tilemesh.replication.raft.election import Election
+from tilemesh.replication.raft.group import Group
+from tilemesh.replication.raft.leader import Leader
+from tilemesh.replication.sharding.reads import ReadServer
+from tilemesh.replication.sharding.state_machine import StateMachine
 
 _find_reply = SharedBases.find_reply
 

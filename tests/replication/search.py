@@ -12,7 +12,7 @@ from unittest import mock
 from tests.replication.clients import Writer
 from tests.replication.cluster import Cluster
 from tests.replication.fakes import create_plan
-from tilemesh.replication import replacement
+from tilemesh.replication.raft import replacement
 
 FAULT_DURATION_S = 150
 

@@ -7,10 +7,10 @@ import pytest
 from tests.replication.clients import Client, Writer, create_read, create_submit
 from tests.replication.cluster import start_cluster
 from tests.replication.fakes import FakeDisk, FakeState, create_plan
-from tilemesh.evaluation.replica_logs import read_replica_logs
+from tilemesh.evaluation.audit.replica_logs import read_replica_logs
 from tilemesh.protocol.messages import Outcome, ReadReply, Status
-from tilemesh.replication import store
-from tilemesh.replication.records import CorruptRecordError
+from tilemesh.replication.storage import store
+from tilemesh.replication.storage.records import CorruptRecordError
 from tilemesh.runtime.disk import SqliteDisk
 from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.scenario.errors import ScenarioError

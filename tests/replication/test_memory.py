@@ -4,7 +4,7 @@ import tracemalloc
 from tests.replication.clients import Client, Writer
 from tests.replication.cluster import start_cluster
 from tests.replication.fakes import FakeState, FakeView
-from tilemesh.protocol.messages import Quality, ReadRequest, Release, ViewName
+from tilemesh.protocol.messages import Quality, ReadRequest, Release, ViewId
 from tilemesh.replication import service
 
 
@@ -38,7 +38,7 @@ def test_accounting_covers_the_requests_of_issued_grants():
     cluster = start_cluster()
     leader, client = cluster.find_leader(), Client(cluster)
     shard = cluster.replicas[leader].service._shards[0]
-    held = ViewName(1000, 2**31, Quality.GEOMETRY)
+    held = ViewId(1000, 2**31, Quality.GEOMETRY)
     tracemalloc.start()
     for request_id in range(2**30, 2**30 + 60):
         request = ReadRequest(request_id, 0, Quality.GEOMETRY, 0, 0, held, 5)

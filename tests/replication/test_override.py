@@ -7,8 +7,8 @@ from tests.replication.clients import Client, create_submit
 from tests.replication.cluster import start_cluster
 from tilemesh.cli.main import app
 from tilemesh.protocol.messages import Status
-from tilemesh.replication import store
-from tilemesh.replication.override import diagnose_shard, write_override
+from tilemesh.replication.sharding.override import diagnose_shard, write_override
+from tilemesh.replication.storage import store
 from tilemesh.runtime.disk import SqliteDisk
 from tilemesh.runtime.json_files import write_json
 from tilemesh.runtime.run_directory import RunDirectory

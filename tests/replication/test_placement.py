@@ -8,7 +8,7 @@ import pytest
 
 from tilemesh.protocol.geometry import TileGrid
 from tilemesh.protocol.mission import MissionPlan, PlannedHotspot, Station
-from tilemesh.replication.placement import plan_shards, rank_replacements
+from tilemesh.replication.sharding.placement import plan_shards, rank_replacements
 
 
 def create_plan(floor_count=12, side_count=2, shape=None, placement="across_floors"):

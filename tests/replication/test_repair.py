@@ -6,9 +6,9 @@ import pytest
 
 from tests.replication.clients import Client, Writer, create_read, create_submit
 from tests.replication.cluster import start_cluster
-from tilemesh.replication.shard import Shard
+from tilemesh.replication.admission.write_throttle import REDUNDANT_PRIORITY, REPAIR_LAG
+from tilemesh.replication.sharding.shard import Shard
 from tilemesh.replication.wire import Append, VoteRequest
-from tilemesh.replication.write_throttle import REDUNDANT_PRIORITY, REPAIR_LAG
 
 
 @pytest.fixture

@@ -4,9 +4,12 @@ import pytest
 
 from tests.replication.plants import PLANTS
 from tests.replication.search import run_seeds
-from tilemesh.replication import balancing, grants, leader, log, service, shard
-from tilemesh.replication.group import Group
-from tilemesh.replication.shard import Shard
+from tilemesh.replication import service
+from tilemesh.replication.admission import grants
+from tilemesh.replication.raft import leader, log
+from tilemesh.replication.raft.group import Group
+from tilemesh.replication.sharding import balancing, shard
+from tilemesh.replication.sharding.shard import Shard
 
 
 def test_random_faults_break_no_promise():

@@ -5,15 +5,15 @@ from unittest import mock
 import pytest
 
 from tests.replication.fakes import FakeDisk, FakeModel, FakePlatform, FakeState, create_plan
-from tilemesh.protocol.messages import Quality, ViewName
-from tilemesh.replication import store
-from tilemesh.replication.records import CorruptRecordError
-from tilemesh.replication.tiles import TileStore
+from tilemesh.protocol.messages import Quality, ViewId
+from tilemesh.replication.storage import store
+from tilemesh.replication.storage.records import CorruptRecordError
+from tilemesh.replication.storage.tiles import TileStore
 
 
 @pytest.fixture(autouse=True)
 def use_fake_states():
-    with mock.patch("tilemesh.replication.tiles.TileState", FakeState):
+    with mock.patch("tilemesh.replication.storage.tiles.TileState", FakeState):
         yield
 
 
@@ -44,10 +44,10 @@ def test_exactly_the_allowed_bases_are_kept(version_count, max_base_age):
 
 def test_view_is_a_difference_only_from_a_held_view_that_matches():
     tiles, _, states = create_tiles(8, 4)
-    held = ViewName(6, states[6].digest, Quality.GEOMETRY)
+    held = ViewId(6, states[6].digest, Quality.GEOMETRY)
     assert tiles.read_view(0, Quality.FULL, held).reference == held
     for version, digest in ((6, 1), (2, states[2].digest), (9, 1)):
-        name = ViewName(version, digest, Quality.GEOMETRY)
+        name = ViewId(version, digest, Quality.GEOMETRY)
         assert tiles.read_view(0, Quality.FULL, name).reference is None
 
 

@@ -8,7 +8,7 @@ from tilemesh.replication.wire import (
     Heartbeat,
     Membership,
     MembershipChange,
-    Report,
+    RecoveryReport,
     ReportRequest,
 )
 
@@ -33,7 +33,7 @@ MESSAGE_FACTORIES = {
     "unknown_member_in_entry": lambda log, nonce: create_append(
         log, Entry(log.term, MembershipChange((1, 2, 3, 99)))
     ),
-    "unknown_member_in_report": lambda log, nonce: Report(
+    "unknown_member_in_report": lambda log, nonce: RecoveryReport(
         0, log.term, nonce, (Membership(9, (1, 2, 3, 99)),), False, None, False
     ),
 }

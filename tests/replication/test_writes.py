@@ -1,9 +1,9 @@
 import msgspec
 import pytest
 
-from tests.replication.clients import create_offer, create_submit
+from tests.replication.clients import create_outcome_query, create_submit
 from tilemesh.protocol.messages import Outcome, Redirect, Status
-from tilemesh.replication import store
+from tilemesh.replication.storage import store
 from tilemesh.replication.wire import Append, AppendReply
 
 
@@ -34,7 +34,7 @@ def test_duplicate_is_acknowledged_with_its_first_version_even_when_its_base_is_
 ):
     client.write_versions(8)
     submit = create_submit(client.node_id, 0)
-    for message in (submit, create_offer(submit)):
+    for message in (submit, create_outcome_query(submit)):
         answers = client.send_request(cluster.find_leader(), message)
         assert answers == [Outcome(submit.delta_id, Status.APPLIED, 1)]
     assert [replica.service.get_tile_version(0) for replica in cluster.replicas.values()] == [8] * 3
@@ -52,10 +52,10 @@ def test_duplicate_in_the_log_is_applied_once(cluster, client):
 
 def test_repeated_acknowledgement_needs_a_second_holder_after_the_request(cluster, client):
     client.write_versions(1)
-    leader, offer = cluster.find_leader(), create_offer(create_submit(client.node_id, 0))
+    leader, query = cluster.find_leader(), create_outcome_query(create_submit(client.node_id, 0))
     for follower in cluster.list_followers():
         cluster.crash_replica(follower)
-    assert Status.APPLIED not in list_statuses(client.send_request(leader, offer, wait_s=30))
+    assert Status.APPLIED not in list_statuses(client.send_request(leader, query, wait_s=30))
 
 
 def test_reply_from_before_a_wipe_does_not_count(cluster, client):
@@ -114,9 +114,9 @@ def test_bad_delta_is_refused_for_good(cluster, client, changes, status):
     assert len(cluster.merges) == 3
 
 
-def test_offer_of_an_unknown_delta_asks_for_the_payload(cluster, client):
-    offer = create_offer(create_submit(client.node_id, 1))
-    assert list_statuses(client.send_request(cluster.find_leader(), offer)) == [Status.UNKNOWN]
+def test_outcome_query_of_an_unknown_delta_asks_for_the_payload(cluster, client):
+    query = create_outcome_query(create_submit(client.node_id, 1))
+    assert list_statuses(client.send_request(cluster.find_leader(), query)) == [Status.UNKNOWN]
 
 
 def test_follower_redirects_a_write(cluster, client):

@@ -8,14 +8,14 @@ import numpy as np
 
 from tilemesh.protocol.hardware import TrafficClass, Transmission
 from tilemesh.protocol.mission import Station
-from tilemesh.runtime.hosts_file import Host
-from tilemesh.runtime.launcher import launch
+from tilemesh.runtime.deployment.hosts_file import Host
 from tilemesh.runtime.options import RunOptions
+from tilemesh.runtime.processes.launcher import launch
 from tilemesh.runtime.run_directory import RunDirectory
-from tilemesh.runtime.simulator import simulate
+from tilemesh.runtime.simulator.simulator import simulate
 from tilemesh.scenario.loader import parse_scenario
-from tilemesh.world.flight import Flight, FlightPlan
-from tilemesh.world.parking import generate_parking
+from tilemesh.world.motion.flight import Flight, FlightPlan
+from tilemesh.world.parking.generator import generate_parking
 from tilemesh.world.world import World
 
 FRAME_TIME_S = 266 / 31_250
@@ -145,7 +145,7 @@ class FinishedRun(RunDirectory):
         return self.read_final_telemetry(self.read_plan().get_node_name(node_id))[-1].counters
 
 
-def fly(path, node_classes, world=None, mode="simulate", **options):
+def run_fake_mission(path, node_classes, world=None, mode="simulate", **options):
     if mode == "run":
         options.setdefault("speed", 2)
     driver = launch if mode == "run" else simulate

@@ -17,13 +17,13 @@ from tests.runtime.fakes import (
     create_world,
     wait_until,
 )
-from tilemesh.runtime.collection import collect_run
-from tilemesh.runtime.deployment import plan_deployment, read_config, run_config
-from tilemesh.runtime.host_assignment import list_colocated_shards
-from tilemesh.runtime.hosts_file import Host, read_hosts
-from tilemesh.runtime.process_tools import fork_process
+from tilemesh.runtime.deployment.collection import collect_run
+from tilemesh.runtime.deployment.deployment import plan_deployment, read_config, run_config
+from tilemesh.runtime.deployment.host_assignment import list_colocated_shards
+from tilemesh.runtime.deployment.hosts_file import Host, read_hosts
+from tilemesh.runtime.processes.process_tools import fork_process
+from tilemesh.runtime.processes.warm_up import warm_kernels
 from tilemesh.runtime.run_directory import RunDirectory
-from tilemesh.runtime.warm_up import warm_kernels
 from tilemesh.scenario.errors import ScenarioError
 
 NODES = {

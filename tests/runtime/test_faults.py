@@ -5,7 +5,13 @@ import os
 import numpy as np
 import pytest
 
-from tests.runtime.fakes import CountingReplica, IdleNode, create_sender, create_world, fly
+from tests.runtime.fakes import (
+    CountingReplica,
+    IdleNode,
+    create_sender,
+    create_world,
+    run_fake_mission,
+)
 
 both_drivers = pytest.mark.parametrize("mode", ["simulate", "run"])
 
@@ -34,7 +40,7 @@ def test_crash_wipe_and_rollback_restart_with_the_right_disk(tmp_path, mode):
         create_fault("rollback", "replicas", floors=[2], at_s=5.5, duration_s=1, rollback_s=3),
         create_fault("destroy", "tablet", at_s=5.5),
     ]
-    run = fly(
+    run = run_fake_mission(
         tmp_path, dict.fromkeys(range(4), CountingReplica), create_world(9, 0, faults=faults), mode
     )
     row_counts, synced_counts = {}, {}
@@ -63,7 +69,7 @@ def test_crash_wipe_and_rollback_restart_with_the_right_disk(tmp_path, mode):
 def test_pause_stops_a_node_and_then_delivers_its_buffer(tmp_path, mode):
     nodes = {4: create_sender(5, interval_s=0.02), 5: create_sender(0, interval_s=0.1)}
     world = create_world(8, faults=[create_fault("pause", "scouts", floors=[1])])
-    run = fly(tmp_path, nodes, world, mode)
+    run = run_fake_mission(tmp_path, nodes, world, mode)
     assert count_between(run.list_times(5, "frame"), 4, 5.99) == 0
     assert count_between(run.list_times(0, "frame"), 4, 5.99) == 0
     assert count_between(run.list_times(0, "frame"), 6, 8) > 0
@@ -75,7 +81,7 @@ def test_pause_stops_a_node_and_then_delivers_its_buffer(tmp_path, mode):
 @both_drivers
 def test_frame_in_flight_at_a_pause_arrives_after_the_pause(tmp_path, mode):
     world = create_world(8, faults=[create_fault("pause", "scouts", floors=[1])])
-    times = fly(tmp_path, {5: create_sender(0)}, world, mode).list_times(0, "frame")
+    times = run_fake_mission(tmp_path, {5: create_sender(0)}, world, mode).list_times(0, "frame")
     assert count_between(times, 4, 5.99) == 0 < count_between(times, 6, 8)
 
 
@@ -90,7 +96,7 @@ def test_out_of_range_cuts_both_directions_and_requests_a_backlog(tmp_path, mode
         6: create_sender(0, interval_s=0.1, base=Holder),
     }
     fault = create_fault("out_of_range", "hotspot_scouts", backlog_bytes=5000)
-    run = fly(tmp_path, nodes, create_world(8, faults=[fault]), mode)
+    run = run_fake_mission(tmp_path, nodes, create_world(8, faults=[fault]), mode)
     for node_id in (0, 6):
         times = run.list_times(node_id, "frame")
         assert count_between(times, 4, 6) == 0 < count_between(times, 6, 8)
@@ -105,7 +111,7 @@ def test_out_of_range_cuts_both_directions_and_requests_a_backlog(tmp_path, mode
 def test_partition_cuts_floors_from_the_rest(tmp_path, mode, one_way):
     nodes = {4: create_sender(5, interval_s=0.1), 5: create_sender(2, 4, interval_s=0.1)}
     fault = create_fault("partition", floors=[1], one_way=one_way)
-    run = fly(tmp_path, nodes, create_world(7, faults=[fault]), mode)
+    run = run_fake_mission(tmp_path, nodes, create_world(7, faults=[fault]), mode)
     assert count_between(run.list_times(4, "frame"), 4, 6) == 0
     assert count_between(run.list_times(2, "frame"), 4, 6) > 0
     assert (count_between(run.list_times(5, "frame"), 4, 6) > 0) == one_way
@@ -115,7 +121,7 @@ def test_partition_cuts_floors_from_the_rest(tmp_path, mode, one_way):
 @both_drivers
 def test_loss_fault_changes_only_the_targets_links(tmp_path, mode):
     fault = create_fault("loss", "tablet", loss=1.0)
-    run = fly(
+    run = run_fake_mission(
         tmp_path, {4: create_sender(0, 1, interval_s=0.05)}, create_world(7, faults=[fault]), mode
     )
     assert count_between(run.list_times(0, "frame"), 4, 6) == 0
@@ -136,7 +142,7 @@ def test_loss_fault_changes_only_the_targets_links(tmp_path, mode):
 )
 def test_targets(tmp_path, keys, expected_ids):
     world = create_world(7, faults=[create_fault("crash", **keys)])
-    run = fly(tmp_path, {1: create_leader(5), 3: create_leader(9)}, world)
+    run = run_fake_mission(tmp_path, {1: create_leader(5), 3: create_leader(9)}, world)
     restarted_ids = [n for n in range(7) if len(run.list_events(n, "boot")) == 2]
     assert restarted_ids == list(expected_ids)
     assert run.read_run().valid
@@ -144,13 +150,13 @@ def test_targets(tmp_path, keys, expected_ids):
 
 def test_hottest_leader_is_found_among_real_processes(tmp_path):
     world = create_world(4, faults=[create_fault("crash", "hottest_leader")])
-    run = fly(tmp_path, {1: create_leader(5), 3: create_leader(9)}, world, "run")
+    run = run_fake_mission(tmp_path, {1: create_leader(5), 3: create_leader(9)}, world, "run")
     assert run.read_run().faults[0].nodes == ("replica-003",)
 
 
 def test_fault_that_hits_too_few_nodes_is_noted_and_none_is_invalid(tmp_path):
     faults = [create_fault("crash", "scouts", count=5), create_fault("crash", "leaders")]
-    record = fly(tmp_path, {}, create_world(4, faults=faults)).read_run()
+    record = run_fake_mission(tmp_path, {}, create_world(4, faults=faults)).read_run()
     assert record.faults[0].note == "count is 5, but 3 nodes matched"
     assert not record.valid
     assert record.invalid_reasons == ("faults[1] (crash at 3 s) hit no node",)
@@ -159,7 +165,7 @@ def test_fault_that_hits_too_few_nodes_is_noted_and_none_is_invalid(tmp_path):
 @pytest.mark.parametrize(("drain_s", "end_reason"), [(0, "timeout"), (20, "drained")])
 def test_fault_after_the_scenarios_end_makes_the_run_invalid(tmp_path, drain_s, end_reason):
     world = create_world(2, drain_s, faults=[create_fault("crash", at_s=30)])
-    record = fly(tmp_path, {}, world).read_run()
+    record = run_fake_mission(tmp_path, {}, world).read_run()
     assert (record.end_reason, record.valid) == (end_reason, False)
     assert record.invalid_reasons == (
         "faults[0] (crash at 30 s) hit no node: the run ended before it began",
@@ -168,7 +174,7 @@ def test_fault_after_the_scenarios_end_makes_the_run_invalid(tmp_path, drain_s, 
 
 def test_fault_after_an_early_stop_is_only_noted(tmp_path):
     world = create_world(10, faults=[create_fault("crash")])
-    record = fly(tmp_path, {}, world, monitor=lambda t, telemetry: True).read_run()
+    record = run_fake_mission(tmp_path, {}, world, monitor=lambda t, telemetry: True).read_run()
     assert (record.faults[0].nodes, record.faults[0].note) == ((), "the run ended before it began")
     assert (record.end_reason, record.valid) == ("stopped", True)
 
@@ -184,6 +190,8 @@ def test_wipe_succeeds_while_a_reader_opens_the_database(tmp_path, monkeypatch):
         removed_paths.append(path)
 
     monkeypatch.setattr(os, "rmdir", open_then_remove)
-    run = fly(tmp_path, {}, create_world(9, 0, faults=[create_fault("wipe", "tablet")]), "simulate")
+    run = run_fake_mission(
+        tmp_path, {}, create_world(9, 0, faults=[create_fault("wipe", "tablet")]), "simulate"
+    )
     assert len(removed_paths) == 1
     assert len(run.list_events(0, "boot")) == 2

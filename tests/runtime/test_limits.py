@@ -4,7 +4,7 @@ from contextlib import closing
 import numpy as np
 import pytest
 
-from tests.runtime.fakes import IdleNode, create_sender, create_world, fly
+from tests.runtime.fakes import IdleNode, create_sender, create_world, run_fake_mission
 from tilemesh.runtime.disk import SqliteDisk
 from tilemesh.runtime.host import RECEIVE_BUFFER_FRAMES
 
@@ -35,7 +35,7 @@ class SlowNode(IdleNode):
 @pytest.mark.parametrize("mode", ["simulate", "run"])
 def test_node_that_exceeds_a_limit_or_raises_is_stopped(tmp_path, mode):
     nodes = {4: LeakingNode, 5: create_sender(0, frame_bytes=251), 6: RaisingNode}
-    run = fly(tmp_path, nodes, create_world(4), mode)
+    run = run_fake_mission(tmp_path, nodes, create_world(4), mode)
     memory, frame, exception = sorted(run.read_run().violations)
     assert "swarm.memory_bytes is 2097152" in memory
     assert "frame of 251 bytes" in frame
@@ -48,14 +48,14 @@ def test_node_that_exceeds_a_limit_or_raises_is_stopped(tmp_path, mode):
 @pytest.mark.parametrize("mode", ["simulate", "run"])
 def test_computation_delays_frames_and_history(tmp_path, mode):
     nodes = {4: create_sender(0, interval_s=1, base=SlowNode)}
-    run = fly(tmp_path, nodes, create_world(5), mode)
+    run = run_fake_mission(tmp_path, nodes, create_world(5), mode)
     assert run.list_times(4, "result")[0] >= 2
     assert run.list_times(0, "frame")[0] > 2
     assert run.get_counters(4).operations == 200_000_000
 
 
 def test_blocked_node_buffers_a_bounded_input_as_memory(tmp_path):
-    run = fly(tmp_path, {4: SlowNode, 5: create_sender(4)}, create_world(3))
+    run = run_fake_mission(tmp_path, {4: SlowNode, 5: create_sender(4)}, create_world(3))
     counters = run.get_counters(4)
     assert np.count_nonzero(run.list_times(4, "frame") <= 2) == RECEIVE_BUFFER_FRAMES
     assert counters.frames_overflowed == 234 - RECEIVE_BUFFER_FRAMES
@@ -68,13 +68,15 @@ def test_costly_inputs_do_not_starve_sending(tmp_path):
         def handle_radio_frame(self, now, frame):
             self.platform.charge_operations(2_000_000)
 
-    run = fly(tmp_path, {4: create_sender(0, base=CostlyReceiver), 5: create_sender(4)})
+    run = run_fake_mission(
+        tmp_path, {4: create_sender(0, base=CostlyReceiver), 5: create_sender(4)}
+    )
     assert run.list_times(0, "frame")[-1] > 8
 
 
 def test_result_is_lost_if_the_node_crashes_while_computing(tmp_path):
     crash = {"at_s": 1, "kind": "destroy", "target": "scouts", "floors": [0]}
-    run = fly(tmp_path, {4: SlowNode}, create_world(3, faults=[crash]))
+    run = run_fake_mission(tmp_path, {4: SlowNode}, create_world(3, faults=[crash]))
     assert run.list_events(4, "boot")
     assert not run.list_events(4, "result")
 
@@ -84,7 +86,7 @@ def test_tablet_has_no_memory_or_compute_limit(tmp_path):
         def get_memory_bytes(self):
             return 10**9
 
-    run = fly(tmp_path, {0: LargeTablet}, create_world(1))
+    run = run_fake_mission(tmp_path, {0: LargeTablet}, create_world(1))
     assert run.list_times(0, "result").tolist() == [0]
     assert not run.read_run().violations
 

@@ -6,16 +6,22 @@ from contextlib import closing
 
 import pytest
 
-from tests.runtime.fakes import CountingReplica, IdleNode, create_sender, create_world, fly
-from tilemesh.runtime.clock import MissionClock
+from tests.runtime.fakes import (
+    CountingReplica,
+    IdleNode,
+    create_sender,
+    create_world,
+    run_fake_mission,
+)
 from tilemesh.runtime.line_files import LineWriter
-from tilemesh.runtime.run_directory import RunDirectory
-from tilemesh.runtime.stalls import (
+from tilemesh.runtime.processes.clock import MissionClock
+from tilemesh.runtime.processes.stalls import (
     MAX_MEAN_STALL_SHARE,
     SpeedGovernor,
     describe_overload,
     measure_stall_shares,
 )
+from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.scenario.errors import ScenarioError
 
 
@@ -44,7 +50,7 @@ def create_member(converged_s):
 def test_simulation_is_repeatable_from_its_seed(tmp_path):
     def read_history(name, seed):
         world = create_world(3, radio={"loss": 0.3, "reorder": 0.1}, seed=seed)
-        run = fly(tmp_path / name, dict.fromkeys((4, 5), create_sender(0)), world)
+        run = run_fake_mission(tmp_path / name, dict.fromkeys((4, 5), create_sender(0)), world)
         return run.get_history_path("tablet").read_bytes()
 
     assert read_history("first", 1) == read_history("second", 1) != read_history("third", 2)
@@ -62,7 +68,7 @@ def test_simulation_is_repeatable_from_its_seed(tmp_path):
 def test_drain_ends_when_clients_are_done_and_shards_agree(
     tmp_path, nodes, end_reason, end_range_s
 ):
-    run = fly(tmp_path, nodes, create_world(5, drain_s=30))
+    run = run_fake_mission(tmp_path, nodes, create_world(5, drain_s=30))
     record = run.read_run()
     assert record.end_reason == end_reason
     assert end_range_s[0] <= record.end_s <= end_range_s[1]
@@ -83,7 +89,9 @@ def test_monitor_reads_the_tablets_disk_and_stops_the_run(tmp_path, mode):
 
     row_counts = []
     world = create_world(1000)
-    run = fly(tmp_path, {0: CountingReplica}, world, mode, monitor=monitor, tablet_hook=start_hook)
+    run = run_fake_mission(
+        tmp_path, {0: CountingReplica}, world, mode, monitor=monitor, tablet_hook=start_hook
+    )
     record = run.read_run()
     assert (record.end_reason, record.mode) == ("stopped", mode)
     assert record.process_count == (7 if mode == "run" else 1)
@@ -102,7 +110,9 @@ class OverloadedNode(IdleNode):
 
 
 def test_host_that_cannot_keep_up_makes_the_run_invalid(tmp_path):
-    record = fly(tmp_path, {4: OverloadedNode}, create_world(8), "run", speed=4).read_run()
+    record = run_fake_mission(
+        tmp_path, {4: OverloadedNode}, create_world(8), "run", speed=4
+    ).read_run()
     assert not record.valid
     assert "could not keep up with speed 4" in record.invalid_reasons[0]
 
@@ -125,9 +135,9 @@ def test_default_speed_settles_near_the_hosts_capacity(monkeypatch, capacity):
 
 
 def test_directory_that_holds_a_run_is_not_overwritten(tmp_path):
-    before = fly(tmp_path, {}, create_world(1)).read_run()
+    before = run_fake_mission(tmp_path, {}, create_world(1)).read_run()
     with pytest.raises(ScenarioError, match="already holds a run"):
-        fly(tmp_path, {}, create_world(2))
+        run_fake_mission(tmp_path, {}, create_world(2))
     assert RunDirectory(tmp_path / "run").read_run() == before
 
 

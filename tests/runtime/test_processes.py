@@ -10,12 +10,19 @@ from pathlib import Path
 
 import pytest
 
-from tests.runtime.fakes import FinishedRun, IdleNode, create_sender, create_world, fly, wait_until
+from tests.runtime.fakes import (
+    FinishedRun,
+    IdleNode,
+    create_sender,
+    create_world,
+    run_fake_mission,
+    wait_until,
+)
 
 LAUNCHER_PROGRAM = """
 import os, sys
 from pathlib import Path
-from tests.runtime.fakes import IdleNode, create_world, fly
+from tests.runtime.fakes import IdleNode, create_world, run_fake_mission
 
 class ReportingNode(IdleNode):
     def get_status(self):
@@ -27,7 +34,8 @@ def monitor(t, telemetry):
 
 pause = {"at_s": 2, "kind": "pause", "target": "replicas", "duration_s": 500}
 world = create_world(600, faults=[pause])
-fly(Path(sys.argv[1]), dict.fromkeys(range(7), ReportingNode), world, "run", monitor=monitor)
+node_classes = dict.fromkeys(range(7), ReportingNode)
+run_fake_mission(Path(sys.argv[1]), node_classes, world, "run", monitor=monitor)
 """
 
 
@@ -72,7 +80,7 @@ def test_history_holds_every_frame_that_left_before_a_sigkill(tmp_path):
         {"at_s": at_s, "kind": "crash", "target": "scouts", "floors": [0], "duration_s": 0.2}
         for at_s in (1, 2, 3)
     ]
-    run = fly(tmp_path, {4: create_sender(0)}, create_world(4, faults=faults), "run")
+    run = run_fake_mission(tmp_path, {4: create_sender(0)}, create_world(4, faults=faults), "run")
     received = [record["sequence"] for record in run.list_events(0, "frame")]
     sent = [record["sequence"] for record in run.list_events(4, "send")]
     assert received.count(1) > 1
@@ -91,7 +99,9 @@ def test_stray_datagrams_are_counted_and_cost_no_air_time(tmp_path, monkeypatch)
 
     bind, addresses = socket.socket.bind, []
     monkeypatch.setattr(socket.socket, "bind", record_address)
-    run = fly(tmp_path, {0: IdleNode}, create_world(3), "run", monitor=send_stray_datagrams)
+    run = run_fake_mission(
+        tmp_path, {0: IdleNode}, create_world(3), "run", monitor=send_stray_datagrams
+    )
     counters = run.get_counters(0)
     assert counters.datagrams_invalid >= 4
     assert sum(counters.received_bytes.values()) == 0
@@ -107,7 +117,7 @@ def test_network_error_reported_by_recv_does_not_stop_the_node(tmp_path, monkeyp
         return receive(radio_socket, size)
 
     monkeypatch.setattr(socket.socket, "recv", receive_or_raise)
-    run = fly(tmp_path, {1: create_sender(0, interval_s=0.1)}, create_world(3), "run")
+    run = run_fake_mission(tmp_path, {1: create_sender(0, interval_s=0.1)}, create_world(3), "run")
     assert run.read_run().violations == ()
     assert len(run.list_events(0, "boot")) == 1
     assert len(run.list_events(0, "frame")) > 5

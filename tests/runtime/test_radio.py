@@ -4,11 +4,11 @@ import random
 import numpy as np
 import pytest
 
-from tests.runtime.fakes import FRAME_TIME_S, create_sender, create_world, fly
+from tests.runtime.fakes import FRAME_TIME_S, create_sender, create_world, run_fake_mission
 from tilemesh.protocol.mission import RadioSpec
-from tilemesh.runtime.links import LossProcess
 from tilemesh.runtime.radio_budget import RadioBudget
 from tilemesh.runtime.records import Counters
+from tilemesh.world.radio.links import LossProcess
 
 FRAMES_PER_S = 1 / FRAME_TIME_S
 
@@ -18,7 +18,7 @@ def count_air_bytes(counters):
 
 
 def test_frame_arrives_after_its_air_time_and_is_charged_at_both_ends(tmp_path):
-    run = fly(tmp_path, {4: create_sender(0, 1, interval_s=1, frame_bytes=109)})
+    run = run_fake_mission(tmp_path, {4: create_sender(0, 1, interval_s=1, frame_bytes=109)})
     sent_s = run.list_times(4, "send")[:10]
     for recipient in (0, 1):
         assert run.list_times(recipient, "frame") == pytest.approx(sent_s + 0.004, abs=1e-5)
@@ -29,7 +29,7 @@ def test_frame_arrives_after_its_air_time_and_is_charged_at_both_ends(tmp_path):
 
 
 def test_lost_frames_are_charged(tmp_path):
-    run = fly(tmp_path, {4: create_sender(0)}, create_world(radio={"loss": 0.3}))
+    run = run_fake_mission(tmp_path, {4: create_sender(0)}, create_world(radio={"loss": 0.3}))
     counters = run.get_counters(0)
     assert count_air_bytes(counters) == pytest.approx(10 * 31_250, abs=266)
     assert len(run.list_times(0, "frame")) == pytest.approx(0.7 * 10 * FRAMES_PER_S, rel=0.05)
@@ -37,14 +37,16 @@ def test_lost_frames_are_charged(tmp_path):
 
 @pytest.mark.parametrize(("range_m", "is_in_range"), [(36.1, True), (35.9, False)])
 def test_range_counts_each_floor_boundary(tmp_path, range_m, is_in_range):
-    run = fly(tmp_path, {6: create_sender(0)}, create_world(1, radio={"range_m": range_m}))
+    run = run_fake_mission(
+        tmp_path, {6: create_sender(0)}, create_world(1, radio={"range_m": range_m})
+    )
     assert (count_air_bytes(run.get_counters(0)) > 0) == is_in_range
 
 
 @pytest.mark.parametrize("mode", ["simulate", "run"])
 def test_flooded_node_stays_within_its_bitrate_and_still_sends(tmp_path, mode):
     nodes = {0: create_sender(1), **dict.fromkeys((4, 5, 6), create_sender(0))}
-    run = fly(tmp_path, nodes, create_world(7), mode)
+    run = run_fake_mission(tmp_path, nodes, create_world(7), mode)
     end_s = run.read_run().end_s
     times = [*run.list_times(0, "frame"), *run.list_times(1, "frame")]
     frame_count = len(times)
@@ -94,7 +96,7 @@ def test_loss_share_and_burst_length(burst_frames, mean_burst):
 @pytest.mark.parametrize(("duplicate", "reorder"), [(0, 0), (0.2, 0), (0, 0.2)])
 def test_duplication_and_reordering(tmp_path, duplicate, reorder):
     world = create_world(radio={"duplicate": duplicate, "reorder": reorder})
-    run = fly(tmp_path, {4: create_sender(0)}, world)
+    run = run_fake_mission(tmp_path, {4: create_sender(0)}, world)
     sequences = [record["sequence"] for record in run.list_events(0, "frame")]
     assert len(sequences) / len(set(sequences)) == pytest.approx(1 + duplicate, abs=0.04)
     first_copies = list(dict.fromkeys(sequences))
@@ -107,7 +109,7 @@ def test_duplication_and_reordering(tmp_path, duplicate, reorder):
 )
 def test_senders_in_range_share_one_channel(tmp_path, mode, range_m, expected_share):
     world = create_world(5, radio={"shared_channel": True, "range_m": range_m})
-    run = fly(tmp_path, {4: create_sender(1), 6: create_sender(3)}, world, mode)
+    run = run_fake_mission(tmp_path, {4: create_sender(1), 6: create_sender(3)}, world, mode)
     shares = np.array([len(run.list_times(n, "frame")) for n in (1, 3)]) / (5 * FRAMES_PER_S)
     assert shares.mean() <= expected_share * 1.02
     assert shares.min() > (0.8 * expected_share if mode == "simulate" else 0)

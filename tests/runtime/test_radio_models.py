@@ -3,7 +3,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.runtime.fakes import create_sender, create_world, fly
+from tests.runtime.fakes import create_sender, create_world, run_fake_mission
 from tilemesh.runtime.radio_models import ENTRY_POINT_GROUP
 from tilemesh.scenario.errors import ScenarioError
 
@@ -19,7 +19,7 @@ def test_example_model_is_loaded_from_its_entry_point(tmp_path, monkeypatch):
     monkeypatch.syspath_prepend(tmp_path)
     monkeypatch.syspath_prepend(EXAMPLE_DIRECTORY)
 
-    run = fly(tmp_path, {4: create_sender(1, 3)}, create_world(radio={"model": name}))
+    run = run_fake_mission(tmp_path, {4: create_sender(1, 3)}, create_world(radio={"model": name}))
     near, far = run.get_counters(1), run.get_counters(3)
     assert near.frames_lost == 0
     assert far.frames_lost / near.frames_received == pytest.approx((36 / 50) ** 4, abs=0.04)
@@ -27,5 +27,5 @@ def test_example_model_is_loaded_from_its_entry_point(tmp_path, monkeypatch):
 
 def test_unknown_model_is_refused_before_anything_is_written(tmp_path):
     with pytest.raises(ScenarioError, match=r"radio\.model: 'nope'.*available: range"):
-        fly(tmp_path, {}, create_world(radio={"model": "nope"}))
+        run_fake_mission(tmp_path, {}, create_world(radio={"model": "nope"}))
     assert not (tmp_path / "run").exists()

@@ -5,14 +5,14 @@ import numpy as np
 from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED, CELL_UNKNOWN, TileGrid
 from tilemesh.viewer.floor_plan import Space, compute_floor_plan
 from tilemesh.viewer.floors import Floor
-from tilemesh.viewer.routing import Body, RoutePlanner
+from tilemesh.viewer.routing import BodySize, RoutePlanner
 from tilemesh.viewer.tile_geometry import rasterize_crossings
 from tilemesh.viewer.volume import Volume
 
 SIZE_M = 12
 ENTRANCE = (1.25, 1.25, 1.25)
-PERSON = Body("person", 0.5, 1.5)
-DRONE = Body("drone", 0.5, 0.5)
+PERSON = BodySize("person", 0.5, 1.5)
+DRONE = BodySize("drone", 0.5, 0.5)
 
 
 class BoxMap:

@@ -4,7 +4,7 @@ import pytest
 
 from tests.viewer.browser import CHROMIUM_PATH, launch_browser
 from tests.viewer.swarm import build_small_world
-from tilemesh.runtime.simulator import simulate
+from tilemesh.runtime.simulator.simulator import simulate
 
 
 @pytest.fixture(scope="session")

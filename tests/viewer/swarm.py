@@ -8,7 +8,7 @@ import queue
 import threading
 
 from tilemesh.runtime.options import RunOptions
-from tilemesh.runtime.simulator import simulate
+from tilemesh.runtime.simulator.simulator import simulate
 from tilemesh.scenario.loader import load_scenario
 from tilemesh.viewer.endpoint import create_endpoint
 from tilemesh.viewer.server import start_live_viewer
@@ -49,7 +49,7 @@ class SteppedSwarm:
         self._limit_s = 0.0
         self._limits, self._reached_times = queue.Queue(), queue.Queue()
         options = RunOptions(monitor=self._wait_for_limit, tablet_hook=self._start_viewer)
-        self._thread = threading.Thread(target=self._fly_mission, args=(run_directory, options))
+        self._thread = threading.Thread(target=self._run_mission, args=(run_directory, options))
         self._thread.start()
         self._wait_for_pause()
 
@@ -67,7 +67,7 @@ class SteppedSwarm:
         self.t = self._reached_times.get()
         assert self.t is not None, "the mission has ended"
 
-    def _fly_mission(self, run_directory, options):
+    def _run_mission(self, run_directory, options):
         try:
             simulate(self.world, run_directory, options)
         finally:

@@ -5,7 +5,7 @@ import pytest
 
 from tests.viewer.box_maps import DRONE, PERSON, BoxMap
 from tilemesh.protocol.geometry import CELL_FREE
-from tilemesh.viewer.routing import Body
+from tilemesh.viewer.routing import BodySize
 
 
 def test_route_passes_the_door_and_marks_it_as_the_tightest_spot():
@@ -28,14 +28,14 @@ def test_route_passes_the_door_and_marks_it_as_the_tightest_spot():
 def test_width_must_fit_the_door(traveler, width_m, reason):
     building = BoxMap()
     building.add_wall(6, door_y=8, door_width_m=1)
-    assert building.find_route(Body(traveler, width_m, 1), 0, 10, 3).reason == reason
+    assert building.find_route(BodySize(traveler, width_m, 1), 0, 10, 3).reason == reason
 
 
 @pytest.mark.parametrize(("height_m", "reason"), [(1.0, None), (1.5, "no_connection")])
 def test_height_must_fit_under_a_beam(height_m, reason):
     building = BoxMap()
     building.add_box((6, 0, 1.3), (6.5, 12, 3))
-    route = building.find_route(Body("person", 0.5, height_m), 0, 10, 3)
+    route = building.find_route(BodySize("person", 0.5, height_m), 0, 10, 3)
     assert route.reason == reason
     if reason is None:
         assert route.tightest.headroom_m == route.min_headroom_m == pytest.approx(1.15, abs=0.01)
@@ -110,7 +110,9 @@ def test_each_bad_target_has_its_reason():
 
 
 @pytest.mark.parametrize("seed", range(8))
-@pytest.mark.parametrize("body", [PERSON, Body("person", 1, 1.5), DRONE, Body("drone", 1, 1)])
+@pytest.mark.parametrize(
+    "body", [PERSON, BodySize("person", 1, 1.5), DRONE, BodySize("drone", 1, 1)]
+)
 def test_body_stays_in_free_cells_among_random_obstacles(seed, body):
     random = np.random.default_rng(seed)
     building = BoxMap()

@@ -8,9 +8,9 @@ import trimesh
 from scipy.spatial import KDTree
 
 from tilemesh.scenario.loader import load_scenario
-from tilemesh.world.flight_plan import plan_flights
+from tilemesh.world.planning.flight_plan import plan_flights
 from tilemesh.world.raycast import RayCaster
-from tilemesh.world.sensor import compute_ray_directions
+from tilemesh.world.sensor.camera import compute_ray_directions
 from tilemesh.world.world import build_world
 
 TINY = ("building.floors=2", "building.width_m=12", "building.depth_m=12", "building.stairwells=1")

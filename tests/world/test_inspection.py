@@ -10,7 +10,7 @@ from typer.testing import CliRunner
 from tests.world.test_world import SMALL, build_small_world
 from tilemesh.cli.main import app
 from tilemesh.scenario.errors import ScenarioError
-from tilemesh.world.inspection_checks import check_building, check_mission
+from tilemesh.world.inspection.checks import check_building, check_mission
 
 
 def test_command_prints_the_plan_and_draws_it(tmp_path):

@@ -10,7 +10,7 @@ from PIL import Image
 
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.world.arrays import compute_area_vectors
-from tilemesh.world.meshes_files import read_mesh_file
+from tilemesh.world.mesh_import.files import read_mesh_file
 
 TRIANGLE = [(0, 0, 0), (4, 0, 0), (0, 3, 0)]
 WALL_WITH_DOORWAY = [

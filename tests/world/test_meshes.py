@@ -8,8 +8,8 @@ from tests.world.test_flight_plan import list_sweepers, measure_coverage, measur
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.scenario.loader import load_scenario
 from tilemesh.scenario.schema import MESH_SUFFIXES, BuildingSection
-from tilemesh.world import meshes_files
-from tilemesh.world.meshes import load_mesh_building
+from tilemesh.world.mesh_import import files
+from tilemesh.world.mesh_import.loader import load_mesh_building
 from tilemesh.world.world import build_world
 
 HOUSE_CORNERS = [[0, 0, -0.2], [10, 8, 6]]
@@ -122,13 +122,13 @@ def test_texture_is_found_in_a_sibling_directory_or_reported(tmp_path):
         "vt 0.1 0.9\nvt 0.9 0.1\nf 1/1 2/1 3/1\nf 2/2 4/2 3/2\n"
     )
     path.with_suffix(".mtl").write_text("newmtl paint\nKd 0 1 0\nmap_Kd C:\\maps\\Paint.PNG\n")
-    untextured = meshes_files.read_mesh_file(path)
+    untextured = files.read_mesh_file(path)
     assert untextured.missing_assets == ["Paint.PNG"]
     assert untextured.colors.tolist() == [[0, 255, 0]] * 2
     (tmp_path / "materials" / "textures").mkdir(parents=True)
     texels = np.array([[[255, 0, 0], [0, 0, 0]], [[0, 0, 0], [0, 0, 255]]], np.uint8)
     Image.fromarray(texels).save(tmp_path / "materials" / "textures" / "paint.png")
-    textured = meshes_files.read_mesh_file(path)
+    textured = files.read_mesh_file(path)
     assert textured.missing_assets == []
     assert sorted(textured.colors.tolist()) == [[0, 0, 255], [255, 0, 0]]
 
@@ -137,7 +137,7 @@ def test_texture_is_found_in_a_sibling_directory_or_reported(tmp_path):
 def test_vertex_colors_are_read(tmp_path, name):
     mesh = create_house()
     mesh.visual.vertex_colors = (10, 120, 200, 255)
-    colors = meshes_files.read_mesh_file(write_mesh(tmp_path / name, mesh)).colors
+    colors = files.read_mesh_file(write_mesh(tmp_path / name, mesh)).colors
     assert np.abs(colors - np.array([10, 120, 200])).max() <= 1
 
 
@@ -146,7 +146,7 @@ def test_instances_are_placed_by_their_transforms(tmp_path):
     transform = trimesh.transformations.translation_matrix((5, 0, 0))
     scene.graph.update("copy", matrix=transform, geometry="box")
     scene.export(tmp_path / "boxes.glb")
-    triangles = meshes_files.read_mesh_file(tmp_path / "boxes.glb").triangles
+    triangles = files.read_mesh_file(tmp_path / "boxes.glb").triangles
     assert len(triangles) == 24
     assert triangles.max(axis=(0, 1)).tolist() == [6, 1, 1]
 
@@ -177,7 +177,7 @@ def test_impossible_keys_are_refused(tmp_path, keys, message):
 
 def test_limits_are_checked_before_parsing(tmp_path):
     with (tmp_path / "large.stl").open("wb") as file:
-        file.truncate(meshes_files.MAX_MESH_BYTES + 1)
+        file.truncate(files.MAX_MESH_BYTES + 1)
     with pytest.raises(ScenarioError, match="bytes, and the limit is"):
         load_mesh(tmp_path / "large.stl")
     (tmp_path / "large.ply").write_text("ply\nformat ascii 1.0\nelement face 5000001\n")

@@ -5,10 +5,10 @@ from scipy import ndimage
 
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.scenario.schema import BuildingSection
-from tilemesh.world.parking import generate_parking
-from tilemesh.world.parking_damage import sample_damage
-from tilemesh.world.parking_layout import plan_layout
-from tilemesh.world.parking_mesh import decompose_raster
+from tilemesh.world.parking.damage import sample_damage
+from tilemesh.world.parking.generator import generate_parking
+from tilemesh.world.parking.layout import plan_layout
+from tilemesh.world.parking.primitives import decompose_raster
 from tilemesh.world.raycast import RayCaster
 
 SECTIONS = [

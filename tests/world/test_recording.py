@@ -10,11 +10,10 @@ from tests.world.tum_directory import BUILDING, write_recording
 from tilemesh.api import run_mission
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.scenario.loader import load_scenario
-from tilemesh.world import recording_index
-from tilemesh.world.inspection_checks import check_mission
+from tilemesh.world.inspection.checks import check_mission
 from tilemesh.world.raycast import RayCaster
-from tilemesh.world.recording_index import read_recording_index
-from tilemesh.world.sensor import unproject_frame
+from tilemesh.world.recording.index import read_recording_index
+from tilemesh.world.sensor.camera import unproject_frame
 from tilemesh.world.world import build_world
 
 INDEX_FILES = ["rgb.txt", "depth.txt", "groundtruth.txt"]
@@ -142,7 +141,7 @@ def test_eight_bit_depth_is_refused(scenario_path):
 
 
 def test_frame_limit_is_enforced(scenario_path, monkeypatch):
-    monkeypatch.setattr(recording_index, "MAX_FRAME_COUNT", 19)
+    monkeypatch.setattr("tilemesh.world.recording.index.MAX_FRAME_COUNT", 19)
     with pytest.raises(ScenarioError, match="limit of 19 images"):
         build_world(load_scenario(scenario_path))
 

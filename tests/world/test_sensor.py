@@ -4,9 +4,14 @@ from scipy.spatial.transform import Rotation
 
 from tilemesh.scenario.schema import BuildingSection, SensorSection
 from tilemesh.world.building import Building
-from tilemesh.world.parking import generate_parking
+from tilemesh.world.parking.generator import generate_parking
 from tilemesh.world.raycast import RayCaster
-from tilemesh.world.sensor import Sensor, compute_pixel_rays, compute_rotation, unproject_frame
+from tilemesh.world.sensor.camera import (
+    Sensor,
+    compute_pixel_rays,
+    compute_rotation,
+    unproject_frame,
+)
 
 WALL = Building(
     vertices=np.array([[4, -50, -50], [4, 50, -50], [4, 50, 50], [4, -50, 50]], np.float32),

@@ -5,8 +5,8 @@ from PIL import Image
 from scipy.spatial.transform import Rotation
 
 from tilemesh.scenario.schema import BuildingSection, SensorSection
-from tilemesh.world.parking import generate_parking
-from tilemesh.world.sensor import Sensor, compute_rotation
+from tilemesh.world.parking.generator import generate_parking
+from tilemesh.world.sensor.camera import Sensor, compute_rotation
 
 SCENARIO_TEXT = """
 duration_s = 30

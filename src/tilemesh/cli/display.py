@@ -15,9 +15,9 @@ from tilemesh import api
 from tilemesh.cli.arguments import INTERRUPTED_EXIT_CODE
 from tilemesh.cli.compilation import report_compilation
 from tilemesh.evaluation.progress import Progress
-from tilemesh.evaluation.scores import FLOOR_MEASURES, ScoreSample
-from tilemesh.evaluation.scoring_process import ScoringError
-from tilemesh.evaluation.summary import summarize_report
+from tilemesh.evaluation.reports.summary import summarize_report
+from tilemesh.evaluation.scoring.scores import FLOOR_MEASURES, ScoreSample
+from tilemesh.evaluation.scoring.scoring_process import ScoringError
 from tilemesh.scenario.schema import Scenario
 
 _LOG_INTERVAL_S: Final = 10.0
@@ -26,7 +26,7 @@ _ENDED_TEXT: Final = "ended; scoring and auditing"
 _FAILED_STYLE: Final = "yellow"
 
 
-def fly_with_display(scenario: Scenario, output_directory: Path, **options: Any) -> int:
+def run_with_display(scenario: Scenario, output_directory: Path, **options: Any) -> int:
     """Call `api.run_mission` with `options`, and return the process's exit code."""
     console = Console(highlight=False, markup=False, emoji=False)
     console.print(f"Preparing {scenario.name} (seed {scenario.seed}): flights and reference")

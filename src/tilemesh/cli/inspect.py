@@ -12,7 +12,7 @@ from tilemesh.scenario.loader import load_scenario
 
 if TYPE_CHECKING:
     from tilemesh.world.building import Building
-    from tilemesh.world.flight import FlightPlan
+    from tilemesh.world.motion.flight import FlightPlan
 
 
 def inspect_scenario(
@@ -25,8 +25,8 @@ def inspect_scenario(
 ) -> None:
     """Show a scenario's building, tiles, relays and flight paths, and what looks wrong."""
     from tilemesh.evaluation.extensions import check_extensions
-    from tilemesh.world import inspection
-    from tilemesh.world.inspection_checks import check_building, check_mission
+    from tilemesh.world.inspection import description
+    from tilemesh.world.inspection.checks import check_building, check_mission
     from tilemesh.world.world import build_world, load_building, plan_world
 
     if output_path.suffix.lower() not in (".png", ".svg", ".pdf"):
@@ -35,10 +35,10 @@ def inspect_scenario(
     check_extensions(scenario)
     world = build_world(scenario) if scenario.building.kind == "recording" else None
     building = world.building if world else load_building(scenario)
-    _print_rows(inspection.describe_building(building))
+    _print_rows(description.describe_building(building))
     try:
         world = world or plan_world(scenario, building)
-        _print_rows(inspection.describe_mission(world))
+        _print_rows(description.describe_mission(world))
     finally:
         # A building that cannot be flown is still described, since that shows the cause.
         _write_picture(building, world.flight_plan if world else None, output_path)
@@ -50,7 +50,7 @@ def inspect_scenario(
 
 
 def _write_picture(building: "Building", plan: "FlightPlan | None", output_path: Path) -> None:
-    from tilemesh.world.inspection_picture import draw_inspection
+    from tilemesh.world.inspection.picture import draw_inspection
 
     try:
         draw_inspection(building, plan, output_path)

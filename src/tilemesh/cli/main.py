@@ -7,14 +7,14 @@ import sys
 
 import typer
 
-from tilemesh.cli.deploying import collect_hosts, plan_hosts, run_planned_nodes
-from tilemesh.cli.evaluating import audit_promises, replay_logs, write_reports
-from tilemesh.cli.flying import create_flight_command
+from tilemesh.cli.deploy import collect_hosts, plan_hosts, run_planned_nodes
+from tilemesh.cli.evaluate import audit_promises, replay_logs, write_reports
 from tilemesh.cli.inspect import inspect_scenario
-from tilemesh.cli.recovering import recover_shards
+from tilemesh.cli.recover import recover_shards
+from tilemesh.cli.run import create_flight_command
 from tilemesh.cli.sweep import sweep_parameters
 from tilemesh.cli.train import train_model
-from tilemesh.cli.viewing import export_run, view_run
+from tilemesh.cli.view import export_run, view_run
 from tilemesh.scenario.errors import ScenarioError
 
 app = typer.Typer(

@@ -9,7 +9,7 @@ import typer
 from tilemesh.cli.arguments import INTERRUPTED_EXIT_CODE, ScenarioSource
 
 if TYPE_CHECKING:
-    from tilemesh.evaluation.sweep import Sweep
+    from tilemesh.evaluation.sweeps.sweep import Sweep
 
 
 class Mode(StrEnum):
@@ -43,16 +43,16 @@ def sweep_parameters(
     from tilemesh import api
     from tilemesh.cli.compilation import report_compilation
     from tilemesh.evaluation.parallel import count_usable_cores
-    from tilemesh.evaluation.sweep import Sweep, SweepOptions
-    from tilemesh.evaluation.sweep_plan import plan_sweep
-    from tilemesh.evaluation.sweep_results import write_results
+    from tilemesh.evaluation.sweeps.plan import plan_sweep
+    from tilemesh.evaluation.sweeps.results import write_results
+    from tilemesh.evaluation.sweeps.sweep import Sweep, SweepOptions
 
     runs = plan_sweep(source, settings or (), seed_count)
     directory = output_directory or Path("runs", f"sweep-{Path(source).stem}")
     default_job_count = 1 if mode is Mode.RUN else min(4, max(1, count_usable_cores() // 2))
     sweep = Sweep(runs, directory, SweepOptions(mode.value, stop_when_usable), api.run_mission)
     with report_compilation():
-        _fly_with_progress_bar(sweep, len(runs), job_count or default_job_count)
+        _run_with_progress_bar(sweep, len(runs), job_count or default_job_count)
     results = sweep.list_results()
     for path in write_results(directory, results):
         typer.echo(f"Wrote {path}")
@@ -62,7 +62,7 @@ def sweep_parameters(
     raise typer.Exit(1 if failed_count else 0)
 
 
-def _fly_with_progress_bar(sweep: "Sweep", run_count: int, job_count: int) -> None:
+def _run_with_progress_bar(sweep: "Sweep", run_count: int, job_count: int) -> None:
     from rich import progress
 
     # Runs are forked from this process, so the bar uses no thread and redirects no stream.
@@ -78,7 +78,7 @@ def _fly_with_progress_bar(sweep: "Sweep", run_count: int, job_count: int) -> No
     ) as bar:
         task = bar.add_task("", total=run_count, completed=sweep.count_finished())
         try:
-            for completed, message in sweep.fly_runs(job_count):
+            for completed, message in sweep.run_missions(job_count):
                 if message:
                     bar.console.print(message, markup=False, highlight=False, soft_wrap=True)
                 description = f"{sweep.count_finished()} of {run_count} runs"

@@ -23,7 +23,7 @@ def train_model(
     if not output.parent.is_dir():
         raise typer.BadParameter(f"{output.parent} is not a directory", param_hint="--output")
     from tilemesh.model.weights import save_weights
-    from tilemesh.world.pretraining import train_weights
+    from tilemesh.training.pretraining import train_weights
 
     save_weights(train_weights(buildings, workers, typer.echo), output)
     typer.echo(f"wrote {output}")

@@ -5,9 +5,9 @@ from collections.abc import Callable, Mapping
 from dataclasses import dataclass, replace
 from typing import Final
 
-from tilemesh.evaluation.scores import ScoreSample, find_usable_time
-from tilemesh.evaluation.scoring_process import ScoringProcess
-from tilemesh.evaluation.thresholds import STOP_AFTER_USABLE_S
+from tilemesh.evaluation.scoring.scores import ScoreSample, find_usable_time
+from tilemesh.evaluation.scoring.scoring_process import ScoringProcess
+from tilemesh.evaluation.scoring.thresholds import STOP_AFTER_USABLE_S
 from tilemesh.runtime.records import Telemetry
 from tilemesh.scenario.schema import Scenario
 

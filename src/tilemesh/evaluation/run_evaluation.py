@@ -8,16 +8,16 @@ import msgspec
 import numpy as np
 import trimesh
 
-from tilemesh.evaluation.audit import audit_history
-from tilemesh.evaluation.ground_truth import GroundTruth
+from tilemesh.evaluation.audit.run_audit import audit_history
 from tilemesh.evaluation.history import read_history
-from tilemesh.evaluation.html_report import write_html_report
-from tilemesh.evaluation.node_series import read_node_series
-from tilemesh.evaluation.report import REPORT_FORMAT_VERSION, Report, build_report
-from tilemesh.evaluation.sightings import Outage
-from tilemesh.evaluation.tablet_scorer import TabletScorer
+from tilemesh.evaluation.reports.html_report import write_html_report
+from tilemesh.evaluation.reports.node_series import read_node_series
+from tilemesh.evaluation.reports.report import REPORT_FORMAT_VERSION, Report, build_report
+from tilemesh.evaluation.reports.timeline import Timeline
+from tilemesh.evaluation.scoring.ground_truth import GroundTruth
+from tilemesh.evaluation.scoring.tablet_scorer import TabletScorer
+from tilemesh.evaluation.scoring.visibility import Outage
 from tilemesh.evaluation.tablet_views import TABLET_NAME, check_model, read_tablet_views
-from tilemesh.evaluation.timeline import Timeline
 from tilemesh.model.errors import MalformedDataError
 from tilemesh.model.scene_model import SceneModel
 from tilemesh.protocol.mission import MissionPlan
@@ -51,7 +51,7 @@ def finish_evaluation(tablet: TabletScorer, directory: RunDirectory) -> Report:
     """Score the views that `tablet` has not read yet, and write all result files."""
     scenario, plan, run = directory.read_scenario(), directory.read_plan(), directory.read_run()
     sensor_end_s = min(run.end_s, scenario.duration_s)
-    tablet.scorer.truth.sightings.trace_until(run.end_s)
+    tablet.scorer.truth.visibility.trace_until(run.end_s)
     tablet.read_views()
     scorer = tablet.scorer
     scores = scorer.finish(run.end_s, sensor_end_s, _list_outages(scenario, plan, run))

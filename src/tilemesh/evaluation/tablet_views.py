@@ -6,7 +6,7 @@ from contextlib import closing, contextmanager, suppress
 from typing import Final, NamedTuple
 
 from tilemesh.model.scene_model import SceneModel
-from tilemesh.nodes.tablet_store import StoredView, TabletStore
+from tilemesh.nodes.tablet.store import StoredView, TabletStore
 from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.scenario.errors import ScenarioError
 

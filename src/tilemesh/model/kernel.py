@@ -24,7 +24,7 @@ _Function = TypeVar("_Function", bound=Callable[..., Any])
 
 def _compute_source_digest(package_directory: Path) -> str:
     """Return a digest of the modules whose functions and constants a kernel can contain."""
-    paths = sorted(package_directory.glob("model/*.py"))
+    paths = sorted(package_directory.glob("model/**/*.py"))
     paths += [package_directory / "protocol" / name for name in ("geometry.py", "messages.py")]
     return hashlib.blake2b(b"".join(map(Path.read_bytes, paths)), digest_size=4).hexdigest()
 

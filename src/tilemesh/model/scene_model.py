@@ -4,17 +4,19 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from tilemesh.model import coverage, surface, training, views
-from tilemesh.model.codec import NO_REFERENCE, Codec, Content
+from tilemesh.model.codec.tile_codec import NO_REFERENCE, Codec, Content
+from tilemesh.model.field import training, views
+from tilemesh.model.field.layout import ROW_COUNT, SITE_COUNT
+from tilemesh.model.field.merge import merge_codes
+from tilemesh.model.field.site_codes import BLANK_CODES, DELTA_KIND, SiteCodes
+from tilemesh.model.field.tile_state import TileState, compute_digest
+from tilemesh.model.field.views import TileView
 from tilemesh.model.kernel import ChargeOperations, ignore_operations
-from tilemesh.model.layout import ROW_COUNT, SITE_COUNT
-from tilemesh.model.merge import merge_codes
 from tilemesh.model.merge_rules import load_merge_rule
-from tilemesh.model.site_codes import BLANK_CODES, DELTA_KIND, SiteCodes
-from tilemesh.model.surface import Surface
-from tilemesh.model.tile_samples import TileSamples
-from tilemesh.model.tile_state import TileState, compute_digest
-from tilemesh.model.views import TileView
+from tilemesh.model.sampling import coverage
+from tilemesh.model.sampling.tile_samples import TileSamples
+from tilemesh.model.surface import extraction
+from tilemesh.model.surface.extraction import Surface
 from tilemesh.model.weights import Weights, load_weights
 from tilemesh.protocol.geometry import CELL_UNKNOWN, TileGrid
 from tilemesh.protocol.messages import Quality
@@ -103,7 +105,7 @@ class SceneModel:
         return views.measure_gain(view, reference or _BLANK_VIEW)
 
     def extract_surface(self, grid: TileGrid, tile: int, view: TileView) -> Surface:
-        return surface.extract_surface(grid, tile, view, self._weights.decoder)
+        return extraction.extract_surface(grid, tile, view, self._weights.decoder)
 
 
 def _get_content(view: TileView | None) -> Content:

@@ -2,9 +2,9 @@
 
 import numpy as np
 
-from tilemesh.model.sampling import SampleStore
+from tilemesh.model.field.tile_state import TileState
+from tilemesh.model.sampling.sample_store import SampleStore
 from tilemesh.model.scene_model import SceneModel
-from tilemesh.model.tile_state import TileState
 from tilemesh.protocol.geometry import TileGrid
 from tilemesh.protocol.hardware import SensorFrame
 from tilemesh.protocol.messages import Quality
@@ -19,7 +19,7 @@ def load_kernels() -> None:
     base = model.build_view(state, Quality.GEOMETRY)
     store = SampleStore(grid)
     store.add_frame(frame)
-    store.note_view(0, base)
+    store.record_view(0, base)
     store.restore_samples(0, store.take_samples(0))
     store.get_novelty(0)
     payload = model.fit_delta(store.take_samples(0), base).payload

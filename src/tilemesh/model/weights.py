@@ -7,11 +7,11 @@ from typing import Final
 
 import numpy as np
 
-from tilemesh.model.codec import NETWORK_NAMES
-from tilemesh.model.decoder import DECODER_DTYPE
+from tilemesh.model.codec.range_coder import NETWORK_DTYPE
+from tilemesh.model.codec.tile_codec import NETWORK_NAMES
+from tilemesh.model.field.tile_state import compute_digest
 from tilemesh.model.kernel import Records
-from tilemesh.model.range_coder import NETWORK_DTYPE
-from tilemesh.model.tile_state import compute_digest
+from tilemesh.model.surface.decoder import DECODER_DTYPE
 
 FORMAT_VERSION: Final = 2
 SHIPPED_PATH: Final = Path(__file__).with_name("weights.npz")

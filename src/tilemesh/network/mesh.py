@@ -9,12 +9,12 @@ import math
 from collections.abc import Hashable, Iterable
 from typing import Any, Final, NamedTuple
 
-from tilemesh.network import frames
-from tilemesh.network.attachment import KEEP_ALIVE_INTERVAL_S, POSITION_FORMAT, ScoutRouter
-from tilemesh.network.link_table import LinkTable
+from tilemesh.network.link import frames
+from tilemesh.network.link.link_table import LinkTable
+from tilemesh.network.mac.scheduler import Scheduler
 from tilemesh.network.packets import MAX_MESSAGE_BYTES, MAX_PRIORITY, Packet, PacketKind
-from tilemesh.network.routing import StationRouter
-from tilemesh.network.scheduler import Scheduler
+from tilemesh.network.routing.attachment import KEEP_ALIVE_INTERVAL_S, POSITION_FORMAT, ScoutRouter
+from tilemesh.network.routing.router import StationRouter
 from tilemesh.protocol.geometry import Vector
 from tilemesh.protocol.hardware import Platform, TrafficClass, Transmission
 from tilemesh.protocol.mission import MissionPlan

@@ -15,7 +15,7 @@ from dataclasses import dataclass
 from enum import IntEnum
 from typing import Final
 
-from tilemesh.network.frames import MalformedFrameError
+from tilemesh.network.link.frames import MalformedFrameError
 from tilemesh.protocol.hardware import TrafficClass
 from tilemesh.protocol.mission import MissionPlan
 

@@ -1,11 +1,11 @@
 """Creates the node and the initial disk for a node id."""
 
-from tilemesh.nodes.replica import Replica
-from tilemesh.nodes.scout import Scout
-from tilemesh.nodes.tablet import Tablet, initialize_tablet_disk
+from tilemesh.nodes.replica.node import Replica
+from tilemesh.nodes.scout.node import Scout
+from tilemesh.nodes.tablet.node import Tablet, initialize_tablet_disk
 from tilemesh.protocol.hardware import Disk, Node, Platform
 from tilemesh.protocol.mission import MissionPlan
-from tilemesh.replication.store import initialize_disk
+from tilemesh.replication.storage.store import initialize_disk
 
 
 def create_node(node_id: int, plan: MissionPlan, platform: Platform, now: float) -> Node:

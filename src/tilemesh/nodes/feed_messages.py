@@ -7,7 +7,7 @@ import msgspec
 from tilemesh.protocol.messages import CodedView, Message, Quality, Unsigned
 
 
-class Holding(msgspec.Struct, frozen=True, array_like=True):
+class StoredVersion(msgspec.Struct, frozen=True, array_like=True):
     """The view of `tile` that the tablet has stored; version 0 if it has none."""
 
     tile: Unsigned
@@ -22,7 +22,7 @@ class Subscribe(Message, frozen=True, tag=16):
     epoch: Unsigned
     min_index: Unsigned
     """The member serves no state older than this log index."""
-    holdings: tuple[Holding, ...]
+    stored_versions: tuple[StoredVersion, ...]
     priority_tiles: tuple[Unsigned, ...]
 
 
@@ -33,7 +33,7 @@ class FeedAck(Message, frozen=True, tag=17):
     epoch: Unsigned
     sequences: tuple[Unsigned, ...]
     """The batches received. The tablet has stored their views, except as `holdings` says."""
-    holdings: tuple[Holding, ...]
+    stored_versions: tuple[StoredVersion, ...]
     accepts_refinements: bool
     """False while new geometry needs most of the tablet's radio."""
     requests_status: bool

@@ -14,7 +14,7 @@ from tilemesh.nodes.feed_messages import FEED_MESSAGE_TYPES
 from tilemesh.protocol.hardware import Platform, SensorFrame, TrafficClass, Transmission
 from tilemesh.protocol.messages import Message
 from tilemesh.protocol.mission import MissionPlan
-from tilemesh.replication.placement import plan_shards
+from tilemesh.replication.sharding.placement import plan_shards
 from tilemesh.replication.wire import MESSAGE_TYPES, encode_message
 
 _DECODER: Final = msgspec.msgpack.Decoder(

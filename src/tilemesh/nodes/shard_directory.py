@@ -52,12 +52,12 @@ class ShardDirectory:
     def get_tile_route(self, tile: int) -> ShardRoute:
         return self.get_route(self._placement.tile_shards[tile])
 
-    def note_index(self, shard: int, index: int) -> None:
+    def record_index(self, shard: int, index: int) -> None:
         route = self.get_route(shard)
         route.min_index = max(route.min_index or 0, index)
         route.timeout_count = 0
 
-    def note_timeout(self, shard: int, replica: int) -> None:
+    def record_timeout(self, shard: int, replica: int) -> None:
         """Move on from `replica`. After two silent rounds, also try the shard's neighbours."""
         route = self.get_route(shard)
         if route.target != replica:

@@ -4,18 +4,18 @@ from collections import OrderedDict
 from typing import Final, NamedTuple
 
 from tilemesh.model.errors import MalformedDataError
+from tilemesh.model.field.views import TileView
 from tilemesh.model.scene_model import SceneModel
-from tilemesh.model.views import TileView
 from tilemesh.protocol.hardware import Platform
-from tilemesh.protocol.messages import CodedView, ViewName
-from tilemesh.replication.cache import ByteCache
+from tilemesh.protocol.messages import CodedView, ViewId
+from tilemesh.replication.storage.cache import ByteCache
 
 _ENTRY_OVERHEAD_BYTES: Final = 360
 _DECODED_CAPACITY_BYTES: Final = 80_000
 
 
 class CachedView(NamedTuple):
-    name: ViewName
+    name: ViewId
     data: bytes
     """The view, coded whole."""
 
@@ -50,7 +50,7 @@ class ViewCache:
     def get_entry(self, tile: int) -> CachedView | None:
         return self._views.get(tile)
 
-    def get_name(self, tile: int) -> ViewName | None:
+    def get_name(self, tile: int) -> ViewId | None:
         entry = self._views.get(tile)
         return None if entry is None else entry.name
 
@@ -76,7 +76,7 @@ class ViewCache:
     def create_entry(self, coded: CodedView, view: TileView) -> CachedView:
         """Return the cache entry for `view`, which `coded` encodes."""
         data = coded.data if coded.reference is None else self._model.encode_view(view)
-        entry = CachedView(ViewName(coded.version, coded.digest, coded.quality), data)
+        entry = CachedView(ViewId(coded.version, coded.digest, coded.quality), data)
         self._store_decoded_view(coded.tile, entry, view)
         return entry
 

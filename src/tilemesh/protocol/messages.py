@@ -49,10 +49,10 @@ class CodedView(msgspec.Struct, frozen=True, array_like=True):
     """Digest of the tile state at `version`."""
     quality: Quality
     data: Payload
-    reference: "ViewName | None" = None
+    reference: "ViewId | None" = None
 
 
-class ViewName(msgspec.Struct, frozen=True, array_like=True):
+class ViewId(msgspec.Struct, frozen=True, array_like=True):
     """Identifies one view of a tile."""
 
     version: Unsigned
@@ -69,7 +69,7 @@ class ReadRequest(Message, frozen=True, tag=1):
     min_version: Unsigned
     min_index: Unsigned | None
     """Lower bound on the shard's applied log index. None requests a quorum-confirmed bound."""
-    held: ViewName | None = None
+    held: ViewId | None = None
     write_priority: Unsigned = 0
     """If positive, the leader replies once it grants a write. Larger values are served first."""
 
@@ -115,7 +115,7 @@ class Submit(Message, frozen=True, tag=6):
     payload: Payload
 
 
-class Offer(Message, frozen=True, tag=7):
+class OutcomeQuery(Message, frozen=True, tag=7):
     """Asks for the outcome of a delta without sending its payload."""
 
     delta_id: DeltaId
@@ -136,7 +136,7 @@ class Status(IntEnum):
 
 
 class Outcome(Message, frozen=True, tag=8):
-    """Answers `Submit` and `Offer`."""
+    """Answers `Submit` and `OutcomeQuery`."""
 
     delta_id: DeltaId
     status: Status

@@ -11,8 +11,8 @@ from tilemesh.network.mesh import Mesh
 from tilemesh.protocol.hardware import Platform, TrafficClass
 from tilemesh.protocol.messages import Message
 from tilemesh.protocol.mission import TABLET_ID, MissionPlan
-from tilemesh.replication.peers import Peers
-from tilemesh.replication.placement import plan_shards
+from tilemesh.replication.raft.peers import Peers
+from tilemesh.replication.sharding.placement import plan_shards
 from tilemesh.replication.wire import encode_message
 
 _BUSY_LOAD: Final = 0.4

@@ -9,22 +9,22 @@ import math
 import sqlite3
 from typing import Any, Final, NamedTuple
 
+from tilemesh.model.field.tile_state import TileState
 from tilemesh.model.scene_model import SceneModel
-from tilemesh.model.tile_state import TileState
 from tilemesh.network.mesh import Mesh
 from tilemesh.protocol.hardware import Platform
 from tilemesh.protocol.messages import Message, Redirect
 from tilemesh.protocol.mission import MissionPlan
-from tilemesh.replication import store
+from tilemesh.replication.admission.write_throttle import REPAIR_LAG
 from tilemesh.replication.context import ReplicaContext
-from tilemesh.replication.liveness import Heartbeats
-from tilemesh.replication.log import DivergedLogError
-from tilemesh.replication.records import CorruptRecordError
-from tilemesh.replication.shard import ClientMessage, Shard
-from tilemesh.replication.tiles import TileStore
+from tilemesh.replication.raft.liveness import Heartbeats
+from tilemesh.replication.raft.log import DivergedLogError
+from tilemesh.replication.sharding.shard import ClientMessage, Shard
+from tilemesh.replication.storage import store
+from tilemesh.replication.storage.records import CorruptRecordError
+from tilemesh.replication.storage.tiles import TileStore
 from tilemesh.replication.validation import is_valid_peer_message
 from tilemesh.replication.wire import Append, GroupMessage, Heartbeat, ReportRequest, VoteRequest
-from tilemesh.replication.write_throttle import REPAIR_LAG
 
 _IDLE_TICK_S: Final = 0.5
 _BUSY_TICK_S: Final = 0.2
@@ -211,7 +211,7 @@ class ReplicationService:
             groups = [shard.group for shard in self._shards.values()]
             for group in groups:
                 group.handle_heartbeat(now, source, message)
-            self._heartbeats.note_heartbeat(now, source, message, groups)
+            self._heartbeats.record_heartbeat(now, source, message, groups)
         elif isinstance(message, Append) and now - self._write_failure_s < _WRITE_RETRY_DELAY_S:
             return
         elif isinstance(message, GroupMessage):

@@ -9,7 +9,7 @@ from typing import Final
 
 from tilemesh.protocol.messages import Message, Submit
 from tilemesh.replication.context import ReplicaContext
-from tilemesh.replication.wire import Append, Entry, GroupMessage, Heartbeat, Report
+from tilemesh.replication.wire import Append, Entry, GroupMessage, Heartbeat, RecoveryReport
 
 _MAX_TERM_STEP: Final = 2**24
 """More than any mission's elections, and far from 2**32, beyond which no term can be sent."""
@@ -29,7 +29,7 @@ def is_valid_peer_message(
         return False
     if isinstance(message, Append):
         return all(_is_valid_entry(context, message, entry) for entry in message.entries)
-    if isinstance(message, Report):
+    if isinstance(message, RecoveryReport):
         return all(_are_replicas(context, each.members) for each in message.memberships)
     return True
 

@@ -10,8 +10,8 @@ import msgspec
 from tilemesh.protocol.messages import (
     DeltaId,
     Message,
-    Offer,
     Outcome,
+    OutcomeQuery,
     ReadReply,
     ReadRequest,
     Redirect,
@@ -99,7 +99,7 @@ class ReportRequest(GroupMessage, frozen=True, tag=37):
     nonce: Unsigned
 
 
-class Report(GroupMessage, frozen=True, tag=38):
+class RecoveryReport(GroupMessage, frozen=True, tag=38):
     """The sender's state at some time after the start that `nonce` names."""
 
     nonce: Unsigned
@@ -136,14 +136,14 @@ MESSAGE_TYPES: Final[tuple[type[Message], ...]] = (
     Redirect,
     Release,
     Submit,
-    Offer,
+    OutcomeQuery,
     Outcome,
     Append,
     AppendReply,
     VoteRequest,
     Vote,
     ReportRequest,
-    Report,
+    RecoveryReport,
     TransferLeadership,
     Heartbeat,
 )

@@ -24,12 +24,12 @@ import msgspec
 from tilemesh.protocol.hardware import Node, Transmission
 from tilemesh.runtime.disk import SqliteDisk
 from tilemesh.runtime.line_files import LineWriter
-from tilemesh.runtime.links import LinkFault, LossProcess
 from tilemesh.runtime.mission import Mission
 from tilemesh.runtime.node_platform import NodePlatform
 from tilemesh.runtime.radio_budget import ClassBytes, RadioBudget
 from tilemesh.runtime.records import Counters, Telemetry
-from tilemesh.runtime.shared_channel import MAX_BACKOFF_S
+from tilemesh.world.radio.links import LinkFault, LossProcess
+from tilemesh.world.radio.shared_channel import MAX_BACKOFF_S
 
 RECEIVE_BUFFER_FRAMES: Final = 64
 """Radio frames that wait for a computing or paused node."""

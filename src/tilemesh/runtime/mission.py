@@ -7,11 +7,11 @@ from pathlib import Path
 from tilemesh.nodes.factory import create_node, initialize_node_disk
 from tilemesh.protocol.mission import TABLET_ID, MissionPlan
 from tilemesh.runtime.disk import SqliteDisk
-from tilemesh.runtime.links import Links
 from tilemesh.runtime.options import RunOptions
 from tilemesh.runtime.radio_models import load_radio_model
 from tilemesh.runtime.run_directory import RunDirectory
-from tilemesh.runtime.shared_channel import SharedChannel
+from tilemesh.world.radio.links import Links
+from tilemesh.world.radio.shared_channel import SharedChannel
 from tilemesh.world.world import World
 
 

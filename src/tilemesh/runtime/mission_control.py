@@ -3,8 +3,8 @@
 from collections.abc import Collection, Iterable, Sequence
 from typing import Any, Final, Literal
 
-from tilemesh.runtime.fault_injector import Driver, FaultInjector
-from tilemesh.runtime.fault_targets import LeaderLoads
+from tilemesh.runtime.faults.injector import Driver, FaultInjector
+from tilemesh.runtime.faults.targets import LeaderLoads
 from tilemesh.runtime.host import TELEMETRY_INTERVAL_S
 from tilemesh.runtime.mission import Mission
 from tilemesh.runtime.records import EndReason, FaultRecord, RunRecord, Telemetry

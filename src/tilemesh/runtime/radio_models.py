@@ -8,11 +8,9 @@ from tilemesh.protocol.geometry import Vector
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.scenario.schema import Scenario
+from tilemesh.world.radio.links import RadioModel as RadioModel
 
 ENTRY_POINT_GROUP: Final = "tilemesh.radio_models"
-
-RadioModel = Callable[[Vector, Vector], float | None]
-"""(sender position, receiver position) -> loss probability, or None if out of range."""
 
 RadioModelFactory = Callable[[Scenario, MissionPlan], RadioModel]
 

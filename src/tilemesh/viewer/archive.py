@@ -12,7 +12,7 @@ from pathlib import Path
 
 from tilemesh.evaluation.tablet_views import TABLET_NAME, check_model
 from tilemesh.model.scene_model import SceneModel
-from tilemesh.nodes.tablet_store import StoredView, SwarmStatus, TabletStore
+from tilemesh.nodes.tablet.store import StoredView, SwarmStatus, TabletStore
 from tilemesh.runtime.run_directory import DATABASE_NAME, RunDirectory
 
 

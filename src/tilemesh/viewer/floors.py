@@ -4,7 +4,7 @@ import bisect
 import math
 from dataclasses import dataclass
 
-from tilemesh.nodes.tablet_store import MapLayout
+from tilemesh.nodes.tablet.store import MapLayout
 from tilemesh.protocol.geometry import TileGrid
 
 

@@ -55,7 +55,7 @@ Node = tuple[int, int, int]
 
 
 @dataclass(frozen=True)
-class Body:
+class BodySize:
     traveler: Traveler
     width_m: float
     height_m: float
@@ -87,7 +87,7 @@ class Route:
 
 
 class RoutePlanner:
-    def __init__(self, volume: Volume, body: Body) -> None:
+    def __init__(self, volume: Volume, body: BodySize) -> None:
         self._grid, self._cells = volume.grid, volume.cells.copy()
         self._span = max(1, math.ceil(body.width_m / self._grid.cell_m - 1e-6))
         self._graph = build_graph(

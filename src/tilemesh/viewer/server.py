@@ -12,7 +12,7 @@ from dataclasses import astuple
 from pathlib import Path
 from typing import IO, Final, cast
 
-from tilemesh.nodes.tablet import Tablet
+from tilemesh.nodes.tablet.node import Tablet
 from tilemesh.protocol.hardware import Node
 from tilemesh.runtime.options import TabletHook
 from tilemesh.viewer.annotations import AnnotationStore

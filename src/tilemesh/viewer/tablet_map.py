@@ -11,7 +11,7 @@ from tilemesh.viewer.archive import MapArchive, Snapshot
 from tilemesh.viewer.floor_plan import FloorPlan, compute_floor_plan, list_source_tiles
 from tilemesh.viewer.floors import Floor, find_floor_index, list_floors
 from tilemesh.viewer.route_search import load_route_kernels
-from tilemesh.viewer.routing import Body, Route, RoutePlanner
+from tilemesh.viewer.routing import BodySize, Route, RoutePlanner
 from tilemesh.viewer.tile_geometry import decode_tile
 from tilemesh.viewer.volume import Volume
 
@@ -65,7 +65,7 @@ class TabletMap:
     def find_route(
         self,
         snapshot: Snapshot,
-        body: Body,
+        body: BodySize,
         floor: Floor,
         x_m: float,
         y_m: float,

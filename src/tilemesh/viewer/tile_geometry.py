@@ -8,8 +8,8 @@ from numba import njit
 from numpy.typing import NDArray
 
 from tilemesh.model.scene_model import SceneModel
-from tilemesh.model.surface import Surface
-from tilemesh.nodes.tablet_store import StoredView
+from tilemesh.model.surface.extraction import Surface
+from tilemesh.nodes.tablet.store import StoredView
 from tilemesh.protocol.geometry import TILE_CELLS, TileGrid
 
 PIXELS_PER_CELL: Final = 2

@@ -4,7 +4,7 @@ from dataclasses import dataclass
 from enum import IntEnum
 from typing import Final
 
-from tilemesh.nodes.tablet_store import MapLayout
+from tilemesh.nodes.tablet.store import MapLayout
 from tilemesh.viewer.archive import Snapshot
 from tilemesh.viewer.floors import find_floor_index, list_floors, list_layer_tiles
 
@@ -14,7 +14,7 @@ POSITION_TIMEOUT_S: Final = 45.0
 """Relays report positions every 20 s, so this allows one lost report."""
 
 
-class TileState(IntEnum):
+class Freshness(IntEnum):
     CURRENT = 0
     """The shard is in contact and has announced nothing newer."""
     STALE = 1
@@ -29,7 +29,7 @@ class TileState(IntEnum):
 
 @dataclass(frozen=True)
 class Trust:
-    states: list[TileState]
+    states: list[Freshness]
     """Indexed by tile."""
     cut_off_tiles: dict[int, float]
     """The time of the last contact, for each tile whose shard has reported and is now silent."""
@@ -43,14 +43,14 @@ def assess_tiles(layout: MapLayout, snapshot: Snapshot) -> Trust:
         contact_s = status.shard_contact_s[shard] if status else None
         is_held = tile in snapshot.views
         if contact_s is None:
-            trust.states.append(TileState.STALE if is_held else TileState.WAITING)
+            trust.states.append(Freshness.STALE if is_held else Freshness.WAITING)
             continue
         if snapshot.t - contact_s > CONTACT_TIMEOUT_S:
             trust.cut_off_tiles[tile] = contact_s
         if tile in trust.cut_off_tiles or tile in outdated_tiles:
-            trust.states.append(TileState.STALE if is_held else TileState.UNAVAILABLE)
+            trust.states.append(Freshness.STALE if is_held else Freshness.UNAVAILABLE)
         else:
-            trust.states.append(TileState.CURRENT if is_held else TileState.UNMAPPED)
+            trust.states.append(Freshness.CURRENT if is_held else Freshness.UNMAPPED)
     return trust
 
 

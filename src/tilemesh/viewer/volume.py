@@ -11,8 +11,8 @@ import numpy as np
 from numba import njit
 from numpy.typing import NDArray
 
-from tilemesh.evaluation.lattice import get_tile_slices
-from tilemesh.nodes.tablet_store import StoredView
+from tilemesh.evaluation.scoring.lattice import get_tile_slices
+from tilemesh.nodes.tablet.store import StoredView
 from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED, CELL_UNKNOWN, TILE_CELLS, TileGrid
 from tilemesh.viewer.archive import Snapshot
 from tilemesh.viewer.tile_geometry import CROSSING_STEPS, TILE_CROSSINGS, TileGeometry

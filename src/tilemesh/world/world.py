@@ -19,13 +19,13 @@ from tilemesh.scenario.errors import ScenarioError
 from tilemesh.scenario.schema import MAX_TILE_COUNT, Scenario
 from tilemesh.world.arrays import FloatArray
 from tilemesh.world.building import Building
-from tilemesh.world.flight import FlightPlan
-from tilemesh.world.flight_limit import LimitedFlightPlan
-from tilemesh.world.flight_plan import plan_flights
-from tilemesh.world.parking import generate_parking
+from tilemesh.world.motion.flight import FlightPlan
+from tilemesh.world.motion.flight_limit import LimitedFlightPlan
+from tilemesh.world.parking.generator import generate_parking
+from tilemesh.world.planning.flight_plan import plan_flights
 from tilemesh.world.raycast import RayCaster
-from tilemesh.world.recording import Recording
-from tilemesh.world.sensor import Sensor
+from tilemesh.world.recording.recording import Recording
+from tilemesh.world.sensor.camera import Sensor
 
 _NOISE_STREAM: Final = 1
 _DRIFT_STREAM: Final = 2
@@ -167,7 +167,7 @@ def load_building(scenario: Scenario) -> Building:
     section = scenario.building
     if section.kind == "mesh":
         # Imported here, since importing trimesh costs more than generating a building.
-        from tilemesh.world.meshes import load_mesh_building
+        from tilemesh.world.mesh_import.loader import load_mesh_building
 
         return load_mesh_building(section, scenario.swarm.radius_m)
     size_m = section.width_m, section.depth_m, section.floors * section.floor_height_m

@@ -10,8 +10,15 @@ from numpy.typing import NDArray
 from tilemesh.protocol.geometry import Vector
 from tilemesh.viewer.api.dependencies import ApiModel, Coordinate, MapDependency, SnapshotDependency
 from tilemesh.viewer.floor_plan import list_source_tiles
-from tilemesh.viewer.routing import MAX_WIDTH_M, REASON_MESSAGES, Body, Passage, Reason, Traveler
-from tilemesh.viewer.trust import TileState, assess_tiles
+from tilemesh.viewer.routing import (
+    MAX_WIDTH_M,
+    REASON_MESSAGES,
+    BodySize,
+    Passage,
+    Reason,
+    Traveler,
+)
+from tilemesh.viewer.trust import Freshness, assess_tiles
 
 router = APIRouter(tags=["navigation"])
 
@@ -96,7 +103,7 @@ def get_route(
     ] = None,
 ) -> RouteAnswer:
     """A route through known free space, or the reason why there is none."""
-    body = Body(traveler, width_m, height_m or (1.5 if traveler == "person" else 0.5))
+    body = BodySize(traveler, width_m, height_m or (1.5 if traveler == "person" else 0.5))
     start_m = (start[0], start[1], start[2]) if start else None
     route = tablet_map.find_route(snapshot, body, tablet_map.get_floor(floor), x, y, start_m)
     states = assess_tiles(tablet_map.layout, snapshot).states
@@ -104,7 +111,7 @@ def get_route(
         **vars(route),
         message=REASON_MESSAGES[route.reason] if route.reason else None,
         versions=[snapshot.get_version(tile) for tile in route.tiles],
-        stale_tile_count=sum(states[tile] == TileState.STALE for tile in route.tiles),
+        stale_tile_count=sum(states[tile] == Freshness.STALE for tile in route.tiles),
     )
 
 

@@ -19,7 +19,7 @@ from tilemesh.viewer.exports.printed_notes import PAGE_INCHES, format_clock, wri
 from tilemesh.viewer.exports.printed_symbols import Symbol, draw_symbols
 from tilemesh.viewer.floor_plan import LEGEND, FloorPlan, Space
 from tilemesh.viewer.floors import Floor, find_floor_index, list_layer_tiles
-from tilemesh.viewer.trust import TileState, Trust, assess_tiles
+from tilemesh.viewer.trust import Freshness, Trust, assess_tiles
 
 _METRES_PER_INCH: Final = 0.0254
 _MAP_INCHES: Final = (7.1, 7.9)
@@ -124,7 +124,7 @@ def _draw_stale_tiles(axes: Axes, content: ExportContent, floor: Floor, trust: T
     tiles = [
         tile
         for tile in list_layer_tiles(grid, floor.layers)
-        if trust.states[tile] in (TileState.STALE, TileState.UNAVAILABLE)
+        if trust.states[tile] in (Freshness.STALE, Freshness.UNAVAILABLE)
     ]
     for tile in tiles:
         corner = grid.get_tile_origin(tile)[:2]

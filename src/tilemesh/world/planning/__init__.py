@@ -1,1 +1,1 @@
-"""The stages of the flight planner, which `world.flight_plan` calls in order."""
+"""The stages of the flight planner, which `world.planning.flight_plan` calls in order."""

@@ -1,0 +1,58 @@
+"""`tilemesh replay`, `audit` and `report`: the commands that examine a finished run."""
+
+import sys
+from typing import Annotated
+
+import msgspec
+import typer
+
+from tilemesh.cli.arguments import RunPath
+
+
+def replay_logs(
+    directory: RunPath,
+    as_json: Annotated[
+        bool, typer.Option("--json", help="Print one line per applied delta on each replica.")
+    ] = False,
+) -> None:
+    """Rebuild every tile from each replica's log, and compare it with the stored tile."""
+    from tilemesh.evaluation.audit.replay import replay_run
+
+    result = replay_run(directory)
+    if as_json:
+        sys.stdout.write(msgspec.json.Encoder().encode_lines(result.applied).decode())
+    for mismatch in result.mismatches:
+        typer.echo(mismatch, err=as_json)
+    outcome = f"{len(result.mismatches):,} mismatches" if result.mismatches else "all bit-exact"
+    typer.echo(
+        f"Replayed {len(result.applied):,} deltas into {result.tile_copy_count:,} tile copies "
+        f"on {result.replica_count} replicas: {outcome}.",
+        err=as_json,
+    )
+    raise typer.Exit(1 if result.mismatches else 0)
+
+
+def audit_promises(directory: RunPath) -> None:
+    """Check the clients' history and the replicas' logs against the five promises."""
+    from tilemesh.evaluation.audit.run_audit import audit_run
+
+    result = audit_run(directory)
+    for violation in result.violations:
+        typer.echo(violation)
+    typer.echo(
+        f"Checked {result.acknowledged_count:,} acknowledgements, {result.refused_count:,} "
+        f"refusals and {result.read_count:,} reads against {result.replica_count} replicas: "
+        + ("the audit FAILED." if result.violations else "all five promises hold.")
+    )
+    raise typer.Exit(1 if result.violations else 0)
+
+
+def write_reports(directory: RunPath) -> None:
+    """Score and audit a run from its files, and write report.json and report.html."""
+    from tilemesh.api import evaluate_mission
+    from tilemesh.cli.compilation import report_compilation
+    from tilemesh.cli.display import print_summary
+
+    with report_compilation():
+        mission = evaluate_mission(directory)
+    raise typer.Exit(print_summary(mission))

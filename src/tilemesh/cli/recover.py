@@ -1,0 +1,129 @@
+"""`tilemesh recover`: the operator's override for a shard that has lost two members."""
+
+import sqlite3
+from contextlib import ExitStack, closing, suppress
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from tilemesh.cli.arguments import RunPath
+from tilemesh.protocol.mission import MissionPlan
+from tilemesh.scenario.errors import ScenarioError
+
+if TYPE_CHECKING:
+    from tilemesh.replication.sharding.override import ShardDiagnosis
+    from tilemesh.runtime.run_directory import RunDirectory
+
+
+def recover_shards(
+    path: RunPath,
+    shard: Annotated[
+        int | None,
+        typer.Option(help="Only this shard. Needed if just one of its disks is gone or empty."),
+    ] = None,
+    lost_names: Annotated[
+        list[str] | None,
+        typer.Option("--lost", metavar="NAME", help="A replica that is gone for good. Repeatable."),
+    ] = None,
+    is_confirmed: Annotated[bool, typer.Option("--yes", help="Do not ask.")] = False,
+) -> None:
+    """Make a shard that cannot recover by itself take writes again. Says first what may be lost."""
+    from tilemesh.runtime.run_directory import RunDirectory
+
+    directory = RunDirectory(path)
+    plan = directory.read_plan()
+    diagnoses = _diagnose_shards(directory, plan, shard, lost_names or [])
+    if shard is not None and not diagnoses[0].lost_count:
+        raise ScenarioError(
+            f"no member of shard {shard} is gone or empty; name one that is with --lost"
+        )
+    overrides = {}
+    for diagnosis in diagnoses:
+        if diagnosis.lost_count:
+            typer.echo(_describe_members(plan, diagnosis))
+        if diagnosis.survivor is None:
+            typer.echo("  No member has a disk, so the shard cannot be recovered.")
+        elif diagnosis.lost_count > 1 or shard is not None:
+            name = overrides[diagnosis] = plan.get_node_name(diagnosis.survivor)
+            typer.echo(_describe_loss(directory, plan, diagnosis, name))
+        elif diagnosis.lost_count:
+            typer.echo(
+                "  It recovers automatically unless another member restarts first. "
+                f"If it takes no writes, repeat with --shard {diagnosis.shard}."
+            )
+    if not overrides:
+        typer.echo("Nothing was changed.")
+        raise typer.Exit(int(any(diagnosis.survivor is None for diagnosis in diagnoses)))
+    if not is_confirmed:
+        typer.confirm("Accept this loss?", abort=True)
+    for diagnosis, name in overrides.items():
+        _apply_override(directory, diagnosis, name)
+        typer.echo(f"Shard {diagnosis.shard}: {name} takes over now, or at its next start.")
+
+
+def _apply_override(directory: "RunDirectory", diagnosis: "ShardDiagnosis", name: str) -> None:
+    from tilemesh.replication.sharding.override import write_override
+
+    try:
+        with closing(sqlite3.connect(directory.get_database_path(name))) as database, database:
+            write_override(database, diagnosis)
+    except sqlite3.Error as error:
+        raise ScenarioError(f"cannot write to the disk of {name}: {error}") from error
+
+
+def _diagnose_shards(
+    directory: "RunDirectory", plan: MissionPlan, shard: int | None, lost_names: list[str]
+) -> list["ShardDiagnosis"]:
+    from tilemesh.replication.sharding.override import diagnose_shard
+    from tilemesh.replication.sharding.placement import plan_shards
+
+    shards = range(len(plan_shards(plan).members))
+    if shard is not None and shard not in shards:
+        raise ScenarioError(f"--shard is {shard}; expected 0 to {shards[-1]}")
+    replicas = {plan.get_node_name(n): n for n in range(1, plan.replica_count + 1)}
+    if unknown_names := sorted(set(lost_names) - replicas.keys()):
+        raise ScenarioError(f"--lost {unknown_names[0]} names no replica of this mission")
+    with ExitStack() as stack:
+        databases = {
+            replica: stack.enter_context(closing(directory.open_database(name)))
+            for name, replica in replicas.items()
+            if name not in lost_names and directory.get_database_path(name).exists()
+        }
+        selected_shards = shards if shard is None else [shard]
+        try:
+            return [diagnose_shard(plan, selected, databases) for selected in selected_shards]
+        except ValueError as error:  # A database of another format version.
+            raise ScenarioError(str(error)) from error
+
+
+def _describe_members(plan: MissionPlan, diagnosis: "ShardDiagnosis") -> str:
+    states = dict.fromkeys(diagnosis.gone, "gone") | dict.fromkeys(diagnosis.empty, "empty")
+    members = (f"{plan.get_node_name(m)} is {states.get(m, 'intact')}" for m in diagnosis.members)
+    return f"Shard {diagnosis.shard}: {', '.join(members)}."
+
+
+def _describe_loss(
+    directory: "RunDirectory", plan: MissionPlan, diagnosis: "ShardDiagnosis", survivor_name: str
+) -> str:
+    from tilemesh.replication.sharding.placement import plan_shards
+    from tilemesh.replication.storage.store import read_log
+
+    tiles = set(plan_shards(plan).get_tiles(diagnosis.shard))
+    missing = {
+        record["delta"]: record["tile"]
+        for client in directory.list_clients()
+        for record in directory.read_history(client)
+        if record["event"] == "ack" and record["tile"] in tiles
+    }
+    with closing(directory.open_database(survivor_name)) as database, suppress(sqlite3.Error):
+        for delta in read_log(database, diagnosis.shard):
+            missing.pop(str(delta.submit.delta_id), None)
+    new_names = ", ".join(map(plan.get_node_name, diagnosis.new_members))
+    return (
+        f"  It will continue from the {diagnosis.last_index} log entries of {survivor_name}, "
+        f"on {new_names}.\n"
+        "  May be lost: every delta that only the other members stored. The history here has "
+        f"{len(missing)} such acknowledged deltas, on {len(set(missing.values()))} of the "
+        f"shard's {len(tiles)} tiles.\n"
+        "  Their version numbers will be used again. Members that are gone must never be started."
+    )

@@ -1,0 +1,103 @@
+"""Loads every replica's log and stored tiles, grouped by tile."""
+
+import sqlite3
+import zlib
+from collections import defaultdict
+from contextlib import closing
+from dataclasses import dataclass, field
+from typing import Final, Self
+
+import msgspec
+
+from tilemesh.evaluation.parallel import map_in_workers
+from tilemesh.protocol.messages import Submit
+from tilemesh.protocol.mission import MissionPlan
+from tilemesh.replication.storage import store
+from tilemesh.replication.wire import MembershipChange
+from tilemesh.runtime.run_directory import RunDirectory
+from tilemesh.scenario.errors import ScenarioError
+
+_REPLICAS_PER_TASK: Final = 4
+
+
+@dataclass
+class TileLog:
+    """What one replica holds of one tile."""
+
+    submits: list[Submit] = field(default_factory=list)
+    """In log order, including refused and uncommitted entries."""
+    committed_count: int = 0
+    """How many of `submits` the replica has processed."""
+    log_end: tuple[int, int] = (0, 0)
+    """The term and the index of the last entry in the shard's log."""
+    stored: store.StoredTile | None = None
+
+
+@dataclass
+class ReplicaLogs:
+    tiles: dict[int, dict[str, TileLog]] = field(default_factory=lambda: defaultdict(dict))
+    """By tile, then by replica name."""
+    joined_members: dict[int, set[int]] = field(default_factory=lambda: defaultdict(set))
+    """By shard, the node ids that a membership change names."""
+    rebuilding: set[tuple[str, int]] = field(default_factory=set)
+    """(replica, shard) pairs in which the replica has lost its state and not yet caught up."""
+    replica_count: int = 0
+    errors: list[str] = field(default_factory=list)
+    """One for each disk that cannot be read."""
+
+    def merge_logs(self, other: Self) -> None:
+        """Add the logs of other replicas."""
+        for tile, tile_logs in other.tiles.items():
+            self.tiles[tile].update(tile_logs)
+        for shard, node_ids in other.joined_members.items():
+            self.joined_members[shard] |= node_ids
+        self.rebuilding |= other.rebuilding
+        self.replica_count += other.replica_count
+        self.errors += other.errors
+
+
+def read_replica_logs(directory: RunDirectory, plan: MissionPlan) -> ReplicaLogs:
+    names = map(plan.get_node_name, range(1, plan.replica_count + 1))
+    existing_names = [name for name in names if directory.get_database_path(name).exists()]
+    logs = ReplicaLogs()
+    for disk_logs in map_in_workers(
+        lambda name: _read_replica(directory, name), existing_names, chunk_size=_REPLICAS_PER_TASK
+    ):
+        logs.merge_logs(disk_logs)
+    return logs
+
+
+def _read_replica(directory: RunDirectory, name: str) -> ReplicaLogs:
+    logs = ReplicaLogs()
+    try:
+        with closing(directory.open_database(name)) as database:
+            tile_logs = _read_disk(database, name, logs)
+    except (sqlite3.DatabaseError, msgspec.DecodeError, zlib.error) as error:
+        logs.errors.append(f"the disk of {name} cannot be read: {error}")
+        return logs
+    except ValueError as error:  # Another format version.
+        raise ScenarioError(f"{directory.get_database_path(name)}: {error}") from error
+    logs.replica_count = 1
+    for tile, tile_log in tile_logs.items():
+        logs.tiles[tile][name] = tile_log
+    return logs
+
+
+def _read_disk(database: sqlite3.Connection, name: str, logs: ReplicaLogs) -> dict[int, TileLog]:
+    tile_logs: dict[int, TileLog] = defaultdict(TileLog)
+    for shard in store.list_shards(database):
+        record = store.read_shard_record(database, shard)
+        if record.has_lost_state:
+            logs.rebuilding.add((name, shard))
+        entries = list(store.read_entries(database, shard))
+        for index, entry in entries:
+            if isinstance(entry.command, Submit):
+                tile_log = tile_logs[entry.command.tile]
+                tile_log.submits.append(entry.command)
+                tile_log.committed_count += index <= record.applied_index
+                tile_log.log_end = (entries[-1][1].term, len(entries))
+            elif isinstance(entry.command, MembershipChange):
+                logs.joined_members[shard].update(entry.command.members)
+    for stored in store.read_tiles(database):
+        tile_logs[stored.tile].stored = stored
+    return tile_logs

@@ -1,0 +1,142 @@
+"""Checks a run's history, replica logs and tablet database against the five promises."""
+
+import sqlite3
+from collections import Counter
+from collections.abc import Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Final
+
+from msgspec.structs import replace
+
+from tilemesh.evaluation.audit.replay import TILES_PER_TASK, TileReplay, TileReplays, format_digest
+from tilemesh.evaluation.audit.replica_logs import read_replica_logs
+from tilemesh.evaluation.audit.tile_audit import TileAudit, Violation
+from tilemesh.evaluation.history import History, HistoryEvent, ReadEvent, SubmitEvent, read_history
+from tilemesh.evaluation.parallel import map_in_workers
+from tilemesh.evaluation.tablet_views import check_model, group_views_by_tile, read_tablet_views
+from tilemesh.model.errors import MalformedDataError
+from tilemesh.model.scene_model import SceneModel
+from tilemesh.nodes.tablet.store import StoredView
+from tilemesh.replication.sharding.placement import plan_shards
+from tilemesh.runtime.run_directory import RunDirectory
+
+_DISK_LOSS_KINDS: Final = {"destroy", "wipe", "rollback"}
+_MAX_VIOLATIONS_PER_PROMISE: Final = 100
+
+
+@dataclass(frozen=True)
+class AuditResult:
+    violations: list[str]
+    """Each starts with "promise N: "."""
+    acknowledged_count: int
+    refused_count: int
+    read_count: int
+    replica_count: int
+
+
+def audit_run(path: str | Path) -> AuditResult:
+    """Audit a run directory. This needs neither the building nor the scores."""
+    directory = RunDirectory(path)
+    return audit_history(directory, read_history(directory))
+
+
+def audit_history(directory: RunDirectory, history: History) -> AuditResult:
+    auditor = _Auditor(directory, history)
+    violations = auditor.read_errors + _check_delta_ids(history)
+    for tile_violations in map_in_workers(
+        auditor.audit_tile, auditor.list_tiles(), chunk_size=TILES_PER_TASK
+    ):
+        violations += tile_violations
+    return AuditResult(
+        _format_violations(violations),
+        len(history.acks),
+        len(history.refusals),
+        sum(isinstance(e, ReadEvent) for events in history.tile_events.values() for e in events),
+        auditor.logs.replica_count,
+    )
+
+
+class _Auditor:
+    def __init__(self, directory: RunDirectory, history: History) -> None:
+        self._history = history
+        self._plan = plan = directory.read_plan()
+        self._placement = plan_shards(plan)
+        self._model = SceneModel(plan.merge_rule)
+        check_model(directory, self._model)
+        self._empty_replay = TileReplay(self._model, plan.max_base_age, ())
+        self.logs = read_replica_logs(directory, plan)
+        self.read_errors: list[Violation] = [(2, error) for error in self.logs.errors]
+        self.read_errors += [(3, f"incomplete record in {error}") for error in history.malformed]
+        faults = directory.read_run().faults if (directory.path / "run.json").exists() else ()
+        self._disk_losses = [fault for fault in faults if fault.kind in _DISK_LOSS_KINDS]
+        self._tablet_views: dict[int, list[StoredView]] = {}
+        try:
+            self._tablet_views = group_views_by_tile(read_tablet_views(directory).views)
+        except sqlite3.DatabaseError as error:
+            self.read_errors.append((5, f"the tablet's database cannot be read: {error}"))
+
+    def list_tiles(self) -> list[int]:
+        return sorted({*self.logs.tiles, *self._history.tile_events, *self._tablet_views})
+
+    def audit_tile(self, tile: int) -> list[Violation]:
+        if not 0 <= tile < self._plan.grid.tile_count:
+            return [(5, f"a record names tile {tile}, which is outside the grid")]
+        events: list[HistoryEvent] = list(self._history.tile_events.get(tile, ()))
+        events += map(self._convert_stored_view, self._tablet_views.get(tile, ()))
+        audit = TileAudit(
+            TileReplays(self._model, self._plan, tile, self.logs.tiles.get(tile, {})),
+            self._empty_replay,
+            events,
+            self._plan.max_base_age,
+            lambda t: self._list_lost_disks(int(self._placement.tile_shards[tile]), t),
+        )
+        return list(audit.find_violations())
+
+    def _convert_stored_view(self, row: StoredView) -> ReadEvent:
+        """The operator reads the tablet's database, so each stored view is checked as a read."""
+        try:
+            view_digest = format_digest(self._model.decode_view(row.data, row.quality))
+        except MalformedDataError:
+            view_digest = "malformed"
+        return ReadEvent(
+            t=row.t,
+            node="the operator",
+            boot=0,
+            tile=row.tile,
+            status="ok",
+            version=row.version,
+            digest=f"{row.digest:08x}",
+            quality=row.quality,
+            view_digest=view_digest,
+        )
+
+    def _list_lost_disks(self, shard: int, t: float) -> set[str]:
+        node_ids = {*self._placement.members[shard], *self.logs.joined_members.get(shard, ())}
+        lost = {name for fault in self._disk_losses if fault.at_s >= t for name in fault.nodes}
+        return {
+            name
+            for name in map(self._plan.get_node_name, node_ids)
+            if name in lost or (name, shard) in self.logs.rebuilding
+        }
+
+
+def _check_delta_ids(history: History) -> list[Violation]:
+    """A delta id names one content."""
+    return [
+        (2, f"delta {event.delta} was submitted with two different contents")
+        for events in history.tile_events.values()
+        for event in events
+        if isinstance(event, SubmitEvent)
+        and replace(event, t=0.0) != replace(history.submits[event.delta], t=0.0)
+    ]
+
+
+def _format_violations(violations: Sequence[Violation]) -> list[str]:
+    lines = []
+    for promise, count in sorted(Counter(promise for promise, _ in violations).items()):
+        texts = [text for number, text in violations if number == promise]
+        if count > _MAX_VIOLATIONS_PER_PROMISE:
+            texts[_MAX_VIOLATIONS_PER_PROMISE:] = [f"{count - _MAX_VIOLATIONS_PER_PROMISE} more"]
+        lines += [f"promise {promise}: {text}" for text in texts]
+    return lines

@@ -1,0 +1,195 @@
+"""Checks everything that clients and replicas recorded about one tile against the five promises."""
+
+from collections import Counter
+from collections.abc import Callable, Iterator, Sequence
+from functools import cached_property
+from typing import Final
+
+from tilemesh.evaluation.audit.replay import TileReplay, TileReplays, format_digest
+from tilemesh.evaluation.history import AckEvent, HistoryEvent, ReadEvent, RefuseEvent, SubmitEvent
+from tilemesh.protocol.messages import Status
+
+Violation = tuple[int, str]
+"""The number of the promise, and what broke it."""
+
+_REFUSAL_REASONS: Final = {
+    status.name.lower() for status in (Status.STALE_BASE, Status.WRONG_MODEL, Status.MALFORMED)
+}
+
+
+class TileAudit:
+    def __init__(
+        self,
+        replays: TileReplays,
+        empty_replay: TileReplay,
+        events: Sequence[HistoryEvent],
+        max_base_age: int,
+        list_lost_disks: Callable[[float], set[str]],
+    ) -> None:
+        """`list_lost_disks(t)` names the shard's members that lost their disk after time `t`."""
+        self._replays = replays
+        self._events = events
+        self._max_base_age = max_base_age
+        self._list_lost_disks = list_lost_disks
+        self._submits = {e.delta: e for e in reversed(events) if isinstance(e, SubmitEvent)}
+        self._acks = [event for event in events if isinstance(event, AckEvent)]
+        self._refusals = {e.delta: e for e in events if isinstance(e, RefuseEvent)}
+        self._committed = max(map(replays.list_applied, replays.logs), key=len, default=[])
+        self._replay, self._version = self._select_replay(empty_replay)
+
+    def find_violations(self) -> Iterator[Violation]:
+        yield from ((2, mismatch) for mismatch in self._replays.find_mismatches())
+        yield from self._check_agreement()
+        yield from self._check_applied()
+        for ack in self._acks:
+            yield from self._check_copies(ack)
+            yield from self._check_ack(ack)
+        for refusal in self._refusals.values():
+            yield from self._check_refusal(refusal)
+        yield from self._check_replaced_evidence()
+        yield from self._check_order()
+        for event in self._events:
+            if isinstance(event, ReadEvent) and event.status == "ok":
+                yield from self._check_read(event)
+            elif isinstance(event, SubmitEvent):
+                yield from self._check_base(event)
+
+    def _select_replay(self, empty_replay: TileReplay) -> tuple[TileReplay, int]:
+        """Return the replay that clients' records are compared with, and its last version.
+
+        It includes the tail of the most recent log, since a replica can crash after it stores an
+        entry and before it stores that the entry is committed.
+        """
+        replays, logs = self._replays, self._replays.logs
+        for name in sorted(logs, key=lambda name: logs[name].log_end, reverse=True):
+            replay = replays.replays[name]
+            version = replay.prefix_versions[len(logs[name].submits)]
+            if replay.applied[:version][: len(self._committed)] == self._committed:
+                return replay, version
+        return empty_replay, 0
+
+    def _check_agreement(self) -> Iterator[Violation]:
+        for name in self._replays.logs:
+            pairs = zip(self._replays.list_applied(name), self._committed, strict=False)
+            version = next((v for v, (own, other) in enumerate(pairs, 1) if own != other), None)
+            if version is not None:
+                tile = self._replays.tile
+                yield 2, f"{name} and another replica disagree on tile {tile}, version {version}"
+
+    def _check_applied(self) -> Iterator[Violation]:
+        for submit in self._committed:
+            delta, tile = str(submit.delta_id), submit.tile
+            submission = self._submits.get(delta)
+            if submission is None:
+                yield 5, f"delta {delta} of tile {tile} was applied, but no client submitted it"
+            elif (submission.base_version, submission.sample_count) != (
+                submit.base_version,
+                submit.sample_count,
+            ):
+                yield 2, f"{_describe_delta(submission)} differs between the log and its submission"
+            if delta in self._refusals:
+                yield 4, f"delta {delta} of tile {tile} was refused, but also applied"
+
+    def _check_copies(self, ack: AckEvent) -> Iterator[Violation]:
+        holders = self._holders.get(ack.delta, set())
+        submit = self._submits.get(ack.delta)
+        if not holders:
+            yield 1, f"{_describe_delta(ack)} was acknowledged, but is on no replica"
+        elif len(holders) < 2 and self._list_lost_disks((submit or ack).t) <= holders:
+            yield 1, f"{_describe_delta(ack)} was acknowledged, but is only on {min(holders)}"
+
+    @cached_property
+    def _holders(self) -> dict[str, set[str]]:
+        holders: dict[str, set[str]] = {}
+        for name, log in self._replays.logs.items():
+            for submit in log.submits:
+                holders.setdefault(str(submit.delta_id), set()).add(name)
+        return holders
+
+    @cached_property
+    def _applied_versions(self) -> dict[str, int]:
+        applied = self._replay.applied[: self._version]
+        return {str(submit.delta_id): version for version, submit in enumerate(applied, 1)}
+
+    def _check_ack(self, ack: AckEvent) -> Iterator[Violation]:
+        submit, version = self._submits.get(ack.delta), self._applied_versions.get(ack.delta)
+        if submit is None:
+            yield 2, f"{_describe_delta(ack)} was acknowledged, but never submitted"
+        elif (age := ack.version - 1 - submit.base_version) > self._max_base_age:
+            yield 4, f"{_describe_delta(ack)} was acknowledged on a base {age} versions old"
+        if version != ack.version:
+            outcome = "does not apply it" if version is None else f"applies it as version {version}"
+            yield (
+                2,
+                f"{_describe_delta(ack)} was acknowledged as version {ack.version}, "
+                f"but the log {outcome}",
+            )
+
+    def _check_refusal(self, refusal: RefuseEvent) -> Iterator[Violation]:
+        submit, name = self._submits.get(refusal.delta), _describe_delta(refusal)
+        if refusal.reason not in _REFUSAL_REASONS:
+            yield 4, f"{name} was refused without a final reason: {refusal.reason!r}"
+        if refusal.version > self._version:
+            yield 5, f"{name} was refused at version {refusal.version}, which no log produces"
+        if submit is None:
+            yield 2, f"{name} was refused, but never submitted"
+        elif refusal.reason == "stale_base" and (
+            (age := refusal.version - submit.base_version) <= self._max_base_age
+        ):
+            yield 4, f"{name} was refused as stale on a base only {age} versions old"
+
+    def _check_replaced_evidence(self) -> Iterator[Violation]:
+        """Evidence may move to a new delta only from a refused one, and only once."""
+        counts = Counter(old for submit in self._submits.values() for old in submit.replaces)
+        for old, count in counts.items():
+            if old not in self._refusals or old in self._applied_versions:
+                yield 2, f"the evidence of delta {old} was submitted again without a final refusal"
+            if count > 1:
+                yield 2, f"the evidence of delta {old} was submitted again in {count} deltas"
+
+    def _check_order(self) -> Iterator[Violation]:
+        """A reader's versions never go back, also across restarts; a base was read before use."""
+        highest: dict[str, int] = {}
+        versions_read: set[tuple[str, int, int]] = set()
+        for event in self._events:
+            if isinstance(event, ReadEvent) and event.status == "ok":
+                if event.version < highest.setdefault(event.node, event.version):
+                    yield (
+                        3,
+                        f"{event.node} read tile {event.tile} at version {event.version} "
+                        f"after version {highest[event.node]}",
+                    )
+                highest[event.node] = max(highest[event.node], event.version)
+                versions_read.add((event.node, event.boot, event.version))
+            elif (
+                isinstance(event, SubmitEvent)
+                and event.base_version > 0
+                and (event.node, event.boot, event.base_version) not in versions_read
+            ):
+                yield (
+                    4,
+                    f"{_describe_delta(event)} names base version {event.base_version}, "
+                    f"which {event.node} had not read",
+                )
+
+    def _check_base(self, submit: SubmitEvent) -> Iterator[Violation]:
+        version, quality = submit.base_version, submit.base_quality
+        if quality is None or not 0 <= version <= self._version:
+            return
+        if submit.base_digest != format_digest(self._replay.get_view(version, quality)):
+            yield 4, f"{_describe_delta(submit)} was not fitted on its base, version {version}"
+
+    def _check_read(self, read: ReadEvent) -> Iterator[Violation]:
+        description = f"{read.node} read tile {read.tile} at version {read.version}"
+        if read.digest is None or read.quality is None or read.view_digest is None:
+            yield 3, f"{description} without a digest, quality or view_digest"
+        elif not 0 <= read.version <= self._version:
+            yield 5, f"{description}, which no log produces"
+        elif read.digest != format_digest(self._replay.states[read.version]):
+            yield 5, f"{description} with digest {read.digest}, which the log does not produce"
+        elif read.view_digest != format_digest(self._replay.get_view(read.version, read.quality)):
+            yield 5, f"{description} and decoded content that the log does not produce"
+
+
+def _describe_delta(event: SubmitEvent | AckEvent | RefuseEvent) -> str:
+    return f"delta {event.delta} of tile {event.tile}"

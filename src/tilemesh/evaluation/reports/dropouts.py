@@ -1,0 +1,141 @@
+"""Measures `out_of_range` faults, and decides whether `pollard-dropout` was as hard as defined."""
+
+from collections import Counter
+from collections.abc import Sequence
+from typing import Final
+
+import msgspec
+import numpy as np
+
+from tilemesh.evaluation.history import History
+from tilemesh.evaluation.reports.node_series import NodeSeries
+from tilemesh.evaluation.scoring.scores import FLOOR_MEASURES, ScoreSample
+from tilemesh.protocol.mission import MissionPlan
+from tilemesh.replication.sharding.placement import plan_shards
+from tilemesh.runtime.records import FaultRecord
+from tilemesh.scenario.schema import Scenario
+
+_SCENARIO_NAME: Final = "pollard-dropout"
+_MIN_BASE_AGE: Final = 24
+_MIN_RADIO_USE: Final = 0.8
+_RADIO_WINDOW_S: Final = 10.0
+_COMPARISON_WINDOW_S: Final = 60.0
+
+
+class DropoutSummary(msgspec.Struct, frozen=True, kw_only=True):
+    """Describes the `out_of_range` fault that ends last."""
+
+    scout_count: int
+    return_s: float
+    smallest_backlog_bytes: int
+    """The lowest of the scouts' peak backlogs."""
+    oldest_base_age: int
+    """In versions, over the deltas of those scouts that were refused after the return."""
+    hot_replica_radio_use: float
+    """Mean over the replicas of the tile with the most writers, just before the return."""
+    drain_s: float | None
+    """From the return until every backlog is empty; None if one never is."""
+    largest_score_drop: float
+    """The most that any score of any floor fell below its value at the return."""
+    connected_ack_p99_before_s: float | None
+    connected_ack_p99_during_s: float | None
+    """Of the other scouts' deltas submitted in the 60 s before the return, and during the drain."""
+
+
+def summarize_dropout(
+    plan: MissionPlan,
+    faults: Sequence[FaultRecord],
+    history: History,
+    nodes: Sequence[NodeSeries],
+    samples: Sequence[ScoreSample],
+) -> DropoutSummary | None:
+    """Return None unless an `out_of_range` fault hit a scout."""
+    scouts = {node.name: node for node in nodes if node.role == "scout"}
+    dropouts = [f for f in faults if f.kind == "out_of_range" and scouts.keys() & set(f.nodes)]
+    if not dropouts:
+        return None
+    fault = max(dropouts, key=lambda f: f.end_s or 0.0)
+    return_s = fault.end_s or 0.0
+    absent = {name: scouts[name] for name in fault.nodes if name in scouts}
+    drain_s = max(_find_drain_time(node, return_s) for node in absent.values()) - return_s
+    base_ages = [
+        refusal.version - history.submits[delta].base_version
+        for delta, refusal in history.refusals.items()
+        if refusal.node in absent and refusal.t >= return_s and delta in history.submits
+    ]
+
+    def compute_connected_p99(start_s: float, end_s: float) -> float | None:
+        latencies_s = [
+            ack.t - submit.t
+            for submit, ack in history.list_acknowledged()
+            if submit.node not in absent and start_s <= submit.t < end_s
+        ]
+        return round(float(np.quantile(latencies_s, 0.99)), 3) if latencies_s else None
+
+    return DropoutSummary(
+        scout_count=len(absent),
+        return_s=return_s,
+        smallest_backlog_bytes=int(min(node.backlog_bytes.max() for node in absent.values())),
+        oldest_base_age=max(base_ages, default=0),
+        hot_replica_radio_use=_measure_hot_radio_use(plan, history, nodes, return_s),
+        drain_s=round(drain_s, 1) if np.isfinite(drain_s) else None,
+        largest_score_drop=_find_largest_drop([s for s in samples if s.t >= return_s]),
+        connected_ack_p99_before_s=compute_connected_p99(return_s - _COMPARISON_WINDOW_S, return_s),
+        connected_ack_p99_during_s=compute_connected_p99(return_s, return_s + drain_s),
+    )
+
+
+def list_invalid_reasons(scenario: Scenario, summary: DropoutSummary | None) -> list[str]:
+    if scenario.name != _SCENARIO_NAME:
+        return []
+    if summary is None:
+        return ["no scout went out of range"]
+    reasons = []
+    expected_bytes = max(fault.backlog_bytes or 0 for fault in scenario.faults)
+    if summary.smallest_backlog_bytes < expected_bytes:
+        reasons.append(
+            f"a scout's backlog peaked at {summary.smallest_backlog_bytes} bytes, "
+            f"below backlog_bytes = {expected_bytes}"
+        )
+    if summary.oldest_base_age < _MIN_BASE_AGE:
+        reasons.append(
+            f"the oldest refused base was {summary.oldest_base_age} versions old, "
+            f"below {_MIN_BASE_AGE}"
+        )
+    if summary.hot_replica_radio_use < _MIN_RADIO_USE:
+        reasons.append(
+            f"the hot tile's replicas used {summary.hot_replica_radio_use:.0%} of their radios "
+            f"before the return, below {_MIN_RADIO_USE:.0%}"
+        )
+    return reasons
+
+
+def _find_drain_time(node: NodeSeries, return_s: float) -> float:
+    """Return the time of the first record after the return from which the backlog stays empty."""
+    last_pending = np.flatnonzero((node.backlog_bytes > 0) | (node.times_s < return_s))[-1:]
+    following_s = node.times_s[int(last_pending.sum()) + 1 :]
+    return float(following_s[0]) if len(following_s) else np.inf
+
+
+def _find_largest_drop(samples: Sequence[ScoreSample]) -> float:
+    values = np.array(
+        [[getattr(f, name) or 0 for f in s.floors for name in FLOOR_MEASURES] for s in samples]
+    )
+    return round(float(np.max(values[:1] - values, initial=0)), 4)
+
+
+def _measure_hot_radio_use(
+    plan: MissionPlan, history: History, nodes: Sequence[NodeSeries], return_s: float
+) -> float:
+    start_s = return_s - _COMPARISON_WINDOW_S
+    writers = {(s.tile, s.node) for s in history.submits.values() if start_s <= s.t < return_s}
+    if not writers:
+        return 0.0
+    ((hot_tile, _),) = Counter(tile for tile, _ in sorted(writers)).most_common(1)
+    placement = plan_shards(plan)
+    window_s = (return_s - _RADIO_WINDOW_S, return_s)
+    used_bytes = [
+        np.diff(nodes[member].interpolate_radio_bytes(window_s))[0]
+        for member in placement.members[placement.tile_shards[hot_tile]]
+    ]
+    return round(float(np.mean(used_bytes)) / (_RADIO_WINDOW_S * plan.radio.bytes_per_s), 3)

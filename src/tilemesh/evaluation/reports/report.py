@@ -1,0 +1,222 @@
+"""The content of `report.json`. docs/scoring.md defines every key."""
+
+import math
+from collections.abc import Sequence
+from typing import Any, Final, Literal
+
+import msgspec
+import numpy as np
+
+from tilemesh.evaluation.history import History
+from tilemesh.evaluation.reports import dropouts
+from tilemesh.evaluation.reports.node_series import AIR_CLASSES, NodeSeries, sum_counts
+from tilemesh.evaluation.scoring.scores import FinalScores, ScoreSample
+from tilemesh.evaluation.scoring.thresholds import (
+    MIN_BACKLOG_RECALL,
+    MIN_FINAL_RECALL,
+    MIN_REFERENCE_COVERAGE,
+)
+from tilemesh.evaluation.scoring.visibility import CRASH_KINDS
+from tilemesh.model.field.tile_state import MODEL_BYTES_PER_TILE
+from tilemesh.protocol.mission import TABLET_ID, MissionPlan
+from tilemesh.runtime.records import FaultRecord, RunRecord
+from tilemesh.scenario.schema import Scenario
+from tilemesh.world.world import World
+
+REPORT_FORMAT_VERSION: Final = 1
+
+
+class DeltaCounts(msgspec.Struct, frozen=True):
+    acknowledged: int
+    refused: int
+    duplicates_suppressed: int
+    unresolved: int
+    """Submitted, with no final outcome by the end of the run or of that scout's boot."""
+
+
+class SampleCounts(msgspec.Struct, frozen=True):
+    observed: int = 0
+    applied: int = 0
+    redundant: int = 0
+    buffered: int = 0
+    shed: int = 0
+    lost_in_crash: int = 0
+
+
+class LatencyQuantiles(msgspec.Struct, frozen=True):
+    p50: float | None
+    p99: float | None
+
+
+class HotTile(msgspec.Struct, frozen=True):
+    peak_writers: int
+    longest_wait_s: float
+
+
+class Report(FinalScores, frozen=True, kw_only=True):
+    format_version: int = REPORT_FORMAT_VERSION
+    scenario: str
+    seed: int
+    valid: bool
+    invalid_reasons: tuple[str, ...]
+    violations: tuple[str, ...]
+    no_loss_failures: tuple[str, ...] = ()
+    """The limits that `final_recall` and `backlog_recall` miss; always derived from those two."""
+    notes: tuple[str, ...]
+    """What was inferred about the building, and the flight planner's warnings."""
+    mode: Literal["run", "simulate"]
+    speed: float
+    end_s: float
+    end_reason: str
+    process_count: int
+    tile_count: int
+    model_bytes: int
+    deltas: DeltaCounts
+    samples: SampleCounts
+    ack_latency_s: LatencyQuantiles
+    hot_tile: HotTile
+    election_count: int
+    replacement_count: int
+    backlog_peak_bytes: int
+    backlog_drain_s: float | None
+    dropout: dropouts.DropoutSummary | None
+    peak_memory_bytes: int
+    peak_radio_kbit_s: float
+    peak_pss_bytes: int
+    air_bytes: dict[str, int]
+    tablet_bytes: int
+    tablet_bytes_at_usable: int | None
+    faults: tuple[FaultRecord, ...]
+
+    def __post_init__(self) -> None:
+        msgspec.structs.force_setattr(self, "no_loss_failures", _list_no_loss_failures(self))
+
+    @property
+    def is_clean(self) -> bool:
+        """Whether the run is valid and has no violation."""
+        return self.valid and not self.violations
+
+
+def build_report(
+    world: World,
+    plan: MissionPlan,
+    run: RunRecord,
+    scores: FinalScores,
+    score_samples: Sequence[ScoreSample],
+    history: History,
+    nodes: Sequence[NodeSeries],
+    audit_violations: Sequence[str],
+) -> Report:
+    scenario = world.scenario
+    records = [record for node in nodes for record in node.final_records]
+    statuses = [record.status for record in records]
+    dropout = dropouts.summarize_dropout(plan, run.faults, history, nodes, score_samples)
+    invalid_reasons = (
+        *run.invalid_reasons,
+        *_check_reference(scenario, scores),
+        *dropouts.list_invalid_reasons(scenario, dropout),
+    )
+    air_bytes = np.sum([node.sent_bytes[-1] for node in nodes], axis=0)
+    return Report(
+        **msgspec.structs.asdict(scores),
+        scenario=scenario.name,
+        seed=scenario.seed,
+        valid=run.valid and not invalid_reasons,
+        invalid_reasons=invalid_reasons,
+        violations=(*run.violations, *audit_violations),
+        notes=(*world.building.notes, *world.flight_plan.warnings),
+        mode=run.mode,
+        speed=run.speed,
+        end_s=run.end_s,
+        end_reason=run.end_reason,
+        process_count=run.process_count,
+        tile_count=plan.grid.tile_count,
+        model_bytes=plan.grid.tile_count * MODEL_BYTES_PER_TILE,
+        deltas=_count_deltas(history, statuses),
+        samples=_count_samples(run, nodes),
+        ack_latency_s=_compute_ack_latency(history),
+        hot_tile=_summarize_hot_tile(statuses),
+        election_count=sum(status.get("elections", 0) for status in statuses),
+        replacement_count=sum(status.get("replacements", 0) for status in statuses),
+        backlog_peak_bytes=int(max(node.backlog_bytes.max() for node in nodes)),
+        backlog_drain_s=dropout.drain_s if dropout else None,
+        dropout=dropout,
+        peak_memory_bytes=_find_peak_drone_memory(nodes),
+        peak_radio_kbit_s=max((r.counters.peak_radio_kbit_s for r in records), default=0.0),
+        peak_pss_bytes=run.peak_pss_bytes,
+        air_bytes=dict(zip(AIR_CLASSES, map(int, air_bytes), strict=True)),
+        tablet_bytes=int(nodes[TABLET_ID].received_bytes[-1].sum()),
+        tablet_bytes_at_usable=_count_received_bytes(nodes[TABLET_ID], scores.time_to_usable_s),
+        faults=run.faults,
+    )
+
+
+def _list_no_loss_failures(scores: FinalScores) -> tuple[str, ...]:
+    """Values are rounded down, so that none is printed as equal to its limit."""
+    return tuple(
+        f"{name} {math.floor(recall * 1000) / 1000:.3f} < {limit:.2f}"
+        for name, recall, limit in (
+            ("final_recall", scores.final_recall, MIN_FINAL_RECALL),
+            ("backlog_recall", scores.backlog_recall, MIN_BACKLOG_RECALL),
+        )
+        if recall is not None and recall < limit
+    )
+
+
+def _check_reference(scenario: Scenario, scores: FinalScores) -> list[str]:
+    coverage = scores.reference_coverage or 0.0
+    if scenario.building.kind == "parking" and coverage < MIN_REFERENCE_COVERAGE:
+        return [f"reference_coverage is {coverage:.3f}, below {MIN_REFERENCE_COVERAGE:.2f}"]
+    return []
+
+
+def _count_deltas(history: History, statuses: Sequence[dict[str, Any]]) -> DeltaCounts:
+    return DeltaCounts(
+        len(history.acks),
+        len(history.refusals),
+        sum(status.get("duplicates_suppressed", 0) for status in statuses),
+        len(history.submits.keys() - history.acks.keys() - history.refusals.keys()),
+    )
+
+
+def _summarize_hot_tile(statuses: Sequence[dict[str, Any]]) -> HotTile:
+    return HotTile(
+        max((status.get("peak_writers", 0) for status in statuses), default=0),
+        max((status.get("longest_wait_s", 0.0) for status in statuses), default=0.0),
+    )
+
+
+def _find_peak_drone_memory(nodes: Sequence[NodeSeries]) -> int:
+    records = [record for node in nodes if node.role != "tablet" for record in node.final_records]
+    return max((record.counters.peak_memory_bytes for record in records), default=0)
+
+
+def _count_received_bytes(node: NodeSeries, until_s: float | None) -> int | None:
+    if until_s is None:
+        return None
+    return int(np.interp(until_s, node.times_s, node.received_bytes.sum(axis=1)))
+
+
+def _count_samples(run: RunRecord, nodes: Sequence[NodeSeries]) -> SampleCounts:
+    """Samples that a scout held at the last report of a boot that crashed count as lost."""
+    down_at_end = {
+        name
+        for fault in run.faults
+        if fault.kind in CRASH_KINDS and (fault.end_s is None or fault.end_s > run.end_s)
+        for name in fault.nodes
+    }
+    boots = []
+    for node in nodes:
+        for record in node.final_records:
+            counts = dict(record.status.get("samples", {}))
+            if record is not node.final_records[-1] or node.name in down_at_end or record.violation:
+                counts["lost_in_crash"] = counts.pop("buffered", 0)
+            boots.append(counts)
+    return msgspec.convert(dict(sum_counts(boots)), SampleCounts)
+
+
+def _compute_ack_latency(history: History) -> LatencyQuantiles:
+    latencies_s = [ack.t - submit.t for submit, ack in history.list_acknowledged()]
+    if not latencies_s:
+        return LatencyQuantiles(None, None)
+    return LatencyQuantiles(*np.quantile(latencies_s, (0.5, 0.99)).round(3).tolist())

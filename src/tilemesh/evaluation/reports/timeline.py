@@ -1,0 +1,90 @@
+"""A run's traffic, queue sizes and delta latencies, binned over mission time."""
+
+import bisect
+from collections import Counter
+from collections.abc import Sequence
+from typing import Final
+
+import numpy as np
+from numpy.typing import NDArray
+
+from tilemesh.evaluation.history import History
+from tilemesh.evaluation.reports.node_series import AIR_CLASSES, NodeSeries
+from tilemesh.evaluation.tablet_views import group_views_by_tile
+from tilemesh.nodes.tablet.store import StoredView
+from tilemesh.protocol.mission import MissionPlan
+
+STAGES: Final = (
+    "first seen to submitted",
+    "submitted to acknowledged",
+    "acknowledged to on the tablet",
+)
+_MIN_BIN_S: Final = 5.0
+_MAX_BIN_COUNT: Final = 100
+
+
+class Timeline:
+    """Rates are means over the bins between `edges_s`."""
+
+    def __init__(
+        self,
+        plan: MissionPlan,
+        end_s: float,
+        nodes: Sequence[NodeSeries],
+        history: History,
+        tablet_views: Sequence[StoredView],
+    ) -> None:
+        self.nodes = nodes
+        self._plan = plan
+        bin_count = int(np.clip(end_s // _MIN_BIN_S, 1, _MAX_BIN_COUNT))
+        self.edges_s = np.linspace(0, max(end_s, _MIN_BIN_S), bin_count + 1)
+        self.times_s = (self.edges_s[:-1] + self.edges_s[1:]) / 2
+        radio_bytes = np.array([node.interpolate_radio_bytes(self.edges_s) for node in nodes])
+        self.radio_use = np.diff(radio_bytes) / np.diff(self.edges_s) / plan.radio.bytes_per_s
+        """(node_count, bin_count) shares of each radio's budget."""
+        self.delta_times_s = _list_delta_times(history, tablet_views)
+        """(delta_count, 4): first seen, submitted, acknowledged, on the tablet (inf if never)."""
+
+    def compute_class_rates(self, name: str, role: str | None = None) -> NDArray[np.float64]:
+        """Return a cumulative `NodeSeries` field per second, as (class_count, bin_count)."""
+        totals = np.zeros((len(AIR_CLASSES), len(self.edges_s)))
+        for node in self.nodes:
+            if role in (None, node.role):
+                columns = getattr(node, name).T
+                totals += [np.interp(self.edges_s, node.times_s, column) for column in columns]
+        return np.asarray(np.diff(totals) / np.diff(self.edges_s))
+
+    def sample_gauge(self, name: str, role: str) -> NDArray[np.float64]:
+        """Return a `NodeSeries` gauge as (nodes of that role, bin_count)."""
+        return np.array(
+            [
+                np.interp(self.times_s, node.times_s, getattr(node, name))
+                for node in self.nodes
+                if node.role == role
+            ]
+        )
+
+    def compute_stage_durations(self) -> NDArray[np.float64]:
+        """Return (delta_count, 3). The tablet can hold a version before its scout hears of it."""
+        return np.maximum(np.diff(self.delta_times_s, axis=1), 0)
+
+    def list_busiest_links(self, count: int) -> list[tuple[str, str, int]]:
+        """Return (sender, receiver, air bytes), the largest first."""
+        link_bytes: Counter[tuple[str, str]] = Counter()
+        for node in self.nodes:
+            for record in node.final_records:
+                for sender, byte_count in record.counters.busiest_senders.items():
+                    link_bytes[self._plan.get_node_name(sender), node.name] += byte_count
+        return [(*link, byte_count) for link, byte_count in link_bytes.most_common(count)]
+
+
+def _list_delta_times(history: History, views: Sequence[StoredView]) -> NDArray[np.float64]:
+    tile_views = group_views_by_tile(views)
+    rows = []
+    for submit, ack in history.list_acknowledged():
+        candidates = tile_views.get(ack.tile, [])
+        index = bisect.bisect_left(candidates, ack.version, key=lambda view: view.version)
+        shown_s = candidates[index].t if index < len(candidates) else np.inf
+        seen_s = submit.t if submit.first_seen_s is None else submit.first_seen_s
+        rows.append((seen_s, submit.t, ack.t, shown_s))
+    return np.array(rows, dtype=np.float64).reshape(-1, 4)

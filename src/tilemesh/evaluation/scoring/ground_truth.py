@@ -1,0 +1,95 @@
+"""Everything that a map is compared with. It depends on the world alone, never on a run."""
+
+import bisect
+import copy
+import math
+
+import numpy as np
+from numpy.typing import NDArray
+
+from tilemesh.evaluation.scoring import thresholds
+from tilemesh.evaluation.scoring.holes import HoleProbes
+from tilemesh.evaluation.scoring.paths import CellGraph
+from tilemesh.evaluation.scoring.point_set import THINNING_M, PointSet
+from tilemesh.evaluation.scoring.ray_tracing import RayTracer
+from tilemesh.evaluation.scoring.reference_coverage import estimate_reference_coverage
+from tilemesh.evaluation.scoring.true_surface import TrueSurface
+from tilemesh.evaluation.scoring.visibility import Visibility
+from tilemesh.evaluation.scoring.zones import Zones
+from tilemesh.world.world import World
+
+
+class GroundTruth:
+    """Construction traces the first sweep. One instance can serve any number of scorers."""
+
+    def __init__(self, world: World) -> None:
+        building = world.building
+        self.world = world
+        self.visibility = Visibility(world)
+        self.visibility.trace_sweep()
+        cells = self.visibility.cells
+        self.reference = self._create_reference()
+        self.zones = Zones(building, self.reference.positions)
+        self.reference_zones = self.zones.find_zones(self.reference.positions)
+        self.surface = TrueSurface(building, cells.spacing_m, thresholds.TOLERANCE_M)
+        self.is_occupied = self.surface.find_occupied_cells(cells, thresholds.CELL_SURFACE_DEPTH_M)
+        """Per cell: it holds surface too deep inside to be shown free."""
+        is_empty = ~self.surface.find_occupied_cells(cells, depth_m=1e-3)
+        self.seen_free_cells = np.flatnonzero(np.isfinite(self.visibility.crossed_s) & is_empty)
+        is_hole_seen = np.isfinite(self.visibility.hole_seen_s)
+        self.holes = HoleProbes(building.holes, is_hole_seen, self.surface, cells)
+        self.cell_graph: CellGraph | None = None
+        self.reference_coverage: float | None = None
+        if caster := world.caster:
+            self.reference_coverage = estimate_reference_coverage(world, caster, self.reference)
+            if building.generated:
+                touches_surface = self.surface.find_occupied_cells(cells, depth_m=-1e-2)
+                self.cell_graph = CellGraph(building, caster, cells, self.zones, touches_surface)
+
+    def compute_flight_bound(self) -> float | None:
+        """Return when a perfect map of all that the flight has seen first becomes usable."""
+        visibility = self.visibility
+        visibility.trace_until(visibility.sweep_end_s)
+        # Among thinned points, this radius stands for the tolerance among all returns; see
+        # journal/scoring.md.
+        seen_s = visibility.points.find_first_seen(self.reference.positions, THINNING_M)
+        bounds_s = []
+        for group in range(len(self.zones.floor_groups)):
+            floor_s = seen_s[self.reference_zones // 2 == group]
+            bounds_s.append(_find_quantile(floor_s, thresholds.MIN_SURFACE_SCORE))
+            if not self.world.is_recording:
+                detail_s = seen_s[self.reference_zones == 2 * group + 1]
+                bounds_s.append(_find_quantile(detail_s, thresholds.MIN_DETAIL_SCORE))
+        if not self.world.is_recording:
+            holes_s = visibility.hole_seen_s[self.holes.hole_indices]
+            cells_s = visibility.crossed_s[self.seen_free_cells]
+            bounds_s.append(_find_quantile(holes_s, thresholds.MIN_OPEN_HOLE_SHARE))
+            bounds_s.append(_find_quantile(cells_s, thresholds.MIN_FREE_RECALL))
+            bounds_s.append(self._find_path_time())
+        return round(max(bounds_s), 2) if math.isfinite(max(bounds_s)) else None
+
+    def _create_reference(self) -> PointSet:
+        if not self.world.is_recording:
+            return copy.deepcopy(self.visibility.points)
+        reference = PointSet(self.visibility.points.voxels)
+        tracer = RayTracer(self.world.building.bounds, self.visibility.cells, holes=())
+        frames = ((0.0, frame) for frame in self.world.held_out_frames)
+        reference.add_points(tracer.trace_frames(frames).points)
+        return reference
+
+    def _find_path_time(self) -> float:
+        graph, crossed_s = self.cell_graph, self.visibility.crossed_s
+        if graph is None:
+            return 0.0
+        times_s = np.unique(crossed_s[np.isfinite(crossed_s)])
+        index = bisect.bisect_left(
+            times_s,
+            True,
+            key=lambda t: not graph.list_unreachable_floors((crossed_s <= t) & ~self.is_occupied),
+        )
+        return float(times_s[index]) if index < len(times_s) else math.inf
+
+
+def _find_quantile(times_s: NDArray[np.float32], share: float) -> float:
+    """Return the first time by which `share` of `times_s` have passed; 0 if there are none."""
+    return float(np.quantile(times_s, share, method="inverted_cdf")) if len(times_s) else 0.0

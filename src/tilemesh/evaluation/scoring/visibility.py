@@ -1,0 +1,164 @@
+"""What the planned flights see without noise, traced incrementally in mission time.
+
+Every result carries the time of its first frame, so tracing ahead never changes a score.
+"""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterator, Sequence
+from typing import Final, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from tilemesh.evaluation.parallel import map_in_workers
+from tilemesh.evaluation.scoring.lattice import count_cubes, create_cell_lattice
+from tilemesh.evaluation.scoring.point_set import PointSet, create_voxel_lattice
+from tilemesh.evaluation.scoring.ray_tracing import RayTracer, Trace
+from tilemesh.world.world import World
+
+CRASH_KINDS: Final = frozenset({"crash", "destroy", "wipe", "rollback"})
+"""The faults that kill a node, and so discard what it holds in memory."""
+_MAX_TASK_FRAME_COUNT: Final = 400
+_MIN_RAYS_PER_WORKER: Final = 4_000_000
+_MAX_CHUNK_COUNT: Final = 8
+
+
+class Outage(NamedTuple):
+    """A fault that hit one scout. It starts and ends at the times that the scenario gives."""
+
+    node_id: int
+    kind: str
+    start_s: float
+    end_s: float
+
+
+class _Task(NamedTuple):
+    node_id: int
+    epoch: int
+    frame_indices: range
+
+
+class _Chunk(NamedTuple):
+    point_indices: NDArray[np.int32]
+    times_s: NDArray[np.float32]
+
+
+class Visibility:
+    """Surface points, crossed cells and holes, each with the time at which it was first seen.
+
+    An epoch is an interval in which no fault starts or ends. Points are also kept per scout and
+    epoch, so that the scouts that a fault hit can be identified after tracing.
+    """
+
+    def __init__(self, world: World) -> None:
+        self._world = world
+        building, faults = world.building, world.scenario.faults
+        self.cells = create_cell_lattice(world.grid)
+        self.points = PointSet(create_voxel_lattice(building.bounds))
+        self.crossed_s = np.full(count_cubes(self.cells), np.inf, dtype=np.float32)
+        self.hole_seen_s = np.full(len(building.holes), np.inf, dtype=np.float32)
+        self._tracer = RayTracer(building.bounds, self.cells, building.holes)
+        self._epoch_starts_s = sorted(
+            {0.0, *(f.at_s for f in faults), *(f.at_s + f.duration_s for f in faults)}
+        )
+        self._chunks: dict[tuple[int, int], list[_Chunk]] = defaultdict(list)
+        self._scouts = {
+            node_id: flight
+            for node_id, flight in world.flight_plan.flights.items()
+            if flight.role == "scout"
+        }
+        self._traced_counts = dict.fromkeys(self._scouts, 0)
+        self._flown_times_s = {node_id: world.get_frame_times(node_id) for node_id in self._scouts}
+        self.sweep_end_s = world.flight_plan.sweep_end_s
+
+    def trace_sweep(self) -> None:
+        """Trace each scout's whole first sweep, even where the mission ends before it does."""
+        self._trace_frames(
+            {
+                node_id: self._world.get_frame_times(node_id, until_s=flight.sweep_end_s)
+                for node_id, flight in self._scouts.items()
+            }
+        )
+
+    def trace_until(self, t: float) -> None:
+        """Trace all frames of the mission up to time `t`."""
+        self._trace_frames(
+            {node_id: times[times <= t] for node_id, times in self._flown_times_s.items()}
+        )
+
+    def classify_points(
+        self, end_s: float, outages: Sequence[Outage]
+    ) -> tuple[NDArray[np.bool_], NDArray[np.bool_], NDArray[np.bool_]]:
+        """Return three masks over the points that frames up to `end_s` saw.
+
+        They select the points seen by a scout that did not crash afterwards; those seen only
+        from out of range; and those seen only from out of range until the last scout returned.
+        """
+        self.trace_until(end_s)
+        surviving, remote = np.zeros((2, len(self.points)), dtype=np.bool_)
+        connected_s = np.full(len(self.points), np.inf, dtype=np.float32)
+        for (node_id, epoch), chunks in self._chunks.items():
+            start_s = self._epoch_starts_s[epoch]
+            pending = [o for o in outages if o.node_id == node_id and start_s < o.end_s]
+            active_kinds = {o.kind for o in pending if o.start_s <= start_s}
+            if active_kinds & {*CRASH_KINDS, "pause"}:
+                continue
+            flown_s = self._flown_times_s[node_id]
+            last_s = np.float32(min(end_s, flown_s.max(initial=-math.inf)))
+            indices, times_s = _merge_chunks(chunks)
+            indices, times_s = indices[times_s <= last_s], times_s[times_s <= last_s]
+            survives = not any(o.kind in CRASH_KINDS for o in pending)
+            surviving[indices] |= survives
+            if "out_of_range" in active_kinds:
+                remote[indices] |= survives
+            else:
+                connected_s[indices] = np.minimum(connected_s[indices], times_s)
+        return_s = max((o.end_s for o in outages if o.kind == "out_of_range"), default=0.0)
+        return surviving, remote & np.isinf(connected_s), remote & (connected_s >= return_s)
+
+    def _trace_frames(self, frame_times_s: dict[int, NDArray[np.float64]]) -> None:
+        tasks = [
+            task
+            for node_id, times in frame_times_s.items()
+            for task in self._list_tasks(node_id, times)
+        ]
+
+        def trace_task(task: _Task) -> Trace:
+            times_s = frame_times_s[task.node_id]
+            return self._tracer.trace_frames(
+                (times_s[index], self._world.render_frame(task.node_id, index, noisy=False))
+                for index in task.frame_indices
+            )
+
+        sensor = self._world.scenario.sensor
+        ray_count = sensor.width * sensor.height * sum(len(task.frame_indices) for task in tasks)
+        traces = map_in_workers(trace_task, tasks, worker_limit=ray_count // _MIN_RAYS_PER_WORKER)
+        for trace, task in zip(traces, tasks, strict=True):
+            self._add_trace(task, trace)
+
+    def _list_tasks(self, node_id: int, times_s: NDArray[np.float64]) -> Iterator[_Task]:
+        """Yield tasks for the frames of `times_s` that are not traced yet."""
+        epoch_ends = [*np.searchsorted(times_s, self._epoch_starts_s[1:]), len(times_s)]
+        start = self._traced_counts[node_id]
+        for epoch, epoch_end in enumerate(epoch_ends):
+            while start < epoch_end:
+                end = min(int(epoch_end), start + _MAX_TASK_FRAME_COUNT)
+                yield _Task(node_id, epoch, range(start, end))
+                start = end
+
+    def _add_trace(self, task: _Task, trace: Trace) -> None:
+        self._traced_counts[task.node_id] = task.frame_indices.stop
+        self.crossed_s[trace.cells] = np.minimum(self.crossed_s[trace.cells], trace.cell_times_s)
+        np.minimum(self.hole_seen_s, trace.hole_times_s, out=self.hole_seen_s)
+        chunks = self._chunks[task.node_id, task.epoch]
+        chunks.append(_Chunk(self.points.add_points(trace.points), trace.points.times_s))
+        if len(chunks) > _MAX_CHUNK_COUNT:
+            chunks[:] = [_merge_chunks(chunks)]
+
+
+def _merge_chunks(chunks: Sequence[_Chunk]) -> _Chunk:
+    """Keep each point's first occurrence. `chunks` are in order of time."""
+    indices, times_s = map(np.concatenate, zip(*chunks, strict=True))
+    unique, first = np.unique(indices, return_index=True)
+    return _Chunk(unique, times_s[first])

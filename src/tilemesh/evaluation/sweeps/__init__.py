@@ -1,0 +1,1 @@
+"""Runs every combination of some scenario values."""

@@ -1,0 +1,1 @@
+"""The distance field of a tile: its state, local training, merging and views."""

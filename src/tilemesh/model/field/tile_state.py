@@ -1,0 +1,127 @@
+"""The replicated state of one tile: a two-level hash grid of 4,096 parameters, and its evidence.
+
+The table has 1,024 slots of four int16 features. A coarse entry (one per site) holds a distance
+and a YCoCg colour; a fine entry holds the distances of the site's four patches, and exists only
+where they differ from the coarse one. Slots store their keys and collisions are resolved by linear
+probing, so two surfaces never share a parameter. A `TileState` is immutable.
+"""
+
+import hashlib
+from dataclasses import dataclass
+from functools import cached_property
+from typing import Final
+
+import numpy as np
+
+from tilemesh.model.errors import MalformedDataError
+from tilemesh.model.field.layout import CELL_COUNT, MAX_DISTANCE, MAX_SITES, PATCH_COUNT, SITE_COUNT
+from tilemesh.model.field.patch_grid import sum_weights
+from tilemesh.model.kernel import Bytes, Records, Shorts, compile_kernel
+
+FORMAT_VERSION: Final = 1
+SLOT_COUNT: Final = MAX_SITES
+FEATURE_COUNT: Final = 4
+PARAMETER_COUNT: Final = SLOT_COUNT * FEATURE_COUNT
+MODEL_BYTES_PER_TILE: Final = 2 * PARAMETER_COUNT
+EMPTY_KEY: Final = -1
+FINE_KEY_OFFSET: Final = SITE_COUNT
+"""A coarse entry's key is its site; a fine entry's key is its site plus this."""
+
+STATE_DTYPE: Final = np.dtype(
+    [
+        ("format_version", "<u2"),
+        ("keys", "<i2", SLOT_COUNT),
+        ("features", "<i2", (SLOT_COUNT, FEATURE_COUNT)),
+        ("weights", "u1", (SLOT_COUNT, PATCH_COUNT)),  # Of a coarse entry; 0 means unobserved.
+        ("free_cells", "u1", CELL_COUNT),  # 1 where some scout saw through the cell.
+    ]
+)
+_OBJECT_BYTES: Final = 400
+
+
+def compute_digest(data: bytes) -> int:
+    return int.from_bytes(hashlib.blake2b(data, digest_size=4).digest())
+
+
+@dataclass(frozen=True)
+class TileState:
+    data: bytes
+    """One `STATE_DTYPE` record."""
+
+    @staticmethod
+    def create_blank() -> "TileState":
+        table = np.zeros((), STATE_DTYPE)
+        table["format_version"], table["keys"] = FORMAT_VERSION, EMPTY_KEY
+        return TileState(table.tobytes())
+
+    @staticmethod
+    def from_bytes(data: bytes) -> "TileState":
+        if len(data) != STATE_DTYPE.itemsize:
+            raise MalformedDataError(
+                f"a tile state has {STATE_DTYPE.itemsize} bytes, not {len(data)}"
+            )
+        state = TileState(bytes(data))
+        table = state.table
+        if (version := table["format_version"]) != FORMAT_VERSION:
+            raise MalformedDataError(f"tile state has format {version}, not {FORMAT_VERSION}")
+        if not _are_entries_valid(table["keys"], table["features"]):
+            raise MalformedDataError("tile state has a key or a feature out of range")
+        return state
+
+    def to_bytes(self) -> bytes:
+        return self.data
+
+    @property
+    def table(self) -> Records:
+        """A read-only view of `data`."""
+        return np.frombuffer(self.data, STATE_DTYPE).reshape(())
+
+    @cached_property
+    def digest(self) -> int:
+        return compute_digest(self.data)
+
+    @property
+    def nbytes(self) -> int:
+        return len(self.data) + _OBJECT_BYTES
+
+
+@compile_kernel
+def _are_entries_valid(keys: Shorts, features: Shorts) -> bool:
+    for slot in range(SLOT_COUNT):
+        if not EMPTY_KEY <= keys[slot] < FINE_KEY_OFFSET + SITE_COUNT:
+            return False
+        for feature in range(FEATURE_COUNT):
+            if not -MAX_DISTANCE <= features[slot, feature] <= MAX_DISTANCE:
+                return False
+    return True
+
+
+@compile_kernel
+def probe_slot(keys: Shorts, key: int) -> int:
+    """Return the slot that holds `key`, else the empty slot for it, else -1."""
+    start = (key * 2654435761 >> 16) % SLOT_COUNT
+    for offset in range(SLOT_COUNT):
+        slot = (start + offset) % SLOT_COUNT
+        if keys[slot] == key or keys[slot] == EMPTY_KEY:
+            return slot
+    return -1
+
+
+@compile_kernel
+def find_slot(keys: Shorts, key: int) -> int:
+    """Return the slot that holds `key`, or -1."""
+    slot = probe_slot(keys, key)
+    return slot if slot >= 0 and keys[slot] == key else -1
+
+
+@compile_kernel
+def select_victim(keys: Shorts, weights: Bytes) -> int:
+    """Return the slot to reuse in a full table: a fine entry, else the least observed site."""
+    victim, least_weight = 0, 1 << 30
+    for slot in range(SLOT_COUNT):
+        if keys[slot] >= FINE_KEY_OFFSET:
+            return slot
+        weight = sum_weights(weights, slot)
+        if weight < least_weight:
+            victim, least_weight = slot, weight
+    return victim

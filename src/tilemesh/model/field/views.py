@@ -1,0 +1,153 @@
+"""Views: deterministic, lossy, integer-only summaries of a tile state."""
+
+from dataclasses import dataclass
+from typing import Final
+
+import numpy as np
+
+from tilemesh.model.field import patch_grid
+from tilemesh.model.field.layout import (
+    AXIS_DOWN,
+    AXIS_UP,
+    BIT_COUNTS,
+    CELL_COUNT,
+    CELL_UNITS,
+    FREE_CELL_AREA_M2,
+    NEIGHBORS,
+    NO_SITE,
+    PATCH_AREA_M2,
+    PATCH_COUNT,
+    ROW_COUNT,
+    SITE_COUNT,
+    SURFACE_BIAS,
+    get_direction_sign,
+)
+from tilemesh.model.field.site_codes import (
+    COLUMN_COUNT,
+    DISTANCE_STEPS,
+    MASK,
+    SiteCodes,
+    dequantize_patch,
+)
+from tilemesh.model.field.tile_state import FINE_KEY_OFFSET, SLOT_COUNT, TileState, compute_digest
+from tilemesh.model.kernel import Bytes, Codes, Shorts, as_int, compile_kernel
+from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED, CELL_UNKNOWN, TILE_CELLS
+from tilemesh.protocol.messages import Quality
+
+_OCCUPYING_OFFSET: Final = CELL_UNITS // 2 + 28
+_CORRECTION_DISTANCE: Final = 64
+"""A patch that moved by more than this counts as corrected surface."""
+_UPGRADE_SHARE: Final = 0.05
+"""What the same patch at a higher quality is worth, relative to a new patch."""
+_OBJECT_BYTES: Final = 150
+
+
+@dataclass(frozen=True, slots=True)
+class TileView:
+    quality: Quality
+    codes: SiteCodes
+
+    @property
+    def cells(self) -> Bytes:
+        """The read-only CELL_* state of each cell, indexed [x, y, z]."""
+        return self.codes.cells.reshape(TILE_CELLS)
+
+    @property
+    def digest(self) -> int:
+        return compute_digest(bytes([self.quality]) + self.codes.data)
+
+    @property
+    def nbytes(self) -> int:
+        return len(self.codes.data) + _OBJECT_BYTES
+
+    @property
+    def evidence(self) -> float:
+        """The observed surface in nominal m2."""
+        return PATCH_AREA_M2 * int(BIT_COUNTS[self.codes.to_dense()[:, MASK]].sum())
+
+
+def build_view(state: TileState, quality: Quality) -> TileView:
+    table = state.table
+    distances, weights, colors = expand_table(table["keys"], table["features"], table["weights"])
+    codes, cells = _quantize_tile(distances, weights, colors, table["free_cells"], int(quality))
+    return TileView(Quality(quality), SiteCodes.from_dense(codes, cells))
+
+
+def measure_gain(view: TileView, reference: TileView) -> float:
+    new_cell_count = np.count_nonzero(view.codes.cells != reference.codes.cells)
+    patch_count = _count_gained_patches(
+        view.codes.to_dense(), int(view.quality), reference.codes.to_dense(), int(reference.quality)
+    )
+    return PATCH_AREA_M2 * patch_count + FREE_CELL_AREA_M2 * int(new_cell_count)
+
+
+@compile_kernel
+def expand_table(keys: Shorts, features: Shorts, counts: Bytes) -> tuple[Shorts, Bytes, Shorts]:
+    """Return a hash table's dense distances, weights and colours."""
+    distances, weights, colors = patch_grid.create_patch_grid()
+    for slot in range(SLOT_COUNT):
+        if 0 <= keys[slot] < FINE_KEY_OFFSET:
+            for patch in range(PATCH_COUNT):
+                distances[keys[slot], patch] = features[slot, 0]
+                weights[keys[slot], patch] = counts[slot, patch]
+            for channel in range(3):
+                colors[keys[slot], channel] = features[slot, 1 + channel]
+    for slot in range(SLOT_COUNT):
+        if keys[slot] >= FINE_KEY_OFFSET:
+            for patch in range(PATCH_COUNT):
+                distances[keys[slot] - FINE_KEY_OFFSET, patch] = features[slot, patch]
+    return distances, weights, colors
+
+
+@compile_kernel
+def _occupy_cells(cells: Bytes, distances: Shorts, weights: Bytes, site: int) -> None:
+    """Mark the cell of `site`, and each adjacent cell into which one of its patches reaches."""
+    cells[site % CELL_COUNT] = CELL_OCCUPIED
+    for patch in range(PATCH_COUNT):
+        offset = distances[site, patch] + get_direction_sign(site // CELL_COUNT) * SURFACE_BIAS
+        neighbor = NEIGHBORS[site, AXIS_UP if offset > 0 else AXIS_DOWN]
+        if weights[site, patch] > 0 and abs(offset) > _OCCUPYING_OFFSET and neighbor != NO_SITE:
+            cells[neighbor % CELL_COUNT] = CELL_OCCUPIED
+
+
+@compile_kernel
+def _quantize_tile(
+    distances: Shorts, weights: Bytes, colors: Shorts, free_cells: Bytes, kind: int
+) -> tuple[Codes, Bytes]:
+    codes = np.zeros((ROW_COUNT, COLUMN_COUNT), np.int8)
+    patch_grid.consolidate_layers(distances, weights, colors, codes)
+    cells = np.empty(CELL_COUNT, np.uint8)
+    for cell in range(CELL_COUNT):
+        cells[cell] = CELL_FREE if free_cells[cell] else CELL_UNKNOWN
+    weight_words = patch_grid.get_weight_words(weights)
+    for site in range(SITE_COUNT):
+        if weight_words[site] != 0:
+            codes[site, MASK] = patch_grid.get_patch_mask(weights, site)
+            _occupy_cells(cells, distances, weights, site)
+            if DISTANCE_STEPS[kind] > 0:
+                code = patch_grid.quantize_distance(codes, kind, distances, weights, site)
+                patch_grid.quantize_site(codes, kind, distances, colors, site, code)
+    return codes, cells
+
+
+@compile_kernel
+def _count_gained_patches(codes: Codes, kind: int, held: Codes, held_kind: int) -> float:
+    count = 0.0
+    for site in range(SITE_COUNT):
+        for patch in range(PATCH_COUNT if codes[site, MASK] else 0):
+            if not codes[site, MASK] >> patch & 1:
+                continue
+            distance = dequantize_patch(codes, kind, site, patch)
+            is_held = False
+            for layer in range(-1, 2):
+                step = AXIS_UP if layer > 0 else AXIS_DOWN
+                other = as_int(NEIGHBORS[site, step]) if layer else site
+                if held[other, MASK] >> patch & 1:
+                    held_distance = dequantize_patch(held, held_kind, other, patch)
+                    change = abs(held_distance + layer * CELL_UNITS - distance)
+                    is_held |= change <= _CORRECTION_DISTANCE or (kind == 0 and layer == 0)
+            if not is_held or (held_kind == 0 and kind > 0):
+                count += 1
+            elif kind > held_kind:
+                count += _UPGRADE_SHARE
+    return count

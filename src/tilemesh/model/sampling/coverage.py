@@ -1,0 +1,244 @@
+"""The redundancy filter: decides which samples add surface to what is already mapped.
+
+A *coverage* array has one byte per site: the patch mask in the low four bits, and the site's
+distance in the high four. Single samples are dropped only if their own patch is mapped. Nearness
+to other patches is judged on a patch's mean, since filtering single samples by distance would
+keep just the outliers and make noise look like new surface. Distances, margins and tolerances are
+in the units of `layout.CELL_UNITS`.
+"""
+
+from typing import Final
+
+import numpy as np
+
+from tilemesh.model.field.layout import (
+    AXIS_DOWN,
+    AXIS_UP,
+    CELL_COUNT,
+    CELL_UNITS,
+    DIRECTION_COUNT,
+    NEIGHBORS,
+    NO_SITE,
+    PATCH_COUNT,
+    PATCH_UNITS,
+    SITE_COUNT,
+    SURFACE_BIAS,
+    get_adjacent_patch,
+    get_direction_sign,
+)
+from tilemesh.model.field.site_codes import DISTANCE, DISTANCE_STEPS, FULL_MASK, MASK
+from tilemesh.model.kernel import Bytes, Codes, Record, Records, as_int, compile_kernel
+
+NOVEL: Final = 0
+"""A class of patch: no mapped surface is near it."""
+UNORIENTED: Final = 1
+"""As NOVEL, but only seen at depth edges, where no plane fit gives a normal."""
+SUPPORTED: Final = 2
+"""Near other surface, but observed well enough to go into a delta that is sent anyway."""
+EXPLAINED: Final = 3
+"""Near another patch: a sliver, or samples with a wrong normal."""
+MAPPED: Final = 4
+NOVELTY_SHARES: Final = np.array([1, 0.4, 0, 0, 0])
+"""The share of a patch's area that counts as new surface, by class."""
+
+CLASSIFY_OPERATIONS: Final = 150
+"""Per patch."""
+
+_DISTANCE_STEP: Final = 24
+_ZERO_DISTANCE_CODE: Final = 8
+_UNKNOWN_DISTANCE_CODE: Final = 0
+"""The code of a site from an EVIDENCE view. It matches its own direction only."""
+_UNKNOWN_DISTANCE_TOLERANCE: Final = 64
+_LAYER_TOLERANCE: Final = 112
+"""A patch in the adjacent layer within this distance is the same surface."""
+_EDGE_MARGIN: Final = 36
+"""A patch whose mean is this near to the open edge of a mapped patch is EXPLAINED."""
+_POSE_NOISE_MARGIN: Final = 24
+"""Pose noise moves samples this far past a surface's edge; such patches are not `observed`."""
+_NOVELTY_MARGIN: Final = 60
+"""Within this margin of such an edge, a patch is at most SUPPORTED."""
+_BORDER_MARGIN: Final = 40
+_PERPENDICULAR_TOLERANCE: Final = 68
+_SUPPORT_WEIGHT: Final = 8
+_PASS_MIN_SAMPLE_COUNTS: Final = (48, 12, 3, 0)
+"""Patches with more samples are classified first, and then explain those with fewer."""
+
+
+@compile_kernel
+def _cover_patches(coverage: Bytes, site: int, mask: int, distance: int) -> None:
+    code = max(1, min(15, _ZERO_DISTANCE_CODE + (distance + _DISTANCE_STEP // 2) // _DISTANCE_STEP))
+    coverage[site] |= mask if coverage[site] >> 4 else code << 4 | mask
+
+
+@compile_kernel
+def _cover_sample(coverage: Bytes, sample: Record) -> None:
+    site, patch = divmod(as_int(sample["key"]), PATCH_COUNT)
+    _cover_patches(coverage, site, 1 << patch, as_int(sample["distance"]))
+
+
+@compile_kernel
+def cover_view(coverage: Bytes, codes: Codes, kind: int) -> None:
+    """Add the patches of a view to `coverage`."""
+    for site in range(SITE_COUNT):
+        mask = as_int(codes[site, MASK])
+        if mask != 0 and DISTANCE_STEPS[kind] > 0:
+            coverage[site] &= FULL_MASK
+            _cover_patches(coverage, site, mask, codes[site, DISTANCE] * DISTANCE_STEPS[kind])
+        coverage[site] |= mask
+
+
+@compile_kernel
+def _has_patch(coverage: Bytes, site: int, patch: int, distance: int, tolerance: int) -> bool:
+    """Return whether a patch in the layer of `site` or the nearer one is within `tolerance`."""
+    for _ in range(2):
+        entry = as_int(coverage[site])
+        if entry >> 4 == _UNKNOWN_DISTANCE_CODE:
+            difference = max(abs(distance) - _UNKNOWN_DISTANCE_TOLERANCE, _LAYER_TOLERANCE)
+        else:
+            difference = abs(((entry >> 4) - _ZERO_DISTANCE_CODE) * _DISTANCE_STEP - distance)
+        if entry >> patch & 1 and difference <= tolerance:
+            return True
+        site = as_int(NEIGHBORS[site, AXIS_UP if distance > 0 else AXIS_DOWN])
+        distance += -CELL_UNITS if distance > 0 else CELL_UNITS
+    return False
+
+
+@compile_kernel
+def _has_same_surface(coverage: Bytes, sample: Record, u_step: int, v_step: int) -> bool:
+    """Return whether the surface of `sample` is mapped at a lateral offset in patches."""
+    key = as_int(sample["key"])
+    site, patch = get_adjacent_patch(key // PATCH_COUNT, key % PATCH_COUNT, u_step, v_step)
+    return _has_patch(coverage, site, patch, as_int(sample["distance"]), as_int(_LAYER_TOLERANCE))
+
+
+@compile_kernel
+def _is_mapped(coverage: Bytes, sample: Record) -> bool:
+    key, zero = as_int(sample["key"]), as_int(0)
+    if coverage[key // PATCH_COUNT] >> key % PATCH_COUNT & 1:
+        return True
+    return _has_same_surface(coverage, sample, zero, zero)
+
+
+@compile_kernel
+def _is_sliver(coverage: Bytes, observed: Bytes, sample: Record, margin: int) -> bool:
+    """Return whether `sample` lies within `margin` of an open edge of a mapped patch."""
+    u_step = as_int(sample["u"] >= PATCH_UNITS - margin) - as_int(sample["u"] < margin)
+    v_step = as_int(sample["v"] >= PATCH_UNITS - margin) - as_int(sample["v"] < margin)
+    for u, v in ((u_step, as_int(0)), (as_int(0), v_step), (u_step, v_step)):
+        is_offset = u != 0 or v != 0
+        if is_offset and _has_same_surface(coverage, sample, u, v):
+            return not _has_same_surface(observed, sample, -u, -v)
+    return False
+
+
+@compile_kernel
+def _get_lateral_position(sample: Record) -> tuple[int, int]:
+    """Return the (u, v) of `sample` relative to the centre of its cell."""
+    patch = as_int(sample["key"]) % PATCH_COUNT
+    u, v = PATCH_UNITS * ((patch >> 1) - 1), PATCH_UNITS * ((patch & 1) - 1)
+    return u + as_int(sample["u"]), v + as_int(sample["v"])
+
+
+@compile_kernel
+def _has_perpendicular_patch(coverage: Bytes, sample: Record, height: int) -> bool:
+    """Return whether a perpendicular patch is near the point `height` in front of `sample`."""
+    site, patch = divmod(as_int(sample["key"]), PATCH_COUNT)
+    direction, cell = divmod(site, CELL_COUNT)
+    position = sample["distance"] + get_direction_sign(direction) * (SURFACE_BIAS + height)
+    step = max(-1, min(1, (position + CELL_UNITS // 2) // CELL_UNITS))
+    half, tolerance = as_int(position >= 0), as_int(_PERPENDICULAR_TOLERANCE)
+    u, v = _get_lateral_position(sample)
+    for other_direction in range(DIRECTION_COUNT):
+        relative_axis = ((other_direction >> 1) - (direction >> 1)) % 3
+        if relative_axis == 0:
+            continue
+        other_site, other_patch = get_adjacent_patch(
+            other_direction * CELL_COUNT + cell,
+            2 * (patch & 1) + half if relative_axis == 1 else 2 * half + (patch >> 1),
+            step * (relative_axis == 2),
+            step * (relative_axis == 1),
+        )
+        lateral_position = u if relative_axis == 1 else v
+        distance = lateral_position - get_direction_sign(other_direction) * SURFACE_BIAS
+        if _has_patch(coverage, other_site, other_patch, distance, tolerance):
+            return True
+    return False
+
+
+@compile_kernel
+def _is_near_border(sample: Record) -> bool:
+    """Return whether a patch of the next tile, which no coverage array shows, may be near."""
+    site = as_int(sample["key"]) // PATCH_COUNT
+    u, v = _get_lateral_position(sample)
+    for relative_axis, offset in enumerate((as_int(sample["distance"]), u, v)):
+        is_border_site = NEIGHBORS[site, 2 * relative_axis + (offset > 0)] == NO_SITE
+        if is_border_site and abs(offset) > CELL_UNITS // 2 - _BORDER_MARGIN:
+            return True
+    return False
+
+
+@compile_kernel
+def _classify_patch(coverage: Bytes, observed: Bytes, sample: Record) -> int:
+    """`observed` is the mapped coverage plus the buffered patches with a normal and a margin."""
+    if _is_sliver(coverage, observed, sample, as_int(_EDGE_MARGIN)):
+        return EXPLAINED
+    neighbor_count = 0
+    for u_step, v_step in ((-1, 0), (1, 0), (0, -1), (0, 1)):
+        neighbor_count += _has_same_surface(observed, sample, u_step, v_step)
+    is_supported = sample["weight"] >= _SUPPORT_WEIGHT
+    height = as_int(_EDGE_MARGIN)
+    if _has_perpendicular_patch(coverage, sample, -height) or _has_perpendicular_patch(
+        coverage, sample, height
+    ):
+        return SUPPORTED if neighbor_count >= (1 if is_supported else 3) else EXPLAINED
+    if _is_near_border(sample) and not (is_supported and neighbor_count >= 3):
+        return SUPPORTED if is_supported or neighbor_count >= 2 else EXPLAINED
+    if _is_mapped(coverage, sample) or _is_sliver(
+        coverage, observed, sample, as_int(_NOVELTY_MARGIN)
+    ):
+        return SUPPORTED
+    return NOVEL if sample["weight"] > 0 else UNORIENTED
+
+
+@compile_kernel
+def classify_patches(patches: Records, mapped: Bytes) -> tuple[Bytes, Bytes]:
+    """Return each patch's class, and `mapped` with the patches up to SUPPORTED added."""
+    classes, coverage, observed = np.empty(len(patches), np.uint8), mapped.copy(), mapped.copy()
+    for index in range(len(patches)):
+        sample = patches[index]
+        u, v = as_int(sample["u"]), as_int(sample["v"])
+        edge_distance = min(u, v, PATCH_UNITS - 1 - u, PATCH_UNITS - 1 - v)
+        if sample["weight"] > 0 and edge_distance >= _POSE_NOISE_MARGIN:
+            _cover_sample(observed, sample)
+    previous_minimum = 1 << 16
+    for minimum in _PASS_MIN_SAMPLE_COUNTS:
+        for index in range(len(patches)):
+            sample = patches[index]
+            if not minimum <= sample["sample_count"] < previous_minimum:
+                continue
+            is_mapped = _is_mapped(mapped, sample)
+            classes[index] = MAPPED if is_mapped else _classify_patch(coverage, observed, sample)
+            if classes[index] <= SUPPORTED:
+                _cover_sample(coverage, sample)
+        previous_minimum = minimum
+    return classes, coverage
+
+
+@compile_kernel
+def remove_mapped_samples(samples: Records, coverage: Bytes) -> int:
+    """Move the samples whose patch is not mapped to the front, and return their number."""
+    kept_count = 0
+    for index in range(len(samples)):
+        if not _is_mapped(coverage, samples[index]):
+            samples[kept_count] = samples[index]
+            kept_count += 1
+    return kept_count
+
+
+@compile_kernel
+def uncover_patches(coverage: Bytes, patches: Records) -> None:
+    for index in range(len(patches)):
+        site, patch = divmod(as_int(patches[index]["key"]), PATCH_COUNT)
+        coverage[site] &= ~(1 << patch)
+        if coverage[site] & FULL_MASK == 0:
+            coverage[site] = 0

@@ -1,0 +1,1 @@
+"""Decodes views into triangle meshes."""

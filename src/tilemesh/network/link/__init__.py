@@ -1,0 +1,1 @@
+"""The authenticated, reliable channel to one neighbour."""

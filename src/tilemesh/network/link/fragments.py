@@ -1,0 +1,145 @@
+"""Splits packets into the records of a frame body, and joins them again.
+
+    body   = record+
+    record = flags [number] [length] data
+    flags  = 3-bit traffic class, is_first, is_last, has_length, high 2 bits of the length
+
+A record that fills its body has no length, and a whole packet has no number. The fragments of
+one traffic class on one link are numbered consecutively modulo 256. The link delivers each body
+exactly once but in any order, so a lost frame delays only the packets that it carries.
+"""
+
+from collections.abc import Iterator
+from dataclasses import dataclass
+from typing import Final
+
+from tilemesh.network.buffers import PacketBuffer
+from tilemesh.network.link.frames import MalformedFrameError
+from tilemesh.network.packets import CLASS_COUNT, MAX_PACKET_BYTES
+
+MAX_RECORD_HEADER_BYTES: Final = 3
+
+_FIRST: Final = 0x10
+_LAST: Final = 0x08
+_WHOLE: Final = _FIRST | _LAST
+_HAS_LENGTH: Final = 0x04
+_RUN_OVERHEAD_BYTES: Final = 250
+
+
+def encode_record(
+    traffic_class: int, data: bytes, offset: int, number: int, space: int
+) -> tuple[bytes, int]:
+    """Return a record of at most `space` bytes with `data` from `offset`, and the next offset.
+
+    `space` must exceed `MAX_RECORD_HEADER_BYTES`, and be all that is left of the body.
+    """
+    length = len(data) - offset
+    flags = traffic_class << 5 | (0 if offset else _FIRST)
+    header_size = 2 if offset else 1
+    if header_size + length > space:
+        end = offset + space - 2
+        return bytes((flags, number)) + data[offset:end], end
+    header = [flags | _LAST, number] if offset else [flags | _LAST]
+    if header_size + length < space:
+        header[0] |= _HAS_LENGTH | length >> 8
+        header.append(length & 0xFF)
+    return bytes(header) + data[offset:], len(data)
+
+
+def decode_records(body: bytes) -> Iterator[tuple[int, int, bytes]]:
+    """Yield the flags, the fragment number and the data of each record."""
+    offset = 0
+    while offset < len(body):
+        flags = body[offset]
+        is_fragment = flags & _WHOLE != _WHOLE
+        start = offset + 1 + is_fragment + bool(flags & _HAS_LENGTH)
+        if start >= len(body) or flags >> 5 >= CLASS_COUNT:
+            raise MalformedFrameError(f"record header at offset {offset} is invalid")
+        end = start + ((flags & 3) << 8 | body[start - 1]) if flags & _HAS_LENGTH else len(body)
+        if end > len(body):
+            raise MalformedFrameError(f"record ends at {end}, past the body length {len(body)}")
+        yield flags, body[offset + 1] if is_fragment else 0, body[start:end]
+        offset = end
+
+
+@dataclass(slots=True)
+class _Run:
+    """Consecutive fragments of one packet. Its keys name the adjacent missing fragments."""
+
+    previous_key: int | None
+    next_key: int | None
+    data: bytes | None
+    """None once the packet has been discarded."""
+
+    def get_memory_bytes(self) -> int:
+        return _RUN_OVERHEAD_BYTES + len(self.data or b"")
+
+
+class Reassembler:
+    """The incomplete packets received on one link."""
+
+    __slots__ = ("_buffer", "_runs")
+
+    def __init__(self, buffer: PacketBuffer) -> None:
+        self._buffer = buffer
+        self._runs: dict[int, _Run] = {}
+
+    def add_body(self, body: bytes) -> list[tuple[int, bytes]]:
+        """Return the traffic class and the bytes of each packet that `body` completes."""
+        completed = []
+        for flags, number, data in list(decode_records(body)):
+            packet = data if flags & _WHOLE == _WHOLE else self._add_fragment(flags, number, data)
+            if packet is not None:
+                completed.append((flags >> 5, packet))
+        return completed
+
+    def clear(self) -> None:
+        while self._runs:
+            self._remove_run(next(iter(self._runs.values())))
+
+    def _add_fragment(self, flags: int, number: int, data: bytes) -> bytes | None:
+        # A key identifies the boundary before a fragment: even for the run that ends there and
+        # odd for the run that starts there.
+        start_key = (flags >> 5) << 9 | number << 1
+        end_key = (flags >> 5) << 9 | (number + 1 & 0xFF) << 1
+        run = _Run(
+            None if flags & _FIRST else start_key | 1, None if flags & _LAST else end_key, data
+        )
+        if not flags & _FIRST and (left := self._runs.get(start_key)):
+            self._remove_run(left)
+            run = _join_runs(left, run)
+        if not flags & _LAST and (right := self._runs.get(end_key | 1)):
+            self._remove_run(right)
+            run = _join_runs(run, right)
+        if run.previous_key is None and run.next_key is None:
+            if run.data is None:
+                self._buffer.drops["reassembly_memory"] += 1
+            return run.data
+        if not self._buffer.has_memory(run.get_memory_bytes(), is_urgent=True):
+            run.data = None
+        self._store_run(run)
+        return None
+
+    def _store_run(self, run: _Run) -> None:
+        for key in run.previous_key, run.next_key:
+            if key in self._runs:
+                raise MalformedFrameError("fragment number is already in use")
+        for key in run.previous_key, run.next_key:
+            if key is not None:
+                self._runs[key] = run
+        self._buffer.memory_bytes += run.get_memory_bytes()
+
+    def _remove_run(self, run: _Run) -> None:
+        for key in run.previous_key, run.next_key:
+            if key is not None:
+                del self._runs[key]
+        if not self._runs:
+            self._runs.clear()  # Frees the hash table.
+        self._buffer.memory_bytes -= run.get_memory_bytes()
+
+
+def _join_runs(left: _Run, right: _Run) -> _Run:
+    data = None if left.data is None or right.data is None else left.data + right.data
+    if data is not None and len(data) > MAX_PACKET_BYTES:
+        raise MalformedFrameError(f"packet length exceeds {MAX_PACKET_BYTES}")
+    return _Run(left.previous_key, right.next_key, data)

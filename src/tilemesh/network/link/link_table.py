@@ -1,0 +1,149 @@
+"""The bounded set of one node's links, and the dispatch of received frames to them."""
+
+import hashlib
+import heapq
+import math
+import random
+from typing import Any, Final
+
+from tilemesh.network.buffers import PacketBuffer
+from tilemesh.network.link import frames
+from tilemesh.network.link.frames import MalformedFrameError
+from tilemesh.network.link.link import Link
+from tilemesh.network.link.link_context import LinkContext
+from tilemesh.network.mac.pacing import RateController
+from tilemesh.network.packets import Packet, decode_packet
+from tilemesh.protocol.mission import FRAME_OVERHEAD_BYTES, MissionPlan
+
+LINK_LIMITS: Final = {"scout": 10, "replica": 80, "tablet": 1024}
+"""Above this count, the least recently used idle link is evicted, or a scout's hello refused."""
+
+_LINK_BYTES: Final = 1_700
+_CHALLENGE_INTERVAL_S: Final = 0.05
+
+
+class LinkTable:
+    def __init__(
+        self, node_id: int, plan: MissionPlan, generator: random.Random, now: float
+    ) -> None:
+        role = plan.get_role(node_id)
+        self.links: dict[int, Link] = {}
+        self.context = LinkContext(
+            node_id=node_id,
+            key=hashlib.blake2s(plan.key, person=b"tilemesh").digest(),
+            frame_bytes=min(plan.radio.frame_bytes, frames.MAX_FRAME_BYTES),
+            bytes_per_s=plan.radio.bytes_per_s,
+            station_count=len(plan.stations),
+            random=generator,
+            buffer=PacketBuffer(role),
+            rate_controller=RateController(now, plan.radio.bytes_per_s, len(plan.stations)),
+        )
+        self._plan = plan
+        self._link_limit = LINK_LIMITS[role]
+        self._challenged_at = -math.inf
+
+    def get_link(self, peer: int) -> Link:
+        """Return the link to `peer`, which is created without a session if there is none."""
+        link = self.links.get(peer)
+        if link is None:
+            self._evict_idle_links()
+            link = self.links[peer] = Link(self.context, peer)
+            self.context.buffer.memory_bytes += _LINK_BYTES
+        return link
+
+    def remove_link(self, link: Link) -> None:
+        link.close()
+        del self.links[link.peer]
+        self.context.active_links.pop(link.peer, None)
+        self.context.buffer.memory_bytes -= _LINK_BYTES
+
+    def handle_frame(self, now: float, frame: bytes) -> list[Packet]:
+        """Return the packets that `frame` completes. Invalid frames are counted and dropped."""
+        context = self.context
+        context.counters["received_frames"] += 1
+        try:
+            frame = frames.extract_frame(frame, context.node_id)
+            sender, is_hello = frames.decode_prefix(frame)
+            self._check_sender(sender)
+            if is_hello:
+                self._handle_hello(now, sender, frame)
+                return []
+            link = self.links.get(sender)
+            completed = link.handle_frame(now, frame) if link else None
+            if completed is None:
+                self._reject_frame(now, sender)
+                return []
+            return [
+                decode_packet(data, traffic_class, now, sender, context.node_id, self._plan)
+                for traffic_class, data in completed
+            ]
+        except MalformedFrameError:
+            context.counters["malformed_frames"] += 1
+            return []
+
+    def get_status(self) -> dict[str, Any]:
+        busiest = heapq.nlargest(3, self.links.values(), key=lambda link: link.sent_bytes)
+        return {
+            **self.context.counters,
+            "link_count": sum(link.is_established for link in self.links.values()),
+            "down_links": [link.peer for link in self.links.values() if link.is_down],
+            "busiest_links": [
+                {
+                    "peer": link.peer,
+                    "sent_bytes": link.sent_bytes,
+                    "loss": round(link.send_window.loss_rate, 2),
+                }
+                for link in busiest
+            ],
+        }
+
+    def _check_sender(self, sender: int) -> None:
+        node_id = self.context.node_id
+        has_station = min(sender, node_id) < self.context.station_count
+        if sender == node_id or sender > self._plan.drone_count or not has_station:
+            raise MalformedFrameError(f"node {sender} cannot be a neighbour of node {node_id}")
+
+    def _handle_hello(self, now: float, sender: int, frame: bytes) -> None:
+        context = self.context
+        nonce, echo = frames.decode_hello(frame)
+        if not frames.verify_tag(context.key, frames.HELLO_SALT, sender, context.node_id, 0, frame):
+            context.counters["unauthenticated_frames"] += 1
+        elif echo and sender not in self.links:
+            context.counters["replayed_frames"] += 1
+        elif sender not in self.links and not self._make_room(sender):
+            context.counters["refused_hellos"] += 1
+        else:
+            context.rate_controller.record_offered(now, sender, len(frame) + FRAME_OVERHEAD_BYTES)
+            self.get_link(sender).handle_hello(now, nonce, echo)
+
+    def _make_room(self, peer: int) -> bool:
+        """Return whether `peer` may open a link. A crowd of scouts waits at the link limit."""
+        self._evict_idle_links()
+        if peer >= self.context.station_count and len(self.links) >= self._link_limit:
+            return False
+        return self.context.buffer.has_memory(_LINK_BYTES, True)
+
+    def _reject_frame(self, now: float, sender: int) -> None:
+        """Count a frame with an invalid tag, and offer a session if its sender may have lost one.
+
+        The offer is rate-limited and evicts no link, since anyone can cause it.
+        """
+        self.context.counters["unauthenticated_frames"] += 1
+        link = self.links.get(sender)
+        is_eligible = not link.is_established if link else len(self.links) < self._link_limit
+        if is_eligible and now - self._challenged_at >= _CHALLENGE_INTERVAL_S:
+            self._challenged_at = now
+            self.get_link(sender).send_probe(now)
+
+    def _evict_idle_links(self) -> None:
+        """Make room for one link. An active link stays: rerouting its packets could evict again."""
+        excess_count = len(self.links) + 1 - self._link_limit
+        if excess_count > 0:
+            idle = [
+                link for peer, link in self.links.items() if peer not in self.context.active_links
+            ]
+            for link in heapq.nsmallest(excess_count, idle, key=self._get_eviction_rank):
+                self.remove_link(link)
+
+    def _get_eviction_rank(self, link: Link) -> tuple[bool, float]:
+        return link.peer < self.context.station_count, max(link.last_heard_at, link.last_sent_at)

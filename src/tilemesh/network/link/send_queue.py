@@ -1,0 +1,195 @@
+"""The packets that wait for one link, and their packing into frame bodies.
+
+Within a traffic class, packets leave by priority and then oldest first. The age includes the
+time spent at earlier hops, so a congested link is shared without regard to hop count. Packets
+for the peer itself are queued apart, since backpressure applies only to those it must relay.
+"""
+
+import bisect
+from dataclasses import dataclass
+from itertools import chain
+from typing import Final
+
+from tilemesh.network.link.fragments import MAX_RECORD_HEADER_BYTES, encode_record
+from tilemesh.network.link.link_context import LinkContext
+from tilemesh.network.packets import URGENT_CLASSES, Packet, encode_packet
+
+_RELAY_OFFSET: Final = 8
+"""Added to a traffic class for the subqueue of packets that the peer must relay."""
+_MIN_SPACE_BYTES: Final = MAX_RECORD_HEADER_BYTES + 3
+
+
+@dataclass(slots=True, eq=False)
+class FrameBody:
+    """The unit of retransmission: its bytes never change."""
+
+    data: bytes
+    packets: list[Packet]
+    class_bytes: dict[int, int]
+    class_mask: int
+    sequence: int = 0
+    counter: int = 0
+    """The transmission counter of the last frame that carried it."""
+
+
+class SendQueue:
+    __slots__ = (
+        "_buffer",
+        "_context",
+        "_numbers",
+        "_peer",
+        "_started",
+        "_started_mask",
+        "_subqueue_mask",
+        "_subqueues",
+        "byte_count",
+        "transit_s",
+    )
+
+    def __init__(self, context: LinkContext, peer: int) -> None:
+        self._context = context
+        self._peer = peer
+        self._buffer = context.buffer
+        self._subqueues: dict[int, list[Packet]] = {}
+        self._subqueue_mask = 0
+        self._started: dict[int, tuple[Packet, bytes, int]] = {}
+        self._started_mask = 0
+        self._numbers = bytearray(_RELAY_OFFSET)
+        self.byte_count = 0
+        self.transit_s = 0.0
+        """The expected time from a bulk packet's start to its arrival, which adds to its age."""
+
+    def get_classes(self, blocked_classes: int = 0) -> int:
+        """Return the mask of the classes that have a fragment to send."""
+        relayed = self._subqueue_mask >> _RELAY_OFFSET & ~blocked_classes
+        return self._started_mask | self._subqueue_mask & 0xFF | relayed
+
+    def add_packet(self, packet: Packet) -> None:
+        packet.next_hop, packet.is_started = self._peer, False
+        index = self._get_subqueue_index(packet)
+        bisect.insort(self._subqueues.setdefault(index, []), packet, key=_get_rank)
+        self._subqueue_mask |= 1 << index
+        self.byte_count += len(packet.payload)
+
+    def remove_packet(self, packet: Packet) -> None:
+        """Remove a packet that has not been started."""
+        index = self._get_subqueue_index(packet)
+        self._subqueues[index].remove(packet)
+        self.byte_count -= len(packet.payload)
+        if not self._subqueues[index]:
+            del self._subqueues[index]
+            self._subqueue_mask &= ~(1 << index)
+            if not self._subqueues:
+                self._subqueues.clear()  # Frees the hash table.
+
+    def drop_expired(self, now: float) -> None:
+        packets = chain.from_iterable(self._subqueues.values())
+        for packet in [packet for packet in packets if packet.is_expired(now)]:
+            self.remove_packet(packet)
+            self._buffer.remove_packet(packet, "expired")
+
+    def pop_all(self) -> list[Packet]:
+        """Empty the queue, restart fragment numbering, and return the packets."""
+        packets = [packet for packet, _, _ in self._started.values()]
+        self._buffer.memory_bytes -= sum(len(data) for _, data, _ in self._started.values())
+        packets += chain.from_iterable(self._subqueues.values())
+        self._subqueues.clear()
+        self._started.clear()
+        self._subqueue_mask = self._started_mask = self.byte_count = 0
+        self._numbers = bytearray(_RELAY_OFFSET)
+        return packets
+
+    def get_multicast_position(
+        self, traffic_class: int, blocked_classes: int
+    ) -> tuple[int, int] | None:
+        """Return the multicast id and the offset of the next fragment, if it has such an id."""
+        if self._started_mask >> traffic_class & 1:
+            packet, _, offset = self._started[traffic_class]
+        elif self.get_classes(blocked_classes) >> traffic_class & 1:
+            packet, offset = self._get_next_packet(traffic_class, blocked_classes), 0
+        else:
+            return None
+        is_shareable = packet.multicast_id and packet.destination == self._peer
+        return (packet.multicast_id, offset) if is_shareable else None
+
+    def build_body(
+        self, now: float, first_class: int, blocked_classes: int, space: int
+    ) -> FrameBody:
+        """Fill up to `space` bytes from `first_class`, and then from the others by urgency.
+
+        A multicast fragment only ever starts a body, which keeps its links at the same offset.
+        """
+        body = FrameBody(b"", [], {}, 0)
+        skipped = 0
+        while space - len(body.data) >= _MIN_SPACE_BYTES and (
+            classes := self.get_classes(blocked_classes) & ~skipped
+        ):
+            traffic_class = first_class if classes >> first_class & 1 else _get_lowest_bit(classes)
+            if body.data and self.get_multicast_position(traffic_class, blocked_classes):
+                skipped |= 1 << traffic_class
+            else:
+                self.append_record(
+                    now, body, traffic_class, blocked_classes, space - len(body.data)
+                )
+        return body
+
+    def append_record(
+        self, now: float, body: FrameBody, traffic_class: int, blocked_classes: int, space: int
+    ) -> None:
+        """Add the next fragment of `traffic_class` to `body`, in at most `space` bytes."""
+        if self._started_mask >> traffic_class & 1:
+            packet, data, offset = self._started.pop(traffic_class)
+            self._started_mask &= ~(1 << traffic_class)
+            self._buffer.memory_bytes -= len(data)
+            self.byte_count -= len(data) - offset
+        else:
+            packet, offset = self._get_next_packet(traffic_class, blocked_classes), 0
+            self.remove_packet(packet)
+            packet.is_started, packet.reference_count = True, 1
+            arrival_at = now if URGENT_CLASSES >> traffic_class & 1 else now + self.transit_s
+            node_id, station_count = self._context.node_id, self._context.station_count
+            data = encode_packet(packet, arrival_at, node_id, self._peer, station_count)
+        record, end = encode_record(
+            traffic_class, data, offset, self._numbers[traffic_class], space
+        )
+        if offset or end < len(data):
+            self._numbers[traffic_class] = self._numbers[traffic_class] + 1 & 0xFF
+        if end < len(data):
+            self._started[traffic_class] = packet, data, end
+            self._started_mask |= 1 << traffic_class
+            self._buffer.memory_bytes += len(data)
+            self.byte_count += len(data) - end
+            packet.reference_count += 1
+        else:
+            self._buffer.mark_sent(now, packet)
+            if not self._started:
+                self._started.clear()  # Frees the hash table.
+        body.packets.append(packet)
+        envelope_bytes = max(0, min(end, len(data) - len(packet.payload)) - offset)
+        body.class_bytes[traffic_class] = (
+            body.class_bytes.get(traffic_class, 0) + end - offset - envelope_bytes
+        )
+        body.class_mask |= 1 << traffic_class
+        body.data += record
+
+    def _get_next_packet(self, traffic_class: int, blocked_classes: int) -> Packet:
+        direct = self._subqueues.get(traffic_class)
+        relayed = (
+            None
+            if blocked_classes >> traffic_class & 1
+            else self._subqueues.get(traffic_class + _RELAY_OFFSET)
+        )
+        if direct and relayed:
+            return min(direct[0], relayed[0], key=_get_rank)
+        return (direct or self._subqueues[traffic_class + _RELAY_OFFSET])[0]
+
+    def _get_subqueue_index(self, packet: Packet) -> int:
+        return packet.traffic_class + (0 if packet.destination == self._peer else _RELAY_OFFSET)
+
+
+def _get_lowest_bit(mask: int) -> int:
+    return (mask & -mask).bit_length() - 1
+
+
+def _get_rank(packet: Packet) -> tuple[int, float]:
+    return -packet.priority, packet.created_at

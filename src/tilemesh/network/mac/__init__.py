@@ -1,0 +1,1 @@
+"""Medium access: which frame is sent next, and when."""

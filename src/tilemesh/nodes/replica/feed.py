@@ -1,0 +1,259 @@
+"""The replica's side of the tablet's feed.
+
+Each changed tile is sent as a difference from the view that the tablet holds, in batches that fill
+frames. New geometry goes first, and sooner the more surface it adds; colour and fine detail follow
+while the tablet's radio has room. A tile has at most one view in flight.
+"""
+
+import math
+from typing import Any, Final
+
+from tilemesh.model.field.views import TileView
+from tilemesh.nodes.feed_messages import (
+    VIEW_HEADER_BYTES,
+    FeedAck,
+    FeedStatus,
+    FeedViews,
+    StoredVersion,
+    Subscribe,
+)
+from tilemesh.nodes.mesh_node import NodeContext
+from tilemesh.nodes.replica.feed_schedule import (
+    FeedPriority,
+    SentBatch,
+    Subscription,
+    compute_flush_threshold,
+)
+from tilemesh.nodes.view_cache import CachedView, ViewCache
+from tilemesh.protocol.hardware import TrafficClass
+from tilemesh.protocol.messages import CodedView, Quality
+from tilemesh.protocol.mission import TABLET_ID
+from tilemesh.replication.service import ReplicationService
+
+_TICK_S: Final = 0.25
+_SUBSCRIPTION_TIMEOUT_S: Final = 40.0
+_BATCH_TIMEOUT_S: Final = 15.0
+_CACHE_BYTES: Final = 160_000
+_BATCH_BYTES: Final = 400
+_IN_FLIGHT_S: Final = 2.0
+"""The windows of all shards add up to this much of the tablet's bit rate."""
+
+
+class Feed:
+    """Serves the tablet's subscriptions from this replica's committed state."""
+
+    def __init__(self, context: NodeContext, service: ReplicationService) -> None:
+        self._context = context
+        self._service = service
+        self._subscriptions: dict[int, Subscription] = {}
+        self._acknowledged_views = ViewCache(context.model, _CACHE_BYTES)
+        self._view_counts = dict.fromkeys(FeedPriority, 0)
+        self._view_bytes = dict.fromkeys(FeedPriority, 0)
+        self._timeout_count = 0
+        self._subscription_bytes = 0
+        self.deadline_s = math.inf
+
+    @property
+    def nbytes(self) -> int:
+        return self._acknowledged_views.nbytes + self._subscription_bytes
+
+    def get_status(self) -> dict[str, Any]:
+        return {
+            "views": {priority.name.lower(): n for priority, n in self._view_counts.items()},
+            "view_bytes": {priority.name.lower(): n for priority, n in self._view_bytes.items()},
+            "timeouts": self._timeout_count,
+            "pending": self.count_pending_tiles(),
+        }
+
+    def count_pending_tiles(self) -> int:
+        return sum(s.count_pending_tiles() for s in self._subscriptions.values())
+
+    def handle_subscribe(self, now: float, request: Subscribe) -> None:
+        if self._redirect_if_not_member(now, request.shard):
+            return
+        subscription = self._subscriptions.get(request.shard)
+        if subscription is None or subscription.epoch != request.epoch:
+            context = self._context
+            shard_count = len(context.placement.members)
+            subscription = self._subscriptions[request.shard] = Subscription(
+                shard=request.shard,
+                epoch=request.epoch,
+                min_index=request.min_index,
+                renewed_s=now,
+                tiles=context.placement.get_tiles(request.shard),
+                window_bytes=_IN_FLIGHT_S * context.plan.radio.bytes_per_s / shard_count,
+                flush_threshold=compute_flush_threshold(context.plan),
+                sequence=context.platform.random.getrandbits(31),
+            )
+            subscription.record_priority_tiles(request.priority_tiles)
+            self._record_stored_versions(now, subscription, request.stored_versions)
+            for tile in subscription.tiles:
+                self._record_version(now, subscription, tile)
+        self._send_status(now, request.shard)
+        self.deadline_s = now
+
+    def handle_ack(self, now: float, ack: FeedAck) -> None:
+        if self._redirect_if_not_member(now, ack.shard):
+            return
+        subscription = self._subscriptions.get(ack.shard)
+        if subscription is not None and subscription.epoch != ack.epoch:
+            subscription = None
+        if subscription is not None:
+            subscription.renewed_s = now
+            subscription.accepts_refinements = ack.accepts_refinements
+            for sequence in ack.sequences:
+                self._record_stored_views(now, subscription, subscription.pop_batch(now, sequence))
+            self._record_stored_versions(now, subscription, ack.stored_versions)
+            self.deadline_s = now
+        if subscription is None or ack.requests_status:
+            self._send_status(now, ack.shard)
+
+    def record_change(self, now: float, tile: int) -> None:
+        subscription = self._subscriptions.get(self._context.placement.tile_shards[tile])
+        if subscription is not None:
+            self._record_version(now, subscription, tile)
+            self.deadline_s = min(self.deadline_s, now + _TICK_S)
+
+    def poll(self, now: float) -> None:
+        self.deadline_s = math.inf
+        self._subscription_bytes = 0
+        for shard, subscription in list(self._subscriptions.items()):
+            # After a disk error, every tile reads as version 0 until the shard is open again.
+            is_closed = self._service.get_shard_info(now, shard) is None
+            if is_closed or now - subscription.renewed_s > _SUBSCRIPTION_TIMEOUT_S:
+                del self._subscriptions[shard]
+                continue
+            self._expire_batches(now, subscription)
+            if subscription.count_pending_tiles():
+                has_sent = self._can_serve(now, subscription) and self._send_batch(
+                    now, subscription
+                )
+                self.deadline_s = min(self.deadline_s, now + (0.02 if has_sent else 2 * _TICK_S))
+            self._subscription_bytes += subscription.count_bytes()
+
+    def _redirect_if_not_member(self, now: float, shard: int) -> bool:
+        if shard >= len(self._context.placement.members):
+            return True
+        if self._service.get_shard_info(now, shard) is not None:
+            return False
+        self._subscriptions.pop(shard, None)
+        redirect = self._service.create_redirect(shard)
+        self._context.send_message(now, TABLET_ID, redirect, TrafficClass.CONTROL)
+        return True
+
+    def _can_serve(self, now: float, subscription: Subscription) -> bool:
+        info = self._service.get_shard_info(now, subscription.shard)
+        return info is not None and info.readable and info.applied_index >= subscription.min_index
+
+    def _record_version(self, now: float, subscription: Subscription, tile: int) -> None:
+        subscription.record_version(now, tile, self._service.get_tile_version(tile))
+
+    def _record_stored_views(
+        self, now: float, subscription: Subscription, views: dict[int, CachedView]
+    ) -> None:
+        for tile, view in views.items():
+            subscription.record_stored_version(
+                StoredVersion(tile, view.name.version, view.name.quality)
+            )
+            self._acknowledged_views.store_entry(tile, view)
+            self._record_version(now, subscription, tile)
+
+    def _record_stored_versions(
+        self, now: float, subscription: Subscription, stored_versions: tuple[StoredVersion, ...]
+    ) -> None:
+        """A late report only makes a view travel again, since the tablet's versions never fall."""
+        for stored_version in stored_versions:
+            if stored_version.tile in subscription:
+                subscription.record_stored_version(stored_version)
+                self._record_version(now, subscription, stored_version.tile)
+
+    def _expire_batches(self, now: float, subscription: Subscription) -> None:
+        for sequence, batch in list(subscription.batches.items()):
+            if now - batch.sent_s > _BATCH_TIMEOUT_S + subscription.round_trip_s:
+                self._timeout_count += 1
+                for tile in subscription.pop_batch(now, sequence):
+                    self._record_version(now, subscription, tile)
+
+    def _send_batch(self, now: float, subscription: Subscription) -> bool:
+        """Send at most one message, so that the radio is served in between."""
+        for tile in subscription.list_unmeasured_tiles(now):
+            subscription.record_gain(now, tile, self._measure_gain(subscription, tile))
+        priority, tiles = subscription.select_tiles(now)
+        coded_views, entries, message_bytes = [], {}, 0
+        for tile in tiles:
+            if message_bytes < _BATCH_BYTES and (
+                view := self._encode_view(subscription, tile, priority)
+            ):
+                coded, entries[tile] = view
+                coded_views.append(coded)
+                message_bytes += len(coded.data) + VIEW_HEADER_BYTES
+        info = self._service.get_shard_info(now, subscription.shard)
+        if info is None or not entries:
+            return False
+        sequence, is_refinement = subscription.sequence + 1, priority == FeedPriority.REFINEMENT
+        message = FeedViews(sequence, info.applied_index, is_refinement, tuple(coded_views))
+        if not self._context.send_message(
+            now, TABLET_ID, message, TrafficClass.FEED, priority=priority
+        ):
+            return False
+        subscription.record_batch(sequence, SentBatch(now, priority, message_bytes, entries))
+        self._view_counts[priority] += len(entries)
+        self._view_bytes[priority] += sum(len(coded.data) for coded in coded_views)
+        return True
+
+    def _load_reference(self, subscription: Subscription, tile: int) -> TileView | None:
+        """Return the tablet's view of `tile`, if this replica still has it."""
+        held, entry = (
+            subscription.get_stored_version(tile),
+            self._acknowledged_views.get_entry(tile),
+        )
+        if entry is None or held != StoredVersion(tile, entry.name.version, entry.name.quality):
+            return None
+        return self._acknowledged_views.load_view(tile)
+
+    def _measure_gain(self, subscription: Subscription, tile: int) -> float:
+        state, model = self._service.load_state(tile), self._context.model
+        if state is None:
+            return 0.0
+        reference = self._load_reference(subscription, tile)
+        quality = Quality.GEOMETRY if reference is None else reference.quality
+        return model.measure_gain(model.build_view(state, quality), reference)
+
+    def _encode_view(
+        self, subscription: Subscription, tile: int, priority: FeedPriority
+    ) -> tuple[CodedView, CachedView] | None:
+        state = self._service.load_state(tile)
+        if state is None:
+            return None
+        quality = max(
+            Quality.GEOMETRY if priority == FeedPriority.GEOMETRY else Quality.FULL,
+            subscription.get_stored_version(tile).quality,
+        )
+        model = self._context.model
+        view, reference = model.build_view(state, quality), self._load_reference(subscription, tile)
+        coded = CodedView(
+            tile,
+            self._service.get_tile_version(tile),
+            state.digest,
+            quality,
+            model.encode_view(view, reference),
+            None if reference is None else self._acknowledged_views.get_name(tile),
+        )
+        return coded, self._acknowledged_views.create_entry(coded, view)
+
+    def _send_status(self, now: float, shard: int) -> None:
+        subscription = self._subscriptions.get(shard)
+        if subscription is None:
+            status = FeedStatus(shard, 0, False, 0, b"")
+        else:
+            info = self._service.get_shard_info(now, shard)
+            status = FeedStatus(
+                shard,
+                subscription.epoch,
+                info is not None and info.connected and self._can_serve(now, subscription),
+                subscription.count_pending_tiles(),
+                subscription.encode_outdated_mask(),
+            )
+        self._context.send_message(
+            now, TABLET_ID, status, TrafficClass.CONTROL, key=("status", shard)
+        )

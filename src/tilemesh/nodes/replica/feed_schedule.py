@@ -1,0 +1,212 @@
+"""What one subscription has sent and has yet to send, and which tiles go next.
+
+Geometry is due once its new area times its wait reaches a flush threshold, which rises with the
+round trip to the tablet. All shards together keep only a few seconds of the tablet's radio in
+flight, so under load tiles coalesce here, where the best can still be chosen, and not in the
+relays' queues. The state of each tile is one row of an array, since a shard may have thousands of
+tiles.
+"""
+
+import bisect
+import math
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+from enum import IntEnum
+from typing import Any, Final, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from tilemesh.nodes.feed_messages import StoredVersion
+from tilemesh.nodes.view_cache import CachedView
+from tilemesh.protocol.messages import Quality
+from tilemesh.protocol.mission import MissionPlan
+
+MIN_GAIN_M2: Final = 0.1
+"""Smaller changes travel as refinements."""
+
+_FLUSH_THRESHOLD_M2_S: Final = 0.004
+"""Per tile of the map, at 250 kbit/s: all of them share the tablet's radio."""
+_MIN_FLUSH_THRESHOLD_M2_S: Final = 0.5
+_BATCH_FLUSH_THRESHOLD: Final = 4.0
+"""Due tiles wait for others of the shard until their waiting costs add up to this many views."""
+_IDLE_ROUND_TRIP_S: Final = 2.0
+_MAX_THRESHOLD_FACTOR: Final = 16.0
+_FIRST_REFINEMENT_S: Final = 10.0
+_REFINEMENT_INTERVAL_S: Final = 60.0
+_QUIET_S: Final = 20.0
+"""A tile that has not changed for this long is refined regardless of the interval."""
+_REMEASURE_INTERVAL_S: Final = 4.0
+_SMALL_GAIN_M2: Final = 1.0
+"""A tile with a smaller unsent gain is compared with the held view only once per interval."""
+_MAX_TILES_PER_CALL: Final = 64
+"""Bounds the time and the memory that one call takes in a large shard."""
+_FIXED_BYTES: Final = 1000
+_SENT_VIEW_BYTES: Final = 500
+
+_TILE_ROW: Final = np.dtype(
+    [
+        ("held_version", np.uint32),  # Of the tablet's view; 0 if it has none.
+        ("held_quality", np.uint8),
+        ("is_priority", np.bool_),
+        ("is_pending", np.bool_),  # The tablet does not hold the latest version at full quality.
+        ("is_in_flight", np.bool_),
+        ("changed_s", np.float32),  # When the oldest unsent gain was applied.
+        ("gain_m2", np.float32),  # NaN until the latest version is compared with the held view.
+        ("measure_after_s", np.float32),
+        ("refine_after_s", np.float32),  # 0 until a view has been sent.
+    ]
+)
+
+
+def compute_flush_threshold(plan: MissionPlan) -> float:
+    """Return the waiting cost, in m2 times seconds, that one view is worth on an idle path."""
+    load = plan.grid.tile_count * 250 / plan.radio.bitrate_kbit_s
+    return max(_MIN_FLUSH_THRESHOLD_M2_S, _FLUSH_THRESHOLD_M2_S * load)
+
+
+class FeedPriority(IntEnum):
+    """Also the batch's priority in the mesh."""
+
+    REFINEMENT = 0
+    GEOMETRY = 2
+    PRIORITY_REGION = 3
+
+
+class SentBatch(NamedTuple):
+    sent_s: float
+    priority: FeedPriority
+    message_bytes: int
+    views: dict[int, CachedView]
+
+
+@dataclass(slots=True, kw_only=True)
+class Subscription:
+    shard: int
+    epoch: int
+    min_index: int
+    renewed_s: float
+    tiles: tuple[int, ...]
+    """The shard's tiles, ascending."""
+    window_bytes: float
+    flush_threshold: float
+    sequence: int
+    """Of the last batch. It starts at random, so that no other subscription's ack matches."""
+    accepts_refinements: bool = False
+    round_trip_s: float = 0.0
+    batches: dict[int, SentBatch] = field(default_factory=dict)
+    _rows: NDArray[Any] = field(init=False)
+
+    def __post_init__(self) -> None:
+        self._rows = np.zeros(len(self.tiles), _TILE_ROW)
+
+    def __contains__(self, tile: int) -> bool:
+        index = bisect.bisect_left(self.tiles, tile)
+        return self.tiles[index : index + 1] == (tile,)
+
+    def count_bytes(self) -> int:
+        views = [view for batch in self.batches.values() for view in batch.views.values()]
+        return _FIXED_BYTES + self._rows.nbytes + sum(_SENT_VIEW_BYTES + len(v.data) for v in views)
+
+    def count_pending_tiles(self) -> int:
+        return int(np.count_nonzero(self._rows["is_pending"]))
+
+    def encode_outdated_mask(self) -> bytes:
+        is_outdated = self._rows["gain_m2"] >= MIN_GAIN_M2
+        return np.packbits(is_outdated, bitorder="little").tobytes().rstrip(b"\0")
+
+    def list_unmeasured_tiles(self, now: float) -> list[int]:
+        rows = self._rows
+        is_due = (rows["measure_after_s"] <= now) | rows["is_priority"]
+        return self._list_tiles(np.isnan(rows["gain_m2"]) & ~rows["is_in_flight"] & is_due)
+
+    def get_stored_version(self, tile: int) -> StoredVersion:
+        row = self._get_row(tile)
+        return StoredVersion(tile, int(row["held_version"]), Quality(int(row["held_quality"])))
+
+    def record_stored_version(self, stored_version: StoredVersion) -> None:
+        row = self._get_row(stored_version.tile)
+        row["held_version"], row["held_quality"] = stored_version.version, stored_version.quality
+
+    def record_priority_tiles(self, tiles: Iterable[int]) -> None:
+        for tile in filter(self.__contains__, tiles):
+            self._get_row(tile)["is_priority"] = True
+
+    def record_gain(self, now: float, tile: int, gain_m2: float) -> None:
+        row = self._get_row(tile)
+        row["gain_m2"] = gain_m2
+        row["measure_after_s"] = now + (_REMEASURE_INTERVAL_S if gain_m2 < _SMALL_GAIN_M2 else 0)
+
+    def record_version(self, now: float, tile: int, version: int) -> None:
+        row, held = self._get_row(tile), self.get_stored_version(tile)
+        if row["gain_m2"] < MIN_GAIN_M2:
+            row["changed_s"] = now
+        row["is_pending"] = version > 0 and (held.version, held.quality) < (version, Quality.FULL)
+        row["gain_m2"] = 0.0 if held.version >= version else math.nan
+
+    def record_batch(self, sequence: int, batch: SentBatch) -> None:
+        self.sequence = sequence
+        self.batches[sequence] = batch
+        for tile, view in batch.views.items():
+            row = self._get_row(tile)
+            row["is_in_flight"], row["gain_m2"] = True, 0.0
+            if view.name.quality == Quality.FULL:
+                row["refine_after_s"] = batch.sent_s + _REFINEMENT_INTERVAL_S
+            elif not row["refine_after_s"]:
+                row["refine_after_s"] = batch.sent_s + _FIRST_REFINEMENT_S
+
+    def pop_batch(self, now: float, sequence: int) -> dict[int, CachedView]:
+        """Remove an acknowledged or expired batch, and return its views."""
+        batch = self.batches.pop(sequence, None)
+        if batch is None:
+            return {}
+        if batch.priority != FeedPriority.REFINEMENT:
+            self.round_trip_s += 0.5 * (now - batch.sent_s - self.round_trip_s)
+        for tile in batch.views:
+            self._get_row(tile)["is_in_flight"] = False
+        return batch.views
+
+    def select_tiles(self, now: float) -> tuple[FeedPriority, list[int]]:
+        """Return the most urgent kind of tile that is due and within its window, best first."""
+        threshold_factor = min(
+            _MAX_THRESHOLD_FACTOR, max(1.0, self.round_trip_s / _IDLE_ROUND_TRIP_S) ** 2
+        )
+        flush_threshold = self.flush_threshold * threshold_factor
+        rows, gains_m2 = self._rows, self._rows["gain_m2"]
+        is_unsent = rows["is_pending"] & ~rows["is_in_flight"]
+        is_new = gains_m2 >= MIN_GAIN_M2
+        is_refinable = np.minimum(rows["refine_after_s"], rows["changed_s"] + _QUIET_S) <= now
+        lacks_color = rows["held_quality"] < int(Quality.FULL)
+        is_priority = is_unsent & rows["is_priority"] & (is_new | is_refinable | lacks_color)
+        if is_priority.any() and self._has_room(FeedPriority.PRIORITY_REGION):
+            return FeedPriority.PRIORITY_REGION, self._list_tiles(is_priority)
+        is_unsent &= ~is_priority
+        waiting_costs = gains_m2 * (now - rows["changed_s"]) / flush_threshold
+        is_due = is_unsent & is_new & (waiting_costs >= 1)
+        due_tiles = self._list_tiles(is_due, -gains_m2)
+        if waiting_costs[is_due].sum() >= _BATCH_FLUSH_THRESHOLD:
+            return FeedPriority.GEOMETRY, due_tiles if self._has_room(FeedPriority.GEOMETRY) else []
+        if not (self.accepts_refinements and self._has_room(FeedPriority.REFINEMENT)):
+            return FeedPriority.REFINEMENT, []
+        return FeedPriority.REFINEMENT, due_tiles + self._list_tiles(
+            is_unsent & is_refinable & ~is_due
+        )
+
+    def _get_row(self, tile: int) -> Any:
+        return self._rows[bisect.bisect_left(self.tiles, tile)]
+
+    def _list_tiles(self, mask: NDArray[np.bool_], keys: NDArray[Any] | None = None) -> list[int]:
+        """Return the first tiles of `mask` by `keys`, by default the oldest change first."""
+        (indices,) = mask.nonzero()
+        if not len(indices):
+            return []
+        order = (self._rows["changed_s"] if keys is None else keys)[indices].argsort(kind="stable")
+        return [self.tiles[index] for index in indices[order[:_MAX_TILES_PER_CALL]].tolist()]
+
+    def _has_room(self, priority: FeedPriority) -> bool:
+        """A priority region covers few shards, so each of them gets a larger window."""
+        limit_bytes = self.window_bytes * (8 if priority == FeedPriority.PRIORITY_REGION else 1)
+        return (
+            sum(b.message_bytes for b in self.batches.values() if b.priority == priority)
+            < limit_bytes
+        )

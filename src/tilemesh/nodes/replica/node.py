@@ -1,0 +1,106 @@
+"""The replica: relays frames, holds shards and feeds the tablet."""
+
+from typing import Any, Final
+
+from tilemesh.model.scene_model import WORKING_MEMORY_BYTES
+from tilemesh.nodes.feed_messages import POSITION_UNIT_M, FeedAck, PositionReport, Subscribe
+from tilemesh.nodes.mesh_node import MeshNode
+from tilemesh.nodes.replica.feed import Feed
+from tilemesh.protocol.hardware import Platform, TrafficClass, Transmission
+from tilemesh.protocol.messages import Message
+from tilemesh.protocol.mission import TABLET_ID, MissionPlan
+from tilemesh.replication.service import ReplicationService
+
+_POSITION_INTERVAL_S: Final = 20.0
+_SEND_PRECEDENCE_S: Final = 0.04
+"""While frames are ready, deferred work waits this long for a poll that a received frame causes.
+
+Such a poll computes while a frame is on the air. One on a timer would delay the next frame.
+"""
+_MEMORY_MARGIN_BYTES: Final = 90_000
+"""For the radio's receive buffer, and the replies that are queued before the next `poll`."""
+
+
+class Replica(MeshNode):
+    def __init__(self, node_id: int, plan: MissionPlan, platform: Platform, now: float) -> None:
+        super().__init__(node_id, plan, platform, now)
+        self._service = ReplicationService(
+            node_id, plan, platform, self._context.model, self._mesh, now
+        )
+        self._feed = Feed(self._context, self._service)
+        self._position_report_s = max(now, plan.stations[node_id].landing_s) + 5
+        self._polled_s = now
+        self._is_sending = False
+
+    def _handle_message(self, now: float, source: int, message: Message) -> None:
+        if isinstance(message, Subscribe):
+            self._feed.handle_subscribe(now, message)
+        elif isinstance(message, FeedAck):
+            self._feed.handle_ack(now, message)
+        else:
+            self._service.handle_message(now, source, message)
+
+    def poll(self, now: float) -> None:
+        self._polled_s = now
+        self._mesh.poll(now)
+        self._service.poll(now)
+        for tile in self._service.pop_changed_tiles():
+            self._feed.record_change(now, tile)
+        if now >= self._feed.deadline_s:
+            self._feed.poll(now)
+        if now >= self._position_report_s:
+            self._report_positions(now)
+        limit_bytes = self._context.plan.memory_bytes - _MEMORY_MARGIN_BYTES
+        self._service.resize_caches(limit_bytes - self.get_memory_bytes())
+
+    def pop_transmission(self, now: float) -> Transmission | None:
+        transmission = super().pop_transmission(now)
+        self._is_sending = transmission is not None
+        return transmission
+
+    def get_deadline(self) -> float:
+        deadline_s = min(
+            self._mesh.get_deadline(),
+            self._service.get_deadline(),
+            self._feed.deadline_s,
+            self._position_report_s,
+        )
+        if self._is_sending:
+            return max(deadline_s, self._polled_s + _SEND_PRECEDENCE_S)
+        return deadline_s
+
+    def get_memory_bytes(self) -> int:
+        return (
+            WORKING_MEMORY_BYTES
+            + self._mesh.get_memory_bytes()
+            + self._service.get_memory_bytes()
+            + self._feed.nbytes
+        )
+
+    def get_status(self) -> dict[str, Any]:
+        return {
+            **super().get_status(),
+            **self._service.get_status(),
+            "feed": self._feed.get_status(),
+            "is_drained": not self._feed.count_pending_tiles(),
+        }
+
+    def _report_positions(self, now: float) -> None:
+        self._position_report_s = now + _POSITION_INTERVAL_S
+        context = self._context
+        positions = {
+            context.node_id: context.platform.get_position(),
+            **self._mesh.get_attached_positions(now),
+        }
+        report = PositionReport(
+            tuple(
+                (
+                    node_id,
+                    round(x / POSITION_UNIT_M),
+                    round(y / POSITION_UNIT_M),
+                    round(z / POSITION_UNIT_M),
+                )
+                for node_id, (x, y, z) in positions.items()
+            )
+        )
+        context.send_message(now, TABLET_ID, report, TrafficClass.FEED, key="positions", priority=1)

@@ -1,0 +1,192 @@
+"""A scout's evidence on its way from the sensor to a delta, with the count of every sample.
+
+Each observed sample is in exactly one state: applied, redundant, buffered or shed. Samples stay
+buffered, beside their delta, until that delta is acknowledged, so that it can be fitted again.
+"""
+
+from dataclasses import dataclass, field
+from typing import Final
+
+from tilemesh.model.field.views import TileView
+from tilemesh.model.sampling.sample_store import SampleStore, TileSamples
+from tilemesh.nodes.mesh_node import NodeContext
+from tilemesh.protocol.hardware import SensorFrame
+from tilemesh.protocol.messages import DeltaId, Outcome, Status, Submit
+
+_PENDING_TILE_BYTES: Final = 300
+_DELTA_OVERHEAD_BYTES: Final = 600
+_GROWTH_M2: Final = 0.25
+
+
+@dataclass(slots=True)
+class PendingTile:
+    """A tile with buffered samples that are in no delta."""
+
+    first_seen_s: float
+    grown_s: float
+    """When the novelty last grew noticeably."""
+    mean_seen_s: float
+    """The mean time at which the new surface was seen."""
+    novelty_m2: float = 0.0
+    is_checked: bool = False
+    """The novelty accounts for a view of the tile."""
+    replaces: list[DeltaId] = field(default_factory=list)
+    """Refused deltas whose samples are back in the buffer."""
+
+
+@dataclass(slots=True)
+class Delta:
+    submit: Submit
+    samples: TileSamples
+    origin: PendingTile
+    base_digest: int
+
+    @property
+    def nbytes(self) -> int:
+        return len(self.submit.payload) + self.samples.nbytes + _DELTA_OVERHEAD_BYTES
+
+
+class Evidence:
+    def __init__(self, context: NodeContext) -> None:
+        self._context = context
+        self._keeps_redundant = context.plan.send_redundant
+        self._store = SampleStore(
+            context.plan.grid, self._keeps_redundant, context.platform.charge_operations
+        )
+        self._sequence = 0
+        self._delta_sample_count = 0
+        self._sample_counts = {"observed": 0, "applied": 0, "redundant": 0, "shed": 0}
+        self.delta_counts = {"acknowledged": 0, "refused": 0}
+        self.delta_bytes = 0
+        self.pending: dict[int, PendingTile] = {}
+
+    @property
+    def nbytes(self) -> int:
+        return self._store.nbytes + self.delta_bytes + len(self.pending) * _PENDING_TILE_BYTES
+
+    def get_sample_counts(self) -> dict[str, int]:
+        return {
+            **self._sample_counts,
+            "buffered": self._store.sample_count + self._delta_sample_count,
+        }
+
+    def get_buffered_bytes(self, tile: int) -> int:
+        return self._store.get_tile_nbytes(tile)
+
+    def count_buffered_bytes(self) -> int:
+        return sum(map(self._store.get_tile_nbytes, self.pending))
+
+    def add_frame(self, now: float, frame: SensorFrame) -> None:
+        counts = self._store.add_frame(frame)
+        self._sample_counts["observed"] += counts.observed
+        self._sample_counts["redundant"] += counts.redundant
+        for tile in counts.tiles:
+            pending = self.pending.get(tile)
+            if pending is None:
+                pending = self.pending[tile] = PendingTile(now, now, now)
+            novelty_m2 = self._store.get_novelty(tile)
+            growth_m2 = novelty_m2 - pending.novelty_m2
+            if growth_m2 > 0:
+                pending.mean_seen_s += (now - pending.mean_seen_s) * growth_m2 / novelty_m2
+            if growth_m2 >= _GROWTH_M2:
+                pending.grown_s = now
+            pending.novelty_m2 = novelty_m2
+
+    def record_view(self, tile: int, view: TileView) -> None:
+        """Drop the buffered samples that `view` makes redundant."""
+        self._sample_counts["redundant"] += self._store.record_view(tile, view)
+        if tile in self._store:
+            self.pending[tile].novelty_m2 = self._store.get_novelty(tile)
+            self.pending[tile].is_checked = True
+        else:
+            self.pending.pop(tile, None)
+
+    def forget_mapped_tile(self) -> bool:
+        return self._store.forget_oldest_tile()
+
+    def shed_least_novel_tile(self) -> bool:
+        """Free memory at the least loss of new surface; return False if nothing is buffered."""
+        if not self.pending:
+            return False
+        tile = min(
+            self.pending,
+            key=lambda t: self.pending[t].novelty_m2 / (1 + self.get_buffered_bytes(t)),
+        )
+        del self.pending[tile]
+        self._sample_counts["shed"] += self._store.shed_samples(tile)
+        return True
+
+    def fit_delta(self, tile: int, base_version: int, base: TileView) -> Delta | None:
+        """Train on the tile's buffered samples; return None if `base` already predicts them."""
+        origin = self.pending.pop(tile, None)
+        if origin is None:
+            return None
+        context = self._context
+        samples = self._store.take_samples(tile)
+        fitted = context.model.fit_delta(samples, base, self._keeps_redundant)
+        if not fitted.payload:
+            self._sample_counts["redundant"] += samples.sample_count
+            return None
+        self._sequence += 1
+        delta_id = DeltaId(context.node_id, context.platform.boot_id, self._sequence)
+        submit = Submit(
+            delta_id,
+            tile,
+            base_version,
+            base.quality,
+            fitted.sample_count,
+            context.model.model_hash,
+            fitted.payload,
+        )
+        delta = Delta(submit, samples, origin, base.digest)
+        self._count_delta(delta, 1)
+        return delta
+
+    def requeue_samples(self, delta: Delta) -> PendingTile:
+        """Coalesce the samples of a refused or never sent delta with the tile's buffer."""
+        tile, origin = delta.submit.tile, delta.origin
+        self._count_delta(delta, -1)
+        self._store.restore_samples(tile, delta.samples)
+        pending = self.pending.setdefault(tile, origin)
+        if pending is not origin:
+            pending.first_seen_s = min(pending.first_seen_s, origin.first_seen_s)
+            pending.mean_seen_s = min(pending.mean_seen_s, origin.mean_seen_s)
+            pending.replaces += origin.replaces
+        pending.novelty_m2 = max(
+            pending.novelty_m2, origin.novelty_m2, self._store.get_novelty(tile)
+        )
+        return pending
+
+    def record_submit(self, delta: Delta) -> None:
+        submit = delta.submit
+        self._context.platform.record_event(
+            "submit",
+            submit.tile,
+            delta=str(submit.delta_id),
+            base_version=submit.base_version,
+            base_quality=int(submit.base_quality),
+            base_digest=f"{delta.base_digest:08x}",
+            sample_count=submit.sample_count,
+            replaces=[str(delta_id) for delta_id in delta.origin.replaces],
+            first_seen_s=round(delta.origin.first_seen_s, 2),
+        )
+
+    def resolve_delta(self, delta: Delta, outcome: Outcome) -> None:
+        """Apply a final `outcome`. A stale delta's samples return to the buffer for a rebase."""
+        submit, record_event = delta.submit, self._context.platform.record_event
+        fields = {"delta": str(submit.delta_id), "version": outcome.version}
+        if outcome.status == Status.APPLIED:
+            record_event("ack", submit.tile, **fields)
+            self.delta_counts["acknowledged"] += 1
+            self._sample_counts["applied"] += submit.sample_count
+            self._sample_counts["redundant"] += delta.samples.sample_count - submit.sample_count
+            self._count_delta(delta, -1)
+            return
+        record_event("refuse", submit.tile, reason=outcome.status.name.lower(), **fields)
+        self.delta_counts["refused"] += 1
+        delta.origin.replaces = [submit.delta_id]
+        self.requeue_samples(delta).is_checked = True
+
+    def _count_delta(self, delta: Delta, sign: int) -> None:
+        self.delta_bytes += sign * delta.nbytes
+        self._delta_sample_count += sign * delta.samples.sample_count

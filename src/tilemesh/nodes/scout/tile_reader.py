@@ -1,0 +1,61 @@
+"""A scout's reads: the versions that it has seen, which never go back, and its cached bases."""
+
+from typing import Final
+
+from tilemesh.model.field.views import TileView
+from tilemesh.nodes.mesh_node import NodeContext
+from tilemesh.nodes.shard_directory import ShardDirectory
+from tilemesh.nodes.view_cache import ViewCache, record_read
+from tilemesh.protocol.messages import Quality, ReadReply, ReadRequest
+
+_BASE_CACHE_BYTES: Final = 48_000
+_VERSION_ENTRY_BYTES: Final = 70
+
+
+class TileReader:
+    def __init__(self, context: NodeContext, directory: ShardDirectory) -> None:
+        self._context = context
+        self._directory = directory
+        self._bases = ViewCache(context.model, _BASE_CACHE_BYTES, decoded_capacity_bytes=0)
+        self._versions: dict[int, int] = {}
+        self._request_id = context.platform.random.getrandbits(31)
+
+    @property
+    def nbytes(self) -> int:
+        return self._bases.nbytes + len(self._versions) * _VERSION_ENTRY_BYTES
+
+    def load_cached_base(self, tile: int) -> tuple[int, TileView] | None:
+        name = self._bases.get_name(tile)
+        return None if name is None else (name.version, self._bases.load_view(tile))
+
+    def create_request(self, tile: int, write_priority: int) -> ReadRequest:
+        self._request_id += 1
+        return ReadRequest(
+            self._request_id,
+            tile,
+            Quality.GEOMETRY if self._context.plan.base == "fetched" else Quality.EVIDENCE,
+            self._versions.get(tile, 0),
+            self._directory.get_tile_route(tile).min_index,
+            self._bases.get_name(tile),
+            write_priority,
+        )
+
+    def accept_reply(self, reply: ReadReply) -> TileView | None:
+        """Decode, record and cache the view; return None if it is older or cannot be decoded."""
+        coded = reply.view
+        view = self._bases.decode_view(coded)
+        if view is None or coded.version < self._versions.get(coded.tile, 0):
+            return None
+        self._versions[coded.tile] = coded.version
+        self._directory.record_index(self._context.placement.tile_shards[coded.tile], reply.index)
+        self._bases.store_entry(coded.tile, self._bases.create_entry(coded, view))
+        record_read(self._context.platform, coded, view)
+        return view
+
+    def record_version(self, tile: int, version: int) -> None:
+        """Accept no later base that precedes `version`, which an outcome has named."""
+        self._versions[tile] = max(version, self._versions.get(tile, 0))
+
+    def record_unavailable(self, tile: int) -> None:
+        version = self._versions.get(tile, 0)
+        self._context.platform.record_event("read", tile, status="unavailable", version=version)

@@ -1,0 +1,179 @@
+"""The tablet: subscribes to every shard and stores each view before anything can show it."""
+
+import hashlib
+import math
+from collections.abc import Sequence
+from typing import Any, Final
+
+from tilemesh.model.scene_model import SceneModel
+from tilemesh.nodes.feed_messages import (
+    POSITION_UNIT_M,
+    VIEW_HEADER_BYTES,
+    FeedStatus,
+    FeedViews,
+    PositionReport,
+)
+from tilemesh.nodes.mesh_node import MeshNode
+from tilemesh.nodes.shard_directory import ShardDirectory
+from tilemesh.nodes.tablet.store import MapLayout, ReportedPosition, SwarmStatus, TabletStore
+from tilemesh.nodes.tablet.subscription import ShardSubscription
+from tilemesh.nodes.view_cache import CachedView, ViewCache, record_read
+from tilemesh.protocol.hardware import Disk, Platform
+from tilemesh.protocol.messages import CodedView, Message, ReadReply, Redirect, ViewId
+from tilemesh.protocol.mission import TABLET_ID, MissionPlan
+from tilemesh.replication.sharding.placement import plan_shards
+
+_TICK_S: Final = 0.25
+_STATUS_INTERVAL_S: Final = 2.0
+_DRAINED_AFTER_S: Final = 15.0
+_GEOMETRY_RATE_WINDOW_S: Final = 8.0
+_REFINEMENT_LOAD_LIMIT: Final = 0.03
+"""Refinements pause while geometry views take more than this share of the bit rate."""
+
+
+def initialize_tablet_disk(plan: MissionPlan, disk: Disk) -> TabletStore:
+    store = TabletStore(disk.database)
+    store.initialize(
+        MapLayout(
+            plan.grid,
+            plan.floor_levels_m,
+            plan.stations[TABLET_ID].position,
+            tuple(int(shard) for shard in plan_shards(plan).tile_shards),
+            SceneModel(plan.merge_rule).model_hash,
+            hashlib.blake2s(plan.key, digest_size=8, person=b"mission").hexdigest(),
+        )
+    )
+    disk.sync()
+    return store
+
+
+class Tablet(MeshNode):
+    def __init__(self, plan: MissionPlan, platform: Platform, now: float) -> None:
+        super().__init__(TABLET_ID, plan, platform, now)
+        context = self._context
+        self._store = initialize_tablet_disk(plan, platform.disk)
+        self._views = ViewCache(context.model, math.inf)
+        for row in self._store.read_views():
+            name = ViewId(row.version, row.digest, row.quality)
+            self._views.store_entry(row.tile, CachedView(name, row.data))
+        directory = ShardDirectory(context)
+        self._subscriptions = {
+            shard: ShardSubscription(context, directory, self._views, shard)
+            for shard in range(len(context.placement.members))
+            if len(context.placement.get_tiles(shard))
+        }
+        stored_status = self._store.read_status()
+        self._positions = {p.name: p for p in stored_status.positions} if stored_status else {}
+        for shard, subscription in self._subscriptions.items():
+            subscription.contact_s = stored_status.shard_contact_s[shard] if stored_status else None
+        self._priority_tiles = self._requested_priority_tiles = frozenset[int]()
+        self._has_unsynced_writes = False
+        self._tick_s = self._status_s = self._view_s = now
+        self._recent_geometry_bytes = 0.0
+        self._view_bytes = 0
+
+    def set_priority_tiles(self, tiles: Sequence[int]) -> None:
+        """Request `tiles` first and at full quality. Callable from any thread."""
+        self._requested_priority_tiles = frozenset(tiles)
+
+    def _handle_message(self, now: float, source: int, message: Message) -> None:
+        match message:
+            case FeedViews() if message.views:
+                self._handle_batch(now, message)
+            case ReadReply() if subscription := self._find_subscription(message.view.tile):
+                if message.request_id == subscription.request_id:
+                    subscription.record_confirmed_index(now, message.index)
+            case FeedStatus() if message.shard in self._subscriptions:
+                self._subscriptions[message.shard].handle_status(now, source, message)
+            case Redirect() if message.shard in self._subscriptions:
+                self._subscriptions[message.shard].handle_redirect(now, source, message)
+            case PositionReport():
+                for node_id, x, y, z in message.positions:
+                    name = self._context.plan.get_node_name(node_id)
+                    position = (x * POSITION_UNIT_M, y * POSITION_UNIT_M, z * POSITION_UNIT_M)
+                    self._positions[name] = ReportedPosition(name, now, position)
+
+    def poll(self, now: float) -> None:
+        self._mesh.poll(now)
+        if now < self._tick_s:
+            return
+        self._tick_s = now + _TICK_S
+        if now >= self._status_s:
+            self._store_status(now)
+        if self._has_unsynced_writes:
+            self._context.platform.disk.sync()
+            self._has_unsynced_writes = False
+        if (priority_tiles := self._requested_priority_tiles) != self._priority_tiles:
+            self._priority_tiles = priority_tiles
+            for subscription in self._subscriptions.values():
+                subscription.set_priority_tiles(now, priority_tiles)
+        self._recent_geometry_bytes *= 1 - _TICK_S / _GEOMETRY_RATE_WINDOW_S
+        geometry_rate = self._recent_geometry_bytes / _GEOMETRY_RATE_WINDOW_S
+        accepts_refinements = (
+            geometry_rate < _REFINEMENT_LOAD_LIMIT * self._context.plan.radio.bytes_per_s
+        )
+        for subscription in self._subscriptions.values():
+            subscription.poll(now, accepts_refinements)
+
+    def get_deadline(self) -> float:
+        return min(self._mesh.get_deadline(), self._tick_s)
+
+    def get_memory_bytes(self) -> int:
+        return self._mesh.get_memory_bytes() + self._views.nbytes
+
+    def get_status(self) -> dict[str, Any]:
+        is_current = all(s.pending_count == 0 for s in self._subscriptions.values())
+        return {
+            **super().get_status(),
+            "tile_count": len(self._views),
+            "view_bytes": self._view_bytes,
+            "is_drained": is_current and self._tick_s - self._view_s > _DRAINED_AFTER_S,
+        }
+
+    def _find_subscription(self, tile: int) -> ShardSubscription | None:
+        tile_shards = self._context.placement.tile_shards
+        return self._subscriptions[tile_shards[tile]] if tile < len(tile_shards) else None
+
+    def _handle_batch(self, now: float, batch: FeedViews) -> None:
+        view_bytes = sum(len(coded.data) for coded in batch.views)
+        self._view_s = now
+        self._view_bytes += view_bytes
+        if not batch.is_refinement:
+            self._recent_geometry_bytes += view_bytes + VIEW_HEADER_BYTES * len(batch.views)
+        subscription, *others = {self._find_subscription(coded.tile) for coded in batch.views}
+        if subscription is not None and not others and subscription.accepts_index(batch.index):
+            rejected_tiles = [view.tile for view in batch.views if not self._store_view(now, view)]
+            subscription.record_batch(now, batch, rejected_tiles)
+
+    def _store_view(self, now: float, coded: CodedView) -> bool:
+        """Store the view unless it is late or cannot be decoded; return whether it was stored."""
+        held = self._views.get_name(coded.tile)
+        if held is not None and (coded.version, coded.quality) <= (held.version, held.quality):
+            return False
+        view = self._views.decode_view(coded)
+        if view is None:
+            return False
+        entry = self._views.create_entry(coded, view)
+        self._views.store_entry(coded.tile, entry)
+        self._store.append_view(
+            now, coded.tile, coded.version, coded.digest, coded.quality, entry.data
+        )
+        self._has_unsynced_writes = True
+        record_read(self._context.platform, coded, view)
+        return True
+
+    def _store_status(self, now: float) -> None:
+        self._status_s = now + _STATUS_INTERVAL_S
+        subscriptions = self._subscriptions
+        self._store.append_status(
+            SwarmStatus(
+                now,
+                [
+                    subscriptions[shard].contact_s if shard in subscriptions else None
+                    for shard in range(len(self._context.placement.members))
+                ],
+                sorted(tile for s in subscriptions.values() for tile in s.outdated_tiles),
+                list(self._positions.values()),
+            )
+        )
+        self._has_unsynced_writes = True

@@ -1,0 +1,189 @@
+"""The tablet's subscription to one shard: confirm an index, subscribe, acknowledge, fail over."""
+
+import math
+from typing import Final
+
+from tilemesh.nodes.feed_messages import FeedAck, FeedStatus, FeedViews, StoredVersion, Subscribe
+from tilemesh.nodes.mesh_node import NodeContext
+from tilemesh.nodes.shard_directory import ShardDirectory
+from tilemesh.nodes.view_cache import ViewCache
+from tilemesh.protocol.hardware import TrafficClass
+from tilemesh.protocol.messages import Message, Quality, ReadRequest, Redirect, ViewId
+
+_ACK_DELAY_S: Final = 0.5
+_ACTIVE_POLL_INTERVAL_S: Final = 5.0
+_IDLE_POLL_INTERVAL_S: Final = 10.0
+_MAX_POLL_INTERVAL_S: Final = 14.0
+_POLLS_PER_S: Final = 10.0
+"""Over all shards, unless that exceeds the longest interval."""
+_ACTIVE_S: Final = 20.0
+_MISSED_POLL_LIMIT: Final = 2
+_MAX_HOLDING_COUNT: Final = 1000
+"""Per message; the remainder follows in acknowledgements."""
+_MAX_PRIORITY_TILE_COUNT: Final = 1000
+"""Per shard, so that a subscription fits one message."""
+_NO_VIEW: Final = ViewId(0, 0, Quality.EVIDENCE)
+
+
+class ShardSubscription:
+    """Reads one shard from its nearest member that is in contact with a majority."""
+
+    def __init__(
+        self, context: NodeContext, directory: ShardDirectory, views: ViewCache, shard: int
+    ) -> None:
+        self._context = context
+        self._directory = directory
+        self._views = views
+        self._shard = shard
+        self._route = directory.get_route(shard)
+        self._tiles = context.placement.get_tiles(shard)
+        self._priority_tiles: tuple[int, ...] = ()
+        self._member = min(self._route.candidates, key=context.mesh.estimate_cost)
+        self._epoch = 0
+        self._is_subscribed = False
+        self._sequences: list[int] = []
+        self._rejected_tiles: list[int] = []
+        """Reported in the same message as `_sequences`, which alone would claim them as stored."""
+        self._unreported_tiles: dict[int, None] = {}
+        self._missed_poll_count = 0
+        self._ack_s = math.inf
+        self._poll_s = self._route.ready_s
+        self._view_s = -math.inf
+        self.request_id = context.platform.random.getrandbits(32)
+        """Identifies this boot's request for a confirmed index."""
+        self.contact_s: float | None = None
+        self.pending_count: int | None = None
+        self.outdated_tiles: set[int] = set()
+
+    def poll(self, now: float, accepts_refinements: bool) -> None:
+        if now >= self._poll_s:
+            self._send_poll(now, accepts_refinements)
+        elif now >= self._ack_s and self._is_subscribed:
+            self._send_ack(now, accepts_refinements, requests_status=False)
+
+    def set_priority_tiles(self, now: float, tiles: frozenset[int]) -> None:
+        priority_tiles = tuple(filter(tiles.__contains__, self._tiles))[:_MAX_PRIORITY_TILE_COUNT]
+        if priority_tiles != self._priority_tiles:
+            self._priority_tiles = priority_tiles
+            self._restart(max(now, self._route.ready_s))
+
+    def record_confirmed_index(self, now: float, index: int) -> None:
+        if self._route.min_index is None:
+            self._restart(now)
+        self._directory.record_index(self._shard, index)
+
+    def accepts_index(self, index: int) -> bool:
+        """Return whether state at log `index` is as new as any that an earlier boot has read."""
+        return self._route.min_index is not None and index >= self._route.min_index
+
+    def record_batch(self, now: float, batch: FeedViews, rejected_tiles: list[int]) -> None:
+        """Acknowledge `batch`. For tiles whose view was not stored, report what is held instead."""
+        self._view_s = now
+        self._sequences.append(batch.sequence)
+        self._rejected_tiles += rejected_tiles
+        self._ack_s = min(self._ack_s, now + _ACK_DELAY_S)
+        self.outdated_tiles -= {view.tile for view in batch.views}.difference(rejected_tiles)
+
+    def handle_status(self, now: float, source: int, status: FeedStatus) -> None:
+        if source != self._member:
+            return
+        if status.epoch != self._epoch:
+            if self._is_subscribed:
+                self._restart(now)
+            return
+        self._is_subscribed = True
+        if not status.is_connected:
+            return
+        self._missed_poll_count = 0
+        self.contact_s = now
+        self.pending_count = status.pending_count
+        mask = int.from_bytes(status.outdated_mask, "little")
+        self.outdated_tiles = {tile for bit, tile in enumerate(self._tiles) if mask >> bit & 1}
+        is_active = now - self._view_s < _ACTIVE_S
+        interval_s = _ACTIVE_POLL_INTERVAL_S if is_active else _IDLE_POLL_INTERVAL_S
+        shared_interval_s = len(self._context.placement.members) / _POLLS_PER_S
+        self._poll_s = now + min(_MAX_POLL_INTERVAL_S, max(interval_s, shared_interval_s))
+
+    def handle_redirect(self, now: float, source: int, redirect: Redirect) -> None:
+        if self._route.min_index is None:
+            self._directory.handle_redirect(source, redirect)
+            self._missed_poll_count = 0
+            self._poll_s = min(self._poll_s, now + 1.0)
+        elif source == self._member and source not in redirect.members:
+            self._select_member(source)
+            self._directory.handle_redirect(source, redirect)
+            self._member = self._route.target
+            self._restart(now + 1.0)
+
+    def _select_member(self, member: int) -> None:
+        """Make `member` the directory's target, so that its failure rotates the candidates."""
+        candidates = self._route.candidates
+        if member in candidates:
+            index = candidates.index(member)
+            self._route.candidates = candidates[index:] + candidates[:index]
+
+    def _restart(self, at_s: float) -> None:
+        self._epoch = self._context.platform.random.randrange(1, 2**32)
+        self._is_subscribed = False
+        self._sequences, self._rejected_tiles = [], []
+        self._missed_poll_count = 0
+        self._poll_s = at_s
+
+    def _send_poll(self, now: float, accepts_refinements: bool) -> None:
+        if self._missed_poll_count >= _MISSED_POLL_LIMIT:
+            self._fail_over(now)
+        self._missed_poll_count += 1
+        min_index = self._route.min_index
+        destination = self._route.target if min_index is None else self._member
+        self._poll_s = now + 2.0 + 0.3 * min(20.0, self._context.mesh.estimate_cost(destination))
+        if min_index is None:
+            request = ReadRequest(self.request_id, self._tiles[0], Quality.EVIDENCE, 0, None)
+            self._send(now, destination, request)
+        elif self._is_subscribed:
+            self._send_ack(now, accepts_refinements, requests_status=True)
+        else:
+            self._unreported_tiles = dict.fromkeys(filter(self._views.get_name, self._tiles))
+            stored_versions = self._pop_stored_versions()
+            self._send(
+                now,
+                destination,
+                Subscribe(
+                    self._shard, self._epoch, min_index, stored_versions, self._priority_tiles
+                ),
+            )
+
+    def _fail_over(self, now: float) -> None:
+        if self._route.min_index is not None:
+            self._select_member(self._member)
+        self._directory.record_timeout(self._shard, self._route.target)
+        if self._route.min_index is not None:
+            self._member = self._route.target
+        self._restart(now)
+
+    def _send_ack(self, now: float, accepts_refinements: bool, *, requests_status: bool) -> None:
+        self._unreported_tiles = dict.fromkeys(self._rejected_tiles) | self._unreported_tiles
+        stored_versions, sequences = self._pop_stored_versions(), tuple(self._sequences)
+        self._sequences, self._rejected_tiles = [], []
+        ack = FeedAck(
+            self._shard,
+            self._epoch,
+            sequences,
+            stored_versions,
+            accepts_refinements,
+            requests_status,
+        )
+        self._ack_s = now if self._unreported_tiles else math.inf
+        self._send(now, self._member, ack)
+
+    def _pop_stored_versions(self) -> tuple[StoredVersion, ...]:
+        tiles = list(self._unreported_tiles)
+        self._unreported_tiles = dict.fromkeys(tiles[_MAX_HOLDING_COUNT:])
+        names = {
+            tile: self._views.get_name(tile) or _NO_VIEW for tile in tiles[:_MAX_HOLDING_COUNT]
+        }
+        return tuple(
+            StoredVersion(tile, name.version, name.quality) for tile, name in names.items()
+        )
+
+    def _send(self, now: float, destination: int, message: Message) -> None:
+        self._context.send_message(now, destination, message, TrafficClass.CONTROL)

@@ -1,0 +1,203 @@
+"""The leader's handling of deltas and write grants during one term.
+
+A delta is acknowledged once it is applied here and synced on a quorum. A repeated
+acknowledgement waits for a quorum to confirm the entry again, after the request arrived.
+"""
+
+import math
+from collections import Counter
+from dataclasses import dataclass
+from typing import Final
+
+from tilemesh.protocol.messages import DeltaId, Outcome, OutcomeQuery, ReadRequest, Status, Submit
+from tilemesh.replication.admission.grants import Grants
+from tilemesh.replication.admission.shared_bases import SharedBases
+from tilemesh.replication.admission.write_throttle import is_redundant_write
+from tilemesh.replication.context import ReplicaContext
+from tilemesh.replication.raft.leader import Leader
+from tilemesh.replication.raft.log import ShardLog
+from tilemesh.replication.sharding.reads import ReadServer, send_unavailable
+from tilemesh.replication.sharding.state_machine import StateMachine
+from tilemesh.replication.storage.store import OutcomeRecord
+from tilemesh.replication.storage.tiles import TileStore
+
+_MAX_PENDING_COUNT: Final = 48
+_MAX_PENDING_COUNT_FOR_GRANTS: Final = 32
+_MAX_QUEUED_BASE_COUNT: Final = 64
+"""A grant waits for the radio here, where its base does not age, and not in the mesh."""
+_CONGESTED_RELAY_DELAY_S: Final = 0.03
+"""Above this, redundant writes yield to the traffic that passes through, such as a backlog."""
+_CONGESTION_HOLD_S: Final = 1.5
+"""Relayed traffic comes in bursts, and each gap would release every waiting grant."""
+_MAX_WRITER_COUNT: Final = 300
+"""Waiters and holders per replica, shared equally by the shards that it leads."""
+_PENDING_BYTES: Final = 350
+_QUEUED_BASE_BYTES: Final = 430
+
+
+@dataclass(slots=True)
+class _PendingDelta:
+    tile: int
+    client: int | None
+    """None for an entry of an earlier term, until its scout asks again."""
+
+
+class WriteServer:
+    def __init__(
+        self,
+        context: ReplicaContext,
+        log: ShardLog,
+        leader: Leader,
+        machine: StateMachine,
+        tiles: TileStore,
+        reads: ReadServer,
+    ) -> None:
+        self._context = context
+        self.leader = leader
+        self._machine = machine
+        self._versions = tiles.versions
+        self._reads = reads
+        self._pending: dict[DeltaId, _PendingDelta] = {}
+        self._pending_counts: Counter[int] = Counter()
+        self._unanswered: list[tuple[int, ReadRequest]] = []
+        self._queued_bases: list[tuple[int, ReadRequest]] = []
+        self._shared_bases = SharedBases()
+        self._congestion_end_s = -math.inf
+        self.grants = Grants(
+            context.plan.max_base_age, self._versions.__getitem__, self._pending_counts.__getitem__
+        )
+        for _, entry in log.read_entries(log.record.applied_index + 1, log.last_index):
+            if isinstance(entry.command, Submit):
+                self._add_pending(entry.command, None)
+
+    @property
+    def nbytes(self) -> int:
+        return (
+            self.grants.nbytes
+            + self._shared_bases.nbytes
+            + len(self._pending) * _PENDING_BYTES
+            + len(self._queued_bases) * _QUEUED_BASE_BYTES
+        )
+
+    def handle_delta(self, now: float, client: int, delta: Submit | OutcomeQuery) -> None:
+        outcome = self._machine.get_final_outcome(delta)
+        pending = self._pending.get(delta.delta_id)
+        is_known = pending is not None or (outcome is not None and outcome.index > 0)
+        self._context.counters["duplicates_suppressed"] += is_known and isinstance(delta, Submit)
+        if outcome is not None and outcome.status == Status.APPLIED:
+            self._repeat_acknowledgement(client, delta, outcome)
+        elif outcome is not None:
+            self._context.counters["refused"] += not is_known
+            self.grants.close_grant(now, client, delta.tile)
+            self._send_outcome(client, delta, outcome.status)
+        elif pending is not None:
+            pending.client = client
+            self._send_outcome(client, delta, Status.BUSY)
+        elif isinstance(delta, OutcomeQuery):
+            status = Status.UNKNOWN if self._can_accept(client, delta) else Status.BUSY
+            self._send_outcome(client, delta, status)
+        elif self._can_accept(client, delta):
+            self.grants.close_grant(now, client, delta.tile)
+            self._add_pending(delta, client)
+            self.leader.propose_command(delta)
+        else:
+            self._send_outcome(client, delta, Status.BUSY)
+
+    def handle_applied(self, submit: Submit, outcome: OutcomeRecord) -> None:
+        pending = self._pending.pop(submit.delta_id, None)
+        if pending is None:
+            return
+        self._pending_counts[pending.tile] -= 1
+        if not self._pending_counts[pending.tile]:
+            del self._pending_counts[pending.tile]
+        self._context.counters["refused"] += outcome.status != Status.APPLIED
+        if pending.client is not None:
+            self._send_outcome(pending.client, submit, outcome.status, outcome.version)
+
+    def request_grant(self, now: float, scout: int, request: ReadRequest) -> None:
+        grants = self.grants
+        if grants.is_holder(scout, request.tile):
+            if grants.renew_grant(now, scout, request):
+                self._reads.answer_request(scout, request)
+        elif grants.is_finished(now, scout, request):
+            return
+        elif grants.add_waiter(now, scout, request, _MAX_WRITER_COUNT // self._context.led_count):
+            self._unanswered.append((scout, request))
+        else:
+            send_unavailable(self._context, scout, request)
+
+    def issue_grant(self, now: float) -> bool:
+        """Send the base of one new grant, and return whether there was one to issue."""
+        if (
+            not self.grants
+            or self.leader.is_transferring
+            or len(self._pending) >= _MAX_PENDING_COUNT_FOR_GRANTS
+            or self._is_base_queue_full()
+        ):
+            return False
+        is_congested = self._is_congested(now)
+        grant = self.grants.pop_grant(now, self._reads.is_servable, is_congested=is_congested)
+        if grant is not None:
+            self._context.counters["grants"] += 1
+            self._send_base(now, *grant)
+            self._queued_bases.append(grant)
+        return grant is not None
+
+    def notify_waiters(self) -> None:
+        """Tell the scouts whose latest request got no grant that it is queued."""
+        for scout, request in self._unanswered:
+            if self.grants.is_waiting(scout, request.tile):
+                send_unavailable(self._context, scout, request, is_queued=True)
+        self._unanswered.clear()
+
+    def _send_base(self, now: float, scout: int, request: ReadRequest) -> None:
+        reply = self._shared_bases.find_reply(now, request) if is_redundant_write(request) else None
+        if reply is None or not self.grants.backdate_grant(scout, request.tile, reply.view.version):
+            reply = self._reads.create_reply(request)
+            self._shared_bases.store_reply(now, reply)
+        self._reads.send_reply(scout, request, reply)
+
+    def _is_congested(self, now: float) -> bool:
+        if self._context.mesh.estimate_relay_delay_s() > _CONGESTED_RELAY_DELAY_S:
+            self._congestion_end_s = now + _CONGESTION_HOLD_S
+        return now <= self._congestion_end_s
+
+    def _is_base_queue_full(self) -> bool:
+        """Only the bases of grants count: other reads have a lower priority in the mesh."""
+        if len(self._queued_bases) >= _MAX_QUEUED_BASE_COUNT:
+            self._queued_bases = [g for g in self._queued_bases if self._reads.is_reply_queued(*g)]
+        return len(self._queued_bases) >= _MAX_QUEUED_BASE_COUNT
+
+    def _can_accept(self, client: int, delta: Submit | OutcomeQuery) -> bool:
+        """A delta without a grant must neither outdate a granted base nor be stale on arrival."""
+        if len(self._pending) >= _MAX_PENDING_COUNT or self.leader.is_transferring:
+            return False
+        age = self._versions[delta.tile] + self._pending_counts[delta.tile] - delta.base_version
+        return age <= self._context.plan.max_base_age and (
+            self.grants.is_holder(client, delta.tile) or self.grants.has_room(delta.tile)
+        )
+
+    def _add_pending(self, submit: Submit, client: int | None) -> None:
+        if submit.delta_id not in self._pending:
+            self._pending[submit.delta_id] = _PendingDelta(submit.tile, client)
+            self._pending_counts[submit.tile] += 1
+
+    def _repeat_acknowledgement(
+        self, client: int, delta: Submit | OutcomeQuery, outcome: OutcomeRecord
+    ) -> None:
+        query = OutcomeQuery(delta.delta_id, delta.tile, delta.base_version)
+        if not self.leader.confirm_index(
+            outcome.index,
+            lambda _: self._send_outcome(client, query, Status.APPLIED, outcome.version),
+        ):
+            self._send_outcome(client, query, Status.BUSY)
+
+    def _send_outcome(
+        self, client: int, delta: Submit | OutcomeQuery, status: Status, version: int | None = None
+    ) -> None:
+        if version is None or status != Status.APPLIED:
+            version = self._versions[delta.tile]
+        is_final = status not in (Status.BUSY, Status.UNKNOWN)
+        self._context.send_message(
+            client, Outcome(delta.delta_id, status, version), key=(delta.delta_id, is_final)
+        )

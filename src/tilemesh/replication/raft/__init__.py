@@ -1,0 +1,1 @@
+"""Consensus: elections, log replication, recovery and membership changes."""

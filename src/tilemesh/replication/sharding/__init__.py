@@ -1,0 +1,1 @@
+"""Shards: their placement, state machine and reads."""

@@ -1,0 +1,107 @@
+"""Applies one shard's committed deltas to its tiles, each exactly once.
+
+A delta is checked for being a duplicate first and for its age second. In the other order, a scout
+whose acknowledgement was lost would be told to rebase evidence that is already in the map.
+"""
+
+from collections.abc import Iterator
+
+import msgspec
+
+from tilemesh.model.errors import MalformedDataError
+from tilemesh.model.scene_model import SceneModel
+from tilemesh.protocol.messages import DeltaId, OutcomeQuery, Status, Submit
+from tilemesh.replication.context import ReplicaContext
+from tilemesh.replication.raft.log import ShardLog
+from tilemesh.replication.storage import store
+from tilemesh.replication.storage.records import CorruptRecordError
+from tilemesh.replication.storage.store import OutcomeRecord
+from tilemesh.replication.storage.tiles import TileStore
+
+
+class StateMachine:
+    def __init__(
+        self, context: ReplicaContext, log: ShardLog, tiles: TileStore, model: SceneModel
+    ) -> None:
+        """Verify the stored tiles and outcomes. If one is corrupt, the log is applied anew."""
+        self._context = context
+        self._log = log
+        self._tiles = tiles
+        self._model = model
+        if log.is_repaired or not self._is_state_intact():
+            self._reset_state()
+
+    def find_outcome(self, delta_id: DeltaId) -> OutcomeRecord | None:
+        return store.OUTCOMES.read(self._context.database, self._log.shard, _encode_id(delta_id))
+
+    def check_age(self, delta: Submit | OutcomeQuery) -> OutcomeRecord | None:
+        """Versions only grow, so a refusal from any committed state is final."""
+        version = self._tiles.versions[delta.tile]
+        if version - delta.base_version > self._context.plan.max_base_age:
+            return OutcomeRecord(Status.STALE_BASE, version, 0)
+        return None
+
+    def get_final_outcome(self, delta: Submit | OutcomeQuery) -> OutcomeRecord | None:
+        """Return the outcome that the committed state already decides, if there is one."""
+        return self.find_outcome(delta.delta_id) or self.check_age(delta)
+
+    def apply_entries(self, max_count: int) -> Iterator[tuple[int, Submit, OutcomeRecord]]:
+        """Apply committed entries, and yield the index and the outcome of each delta."""
+        record = self._log.record
+        last_index = min(self._log.commit_index, record.applied_index + max_count)
+        for index, entry in self._log.read_entries(record.applied_index + 1, last_index):
+            record.applied_index = index
+            if isinstance(entry.command, Submit):
+                yield index, entry.command, self._apply_delta(index, entry.command)
+        self._log.save_record()
+
+    def _apply_delta(self, index: int, submit: Submit) -> OutcomeRecord:
+        outcome = self.get_final_outcome(submit)
+        if outcome is not None and outcome.index > 0:
+            self._context.counters["duplicates_suppressed"] += 1
+            return outcome
+        status = self._merge_delta(submit) if outcome is None else outcome.status
+        outcome = OutcomeRecord(status, self._tiles.versions[submit.tile], index)
+        database, shard = self._context.database, self._log.shard
+        store.OUTCOMES.write(database, shard, _encode_id(submit.delta_id), outcome)
+        self._log.record.outcome_count += 1
+        return outcome
+
+    def _merge_delta(self, submit: Submit) -> Status:
+        tiles, tile = self._tiles, submit.tile
+        if submit.model_hash != self._model.model_hash:
+            return Status.WRONG_MODEL
+        if submit.base_version > tiles.versions[tile]:
+            return Status.MALFORMED
+        _, base = tiles.load_view(tile, submit.base_version, submit.base_quality)
+        state = tiles.load_state(tile, tiles.versions[tile])
+        try:
+            state = self._model.merge_delta(state, base, submit.payload)
+        except MalformedDataError:
+            return Status.MALFORMED
+        tiles.store_state(tile, state)
+        self._log.record.version_count += 1
+        return Status.APPLIED
+
+    def _is_state_intact(self) -> bool:
+        shard, record = self._log.shard, self._log.record
+        try:
+            versions = map(self._tiles.load_version, self._context.placement.get_tiles(shard))
+            version_count = sum(versions)
+            outcome_count = sum(1 for _ in store.OUTCOMES.scan(self._context.database, shard))
+        except CorruptRecordError:
+            return False
+        return (version_count, outcome_count) == (record.version_count, record.outcome_count)
+
+    def _reset_state(self) -> None:
+        record, shard = self._log.record, self._log.shard
+        for tile in self._context.placement.get_tiles(shard):
+            self._tiles.delete_tile(tile)
+        store.OUTCOMES.delete_from(self._context.database, shard)
+        record.applied_index = record.outcome_count = record.version_count = 0
+        self._log.save_record()
+        self._context.counters["state_resets"] += 1
+
+
+def _encode_id(delta_id: DeltaId) -> bytes:
+    return msgspec.msgpack.encode(delta_id)

@@ -1,0 +1,1 @@
+"""A replica's database: logs, outcomes and tile states."""

@@ -1,0 +1,175 @@
+"""The format of a replica's database, and readers for replay and audit.
+
+A shard's applied index, tiles and outcomes change in one transaction. Its log is kept for the
+whole mission. The readers raise `CorruptRecordError` for a record that fails its checksum.
+"""
+
+import sqlite3
+from collections.abc import Iterator
+from contextlib import closing, suppress
+from typing import Final, NamedTuple
+
+import msgspec
+
+from tilemesh.model.field.tile_state import TileState
+from tilemesh.protocol.hardware import Disk
+from tilemesh.protocol.messages import Status, Submit
+from tilemesh.protocol.mission import MissionPlan
+from tilemesh.replication.sharding.placement import plan_shards
+from tilemesh.replication.storage.records import CorruptRecordError, RecordTable
+from tilemesh.replication.storage.tile_records import TileRecord, get_restore_range, restore_state
+from tilemesh.replication.wire import Entry
+
+FORMAT_VERSION: Final = 2
+
+
+class ShardRecord(msgspec.Struct, array_like=True):
+    term: int = 0
+    has_lost_state: bool = False
+    """The replica started this shard from nothing or dropped log entries, and has not caught up."""
+    applied_index: int = 0
+    outcome_count: int = 0
+    version_count: int = 0
+    """The sum of the versions of the shard's tiles."""
+
+
+class OutcomeRecord(msgspec.Struct, frozen=True, array_like=True):
+    status: Status
+    version: int
+    index: int
+    """The log index of the delta; 0 if it was refused without a log entry."""
+
+
+class Override(msgspec.Struct, frozen=True, array_like=True):
+    members: tuple[int, ...]
+    applied_index: int
+    """The shard's applied index when the operator decided."""
+
+
+class StoredTile(NamedTuple):
+    tile: int
+    version: int
+    data: bytes
+    """Input for `TileState.from_bytes`."""
+
+
+class LoggedDelta(NamedTuple):
+    log_index: int
+    term: int
+    submit: Submit
+
+
+SHARDS: Final = RecordTable("shards", "shard", "slot", ShardRecord)
+LOG: Final = RecordTable("log", "shard", "log_index", Entry)
+OUTCOMES: Final = RecordTable("outcomes", "shard", "delta_id", OutcomeRecord)
+TILES: Final = RecordTable("tiles", "tile", "version", TileRecord)
+OVERRIDES: Final = RecordTable("overrides", "shard", "slot", Override)
+"""Written by `tilemesh recover`."""
+_TABLES: Final = (SHARDS, LOG, OUTCOMES, TILES, OVERRIDES)
+
+
+def initialize_disk(disk: Disk, node_id: int, plan: MissionPlan) -> None:
+    """Create the replica's shards before launch. An empty disk never means a new shard."""
+    create_tables(disk.database)
+    for shard, members in enumerate(plan_shards(plan).members):
+        if node_id in members:
+            SHARDS.write(disk.database, shard, 0, ShardRecord())
+    disk.sync()
+
+
+def create_tables(database: sqlite3.Connection) -> None:
+    for table in _TABLES:
+        database.execute(table.schema)
+    database.execute(f"PRAGMA user_version = {FORMAT_VERSION}")
+
+
+def is_initialized(database: sqlite3.Connection) -> bool:
+    """Return False for an empty database; raise ValueError for any other format version."""
+    (version,) = database.execute("PRAGMA user_version").fetchone()
+    if version not in (0, FORMAT_VERSION):
+        raise ValueError(
+            f"replica database has format version {version}; "
+            f"this release reads only {FORMAT_VERSION}"
+        )
+    return bool(version > 0)
+
+
+def is_structure_intact(database: sqlite3.Connection) -> bool:
+    """A damaged index can hide a record, which no checksum would show."""
+    expected = {table.schema.encode() for table in _TABLES} if is_initialized(database) else set()
+    try:
+        rows = database.execute("SELECT CAST(sql AS BLOB) FROM sqlite_schema WHERE sql NOT NULL")
+        if {schema for (schema,) in rows} != expected:
+            return False
+        return database.execute("PRAGMA integrity_check(1)").fetchall() == [("ok",)]
+    except UnicodeDecodeError:  # SQLite's error message quotes the damaged schema.
+        return False
+
+
+def erase_database(database: sqlite3.Connection) -> None:
+    """Overwrite all pages, which also works where a damaged one makes DROP TABLE fail."""
+    database.rollback()
+    (page_bytes,) = database.execute("PRAGMA page_size").fetchone()
+    with closing(sqlite3.connect(":memory:")) as empty_database:
+        # A backup into a database in WAL mode fails unless the page sizes are equal.
+        empty_database.execute(f"PRAGMA page_size = {page_bytes}")
+        empty_database.backup(database)
+
+
+def archive_log(database: sqlite3.Connection, shard: int) -> None:
+    """Start `shard` from nothing. `read_log(database, ~shard)` reads the last archived log."""
+    LOG.delete_from(database, ~shard)
+    with suppress(CorruptRecordError):
+        for index, entry in read_entries(database, shard):
+            LOG.write(database, ~shard, index, entry)
+    LOG.delete_from(database, shard)
+    SHARDS.write(database, shard, 0, ShardRecord(has_lost_state=True))
+
+
+def list_shards(database: sqlite3.Connection) -> list[int]:
+    """Return the shards that the replica holds or once held; none for an empty database."""
+    return SHARDS.list_owners(database) if is_initialized(database) else []
+
+
+def read_shard_record(database: sqlite3.Connection, shard: int) -> ShardRecord:
+    record = SHARDS.read(database, shard, 0)
+    if record is None:
+        raise CorruptRecordError(f"the record of shard {shard} is missing")
+    return record
+
+
+def read_entries(
+    database: sqlite3.Connection, shard: int, first_index: int = 1
+) -> Iterator[tuple[int, Entry]]:
+    """Yield (index, entry) without gaps. Entries past `applied_index` may be uncommitted."""
+    for index, (item, entry) in enumerate(LOG.scan(database, shard, first_index), first_index):
+        if item != index:
+            raise CorruptRecordError(f"entry {index} of shard {shard} is missing")
+        yield index, entry
+
+
+def read_log(database: sqlite3.Connection, shard: int) -> Iterator[LoggedDelta]:
+    """Yield the deltas in the log, including refused and not yet applied ones."""
+    for index, entry in read_entries(database, shard):
+        if isinstance(entry.command, Submit):
+            yield LoggedDelta(index, entry.term, entry.command)
+
+
+def read_tile_records(
+    database: sqlite3.Connection, tile: int, versions: range
+) -> Iterator[TileRecord]:
+    rows = TILES.scan(database, tile, versions.start)
+    for version in versions:
+        row = next(rows, None)
+        if row is None or row[0] != version:
+            raise CorruptRecordError(f"version {version} of tile {tile} is missing")
+        yield row[1]
+
+
+def read_tiles(database: sqlite3.Connection) -> Iterator[StoredTile]:
+    """Yield the latest state of every tile that has one."""
+    blank_data = TileState.create_blank().to_bytes()
+    for tile in TILES.list_owners(database) if is_initialized(database) else []:
+        version = max(int(version) for version, _ in TILES.scan(database, tile))
+        records = read_tile_records(database, tile, get_restore_range(version))
+        yield StoredTile(tile, version, restore_state(blank_data, records))

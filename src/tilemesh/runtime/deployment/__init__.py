@@ -1,0 +1,1 @@
+"""Missions across several hosts."""

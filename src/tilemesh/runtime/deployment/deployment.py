@@ -1,0 +1,179 @@
+"""One mission across several hosts: planning it, and running one host's share.
+
+Hosts exchange nothing but radio datagrams. Each one derives the mission time from its own wall
+clock and draws the faults from the seed, so any of them can start or restart at any time.
+"""
+
+import secrets
+import socket
+import time
+from dataclasses import replace
+from pathlib import Path
+from typing import Annotated, Final
+
+import msgspec
+
+from tilemesh.protocol.mission import MissionPlan
+from tilemesh.replication.sharding.placement import plan_shards
+from tilemesh.runtime.deployment.host_assignment import assign_hosts
+from tilemesh.runtime.deployment.hosts_file import Host
+from tilemesh.runtime.faults.targets import LeaderLoads
+from tilemesh.runtime.json_files import read_versioned_json, write_json
+from tilemesh.runtime.mission import Mission
+from tilemesh.runtime.options import DEFAULT_OPTIONS, RunOptions
+from tilemesh.runtime.processes.launcher import bind_socket, run_nodes
+from tilemesh.runtime.processes.node_process import Address
+from tilemesh.runtime.processes.process_tools import raise_open_file_limit
+from tilemesh.runtime.processes.supervisor import HostSetup
+from tilemesh.runtime.records import FORMAT_VERSION, RunRecord
+from tilemesh.runtime.run_directory import RunDirectory, sync_path
+from tilemesh.scenario.errors import ScenarioError
+from tilemesh.world.world import World
+
+_FLIGHT_TOLERANCE_M: Final = 0.01
+
+
+class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """`configs/NAME.json`, for one node or for all nodes of one host."""
+
+    format_version: int = FORMAT_VERSION
+    node_ids: tuple[int, ...]
+    key: bytes
+    start_unix_s: float
+    speed: Annotated[float, msgspec.Meta(gt=0)]
+    flight_checksum_m: float
+    """Each host plans the flights again; this shows whether it got the same ones."""
+    hosts: tuple[Host, ...]
+    node_hosts: tuple[int, ...]
+    """Each node's index into `hosts`."""
+
+
+def plan_deployment(
+    world: World,
+    hosts: list[Host],
+    output_directory: str | Path,
+    start_in_s: float,
+    options: RunOptions = DEFAULT_OPTIONS,
+) -> NodeConfig:
+    """Write a run directory with initialized disks and configs; return host 0's config."""
+    plan = world.create_mission_plan(secrets.token_bytes(32))
+    mission = Mission(world, plan, output_directory, options)
+    if mission.shared_channel is not None:
+        raise ScenarioError("radio.shared_channel works only with `run` and `simulate`")
+    mission.create_directory()
+    node_hosts = tuple(assign_hosts(plan, len(hosts)))
+    groups = {
+        f"host-{index}": tuple(n for n in mission.node_ids if node_hosts[n] == index)
+        for index in range(len(hosts))
+    }
+    config = NodeConfig(
+        node_ids=groups["host-0"],
+        key=plan.key,
+        start_unix_s=time.time() + start_in_s,
+        speed=options.speed or 1.0,
+        flight_checksum_m=_compute_flight_checksum(world),
+        hosts=tuple(hosts),
+        node_hosts=node_hosts,
+    )
+    groups |= {name: (node_id,) for node_id, name in enumerate(mission.names)}
+    config_directory = mission.directory.path / "configs"
+    config_directory.mkdir(mode=0o700, exist_ok=True)  # Configs hold the mission key.
+    for name, node_ids in groups.items():
+        write_json(
+            config_directory / f"{name}.json", msgspec.structs.replace(config, node_ids=node_ids)
+        )
+    return config
+
+
+def read_config(path: Path) -> tuple[NodeConfig, RunDirectory]:
+    """Return a config and the run directory that contains it, once they prove to match."""
+    config = read_versioned_json(path, NodeConfig, FORMAT_VERSION)
+    directory = RunDirectory(path.resolve().parent.parent)
+    plan, scenario = directory.read_plan(), directory.read_scenario()
+    if config.key != plan.key:
+        raise ScenarioError(f"{path} and {directory.path}/plan.json are from different plans")
+    node_ids, host_indices = range(plan.drone_count + 1), range(len(config.hosts))
+    if not config.node_ids or not set(config.node_ids) <= set(node_ids):
+        raise ScenarioError(f"{path}: node_ids must list ids from 0 to {plan.drone_count}")
+    if len(config.node_hosts) != len(node_ids) or not set(config.node_hosts) <= set(host_indices):
+        raise ScenarioError(f"{path}: node_hosts must hold {len(node_ids)} indices into hosts")
+    late_s = time.time() - config.start_unix_s
+    late_s -= (scenario.duration_s + scenario.drain_s) / config.speed
+    if late_s > 0:
+        raise ScenarioError(f"{path}: the mission ended {late_s:.0f} s ago; plan a new one")
+    return config, directory
+
+
+def run_config(path: Path, world: World, options: RunOptions = DEFAULT_OPTIONS) -> RunRecord:
+    """Run the nodes of the config at `path` until the mission ends, from their present disks."""
+    config, directory = read_config(path)
+    plan = directory.read_plan()
+    flight_error_m = abs(_compute_flight_checksum(world) - config.flight_checksum_m)
+    if world.create_mission_plan(plan.key) != plan or flight_error_m > _FLIGHT_TOLERANCE_M:
+        raise ScenarioError(
+            f"this host derives other flights from {directory.path}/scenario.json; all hosts "
+            "need the same release of Tilemesh, building file and processor family"
+        )
+    mission = Mission(world, plan, directory.path, replace(options, speed=config.speed))
+    addresses = _resolve_addresses(config)
+    raise_open_file_limit()
+    # Binding comes first: it fails if these nodes are already running.
+    sockets = {
+        n: bind_socket((config.hosts[config.node_hosts[n]].bind_address, addresses[n][1]))
+        for n in config.node_ids
+    }
+    for name in ("history", "telemetry", "results"):
+        (directory.path / name).mkdir(exist_ok=True)
+    _sync_files(mission, config)
+    setup = HostSetup(
+        sockets=sockets,
+        addresses=addresses,
+        start_unix_s=config.start_unix_s,
+        planned_leader_loads=_estimate_leader_loads(world, plan),
+    )
+    return run_nodes(mission, setup, directory.path / "results" / f"{path.stem}.json")
+
+
+def _compute_flight_checksum(world: World) -> float:
+    """Return the sum of all nodes' coordinates at every tenth second."""
+    times = range(0, int(world.scenario.duration_s) + 1, 10)
+    return float(sum(world.flight_plan.get_positions(t).sum() for t in times))
+
+
+def _resolve_addresses(config: NodeConfig) -> list[Address]:
+    ip_addresses = []
+    for host in config.hosts:
+        try:
+            ip_addresses.append(socket.gethostbyname(host.address))
+        except (OSError, UnicodeError) as error:
+            raise ScenarioError(f"cannot resolve host {host.address}: {error}") from error
+    return [
+        (ip_addresses[index], config.hosts[index].base_port + node_id)
+        for node_id, index in enumerate(config.node_hosts)
+    ]
+
+
+def _sync_files(mission: Mission, config: NodeConfig) -> None:
+    """Make the freshly copied files durable, so that this host can restart after a power cut."""
+    root = mission.directory.path
+    paths = [root.parent, root, *root.iterdir(), *(root / "configs").iterdir()]
+    for node_id in config.node_ids:
+        node_directory = mission.directory.get_node_directory(mission.names[node_id])
+        node_directory.mkdir(parents=True, exist_ok=True)
+        paths += [node_directory, *node_directory.iterdir()]
+    for path in paths:
+        sync_path(path)
+
+
+def _estimate_leader_loads(world: World, plan: MissionPlan) -> LeaderLoads:
+    """Rank the preferred leaders by their nearest tile's distance from the busiest hotspot.
+
+    No host sees the other hosts' telemetry, and all of them must draw the same fault targets.
+    """
+    hotspot = (*world.flight_plan.hotspots, plan.stations[0].position)[0]
+    placement = plan_shards(plan)
+    tiles = sorted(
+        range(plan.grid.tile_count),
+        key=lambda tile: -plan.compute_radio_distance(plan.grid.get_tile_center(tile), hotspot),
+    )
+    return {placement.members[placement.tile_shards[t]][0]: rank for rank, t in enumerate(tiles)}

@@ -1,0 +1,196 @@
+"""Applies a scenario's faults through a driver.
+
+A node is down from a `crash`, `wipe`, `rollback` or `destroy` until its restart. Faults that act
+on a process are drawn from running nodes only, so two of them never overlap on one node, except
+that a paused node can be killed.
+"""
+
+import math
+import shutil
+from collections.abc import Callable, Collection
+from functools import partial
+from heapq import heappop, heappush
+from itertools import count
+from pathlib import Path
+from typing import Final, Protocol
+
+from tilemesh.runtime.disk import copy_database
+from tilemesh.runtime.faults.targets import LeaderLoads, is_counted, select_targets
+from tilemesh.runtime.mission import Mission
+from tilemesh.runtime.records import FaultRecord
+from tilemesh.scenario.schema import Fault
+from tilemesh.world.radio.links import LinkFault
+
+LINK_FAULT_KINDS: Final = ("out_of_range", "partition", "loss")
+
+
+class Driver(Protocol):
+    """What a driver can do to the nodes that it runs."""
+
+    def start_node(self, node_id: int) -> None: ...
+
+    def kill_node(self, node_id: int) -> None: ...
+
+    def pause_node(self, node_id: int, until_s: float) -> None: ...
+
+    def resume_node(self, node_id: int) -> None: ...
+
+    def add_link_fault(self, link_fault: LinkFault) -> None: ...
+
+
+class FaultInjector:
+    def __init__(
+        self,
+        mission: Mission,
+        driver: Driver,
+        local_ids: Collection[int],
+        get_leader_loads: Callable[[], LeaderLoads],
+    ) -> None:
+        """Faults are drawn over all nodes, and applied to the processes of `local_ids`."""
+        self.records: list[FaultRecord] = []
+        self.lost_ids: set[int] = set()
+        """Nodes that never return."""
+        self._mission, self._driver = mission, driver
+        self._local_ids = frozenset(local_ids)
+        self._get_leader_loads = get_leader_loads
+        self._down_ids: set[int] = set()
+        self._pause_indices: dict[int, int] = {}
+        self._actions: list[tuple[float, int, Callable[[], None]]] = []
+        self._sequence = count()
+        for index, fault in enumerate(mission.scenario.faults):
+            if fault.kind == "rollback":
+                snapshot_s = max(0, fault.at_s - fault.rollback_s)
+                self._schedule(snapshot_s, partial(self._take_snapshots, index))
+            self._schedule(fault.at_s, partial(self._begin_fault, index))
+
+    @property
+    def next_action_s(self) -> float:
+        return self._actions[0][0] if self._actions else math.inf
+
+    def advance(self, now: float) -> None:
+        while self.next_action_s <= now:
+            heappop(self._actions)[2]()
+
+    def skip_until(self, now: float) -> None:
+        """Repeat the draws up to `now` without touching processes or disks, after a restart."""
+        local_ids, self._local_ids = self._local_ids, frozenset()
+        self.advance(now)
+        self._local_ids = local_ids
+        self._pause_indices.clear()
+
+    def is_down(self, node_id: int) -> bool:
+        return node_id in self._down_ids or node_id in self.lost_ids
+
+    def list_candidates(self, fault: Fault) -> set[int]:
+        """Return the nodes that `fault` could hit now, whatever its target."""
+        candidates = set(self._mission.node_ids) - self.lost_ids
+        if fault.kind not in LINK_FAULT_KINDS:
+            candidates -= self._down_ids
+        if fault.kind == "pause":
+            candidates -= self._pause_indices.keys()
+        return candidates
+
+    def crash_node(self, node_id: int, restart_s: float) -> None:
+        """Kill a running node, and start it again at `restart_s` unless it is lost by then."""
+        self._pause_indices.pop(node_id, None)
+        self._down_ids.add(node_id)
+        self._schedule(restart_s, partial(self._restart_node, node_id))
+        if node_id in self._local_ids:
+            self._driver.kill_node(node_id)
+
+    def list_unreached_faults(self) -> list[FaultRecord]:
+        begun = {record.index for record in self.records}
+        indices = set(range(len(self._mission.scenario.faults))) - begun
+        return [
+            self._create_record(i, [], "the run ended before it began") for i in sorted(indices)
+        ]
+
+    def close(self) -> None:
+        """Delete the snapshots of `rollback` faults that never began."""
+        for index in range(len(self._mission.scenario.faults)):
+            self._delete_snapshots(index)
+
+    def _schedule(self, t: float, action: Callable[[], None]) -> None:
+        heappush(self._actions, (t, next(self._sequence), action))
+
+    def _begin_fault(self, index: int) -> None:
+        mission = self._mission
+        fault = mission.scenario.faults[index]
+        end_s = fault.at_s + fault.duration_s
+        loads = {n: load for n, load in self._get_leader_loads().items() if not self.is_down(n)}
+        nodes = select_targets(mission, index, self.list_candidates(fault), loads)
+        is_short = is_counted(fault) and len(nodes) < fault.count
+        note = f"count is {fault.count}, but {len(nodes)} nodes matched" if is_short else ""
+        self.records.append(self._create_record(index, nodes, note))
+        if fault.kind in LINK_FAULT_KINDS:
+            self._driver.add_link_fault(LinkFault(fault, frozenset(nodes)))
+        elif fault.kind == "pause":
+            self._pause_nodes(index, nodes, end_s)
+        else:
+            self._kill_nodes(index, nodes, end_s)
+
+    def _create_record(self, index: int, nodes: list[int], note: str) -> FaultRecord:
+        fault = self._mission.scenario.faults[index]
+        return FaultRecord(
+            index=index,
+            kind=fault.kind,
+            target=fault.target,
+            at_s=fault.at_s,
+            end_s=None if fault.kind == "destroy" else fault.at_s + fault.duration_s,
+            nodes=tuple(self._mission.names[node_id] for node_id in nodes),
+            note=note,
+        )
+
+    def _pause_nodes(self, index: int, nodes: list[int], end_s: float) -> None:
+        for node_id in nodes:
+            self._pause_indices[node_id] = index
+            if node_id in self._local_ids:
+                self._driver.pause_node(node_id, end_s)
+            self._schedule(end_s, partial(self._resume_node, index, node_id))
+
+    def _resume_node(self, index: int, node_id: int) -> None:
+        if self._pause_indices.get(node_id) == index:
+            del self._pause_indices[node_id]
+            if node_id in self._local_ids and node_id not in self.lost_ids:
+                self._driver.resume_node(node_id)
+
+    def _kill_nodes(self, index: int, nodes: list[int], end_s: float) -> None:
+        for node_id in nodes:
+            self.crash_node(node_id, end_s)
+            if self._mission.scenario.faults[index].kind == "destroy":
+                self.lost_ids.add(node_id)
+            if node_id in self._local_ids:
+                self._damage_disk(index, node_id)
+        self._delete_snapshots(index)
+
+    def _restart_node(self, node_id: int) -> None:
+        self._down_ids.discard(node_id)
+        if node_id in self._local_ids and node_id not in self.lost_ids:
+            self._driver.start_node(node_id)
+
+    def _damage_disk(self, index: int, node_id: int) -> None:
+        kind = self._mission.scenario.faults[index].kind
+        database_path = self._mission.get_database_path(node_id)
+        directory = database_path.parent
+        if kind != "crash":
+            # A reader, such as the scorer, creates SQLite's WAL file under the old name.
+            shutil.rmtree(directory.rename(directory.with_suffix(".removed")))
+        if kind in ("wipe", "rollback"):
+            directory.mkdir()
+        snapshot_path = self._get_snapshot_path(index, node_id)
+        if kind == "rollback" and snapshot_path.exists():
+            snapshot_path.rename(database_path)
+
+    def _take_snapshots(self, index: int) -> None:
+        """Copy every disk, since the targets are drawn only when the fault begins."""
+        for node_id in self._mission.filter_disk_owners(self._local_ids):
+            database_path = self._mission.get_database_path(node_id)
+            if database_path.exists():
+                copy_database(database_path, self._get_snapshot_path(index, node_id))
+
+    def _delete_snapshots(self, index: int) -> None:
+        for node_id in self._mission.filter_disk_owners(self._local_ids):
+            self._get_snapshot_path(index, node_id).unlink(missing_ok=True)
+
+    def _get_snapshot_path(self, index: int, node_id: int) -> Path:
+        return self._mission.directory.path / f"snapshot-{index}-{node_id}.sqlite"

@@ -1,0 +1,1 @@
+"""The driver that runs each node as a process."""

@@ -1,0 +1,123 @@
+"""Runs each node as a real process, with its own UDP socket and directory.
+
+The calling process forks a supervisor, which forks the nodes. They form a process group of their
+own, so Ctrl-C reaches only the caller, which ends them in order. If the caller is killed the
+supervisor ends the nodes, and if the supervisor is killed the nodes end by themselves. A paused
+node cannot: it ends on the SIGHUP that the kernel sends to its newly orphaned process group.
+"""
+
+import contextlib
+import math
+import os
+import secrets
+import signal
+import socket
+from multiprocessing.connection import Connection, Pipe
+from pathlib import Path
+from typing import Final
+
+from tilemesh.runtime.json_files import write_json
+from tilemesh.runtime.line_files import TelemetryTail
+from tilemesh.runtime.mission import Mission
+from tilemesh.runtime.options import DEFAULT_OPTIONS, RunOptions
+from tilemesh.runtime.processes.clock import MissionClock
+from tilemesh.runtime.processes.node_process import Address
+from tilemesh.runtime.processes.process_tools import fork_process, raise_open_file_limit
+from tilemesh.runtime.processes.supervisor import HostSetup, Supervisor
+from tilemesh.runtime.processes.warm_up import warm_kernels
+from tilemesh.runtime.records import EndReason, RunRecord, Telemetry
+from tilemesh.scenario.errors import ScenarioError
+from tilemesh.world.world import World
+
+_RECEIVE_BUFFER_BYTES: Final = 1 << 20
+"""Linux silently caps this at `net.core.rmem_max`."""
+_MONITOR_TIMEOUT_S: Final = 0.25
+
+
+def launch(
+    world: World, output_directory: str | Path, options: RunOptions = DEFAULT_OPTIONS
+) -> RunRecord:
+    """Fly the mission of `world` as processes on this host, and write its run directory."""
+    plan = world.create_mission_plan(secrets.token_bytes(32))
+    mission = Mission(world, plan, output_directory, options)
+    mission.create_directory()
+    raise_open_file_limit()
+    sockets = {node_id: bind_socket(("127.0.0.1", 0)) for node_id in mission.node_ids}
+    addresses = [radio_socket.getsockname() for radio_socket in sockets.values()]
+    setup = HostSetup(sockets=sockets, addresses=addresses)
+    return run_nodes(mission, setup, mission.directory.path / "run.json")
+
+
+def bind_socket(address: Address) -> socket.socket:
+    radio_socket = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+    radio_socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, _RECEIVE_BUFFER_BYTES)
+    radio_socket.setblocking(False)
+    try:
+        radio_socket.bind(address)
+    except OSError as error:
+        radio_socket.close()
+        raise ScenarioError(f"cannot bind UDP {address[0]}:{address[1]}: {error}") from error
+    return radio_socket
+
+
+def run_nodes(mission: Mission, setup: HostSetup, record_path: Path) -> RunRecord:
+    """Run this host's nodes until the mission ends. Takes ownership of `setup.sockets`."""
+    warm_kernels(mission.world, mission.plan)
+    clock = MissionClock(len(mission.node_ids))
+    connection, supervisor_connection = Pipe()
+
+    def run_supervisor() -> None:
+        os.setpgid(0, 0)
+        signal.signal(signal.SIGINT, signal.SIG_IGN)
+        connection.close()
+        record = Supervisor(mission, setup, clock, supervisor_connection).run()
+        write_json(record_path, record)
+        with contextlib.suppress(ConnectionError):
+            supervisor_connection.send(record)
+
+    supervisor_id = fork_process(run_supervisor)
+    try:
+        os.setpgid(supervisor_id, supervisor_id)
+        supervisor_connection.close()
+        for radio_socket in setup.sockets.values():
+            radio_socket.close()
+        return _wait_for_record(mission, clock, connection)
+    finally:
+        connection.close()
+        with contextlib.suppress(ProcessLookupError):
+            os.killpg(supervisor_id, signal.SIGKILL)
+        os.waitpid(supervisor_id, 0)
+
+
+def _wait_for_record(mission: Mission, clock: MissionClock, connection: Connection) -> RunRecord:
+    end_reason: EndReason | None
+    try:
+        end_reason = _monitor_mission(mission, clock, connection)
+    except KeyboardInterrupt:
+        end_reason = "interrupted"
+    if end_reason is not None:
+        with contextlib.suppress(ConnectionError):  # The mission may have just ended.
+            connection.send(end_reason)
+    try:
+        record: RunRecord = connection.recv()
+    except (EOFError, ConnectionError) as error:
+        raise RuntimeError("the supervisor process ended unexpectedly") from error
+    return record
+
+
+def _monitor_mission(
+    mission: Mission, clock: MissionClock, connection: Connection
+) -> EndReason | None:
+    """Call the monitor until it asks to stop or the supervisor has a record."""
+    monitor = mission.options.monitor
+    tail = TelemetryTail(mission.directory, mission.names)
+    latest: dict[str, Telemetry] = {}
+    next_call_s = 1.0 if monitor is not None else math.inf
+    while not connection.poll(clock.get_timeout(next_call_s, _MONITOR_TIMEOUT_S)):
+        now = clock.get_time()
+        if monitor is not None and now >= next_call_s:
+            next_call_s = math.floor(now) + 1
+            latest.update((record.node, record) for record in tail.read_latest())
+            if monitor(now, latest):
+                return "stopped"
+    return None

@@ -1,0 +1,1 @@
+"""Describes and checks a world before launch."""

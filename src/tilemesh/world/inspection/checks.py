@@ -1,0 +1,119 @@
+"""Finds the settings of a world that are valid but probably unintended."""
+
+from collections.abc import Iterator
+from typing import Final
+
+import numpy as np
+
+from tilemesh.protocol.hardware import SensorFrame
+from tilemesh.world.arrays import FloatArray
+from tilemesh.world.building import Building
+from tilemesh.world.inspection.description import count_hops
+from tilemesh.world.motion.flight import Z
+from tilemesh.world.recording.index import MAX_TIME_DIFFERENCE_S
+from tilemesh.world.recording.recording import Recording
+from tilemesh.world.sensor.camera import unproject_frame
+from tilemesh.world.world import World
+
+_MAX_PLAUSIBLE_SIZE_M: Final = 500
+_MIN_PLAUSIBLE_SIZE_M: Final = 2
+_MAX_OUT_OF_RANGE_SHARE: Final = 0.2
+_MAX_FRAME_DISAGREEMENT: Final = 0.06
+"""Upper quartile of the relative depth error between consecutive frames; a Kinect gives 0.02."""
+
+
+def check_building(building: Building) -> Iterator[str]:
+    """Yield a warning if the size indicates a wrong unit."""
+    size_m = np.ptp(building.vertices.clip(*building.bounds), axis=0).max()
+    if not building.generated and not _MIN_PLAUSIBLE_SIZE_M <= size_m <= _MAX_PLAUSIBLE_SIZE_M:
+        key = "building.scale (metres per unit)" if len(building.faces) else "building.depth_scale"
+        yield f"The building is {size_m:,.1f} m long. If that is wrong, set {key}."
+
+
+def check_mission(world: World) -> Iterator[str]:
+    """Yield warnings about the flights, the radio links, the faults and a recording's frames."""
+    scenario = world.scenario
+    yield from world.flight_plan.warnings
+    if isolated_count := np.isinf(count_hops(world)).sum():
+        yield (
+            f"{isolated_count} replicas have no radio path to the tablet. "
+            "Raise swarm.replicas or radio.range_m."
+        )
+    if (share := _measure_out_of_range_share(world)) > _MAX_OUT_OF_RANGE_SHARE:
+        yield (
+            f"Scouts are out of range of every replica for {share:.0%} of the first sweep. "
+            "Raise swarm.replicas or radio.range_m."
+        )
+    if (end_s := world.flight_plan.sweep_end_s) > scenario.duration_s:
+        yield (
+            f"The first sweep ends at {end_s:.0f} s, after duration_s = {scenario.duration_s:g}. "
+            "Raise duration_s or swarm.drones."
+        )
+    flight_s = max(scout.sweep_end_s - scout.launch_s for scout in world.flight_plan.scout_flights)
+    if (limit_s := scenario.swarm.flight_time_s) and flight_s > limit_s:
+        yield f"A scout's first sweep takes {flight_s:.0f} s; swarm.flight_time_s is {limit_s:g}."
+    for index, fault in enumerate(scenario.faults):
+        if fault.at_s >= scenario.duration_s + scenario.drain_s:
+            yield f"faults[{index}].at_s = {fault.at_s:g} is after the end of the mission."
+    if world.recording:
+        yield from _check_recording(world, world.recording)
+    elif floors := sorted(
+        set(range(len(world.building.floor_levels_m))) - _list_visited_floors(world)
+    ):
+        yield f"No scout flies on floors {floors}. Check building.entrance and swarm.drones."
+
+
+def _check_recording(world: World, recording: Recording) -> Iterator[str]:
+    if recording.unmatched_count:
+        yield (
+            f"{recording.unmatched_count} depth images are skipped, since no colour image or no "
+            f"pose is within {MAX_TIME_DIFFERENCE_S} s."
+        )
+    if idle_count := sum(len(frames) == 0 for frames in recording.scout_frames.values()):
+        yield f"{idle_count} scouts get no frame. Lower swarm.drones."
+    frames = recording.frames
+    indices = np.unique(np.linspace(0, len(frames) - 2, 12).astype(int))
+    errors = np.concatenate(
+        [_compare_depths(frames[index], frames[index + 1]) for index in indices]
+    )
+    error = np.quantile(errors, 0.75) if len(errors) else np.inf
+    if error > _MAX_FRAME_DISAGREEMENT:
+        finding = f"differ in depth by {error:.0%}" if len(errors) else "do not overlap"
+        yield (
+            f"Consecutive frames {finding}. Check building.intrinsics and building.depth_scale, "
+            "and that the poses are camera-to-world with the quaternion's scalar last."
+        )
+
+
+def _compare_depths(source: SensorFrame, target: SensorFrame) -> FloatArray:
+    """Return the relative depth errors of the points of `source` that `target` also sees."""
+    points = (unproject_frame(source)[0][::16] - target.position) @ target.rotation
+    points = points[points[:, 2] > 0.01]
+    pixels = np.rint(points[:, :2] / points[:, 2:] * target.intrinsics[:2] + target.intrinsics[2:])
+    is_inside = ((pixels >= 0) & (pixels < target.depth.shape[::-1])).all(axis=1)
+    columns, rows = pixels[is_inside].astype(int).T
+    depth = target.depth[rows, columns]
+    errors = np.abs(depth / points[is_inside, 2] - 1)
+    return np.asarray(errors[(depth > 0) & np.isfinite(depth)])
+
+
+def _list_visited_floors(world: World) -> set[int]:
+    plan = world.create_mission_plan(b"")
+    return {
+        plan.get_floor(z)
+        for scout in world.flight_plan.scout_flights
+        for z in scout.keyframes[:, Z]
+    }
+
+
+def _measure_out_of_range_share(world: World) -> float:
+    plan = world.create_mission_plan(b"")
+    is_in_range = [
+        any(
+            plan.compute_radio_distance(position, station.position) <= plan.radio.range_m
+            for station in plan.stations[1:]
+        )
+        for scout in world.flight_plan.scout_flights
+        for position in map(scout.get_position, np.linspace(scout.arrival_s, scout.sweep_end_s, 8))
+    ]
+    return 1 - float(np.mean(is_in_range))

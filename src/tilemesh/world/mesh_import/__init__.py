@@ -1,0 +1,1 @@
+"""Loads buildings from mesh files."""

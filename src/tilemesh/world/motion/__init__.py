@@ -1,0 +1,1 @@
+"""The drones' true trajectories."""

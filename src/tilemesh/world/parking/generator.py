@@ -1,0 +1,167 @@
+"""Generates a damaged parking structure from a seed.
+
+Floor boundary planes are at multiples of `floor_height_m`, with slabs centred on them. The ground
+slab, the roof and the outer walls are closed except for the entrance, and their inner faces lie
+inside the bounds. Stairwells are undamaged, so every floor is reachable.
+"""
+
+import math
+from typing import Final
+
+import numpy as np
+
+from tilemesh.protocol.geometry import Vector
+from tilemesh.scenario.schema import BuildingSection
+from tilemesh.world.arrays import FloatArray
+from tilemesh.world.building import Building, SlabHole
+from tilemesh.world.parking.damage import Damage, add_damage, add_rubble_heap, sample_damage
+from tilemesh.world.parking.layout import (
+    FLOOR_LANDING_M,
+    SLAB_M,
+    STAIRWELL_WIDTH_M,
+    WALL_M,
+    Layout,
+    is_clear,
+    plan_layout,
+)
+from tilemesh.world.parking.primitives import MeshBuilder, Rectangle
+from tilemesh.world.parking.structure import add_slab, add_stairs_and_ramp, add_walls
+
+_STALL_OCCUPANCY: Final = 0.25
+_CAR_COLORS: Final = [
+    (176, 32, 36),
+    (36, 72, 150),
+    (228, 228, 230),
+    (48, 48, 54),
+    (160, 166, 172),
+    (40, 110, 76),
+    (220, 170, 40),
+]
+_GLASS: Final = (44, 60, 76)
+_TYRES: Final = (30, 30, 32)
+
+
+def generate_parking(section: BuildingSection, seed: int) -> Building:
+    """Return the building; raises ScenarioError if the stairwells do not fit."""
+    random = np.random.default_rng(seed)
+    layout = plan_layout(section)
+    inner_slabs = [
+        sample_damage(layout, section.collapse, random) for _ in range(section.floors - 1)
+    ]
+    damages = [[], *inner_slabs, []]
+    builder = _build_structure(layout, damages, section.collapse, random)
+    vertices, faces, colors = builder.build_mesh()
+    # The layout's x axis is the longer side.
+    axes = [0, 1, 2] if section.width_m >= section.depth_m else [1, 0, 2]
+
+    def orient_point(*point: float) -> Vector:
+        return float(point[axes[0]]), float(point[axes[1]]), float(point[2])
+
+    levels = tuple(float(floor * section.floor_height_m) for floor in range(section.floors))
+    return Building(
+        vertices=np.ascontiguousarray(vertices[:, axes]),
+        faces=faces,
+        face_colors=colors,
+        bounds=(
+            (0.0, 0.0, 0.0),
+            orient_point(*layout.outline[2:], section.floors * section.floor_height_m),
+        ),
+        floor_levels_m=levels,
+        entrance=orient_point(layout.entrance.center[0], 1.25, 1.25),
+        generated=True,
+        holes=tuple(
+            SlabHole(orient_point(x0, y0, z)[:2], orient_point(x1, y1, z)[:2], z)
+            for z, slab in zip(levels[1:], inner_slabs, strict=True)
+            for kind, (x0, y0, x1, y1) in slab
+            if kind != "tilted"
+        ),
+        landings=tuple(orient_point(*point) for point in _list_landings(layout)),
+    )
+
+
+def _build_structure(
+    layout: Layout, damages: list[list[Damage]], collapse: float, random: np.random.Generator
+) -> MeshBuilder:
+    """Mesh every floor. `damages` has one entry for each slab, the ground and the roof included."""
+    builder = MeshBuilder()
+    height_m = layout.floor_height_m
+    passages = [stairwell.opening for stairwell in layout.stairwells]
+    passages += [layout.ramp] if layout.ramp else []
+    for floor in range(layout.floor_count):
+        z = floor * height_m
+        openings = [damage.opening for damage in damages[floor]]
+        add_slab(builder, layout, z, openings + passages if floor else [], random)
+        add_walls(builder, layout, floor)
+        if floor + 1 < layout.floor_count:
+            add_stairs_and_ramp(builder, layout, floor)
+        for damage in damages[floor + 1]:
+            add_damage(builder, damage, z + height_m, height_m, openings, random)
+        obstacles = openings + [damage.opening for damage in damages[floor + 1]]
+        _add_stall_contents(builder, layout, z + SLAB_M / 2, obstacles, collapse, random)
+    add_slab(builder, layout, layout.floor_count * height_m, [], random)
+    return builder
+
+
+def _add_stall_contents(
+    builder: MeshBuilder,
+    layout: Layout,
+    floor_z: float,
+    obstacles: list[Rectangle],
+    collapse: float,
+    random: np.random.Generator,
+) -> None:
+    """Add cars and rubble heaps to stalls, never to two adjacent ones."""
+    occupied = list(obstacles)
+    max_count = len(obstacles) + math.ceil(_STALL_OCCUPANCY * len(layout.stalls))
+    for index in random.permutation(len(layout.stalls)):
+        stall = layout.stalls[index]
+        if len(occupied) == max_count or not is_clear(stall, occupied):
+            continue
+        occupied.append(stall.expand(1, 0))
+        if random.random() >= collapse / 2:
+            _add_car(builder, stall.center, floor_z, random)
+        else:
+            add_rubble_heap(builder, stall.expand(0, -1), floor_z, random.uniform(0.6, 1), random)
+
+
+def _add_car(
+    builder: MeshBuilder, center: tuple[float, float], floor_z: float, random: np.random.Generator
+) -> None:
+    """Add a car along y that is solid down to the floor."""
+    half_width, half_length = random.uniform(0.85, 0.95), random.uniform(1.9, 2.25)
+    belt_m = random.uniform(0.8, 1.0)
+    roof_m = belt_m + random.uniform(0.5, 0.65)
+    yaw = random.uniform(-0.08, 0.08) + np.pi * random.integers(2)
+    rotation = np.array([[np.cos(yaw), np.sin(yaw), 0], [-np.sin(yaw), np.cos(yaw), 0], [0, 0, 1]])
+
+    def compute_outline(inset_m: float, rear: float, front: float, z: float) -> FloatArray:
+        x = half_width - inset_m
+        outline = Rectangle(-x, rear * half_length, x, front * half_length).get_corners(z)
+        corners: FloatArray = outline @ rotation + np.array([*center, floor_z])
+        return corners
+
+    color = _CAR_COLORS[random.integers(len(_CAR_COLORS))]
+    sill = compute_outline(0, -1, 1, 0.3)
+    builder.add_hexahedron(compute_outline(0.05, -0.9, 0.9, 0), sill, _TYRES)
+    builder.add_hexahedron(sill, compute_outline(0.03, -0.97, 0.95, belt_m), color)
+    builder.add_hexahedron(
+        compute_outline(0.05, -0.8, 0.45, belt_m),
+        compute_outline(0.2, -0.6, 0.15, roof_m),
+        _GLASS,
+        color,
+    )
+
+
+def _list_landings(layout: Layout) -> list[Vector]:
+    """Return a point above every floor landing: the middle floor first, then other floors."""
+    floors = [
+        (layout.floor_count // 2 + step) % layout.floor_count for step in range(layout.floor_count)
+    ]
+    floors = floors[::3] + floors[1::3] + floors[2::3]
+    landings = []
+    for shift in range(len(layout.stairwells)):
+        for index, floor in enumerate(floors):
+            stairwell = layout.stairwells[(index + shift) % len(layout.stairwells)]
+            area = stairwell.get_rectangle(0, WALL_M, STAIRWELL_WIDTH_M, WALL_M + FLOOR_LANDING_M)
+            landings.append((*area.center, floor * layout.floor_height_m + 1.5))
+    return landings

@@ -1,0 +1,1 @@
+"""The true radio: links, air time and contention. Nodes never see it."""

@@ -1,0 +1,1 @@
+"""The simulated colour and depth camera."""

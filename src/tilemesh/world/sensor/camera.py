@@ -1,0 +1,97 @@
+"""A simulated colour and depth camera, 90 degrees wide with square pixels."""
+
+import math
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+from tilemesh.protocol.hardware import SensorFrame
+from tilemesh.scenario.schema import SensorSection
+from tilemesh.world.arrays import FloatArray
+from tilemesh.world.building import Building
+from tilemesh.world.sensor.raster import Rasterizer
+
+Intrinsics = tuple[float, float, float, float]
+
+
+def compute_intrinsics(section: SensorSection) -> Intrinsics:
+    return section.width / 2, section.width / 2, (section.width - 1) / 2, (section.height - 1) / 2
+
+
+def compute_rotation(yaw_rad: float, pitch_rad: float = 0) -> FloatArray:
+    """Return a camera-to-world rotation. Yaw turns from +x to +y; pitch is positive up."""
+    cos_yaw, sin_yaw = math.cos(yaw_rad), math.sin(yaw_rad)
+    cos_pitch, sin_pitch = math.cos(pitch_rad), math.sin(pitch_rad)
+    return np.array(
+        [
+            [sin_yaw, sin_pitch * cos_yaw, cos_pitch * cos_yaw],
+            [-cos_yaw, sin_pitch * sin_yaw, cos_pitch * sin_yaw],
+            [0.0, -cos_pitch, sin_pitch],
+        ]
+    )
+
+
+def compute_pixel_rays(width: int, height: int, intrinsics: Intrinsics) -> NDArray[np.float32]:
+    """Return (height * width, 3) camera-frame rays with z = 1, row by row."""
+    fx, fy, cx, cy = intrinsics
+    x, y = np.meshgrid((np.arange(width) - cx) / fx, (np.arange(height) - cy) / fy)
+    return np.stack([x.ravel(), y.ravel(), np.ones(x.size)], axis=1).astype(np.float32)
+
+
+def compute_ray_lengths(width: int, height: int, intrinsics: Intrinsics) -> NDArray[np.float32]:
+    """Return each pixel's distance per unit of depth, as (height, width)."""
+    lengths: NDArray[np.float32] = np.linalg.norm(
+        compute_pixel_rays(width, height, intrinsics), axis=1
+    )
+    return lengths.reshape(height, width)
+
+
+def compute_ray_directions(section: SensorSection) -> NDArray[np.float32]:
+    """Return (height * width, 3) camera-frame unit rays, row by row."""
+    rays = compute_pixel_rays(section.width, section.height, compute_intrinsics(section))
+    rays /= np.linalg.norm(rays, axis=1, keepdims=True)
+    return rays
+
+
+def unproject_frame(frame: SensorFrame) -> tuple[NDArray[np.float32], NDArray[np.uint8]]:
+    """Return the world points (n, 3) and colours (n, 3) of the pixels that have a return."""
+    height, width = frame.depth.shape
+    depth = frame.depth.ravel()
+    has_return = (depth > 0) & np.isfinite(depth)
+    rays = compute_pixel_rays(width, height, frame.intrinsics)[has_return]
+    points = (rays * depth[has_return, None]) @ frame.rotation.T + frame.position
+    return points.astype(np.float32), frame.color.reshape(-1, 3)[has_return]
+
+
+class Sensor:
+    """Renders frames of one building from any pose."""
+
+    def __init__(self, building: Building, section: SensorSection) -> None:
+        self.section = section
+        self._rasterizer = Rasterizer(building)
+        self._intrinsics = compute_intrinsics(section)
+        ray_lengths = compute_ray_lengths(section.width, section.height, self._intrinsics)
+        self._min_inverse_depth = (ray_lengths / section.range_m).astype(np.float32)
+        # Index -1, a miss, selects the black last row.
+        colors = building.face_colors[self._rasterizer.face_indices]
+        self._colors = np.concatenate([colors, np.zeros((1, 3), np.uint8)])
+
+    def render_frame(
+        self, position: ArrayLike, rotation: ArrayLike, random: np.random.Generator | None = None
+    ) -> SensorFrame:
+        """Return the frame at the true pose; `random` adds depth noise and position noise."""
+        section = self.section
+        position = np.array(position, dtype=np.float64)
+        rotation = np.array(rotation, dtype=np.float64, order="C")
+        inverse_depth = self._min_inverse_depth.copy()
+        hits = self._rasterizer.rasterize(
+            position, rotation, self._intrinsics[0], section.range_m, inverse_depth
+        )
+        depth = np.reciprocal(inverse_depth)
+        depth[hits < 0] = np.inf
+        if random is not None:
+            noise = random.standard_normal(depth.shape, dtype=np.float32)
+            depth *= np.maximum(1 + section.depth_noise * noise, 0.01)
+            position += random.normal(0, section.pose_noise_m, 3)
+        color = self._colors.take(hits, axis=0)
+        return SensorFrame(depth, color, position, rotation, self._intrinsics, section.range_m)
