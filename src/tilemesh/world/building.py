@@ -40,3 +40,7 @@ class Building:
     """Free points above stairwell landings, in the order in which hotspots use them."""
     notes: tuple[str, ...] = ()
     """What the loader inferred or could not find, as sentences for the user."""
+    warnings: tuple[str, ...] = ()
+    """What the loader left out or may have got wrong, as sentences for the user."""
+    site_offset: Vector = (0.0, 0.0, 0.0)
+    """Added to any of these coordinates, it gives those of a georeferenced input."""
