@@ -13,6 +13,7 @@ SIZE_M = 12
 ENTRANCE = (1.25, 1.25, 1.25)
 PERSON = BodySize("person", 0.5, 1.5)
 DRONE = BodySize("drone", 0.5, 0.5)
+FLOORS = [Floor(index, 3.0 * index, 3.0 * index + 3, range(0)) for index in range(2)]
 
 
 class BoxMap:
@@ -51,13 +52,16 @@ class BoxMap:
         self.volume.crossings[2 * x.start : 2 * x.stop, 2 * y.start : 2 * y.stop, z] = 0
 
     def compute_plan(self, floor):
-        return compute_floor_plan(self.volume, Floor(floor, 3.0 * floor, 3.0 * floor + 3, range(0)))
+        return compute_floor_plan(self.volume, FLOORS[floor])
 
     def get_space(self, floor, x, y):
         return Space(self.compute_plan(floor).spaces[int(4 * x), int(4 * y)])
 
     def find_route(self, body, floor, x, y):
         return RoutePlanner(self.volume, body).find_route(ENTRANCE, self.compute_plan(floor), x, y)
+
+    def list_reachable_floors(self):
+        return RoutePlanner(self.volume, PERSON).list_reachable_floors(ENTRANCE, FLOORS)
 
     def _get_cells(self, minimum, maximum):
         low, high = (np.array([minimum, maximum]) - self.grid.origin) / 0.5

@@ -51,6 +51,15 @@ def test_drone_flies_through_a_hole_and_person_needs_stairs():
     assert max(abs(b[2] - a[2]) for a, b in pairwise(route.points)) < 0.45
 
 
+def test_upper_floor_is_reachable_only_with_stairs():
+    building = BoxMap(openings=[(2, 8, 9.5, 10)])
+    assert building.list_reachable_floors() == [0]
+    building.add_stairs(2, 8, 10)
+    assert building.list_reachable_floors() == [0, 1]
+    building.erase_box((0, 0, 0), (12, 12, 6))
+    assert building.list_reachable_floors() == []
+
+
 def test_person_does_not_cross_a_gap_or_a_narrow_ledge():
     building = BoxMap(openings=[(2, 8, 9.5, 10), (0, 4, 5, 5), (6, 4, 12, 5)])
     building.add_stairs(2, 8, 10)

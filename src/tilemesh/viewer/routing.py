@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 
 from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED, TILE_CELLS, Vector
 from tilemesh.viewer.floor_plan import FloorPlan, Space
+from tilemesh.viewer.floors import Floor
 from tilemesh.viewer.route_graph import build_graph, measure_width
 from tilemesh.viewer.route_search import COST_PER_CELL, search_paths
 from tilemesh.viewer.tile_geometry import PIXELS_PER_CELL
@@ -59,6 +60,9 @@ class BodySize:
     traveler: Traveler
     width_m: float
     height_m: float
+
+
+DEFAULT_PERSON: Final = BodySize("person", 0.5, 1.5)
 
 
 @dataclass(frozen=True)
@@ -117,6 +121,17 @@ class RoutePlanner:
         while parents[nodes[-1]] != nodes[-1]:
             nodes.append(int(parents[nodes[-1]]))
         return self._describe_path(np.array(nodes[::-1]))
+
+    def list_reachable_floors(self, start_m: Vector, floors: list[Floor]) -> list[int]:
+        """Return the indices of the `floors` at whose level a route from `start_m` can end."""
+        is_goal = np.zeros(self._graph.sizes.size, bool)
+        _, parents = search_paths(self._graph, self._span, *self._find_sources(start_m), is_goal)
+        z_m = self._get_positions(np.flatnonzero(parents >= 0))[:, 2]
+        return [
+            floor.index
+            for floor in floors
+            if (np.abs(z_m - floor.level_m) <= _FOOT_TOLERANCE_M / 2).any()
+        ]
 
     def _check_target(self, space: int, is_goal: NDArray[np.bool_]) -> Reason | None:
         """A drone can hover over a hole or an obstacle, so for it only `is_goal` decides."""

@@ -11,7 +11,7 @@ from tilemesh.viewer.archive import MapArchive, Snapshot
 from tilemesh.viewer.floor_plan import FloorPlan, compute_floor_plan, list_source_tiles
 from tilemesh.viewer.floors import Floor, find_floor_index, list_floors
 from tilemesh.viewer.route_search import load_route_kernels
-from tilemesh.viewer.routing import BodySize, Route, RoutePlanner
+from tilemesh.viewer.routing import DEFAULT_PERSON, BodySize, Route, RoutePlanner
 from tilemesh.viewer.tile_geometry import decode_tile
 from tilemesh.viewer.volume import Volume
 
@@ -34,6 +34,7 @@ class TabletMap:
         self._volume = Volume(self.grid, self.get_geometry)
         self._volume_lock = threading.Lock()
         self._plans: dict[int, tuple[list[int], FloorPlan]] = {}
+        self._reachable_floors: tuple[list[int], list[int]] = [], []
 
     def get_floor(self, index: int) -> Floor:
         if not 0 <= index < len(self.floors):
@@ -74,12 +75,18 @@ class TabletMap:
         """`start` is a point in open space; by default the entrance."""
         self.check_position(x_m, y_m)
         plan = self.get_floor_plan(snapshot, floor)
-        tiles = range(self.grid.tile_count)
-        self._decode_tiles(snapshot, tiles)
-        with self._volume_lock:
-            self._volume.update_tiles(snapshot, tiles)
-            planner = RoutePlanner(self._volume, body)
+        planner = self._build_planner(snapshot, body)
         return planner.find_route(start or self.layout.entrance, plan, x_m, y_m)
+
+    def list_reachable_floors(self, snapshot: Snapshot) -> list[int]:
+        """Return the floors that a route for DEFAULT_PERSON reaches from the entrance."""
+        sequences = [view.sequence for view in snapshot.views.values()]
+        cached_sequences, floors = self._reachable_floors
+        if sequences != cached_sequences:
+            planner = self._build_planner(snapshot, DEFAULT_PERSON)
+            floors = planner.list_reachable_floors(self.layout.entrance, self.floors)
+            self._reachable_floors = sequences, floors
+        return floors
 
     def warm_entrance_floor(self) -> None:
         """Compute the plan that the page opens with."""
@@ -92,6 +99,13 @@ class TabletMap:
         for floor in self.floors:
             self.get_floor_plan(snapshot, floor)
         load_route_kernels()
+
+    def _build_planner(self, snapshot: Snapshot, body: BodySize) -> RoutePlanner:
+        tiles = range(self.grid.tile_count)
+        self._decode_tiles(snapshot, tiles)
+        with self._volume_lock:
+            self._volume.update_tiles(snapshot, tiles)
+            return RoutePlanner(self._volume, body)
 
     def _decode_tiles(self, snapshot: Snapshot, tiles: range) -> None:
         """Fill the cache outside the lock, so that a long request does not block a short one."""
