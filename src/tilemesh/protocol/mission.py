@@ -58,6 +58,8 @@ class MissionPlan(msgspec.Struct, frozen=True, kw_only=True):
     drone_count: int
     hotspots: tuple[PlannedHotspot, ...] = ()
     """The busiest first."""
+    site_offset: Vector = (0.0, 0.0, 0.0)
+    """Added to a position, it gives the coordinates of a georeferenced site."""
     radio: RadioSpec = RadioSpec()
     memory_bytes: int = 2_097_152
     flash_bytes: int = 67_108_864
