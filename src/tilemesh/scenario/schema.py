@@ -4,6 +4,7 @@ Checks that involve several keys are in `validation`. Every number has a finite 
 also rejects NaN and infinity.
 """
 
+import math
 from typing import Annotated, Final, Literal
 
 import msgspec
@@ -104,12 +105,23 @@ class SensorSection(Section, frozen=True):
     height: Annotated[int, Meta(ge=2, le=480)] = 48
     rate_hz: Annotated[float, Meta(ge=0.01, le=60)] = 2
     range_m: Annotated[float, Meta(ge=0.5, le=50)] = 6
+    fov_deg: Annotated[float, Meta(ge=10, le=150)] = 90
+    color: bool = True
     depth_noise: Annotated[float, Meta(ge=0, le=0.5)] = 0.01
+    dropout: Probability = 0
+    outliers: Probability = 0
     pose_noise_m: Annotated[float, Meta(ge=0, le=5)] = 0.02
+    attitude_noise_deg: Annotated[float, Meta(ge=0, le=45)] = 0
+    yaw_drift_deg_min: Annotated[float, Meta(ge=0, le=360)] = 0
     pose_drift_m: Annotated[float, Meta(ge=0, le=1)] = 0
     """Sigma per square root of a second of a random walk in each scout's position estimate. Off
     by default, since the figures assume known poses; set it to model odometry without loop
     closure. See journal/harder-physics.md."""
+
+    @property
+    def focal_length_pixels(self) -> float:
+        # Rounding makes the tangent exactly 1 at 90 degrees.
+        return self.width / 2 / round(math.tan(math.radians(self.fov_deg / 2)), 12)
 
 
 class RadioSection(Section, frozen=True):

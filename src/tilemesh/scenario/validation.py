@@ -19,6 +19,8 @@ def validate_scenario(scenario: Scenario) -> None:
     """Raise ScenarioError, naming the key, if the values contradict each other."""
     _validate_building(scenario.building)
     _validate_swarm(scenario.swarm)
+    if scenario.sensor.dropout + scenario.sensor.outliers > 1:
+        raise ScenarioError("sensor.dropout and sensor.outliers must add up to at most 1")
     for index, fault in enumerate(scenario.faults):
         _validate_fault(fault, f"faults[{index}]", scenario)
 

@@ -11,6 +11,7 @@ from functools import cached_property, partial
 from typing import Final
 
 import numpy as np
+from numpy.typing import ArrayLike
 
 from tilemesh.protocol.geometry import TILE_CELLS, TileGrid, Vector
 from tilemesh.protocol.hardware import SensorFrame
@@ -26,9 +27,11 @@ from tilemesh.world.planning.flight_plan import plan_flights
 from tilemesh.world.raycast import RayCaster
 from tilemesh.world.recording.recording import Recording
 from tilemesh.world.sensor.camera import Sensor
+from tilemesh.world.sensor.odometry import Odometry
 
 _NOISE_STREAM: Final = 1
 _DRIFT_STREAM: Final = 2
+_DEPTH_ONLY_GREY: Final = 128
 _GOLDEN_RATIO: Final = (1 + math.sqrt(5)) / 2
 
 
@@ -49,7 +52,7 @@ class World:
         )
         self.recording = recording
         self._source = recording or Sensor(building, scenario.sensor)
-        self._drift_by_node: dict[int, FloatArray] = {}
+        self._odometry_by_node: dict[int, Odometry] = {}
 
     @cached_property
     def caster(self) -> RayCaster | None:
@@ -105,7 +108,7 @@ class World:
         if until_s is None:
             flight_time_s = self.scenario.swarm.flight_time_s or math.inf
             until_s = min(self.scenario.duration_s, flight.launch_s + flight_time_s)
-        first_s, rate_hz = self._get_first_frame_time(node_id), self.scenario.sensor.rate_hz
+        first_s, rate_hz = self._get_frame_time(node_id, 0), self.scenario.sensor.rate_hz
         frame_count = math.ceil((until_s - first_s) * rate_hz)
         if self.recording:
             frame_count = min(frame_count, len(self.recording.scout_frames[node_id]))
@@ -114,37 +117,52 @@ class World:
     def render_frame(self, node_id: int, frame_index: int, noisy: bool = True) -> SensorFrame:
         """Return a scout's frame, a pure function of the scenario and the arguments.
 
-        `noisy` adds sensor noise and pose drift. A recorded frame gets only the drift.
+        Without `noisy`, the sensor is ideal. A recorded frame gets only drift and `sensor.color`.
         """
-        scenario = self.scenario
+        sensor = self.scenario.sensor
+        t = self._get_frame_time(node_id, frame_index)
+        pose = self.flight_plan.flights[node_id].get_pose(t)
+        frame = self.render_frame_at(node_id, frame_index, t, pose, noisy)
+        if noisy and (sensor.pose_drift_m or sensor.yaw_drift_deg_min):
+            return self._advance_odometry(node_id, frame_index).apply_error(frame)
+        return frame
+
+    def render_frame_at(
+        self,
+        node_id: int,
+        frame_index: int,
+        t: float,
+        pose: tuple[ArrayLike, ArrayLike],
+        noisy: bool = True,
+    ) -> SensorFrame:
+        """Return a frame from a true (position, rotation) at mission time `t`, without drift."""
         if isinstance(self._source, Recording):
             frame = self._source.load_scout_frame(node_id, frame_index)
         else:
-            t = self._get_first_frame_time(node_id) + frame_index / scenario.sensor.rate_hz
-            seed = [scenario.seed, _NOISE_STREAM, node_id, frame_index]
-            frame = self._source.render_frame(
-                *self.flight_plan.flights[node_id].get_pose(t),
-                random=np.random.default_rng(seed) if noisy else None,
-            )
-        if noisy and scenario.sensor.pose_drift_m:
-            return replace(frame, position=frame.position + self._get_drift(node_id, frame_index))
+            seed = [self.scenario.seed, _NOISE_STREAM, node_id, frame_index]
+            frame = self._source.render_frame(*pose, np.random.default_rng(seed) if noisy else None)
+        if noisy and not self.scenario.sensor.color:
+            return replace(frame, color=np.full_like(frame.color, _DEPTH_ONLY_GREY))
         return frame
 
-    def _get_first_frame_time(self, node_id: int) -> float:
-        """Stagger the scouts within one frame period, which evens out the host's load."""
-        phase = node_id * _GOLDEN_RATIO % 1
-        return self.flight_plan.flights[node_id].launch_s + phase / self.scenario.sensor.rate_hz
+    def create_odometry(self, node_id: int) -> Odometry:
+        random = np.random.default_rng([self.scenario.seed, _DRIFT_STREAM, node_id])
+        return Odometry(self.scenario.sensor, random)
 
-    def _get_drift(self, node_id: int, frame_index: int) -> FloatArray:
-        """Return the offset of a random walk. A longer draw starts with the same steps."""
-        if frame_index >= len(self._drift_by_node.get(node_id, ())):
-            sensor = self.scenario.sensor
-            random = np.random.default_rng([self.scenario.seed, _DRIFT_STREAM, node_id])
-            step_m = sensor.pose_drift_m / math.sqrt(sensor.rate_hz)
-            steps = random.normal(0, step_m, (2 * frame_index + 1, 3))
-            self._drift_by_node[node_id] = steps.cumsum(axis=0)
-        offset: FloatArray = self._drift_by_node[node_id][frame_index]
-        return offset
+    def _get_frame_time(self, node_id: int, frame_index: int) -> float:
+        """Stagger the scouts within one frame period, which evens out the host's load."""
+        phase, rate_hz = node_id * _GOLDEN_RATIO % 1, self.scenario.sensor.rate_hz
+        return self.flight_plan.flights[node_id].launch_s + phase / rate_hz + frame_index / rate_hz
+
+    def _advance_odometry(self, node_id: int, frame_index: int) -> Odometry:
+        """Step a node's odometry along its planned flight, from the launch if it is ahead."""
+        odometry = self._odometry_by_node.get(node_id)
+        if odometry is None or odometry.step_count > frame_index + 1:
+            odometry = self._odometry_by_node[node_id] = self.create_odometry(node_id)
+        flight = self.flight_plan.flights[node_id]
+        for index in range(odometry.step_count, frame_index + 1):
+            odometry.advance_to(flight.get_position(self._get_frame_time(node_id, index)))
+        return odometry
 
 
 def build_world(scenario: Scenario) -> World:

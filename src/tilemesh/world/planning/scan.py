@@ -26,8 +26,9 @@ class Scan(NamedTuple):
 def plan_scan(sensor: SensorSection, speed_m_s: float) -> Scan:
     """Return a scan in which a scout advances by at most the sensor's range during one turn."""
     advance_m = min(sensor.range_m, _MAX_ADVANCE_PER_TURN_M)
-    preferred = min(_PREFERRED_YAW_PER_FRAME_RAD * sensor.rate_hz, _PREFERRED_YAW_RATE_RAD_S)
-    maximum = min(_MAX_YAW_PER_FRAME_RAD * sensor.rate_hz, _MAX_YAW_RATE_RAD_S)
+    rate_hz = sensor.rate_hz * min(1, sensor.fov_deg / 90)  # The steps assume 90 degrees.
+    preferred = min(_PREFERRED_YAW_PER_FRAME_RAD * rate_hz, _PREFERRED_YAW_RATE_RAD_S)
+    maximum = min(_MAX_YAW_PER_FRAME_RAD * rate_hz, _MAX_YAW_RATE_RAD_S)
     required = math.tau * speed_m_s / advance_m
     return Scan(
         yaw_rate_rad_s=min(max(preferred, required), maximum),

@@ -40,7 +40,7 @@ def select_viewpoints(
     """Return the voxels of the viewpoints; there is at least one."""
     range_m = min(sensor.range_m, _MAX_RANGE_M)
     reach_m = range_m * _LATTICE_REACH_PER_RANGE
-    max_slope = sensor.height / sensor.width
+    max_slope = sensor.height / 2 / sensor.focal_length_pixels
     targets = _sample_targets(space, random)
     lattice = _select_lattice(space, range_m)
     seen = _compute_visibility(caster, space.sample_points[lattice], targets, reach_m, max_slope)

@@ -1,9 +1,10 @@
-"""A simulated colour and depth camera, 90 degrees wide with square pixels."""
+"""A simulated colour and depth camera with square pixels."""
 
 import math
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
+from scipy.spatial.transform import Rotation
 
 from tilemesh.protocol.hardware import SensorFrame
 from tilemesh.scenario.schema import SensorSection
@@ -15,7 +16,8 @@ Intrinsics = tuple[float, float, float, float]
 
 
 def compute_intrinsics(section: SensorSection) -> Intrinsics:
-    return section.width / 2, section.width / 2, (section.width - 1) / 2, (section.height - 1) / 2
+    focal_length = section.focal_length_pixels
+    return focal_length, focal_length, (section.width - 1) / 2, (section.height - 1) / 2
 
 
 def compute_rotation(yaw_rad: float, pitch_rad: float = 0) -> FloatArray:
@@ -79,7 +81,7 @@ class Sensor:
     def render_frame(
         self, position: ArrayLike, rotation: ArrayLike, random: np.random.Generator | None = None
     ) -> SensorFrame:
-        """Return the frame at the true pose; `random` adds depth noise and position noise."""
+        """Return the frame at the true pose; `random` adds the errors of a single frame."""
         section = self.section
         position = np.array(position, dtype=np.float64)
         rotation = np.array(rotation, dtype=np.float64, order="C")
@@ -93,5 +95,18 @@ class Sensor:
             noise = random.standard_normal(depth.shape, dtype=np.float32)
             depth *= np.maximum(1 + section.depth_noise * noise, 0.01)
             position += random.normal(0, section.pose_noise_m, 3)
+            if section.attitude_noise_deg:
+                error_rad = random.normal(0, math.radians(section.attitude_noise_deg), 3)
+                rotation = rotation @ Rotation.from_rotvec(error_rad).as_matrix()
+            if section.dropout or section.outliers:
+                self._corrupt_pixels(depth, random)
         color = self._colors.take(hits, axis=0)
         return SensorFrame(depth, color, position, rotation, self._intrinsics, section.range_m)
+
+    def _corrupt_pixels(self, depth: NDArray[np.float32], random: np.random.Generator) -> None:
+        """Write outliers, uniform within the range, and dropouts to disjoint sets of pixels."""
+        draws = random.random(depth.shape, dtype=np.float32)
+        depth[draws < self.section.outliers + self.section.dropout] = 0
+        is_outlier = draws < self.section.outliers
+        range_shares = 1 - random.random(np.count_nonzero(is_outlier))
+        depth[is_outlier] = range_shares / self._min_inverse_depth[is_outlier]

@@ -1,0 +1,56 @@
+"""The error that accumulates in a drone's dead-reckoned pose."""
+
+import math
+from dataclasses import replace
+
+import numpy as np
+from numpy.typing import ArrayLike
+
+from tilemesh.protocol.hardware import SensorFrame
+from tilemesh.scenario.schema import SensorSection
+from tilemesh.world.arrays import FloatArray
+
+
+class Odometry:
+    """A random walk in position and a constant yaw rate error, stepped once per frame.
+
+    Each displacement is integrated with the estimated yaw, so a yaw error bends the estimated
+    trajectory.
+    """
+
+    def __init__(self, section: SensorSection, random: np.random.Generator) -> None:
+        self.step_count = 0
+        self.position_error_m: FloatArray = np.zeros(3)
+        """The estimated position minus the true one."""
+        self.yaw_error_rad = 0.0
+        self._random = random
+        self._position_step_m = section.pose_drift_m / math.sqrt(section.rate_hz)
+        yaw_sigma_rad = math.radians(section.yaw_drift_deg_min) / 60 / section.rate_hz
+        self._yaw_step_rad = random.spawn(1)[0].normal(0, yaw_sigma_rad)
+        self._true_position: FloatArray | None = None
+
+    def advance_to(self, true_position: ArrayLike) -> None:
+        """Add the error of one frame period that ends at `true_position`."""
+        position = np.array(true_position, dtype=np.float64)
+        step_m = self._random.normal(0, self._position_step_m, 3)
+        if self._true_position is not None:
+            displacement = position - self._true_position
+            rotation = _compute_yaw_rotation(self.yaw_error_rad + self._yaw_step_rad / 2)
+            step_m += rotation @ displacement - displacement
+            self.yaw_error_rad += self._yaw_step_rad
+        self.position_error_m = self.position_error_m + step_m
+        self._true_position = position
+        self.step_count += 1
+
+    def apply_error(self, frame: SensorFrame) -> SensorFrame:
+        """Return the frame of the latest step with its estimated pose."""
+        return replace(
+            frame,
+            position=frame.position + self.position_error_m,
+            rotation=_compute_yaw_rotation(self.yaw_error_rad) @ frame.rotation,
+        )
+
+
+def _compute_yaw_rotation(yaw_rad: float) -> FloatArray:
+    cosine, sine = math.cos(yaw_rad), math.sin(yaw_rad)
+    return np.array([[cosine, -sine, 0], [sine, cosine, 0], [0, 0, 1]])
