@@ -86,6 +86,7 @@ class World:
             merge_rule=scenario.merge.rule,
             base=scenario.merge.base,
             placement=scenario.replication.placement,
+            site_offset=self.building.site_offset,
         )
 
     def _list_planned_hotspots(self) -> tuple[PlannedHotspot, ...]:

@@ -97,7 +97,7 @@ class Sensor:
             position += random.normal(0, section.pose_noise_m, 3)
             if section.attitude_noise_deg:
                 error_rad = random.normal(0, math.radians(section.attitude_noise_deg), 3)
-                rotation = rotation @ Rotation.from_rotvec(error_rad).as_matrix()
+                rotation @= Rotation.from_rotvec(error_rad).as_matrix()
             if section.dropout or section.outliers:
                 self._corrupt_pixels(depth, random)
         color = self._colors.take(hits, axis=0)
