@@ -1,12 +1,10 @@
 """The commands that fly a mission, with the real nodes on a tiny world."""
 
 import json
-import subprocess
-import sys
-from pathlib import Path
 
 import pytest
 
+from tests.cli.commands import run_command
 from tests.runtime.fakes import create_hosts
 from tilemesh.model.warm_up import load_kernels
 
@@ -21,17 +19,6 @@ stairwells = 1
 [swarm]
 drones = 5
 """
-
-
-def start_command(*arguments):
-    command = [Path(sys.executable).with_name("tilemesh"), *map(str, arguments)]
-    return subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
-
-
-def run_command(*arguments):
-    process = start_command(*arguments)
-    output, _ = process.communicate()
-    return process.returncode, output
 
 
 def read_report(directory):

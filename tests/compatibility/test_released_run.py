@@ -1,0 +1,77 @@
+"""A run directory that release 0.1.0 wrote opens whole.
+
+The archive holds the run without its pictures and meshes, and what that release read from it:
+the output of `tilemesh replay --json`, and each tile's version and the CRC-32 of its cells.
+"""
+
+import json
+import re
+import signal
+import tarfile
+import zlib
+from pathlib import Path
+
+import httpx
+import pytest
+import trimesh
+from typer.testing import CliRunner
+
+from tests.cli.commands import start_command
+from tilemesh import api
+from tilemesh.cli.main import app
+
+
+@pytest.fixture
+def run_directory(tmp_path):
+    with tarfile.open(Path(__file__).with_name("run-0.1.0.tar.xz")) as archive:
+        archive.extractall(tmp_path, filter="data")
+    return tmp_path / "run"
+
+
+def invoke_command(*arguments):
+    result = CliRunner().invoke(app, list(map(str, arguments)), catch_exceptions=False)
+    assert result.exit_code == 0, result.output
+    return result.stdout
+
+
+def test_replay_gives_the_released_digests_and_the_audit_is_clean(run_directory):
+    expected = run_directory.with_name("replay.jsonl").read_text()
+    assert invoke_command("replay", run_directory, "--json") == expected
+    invoke_command("audit", run_directory)
+
+
+def test_api_reads_the_report_and_every_tile(run_directory):
+    mission = api.Mission(run_directory)
+    tiles = {
+        str(tile.tile_id): [tile.version, zlib.crc32(tile.cells.tobytes())]
+        for tile in map(mission.read_tile, mission.list_tiles())
+    }
+    assert tiles == json.loads(run_directory.with_name("tiles.json").read_text())
+    assert (mission.report.time_to_usable_s, mission.report.deltas.acknowledged) == (25, 117)
+
+
+def test_run_can_be_scored_again(run_directory):
+    report = api.evaluate_mission(run_directory).report
+    assert report.is_clean
+    assert (report.time_to_usable_s, report.deltas.acknowledged) == (25, 117)
+
+
+def test_export_covers_the_building(run_directory, tmp_path):
+    invoke_command("export", run_directory, "--output", tmp_path / "map.ply")
+    assert trimesh.load(tmp_path / "map.ply").extents == pytest.approx([12, 12, 6], abs=0.7)
+
+
+def test_view_serves_the_map_and_its_markers(run_directory):
+    with start_command("view", run_directory) as server:
+        try:
+            url = next(match[0] for line in server.stdout if (match := re.search(r"http\S+", line)))
+            with httpx.Client(base_url=url, timeout=300, trust_env=False) as client:
+                markers = client.get("/api/markers").json()
+                for path in ("/api/status", "/api/floors/1/plan", "/api/tiles/4"):
+                    client.get(path).raise_for_status()
+        finally:
+            server.send_signal(signal.SIGINT)
+    assert [(marker["id"], marker["kind"], marker["text"]) for marker in markers] == [
+        (1, "victim", "Two people, one conscious"),
+        (2, "hazard", "Fuel leak, 2 m²"),
+    ]
