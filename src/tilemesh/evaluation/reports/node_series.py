@@ -24,6 +24,12 @@ class NodeSeries:
     role: Role
     final_records: tuple[Telemetry, ...]
     """The last record of each boot, in order."""
+    shard_led_s: dict[int, float]
+    """Per shard, the last time at which this node led it."""
+    shard_served_s: dict[int, float]
+    """Per shard, the last time at which this node was a member and not recovering."""
+    shard_members: dict[int, tuple[int, list[int]]]
+    """Per shard, the commit index and the members that this node last reported."""
     times_s: NDArray[np.float64]
     sent_bytes: NDArray[np.float64]
     """This and the next three are cumulative, with shape (time_count, len(AIR_CLASSES))."""
@@ -64,11 +70,18 @@ def _read_series(directory: RunDirectory, plan: MissionPlan, node_id: int) -> No
     offset = np.zeros((4, len(AIR_CLASSES)))
     totals = [offset]
     final_records: dict[int, Telemetry] = {}
+    shard_led_s: dict[int, float] = {}
+    shard_served_s, shard_members = {}, {}
     for record in directory.read_telemetry(name):
         if record.boot not in final_records:
             offset = totals[-1]
         final_records[record.boot] = record
         counters, status = record.counters, record.status
+        shard_led_s |= {int(shard): record.t for shard in status.get("leading", ())}
+        for shard, state in status.get("shards", {}).items():
+            shard_members[int(shard)] = state["commit_index"], state["members"]
+            if not state["recovering"]:
+                shard_served_s[int(shard)] = record.t
         queues = status.get("mesh", {}).get("queues", {})
         columns = (
             counters.sent_bytes,
@@ -84,6 +97,9 @@ def _read_series(directory: RunDirectory, plan: MissionPlan, node_id: int) -> No
         name,
         plan.get_role(node_id),
         tuple(final_records.values()),
+        shard_led_s,
+        shard_served_s,
+        shard_members,
         np.array(times_s),
         *np.moveaxis(np.array(totals), 1, 0),
         *np.array(gauges, dtype=float).T,

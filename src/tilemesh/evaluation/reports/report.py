@@ -1,5 +1,6 @@
 """The content of `report.json`. docs/scoring.md defines every key."""
 
+import itertools
 import math
 from collections.abc import Sequence
 from typing import Any, Final, Literal
@@ -8,7 +9,7 @@ import msgspec
 import numpy as np
 
 from tilemesh.evaluation.history import History
-from tilemesh.evaluation.reports import dropouts
+from tilemesh.evaluation.reports import diagnosis, dropouts
 from tilemesh.evaluation.reports.node_series import AIR_CLASSES, NodeSeries, sum_counts
 from tilemesh.evaluation.scoring.scores import FinalScores, ScoreSample
 from tilemesh.evaluation.scoring.thresholds import (
@@ -16,7 +17,6 @@ from tilemesh.evaluation.scoring.thresholds import (
     MIN_FINAL_RECALL,
     MIN_REFERENCE_COVERAGE,
 )
-from tilemesh.evaluation.scoring.visibility import CRASH_KINDS
 from tilemesh.model.field.tile_state import MODEL_BYTES_PER_TILE
 from tilemesh.protocol.mission import TABLET_ID, MissionPlan
 from tilemesh.runtime.records import FaultRecord, RunRecord
@@ -87,6 +87,16 @@ class Report(FinalScores, frozen=True, kw_only=True):
     tablet_bytes: int
     tablet_bytes_at_usable: int | None
     faults: tuple[FaultRecord, ...]
+    is_recording: bool = False
+    """The scores compare the map with the recording's own frames, not with a true building."""
+    usable_intervals_s: tuple[tuple[float, float], ...] = ()
+    last_floors: tuple[int, ...] = ()
+    """The floors that missed a limit in the last sample that was not usable."""
+    stalled_shards: tuple[diagnosis.StalledShard, ...] = ()
+    full_disks: tuple[str, ...] = ()
+    pose_error_m: diagnosis.PoseError | None = None
+    flight_causes: tuple[str, ...] = ()
+    """Why the scouts saw too little, if the final map is not usable."""
 
     def __post_init__(self) -> None:
         msgspec.structs.force_setattr(self, "no_loss_failures", _list_no_loss_failures(self))
@@ -117,6 +127,8 @@ def build_report(
         *dropouts.list_invalid_reasons(scenario, dropout),
     )
     air_bytes = np.sum([node.sent_bytes[-1] for node in nodes], axis=0)
+    full_disks = diagnosis.list_full_disks(nodes, plan.flash_bytes)
+    flight_causes = diagnosis.list_flight_causes(world, run, nodes) if scores.failures else ()
     return Report(
         **msgspec.structs.asdict(scores),
         scenario=scenario.name,
@@ -148,7 +160,25 @@ def build_report(
         tablet_bytes=int(nodes[TABLET_ID].received_bytes[-1].sum()),
         tablet_bytes_at_usable=_count_received_bytes(nodes[TABLET_ID], scores.time_to_usable_s),
         faults=run.faults,
+        is_recording=world.is_recording,
+        usable_intervals_s=_list_usable_intervals(score_samples),
+        last_floors=_list_last_floors(score_samples),
+        stalled_shards=tuple(diagnosis.list_stalled_shards(run, nodes, full_disks)),
+        full_disks=full_disks,
+        pose_error_m=diagnosis.measure_pose_error(world, run.end_s),
+        flight_causes=tuple(flight_causes),
     )
+
+
+def _list_usable_intervals(samples: Sequence[ScoreSample]) -> tuple[tuple[float, float], ...]:
+    groups = itertools.groupby(samples, lambda sample: sample.is_usable)
+    usable_groups = [list(group) for is_usable, group in groups if is_usable]
+    return tuple((group[0].t, group[-1].t) for group in usable_groups)
+
+
+def _list_last_floors(samples: Sequence[ScoreSample]) -> tuple[int, ...]:
+    failures = next((sample.failures for sample in reversed(samples) if sample.failures), ())
+    return tuple(sorted({failure.floor for failure in failures if failure.floor is not None}))
 
 
 def _list_no_loss_failures(scores: FinalScores) -> tuple[str, ...]:
@@ -199,17 +229,12 @@ def _count_received_bytes(node: NodeSeries, until_s: float | None) -> int | None
 
 def _count_samples(run: RunRecord, nodes: Sequence[NodeSeries]) -> SampleCounts:
     """Samples that a scout held at the last report of a boot that crashed count as lost."""
-    down_at_end = {
-        name
-        for fault in run.faults
-        if fault.kind in CRASH_KINDS and (fault.end_s is None or fault.end_s > run.end_s)
-        for name in fault.nodes
-    }
+    down_at_end = diagnosis.list_down_nodes(run, nodes)
     boots = []
     for node in nodes:
         for record in node.final_records:
             counts = dict(record.status.get("samples", {}))
-            if record is not node.final_records[-1] or node.name in down_at_end or record.violation:
+            if record is not node.final_records[-1] or node.name in down_at_end:
                 counts["lost_in_crash"] = counts.pop("buffered", 0)
             boots.append(counts)
     return msgspec.convert(dict(sum_counts(boots)), SampleCounts)

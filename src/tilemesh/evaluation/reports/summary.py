@@ -1,18 +1,23 @@
 """Formats a report as prose, for the terminal and the HTML report."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from typing import Final
 
+from tilemesh.evaluation.reports.diagnosis import is_pose_error_large
 from tilemesh.evaluation.reports.report import Report
 
 _MAX_LISTED_COUNT: Final = 4
 
 
 def summarize_report(report: Report) -> list[str]:
-    """Return short paragraphs, the most important first."""
+    """Return short paragraphs, opening with the worst thing that happened."""
+    outcome, damage = [_describe_outcome(report)], list(_describe_damage(report))
     return [
-        _describe_outcome(report),
-        *_describe_checks(report),
+        *_describe_violations(report),
+        *(outcome + damage if report.time_to_usable_s is None else damage + outcome),
+        *report.flight_causes,
+        *_describe_pose_error(report),
+        *_describe_audit(report),
         _describe_map(report),
         _describe_traffic(report),
         *(
@@ -24,49 +29,91 @@ def summarize_report(report: Report) -> list[str]:
     ]
 
 
+def _describe_violations(report: Report) -> Iterator[str]:
+    if report.violations:
+        yield f"VIOLATIONS ({len(report.violations)}): {_list_items(report.violations, '; ')}."
+    if not report.valid:
+        yield f"The run is INVALID as a measurement: {_list_items(report.invalid_reasons, '; ')}."
+
+
 def _describe_outcome(report: Report) -> str:
     if report.time_to_usable_s is None:
-        outcome = (
+        sentences = [
             f"The map was not usable when the run ended at {report.end_s:.0f} s: "
             f"{_list_items(report.failures, '; ')}."
-        )
-    else:
-        outcome = f"The tablet had a usable map {report.time_to_usable_s:.0f} s after launch."
-    if report.flight_bound_s is None:
-        return outcome
-    return f"{outcome} The flight alone needs {report.flight_bound_s:.0f} s to see enough."
-
-
-def _describe_checks(report: Report) -> list[str]:
-    paragraphs = ["The audit found no broken promise, and no node exceeded a limit."]
-    if report.violations:
-        paragraphs = [
-            f"VIOLATIONS ({len(report.violations)}): {_list_items(report.violations, '; ')}."
         ]
-    if not report.valid:
-        paragraphs.append(
-            f"The run is INVALID as a measurement: {_list_items(report.invalid_reasons, '; ')}."
-        )
+    else:
+        sentences = [f"The tablet had a usable map {report.time_to_usable_s:.0f} s after launch."]
+        if report.end_reason == "stopped":
+            sentences.append(
+                f"The run was stopped at {report.end_s:.0f} s, so whether it stays usable is "
+                "unknown."
+            )
+        if report.last_floors:
+            floors = _list_items([f"floor {floor}" for floor in report.last_floors])
+            sentences.append(f"Last to become usable: {floors}.")
+    if intervals := [
+        f"from {start_s:.0f} to {end_s:.0f} s"
+        for start_s, end_s in report.usable_intervals_s
+        if start_s != report.time_to_usable_s
+    ]:
+        sentences.append(f"It had been usable {_list_items(intervals)}, and then degraded.")
+    if report.flight_bound_s is not None:
+        sentences.append(f"The planned flight needs {report.flight_bound_s:.0f} s to see enough.")
+    return " ".join(sentences)
+
+
+def _describe_damage(report: Report) -> Iterator[str]:
+    if report.full_disks:
+        yield f"DISKS ARE FULL on {_list_items(report.full_disks)}. Raise swarm.flash_bytes."
+    if stalls := [
+        f"shard {stall.shard} has taken no writes since {stall.since_s:.0f} s, because "
+        f"{stall.cause} (remedy: {stall.remedy})"
+        for stall in report.stalled_shards
+    ]:
+        yield f"STALLED SHARDS ({len(stalls)}): {_list_items(stalls, '; ')}."
     if report.no_loss_failures:
-        paragraphs.append(_describe_loss(report))
-    return paragraphs
+        yield _describe_loss(report)
 
 
 def _describe_loss(report: Report) -> str:
-    text = (
-        f"The NO-LOSS check FAILED: {'; '.join(report.no_loss_failures)}. "
-        "The tablet lacks surface that the scouts saw."
-    )
-    if report.end_reason == "drained":
-        return text
-    return f"{text} Some may have been in transit, since the run ended before its queues drained."
+    failures = "; ".join(report.no_loss_failures)
+    if report.stalled_shards or report.full_disks:
+        cause = " The replicas could not store it."
+    elif report.samples.shed:
+        cause = f" Scouts shed {report.samples.shed:,} samples for lack of memory."
+    elif is_pose_error_large(report.pose_error_m):
+        return f"POSE ERROR put surface that the scouts saw in the wrong position: {failures}."
+    elif report.end_reason != "drained":
+        cause = " Some may have been in transit, since the run ended before its queues drained."
+    else:
+        cause = ""
+    effect = "The tablet lacks surface that the scouts saw."
+    return f"The NO-LOSS check FAILED: {failures}. {effect}{cause}"
+
+
+def _describe_pose_error(report: Report) -> Iterator[str]:
+    if report.pose_error_m and is_pose_error_large(report.pose_error_m):
+        yield (
+            f"The pose error exceeded {report.pose_error_m.p90:.2f} m in a tenth of the frames, "
+            "and the scores tolerate 0.15 m."
+        )
+
+
+def _describe_audit(report: Report) -> Iterator[str]:
+    if not report.violations:
+        limits = "" if report.full_disks else ", and no node exceeded a limit"
+        yield f"The audit found no broken promise{limits}."
 
 
 def _describe_map(report: Report) -> str:
+    target = "the recording's own points" if report.is_recording else "the truth"
     sentences = [
         f"On the worst floor, {report.recall_min or 0:.1%} of the reference surface is mapped and "
-        f"{report.precision_min or 0:.1%} of the map is within 15 cm of the truth."
+        f"{report.precision_min or 0:.1%} of the map is within 15 cm of {target}."
     ]
+    if report.is_recording:
+        sentences.append("These scores cannot show errors in the recording's poses or depths.")
     for recall, surface in (
         (report.final_recall, "all that the surviving scouts saw"),
         (report.backlog_recall, "what was seen only from out of range"),

@@ -1,0 +1,56 @@
+"""The summary of a failed mission opens with the failure and names its cause."""
+
+from msgspec.structs import replace
+
+from tests.evaluation.conftest import TINY_MISSION
+from tilemesh import api
+from tilemesh.evaluation.reports.summary import summarize_report
+
+
+def run_tiny_mission(output_directory, *overrides):
+    settings = [*TINY_MISSION, "faults=[]", "duration_s=40", "drain_s=20", *overrides]
+    report = api.run_mission(api.load_scenario("demo", settings), output_directory).report
+    return report, "\n".join(summarize_report(report))
+
+
+def test_clean_mission_has_no_diagnosis(mission):
+    report = mission.report
+    assert report.stalled_shards == report.full_disks == report.flight_causes == ()
+    assert summarize_report(report)[0].startswith("The tablet had a usable map")
+    assert report.usable_intervals_s[-1][0] == report.time_to_usable_s
+
+
+def test_violation_precedes_a_usable_map(mission):
+    assert summarize_report(replace(mission.report, violations=("x",)))[0] == "VIOLATIONS (1): x."
+
+
+def test_degraded_map_names_its_usable_interval(mission):
+    report = replace(mission.report, time_to_usable_s=None, usable_intervals_s=((100, 300),))
+    assert "usable from 100 to 300 s, and then degraded" in summarize_report(report)[0]
+
+
+def test_stalled_shards_are_named_with_their_remedy(tmp_path):
+    fault = "faults=[{at_s=15, kind='destroy', target='replicas', count=2}]"
+    report, summary = run_tiny_mission(tmp_path, fault)
+    assert report.stalled_shards
+    for stall in report.stalled_shards:
+        assert all(name in stall.cause for name in report.faults[0].nodes)
+    assert "tilemesh recover DIR --shard" in summary
+    assert "in transit" not in summary
+
+
+def test_full_disks_are_named(tmp_path):
+    report, summary = run_tiny_mission(tmp_path, "swarm.flash_bytes=80000")
+    assert f"DISKS ARE FULL on {report.full_disks[0]}" in summary
+    assert "no node exceeded a limit" not in summary
+
+
+def test_empty_batteries_are_named(tmp_path):
+    assert "batteries" in run_tiny_mission(tmp_path, "swarm.flight_time_s=5")[1]
+
+
+def test_pose_error_is_not_reported_as_lost_data(tmp_path):
+    report, summary = run_tiny_mission(tmp_path, "sensor.pose_drift_m=0.3")
+    assert report.pose_error_m.p90 > 0.5
+    assert "pose error" in summary
+    assert "NO-LOSS" not in summary
