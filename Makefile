@@ -1,8 +1,9 @@
 VENV := .venv
 BIN := $(VENV)/bin
+LOWEST := $(VENV)/lowest
 INSTALLED := $(VENV)/.installed
 
-.PHONY: run test lock
+.PHONY: run test test-lowest lock
 
 run: $(INSTALLED)
 	$(BIN)/tilemesh run demo --output runs/demo-$$(date +%Y%m%d-%H%M%S)
@@ -13,6 +14,19 @@ test: $(INSTALLED)
 	$(BIN)/mypy
 	$(BIN)/lint-imports
 	$(BIN)/pytest --numprocesses auto --maxprocesses 8 --dist worksteal
+
+# A short mission on the lowest versions that pyproject.toml declares.
+test-lowest: $(INSTALLED)
+	$(BIN)/uv venv --quiet --clear --python $(BIN)/python $(LOWEST)
+	$(BIN)/uv pip install --quiet --python $(LOWEST)/bin/python --resolution lowest-direct \
+		--reinstall-package tilemesh --requirement pyproject.toml .
+	$(LOWEST)/bin/tilemesh simulate --help >/dev/null
+	$(LOWEST)/bin/tilemesh simulate demo --set duration_s=70 --output $(LOWEST)/run
+	for format in glb las pdf; do \
+		$(LOWEST)/bin/tilemesh export $(LOWEST)/run --floor 0 --output $(LOWEST)/map.$$format || exit; \
+	done
+	$(LOWEST)/bin/tilemesh inspect demo --set building.kind=mesh \
+		--set building.path=$(abspath $(LOWEST))/map.glb --output $(LOWEST)/inspection.png
 
 lock: $(INSTALLED)
 	$(BIN)/uv pip compile pyproject.toml --extra dev --universal --python-version 3.11 \

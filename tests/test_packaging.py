@@ -1,3 +1,4 @@
+import os
 import tomllib
 import zipfile
 from pathlib import Path
@@ -5,6 +6,8 @@ from pathlib import Path
 from hatchling.build import build_wheel
 from packaging.requirements import Requirement
 from packaging.utils import canonicalize_name
+
+from tilemesh._kernel_cache import ensure_cache_directory
 
 ROOT = Path(__file__).parents[1]
 PACKAGE = ROOT / "src" / "tilemesh"
@@ -42,3 +45,12 @@ def test_lock_file_satisfies_every_dependency():
         ]
         assert versions, f"{requirement.name} is not in requirements.lock; run `make lock`"
         assert all(version in requirement.specifier for version in versions), line
+
+
+def test_read_only_installation_gets_a_private_kernel_cache(monkeypatch):
+    monkeypatch.setattr(os, "environ", {"HOME": "/nonexistent"})
+    ensure_cache_directory()
+    assert "NUMBA_CACHE_DIR" not in os.environ
+    monkeypatch.setattr(os, "access", lambda path, mode: mode == os.F_OK)
+    ensure_cache_directory()
+    assert Path(os.environ["NUMBA_CACHE_DIR"]).stat().st_mode & 0o777 == 0o700
