@@ -96,7 +96,7 @@ def _list_outages(scenario: Scenario, plan: MissionPlan, run: RunRecord) -> list
 
 
 def _write_truth(truth: GroundTruth, output_directory: Path) -> None:
-    building, reference = truth.world.building, truth.reference
+    building, reference = truth.building, truth.reference
     # A recording has no faces, so its truth.ply is a point cloud as well.
     face_colors = building.face_colors if len(building.faces) else None
     meshes = {

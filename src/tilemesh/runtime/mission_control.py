@@ -62,7 +62,11 @@ class MissionControl:
         if end_reason == "interrupted":
             reasons.append(f"the run was interrupted at {end_s:.1f} s")
         begun, unreached = self.injector.records, self.injector.list_unreached_faults()
-        reasons += [_describe_missed_fault(record) for record in begun if not record.nodes]
+        reasons += [
+            _describe_missed_fault(record)
+            for record in begun
+            if not record.nodes and record.kind != "collapse"
+        ]
         if end_reason in ("drained", "timeout"):  # An early stop excuses the faults after it.
             reasons += [f"{_describe_missed_fault(record)}: {record.note}" for record in unreached]
         return RunRecord(

@@ -31,7 +31,7 @@ ByteCount = Annotated[int, Meta(ge=1, le=2**40)]
 SideLength = Annotated[float, Meta(ge=12, le=512)]
 
 FaultKind = Literal[
-    "out_of_range", "crash", "destroy", "pause", "wipe", "rollback", "partition", "loss"
+    "out_of_range", "crash", "destroy", "pause", "wipe", "rollback", "partition", "loss", "collapse"
 ]
 FaultTarget = Literal[
     "hottest_leader", "scouts", "hotspot_scouts", "replicas", "leaders", "tablet", "all"

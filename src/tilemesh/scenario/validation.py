@@ -74,6 +74,13 @@ def _validate_fault(fault: Fault, key: str, scenario: Scenario) -> None:
         if is_set and fault.kind != kind:
             raise ScenarioError(f'{key}.{name} applies only to kind = "{kind}"')
     building = scenario.building
+    if fault.kind == "collapse" and building.kind != "parking":
+        raise ScenarioError(
+            f'{key}.kind = "collapse" needs a generated building (building.kind = "parking"), '
+            f"not a {building.kind}"
+        )
+    if fault.kind == "collapse" and building.floors == 1:
+        raise ScenarioError(f'{key}.kind = "collapse" needs building.floors of at least 2')
     if building.kind == "parking" and fault.floors and max(fault.floors) >= building.floors:
         raise ScenarioError(
             f"{key}.floors = {list(fault.floors)}: the floors are 0 to {building.floors - 1}"

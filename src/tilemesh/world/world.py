@@ -3,11 +3,13 @@
 A World is a pure function of its Scenario, so every process and every host builds the same one.
 """
 
+import copy
 import math
+from bisect import bisect_right
 from collections import Counter
 from collections.abc import Sequence
 from dataclasses import replace
-from functools import cached_property, partial
+from functools import partial
 from typing import Final
 
 import numpy as np
@@ -22,9 +24,8 @@ from tilemesh.world.arrays import FloatArray
 from tilemesh.world.building import Building
 from tilemesh.world.motion.flight import FlightPlan
 from tilemesh.world.motion.flight_limit import LimitedFlightPlan
-from tilemesh.world.parking.generator import generate_parking
+from tilemesh.world.parking.generator import generate_collapses, generate_parking
 from tilemesh.world.planning.flight_plan import plan_flights
-from tilemesh.world.raycast import RayCaster
 from tilemesh.world.recording.recording import Recording
 from tilemesh.world.sensor.camera import Sensor
 from tilemesh.world.sensor.odometry import Odometry
@@ -45,19 +46,18 @@ class World:
     ) -> None:
         self.scenario = scenario
         self.building = building
+        """As it is at the launch; see `get_building`."""
         self.grid = create_grid(building.bounds, scenario.model.tile_m)
         flight_time_s = scenario.swarm.flight_time_s
         self.flight_plan = (
             flight_plan if flight_time_s is None else LimitedFlightPlan(flight_plan, flight_time_s)
         )
         self.recording = recording
-        self._source = recording or Sensor(building, scenario.sensor)
+        collapses = dict(generate_collapses(scenario, flight_plan))
+        self.collapse_times_s = tuple(collapses)
+        self._buildings = [building, *collapses.values()]
+        self._sources = [recording or Sensor(item, scenario.sensor) for item in self._buildings]
         self._odometry_by_node: dict[int, Odometry] = {}
-
-    @cached_property
-    def caster(self) -> RayCaster | None:
-        """Built on first use, which must not be in a forked child. None for a recording."""
-        return None if self.recording else RayCaster(self.building)
 
     @property
     def is_recording(self) -> bool:
@@ -67,6 +67,20 @@ class World:
     def held_out_frames(self) -> Sequence[SensorFrame]:
         """A recording's full-resolution frames that no scout gets; otherwise empty."""
         return self.recording.held_out_frames if self.recording else ()
+
+    def count_collapses(self, t: float) -> int:
+        return bisect_right(self.collapse_times_s, t)
+
+    def get_building(self, t: float) -> Building:
+        """Return the building at mission time `t`: the same object until the next collapse."""
+        return self._buildings[self.count_collapses(t)]
+
+    def create_static_world(self, t: float) -> "World":
+        """Return a world whose building is at all times as this one's is at `t`."""
+        world, index = copy.copy(self), self.count_collapses(t)
+        world.building, world.collapse_times_s = self._buildings[index], ()
+        world._buildings, world._sources = [world.building], [self._sources[index]]
+        return world
 
     def create_mission_plan(self, key: bytes) -> MissionPlan:
         scenario = self.scenario
@@ -137,11 +151,12 @@ class World:
         noisy: bool = True,
     ) -> SensorFrame:
         """Return a frame from a true (position, rotation) at mission time `t`, without drift."""
-        if isinstance(self._source, Recording):
-            frame = self._source.load_scout_frame(node_id, frame_index)
+        source = self._sources[self.count_collapses(t)]
+        if isinstance(source, Recording):
+            frame = source.load_scout_frame(node_id, frame_index)
         else:
             seed = [self.scenario.seed, _NOISE_STREAM, node_id, frame_index]
-            frame = self._source.render_frame(*pose, np.random.default_rng(seed) if noisy else None)
+            frame = source.render_frame(*pose, np.random.default_rng(seed) if noisy else None)
         if noisy and not self.scenario.sensor.color:
             return replace(frame, color=np.full_like(frame.color, _DEPTH_ONLY_GREY))
         return frame

@@ -84,7 +84,7 @@ class _Cutaway:
 
 def draw_comparison(scorer: Scorer) -> Figure:
     """Draw the truth, the final map and its errors, for the worst floor and a few others."""
-    truth, building = scorer.truth, scorer.truth.world.building
+    truth, building = scorer.truth, scorer.truth.building
     floors = _select_floors(scorer.samples[-1].floors)
     width_m, depth_m, _ = np.subtract(building.bounds[1], building.bounds[0])
     row_height = 0.4 + 4.6 * float(np.clip(depth_m / width_m, 0.3, 1))
@@ -117,7 +117,7 @@ def _select_floors(floors: Sequence[FloorScore]) -> list[FloorScore]:
 
 
 def _find_cut_heights(scorer: Scorer, score: FloorScore) -> tuple[float, float]:
-    truth, building = scorer.truth, scorer.truth.world.building
+    truth, building = scorer.truth, scorer.truth.building
     if truth.world.is_recording:
         return building.bounds[0][2], building.bounds[1][2]
     floor = max(score.floors, key=lambda floor: truth.zones.floor_point_counts[floor])

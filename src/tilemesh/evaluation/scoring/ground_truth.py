@@ -3,6 +3,8 @@
 import bisect
 import copy
 import math
+from functools import cached_property
+from typing import Final
 
 import numpy as np
 from numpy.typing import NDArray
@@ -16,17 +18,28 @@ from tilemesh.evaluation.scoring.reference_coverage import estimate_reference_co
 from tilemesh.evaluation.scoring.true_surface import TrueSurface
 from tilemesh.evaluation.scoring.visibility import Visibility
 from tilemesh.evaluation.scoring.zones import Zones
+from tilemesh.world.raycast import RayCaster
 from tilemesh.world.world import World
+
+_ON_SURFACE_M: Final = 0.01
 
 
 class GroundTruth:
-    """Construction traces the first sweep. One instance can serve any number of scorers."""
+    """The building at mission time `t`, and what the first sweep would see of it.
 
-    def __init__(self, world: World) -> None:
-        building = world.building
+    Construction traces that sweep. One instance can serve any number of scorers.
+    """
+
+    def __init__(
+        self, world: World, t: float = -math.inf, visibility: Visibility | None = None
+    ) -> None:
         self.world = world
-        self.visibility = Visibility(world)
-        self.visibility.trace_sweep()
+        self.building = building = world.get_building(t)
+        self.visibility = visibility or Visibility(world)
+        """What the mission's frames see, before and after every collapse."""
+        static_world = world.create_static_world(t)
+        self._sweep = Visibility(static_world) if world.collapse_times_s else self.visibility
+        self._sweep.trace_sweep()
         cells = self.visibility.cells
         self.reference = self._create_reference()
         self.zones = Zones(building, self.reference.positions)
@@ -35,20 +48,39 @@ class GroundTruth:
         self.is_occupied = self.surface.find_occupied_cells(cells, thresholds.CELL_SURFACE_DEPTH_M)
         """Per cell: it holds surface too deep inside to be shown free."""
         is_empty = ~self.surface.find_occupied_cells(cells, depth_m=1e-3)
-        self.seen_free_cells = np.flatnonzero(np.isfinite(self.visibility.crossed_s) & is_empty)
-        is_hole_seen = np.isfinite(self.visibility.hole_seen_s)
+        self.seen_free_cells = np.flatnonzero(np.isfinite(self._sweep.crossed_s) & is_empty)
+        is_hole_seen = np.isfinite(self._sweep.hole_seen_s)
         self.holes = HoleProbes(building.holes, is_hole_seen, self.surface, cells)
         self.cell_graph: CellGraph | None = None
         self.reference_coverage: float | None = None
-        if caster := world.caster:
-            self.reference_coverage = estimate_reference_coverage(world, caster, self.reference)
+        if not world.is_recording:
+            caster = RayCaster(building)
+            self.reference_coverage = estimate_reference_coverage(
+                static_world, caster, self.reference
+            )
             if building.generated:
                 touches_surface = self.surface.find_occupied_cells(cells, depth_m=-1e-2)
                 self.cell_graph = CellGraph(building, caster, cells, self.zones, touches_surface)
 
+    @cached_property
+    def collapse_truths(self) -> list["GroundTruth"]:
+        """The truth from each of `world.collapse_times_s` on."""
+        return [GroundTruth(self.world, t, self.visibility) for t in self.world.collapse_times_s]
+
+    def find_removed_points(
+        self, points: NDArray[np.float32], earlier: "GroundTruth"
+    ) -> NDArray[np.bool_]:
+        """Return which surface points have fallen, or were buried, since `earlier`."""
+        was_visible, is_visible = (
+            np.isfinite(truth.reference.find_first_seen(points, thresholds.TOLERANCE_M))
+            for truth in (earlier, self)
+        )
+        has_fallen = self.surface.measure_distances(points, _ON_SURFACE_M) > _ON_SURFACE_M
+        return np.asarray(has_fallen | (was_visible & ~is_visible))
+
     def compute_flight_bound(self) -> float | None:
         """Return when a perfect map of all that the flight has seen first becomes usable."""
-        visibility = self.visibility
+        visibility = self._sweep
         visibility.trace_until(visibility.sweep_end_s)
         # Among thinned points, this radius stands for the tolerance among all returns; see
         # journal/scoring.md.
@@ -70,7 +102,7 @@ class GroundTruth:
 
     def _create_reference(self) -> PointSet:
         if not self.world.is_recording:
-            return copy.deepcopy(self.visibility.points)
+            return copy.deepcopy(self._sweep.points)
         reference = PointSet(self.visibility.points.voxels)
         tracer = RayTracer(self.world.building.bounds, self.visibility.cells, holes=())
         frames = ((0.0, frame) for frame in self.world.held_out_frames)
@@ -78,7 +110,7 @@ class GroundTruth:
         return reference
 
     def _find_path_time(self) -> float:
-        graph, crossed_s = self.cell_graph, self.visibility.crossed_s
+        graph, crossed_s = self.cell_graph, self._sweep.crossed_s
         if graph is None:
             return 0.0
         times_s = np.unique(crossed_s[np.isfinite(crossed_s)])

@@ -91,6 +91,11 @@ class PointSet:
         self._times_s[replaced] = batch.times_s[is_earlier]
         return indices
 
+    def pair_points(self, other: "PointSet") -> tuple[NDArray[np.int32], NDArray[np.int32]]:
+        """Return the indices, here and in `other`, of the points that share a voxel."""
+        voxels = np.flatnonzero(np.logical_and(self._slots, other._slots))
+        return self._slots[voxels] - 1, other._slots[voxels] - 1
+
     def find_first_seen(self, queries: NDArray[Any], radius_m: float) -> NDArray[np.float32]:
         """Return the earliest time in each query's voxel or within `radius_m`; inf if none."""
         return _find_first_seen(

@@ -2,10 +2,12 @@
 
 An update replaces one tile. Each tile's contribution to every score is kept, so an update costs
 time in proportion to that tile alone, and the result does not depend on earlier versions.
+A collapse replaces the ground truth, and all tiles are scored again.
 """
 
 import math
 from collections.abc import Callable, Iterable, Sequence
+from functools import partial
 from typing import NamedTuple, TypeVar
 
 import numpy as np
@@ -57,25 +59,21 @@ class Scorer:
     """Call `add_update` in order of time, then `finish`. Samples are taken every 5 s on the way."""
 
     def __init__(self, world: World, truth: GroundTruth | None = None) -> None:
-        self.truth = truth or GroundTruth(world)
+        initial = truth or GroundTruth(world)
+        self._truths = [initial, *initial.collapse_truths]
         self.samples: list[ScoreSample] = []
         self._grid = world.grid
         self._is_recording = world.is_recording
-        self._tiles: dict[int, _TileScore] = {}
-        zone_count, point_count = self.truth.zones.zone_count, len(self.truth.reference)
-        self._areas_m2 = np.zeros((world.grid.tile_count, 3, zone_count))
-        self._reference_counts = np.bincount(self.truth.reference_zones, minlength=zone_count)
-        self._match_counts = np.zeros(point_count, dtype=np.int16)
-        self._delivered_s = np.full(point_count, np.inf, dtype=np.float32)
-        self._block_counts = np.zeros(len(self.truth.holes.bottoms), dtype=np.int16)
-        self._states = np.zeros(self.truth.visibility.cells.shape, dtype=np.uint8)
+        self._end_s = math.inf
+        self._reset_scores(initial)
+        self._states = np.zeros(initial.visibility.cells.shape, dtype=np.uint8)
 
     @property
     def time_to_usable_s(self) -> float | None:
         return find_usable_time(self.samples)
 
     def add_update(self, update: MapUpdate) -> None:
-        self._replace_tile(self._score_tile(update))
+        self.add_updates([update])
 
     def add_updates(self, updates: Iterable[MapUpdate]) -> None:
         """Add many updates, scoring them in parallel."""
@@ -85,9 +83,14 @@ class Scorer:
         self, sources: Sequence[Source], decode: Callable[[Source], MapUpdate]
     ) -> None:
         """Add `decode(source)` for each source, decoding and scoring in parallel."""
-        for score in map_in_workers(
-            lambda source: self._score_tile(decode(source)), sources, chunk_size=256
-        ):
+
+        def score_source(source: Source) -> _TileScore:
+            update = decode(source)
+            return _score_tile(self._get_truth(update.t), update)
+
+        for score in map_in_workers(score_source, sources, chunk_size=256):
+            self.sample_until(math.nextafter(score.update.t, -math.inf))
+            self._select_truth(score.update.t)
             self._replace_tile(score)
 
     def sample_until(self, t: float) -> None:
@@ -97,6 +100,7 @@ class Scorer:
 
     def score_map(self, t: float) -> ScoreSample:
         """Score the map as it stands, given the rays cast up to `t`, without recording a sample."""
+        self._select_truth(t)
         floors = self._score_floors()
         space = None if self._is_recording else self._score_space(t)
         return ScoreSample(t, floors, space, list_failures(floors, space))
@@ -113,15 +117,17 @@ class Scorer:
     ) -> FinalScores:
         """Score the map at the end of a run whose sensors stopped at `sensor_end_s`."""
         sensor_end_s = end_s if sensor_end_s is None else sensor_end_s
-        surviving, backlog, dropout = self.truth.visibility.classify_points(sensor_end_s, outages)
-        is_mapped = self._find_mapped_points()[: len(surviving)]
+        self._end_s = end_s
+        masks = self.truth.visibility.classify_points(sensor_end_s, outages)
+        surviving, backlog, dropout = np.array(masks) & ~self._find_removed_points(end_s)
+        is_mapped = self._find_mapped_points()
         self.sample_until(math.ceil(end_s / SAMPLE_INTERVAL_S) * SAMPLE_INTERVAL_S)
         last = self.samples[-1]
         f_score, color_psnr_db = self._score_fidelity()
         return FinalScores(
             time_to_usable_s=self.time_to_usable_s,
-            flight_bound_s=self.truth.compute_flight_bound(),
-            reference_coverage=self.truth.reference_coverage,
+            flight_bound_s=self._truths[0].compute_flight_bound(),
+            reference_coverage=self._truths[0].reference_coverage,
             reference_point_count=len(self.truth.reference),
             precision_min=last.get_minimum("precision"),
             recall_min=last.get_minimum("recall"),
@@ -144,25 +150,35 @@ class Scorer:
         """Return when any scout first saw each reference point."""
         return self.truth.visibility.points.find_first_seen(self.truth.reference.positions, 0.0)
 
-    def _score_tile(self, update: MapUpdate) -> _TileScore:
-        truth, surface = self.truth, update.surface
-        points, areas_m2 = sample_triangles(*convert_mesh(surface))
-        distances_m = truth.surface.measure_distances(points, FINE_TOLERANCE_M)
-        zones = truth.zones.find_zones(points)
-        zone_areas_m2 = [
-            np.bincount(zones, areas_m2 * (distances_m <= limit_m), truth.zones.zone_count)
-            for limit_m in (np.inf, TOLERANCE_M, FINE_TOLERANCE_M)
-        ]
-        return _TileScore(
-            update,
-            np.array(zone_areas_m2),
-            truth.reference.match_surface(surface, TOLERANCE_M),
-            truth.holes.find_blocked_probes(surface),
-        )
+    def _get_truth(self, t: float) -> GroundTruth:
+        """The last sample can be later than the end of the run, after which nothing collapses."""
+        return self._truths[self.truth.world.count_collapses(min(t, self._end_s))]
+
+    def _reset_scores(self, truth: GroundTruth) -> None:
+        self.truth = truth
+        """The truth at the time of the latest update or sample."""
+        self._tiles: dict[int, _TileScore] = {}
+        zone_count, point_count = truth.zones.zone_count, len(truth.reference)
+        self._areas_m2 = np.zeros((self._grid.tile_count, 3, zone_count))
+        self._reference_counts = np.bincount(truth.reference_zones, minlength=zone_count)
+        self._match_counts = np.zeros(point_count, dtype=np.int16)
+        self._delivered_s = np.full(point_count, np.inf, dtype=np.float32)
+        self._block_counts = np.zeros(len(truth.holes.bottoms), dtype=np.int16)
+
+    def _select_truth(self, t: float) -> None:
+        truth = self._get_truth(t)
+        if truth is self.truth:
+            return
+        updates = [score.update for score in self._tiles.values()]
+        indices, previous_indices = truth.reference.pair_points(self.truth.reference)
+        delivered_s = self._delivered_s[previous_indices]
+        self._reset_scores(truth)
+        self._delivered_s[indices] = delivered_s
+        for score in map_in_workers(partial(_score_tile, truth), updates, chunk_size=256):
+            self._replace_tile(score)
 
     def _replace_tile(self, score: _TileScore) -> None:
         t, tile, _, cells = score.update
-        self.sample_until(math.nextafter(t, -math.inf))
         if previous := self._tiles.get(tile):
             self._match_counts[previous.matches.indices] -= 1
             self._block_counts[previous.blocked_probes] -= 1
@@ -211,6 +227,14 @@ class Scorer:
             free_recall=_compute_share(is_free[truth.seen_free_cells]),
         )
 
+    def _find_removed_points(self, t: float) -> NDArray[np.bool_]:
+        """Return, per point that any frame saw, whether a collapse has removed it by `t`."""
+        points, index = self.truth.visibility.points, self.truth.world.count_collapses(t)
+        is_removed = np.zeros(len(points), dtype=np.bool_)
+        for earlier in self._truths[:index]:
+            is_removed |= self._truths[index].find_removed_points(points.positions, earlier)
+        return is_removed
+
     def _find_mapped_points(self) -> NDArray[np.bool_]:
         """Return, per point that any frame saw, whether the map has surface near it."""
         points, surfaces = self.truth.visibility.points, self.list_surfaces()
@@ -251,6 +275,22 @@ class Scorer:
         delays_s = np.maximum(self._delivered_s[is_seen] - seen_s[is_seen], 0)
         quantiles = np.quantile(delays_s, (0.5, 0.9), method="inverted_cdf").tolist()
         return DelayQuantiles(*(round(q, 2) if math.isfinite(q) else None for q in quantiles))
+
+
+def _score_tile(truth: GroundTruth, update: MapUpdate) -> _TileScore:
+    points, areas_m2 = sample_triangles(*convert_mesh(update.surface))
+    distances_m = truth.surface.measure_distances(points, FINE_TOLERANCE_M)
+    zones = truth.zones.find_zones(points)
+    zone_areas_m2 = [
+        np.bincount(zones, areas_m2 * (distances_m <= limit_m), truth.zones.zone_count)
+        for limit_m in (np.inf, TOLERANCE_M, FINE_TOLERANCE_M)
+    ]
+    return _TileScore(
+        update,
+        np.array(zone_areas_m2),
+        truth.reference.match_surface(update.surface, TOLERANCE_M),
+        truth.holes.find_blocked_probes(update.surface),
+    )
 
 
 def _compute_share(mask: NDArray[np.bool_]) -> float | None:

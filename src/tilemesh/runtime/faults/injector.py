@@ -116,6 +116,9 @@ class FaultInjector:
     def _begin_fault(self, index: int) -> None:
         mission = self._mission
         fault = mission.scenario.faults[index]
+        if fault.kind == "collapse":  # The world is a function of time, and needs no call.
+            self.records.append(self._create_record(index, [], ""))
+            return
         end_s = fault.at_s + fault.duration_s
         loads = {n: load for n, load in self._get_leader_loads().items() if not self.is_down(n)}
         nodes = select_targets(mission, index, self.list_candidates(fault), loads)
@@ -131,12 +134,13 @@ class FaultInjector:
 
     def _create_record(self, index: int, nodes: list[int], note: str) -> FaultRecord:
         fault = self._mission.scenario.faults[index]
+        duration_s = 0 if fault.kind == "collapse" else fault.duration_s
         return FaultRecord(
             index=index,
             kind=fault.kind,
             target=fault.target,
             at_s=fault.at_s,
-            end_s=None if fault.kind == "destroy" else fault.at_s + fault.duration_s,
+            end_s=None if fault.kind == "destroy" else fault.at_s + duration_s,
             nodes=tuple(self._mission.names[node_id] for node_id in nodes),
             note=note,
         )

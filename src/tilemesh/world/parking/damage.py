@@ -9,6 +9,7 @@ from typing import Final, Literal, NamedTuple
 
 import numpy as np
 
+from tilemesh.world.parking.collapse import FallenPanel
 from tilemesh.world.parking.layout import SLAB_M, Layout, is_clear
 from tilemesh.world.parking.primitives import (
     RASTER_M,
@@ -82,6 +83,20 @@ def add_damage(
     elif is_supported and damage.opening.area >= _MIN_RUBBLE_OPENING_M2:
         height_m = min(headroom_m - _CLEARANCE_M, 0.3 * math.sqrt(damage.opening.area))
         add_rubble_heap(builder, damage.opening, floor_z, height_m, random)
+
+
+def add_collapse_debris(
+    builder: MeshBuilder, panel: FallenPanel, floor_height_m: float, openings_below: list[Rectangle]
+) -> None:
+    """Add the debris of `panel`, unless the deck under it has fallen too."""
+    if panel.debris_area and is_clear(panel.debris_area, openings_below):
+        _add_fallen_panel(
+            builder,
+            panel.debris_area,
+            (panel.floor - 1) * floor_height_m + SLAB_M / 2,
+            min(panel.max_height_m, floor_height_m - SLAB_M - _CLEARANCE_M),
+            np.random.default_rng(panel.seed),
+        )
 
 
 def add_rubble_heap(

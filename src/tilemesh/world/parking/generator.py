@@ -6,15 +6,25 @@ inside the bounds. Stairwells are undamaged, so every floor is reachable.
 """
 
 import math
+from collections.abc import Iterator, Sequence
 from typing import Final
 
 import numpy as np
 
 from tilemesh.protocol.geometry import Vector
-from tilemesh.scenario.schema import BuildingSection
+from tilemesh.scenario.errors import ScenarioError
+from tilemesh.scenario.schema import BuildingSection, Scenario
 from tilemesh.world.arrays import FloatArray
 from tilemesh.world.building import Building, SlabHole
-from tilemesh.world.parking.damage import Damage, add_damage, add_rubble_heap, sample_damage
+from tilemesh.world.motion.flight import FlightPlan
+from tilemesh.world.parking.collapse import CollapseSampler, FallenPanel
+from tilemesh.world.parking.damage import (
+    Damage,
+    add_collapse_debris,
+    add_damage,
+    add_rubble_heap,
+    sample_damage,
+)
 from tilemesh.world.parking.layout import (
     FLOOR_LANDING_M,
     SLAB_M,
@@ -27,6 +37,7 @@ from tilemesh.world.parking.layout import (
 from tilemesh.world.parking.primitives import MeshBuilder, Rectangle
 from tilemesh.world.parking.structure import add_slab, add_stairs_and_ramp, add_walls
 
+_COLLAPSE_STREAM: Final = 3
 _STALL_OCCUPANCY: Final = 0.25
 _CAR_COLORS: Final = [
     (176, 32, 36),
@@ -41,23 +52,31 @@ _GLASS: Final = (44, 60, 76)
 _TYRES: Final = (30, 30, 32)
 
 
-def generate_parking(section: BuildingSection, seed: int) -> Building:
-    """Return the building; raises ScenarioError if the stairwells do not fit."""
+def generate_parking(
+    section: BuildingSection, seed: int, fallen_panels: Sequence[FallenPanel] = ()
+) -> Building:
+    """Return the building; raises ScenarioError if the stairwells do not fit.
+
+    `fallen_panels` take what stood on them along, and change nothing else.
+    """
     random = np.random.default_rng(seed)
     layout = plan_layout(section)
-    inner_slabs = [
-        sample_damage(layout, section.collapse, random) for _ in range(section.floors - 1)
-    ]
-    damages = [[], *inner_slabs, []]
-    builder = _build_structure(layout, damages, section.collapse, random)
+    damages = _sample_slabs(layout, section.collapse, random)
+    builder = _build_structure(layout, damages, fallen_panels, section.collapse, random)
     vertices, faces, colors = builder.build_mesh()
-    # The layout's x axis is the longer side.
-    axes = [0, 1, 2] if section.width_m >= section.depth_m else [1, 0, 2]
+    axes = layout.axes
 
     def orient_point(*point: float) -> Vector:
         return float(point[axes[0]]), float(point[axes[1]]), float(point[2])
 
     levels = tuple(float(floor * section.floor_height_m) for floor in range(section.floors))
+    holes = [
+        (floor, opening)
+        for floor, slab in enumerate(damages)
+        for kind, opening in slab
+        if kind != "tilted"
+    ]
+    holes += [(panel.floor, panel.opening) for panel in fallen_panels]
     return Building(
         vertices=np.ascontiguousarray(vertices[:, axes]),
         faces=faces,
@@ -70,19 +89,57 @@ def generate_parking(section: BuildingSection, seed: int) -> Building:
         entrance=orient_point(layout.entrance.center[0], 1.25, 1.25),
         generated=True,
         holes=tuple(
-            SlabHole(orient_point(x0, y0, z)[:2], orient_point(x1, y1, z)[:2], z)
-            for z, slab in zip(levels[1:], inner_slabs, strict=True)
-            for kind, (x0, y0, x1, y1) in slab
-            if kind != "tilted"
+            SlabHole(orient_point(x0, y0, 0)[:2], orient_point(x1, y1, 0)[:2], levels[floor])
+            for floor, (x0, y0, x1, y1) in holes
         ),
         landings=tuple(orient_point(*point) for point in _list_landings(layout)),
     )
 
 
+def generate_collapses(
+    scenario: Scenario, flight_plan: FlightPlan
+) -> Iterator[tuple[float, Building]]:
+    """Yield the time of each `collapse` fault and the building after it, in order of time."""
+    section, faults = scenario.building, scenario.faults
+    collapses = sorted((f.at_s, index) for index, f in enumerate(faults) if f.kind == "collapse")
+    if not collapses:
+        return
+    layout = plan_layout(section)
+    damages = _sample_slabs(layout, section.collapse, np.random.default_rng(scenario.seed))
+    openings = [[damage.opening for damage in slab] for slab in damages]
+    sampler = CollapseSampler(layout, openings, flight_plan, scenario.swarm.radius_m)
+    random = np.random.default_rng([scenario.seed, _COLLAPSE_STREAM])
+    fallen_panels: list[FallenPanel] = []
+    for at_s, index in collapses:
+        floors = faults[index].floors or range(section.floors)
+        panels = sampler.sample_panels(floors, random)
+        if not panels:
+            raise ScenarioError(
+                f"faults[{index}]: no slab on floors {list(floors)} is left to fall at {at_s:g} s; "
+                "reduce building.collapse or choose other floors"
+            )
+        fallen_panels += panels
+        yield at_s, generate_parking(section, scenario.seed, fallen_panels)
+
+
+def _sample_slabs(
+    layout: Layout, collapse: float, random: np.random.Generator
+) -> list[list[Damage]]:
+    """Return the damage of each slab, the intact ground and roof included."""
+    return [
+        [],
+        *(sample_damage(layout, collapse, random) for _ in range(layout.floor_count - 1)),
+        [],
+    ]
+
+
 def _build_structure(
-    layout: Layout, damages: list[list[Damage]], collapse: float, random: np.random.Generator
+    layout: Layout,
+    damages: list[list[Damage]],
+    fallen_panels: Sequence[FallenPanel],
+    collapse: float,
+    random: np.random.Generator,
 ) -> MeshBuilder:
-    """Mesh every floor. `damages` has one entry for each slab, the ground and the roof included."""
     builder = MeshBuilder()
     height_m = layout.floor_height_m
     passages = [stairwell.opening for stairwell in layout.stairwells]
@@ -90,14 +147,21 @@ def _build_structure(
     for floor in range(layout.floor_count):
         z = floor * height_m
         openings = [damage.opening for damage in damages[floor]]
-        add_slab(builder, layout, z, openings + passages if floor else [], random)
+        fallen = [panel.opening for panel in fallen_panels if panel.floor == floor]
+        add_slab(builder, layout, z, openings + passages + fallen if floor else [], random)
         add_walls(builder, layout, floor)
         if floor + 1 < layout.floor_count:
             add_stairs_and_ramp(builder, layout, floor)
         for damage in damages[floor + 1]:
-            add_damage(builder, damage, z + height_m, height_m, openings, random)
+            with builder.discard_if(
+                damage.kind != "tilted" and not is_clear(damage.opening, fallen)
+            ):
+                add_damage(builder, damage, z + height_m, height_m, openings, random)
+        for panel in fallen_panels:
+            if panel.floor == floor + 1:
+                add_collapse_debris(builder, panel, height_m, fallen)
         obstacles = openings + [damage.opening for damage in damages[floor + 1]]
-        _add_stall_contents(builder, layout, z + SLAB_M / 2, obstacles, collapse, random)
+        _add_stall_contents(builder, layout, z + SLAB_M / 2, obstacles, fallen, collapse, random)
     add_slab(builder, layout, layout.floor_count * height_m, [], random)
     return builder
 
@@ -107,6 +171,7 @@ def _add_stall_contents(
     layout: Layout,
     floor_z: float,
     obstacles: list[Rectangle],
+    fallen_openings: list[Rectangle],
     collapse: float,
     random: np.random.Generator,
 ) -> None:
@@ -118,10 +183,12 @@ def _add_stall_contents(
         if len(occupied) == max_count or not is_clear(stall, occupied):
             continue
         occupied.append(stall.expand(1, 0))
-        if random.random() >= collapse / 2:
-            _add_car(builder, stall.center, floor_z, random)
-        else:
-            add_rubble_heap(builder, stall.expand(0, -1), floor_z, random.uniform(0.6, 1), random)
+        with builder.discard_if(not is_clear(stall, fallen_openings)):
+            if random.random() >= collapse / 2:
+                _add_car(builder, stall.center, floor_z, random)
+            else:
+                height_m = random.uniform(0.6, 1)
+                add_rubble_heap(builder, stall.expand(0, -1), floor_z, height_m, random)
 
 
 def _add_car(

@@ -60,6 +60,8 @@ class Stairwell(NamedTuple):
 
 @dataclass(frozen=True)
 class Layout:
+    axes: tuple[int, int, int]
+    """The permutation between the axes of the plan and of the world; it is its own inverse."""
     outline: Rectangle
     floor_count: int
     floor_height_m: float
@@ -95,9 +97,10 @@ def plan_layout(section: BuildingSection) -> Layout:
         for x in x_lines[1:-1]
         for y in y_lines[1:-1]
     ]
-    panels = [_fit_panel(bay, reserved) for bay in bays]
+    panels = [fit_rectangle(bay.expand(-_PANEL_INSET_M, -_PANEL_INSET_M), reserved) for bay in bays]
     stalls = [stall for bay in bays for stall in _list_stalls(bay, y_lines.index(bay.y0))]
     return Layout(
+        axes=(0, 1, 2) if section.width_m >= section.depth_m else (1, 0, 2),
         outline=outline,
         floor_count=section.floors,
         floor_height_m=section.floor_height_m,
@@ -165,9 +168,8 @@ def _place_ramp(
     return None
 
 
-def _fit_panel(bay: Rectangle, reserved: list[Rectangle]) -> Rectangle | None:
-    """Return a large rectangle inside `bay` that is clear of the `reserved` areas."""
-    panel = bay.expand(-_PANEL_INSET_M, -_PANEL_INSET_M)
+def fit_rectangle(panel: Rectangle, reserved: list[Rectangle]) -> Rectangle | None:
+    """Return a large rectangle inside `panel` that keeps a margin from the `reserved` areas."""
     for area in reserved:
         obstacle = area.expand(_PANEL_INSET_M, _PANEL_INSET_M)
         if panel.overlaps(obstacle):

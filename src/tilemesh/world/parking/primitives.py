@@ -1,6 +1,7 @@
 """Geometric primitives of the parking generator."""
 
 from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
 from typing import Final, NamedTuple
 
 import numpy as np
@@ -90,6 +91,14 @@ class MeshBuilder:
     def __init__(self) -> None:
         self._quads: list[FloatArray] = []
         self._colors: list[FloatArray] = []
+
+    @contextmanager
+    def discard_if(self, condition: bool) -> Iterator[None]:
+        """Run the block, so that it makes its random draws, and drop its quads if `condition`."""
+        count = len(self._quads)
+        yield
+        if condition:
+            del self._quads[count:], self._colors[count:]
 
     def add_quads(self, corners: ArrayLike, colors: ArrayLike) -> None:
         """Add (n, 4, 3) corners, with one colour or n."""
