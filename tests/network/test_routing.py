@@ -177,11 +177,13 @@ def test_a_scout_out_of_range_probes_cheaply_and_reattaches():
 def test_an_idle_scout_only_reports_its_position():
     testbed = create_corridor(lambda _, t: (35.0, 5.0, 1.0))
     testbed.run_for(120)
-    assert testbed.get_mesh(1).get_attached_positions(testbed.now) == {8: (35.0, 5.0, 1.0)}
+    (drone,) = testbed.get_mesh(1).list_attached_drones()
+    assert (drone.node_id, drone.position) == (8, (35.0, 5.0, 1.0))
+    assert 0 <= testbed.now - drone.heard_s < 8
     assert testbed.hosts[8].air_bytes / 120 < 30
     testbed.crash_node(8)
     testbed.run_for(45)
-    assert testbed.get_mesh(1).get_attached_positions(testbed.now) == {}
+    assert testbed.get_mesh(1).list_attached_drones() == []
 
 
 def test_a_scout_reaches_a_replica_that_restarted():

@@ -1,22 +1,32 @@
+import pytest
+
 from tilemesh.nodes.tablet.store import MapLayout, ReportedPosition, StoredView, SwarmStatus
 from tilemesh.protocol.geometry import TileGrid
 from tilemesh.protocol.messages import Quality
 from tilemesh.viewer.archive import Snapshot
-from tilemesh.viewer.trust import Freshness, assess_tiles, find_cut_off_floors
+from tilemesh.viewer.clock import LiveClock
+from tilemesh.viewer.trust import Freshness, assess_tiles
 
-LAYOUT = MapLayout(
-    TileGrid((0, 0, 0), (4, 1, 3)), (0, 3, 6), (1, 1, 1), (0,) * 4 + (1,) * 4 + (2,) * 4, 0
-)
+GRID = TileGrid((0, 0, 0), (4, 1, 3))
+TILE_SHARDS = (0,) * 4 + (1,) * 4 + (2,) * 4
 
 
-def create_snapshot(contact_s, held_tiles=(), outdated_tiles=(), positions=()):
+def create_report(t, floor, x=0, **flags):
+    return ReportedPosition(f"drone-{t}-{floor}", t, (x, 2, 3 * floor + 1), **flags)
+
+
+def assess_at_100_s(
+    reports, shard_contact_s=(95,) * 3, held_tiles=range(12), outdated_tiles=(), names=(), **fields
+):
+    layout = MapLayout(GRID, (0, 3, 6), (1, 1, 1), TILE_SHARDS, 0, "", names, 18)
     views = {tile: StoredView(1, 0, tile, 1, 0, Quality.GEOMETRY, b"") for tile in held_tiles}
-    return Snapshot(100, views, SwarmStatus(99, contact_s, outdated_tiles, positions))
+    status = SwarmStatus(99, shard_contact_s, outdated_tiles, reports, **fields)
+    return assess_tiles(layout, Snapshot(100, views, status))
 
 
 def test_states_distinguish_a_silent_shard_from_one_that_has_not_reported():
-    snapshot = create_snapshot([95, 60, None], held_tiles=[0, 1, 4, 8], outdated_tiles=[1, 2])
-    trust = assess_tiles(LAYOUT, snapshot)
+    reports = [create_report(95, floor) for floor in range(3)]
+    trust = assess_at_100_s(reports, [95, 60, None], [0, 1, 4, 8], outdated_tiles=[1, 2])
     assert [trust.states[tile] for tile in (0, 1, 2, 3, 4, 5, 8, 9)] == [
         Freshness.CURRENT,
         Freshness.STALE,
@@ -28,11 +38,55 @@ def test_states_distinguish_a_silent_shard_from_one_that_has_not_reported():
         Freshness.WAITING,
     ]
     assert list(trust.cut_off_tiles) == [4, 5, 6, 7]
-    assert find_cut_off_floors(LAYOUT, snapshot, trust) == {1: 60}
+    assert trust.cut_off_floors == {1: 60}
 
 
-def test_floor_is_cut_off_when_all_its_drones_are_silent():
-    reports = [(40, 1), (90, 1), (40, 7), (50, 7)]
-    positions = [ReportedPosition("scout", t, (0, 0, z)) for t, z in reports]
-    snapshot = create_snapshot([95, 95, 95], positions=positions)
-    assert find_cut_off_floors(LAYOUT, snapshot, assess_tiles(LAYOUT, snapshot)) == {2: 50}
+def test_floor_with_silent_scouts_is_stale_although_its_shard_and_relay_answer():
+    reports = [create_report(t, floor) for t, floor in [(95, 0), (95, 1), (40, 2), (50, 2)]]
+    trust = assess_at_100_s([*reports, create_report(98, 2, is_relay=True)])
+    assert trust.cut_off_floors == {2: 50}
+    assert trust.states == [Freshness.CURRENT] * 8 + [Freshness.STALE] * 4
+
+
+def test_floor_that_scouts_have_left_is_not_cut_off_by_an_earlier_loss():
+    reports = [create_report(95, 0), create_report(20, 1), create_report(95, 2)]
+    assert assess_at_100_s(reports, floor_contact_s={1: 70}).cut_off_floors == {}
+    assert assess_at_100_s(reports, floor_contact_s={1: 22}).cut_off_floors == {1: 20}
+
+
+@pytest.mark.parametrize(("is_revisited", "expected"), [(False, {0: 30, 1: 30}), (True, {})])
+def test_tiles_nearest_to_a_silent_scout_are_cut_off_until_revisited(is_revisited, expected):
+    reports = [create_report(95, floor, x=15) for floor in range(3)]
+    trust = assess_at_100_s([*reports, create_report(30, 0, x=1, is_revisited=is_revisited)])
+    assert (trust.cut_off_tiles, trust.cut_off_floors) == (expected, {})
+
+
+@pytest.mark.parametrize(
+    ("heard_s", "names", "joined_s", "expected"),
+    [
+        (90, (), 10, {}),
+        (90, ("absent",), 90, {}),
+        (90, ("absent",), 10, {2: 0}),
+        (70, (), 10, {2: 70}),
+    ],
+)
+def test_unheard_floor_is_cut_off_once_drones_are_missing(heard_s, names, joined_s, expected):
+    reports = [create_report(95, 0), create_report(95, 1), create_report(heard_s, 1)]
+    trust = assess_at_100_s(reports, held_tiles=(), names=names, joined_s=joined_s)
+    assert (trust.cut_off_floors, trust.unheard_floors) == (expected, [2])
+    assert trust.states[8] == (Freshness.UNAVAILABLE if expected else Freshness.WAITING)
+    assert trust.roster.unheard_names == list(names)
+
+
+def test_mission_time_continues_at_its_speed_while_the_node_is_paused(monkeypatch):
+    clock, wall_s = LiveClock(), 0
+    monkeypatch.setattr("time.monotonic", lambda: wall_s)
+    assert clock.get_time() == 0
+    for step in range(41):
+        wall_s = step / 4
+        clock.set_time(2 * wall_s)
+    assert (clock.get_time(), clock.is_running()) == (20, True)
+    wall_s = 40
+    assert (clock.get_time(), clock.is_running()) == (80, False)
+    clock.has_ended = True
+    assert clock.get_time() == 20

@@ -21,7 +21,7 @@ from tilemesh.protocol.mission import MissionPlan
 
 _FIXED_BYTES: Final = 6_000
 _POSITION_BYTES: Final = 250
-_POSITION_EXPIRY_S: Final = 2.5 * KEEP_ALIVE_INTERVAL_S
+_POSITION_EXPIRY_S: Final = 1.5 * KEEP_ALIVE_INTERVAL_S
 _PAUSE_TIMEOUT_S: Final = 8.0
 """A node whose timer is this late was paused: its sessions end, so buffered frames are void."""
 _UNREACHABLE_HOLD_S: Final = 2.0
@@ -34,6 +34,14 @@ _MIN_MULTICAST_BYTES: Final = 100
 class Delivery(NamedTuple):
     source: int
     payload: bytes
+
+
+class AttachedDrone(NamedTuple):
+    """The last keep-alive of a neighbour that uses this node as its gateway."""
+
+    node_id: int
+    heard_s: float
+    position: Vector
 
 
 class Mesh:
@@ -64,7 +72,7 @@ class Mesh:
         self._router_bytes = 0
         self._multicast_count = 0
         self._maintenance_at = now
-        self._positions: dict[int, tuple[float, Vector]] = {}
+        self._attached_drones: dict[int, AttachedDrone] = {}
         self._unreachable_until: dict[int, float] = {}
 
     def send(
@@ -175,13 +183,9 @@ class Mesh:
         link = self._table.links.get(node_id)
         return link.last_heard_at if link else -math.inf
 
-    def get_attached_positions(self, now: float) -> dict[int, Vector]:
-        """Return the positions that scouts recently reported to this replica."""
-        return {
-            scout: position
-            for scout, (reported_at, position) in self._positions.items()
-            if now - reported_at < _POSITION_EXPIRY_S
-        }
+    def list_attached_drones(self) -> list[AttachedDrone]:
+        """Return the neighbours that recently sent this node a keep-alive."""
+        return list(self._attached_drones.values())
 
     def get_status(self) -> dict[str, Any]:
         return {
@@ -282,13 +286,12 @@ class Mesh:
         if packet.kind is PacketKind.UNREACHABLE and len(packet.payload) == 2:
             self._unreachable_until[int.from_bytes(packet.payload)] = now + _UNREACHABLE_HOLD_S
         elif packet.kind is PacketKind.DETACHED and is_from_scout:
-            self._positions.pop(packet.source, None)
             if packet.gateway != self._node_id and (link := self._table.links.get(packet.source)):
                 self._table.remove_link(link)
         elif packet.kind is PacketKind.POSITION and len(packet.payload) == POSITION_FORMAT.size:
             position = POSITION_FORMAT.unpack(packet.payload)
             if is_from_scout and packet.upstream == packet.source and math.isfinite(sum(position)):
-                self._positions[packet.source] = now, position
+                self._attached_drones[packet.source] = AttachedDrone(packet.source, now, position)
         else:
             self._context.counters["malformed_frames"] += 1
 
@@ -305,9 +308,12 @@ class Mesh:
         self._router.run_maintenance(now)
         self._reroute_packets(now)
         self._unreachable_until = {n: t for n, t in self._unreachable_until.items() if t > now}
-        self._positions = {
-            scout: report for scout, report in self._positions.items() if scout in self._table.links
+        self._attached_drones = {
+            node_id: drone
+            for node_id, drone in self._attached_drones.items()
+            if now - drone.heard_s < _POSITION_EXPIRY_S
         }
-        router_bytes = self._router.get_memory_bytes() + _POSITION_BYTES * len(self._positions)
+        position_bytes = _POSITION_BYTES * len(self._attached_drones)
+        router_bytes = self._router.get_memory_bytes() + position_bytes
         self._buffer.memory_bytes += router_bytes - self._router_bytes
         self._router_bytes = router_bytes

@@ -62,9 +62,10 @@ class FeedStatus(Message, frozen=True, tag=19):
 
 
 class PositionReport(Message, frozen=True, tag=20):
-    """The positions of a replica and its attached scouts: node id and x, y, z in half metres."""
+    """The positions of a relay and of the drones that it has heard since its last report."""
 
-    positions: tuple[tuple[Unsigned, int, int, int], ...]
+    positions: tuple[tuple[Unsigned, Unsigned, int, int, int], ...]
+    """Node id, seconds since the relay heard that node, and x, y, z in `POSITION_UNIT_M`."""
 
 
 VIEW_HEADER_BYTES: Final = 20

@@ -51,6 +51,9 @@ class MapArchive:
         path = (tablet_directory / DATABASE_NAME).resolve()
         self._lock = threading.Lock()
         self._views: list[StoredView] = []
+        self._newest_views: dict[int, StoredView] = {}
+        """By tile, among the first `_applied_count` of `_views`. Replaced, never modified."""
+        self._applied_count = 0
         try:
             self._database = sqlite3.connect(
                 f"{path.as_uri()}?mode=ro", uri=True, check_same_thread=False
@@ -69,12 +72,15 @@ class MapArchive:
                 self._views[-1].t if self._views else 0.0, last_status.t if last_status else 0.0
             )
             status = last_status if at_s >= end_s else self._store.read_status(at_s)
-            views = self._views[: bisect.bisect_right(self._views, at_s, key=lambda view: view.t)]
-        return Snapshot(
-            min(at_s, end_s),
-            {view.tile: view for view in views if view.version > 0},
-            status,
-        )
+            self._apply_views(bisect.bisect_right(self._views, at_s, key=lambda view: view.t))
+            return Snapshot(min(at_s, end_s), self._newest_views, status)
 
     def close(self) -> None:
         self._database.close()
+
+    def _apply_views(self, view_count: int) -> None:
+        if view_count < self._applied_count:
+            self._newest_views, self._applied_count = {}, 0
+        if added := self._views[self._applied_count : view_count]:
+            self._newest_views = self._newest_views | {v.tile: v for v in added if v.version > 0}
+            self._applied_count = view_count

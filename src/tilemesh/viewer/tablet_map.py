@@ -13,6 +13,7 @@ from tilemesh.viewer.floors import Floor, find_floor_index, list_floors
 from tilemesh.viewer.route_search import load_route_kernels
 from tilemesh.viewer.routing import DEFAULT_PERSON, BodySize, Route, RoutePlanner
 from tilemesh.viewer.tile_geometry import decode_tile
+from tilemesh.viewer.trust import Trust, assess_tiles
 from tilemesh.viewer.volume import Volume
 
 _CACHED_VIEWS_PER_TILE: Final = 3
@@ -34,6 +35,7 @@ class TabletMap:
         self._volume = Volume(self.grid, self.get_geometry)
         self._volume_lock = threading.Lock()
         self._plans: dict[int, tuple[list[int], FloorPlan]] = {}
+        self._trust: tuple[Snapshot, Trust] | None = None
         self._reachable_floors: tuple[list[int], list[int]] = [], []
 
     def get_floor(self, index: int) -> Floor:
@@ -49,6 +51,12 @@ class TabletMap:
                 raise ValueError(
                     f"{'xy'[axis]} = {value:g} m is outside the map ({low:g} to {high:g} m)"
                 )
+
+    def get_trust(self, snapshot: Snapshot) -> Trust:
+        cached = self._trust
+        if cached is None or cached[0] != snapshot:
+            cached = self._trust = snapshot, assess_tiles(self.layout, snapshot)
+        return cached[1]
 
     def get_floor_plan(self, snapshot: Snapshot, floor: Floor) -> FloorPlan:
         tiles = list_source_tiles(self.grid, floor)

@@ -1,30 +1,41 @@
-"""Classifies each tile as current, stale or unavailable, from its shard's last report."""
+"""Classifies each tile as current, stale or unavailable, and finds the floors that are cut off.
 
+A tile is current only if the whole path from the sensor to the tablet works: its shard is in
+contact, and so are the scouts around it. A shard alone proves nothing, since its members on other
+floors answer while it receives no delta.
+"""
+
+import math
 from dataclasses import dataclass
 from enum import IntEnum
 from typing import Final
 
-from tilemesh.nodes.tablet.store import MapLayout
-from tilemesh.viewer.archive import Snapshot
-from tilemesh.viewer.floors import find_floor_index, list_floors, list_layer_tiles
+import numpy as np
+from scipy.spatial import distance
 
-CONTACT_TIMEOUT_S: Final = 25.0
+from tilemesh.nodes.tablet.store import MapLayout, SwarmStatus
+from tilemesh.protocol.geometry import TileGrid
+from tilemesh.viewer.archive import Snapshot
+from tilemesh.viewer.floors import Floor, list_floors, list_layer_tiles
+from tilemesh.viewer.roster import HeardDrone, Roster, build_roster
+
+_SHARD_TIMEOUT_S: Final = 25.0
 """An idle shard reports every 10 s, so this allows one lost report and its retries."""
-POSITION_TIMEOUT_S: Final = 45.0
-"""Relays report positions every 20 s, so this allows one lost report."""
+_SILENT_RADIUS_M: Final = 12.0
+"""How far from its last position a silent scout is assumed to hold unsent evidence."""
 
 
 class Freshness(IntEnum):
     CURRENT = 0
-    """The shard is in contact and has announced nothing newer."""
+    """The tile is not cut off, and its shard has announced nothing newer."""
     STALE = 1
-    """The tablet holds a view, but a newer one exists or the shard is cut off."""
+    """The tablet holds a view, but a newer one exists or the tile is cut off."""
     UNAVAILABLE = 2
-    """The tablet holds no view, and one exists or the shard is cut off."""
+    """The tablet holds no view, and one exists or the tile is cut off."""
     UNMAPPED = 3
     """The shard is in contact and has nothing for this tile."""
     WAITING = 4
-    """The shard has not reported yet."""
+    """The shard has not reported yet, or no drone has from this floor."""
 
 
 @dataclass(frozen=True)
@@ -32,41 +43,97 @@ class Trust:
     states: list[Freshness]
     """Indexed by tile."""
     cut_off_tiles: dict[int, float]
-    """The time of the last contact, for each tile whose shard has reported and is now silent."""
+    """The time of the last contact, for each tile whose shard, floor or nearest scout is silent."""
+    cut_off_floors: dict[int, float]
+    """The same for each floor whose drones are silent, or that holds tiles of a silent shard."""
+    unheard_floors: list[int]
+    """The floors from which no drone has ever been heard."""
+    roster: Roster
 
 
 def assess_tiles(layout: MapLayout, snapshot: Snapshot) -> Trust:
-    status = snapshot.status
-    outdated_tiles = set(status.outdated_tiles if status else ())
-    trust = Trust([], {})
+    status = snapshot.status or SwarmStatus(0, [], [], [])
+    roster, floors = build_roster(layout, snapshot), list_floors(layout)
+    heard_floors = {*status.floor_contact_s, *(drone.floor for drone in roster.heard_drones)}
+    trust = Trust([], {}, {}, sorted({floor.index for floor in floors} - heard_floors), roster)
+    shard_contact_s = {shard: t for shard, t in enumerate(status.shard_contact_s) if t is not None}
     for tile, shard in enumerate(layout.tile_shards):
-        contact_s = status.shard_contact_s[shard] if status else None
-        is_held = tile in snapshot.views
-        if contact_s is None:
-            trust.states.append(Freshness.STALE if is_held else Freshness.WAITING)
-            continue
-        if snapshot.t - contact_s > CONTACT_TIMEOUT_S:
-            trust.cut_off_tiles[tile] = contact_s
-        if tile in trust.cut_off_tiles or tile in outdated_tiles:
-            trust.states.append(Freshness.STALE if is_held else Freshness.UNAVAILABLE)
+        if snapshot.t - shard_contact_s.get(shard, math.inf) > _SHARD_TIMEOUT_S:
+            trust.cut_off_tiles[tile] = shard_contact_s[shard]
+    silent_shard_tiles, unheard_tiles = dict(trust.cut_off_tiles), set[int]()
+    for floor in floors:
+        tiles = list_layer_tiles(layout.grid, floor.layers)
+        drones = [drone for drone in roster.heard_drones if drone.floor == floor.index]
+        if floor.index in heard_floors:
+            scouted_s = status.floor_contact_s.get(floor.index, -math.inf)
+            cut_off_s = _find_silence_start(drones, scouted_s - layout.silence_timeout_s)
         else:
-            trust.states.append(Freshness.CURRENT if is_held else Freshness.UNMAPPED)
+            unheard_tiles.update(tiles)
+            cut_off_s = _find_missing_drone_time(layout, snapshot.t, status, roster, floor)
+            cut_off_s = trust.cut_off_floors.get(floor.index - 1, cut_off_s)
+        contact_times = [silent_shard_tiles[tile] for tile in silent_shard_tiles.keys() & tiles]
+        if cut_off_s is None:
+            trust.cut_off_tiles.update(_find_silent_scout_tiles(layout.grid, floor, drones))
+        else:
+            trust.cut_off_tiles.update(dict.fromkeys(tiles, cut_off_s))
+            contact_times.append(cut_off_s)
+        if contact_times:
+            trust.cut_off_floors[floor.index] = min(contact_times)
+    outdated_tiles = {*status.outdated_tiles, *trust.cut_off_tiles}
+    for tile, shard in enumerate(layout.tile_shards):
+        if tile in snapshot.views:
+            is_current = shard in shard_contact_s and tile not in outdated_tiles
+            trust.states.append(Freshness.CURRENT if is_current else Freshness.STALE)
+        elif tile in outdated_tiles:
+            trust.states.append(Freshness.UNAVAILABLE)
+        else:
+            has_reported = shard in shard_contact_s and tile not in unheard_tiles
+            trust.states.append(Freshness.UNMAPPED if has_reported else Freshness.WAITING)
     return trust
 
 
-def find_cut_off_floors(layout: MapLayout, snapshot: Snapshot, trust: Trust) -> dict[int, float]:
-    """Return the time of the last contact with each floor that is cut off, wholly or in part.
+def _find_silence_start(drones: list[HeardDrone], earliest_s: float) -> float | None:
+    """Return when a floor's `drones` were last heard, if all its scouts or all of them are silent.
 
-    A floor whose drones are all silent counts too: its shards may stay in contact through their
-    members on other floors, but they receive nothing new.
+    A drone that fell silent before `earliest_s` does not count: scouts worked on after it, and
+    have left the floor since.
     """
-    reported_s: dict[int, float] = {}
-    for report in snapshot.status.positions if snapshot.status else ():
-        index = find_floor_index(layout, report.position[2])
-        reported_s[index] = max(report.t, reported_s.get(index, report.t))
-    contact_s = {index: t for index, t in reported_s.items() if snapshot.t - t > POSITION_TIMEOUT_S}
-    for floor in list_floors(layout):
-        for tile in trust.cut_off_tiles.keys() & list_layer_tiles(layout.grid, floor.layers):
-            t = trust.cut_off_tiles[tile]
-            contact_s[floor.index] = min(t, contact_s.get(floor.index, t))
-    return contact_s
+    for group in ([drone for drone in drones if not drone.is_relay], drones):
+        latest = max(group, key=lambda drone: drone.t, default=None)
+        if latest and not latest.is_recent and latest.t >= earliest_s:
+            return latest.t
+    return None
+
+
+def _find_missing_drone_time(
+    layout: MapLayout, now: float, status: SwarmStatus, roster: Roster, floor: Floor
+) -> float | None:
+    """Return since when drones are missing that may be on `floor`, where none was ever heard.
+
+    Such a drone fell silent on an adjacent floor, or was never heard although the launch is over.
+    """
+    is_launch_over = roster.heard_drones and now - status.joined_s > layout.silence_timeout_s
+    if is_launch_over and roster.unheard_names:
+        return 0.0
+    silent_drones = (drone for drone in roster.heard_drones if not drone.is_recent)
+    return min((d.t for d in silent_drones if abs(d.floor - floor.index) == 1), default=None)
+
+
+def _find_silent_scout_tiles(
+    grid: TileGrid, floor: Floor, drones: list[HeardDrone]
+) -> dict[int, float]:
+    """Return the tiles of `floor` whose nearest scout is silent, and when it was last heard."""
+    scouts = [drone for drone in drones if not drone.is_relay and not drone.is_revisited]
+    if all(scout.is_recent for scout in scouts):
+        return {}
+    tiles = list_layer_tiles(grid, floor.layers)
+    centers = np.array([grid.get_tile_origin(tile) for tile in tiles]).reshape(-1, 3)
+    centers = centers + np.divide(grid.tile_size_m, 2)
+    distances_m = distance.cdist(centers[:, :2], [scout.position[:2] for scout in scouts])
+    return {
+        tile: scouts[index].t
+        for tile, index, distance_m in zip(
+            tiles, distances_m.argmin(axis=1), distances_m.min(axis=1), strict=True
+        )
+        if not scouts[index].is_recent and distance_m <= _SILENT_RADIUS_M
+    }

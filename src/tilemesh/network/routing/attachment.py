@@ -18,7 +18,7 @@ from tilemesh.network.routing.topology import UNREACHABLE, Topology
 from tilemesh.protocol.hardware import Platform
 from tilemesh.protocol.mission import TABLET_ID, MissionPlan
 
-KEEP_ALIVE_INTERVAL_S: Final = 8.0
+KEEP_ALIVE_INTERVAL_S: Final = 6.0
 POSITION_FORMAT: Final = struct.Struct(">3f")
 
 _CANDIDATE_LIMIT: Final = 16

@@ -3,15 +3,15 @@
 from typing import Any, Final
 
 from tilemesh.model.scene_model import WORKING_MEMORY_BYTES
-from tilemesh.nodes.feed_messages import POSITION_UNIT_M, FeedAck, PositionReport, Subscribe
+from tilemesh.nodes.feed_messages import FeedAck, Subscribe
 from tilemesh.nodes.mesh_node import MeshNode
+from tilemesh.nodes.position_reporter import PositionReporter
 from tilemesh.nodes.replica.feed import Feed
-from tilemesh.protocol.hardware import Platform, TrafficClass, Transmission
+from tilemesh.protocol.hardware import Platform, Transmission
 from tilemesh.protocol.messages import Message
-from tilemesh.protocol.mission import TABLET_ID, MissionPlan
+from tilemesh.protocol.mission import MissionPlan
 from tilemesh.replication.service import ReplicationService
 
-_POSITION_INTERVAL_S: Final = 20.0
 _SEND_PRECEDENCE_S: Final = 0.04
 """While frames are ready, deferred work waits this long for a poll that a received frame causes.
 
@@ -28,7 +28,7 @@ class Replica(MeshNode):
             node_id, plan, platform, self._context.model, self._mesh, now
         )
         self._feed = Feed(self._context, self._service)
-        self._position_report_s = max(now, plan.stations[node_id].landing_s) + 5
+        self._position_reporter = PositionReporter(self._context, now)
         self._polled_s = now
         self._is_sending = False
 
@@ -48,8 +48,7 @@ class Replica(MeshNode):
             self._feed.record_change(now, tile)
         if now >= self._feed.deadline_s:
             self._feed.poll(now)
-        if now >= self._position_report_s:
-            self._report_positions(now)
+        self._position_reporter.poll(now)
         limit_bytes = self._context.plan.memory_bytes - _MEMORY_MARGIN_BYTES
         self._service.resize_caches(limit_bytes - self.get_memory_bytes())
 
@@ -63,7 +62,7 @@ class Replica(MeshNode):
             self._mesh.get_deadline(),
             self._service.get_deadline(),
             self._feed.deadline_s,
-            self._position_report_s,
+            self._position_reporter.deadline_s,
         )
         if self._is_sending:
             return max(deadline_s, self._polled_s + _SEND_PRECEDENCE_S)
@@ -84,23 +83,3 @@ class Replica(MeshNode):
             "feed": self._feed.get_status(),
             "is_drained": not self._feed.count_pending_tiles(),
         }
-
-    def _report_positions(self, now: float) -> None:
-        self._position_report_s = now + _POSITION_INTERVAL_S
-        context = self._context
-        positions = {
-            context.node_id: context.platform.get_position(),
-            **self._mesh.get_attached_positions(now),
-        }
-        report = PositionReport(
-            tuple(
-                (
-                    node_id,
-                    round(x / POSITION_UNIT_M),
-                    round(y / POSITION_UNIT_M),
-                    round(z / POSITION_UNIT_M),
-                )
-                for node_id, (x, y, z) in positions.items()
-            )
-        )
-        context.send_message(now, TABLET_ID, report, TrafficClass.FEED, key="positions", priority=1)

@@ -7,15 +7,16 @@ from typing import Any, Final
 
 from tilemesh.model.scene_model import SceneModel
 from tilemesh.nodes.feed_messages import (
-    POSITION_UNIT_M,
     VIEW_HEADER_BYTES,
     FeedStatus,
     FeedViews,
     PositionReport,
 )
 from tilemesh.nodes.mesh_node import MeshNode
+from tilemesh.nodes.position_reporter import compute_silence_timeout
 from tilemesh.nodes.shard_directory import ShardDirectory
-from tilemesh.nodes.tablet.store import MapLayout, ReportedPosition, SwarmStatus, TabletStore
+from tilemesh.nodes.tablet.contacts import ContactTable
+from tilemesh.nodes.tablet.store import MapLayout, SwarmStatus, TabletStore
 from tilemesh.nodes.tablet.subscription import ShardSubscription
 from tilemesh.nodes.view_cache import CachedView, ViewCache, record_read
 from tilemesh.protocol.hardware import Disk, Platform
@@ -24,7 +25,7 @@ from tilemesh.protocol.mission import TABLET_ID, MissionPlan
 from tilemesh.replication.sharding.placement import plan_shards
 
 _TICK_S: Final = 0.25
-_STATUS_INTERVAL_S: Final = 2.0
+_STATUS_INTERVAL_S: Final = 1.0
 _DRAINED_AFTER_S: Final = 15.0
 _GEOMETRY_RATE_WINDOW_S: Final = 8.0
 _REFINEMENT_LOAD_LIMIT: Final = 0.03
@@ -41,6 +42,9 @@ def initialize_tablet_disk(plan: MissionPlan, disk: Disk) -> TabletStore:
             tuple(int(shard) for shard in plan_shards(plan).tile_shards),
             SceneModel(plan.merge_rule).model_hash,
             hashlib.blake2s(plan.key, digest_size=8, person=b"mission").hexdigest(),
+            tuple(plan.get_node_name(node_id) for node_id in range(1, plan.drone_count + 1)),
+            compute_silence_timeout(plan),
+            plan.site_offset,
         )
     )
     disk.sync()
@@ -63,7 +67,7 @@ class Tablet(MeshNode):
             if len(context.placement.get_tiles(shard))
         }
         stored_status = self._store.read_status()
-        self._positions = {p.name: p for p in stored_status.positions} if stored_status else {}
+        self._contacts = ContactTable(plan, stored_status)
         for shard, subscription in self._subscriptions.items():
             subscription.contact_s = stored_status.shard_contact_s[shard] if stored_status else None
         self._priority_tiles = self._requested_priority_tiles = frozenset[int]()
@@ -88,10 +92,7 @@ class Tablet(MeshNode):
             case Redirect() if message.shard in self._subscriptions:
                 self._subscriptions[message.shard].handle_redirect(now, source, message)
             case PositionReport():
-                for node_id, x, y, z in message.positions:
-                    name = self._context.plan.get_node_name(node_id)
-                    position = (x * POSITION_UNIT_M, y * POSITION_UNIT_M, z * POSITION_UNIT_M)
-                    self._positions[name] = ReportedPosition(name, now, position)
+                self._contacts.record_report(now, source, message)
 
     def poll(self, now: float) -> None:
         self._mesh.poll(now)
@@ -164,7 +165,8 @@ class Tablet(MeshNode):
 
     def _store_status(self, now: float) -> None:
         self._status_s = now + _STATUS_INTERVAL_S
-        subscriptions = self._subscriptions
+        subscriptions, contacts = self._subscriptions, self._contacts
+        contacts.mark_revisited_positions(now)
         self._store.append_status(
             SwarmStatus(
                 now,
@@ -173,7 +175,9 @@ class Tablet(MeshNode):
                     for shard in range(len(self._context.placement.members))
                 ],
                 sorted(tile for s in subscriptions.values() for tile in s.outdated_tiles),
-                list(self._positions.values()),
+                list(contacts.positions.values()),
+                contacts.floor_contact_s,
+                contacts.joined_s,
             )
         )
         self._has_unsynced_writes = True

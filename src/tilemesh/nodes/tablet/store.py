@@ -33,6 +33,11 @@ class MapLayout(msgspec.Struct, frozen=True):
     model_hash: int
     mission_id: str = ""
     """Tells the maps of different missions apart, without revealing the mission key."""
+    drone_names: tuple[str, ...] = ()
+    silence_timeout_s: float = 45.0
+    """A drone unheard for longer is silent. The default fits databases that lack this field."""
+    site_offset: Vector = (0.0, 0.0, 0.0)
+    """Added to a position, it gives the coordinates of a georeferenced site."""
 
 
 class StoredView(NamedTuple):
@@ -50,7 +55,12 @@ class StoredView(NamedTuple):
 class ReportedPosition(msgspec.Struct, frozen=True, array_like=True):
     name: str
     t: float
+    """Mission time at which a relay last heard the drone."""
     position: Vector
+    is_relay: bool | None = None
+    """None in databases that lack this field."""
+    is_revisited: bool = False
+    """A scout has reported from near `position` since this drone fell silent."""
 
 
 class SwarmStatus(msgspec.Struct, frozen=True):
@@ -62,6 +72,10 @@ class SwarmStatus(msgspec.Struct, frozen=True):
     outdated_tiles: list[int]
     """Tiles for which a replica has announced a newer version than the tablet holds."""
     positions: list[ReportedPosition]
+    floor_contact_s: dict[int, float] = {}
+    """By floor, when a scout was last heard on it."""
+    joined_s: float = 0.0
+    """When a drone was last added to `positions`."""
 
 
 class TabletStore:

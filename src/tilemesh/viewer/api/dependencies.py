@@ -45,7 +45,7 @@ def _read_snapshot(
     snapshot = tablet_map.archive.read_snapshot(limit_s)
     if clock is None:
         return snapshot
-    return dataclasses.replace(snapshot, t=min(limit_s, max(snapshot.t, clock.t)))
+    return dataclasses.replace(snapshot, t=min(limit_s, max(snapshot.t, clock.get_time())))
 
 
 SnapshotDependency = Annotated[Snapshot, Depends(_read_snapshot)]

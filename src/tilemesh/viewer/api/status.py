@@ -11,8 +11,6 @@ from tilemesh.viewer.api.dependencies import (
     SnapshotDependency,
 )
 from tilemesh.viewer.floor_plan import LEGEND, WALKABLE_SPACES, Space
-from tilemesh.viewer.floors import find_floor_index
-from tilemesh.viewer.trust import POSITION_TIMEOUT_S, assess_tiles, find_cut_off_floors
 
 router = APIRouter(tags=["status"])
 
@@ -52,8 +50,9 @@ class DronePosition(ApiModel):
     position: Vector
     floor: int
     t: float
-    """Mission time at which the report arrived."""
+    """Mission time at which the drone was last heard, at `position`."""
     is_recent: bool
+    """The drone is in contact. Otherwise it has been silent since `t`."""
 
 
 class Status(ApiModel):
@@ -64,6 +63,9 @@ class Status(ApiModel):
     """Mission time in seconds."""
     is_receiving: bool
     """False for a finished run, and while the tablet node is not responding."""
+    has_ended: bool
+    speed: float
+    """Mission seconds per wall second, with which a client continues `t` during an outage."""
     tile_versions: list[int]
     """0 if the tablet holds no view."""
     tile_sequences: list[int]
@@ -71,14 +73,18 @@ class Status(ApiModel):
     tile_qualities: list[int]
     """0: no surface; 1: geometry; 2: finest geometry and colour."""
     tile_states: list[int]
-    """0: current; 1: stale; 2: unavailable; 3: unmapped; 4: its shard has not reported yet."""
+    """0: current; 1: stale; 2: unavailable; 3: unmapped; 4: no report yet."""
     cut_off_tiles: list[int]
-    """Tiles whose shard has reported before and is now silent."""
+    """Tiles whose shard, floor or nearest scout is silent."""
     cut_off_floors: list[int]
-    """Floors that hold such tiles, or whose drones and relays are all silent."""
+    """Floors whose drones are silent or missing, or that hold tiles of a silent shard."""
     cut_off_since_s: float | None
     """The earliest last contact among `cut_off_floors`."""
+    unheard_floors: list[int]
+    """Floors from which no drone has ever been heard."""
     drones: list[DronePosition]
+    unheard_drones: list[str]
+    """The names of the drones that the tablet has never heard."""
     markers: list[Marker]
     priority_region: PriorityRegion | None
 
@@ -118,31 +124,27 @@ def get_status(
     tablet_map: MapDependency, snapshot: SnapshotDependency, clock: ClockDependency
 ) -> Status:
     """Everything that changes, without tile content. The page polls this."""
-    trust = assess_tiles(tablet_map.layout, snapshot)
-    cut_off_floors = find_cut_off_floors(tablet_map.layout, snapshot, trust)
+    trust = tablet_map.get_trust(snapshot)
     views = [snapshot.views.get(tile) for tile in range(tablet_map.grid.tile_count)]
     return Status(
         mission_id=tablet_map.mission_id,
         t=snapshot.t,
         is_receiving=clock is not None and clock.is_running(),
+        has_ended=clock is None or clock.has_ended,
+        speed=clock.speed if clock else 0,
         tile_versions=[view.version if view else 0 for view in views],
         tile_sequences=[view.sequence if view else 0 for view in views],
         tile_qualities=[view.quality if view else 0 for view in views],
         tile_states=list(trust.states),
-        cut_off_tiles=list(trust.cut_off_tiles),
-        cut_off_floors=sorted(cut_off_floors),
-        cut_off_since_s=min(cut_off_floors.values(), default=None),
+        cut_off_tiles=sorted(trust.cut_off_tiles),
+        cut_off_floors=list(trust.cut_off_floors),
+        cut_off_since_s=min(trust.cut_off_floors.values(), default=None),
+        unheard_floors=trust.unheard_floors,
         drones=[
-            DronePosition(
-                name=report.name,
-                is_relay=report.name.startswith("replica"),
-                position=report.position,
-                floor=find_floor_index(tablet_map.layout, report.position[2]),
-                t=report.t,
-                is_recent=snapshot.t - report.t <= POSITION_TIMEOUT_S,
-            )
-            for report in (snapshot.status.positions if snapshot.status else ())
+            DronePosition.model_validate(drone, from_attributes=True)
+            for drone in trust.roster.heard_drones
         ],
+        unheard_drones=trust.roster.unheard_names,
         markers=tablet_map.annotations.read_markers(),
         priority_region=tablet_map.annotations.read_priority_region(),
     )

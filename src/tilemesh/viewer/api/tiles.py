@@ -10,7 +10,6 @@ from tilemesh.protocol.geometry import TILE_CELLS
 from tilemesh.viewer.api.dependencies import ApiModel, MapDependency, SnapshotDependency
 from tilemesh.viewer.archive import Snapshot
 from tilemesh.viewer.tablet_map import TabletMap
-from tilemesh.viewer.trust import assess_tiles
 
 MAX_BATCH_TILE_COUNT: Final = 64
 _RECORD_HEADER: Final = struct.Struct("<5I")
@@ -29,6 +28,11 @@ class Tile(ApiModel):
     state: str
     """`current`, `stale`, `unavailable`, `unmapped` or `waiting`."""
     is_cut_off: bool
+    """The tile's shard, its floor or its nearest scout is silent."""
+    cut_off_since_s: float | None
+    """Mission time of the last contact with it."""
+    received_s: float | None
+    """Mission time at which the view arrived."""
     age_s: float | None
     """Time since the view arrived."""
     evidence_m2: float
@@ -52,7 +56,7 @@ def get_tile(
             409,
             f"tile {tile} is unavailable at min_version {min_version}; the tablet has {version}",
         )
-    trust = assess_tiles(tablet_map.layout, snapshot)
+    trust = tablet_map.get_trust(snapshot)
     view = snapshot.views.get(tile)
     geometry = tablet_map.get_geometry(view) if view else None
     return Tile(
@@ -62,6 +66,8 @@ def get_tile(
         quality=view.quality.name.lower() if view else None,
         state=trust.states[tile].name.lower(),
         is_cut_off=tile in trust.cut_off_tiles,
+        cut_off_since_s=trust.cut_off_tiles.get(tile),
+        received_s=view.t if view else None,
         age_s=snapshot.t - view.t if view else None,
         evidence_m2=geometry.evidence_m2 if geometry else 0,
         cells=(geometry.cells if geometry else np.zeros(TILE_CELLS, int)).tolist(),

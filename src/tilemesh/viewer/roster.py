@@ -1,0 +1,47 @@
+"""Which drones are in contact with the tablet, and where the others were last heard."""
+
+from dataclasses import dataclass
+
+from tilemesh.nodes.tablet.store import MapLayout
+from tilemesh.protocol.geometry import Vector
+from tilemesh.viewer.archive import Snapshot
+from tilemesh.viewer.floors import find_floor_index
+
+
+@dataclass(frozen=True)
+class HeardDrone:
+    name: str
+    is_relay: bool
+    position: Vector
+    floor: int
+    t: float
+    """Mission time at which the drone was last heard, at `position`."""
+    is_recent: bool
+    """The drone is in contact. Otherwise it is silent."""
+    is_revisited: bool
+    """A scout has reported from near `position` since this drone fell silent."""
+
+
+@dataclass(frozen=True)
+class Roster:
+    heard_drones: list[HeardDrone]
+    unheard_names: list[str]
+    """The drones that the tablet has never heard."""
+
+
+def build_roster(layout: MapLayout, snapshot: Snapshot) -> Roster:
+    reports = snapshot.status.positions if snapshot.status else []
+    heard_drones = [
+        HeardDrone(
+            report.name,
+            report.name.startswith("replica") if report.is_relay is None else report.is_relay,
+            report.position,
+            find_floor_index(layout, report.position[2]),
+            report.t,
+            snapshot.t - report.t <= layout.silence_timeout_s,
+            report.is_revisited,
+        )
+        for report in reports
+    ]
+    heard_names = {report.name for report in reports}
+    return Roster(heard_drones, [name for name in layout.drone_names if name not in heard_names])
