@@ -18,7 +18,8 @@ FAULTS_END_S = 70
 """No disturbance begins after this time. Sensors run a little longer."""
 DURATION_S = 75
 DRAIN_S = 400
-MIXES = ("everything", "hot_tiles", "elections", "readers", "replacement")
+MIXES = (*2 * ("everything", "hot_tiles", "elections", "readers", "replacement"), "slow_applies")
+"""The mix of each seed, as a cycle."""
 
 
 class Layout(NamedTuple):
@@ -56,6 +57,21 @@ class SyncFault(NamedTuple):
     """For how long the node stays down, or every `sync` fails."""
 
 
+class ApplyStall(NamedTuple):
+    """No replica applies an entry between `start_s` and `end_s`."""
+
+    start_s: float
+    end_s: float
+
+
+class AppendOutage(NamedTuple):
+    """`receiver` gets every message except the leaders' appends."""
+
+    receiver: int
+    start_s: float
+    end_s: float
+
+
 @dataclass
 class Case:
     seed: int
@@ -66,6 +82,8 @@ class Case:
     faults: list[dict] = field(default_factory=list)
     link_outages: list[LinkOutage] = field(default_factory=list)
     sync_faults: list[SyncFault] = field(default_factory=list)
+    apply_stalls: list[ApplyStall] = field(default_factory=list)
+    append_outages: list[AppendOutage] = field(default_factory=list)
     max_clock_offset_s: float = 0
     """Each boot draws its own offset and a rate error of up to 2%."""
     resets_clocks: bool = False
@@ -122,6 +140,7 @@ class _CaseBuilder:
             "elections": (ONE_GROUP, ONE_GROUP, ONE_GROUP, HOT),
             "readers": (ONE_GROUP, HOT, MULTI_HOP),
             "replacement": (HOT, SPARES),
+            "slow_applies": (ONE_GROUP, ONE_GROUP, HOT),
         }
         self.case = Case(seed, mix, self.random.choice(layouts[mix]))
 
@@ -184,6 +203,24 @@ class _CaseBuilder:
             at_s = return_s + uniform(10, 25)
         self.repeat(3, self.add_link_outage)
         self.repeat(3, self.add_sync_fault)
+
+    def add_slow_applies(self):
+        """A disk is lost between an entry's commit and its apply, while no copy can be made."""
+        case, choose, uniform = self.case, self.random.choice, self.random.uniform
+        case.merge["send_redundant"] = True
+        replica_ids = range(1, case.layout.replica_count + 1)
+        start_s = uniform(12, 25)
+        while (end_s := start_s + uniform(10, 22)) < FAULTS_END_S:
+            loss_s, lagging_id = start_s + uniform(1, 4), choose(replica_ids)
+            case.apply_stalls.append(ApplyStall(start_s, end_s))
+            case.append_outages += [
+                AppendOutage(n, start_s if n == lagging_id else loss_s, end_s + uniform(0, 2))
+                for n in replica_ids
+            ]
+            kind, target = choose(("wipe", "rollback")), choose(("hottest_leader", "replicas"))
+            self.add_fault(kind, target, loss_s, uniform(0, 2))
+            start_s = end_s + uniform(8, 15)
+        self.repeat(2, self.add_sync_fault)
 
     def add_readers(self):
         choose = self.random.choice

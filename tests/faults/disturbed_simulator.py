@@ -10,10 +10,11 @@ import msgspec
 from tests.faults.cases import FAULTS_END_S
 from tests.faults.fault_model import BoundedInjector
 from tests.faults.online_checks import OnlineChecker
+from tests.replication.copies import stall_applies
 from tilemesh.nodes.factory import create_node
 from tilemesh.protocol.messages import Outcome, Status, Submit
 from tilemesh.replication.sharding.placement import plan_shards
-from tilemesh.replication.wire import decode_message
+from tilemesh.replication.wire import Append, decode_message
 from tilemesh.runtime.options import RunOptions
 from tilemesh.runtime.simulator.simulator import Simulator
 
@@ -75,6 +76,11 @@ class DisturbedSimulator(Simulator):
         self._message_faults_end_s = max([FAULTS_END_S, *(f["at_s"] for f in case.faults)])
         self._delayed_messages = defaultdict(list)
         """By recipient. They outlive its restarts, as they would in a relay's queue."""
+
+    def run(self):
+        stalls = self._case.apply_stalls
+        with stall_applies(lambda: any(s.start_s <= self.now < s.end_s for s in stalls)):
+            return super().run()
 
     def deliver_frame(self, sender, sent_s, transmission):
         for outage in self._case.link_outages:
@@ -164,7 +170,7 @@ class DisturbedSimulator(Simulator):
                 if isinstance(message, Submit):
                     self.checker.record_submit(message)
                 elif _is_acknowledgement(message):
-                    self.checker.check_acknowledgement(self.now, message.delta_id)
+                    self.checker.check_acknowledgement(self.now, node_id, message.delta_id)
             return send(now, destination, payload, *arguments, **keywords)
 
         def handle_and_disturb(now, frame):
@@ -173,9 +179,22 @@ class DisturbedSimulator(Simulator):
                 deliveries = [d for d in deliveries if self._passes_message(d, delayed)]
             while delayed and delayed[0][0] <= self.now:
                 deliveries = [*deliveries, heappop(delayed)[1]]
+            if 0 < node_id <= replica_count:
+                return [d for d in deliveries if self._deliver_to_replica(node_id, *d)]
             return deliveries
 
         mesh.send, mesh.handle_frame = check_and_send, handle_and_disturb
+
+    def _deliver_to_replica(self, node_id, source, payload):
+        """Return False if the message is lost in an append outage."""
+        message = _decode_if_known(payload)
+        if isinstance(message, Append) and any(
+            outage.receiver == node_id and outage.start_s <= self.now < outage.end_s
+            for outage in self._case.append_outages
+        ):
+            return False
+        self.checker.copies.record_delivery(source, node_id, message)
+        return True
 
     def _passes_message(self, delivery, delayed):
         case, draw = self._case, self._random.random

@@ -47,10 +47,14 @@ class BoundedInjector(FaultInjector):
         kind = self._case.faults[index]["kind"]
         if kind in DISK_LOSS_KINDS:
             for node_id in self._replica_ids.intersection(nodes):
-                self._simulator.checker.record_disk_loss(node_id)
+                self._simulator.checker.record_disk_loss(node_id, self._read_statuses())
         super()._kill_nodes(index, nodes, end_s)
         if kind in DISK_LOSS_KINDS and self._replica_ids.intersection(nodes):
             self._unhealed_kind = kind
+
+    def _read_statuses(self):
+        running_ids = (n for n in self._replica_ids - self.lost_ids if not self.is_down(n))
+        return {n: self._simulator.hosts[n].node.get_status() for n in running_ids}
 
     def _allows_disk_loss(self, kind):
         if self._get_unhealed_kind() is not None:
@@ -66,10 +70,9 @@ class BoundedInjector(FaultInjector):
 
     def _is_healed(self):
         """Return whether every shard has three running members, none of them recovering."""
-        replica_ids = self._replica_ids - self.lost_ids
-        if any(map(self.is_down, replica_ids)):
+        if any(map(self.is_down, self._replica_ids - self.lost_ids)):
             return False
-        statuses = {n: self._simulator.hosts[n].node.get_status()["shards"] for n in replica_ids}
+        statuses = {n: status["shards"] for n, status in self._read_statuses().items()}
         for shard in range(self._simulator.shard_count):
             reports = {n: shards[shard] for n, shards in statuses.items() if shard in shards}
             if not reports:

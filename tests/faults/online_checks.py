@@ -2,8 +2,8 @@
 
 from collections import defaultdict
 
+from tests.replication.copies import CopyCounter
 from tilemesh.protocol.messages import Submit
-from tilemesh.replication.sharding.placement import plan_shards
 from tilemesh.replication.storage import store
 
 
@@ -31,9 +31,8 @@ class OnlineChecker:
     def __init__(self, mission):
         self.violations = []
         self._mission = mission
-        self._placement = plan_shards(mission.plan)
+        self.copies = CopyCounter(mission.plan, self._has_delta)
         self._logs = {}
-        self._former_holders = defaultdict(set)
         self._submits = {}
         self._fits = set()
 
@@ -44,28 +43,18 @@ class OnlineChecker:
         if self._submits.setdefault(submit.delta_id, submit) != submit:
             self.violations.append(f"promise 2: delta {submit.delta_id} changed after it was sent")
 
-    def record_disk_loss(self, node_id):
-        """No leader can know that a copy was lost just after its holder confirmed it."""
-        for shard in range(len(self._placement.members)):
-            for delta_id in self._list_deltas(node_id, shard):
-                self._former_holders[delta_id].add(node_id)
+    def record_disk_loss(self, node_id, statuses):
+        self.copies.record_disk_loss(node_id, statuses)
         if log := self._logs.pop(node_id, None):
             log.database.close()
 
-    def check_acknowledgement(self, now, delta_id):
-        """A replica has decided to acknowledge `delta_id`: two disks must hold it, synced."""
-        shard = self._placement.tile_shards[self._submits[delta_id].tile]
-        holders = set(self._former_holders.get(delta_id, ()))
-        replica_ids = range(1, self._mission.plan.replica_count + 1)
-        for node_id in dict.fromkeys((*self._placement.members[shard], *replica_ids)):
-            if delta_id in self._list_deltas(node_id, shard):
-                holders.add(node_id)
-            if len(holders) >= 2:
-                return
-        self.violations.append(
-            f"promise 1: delta {delta_id} was acknowledged at {now:.3f} s "
-            f"with {len(holders)} synced copies"
-        )
+    def check_acknowledgement(self, now, leader, delta_id):
+        """`leader` has decided to acknowledge `delta_id`: two disks must hold it, synced."""
+        if (copy_count := self.copies.count_copies(leader, delta_id)) < 2:
+            self.violations.append(
+                f"promise 1: delta {delta_id} was acknowledged at {now:.3f} s "
+                f"with {copy_count} synced copies"
+            )
 
     def check_bases(self, history):
         """Each payload must come from a fit on the base that the audit verifies in the history."""
@@ -80,10 +69,10 @@ class OnlineChecker:
         while self._logs:
             self._logs.popitem()[1].database.close()
 
-    def _list_deltas(self, node_id, shard):
+    def _has_delta(self, node_id, shard, delta_id):
         if node_id not in self._logs:
             if not self._mission.get_database_path(node_id).exists():
-                return set()
+                return False
             name = self._mission.names[node_id]
             self._logs[node_id] = SyncedLog(self._mission.directory.open_database(name))
-        return self._logs[node_id].list_deltas(shard)
+        return delta_id in self._logs[node_id].list_deltas(shard)

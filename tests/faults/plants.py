@@ -2,6 +2,7 @@
 
 import msgspec
 
+from tests.replication.plants import SLOW_APPLY_PLANTS
 from tilemesh.nodes.scout.evidence import Evidence
 from tilemesh.nodes.tablet.node import Tablet
 from tilemesh.protocol.messages import Status
@@ -25,6 +26,14 @@ def check_age_before_duplicate(patch):
 
 def acknowledge_one_copy(patch):
     patch.setattr(Leader, "is_stored", lambda self, index, min_round=0: True)
+
+
+def acknowledge_inherited_entry(patch):
+    patch.setattr(*SLOW_APPLY_PLANTS["inherited_entry_unconfirmed"])
+
+
+def ignore_restart_after_commit(patch):
+    patch.setattr(*SLOW_APPLY_PLANTS["restart_after_commit_ignored"])
 
 
 def skip_fsync(patch):
@@ -83,6 +92,8 @@ PLANTS = {
         skip_duplicate_check,
         check_age_before_duplicate,
         acknowledge_one_copy,
+        acknowledge_inherited_entry,
+        ignore_restart_after_commit,
         skip_fsync,
         vote_while_recovering,
         read_below_version,

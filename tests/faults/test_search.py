@@ -7,7 +7,7 @@ from tests.faults.cases import MIXES
 from tests.faults.verdict import check_seed
 
 
-@pytest.mark.parametrize("seed", range(2 * len(MIXES)))
+@pytest.mark.parametrize("seed", range(len(MIXES)))
 def test_promises_and_progress_hold(seed):
     verdict = check_seed(seed)
     assert verdict.violations == [], f"python -m tests.faults.search --seeds {seed}"
@@ -28,6 +28,8 @@ def test_seed_reproduces_its_run(tmp_path):
         (plants.skip_duplicate_check, "hot_tiles", 2),
         (plants.check_age_before_duplicate, "hot_tiles", 2),
         (plants.acknowledge_one_copy, "elections", 1),
+        (plants.acknowledge_inherited_entry, "slow_applies", 1),
+        (plants.ignore_restart_after_commit, "slow_applies", 1),
         (plants.skip_fsync, "elections", 1),
         (plants.vote_while_recovering, "elections", 2),
         (plants.read_below_version, "elections", 3),
@@ -36,6 +38,6 @@ def test_seed_reproduces_its_run(tmp_path):
 )
 def test_planted_bug_is_caught(monkeypatch, plant, mix, promise):
     plant(monkeypatch)
-    seeds = range(MIXES.index(mix), 200, len(MIXES))
+    seeds = (seed for seed in range(200) if MIXES[seed % len(MIXES)] == mix)
     violations = (violation for seed in seeds for violation in check_seed(seed).violations)
     assert any(violation.startswith(f"promise {promise}:") for violation in violations)

@@ -4,9 +4,13 @@ import heapq
 import itertools
 import math
 import random
+import sqlite3
 from collections import Counter
 from unittest import mock
 
+import msgspec
+
+from tests.replication.copies import CopyCounter
 from tests.replication.fakes import (
     PAYLOAD,
     FakeDisk,
@@ -17,6 +21,7 @@ from tests.replication.fakes import (
     PowerLossError,
     create_plan,
 )
+from tilemesh.protocol.messages import Outcome, Status
 from tilemesh.replication.service import ReplicationService
 from tilemesh.replication.sharding.placement import plan_shards
 from tilemesh.replication.storage.store import initialize_disk
@@ -53,6 +58,7 @@ class Cluster:
         self.merges = {}
         """By (tile, version): what some replica has applied and synced."""
         self.payload_versions = {}
+        self._copies = CopyCounter(plan, self._has_delta)
         self._events = []
         self._order = itertools.count()
         self.replicas = {n: Replica(n) for n in range(1, plan.replica_count + 1)}
@@ -86,7 +92,12 @@ class Cluster:
     def replace_disk(self, node_id, image=None):
         """Crash the replica, and give it an empty disk or an earlier image."""
         self.crash_replica(node_id)
+        self.record_disk_loss(node_id)
         self.replicas[node_id].disk = FakeDisk(image)
+
+    def record_disk_loss(self, node_id):
+        statuses = {n: self.get_status(n) for n, r in self.replicas.items() if r.service}
+        self._copies.record_disk_loss(node_id, statuses)
 
     def isolate_replica(self, node_id):
         for other in [*self.replicas, *self.clients]:
@@ -151,6 +162,9 @@ class Cluster:
     def transmit(self, source, destination, payload):
         message = decode_message(payload)
         self.message_counts[type(message).__name__] += 1
+        if isinstance(message, Outcome) and message.status == Status.APPLIED:
+            copy_count = self._copies.count_copies(source, message.delta_id)
+            assert copy_count == 2, "acknowledged with fewer than two copies"
         if (
             not self.filter_message(source, destination, message)
             or (source, destination) in self.cut_links
@@ -161,6 +175,14 @@ class Cluster:
             is_late = self.random.random() < self.late
             delay_s = self.random.uniform(*((0, 15) if is_late else self.delay_s))
             self.schedule(delay_s, self._deliver, source, destination, message)
+
+    def _has_delta(self, node_id, shard, delta_id):
+        query = "SELECT 1 FROM log WHERE shard = ? AND instr(record, ?) ORDER BY log_index DESC"
+        parameters = (shard, msgspec.msgpack.encode(delta_id))
+        try:
+            return any(self.replicas[node_id].disk.database.execute(f"{query} LIMIT 1", parameters))
+        except (sqlite3.Error, UnicodeDecodeError):  # The disk is empty or damaged.
+            return False
 
     def _locate(self, node_id):
         """A replica waits at the launch point until half a second before it lands."""
@@ -175,6 +197,7 @@ class Cluster:
             wait_s = replica.paused_until_s - self.now + 1e-6
             self.schedule(wait_s, self._deliver, source, destination, message)
         elif replica.service:
+            self._copies.record_delivery(source, destination, message)
             replica.service.handle_message(self.now + replica.clock_offset_s, source, message)
             self._drive(replica)
 

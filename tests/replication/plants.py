@@ -3,6 +3,7 @@
 import msgspec
 
 from tilemesh.replication.admission.shared_bases import SharedBases
+from tilemesh.replication.admission.writes import WriteServer
 from tilemesh.replication.context import ReplicaContext
 from tilemesh.replication.raft.election import Election
 from tilemesh.replication.raft.group import Group
@@ -35,4 +36,17 @@ PLANTS = {
         ),
     ),
     "no_recovery": (Group, "_is_first_start", lambda self: True),
+}
+
+SLOW_APPLY_PLANTS = {
+    "inherited_entry_unconfirmed": (
+        WriteServer,
+        "_is_confirmed",
+        lambda self, pending, index: pending.is_inherited or self.leader.is_stored(index),
+    ),
+    "restart_after_commit_ignored": (
+        WriteServer,
+        "_is_confirmed",
+        lambda self, pending, index: not pending.is_inherited,
+    ),
 }

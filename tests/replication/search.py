@@ -11,8 +11,10 @@ from unittest import mock
 
 from tests.replication.clients import Writer
 from tests.replication.cluster import Cluster
+from tests.replication.copies import stall_applies
 from tests.replication.fakes import create_plan
 from tilemesh.replication.raft import replacement
+from tilemesh.replication.wire import Append
 
 FAULT_DURATION_S = 150
 
@@ -111,7 +113,13 @@ class FaultSearch:
         if self._is_healthy():
             self.unrecovered = {n: f for n, f in self.unrecovered.items() if cluster.now < f[1]}
         node_id = choose.choice([cluster.find_leader(0), None]) or choose.choice(list(self.images))
-        faults = {
+        faults = self._get_fault_weights()
+        (fault,) = choose.choices(list(faults), list(faults.values()))
+        if cluster.replicas[node_id].service and fault(node_id) is not False:
+            self.counts[fault.__name__[1:]] += 1
+
+    def _get_fault_weights(self):
+        return {
             self._crash: 3,
             self._crash_at_sync: 3,
             self._crash_all: 1,
@@ -124,9 +132,6 @@ class FaultSearch:
             self._isolate_for_long: 0.3,
             self._destroy: 0.5,
         }
-        (fault,) = choose.choices(list(faults), list(faults.values()))
-        if cluster.replicas[node_id].service and fault(node_id) is not False:
-            self.counts[fault.__name__[1:]] += 1
 
     def _restart_later(self, node_id):
         self.cluster.schedule(self.random.choice([0.01, 0.3, 2, 8]), self._restart, node_id)
@@ -201,6 +206,7 @@ class FaultSearch:
         if not is_open or not self._lose_disk(node_id, "wipe"):
             return False
         self.cluster.crash_replica(node_id)
+        self.cluster.record_disk_loss(node_id)
         table = self.random.choice(["shards", "log", "outcomes", "tiles"])
         disk = self.cluster.replicas[node_id].disk
         rows = disk.database.execute(f"SELECT rowid, record FROM {table}").fetchall()
@@ -243,11 +249,42 @@ class FaultSearch:
         return cluster.replace_disk(node_id)
 
 
-def run_seeds(first_seed, seed_count):
+class SlowApplySearch(FaultSearch):
+    """Disks are lost between an entry's commit and its apply, while no new copy can be made."""
+
+    def __init__(self, seed):
+        super().__init__(seed)
+        self._stall_end_s = 0.0
+        self._append_outage_end_s = dict.fromkeys(self.cluster.replicas, 0.0)
+        self.cluster.filter_message = lambda _, destination, message: (
+            not isinstance(message, Append)
+            or self.cluster.now >= self._append_outage_end_s[destination]
+        )
+
+    def run(self):
+        with stall_applies(lambda: self.cluster.now < self._stall_end_s):
+            return super().run()
+
+    def _get_fault_weights(self):
+        return {self._lose_disk_before_apply: 6, self._crash: 1, self._cut_links: 1}
+
+    def _lose_disk_before_apply(self, node_id):
+        cluster, choose = self.cluster, self.random
+        if cluster.now < self._stall_end_s or not self._is_healthy():
+            return False
+        self._stall_end_s = cluster.now + choose.uniform(5, 25)
+        self._append_outage_end_s[choose.choice(list(cluster.replicas))] = self._stall_end_s
+        cluster.run_for(choose.uniform(1, 4))
+        outage_end_s = self._stall_end_s + choose.uniform(-1, 3)
+        self._append_outage_end_s = dict.fromkeys(cluster.replicas, outage_end_s)
+        return choose.choice([self._wipe, self._roll_back])(node_id)
+
+
+def run_seeds(first_seed, seed_count, search_type=FaultSearch):
     counts = Counter()
     for seed in range(first_seed, first_seed + seed_count):
         try:
-            counts += FaultSearch(seed).run()
+            counts += search_type(seed).run()
         except Exception as error:
             error.add_note(f"reproduce with: python -m tests.replication.search {seed} 1")
             raise
@@ -255,4 +292,5 @@ def run_seeds(first_seed, seed_count):
 
 
 if __name__ == "__main__":
-    print(dict(run_seeds(int(sys.argv[1]), int(sys.argv[2]))))
+    for each_type in (FaultSearch, SlowApplySearch):
+        print(each_type.__name__, dict(run_seeds(int(sys.argv[1]), int(sys.argv[2]), each_type)))

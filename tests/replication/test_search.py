@@ -2,8 +2,8 @@ from collections import Counter
 
 import pytest
 
-from tests.replication.plants import PLANTS
-from tests.replication.search import run_seeds
+from tests.replication.plants import PLANTS, SLOW_APPLY_PLANTS
+from tests.replication.search import SlowApplySearch, run_seeds
 from tilemesh.replication import service
 from tilemesh.replication.admission import grants
 from tilemesh.replication.raft import leader, log
@@ -52,3 +52,14 @@ def test_search_catches_a_planted_bug(name, monkeypatch):
     monkeypatch.setattr(*PLANTS[name])
     with pytest.raises(AssertionError):
         run_seeds(0, 60)
+
+
+def test_disk_losses_before_the_apply_break_no_promise():
+    assert run_seeds(0, 20, SlowApplySearch)["lose_disk_before_apply"] > 20
+
+
+@pytest.mark.parametrize("name", SLOW_APPLY_PLANTS)
+def test_search_catches_a_planted_acknowledgement_of_one_copy(name, monkeypatch):
+    monkeypatch.setattr(*SLOW_APPLY_PLANTS[name])
+    with pytest.raises(AssertionError, match="fewer than two copies"):
+        run_seeds(0, 20, SlowApplySearch)

@@ -2,9 +2,11 @@ import msgspec
 import pytest
 
 from tests.replication.clients import create_outcome_query, create_submit
+from tests.replication.copies import stall_applies
+from tests.replication.test_override import override_shard
 from tilemesh.protocol.messages import Outcome, Redirect, Status
 from tilemesh.replication.storage import store
-from tilemesh.replication.wire import Append, AppendReply
+from tilemesh.replication.wire import Append, AppendReply, ReportRequest
 
 
 def list_statuses(messages):
@@ -58,7 +60,36 @@ def test_repeated_acknowledgement_needs_a_second_holder_after_the_request(cluste
     assert Status.APPLIED not in list_statuses(client.send_request(leader, query, wait_s=30))
 
 
-def test_reply_from_before_a_wipe_does_not_count(cluster, client):
+@pytest.mark.parametrize("fault", ["wipe_leader", "wipe_follower", "override"])
+def test_entry_that_lost_a_copy_before_its_apply_waits_for_another_copy(cluster, client, fault):
+    leader, (follower, third) = cluster.find_leader(), cluster.list_followers()
+    survivor, wiped = (leader, follower) if fault == "wipe_follower" else (follower, leader)
+    submit = create_submit(client.node_id, 1)
+    with stall_applies(lambda: True):
+        cluster.filter_message = lambda _, to, message: to != third or type(message) is not Append
+        assert client.send_request(leader, submit) == []
+        assert count_synced_copies(cluster, submit) == 2
+        cluster.filter_message = lambda _, __, message: not isinstance(message, Append)
+        cluster.replace_disk(wiped)
+        if fault == "override":
+            cluster.replace_disk(third)
+            override_shard(cluster)
+        cluster.start_all().run_for(1)
+        cluster.run_until(lambda: cluster.get_status(survivor)["leading"], 30)
+        answers = client.send_request(survivor, create_outcome_query(submit))
+        assert list_statuses(answers) == [Status.BUSY]
+    cluster.run_for(2)
+    assert count_synced_copies(cluster, submit) == 1
+    assert list_statuses(client.inbox) == [Status.BUSY]
+    cluster.filter_message = lambda *_: True
+    cluster.run_until(lambda: Status.APPLIED in list_statuses(client.inbox), 10, step_s=0.01)
+    assert count_synced_copies(cluster, submit) >= 2
+
+
+@pytest.mark.parametrize("announcement", [ReportRequest, AppendReply, None])
+def test_reply_from_before_a_wipe_counts_only_until_the_restart_is_announced(
+    cluster, client, announcement
+):
     leader, (wiped, isolated) = cluster.find_leader(), cluster.list_followers()
     held_replies = []
 
@@ -66,19 +97,25 @@ def test_reply_from_before_a_wipe_does_not_count(cluster, client):
         if isinstance(message, AppendReply) and not message.is_recovering:
             held_replies.append(message)
             return False
-        return True
+        return source != wiped or type(message) is announcement
 
     cluster.isolate_replica(isolated)
     cluster.filter_message = hold_replies
     client.send_request(leader, create_submit(client.node_id, 1))
     cluster.replace_disk(wiped)
     cluster.start_replica(wiped)
-    cluster.run_for(1)
-    cluster.filter_message = lambda *_: True
+    cluster.run_for(4 if announcement is AppendReply else 1)
+    cluster.filter_message = lambda source, _, message: source != wiped or message in held_replies
     assert held_replies[-1].match_index == 2
     cluster.send_message(wiped, leader, held_replies[-1])
+    cluster.run_for(0.2)
+    cluster.filter_message = lambda *_: True
     cluster.run_for(5)
-    assert client.inbox == []
+    assert list_statuses(client.inbox) == ([] if announcement else [Status.APPLIED])
+    cluster.cut_links.clear()
+    cluster.crash_replica(leader)
+    cluster.start_all().run_until(cluster.is_healthy, 30)
+    assert count_synced_copies(cluster, create_submit(client.node_id, 1)) == 3
 
 
 def test_base_is_accepted_up_to_the_age_limit_and_refused_beyond_it(cluster, client):

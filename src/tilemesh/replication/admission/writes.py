@@ -1,7 +1,8 @@
 """The leader's handling of deltas and write grants during one term.
 
-A delta is acknowledged once it is applied here and synced on a quorum. A repeated
-acknowledgement waits for a quorum to confirm the entry again, after the request arrived.
+A delta is acknowledged once it is applied here, and a quorum has confirmed its entry to this
+leader after the request arrived and has not restarted since, as far as this leader knows.
+That the entry is committed is not enough: its other holder may have lost its disk.
 """
 
 import math
@@ -39,7 +40,9 @@ _QUEUED_BASE_BYTES: Final = 430
 class _PendingDelta:
     tile: int
     client: int | None
-    """None for an entry of an earlier term, until its scout asks again."""
+    """None for an inherited entry, until its scout asks again."""
+    is_inherited: bool
+    """The entry is of an earlier term."""
 
 
 class WriteServer:
@@ -85,7 +88,7 @@ class WriteServer:
         is_known = pending is not None or (outcome is not None and outcome.index > 0)
         self._context.counters["duplicates_suppressed"] += is_known and isinstance(delta, Submit)
         if outcome is not None and outcome.status == Status.APPLIED:
-            self._repeat_acknowledgement(client, delta, outcome)
+            self._confirm_and_acknowledge(client, delta, outcome)
         elif outcome is not None:
             self._context.counters["refused"] += not is_known
             self.grants.close_grant(now, client, delta.tile)
@@ -111,8 +114,12 @@ class WriteServer:
         if not self._pending_counts[pending.tile]:
             del self._pending_counts[pending.tile]
         self._context.counters["refused"] += outcome.status != Status.APPLIED
-        if pending.client is not None:
+        if pending.client is None:
+            return
+        if outcome.status != Status.APPLIED or self._is_confirmed(pending, outcome.index):
             self._send_outcome(pending.client, submit, outcome.status, outcome.version)
+        else:
+            self._confirm_and_acknowledge(pending.client, submit, outcome)
 
     def request_grant(self, now: float, scout: int, request: ReadRequest) -> None:
         grants = self.grants
@@ -179,10 +186,14 @@ class WriteServer:
 
     def _add_pending(self, submit: Submit, client: int | None) -> None:
         if submit.delta_id not in self._pending:
-            self._pending[submit.delta_id] = _PendingDelta(submit.tile, client)
+            self._pending[submit.delta_id] = _PendingDelta(submit.tile, client, client is None)
             self._pending_counts[submit.tile] += 1
 
-    def _repeat_acknowledgement(
+    def _is_confirmed(self, pending: _PendingDelta, index: int) -> bool:
+        """Every confirmation of an entry that this leader appended is later than its request."""
+        return not pending.is_inherited and self.leader.is_stored(index)
+
+    def _confirm_and_acknowledge(
         self, client: int, delta: Submit | OutcomeQuery, outcome: OutcomeRecord
     ) -> None:
         query = OutcomeQuery(delta.delta_id, delta.tile, delta.base_version)

@@ -110,4 +110,4 @@ class FollowerProgress:
             self.counted_round = max(self.counted_round, reply.round)
         elif reply.round > self.counted_round:
             self.is_recovering = True
-            self.counted_index = 0
+            self.counted_index, self.min_round = 0, reply.round
