@@ -206,6 +206,26 @@ def test_corrupt_disk(run_copy):
     assert_violation(run_copy, 2, "the disk of replica-003 cannot be read")
 
 
+@pytest.mark.parametrize("version", [0, 3])
+def test_damaged_header_is_named_and_the_other_disks_are_checked(run_copy, version):
+    with open_disk(run_copy, REPLICAS[2]) as database:
+        database.execute(f"PRAGMA user_version = {version}")
+    audit, replay = audit_run(run_copy.path), replay_run(run_copy.path)
+    (mismatch,) = replay.mismatches
+    assert f"replica-003 cannot be read: the header has format version {version}" in mismatch
+    assert audit.violations == [f"promise 2: {mismatch}"]
+    assert audit.replica_count == replay.replica_count >= 2
+
+
+def test_every_violation_is_listed(run_copy):
+    edit_history(
+        run_copy,
+        lambda record: record["event"] == "ack",
+        lambda record: [record, *(record | {"delta": f"invented-{n}"} for n in range(150))],
+    )
+    assert sum("is on no replica" in text for text in audit_run(run_copy.path).violations) == 150
+
+
 def test_tablet_stores_invented_content(run_copy):
     with open_disk(run_copy, "tablet") as database:
         database.execute("UPDATE views SET data = (SELECT data FROM views WHERE sequence = 1)")

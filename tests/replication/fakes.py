@@ -32,6 +32,12 @@ def create_plan(replica_count=3, tile_count=1, max_base_age=16, landing_s=2.0):
     )
 
 
+def flip_bit(path, offset, bit):
+    image = bytearray(path.read_bytes())
+    image[offset] ^= 1 << bit
+    path.write_bytes(image)
+
+
 class FakeDisk:
     def __init__(self, image=None):
         self.database = sqlite3.connect(":memory:")

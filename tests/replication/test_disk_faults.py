@@ -6,7 +6,7 @@ import pytest
 
 from tests.replication.clients import Client, Writer, create_read, create_submit
 from tests.replication.cluster import start_cluster
-from tests.replication.fakes import FakeDisk, FakeState, create_plan
+from tests.replication.fakes import FakeDisk, FakeState, create_plan, flip_bit
 from tilemesh.evaluation.audit.replica_logs import read_replica_logs
 from tilemesh.protocol.messages import Outcome, ReadReply, Status
 from tilemesh.replication.storage import store
@@ -15,10 +15,19 @@ from tilemesh.runtime.disk import SqliteDisk
 from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.scenario.errors import ScenarioError
 
+HEADER_OFFSETS = (0, *range(16, 72), 95, 99)
+"""Every field of SQLite's header; for the magic string and the last two fields, one byte."""
 DAMAGES = {
     "changed": "UPDATE {0} SET record = x'00' || record WHERE rowid = (SELECT min(rowid) FROM {0})",
     "missing": "DELETE FROM {0} WHERE rowid = (SELECT max(rowid) FROM {0})",
 }
+
+
+class FileDisk(SqliteDisk):
+    drop_unsynced = FakeDisk.drop_unsynced
+
+    def __init__(self, path):
+        super().__init__(path, 2**20, use_fsync=False)
 
 
 def damage_table(disk, table, damage="changed"):
@@ -87,7 +96,7 @@ def test_database_with_a_damaged_page_is_erased_and_refilled(cluster, client, tm
     image[4096:] = b"\xff" * (len(image) - 4096)
     (tmp_path / "node.sqlite").write_bytes(image)
     cluster.crash_replica(follower)
-    cluster.replicas[follower].disk = SqliteDisk(tmp_path / "node.sqlite", 2**20, use_fsync=False)
+    cluster.replicas[follower].disk = FileDisk(tmp_path / "node.sqlite")
     cluster.start_all()
     assert_all_replicas_are_intact(cluster, 3)
     assert cluster.get_status(follower)["erasures"] == 1
@@ -126,13 +135,48 @@ def test_leader_with_a_full_disk_is_replaced():
     assert len(writer.acknowledged_s) > 30
 
 
-@pytest.mark.parametrize("version", [1, store.FORMAT_VERSION + 1])
-def test_other_format_version_is_refused_and_left_alone(version):
+@pytest.mark.parametrize("offset", HEADER_OFFSETS)
+def test_replica_heals_any_flipped_bit_of_the_header(cluster, client, tmp_path, offset):
+    client.write_versions(1)
+    for bit in range(8):
+        follower, path = cluster.list_followers()[0], tmp_path / f"{bit}.sqlite"
+        replica = cluster.replicas[follower]
+        cluster.crash_replica(follower)
+        path.write_bytes(cluster.replicas[cluster.find_leader()].disk.create_image())
+        FileDisk(path).close()
+        flip_bit(path, offset, bit)
+        replica.disk = FileDisk(path)
+        cluster.start_all().run_until(cluster.is_healthy, 20)
+        client.write_delta(bit + 1, base_version=bit + 1)
+        assert_all_replicas_are_intact(cluster, bit + 2)
+
+
+def test_files_of_an_unknown_format_are_all_kept_and_use_flash(cluster, client, tmp_path):
+    client.write_versions(3)
+    follower = cluster.list_followers()[0]
+    disk = FileDisk(tmp_path / "node.sqlite")
+    for version in (0, 3, 0):
+        cluster.crash_replica(follower)
+        cluster.replicas[follower].disk = disk
+        disk.database.execute(f"PRAGMA user_version = {version}")
+        disk.sync()
+        cluster.start_all()
+        assert_all_replicas_are_intact(cluster, 3)
+    for name, version in (("node.sqlite.damaged", 3), ("node.sqlite.damaged.1", 0)):
+        with closing(sqlite3.connect(tmp_path / name)) as database:
+            assert database.execute("PRAGMA user_version").fetchone() == (version,)
+            assert len(list(store.read_log(database, 0))) == 3
+    assert disk.database.execute("PRAGMA max_page_count").fetchone()[0] < 2**20 // 4096 * 7 // 8
+
+
+def test_later_format_version_is_refused_and_left_alone():
+    version = store.FORMAT_VERSION + 1
     cluster = start_cluster()
     Client(cluster).write_versions(1)
     cluster.crash_replica(1)
     disk = cluster.replicas[1].disk
     disk.database.execute(f"PRAGMA user_version = {version}")
+    disk.database.execute(f"PRAGMA application_id = {store.compute_version_checksum(version)}")
     disk.sync()
     image = disk.create_image()
     with pytest.raises(ValueError, match=f"format version {version}"):

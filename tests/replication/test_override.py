@@ -5,6 +5,7 @@ from typer.testing import CliRunner
 
 from tests.replication.clients import Client, create_submit
 from tests.replication.cluster import start_cluster
+from tests.replication.fakes import flip_bit
 from tilemesh.cli.main import app
 from tilemesh.protocol.messages import Status
 from tilemesh.replication.sharding.override import diagnose_shard, write_override
@@ -132,3 +133,26 @@ def test_command_leaves_a_shard_with_one_lost_member_alone(cluster, tmp_path):
     move_to_directory(cluster, tmp_path, gone=(1,))
     result = CliRunner().invoke(app, ["recover", str(tmp_path), "--yes"])
     assert (result.exit_code, result.output.splitlines()[-1]) == (0, "Nothing was changed.")
+
+
+def test_command_fails_if_one_shard_has_no_disk_and_recovers_the_others(tmp_path):
+    cluster = start_cluster(replica_count=5, tile_count=5)
+    move_to_directory(cluster, tmp_path, gone=cluster.placement.members[0])
+    result = CliRunner().invoke(app, ["recover", str(tmp_path), "--yes"])
+    assert result.exit_code == 1
+    assert "takes over" in result.output
+    assert result.output.splitlines()[-1].startswith("Shards NOT recovered: 0")
+
+
+@pytest.mark.parametrize(("gone", "exit_code"), [((2,), 0), ((2, 3), 1)])
+def test_command_names_a_disk_with_a_damaged_header(tmp_path, gone, exit_code):
+    cluster = start_cluster(replica_count=4)
+    path = move_to_directory(cluster, tmp_path, gone).get_database_path("replica-001")
+    cluster.replicas[1].disk.close()
+    flip_bit(path, 63, 0)
+    result = CliRunner().invoke(app, ["recover", str(tmp_path), "--yes"])
+    assert "replica-001 is empty or damaged" in result.output
+    assert (result.exit_code, "replica-003 takes over" in result.output) == (
+        exit_code,
+        not exit_code,
+    )

@@ -1,12 +1,15 @@
 """`tilemesh replay`, `audit` and `report`: the commands that examine a finished run."""
 
 import sys
-from typing import Annotated
+from itertools import groupby
+from typing import Annotated, Final
 
 import msgspec
 import typer
 
 from tilemesh.cli.arguments import RunPath
+
+_MAX_PRINTED_PER_PROMISE: Final = 100
 
 
 def replay_logs(
@@ -37,12 +40,16 @@ def audit_promises(directory: RunPath) -> None:
     from tilemesh.evaluation.audit.run_audit import audit_run
 
     result = audit_run(directory)
-    for violation in result.violations:
-        typer.echo(violation)
+    for promise, group in groupby(result.violations, key=lambda text: text.partition(":")[0]):
+        violations = list(group)
+        typer.echo("\n".join(violations[:_MAX_PRINTED_PER_PROMISE]))
+        if (omitted_count := len(violations) - _MAX_PRINTED_PER_PROMISE) > 0:
+            typer.echo(f"{promise}: {omitted_count:,} more")
+    failure = f"the audit FAILED. Violations: {len(result.violations):,}."
     typer.echo(
         f"Checked {result.acknowledged_count:,} acknowledgements, {result.refused_count:,} "
         f"refusals and {result.read_count:,} reads against {result.replica_count} replicas: "
-        + ("the audit FAILED." if result.violations else "all five promises hold.")
+        + (failure if result.violations else "all five promises hold.")
     )
     raise typer.Exit(1 if result.violations else 0)
 

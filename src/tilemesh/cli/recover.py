@@ -28,6 +28,7 @@ def recover_shards(
     is_confirmed: Annotated[bool, typer.Option("--yes", help="Do not ask.")] = False,
 ) -> None:
     """Make a shard that cannot recover by itself take writes again. Says first what may be lost."""
+    from tilemesh.replication.sharding.override import write_override
     from tilemesh.runtime.run_directory import RunDirectory
 
     directory = RunDirectory(path)
@@ -53,27 +54,27 @@ def recover_shards(
             )
     if not overrides:
         typer.echo("Nothing was changed.")
-        raise typer.Exit(int(any(diagnosis.survivor is None for diagnosis in diagnoses)))
-    if not is_confirmed:
+    elif not is_confirmed:
         typer.confirm("Accept this loss?", abort=True)
+    failed_shards = [diagnosis.shard for diagnosis in diagnoses if diagnosis.survivor is None]
     for diagnosis, name in overrides.items():
-        _apply_override(directory, diagnosis, name)
-        typer.echo(f"Shard {diagnosis.shard}: {name} takes over now, or at its next start.")
-
-
-def _apply_override(directory: "RunDirectory", diagnosis: "ShardDiagnosis", name: str) -> None:
-    from tilemesh.replication.sharding.override import write_override
-
-    try:
-        with closing(sqlite3.connect(directory.get_database_path(name))) as database, database:
-            write_override(database, diagnosis)
-    except sqlite3.Error as error:
-        raise ScenarioError(f"cannot write to the disk of {name}: {error}") from error
+        try:
+            with closing(sqlite3.connect(directory.get_database_path(name))) as database, database:
+                write_override(database, diagnosis)
+        except sqlite3.Error as error:
+            typer.echo(f"Shard {diagnosis.shard}: cannot write to the disk of {name}: {error}.")
+            failed_shards.append(diagnosis.shard)
+        else:
+            typer.echo(f"Shard {diagnosis.shard}: {name} takes over now, or at its next start.")
+    if failed_shards:
+        typer.echo(f"Shards NOT recovered: {', '.join(map(str, sorted(failed_shards)))}.")
+        raise typer.Exit(1)
 
 
 def _diagnose_shards(
     directory: "RunDirectory", plan: MissionPlan, shard: int | None, lost_names: list[str]
 ) -> list["ShardDiagnosis"]:
+    from tilemesh.evaluation.audit.replica_logs import list_replica_disks
     from tilemesh.replication.sharding.override import diagnose_shard
     from tilemesh.replication.sharding.placement import plan_shards
 
@@ -85,19 +86,18 @@ def _diagnose_shards(
         raise ScenarioError(f"--lost {unknown_names[0]} names no replica of this mission")
     with ExitStack() as stack:
         databases = {
-            replica: stack.enter_context(closing(directory.open_database(name)))
-            for name, replica in replicas.items()
-            if name not in lost_names and directory.get_database_path(name).exists()
+            replicas[name]: stack.enter_context(closing(directory.open_database(name)))
+            for name in list_replica_disks(directory, plan)
+            if name not in lost_names
         }
         selected_shards = shards if shard is None else [shard]
-        try:
-            return [diagnose_shard(plan, selected, databases) for selected in selected_shards]
-        except ValueError as error:  # A database of another format version.
-            raise ScenarioError(str(error)) from error
+        return [diagnose_shard(plan, selected, databases) for selected in selected_shards]
 
 
 def _describe_members(plan: MissionPlan, diagnosis: "ShardDiagnosis") -> str:
-    states = dict.fromkeys(diagnosis.gone, "gone") | dict.fromkeys(diagnosis.empty, "empty")
+    states = dict.fromkeys(diagnosis.gone, "gone") | dict.fromkeys(
+        diagnosis.empty, "empty or damaged"
+    )
     members = (f"{plan.get_node_name(m)} is {states.get(m, 'intact')}" for m in diagnosis.members)
     return f"Shard {diagnosis.shard}: {', '.join(members)}."
 

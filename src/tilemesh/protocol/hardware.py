@@ -69,6 +69,9 @@ class Disk(Protocol):
         Raises `sqlite3.Error` if the disk is full or damaged.
         """
 
+    def quarantine(self) -> None:
+        """Keep the synced database under another name, and make `database` a new, empty one."""
+
 
 class Platform(Protocol):
     """The services that a driver provides to one boot of one node."""

@@ -115,6 +115,7 @@ class ReplicaContext:
     def discard_unsynced(self) -> None:
         """Drop the writes and messages since the last `flush`, as a crash would."""
         self._outbox.clear()
+        self._synced_change_count = -1  # A quarantine may replace the connection.
         self.nonce = self.random.getrandbits(32)
         with suppress(sqlite3.Error):  # `restart_transaction` tries again.
             self.database.rollback()

@@ -254,7 +254,13 @@ class ReplicationService:
 
     def _open_disk(self, now: float) -> None:
         """A shard of the initial placement that the disk lacks starts with lost state."""
-        context, database = self._context, self._context.database
+        context = self._context
+        try:
+            store.is_initialized(context.database)
+        except store.UnknownFormatError:
+            self._platform.disk.quarantine()
+            context.counters["quarantines"] += 1
+        database = context.database
         if self._needs_erase or not store.is_structure_intact(database):
             store.erase_database(database)
             context.counters["erasures"] += 1

@@ -1,40 +1,59 @@
 """A node's disk: one SQLite database in WAL mode, with one transaction open until `sync`."""
 
 import sqlite3
-from contextlib import closing
+from contextlib import closing, suppress
+from itertools import count
 from pathlib import Path
 from typing import Final
 
 _PAGE_BYTES: Final = 4096
 _MAX_CHECKPOINT_PAGES: Final = 1000
+_DAMAGE_CODES: Final = (
+    sqlite3.SQLITE_NOTADB,
+    sqlite3.SQLITE_CORRUPT,
+    sqlite3.SQLITE_ERROR,
+    sqlite3.SQLITE_READONLY,
+)
+"""The last two are for an unknown schema format and an unknown write version in the header."""
 
 
 class SqliteDisk:
     def __init__(self, path: Path, flash_bytes: int | None, use_fsync: bool) -> None:
         """Open or create the database. `flash_bytes` None means no limit.
 
-        A file that SQLite cannot open is kept as `NAME.damaged`, and the node gets an empty disk.
+        A file that SQLite cannot open for writing because of its content is quarantined.
         """
-        self._path, self._wal_path = path, Path(f"{path}-wal")
+        self._path, self._flash_bytes, self._use_fsync = path, flash_bytes, use_fsync
         try:
-            self._open_database(flash_bytes, use_fsync)
+            self._open_database()
         except sqlite3.DatabaseError as error:
-            if error.sqlite_errorcode & 0xFF not in (sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_CORRUPT):
+            if error.sqlite_errorcode & 0xFF not in _DAMAGE_CODES:
                 raise
-            self.close()
-            for file_path in self._list_files():
-                file_path.replace(f"{file_path}.damaged")
-            self._open_database(flash_bytes, use_fsync)
+            self.quarantine()
 
-    def _open_database(self, flash_bytes: int | None, use_fsync: bool) -> None:
+    def quarantine(self) -> None:
+        """Rename the database to the first unused of `NAME.damaged`, `NAME.damaged.1`, ..."""
+        self.close()
+        names = (f"{self._path}.damaged{f'.{index}' if index else ''}" for index in count())
+        name = next(name for name in names if not Path(name).exists())
+        for suffix in ("-shm", "-wal", ""):
+            with suppress(FileNotFoundError):
+                Path(f"{self._path}{suffix}").rename(name + suffix)
+        self._open_database()
+
+    def _open_database(self) -> None:
+        quarantined_paths = self._path.parent.glob(f"{self._path.name}.damaged*")
+        self._quarantined_bytes = sum(path.stat().st_size for path in quarantined_paths)
         self.database = sqlite3.connect(self._path)
         execute = self.database.execute
-        execute(f"PRAGMA synchronous = {'FULL' if use_fsync else 'OFF'}")
+        execute(f"PRAGMA synchronous = {'FULL' if self._use_fsync else 'OFF'}")
         execute(f"PRAGMA page_size = {_PAGE_BYTES}")
         execute("PRAGMA journal_mode = WAL")
-        if flash_bytes is not None:
+        # Only a write shows that SQLite has opened the file read-only.
+        self.database.executescript("BEGIN; PRAGMA user_version = 0; ROLLBACK")
+        if self._flash_bytes is not None:
             # An eighth of the flash is left for the WAL, which is checkpointed at half of that.
-            page_count = flash_bytes // _PAGE_BYTES
+            page_count = (self._flash_bytes - self._quarantined_bytes) // _PAGE_BYTES
             checkpoint_pages = max(1, min(_MAX_CHECKPOINT_PAGES, page_count // 16))
             execute("PRAGMA cache_size = -32")
             execute(f"PRAGMA max_page_count = {max(1, page_count - page_count // 8)}")
@@ -51,10 +70,8 @@ class SqliteDisk:
         self.database.close()
 
     def measure_size(self) -> int:
-        return sum(path.stat().st_size for path in self._list_files())
-
-    def _list_files(self) -> list[Path]:
-        return [path for path in (self._path, self._wal_path) if path.exists()]
+        paths = (self._path, Path(f"{self._path}-wal"))
+        return self._quarantined_bytes + sum(path.stat().st_size for path in paths if path.exists())
 
 
 def connect_read_only(path: Path) -> sqlite3.Connection:

@@ -155,7 +155,7 @@ def replay_run(path: str | Path) -> ReplayResult:
     results = list(map_in_workers(replay_tile, sorted(logs.tiles), chunk_size=TILES_PER_TASK))
     return ReplayResult(
         sorted((row for rows, _ in results for row in rows), key=lambda row: row.replica),
-        logs.errors + [mismatch for _, mismatches in results for mismatch in mismatches],
+        [*logs.errors.values(), *(text for _, mismatches in results for text in mismatches)],
         logs.replica_count,
         sum(len(copies) for copies in logs.tiles.values()),
     )

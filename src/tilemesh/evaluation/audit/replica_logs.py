@@ -42,8 +42,8 @@ class ReplicaLogs:
     rebuilding: set[tuple[str, int]] = field(default_factory=set)
     """(replica, shard) pairs in which the replica has lost its state and not yet caught up."""
     replica_count: int = 0
-    errors: list[str] = field(default_factory=list)
-    """One for each disk that cannot be read."""
+    errors: dict[str, str] = field(default_factory=dict)
+    """By replica name, for each disk that cannot be read."""
 
     def merge_logs(self, other: Self) -> None:
         """Add the logs of other replicas."""
@@ -53,12 +53,30 @@ class ReplicaLogs:
             self.joined_members[shard] |= node_ids
         self.rebuilding |= other.rebuilding
         self.replica_count += other.replica_count
-        self.errors += other.errors
+        self.errors |= other.errors
+
+
+def list_replica_disks(directory: RunDirectory, plan: MissionPlan) -> list[str]:
+    """Return the names of the replicas that have a disk, damaged or not.
+
+    Raises `ScenarioError` if a later release wrote a disk, or if no disk has a known format.
+    """
+    all_names = map(plan.get_node_name, range(1, plan.replica_count + 1))
+    names = [name for name in all_names if directory.get_database_path(name).exists()]
+    unknown_count = 0
+    for name in names:
+        try:
+            with closing(directory.open_database(name)) as database:
+                store.is_initialized(database)
+        except (store.LaterFormatError, sqlite3.DatabaseError) as error:
+            unknown_count += isinstance(error, store.UnknownFormatError)
+            if isinstance(error, store.LaterFormatError) or unknown_count == len(names):
+                raise ScenarioError(f"{directory.get_database_path(name)}: {error}") from error
+    return names
 
 
 def read_replica_logs(directory: RunDirectory, plan: MissionPlan) -> ReplicaLogs:
-    names = map(plan.get_node_name, range(1, plan.replica_count + 1))
-    existing_names = [name for name in names if directory.get_database_path(name).exists()]
+    existing_names = list_replica_disks(directory, plan)
     logs = ReplicaLogs()
     for disk_logs in map_in_workers(
         lambda name: _read_replica(directory, name), existing_names, chunk_size=_REPLICAS_PER_TASK
@@ -72,11 +90,9 @@ def _read_replica(directory: RunDirectory, name: str) -> ReplicaLogs:
     try:
         with closing(directory.open_database(name)) as database:
             tile_logs = _read_disk(database, name, logs)
-    except (sqlite3.DatabaseError, msgspec.DecodeError, zlib.error) as error:
-        logs.errors.append(f"the disk of {name} cannot be read: {error}")
+    except (sqlite3.DatabaseError, UnicodeDecodeError, msgspec.DecodeError, zlib.error) as error:
+        logs.errors[name] = f"the disk of {name} cannot be read: {error}"
         return logs
-    except ValueError as error:  # Another format version.
-        raise ScenarioError(f"{directory.get_database_path(name)}: {error}") from error
     logs.replica_count = 1
     for tile, tile_log in tile_logs.items():
         logs.tiles[tile][name] = tile_log

@@ -1,9 +1,8 @@
 """Checks a run's history, replica logs and tablet database against the five promises."""
 
 import sqlite3
-from collections import Counter
-from collections.abc import Sequence
 from dataclasses import dataclass
+from operator import itemgetter
 from pathlib import Path
 from typing import Final
 
@@ -22,7 +21,6 @@ from tilemesh.replication.sharding.placement import plan_shards
 from tilemesh.runtime.run_directory import RunDirectory
 
 _DISK_LOSS_KINDS: Final = {"destroy", "wipe", "rollback"}
-_MAX_VIOLATIONS_PER_PROMISE: Final = 100
 
 
 @dataclass(frozen=True)
@@ -49,7 +47,7 @@ def audit_history(directory: RunDirectory, history: History) -> AuditResult:
     ):
         violations += tile_violations
     return AuditResult(
-        _format_violations(violations),
+        [f"promise {promise}: {text}" for promise, text in sorted(violations, key=itemgetter(0))],
         len(history.acks),
         len(history.refusals),
         sum(isinstance(e, ReadEvent) for events in history.tile_events.values() for e in events),
@@ -66,7 +64,7 @@ class _Auditor:
         check_model(directory, self._model)
         self._empty_replay = TileReplay(self._model, plan.max_base_age, ())
         self.logs = read_replica_logs(directory, plan)
-        self.read_errors: list[Violation] = [(2, error) for error in self.logs.errors]
+        self.read_errors: list[Violation] = [(2, error) for error in self.logs.errors.values()]
         self.read_errors += [(3, f"incomplete record in {error}") for error in history.malformed]
         faults = directory.read_run().faults if (directory.path / "run.json").exists() else ()
         self._disk_losses = [fault for fault in faults if fault.kind in _DISK_LOSS_KINDS]
@@ -117,7 +115,7 @@ class _Auditor:
         return {
             name
             for name in map(self._plan.get_node_name, node_ids)
-            if name in lost or (name, shard) in self.logs.rebuilding
+            if name in lost or name in self.logs.errors or (name, shard) in self.logs.rebuilding
         }
 
 
@@ -130,13 +128,3 @@ def _check_delta_ids(history: History) -> list[Violation]:
         if isinstance(event, SubmitEvent)
         and replace(event, t=0.0) != replace(history.submits[event.delta], t=0.0)
     ]
-
-
-def _format_violations(violations: Sequence[Violation]) -> list[str]:
-    lines = []
-    for promise, count in sorted(Counter(promise for promise, _ in violations).items()):
-        texts = [text for number, text in violations if number == promise]
-        if count > _MAX_VIOLATIONS_PER_PROMISE:
-            texts[_MAX_VIOLATIONS_PER_PROMISE:] = [f"{count - _MAX_VIOLATIONS_PER_PROMISE} more"]
-        lines += [f"promise {promise}: {text}" for text in texts]
-    return lines

@@ -95,6 +95,6 @@ def _read_copy(database: sqlite3.Connection, shard: int, members: tuple[int, ...
             if isinstance(entry.command, MembershipChange):
                 members = entry.command.members
         is_intact = not store.read_shard_record(database, shard).has_lost_state
-    except sqlite3.DatabaseError:
+    except (sqlite3.DatabaseError, UnicodeDecodeError):
         is_intact = False
     return _Copy(last_term, last_index, is_intact, members)

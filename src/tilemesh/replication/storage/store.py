@@ -5,6 +5,7 @@ whole mission. The readers raise `CorruptRecordError` for a record that fails it
 """
 
 import sqlite3
+import zlib
 from collections.abc import Iterator
 from contextlib import closing, suppress
 from typing import Final, NamedTuple
@@ -21,6 +22,14 @@ from tilemesh.replication.storage.tile_records import TileRecord, get_restore_ra
 from tilemesh.replication.wire import Entry
 
 FORMAT_VERSION: Final = 2
+
+
+class LaterFormatError(ValueError):
+    """A later release wrote the database."""
+
+
+class UnknownFormatError(sqlite3.DatabaseError):
+    """The format version is neither this release's nor confirmed by its checksum."""
 
 
 class ShardRecord(msgspec.Struct, array_like=True):
@@ -81,17 +90,30 @@ def create_tables(database: sqlite3.Connection) -> None:
     for table in _TABLES:
         database.execute(table.schema)
     database.execute(f"PRAGMA user_version = {FORMAT_VERSION}")
+    database.execute(f"PRAGMA application_id = {compute_version_checksum(FORMAT_VERSION)}")
+
+
+def compute_version_checksum(version: int) -> int:
+    """Every format after version 2 must store this, since SQLite's header has no checksum."""
+    return zlib.crc32(f"tilemesh replica {version}".encode()) >> 1
 
 
 def is_initialized(database: sqlite3.Connection) -> bool:
-    """Return False for an empty database; raise ValueError for any other format version."""
+    """Return False for an empty database; raise `LaterFormatError` or `UnknownFormatError`."""
     (version,) = database.execute("PRAGMA user_version").fetchone()
-    if version not in (0, FORMAT_VERSION):
-        raise ValueError(
+    if version == FORMAT_VERSION:
+        return True
+    if version == 0 and not database.execute("SELECT 1 FROM sqlite_schema").fetchall():
+        return False
+    if database.execute("PRAGMA application_id").fetchone() == (compute_version_checksum(version),):
+        raise LaterFormatError(
             f"replica database has format version {version}; "
             f"this release reads only {FORMAT_VERSION}"
         )
-    return bool(version > 0)
+    raise UnknownFormatError(
+        f"the header has format version {version} instead of {FORMAT_VERSION}, "
+        "and is probably damaged"
+    )
 
 
 def is_structure_intact(database: sqlite3.Connection) -> bool:
