@@ -27,7 +27,7 @@ _SLAB_M: Final = 0.5
 """Occupied cells this near to a floor level may be the slab, and so are no obstacle."""
 _MAX_DESCENT_M: Final = 1.5
 """A ramp or stairs further below the floor's level show as a drop."""
-_MAX_ROOM_HEIGHT_M: Final = 3.0
+MAX_ROOM_HEIGHT_M: Final = 3.0
 """Space further above the floor's level, such as a roof or a gallery, does not decide a pixel."""
 _MAX_RISER_M: Final = 0.4
 """The largest step between neighbouring pixels of one walkable surface."""
@@ -161,7 +161,7 @@ def _probe_pixel(
     has no floor at this level the longest run decides, which may lie on a ramp above.
     """
     first = max(round(level), 0)
-    stop = min(round(min(top, level + _MAX_ROOM_HEIGHT_M / cell_m)), len(column))
+    stop = min(round(min(top, level + MAX_ROOM_HEIGHT_M / cell_m)), len(column))
     layer = _select_run(column, first, stop, _CRAWL_HEADROOM_M / cell_m)
     result = _probe_run(column, line, layer, level, stop, cell_m)
     if result[0] == Space.HOLE.value or result[1] < -_LEVEL_TOLERANCE_M:

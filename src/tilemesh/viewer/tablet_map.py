@@ -10,6 +10,7 @@ from tilemesh.viewer.annotations import AnnotationStore
 from tilemesh.viewer.archive import MapArchive, Snapshot
 from tilemesh.viewer.floor_plan import FloorPlan, compute_floor_plan, list_source_tiles
 from tilemesh.viewer.floors import Floor, find_floor_index, list_floors
+from tilemesh.viewer.readiness import Readiness, assess_readiness
 from tilemesh.viewer.route_search import load_route_kernels
 from tilemesh.viewer.routing import DEFAULT_PERSON, BodySize, Route, RoutePlanner
 from tilemesh.viewer.tile_geometry import decode_tile
@@ -35,6 +36,7 @@ class TabletMap:
         self._volume = Volume(self.grid, self.get_geometry)
         self._volume_lock = threading.Lock()
         self._plans: dict[int, tuple[list[int], FloorPlan]] = {}
+        self._readiness: dict[int, tuple[FloorPlan, Readiness]] = {}
         self._trust: tuple[Snapshot, Trust] | None = None
         self._reachable_floors: tuple[list[int], list[int]] = [], []
 
@@ -70,6 +72,15 @@ class TabletMap:
             plan = compute_floor_plan(self._volume, floor)
         self._plans[floor.index] = sequences, plan
         return plan
+
+    def get_readiness(self, snapshot: Snapshot, floor: Floor) -> Readiness:
+        plan, cached = self.get_floor_plan(snapshot, floor), self._readiness.get(floor.index)
+        if cached is None or cached[0] is not plan:
+            with self._volume_lock:
+                self._volume.update_tiles(snapshot, list_source_tiles(self.grid, floor))
+                cached = plan, assess_readiness(self._volume, plan, self.layout.entrance)
+            self._readiness[floor.index] = cached
+        return cached[1]
 
     def find_route(
         self,

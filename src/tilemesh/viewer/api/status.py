@@ -89,6 +89,14 @@ class Status(ApiModel):
     priority_region: PriorityRegion | None
 
 
+class UnexploredOpening(ApiModel):
+    """A boundary at which explored space continues into unexplored space."""
+
+    position: Vector
+    outline: list[Vector]
+    """Unordered points along the boundary."""
+
+
 class FloorProgress(ApiModel):
     mapped_area_m2: float
     """Area that is not unknown."""
@@ -96,6 +104,14 @@ class FloorProgress(ApiModel):
     hole_area_m2: float
     total_area_m2: float
     """Area of the tile grid, which may extend past the building."""
+    explored_share: float
+    """An estimate from 0 to 1. Sealed space and the ground outside the walls do not count."""
+    unexplored_area_m2: float
+    is_complete: bool
+    """The floor is explored. This says nothing about its strength."""
+    openings: list[UnexploredOpening]
+    has_person_route: bool
+    """A route for a person of the default size leads from the entrance to this floor."""
 
 
 @router.get("/layout")
@@ -152,13 +168,26 @@ def get_status(
 
 @router.get("/progress")
 def get_progress(tablet_map: MapDependency, snapshot: SnapshotDependency) -> list[FloorProgress]:
-    """The mapped area of each floor."""
-    return [
-        FloorProgress(
-            mapped_area_m2=plan.measure_mapped_area(),
-            walkable_area_m2=plan.measure_area(*WALKABLE_SPACES),
-            hole_area_m2=plan.measure_area(Space.HOLE),
-            total_area_m2=plan.spaces.size * plan.pixel_m**2,
+    """How much of each floor is mapped and explored, and whether a person's route reaches it."""
+    reachable_floors = tablet_map.list_reachable_floors(snapshot)
+    progress = []
+    for floor in tablet_map.floors:
+        plan = tablet_map.get_floor_plan(snapshot, floor)
+        readiness = tablet_map.get_readiness(snapshot, floor)
+        progress.append(
+            FloorProgress(
+                mapped_area_m2=plan.measure_mapped_area(),
+                walkable_area_m2=plan.measure_area(*WALKABLE_SPACES),
+                hole_area_m2=plan.measure_area(Space.HOLE),
+                total_area_m2=plan.spaces.size * plan.pixel_m**2,
+                explored_share=readiness.explored_share,
+                unexplored_area_m2=readiness.unexplored_area_m2,
+                is_complete=readiness.is_complete,
+                openings=[
+                    UnexploredOpening.model_validate(opening, from_attributes=True)
+                    for opening in readiness.openings
+                ],
+                has_person_route=floor.index in reachable_floors,
+            )
         )
-        for plan in (tablet_map.get_floor_plan(snapshot, floor) for floor in tablet_map.floors)
-    ]
+    return progress

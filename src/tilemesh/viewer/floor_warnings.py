@@ -1,0 +1,32 @@
+"""What limits the use of one floor's plan, as sentences for exports."""
+
+from tilemesh.viewer.archive import Snapshot
+from tilemesh.viewer.floors import Floor, list_layer_tiles
+from tilemesh.viewer.tablet_map import TabletMap
+from tilemesh.viewer.trust import Freshness
+
+
+def list_floor_warnings(tablet_map: TabletMap, snapshot: Snapshot, floor: Floor) -> list[str]:
+    """Return the most severe warning first."""
+    trust, readiness = tablet_map.get_trust(snapshot), tablet_map.get_readiness(snapshot, floor)
+    warnings = []
+    if floor.index in trust.cut_off_floors:
+        duration_s = snapshot.t - trust.cut_off_floors[floor.index]
+        warnings.append(
+            f"Cut off: no radio contact for {duration_s:.0f} s. The map may be out of date."
+        )
+    if floor.index in trust.unheard_floors:
+        warnings.append("No drone has been heard from this floor.")
+    drones = [drone for drone in trust.roster.heard_drones if drone.floor == floor.index]
+    if silent_count := sum(not drone.is_recent for drone in drones):
+        warnings.append(f"Silent drones on this floor: {silent_count} of {len(drones)}.")
+    states = [trust.states[tile] for tile in list_layer_tiles(tablet_map.grid, floor.layers)]
+    if stale_count := states.count(Freshness.STALE) + states.count(Freshness.UNAVAILABLE):
+        warnings.append(f"Stale or unavailable tiles: {stale_count} of {len(states)}.")
+    if not readiness.is_complete:
+        warnings.append(f"Incomplete: about {int(100 * readiness.explored_share)}% explored.")
+    if readiness.openings:
+        warnings.append(f"Unexplored openings: {len(readiness.openings)}.")
+    if floor.index not in tablet_map.list_reachable_floors(snapshot):
+        warnings.append("No route for a person is known from the entrance to this floor.")
+    return warnings

@@ -1,0 +1,164 @@
+"""Estimates how completely a floor is explored, from the map alone.
+
+The grid may be much larger than the building, so unknown space counts only if explored space opens
+into it and it does not lie behind a finished side of the building. Sealed space, such as the
+inside of a car or the ground behind an outer wall, counts neither way.
+"""
+
+from dataclasses import dataclass
+from typing import Final
+
+import numpy as np
+from numpy.typing import NDArray
+from scipy import ndimage
+from scipy.spatial import ConvexHull
+
+from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED, CELL_UNKNOWN, TileGrid, Vector
+from tilemesh.viewer.floor_plan import (
+    MAX_ROOM_HEIGHT_M,
+    UPRIGHT_HEADROOM_M,
+    WALKABLE_SPACES,
+    FloorPlan,
+    Space,
+)
+from tilemesh.viewer.tile_geometry import PIXELS_PER_CELL
+from tilemesh.viewer.volume import Volume
+
+_COMPLETE_SHARE = 0.96
+_HULL_MARGIN_M = 1.0
+"""Free space is seen this much further than the ceiling above it."""
+_FINISHED_SIDE_SHARE = 0.6
+"""A side of the building is finished if this share of it is known and away from any opening."""
+_OPENING_DEPTH_M = 4.0
+"""Unknown space this near to an opening counts even behind a finished side."""
+_MIN_OPENING_AREA_M2 = 2.0
+"""Less unknown space behind an opening lowers the explored share, but is not marked."""
+_OUTLINE_SPACING_CELLS: Final = 2
+_NEIGHBOURS: Final = np.ones((3, 3), bool)
+
+Mask = NDArray[np.bool_]
+"""One value for each column of cells, indexed [x, y]."""
+
+
+@dataclass(frozen=True)
+class Opening:
+    """A connected boundary at which explored space continues into unexplored space."""
+
+    position: Vector
+    outline: list[Vector]
+    """Unordered points along the boundary."""
+
+
+@dataclass(frozen=True)
+class Readiness:
+    explored_share: float
+    unexplored_area_m2: float
+    openings: list[Opening]
+
+    @property
+    def is_complete(self) -> bool:
+        return self.explored_share >= _COMPLETE_SHARE
+
+
+def assess_readiness(volume: Volume, plan: FloorPlan, entrance: Vector) -> Readiness:
+    """`volume` must be the one from which `plan` was computed."""
+    cell_m = volume.grid.cell_m
+    unknown_shares, is_roofed = _probe_columns(volume, plan)
+    is_unknown = unknown_shares > 0.5
+    is_blocked = _measure_pixel_shares(plan, Space.BLOCKED) > 0
+    is_structure = is_roofed | is_blocked
+    if plan.floor.level_m > entrance[2] + UPRIGHT_HEADROOM_M:
+        is_structure |= _measure_pixel_shares(plan, *WALKABLE_SPACES) > 0
+    if not is_structure.any():
+        return Readiness(0.0, is_unknown.size * cell_m**2, [])
+    hull = _compute_hull(is_structure)
+    hull_distances_m = _measure_distances(hull.equations, is_unknown.shape) * cell_m
+    is_open = ~is_unknown & ~is_blocked & (hull_distances_m <= _HULL_MARGIN_M)
+    if not is_open.any():
+        return Readiness(0.0, is_unknown.size * cell_m**2, [])
+
+    # Gaps of one cell are noise at walls, through which the outside would join the inside.
+    is_wide = ndimage.binary_opening(is_unknown, np.ones((2, 2), bool))
+    is_frontier = is_wide & ndimage.binary_dilation(is_open)
+    finished_sides = _find_finished_sides(hull, is_frontier, is_wide & (hull_distances_m <= 0))
+    is_inside = _measure_distances(finished_sides, is_unknown.shape) <= 0
+    is_inside |= ndimage.binary_dilation(
+        is_frontier, iterations=max(1, round(_OPENING_DEPTH_M / cell_m)), mask=is_wide
+    )
+    is_unexplored = ndimage.binary_propagation(is_frontier, mask=is_wide & is_inside)
+    is_explored = ~is_wide & (hull_distances_m <= 0)
+    unexplored_count = unknown_shares[is_unexplored | is_explored].sum()
+    return Readiness(
+        float(1 - unexplored_count / max(1, np.count_nonzero(is_unexplored | is_explored))),
+        float(unexplored_count * cell_m**2),
+        _list_openings(volume.grid, plan.floor.level_m, is_frontier, is_unexplored),
+    )
+
+
+def _measure_pixel_shares(plan: FloorPlan, *spaces: Space) -> NDArray[np.float64]:
+    """Return, for each column of cells, the share of its pixels that are one of `spaces`."""
+    shape = (len(plan.spaces) // PIXELS_PER_CELL, PIXELS_PER_CELL, -1, PIXELS_PER_CELL)
+    return np.asarray(np.isin(plan.spaces, spaces).reshape(shape).mean(axis=(1, 3)))
+
+
+def _probe_columns(volume: Volume, plan: FloorPlan) -> tuple[NDArray[np.float64], Mask]:
+    """Return each column's unknown share, and whether it has free space under a ceiling."""
+    grid, floor = volume.grid, plan.floor
+    room_top_m = min(floor.top_m, floor.level_m + MAX_ROOM_HEIGHT_M)
+    first, room_stop, stop = (
+        max(0, round((z - grid.origin[2]) / grid.cell_m))
+        for z in (floor.level_m, room_top_m, floor.top_m + UPRIGHT_HEADROOM_M)
+    )
+    cells, room_cells = volume.cells[:, :, first:stop], volume.cells[:, :, first:room_stop]
+    is_above_free = np.logical_or.accumulate(cells == CELL_FREE, axis=2)
+    return (
+        _measure_pixel_shares(plan, Space.UNKNOWN) * (room_cells == CELL_UNKNOWN).any(axis=2),
+        (is_above_free & (cells == CELL_OCCUPIED)).any(axis=2),
+    )
+
+
+def _compute_hull(mask: Mask) -> ConvexHull:
+    """Return the convex hull of the cells in `mask`, with each cell's centre at its index."""
+    border = np.argwhere(mask & ~ndimage.binary_erosion(mask))
+    corners = border[:, None] + np.array([(-0.5, -0.5), (-0.5, 0.5), (0.5, -0.5), (0.5, 0.5)])
+    return ConvexHull(corners.reshape(-1, 2))
+
+
+def _measure_distances(sides: NDArray[np.float64], shape: tuple[int, ...]) -> NDArray[np.float64]:
+    """Return how many cells each column lies outside the half-planes (a, b, c) in `sides`."""
+    x, y = np.indices(shape, sparse=True)
+    distances = np.full(shape, -np.inf)
+    for a, b, c in sides:
+        np.maximum(distances, a * x + b * y + c, out=distances)
+    return distances
+
+
+def _find_finished_sides(
+    hull: ConvexHull, is_frontier: Mask, is_unknown: Mask
+) -> NDArray[np.float64]:
+    is_unfinished = is_unknown | ndimage.binary_dilation(is_frontier, _NEIGHBOURS, iterations=3)
+    starts, ends = hull.points[hull.simplices.T] - 0.75 * hull.equations[:, :2]
+    points = np.linspace(starts, ends, 32).T
+    samples = ndimage.map_coordinates(~is_unfinished, points, order=0, mode="nearest")
+    return np.asarray(hull.equations[samples.mean(axis=1) >= _FINISHED_SIDE_SHARE])
+
+
+def _list_openings(
+    grid: TileGrid, level_m: float, is_frontier: Mask, is_unexplored: Mask
+) -> list[Opening]:
+    regions = ndimage.label(is_unexplored)[0]
+    is_large = np.bincount(regions.ravel())[regions] * grid.cell_m**2 >= _MIN_OPENING_AREA_M2
+    is_marked = is_frontier & is_large
+    labels = ndimage.label(ndimage.binary_dilation(is_marked, _NEIGHBOURS), _NEIGHBOURS)[0][
+        is_marked
+    ]
+    marked_columns = np.argwhere(is_marked)
+    openings = []
+    for label in np.unique(labels):
+        columns = marked_columns[labels == label]
+        indices = np.unique(columns // _OUTLINE_SPACING_CELLS, axis=0, return_index=True)[1]
+        points = (columns[indices] + 0.5) * grid.cell_m + grid.origin[:2]
+        outline = [(x, y, level_m) for x, y in points.round(2).tolist()]
+        middle_index = np.linalg.norm(points - points.mean(axis=0), axis=1).argmin()
+        openings.append(Opening(outline[middle_index], outline))
+    return openings
