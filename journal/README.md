@@ -33,6 +33,7 @@ and the bugs. An entry's figures describe the commit that was measured. The curr
 | | [mesh-loading](mesh-loading.md) | Infer a mesh's unit from its room heights, and its up axis from projected area |
 | | [recordings-and-input](recordings-and-input.md) | Play a recording once through the unchanged swarm, and detect wrong settings by reprojection |
 | | [sensor-rendering](sensor-rendering.md) | Rasterize sensor frames instead of casting rays |
+| | [collapse-and-sensor-errors](collapse-and-sensor-errors.md) | Fit a collapse to the planned flights, and keep one ground truth per state of the building |
 | Runtime | [drivers](drivers.md) | Enforce all limits in one class that reads no clock, for processes and the simulator |
 | Testing | [audit](audit.md) | Replay the logs with a separate apply rule, from files alone |
 | | [fault-search](fault-search.md) | Draw faults from narrow mixes, and check each acknowledgement when it is sent |

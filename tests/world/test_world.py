@@ -62,7 +62,10 @@ def test_frame_is_rendered_at_the_pose_of_its_time():
 
 
 def test_frames_do_not_depend_on_call_order_or_process():
-    first, second = (build_small_world("sensor.pose_drift_m=0.01") for _ in range(2))
+    first, second = (
+        build_small_world("sensor.pose_drift_m=0.01", "sensor.yaw_drift_deg_min=5")
+        for _ in range(2)
+    )
     expected = [summarize_frame(first.render_frame(SCOUT_ID, index)) for index in range(40)]
     context = multiprocessing.get_context("fork")
     queue = context.Queue()
@@ -72,6 +75,12 @@ def test_frames_do_not_depend_on_call_order_or_process():
     process.join()
     actual = [summarize_frame(second.render_frame(SCOUT_ID, index)) for index in range(39, -1, -1)]
     assert actual[::-1] == expected
+
+
+def test_depth_only_sensor_is_grey_and_the_reference_keeps_its_colors():
+    world = build_small_world("sensor.color=false")
+    assert np.ptp(world.render_frame(SCOUT_ID, 33).color) == 0
+    assert np.ptp(world.render_frame(SCOUT_ID, 33, noisy=False).color) > 0
 
 
 def test_pose_drift_is_a_random_walk_of_the_configured_sigma():

@@ -117,7 +117,9 @@ class FaultInjector:
         mission = self._mission
         fault = mission.scenario.faults[index]
         if fault.kind == "collapse":  # The world is a function of time, and needs no call.
-            self.records.append(self._create_record(index, [], ""))
+            floors = f"floors {list(fault.floors)}" if fault.floors else "all floors"
+            note = f"slabs fell on {floors}, and later scores are against the changed building"
+            self.records.append(self._create_record(index, [], note))
             return
         end_s = fault.at_s + fault.duration_s
         loads = {n: load for n, load in self._get_leader_loads().items() if not self.is_down(n)}
