@@ -1,17 +1,20 @@
 """The model's public operations, each charged by operation count."""
 
+from dataclasses import replace
 from typing import Final, NamedTuple
 
 import numpy as np
 
+from tilemesh.model.codec import retraction_codec
+from tilemesh.model.codec.sections import Section, join_sections, split_sections
 from tilemesh.model.codec.tile_codec import NO_REFERENCE, Codec, Content
-from tilemesh.model.field import training, views
+from tilemesh.model.field import retraction, training, views
 from tilemesh.model.field.layout import ROW_COUNT, SITE_COUNT
 from tilemesh.model.field.merge import merge_codes
 from tilemesh.model.field.site_codes import BLANK_CODES, DELTA_KIND, SiteCodes
 from tilemesh.model.field.tile_state import TileState, compute_digest
 from tilemesh.model.field.views import TileView
-from tilemesh.model.kernel import ChargeOperations, ignore_operations
+from tilemesh.model.kernel import ChargeOperations, Integers, ignore_operations
 from tilemesh.model.merge_rules import load_merge_rule
 from tilemesh.model.sampling import coverage
 from tilemesh.model.sampling.tile_samples import TileSamples
@@ -19,13 +22,15 @@ from tilemesh.model.surface import extraction
 from tilemesh.model.surface.extraction import Surface
 from tilemesh.model.weights import Weights, load_weights
 from tilemesh.protocol.geometry import CELL_UNKNOWN, TileGrid
-from tilemesh.protocol.messages import Quality
+from tilemesh.protocol.messages import MAX_PAYLOAD_BYTES, Quality
 
 WORKING_MEMORY_BYTES: Final = 250_000
 """The peak transient memory of any one call, except `extract_surface`, which no drone runs."""
 
 _MERGE_SETUP_OPERATIONS: Final = 70 * SITE_COUNT
 """Calibrated by instruction count against the dense merge; see journal/apply-cost.md."""
+_RETRACTION_CODING_OPERATIONS: Final = 80 * SITE_COUNT
+_RETRACTION_MERGE_OPERATIONS: Final = 60 * SITE_COUNT
 _BLANK_VIEW: Final = TileView(Quality.EVIDENCE, BLANK_CODES)
 
 
@@ -34,6 +39,13 @@ class FittedDelta(NamedTuple):
     """Empty if the samples add nothing to the base."""
     sample_count: int
     redundant_count: int
+
+
+class DecodedDelta(NamedTuple):
+    retracted_keys: Integers
+    remaining_base: TileView
+    """The base without the retracted patches, on which `codes` were fitted."""
+    codes: SiteCodes
 
 
 class SceneModel:
@@ -58,31 +70,47 @@ class SceneModel:
         self, samples: TileSamples, base: TileView, keep_redundant: bool = False
     ) -> FittedDelta:
         """Train on `samples`. Only with `keep_redundant` are patches of `base` sent again."""
-        base_codes, base_kind = base.codes.to_dense(), int(base.quality)
-        mapped = np.zeros(ROW_COUNT, np.uint8)
-        coverage.cover_view(mapped, base_codes, base_kind)
-        classes, _ = coverage.classify_patches(samples.patches, mapped)
-        is_kept = classes != coverage.EXPLAINED if keep_redundant else classes <= coverage.SUPPORTED
-        kept = samples.select_patches(is_kept)
-        free_cells = samples.free_cells * (base.codes.cells == CELL_UNKNOWN)
-        uses_prior = self._rule.uses_prior
-        codes = training.fit_codes(kept.patches, free_cells, base_codes, base_kind, uses_prior)
-        delta = SiteCodes.from_dense(*codes)
-        self._charge_operations(400 * len(samples.patches) + 60 * SITE_COUNT)
-        if delta == BLANK_CODES:
-            return FittedDelta(b"", 0, samples.sample_count)
-        payload = self._codec.encode(Content(DELTA_KIND, delta), _get_content(base))
-        return FittedDelta(payload, kept.sample_count, samples.sample_count - kept.sample_count)
+        keys = retraction.select_held_keys(base, samples.retracted_keys)
+        remaining_base = retraction.retract_from_view(base, keys)
+        codes, blocked_keys, kept_count = self._fit_codes(samples, remaining_base, keep_redundant)
+        sections = {Section.GEOMETRY: b""}
+        if codes != BLANK_CODES:
+            content = Content(DELTA_KIND, codes)
+            sections[Section.GEOMETRY] = self._codec.encode(content, _get_content(remaining_base))
+        if len(keys) or len(blocked_keys):
+            self._charge_operations(_RETRACTION_CODING_OPERATIONS)
+            sections[Section.RETRACTION] = retraction_codec.encode_retraction(
+                np.concatenate([keys, blocked_keys]), retraction.list_keys(base)
+            )
+        payload = join_sections(sections)
+        if len(payload) > MAX_PAYLOAD_BYTES:
+            if len(keys):  # The scout finds the other half again after its next read.
+                samples = replace(samples, retracted_keys=keys[: len(keys) // 2])
+                return self.fit_delta(samples, base, keep_redundant)
+            payload = sections[Section.GEOMETRY]
+        return FittedDelta(payload, kept_count, samples.sample_count - kept_count)
 
-    def decode_delta(self, payload: bytes, base: TileView) -> SiteCodes:
-        return self._codec.decode(payload, DELTA_KIND, _get_content(base))
+    def decode_delta(self, payload: bytes, base: TileView) -> DecodedDelta:
+        sections = split_sections(payload, Section)
+        keys, codes = retraction.NO_KEYS, BLANK_CODES
+        if Section.RETRACTION in sections:
+            self._charge_operations(_RETRACTION_CODING_OPERATIONS)
+            base_keys = retraction.list_keys(base)
+            keys = retraction_codec.decode_retraction(sections[Section.RETRACTION], base_keys)
+            base = retraction.retract_from_view(base, keys)
+        if Section.GEOMETRY in sections:
+            codes = self._codec.decode(sections[Section.GEOMETRY], DELTA_KIND, _get_content(base))
+        return DecodedDelta(keys, base, codes)
 
     def merge_delta(self, state: TileState, base: TileView, payload: bytes) -> TileState:
         """Return the next version of `state`. `base` is the view that `payload` was fitted on."""
-        delta = self.decode_delta(payload, base)
-        site_operations = 600 * delta.site_count + 20 * base.codes.site_count
+        keys, remaining_base, codes = self.decode_delta(payload, base)
+        if len(keys):
+            self._charge_operations(150 * len(keys) + _RETRACTION_MERGE_OPERATIONS)
+            state = retraction.retract_from_state(state, base, keys)
+        site_operations = 600 * codes.site_count + 20 * base.codes.site_count
         self._charge_operations(site_operations + _MERGE_SETUP_OPERATIONS)
-        return merge_codes(state, base, delta, self._rule)
+        return merge_codes(state, remaining_base, codes, self._rule)
 
     def build_view(self, state: TileState, quality: Quality) -> TileView:
         view = views.build_view(state, quality)
@@ -106,6 +134,24 @@ class SceneModel:
 
     def extract_surface(self, grid: TileGrid, tile: int, view: TileView) -> Surface:
         return extraction.extract_surface(grid, tile, view, self._weights.decoder)
+
+    def _fit_codes(
+        self, samples: TileSamples, base: TileView, keep_redundant: bool
+    ) -> tuple[SiteCodes, Integers, int]:
+        """Return the geometry, the keys of the free cells that it blocks, and its sample count."""
+        base_codes, base_kind = base.codes.to_dense(), int(base.quality)
+        mapped = np.zeros(ROW_COUNT, np.uint8)
+        coverage.cover_view(mapped, base_codes, base_kind)
+        classes, _ = coverage.classify_patches(samples.patches, mapped)
+        is_kept = classes != coverage.EXPLAINED if keep_redundant else classes <= coverage.SUPPORTED
+        kept = samples.select_patches(is_kept)
+        free_cells = samples.free_cells * (base.codes.cells == CELL_UNKNOWN)
+        codes, cells = training.fit_codes(
+            kept.patches, free_cells, base_codes, base_kind, self._rule.uses_prior
+        )
+        blocked_keys = retraction.find_blocked_cells(codes, cells, base.codes.cells)
+        self._charge_operations(400 * len(samples.patches) + 64 * SITE_COUNT)
+        return SiteCodes.from_dense(codes, cells), blocked_keys, kept.sample_count
 
 
 def _get_content(view: TileView | None) -> Content:

@@ -92,8 +92,9 @@ def collect_examples(building_index: int) -> Examples:
     examples = Examples()
     for write in swarm.run_until(world.flight_plan.sweep_end_s):
         if write.payload:
-            delta = Content(DELTA_KIND, model.decode_delta(write.payload, write.base))
-            examples.contents.append((delta, Content(write.base.quality, write.base.codes)))
+            _, base, codes = model.decode_delta(write.payload, write.base)
+            reference = Content(base.quality, base.codes)
+            examples.contents.append((Content(DELTA_KIND, codes), reference))
     for versions in swarm.versions.values():
         examples.contents += _sample_view_pairs(model, versions, random)
     caster, grid = RayCaster(building), swarm.grid or world.grid

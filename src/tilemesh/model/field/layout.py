@@ -31,6 +31,8 @@ CELL_UNITS: Final = 256
 PATCH_UNITS: Final = CELL_UNITS // 2
 MAX_DISTANCE: Final = 224
 """The truncation of stored distances."""
+LAYER_TOLERANCE: Final = 112
+"""Patches of one direction and lateral position within this distance are the same surface."""
 SURFACE_BIAS: Final = 28
 """A site's origin lies this far in front of its cell's centre, so a surface that coincides with a
 cell face belongs to the solid cell behind it."""

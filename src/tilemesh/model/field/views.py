@@ -13,6 +13,7 @@ from tilemesh.model.field.layout import (
     CELL_COUNT,
     CELL_UNITS,
     FREE_CELL_AREA_M2,
+    LAYER_TOLERANCE,
     NEIGHBORS,
     NO_SITE,
     PATCH_AREA_M2,
@@ -39,6 +40,8 @@ _CORRECTION_DISTANCE: Final = 64
 """A patch that moved by more than this counts as corrected surface."""
 _UPGRADE_SHARE: Final = 0.05
 """What the same patch at a higher quality is worth, relative to a new patch."""
+_RETRACTION_FACTOR: Final = 16
+"""What a removed patch or free cell is worth, relative to a new one: the reader's map is wrong."""
 _OBJECT_BYTES: Final = 150
 
 
@@ -74,11 +77,13 @@ def build_view(state: TileState, quality: Quality) -> TileView:
 
 
 def measure_gain(view: TileView, reference: TileView) -> float:
-    new_cell_count = np.count_nonzero(view.codes.cells != reference.codes.cells)
+    cells, held_cells = view.codes.cells, reference.codes.cells
+    blocked_count = np.count_nonzero((held_cells == CELL_FREE) & (cells == CELL_UNKNOWN))
+    cell_count = np.count_nonzero(cells != held_cells) + _RETRACTION_FACTOR * blocked_count
     patch_count = _count_gained_patches(
         view.codes.to_dense(), int(view.quality), reference.codes.to_dense(), int(reference.quality)
     )
-    return PATCH_AREA_M2 * patch_count + FREE_CELL_AREA_M2 * int(new_cell_count)
+    return PATCH_AREA_M2 * patch_count + FREE_CELL_AREA_M2 * int(cell_count)
 
 
 @compile_kernel
@@ -131,23 +136,33 @@ def _quantize_tile(
 
 
 @compile_kernel
+def _measure_displacement(
+    codes: Codes, kind: int, other_codes: Codes, other_kind: int, site: int, patch: int
+) -> int:
+    """Return the distance from a patch to its nearest counterpart in the other view."""
+    distance, displacement = dequantize_patch(codes, kind, site, patch), as_int(CELL_UNITS)
+    for layer in range(-1, 2):
+        other = as_int(NEIGHBORS[site, AXIS_UP if layer > 0 else AXIS_DOWN]) if layer else site
+        if other_codes[other, MASK] >> patch & 1:
+            if layer == 0 and (kind == 0 or other_kind == 0):
+                return 0
+            other_distance = dequantize_patch(other_codes, other_kind, other, patch)
+            displacement = min(displacement, abs(other_distance + layer * CELL_UNITS - distance))
+    return displacement
+
+
+@compile_kernel
 def _count_gained_patches(codes: Codes, kind: int, held: Codes, held_kind: int) -> float:
     count = 0.0
     for site in range(SITE_COUNT):
-        for patch in range(PATCH_COUNT if codes[site, MASK] else 0):
-            if not codes[site, MASK] >> patch & 1:
-                continue
-            distance = dequantize_patch(codes, kind, site, patch)
-            is_held = False
-            for layer in range(-1, 2):
-                step = AXIS_UP if layer > 0 else AXIS_DOWN
-                other = as_int(NEIGHBORS[site, step]) if layer else site
-                if held[other, MASK] >> patch & 1:
-                    held_distance = dequantize_patch(held, held_kind, other, patch)
-                    change = abs(held_distance + layer * CELL_UNITS - distance)
-                    is_held |= change <= _CORRECTION_DISTANCE or (kind == 0 and layer == 0)
-            if not is_held or (held_kind == 0 and kind > 0):
-                count += 1
-            elif kind > held_kind:
-                count += _UPGRADE_SHARE
+        for patch in range(PATCH_COUNT if codes[site, MASK] | held[site, MASK] else 0):
+            if codes[site, MASK] >> patch & 1:
+                displacement = _measure_displacement(codes, kind, held, held_kind, site, patch)
+                if displacement > _CORRECTION_DISTANCE or (held_kind == 0 and kind > 0):
+                    count += 1
+                elif kind > held_kind:
+                    count += _UPGRADE_SHARE
+            elif held[site, MASK] >> patch & 1:
+                displacement = _measure_displacement(held, held_kind, codes, kind, site, patch)
+                count += _RETRACTION_FACTOR * (displacement > LAYER_TOLERANCE)
     return count

@@ -17,6 +17,7 @@ from tilemesh.model.field.layout import (
     CELL_COUNT,
     CELL_UNITS,
     DIRECTION_COUNT,
+    LAYER_TOLERANCE,
     NEIGHBORS,
     NO_SITE,
     PATCH_COUNT,
@@ -49,8 +50,6 @@ _ZERO_DISTANCE_CODE: Final = 8
 _UNKNOWN_DISTANCE_CODE: Final = 0
 """The code of a site from an EVIDENCE view. It matches its own direction only."""
 _UNKNOWN_DISTANCE_TOLERANCE: Final = 64
-_LAYER_TOLERANCE: Final = 112
-"""A patch in the adjacent layer within this distance is the same surface."""
 _EDGE_MARGIN: Final = 36
 """A patch whose mean is this near to the open edge of a mapped patch is EXPLAINED."""
 _POSE_NOISE_MARGIN: Final = 24
@@ -93,7 +92,7 @@ def _has_patch(coverage: Bytes, site: int, patch: int, distance: int, tolerance:
     for _ in range(2):
         entry = as_int(coverage[site])
         if entry >> 4 == _UNKNOWN_DISTANCE_CODE:
-            difference = max(abs(distance) - _UNKNOWN_DISTANCE_TOLERANCE, _LAYER_TOLERANCE)
+            difference = max(abs(distance) - _UNKNOWN_DISTANCE_TOLERANCE, LAYER_TOLERANCE)
         else:
             difference = abs(((entry >> 4) - _ZERO_DISTANCE_CODE) * _DISTANCE_STEP - distance)
         if entry >> patch & 1 and difference <= tolerance:
@@ -108,7 +107,7 @@ def _has_same_surface(coverage: Bytes, sample: Record, u_step: int, v_step: int)
     """Return whether the surface of `sample` is mapped at a lateral offset in patches."""
     key = as_int(sample["key"])
     site, patch = get_adjacent_patch(key // PATCH_COUNT, key % PATCH_COUNT, u_step, v_step)
-    return _has_patch(coverage, site, patch, as_int(sample["distance"]), as_int(_LAYER_TOLERANCE))
+    return _has_patch(coverage, site, patch, as_int(sample["distance"]), as_int(LAYER_TOLERANCE))
 
 
 @compile_kernel

@@ -13,7 +13,8 @@ from tilemesh.model.field.layout import (
     SITE_COUNT,
     divide_rounded,
 )
-from tilemesh.model.kernel import Bytes, Record, Records, Shorts, as_int, compile_kernel
+from tilemesh.model.field.retraction import NO_KEYS
+from tilemesh.model.kernel import Bytes, Integers, Record, Records, Shorts, as_int, compile_kernel
 from tilemesh.model.sampling.frame_sampling import SAMPLE_DTYPE
 
 FRAME_WEIGHT_LIMIT: Final = 3
@@ -42,10 +43,12 @@ class TileSamples:
     """One `SAMPLE_DTYPE` record per observed patch."""
     free_cells: Bytes = field(default_factory=lambda: np.zeros(CELL_COUNT, np.uint8))
     sample_count: int = 0
+    retracted_keys: Integers = field(default_factory=lambda: NO_KEYS)
+    """The mapped patches that the scout has seen through."""
 
     @property
     def nbytes(self) -> int:
-        return self.patches.nbytes + CELL_COUNT + _OBJECT_BYTES
+        return self.patches.nbytes + self.retracted_keys.nbytes + CELL_COUNT + _OBJECT_BYTES
 
     @property
     def is_empty(self) -> bool:
