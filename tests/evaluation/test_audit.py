@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from tilemesh.evaluation.audit.replay import replay_run
 from tilemesh.evaluation.audit.run_audit import audit_run
 from tilemesh.evaluation.history import read_history
+from tilemesh.nodes.tablet.store import TabletStore
 from tilemesh.protocol.messages import Submit
 from tilemesh.replication.storage import store
 from tilemesh.runtime.records import FaultRecord
@@ -228,5 +229,7 @@ def test_every_violation_is_listed(run_copy):
 
 def test_tablet_stores_invented_content(run_copy):
     with open_disk(run_copy, "tablet") as database:
-        database.execute("UPDATE views SET data = (SELECT data FROM views WHERE sequence = 1)")
+        tablet_store = TabletStore(database)
+        first, *_, last = tablet_store.read_views()
+        tablet_store.append_view(*last._replace(data=first.data)[1:])
     assert_violation(run_copy, 5, "the operator read tile")

@@ -40,11 +40,7 @@ def evaluate_run(path: str | Path) -> Report:
     check_model(directory, SceneModel(plan.merge_rule))
     world = build_world(directory.read_scenario())
     _check_world(world, plan, directory)
-    try:
-        return finish_evaluation(TabletScorer(GroundTruth(world), directory), directory)
-    except (sqlite3.DatabaseError, MalformedDataError) as error:
-        path = directory.get_database_path(TABLET_NAME)
-        raise ScenarioError(f"{path} is damaged and cannot be scored: {error}") from error
+    return finish_evaluation(TabletScorer(GroundTruth(world), directory), directory)
 
 
 def finish_evaluation(tablet: TabletScorer, directory: RunDirectory) -> Report:
@@ -52,7 +48,11 @@ def finish_evaluation(tablet: TabletScorer, directory: RunDirectory) -> Report:
     scenario, plan, run = directory.read_scenario(), directory.read_plan(), directory.read_run()
     sensor_end_s = min(run.end_s, scenario.duration_s)
     tablet.scorer.truth.visibility.trace_until(run.end_s)
-    tablet.read_views()
+    try:
+        tablet.read_views()
+    except (sqlite3.DatabaseError, MalformedDataError) as error:
+        path = directory.get_database_path(TABLET_NAME)
+        raise ScenarioError(f"{path} is damaged and cannot be scored: {error}") from error
     scorer = tablet.scorer
     scores = scorer.finish(run.end_s, sensor_end_s, _list_outages(scenario, plan, run))
     history, nodes = read_history(directory), read_node_series(directory, plan)

@@ -2,7 +2,8 @@
 
 from tilemesh.nodes.replica.node import Replica
 from tilemesh.nodes.scout.node import Scout
-from tilemesh.nodes.tablet.node import Tablet, initialize_tablet_disk
+from tilemesh.nodes.tablet.map_writer import MapWriter
+from tilemesh.nodes.tablet.node import Tablet, create_map_layout
 from tilemesh.protocol.hardware import Disk, Node, Platform
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.replication.storage.store import initialize_disk
@@ -18,6 +19,6 @@ def create_node(node_id: int, plan: MissionPlan, platform: Platform, now: float)
 def initialize_node_disk(node_id: int, plan: MissionPlan, disk: Disk) -> None:
     """Prepare the disk of a replica or of the tablet before launch."""
     if plan.get_role(node_id) == "tablet":
-        initialize_tablet_disk(plan, disk)
+        MapWriter(disk, create_map_layout(plan))
     else:
         initialize_disk(disk, node_id, plan)

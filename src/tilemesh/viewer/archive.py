@@ -7,6 +7,7 @@ import bisect
 import math
 import sqlite3
 import threading
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -48,17 +49,15 @@ class MapArchive:
     """Every view that the tablet has stored. Thread-safe."""
 
     def __init__(self, tablet_directory: Path) -> None:
-        path = (tablet_directory / DATABASE_NAME).resolve()
+        self._path = path = (tablet_directory / DATABASE_NAME).resolve()
         self._lock = threading.Lock()
         self._views: list[StoredView] = []
         self._newest_views: dict[int, StoredView] = {}
         """By tile, among the first `_applied_count` of `_views`. Replaced, never modified."""
         self._applied_count = 0
         try:
-            self._database = sqlite3.connect(
-                f"{path.as_uri()}?mode=ro", uri=True, check_same_thread=False
-            )
-            self._store = TabletStore(self._database)
+            self._open_database()
+            self._store.check_structure()
             self.layout = self._store.read_layout()
         except sqlite3.Error as error:
             raise ValueError(f"cannot read the tablet database {path}: {error}") from error
@@ -66,6 +65,9 @@ class MapArchive:
     def read_snapshot(self, at_s: float = math.inf) -> Snapshot:
         """Return the map at `at_s`, or at the last recorded time if that is earlier."""
         with self._lock:
+            with suppress(FileNotFoundError):
+                if self._path.stat().st_ino != self._inode:  # The tablet replaced a damaged file.
+                    self._open_database()
             last_status = self._store.read_status()
             self._views += self._store.read_views(self._views[-1].sequence if self._views else 0)
             end_s = max(
@@ -77,6 +79,13 @@ class MapArchive:
 
     def close(self) -> None:
         self._database.close()
+
+    def _open_database(self) -> None:
+        inode = self._path.stat().st_ino
+        self._database = sqlite3.connect(
+            f"{self._path.as_uri()}?mode=ro", uri=True, check_same_thread=False
+        )
+        self._store, self._inode = TabletStore(self._database), inode
 
     def _apply_views(self, view_count: int) -> None:
         if view_count < self._applied_count:

@@ -16,10 +16,11 @@ from tilemesh.nodes.mesh_node import MeshNode
 from tilemesh.nodes.position_reporter import compute_silence_timeout
 from tilemesh.nodes.shard_directory import ShardDirectory
 from tilemesh.nodes.tablet.contacts import ContactTable
-from tilemesh.nodes.tablet.store import MapLayout, SwarmStatus, TabletStore
+from tilemesh.nodes.tablet.map_writer import MapWriter
+from tilemesh.nodes.tablet.store import MapLayout, SwarmStatus
 from tilemesh.nodes.tablet.subscription import ShardSubscription
 from tilemesh.nodes.view_cache import CachedView, ViewCache, record_read
-from tilemesh.protocol.hardware import Disk, Platform
+from tilemesh.protocol.hardware import Platform
 from tilemesh.protocol.messages import CodedView, Message, ReadReply, Redirect, ViewId
 from tilemesh.protocol.mission import TABLET_ID, MissionPlan
 from tilemesh.replication.sharding.placement import plan_shards
@@ -32,32 +33,27 @@ _REFINEMENT_LOAD_LIMIT: Final = 0.03
 """Refinements pause while geometry views take more than this share of the bit rate."""
 
 
-def initialize_tablet_disk(plan: MissionPlan, disk: Disk) -> TabletStore:
-    store = TabletStore(disk.database)
-    store.initialize(
-        MapLayout(
-            plan.grid,
-            plan.floor_levels_m,
-            plan.stations[TABLET_ID].position,
-            tuple(int(shard) for shard in plan_shards(plan).tile_shards),
-            SceneModel(plan.merge_rule).model_hash,
-            hashlib.blake2s(plan.key, digest_size=8, person=b"mission").hexdigest(),
-            tuple(plan.get_node_name(node_id) for node_id in range(1, plan.drone_count + 1)),
-            compute_silence_timeout(plan),
-            plan.site_offset,
-        )
+def create_map_layout(plan: MissionPlan) -> MapLayout:
+    return MapLayout(
+        plan.grid,
+        plan.floor_levels_m,
+        plan.stations[TABLET_ID].position,
+        tuple(int(shard) for shard in plan_shards(plan).tile_shards),
+        SceneModel(plan.merge_rule).model_hash,
+        hashlib.blake2s(plan.key, digest_size=8, person=b"mission").hexdigest(),
+        tuple(plan.get_node_name(node_id) for node_id in range(1, plan.drone_count + 1)),
+        compute_silence_timeout(plan),
+        plan.site_offset,
     )
-    disk.sync()
-    return store
 
 
 class Tablet(MeshNode):
     def __init__(self, plan: MissionPlan, platform: Platform, now: float) -> None:
         super().__init__(TABLET_ID, plan, platform, now)
         context = self._context
-        self._store = initialize_tablet_disk(plan, platform.disk)
+        self._store = MapWriter(platform.disk, create_map_layout(plan))
         self._views = ViewCache(context.model, math.inf)
-        for row in self._store.read_views():
+        for row in self._store.newest_views.values():
             name = ViewId(row.version, row.digest, row.quality)
             self._views.store_entry(row.tile, CachedView(name, row.data))
         directory = ShardDirectory(context)
@@ -66,7 +62,7 @@ class Tablet(MeshNode):
             for shard in range(len(context.placement.members))
             if len(context.placement.get_tiles(shard))
         }
-        stored_status = self._store.read_status()
+        stored_status = self._store.status
         self._contacts = ContactTable(plan, stored_status)
         for shard, subscription in self._subscriptions.items():
             subscription.contact_s = stored_status.shard_contact_s[shard] if stored_status else None
@@ -102,7 +98,7 @@ class Tablet(MeshNode):
         if now >= self._status_s:
             self._store_status(now)
         if self._has_unsynced_writes:
-            self._context.platform.disk.sync()
+            self._store.sync()
             self._has_unsynced_writes = False
         if (priority_tiles := self._requested_priority_tiles) != self._priority_tiles:
             self._priority_tiles = priority_tiles
@@ -127,6 +123,7 @@ class Tablet(MeshNode):
         return {
             **super().get_status(),
             "tile_count": len(self._views),
+            "database_rebuilds": self._store.rebuild_count,
             "view_bytes": self._view_bytes,
             "is_drained": is_current and self._tick_s - self._view_s > _DRAINED_AFTER_S,
         }
@@ -156,9 +153,7 @@ class Tablet(MeshNode):
             return False
         entry = self._views.create_entry(coded, view)
         self._views.store_entry(coded.tile, entry)
-        self._store.append_view(
-            now, coded.tile, coded.version, coded.digest, coded.quality, entry.data
-        )
+        self._store.append_view(now, coded.tile, entry.name, entry.data)
         self._has_unsynced_writes = True
         record_read(self._context.platform, coded, view)
         return True

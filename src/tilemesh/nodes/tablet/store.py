@@ -1,10 +1,14 @@
 """The tablet's database: every view that it has decoded, and the status of the swarm.
 
 The tablet node is the only writer. The viewer and the scorer open the same file read-only.
+Each view and status has a CRC-32, except in version 1. Readers skip those that fail it.
 """
 
+import logging
 import sqlite3
+import zlib
 from collections.abc import Iterator
+from contextlib import closing
 from typing import Final, NamedTuple
 
 import msgspec
@@ -12,7 +16,7 @@ import msgspec
 from tilemesh.protocol.geometry import TileGrid, Vector
 from tilemesh.protocol.messages import Quality
 
-FORMAT_VERSION: Final = 1
+FORMAT_VERSION: Final = 2
 
 _SCHEMA: Final = (
     "CREATE TABLE IF NOT EXISTS layout (id INTEGER PRIMARY KEY CHECK (id = 0), value BLOB)",
@@ -84,49 +88,93 @@ class TabletStore:
     def __init__(self, database: sqlite3.Connection) -> None:
         self._database = database
         (version,) = database.execute("PRAGMA user_version").fetchone()
+        self._version: int = version
         if version > FORMAT_VERSION:
             raise ValueError(
                 f"tablet database has format version {version}; "
                 f"this release reads up to {FORMAT_VERSION}"
             )
 
+    def check_structure(self) -> None:
+        """Raise `sqlite3.DatabaseError` if a page is damaged."""
+        (result,) = self._database.execute("PRAGMA quick_check(1)").fetchone()
+        if result != "ok":
+            raise sqlite3.DatabaseError(result)
+
     def initialize(self, layout: MapLayout) -> None:
+        """Create the tables, or migrate them from version 1."""
+        execute = self._database.execute
         for statement in _SCHEMA:
-            self._database.execute(statement)
-        self._database.execute(f"PRAGMA user_version = {FORMAT_VERSION}")
-        self._database.execute(
-            "INSERT OR IGNORE INTO layout VALUES (0, ?)", (msgspec.msgpack.encode(layout),)
-        )
+            execute(statement)
+        if self._version < 2:
+            execute("ALTER TABLE views ADD COLUMN checksum INTEGER")
+            execute("ALTER TABLE statuses ADD COLUMN checksum INTEGER")
+        execute(f"PRAGMA user_version = {FORMAT_VERSION}")
+        execute("INSERT OR REPLACE INTO layout VALUES (0, ?)", (msgspec.msgpack.encode(layout),))
+        self._version = FORMAT_VERSION
 
     def append_view(
-        self, t: float, tile: int, version: int, digest: int, quality: Quality, data: bytes
+        self,
+        t: float,
+        tile: int,
+        version: int,
+        digest: int,
+        quality: Quality,
+        data: bytes,
+        sequence: int | None = None,
     ) -> None:
+        values = float(t), int(tile), int(version), int(digest), int(quality), data
         self._database.execute(
-            "INSERT INTO views VALUES (NULL, ?, ?, ?, ?, ?, ?)",
-            (t, tile, version, digest, quality, data),
+            "INSERT INTO views VALUES (?, ?, ?, ?, ?, ?, ?, ?)",
+            (sequence, *values, _compute_checksum(values)),
         )
 
     def append_status(self, status: SwarmStatus) -> None:
+        values = float(status.t), msgspec.msgpack.encode(status)
         self._database.execute(
-            "INSERT OR REPLACE INTO statuses VALUES (?, ?)",
-            (status.t, msgspec.msgpack.encode(status)),
+            "INSERT OR REPLACE INTO statuses VALUES (?, ?, ?)", (*values, _compute_checksum(values))
         )
+
+    def read_last_sequence(self) -> int:
+        return self._database.execute("SELECT max(sequence) FROM views").fetchone()[0] or 0
 
     def read_layout(self) -> MapLayout:
         (value,) = self._database.execute("SELECT value FROM layout").fetchone()
         return msgspec.msgpack.decode(value, type=MapLayout)
 
     def read_views(self, after_sequence: int = 0) -> Iterator[StoredView]:
-        """Yield views in order of arrival. A tile's version never decreases along it."""
+        """Yield views in order of arrival. A tile's version never decreases along it.
+
+        A tile whose newest view is damaged is omitted, since its older views were superseded.
+        """
         rows = self._database.execute(
             "SELECT * FROM views WHERE sequence > ? ORDER BY sequence", (after_sequence,)
         ).fetchall()
-        for sequence, t, tile, version, digest, quality, data in rows:
-            yield StoredView(sequence, t, tile, version, digest, Quality(quality), data)
+        views, is_newest_intact = [], {}
+        for row in rows:
+            view = StoredView(*row[:7])
+            is_newest_intact[view.tile] = _is_intact(view[1:], *row[7:])
+            if is_newest_intact[view.tile]:
+                views.append(view._replace(quality=Quality(view.quality)))
+        if damaged_tiles := [tile for tile, is_intact in is_newest_intact.items() if not is_intact]:
+            logging.getLogger(__name__).warning(
+                "Tiles %s are damaged in the tablet's database, and are missing from the map "
+                "until the tablet has fetched them again.",
+                damaged_tiles,
+            )
+        return (view for view in views if is_newest_intact[view.tile])
 
     def read_status(self, at_s: float = float("inf")) -> SwarmStatus | None:
-        """Return the last status at or before mission time `at_s`."""
-        row = self._database.execute(
-            "SELECT value FROM statuses WHERE t <= ? ORDER BY t DESC LIMIT 1", (at_s,)
-        ).fetchone()
-        return None if row is None else msgspec.msgpack.decode(row[0], type=SwarmStatus)
+        """Return the last intact status at or before mission time `at_s`."""
+        query = "SELECT * FROM statuses WHERE t <= ? ORDER BY t DESC"
+        with closing(self._database.execute(query, (at_s,))) as rows:
+            value = next((row[1] for row in rows if _is_intact(row[:2], *row[2:])), None)
+        return None if value is None else msgspec.msgpack.decode(value, type=SwarmStatus)
+
+
+def _compute_checksum(values: tuple[object, ...]) -> int:
+    return zlib.crc32(msgspec.msgpack.encode(values))
+
+
+def _is_intact(values: tuple[object, ...], checksum: int | None = None) -> bool:
+    return checksum is None or checksum == _compute_checksum(values)
