@@ -22,6 +22,7 @@ from tilemesh.scenario.errors import ScenarioError
 from tilemesh.scenario.schema import MAX_TILE_COUNT, Scenario
 from tilemesh.world.arrays import FloatArray
 from tilemesh.world.building import Building
+from tilemesh.world.host_limits import check_host_limits
 from tilemesh.world.motion.flight import FlightPlan
 from tilemesh.world.motion.flight_limit import LimitedFlightPlan
 from tilemesh.world.parking.generator import generate_collapses, generate_parking
@@ -193,6 +194,7 @@ def build_world(scenario: Scenario) -> World:
 def plan_world(scenario: Scenario, building: Building) -> World:
     """Return the world of a generated or loaded building."""
     create_grid(building.bounds, scenario.model.tile_m)  # Refuses an excess before planning.
+    check_host_limits(np.ptp(building.bounds, axis=0), building.generated)
     return World(scenario, building, plan_flights(scenario, building))
 
 
@@ -206,6 +208,7 @@ def load_building(scenario: Scenario) -> Building:
         return load_mesh_building(section, scenario.swarm.radius_m)
     size_m = section.width_m, section.depth_m, section.floors * section.floor_height_m
     create_grid(((0, 0, 0), size_m), scenario.model.tile_m)  # Refuses an excess before meshing.
+    check_host_limits(size_m, is_generated=True)
     return generate_parking(section, scenario.seed)
 
 

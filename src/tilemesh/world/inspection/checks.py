@@ -17,6 +17,7 @@ from tilemesh.world.world import World
 
 _MAX_PLAUSIBLE_SIZE_M: Final = 500
 _MIN_PLAUSIBLE_SIZE_M: Final = 2
+_FLASH_BYTES_PER_TILE: Final = 12_000
 _MAX_OUT_OF_RANGE_SHARE: Final = 0.2
 _MAX_FRAME_DISAGREEMENT: Final = 0.06
 """Upper quartile of the relative depth error between consecutive frames; a Kinect gives 0.02."""
@@ -52,6 +53,12 @@ def check_mission(world: World) -> Iterator[str]:
     flight_s = max(scout.sweep_end_s - scout.launch_s for scout in world.flight_plan.scout_flights)
     if (limit_s := scenario.swarm.flight_time_s) and flight_s > limit_s:
         yield f"A scout's first sweep takes {flight_s:.0f} s; swarm.flight_time_s is {limit_s:g}."
+    copy_count = 3 * world.grid.tile_count / world.create_mission_plan(b"").replica_count
+    if (flash_bytes := copy_count * _FLASH_BYTES_PER_TILE) > scenario.swarm.flash_bytes:
+        yield (
+            f"A replica needs about {flash_bytes:,.0f} bytes of flash, and swarm.flash_bytes is "
+            f"{scenario.swarm.flash_bytes:,}. Shards take no writes once their disks are full."
+        )
     for index, fault in enumerate(scenario.faults):
         if fault.at_s >= scenario.duration_s + scenario.drain_s:
             yield f"faults[{index}].at_s = {fault.at_s:g} is after the end of the mission."
