@@ -24,14 +24,14 @@ from tilemesh.viewer.floor_plan import (
 from tilemesh.viewer.tile_geometry import PIXELS_PER_CELL
 from tilemesh.viewer.volume import Volume
 
-_COMPLETE_SHARE = 0.96
-_HULL_MARGIN_M = 1.0
+_COMPLETE_SHARE: Final = 0.97
+_HULL_MARGIN_M: Final = 2.0
 """Free space is seen this much further than the ceiling above it."""
-_FINISHED_SIDE_SHARE = 0.6
+_FINISHED_SIDE_SHARE: Final = 0.6
 """A side of the building is finished if this share of it is known and away from any opening."""
-_OPENING_DEPTH_M = 4.0
+_OPENING_DEPTH_M: Final = 4.0
 """Unknown space this near to an opening counts even behind a finished side."""
-_MIN_OPENING_AREA_M2 = 2.0
+_MIN_OPENING_AREA_M2: Final = 2.0
 """Less unknown space behind an opening lowers the explored share, but is not marked."""
 _OUTLINE_SPACING_CELLS: Final = 2
 _NEIGHBOURS: Final = np.ones((3, 3), bool)
@@ -73,7 +73,10 @@ def assess_readiness(volume: Volume, plan: FloorPlan, entrance: Vector) -> Readi
         return Readiness(0.0, is_unknown.size * cell_m**2, [])
     hull = _compute_hull(is_structure)
     hull_distances_m = _measure_distances(hull.equations, is_unknown.shape) * cell_m
-    is_open = ~is_unknown & ~is_blocked & (hull_distances_m <= _HULL_MARGIN_M)
+    is_passable = ~is_unknown & ~is_blocked & (_measure_pixel_shares(plan, Space.UNKNOWN) < 1)
+    is_open = _grow_mask(
+        is_passable & (hull_distances_m < -2 * cell_m), is_passable, _HULL_MARGIN_M / cell_m
+    )
     if not is_open.any():
         return Readiness(0.0, is_unknown.size * cell_m**2, [])
 
@@ -82,9 +85,7 @@ def assess_readiness(volume: Volume, plan: FloorPlan, entrance: Vector) -> Readi
     is_frontier = is_wide & ndimage.binary_dilation(is_open)
     finished_sides = _find_finished_sides(hull, is_frontier, is_wide & (hull_distances_m <= 0))
     is_inside = _measure_distances(finished_sides, is_unknown.shape) <= 0
-    is_inside |= ndimage.binary_dilation(
-        is_frontier, iterations=max(1, round(_OPENING_DEPTH_M / cell_m)), mask=is_wide
-    )
+    is_inside |= _grow_mask(is_frontier, is_wide, _OPENING_DEPTH_M / cell_m)
     is_unexplored = ndimage.binary_propagation(is_frontier, mask=is_wide & is_inside)
     is_explored = ~is_wide & (hull_distances_m <= 0)
     unexplored_count = unknown_shares[is_unexplored | is_explored].sum()
@@ -93,6 +94,11 @@ def assess_readiness(volume: Volume, plan: FloorPlan, entrance: Vector) -> Readi
         float(unexplored_count * cell_m**2),
         _list_openings(volume.grid, plan.floor.level_m, is_frontier, is_unexplored),
     )
+
+
+def _grow_mask(mask: Mask, limit: Mask, distance_cells: float) -> Mask:
+    iterations = max(1, round(distance_cells))
+    return np.asarray(ndimage.binary_dilation(mask, iterations=iterations, mask=limit))
 
 
 def _measure_pixel_shares(plan: FloorPlan, *spaces: Space) -> NDArray[np.float64]:
@@ -111,10 +117,14 @@ def _probe_columns(volume: Volume, plan: FloorPlan) -> tuple[NDArray[np.float64]
     )
     cells, room_cells = volume.cells[:, :, first:stop], volume.cells[:, :, first:room_stop]
     is_above_free = np.logical_or.accumulate(cells == CELL_FREE, axis=2)
-    return (
-        _measure_pixel_shares(plan, Space.UNKNOWN) * (room_cells == CELL_UNKNOWN).any(axis=2),
-        (is_above_free & (cells == CELL_OCCUPIED)).any(axis=2),
+    is_unseen = room_cells == CELL_UNKNOWN
+    lacks_ceiling = ((room_cells[:, :, :-1] == CELL_FREE) & is_unseen[:, :, 1:]).any(axis=2)
+    # The ceiling is half of a column's surface, and all of it over a hole.
+    unknown_shares = np.maximum(
+        is_unseen.any(axis=2) * _measure_pixel_shares(plan, Space.UNKNOWN),
+        lacks_ceiling * (1 + _measure_pixel_shares(plan, Space.HOLE)) / 2,
     )
+    return unknown_shares, (is_above_free & (cells == CELL_OCCUPIED)).any(axis=2)
 
 
 def _compute_hull(mask: Mask) -> ConvexHull:

@@ -42,6 +42,8 @@ class Layout(ApiModel):
     entrance: Vector
     floors: list[FloorLayout]
     legend: list[LegendEntry]
+    silence_timeout_s: float
+    """A drone that has not been heard for longer is silent."""
 
 
 class DronePosition(ApiModel):
@@ -132,6 +134,7 @@ def get_layout(tablet_map: MapDependency, clock: ClockDependency) -> Layout:
             LegendEntry(space=space, name=space.name.lower(), label=label, color=color)
             for space, (label, color) in LEGEND.items()
         ],
+        silence_timeout_s=tablet_map.layout.silence_timeout_s,
     )
 
 

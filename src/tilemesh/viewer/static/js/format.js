@@ -13,6 +13,11 @@ export function formatArea(squareMetres) {
   return `${Math.round(squareMetres).toLocaleString("en")} m²`;
 }
 
+/** Rounds down, so that 100% means all. */
+export function formatShare(share) {
+  return `${Math.floor(100 * share)}%`;
+}
+
 export function formatClock(seconds) {
   return `${Math.floor(seconds / 60)}:${String(Math.floor(seconds % 60)).padStart(2, "0")}`;
 }

@@ -2,6 +2,7 @@
 
 import { fetchJson } from "./api.js";
 import { findFloor } from "./grid.js";
+import { startOutageClock } from "./outage.js";
 import { startFloorList } from "./panels/floor_list.js";
 import { startHeader } from "./panels/header.js";
 import { startLegend } from "./panels/legend.js";
@@ -19,6 +20,7 @@ const layout = await new Promise((resolve) => {
 updateState({ layout });
 updateState({ floor: findFloor(layout.entrance[2]) });
 startSync();
+startOutageClock();
 startHeader();
 startFloorList();
 startNotices();

@@ -29,6 +29,8 @@ export const state = {
   routeTarget: null,
   route: null,
   measurement: [],
+  /** {name} of the drone that the roster has highlighted. */
+  selectedDrone: null,
 };
 
 const watchers = [];

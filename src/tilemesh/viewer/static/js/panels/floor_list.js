@@ -1,13 +1,13 @@
-// One button for each floor, with its mapped area and whether it is cut off.
+// One button for each floor, with how far it is explored and what most limits its use.
 
 import { createElement, getElement } from "../dom.js";
-import { formatArea, formatCount } from "../format.js";
+import { formatCount, formatShare } from "../format.js";
 import { state, watchState } from "../store.js";
 import { selectFloor } from "../sync.js";
 
 function createRow(floor) {
   const row = {
-    area: createElement("small", { className: "area" }),
+    shareText: createElement("small"),
     statusText: createElement("small"),
     bar: createElement("span", { className: "bar" }),
   };
@@ -15,32 +15,36 @@ function createRow(floor) {
     "button",
     { id: `floor-${floor}`, title: `Floor ${floor}`, onclick: () => selectFloor(floor) },
     createElement("strong", {}, String(floor)),
-    createElement("span", {}, row.area, row.statusText),
+    createElement("span", {}, row.shareText, row.statusText),
     row.bar,
   );
   return row;
 }
 
-function updateRow(row, floor, isCutOff) {
+function describeFloor(floor) {
+  const { status } = state;
   const progress = state.progress?.[floor];
-  const share = progress ? progress.mapped_area_m2 / progress.total_area_m2 : 0;
-  const markerCount = state.status?.markers.filter((marker) => marker.floor === floor).length;
+  if (status?.cut_off_floors.includes(floor)) return "CUT OFF";
+  if (status?.unheard_floors.includes(floor)) return "No contact";
+  const markerCount = status?.markers.filter((marker) => marker.floor === floor).length;
+  if (markerCount) return formatCount(markerCount, "marker");
+  if (!progress) return "";
+  return progress.has_person_route ? "Has route" : "No route";
+}
+
+function updateRow(row, floor) {
+  const { explored_share: share, is_complete: isComplete = false } = state.progress?.[floor] ?? {};
   row.button.setAttribute("aria-pressed", floor === state.floor);
-  row.button.classList.toggle("cut-off", isCutOff);
-  row.area.textContent = progress ? formatArea(progress.mapped_area_m2) : "…";
-  row.statusText.textContent = isCutOff
-    ? "CUT OFF"
-    : markerCount
-      ? formatCount(markerCount, "marker")
-      : "";
-  row.bar.style.width = `${100 * share}%`;
+  row.button.classList.toggle("cut-off", state.status?.cut_off_floors.includes(floor) ?? false);
+  row.button.classList.toggle("complete", isComplete);
+  if (share === undefined) row.shareText.textContent = "…";
+  else row.shareText.textContent = isComplete ? "Complete" : formatShare(share);
+  row.statusText.textContent = describeFloor(floor);
+  row.bar.style.width = `${100 * (share ?? 0)}%`;
 }
 
 export function startFloorList() {
   const rows = state.layout.floors.map((_, floor) => createRow(floor));
   getElement("floors").append(...rows.map((row) => row.button));
-  watchState(["floor", "status", "progress"], () => {
-    const cutOffFloors = state.status?.cut_off_floors ?? [];
-    rows.forEach((row, floor) => updateRow(row, floor, cutOffFloors.includes(floor)));
-  });
+  watchState(["floor", "status", "progress"], () => rows.forEach(updateRow));
 }

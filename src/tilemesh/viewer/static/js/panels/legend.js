@@ -9,7 +9,7 @@ import {
   createHatch,
   getSpace,
 } from "../views/palette.js";
-import { drawDrone, drawRelay } from "../views/symbols.js";
+import { drawDrone, drawOpening, drawRelay } from "../views/symbols.js";
 
 const SWATCH_PX = 22;
 
@@ -42,18 +42,21 @@ function listAreas() {
     scene: [
       { label: "Surface (grey at first)", color: "#b9bcc0" },
       ...["hole", "unknown"].map(getSpace),
+      { ...cutOff, label: "Stale or cut off" },
     ],
   }[state.view];
 }
 
 export function startLegend() {
   const center = [SWATCH_PX / 2, SWATCH_PX / 2];
+  const opening = createEntry("Unexplored opening", (context) => drawOpening(context, center));
   watchState(["view"], () => {
     getElement("legend").replaceChildren(
       ...listAreas().map(createAreaEntry),
+      ...(state.view === "scene" ? [] : [opening]),
       createEntry("Drone", (context) => drawDrone(context, center, true)),
       createEntry("Relay", (context) => drawRelay(context, center, true)),
-      createEntry("Old position", (context) => drawDrone(context, center, false)),
+      createEntry("Silent drone", (context) => drawDrone(context, center, false)),
     );
   });
 }

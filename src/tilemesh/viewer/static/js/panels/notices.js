@@ -8,7 +8,13 @@ import { state, watchState } from "../store.js";
 function* listNotices() {
   const { status, layout } = state;
   if (state.error) yield ["error", state.error];
-  if (!state.isConnected) {
+  if (layout.is_live && status?.has_ended) {
+    yield [
+      "ended",
+      "Mission ended. This is the final map. " +
+        "For routes, markers and exports, open the run with tilemesh view.",
+    ];
+  } else if (!state.isConnected) {
     yield ["error", "No connection to the tablet. The map is frozen. Reconnecting…"];
   } else if (status && layout.is_live && !status.is_receiving) {
     yield ["error", "The tablet's radio is not responding. The map is frozen."];

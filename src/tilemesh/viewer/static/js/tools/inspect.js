@@ -9,7 +9,7 @@ import {
   createStack,
   updateChildren,
 } from "../dom.js";
-import { formatArea, formatClearance, formatDuration } from "../format.js";
+import { formatArea, formatClearance, formatDuration, formatShare } from "../format.js";
 import { TileState, findColumn, getColumnCount, listColumnTiles } from "../grid.js";
 import { readPixel } from "../plan_data.js";
 import { state, updateState, watchState } from "../store.js";
@@ -24,50 +24,62 @@ const QUALITY_LABELS = {
   full: "Finest, in colour",
 };
 const SPACE_VARIANTS = { free: "good", hole: "bad", blocked: "bad" };
+const STATE_NAMES = Object.keys(TileState).map((name) => name.toLowerCase());
 
-function describeState(tile) {
-  if (tile.is_cut_off) return ["warning", "This part of the building is cut off from the radio."];
+function formatAge(t) {
+  return formatDuration(Math.max(0, state.status.t - t));
+}
+
+function describeState(tile, stateName) {
+  if (!state.isConnected) return ["warning", "The tablet does not answer."];
+  if (tile.is_cut_off) {
+    const age = formatAge(tile.cut_off_since_s);
+    return ["warning", `This part of the building is cut off: no radio contact for ${age}.`];
+  }
   return {
     current: ["good", "Nothing newer has been announced."],
     stale: ["warning", "A newer version may exist and has not arrived."],
     unavailable: ["bad", "This tile has not reached the tablet."],
     unmapped: ["", "No drone has mapped this tile."],
-    waiting: ["", "Its relays have not reported yet."],
-  }[tile.state];
+    waiting: ["", "No report has come from here yet."],
+  }[stateName];
 }
 
-async function fetchTileCard(tileId) {
-  const minVersion = readMinimumVersions()[tileId];
+/** Returns the tile's response. Without one, returns `previous` or {tile, version, failure}. */
+async function fetchTile(tileId, previous) {
+  const version = readMinimumVersions()[tileId];
   try {
-    const tile = await fetchJson(`tiles/${tileId}`, { query: { min_version: minVersion } });
+    const tile = await fetchJson(`tiles/${tileId}`, { query: { min_version: version } });
     recordVersions([tileId], [tile.version]);
-    const [variant, explanation] = describeState(tile);
-    const cells = tile.cells.flat(2);
-    const definitions = createDefinitionList({
-      Version: tile.version,
-      Received: tile.version ? `${formatDuration(tile.age_s)} ago` : null,
-      Evidence: tile.version ? `${formatArea(tile.evidence_m2)} of surface` : null,
-      "Space seen": `${Math.round((100 * cells.filter(Boolean).length) / cells.length)}%`,
-      Detail: QUALITY_LABELS[tile.quality] ?? null,
-    });
-    return createCard(
-      variant,
-      `Tile ${tileId}: ${tile.state}`,
-      createHint(explanation),
-      definitions,
-    );
+    return tile;
   } catch (error) {
-    const cause =
-      error.status === 409
-        ? "The tablet is fetching this tile again."
-        : "The tablet did not answer.";
-    return createCard(
-      "bad",
-      `Tile ${tileId}: unavailable`,
-      createHint(cause),
-      createDefinitionList({ Version: minVersion }),
-    );
+    const isRolledBack = error.status === 409;
+    if (!isRolledBack && previous?.tile === tileId && previous.version >= version) return previous;
+    const failure = isRolledBack
+      ? "The tablet is fetching this tile again."
+      : "The tablet did not answer.";
+    return { tile: tileId, version, failure };
   }
+}
+
+/** The state and the ages come from the status, which keeps ageing during an outage. */
+function createTileCard(tile) {
+  if (tile.failure) {
+    const version = createDefinitionList({ Version: tile.version });
+    return createCard("bad", `Tile ${tile.tile}: unavailable`, createHint(tile.failure), version);
+  }
+  const stateName = STATE_NAMES[state.status.tile_states[tile.tile]];
+  const [variant, explanation] = describeState(tile, stateName);
+  const cells = tile.cells.flat(2);
+  const definitions = createDefinitionList({
+    Version: tile.version,
+    Received: tile.version ? `${formatAge(tile.received_s)} ago` : null,
+    Evidence: tile.version ? `${formatArea(tile.evidence_m2)} of surface` : null,
+    "Space seen": formatShare(cells.filter(Boolean).length / cells.length),
+    Detail: QUALITY_LABELS[tile.quality] ?? null,
+  });
+  const title = `Tile ${tile.tile}: ${stateName}`;
+  return createCard(variant, title, createHint(explanation), definitions);
 }
 
 function createPointCard({ floor, position }) {
@@ -75,6 +87,7 @@ function createPointCard({ floor, position }) {
   const { space, headroomM } = readPixel(state.plan, position);
   const definitions = createDefinitionList({
     Headroom: headroomM ? `${formatClearance(headroomM)} confirmed` : null,
+    Floor: floor,
     Position: `x ${position[0].toFixed(1)}, y ${position[1].toFixed(1)} m`,
   });
   return createCard(SPACE_VARIANTS[space.name] ?? "", space.label, definitions);
@@ -99,27 +112,36 @@ function createFloorCard() {
   const countTiles = (value) =>
     tiles.filter((tile) => state.status.tile_states[tile] === value).length;
   const definitions = createDefinitionList({
+    Explored: formatShare(progress.explored_share),
+    Unexplored: formatArea(progress.unexplored_area_m2),
+    "Unexplored openings": progress.openings.length,
+    "Person's route": progress.has_person_route ? "Found" : "None known",
     Mapped: formatArea(progress.mapped_area_m2),
     Walkable: formatArea(progress.walkable_area_m2),
     Holes: formatArea(progress.hole_area_m2),
-    Unknown: formatArea(progress.total_area_m2 - progress.mapped_area_m2),
     "Current tiles": `${countTiles(TileState.CURRENT)} of ${tiles.length}`,
     "Stale tiles": countTiles(TileState.STALE),
     "Unavailable tiles": countTiles(TileState.UNAVAILABLE),
   });
-  return createCard("", `Floor ${state.floor}`, definitions);
+  const title = `Floor ${state.floor}: ${progress.is_complete ? "complete" : "incomplete"}`;
+  return createCard("", title, definitions, createHint("The map shows shape, not strength."));
 }
 
 export function createInspectTool() {
   const [point, tiles, summary] = [createStack(), createStack(), createStack()];
   const hint = createHint("Tap the map to see what is there and how recent it is.");
+  let responses = [];
+  const showTiles = () => updateChildren(tiles, ...responses.map(createTileCard));
   const refreshTiles = createTask(async () => {
     const selection = state.tool === "inspect" && state.selection;
     const tileIds = selection
       ? listColumnTiles(findColumn(selection.position), selection.floor)
       : [];
-    updateChildren(tiles, ...(await Promise.all(tileIds.map(fetchTileCard))));
+    responses = await Promise.all(tileIds.map((id, index) => fetchTile(id, responses[index])));
+    showTiles();
   });
+  watchState(["floor"], () => state.tool === "inspect" && updateState({ selection: null }));
+  watchState(["status"], showTiles);
   watchState(["selection", "status", "isConnected"], refreshTiles);
   watchState(["selection", "plan", "progress", "status"], () => {
     hint.hidden = Boolean(state.selection);

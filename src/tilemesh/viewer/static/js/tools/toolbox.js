@@ -7,6 +7,7 @@ import { createInspectTool } from "./inspect.js";
 import { createMarkerTool } from "./marker.js";
 import { createMeasureTool } from "./measure.js";
 import { createPriorityTool } from "./priority.js";
+import { createRosterTool } from "./roster.js";
 import { createRouteTool } from "./route.js";
 
 /** Returns the handler for taps on the map. */
@@ -18,6 +19,7 @@ export function startToolbox() {
     measure: createMeasureTool(),
     priority: createPriorityTool(),
     export: createExportTool(),
+    roster: createRosterTool(),
   };
   const options = Object.entries(tools).map(([name, tool]) => [name, tool.label]);
   fillChoice(getElement("tool-choice"), options, state.tool, (tool) =>

@@ -79,6 +79,10 @@ export class Overlay {
     for (const drone of state.status.drones) {
       const point = drone.floor === state.floor && this.#view.projectPoint(drone.position);
       if (point) (drone.is_relay ? drawRelay : drawDrone)(this.#context, point, drone.is_recent);
+      if (!point || state.tool !== "roster") continue;
+      const isSelected = drone.name === state.selectedDrone?.name;
+      if (isSelected) this.#drawSymbol(drawRing, drone, COLORS.tool, drone.name);
+      else if (!drone.is_recent) this.#drawSymbol(null, drone, COLORS.failure, drone.name);
     }
   }
 

@@ -18,9 +18,12 @@ import {
   getSpace,
   parseColor,
 } from "./palette.js";
-import { TEXT_COLOR, drawLine, drawText } from "./symbols.js";
+import { OPENING_COLOR, TEXT_COLOR, drawLine, drawOpening, drawText } from "./symbols.js";
 
-const MARGIN_PX = [76, 14];
+const MARGIN_PX = 12;
+/** Keeps the plan clear of the zoom buttons, on a canvas of at least WIDE_CANVAS_PX. */
+const WIDE_MARGIN_PX = 76;
+const WIDE_CANVAS_PX = 600;
 /** Under the trust colours the plan is grey, so that they look as they do in the legend. */
 const TRUST_BACKDROP = { blocked: "#1b2028", hole: "#1b2028" };
 const MAX_ZOOM = 24;
@@ -62,8 +65,8 @@ export class PlanView {
     const [width, depth] = getGridSize();
     const { clientWidth, clientHeight } = this.canvas;
     const fit = Math.min(
-      (clientWidth - 2 * MARGIN_PX[0]) / width,
-      (clientHeight - 2 * MARGIN_PX[1]) / depth,
+      (clientWidth - 2 * (clientWidth < WIDE_CANVAS_PX ? MARGIN_PX : WIDE_MARGIN_PX)) / width,
+      (clientHeight - 2 * MARGIN_PX) / depth,
     );
     return this.#zoom * Math.max(fit, 0.1);
   }
@@ -132,6 +135,7 @@ export class PlanView {
       context.restore();
     }
     if (state.status) this.#drawTiles(context);
+    this.#drawOpenings(context);
     this.#drawScale(context);
   }
 
@@ -177,6 +181,17 @@ export class PlanView {
     context.strokeRect(left, top, width, height);
     if (width < MIN_LABELLED_TILE_PX || !versions[tile]) return;
     drawText(context, [left + width / 2, top + height / 2], `v${versions[tile]}`, 13);
+  }
+
+  #drawOpenings(context) {
+    const sidePx = Math.min(Math.max(this.#pixelsPerMetre / 3, 3), 8);
+    for (const { position, outline } of state.progress?.[state.floor].openings ?? []) {
+      context.fillStyle = OPENING_COLOR;
+      for (const [x, y] of outline.map((point) => this.projectPoint(point))) {
+        context.fillRect(x - sidePx / 2, y - sidePx / 2, sidePx, sidePx);
+      }
+      drawOpening(context, this.projectPoint(position));
+    }
   }
 
   #drawScale(context) {

@@ -46,6 +46,15 @@ export function drawRelay(context, [x, y], isRecent) {
   paintPath(context, isRecent ? "#7fe04a" : "#d5d9de", TEXT_COLOR, 1.5);
 }
 
+export const OPENING_COLOR = "#ff6a00";
+
+export function drawOpening(context, [x, y]) {
+  context.beginPath();
+  context.arc(x, y, 9, 0, 2 * Math.PI);
+  paintPath(context, OPENING_COLOR, "#fff");
+  drawText(context, [x, y + 1], "?", 13);
+}
+
 export function drawLine(context, points, color, width, dash = []) {
   context.beginPath();
   for (const point of points) context.lineTo(...point);

@@ -1,0 +1,74 @@
+"""Checks the tablet's cut-off warnings and completeness against the faults and scores of runs.
+
+python benchmarks/tablet_freshness.py RUN_DIRECTORY...
+"""
+
+import argparse
+import json
+import math
+from pathlib import Path
+
+from tilemesh.runtime.run_directory import RunDirectory
+from tilemesh.viewer.archive import find_tablet_directory
+from tilemesh.viewer.tablet_map import TabletMap
+
+COMPLETE_RECALL = 0.98
+
+
+def report_warnings(tablet_map, faults):
+    read_snapshot = tablet_map.archive.read_snapshot
+    trusts = [tablet_map.get_trust(read_snapshot(t)) for t in range(int(read_snapshot().t))]
+    if not faults:
+        is_silent = [not d.is_recent for trust in trusts for d in trust.roster.heard_drones]
+        print(
+            f"  without faults: a floor cut off for {sum(bool(t.cut_off_floors) for t in trusts)} s"
+            f" of {len(trusts)} s; silent for {sum(is_silent)} of {len(is_silent)} drone-seconds"
+        )
+    for fault in faults:
+        for floor in (fault.floors or ()) if fault.kind in ("partition", "out_of_range") else ():
+            times = [t for t, trust in enumerate(trusts) if floor in trust.cut_off_floors]
+            unheard_s = sum(floor in trust.unheard_floors for trust in trusts)
+            flagged_s = min(times, default=math.inf) - fault.at_s
+            cleared_s = max(times, default=math.inf) + 1 - fault.at_s - fault.duration_s
+            print(
+                f"  {fault.kind} of floor {floor} at {fault.at_s:g} s: unheard until {unheard_s} s,"
+                f" cut off after {flagged_s:g} s, cleared {cleared_s:g} s after healing"
+            )
+
+
+def report_completeness(tablet_map, scores_path):
+    rows = []
+    for sample in map(json.loads, scores_path.read_text().splitlines()):
+        snapshot = tablet_map.archive.read_snapshot(sample["t"])
+        for score in sample["floors"]:
+            for floor in score["floors"]:
+                readiness = tablet_map.get_readiness(snapshot, tablet_map.floors[floor])
+                rows.append((floor, sample["t"], score["recall"], readiness))
+    delays_s = []
+    for floor in tablet_map.floors:
+        floor_rows = [row[1:] for row in rows if row[0] == floor.index]
+        if passed_times := [t for t, recall, _ in floor_rows if recall >= COMPLETE_RECALL]:
+            incomplete_s = max((t for t, _, r in floor_rows if not r.is_complete), default=0)
+            complete_s = min((t for t, _, _ in floor_rows if t > incomplete_s), default=math.inf)
+            delays_s.append(complete_s - passed_times[0])
+    lowest_recall = min((recall for *_, recall, r in rows if r.is_complete), default=math.nan)
+    errors = [r.explored_share - recall for *_, recall, r in rows]
+    print(
+        f"  complete at a recall of at least {lowest_recall:.3f}, and at most"
+        f" {max(delays_s, default=math.nan):g} s after {COMPLETE_RECALL} ({len(delays_s)} floors);"
+        f" explored share minus recall {min(errors):+.2f} to {max(errors):+.2f}"
+    )
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("run_directories", type=Path, nargs="+")
+    for run_directory in parser.parse_args().run_directories:
+        print(run_directory)
+        tablet_map = TabletMap(find_tablet_directory(run_directory))
+        report_warnings(tablet_map, RunDirectory(run_directory).read_scenario().faults)
+        report_completeness(tablet_map, run_directory / "scores.jsonl")
+
+
+if __name__ == "__main__":
+    main()

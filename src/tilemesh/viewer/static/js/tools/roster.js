@@ -1,0 +1,66 @@
+// Which drones are in contact, and where and when the others were last heard.
+
+import { createCard, createElement, createHint, createStack, updateChildren } from "../dom.js";
+import { formatClock } from "../format.js";
+import { state, updateState, watchState } from "../store.js";
+import { selectFloor } from "../sync.js";
+import { getActiveView } from "../views/stage.js";
+
+const PICK_RADIUS_M = 3;
+
+function showDrone(name) {
+  selectFloor(state.status.drones.find((drone) => drone.name === name).floor);
+  getActiveView()?.fitView();
+  updateState({ selectedDrone: { name } });
+}
+
+function selectNearestDrone({ floor, position: [x, y] }) {
+  const measureDistance = ({ position }) => Math.hypot(position[0] - x, position[1] - y);
+  const [nearest] = state.status.drones
+    .filter((drone) => drone.floor === floor && measureDistance(drone) <= PICK_RADIUS_M)
+    .sort((a, b) => measureDistance(a) - measureDistance(b));
+  updateState({ selectedDrone: nearest ? { name: nearest.name } : null });
+}
+
+/** The text holds no age or moving position, since a row that changes loses a tap in progress. */
+function createRow({ name, floor, position: [x, y], t, is_recent: isRecent }) {
+  const details = isRecent ? "" : `, x ${x}, y ${y} m. Silent since ${formatClock(t)}`;
+  return createElement(
+    "button",
+    { className: "row", onclick: () => showDrone(name) },
+    name,
+    createElement("span", {}, `Floor ${floor}${details}`),
+  );
+}
+
+function createGroup(variant, title, drones) {
+  const rows = drones.toSorted((a, b) => a.name.localeCompare(b.name)).map(createRow);
+  return rows.length ? createCard(variant, `${title}: ${rows.length}`, ...rows) : null;
+}
+
+export function createRosterTool() {
+  const label = createElement("span", { id: "roster-summary" }, "Drones");
+  const [silent, unheard, recent] = [createStack(), createStack(), createStack()];
+  watchState(["tool"], () => updateState({ selectedDrone: null }));
+  watchState(["status", "tool"], () => {
+    if (!state.status) return;
+    const { drones, unheard_drones: names } = state.status;
+    const recentDrones = drones.filter((drone) => drone.is_recent);
+    label.textContent = `Drones: ${recentDrones.length} of ${drones.length + names.length}`;
+    if (state.tool !== "roster") return;
+    const silentDrones = drones.filter((drone) => !drone.is_recent);
+    updateChildren(silent, createGroup("bad", "Silent", silentDrones));
+    updateChildren(
+      unheard,
+      names.length &&
+        createCard("warning", `Never heard: ${names.length}`, createHint(names.join(", "))),
+    );
+    updateChildren(recent, createGroup("good", "In contact", recentDrones));
+  });
+  const hint = createHint("Tap a drone in the list to find it, or on the map to name it.");
+  return {
+    label,
+    panel: createStack(hint, silent, unheard, recent),
+    handlePick: selectNearestDrone,
+  };
+}

@@ -1,0 +1,44 @@
+import pytest
+
+from tests.viewer.box_maps import ENTRANCE, BoxMap
+from tilemesh.viewer.readiness import assess_readiness
+
+
+def assess_ground_floor(box_map):
+    return assess_readiness(box_map.volume, box_map.compute_plan(0), ENTRANCE)
+
+
+def test_unmapped_floor_is_not_explored_even_if_a_wall_is_mapped():
+    box_map = BoxMap()
+    box_map.erase_box((0, 0, 0), (12, 12, 6))
+    assert assess_ground_floor(box_map).explored_share == 0
+    box_map.add_wall(6)
+    assert assess_ground_floor(box_map).explored_share == 0
+
+
+def test_open_boundary_is_one_opening_with_all_the_space_behind_it():
+    box_map = BoxMap()
+    box_map.erase_box((4, 0, 0), (12, 12, 6))
+    readiness = assess_ground_floor(box_map)
+    assert readiness.explored_share == pytest.approx(1 / 3)
+    (opening,) = readiness.openings
+    assert opening.position == pytest.approx((4.25, 6, 0), abs=1)
+
+
+@pytest.mark.parametrize("door_width_m", [0, 1])
+def test_space_behind_a_wall_counts_only_through_a_door(door_width_m):
+    box_map = BoxMap()
+    box_map.add_wall(6, door_y=8, door_width_m=door_width_m)
+    box_map.erase_box((6.5, 0, 0), (12, 12, 6))
+    readiness = assess_ground_floor(box_map)
+    assert readiness.is_complete == (door_width_m == 0)
+    expected = [pytest.approx((6.75, 8.5, 0), abs=0.5)] if door_width_m else []
+    assert [opening.position for opening in readiness.openings] == expected
+
+
+def test_open_ground_outside_a_door_is_no_opening():
+    box_map = BoxMap(openings=[(4.5, 0, 12, 12)])
+    box_map.add_wall(4, door_y=5, door_width_m=2)
+    box_map.erase_box((9, 0, 0), (12, 12, 6))
+    readiness = assess_ground_floor(box_map)
+    assert (readiness.explored_share, readiness.openings) == (1, [])
