@@ -85,7 +85,8 @@ def test_monitor_reads_the_tablets_disk_and_stops_the_run(tmp_path, mode):
         return True
 
     def start_hook(node, directory, get_time):
-        return lambda: (directory / "closed").write_text(f"{node.node_id} {get_time() >= 3}")
+        path = directory / "closed"
+        return lambda has_ended: path.write_text(f"{node.node_id} {get_time() >= 3} {has_ended}")
 
     row_counts = []
     world = create_world(1000)
@@ -96,7 +97,7 @@ def test_monitor_reads_the_tablets_disk_and_stops_the_run(tmp_path, mode):
     assert (record.end_reason, record.mode) == ("stopped", mode)
     assert record.process_count == (7 if mode == "run" else 1)
     assert row_counts[0] in range(4, 100, 4)
-    assert (run.get_node_directory("tablet") / "closed").read_text() == "0 True"
+    assert (run.get_node_directory("tablet") / "closed").read_text() == "0 True True"
 
 
 class OverloadedNode(IdleNode):

@@ -105,7 +105,7 @@ class NodeHost:
         get_position = mission.links.position_getters[node_id]
         self._platform = NodePlatform(name, seed, disk, get_position, self._operation_time_s)
         self._platform.now = now
-        self._close_hook: Callable[[], None] | None = None
+        self._close_hook: Callable[[bool], None] | None = None
         try:
             self.node: Node = mission.node_factory(node_id, plan, self._platform, now)
             self._finish_call(now)
@@ -184,14 +184,14 @@ class NodeHost:
                 self._write_telemetry(now, self.node.get_status())
             except Exception as error:
                 self._stop(now, error)
-        self.close()
+        self.close(has_mission_ended=True)
 
-    def close(self) -> None:
+    def close(self, has_mission_ended: bool = False) -> None:
         """End this boot as a crash does: unsynced writes and waiting output are lost."""
         self.history.flush()
         self.wake_s = math.inf
         if self._close_hook is not None:
-            self._close_hook()
+            self._close_hook(has_mission_ended)
         if self._disk is not None:
             self._disk.close()
         self._close_hook = self._disk = None

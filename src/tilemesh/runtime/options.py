@@ -18,8 +18,11 @@ DiskInitializer = Callable[[int, MissionPlan, Disk], None]
 Monitor = Callable[[float, Mapping[str, Telemetry]], bool]
 """(mission time, latest telemetry by node name) -> True to end the run now."""
 
-TabletHook = Callable[[Node, Path, Callable[[], float]], Callable[[], None] | None]
-"""(node, its directory, get_mission_time) -> a function to call when this boot ends, or None."""
+TabletHook = Callable[[Node, Path, Callable[[], float]], Callable[[bool], None] | None]
+"""(node, its directory, get_mission_time) -> None, or a function to call when this boot ends.
+
+That function receives whether the mission has ended too.
+"""
 
 
 @dataclass(frozen=True, kw_only=True)

@@ -1,29 +1,33 @@
 """The operator's markers and priority region. A write is on disk when its method returns."""
 
+import dataclasses
 import sqlite3
 from collections.abc import Iterator
 from contextlib import closing, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Final, Literal
+from typing import Any, Final, Literal
 
 import msgspec
 
 from tilemesh.protocol.geometry import Vector
 
-FORMAT_VERSION: Final = 1
 MAX_MARKER_COUNT: Final = 1000
 DATABASE_NAME: Final = "annotations.sqlite"
 
-_SCHEMA: Final = f"""
-BEGIN IMMEDIATE;
-CREATE TABLE IF NOT EXISTS markers
-    (id INTEGER PRIMARY KEY AUTOINCREMENT, t REAL, floor INTEGER, x REAL, y REAL, z REAL,
-     kind TEXT, text TEXT);
-CREATE TABLE IF NOT EXISTS priority_region (id INTEGER PRIMARY KEY CHECK (id = 0), value BLOB);
-PRAGMA user_version = {FORMAT_VERSION};
-COMMIT;
-"""
+_MIGRATIONS: Final = (
+    (
+        "CREATE TABLE markers (id INTEGER PRIMARY KEY AUTOINCREMENT, t REAL, floor INTEGER,"
+        " x REAL, y REAL, z REAL, kind TEXT, text TEXT)",
+        "CREATE TABLE priority_region (id INTEGER PRIMARY KEY CHECK (id = 0), value BLOB)",
+    ),
+    (
+        "ALTER TABLE markers ADD COLUMN revision INTEGER NOT NULL DEFAULT 1",
+        "ALTER TABLE markers ADD COLUMN idempotency_key TEXT",
+    ),
+)
+"""Element N upgrades format version N. Only writes upgrade, so a read-only run stays readable."""
+FORMAT_VERSION: Final = len(_MIGRATIONS)
 
 MarkerKind = Literal["victim", "hazard", "note"]
 
@@ -37,6 +41,14 @@ class Marker:
     position: Vector
     kind: MarkerKind
     text: str
+    revision: int = 1
+    """Increases with every change."""
+
+
+class RevisionConflictError(Exception):
+    def __init__(self, marker: Marker, revision: int) -> None:
+        super().__init__(f"marker {marker.id} has revision {marker.revision}, not {revision}")
+        self.marker = marker
 
 
 @dataclass(frozen=True)
@@ -54,33 +66,47 @@ class AnnotationStore:
         self._path = tablet_directory / DATABASE_NAME
 
     def read_markers(self) -> list[Marker]:
-        return [
-            Marker(marker_id, t, floor, (x, y, z), kind, text)
-            for marker_id, t, floor, x, y, z, kind, text in self._read_rows("SELECT * FROM markers")
-        ]
+        return [_decode_marker(row) for row in self._read_rows("SELECT * FROM markers")]
 
     def add_marker(
-        self, t: float, floor: int, position: Vector, kind: MarkerKind, text: str
+        self,
+        t: float,
+        floor: int,
+        position: Vector,
+        kind: MarkerKind,
+        text: str,
+        idempotency_key: str | None = None,
     ) -> Marker:
+        """If a marker was already added with `idempotency_key`, return it unchanged."""
         with self._open_transaction() as database:
+            statement = "SELECT * FROM markers WHERE idempotency_key = ?"
+            if row := database.execute(statement, (idempotency_key,)).fetchone():
+                return _decode_marker(row)
             if database.execute("SELECT count(*) FROM markers").fetchone()[0] >= MAX_MARKER_COUNT:
                 raise ValueError(f"the limit of {MAX_MARKER_COUNT} markers is reached")
             cursor = database.execute(
-                "INSERT INTO markers VALUES (NULL, ?, ?, ?, ?, ?, ?, ?)",
-                (t, floor, *position, kind, text),
+                "INSERT INTO markers VALUES (NULL, ?, ?, ?, ?, ?, ?, ?, 1, ?)",
+                (t, floor, *position, kind, text, idempotency_key),
             )
         assert cursor.lastrowid is not None
         return Marker(cursor.lastrowid, t, floor, position, kind, text)
 
-    def update_marker(self, marker_id: int, kind: MarkerKind, text: str) -> bool:
-        """Return whether the marker exists."""
+    def update_marker(self, marker_id: int, revision: int | None = None, **changes: Any) -> bool:
+        """Replace the `Marker` fields in `changes`, and return whether the marker exists."""
         with self._open_transaction() as database:
-            statement = "UPDATE markers SET kind = ?, text = ? WHERE id = ?"
-            return database.execute(statement, (kind, text, marker_id)).rowcount > 0
+            if marker := _read_revision(database, marker_id, revision):
+                marker = dataclasses.replace(marker, **changes)
+                database.execute(
+                    "UPDATE markers SET floor = ?, x = ?, y = ?, z = ?, kind = ?, text = ?,"
+                    " revision = revision + 1 WHERE id = ?",
+                    (marker.floor, *marker.position, marker.kind, marker.text, marker_id),
+                )
+        return marker is not None
 
-    def delete_marker(self, marker_id: int) -> None:
+    def delete_marker(self, marker_id: int, revision: int | None = None) -> None:
         with self._open_transaction() as database:
-            database.execute("DELETE FROM markers WHERE id = ?", (marker_id,))
+            if _read_revision(database, marker_id, revision):
+                database.execute("DELETE FROM markers WHERE id = ?", (marker_id,))
 
     def read_priority_region(self) -> PriorityRegion | None:
         rows = self._read_rows("SELECT value FROM priority_region")
@@ -102,10 +128,12 @@ class AnnotationStore:
         with closing(sqlite3.connect(self._path)) as database:
             # With a rollback journal, only EXTRA makes a commit survive a power loss.
             database.execute("PRAGMA synchronous = EXTRA")
-            if not self._read_version(database):
-                database.executescript(_SCHEMA)
             with database:
                 database.execute("BEGIN IMMEDIATE")
+                for version in range(self._read_version(database), FORMAT_VERSION):
+                    for statement in _MIGRATIONS[version]:
+                        database.execute(statement)
+                    database.execute(f"PRAGMA user_version = {version + 1}")
                 yield database
 
     def _read_version(self, database: sqlite3.Connection) -> int:
@@ -116,3 +144,19 @@ class AnnotationStore:
                 f"this release reads up to {FORMAT_VERSION}"
             )
         return version
+
+
+def _decode_marker(row: sqlite3.Row) -> Marker:
+    marker_id, t, floor, x, y, z, kind, text, *revision = row[:9]  # Format version 1 has 8 columns.
+    return Marker(marker_id, t, floor, (x, y, z), kind, text, *revision)
+
+
+def _read_revision(
+    database: sqlite3.Connection, marker_id: int, revision: int | None
+) -> Marker | None:
+    """Raises RevisionConflictError if `revision` is given and the marker has another."""
+    row = database.execute("SELECT * FROM markers WHERE id = ?", (marker_id,)).fetchone()
+    marker = _decode_marker(row) if row else None
+    if marker and revision is not None and revision != marker.revision:
+        raise RevisionConflictError(marker, revision)
+    return marker

@@ -1,8 +1,11 @@
 """Assembles the API and the static page, and serves them."""
 
+import dataclasses
+import socket
 import sqlite3
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from importlib.metadata import version
 from pathlib import Path
 
@@ -13,6 +16,7 @@ from fastapi.responses import JSONResponse
 from fastapi.staticfiles import StaticFiles
 
 from tilemesh.viewer.access import AccessMiddleware
+from tilemesh.viewer.annotations import RevisionConflictError
 from tilemesh.viewer.api import annotations, downloads, navigation, status, tiles
 from tilemesh.viewer.archive import find_tablet_directory
 from tilemesh.viewer.clock import LiveClock
@@ -48,6 +52,10 @@ def create_app(tablet_map: TabletMap, endpoint: Endpoint, clock: LiveClock | Non
     def describe_invalid_value(_: Request, error: ValueError) -> JSONResponse:
         return JSONResponse({"detail": str(error)}, 400)
 
+    @app.exception_handler(RevisionConflictError)
+    def describe_conflict(_: Request, error: RevisionConflictError) -> JSONResponse:
+        return JSONResponse({"detail": str(error), **dataclasses.asdict(error.marker)}, 409)
+
     @app.exception_handler(sqlite3.Error)
     def describe_storage_error(_: Request, error: sqlite3.Error) -> JSONResponse:
         return JSONResponse({"detail": f"the tablet's storage failed: {error}"}, 503)
@@ -55,13 +63,11 @@ def create_app(tablet_map: TabletMap, endpoint: Endpoint, clock: LiveClock | Non
     return app
 
 
-def serve_map(
-    tablet_directory: Path,
-    endpoint: Endpoint,
-    clock: LiveClock | None,
-    run_id: str,
-    on_ready: Callable[[], None] = lambda: None,
-) -> None:
+@contextmanager
+def open_server(
+    tablet_directory: Path, endpoint: Endpoint, clock: LiveClock | None, run_id: str
+) -> Iterator[tuple[uvicorn.Server, socket.socket]]:
+    """Yield a server that is ready to run, and its listening socket."""
     tablet_map = TabletMap(tablet_directory, run_id)
     config = uvicorn.Config(
         create_app(tablet_map, endpoint, clock),
@@ -74,8 +80,7 @@ def serve_map(
     with open_listener(endpoint.host, endpoint.port) as listener:
         tablet_map.warm_entrance_floor()
         threading.Thread(target=tablet_map.warm_caches, daemon=True).start()
-        on_ready()
-        uvicorn.Server(config).run([listener])
+        yield uvicorn.Server(config), listener
 
 
 def serve_run(run_directory: Path, endpoint: Endpoint, on_ready: Callable[[], None]) -> None:
@@ -83,4 +88,6 @@ def serve_run(run_directory: Path, endpoint: Endpoint, on_ready: Callable[[], No
     tablet_directory = find_tablet_directory(run_directory)
     # plan.json is written once, so an open page reloads for another run but not for the same one.
     run_id = f"{(run_directory / 'plan.json').stat().st_mtime_ns:x}"
-    serve_map(tablet_directory, endpoint, None, run_id, on_ready)
+    with open_server(tablet_directory, endpoint, None, run_id) as (server, listener):
+        on_ready()
+        server.run([listener])

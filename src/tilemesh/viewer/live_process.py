@@ -5,8 +5,9 @@ import os
 import signal
 import sys
 import threading
+from collections.abc import Sized
 from pathlib import Path
-from typing import Final
+from typing import Any, Final
 
 from tilemesh.viewer.clock import LiveClock
 from tilemesh.viewer.endpoint import Endpoint
@@ -15,9 +16,14 @@ _NICENESS: Final = 5
 """On a busy host, the radio loop takes precedence over routes and exports."""
 
 
-def _follow_parent(clock: LiveClock) -> None:
+def _follow_parent(clock: LiveClock, connections: Sized) -> None:
     for line in sys.stdin:
-        clock.set_time(float(line))
+        if line.strip():
+            clock.set_time(float(line))
+        elif connections:
+            clock.has_ended = True
+        else:
+            break  # No page is open, so the parent need not wait.
     os._exit(0)
 
 
@@ -26,13 +32,17 @@ def main() -> None:
     os.nice(_NICENESS)
     directory, run_id, host, port, token = json.loads(sys.stdin.readline())
     clock = LiveClock()
-    threading.Thread(target=_follow_parent, args=(clock,), daemon=True).start()
+    connections: set[Any] = set()
+    threading.Thread(target=_follow_parent, args=(clock, connections), daemon=True).start()
 
     # Imported after the thread has started, so that a parent's death ends a slow start too.
-    from tilemesh.viewer.app import serve_map
+    from tilemesh.viewer.app import open_server
 
     try:
-        serve_map(Path(directory), Endpoint(host, port, token), clock, run_id)
+        endpoint = Endpoint(host, port, token)
+        with open_server(Path(directory), endpoint, clock, run_id) as (server, listener):
+            server.server_state.connections = connections
+            server.run([listener])
     except ValueError as error:
         print(f"viewer: {error}", file=sys.stderr, flush=True)
     os._exit(1)  # A normal exit would abort on the lock that the reading thread holds on stdin.

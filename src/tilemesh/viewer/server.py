@@ -20,6 +20,8 @@ from tilemesh.viewer.endpoint import Endpoint
 
 _TICK_S: Final = 0.25
 _RESTART_DELAY_S: Final = 3.0
+_FINAL_MAP_DURATION_S: Final = 4.0
+"""How long open pages have to load the final map. It must fit in a node's shutdown timeout."""
 _SERVER_COMMAND: Final = (sys.executable, "-P", "-m", "tilemesh.viewer.live_process")
 _logger = logging.getLogger(__name__)
 
@@ -29,7 +31,7 @@ class LiveViewer:
 
     The child reads its settings and then the mission time from its standard input, one line at
     a time, and exits at end of file, so it cannot outlive this process. It is restarted if it
-    ends earlier.
+    ends earlier. An empty line announces the end of the mission.
     """
 
     def __init__(
@@ -45,11 +47,13 @@ class LiveViewer:
         self._get_time = get_time
         self._priority_tiles: list[int] = []
         self._is_stopping = threading.Event()
+        self._has_mission_ended = False
         self._settings = [str(tablet_directory), run_id, *astuple(endpoint)]
         self._thread = threading.Thread(target=self._supervise_server, name="viewer", daemon=True)
         self._thread.start()
 
-    def stop(self) -> None:
+    def stop(self, has_mission_ended: bool = False) -> None:
+        self._has_mission_ended = has_mission_ended
         self._is_stopping.set()
         self._thread.join()
 
@@ -57,8 +61,11 @@ class LiveViewer:
         while True:
             with subprocess.Popen(_SERVER_COMMAND, stdin=subprocess.PIPE, bufsize=0) as process:
                 assert process.stdin is not None
-                with suppress(BrokenPipeError):
+                with suppress(BrokenPipeError, subprocess.TimeoutExpired):
                     self._run_ticks(process.stdin)
+                    if self._has_mission_ended:
+                        process.stdin.write(f"{self._get_time()}\n\n".encode())
+                        process.wait(_FINAL_MAP_DURATION_S)
                 process.kill()
             if self._is_stopping.wait(_RESTART_DELAY_S):
                 return
@@ -109,7 +116,7 @@ def create_viewer_hook(endpoint: Endpoint, run_id: str = "") -> TabletHook:
 
     def start_viewer(
         node: Node, directory: Path, get_time: Callable[[], float]
-    ) -> Callable[[], None]:
+    ) -> Callable[[bool], None]:
         set_priority_tiles = cast(Tablet, node).set_priority_tiles
         host, port, token = astuple(endpoint)
         return start_live_viewer(

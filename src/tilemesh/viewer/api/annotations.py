@@ -1,9 +1,9 @@
 """Markers and the priority region. A write is on disk before it is answered."""
 
 import unicodedata
-from typing import Annotated, Final
+from typing import Annotated, Any, Final
 
-from fastapi import APIRouter, HTTPException, Path
+from fastapi import APIRouter, Header, HTTPException, Path
 from pydantic import AfterValidator, Field
 
 from tilemesh.protocol.geometry import Vector
@@ -18,12 +18,18 @@ from tilemesh.viewer.api.dependencies import (
 from tilemesh.viewer.floors import list_region_tiles
 
 MAX_TEXT_LENGTH: Final = 500
+_LINE_BREAKS: Final = str.maketrans("\v\f\x85", "\n\n\n")
+"""Word processors put these line breaks on the clipboard."""
+_CONFLICT_RESPONSES: Final[dict[int | str, dict[str, Any]]] = {
+    409: {"model": Marker, "description": "`revision` is outdated. The body is the current marker"}
+}
 
 router = APIRouter(tags=["annotations"])
 MarkerId = Annotated[int, Path(ge=1, lt=2**63)]
 
 
-def _check_text(text: str) -> str:
+def _normalize_text(text: str) -> str:
+    text = text.translate(_LINE_BREAKS)
     for character in text:
         if unicodedata.category(character) == "Cc" and character not in "\t\r\n":
             raise ValueError(f"control character U+{ord(character):04X} is not allowed")
@@ -32,13 +38,21 @@ def _check_text(text: str) -> str:
 
 class MarkerContent(ApiModel):
     kind: MarkerKind = "note"
-    text: Annotated[str, Field(max_length=MAX_TEXT_LENGTH), AfterValidator(_check_text)] = ""
+    text: Annotated[str, Field(max_length=MAX_TEXT_LENGTH), AfterValidator(_normalize_text)] = ""
     """Plain text, stored and shown verbatim."""
 
 
 class NewMarker(MarkerContent):
     floor: int
     position: Vector
+
+
+class MarkerUpdate(MarkerContent):
+    floor: int | None = None
+    position: Vector | None = None
+    """Moves the marker, to `floor` if given. A move keeps an omitted `kind` or `text`."""
+    revision: int | None = None
+    """The revision that this update is based on. Default: overwrite any revision."""
 
 
 class Region(ApiModel):
@@ -56,27 +70,42 @@ def list_markers(tablet_map: MapDependency) -> list[Marker]:
 
 @router.post("/markers", status_code=201)
 def add_marker(
-    tablet_map: MapDependency, snapshot: SnapshotDependency, marker: NewMarker
+    tablet_map: MapDependency,
+    snapshot: SnapshotDependency,
+    marker: NewMarker,
+    idempotency_key: Annotated[str | None, Header(min_length=1, max_length=128)] = None,
 ) -> Marker:
-    """Add a marker at the current mission time."""
-    floor = tablet_map.get_floor(marker.floor)
+    """Add a marker at the current mission time.
+
+    A request that repeats an `Idempotency-Key` adds nothing, and returns that marker as it is now.
+    """
+    floor = tablet_map.get_floor(marker.floor).index
     tablet_map.check_position(*marker.position[:2])
     return tablet_map.annotations.add_marker(
-        round(snapshot.t, 1), floor.index, marker.position, marker.kind, marker.text
+        round(snapshot.t, 1), floor, marker.position, marker.kind, marker.text, idempotency_key
     )
 
 
-@router.put("/markers/{marker_id}", status_code=204)
-def update_marker(tablet_map: MapDependency, marker_id: MarkerId, content: MarkerContent) -> None:
-    """Replace the kind and the text of a marker."""
-    if not tablet_map.annotations.update_marker(marker_id, content.kind, content.text):
+@router.put("/markers/{marker_id}", status_code=204, responses=_CONFLICT_RESPONSES)
+def update_marker(tablet_map: MapDependency, marker_id: MarkerId, update: MarkerUpdate) -> None:
+    """Replace the kind and the text of a marker, or move it."""
+    if update.position:
+        tablet_map.check_position(*update.position[:2])
+    if update.floor is not None:
+        tablet_map.get_floor(update.floor)
+        if not update.position:
+            raise ValueError(f"a move to floor {update.floor} requires a position")
+    fields = update.model_dump(exclude_none=True, exclude_unset=bool(update.position))
+    if not tablet_map.annotations.update_marker(marker_id, **fields):
         raise HTTPException(404, f"marker {marker_id} does not exist")
 
 
-@router.delete("/markers/{marker_id}", status_code=204)
-def delete_marker(tablet_map: MapDependency, marker_id: MarkerId) -> None:
-    """Delete a marker if it exists."""
-    tablet_map.annotations.delete_marker(marker_id)
+@router.delete("/markers/{marker_id}", status_code=204, responses=_CONFLICT_RESPONSES)
+def delete_marker(
+    tablet_map: MapDependency, marker_id: MarkerId, revision: int | None = None
+) -> None:
+    """Delete a marker if it exists. With `revision`, only if it has not changed since."""
+    tablet_map.annotations.delete_marker(marker_id, revision)
 
 
 @router.get("/priority-region")

@@ -10,7 +10,7 @@ from typing import Final, Literal
 from fastapi import APIRouter, Response
 
 from tilemesh.viewer.api.dependencies import MapDependency, SnapshotDependency
-from tilemesh.viewer.exports import write_export
+from tilemesh.viewer.exports import SURFACE_EXTENSIONS, write_export
 from tilemesh.viewer.exports.content import ExportContent
 
 _MEDIA_TYPES: Final = {
@@ -39,10 +39,13 @@ def download_export(
 ) -> Response:
     """The map, or one `floor` of it. `zip` holds the ROS occupancy maps (`.pgm` with `.yaml`)."""
     content = ExportContent(tablet_map, snapshot, floor)
+    if f".{extension}" in SURFACE_EXTENSIONS:
+        content.check_surface()
     stem = f"map-{snapshot.t:.0f}s" + ("" if floor is None else f"-floor{floor}")
     with _export_lock, tempfile.TemporaryDirectory() as directory:
         if extension == "zip":
-            data = _compress_files(write_export(content, Path(directory, "map.pgm")))
+            name = f"map_floor{floor:02d}.pgm" if floor else "map.pgm"  # As with all floors.
+            data = _compress_files(write_export(content, Path(directory, name)))
         else:
             data = write_export(content, Path(directory, f"map.{extension}"))[0].read_bytes()
     headers = {"Content-Disposition": f'attachment; filename="{stem}.{extension}"'}

@@ -1,6 +1,7 @@
 """Writes the tablet's map to files, in the format that the file extension names."""
 
 import importlib
+import logging
 import math
 import tempfile
 from contextlib import closing
@@ -20,6 +21,9 @@ _WRITERS: Final = {
     ".yaml": ("occupancy_maps", "write_occupancy_maps"),
 }
 """Module and function by extension. Each is imported on use, since their libraries load slowly."""
+SURFACE_EXTENSIONS: Final = (".ply", ".las")
+"""Formats whose writers accept a map with no surface, and then write an empty file."""
+_logger = logging.getLogger(__name__)
 
 
 def export_map(
@@ -45,6 +49,11 @@ def export_map(
         content = ExportContent(
             tablet_map, archive.read_snapshot(math.inf if at_s is None else at_s), floor
         )
+    if output_path.suffix.lower() in SURFACE_EXTENSIONS:
+        try:
+            content.check_surface()
+        except ValueError as error:
+            _logger.warning("%s is empty: %s", output_path, error)
     try:
         output_path.parent.mkdir(parents=True, exist_ok=True)
         with tempfile.TemporaryDirectory(dir=output_path.parent, prefix=".export-") as staging:

@@ -32,6 +32,13 @@ class ExportContent:
         layers = range(tablet_map.grid.shape[2]) if floor is None else self.floors[0].layers
         self._tiles = list_layer_tiles(tablet_map.grid, layers)
 
+    def check_surface(self) -> None:
+        """Raises ValueError if a mesh or a point cloud of this content would be empty."""
+        views = filter(None, map(self.snapshot.views.get, self._tiles))
+        if not any(len(self.map.get_geometry(view).surface.faces) for view in views):
+            scope = f" of floor {self.floors[0].index}" if len(self.floors) == 1 else ""
+            raise ValueError(f"the tablet held no surface{scope} at {self.snapshot.t:.0f} s")
+
     def merge_surfaces(self) -> MergedSurface:
         parts = [
             MergedSurface(

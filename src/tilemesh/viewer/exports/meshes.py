@@ -1,7 +1,7 @@
 """The coloured surface as a triangle mesh, in metres."""
 
 from pathlib import Path
-from typing import Final
+from typing import Any, Final
 
 import numpy as np
 import trimesh
@@ -21,13 +21,19 @@ def write_ply(content: ExportContent, path: Path) -> None:
 
 def write_glb(content: ExportContent, path: Path) -> None:
     """Vertices are z up; the node's transform turns them to glTF's y up."""
+    content.check_surface()
     surface = content.merge_surfaces()
-    if not len(surface.faces):
-        raise ValueError(f"the tablet held no surface at {content.snapshot.t:g} s")
     srgb = np.arange(256) / 255
     linear = np.where(srgb <= 0.04045, srgb / 12.92, ((srgb + 0.055) / 1.055) ** 2.4)
     colors = np.round(linear * 255).astype(np.uint8)[surface.colors]  # glTF's COLOR_0 is linear.
     mesh = trimesh.Trimesh(surface.vertices, surface.faces, vertex_colors=colors, process=False)
     scene = trimesh.Scene(metadata=content.create_metadata())
     scene.add_geometry(mesh, node_name="map", geom_name="map", transform=_Z_UP_TO_Y_UP)
-    scene.export(path, "glb")  # type: ignore[no-untyped-call]
+    scene.export(path, "glb", tree_postprocessor=_add_material)  # type: ignore[no-untyped-call]
+
+
+def _add_material(document: dict[str, Any]) -> None:
+    """Replace glTF's default material, which is metallic and one-sided."""
+    matte = {"metallicFactor": 0, "roughnessFactor": 1}
+    document["materials"] = [{"pbrMetallicRoughness": matte, "doubleSided": True}]
+    document["meshes"][0]["primitives"][0]["material"] = 0

@@ -5,9 +5,9 @@ import { state, updateState } from "./store.js";
 const TIMEOUT_MS = 120_000;
 
 export class ApiError extends Error {
-  constructor(status, detail) {
+  constructor(status, { detail, ...body }) {
     super(Array.isArray(detail) ? detail.map((item) => item.msg).join("; ") : detail);
-    this.status = status;
+    Object.assign(this, { status, body });
   }
 }
 
@@ -17,20 +17,21 @@ export class ApiError extends Error {
  * `at_s` defaults to that of the current status and not to the slider's position, since content
  * is cached by the sequences in that status.
  */
-export async function sendRequest(path, { method, query = {}, body, timeoutMs = TIMEOUT_MS } = {}) {
+export async function sendRequest(path, options = {}) {
+  const { method, query = {}, headers, body, timeoutMs = TIMEOUT_MS } = options;
   const parameters = new URLSearchParams();
   for (const [name, values] of Object.entries({ at_s: state.status?.atS ?? null, ...query })) {
     for (const value of [values].flat()) if (value !== null) parameters.append(name, value);
   }
   const response = await fetch(`api/${path}?${parameters}`, {
     method,
-    headers: body && { "Content-Type": "application/json" },
+    headers: body && { "Content-Type": "application/json", ...headers },
     body: body && JSON.stringify(body),
     signal: AbortSignal.timeout(timeoutMs),
   });
   if (response.ok) return response;
-  const { detail } = await response.json().catch(() => ({ detail: response.statusText }));
-  throw new ApiError(response.status, detail);
+  const error = await response.json().catch(() => ({ detail: response.statusText }));
+  throw new ApiError(response.status, error);
 }
 
 export async function fetchJson(path, options) {
@@ -43,9 +44,9 @@ function isConnectionError(error) {
 
 /** Runs an operator's action. If it fails, shows `failure` with the cause and returns false. */
 export async function runAction(failure, action) {
+  updateState({ error: null });
   try {
     await action();
-    updateState({ error: null });
     return true;
   } catch (error) {
     const cause = isConnectionError(error) ? "no connection to the tablet" : error.message;

@@ -8,6 +8,7 @@ import { startHeader } from "./panels/header.js";
 import { startLegend } from "./panels/legend.js";
 import { startNotices } from "./panels/notices.js";
 import { startSliders } from "./panels/sliders.js";
+import { restoreSession } from "./session.js";
 import { updateState } from "./store.js";
 import { startSync } from "./sync.js";
 import { createTask } from "./tasks.js";
@@ -19,6 +20,7 @@ const layout = await new Promise((resolve) => {
 });
 updateState({ layout });
 updateState({ floor: findFloor(layout.entrance[2]) });
+restoreSession();
 startSync();
 startOutageClock();
 startHeader();

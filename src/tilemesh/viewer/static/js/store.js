@@ -5,7 +5,7 @@ export const state = {
   /** The last response of `api/status`, and the `atS` of its request. */
   status: null,
   progress: null,
-  /** The decoded plan of `floor`, or null while it loads. */
+  /** The last decoded plan of `floor`, or null until one has loaded. */
   plan: null,
   isConnected: true,
   /** Tiles for which the tablet holds an older version than this browser has seen. */
@@ -23,6 +23,8 @@ export const state = {
   cutDepthM: 0,
   /** The point that the current tool works on: {floor, position}. */
   selection: null,
+  /** The key of the draft in the marker editor. */
+  draftKey: null,
   /** Null means the entrance. */
   routeStart: null,
   isMovingStart: false,

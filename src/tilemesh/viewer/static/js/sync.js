@@ -20,8 +20,8 @@ export const refreshStatus = createTask(async () => {
     updateState({ isConnected: false });
     throw error;
   });
-  if (atS !== state.atS) return;
   if (status.mission_id !== state.layout.mission_id) return location.reload();
+  if (state.layout.is_live && state.status?.has_ended) return;
   const tiles = [...status.tile_versions.keys()];
   const rolledBackTiles = listRolledBackTiles(tiles, status.tile_versions, minimumVersions);
   recordVersions(tiles, status.tile_versions);
@@ -42,18 +42,32 @@ export function getContentKey(tiles, status = state.status) {
   return String(tiles ? tiles.map((tile) => sequences[tile]) : sequences);
 }
 
-let planKey = null;
+/** The last plan of each floor, which stays available without a connection. */
+const plans = new Map();
 
-async function refreshPlan() {
-  const { floor, status, plan: previous } = state;
-  if (!status || (previous && planKey === getContentKey(previous.tiles))) return;
+export function isPlanCurrent(plan) {
+  return plan.contentKey === getContentKey(plan.tiles);
+}
+
+async function refreshPlan(floor = state.floor) {
+  const { status } = state;
+  const previous = plans.get(floor);
+  if (!status || (previous && isPlanCurrent(previous))) return;
   const minimumVersions = readMinimumVersions();
   const plan = decodePlan(await fetchJson(`floors/${floor}/plan`));
-  if (floor !== state.floor) return;
+  if (state.layout.is_live && plans.get(floor)?.t > plan.t) return; // The final plan came first.
   revertTiles(plan, previous, listRolledBackTiles(plan.tiles, plan.versions, minimumVersions));
   recordVersions(plan.tiles, plan.versions);
-  planKey = getContentKey(plan.tiles, status);
-  updateState({ plan });
+  plan.contentKey = getContentKey(plan.tiles, status);
+  plans.set(floor, plan);
+  if (floor === state.floor) updateState({ plan });
+}
+
+/** The server exits a few seconds after the end of its mission. */
+function loadFinalPlans() {
+  if (state.status?.has_ended) {
+    Promise.allSettled(state.layout.floors.map((_, floor) => refreshPlan(floor)));
+  }
 }
 
 let progressKey = null;
@@ -68,7 +82,7 @@ async function refreshProgress() {
 }
 
 export function selectFloor(floor) {
-  if (floor !== state.floor) updateState({ floor, plan: null });
+  if (floor !== state.floor) updateState({ floor, plan: plans.get(floor) ?? null });
 }
 
 export function startSync() {
@@ -76,5 +90,6 @@ export function startSync() {
   setInterval(refreshStatus, isLive ? LIVE_POLL_INTERVAL_MS : RECORDING_POLL_INTERVAL_MS);
   watchState(["atS"], refreshStatus);
   watchState(["status", "floor"], createTask(refreshPlan));
+  if (isLive) watchState(["status"], loadFinalPlans);
   watchState(["status", "plan"], createTask(refreshProgress, isLive ? PROGRESS_INTERVAL_MS : 0));
 }

@@ -12,9 +12,10 @@ const VIEWS = [
 ];
 
 function describeConnection() {
+  if (state.layout.is_live && state.status?.has_ended) return ["Mission ended", ""];
   if (!state.isConnected) return ["No connection", "lost"];
   if (!state.status) return ["Connecting", ""];
-  if (!state.layout.is_live) return ["Recording", ""];
+  if (!state.layout.is_live) return ["Replay", ""];
   return state.status.is_receiving ? ["Live", "live"] : ["Radio stopped", "lost"];
 }
 

@@ -1,9 +1,11 @@
 // The cutaway controls of the 3D view, and the time slider of a finished run.
 
+import { fetchJson } from "../api.js";
 import { fillChoice, getElement } from "../dom.js";
-import { formatLength } from "../format.js";
+import { formatClock, formatLength } from "../format.js";
 import { getGridSize } from "../grid.js";
 import { state, updateState, watchState } from "../store.js";
+import { createTask } from "../tasks.js";
 
 function startCutaway() {
   const options = [
@@ -29,19 +31,18 @@ function startCutaway() {
   });
 }
 
-function startTimeline() {
-  const slider = getElement("time");
-  const timeline = getElement("timeline");
+async function startTimeline() {
+  const { t: endS } = await fetchJson("status", { query: { at_s: null } });
+  const max = Math.ceil(endS);
+  const slider = Object.assign(getElement("time"), { max, value: state.atS ?? max });
   slider.oninput = () => updateState({ atS: slider.valueAsNumber, progress: null, route: null });
-  watchState(["status"], () => {
-    if (!state.status || !timeline.hidden) return;
-    slider.max = Math.ceil(state.status.t);
-    slider.value = slider.max;
-    timeline.hidden = false;
+  watchState(["atS"], () => {
+    getElement("time-value").value = formatClock(Math.min(state.atS ?? endS, endS));
   });
+  getElement("timeline").hidden = false;
 }
 
 export function startSliders() {
   startCutaway();
-  if (!state.layout.is_live) startTimeline();
+  if (!state.layout.is_live) createTask(startTimeline)();
 }

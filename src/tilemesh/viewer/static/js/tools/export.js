@@ -1,4 +1,4 @@
-// Downloads of the map as it is at the time shown.
+// Downloads of the map as it is at the time slider's position.
 
 import { runAction, sendRequest } from "../api.js";
 import { createChoiceField, createElement, createStack } from "../dom.js";
@@ -20,7 +20,7 @@ const SCOPES = [
 
 async function downloadExport(extension, floor) {
   const response = await sendRequest(`exports/map.${extension}`, {
-    query: { floor },
+    query: { floor, at_s: state.atS },
     timeoutMs: TIMEOUT_MS,
   });
   const download = response.headers.get("Content-Disposition").match(/filename="(.+)"/)[1];

@@ -1,107 +1,153 @@
-// Adds, edits and deletes markers. A note stays in the editor until the tablet has stored it.
+// Adds, edits, moves and deletes markers. Drafts are listed until they are saved or cancelled.
 
 import { runAction, sendRequest } from "../api.js";
+import { createElement, createHint, createStack, getElement, updateChildren } from "../dom.js";
 import {
-  createButton,
-  createChoiceField,
-  createElement,
-  createHint,
-  createStack,
-  updateChildren,
-} from "../dom.js";
-import { formatClock } from "../format.js";
+  createDraft,
+  hasChanges,
+  loadDrafts,
+  removeDraft,
+  storeDraft,
+  submitDraft,
+} from "../drafts.js";
+import { formatClock, formatCount } from "../format.js";
 import { state, updateState, watchState } from "../store.js";
 import { refreshStatus, selectFloor } from "../sync.js";
 import { MARKER_KINDS } from "../views/symbols.js";
+import { createEditor, describeDraft } from "./marker_editor.js";
 
-const MAX_TEXT_LENGTH = 500;
-const KINDS = Object.entries(MARKER_KINDS).map(([kind, { label }]) => [kind, label]);
-
-/** `marker` is null for a new marker at the selection. */
-function createEditor(marker, closeEditor) {
-  let kind = marker?.kind ?? "victim";
-  const text = createElement("textarea", {
-    value: marker?.text ?? "",
-    rows: 3,
-    maxLength: MAX_TEXT_LENGTH,
-    dir: "auto",
-    ariaLabel: "Note",
-    placeholder: "Note (optional)",
-  });
-  const submitRequest = async (button, failure, path, options) => {
-    button.disabled = true;
-    if (await runAction(failure, () => sendRequest(path, options))) closeEditor();
-    button.disabled = false;
-    refreshStatus();
-  };
-  const saveMarker = ({ target }) => {
-    const body = { kind, text: text.value, ...(marker ? {} : state.selection) };
-    const [method, path] = marker ? ["PUT", `markers/${marker.id}`] : ["POST", "markers"];
-    submitRequest(target, "The marker was not saved", path, { method, body });
-  };
-  const deleteMarker = ({ target }) => {
-    if (confirm(`Delete marker ${marker.id}?`)) {
-      submitRequest(target, "The marker was not deleted", `markers/${marker.id}`, {
-        method: "DELETE",
-      });
-    }
-  };
-  return createStack(
-    createChoiceField(marker ? `Marker ${marker.id}` : "New marker", KINDS, kind, (value) => {
-      kind = value;
-    }),
-    text,
-    createElement(
-      "div",
-      { className: "choice" },
-      createButton("Save", saveMarker, "primary"),
-      createButton("Cancel", closeEditor),
-      marker && createButton("Delete", deleteMarker, "danger"),
-    ),
-  );
-}
-
-function createRow(marker, onclick) {
-  const { label, color } = MARKER_KINDS[marker.kind];
-  const title = `${label} ${marker.id} · floor ${marker.floor} · ${formatClock(marker.t)}`;
-  const row = createElement("button", { className: "row", onclick }, title);
-  row.append(createElement("span", { dir: "auto" }, marker.text));
-  row.style.borderLeft = `8px solid ${color}`;
+function createRow({ kind, text }, title, properties) {
+  const row = createElement("button", properties, title);
+  row.append(createElement("span", { dir: "auto" }, text));
+  row.style.borderLeft = `8px solid ${MARKER_KINDS[kind].color}`;
   return row;
 }
 
-export function createMarkerTool() {
-  const [editor, list] = [createStack(), createStack()];
-  /** The open editor's point and marker. It is kept while another tool is in use. */
-  let draft = null;
-  const closeEditor = () => {
-    draft = null;
-    editor.replaceChildren(createHint("Tap the map to add a marker."));
-    updateState({ selection: null });
-  };
-  const openEditor = (point, marker) => {
-    if (marker || !draft || draft.marker) editor.replaceChildren(createEditor(marker, closeEditor));
-    draft = { point, marker };
-    selectFloor(point.floor);
-    updateState({ selection: point });
-    editor.scrollIntoView({ block: "nearest" });
-  };
-  closeEditor();
-  watchState(["tool", "selection"], () => {
-    if (state.tool === "marker" && draft && !state.selection)
-      updateState({ selection: draft.point });
-  });
-  watchState(["status"], () => {
-    const rows = (state.status?.markers ?? []).map((marker) =>
-      createRow(marker, () =>
-        openEditor({ floor: marker.floor, position: marker.position }, marker),
-      ),
+export class MarkerTool {
+  #editor = createStack();
+  #list = createStack();
+  #drafts = new Set(loadDrafts());
+  #savingDrafts = new Set();
+  #openedDraft = [...this.#drafts].find((draft) => draft.key === state.draftKey);
+  #isMoving = false;
+  label = "Markers";
+  panel = createStack(this.#editor, this.#list);
+
+  constructor() {
+    this.#renderEditor();
+    watchState(["tool"], () => this.#selectPoint());
+    watchState(["status", "tool"], () => this.#renderList());
+  }
+
+  /** A tap positions a new marker until its first Save. After that it starts the next marker. */
+  handlePick({ floor, position }) {
+    const draft = this.#openedDraft;
+    if (draft && (this.#isMoving || (!draft.base && !draft.attempts.length))) {
+      storeDraft(Object.assign(draft, { floor, position, problem: null }));
+      this.#openDraft(draft);
+    } else {
+      this.#openDraft(createDraft(null, { floor, position }));
+    }
+  }
+
+  /** Closes the editor if `draft` is null. The previous draft is kept if it has changes. */
+  #openDraft(draft) {
+    if (this.#openedDraft && !hasChanges(this.#openedDraft)) this.#drafts.delete(this.#openedDraft);
+    [this.#openedDraft, this.#isMoving] = [draft, false];
+    if (draft) this.#drafts.add(draft);
+    if (draft?.position) selectFloor(draft.floor);
+    updateState({ draftKey: draft?.key ?? null });
+    this.#renderEditor();
+    this.#renderList();
+    this.#editor.scrollIntoView({ block: "nearest" });
+  }
+
+  #openMarker(markerId) {
+    const marker = state.status.markers.find(({ id }) => id === markerId);
+    const draft = [...this.#drafts].filter(hasChanges).find(({ base }) => base?.id === markerId);
+    this.#openDraft(draft ?? createDraft(marker));
+  }
+
+  #discardDraft(draft) {
+    this.#drafts.delete(draft);
+    removeDraft(draft);
+    if (draft === this.#openedDraft) this.#openDraft(null);
+  }
+
+  #cancelDraft(draft) {
+    const hasNewText = draft.text && draft.text !== draft.base?.text;
+    if (hasNewText && !confirm("Discard the unsaved text?")) return;
+    this.#discardDraft(draft);
+    updateState({ error: null });
+  }
+
+  async #saveDraft(draft) {
+    this.#savingDrafts.add(draft);
+    draft.problem = null;
+    this.#renderEditor();
+    const isSaved = await runAction("The marker was not saved", () => submitDraft(draft));
+    this.#savingDrafts.delete(draft);
+    draft.problem = isSaved ? null : state.error;
+    // The draft also has changes if the operator has typed on since the request was sent.
+    if (this.#drafts.has(draft) && hasChanges(draft)) storeDraft(draft);
+    else this.#discardDraft(draft);
+    if (draft === this.#openedDraft) this.#renderEditor();
+    this.#renderList();
+    refreshStatus();
+  }
+
+  async #deleteMarker(draft) {
+    const { id, revision, text } =
+      state.status.markers.find((marker) => marker.id === draft.base.id) ?? draft.base;
+    if (!confirm(`Delete marker ${id}?\n\n${text}`)) return;
+    const isDeleted = await runAction("The marker was not deleted", () =>
+      sendRequest(`markers/${id}`, { method: "DELETE", query: { revision } }),
     );
-    updateChildren(list, ...rows.reverse());
-  });
-  return {
-    label: "Markers",
-    panel: createStack(editor, list),
-    handlePick: (point) => openEditor(point, null),
-  };
+    if (isDeleted) this.#discardDraft(draft);
+    refreshStatus();
+  }
+
+  #selectPoint() {
+    const { floor, position } = this.#openedDraft ?? {};
+    if (state.tool === "marker") updateState({ selection: position ? { floor, position } : null });
+  }
+
+  #renderEditor() {
+    const draft = this.#openedDraft;
+    this.#selectPoint();
+    if (!draft) return this.#editor.replaceChildren(createHint("Tap the map to add a marker."));
+    const mode = { isSaving: this.#savingDrafts.has(draft), isMoving: this.#isMoving };
+    const editor = createEditor(draft, mode, {
+      changeDraft: (changes) => storeDraft(Object.assign(draft, changes)),
+      saveDraft: () => this.#saveDraft(draft),
+      cancelDraft: () => this.#cancelDraft(draft),
+      deleteMarker: () => this.#deleteMarker(draft),
+      toggleMove: () => {
+        this.#isMoving = !this.#isMoving;
+        this.#renderEditor();
+      },
+    });
+    const wasTyping = this.#editor.querySelector("textarea:focus");
+    this.#editor.replaceChildren(editor);
+    if (wasTyping) editor.querySelector("textarea").focus();
+  }
+
+  #renderList() {
+    const drafts = [...this.#drafts].filter((draft) => draft !== this.#openedDraft);
+    const draftRows = drafts.map((draft) =>
+      createRow(draft, `Not saved: ${describeDraft(draft)}`, {
+        className: "row draft",
+        value: draft.key,
+        onclick: () => this.#openDraft(draft),
+      }),
+    );
+    const markerRows = (state.status?.markers ?? []).map((marker) => {
+      const { id, kind, floor, t } = marker;
+      const title = `${MARKER_KINDS[kind].label} ${id} · floor ${floor} · ${formatClock(t)}`;
+      return createRow(marker, title, { className: "row", onclick: () => this.#openMarker(id) });
+    });
+    updateChildren(this.#list, ...draftRows, ...markerRows.reverse());
+    const count = [...this.#drafts].filter(hasChanges).length;
+    getElement("unsaved").textContent = count ? `${formatCount(count, "marker")} not saved` : "";
+  }
 }

@@ -5,6 +5,7 @@ import {
   createButton,
   createCard,
   createDefinitionList,
+  createElement,
   createHint,
   createStack,
   updateChildren,
@@ -13,12 +14,19 @@ import { state, updateState, watchState } from "../store.js";
 import { refreshStatus } from "../sync.js";
 
 const FULL_QUALITY = 2;
+/** Corners that are closer than this are a double tap, not an area. */
+const MIN_DIAGONAL_TILES = 0.5;
 
-async function changeRegion(options) {
-  await runAction("The priority area was not changed", () =>
+/** Stores {floor, minimum, maximum}, or clears the region if null. Returns whether it succeeded. */
+async function writeRegion(region) {
+  const options = region
+    ? { method: "PUT", body: { floor: region.floor, corners: [region.minimum, region.maximum] } }
+    : { method: "DELETE" };
+  const isWritten = await runAction("The priority area was not changed", () =>
     sendRequest("priority-region", options),
   );
   refreshStatus();
+  return isWritten;
 }
 
 function createRegionCard(region) {
@@ -36,7 +44,7 @@ function createRegionCard(region) {
 }
 
 function describeNextStep() {
-  if (!state.layout.is_live)
+  if (state.status?.has_ended)
     return "This run has finished. An area can be prioritized only during a mission.";
   if (state.selection) return "Tap the opposite corner.";
   return "Tap one corner of an area. Its tiles will come first over the radio, at the finest detail.";
@@ -44,20 +52,34 @@ function describeNextStep() {
 
 export function createPriorityTool() {
   const [hint, summary] = [createHint(""), createStack()];
-  const clearButton = createButton("Clear priority", () => changeRegion({ method: "DELETE" }));
+  const replaceRegion = async (region) => {
+    const previous = state.status.priority_region;
+    if (!(await writeRegion(region))) return;
+    undoButton.hidden = false;
+    undoButton.onclick = async () => {
+      undoButton.hidden = await writeRegion(previous);
+    };
+  };
+  const clearButton = createButton("Clear priority", () => replaceRegion(null));
+  const undoButton = createElement("button", { hidden: true }, "Undo");
+  const buttons = createElement("div", { className: "choice" }, clearButton, undoButton);
   watchState(["status", "selection"], () => {
     const region = state.status?.priority_region;
     hint.textContent = describeNextStep();
     updateChildren(summary, region && createRegionCard(region));
-    clearButton.hidden = !region || !state.layout.is_live;
+    clearButton.hidden = !region;
+    buttons.hidden = Boolean(state.status?.has_ended);
   });
   const handlePick = (point) => {
-    if (!state.layout.is_live) return;
-    const first = state.selection;
-    if (first?.floor !== point.floor) return updateState({ selection: point });
-    updateState({ selection: null });
-    const corners = [first, point].map(({ position }) => position.slice(0, 2));
-    changeRegion({ method: "PUT", body: { floor: point.floor, corners } });
+    if (state.status.has_ended) return;
+    const first = state.selection?.floor === point.floor ? state.selection : point;
+    const [minimum, maximum] = [Math.min, Math.max].map((select) =>
+      [0, 1].map((axis) => select(first.position[axis], point.position[axis])),
+    );
+    const diagonalM = Math.hypot(maximum[0] - minimum[0], maximum[1] - minimum[1]);
+    const isArea = diagonalM >= MIN_DIAGONAL_TILES * state.layout.tile_size_m[0];
+    updateState({ selection: isArea ? null : point });
+    if (isArea) replaceRegion({ floor: point.floor, minimum, maximum });
   };
-  return { label: "Priority", panel: createStack(hint, summary, clearButton), handlePick };
+  return { label: "Priority", panel: createStack(hint, summary, buttons), handlePick };
 }

@@ -4,7 +4,7 @@ import { fillChoice, getElement } from "../dom.js";
 import { state, updateState, watchState } from "../store.js";
 import { createExportTool } from "./export.js";
 import { createInspectTool } from "./inspect.js";
-import { createMarkerTool } from "./marker.js";
+import { MarkerTool } from "./marker.js";
 import { createMeasureTool } from "./measure.js";
 import { createPriorityTool } from "./priority.js";
 import { createRosterTool } from "./roster.js";
@@ -15,7 +15,7 @@ export function startToolbox() {
   const tools = {
     inspect: createInspectTool(),
     route: createRouteTool(),
-    marker: createMarkerTool(),
+    marker: new MarkerTool(),
     measure: createMeasureTool(),
     priority: createPriorityTool(),
     export: createExportTool(),
@@ -23,8 +23,12 @@ export function startToolbox() {
   };
   const options = Object.entries(tools).map(([name, tool]) => [name, tool.label]);
   fillChoice(getElement("tool-choice"), options, state.tool, (tool) =>
-    updateState({ tool, selection: null, error: null }),
+    updateState({ tool, selection: null }),
   );
+  // An error describes an action in one context, and ends with it.
+  watchState(["tool", "view", "floor", "atS", "isConnected"], () => {
+    if (state.isConnected) updateState({ error: null });
+  });
   watchState(["tool"], () => getElement("tool-panel").replaceChildren(tools[state.tool].panel));
   return (point) => tools[state.tool].handlePick?.(point);
 }

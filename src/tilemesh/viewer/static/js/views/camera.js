@@ -1,6 +1,7 @@
 // A perspective camera that orbits a target, with z up.
 
 const FOCAL_LENGTH = 2.4; // In half heights of the viewport: a vertical field of 45 degrees.
+const FIT_MARGIN = 1.04;
 const ORBIT_RAD_PER_PX = 0.007;
 
 function dotVectors(a, b) {
@@ -66,6 +67,23 @@ export class Camera {
     return eye.map(
       (value, axis) => value + (forward[axis] + right[axis] * x + up[axis] * y) * scale,
     );
+  }
+
+  /** Sets the least distance at which all `positions` are in a viewport of that aspect ratio. */
+  fitPositions(positions, aspect) {
+    const { right, up, forward } = this.getFrame();
+    const distances = positions.map((position) => {
+      const offset = position.map((value, axis) => value - this.target[axis]);
+      const [x, y] = [dotVectors(offset, right) / aspect, dotVectors(offset, up)].map(Math.abs);
+      return FIT_MARGIN * FOCAL_LENGTH * Math.max(x, y) - dotVectors(offset, forward);
+    });
+    this.distance = Math.max(...distances);
+  }
+
+  /** Multiplies the distance by `scale`, and keeps the position `anchor` at the same pixel. */
+  scaleDistance(scale, anchor) {
+    this.target = this.target.map((value, axis) => anchor[axis] + (value - anchor[axis]) * scale);
+    this.distance *= scale;
   }
 
   orbitTarget([dx, dy]) {

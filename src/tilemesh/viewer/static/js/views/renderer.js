@@ -123,7 +123,7 @@ export class Renderer {
     gl.texImage2D(gl.TEXTURE_2D, 0, gl.RGBA, width, height, 0, gl.RGBA, gl.UNSIGNED_BYTE, pixels);
   }
 
-  /** `frame` holds the shader's uniforms, `meshes`, and `maskZ`, the height of the mask. */
+  /** `frame` holds the shader's uniforms, `meshes`, `staleMeshes`, and the mask's height `maskZ`. */
   drawFrame(frame) {
     const gl = this.#gl;
     gl.bindFramebuffer(gl.FRAMEBUFFER, null);
@@ -150,7 +150,11 @@ export class Renderer {
     gl.uniform4fv(getUniform("maskBox"), frame.maskBox);
     gl.uniform1i(getUniform("isPicking"), isPicking);
     gl.uniform1i(getUniform("isMask"), false);
+    gl.uniform1i(getUniform("isHoleClosed"), frame.isHoleClosed);
+    gl.uniform4f(getUniform("tint"), 0, 0, 0, 0);
     frame.meshes.forEach(drawMesh);
+    gl.uniform4fv(getUniform("tint"), frame.staleTint);
+    frame.staleMeshes.forEach(drawMesh);
 
     const quad = this.createMesh(createQuad(frame.maskBox, frame.maskZ));
     gl.uniform1i(getUniform("isMask"), true);

@@ -1,18 +1,22 @@
 // The coloured surface in 3D, cut open above the selected floor.
 
-import { findColumn, findFloor, getColumnCount, getGridSize } from "../grid.js";
+import { TileState, findColumn, findFloor, getColumnCount, getGridSize } from "../grid.js";
 import { state, watchState } from "../store.js";
 import { createFrameTask, createTask } from "../tasks.js";
 import { Camera } from "./camera.js";
 import { resizeCanvas } from "./canvas.js";
-import { getSpace, parseColor } from "./palette.js";
+import { CUT_OFF_TINT, getSpace, parseColor } from "./palette.js";
 import { Renderer } from "./renderer.js";
+import { MaskPattern } from "./shaders.js";
 import { SurfaceCache } from "./surface_cache.js";
 
 /** An isolated floor is shown from this far below its level, as in its plan. */
 const DESCENT_M = 1.5;
 const MASK_HEIGHT_M = 0.25;
 const MAX_PIXEL_RATIO = 2;
+const STALE_TINT = [...parseColor(CUT_OFF_TINT).map((value) => value / 255), 0.4];
+/** A zoom toward the horizon aims at most this many camera distances away. */
+const MAX_ANCHOR_RANGE = 2;
 
 function getClipRange() {
   const levelM = state.layout.floors[state.floor].level_m;
@@ -29,15 +33,27 @@ function listShownTiles() {
   return Array.from({ length: Math.max(stop - first, 0) }, (_, index) => stop - 1 - index);
 }
 
-/** Returns the texture that marks unknown space and holes, as the fragment shader reads it. */
-function renderMask(plan) {
-  const pixels = new Uint8Array(4 * plan.spaces.length);
-  for (const [name, alpha] of Object.entries({ unknown: 128, hole: 255 })) {
-    const { space, color } = getSpace(name);
-    const texel = [...parseColor(color), alpha];
-    plan.spaces.forEach((value, index) => value === space && pixels.set(texel, 4 * index));
-  }
+function isTileStale(tile) {
+  return [TileState.STALE, TileState.UNAVAILABLE].includes(state.status?.tile_states[tile]);
+}
+
+/** Returns the texture that marks unknown space and holes. Only the rim of a hole is opaque. */
+function renderMask({ spaces, width }) {
+  const pixels = new Uint8Array(4 * spaces.length);
+  const [unknown, hole] = ["unknown", "hole"].map(getSpace);
+  const [unknownColor, holeColor] = [unknown.color, hole.color].map(parseColor);
+  spaces.forEach((space, index) => {
+    if (space === unknown.space) pixels.set([...unknownColor, MaskPattern.STRIPES], 4 * index);
+    if (space !== hole.space) return;
+    const isRim = [-width, -1, 1, width].some((offset) => spaces[index + offset] !== space);
+    pixels.set([...holeColor, isRim ? MaskPattern.SOLID : MaskPattern.DOTS], 4 * index);
+  });
   return pixels;
+}
+
+function getShownHeights() {
+  const [bottomM, topM] = getClipRange();
+  return [Math.max(bottomM, state.layout.origin[2]), topM];
 }
 
 export class SceneView {
@@ -46,6 +62,8 @@ export class SceneView {
   #surfaces;
   #maskPlan = null;
   #drawnKey = null;
+  /** The middle of the heights shown, which the camera follows from floor to floor. */
+  #centerZ = 0;
 
   constructor(canvas) {
     this.canvas = canvas;
@@ -79,14 +97,23 @@ export class SceneView {
   }
 
   fitView() {
-    const size = getGridSize();
-    const aspect = this.canvas.clientWidth / this.canvas.clientHeight;
-    Object.assign(this.#camera, {
-      target: state.layout.origin.map((value, axis) => value + size[axis] / 2),
-      distance: Math.hypot(size[0], size[1]) * Math.max(1.1, 1.3 / aspect),
-      yaw: -0.45,
-      pitch: 0.75,
-    });
+    const [x, y] = state.layout.origin;
+    const [width, depth] = getGridSize();
+    const target = [x + width / 2, y + depth / 2, this.#centerZ];
+    Object.assign(this.#camera, { target, yaw: -0.45, pitch: 0.75 });
+    this.#followFloor();
+    const corners = [x, x + width].flatMap((cornerX) =>
+      [y, y + depth].flatMap((cornerY) => getShownHeights().map((z) => [cornerX, cornerY, z])),
+    );
+    this.#camera.fitPositions(corners, this.canvas.clientWidth / this.canvas.clientHeight);
+  }
+
+  #followFloor() {
+    const { floors } = state.layout;
+    const bottom = floors[state.isIsolated ? state.floor : 0];
+    const centerZ = (bottom.level_m + floors[state.floor].level_m) / 2;
+    this.#camera.target[2] += centerZ - this.#centerZ;
+    this.#centerZ = centerZ;
   }
 
   dragView(offset, isSecondary) {
@@ -94,9 +121,18 @@ export class SceneView {
     else this.#camera.orbitTarget(offset);
   }
 
-  zoomView(factor) {
-    const limitM = 5 * Math.hypot(...getGridSize());
-    this.#camera.distance = Math.min(Math.max(this.#camera.distance / factor, 1), limitM);
+  /** Zooms toward the point of the selected floor's plane that lies under `point`. */
+  zoomView(factor, point) {
+    const camera = this.#camera;
+    const unprojectRange = (rangeM) =>
+      camera.unprojectPoint(point, this.canvas.clientWidth, this.canvas.clientHeight, rangeM);
+    const [eyeZ, nextZ] = [0, 1].map((rangeM) => unprojectRange(rangeM)[2]);
+    const floorRangeM = (state.layout.floors[state.floor].level_m - eyeZ) / (nextZ - eyeZ);
+    const rangeM =
+      floorRangeM > 0 ? Math.min(floorRangeM, MAX_ANCHOR_RANGE * camera.distance) : camera.distance;
+    const limitM = 10 * Math.hypot(...getGridSize());
+    const distance = Math.min(Math.max(camera.distance / factor, 1), limitM);
+    camera.scaleDistance(distance / camera.distance, unprojectRange(rangeM));
   }
 
   isFloorShown(floor) {
@@ -107,9 +143,12 @@ export class SceneView {
     return this.#camera.projectPoint(position, this.canvas.clientWidth, this.canvas.clientHeight);
   }
 
-  /** Returns {floor, position} of the surface under `point`, or null if there is none. */
+  /** Returns {floor, position} of the surface under `point`, or else of a hole, or null. */
   pickPoint(point) {
-    const rangeM = this.#renderer.pickRange(this.#createFrame(), point);
+    const frame = this.#createFrame();
+    const rangeM =
+      this.#renderer.pickRange(frame, point) ||
+      this.#renderer.pickRange({ ...frame, isHoleClosed: true }, point);
     const position = this.#camera.unprojectPoint(
       point,
       this.canvas.clientWidth,
@@ -125,7 +164,8 @@ export class SceneView {
   drawView() {
     resizeCanvas(this.canvas, Math.min(devicePixelRatio, MAX_PIXEL_RATIO));
     const frame = this.#createFrame();
-    const key = JSON.stringify([{ ...frame, meshes: null }, this.canvas.width, this.canvas.height]);
+    const uniforms = { ...frame, meshes: null, staleMeshes: listShownTiles().filter(isTileStale) };
+    const key = JSON.stringify([uniforms, this.canvas.width, this.canvas.height]);
     const { plan } = state;
     if (key === this.#drawnKey && plan === this.#maskPlan) return;
     if (plan !== this.#maskPlan) {
@@ -144,9 +184,8 @@ export class SceneView {
     const size = getGridSize();
     const [bottomM, topM] = getClipRange();
     const levelM = floors[state.floor].level_m;
-    const extentM = state.isIsolated ? 0 : levelM - floors[0].level_m;
-    // Aiming below the middle compensates for perspective, which enlarges the near edge.
-    this.#camera.target[2] = levelM - extentM / 2 - this.#camera.distance / 15;
+    const tiles = listShownTiles();
+    this.#followFloor();
     const farM = 2 * (this.#camera.distance + Math.hypot(...size));
     return {
       worldToClip: this.#camera.getMatrix(this.canvas.width / this.canvas.height, farM),
@@ -155,7 +194,10 @@ export class SceneView {
       clipMaximumZ: topM,
       maskBox: [origin[0], origin[1], size[0], size[1]],
       maskZ: levelM + MASK_HEIGHT_M,
-      meshes: this.#surfaces.listMeshes(listShownTiles()),
+      isHoleClosed: false,
+      meshes: this.#surfaces.listMeshes(tiles.filter((tile) => !isTileStale(tile))),
+      staleMeshes: this.#surfaces.listMeshes(tiles.filter(isTileStale)),
+      staleTint: STALE_TINT,
     };
   }
 }

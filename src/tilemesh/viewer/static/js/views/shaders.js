@@ -1,5 +1,8 @@
 // GLSL for the 3D view. One program draws the surface, the plan's mask, and ranges for picking.
 
+/** The alpha byte of a texel of the mask. 0 is transparent. */
+export const MaskPattern = { STRIPES: 1, DOTS: 2, SOLID: 3 };
+
 export const VERTEX_SHADER = `#version 300 es
 uniform mat4 worldToClip;
 layout(location = 0) in vec3 position;
@@ -20,6 +23,8 @@ uniform vec3 clipMinimum;
 uniform float clipMaximumZ;
 uniform bool isPicking;
 uniform bool isMask;
+uniform bool isHoleClosed;
+uniform vec4 tint;
 uniform sampler2D mask;
 uniform vec4 maskBox;
 in vec3 worldPosition;
@@ -32,15 +37,17 @@ void main() {
   vec3 normal = normalize(cross(dFdx(worldPosition), dFdy(worldPosition)));
   if (any(lessThan(worldPosition, clipMinimum)) || worldPosition.z > clipMaximumZ) discard;
   if (isMask) {
-    // Alpha is 0 where the floor is known, 1 over a hole and 0.5 where it is unknown.
     vec4 texel = texture(mask, (worldPosition.xy - maskBox.xy) / maskBox.zw);
-    if (texel.a < 0.25) discard;
-    bool isStripe = texel.a < 0.75 && mod(gl_FragCoord.x - gl_FragCoord.y, 12.0) < 4.0;
-    result = vec4(texel.rgb * (isStripe ? 0.35 : texel.a < 0.75 ? 0.65 : 1.0), 1.0);
+    int pattern = int(round(texel.a * 255.0));
+    bool isDot = !isPicking && all(lessThan(mod(gl_FragCoord.xy, 6.0), vec2(2.0)));
+    if (pattern == 0 || (pattern == ${MaskPattern.DOTS} && !isDot && !isHoleClosed)) discard;
+    float stripeShade = mod(gl_FragCoord.x - gl_FragCoord.y, 12.0) < 4.0 ? 0.35 : 0.65;
+    result = vec4(texel.rgb * (pattern == ${MaskPattern.STRIPES} ? stripeShade : 1.0), 1.0);
   } else {
     float shade = 0.72 + 0.55 * dot(normal, LIGHT);
     // The gamma lifts dark concrete for a screen in daylight; unobserved sides are dimmed.
     result = vec4(pow(surfaceColor, vec3(0.7)) * shade * (gl_FrontFacing ? 1.0 : 0.6), 1.0);
+    result.rgb = mix(result.rgb, tint.rgb, tint.a);
   }
   if (isPicking) {
     uint rangeMm = uint(distance(worldPosition, eye) * 1000.0);

@@ -1,8 +1,9 @@
 // The map area: switches between the views, redraws them and routes gestures.
 
 import { getElement } from "../dom.js";
-import { formatCount } from "../format.js";
+import { formatClock, formatCount } from "../format.js";
 import { state, updateState, watchState } from "../store.js";
+import { isPlanCurrent } from "../sync.js";
 import { createFrameTask } from "../tasks.js";
 import { beginDrawing } from "./canvas.js";
 import { listenForGestures } from "./gestures.js";
@@ -35,8 +36,16 @@ function drawStage() {
 }
 
 function describeLoading() {
-  if (!state.plan) return "Loading the floor plan…";
+  const { plan, isConnected } = state;
+  if (!plan) return isConnected ? "Loading the floor plan…" : "This floor has not been loaded.";
+  if (!isPlanCurrent(plan)) {
+    return `${isConnected ? "Loading… " : ""}This plan is from ${formatClock(plan.t)}.`;
+  }
+  if (isConnected && state.status.atS !== state.atS) return "Loading…";
   const count = state.view === "scene" ? state.pendingSurfaceCount : 0;
+  if (count && (!isConnected || (state.layout.is_live && state.status.has_ended))) {
+    return `${formatCount(count, "tile")} not loaded.`;
+  }
   return count >= MIN_REPORTED_SURFACE_COUNT ? `Loading ${formatCount(count, "tile")}…` : "";
 }
 
@@ -66,7 +75,7 @@ export function startStage(onPick) {
     getElement("scene").hidden = state.view !== "scene";
     getElement("plan").hidden = state.view === "scene";
   });
-  watchState(["plan", "view", "pendingSurfaceCount"], () => {
+  watchState(["plan", "status", "atS", "isConnected", "view", "pendingSurfaceCount"], () => {
     const textContent = describeLoading();
     Object.assign(getElement("loading"), { textContent, hidden: !textContent });
   });
