@@ -63,6 +63,7 @@ class AnnotationStore:
     """Safe across threads and processes. The file is created by the first write."""
 
     def __init__(self, tablet_directory: Path) -> None:
+        self.directory = tablet_directory
         self._path = tablet_directory / DATABASE_NAME
 
     def read_markers(self) -> list[Marker]:

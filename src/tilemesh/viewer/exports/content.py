@@ -6,6 +6,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.viewer.archive import Snapshot
 from tilemesh.viewer.floors import list_layer_tiles
 from tilemesh.viewer.tablet_map import TabletMap
@@ -31,6 +32,12 @@ class ExportContent:
         ]
         layers = range(tablet_map.grid.shape[2]) if floor is None else self.floors[0].layers
         self._tiles = list_layer_tiles(tablet_map.grid, layers)
+
+    def read_site_name(self) -> str:
+        """Return the scenario's name, or the directory's if only the tablet's files were copied."""
+        directory = RunDirectory(self.map.annotations.directory.resolve().parent.parent)
+        has_scenario = (directory.path / "scenario.json").exists()
+        return directory.read_scenario().name if has_scenario else directory.path.name
 
     def check_surface(self) -> None:
         """Raises ValueError if a mesh or a point cloud of this content would be empty."""

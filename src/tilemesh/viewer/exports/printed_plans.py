@@ -1,188 +1,183 @@
-"""Floor plans for printing: one A4 page for each floor, followed by the markers' notes."""
+"""Field sheets: one A4 page for each floor, followed by the list of all markers."""
 
+from datetime import datetime
 from pathlib import Path
 from typing import Any, Final
 
 import matplotlib
 import numpy as np
-from matplotlib.artist import Artist
 from matplotlib.axes import Axes
 from matplotlib.backends.backend_pdf import PdfPages
-from matplotlib.colors import to_rgba
-from matplotlib.figure import Figure
-from matplotlib.lines import Line2D
+from matplotlib.font_manager import FontProperties
 from matplotlib.patches import Patch, Rectangle
 from matplotlib.transforms import ScaledTranslation
 
 from tilemesh.viewer.exports.content import ExportContent
-from tilemesh.viewer.exports.printed_notes import PAGE_INCHES, format_clock, write_note_pages
-from tilemesh.viewer.exports.printed_symbols import Symbol, draw_symbols
-from tilemesh.viewer.floor_plan import LEGEND, FloorPlan, Space
+from tilemesh.viewer.exports.printed_notes import NoteList, format_clock
+from tilemesh.viewer.exports.printed_page import (
+    LANDSCAPE_PT,
+    LINE_PT,
+    MARGIN_PT,
+    PORTRAIT_PT,
+    TITLE_PT,
+    Page,
+)
+from tilemesh.viewer.exports.printed_spaces import draw_spaces, list_space_handles
+from tilemesh.viewer.exports.printed_symbols import Symbol, draw_symbols, list_symbol_handles
+from tilemesh.viewer.exports.printed_text import use_fonts, wrap_paragraph
+from tilemesh.viewer.floor_plan import Space
 from tilemesh.viewer.floors import Floor, find_floor_index, list_layer_tiles
-from tilemesh.viewer.trust import Freshness, Trust, assess_tiles
+from tilemesh.viewer.trust import Freshness, assess_tiles
 
-_METRES_PER_INCH: Final = 0.0254
-_MAP_INCHES: Final = (7.1, 7.9)
-_MAP_TOP_INCHES: Final = 10.3
-_SCALE_STEPS: Final = (1, 1.25, 1.5, 2, 2.5, 3, 4, 5, 7.5, 10)
-_STALE_COLOR: Final = "#7a1fa2"
-_MARKER_STYLES: Final = {
-    "victim": ("P", "#c2007a"),
-    "hazard": ("^", "#b85300"),
-    "note": ("o", "#0b57d0"),
-}
-_ENTRANCE_STYLE: Final = ("s", "#008a3c")
+_POINTS_PER_METRE: Final = 72 / 0.0254
+_SCALE_STEPS: Final = (1, 1.25, 1.5, 2, 2.5, 3, 4, 5, 6, 7.5, 10)
+_AXIS_PT: Final = 32
+"""The space for the ticks and the label of an axis."""
+_ARROW_PT: Final = 22
+_LEGEND_PT: Final = 58
+_MIN_NOTE_LINE_COUNT: Final = 3
+_STALE_STYLE: Final[dict[str, Any]] = {"fill": False, "color": "#7a1fa2", "linestyle": "--"}
+_SIDES: Final = {"left": (-1, 0), "bottom": (0, -1), "right": (1, 0), "top": (0, 1)}
 _SETTINGS: Final[dict[Any, Any]] = {
     "pdf.fonttype": 42,
     "text.parse_math": False,
     "text.usetex": False,
     "font.size": 9,
+    "hatch.linewidth": 0.5,
 }
 """Embedded TrueType keeps text selectable, and dollar signs in notes start no formula."""
 
 
 def write_pdf(content: ExportContent, path: Path) -> None:
-    trust = assess_tiles(content.map.layout, content.snapshot)
-    with matplotlib.rc_context(_SETTINGS), PdfPages(path, metadata={"Title": "Floor plans"}) as pdf:
+    site = content.read_site_name()
+    footer = f"{site}    Printed {datetime.now().astimezone():%Y-%m-%d %H:%M %Z}"
+    with (
+        matplotlib.rc_context(_SETTINGS),
+        use_fonts(site + "".join(marker.text for marker in content.markers)),
+        PdfPages(path, metadata={"Title": f"Floor plans: {site}"}) as pdf,
+    ):
+        notes = NoteList(content.markers)
+        page_count = len(content.floors) + notes.count_pages()
+        footers = (f"Page {index + 1} of {page_count}    {footer}" for index in range(page_count))
+        warnings = {floor: _list_warning_lines(content, floor) for floor in content.floors}
+        line_count = len(_describe_sheet(content, content.floors[0], 1))
+        line_count += max(map(len, warnings.values()))
+        scale, size_pt = min(
+            (_find_scale(content, size_pt, line_count), size_pt)
+            for size_pt in (PORTRAIT_PT, LANDSCAPE_PT)
+        )
         for floor in content.floors:
-            pdf.savefig(_draw_page(content, floor, trust))
-        write_note_pages(pdf, content.markers)
+            page = Page(size_pt, f"Floor {floor.index}", next(footers))
+            for line in _describe_sheet(content, floor, scale):
+                page.write_line(line)
+            for line in warnings[floor]:
+                page.write_line(line, weight="bold")
+            _draw_plan(page, content, floor, scale)
+            _draw_legend(page)
+            notes.write_floor_notes(page, floor.index)
+            pdf.savefig(page.figure)
+        notes.write_pages(pdf, footers)
 
 
-def _draw_page(content: ExportContent, floor: Floor, trust: Trust) -> Figure:
-    plan = content.map.get_floor_plan(content.snapshot, floor)
-    figure = Figure(figsize=PAGE_INCHES)
-    size_m = np.array(plan.spaces.shape) * plan.pixel_m
-    scale = _round_up_scale(max(size_m / _METRES_PER_INCH / _MAP_INCHES))
-    width, height = size_m / _METRES_PER_INCH / scale / PAGE_INCHES
-    axes = figure.add_axes(
-        ((1.04 - width) / 2, _MAP_TOP_INCHES / PAGE_INCHES[1] - height, width, height)
-    )
-    _draw_plan(axes, content, plan)
-    stale_count = _draw_stale_tiles(axes, content, floor, trust)
-    draw_symbols(axes, _list_symbols(content, floor))
-    _draw_scale_bar(axes, float(size_m[0]))
-    _draw_header(figure, content, plan, scale, stale_count)
-    figure.legend(
-        handles=_list_legend_handles(),
-        loc="lower center",
-        bbox_to_anchor=(0.5, 0.04),
-        ncols=3,
-        fontsize=10,
-    )
-    return figure
-
-
-def _draw_header(
-    figure: Figure, content: ExportContent, plan: FloorPlan, scale: float, stale_count: int
-) -> None:
-    floor = plan.floor
-    figure.text(0.07, 0.945, f"Floor {floor.index}", size=22, weight="bold")
-    figure.text(
-        0.07,
-        0.905,
+def _describe_sheet(content: ExportContent, floor: Floor, scale: float) -> list[str]:
+    layout = content.map.layout
+    area_m2 = content.map.get_floor_plan(content.snapshot, floor).measure_mapped_area()
+    return [
         f"Mission time {format_clock(content.snapshot.t)}    Level {floor.level_m:.1f} m    "
-        f"Scale 1:{scale:g} on A4 at 100%\n"
-        f"Mapped {plan.measure_mapped_area():,.0f} m²    Stale or unavailable tiles: {stale_count}",
-        size=11,
-        linespacing=1.5,
-    )
-
-
-def _round_up_scale(value: float) -> float:
-    decade = 10.0 ** np.floor(np.log10(value))
-    return float(next(step for step in _SCALE_STEPS if step * decade >= value) * decade)
-
-
-def _draw_plan(axes: Axes, content: ExportContent, plan: FloorPlan) -> None:
-    x, y, _ = content.map.grid.origin
-    width, depth = np.array(plan.spaces.shape) * plan.pixel_m
-    axes.add_patch(
-        Rectangle(
-            (x, y),
-            width,
-            depth,
-            zorder=0,
-            linewidth=0,
-            hatch="////",
-            facecolor=LEGEND[Space.UNKNOWN][1],
-        )
-    )
-    colors = np.array([to_rgba(LEGEND[space][1], float(space != Space.UNKNOWN)) for space in Space])
-    axes.imshow(
-        colors[plan.spaces.T],
-        origin="lower",
-        extent=(x, x + width, y, y + depth),
-        interpolation="none",
-        zorder=1,
-    )
-    axes.set(xlabel="x (m)", ylabel="y (m)", autoscale_on=False)
-
-
-def _draw_stale_tiles(axes: Axes, content: ExportContent, floor: Floor, trust: Trust) -> int:
-    grid = content.map.grid
-    tiles = [
-        tile
-        for tile in list_layer_tiles(grid, floor.layers)
-        if trust.states[tile] in (Freshness.STALE, Freshness.UNAVAILABLE)
+        f"Scale 1:{scale:g} on A4 at 100%    Mapped {area_m2:,.0f} m²",
+        f"Entrance (arrow): floor {find_floor_index(layout, layout.entrance[2])}, "
+        f"{_find_entrance_side(content)} side.    The map shows shape, not strength.",
     ]
-    for tile in tiles:
-        corner = grid.get_tile_origin(tile)[:2]
-        axes.add_patch(
-            Rectangle(
-                corner,
-                *grid.tile_size_m[:2],
-                fill=False,
-                color=_STALE_COLOR,
-                linestyle="--",
-                zorder=2,
-            )
-        )
-    return len(tiles)
+
+
+def _list_warning_lines(content: ExportContent, floor: Floor) -> list[str]:
+    font = FontProperties(weight="bold")
+    warnings = [f"Stale or unavailable tiles: {len(_list_stale_tiles(content, floor))}"]
+    return [line for warning in warnings for line in wrap_paragraph(f"⚠ {warning}", font)]
+
+
+def _get_size_m(content: ExportContent) -> tuple[float, float]:
+    width_m, depth_m, _ = np.multiply(content.map.grid.shape, content.map.grid.tile_size_m)
+    return width_m, depth_m
+
+
+def _find_scale(content: ExportContent, size_pt: tuple[float, float], line_count: int) -> float:
+    """Return the least round denominator at which the plan fits under `line_count` text lines."""
+    text_pt = TITLE_PT + (line_count + _MIN_NOTE_LINE_COUNT) * LINE_PT
+    reserved_pt = 2 * MARGIN_PT + _AXIS_PT + np.array([0, text_pt + _ARROW_PT + _LEGEND_PT])
+    scale = max(_POINTS_PER_METRE * np.divide(_get_size_m(content), size_pt - reserved_pt))
+    decade = 10.0 ** np.floor(np.log10(scale))
+    return float(next(step for step in _SCALE_STEPS if step * decade >= scale) * decade)
+
+
+def _draw_plan(page: Page, content: ExportContent, floor: Floor, scale: float) -> None:
+    plan = content.map.get_floor_plan(content.snapshot, floor)
+    grid = content.map.grid
+    width_pt, height_pt = np.multiply(_get_size_m(content), _POINTS_PER_METRE / scale)
+    page.cursor_pt -= _ARROW_PT + height_pt
+    corner = page.convert_point((page.size_pt[0] + _AXIS_PT - width_pt) / 2, page.cursor_pt)
+    axes = page.figure.add_axes((*corner, *page.convert_point(width_pt, height_pt)))
+    page.cursor_pt -= _AXIS_PT
+    draw_spaces(axes, plan, grid.origin[:2])
+    for tile in _list_stale_tiles(content, floor):
+        origin = grid.get_tile_origin(tile)[:2]
+        axes.add_artist(Rectangle(origin, *grid.tile_size_m[:2], zorder=2, **_STALE_STYLE))
+    holes = (np.argwhere(plan.spaces == Space.HOLE) + 0.5) * plan.pixel_m + grid.origin[:2]
+    draw_symbols(axes, _list_symbols(content, floor), holes)
+    _draw_entrance_arrow(axes, content)
+    _draw_scale_bar(axes, _get_size_m(content)[0])
+
+
+def _list_stale_tiles(content: ExportContent, floor: Floor) -> list[int]:
+    states = assess_tiles(content.map.layout, content.snapshot).states
+    tiles = list_layer_tiles(content.map.grid, floor.layers)
+    return [tile for tile in tiles if states[tile] in (Freshness.STALE, Freshness.UNAVAILABLE)]
 
 
 def _list_symbols(content: ExportContent, floor: Floor) -> list[Symbol]:
-    symbols = [
-        Symbol(m.position[:2], f"{m.kind.capitalize()} {m.id}", *_MARKER_STYLES[m.kind])
-        for m in content.markers
-        if m.floor == floor.index
-    ]
+    symbols = []
     layout = content.map.layout
     if find_floor_index(layout, layout.entrance[2]) == floor.index:
-        symbols.append(Symbol(layout.entrance[:2], "Entrance", *_ENTRANCE_STYLE))
+        symbols.append(Symbol(layout.entrance[:2], "Entrance", "Entrance"))
+    for marker in content.markers:
+        if marker.floor == floor.index:
+            kind = marker.kind.capitalize()
+            symbols.append(Symbol(marker.position[:2], kind, f"{kind} {marker.id}"))
     return symbols
+
+
+def _find_entrance_side(content: ExportContent) -> str:
+    offset_m = np.subtract(content.map.layout.entrance, content.map.grid.origin)[:2]
+    return list(_SIDES)[np.argmin([*offset_m, *(_get_size_m(content) - offset_m)])]
+
+
+def _draw_entrance_arrow(axes: Axes, content: ExportContent) -> None:
+    """Point at the entrance from outside the frame, on every floor, to orient the sheet."""
+    direction = np.array(_SIDES[_find_entrance_side(content)])
+    tip = np.clip(axes.transLimits.transform(content.map.layout.entrance[:2]) + direction, 0, 1)
+    style = {"color": "black", "width": 3, "headwidth": 10, "headlength": 7}
+    axes.annotate(
+        "", tuple(tip), tuple(direction * _ARROW_PT), "axes fraction", "offset points", style
+    )
 
 
 def _draw_scale_bar(axes: Axes, width_m: float) -> None:
     length_m = 10.0 ** np.floor(np.log10(width_m / 2))
-    transform = axes.transAxes + ScaledTranslation(0, -0.6, axes.figure.dpi_scale_trans)
-    axes.plot(
-        [0, length_m / width_m],
-        [0, 0],
-        "k",
-        linewidth=5,
-        solid_capstyle="butt",
-        transform=transform,
-        clip_on=False,
+    offset = ScaledTranslation(0, -(_AXIS_PT + 1) / 72, axes.figure.dpi_scale_trans)
+    style: dict[str, Any] = {"transform": axes.transAxes + offset, "clip_on": False}
+    axes.plot([0, length_m / width_m], [0, 0], "k", linewidth=4, solid_capstyle="butt", **style)
+    axes.text(0, 0, f"{length_m:g} m ", ha="right", va="center", **style)
+
+
+def _draw_legend(page: Page) -> None:
+    stale_handle = Patch(label="Stale or unavailable tile", **_STALE_STYLE)
+    page.figure.legend(
+        handles=[*list_space_handles(), stale_handle, *list_symbol_handles()],
+        loc="upper center",
+        bbox_to_anchor=page.convert_point(page.size_pt[0] / 2, page.cursor_pt),
+        ncols=4,
+        fontsize=8,
+        handleheight=1.4,
+        frameon=False,
     )
-    axes.text(length_m / width_m, 0, f"  {length_m:g} m", va="center", size=11, transform=transform)
-
-
-def _list_legend_handles() -> list[Artist]:
-    areas = [
-        Patch(
-            facecolor=color,
-            edgecolor="black",
-            hatch="////" if space == Space.UNKNOWN else "",
-            label=label,
-        )
-        for space, (label, color) in LEGEND.items()
-    ]
-    symbols = [
-        Line2D(
-            [], [], linestyle="", marker=shape, color=color, markersize=9, label=kind.capitalize()
-        )
-        for kind, (shape, color) in {**_MARKER_STYLES, "entrance": _ENTRANCE_STYLE}.items()
-    ]
-    stale = Patch(fill=False, color=_STALE_COLOR, linestyle="--", label="Stale or unavailable tile")
-    return [*areas, stale, *symbols]
+    page.cursor_pt -= _LEGEND_PT

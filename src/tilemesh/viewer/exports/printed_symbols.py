@@ -1,56 +1,95 @@
-"""The labelled symbols on a printed plan. Lengths are in typographic points."""
+"""The labelled symbols on a printed plan. The figure has one pixel per typographic point.
+
+Symbols are outlines and labels keep clear of holes, so that neither hides a hazard.
+"""
 
 from collections.abc import Sequence
-from functools import partial
-from typing import Final, NamedTuple
+from typing import Any, Final, NamedTuple
 
 import numpy as np
 from matplotlib.axes import Axes
 from matplotlib.font_manager import FontProperties
+from matplotlib.lines import Line2D
+from matplotlib.patheffects import withStroke
 from matplotlib.textpath import text_to_path
 from numpy.typing import NDArray
+from scipy import ndimage
 
-_SYMBOL_PT: Final = 11
-_LABEL_HEIGHT_PT: Final = 14
+from tilemesh.viewer.exports.printed_spaces import HOLE_ZORDER
+
+_STYLES: Final = {
+    "Victim": ("P", "#8f005a", 13),
+    "Hazard": ("^", "#8a3e00", 12),
+    "Note": ("o", "#083f96", 10),
+    "Entrance": ("s", "#00632b", 17),
+    "Unexplored opening": ("$?$", "#000000", 8),
+}
+"""Shape, colour and size in points."""
+_LABEL_HEIGHT_PT: Final = 12
 _LABEL_PADDING_PT: Final = 3
-_LABEL_OFFSETS_PT: Final = tuple(sign * 15 * row for row in range(1, 7) for sign in (1, -1))
-"""Vertical distances from a symbol to the centre of its label, in order of preference."""
+_CELL_PT: Final = 3
+"""The resolution at which labels are positioned."""
 
 
 class Symbol(NamedTuple):
     position: tuple[float, float]
-    label: str
-    shape: str
-    color: str
+    kind: str
+    label: str = ""
 
 
-def draw_symbols(axes: Axes, symbols: Sequence[Symbol]) -> None:
-    """Each label takes the first offset at which it covers the fewest symbols and labels."""
-    font = FontProperties(weight="bold")
-    centers = [axes.transData.transform(s.position) * 72 / axes.figure.dpi for s in symbols]
-    occupied = np.array([(x, y, _SYMBOL_PT, _SYMBOL_PT) for x, y in centers])
-    for symbol, (x, y) in zip(symbols, centers, strict=True):
-        text_pt = text_to_path.get_text_width_height_descent(symbol.label, font, False)[0]
-        size_pt = (text_pt + 2 * _LABEL_PADDING_PT, _LABEL_HEIGHT_PT)
-        candidates = np.array([(x, y + offset_pt, *size_pt) for offset_pt in _LABEL_OFFSETS_PT])
-        index = int(_count_overlaps(candidates, occupied).argmin())
-        occupied = np.vstack([occupied, candidates[index]])
-        _draw_symbol(axes, symbol, _LABEL_OFFSETS_PT[index], font)
+def draw_symbols(axes: Axes, symbols: Sequence[Symbol], holes: NDArray[np.float64]) -> None:
+    """`holes` has the position of each pixel of a hole."""
+    font = FontProperties(weight="bold", size=8)
+    layout = _LabelLayout(axes)
+    layout.reserve_positions(holes, _CELL_PT)
+    layout.reserve_positions(np.reshape([s.position for s in symbols], (-1, 2)), 3 * _CELL_PT)
+    halo = [withStroke(linewidth=2.4, foreground="white")]
+    for position, kind, label in symbols:
+        style = _get_style(kind)
+        axes.plot(*position, clip_on=False, zorder=HOLE_ZORDER + 1, path_effects=halo, **style)
+        if not label:
+            continue
+        text_pt = text_to_path.get_text_width_height_descent(label, font, False)[0]
+        x, y = layout.position_label(position, text_pt + 2 * _LABEL_PADDING_PT)
+        axes.plot((position[0], x), (position[1], y), color=style["color"], lw=0.8, zorder=3)
+        box = {"boxstyle": "round,pad=0.2", "facecolor": "white", "edgecolor": style["color"]}
+        axes.text(x, y, label, ha="center", va="center", font=font, bbox=box, zorder=4)
 
 
-def _count_overlaps(boxes: NDArray[np.float64], others: NDArray[np.float64]) -> NDArray[np.intp]:
-    """Return how many of `others` each box overlaps. Rows are (centre x, y, width, height)."""
-    distances = np.abs(boxes[:, None, :2] - others[:, :2])
-    return np.asarray((2 * distances < boxes[:, None, 2:] + others[:, 2:]).all(axis=2).sum(axis=1))
+def list_symbol_handles() -> list[Line2D]:
+    return [Line2D([], [], label=kind, **_get_style(kind) | {"ms": 9}) for kind in _STYLES]
 
 
-def _draw_symbol(axes: Axes, symbol: Symbol, offset_pt: float, font: FontProperties) -> None:
-    position, label, shape, color = symbol
-    axes.plot(*position, shape, color=color, ms=_SYMBOL_PT, mec="white", clip_on=False, zorder=3)
-    annotate_at_offset = partial(
-        axes.annotate, xy=position, xytext=(0, offset_pt), textcoords="offset points"
-    )
-    # The line is a separate annotation, so that it lies under all labels.
-    annotate_at_offset("", arrowprops={"arrowstyle": "-", "color": color}, zorder=2)
-    box = {"boxstyle": "round,pad=0.2", "facecolor": "white", "edgecolor": color}
-    annotate_at_offset(label, ha="center", va="center", font=font, bbox=box, zorder=4)
+def _get_style(kind: str) -> dict[str, Any]:
+    shape, color, size_pt = _STYLES[kind]
+    return {"marker": shape, "color": color, "ms": size_pt, "mfc": "none", "mew": 1.3, "ls": ""}
+
+
+class _LabelLayout:
+    """A raster over the axes, indexed [x, y], of the cost of covering each cell with a label."""
+
+    def __init__(self, axes: Axes) -> None:
+        self._axes = axes
+        self._costs = np.zeros(np.ceil(axes.bbox.size / _CELL_PT).astype(int), np.uint8)
+
+    def reserve_positions(self, positions: NDArray[np.float64], radius_pt: int) -> None:
+        cells = self._convert_to_cells(positions).astype(int)
+        is_reserved = np.zeros(self._costs.shape, bool)
+        is_reserved[*np.clip(cells, 0, np.subtract(is_reserved.shape, 1)).T] = True
+        self._costs[ndimage.maximum_filter(is_reserved, 2 * radius_pt // _CELL_PT + 1)] = 2
+
+    def position_label(self, anchor: tuple[float, float], width_pt: float) -> NDArray[np.float64]:
+        """Return the nearest clear centre. If none is left, cover another label and not a hole."""
+        radii = np.ceil(np.array([width_pt, _LABEL_HEIGHT_PT]) / 2 / _CELL_PT).astype(int)
+        costs = ndimage.maximum_filter(self._costs, tuple(2 * radii + 1), mode="constant", cval=1)
+        cells = np.argwhere(costs == costs.min())
+        offsets = np.abs(cells + 0.5 - self._convert_to_cells(np.array(anchor)))
+        cell = cells[np.linalg.norm(np.maximum(offsets - radii / 2, 0), axis=1).argmin()]
+        window = self._costs[*map(slice, np.maximum(cell - radii, 0), cell + radii + 1)]
+        np.maximum(window, 1, out=window)
+        center_pt = (cell + 0.5) * _CELL_PT + self._axes.bbox.min
+        return self._axes.transData.inverted().transform(center_pt)
+
+    def _convert_to_cells(self, positions: NDArray[np.float64]) -> NDArray[np.float64]:
+        offsets_pt = self._axes.transData.transform(positions) - self._axes.bbox.min
+        return np.asarray(offsets_pt / _CELL_PT)

@@ -1,0 +1,63 @@
+"""The areas of a printed plan. Each has its own pattern, so the plan reads without colour."""
+
+from typing import Any, Final
+
+import numpy as np
+from matplotlib.axes import Axes
+from matplotlib.patches import Patch, PathPatch
+from matplotlib.path import Path
+from matplotlib.transforms import Affine2D
+from numpy.typing import NDArray
+
+from tilemesh.viewer.floor_plan import LEGEND, FloorPlan, Space
+
+HOLE_ZORDER: Final = 5
+"""Only the outlines of symbols are drawn above holes."""
+_HATCHES: Final = {
+    Space.UNKNOWN: "////",
+    Space.SLOPE: "-----",
+    Space.LOW: ".....",
+    Space.HOLE: "xxxxx",
+}
+_PAPER_COLORS: Final = {Space.UNKNOWN: "#c4c8ce"}
+"""In grey, the screen's unknown space is nearly as dark as a hole."""
+
+
+def draw_spaces(axes: Axes, plan: FloorPlan, origin: tuple[float, float]) -> None:
+    transform = Affine2D().scale(plan.pixel_m).translate(*origin) + axes.transData
+    for space in LEGEND:
+        path = _trace_mask(plan.spaces == space)
+        zorder = HOLE_ZORDER if space == Space.HOLE else 1
+        axes.add_artist(PathPatch(path, transform=transform, zorder=zorder, **_get_style(space)))
+    is_hole = np.pad(plan.spaces == Space.HOLE, 1).T
+    if is_hole.any():
+        y, x = (np.arange(length) - 0.5 for length in is_hole.shape)
+        style = {"colors": "black", "linewidths": 0.8, "zorder": HOLE_ZORDER}
+        axes.contour(x, y, is_hole, [0.5], transform=transform, **style)
+    right, top = origin + np.array(plan.spaces.shape) * plan.pixel_m
+    axes.set(xlim=(origin[0], right), ylim=(origin[1], top), xlabel="x (m)", ylabel="y (m)")
+
+
+def list_space_handles() -> list[Patch]:
+    handles = [Patch(label=label, **_get_style(space)) for space, (label, _) in LEGEND.items()]
+    for handle in handles:
+        handle.set_linewidth(0.8)
+    return handles
+
+
+def _get_style(space: Space) -> dict[str, Any]:
+    return {
+        "facecolor": _PAPER_COLORS.get(space, LEGEND[space][1]),
+        "edgecolor": "black",
+        "hatchcolor": "white" if space == Space.HOLE else "black",
+        "hatch": _HATCHES.get(space),
+        "linewidth": 0,
+    }
+
+
+def _trace_mask(mask: NDArray[np.bool_]) -> Path:
+    """Return one rectangle for each run of true pixels along y, in pixel coordinates."""
+    xs, ys = np.nonzero(np.diff(mask, axis=1, prepend=False, append=False))
+    x, low, high = xs[::2], ys[::2], ys[1::2]
+    corners = np.array([(x, low), (x + 1, low), (x + 1, high), (x, high)])
+    return Path.make_compound_path_from_polys(corners.transpose(2, 0, 1))
