@@ -1,9 +1,10 @@
 """Times the page in Chromium on the map of a finished run, served as a live mission.
 
-python -m benchmarks.viewer_latency RUN_DIRECTORY
+python -m benchmarks.viewer_latency RUN_DIRECTORY [--browsers N]
 
 The tablet's database is copied without its last views. They are then appended one at a time, as
-the tablet node would, to time the path from a stored view to the screen.
+the tablet node would, to time the path from a stored view to the screen. Further browsers show
+the plans of all floors in turn, from the top.
 """
 
 import argparse
@@ -107,7 +108,7 @@ def withhold_views(database, layout):
     return [view._replace(t=all_views[-1].t) for view in views]
 
 
-def run_benchmark(browser, directory, database):
+def run_benchmark(browser, directory, database, browser_count):
     layout = TabletStore(database).read_layout()
     views = withhold_views(database, layout)
     endpoint = create_endpoint()
@@ -119,6 +120,10 @@ def run_benchmark(browser, directory, database):
         print(f"first floor plan, server just started: {time_page_load(tablet):.2f} s")
         tablet.wait_for_state("state.progress")
         print(f"all floors decoded, from server start: {time.perf_counter() - start_s:.2f} s")
+        for index in range(1, browser_count):
+            other = TabletPage(browser, endpoint.url)
+            other.load_page()
+            other.select_floor(-index % len(layout.floor_levels_m))
         print_times("first floor plan", [time_page_load(tablet) for _ in range(REPEAT_COUNT)])
         tablet.select_floor(len(layout.floor_levels_m) - 1)
         tablet.press_button("Route")
@@ -137,7 +142,9 @@ def run_benchmark(browser, directory, database):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("run_directory", type=Path)
-    source = RunDirectory(parser.parse_args().run_directory).open_database("tablet")
+    parser.add_argument("--browsers", type=int, default=1, help="number of open pages")
+    arguments = parser.parse_args()
+    source = RunDirectory(arguments.run_directory).open_database("tablet")
     with (
         tempfile.TemporaryDirectory() as directory,
         closing(sqlite3.connect(Path(directory, DATABASE_NAME))) as database,
@@ -145,7 +152,7 @@ def main():
     ):
         source.backup(database)
         database.execute("PRAGMA journal_mode = WAL")
-        run_benchmark(browser, Path(directory), database)
+        run_benchmark(browser, Path(directory), database, arguments.browsers)
 
 
 if __name__ == "__main__":

@@ -12,10 +12,15 @@ import numpy as np
 from PIL import Image
 from playwright.sync_api import sync_playwright
 
+from tilemesh.viewer.endpoint import create_endpoint
+from tilemesh.viewer.server import start_live_viewer
+
 TIMEOUT_S = 120
 CHROMIUM_PATH = shutil.which("chromium") or shutil.which("chromium-browser")
 LANDSCAPE = {"width": 1280, "height": 800}
 PORTRAIT = {"width": 800, "height": 1280}
+PHONE_PORTRAIT = {"width": 390, "height": 720}
+PHONE_LANDSCAPE = {"width": 844, "height": 390}
 TILEMESH = [sys.executable, "-c", "from tilemesh.cli.main import main; main()"]
 _CHROMIUM_FLAGS = [
     "--disable-background-networking",
@@ -41,6 +46,18 @@ def serve_finished_run(run_directory):
             yield process.stdout.readline().decode().split()[1]
         finally:
             process.terminate()
+
+
+@contextmanager
+def serve_live_map(run_directory):
+    """Serve a finished run's map as a live mission, and yield the viewer and its URL."""
+    endpoint = create_endpoint()
+    directory = run_directory / "nodes" / "tablet"
+    viewer = start_live_viewer(directory, print, lambda: 0.0, endpoint.host, endpoint.port)
+    try:
+        yield viewer, endpoint.url
+    finally:
+        viewer.stop()
 
 
 def wait_until(predicate, interval_s=0.1):
@@ -88,6 +105,7 @@ class TabletPage:
             f"""async () => {{
                 const {{ state }} = await import("/js/store.js");
                 const {{ getActiveView }} = await import("/js/views/stage.js");
+                const {{ isPlanCurrent }} = await import("/js/sync.js");
                 const view = state.layout && getActiveView();
                 return {expression};
             }}"""
@@ -102,7 +120,7 @@ class TabletPage:
 
     def select_floor(self, floor):
         self.page.tap(f"#floor-{floor}")
-        self.wait_for_state(f"state.plan?.floor === {floor}")
+        self.wait_for_state(f"state.plan?.floor === {floor} && isPlanCurrent(state.plan)")
 
     def get_screen_point(self, position):
         x, y = self.read_state(f"view.projectPoint({[float(value) for value in position]})")

@@ -1,6 +1,8 @@
 import base64
+import io
 import sqlite3
 import struct
+import zipfile
 from contextlib import closing
 
 import pytest
@@ -15,6 +17,16 @@ from tilemesh.viewer.tablet_map import TabletMap
 
 ORIGIN = "http://127.0.0.1:8000"
 MARKER = {"floor": 0, "position": [5, 5, 0], "kind": "victim", "text": "<b>助けて</b>\n'; --"}
+VERSION_1_ANNOTATIONS = """
+CREATE TABLE markers (id INTEGER PRIMARY KEY AUTOINCREMENT, t REAL, floor INTEGER,
+    x REAL, y REAL, z REAL, kind TEXT, text TEXT);
+CREATE TABLE priority_region (id INTEGER PRIMARY KEY CHECK (id = 0), value BLOB);
+INSERT INTO markers VALUES (2, 30, 0, 5, 5, 0, 'victim', '助け'), (3, 31, 0, 5, 5, 0, 'note', '');
+DELETE FROM markers WHERE id = 3;
+INSERT INTO priority_region VALUES
+    (0, CAST('{"floor":1,"minimum":[1,1],"maximum":[7,3],"tiles":[20,21]}' AS BLOB));
+PRAGMA user_version = 1;
+"""
 
 
 def create_client(run_directory, token=None, clock=None):
@@ -68,6 +80,63 @@ def test_markers_survive_a_restart_and_ids_are_not_reused(run_directory, client)
     assert restarted.put(f"/api/markers/{first}", json={"text": "found"}).status_code == 204
     assert restarted.put(f"/api/markers/{second}", json={"text": "found"}).status_code == 404
     assert restarted.get("/api/markers").json()[0]["text"] == "found"
+
+
+def test_outdated_revision_gets_the_current_marker(client):
+    assert client.post("/api/markers", json=MARKER).json()["revision"] == 1
+    assert client.put("/api/markers/1", json={"text": "first", "revision": 1}).status_code == 204
+    (current,) = client.get("/api/markers").json()
+    assert (current["text"], current["revision"]) == ("first", 2)
+    conflict = client.put("/api/markers/1", json={"text": "second", "revision": 1})
+    assert conflict.status_code == 409
+    assert conflict.json() == {"detail": "marker 1 has revision 2, not 1", **current}
+    assert client.delete("/api/markers/1?revision=1").status_code == 409
+    assert client.get("/api/markers").json() == [current]
+
+
+def test_repeated_idempotency_key_adds_no_marker_after_a_restart(run_directory, client):
+    request = {"json": MARKER, "headers": {"Idempotency-Key": "a"}}
+    marker = client.post("/api/markers", **request).json()
+    assert create_client(run_directory).post("/api/markers", **request).json() == marker
+    assert client.get("/api/markers").json() == [marker]
+
+
+def test_move_keeps_the_kind_and_the_text(client):
+    marker = client.post("/api/markers", json=MARKER).json()
+    for move in ({"floor": 1}, {"position": [500, 1, 0]}, {"floor": 2, "position": [1, 1, 6]}):
+        assert client.put("/api/markers/1", json=move).status_code == 400
+    move = {"floor": 1, "position": [7, 8, 3]}
+    assert client.put("/api/markers/1", json=move).status_code == 204
+    assert client.get("/api/markers").json() == [{**marker, **move, "revision": 2}]
+
+
+def test_annotations_of_format_version_1_are_read_and_then_migrated(run_directory, client):
+    path = find_tablet_directory(run_directory) / annotations.DATABASE_NAME
+    with closing(sqlite3.connect(path)) as database:
+        database.executescript(VERSION_1_ANNOTATIONS)
+    released_bytes = path.read_bytes()
+    markers = [{**MARKER, "text": "助け", "id": 2, "t": 30, "revision": 1}]
+    assert client.get("/api/markers").json() == markers
+    assert path.read_bytes() == released_bytes
+    markers.append(client.post("/api/markers", json=MARKER).json())
+    assert markers[1]["id"] == 4
+    assert client.get("/api/markers").json() == markers
+    assert client.get("/api/priority-region").json()["tiles"] == [20, 21]
+    assert client.put("/api/markers/2", json={"revision": 1}).status_code == 204
+
+
+@pytest.mark.parametrize("extension", ["ply", "las", "glb"])
+def test_download_of_an_unmapped_floor_is_refused(client, extension):
+    response = client.get(f"/api/exports/map.{extension}?floor=1&at_s=0")
+    assert response.json() == {"detail": "the tablet held no surface of floor 1 at 0 s"}
+
+
+def test_zip_of_one_floor_names_its_files_as_that_of_all_floors(client):
+    def list_names(query):
+        data = client.get(f"/api/exports/map.zip?{query}").content
+        return zipfile.ZipFile(io.BytesIO(data)).namelist()
+
+    assert list_names("floor=0") + list_names("floor=1") == list_names("")
 
 
 def test_marker_limit_is_enforced(client, monkeypatch):

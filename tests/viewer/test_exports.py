@@ -4,19 +4,30 @@ import itertools
 import json
 import re
 import shutil
+import sqlite3
 import struct
 import subprocess
+from contextlib import closing
+from types import SimpleNamespace
 
 import laspy
+import msgspec
 import numpy as np
 import pytest
 import yaml
+from matplotlib.figure import Figure
 from matplotlib.transforms import Bbox
+from PIL import Image
+from scipy import ndimage
+from scipy.spatial import distance
 
 from tests.viewer.browser import TILEMESH
+from tilemesh.nodes.tablet.store import TabletStore
+from tilemesh.protocol.geometry import TileGrid
 from tilemesh.viewer.annotations import AnnotationStore
 from tilemesh.viewer.archive import find_tablet_directory
 from tilemesh.viewer.exports import export_map
+from tilemesh.viewer.exports.printed_spaces import draw_spaces
 from tilemesh.viewer.floor_plan import Space
 from tilemesh.viewer.tablet_map import TabletMap
 
@@ -90,10 +101,12 @@ def test_assimp_reads_the_mesh_upright(run_directory, tablet_map, tmp_path, name
     assert float(maximum[up_axis]) == pytest.approx(6, abs=0.3)
 
 
-def test_glb_carries_the_notes(run_directory, tmp_path):
+def test_glb_carries_the_notes_and_a_matte_material(run_directory, tmp_path):
     data = export_map(run_directory, tmp_path / "map.glb")[0].read_bytes()
     document = json.loads(data[20 : 20 + struct.unpack_from("<I", data, 12)[0]])
     assert list_notes(document["scenes"][0]["extras"]) == NOTES
+    material = document["materials"][document["meshes"][0]["primitives"][0]["material"]]
+    assert material["pbrMetallicRoughness"]["metallicFactor"] == 0
 
 
 def test_las_holds_points_versions_and_notes(run_directory, tablet_map, tmp_path):
@@ -167,9 +180,57 @@ def test_pdf_has_scale_time_legend_and_notes_as_text(run_directory, tmp_path):
     pages = run_program("pdftotext", "-layout", path, "-").split("\f")
     for text in ("Floor 0", "Mission time 1:05", "Scale 1:125", "10 m", "Victim 3", "Unknown"):
         assert text in pages[0]
+    for text in ("Page 1 of 3", "mission", "Printed 20", NOTES[0]):
+        assert text in pages[0]
     assert "Floor 1" in pages[1]
+    assert "Entrance (arrow): floor 0, bottom side" in pages[1]
+    assert NOTES[0] not in pages[1]
     assert NOTES[0] in pages[2]
     assert NOTES[1] in pages[2]
+
+
+def render_first_page(path):
+    run_program("pdftoppm", "-r", "200", "-singlefile", path, path.with_suffix(""))
+    return Image.open(path.with_suffix(".ppm")).convert("RGB")
+
+
+def test_markers_around_holes_do_not_hide_them_in_the_pdf(run_directory, tablet_map, tmp_path):
+    def count_red_pixels():
+        (path,) = export_map(run_directory, tmp_path / "map.pdf", floor=1)
+        return (np.asarray(render_first_page(path)) == (0xE0, 0x20, 0x2E)).all(axis=2).sum()
+
+    unmarked_count = count_red_pixels()
+    plan = tablet_map.get_floor_plan(tablet_map.archive.read_snapshot(), tablet_map.floors[1])
+    pixels = np.argwhere(ndimage.distance_transform_edt(plan.spaces != Space.HOLE) == 3)
+    for x, y in (np.random.default_rng(0).choice(pixels, 30) + 0.5) * plan.pixel_m:
+        tablet_map.annotations.add_marker(30, 1, (x, y, 3), "victim", "")
+    assert count_red_pixels() == unmarked_count > 10_000
+
+
+def test_every_space_has_its_own_appearance_in_grey(tmp_path):
+    spaces = np.array([list(Space)], np.uint8).T
+    figure = Figure(figsize=(len(Space), 1))
+    draw_spaces(figure.add_axes((0, 0, 1, 1)), SimpleNamespace(spaces=spaces, pixel_m=1), (0, 0))
+    figure.savefig(tmp_path / "spaces.pdf")
+    image = np.asarray(render_first_page(tmp_path / "spaces.pdf").convert("L"), float)
+    patches = [patch[20:-20, 20:-20] for patch in np.hsplit(image, len(Space))]
+    # Brightness, contrast, and the change along a row, a column and a rising diagonal.
+    features = [
+        [patch.mean(), patch.std()]
+        + [np.abs(patch - np.roll(patch, s, (0, 1))).mean() for s in ((0, 3), (3, 0), (-3, 3))]
+        for patch in patches
+    ]
+    assert distance.pdist(features, "chebyshev").min() > 30
+
+
+def test_long_building_prints_in_landscape(run_directory, tmp_path):
+    path = find_tablet_directory(run_directory) / "node.sqlite"
+    with closing(sqlite3.connect(path)) as database, database:
+        layout = TabletStore(database).read_layout()
+        layout = msgspec.structs.replace(layout, grid=TileGrid((0, 0, 0), (20, 1, 2)))
+        database.execute("UPDATE layout SET value = ?", (msgspec.msgpack.encode(layout),))
+    image = render_first_page(*export_map(run_directory, tmp_path / "map.pdf", floor=1))
+    assert image.width > image.height
 
 
 def test_labels_of_adjacent_markers_do_not_overlap_in_the_pdf(run_directory, tmp_path):
@@ -180,7 +241,7 @@ def test_labels_of_adjacent_markers_do_not_overlap_in_the_pdf(run_directory, tmp
     words = run_program("pdftotext", "-bbox", "-l", "1", path, "-")
     pattern = r'xMin="(.*)" yMin="(.*)" xMax="(.*)" yMax="(.*)">Hazard<'
     boxes = [Bbox.from_extents(*map(float, match)) for match in re.findall(pattern, words)]
-    assert len(boxes) == 6  # One is in the legend.
+    assert len(boxes) == 11  # One is in the legend, and five are in the floor's list.
     assert not any(first.overlaps(second) for first, second in itertools.combinations(boxes, 2))
 
 

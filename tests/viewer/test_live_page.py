@@ -3,13 +3,14 @@
 The tests advance the same mission, so they are in the order of mission time. Each also runs alone.
 """
 
+import itertools
 import zipfile
 
 import numpy as np
 import pytest
 from playwright.sync_api import expect
 
-from tests.viewer.browser import TIMEOUT_S, TabletPage, wait_until
+from tests.viewer.browser import wait_until
 from tests.viewer.swarm import SteppedSwarm, build_small_world
 from tilemesh.viewer.floor_plan import LEGEND, Space
 
@@ -33,8 +34,6 @@ duration_s = 5
 """
 NOTE = '<img src=x onerror="document.title=1"> 助けて\nنجدة'
 
-expect.set_options(timeout=TIMEOUT_S * 1000)
-
 
 @pytest.fixture(scope="module")
 def swarm(browser, tmp_path_factory):
@@ -45,12 +44,8 @@ def swarm(browser, tmp_path_factory):
 
 
 @pytest.fixture
-def tablet(browser, swarm):
-    tablet = TabletPage(browser, swarm.endpoint.url)
-    tablet.load_page()
-    yield tablet
-    tablet.context.close()
-    assert tablet.problems == []
+def tablet(open_page, swarm):
+    return open_page(swarm.endpoint.url)
 
 
 def advance_page(swarm, tablet, t):
@@ -76,12 +71,20 @@ def read_color(tablet, position):
     return "#{:02x}{:02x}{:02x}".format(*tablet.capture_map()[int(y), int(x)])
 
 
-def count_surface_pixels(tablet):
-    """Count the pixels of the 3D view that are brighter than its background and its hatching."""
+def capture_scene(tablet):
     tablet.wait_for_state("state.pendingSurfaceCount === 0")
     box = {name: int(value) for name, value in tablet.page.locator("#stage").bounding_box().items()}
-    stage = tablet.capture_map()[box["y"] :, box["x"] :][: box["height"], : box["width"] - 80]
-    return int((stage.min(axis=2) > 110).sum())
+    return tablet.capture_map()[box["y"] :, box["x"] :][2 : box["height"], : box["width"] - 80]
+
+
+def count_surface_pixels(tablet):
+    """Count the pixels of the 3D view that are brighter than its background and its hatching."""
+    return int((capture_scene(tablet).min(axis=2) > 110).sum())
+
+
+def count_purple_pixels(tablet):
+    red, green, blue = capture_scene(tablet).T
+    return int((np.minimum(red, blue) > green + 30).sum())
 
 
 def test_map_is_unknown_before_the_first_report(tablet):
@@ -130,6 +133,24 @@ def test_3d_view_picks_the_surface_and_follows_a_drag(swarm, tablet):
     assert tablet.read_state("state.selection.position") == pytest.approx(position, abs=0.3)
 
 
+def test_3d_view_zooms_on_the_fingers_and_fits_every_floor_shown(swarm, tablet):
+    advance_page(swarm, tablet, 50)
+    tablet.select_floor(1)
+    tablet.press_button("3D")
+    x, y = tablet.get_screen_point((4, 4, 3))
+    tablet.drag_touch_points([(x - 30, y), (x + 30, y)], [(x - 70, y), (x + 70, y)])
+    assert tablet.get_screen_point((4, 4, 3)) == pytest.approx((x, y), abs=25)
+
+    tablet.page.set_viewport_size({"width": 1280, "height": 560})
+    tablet.press_button("With floors below")
+    tablet.press_button("Fit")
+    box = tablet.page.locator("#stage").bounding_box()
+    corners = itertools.product((0, 20), (0, 16), (0, 4.8))
+    heights = [(tablet.get_screen_point(p)[1] - box["y"]) / box["height"] for p in corners]
+    assert 0 < min(heights) < 0.3
+    assert 0.7 < max(heights) < 1
+
+
 def test_drones_and_relays_are_drawn_at_their_reported_positions(swarm, tablet):
     advance_page(swarm, tablet, 55)
     drones = [drone for drone in tablet.fetch_json("status")["drones"] if drone["floor"] == 0]
@@ -170,6 +191,21 @@ def test_floor_plan_shows_each_space_and_headroom(swarm, tablet):
     low_position = find_position(tablet, Space.LOW)
     tablet.press_button("Headroom")
     wait_until(lambda: read_color(tablet, low_position) in ("#ffd84d", "#f58518"))
+
+
+def test_3d_view_shows_the_floor_below_through_a_hole(swarm, tablet):
+    advance_page(swarm, tablet, 100)
+    tablet.select_floor(1)
+    position = find_position(tablet, Space.HOLE, radius=4)
+    tablet.press_button("3D")
+    tablet.press_button("With floors below")
+    tablet.drag_touch_points([(500, 200)], [(500, 500)])
+    wait_until(lambda: count_surface_pixels(tablet) > 20_000)
+    x, y = map(int, tablet.get_screen_point(position))
+    patch = tablet.capture_map()[y - 6 : y + 6, x - 6 : x + 6]
+    assert 0 < (patch == (0xE0, 0x20, 0x2E)).all(axis=2).mean() < 0.3
+    picked = tablet.read_state(f"view.pickPoint(view.projectPoint({list(map(float, position))}))")
+    assert picked["floor"] == 0
 
 
 def test_pinch_zooms_and_two_taps_measure(swarm, tablet):
@@ -235,6 +271,8 @@ def test_partition_is_announced_and_clears(swarm, tablet):
     status = tablet.fetch_json("status")
     tile = status["cut_off_tiles"][-1]
     tablet.select_floor(tile // 20)
+    tablet.press_button("3D")
+    wait_until(lambda: count_purple_pixels(tablet) > 3000)
     tablet.press_button("Trust")
     tablet.tap_position((tile % 5 * 4 + 2, tile % 20 // 5 * 4 + 2, 0))
     for text in (

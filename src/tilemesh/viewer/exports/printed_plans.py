@@ -26,8 +26,9 @@ from tilemesh.viewer.exports.printed_spaces import draw_spaces, list_space_handl
 from tilemesh.viewer.exports.printed_symbols import Symbol, draw_symbols, list_symbol_handles
 from tilemesh.viewer.exports.printed_text import use_fonts, wrap_paragraph
 from tilemesh.viewer.floor_plan import Space
+from tilemesh.viewer.floor_warnings import list_floor_warnings
 from tilemesh.viewer.floors import Floor, find_floor_index, list_layer_tiles
-from tilemesh.viewer.trust import Freshness, assess_tiles
+from tilemesh.viewer.trust import Freshness
 
 _POINTS_PER_METRE: Final = 72 / 0.0254
 _SCALE_STEPS: Final = (1, 1.25, 1.5, 2, 2.5, 3, 4, 5, 6, 7.5, 10)
@@ -82,17 +83,21 @@ def write_pdf(content: ExportContent, path: Path) -> None:
 def _describe_sheet(content: ExportContent, floor: Floor, scale: float) -> list[str]:
     layout = content.map.layout
     area_m2 = content.map.get_floor_plan(content.snapshot, floor).measure_mapped_area()
-    return [
+    lines = [
         f"Mission time {format_clock(content.snapshot.t)}    Level {floor.level_m:.1f} m    "
         f"Scale 1:{scale:g} on A4 at 100%    Mapped {area_m2:,.0f} m²",
         f"Entrance (arrow): floor {find_floor_index(layout, layout.entrance[2])}, "
         f"{_find_entrance_side(content)} side.    The map shows shape, not strength.",
     ]
+    if any(layout.site_offset):
+        offsets = ", ".join(f"{offset_m:.2f}" for offset_m in layout.site_offset)
+        lines.append(f"Add ({offsets}) m for site coordinates.")
+    return lines
 
 
 def _list_warning_lines(content: ExportContent, floor: Floor) -> list[str]:
     font = FontProperties(weight="bold")
-    warnings = [f"Stale or unavailable tiles: {len(_list_stale_tiles(content, floor))}"]
+    warnings = list_floor_warnings(content.map, content.snapshot, floor)
     return [line for warning in warnings for line in wrap_paragraph(f"⚠ {warning}", font)]
 
 
@@ -129,13 +134,14 @@ def _draw_plan(page: Page, content: ExportContent, floor: Floor, scale: float) -
 
 
 def _list_stale_tiles(content: ExportContent, floor: Floor) -> list[int]:
-    states = assess_tiles(content.map.layout, content.snapshot).states
+    states = content.map.get_trust(content.snapshot).states
     tiles = list_layer_tiles(content.map.grid, floor.layers)
     return [tile for tile in tiles if states[tile] in (Freshness.STALE, Freshness.UNAVAILABLE)]
 
 
 def _list_symbols(content: ExportContent, floor: Floor) -> list[Symbol]:
-    symbols = []
+    openings = content.map.get_readiness(content.snapshot, floor).openings
+    symbols = [Symbol(opening.position[:2], "Unexplored opening") for opening in openings]
     layout = content.map.layout
     if find_floor_index(layout, layout.entrance[2]) == floor.index:
         symbols.append(Symbol(layout.entrance[:2], "Entrance", "Entrance"))
@@ -178,6 +184,7 @@ def _draw_legend(page: Page) -> None:
         ncols=4,
         fontsize=8,
         handleheight=1.4,
+        markerscale=0.65,
         frameon=False,
     )
     page.cursor_pt -= _LEGEND_PT

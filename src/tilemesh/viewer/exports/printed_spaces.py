@@ -32,10 +32,12 @@ def draw_spaces(axes: Axes, plan: FloorPlan, origin: tuple[float, float]) -> Non
     is_hole = np.pad(plan.spaces == Space.HOLE, 1).T
     if is_hole.any():
         y, x = (np.arange(length) - 0.5 for length in is_hole.shape)
-        style = {"colors": "black", "linewidths": 0.8, "zorder": HOLE_ZORDER}
+        style: dict[str, Any] = {"colors": "black", "linewidths": 0.8, "zorder": HOLE_ZORDER}
         axes.contour(x, y, is_hole, [0.5], transform=transform, **style)
     right, top = origin + np.array(plan.spaces.shape) * plan.pixel_m
-    axes.set(xlim=(origin[0], right), ylim=(origin[1], top), xlabel="x (m)", ylabel="y (m)")
+    axes.set(xlim=(origin[0], right), ylim=(origin[1], top))
+    axes.set_xlabel("x (m)", loc="right")
+    axes.set_ylabel("y (m)", loc="top")
 
 
 def list_space_handles() -> list[Patch]:
@@ -48,8 +50,7 @@ def list_space_handles() -> list[Patch]:
 def _get_style(space: Space) -> dict[str, Any]:
     return {
         "facecolor": _PAPER_COLORS.get(space, LEGEND[space][1]),
-        "edgecolor": "black",
-        "hatchcolor": "white" if space == Space.HOLE else "black",
+        "edgecolor": "white" if space == Space.HOLE else "black",
         "hatch": _HATCHES.get(space),
         "linewidth": 0,
     }

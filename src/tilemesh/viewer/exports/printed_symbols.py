@@ -18,11 +18,11 @@ from scipy import ndimage
 from tilemesh.viewer.exports.printed_spaces import HOLE_ZORDER
 
 _STYLES: Final = {
-    "Victim": ("P", "#8f005a", 13),
-    "Hazard": ("^", "#8a3e00", 12),
-    "Note": ("o", "#083f96", 10),
+    "Victim": ("o", "#8f005a", 13),
+    "Hazard": ("^", "#8a3e00", 13),
+    "Note": ("D", "#083f96", 10),
     "Entrance": ("s", "#00632b", 17),
-    "Unexplored opening": ("$?$", "#000000", 8),
+    "Unexplored opening": ("*", "#000000", 12),
 }
 """Shape, colour and size in points."""
 _LABEL_HEIGHT_PT: Final = 12
@@ -57,7 +57,7 @@ def draw_symbols(axes: Axes, symbols: Sequence[Symbol], holes: NDArray[np.float6
 
 
 def list_symbol_handles() -> list[Line2D]:
-    return [Line2D([], [], label=kind, **_get_style(kind) | {"ms": 9}) for kind in _STYLES]
+    return [Line2D([], [], label=kind, **_get_style(kind)) for kind in _STYLES]
 
 
 def _get_style(kind: str) -> dict[str, Any]:
@@ -70,7 +70,7 @@ class _LabelLayout:
 
     def __init__(self, axes: Axes) -> None:
         self._axes = axes
-        self._costs = np.zeros(np.ceil(axes.bbox.size / _CELL_PT).astype(int), np.uint8)
+        self._costs = np.zeros(np.ceil(np.divide(axes.bbox.size, _CELL_PT)).astype(int), np.uint8)
 
     def reserve_positions(self, positions: NDArray[np.float64], radius_pt: int) -> None:
         cells = self._convert_to_cells(positions).astype(int)

@@ -10,7 +10,7 @@ import { startNotices } from "./panels/notices.js";
 import { startSliders } from "./panels/sliders.js";
 import { restoreSession } from "./session.js";
 import { updateState } from "./store.js";
-import { startSync } from "./sync.js";
+import { refreshStatus, startSync } from "./sync.js";
 import { createTask } from "./tasks.js";
 import { startToolbox } from "./tools/toolbox.js";
 import { startStage } from "./views/stage.js";
@@ -21,6 +21,7 @@ const layout = await new Promise((resolve) => {
 updateState({ layout });
 updateState({ floor: findFloor(layout.entrance[2]) });
 restoreSession();
+await refreshStatus();
 startSync();
 startOutageClock();
 startHeader();
