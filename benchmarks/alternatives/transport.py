@@ -56,7 +56,7 @@ class MeshEndpoint:
     def _run_tick(self, now: float) -> None:
         """Run the periodic work."""
 
-    def handle_radio_frame(self, now: float, frame: bytes) -> None:
+    def handle_radio_frame(self, now: float, frame: bytes, distance_m: float, age_s: float) -> None:
         for source, message in self._mesh.handle_frame(now, frame):
             self._handle_message(now, source, message)
 

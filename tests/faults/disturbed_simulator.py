@@ -31,8 +31,9 @@ class SkewedNode:
         self.inner = create(now * rate + offset_s)
         self.get_memory_bytes, self.get_status = self.inner.get_memory_bytes, self.inner.get_status
 
-    def handle_radio_frame(self, now, frame):
-        self.inner.handle_radio_frame(now * self._rate + self._offset_s, frame)
+    def handle_radio_frame(self, now, frame, distance_m, age_s):
+        local_s = now * self._rate + self._offset_s
+        self.inner.handle_radio_frame(local_s, frame, distance_m, age_s * self._rate)
 
     def handle_sensor_frame(self, now, frame):
         self.inner.handle_sensor_frame(now * self._rate + self._offset_s, frame)

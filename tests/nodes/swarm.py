@@ -86,7 +86,7 @@ class Swarm:
         payload = message if isinstance(message, bytes) else encode_message(message)
         self._injections.append(Delivery(source, payload))
         node = self.get_node(destination)
-        node.handle_radio_frame(self.now, b"")
+        node.handle_radio_frame(self.now, b"", 0.0, 0.0)
         node.poll(self.now)
 
     def restart_node(self, node_id, *, wipes_disk=False):

@@ -23,25 +23,26 @@ NODE_FLOORS = (0, 0, 1, 2, 0, 1, 2)
 """The tablet, three replicas and three scouts. The last scout is a hotspot scout."""
 
 
-def create_world(duration_s=10, drain_s=0, radio=(), swarm=(), faults=(), seed=1):
+def create_world(duration_s=10, drain_s=0, radio=(), swarm=(), faults=(), seed=1, positions=None):
+    """`positions` replaces the nodes of `NODE_FLOORS`, and needs at least five entries."""
+    positions = positions or [(6.0, 6.0, 1.5 + 3 * floor) for floor in NODE_FLOORS]
     scenario = parse_scenario(
         {
             "seed": seed,
             "duration_s": duration_s,
             "drain_s": drain_s,
             "building": {"floors": 3, "width_m": 12, "depth_m": 12, "stairwells": 1},
-            "swarm": {"drones": 6, "replicas": 3, **dict(swarm)},
+            "swarm": {"drones": len(positions) - 1, "replicas": 3, **dict(swarm)},
             "sensor": {"width": 8, "height": 6},
             "radio": {"loss": 0, **dict(radio)},
             "faults": list(faults),
         }
     )
-    positions = [(6.0, 6.0, 1.5 + 3 * floor) for floor in NODE_FLOORS]
     flights = {
         node_id: Flight(
             np.array([[0.0, *positions[node_id]]]),
             role="replica" if node_id <= 3 else "scout",
-            floor=NODE_FLOORS[node_id],
+            floor=int(positions[node_id][2] // 3),
             arrival_s=0,
             sweep_end_s=0,
             is_hotspot=node_id == 6,
@@ -61,8 +62,11 @@ class IdleNode:
         self.memory_bytes = 1000
         platform.record_event("boot", 0)
 
-    def handle_radio_frame(self, now, frame):
-        self.platform.record_event("frame", frame[0], sequence=int.from_bytes(frame[1:5]))
+    def handle_radio_frame(self, now, frame, distance_m, age_s):
+        sequence = int.from_bytes(frame[1:5])
+        self.platform.record_event(
+            "frame", frame[0], sequence=sequence, distance_m=distance_m, age_s=age_s
+        )
 
     def handle_sensor_frame(self, now, frame):
         self.platform.record_event("sensor", 0)

@@ -21,6 +21,7 @@ from tilemesh.runtime.deployment.collection import collect_run
 from tilemesh.runtime.deployment.deployment import plan_deployment, read_config, run_config
 from tilemesh.runtime.deployment.host_assignment import list_colocated_shards
 from tilemesh.runtime.deployment.hosts_file import Host, read_hosts
+from tilemesh.runtime.mission import Mission
 from tilemesh.runtime.processes.process_tools import fork_process
 from tilemesh.runtime.processes.warm_up import warm_kernels
 from tilemesh.runtime.run_directory import RunDirectory
@@ -39,7 +40,7 @@ def test_hosts_fly_one_mission_with_a_restart_and_are_collected(tmp_path):
 
     fault = {"at_s": 16, "kind": "crash", "target": "scouts", "count": 2, "duration_s": 1}
     world, options = create_world(24, faults=[fault]), create_options(NODES, speed=2)
-    warm_kernels(world, world.create_mission_plan(b""))
+    warm_kernels(Mission(world, world.create_mission_plan(b""), tmp_path, options))
     config = plan_deployment(world, create_hosts(3), tmp_path / "plan", 1, options)
     plan = RunDirectory(tmp_path / "plan").read_plan()
     assert not list_colocated_shards(plan, config.node_hosts)

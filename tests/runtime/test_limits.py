@@ -65,7 +65,7 @@ def test_blocked_node_buffers_a_bounded_input_as_memory(tmp_path):
 
 def test_costly_inputs_do_not_starve_sending(tmp_path):
     class CostlyReceiver(IdleNode):
-        def handle_radio_frame(self, now, frame):
+        def handle_radio_frame(self, now, frame, distance_m, age_s):
             self.platform.charge_operations(2_000_000)
 
     run = run_fake_mission(

@@ -5,6 +5,7 @@ import numpy as np
 import pytest
 
 from tests.runtime.fakes import FRAME_TIME_S, create_sender, create_world, run_fake_mission
+from tilemesh.protocol.hardware import BROADCAST
 from tilemesh.protocol.mission import RadioSpec
 from tilemesh.runtime.radio_budget import RadioBudget
 from tilemesh.runtime.records import Counters
@@ -103,13 +104,21 @@ def test_duplication_and_reordering(tmp_path, duplicate, reorder):
     assert (first_copies != sorted(first_copies)) == (reorder > 0)
 
 
-@pytest.mark.parametrize(
-    ("mode", "range_m", "expected_share"),
-    [("simulate", 40, 0.5), ("simulate", 20, 1), ("run", 40, 0.5)],
-)
-def test_senders_in_range_share_one_channel(tmp_path, mode, range_m, expected_share):
-    world = create_world(5, radio={"shared_channel": True, "range_m": range_m})
-    run = run_fake_mission(tmp_path, {4: create_sender(1), 6: create_sender(3)}, world, mode)
-    shares = np.array([len(run.list_times(n, "frame")) for n in (1, 3)]) / (5 * FRAMES_PER_S)
-    assert shares.mean() <= expected_share * 1.02
-    assert shares.min() > (0.8 * expected_share if mode == "simulate" else 0)
+@pytest.mark.parametrize("mode", ["simulate", "run"])
+@pytest.mark.parametrize("shared_channel", [False, True])
+def test_broadcast_reaches_and_charges_every_node_in_range(tmp_path, mode, shared_channel):
+    world = create_world(3, radio={"range_m": 20, "shared_channel": shared_channel})
+    run = run_fake_mission(tmp_path, {4: create_sender(*BROADCAST, interval_s=0.1)}, world, mode)
+    for node_id in range(7):
+        counters = run.get_counters(node_id)
+        assert (counters.frames_received > 0) == (node_id in (0, 1, 2, 5))
+        assert sum(counters.received_bytes.values()) == 266 * counters.frames_received
+
+
+@pytest.mark.parametrize("shared_channel", [False, True])
+def test_signal_strength_is_the_radio_distance_with_noise(tmp_path, shared_channel):
+    world = create_world(radio={"shared_channel": shared_channel})
+    run = run_fake_mission(tmp_path, {5: create_sender(0)}, world)
+    distances_m = [record["distance_m"] for record in run.list_events(0, "frame")]
+    assert np.mean(distances_m) == pytest.approx(3 + 15, abs=0.3)
+    assert np.std(distances_m) == pytest.approx(3, abs=0.2)

@@ -59,7 +59,7 @@ class MeshNode(ABC):
     @abstractmethod
     def _handle_message(self, now: float, source: int, message: Message) -> None: ...
 
-    def handle_radio_frame(self, now: float, frame: bytes) -> None:
+    def handle_radio_frame(self, now: float, frame: bytes, distance_m: float, age_s: float) -> None:
         for source, payload in self._mesh.handle_frame(now, frame):
             try:
                 message = _DECODER.decode(payload)

@@ -9,12 +9,17 @@ import sqlite3
 from collections.abc import Mapping
 from dataclasses import dataclass
 from enum import IntEnum
-from typing import Any, NamedTuple, Protocol
+from typing import Any, Final, NamedTuple, Protocol
 
 import numpy as np
 from numpy.typing import NDArray
 
 from tilemesh.protocol.geometry import Vector
+
+TURNAROUND_S: Final = 0.0002
+"""On the shared channel, the time of a retune, and of the turn from listening to sending."""
+BROADCAST: Final[tuple[int, ...]] = (-1,)
+"""As `Transmission.recipients`, addresses every node in range."""
 
 
 class TrafficClass(IntEnum):
@@ -29,13 +34,42 @@ class TrafficClass(IntEnum):
     CATCH_UP = 6
 
 
+ClassBytes = tuple[tuple[TrafficClass, int], ...]
+
+
+class Backoff(NamedTuple):
+    """Makes the transceiver send only if it senses no sender in range on the channel.
+
+    Attempt `i` waits `delay_s` plus a uniform draw up to `windows_s[i]`, and then senses. After a
+    busy attempt, the next wait begins when the sensed frames end. The radio listens meanwhile.
+    """
+
+    windows_s: tuple[float, ...]
+    delay_s: float = 0.0
+    aborts_on_receive: bool = False
+    """Whether a received frame that names this node cancels the transmission."""
+
+
 class Transmission(NamedTuple):
-    """One frame. Its air time is charged to the sender and to every recipient in range."""
+    """One frame. On the shared channel an empty one is not sent, so it only senses the carrier."""
 
     recipients: tuple[int, ...]
     frame: bytes
-    class_bytes: tuple[tuple[TrafficClass, int], ...] = ()
+    class_bytes: ClassBytes = ()
     """Message bytes in `frame` by class; the remainder is link overhead."""
+    channel: int | None = None
+    """The radio is tuned to it from the backoff to the frame's end. None: the listening channel."""
+    backoff: Backoff | None = None
+    """None sends without sensing. It has no effect without the shared channel."""
+
+
+class SendResult(IntEnum):
+    PENDING = 0
+    SENT = 1
+    BUSY = 2
+    """Every attempt of the backoff sensed a carrier."""
+    ABORTED = 3
+    """See `Backoff.aborts_on_receive`."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -90,6 +124,16 @@ class Platform(Protocol):
 
     def get_position(self) -> Vector: ...
 
+    def tune_radio(self, channel: int, overhears: bool = False) -> None:
+        """Set the listening channel, from the end of a pending transmission on. It is 0 at boot.
+
+        With `overhears`, the node also gets the frames that name only other nodes. Neither has
+        an effect without the shared channel.
+        """
+
+    def get_send_result(self) -> SendResult:
+        """Return the result of the latest transmission."""
+
     def charge_operations(self, operation_count: int) -> None:
         """Account for computation. The driver calls the node again only after its duration."""
 
@@ -104,7 +148,11 @@ class Node(Protocol):
     `pop_transmission` whenever the radio can accept a frame, until that returns None.
     """
 
-    def handle_radio_frame(self, now: float, frame: bytes) -> None: ...
+    def handle_radio_frame(self, now: float, frame: bytes, distance_m: float, age_s: float) -> None:
+        """Handle a frame that ended `age_s` ago.
+
+        `distance_m` is its signal strength, as a noisy radio distance that can be negative.
+        """
 
     def handle_sensor_frame(self, now: float, frame: SensorFrame) -> None: ...
 
@@ -114,7 +162,7 @@ class Node(Protocol):
     def pop_transmission(self, now: float) -> Transmission | None: ...
 
     def get_deadline(self) -> float:
-        """Return when `poll` is next due. The driver ignores it while a frame is being sent."""
+        """Return when `poll` is next due. The driver ignores it during a transmission."""
 
     def get_memory_bytes(self) -> int:
         """Return the bytes that count against the memory limit, in constant time."""

@@ -39,6 +39,8 @@ class RadioSpec(msgspec.Struct, frozen=True):
     frame_bytes: int = 250
     range_m: float = 40
     slab_penalty_m: float = 15
+    shared_channel: bool = False
+    channels: int = 1
 
     @property
     def bytes_per_s(self) -> float:

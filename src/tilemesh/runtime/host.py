@@ -1,12 +1,12 @@
 """One boot of one node under the radio, memory and compute limits. Both drivers use it.
 
 The host reads no clock. A driver calls `advance` at `wake_s`, and `receive` for each frame
-that is addressed to the node. Invariants:
+that is addressed to the node or, on the shared channel, `handle_radio_event`. Invariants:
 
 - The node runs in cycles: the radio frames that had arrived when the cycle began, at most one
   sensor frame, `poll`, and `pop_transmission`. No input can therefore starve another step.
-- A call that charges operations blocks the node for their duration. Its history records and its
-  frame wait, and the cycle then continues where it stopped.
+- A call that charges operations blocks the node for their duration. Its history records, its
+  retune and its frame wait, and the cycle then continues where it stopped.
 - History records reach the writer before the next frame leaves.
 - A node that exceeds a limit or raises is never called again.
 """
@@ -16,31 +16,41 @@ import math
 import random
 import traceback
 from collections.abc import Callable
+from functools import partial
 from heapq import heappop, heappush
 from typing import Any, Final
 
 import msgspec
 
-from tilemesh.protocol.hardware import Node, Transmission
+from tilemesh.protocol.hardware import BROADCAST, ClassBytes, Node, SendResult, Transmission
 from tilemesh.runtime.disk import SqliteDisk
 from tilemesh.runtime.line_files import LineWriter
 from tilemesh.runtime.mission import Mission
 from tilemesh.runtime.node_platform import NodePlatform
-from tilemesh.runtime.radio_budget import ClassBytes, RadioBudget
+from tilemesh.runtime.radio_budget import RadioBudget
 from tilemesh.runtime.records import Counters, Telemetry
 from tilemesh.world.radio.links import LinkFault, LossProcess
-from tilemesh.world.radio.shared_channel import MAX_BACKOFF_S
+from tilemesh.world.radio.transceiver import (
+    RadioCommand,
+    RadioEvent,
+    ReceptionStatus,
+    Send,
+    SendEnd,
+    Tune,
+)
 
 RECEIVE_BUFFER_FRAMES: Final = 64
 """Radio frames that wait for a computing or paused node."""
 TELEMETRY_INTERVAL_S: Final = 2.0
 MAX_REORDER_DELAY_S: Final = 0.25
 """Duplicates and reordered frames are delayed by a uniform draw up to this."""
+SIGNAL_NOISE_M: Final = 3.0
+"""Sigma of the noise on the radio distance that a node learns with each frame."""
 _SENSOR_PIXEL_BYTES: Final = 7
 _MIN_POLL_INTERVAL_S: Final = 0.001
 
 Transmitter = Callable[[int, float, Transmission], None]
-"""(sender, mission time at which the sending ended, transmission)."""
+"""(sender, mission time at which the sending ended, transmission to named recipients)."""
 
 
 class LimitError(Exception):
@@ -57,10 +67,14 @@ class NodeHost:
         seed: str,
         disk: SqliteDisk | None,
         transmit: Transmitter,
+        submit_command: Callable[[int, RadioCommand], None],
         publish: Callable[[bytes], None] = lambda line: None,
         is_history_durable: bool = False,
     ) -> None:
-        """`publish` gets each telemetry line. `is_history_durable` fsyncs the history."""
+        """Frames leave through `submit_command` on the shared channel, else through `transmit`.
+
+        `publish` gets each telemetry line. `is_history_durable` fsyncs the history.
+        """
         plan, scenario, name = mission.plan, mission.scenario, mission.names[node_id]
         role = plan.get_role(node_id)
         self.node_id = node_id
@@ -72,18 +86,20 @@ class NodeHost:
         """The driver decides when to flush it, at the latest with each telemetry record."""
         self._telemetry = LineWriter(mission.directory.get_telemetry_path(name))
         self._mission, self._name, self._disk = mission, name, disk
-        self._transmit, self._publish = transmit, publish
+        self._transmit, self._submit_command, self._publish = transmit, submit_command, publish
 
         self._radio = scenario.radio
         self._budget = RadioBudget(plan.radio)
-        self._get_loss = mission.links.get_loss
+        self._get_link = mission.links.get_link
+        self._draw_normal = random.Random(f"{seed}/signal").gauss
         self._random = random.Random(f"{seed}/radio")
         self._draw_loss = LossProcess(scenario.radio.burst_frames, self._random).draw_loss
-        self._arrivals: list[tuple[float, int, bytes]] = []
+        self._arrivals: list[tuple[float, int, bytes, float]] = []
+        """A heap of (arrival time, sequence number, frame, signal strength)."""
         self._last_arrival_s = now
         self._outgoing: Transmission | None = None
         self._outgoing_s = math.inf
-        """When the outgoing frame has been sent or, while it is deferred, is tried again."""
+        """When the outgoing frame has been sent, if known, or when its deferral ends."""
         self._is_deferred = False
 
         frame_times = mission.world.get_frame_times(node_id).tolist() if role == "scout" else []
@@ -102,7 +118,7 @@ class NodeHost:
         self._telemetry_s = now
         self._pending_backlog: LinkFault | None = None
 
-        get_position = mission.links.position_getters[node_id]
+        get_position = partial(mission.positions.get_position, node_id)
         self._platform = NodePlatform(name, seed, disk, get_position, self._operation_time_s)
         self._platform.now = now
         self._close_hook: Callable[[bool], None] | None = None
@@ -122,7 +138,7 @@ class NodeHost:
         self, now: float, sender: int, sent_s: float, frame: bytes, class_bytes: ClassBytes
     ) -> None:
         """Pass a frame, whose sending ended at `sent_s`, through the link and the radio."""
-        loss = self._get_loss(sent_s, sender, self.node_id)
+        distance_m, loss = self._get_link(sent_s, sender, self.node_id)
         if loss is None or self.violation is not None:
             return
         arrival_s = self._budget.reserve_receive(now, sender, sent_s, len(frame), class_bytes)
@@ -132,25 +148,38 @@ class NodeHost:
         if self._draw_loss(sender, loss):
             self.counters.frames_lost += 1
             return
-        self._last_arrival_s = arrival_s = max(arrival_s, now, self._last_arrival_s)
-        radio, draw = self._radio, self._random.random
-        if radio.duplicate and draw() < radio.duplicate:
-            self._enqueue_frame(arrival_s + draw() * MAX_REORDER_DELAY_S, frame)
-        if radio.reorder and draw() < radio.reorder:
-            arrival_s += draw() * MAX_REORDER_DELAY_S
-        self._enqueue_frame(arrival_s, frame)
+        self._last_arrival_s = max(arrival_s, now, self._last_arrival_s)
+        self._accept_frame(self._last_arrival_s, frame, distance_m)
+
+    def handle_radio_event(self, event: RadioEvent) -> None:
+        """Apply an event of the shared channel. The budget then only records air time."""
+        if self.violation is not None:
+            return
+        counters = self.counters
+        if isinstance(event, SendEnd):
+            self._end_transmission(event)
+        elif event.status is ReceptionStatus.COLLIDED:
+            counters.frames_collided += 1
+        elif event.status is ReceptionStatus.MISSED:
+            counters.frames_missed += 1
+        else:
+            t, frame = event.t, event.frame
+            self._budget.reserve_receive(t, event.sender, t, len(frame), event.class_bytes)
+            if event.status is ReceptionStatus.LOST:
+                counters.frames_lost += 1
+            else:
+                self._accept_frame(t, frame, event.distance_m)
 
     def advance(self, now: float) -> None:
         """Do the work that is due at `now`, and set `wake_s`."""
         is_running = now >= self._blocked_until
-        if is_running and self._platform.records:
-            self._release_records()
+        if is_running:
+            self._release_output(now)
         if self._outgoing is not None and self._outgoing_s <= now:
             if self._is_deferred:
                 self._start_sending(now, self._outgoing)
             else:
-                self._transmit(self.node_id, self._outgoing_s, self._outgoing)
-                self._outgoing, self._outgoing_s = None, math.inf
+                self._transmit_frame(self._outgoing)
         try:
             if is_running:
                 self._run_cycle(now)
@@ -196,12 +225,21 @@ class NodeHost:
             self._disk.close()
         self._close_hook = self._disk = None
 
-    def _enqueue_frame(self, arrival_s: float, frame: bytes) -> None:
+    def _accept_frame(self, arrival_s: float, frame: bytes, distance_m: float) -> None:
+        radio, draw = self._radio, self._random.random
+        if radio.duplicate and draw() < radio.duplicate:
+            self._enqueue_frame(arrival_s + draw() * MAX_REORDER_DELAY_S, frame, distance_m)
+        if radio.reorder and draw() < radio.reorder:
+            arrival_s += draw() * MAX_REORDER_DELAY_S
+        self._enqueue_frame(arrival_s, frame, distance_m)
+
+    def _enqueue_frame(self, arrival_s: float, frame: bytes, distance_m: float) -> None:
         if arrival_s < self._blocked_until and len(self._arrivals) >= RECEIVE_BUFFER_FRAMES:
             self.counters.frames_overflowed += 1
             return
         self.counters.frames_received += 1
-        heappush(self._arrivals, (arrival_s, self.counters.frames_received, frame))
+        measured_m = self._draw_normal(distance_m, SIGNAL_NOISE_M)
+        heappush(self._arrivals, (arrival_s, self.counters.frames_received, frame, measured_m))
         self.wake_s = min(self.wake_s, max(arrival_s, self._blocked_until))
 
     def _run_cycle(self, now: float) -> None:
@@ -214,7 +252,8 @@ class NodeHost:
             if self._pending_backlog is not None:
                 self._start_backlog(now, self._pending_backlog)
             while arrivals and arrivals[0][0] <= self._cycle_start_s:
-                node.handle_radio_frame(now, heappop(arrivals)[2])
+                arrival_s, _, frame, distance_m = heappop(arrivals)
+                node.handle_radio_frame(now, frame, distance_m, now - arrival_s)
                 self._is_poll_due = True
                 if self._finish_call(now):
                     return
@@ -251,39 +290,68 @@ class NodeHost:
     def _pop_transmission(self, now: float) -> None:
         transmission = self.node.pop_transmission(now)
         if transmission is None:
-            if self._platform.operation_count or self._platform.records:
+            platform = self._platform
+            if platform.operation_count or platform.records or platform.tuning:
                 self._finish_call(now)
             return
-        recipients, frame, _ = transmission
+        self._check_transmission(transmission)
+        self._outgoing, self._platform.send_result = transmission, SendResult.PENDING
+        if self._finish_call(now):
+            self._outgoing_s, self._is_deferred = self._blocked_until, True
+        else:
+            self._start_sending(now, transmission)
+
+    def _check_transmission(self, transmission: Transmission) -> None:
+        recipients, frame, _, channel, backoff = transmission
         if len(frame) > self._radio.frame_bytes:
             raise LimitError(
                 f"sent a frame of {len(frame)} bytes; "
                 f"radio.frame_bytes is {self._radio.frame_bytes}"
             )
-        for recipient in recipients:
+        for recipient in () if recipients == BROADCAST else recipients:
             if recipient not in self._mission.node_ids:
                 raise LimitError(f"addressed a frame to node {recipient}, which does not exist")
-        self._outgoing = transmission
-        if self._finish_call(now):
-            self._outgoing_s, self._is_deferred = self._blocked_until, True
-        elif self._mission.shared_channel is not None:
-            self._defer_sending(now)
-        else:
-            self._start_sending(now, transmission)
+        if channel is not None:
+            self._check_channel(channel)
+        if backoff is None:
+            if not frame:
+                raise LimitError("sent an empty frame without a backoff")
+        elif not backoff.windows_s or min(backoff.delay_s, *backoff.windows_s) < 0:
+            raise LimitError(f"used {backoff}, which needs a window and no negative time")
 
-    def _defer_sending(self, idle_s: float) -> None:
-        self._outgoing_s, self._is_deferred = idle_s + self._random.random() * MAX_BACKOFF_S, True
+    def _check_channel(self, channel: int) -> None:
+        channel_count = self._mission.plan.radio.channels
+        if not 0 <= channel < channel_count:
+            raise LimitError(f"used channel {channel}; the channels are 0 to {channel_count - 1}")
 
     def _start_sending(self, now: float, transmission: Transmission) -> None:
-        _, frame, class_bytes = transmission
-        if (channel := self._mission.shared_channel) is not None:
-            end_s = self._budget.estimate_send_end(now, len(frame))
-            if not channel.acquire(now, self.node_id, end_s):
-                self._defer_sending(channel.get_busy_until(self.node_id))
-                return
-        self._outgoing_s = self._budget.reserve_send(now, len(frame), class_bytes)
         self._is_deferred = False
+        if self._radio.shared_channel:
+            self._outgoing_s = math.inf
+            self._submit_command(self.node_id, Send(now, transmission))
+        else:
+            self._outgoing_s = self._charge_sending(now, transmission)
+
+    def _charge_sending(self, start_s: float, transmission: Transmission) -> float:
         self.counters.frames_sent += 1
+        return self._budget.reserve_send(start_s, len(transmission.frame), transmission.class_bytes)
+
+    def _transmit_frame(self, transmission: Transmission) -> None:
+        if transmission.recipients == BROADCAST:
+            recipients = self._mission.links.list_candidates(self._outgoing_s, self.node_id)
+            transmission = transmission._replace(recipients=tuple(recipients))
+        self._transmit(self.node_id, self._outgoing_s, transmission)
+        self._outgoing, self._outgoing_s = None, math.inf
+        self._platform.send_result = SendResult.SENT
+
+    def _end_transmission(self, event: SendEnd) -> None:
+        assert self._outgoing is not None
+        if event.result is SendResult.SENT and self._outgoing.frame:
+            air_time_s = self._budget.compute_air_time(len(self._outgoing.frame))
+            self._charge_sending(event.t - air_time_s, self._outgoing)
+        self.counters.frames_delayed += event.delay_s > 0
+        self._outgoing, self._platform.send_result = None, event.result
+        self.wake_s = min(self.wake_s, max(event.t, self._blocked_until))
 
     def _finish_call(self, now: float) -> bool:
         """Apply the limits after a node call, and return whether the node is blocked."""
@@ -297,15 +365,25 @@ class NodeHost:
                 memory_bytes += self._sensor_bytes
             if memory_bytes > self.counters.peak_memory_bytes:
                 self._record_peak_memory(memory_bytes)
+        if platform.tuning is not None:
+            self._check_channel(platform.tuning[0])
         if platform.operation_count:
             self.counters.operations += platform.operation_count
             self._blocked_until = now + platform.operation_count * self._operation_time_s
             platform.operation_count = 0
             if self._blocked_until > now:
                 return True
+        self._release_output(now)
+        return False
+
+    def _release_output(self, now: float) -> None:
+        platform = self._platform
         if platform.records:
             self._release_records()
-        return False
+        if platform.tuning is not None:
+            if self._radio.shared_channel:
+                self._submit_command(self.node_id, Tune(now, *platform.tuning))
+            platform.tuning = None
 
     def _record_peak_memory(self, memory_bytes: int) -> None:
         self.counters.peak_memory_bytes = int(memory_bytes)

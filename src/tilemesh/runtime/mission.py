@@ -10,8 +10,9 @@ from tilemesh.runtime.disk import SqliteDisk
 from tilemesh.runtime.options import RunOptions
 from tilemesh.runtime.radio_models import load_radio_model
 from tilemesh.runtime.run_directory import RunDirectory
+from tilemesh.world.motion.positions import PlannedPositions, Positions
 from tilemesh.world.radio.links import Links
-from tilemesh.world.radio.shared_channel import SharedChannel
+from tilemesh.world.radio.site import RadioSite
 from tilemesh.world.world import World
 
 
@@ -27,10 +28,10 @@ class Mission:
         self.node_factory = options.node_factory or create_node
         self.node_ids = range(plan.drone_count + 1)
         self.names = [plan.get_node_name(node_id) for node_id in self.node_ids]
-        radio_model = load_radio_model(self.scenario.radio.model)(self.scenario, plan)
-        self.links = Links(world, plan, radio_model)
-        is_shared = self.scenario.radio.shared_channel
-        self.shared_channel = SharedChannel(plan, world.flight_plan) if is_shared else None
+        self.positions: Positions = PlannedPositions(world.flight_plan)
+        self.site = RadioSite(world)
+        radio_model = load_radio_model(self.scenario.radio.model)(self.scenario, self.site)
+        self.links = Links(self.site, self.positions, radio_model)
 
     def create_directory(self) -> None:
         """Create the run directory with every node's initialized disk."""

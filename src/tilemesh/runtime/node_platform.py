@@ -7,7 +7,7 @@ from typing import Any
 import msgspec
 
 from tilemesh.protocol.geometry import Vector
-from tilemesh.protocol.hardware import Disk
+from tilemesh.protocol.hardware import Disk, SendResult
 
 
 class NodePlatform:
@@ -29,6 +29,9 @@ class NodePlatform:
         """Operations charged during the current call."""
         self.records: list[bytes] = []
         """History records that the node has made but that are not yet visible."""
+        self.tuning: tuple[int, bool] | None = None
+        """The arguments of a `tune_radio` that has not taken effect yet."""
+        self.send_result = SendResult.SENT
         self._name = name
         self._disk = disk
         self._get_position = get_position
@@ -42,6 +45,12 @@ class NodePlatform:
 
     def get_position(self) -> Vector:
         return self._get_position(self.now)
+
+    def tune_radio(self, channel: int, overhears: bool = False) -> None:
+        self.tuning = channel, overhears
+
+    def get_send_result(self) -> SendResult:
+        return self.send_result
 
     def charge_operations(self, operation_count: int) -> None:
         if operation_count < 0:

@@ -9,11 +9,9 @@ from collections import defaultdict, deque
 from heapq import nlargest
 from typing import Final
 
-from tilemesh.protocol.hardware import TrafficClass
+from tilemesh.protocol.hardware import ClassBytes, TrafficClass
 from tilemesh.protocol.mission import FRAME_OVERHEAD_BYTES, RadioSpec
 from tilemesh.runtime.records import Counters
-
-ClassBytes = tuple[tuple[TrafficClass, int], ...]
 
 MAX_BACKLOG_FRAMES: Final = 8
 """A receiver drops frames while it is behind by more than this many full frames' air time."""
@@ -41,11 +39,8 @@ class RadioBudget:
         self._sender_bytes: defaultdict[int, int] = defaultdict(int)
         self._received_class_bytes = [0] * len(TrafficClass)
 
-    def estimate_send_end(self, now: float, frame_length: int) -> float:
-        """Return an upper bound on what `reserve_send` would return."""
-        return (
-            max(now, self._busy_until) + (frame_length + FRAME_OVERHEAD_BYTES) * self._byte_time_s
-        )
+    def compute_air_time(self, frame_length: int) -> float:
+        return (frame_length + FRAME_OVERHEAD_BYTES) * self._byte_time_s
 
     def reserve_send(self, now: float, frame_length: int, class_bytes: ClassBytes) -> float:
         """Queue a frame behind what the radio is receiving, and return when it has been sent."""

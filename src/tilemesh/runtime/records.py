@@ -26,6 +26,12 @@ class Counters(msgspec.Struct, kw_only=True):
     frames_sent: int = 0
     frames_received: int = 0
     frames_lost: int = 0
+    frames_collided: int = 0
+    """Not charged: an overlapping frame destroyed it while this node listened for it."""
+    frames_missed: int = 0
+    """Not charged: it named this node, which was sending, retuning or on another channel."""
+    frames_delayed: int = 0
+    """Transmissions that the shared channel postponed because this node's process was late."""
     frames_dropped: int = 0
     """Not charged: the radio was more than 8 frames behind its budget."""
     frames_overflowed: int = 0

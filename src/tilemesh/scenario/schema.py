@@ -133,13 +133,25 @@ class RadioSection(Section, frozen=True):
     reorder: Probability = 0.0
     range_m: Annotated[float, Meta(gt=0, le=100_000)] = 40
     slab_penalty_m: Annotated[float, Meta(ge=0, le=100_000)] = 15
+    shadowing_m: Annotated[float, Meta(ge=0, le=100_000)] = 0
     model: str = "range"
+    wall_penalty_m: Annotated[float, Meta(ge=0, le=100_000)] = 5
+    """Applies to the model "walls"."""
     shared_channel: bool = False
-    """Neighbours contend for air time. Off by default, since the figures assume one budget per
-    radio; set it for radios on a single channel. See journal/shared-channel.md."""
+    """Frames contend for air time and collide. Off by default, so that a scenario without the key
+    keeps one budget per radio; set it to model real radios. See journal/shared-channel.md."""
+    channels: Annotated[int, Meta(ge=1, le=256)] = 1
+    """Applies with `shared_channel`."""
 
     def create_spec(self) -> RadioSpec:
-        return RadioSpec(self.bitrate_kbit_s, self.frame_bytes, self.range_m, self.slab_penalty_m)
+        return RadioSpec(
+            bitrate_kbit_s=self.bitrate_kbit_s,
+            frame_bytes=self.frame_bytes,
+            range_m=self.range_m,
+            slab_penalty_m=self.slab_penalty_m,
+            shared_channel=self.shared_channel,
+            channels=self.channels if self.shared_channel else 1,
+        )
 
 
 class MergeSection(Section, frozen=True):

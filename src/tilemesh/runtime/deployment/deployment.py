@@ -21,8 +21,8 @@ from tilemesh.runtime.faults.targets import LeaderLoads
 from tilemesh.runtime.json_files import read_versioned_json, write_json
 from tilemesh.runtime.mission import Mission
 from tilemesh.runtime.options import DEFAULT_OPTIONS, RunOptions
+from tilemesh.runtime.processes.datagrams import Address
 from tilemesh.runtime.processes.launcher import bind_socket, run_nodes
-from tilemesh.runtime.processes.node_process import Address
 from tilemesh.runtime.processes.process_tools import raise_open_file_limit
 from tilemesh.runtime.processes.supervisor import HostSetup
 from tilemesh.runtime.records import FORMAT_VERSION, RunRecord
@@ -58,7 +58,7 @@ def plan_deployment(
     """Write a run directory with initialized disks and configs; return host 0's config."""
     plan = world.create_mission_plan(secrets.token_bytes(32))
     mission = Mission(world, plan, output_directory, options)
-    if mission.shared_channel is not None:
+    if world.scenario.radio.shared_channel:
         raise ScenarioError("radio.shared_channel works only with `run` and `simulate`")
     mission.create_directory()
     node_hosts = tuple(assign_hosts(plan, len(hosts)))

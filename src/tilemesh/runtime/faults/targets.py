@@ -77,5 +77,5 @@ def _find_nodes_on_floors(mission: Mission, fault: Fault, candidates: Collection
     return [
         node_id
         for node_id in sorted(candidates)
-        if any(get_floor(mission.links.position_getters[node_id](t)[2]) in floors for t in times)
+        if any(get_floor(mission.positions.get_position(node_id, t)[2]) in floors for t in times)
     ]

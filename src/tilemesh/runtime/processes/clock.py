@@ -2,8 +2,12 @@
 
 import mmap
 import time
+from typing import Final
 
 import numpy as np
+
+MAX_SLEEP_S: Final = 0.25
+"""Wall seconds within which a sleeping process notices a change of the clock's speed."""
 
 
 class MissionClock:

@@ -6,13 +6,16 @@ forged datagram cannot spend a radio's budget.
 
 import hashlib
 import hmac
-from typing import Final
+from typing import Final, Generic, TypeVar
 
 import msgspec
 
-from tilemesh.runtime.radio_budget import ClassBytes
+from tilemesh.protocol.hardware import ClassBytes
 
-MAX_DATAGRAM_BYTES: Final = 2048
+Address = tuple[str, int]
+Content = TypeVar("Content")
+
+MAX_DATAGRAM_BYTES: Final = 65_507
 _TAG_BYTES: Final = 8
 _FORMAT: Final = b"air-1"
 
@@ -24,17 +27,17 @@ class Datagram(msgspec.Struct, array_like=True):
     class_bytes: ClassBytes
 
 
-class DatagramCodec:
-    def __init__(self, key: bytes) -> None:
+class DatagramCodec(Generic[Content]):
+    def __init__(self, key: bytes, content_type: type[Content]) -> None:
         derived_key = hashlib.blake2s(key).digest()
         self._hash = hashlib.blake2s(key=derived_key, digest_size=_TAG_BYTES, person=_FORMAT)
-        self._decoder = msgspec.msgpack.Decoder(Datagram)
+        self._decoder = msgspec.msgpack.Decoder(content_type)
 
-    def encode(self, datagram: Datagram) -> bytes:
-        body = msgspec.msgpack.encode(datagram)
+    def encode(self, content: Content) -> bytes:
+        body = msgspec.msgpack.encode(content)
         return self._compute_tag(body) + body
 
-    def decode(self, data: bytes) -> Datagram | None:
+    def decode(self, data: bytes) -> Content | None:
         """Return None unless a node of this mission made `data`."""
         body = data[_TAG_BYTES:]
         if not hmac.compare_digest(data[:_TAG_BYTES], self._compute_tag(body)):

@@ -21,7 +21,7 @@ from tilemesh.runtime.line_files import TelemetryTail
 from tilemesh.runtime.mission import Mission
 from tilemesh.runtime.options import DEFAULT_OPTIONS, RunOptions
 from tilemesh.runtime.processes.clock import MissionClock
-from tilemesh.runtime.processes.node_process import Address
+from tilemesh.runtime.processes.datagrams import Address
 from tilemesh.runtime.processes.process_tools import fork_process, raise_open_file_limit
 from tilemesh.runtime.processes.supervisor import HostSetup, Supervisor
 from tilemesh.runtime.processes.warm_up import warm_kernels
@@ -62,7 +62,7 @@ def bind_socket(address: Address) -> socket.socket:
 
 def run_nodes(mission: Mission, setup: HostSetup, record_path: Path) -> RunRecord:
     """Run this host's nodes until the mission ends. Takes ownership of `setup.sockets`."""
-    warm_kernels(mission.world, mission.plan)
+    warm_kernels(mission)
     clock = MissionClock(len(mission.node_ids))
     connection, supervisor_connection = Pipe()
 

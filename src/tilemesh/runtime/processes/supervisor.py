@@ -22,8 +22,10 @@ from tilemesh.runtime.faults.targets import LeaderLoads
 from tilemesh.runtime.line_files import TelemetryTail
 from tilemesh.runtime.mission import Mission
 from tilemesh.runtime.mission_control import MissionControl
-from tilemesh.runtime.processes.clock import MissionClock
-from tilemesh.runtime.processes.node_process import MAX_SLEEP_S, Address, NodeProcess
+from tilemesh.runtime.processes.channel_process import ChannelProcess, NodeReport
+from tilemesh.runtime.processes.clock import MAX_SLEEP_S, MissionClock
+from tilemesh.runtime.processes.datagrams import Address
+from tilemesh.runtime.processes.node_process import NodeProcess
 from tilemesh.runtime.processes.process_tools import fork_process, measure_pss
 from tilemesh.runtime.processes.stalls import SpeedGovernor, describe_overload, measure_stall_shares
 from tilemesh.runtime.records import EndReason, RunRecord
@@ -63,6 +65,9 @@ class Supervisor:
         self._launcher_id = os.getppid()
         self._local_ids = list(setup.sockets)
         self._children: dict[int, _Child] = {}
+        self._channel: _Child | None = None
+        self._report_socket: socket.socket | None = None
+        """Shared with all nodes, so that the channel process reads everything in order."""
         self._undelivered_faults: dict[int, list[LinkFault]] = {}
         """By paused node, which cannot read its connection."""
         self._control = MissionControl(mission, self, self._local_ids, setup.planned_leader_loads)
@@ -112,11 +117,27 @@ class Supervisor:
                 self._setup.sockets[node_id],
                 self._setup.addresses,
                 child_connection,
+                self._report_socket,
                 is_history_durable=self._setup.start_unix_s is not None,
             ).run()
 
         self._children[node_id] = _Child(fork_process(run_node), connection)
         child_connection.close()
+
+    def _start_channel(self) -> None:
+        connection, child_connection = Pipe()
+        self._report_socket, channel_socket = socket.socketpair(type=socket.SOCK_SEQPACKET)
+
+        def run_channel() -> None:
+            connection.close()
+            self._close_inherited_descriptors(None)
+            ChannelProcess(
+                self._mission, self._clock, channel_socket, self._setup.addresses, child_connection
+            ).run()
+
+        self._channel = _Child(fork_process(run_channel), connection)
+        child_connection.close()
+        channel_socket.close()
 
     def kill_node(self, node_id: int) -> None:
         process_id = self._children[node_id].process_id
@@ -135,6 +156,9 @@ class Supervisor:
 
     def add_link_fault(self, link_fault: LinkFault) -> None:
         self._mission.links.add_fault(link_fault)  # Nodes that start later inherit it.
+        if self._channel is not None:
+            with contextlib.suppress(ConnectionError):
+                self._channel.connection.send(link_fault)
         for node_id in self._children:
             self._send_link_fault(node_id, link_fault)
 
@@ -145,9 +169,9 @@ class Supervisor:
         with contextlib.suppress(ConnectionError):  # `_reap_children` reports a dead node.
             self._children[node_id].connection.send(link_fault)
 
-    def _close_inherited_descriptors(self, node_id: int) -> None:
+    def _close_inherited_descriptors(self, node_id: int | None) -> None:
         self._launcher.close()
-        for child in self._children.values():
+        for child in filter(None, (self._channel, *self._children.values())):
             child.connection.close()
         for other_id, radio_socket in self._setup.sockets.items():
             if other_id != node_id:
@@ -159,6 +183,8 @@ class Supervisor:
         if start_unix_s is not None:
             self._clock.set_time((time.time() - start_unix_s) * speed, speed)
             injector.skip_until(self._clock.get_time())
+        if self._mission.scenario.radio.shared_channel:
+            self._start_channel()
         for node_id in self._local_ids:
             if not injector.is_down(node_id):
                 self.start_node(node_id)
@@ -205,6 +231,10 @@ class Supervisor:
             process_id, status = os.waitpid(-1, os.WNOHANG)
             if process_id == 0:
                 return
+            if self._channel is not None and process_id == self._channel.process_id:
+                self._channel, self._end_reason = None, "interrupted"
+                self._control.invalid_reasons.append("the channel process ended unexpectedly")
+                continue
             node_id = next(n for n, c in self._children.items() if c.process_id == process_id)
             self._forget_child(node_id)
             self._control.injector.lost_ids.add(node_id)
@@ -219,6 +249,9 @@ class Supervisor:
         child.connection.close()
         self._undelivered_faults.pop(node_id, None)
         self._pss_bytes.pop(child.process_id, None)
+        if self._report_socket is not None:
+            with contextlib.suppress(ConnectionError):  # `_reap_children` reports a dead channel.
+                self._report_socket.send(msgspec.msgpack.encode(NodeReport(node_id, None)))
 
     def _measure_memory(self, node_ids: Sequence[int]) -> None:
         """Refresh some nodes' PSS; reading it for all at once would take seconds."""
@@ -238,3 +271,6 @@ class Supervisor:
             self._reap_children()
         for node_id in list(self._children):
             self.kill_node(node_id)
+        if self._channel is not None:
+            self._channel.connection.close()
+            os.waitpid(self._channel.process_id, 0)

@@ -2,16 +2,17 @@
 
 from tilemesh.model.scene_model import SceneModel
 from tilemesh.model.warm_up import load_kernels
-from tilemesh.protocol.mission import MissionPlan
 from tilemesh.replication.sharding.placement import plan_shards
-from tilemesh.world.world import World
+from tilemesh.runtime.mission import Mission
 
 
-def warm_kernels(world: World, plan: MissionPlan) -> None:
+def warm_kernels(mission: Mission) -> None:
+    world, plan = mission.world, mission.plan
     load_kernels()
     SceneModel(plan.merge_rule)  # Imports the merge rule's entry point.
     plan_shards(plan)
-    world.flight_plan.get_positions(0)
+    mission.links.list_candidates(0.0, 0)
+    mission.links.get_link(0.0, 0, 1)
     scout = next((n for n in world.flight_plan.flights if len(world.get_frame_times(n))), None)
     if scout is not None:
         world.render_frame(scout, 0)

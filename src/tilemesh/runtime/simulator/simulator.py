@@ -18,6 +18,8 @@ from tilemesh.runtime.options import DEFAULT_OPTIONS, RunOptions
 from tilemesh.runtime.processes.process_tools import raise_open_file_limit
 from tilemesh.runtime.records import EndReason, RunRecord, Telemetry
 from tilemesh.world.radio.links import LinkFault
+from tilemesh.world.radio.shared_channel import SharedChannel
+from tilemesh.world.radio.transceiver import RadioEvent
 from tilemesh.world.world import World
 
 _decode_telemetry: Final = msgspec.json.Decoder(Telemetry).decode
@@ -43,6 +45,8 @@ class Simulator:
         self._boot_counts: Counter[int] = Counter()
         self._events: list[tuple[float, int]] = []
         self._scheduled_s = [math.inf] * len(self.mission.node_ids)
+        self._channel = SharedChannel(world.scenario.radio, self.mission.links, self.deliver_event)
+        """It gets no commands without `radio.shared_channel`."""
 
     def run(self) -> RunRecord:
         self.mission.create_directory()
@@ -72,11 +76,12 @@ class Simulator:
             seed=seed,
             disk=self.mission.open_disk(node_id, use_fsync=False),
             transmit=self.deliver_frame,
+            submit_command=self._channel.submit_command,
             publish=self.publish_telemetry,
         )
 
     def deliver_frame(self, sender: int, sent_s: float, transmission: Transmission) -> None:
-        recipients, frame, class_bytes = transmission
+        recipients, frame, class_bytes, _, _ = transmission
         for recipient in recipients:
             host = self.hosts.get(recipient)
             if host is not None and recipient != sender:
@@ -84,18 +89,26 @@ class Simulator:
                 if host.wake_s < self._scheduled_s[recipient]:
                     self._schedule_host(host)
 
+    def deliver_event(self, node_id: int, event: RadioEvent) -> None:
+        host = self.hosts[node_id]
+        host.handle_radio_event(event)
+        if host.wake_s < self._scheduled_s[node_id]:
+            self._schedule_host(host)
+
     def publish_telemetry(self, line: bytes) -> None:
         self.control.add_telemetry([_decode_telemetry(line)])
 
     def start_node(self, node_id: int) -> None:
         self._boot_counts[node_id] += 1
         seed = f"{self.mission.scenario.seed}/{node_id}/{self._boot_counts[node_id]}"
+        self._channel.power_on(node_id, self.now, seed)
         self.hosts[node_id] = host = self.create_host(node_id, seed)
         host.run_tablet_hook(lambda: self.now)
         self._schedule_host(host)
 
     def kill_node(self, node_id: int) -> None:
         self.hosts.pop(node_id).close()
+        self._channel.power_off(node_id, self.now)
         self._scheduled_s[node_id] = math.inf
 
     def pause_node(self, node_id: int, until_s: float) -> None:
@@ -132,7 +145,14 @@ class Simulator:
 
     def _run_events(self, until_s: float) -> None:
         events, scheduled_s, hosts = self._events, self._scheduled_s, self.hosts
-        while events and events[0][0] <= until_s:
+        channel = self._channel
+        while True:
+            wake_s = events[0][0] if events else math.inf
+            if channel.next_event_s <= wake_s and channel.next_event_s <= until_s:
+                channel.run_next_event()
+                continue
+            if wake_s > until_s:
+                break
             wake_s, node_id = heappop(events)
             if wake_s != scheduled_s[node_id]:
                 continue

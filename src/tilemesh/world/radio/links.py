@@ -1,16 +1,45 @@
 """The true state of the links: range, link faults and the loss process. Nodes never see it."""
 
+import math
 import random
-from collections.abc import Callable
-from typing import NamedTuple
+from collections.abc import Callable, Iterable
+from typing import Final, NamedTuple
 
 from tilemesh.protocol.geometry import Vector
-from tilemesh.protocol.mission import TABLET_ID, MissionPlan
 from tilemesh.scenario.schema import Fault
-from tilemesh.world.world import World
+from tilemesh.world.motion.positions import Positions
+from tilemesh.world.radio.site import RadioSite
 
-RadioModel = Callable[[Vector, Vector], float | None]
-"""(sender position, receiver position) -> loss probability, or None if out of range."""
+_RANGE_TOLERANCE_M: Final = 1e-6
+
+
+class Link(NamedTuple):
+    """One direction between two nodes."""
+
+    distance_m: float
+    """The radio distance, above 0. It decides signal strength and collisions, in range or not."""
+    loss: float | None
+    """The loss probability of a frame, or None if the receiver is out of range."""
+
+
+RadioModel = Callable[[Vector, Vector], Link | float | None]
+"""(sender position, receiver position) -> a link, or its `loss` with the site's radio distance."""
+
+_CUT_LINK: Final = Link(math.inf, None)
+
+
+class RangeModel:
+    """A constant `radio.loss` up to `radio.range_m`, with `wall_penalty_m` for each wall."""
+
+    def __init__(self, site: RadioSite, wall_penalty_m: float) -> None:
+        self._site, self._wall_penalty_m = site, wall_penalty_m
+
+    def __call__(self, sender: Vector, receiver: Vector) -> Link:
+        site = self._site
+        distance_m = site.compute_radio_distance(sender, receiver)
+        if self._wall_penalty_m:
+            distance_m += self._wall_penalty_m * site.count_walls(sender, receiver)
+        return Link(distance_m, site.radio.loss if distance_m <= site.radio.range_m else None)
 
 
 class LinkFault(NamedTuple):
@@ -25,43 +54,50 @@ class LinkFault(NamedTuple):
 
 
 class Links:
-    def __init__(self, world: World, plan: MissionPlan, model: RadioModel) -> None:
-        self._plan = plan
-        self._model = model
+    def __init__(self, site: RadioSite, positions: Positions, model: RadioModel) -> None:
+        self._site, self._positions, self._model = site, positions, model
         self._faults: list[LinkFault] = []
-        flights = world.flight_plan.flights
-        tablet_position = plan.stations[TABLET_ID].position
-        self.position_getters = [
-            (lambda t: tablet_position) if node_id == TABLET_ID else flights[node_id].get_position
-            for node_id in range(plan.drone_count + 1)
-        ]
-        """Per node id, a function from mission time to the true position."""
 
     def add_fault(self, link_fault: LinkFault) -> None:
         now = link_fault.fault.at_s
         self._faults = [*(other for other in self._faults if other.end_s > now), link_fault]
 
-    def get_loss(self, t: float, sender: int, receiver: int) -> float | None:
-        """Return the loss probability of a frame at time `t`, or None if there is no link."""
-        source = self.position_getters[sender](t)
-        destination = self.position_getters[receiver](t)
-        loss = self._model(source, destination)
-        if loss is None:
-            return None
+    def list_candidates(self, t: float, sender: int) -> Iterable[int]:
+        """Return a superset of the nodes in range of `sender`."""
+        positions = self._positions.get_positions(t)
+        if isinstance(self._model, RangeModel):  # Walls can only remove nodes from this list.
+            distances_m = self._site.compute_radio_distances(positions, sender)
+            is_in_range = distances_m <= self._site.radio.range_m + _RANGE_TOLERANCE_M
+            node_ids: list[int] = is_in_range.nonzero()[0].tolist()
+            return node_ids
+        return [
+            receiver
+            for receiver in range(len(positions))
+            if receiver != sender and self.get_link(t, sender, receiver).loss is not None
+        ]
+
+    def get_link(self, t: float, sender: int, receiver: int) -> Link:
+        """Return the link at time `t`. One that a fault cuts carries no interference either."""
+        source = self._positions.get_position(sender, t)
+        destination = self._positions.get_position(receiver, t)
+        link = self._model(source, destination)
+        if not isinstance(link, Link):
+            link = Link(self._site.compute_radio_distance(source, destination), link)
         for fault, nodes in self._faults:
             if not fault.at_s <= t < fault.at_s + fault.duration_s:
                 continue
             if fault.kind == "partition":
                 floors = fault.floors or ()
-                is_sender_cut = self._plan.get_floor(source[2]) in floors
-                is_receiver_cut = self._plan.get_floor(destination[2]) in floors
+                is_sender_cut = self._site.get_floor(source[2]) in floors
+                is_receiver_cut = self._site.get_floor(destination[2]) in floors
                 if is_sender_cut != is_receiver_cut and (is_sender_cut or not fault.one_way):
-                    return None
+                    return _CUT_LINK
             elif sender in nodes or receiver in nodes:
                 if fault.kind == "out_of_range":
-                    return None
-                loss = fault.loss
-        return loss
+                    return _CUT_LINK
+                if link.loss is not None:
+                    link = Link(link.distance_m, fault.loss)
+        return link
 
 
 class LossProcess:
