@@ -11,6 +11,7 @@ from tilemesh.model.scene_model import WORKING_MEMORY_BYTES
 from tilemesh.model.warm_up import load_kernels
 from tilemesh.nodes.feed_messages import FeedViews, StoredVersion
 from tilemesh.nodes.replica.feed_schedule import Subscription
+from tilemesh.nodes.replica.node import estimate_min_memory_bytes
 from tilemesh.nodes.scout.node import _MEMORY_MARGIN_BYTES, Scout
 from tilemesh.protocol.messages import Quality
 from tilemesh.protocol.mission import TABLET_ID
@@ -136,6 +137,15 @@ def test_replica_shrinks_its_caches_to_stay_within_its_memory(start_swarm):
     swarm.drain()
     for node_id in swarm.replica_ids:
         assert swarm.simulator.hosts[node_id].counters.peak_memory_bytes <= 750_000
+
+
+def test_feed_cache_of_a_large_map_leaves_room_for_the_queues(start_swarm):
+    memory_bytes = estimate_min_memory_bytes(0)
+    memory = f"swarm.memory_bytes={memory_bytes}"
+    swarm = start_swarm(*LARGE_FLOORS, "radio.range_m=200", "swarm.drones=11", memory)
+    swarm.wait_until(lambda: len(swarm.read_tablet_map()) > 250)
+    for node_id in swarm.replica_ids:
+        assert swarm.simulator.hosts[node_id].counters.peak_memory_bytes < memory_bytes - 60_000
 
 
 def test_replica_accounts_for_its_shards_and_the_feed(start_swarm):

@@ -70,8 +70,13 @@ class ViewCache:
         self.discard_entry(tile)
         self._coded_bytes += _count_bytes(entry)
         self._views[tile] = entry
-        while self._coded_bytes > self._capacity_bytes:
-            self._coded_bytes -= _count_bytes(self._views.popitem(last=False)[1])
+        self._evict_entries(self._capacity_bytes)
+
+    def release_memory(self, byte_count: int) -> None:
+        """Evict decoded views, then entries, until `byte_count` bytes are free or none is left."""
+        max_bytes = self.nbytes - byte_count
+        self._decoded_views.evict_values(max_bytes - self._coded_bytes)
+        self._evict_entries(max_bytes)
 
     def create_entry(self, coded: CodedView, view: TileView) -> CachedView:
         """Return the cache entry for `view`, which `coded` encodes."""
@@ -91,6 +96,10 @@ class ViewCache:
             return self._model.decode_view(coded.data, coded.quality, reference)
         except MalformedDataError:
             return None
+
+    def _evict_entries(self, max_bytes: float) -> None:
+        while self._views and self._coded_bytes > max_bytes:
+            self._coded_bytes -= _count_bytes(self._views.popitem(last=False)[1])
 
     def _store_decoded_view(self, tile: int, entry: CachedView, view: TileView) -> None:
         self._decoded_views.store_value(tile, (entry, view), _count_bytes(entry) + view.nbytes)

@@ -57,6 +57,10 @@ class Feed:
     def nbytes(self) -> int:
         return self._acknowledged_views.nbytes + self._subscription_bytes
 
+    def release_memory(self, byte_count: int) -> None:
+        """A tile whose reference is evicted travels whole the next time."""
+        self._acknowledged_views.release_memory(byte_count)
+
     def get_status(self) -> dict[str, Any]:
         return {
             "views": {priority.name.lower(): n for priority, n in self._view_counts.items()},

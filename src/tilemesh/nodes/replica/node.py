@@ -19,6 +19,15 @@ Such a poll computes while a frame is on the air. One on a timer would delay the
 """
 _MEMORY_MARGIN_BYTES: Final = 90_000
 """For the radio's receive buffer, and the replies that are queued before the next `poll`."""
+_MIN_MEMORY_BYTES: Final = 710_000
+_MEMORY_BYTES_PER_SCOUT: Final = 4500
+"""A link, queued packets and grant requests."""
+_FULL_QUEUE_MEMORY_BYTES: Final = 1_400_000
+
+
+def estimate_min_memory_bytes(scout_count: int) -> int:
+    """Return what a replica needs with empty caches and a full radio (journal/damage.md)."""
+    return min(_MIN_MEMORY_BYTES + _MEMORY_BYTES_PER_SCOUT * scout_count, _FULL_QUEUE_MEMORY_BYTES)
 
 
 class Replica(MeshNode):
@@ -49,8 +58,15 @@ class Replica(MeshNode):
         if now >= self._feed.deadline_s:
             self._feed.poll(now)
         self._position_reporter.poll(now)
+        self._enforce_memory_limit()
+
+    def _enforce_memory_limit(self) -> None:
+        """Shrink the tile caches, then the feed's, whose misses cost air time."""
         limit_bytes = self._context.plan.memory_bytes - _MEMORY_MARGIN_BYTES
-        self._service.resize_caches(limit_bytes - self.get_memory_bytes())
+        free_bytes = limit_bytes - self.get_memory_bytes()
+        self._service.resize_caches(free_bytes)
+        if free_bytes < 0:
+            self._feed.release_memory(self.get_memory_bytes() - limit_bytes)
 
     def pop_transmission(self, now: float) -> Transmission | None:
         transmission = super().pop_transmission(now)

@@ -29,7 +29,10 @@ class ByteCache(Generic[Value]):
 
     def set_capacity(self, capacity_bytes: int) -> None:
         self._capacity_bytes = capacity_bytes
-        while self.nbytes > capacity_bytes:
+        self.evict_values(capacity_bytes)
+
+    def evict_values(self, max_bytes: int) -> None:
+        while self._entries and self.nbytes > max_bytes:
             self.discard_value(next(iter(self._entries)))
 
     def discard_value(self, key: Hashable) -> None:
