@@ -62,6 +62,7 @@ def test_implausible_size_is_named(scale):
     [
         (["duration_s=5"], "The first sweep ends at"),
         (["swarm.flight_time_s=5"], "swarm.flight_time_s is 5"),
+        (["swarm.memory_bytes=500000"], "swarm.memory_bytes is 500,000"),
         (["faults[0].at_s=500"], "faults[0].at_s = 500"),
         (["radio.range_m=3", "swarm.replicas=3"], "out of range of every replica"),
     ],

@@ -5,6 +5,7 @@ from typing import Final
 
 import numpy as np
 
+from tilemesh.nodes.replica.node import estimate_min_memory_bytes
 from tilemesh.protocol.hardware import SensorFrame
 from tilemesh.world.arrays import FloatArray
 from tilemesh.world.building import Building
@@ -58,6 +59,12 @@ def check_mission(world: World) -> Iterator[str]:
         yield (
             f"A replica needs about {flash_bytes:,.0f} bytes of flash, and swarm.flash_bytes is "
             f"{scenario.swarm.flash_bytes:,}. Shards take no writes once their disks are full."
+        )
+    memory_bytes = estimate_min_memory_bytes(len(world.flight_plan.scout_flights))
+    if memory_bytes > scenario.swarm.memory_bytes:
+        yield (
+            f"A replica needs at least {memory_bytes:,} bytes of memory under load, and "
+            f"swarm.memory_bytes is {scenario.swarm.memory_bytes:,}. One that runs out is stopped."
         )
     for index, fault in enumerate(scenario.faults):
         if fault.at_s >= scenario.duration_s + scenario.drain_s:
