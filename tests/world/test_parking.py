@@ -18,6 +18,7 @@ SECTIONS = [
     BuildingSection(floors=3, width_m=24, depth_m=24),
     BuildingSection(floors=2, width_m=14.4, depth_m=33.3, floor_height_m=4.2, collapse=0.6),
     BuildingSection(floors=3, width_m=21, depth_m=16, floor_height_m=2.5, collapse=0),
+    BuildingSection(floors=3, width_m=21, depth_m=16, floor_height_m=1.5, collapse=0.6),
 ]
 VOXEL_M = 0.1
 

@@ -1,7 +1,7 @@
 """Collapse of the slabs between floors: holes, tilted and fallen panels, and their rubble.
 
 Debris lies only on intact slab and is solid down to it, so it encloses no void. The void under a
-tilted panel is open at its sides. Nothing comes within 1 m above or below a hole.
+tilted panel is open at its sides. Debris leaves room to fly through every hole.
 """
 
 import math
@@ -23,6 +23,8 @@ _BROKEN_CONCRETE: Final = (150, 142, 130)
 _PANEL_TOP: Final = (112, 112, 116)
 _RUBBLE: Final = (140, 118, 96)
 _CLEARANCE_M: Final = 1.2
+_MAX_CLEARANCE_SHARE: Final = 0.55
+"""Of the headroom, so that low floors have debris too."""
 _MIN_RUBBLE_OPENING_M2: Final = 1.5
 _MIN_OPENING_M: Final = 0.5
 _MAX_HOLE_ONLY_SIDE_M: Final = 2.5
@@ -73,15 +75,15 @@ def add_damage(
     """Add the debris of one opening; above another opening, only a tilted panel is added."""
     is_supported = is_clear(damage.opening, openings_below)
     floor_z = slab_z - floor_height_m + SLAB_M / 2
-    headroom_m = floor_height_m - SLAB_M
+    headroom_m, max_height_m = floor_height_m - SLAB_M, _compute_debris_height(floor_height_m)
     if damage.kind == "tilted":
         is_resting = is_supported and random.random() < 0.5
-        drop_m = headroom_m if is_resting else random.uniform(0.6, 1) * (headroom_m - _CLEARANCE_M)
+        drop_m = headroom_m if is_resting else random.uniform(0.6, 1) * max_height_m
         _add_tilted_panel(builder, damage.opening, slab_z, drop_m, random)
     elif is_supported and damage.kind == "fallen":
-        _add_fallen_panel(builder, damage.opening, floor_z, headroom_m - _CLEARANCE_M, random)
+        _add_fallen_panel(builder, damage.opening, floor_z, max_height_m, random)
     elif is_supported and damage.opening.area >= _MIN_RUBBLE_OPENING_M2:
-        height_m = min(headroom_m - _CLEARANCE_M, 0.3 * math.sqrt(damage.opening.area))
+        height_m = min(max_height_m, 0.3 * math.sqrt(damage.opening.area))
         add_rubble_heap(builder, damage.opening, floor_z, height_m, random)
 
 
@@ -94,7 +96,7 @@ def add_collapse_debris(
             builder,
             panel.debris_area,
             (panel.floor - 1) * floor_height_m + SLAB_M / 2,
-            min(panel.max_height_m, floor_height_m - SLAB_M - _CLEARANCE_M),
+            min(panel.max_height_m, _compute_debris_height(floor_height_m)),
             np.random.default_rng(panel.seed),
         )
 
@@ -123,6 +125,11 @@ def add_rubble_heap(
         bottom[:, 2] = floor_z
         top[:, 2] = min(quad[:, 2].max() + random.uniform(0.2, 0.5), floor_z + height_m)
         builder.add_hexahedron(bottom, top, _vary_color(_BROKEN_CONCRETE, random))
+
+
+def _compute_debris_height(floor_height_m: float) -> float:
+    headroom_m = floor_height_m - SLAB_M
+    return headroom_m - min(_CLEARANCE_M, _MAX_CLEARANCE_SHARE * headroom_m)
 
 
 def _sample_rectangle(panel: Rectangle, area_m2: float, random: np.random.Generator) -> Rectangle:

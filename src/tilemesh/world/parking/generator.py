@@ -86,7 +86,7 @@ def generate_parking(
             orient_point(*layout.outline[2:], section.floors * section.floor_height_m),
         ),
         floor_levels_m=levels,
-        entrance=orient_point(layout.entrance.center[0], 1.25, 1.25),
+        entrance=orient_point(layout.entrance.center[0], 1.25, 1.25 * layout.vertical_scale),
         generated=True,
         holes=tuple(
             SlabHole(orient_point(x0, y0, 0)[:2], orient_point(x1, y1, 0)[:2], levels[floor])
@@ -185,14 +185,18 @@ def _add_stall_contents(
         occupied.append(stall.expand(1, 0))
         with builder.discard_if(not is_clear(stall, fallen_openings)):
             if random.random() >= collapse / 2:
-                _add_car(builder, stall.center, floor_z, random)
+                _add_car(builder, stall.center, floor_z, layout.vertical_scale, random)
             else:
                 height_m = random.uniform(0.6, 1)
                 add_rubble_heap(builder, stall.expand(0, -1), floor_z, height_m, random)
 
 
 def _add_car(
-    builder: MeshBuilder, center: tuple[float, float], floor_z: float, random: np.random.Generator
+    builder: MeshBuilder,
+    center: tuple[float, float],
+    floor_z: float,
+    vertical_scale: float,
+    random: np.random.Generator,
 ) -> None:
     """Add a car along y that is solid down to the floor."""
     half_width, half_length = random.uniform(0.85, 0.95), random.uniform(1.9, 2.25)
@@ -204,6 +208,7 @@ def _add_car(
     def compute_outline(inset_m: float, rear: float, front: float, z: float) -> FloatArray:
         x = half_width - inset_m
         outline = Rectangle(-x, rear * half_length, x, front * half_length).get_corners(z)
+        outline[:, 2] *= vertical_scale
         corners: FloatArray = outline @ rotation + np.array([*center, floor_z])
         return corners
 
@@ -230,5 +235,6 @@ def _list_landings(layout: Layout) -> list[Vector]:
         for index, floor in enumerate(floors):
             stairwell = layout.stairwells[(index + shift) % len(layout.stairwells)]
             area = stairwell.get_rectangle(0, WALL_M, STAIRWELL_WIDTH_M, WALL_M + FLOOR_LANDING_M)
-            landings.append((*area.center, floor * layout.floor_height_m + 1.5))
+            z = floor * layout.floor_height_m + 1.5 * layout.vertical_scale
+            landings.append((*area.center, z))
     return landings

@@ -21,6 +21,7 @@ STAIRWELL_WIDTH_M: Final = 4.0
 FLOOR_LANDING_M: Final = 2.0
 HALF_LANDING_M: Final = 1.5
 
+_MIN_UPRIGHT_FLOOR_M: Final = 2.5
 _BAY_M: Final = 8.0
 _COLUMN_M: Final = 0.6
 _APRON_M: Final = 2.0
@@ -74,6 +75,11 @@ class Layout:
     panels: tuple[Rectangle, ...]
     """The part of each bay of a slab that can collapse."""
     stalls: tuple[Rectangle, ...]
+
+    @property
+    def vertical_scale(self) -> float:
+        """The factor by which a pancaked floor and its contents are lower than usual."""
+        return min(1.0, self.floor_height_m / _MIN_UPRIGHT_FLOOR_M)
 
 
 def plan_layout(section: BuildingSection) -> Layout:

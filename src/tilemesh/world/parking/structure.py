@@ -58,7 +58,8 @@ def add_walls(builder: MeshBuilder, layout: Layout, floor: int) -> None:
     """Add the walls, columns and door lintels of `floor`."""
     z = floor * layout.floor_height_m
     floor_z, ceiling_z = z + SLAB_M / 2, z + layout.floor_height_m - SLAB_M / 2
-    heights = [floor_z, floor_z + 1.0, floor_z + 1.6, ceiling_z]
+    scale = layout.vertical_scale
+    heights = [floor_z, floor_z + scale, floor_z + 1.6 * scale, ceiling_z]
     colors = [_CONCRETE, _FLOOR_CODE_COLORS[floor % len(_FLOOR_CODE_COLORS)], _CONCRETE]
     outline, entrance = layout.outline, layout.entrance
     front = outline._replace(y1=WALL_M)
