@@ -4,8 +4,10 @@ import io
 import json
 import struct
 
+import DracoPy
 import numpy as np
 import pytest
+import trimesh
 from PIL import Image
 
 from tilemesh.scenario.errors import ScenarioError
@@ -17,6 +19,7 @@ WALL_WITH_DOORWAY = [
     (x, 0, z) for x, z in [(0, 0), (2, 0), (2, 2), (3, 2), (3, 0), (5, 0), (5, 3), (0, 3)]
 ]
 WALL_AREA_M2 = 13
+UTM_OFFSET = (691234.91, 5335678.91, 520)
 ORANGE, GREY = [255, 128, 0], [170, 170, 170]
 OBJ_TEXT = (
     "mtllib site.mtl\nusemtl paint\nv 0 0 0\nv 4 0 0\nv 0 3 0\nvt 0 0\nf 1/1 2/1 3/1\n"
@@ -196,7 +199,6 @@ def test_gltf_node_transforms_compose(tmp_path):
 @pytest.mark.parametrize(
     ("key", "name"),
     [
-        ("extensionsRequired", "KHR_draco_mesh_compression"),
         ("extensionsRequired", "EXT_meshopt_compression"),
         ("extensionsUsed", "EXT_mesh_gpu_instancing"),
     ],
@@ -314,12 +316,118 @@ def test_ply_texture_is_read_or_reported(tmp_path):
     assert read_mesh_file(tmp_path / "site.ply").colors.tolist() == [ORANGE]
 
 
-def test_ply_with_triangles_and_quads_is_read_as_ascii_and_refused_as_binary(tmp_path):
-    points, faces = [*TRIANGLE, (4, 3, 0), (0, 0, 1)], [(0, 1, 3, 2), (0, 1, 4)]
-    content = b"\xef\xbb\xbf" + encode_ply(points, faces).replace(b"\n", b"\r\n")
-    assert measure_area(read_content(tmp_path / "site.ply", content)) == pytest.approx(14)
-    with pytest.raises(ScenarioError, match="export it triangulated"):
-        read_content(tmp_path / "site.ply", encode_ply(points, faces, "binary_little_endian"))
+@pytest.mark.parametrize("encoding", ["ascii", "binary_little_endian", "binary_big_endian"])
+@pytest.mark.parametrize("suffix", [b"", b"\r\n"])
+def test_ply_with_mixed_polygons_is_read(tmp_path, encoding, suffix):
+    """The rows of 4, 3 and 5 corners are as long as three rows of 4."""
+    points = [*TRIANGLE, (4, 3, 0), (0, 0, 1), (2, 4, 0)]
+    content = encode_ply(points, [(0, 1, 3, 2), (0, 1, 4), (0, 1, 3, 5, 2)], encoding)
+    if encoding == "ascii":
+        content = b"\xef\xbb\xbf" + content.replace(b"\n3", b"\n\n3").replace(b"\n", b"\r\n")
+    assert measure_area(read_content(tmp_path / "site.ply", content + suffix)) == pytest.approx(28)
+
+
+def test_mixed_binary_ply_keeps_face_colors_beside_other_elements(tmp_path):
+    content = encode_ply([*TRIANGLE, (4, 3, 0)], [], "binary_little_endian")
+    declarations = [f"property uchar {name}\n" for name in ("red", "green", "blue")]
+    declarations += ["element edge 1\nproperty int vertex1\nproperty int vertex2\nend_header"]
+    content = content.replace(b"face 0", b"face 2").replace(
+        b"end_header", "".join(declarations).encode()
+    )
+    content += struct.pack("<B3i3BB4i3B2i", 3, 0, 1, 2, *ORANGE, 4, 0, 1, 3, 2, 9, 9, 9, 0, 1)
+    assert read_content(tmp_path / "site.ply", content).colors.tolist() == [ORANGE, *[[9] * 3] * 2]
+
+
+@pytest.mark.parametrize(
+    ("suffix", "encode_polygon"),
+    [
+        (".obj", encode_obj),
+        (".ply", lambda points: encode_ply(points).decode()),
+        (".dae", encode_collada),
+    ],
+)
+@pytest.mark.parametrize("separator", [".", ","])
+def test_georeferenced_text_keeps_its_digits(tmp_path, suffix, encode_polygon, separator):
+    points = np.add(TRIANGLE, UTM_OFFSET)
+    content = encode_polygon(points.tolist()).replace(".91", f"{separator}91")
+    mesh = read_content(tmp_path / f"site{suffix}", content)
+    assert (mesh.triangles.tolist(), mesh.resolution) == ([points.tolist()], 0)
+
+
+@pytest.mark.parametrize(
+    "transform",
+    ["<translate>{} {} {}</translate>", "<matrix>1 0 0 {} 0 1 0 {} 0 0 1 {} 0 0 0 1</matrix>"],
+)
+def test_georeferenced_collada_node_keeps_its_digits(tmp_path, transform):
+    nodes = f'<node>{transform.format(*UTM_OFFSET)}<instance_node url="#component"/></node>'
+    mesh = read_content(tmp_path / "site.dae", encode_collada(nodes=nodes))
+    assert np.array_equal(mesh.triangles, [np.add(TRIANGLE, UTM_OFFSET)])
+
+
+def test_georeferenced_single_precision_is_detected(tmp_path):
+    content = encode_ply(np.add(TRIANGLE, UTM_OFFSET), encoding="binary_little_endian")
+    assert read_content(tmp_path / "site.ply", content).resolution == 0.5
+
+
+@pytest.mark.parametrize("reference", ['target="#paint"', 'url="#effect"'])
+def test_collada_geometry_with_a_broken_material_is_grey(tmp_path, reference):
+    content = encode_collada().replace(reference, reference.replace("#", "#old_"))
+    mesh = read_content(tmp_path / "site.dae", content)
+    assert mesh.colors.tolist() == [GREY]
+    assert "paint" in mesh.missing_assets[0]
+
+
+def test_gltf_mesh_under_a_camera_is_read(tmp_path):
+    cameras = [{"type": "perspective", "perspective": {"yfov": 1, "znear": 1, "aspectRatio": 1}}]
+    content = encode_glb(nodes=[{"camera": 0, "children": [1]}, {"mesh": 0}], cameras=cameras)
+    assert len(read_content(tmp_path / "site.glb", content).triangles) == 1
+
+
+def test_gltf_geometry_that_is_left_out_is_reported(tmp_path):
+    triangles, lines = ({"attributes": {"POSITION": 0}, "mode": mode} for mode in (4, 3))
+    content = encode_glb(meshes=[{"primitives": [triangles, lines]}, {"primitives": [triangles]}])
+    mesh = read_content(tmp_path / "site.glb", content)
+    assert "lines" in mesh.notes[0]
+    assert "omits 1 of" in mesh.warnings[0]
+
+
+def test_draco_gltf_is_read_and_a_damaged_part_is_refused(tmp_path):
+    box = trimesh.creation.box()
+    data = DracoPy.encode(np.array(box.vertices), np.array(box.faces))
+    attributes = {"attributes": {"POSITION": 0}}
+    extensions = {"KHR_draco_mesh_compression": attributes | {"bufferView": 0}}
+    document = {
+        "scenes": [{"nodes": [0]}],
+        "nodes": [{"mesh": 0}],
+        "meshes": [{"primitives": [attributes | {"indices": 1, "extensions": extensions}]}],
+        "accessors": [
+            {"componentType": 5126, "count": 8, "type": "VEC3"},
+            {"componentType": 5123, "count": 36, "type": "SCALAR"},
+        ],
+        "bufferViews": [{"buffer": 0, "byteLength": len(data)}],
+        "buffers": [{"uri": "site%20data.bin", "byteLength": len(data)}],
+    }
+    path = tmp_path / "site.gltf"
+    with pytest.raises(ScenarioError, match=r"data\.bin"):
+        read_content(path, "\ufeff" + json.dumps(document))
+    (tmp_path / "site data.bin").write_bytes(data)
+    assert measure_area(read_mesh_file(path)) == pytest.approx(6, abs=0.01)
+    (tmp_path / "site data.bin").write_bytes(bytes(len(data)))
+    with pytest.raises(ScenarioError, match="the data of the mesh"):
+        read_mesh_file(path)
+
+
+@pytest.mark.parametrize(
+    ("line", "message"), [("surf 0 1 0 1 1 2 3", "free-form"), ("f 2 1 0", "index 0")]
+)
+def test_obj_geometry_that_would_be_misread_is_refused(tmp_path, line, message):
+    with pytest.raises(ScenarioError, match=message):
+        read_content(tmp_path / "site.obj", encode_obj(TRIANGLE) + line)
+
+
+def test_stl_with_an_unterminated_solid_is_reported(tmp_path):
+    mesh = read_content(tmp_path / "site.stl", STL_TEXT + STL_TEXT.partition("endsolid")[0])
+    assert "1 of the file's 2 faces" in mesh.warnings[0]
 
 
 def test_ascii_ply_without_its_last_faces_is_refused(tmp_path):
@@ -369,7 +477,16 @@ def test_collada_primitives_are_triangulated(tmp_path, primitive, indices):
             {"primitive": "polygons", "indices": "<p>0 1 2</p><ph><p>0 5 6 7</p><h>1 2 3</h></ph>"},
             "export it triangulated",
         ),
-        ({"values": "0,5 0 0"}, "the geometry 'part' is damaged"),
+        ({"values": "0.5 0 0"}, "'#part' is unreadable"),
+        ({"nodes": '<node><instance_geometry url="#annex"/></node>'}, "'#annex' is unreadable"),
+        (
+            {"nodes": '<node><matrix>1 0</matrix><instance_node url="#component"/></node>'},
+            "<matrix>",
+        ),
+        (
+            {"nodes": '<node><skew>9 0 0 1 1 0 0</skew><instance_node url="#component"/></node>'},
+            "<skew>",
+        ),
         ({"nodes": '<node><instance_node url="annex.dae#wall"/></node>'}, "annex.dae#wall"),
     ],
 )

@@ -1,9 +1,11 @@
+import DracoPy
 import numpy as np
 import pytest
 import trimesh
 from PIL import Image
 
 from tests.sample_data import get_sample_path
+from tests.world.mesh_sites import create_boxes
 from tests.world.test_flight_plan import list_sweepers, measure_coverage, measure_min_clearance
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.scenario.loader import load_scenario
@@ -15,11 +17,6 @@ from tilemesh.world.world import build_world
 HOUSE_CORNERS = [[0, 0, -0.2], [10, 8, 6]]
 TO_FILE_AXES = {"z": np.eye(3), "y": [[1, 0, 0], [0, 0, -1], [0, 1, 0]]}
 TO_FILE_AXES["x"] = [[0, -1, 0], [0, 0, -1], [1, 0, 0]]
-
-
-def create_boxes(*corners):
-    boxes = [trimesh.creation.box(bounds=np.reshape(box, (2, 3))) for box in corners]
-    return trimesh.util.concatenate(boxes)
 
 
 def create_house(has_door=True, has_roof_hole=False):
@@ -40,7 +37,10 @@ def create_house(has_door=True, has_roof_hole=False):
 def write_mesh(path, mesh, unit_m=1.0, up_axis="z"):
     mesh = mesh.copy()
     mesh.vertices = mesh.vertices @ np.array(TO_FILE_AXES[up_axis]) / unit_m
-    mesh.export(path)
+    if path.suffix == ".drc":
+        path.write_bytes(DracoPy.encode(np.array(mesh.vertices), np.array(mesh.faces), 20))
+    else:
+        mesh.export(path)
     return path
 
 
@@ -63,7 +63,9 @@ def get_corners(building):
         ("house.stl", 0.001, "z", "millimetres"),
         ("house.OBJ", 0.01, "y", "centimetres"),
         ("house.ply", 1, "y", "assuming y"),
+        ("house.drc", 1, "z", "metres"),
         ("house.glb", 1, "y", ""),
+        ("house.gltf", 1, "y", ""),
     ],
 )
 def test_unit_axis_floors_and_entrance_are_found(tmp_path, name, unit_m, up_axis, note):
@@ -156,7 +158,7 @@ def test_instances_are_placed_by_their_transforms(tmp_path):
 def test_damaged_files_are_refused(tmp_path, suffix, damage):
     path = write_mesh(tmp_path / f"house{suffix}", create_house())
     data = {"empty": b"", "garbage": np.random.default_rng(0).bytes(999)}
-    path.write_bytes(data.get(damage, path.read_bytes()[:700]))
+    path.write_bytes(data.get(damage, path.read_bytes()[: min(700, path.stat().st_size // 2)]))
     with pytest.raises(ScenarioError, match=r"building\.path"):
         load_mesh(path)
 

@@ -16,7 +16,7 @@ MAX_DRONE_COUNT: Final = 4000
 MAX_TILE_COUNT: Final = 65_536
 MAX_DURATION_S: Final = 86_400
 MIN_REPLICA_COUNT: Final = 3
-MESH_SUFFIXES: Final = (".dae", ".glb", ".obj", ".ply", ".stl")
+MESH_SUFFIXES: Final = (".dae", ".drc", ".glb", ".gltf", ".obj", ".ply", ".stl")
 RECORDING_TILE_M: Final = 2
 """The default `model.tile_m` of a recording, whose furniture 0.5 m cells do not resolve."""
 
@@ -49,7 +49,7 @@ class BuildingSection(Section, frozen=True):
     floors: Annotated[int, Meta(ge=1, le=64)] = 12
     width_m: SideLength = 64
     depth_m: SideLength = 64
-    floor_height_m: Annotated[float, Meta(ge=2.5, le=6)] = 3
+    floor_height_m: Annotated[float, Meta(ge=1.5, le=6)] = 3
     stairwells: Annotated[int, Meta(ge=1, le=16)] = 2
     collapse: Annotated[float, Meta(ge=0, le=0.8)] = 0.25
 

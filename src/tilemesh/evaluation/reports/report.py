@@ -136,7 +136,7 @@ def build_report(
         valid=run.valid and not invalid_reasons,
         invalid_reasons=invalid_reasons,
         violations=(*run.violations, *audit_violations),
-        notes=(*world.building.notes, *world.flight_plan.warnings),
+        notes=(*world.building.notes, *world.building.warnings, *world.flight_plan.warnings),
         mode=run.mode,
         speed=run.speed,
         end_s=run.end_s,

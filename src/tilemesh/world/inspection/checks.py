@@ -25,7 +25,8 @@ _MAX_FRAME_DISAGREEMENT: Final = 0.06
 
 
 def check_building(building: Building) -> Iterator[str]:
-    """Yield a warning if the size indicates a wrong unit."""
+    """Yield the loader's warnings, and one if the size indicates a wrong unit."""
+    yield from building.warnings
     size_m = np.ptp(building.vertices.clip(*building.bounds), axis=0).max()
     if not building.generated and not _MIN_PLAUSIBLE_SIZE_M <= size_m <= _MAX_PLAUSIBLE_SIZE_M:
         key = "building.scale (metres per unit)" if len(building.faces) else "building.depth_scale"

@@ -7,7 +7,7 @@ from urllib.parse import unquote
 
 from trimesh.resolvers import FilePathResolver
 
-from tilemesh.world.mesh_import.formats import convert_to_utf8
+from tilemesh.world.mesh_import.text import convert_to_utf8
 
 _ASSET_DIRECTORIES: Final = (
     ".",

@@ -2,9 +2,11 @@
 
 import io
 import logging
+import re
 from pathlib import Path
-from typing import Final, NamedTuple
+from typing import Any, Final, NamedTuple
 
+import DracoPy
 import numpy as np
 import trimesh
 from numpy.typing import NDArray
@@ -12,24 +14,18 @@ from numpy.typing import NDArray
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.scenario.schema import MESH_SUFFIXES
 from tilemesh.world.arrays import FloatArray, compute_area_vectors
+from tilemesh.world.coordinates import Axis
 from tilemesh.world.mesh_import.assets import AssetResolver
+from tilemesh.world.mesh_import.collada_scene import ColladaScene
 from tilemesh.world.mesh_import.colors import compute_face_colors
-from tilemesh.world.mesh_import.formats import (
-    Axis,
-    count_declared_faces,
-    normalize_file,
-    read_declarations,
-)
+from tilemesh.world.mesh_import.formats import GLTF_SUFFIXES, count_declared_faces, normalize_file
 from tilemesh.world.mesh_import.polygons import retriangulate_concave_fans
 
 MAX_MESH_BYTES: Final = 512 * 2**20
 MAX_FACE_COUNT: Final = 5_000_000
 
 _POLYGON_SUFFIXES: Final = (".dae", ".obj", ".ply")
-_CAUSES_BY_MESSAGE: Final = {
-    "PLY is unexpected length!": "it is truncated, or binary with faces of different corner "
-    "counts; export it triangulated or as ASCII"
-}
+_TEXT_SUFFIXES: Final = (".dae", ".obj")
 
 # trimesh logs a traceback for every missing texture; MeshFile.missing_assets reports them instead.
 logging.getLogger("trimesh").setLevel(logging.ERROR)
@@ -42,35 +38,96 @@ class MeshFile(NamedTuple):
     scale: float | None
     """Metres per unit, if the format declares it."""
     up_axis: Axis | None
+    resolution: float
+    """The spacing of the coordinates if they are single-precision numbers, and otherwise 0."""
     missing_assets: list[str]
+    notes: list[str]
+    warnings: list[str]
+
+
+class _Scene(NamedTuple):
+    instances: list[tuple[FloatArray, Any]]
+    """A 4 x 4 transform and a geometry, which is a Trimesh unless it has only points or lines."""
+    unused_count: int = 0
+    """Of the geometries that the file defines and does not place."""
+    scale: float | None = None
+    up_axis: Axis | None = None
 
 
 def read_mesh_file(path: Path) -> MeshFile:
     """Raises ScenarioError if the file is unreadable, has no triangles or exceeds a limit."""
     suffix = path.suffix.lower()
     data = _read_bytes(path, suffix)
-    _check_face_count(path, count_declared_faces(data, suffix))
+    declared_count = count_declared_faces(data, suffix)
+    _check_face_count(path, declared_count)
     resolver = AssetResolver(path)
     try:
-        data = normalize_file(data, suffix)
-        scene = trimesh.load_scene(io.BytesIO(data), suffix[1:], resolver, process=False)
-        triangles, colors = _flatten_scene(scene, path)
-        scale, up_axis = read_declarations(data, suffix)
+        scene = _load_scene(data, suffix, resolver)
+        meshes = [item for item in scene.instances if len(getattr(item[1], "faces", ()))]
+        triangles, colors = _flatten_instances(meshes, path)
     except ScenarioError:
         raise
     except Exception as error:  # trimesh's parsers have no exception type of their own.
         cause = str(error) if isinstance(error, ValueError) else f"{type(error).__name__}: {error}"
         raise ScenarioError(
-            f"building.path: cannot read {path} as {suffix[1:].upper()}: "
-            f"{_CAUSES_BY_MESSAGE.get(cause, cause)}"
+            f"building.path: cannot read {path} as {suffix[1:].upper()}: {cause}"
         ) from error
     has_area = compute_area_vectors(triangles).any(axis=1)
     if not has_area.any():
         raise ScenarioError(
             f"building.path: {path} has no triangles; it is empty, damaged or a point cloud"
         )
-    missing_assets = sorted(resolver.missing_names)
-    return MeshFile(triangles[has_area], colors[has_area], scale, up_axis, missing_assets)
+    notes, warnings = [], []
+    if len(meshes) < len(scene.instances) or (suffix == ".obj" and re.search(rb"\n[lp] ", data)):
+        notes.append("the file's points and lines are ignored, since they have no surface")
+    if scene.unused_count:
+        warnings.append(
+            f"the file's scene omits {scene.unused_count:,} of the meshes that it defines"
+        )
+    if len(triangles) < declared_count:
+        warnings.append(
+            f"only {len(triangles):,} of the file's {declared_count:,} faces are readable"
+        )
+    is_text = suffix in _TEXT_SUFFIXES
+    return MeshFile(
+        triangles[has_area],
+        colors[has_area],
+        scene.scale,
+        scene.up_axis,
+        0.0 if is_text else max(_measure_resolution(*instance) for instance in meshes),
+        sorted(resolver.missing_names),
+        notes,
+        warnings,
+    )
+
+
+def _load_scene(data: bytes, suffix: str, resolver: AssetResolver) -> _Scene:
+    if suffix == ".dae":
+        document = ColladaScene(data, resolver)
+        return _Scene(document.instances, document.unused_count, document.scale, document.up_axis)
+    if suffix == ".drc":
+        decoded = DracoPy.decode(data)
+        faces = getattr(decoded, "faces", None)
+        mesh = trimesh.Trimesh(decoded.points, faces, vertex_colors=decoded.colors, process=False)
+        return _Scene([(np.eye(4), mesh)])
+    stream = io.BytesIO(normalize_file(data, suffix))
+    scene = trimesh.load_scene(stream, suffix[1:], resolver, process=False)
+    placements = [scene.graph[node] for node in scene.graph.nodes_geometry]
+    instances = [(transform, scene.geometry[name]) for transform, name in placements]
+    if suffix not in GLTF_SUFFIXES:
+        return _Scene(instances)
+    for name, geometry in scene.geometry.items():
+        if len(geometry.vertices) > 2 and not geometry.vertices.any():  # trimesh's placeholder.
+            raise ValueError(f"the data of the mesh {name!r} is damaged")
+    return _Scene(instances, len(scene.geometry) - len({name for _, name in placements}), 1.0, "y")
+
+
+def _measure_resolution(transform: FloatArray, mesh: trimesh.Trimesh) -> float:
+    vertices = mesh.vertices[mesh.referenced_vertices]
+    if not np.array_equal(vertices, vertices.astype(np.float32)):
+        return 0.0
+    spacing = np.spacing(np.float32(np.median(np.abs(vertices), axis=0).max()))
+    return float(spacing * np.linalg.norm(transform[:3, :3], 2))
 
 
 def _read_bytes(path: Path, suffix: str) -> bytes:
@@ -94,14 +151,11 @@ def _check_face_count(path: Path, face_count: int) -> None:
         )
 
 
-def _flatten_scene(scene: trimesh.Scene, path: Path) -> tuple[FloatArray, NDArray[np.uint8]]:
-    """Return the triangles and colours of every instance of a mesh, without points and lines."""
+def _flatten_instances(
+    instances: list[tuple[FloatArray, Any]], path: Path
+) -> tuple[FloatArray, NDArray[np.uint8]]:
+    """Return the triangles and colours of all instances."""
     suffix = path.suffix.lower()
-    instances = [
-        (transform, mesh)
-        for transform, name in (scene.graph[node] for node in scene.graph.nodes_geometry)
-        if isinstance(mesh := scene.geometry[name], trimesh.Trimesh) and len(mesh.faces)
-    ]
     _check_face_count(path, sum(len(mesh.faces) for _, mesh in instances))
     triangles, colors = [np.empty((0, 3, 3))], [np.empty((0, 3), np.uint8)]
     for transform, mesh in instances:
@@ -110,6 +164,8 @@ def _flatten_scene(scene: trimesh.Scene, path: Path) -> tuple[FloatArray, NDArra
             raise ScenarioError(f"building.path: {path} has vertices that are NaN or infinite")
         if suffix in _POLYGON_SUFFIXES:
             faces = retriangulate_concave_fans(vertices, faces)
+        if np.linalg.det(transform) < 0:
+            faces = faces[:, ::-1]
         triangles.append(vertices[faces])
-        colors.append(compute_face_colors(mesh, faces, is_gltf=suffix == ".glb"))
+        colors.append(compute_face_colors(mesh, faces, is_gltf=suffix in GLTF_SUFFIXES))
     return np.concatenate(triangles), np.concatenate(colors)

@@ -1,10 +1,11 @@
 """Loads a building from a user's mesh file.
 
 A key of the scenario overrides what the file declares, and that overrides what the geometry
-suggests. Every inference is recorded in `Building.notes`; an ambiguous one is an error that names
-the key to set.
+suggests. Inferences are recorded in `Building.notes` and omissions in `Building.warnings`. An
+ambiguous unit or axis is an error that names the key to set.
 """
 
+from collections.abc import Iterator
 from dataclasses import replace
 from pathlib import Path
 from typing import Final
@@ -16,100 +17,166 @@ from tilemesh.scenario.errors import ScenarioError
 from tilemesh.scenario.schema import BuildingSection, SwarmSection
 from tilemesh.world.arrays import FloatArray, convert_to_vector
 from tilemesh.world.building import Building
-from tilemesh.world.mesh_import.entrance import find_entrance
+from tilemesh.world.coordinates import ROTATIONS_TO_Z_UP, describe_site_offset, find_site_offset
+from tilemesh.world.mesh_import.entrance import MainSpace
+from tilemesh.world.mesh_import.extent import crop_open_terrain, find_contained_faces, find_site_box
 from tilemesh.world.mesh_import.files import MeshFile, read_mesh_file
-from tilemesh.world.mesh_import.survey import FloorSurvey, infer_scale, infer_up_axis
+from tilemesh.world.mesh_import.survey import (
+    MIN_ROOM_AREA_M2,
+    FloorSurvey,
+    infer_scale,
+    infer_up_axis,
+    measure_covered_area,
+)
 from tilemesh.world.planning.free_space import GROUND_DEPTH_M
 from tilemesh.world.raycast import RayCaster
 
 MAX_VOLUME_M3: Final = 3_000_000
 
-_ROTATIONS_TO_Z_UP: Final = {
-    "x": np.array([[0, -1, 0], [0, 0, -1], [1, 0, 0]]),
-    "y": np.array([[1, 0, 0], [0, 0, -1], [0, 1, 0]]),
-    "z": np.eye(3),
-}
 _UNIT_NAMES: Final = {1.0: "metres", 0.01: "centimetres", 0.001: "millimetres"}
-_MARGIN_M: Final = 1.25
+_MARGINS_M: Final = np.array([[-1.25], [1.25]])
 """Around and above the mesh, so that drones can reach side doors and holes in the roof."""
-_MAX_COORDINATE_M: Final = 10_000
-"""Single precision resolves 1 mm up to here. Georeferenced meshes are moved to the origin."""
+_MAX_RESOLUTION_M: Final = 0.02
 
 
 def load_mesh_building(
     section: BuildingSection, radius_m: float = SwarmSection().radius_m
 ) -> Building:
     """Return the building, with an entrance for drones of `radius_m`; raises ScenarioError."""
-    file = read_mesh_file(Path(str(section.path)))
-    notes = [
+    building = _convert_to_world(section, read_mesh_file(Path(str(section.path))))
+    caster, offset = RayCaster(building), np.array(building.site_offset)
+    building = _select_extent(section, building, caster)
+    box = np.array(building.bounds)
+    bounds = np.array(section.bounds) - offset if section.bounds else box + _MARGINS_M
+    _check_volume(bounds)
+    survey = FloorSurvey(caster, box)
+    levels_m = tuple(level - building.site_offset[2] for level in section.floor_levels_m or ())
+    entrance = section.entrance - offset if section.entrance else None
+
+    def find_bottom() -> float:
+        if section.bounds:
+            return float(bounds[0, 2])
+        return min(survey.find_ground(), *(levels_m or survey.find_floor_levels())) - GROUND_DEPTH_M
+
+    # The second pass is for a lowest "floor" that proves to be the inside of a solid.
+    for _ in range(2):
+        bounds[0, 2] = find_bottom()
+        building = _set_bounds(building, bounds)
+        space = MainSpace(building, caster, radius_m, entrance)
+        survey.is_reachable = space.find_reachable(survey.probes) & survey.is_reachable
+        if abs(find_bottom() - bounds[0, 2]) < GROUND_DEPTH_M:
+            break
+    building = replace(building, floor_levels_m=levels_m or survey.find_floor_levels())
+    _check_floor_levels(building)
+    if entrance is None:
+        entrance = space.find_entrance(
+            building.floor_levels_m, survey.find_lowest_reachable_surface()
+        )
+    omissions = () if section.bounds else _describe_cut_space(building, caster, box)
+    return replace(
+        building,
+        entrance=convert_to_vector(entrance),
+        notes=(*building.notes, *_describe_space(section, survey, space)),
+        warnings=(*building.warnings, *omissions),
+    )
+
+
+def _convert_to_world(section: BuildingSection, file: MeshFile) -> Building:
+    """Return the building in world coordinates, with bounds that omit stray faces."""
+    notes, warnings = list(file.notes), list(file.warnings)
+    notes += [
         f"{name} was not found, so any colours in it are missing" for name in file.missing_assets
     ]
-    triangles = _convert_to_world(section, file, notes)
-    offset = _find_offset(triangles, notes)
-    building = _create_building(triangles - offset, file.colors)
-    low, high = np.array(building.bounds)
-    if section.bounds:
-        region = np.array(section.bounds) - offset
-        low, high = np.maximum(low, region[0]), np.minimum(high, region[1])
-        if (low > high).any():
-            raise ScenarioError(
-                f"building.bounds contains none of the mesh, which spans "
-                f"{np.round(building.bounds + offset, 2).tolist()} in metres with z up"
-            )
-        building = _set_bounds(building, low, high)
-    _check_volume(np.array(section.bounds or (low - _MARGIN_M, high + _MARGIN_M)))
-    survey = FloorSurvey(RayCaster(building))
-    levels_m = tuple(level - float(offset[2]) for level in section.floor_levels_m or ())
-    building = replace(building, floor_levels_m=levels_m or survey.find_floor_levels())
-    if section.bounds:
-        building = _set_bounds(building, *region)
-    else:
-        bottom_z = min(survey.find_ground(), building.floor_levels_m[0]) - GROUND_DEPTH_M
-        building = _set_bounds(building, np.append(low[:2] - _MARGIN_M, bottom_z), high + _MARGIN_M)
-    _check_floor_levels(building)
-    entrance = section.entrance - offset if section.entrance else find_entrance(building, radius_m)
-    return replace(building, entrance=convert_to_vector(entrance), notes=tuple(notes))
-
-
-def _convert_to_world(section: BuildingSection, file: MeshFile, notes: list[str]) -> FloatArray:
-    """Return the file's triangles in metres with z up."""
+    box = find_site_box(file.triangles)
     up_axis = section.up_axis or file.up_axis
     if up_axis is None:
-        up_axis = infer_up_axis(file.triangles)
+        up_axis = infer_up_axis(file.triangles.clip(box[0], box[1]))
         notes.append(f"the file declares no up axis: assuming {up_axis} (building.up_axis)")
-    triangles: FloatArray = file.triangles @ _ROTATIONS_TO_Z_UP[up_axis].T
+    rotation = ROTATIONS_TO_Z_UP[up_axis].T
+    triangles, box = file.triangles @ rotation, np.sort(box @ rotation, axis=0)
     scale = section.scale or file.scale
     if scale is None:
-        caster = RayCaster(_create_building(triangles - triangles[0, 0], file.colors))
-        scale, headroom_m = infer_scale(caster)
+        unscaled = _create_building(triangles - box[0], file.colors, box - box[0])
+        scale, headroom_m = infer_scale(RayCaster(unscaled))
         notes.append(
             f"the file declares no unit: assuming {_UNIT_NAMES[scale]}, which makes the rooms "
             f"about {headroom_m:.1f} m high (building.scale)"
         )
-    return triangles * scale
-
-
-def _find_offset(triangles: FloatArray, notes: list[str]) -> FloatArray:
-    """Return the translation to subtract, in whole kilometres; zero for most files."""
-    corner = triangles.min(axis=(0, 1))
-    offset: FloatArray = np.where(np.abs(corner) > _MAX_COORDINATE_M, np.round(corner, -3), 0)
-    if offset.any():
-        notes.append(
-            f"the mesh is far from the origin: all output is relative to {offset.tolist()}"
+    if (resolution_m := file.resolution * scale) > _MAX_RESOLUTION_M:
+        warnings.append(
+            f"the file's single-precision coordinates resolve only {resolution_m:.2g} m, which "
+            "distorts faces and collapses thin ones; export it near the origin, or as OBJ"
         )
-    return offset
+    offset = find_site_offset(box[0] * scale)
+    return replace(
+        _create_building(triangles * scale - offset, file.colors, box * scale - offset),
+        notes=(*notes, *describe_site_offset(offset)),
+        warnings=tuple(warnings),
+        site_offset=convert_to_vector(offset),
+    )
 
 
-def _create_building(triangles: FloatArray, colors: NDArray[np.uint8]) -> Building:
-    """Return a building with tight bounds, and with no floors or entrance yet."""
+def _select_extent(section: BuildingSection, building: Building, caster: RayCaster) -> Building:
+    """Return the building with tight bounds around the faces to map."""
+    triangles = building.vertices[building.faces].astype(np.float64)
+    box, offset = np.array(building.bounds), building.site_offset
+    full_box = np.array([triangles.min(axis=(0, 1)), triangles.max(axis=(0, 1))])
+    span = f"spans {np.round(full_box + offset, 2).tolist()} in metres with z up"
+    if section.bounds:
+        low, high = np.subtract(section.bounds, offset)
+        if (low > full_box[1]).any() or (high < full_box[0]).any():
+            raise ScenarioError(f"building.bounds contains none of the mesh, which {span}")
+        return _set_bounds(building, full_box.clip(low, high))
+    if stray_count := np.count_nonzero(~find_contained_faces(triangles, box + _MARGINS_M)):
+        warning = (
+            f"the bounds omit {stray_count:,} of {len(triangles):,} faces as stray; to map them, "
+            f"set building.bounds: the whole mesh {span}"
+        )
+        building = replace(building, warnings=(*building.warnings, warning))
+    cropped_box = crop_open_terrain(triangles, caster, box)
+    if not np.array_equal(cropped_box, box):
+        note = "the bounds omit open terrain far from any wall or ceiling (building.bounds)"
+        building = replace(building, notes=(*building.notes, note))
+    return _set_bounds(building, cropped_box)
+
+
+def _describe_space(
+    section: BuildingSection, survey: FloorSurvey, space: MainSpace
+) -> Iterator[str]:
+    if not survey.has_ceiling():
+        yield "most rooms have no ceiling: assuming that walls bound them (building.entrance)"
+    if space.is_sealed and not section.entrance:
+        yield "the mesh has no opening: launching from its centre (building.entrance)"
+    if (area_m2 := space.measure_underground_area()) >= MIN_ROOM_AREA_M2:
+        yield (
+            f"the space beneath {area_m2:,.0f} m2 of terrain or raised floor has no floor of its "
+            "own: assuming that it is earth or open air, which scouts do not sweep"
+        )
+    if (area_m2 := survey.measure_unreachable_area()) >= MIN_ROOM_AREA_M2:
+        yield f"{area_m2:,.0f} m2 of interior floor have no opening for a drone (swarm.radius_m)"
+
+
+def _describe_cut_space(building: Building, caster: RayCaster, box: FloatArray) -> Iterator[str]:
+    bottom_z, offset_z = building.bounds[0][2], building.site_offset[2]
+    area_m2 = measure_covered_area(caster, box, bottom_z + 2 * GROUND_DEPTH_M)
+    if area_m2 >= MIN_ROOM_AREA_M2:
+        yield (
+            f"the bounds omit {area_m2:,.0f} m2 of covered space without a floor below z = "
+            f"{bottom_z + offset_z:.2f}; unless it is foundations or earth, set "
+            f"building.floor_levels_m to start at {box[0, 2] + offset_z:.2f}"
+        )
+
+
+def _create_building(triangles: FloatArray, colors: NDArray[np.uint8], box: FloatArray) -> Building:
+    """Return a building with no floors or entrance yet."""
     vertices = triangles.reshape(-1, 3)
-    low, high = convert_to_vector(vertices.min(axis=0)), convert_to_vector(vertices.max(axis=0))
+    low, high = map(convert_to_vector, box)
     faces = np.arange(len(vertices), dtype=np.int32).reshape(-1, 3)
     return Building(vertices.astype(np.float32), faces, colors, (low, high), (), low)
 
 
-def _set_bounds(building: Building, low: FloatArray, high: FloatArray) -> Building:
-    return replace(building, bounds=(convert_to_vector(low), convert_to_vector(high)))
+def _set_bounds(building: Building, box: FloatArray) -> Building:
+    return replace(building, bounds=(convert_to_vector(box[0]), convert_to_vector(box[1])))
 
 
 def _check_volume(bounds: FloatArray) -> None:

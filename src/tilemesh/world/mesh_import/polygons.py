@@ -9,7 +9,7 @@ triangles have such pairs too.
 from typing import Final
 
 import numpy as np
-from numba import njit
+from mapbox_earcut import triangulate_float64
 
 from tilemesh.world.arrays import FloatArray, IndexArray, compute_area_vectors
 
@@ -34,8 +34,15 @@ def retriangulate_concave_fans(vertices: FloatArray, faces: IndexArray) -> Index
         rows = faces[starts[fan] : ends[fan]]
         corners = np.append(rows[0, :2], rows[:, 2])
         outline = _project_outline(vertices[corners], normals[fan])
-        if outline is not None and len(ears := _clip_ears(outline)) == len(rows):
-            rows[:] = corners[ears]
+        if outline is None:
+            continue
+        ears = corners[triangulate_float64(outline, np.array([len(outline)], np.uint32))].reshape(
+            -1, 3
+        )
+        area = np.linalg.norm(compute_area_vectors(vertices[ears]), axis=1).sum()
+        # The areas differ if the outline crosses itself. Collinear corners leave empty rows.
+        if np.isclose(area, np.linalg.norm(normals[fan]), rtol=_PLANARITY_TOLERANCE):
+            rows[: len(ears)], rows[len(ears) :] = ears, corners[0]
     return faces
 
 
@@ -61,44 +68,3 @@ def _project_outline(points: FloatArray, normal: FloatArray) -> FloatArray | Non
     axis = int(np.argmax(np.abs(normal)))
     columns = [(axis + 1) % 3, (axis + 2) % 3]
     return np.ascontiguousarray(offsets[:, columns if normal[axis] > 0 else columns[::-1]])
-
-
-@njit(cache=True)
-def _clip_ears(outline: FloatArray) -> IndexArray:
-    """Return (corner_count - 2, 3) corner indices, or fewer if `outline` crosses itself."""
-    ring = list(range(len(outline)))
-    ears = np.empty((len(ring) - 2, 3), np.int64)
-    ear_count = index = rejected_count = 0
-    while len(ring) > 2 and rejected_count < len(ring):
-        index %= len(ring)
-        a, b, c = ring[index - 1], ring[index], ring[(index + 1) % len(ring)]
-        if _is_ear(outline, ring, a, b, c):
-            ears[ear_count, 0], ears[ear_count, 1], ears[ear_count, 2] = a, b, c
-            ear_count, rejected_count = ear_count + 1, 0
-            ring.pop(index)
-        else:
-            index, rejected_count = index + 1, rejected_count + 1
-    return ears[:ear_count]
-
-
-@njit(cache=True)
-def _is_ear(outline: FloatArray, ring: list[int], a: int, b: int, c: int) -> bool:
-    """A corner that coincides with a, b or c is the other side of a cut that leads to a hole."""
-    turn = _measure_turn(outline, a, b, c)
-    if turn <= 0:
-        return turn == 0
-    for corner in ring:
-        first = _measure_turn(outline, a, b, corner)
-        second = _measure_turn(outline, b, c, corner)
-        third = _measure_turn(outline, c, a, corner)
-        if min(first, second, third) >= 0 and (first > 0) + (second > 0) + (third > 0) > 1:
-            return False
-    return True
-
-
-@njit(cache=True)
-def _measure_turn(outline: FloatArray, a: int, b: int, c: int) -> float:
-    """Return twice the signed area of a triangle, or 0 if its corners are collinear."""
-    left = (outline[b, 0] - outline[a, 0]) * (outline[c, 1] - outline[a, 1])
-    right = (outline[b, 1] - outline[a, 1]) * (outline[c, 0] - outline[a, 0])
-    return float(left - right) if abs(left - right) > 1e-9 * (abs(left) + abs(right)) else 0.0

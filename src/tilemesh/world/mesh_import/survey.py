@@ -1,30 +1,54 @@
 """Infers what a mesh file does not declare: the up axis, the unit, the ground and the floors.
 
-Every inference uses areas or rays that hit both sides of a face, so winding and holes in the mesh
-do not matter. The probe points are the same in every run.
+Vertical lines through the mesh, the same in every run, sample each surface evenly by area. They hit
+both sides of a face. Winding decides only about space that no drone can reach.
 """
 
-from typing import Final
+from typing import Final, NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.world.arrays import FloatArray, compute_area_vectors
-from tilemesh.world.mesh_import.formats import Axis
+from tilemesh.world.coordinates import Axis
 from tilemesh.world.raycast import RayCaster
 
-_PROBE_COUNT: Final = 200_000
+MIN_HEADROOM_M: Final = 0.6
+"""A lower gap is no space to search."""
+MIN_ROOM_AREA_M2: Final = 2.0
+
+_LINE_COUNT: Final = 40_000
+_MAX_LINE_HIT_COUNT: Final = 1_000
 _MIN_UP_RATIO: Final = 1.25
-_HEADROOM_RANGES_M: Final = {1.0: (0.8, 30.0), 0.01: (1.5, 12.0), 0.001: (1.5, 15.0)}
-"""The plausible median headroom by metres per unit. At most one unit fits any file."""
-_STANDING_HEIGHTS_M: Final = (1.0, 1.5)
-_MIN_HEADROOM_M: Final = 1.7
+_HEADROOM_RANGES_M: Final = {1.0: (MIN_HEADROOM_M, 30.0), 0.01: (1.2, 12.0), 0.001: (1.2, 15.0)}
+"""The plausible median headroom by metres per unit."""
+_SIDES: Final = np.array([(1, 0, 0), (-1, 0, 0), (0, 1, 0), (0, -1, 0)])
+_MAX_PROBE_HEIGHT_M: Final = 1.25
+_MIN_FLOOR_RADIUS_M: Final = 0.35
+"""Narrower surfaces are the ends of walls, footings or debris."""
+_UPRIGHT_HEADROOM_M: Final = 1.7
 _GROUND_QUANTILE: Final = 0.05
 _MAX_FOUNDATION_M: Final = 2.0
-_FLOOR_TOLERANCE_M: Final = 0.25
-_MIN_STOREY_M: Final = 2.0
+_MIN_TERRAIN_SHARE: Final = 0.3
+"""Of the plan area."""
+_FLOOR_THICKNESS_M: Final = 0.5
+_LEVEL_TOLERANCE_M: Final = 0.05
+_MAX_PLATFORM_HEIGHT_M: Final = 2.0
+"""A surface this near to a floor, under the same ceiling, belongs to that floor."""
 _MIN_FLOOR_SHARE: Final = 0.15
 """Of the largest floor's area. Smaller platforms are stair landings or furniture."""
+
+
+class _Gaps(NamedTuple):
+    """The stretches of vertical lines from each surface up to the next."""
+
+    points: FloatArray
+    """(gap_count, 3) lower ends."""
+    heights: FloatArray
+    """Infinite under the sky."""
+    is_solid: NDArray[np.bool_]
+    """Whether a finite gap starts at a face that points down."""
 
 
 def infer_up_axis(triangles: FloatArray) -> Axis:
@@ -45,11 +69,26 @@ def infer_up_axis(triangles: FloatArray) -> Axis:
 
 def infer_scale(caster: RayCaster) -> tuple[float, float]:
     """Return the metres per unit (1, 0.01 or 0.001) and the plausible headroom that they give."""
-    points = _sample_probes(caster)
-    gaps = caster.cast(points, (0, 0, -1))[0] + caster.cast(points, (0, 0, 1))[0]
-    low, high = np.array(caster.building.bounds)
-    gaps = gaps[np.isfinite(gaps)]
-    headroom = float(np.median(gaps) if len(gaps) else high[2] - low[2])
+    building = caster.building
+    box = np.array(building.bounds)
+    # Lines through level faces find a small building on wide terrain.
+    triangles, random = (
+        building.vertices[building.faces].astype(np.float64),
+        np.random.default_rng(0),
+    )
+    normals = np.abs(compute_area_vectors(triangles))
+    level_faces = np.flatnonzero(normals.argmax(axis=1) == 2)
+    faces = random.choice(level_faces if len(level_faces) else len(triangles), _LINE_COUNT)
+    origins = np.einsum("ij,ijk->ik", random.dirichlet((1, 1, 1), _LINE_COUNT), triangles[faces])
+    points, heights, _ = _find_gaps(caster, box, origins)
+    # A room without a roof is as high as the mesh.
+    clipped_heights = np.minimum(heights, box[1, 2] - points[:, 2]).clip(0)
+    points[:, 2] += clipped_heights / 2
+    is_room = np.isfinite(heights) | _find_enclosed(caster, points)
+    volumes = clipped_heights * is_room
+    headroom = float(np.ptp(box[:, 2]))
+    if volumes.any():
+        headroom = float(np.quantile(clipped_heights, 0.5, weights=volumes, method="inverted_cdf"))
     for scale, (minimum_m, maximum_m) in _HEADROOM_RANGES_M.items():
         if minimum_m <= headroom * scale <= maximum_m:
             return scale, headroom * scale
@@ -60,50 +99,129 @@ def infer_scale(caster: RayCaster) -> tuple[float, float]:
 
 
 class FloorSurvey:
-    """The surfaces on which a person could stand, sampled evenly by area."""
+    """The surfaces in `box` on which a person could stand or lie, each with a probe point above."""
 
-    def __init__(self, caster: RayCaster) -> None:
-        self._bottom_z = caster.building.bounds[0][2]
-        points = _sample_probes(caster, headroom_m=_STANDING_HEIGHTS_M[1])
-        drops_m = caster.cast(points, (0, 0, -1))[0]
-        standing = (drops_m >= _STANDING_HEIGHTS_M[0]) & (drops_m < _STANDING_HEIGHTS_M[1])
-        points, drops_m = points[standing], drops_m[standing]
-        headrooms_m = drops_m + caster.cast(points, (0, 0, 1))[0]
-        sides = [(1, 0, 0), (-1, 0, 0), (0, 1, 0), (0, -1, 0)]
-        is_enclosed = np.all([caster.cast(points, side)[1] >= 0 for side in sides], axis=0)
-        has_headroom = headrooms_m >= _MIN_HEADROOM_M
-        self._heights_m = (points[:, 2] - drops_m)[has_headroom]
-        self._is_interior = (np.isfinite(headrooms_m) | is_enclosed)[has_headroom]
+    def __init__(self, caster: RayCaster, box: FloatArray) -> None:
+        self._bottom_z = float(box[0, 2])
+        self._sample_m2 = float(np.ptp(box, axis=0)[:2].prod()) / _LINE_COUNT
+        gaps = _find_gaps(caster, box, _sample_points(box))
+        has_headroom = gaps.heights >= MIN_HEADROOM_M
+        points, headrooms_m = gaps.points[has_headroom], gaps.heights[has_headroom]
+        lifts_m = np.minimum(headrooms_m / 2, _MAX_PROBE_HEIGHT_M)
+        probes = points + np.outer(lifts_m, (0, 0, 1))
+        is_wide = np.ones(len(points), np.bool_)
+        for step in _SIDES * _MIN_FLOOR_RADIUS_M:
+            is_wide &= caster.cast(probes, step, 1)[1] < 0
+            is_wide &= caster.cast(probes + step, (0, 0, -1), lifts_m + _FLOOR_THICKNESS_M)[1] >= 0
+        self.probes: FloatArray = probes[is_wide]
+        self._heights_m, self._headrooms_m = points[is_wide, 2], headrooms_m[is_wide]
+        self._is_solid = gaps.is_solid[has_headroom][is_wide]
+        self._is_open = np.isinf(self._headrooms_m) & ~_find_enclosed(caster, self.probes)
+        self.is_reachable = np.ones(len(self.probes), np.bool_)
+        """For each probe. The caller narrows it once the flyable space is known."""
 
     def find_ground(self) -> float:
-        """Return the height of the terrain, which a building's mesh usually lacks."""
-        if len(self._heights_m):
-            ground_z = float(np.quantile(self._heights_m, _GROUND_QUANTILE))
-            if ground_z - self._bottom_z <= _MAX_FOUNDATION_M:
-                return ground_z
-        return self._bottom_z
+        """Return the height below which there is nothing to search."""
+        ground_z = self._find_ground_surface()
+        return self._bottom_z if ground_z is None else ground_z
+
+    def _find_ground_surface(self) -> float | None:
+        """Return None if the mesh lacks both terrain and the slab of its lowest storey."""
+        heights_m = self._heights_m[self.is_reachable | ~self._is_solid]
+        indoor_heights_m = np.sort(self._heights_m[self._select_indoors()])
+        if len(indoor_heights_m) * self._sample_m2 <= MIN_ROOM_AREA_M2:
+            is_slab = heights_m < self._bottom_z + MIN_HEADROOM_M
+            return float(heights_m.min()) if is_slab.any() else None
+        lowest_room_z = indoor_heights_m[int(MIN_ROOM_AREA_M2 / 2 / self._sample_m2)]
+        ground_z = float(min(np.quantile(heights_m, _GROUND_QUANTILE), lowest_room_z))
+        top_floor_z = np.quantile(indoor_heights_m, 1 - _MIN_FLOOR_SHARE)
+        is_terrain = self._is_open & (self._heights_m < top_floor_z + _FLOOR_THICKNESS_M)
+        has_terrain = is_terrain.sum() >= _MIN_TERRAIN_SHARE * _LINE_COUNT
+        is_foundation = has_terrain or ground_z - self._bottom_z <= _MAX_FOUNDATION_M
+        return ground_z if is_foundation else None
 
     def find_floor_levels(self) -> tuple[float, ...]:
-        """Return the heights of the large interior floors, and of the ground if it is far below."""
-        heights_m = np.sort(self._heights_m[self._is_interior])
+        """Return the heights of the large floors, of cellars, and of a missing ground slab."""
+        is_floor = self.is_reachable | (self._headrooms_m >= _UPRIGHT_HEADROOM_M)
+        samples = np.flatnonzero(is_floor & self._select_indoors())
+        samples = samples[np.argsort(self._heights_m[samples])]
         levels_m: list[float] = []
         min_count = 0.0
-        while len(heights_m):
-            ends = np.searchsorted(heights_m, heights_m + 2 * _FLOOR_TOLERANCE_M)
+        while len(samples):
+            heights_m, headrooms_m = self._heights_m[samples], self._headrooms_m[samples]
+            ends = np.searchsorted(heights_m, heights_m + _FLOOR_THICKNESS_M)
             start = int(np.argmax(ends - np.arange(len(ends))))
-            window_m = heights_m[start : ends[start]]
-            if len(window_m) < min_count:
-                break
-            min_count = min_count or _MIN_FLOOR_SHARE * len(window_m)
-            levels_m.append(float(np.median(window_m)))
-            heights_m = heights_m[np.abs(heights_m - levels_m[-1]) >= _MIN_STOREY_M]
-        ground_z = self.find_ground()
-        if min(levels_m, default=np.inf) - ground_z >= _MIN_STOREY_M:
-            levels_m.append(ground_z)
+            window, count = slice(start, ends[start]), ends[start] - start
+            level_m = float(np.median(heights_m[window]))
+            min_count = min_count or _MIN_FLOOR_SHARE * count
+            level_area_m2 = (
+                np.abs(heights_m - level_m) < _LEVEL_TOLERANCE_M
+            ).sum() * self._sample_m2
+            is_cellar = (
+                level_m < min(levels_m, default=np.inf) and level_area_m2 >= MIN_ROOM_AREA_M2
+            )
+            if is_cellar or count >= max(min_count, MIN_ROOM_AREA_M2 / self._sample_m2):
+                levels_m.append(level_m)
+            room_height_m = np.quantile(headrooms_m[window].clip(max=_MAX_PLATFORM_HEIGHT_M), 0.75)
+            is_below = heights_m + headrooms_m.clip(max=_MAX_PLATFORM_HEIGHT_M) <= level_m + 0.01
+            samples = samples[is_below | (heights_m >= level_m + room_height_m - 0.01)]
+        lowest_height_m = min(levels_m, default=np.inf) - self._bottom_z
+        if not levels_m or (
+            lowest_height_m >= _MAX_PLATFORM_HEIGHT_M and self._find_ground_surface() is None
+        ):
+            levels_m.append(self.find_ground())
         return tuple(sorted(round(level_m, 3) + 0.0 for level_m in levels_m))
 
+    def find_lowest_reachable_surface(self) -> float:
+        return float(self._heights_m[self.is_reachable].min(initial=np.inf))
 
-def _sample_probes(caster: RayCaster, headroom_m: float = 0.0) -> FloatArray:
-    low, high = np.array(caster.building.bounds)
-    high[2] += headroom_m
-    return np.random.default_rng(0).uniform(low, high, (_PROBE_COUNT, 3))
+    def measure_unreachable_area(self) -> float:
+        """Return the square metres of interior floor that no drone can reach."""
+        return float((self._select_indoors() & ~self.is_reachable).sum() * self._sample_m2)
+
+    def has_ceiling(self) -> bool:
+        """Return whether at least half of the interior floor is covered."""
+        headrooms_m = self._headrooms_m[self._select_indoors()]
+        return bool(2 * np.isfinite(headrooms_m).sum() > len(headrooms_m))
+
+    def _select_indoors(self) -> NDArray[np.bool_]:
+        is_indoors: NDArray[np.bool_] = ~self._is_open & (self.is_reachable | ~self._is_solid)
+        return is_indoors
+
+
+def measure_covered_area(caster: RayCaster, box: FloatArray, max_z: float) -> float:
+    """Return the plan area of `box` with headroom beneath an indoor floor below `max_z`."""
+    origins = _sample_points(box)
+    origins[:, 2] = box[0, 2] - 0.01
+    headrooms_m = caster.cast(origins, (0, 0, 1), max(max_z - origins[0, 2], 0))[0]
+    is_covered = np.isfinite(headrooms_m) & (headrooms_m >= MIN_HEADROOM_M)
+    origins[:, 2] = max_z
+    is_covered &= caster.cast(origins, (0, 0, 1))[1] >= 0
+    return float(is_covered.mean() * np.ptp(box, axis=0)[:2].prod())
+
+
+def _sample_points(box: FloatArray) -> FloatArray:
+    return np.random.default_rng(0).uniform(box[0], box[1], (_LINE_COUNT, 3))
+
+
+def _find_enclosed(caster: RayCaster, points: FloatArray) -> NDArray[np.bool_]:
+    return np.asarray(np.all([caster.cast(points, side)[1] >= 0 for side in _SIDES], axis=0))
+
+
+def _find_gaps(caster: RayCaster, box: FloatArray, origins: FloatArray) -> _Gaps:
+    """Return the gaps that start in `box`, on the vertical lines through `origins`."""
+    building = caster.building
+    normals_z = compute_area_vectors(building.vertices[building.faces].astype(np.float64))[:, 2]
+    epsilon = 1e-5 * max(np.ptp(box, axis=0).max(), np.abs(box[:, 2]).max())
+    points = origins.copy()
+    points[:, 2] = box[0, 2] - 2 * epsilon
+    is_entering = np.zeros(len(points), np.bool_)
+    layers: list[_Gaps] = []
+    while len(layers) < _MAX_LINE_HIT_COUNT and len(points):
+        distances, faces = caster.cast(np.add(points, (0, 0, epsilon)), (0, 0, 1))
+        heights = distances.astype(np.float64) + epsilon
+        layers.append(_Gaps(points, heights, is_entering & (faces >= 0)))
+        is_hit = points[:, 2] + heights <= box[1, 2] + epsilon
+        points = points[is_hit] + np.outer(heights[is_hit], (0, 0, 1))
+        is_entering = normals_z[faces[is_hit]] < 0
+    return _Gaps(*(np.concatenate(items)[len(origins) :] for items in zip(*layers, strict=True)))

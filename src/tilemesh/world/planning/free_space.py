@@ -19,6 +19,7 @@ from tilemesh.scenario.errors import ScenarioError
 from tilemesh.world.arrays import FloatArray, IndexArray
 from tilemesh.world.building import Building
 from tilemesh.world.planning.clearance import CLEARANCE_LEVELS, advance_sphere, rasterize_clearance
+from tilemesh.world.planning.interior import classify_enclosure
 from tilemesh.world.planning.voxel_search import AXIS_STEP_COST, is_segment_clear, select_corners
 
 _GENERATED_VOXEL_M: Final = 0.25
@@ -68,20 +69,6 @@ class VoxelGrid:
     def find_surface_voxels(self) -> NDArray[np.bool_]:
         """Return the voxels within half a voxel of the mesh, which no axis-parallel line skips."""
         return np.pad(self.clearances[1:-1, 1:-1, 1:-1] <= 0.5 / self._level, 1)
-
-    def find_interior_voxels(self) -> NDArray[np.bool_]:
-        """Return the voxels that have a surface above them, or on all four sides."""
-        is_surface = self.find_surface_voxels()
-
-        def find_occluded(axis: int, step: int) -> NDArray[np.bool_]:
-            order = (slice(None),) * axis + (slice(None, None, step),)
-            occluded: NDArray[np.bool_] = np.logical_or.accumulate(is_surface[order], axis)[order]
-            return occluded
-
-        enclosed = (
-            find_occluded(0, 1) & find_occluded(0, -1) & find_occluded(1, 1) & find_occluded(1, -1)
-        )
-        return enclosed | find_occluded(2, -1)
 
     def get_points(self, voxels: IndexArray) -> FloatArray:
         """Return the (n, 3) centres of `voxels` in metres."""
@@ -166,7 +153,7 @@ class FreeSpace(VoxelGrid):
 
     def _restrict_interior(self, free: NDArray[np.bool_]) -> None:
         """Exclude outdoor space from `interior`, unless there is nothing else to map from."""
-        indoors = free & self.find_interior_voxels()
+        indoors = classify_enclosure(self.find_surface_voxels(), free, self.voxel_m).interior
         reachable = indoors & self.flyable
         if reachable.any():
             self.interior = reachable

@@ -1,0 +1,147 @@
+"""Lists the meshes that a COLLADA file places, in double precision.
+
+pycollada parses the file. It rounds numbers to single precision and skips what it cannot load, so
+positions and translations are read again, and every node is compared with its XML.
+"""
+
+import contextlib
+import io
+import re
+from typing import Any, Final
+
+import collada
+import numpy as np
+import trimesh
+from PIL import Image
+from scipy.spatial.transform import Rotation
+from trimesh.visual import TextureVisuals
+from trimesh.visual.material import PBRMaterial
+
+from tilemesh.world.arrays import FloatArray
+from tilemesh.world.coordinates import Axis
+from tilemesh.world.mesh_import.assets import AssetResolver
+from tilemesh.world.mesh_import.text import replace_decimal_commas
+
+_AXES: Final[dict[str, Axis]] = {"X_UP": "x", "Y_UP": "y", "Z_UP": "z"}
+_NUMBERS: Final = re.compile(rb'>[-+.,\deE\s]++<|meter="[^"]*"')
+_TAGS_WITHOUT_GEOMETRY: Final = (
+    "asset",
+    "extra",
+    "instance_camera",
+    "instance_light",
+    "evaluate_scene",
+)
+
+
+class ColladaScene:
+    """Raises ValueError if any geometry or transform of the scene cannot be read."""
+
+    def __init__(self, data: bytes, resolver: AssetResolver) -> None:
+        data = _NUMBERS.sub(lambda match: replace_decimal_commas(match[0]), data)
+        # pycollada drops an instance whose material is broken, so it is not shown the bindings.
+        data = re.sub(rb"(</?)bind_material\b", rb"\1extra", data)
+        self._document = document = collada.Collada(io.BytesIO(data), ignore=[collada.DaeError])
+        self._resolver = resolver
+        self._materials: dict[str, PBRMaterial | None] = {}
+        self._meshes: dict[tuple[Any, str | None], trimesh.Trimesh | None] = {}
+        self._positions: dict[Any, FloatArray] = {}
+        root = document.xmlnode
+        if root.find(".//{*}ph") is not None:
+            raise ValueError("polygons with holes are not supported; export it triangulated")
+        unit = root.find("{*}asset/{*}unit")
+        self.scale = 1.0 if unit is None else float(unit.get("meter", 1))
+        if not 0 < self.scale < np.inf:
+            raise ValueError(f"the unit is {self.scale} m")
+        self.up_axis = _AXES[root.findtext("{*}asset/{*}up_axis", "Y_UP").strip()]
+        self.instances: list[tuple[FloatArray, trimesh.Trimesh | None]] = []
+        """Each with its 4 x 4 transform. None stands for lines."""
+        self._unused_ids = {item.get("id") for item in root.iterfind(".//{*}geometry")}
+        if not document.scenes:
+            raise ValueError(f"it has no readable scene{self._describe_errors()}")
+        scene = document.scene or document.scenes[0]
+        self._check_children(scene.xmlnode, scene.nodes)
+        for node in scene.nodes:
+            self._add_node(node, np.eye(4))
+        self.unused_count = len(self._unused_ids)
+
+    def _add_node(self, node: Any, transform: FloatArray) -> None:
+        if isinstance(node, collada.scene.NodeNode):
+            self._add_node(node.node, transform)
+        elif isinstance(node, collada.scene.Node):
+            self._check_children(node.xmlnode, [*node.transforms, *node.children])
+            for item in node.transforms:
+                transform = transform @ _read_matrix(item)
+            for child in node.children:
+                self._add_node(child, transform)
+        elif isinstance(node, collada.scene.ControllerNode):
+            raise ValueError("skins and morphs are not supported; export it without animation")
+        elif isinstance(node, collada.scene.GeometryNode):
+            self._unused_ids.discard(node.geometry.id)
+            bindings = node.xmlnode.iterfind(".//{*}instance_material")
+            material_ids = {
+                item.get("symbol"): item.get("target", "").lstrip("#") for item in bindings
+            }
+            for primitive in node.geometry.primitives:
+                key = primitive, material_ids.get(primitive.material)
+                if key not in self._meshes:
+                    self._meshes[key] = self._create_mesh(*key)
+                self.instances.append((transform, self._meshes[key]))
+
+    def _check_children(self, element: Any, loaded: list[Any]) -> None:
+        loaded_elements = {item.xmlnode for item in loaded}
+        for child in element.iterfind("{*}*"):
+            tag = child.tag.rpartition("}")[2]
+            if child not in loaded_elements and tag not in _TAGS_WITHOUT_GEOMETRY:
+                name = child.get("url") or child.get("id") or element.get("id", "")
+                raise ValueError(f"the <{tag}> {name!r} is unreadable{self._describe_errors()}")
+
+    def _describe_errors(self) -> str:
+        return "".join(f"; {error.msg}" for error in self._document.errors[-3:])
+
+    def _create_mesh(self, primitive: Any, material_id: str | None) -> trimesh.Trimesh | None:
+        if isinstance(primitive, collada.lineset.LineSet) or not len(primitive):
+            return None
+        if isinstance(primitive, collada.polylist.Polylist):
+            primitive = primitive.triangleset()
+        source = primitive.sources["VERTEX"][0][4]
+        if source not in self._positions:
+            numbers = np.fromstring(source.xmlnode.findtext("{*}float_array"), sep=" ")
+            self._positions[source] = numbers.reshape(-1, 3)
+        vertices = self._positions[source][primitive.vertex_index.ravel()]
+        mesh = trimesh.Trimesh(vertices, np.arange(len(vertices)).reshape(-1, 3), process=False)
+        if material_id and material_id not in self._materials:
+            self._materials[material_id] = self._create_material(material_id)
+        if material := self._materials.get(material_id or ""):
+            uvs = zip(primitive.texcoordset, primitive.texcoord_indexset, strict=True)
+            uv = next((values[indices.ravel()] for values, indices in uvs), None)
+            mesh.visual = TextureVisuals(uv, material)  # type: ignore[no-untyped-call]
+        for offset, *_, colors in primitive.sources.get("COLOR", ())[:1]:
+            mesh.vertex_attributes["color"] = colors.data[primitive.index[:, :, offset].ravel()]
+        return mesh
+
+    def _create_material(self, material_id: str) -> PBRMaterial | None:
+        if material_id not in self._document.materials:
+            self._resolver.missing_names.add(f"the material {material_id!r}")
+            return None
+        diffuse = self._document.materials[material_id].effect.diffuse
+        if not isinstance(diffuse, collada.material.Map):
+            return PBRMaterial(baseColorFactor=diffuse)  # type: ignore[no-untyped-call]
+        with contextlib.suppress(OSError):  # The resolver records a missing texture.
+            image = Image.open(io.BytesIO(self._resolver.get(diffuse.sampler.surface.image.path)))
+            return PBRMaterial(baseColorTexture=image)  # type: ignore[no-untyped-call]
+        return None
+
+
+def _read_matrix(transform: Any) -> FloatArray:
+    matrix = np.array(transform.matrix, np.float64)
+    numbers = np.fromstring(transform.xmlnode.text, sep=" ")
+    if isinstance(transform, collada.scene.MatrixTransform):
+        matrix = numbers.reshape(4, 4)
+    elif isinstance(transform, collada.scene.TranslateTransform):
+        matrix[:3, 3] = numbers
+    elif isinstance(transform, collada.scene.ScaleTransform):
+        matrix[:3, :3] = np.diag(numbers)
+    elif isinstance(transform, collada.scene.RotateTransform) and numbers[:3].any():
+        vector = numbers[:3] / np.linalg.norm(numbers[:3]) * numbers[3]
+        matrix[:3, :3] = Rotation.from_rotvec(vector, degrees=True).as_matrix()
+    return matrix
