@@ -26,7 +26,8 @@ from tilemesh.nodes.tablet.store import TabletStore
 from tilemesh.protocol.geometry import TileGrid
 from tilemesh.viewer.annotations import AnnotationStore
 from tilemesh.viewer.archive import find_tablet_directory
-from tilemesh.viewer.exports import export_map
+from tilemesh.viewer.exports import export_map, write_export
+from tilemesh.viewer.exports.content import ExportContent
 from tilemesh.viewer.exports.printed_spaces import draw_spaces
 from tilemesh.viewer.floor_plan import Space
 from tilemesh.viewer.tablet_map import TabletMap
@@ -276,3 +277,18 @@ def test_map_of_another_model_is_refused(run_directory, tmp_path):
     (run_directory / "plan.json").write_text(json.dumps({**plan, "merge_rule": other_rule}))
     with pytest.raises(ValueError, match="flown with model"):
         export_map(run_directory, tmp_path / "map.ply")
+
+
+def test_exports_of_a_georeferenced_site_carry_its_coordinates_or_the_offset(tablet_map, tmp_path):
+    offset = [691_000.0, 5_336_000.0, 0.0]
+    tablet_map.layout = msgspec.structs.replace(tablet_map.layout, site_offset=tuple(offset))
+    content = ExportContent(tablet_map, tablet_map.archive.read_snapshot(), None)
+    for suffix in ("ply", "las", "glb", "yaml"):
+        write_export(content, tmp_path / f"m.{suffix}")
+    cloud = laspy.read(tmp_path / "m.las")
+    assert np.abs(cloud.xyz - offset - read_ply(tmp_path / "m.ply")[0]["position"]).max() < 0.001
+    marker = json.loads(cloud.evlrs[0].record_data)["markers"][0]
+    assert marker["position"] == [691_005, 5_336_008, 0]
+    assert b"comment site_offset_m 691000.0 5336000.0 0.0\n" in (tmp_path / "m.ply").read_bytes()
+    assert b'"site_offset_m":[691000.0,5336000.0,0.0]' in (tmp_path / "m.glb").read_bytes()
+    assert yaml.safe_load((tmp_path / "m.yaml").read_text())["site_offset_m"] == offset

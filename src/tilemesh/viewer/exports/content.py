@@ -65,12 +65,21 @@ class ExportContent:
                 vertex_count += len(surface.vertices)
         return MergedSurface(*(np.concatenate(arrays) for arrays in zip(*parts, strict=True)))
 
-    def create_metadata(self, floor: int | None = None) -> dict[str, Any]:
-        """Return the mission time and the markers, of `floor` if given, as plain data."""
+    def create_metadata(
+        self, floor: int | None = None, is_offset_applied: bool = False
+    ) -> dict[str, Any]:
+        """Return the mission time, the markers (of `floor` if given) and any offset to add."""
+        offset = np.array(self.map.layout.site_offset)
         return {
             "mission_time_s": round(self.snapshot.t, 1),
+            **(
+                {"site_offset_m": offset.tolist()} if offset.any() and not is_offset_applied else {}
+            ),
             "markers": [
-                {**dataclasses.asdict(marker), "position": list(marker.position)}
+                {
+                    **dataclasses.asdict(marker),
+                    "position": (offset * is_offset_applied + marker.position).tolist(),
+                }
                 for marker in self.markers
                 if floor in (None, marker.floor)
             ],

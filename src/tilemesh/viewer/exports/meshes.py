@@ -16,7 +16,10 @@ def write_ply(content: ExportContent, path: Path) -> None:
     mesh = trimesh.Trimesh(
         surface.vertices, surface.faces, vertex_colors=surface.colors, process=False
     )
-    mesh.export(path, "ply")
+    data = trimesh.exchange.ply.export_ply(mesh)
+    if any(offset := content.map.layout.site_offset):
+        data = data.replace(b"\nelement", b"\ncomment site_offset_m %r %r %r\nelement" % offset, 1)
+    path.write_bytes(data)
 
 
 def write_glb(content: ExportContent, path: Path) -> None:

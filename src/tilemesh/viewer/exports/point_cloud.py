@@ -1,4 +1,4 @@
-"""The surface's vertices as a LAS 1.4 point cloud, in metres with z up."""
+"""The surface's vertices as a LAS 1.4 point cloud, in the site's coordinates with z up."""
 
 import json
 from pathlib import Path
@@ -8,8 +8,8 @@ import laspy
 import numpy as np
 from laspy.vlrs.known import WktCoordinateSystemVlr
 from laspy.vlrs.vlrlist import VLRList
+from numpy.typing import NDArray
 
-from tilemesh.protocol.geometry import Vector
 from tilemesh.viewer.exports.content import ExportContent
 
 _METADATA_RECORD_ID: Final = 1
@@ -23,18 +23,20 @@ _COORDINATE_SYSTEM_WKT: Final = (
 def write_las(content: ExportContent, path: Path) -> None:
     surface = content.merge_surfaces()
     grid = content.map.grid
-    cloud = laspy.LasData(_create_header(grid.origin))
-    cloud.x, cloud.y, cloud.z = surface.vertices.astype(np.float64).T
+    offset = np.array(content.map.layout.site_offset, np.float64)
+    cloud = laspy.LasData(_create_header(offset + grid.origin))
+    cloud.x, cloud.y, cloud.z = (surface.vertices + offset).T
     cloud.red, cloud.green, cloud.blue = surface.colors.T.astype(np.uint16) * 257
     cloud.return_number[:] = cloud.number_of_returns[:] = 1
     versions = np.array([content.snapshot.get_version(tile) for tile in range(grid.tile_count)])
     cloud.tile, cloud.tile_version = surface.tiles, versions[surface.tiles]
-    metadata = json.dumps(content.create_metadata(), ensure_ascii=False).encode()
-    cloud.evlrs = VLRList([laspy.VLR("Tilemesh", _METADATA_RECORD_ID, "UTF-8 JSON", metadata)])
+    metadata = content.create_metadata(is_offset_applied=True)
+    record = json.dumps(metadata, ensure_ascii=False).encode()
+    cloud.evlrs = VLRList([laspy.VLR("Tilemesh", _METADATA_RECORD_ID, "UTF-8 JSON", record)])
     cloud.write(path)
 
 
-def _create_header(origin: Vector) -> laspy.LasHeader:
+def _create_header(origin: NDArray[np.float64]) -> laspy.LasHeader:
     header = laspy.LasHeader(point_format=7, version="1.4")
     header.generating_software = "Tilemesh"
     header.global_encoding.wkt = True
