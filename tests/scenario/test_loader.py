@@ -108,7 +108,7 @@ def test_overrides_apply_in_order():
         ("swarm.drones=1000000", "swarm.drones: Expected int <= 4000"),
         ("swarm.replicas=24", "swarm.replicas = 24 leaves no scout"),
         ("swarm.hotspot_drones=20", "swarm.hotspot_drones = 20 exceeds"),
-        ("faults[0].kind=melt", "valid values: crash, destroy"),
+        ("faults[0].kind=melt", "valid values: collapse, crash"),
         ("faults[1].at_s=1", "faults has no entry 1"),
         ("faults[0].floors=[3]", "the floors are 0 to 2"),
         ("faults[0].kind=loss", "faults[0].loss is required"),
@@ -117,7 +117,9 @@ def test_overrides_apply_in_order():
         ("building.path=site.obj", 'building.path does not apply to building.kind = "parking"'),
         ('building={kind="mesh"}', "building.path is required"),
         ('building={kind="mesh", path="absent.obj"}', "building.path: no such file"),
-        ('building={kind="recording", path="."}', "building.intrinsics"),
+        ('building={kind="recording", path=[".", "./"]}', "lists a recording twice"),
+        ('building={kind="recording", path=[".", "a.bag"]}', "no such directory or bag"),
+        ('building={kind="mesh", path=["a.glb"]}', "not a list"),
     ],
 )
 def test_bad_value_names_its_key(override, message):

@@ -9,7 +9,13 @@ from typing import Any, Final
 import msgspec
 
 from tilemesh.scenario.errors import ScenarioError
-from tilemesh.scenario.schema import MESH_SUFFIXES, RECORDING_TILE_M, ModelSection, Scenario
+from tilemesh.scenario.schema import (
+    BAG_SUFFIXES,
+    MESH_SUFFIXES,
+    RECORDING_TILE_M,
+    ModelSection,
+    Scenario,
+)
 from tilemesh.scenario.schema_errors import describe_schema_error
 from tilemesh.scenario.text_files import read_text_file
 from tilemesh.scenario.validation import validate_scenario
@@ -61,10 +67,12 @@ def _find_scenario_file(source: str | Path) -> Path:
         raise ScenarioError(
             f"scenario {source} is neither a file nor a packaged name ({', '.join(names)})"
         )
-    if Path(source).suffix.lower() in MESH_SUFFIXES:
+    suffix = Path(source).suffix.lower()
+    if suffix in (*MESH_SUFFIXES, *BAG_SUFFIXES) or Path(source, "depth.txt").exists():
+        kind = "mesh" if suffix in MESH_SUFFIXES else "recording"
         raise ScenarioError(
-            f"{source} is a mesh, not a scenario; name it in a TOML file:\n"
-            f"[building]\nkind = \"mesh\"\npath = '{source}'"
+            f"{source} is a {kind}, not a scenario; name it in a TOML file:\n"
+            f"[building]\nkind = \"{kind}\"\npath = '{source}'"
         )
     return Path(source)
 
@@ -85,11 +93,20 @@ def _read_document(path: Path) -> dict[str, Any]:
 
 def _resolve_building_path(document: dict[str, Any], directory: Path) -> None:
     building = document.get("building")
-    if isinstance(building, dict) and isinstance(building.get("path"), str):
-        try:
-            building["path"] = str((directory / Path(building["path"]).expanduser()).resolve())
-        except (RuntimeError, ValueError) as error:
-            raise ScenarioError(f"building.path = {building['path']!r}: {error}") from error
+    if isinstance(building, dict) and "path" in building:
+        building["path"] = _resolve_paths(building["path"], directory)
+
+
+def _resolve_paths(value: Any, directory: Path) -> Any:
+    """Resolve a string or a list of them. The schema refuses any other value."""
+    if isinstance(value, list):
+        return [_resolve_paths(item, directory) for item in value]
+    if not isinstance(value, str):
+        return value
+    try:
+        return str((directory / Path(value).expanduser()).resolve())
+    except (RuntimeError, ValueError) as error:
+        raise ScenarioError(f"building.path = {value!r}: {error}") from error
 
 
 def _apply_override(document: dict[str, Any], override: str) -> None:

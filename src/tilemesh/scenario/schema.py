@@ -17,6 +17,7 @@ MAX_TILE_COUNT: Final = 65_536
 MAX_DURATION_S: Final = 86_400
 MIN_REPLICA_COUNT: Final = 3
 MESH_SUFFIXES: Final = (".dae", ".drc", ".glb", ".gltf", ".obj", ".ply", ".stl")
+BAG_SUFFIXES: Final = (".bag", ".db3", ".mcap")
 RECORDING_TILE_M: Final = 2
 """The default `model.tile_m` of a recording, whose furniture 0.5 m cells do not resolve."""
 
@@ -26,6 +27,7 @@ Probability = Annotated[float, Meta(ge=0, le=1)]
 Coordinate = Annotated[float, Meta(ge=-1e7, le=1e7)]
 Point = tuple[Coordinate, Coordinate, Coordinate]
 PositiveNumber = Annotated[float, Meta(gt=0, le=1e9)]
+CameraIntrinsics = tuple[PositiveNumber, PositiveNumber, Coordinate, Coordinate]
 DroneCount = Annotated[int, Meta(ge=0, le=MAX_DRONE_COUNT)]
 ByteCount = Annotated[int, Meta(ge=1, le=2**40)]
 SideLength = Annotated[float, Meta(ge=12, le=512)]
@@ -53,19 +55,34 @@ class BuildingSection(Section, frozen=True):
     stairwells: Annotated[int, Meta(ge=1, le=16)] = 2
     collapse: Annotated[float, Meta(ge=0, le=0.8)] = 0.25
 
-    # kind = "mesh" or "recording"
-    path: str | None = None
-
-    # kind = "mesh". None: declared by the file, or found from the geometry.
+    # kind = "mesh" or "recording". None: declared by the file, or found from the geometry.
+    path: str | tuple[str, ...] | None = None
     scale: PositiveNumber | None = None
-    up_axis: Literal["x", "y", "z"] | None = None
-    entrance: Point | None = None
+    up_axis: Literal["x", "y", "z", "-x", "-y", "-z"] | None = None
     floor_levels_m: Annotated[tuple[Coordinate, ...], Meta(min_length=1)] | None = None
     bounds: tuple[Point, Point] | None = None
 
+    # kind = "mesh"
+    entrance: Point | None = None
+
     # kind = "recording"
-    intrinsics: tuple[PositiveNumber, PositiveNumber, Coordinate, Coordinate] | None = None
-    depth_scale: PositiveNumber = 5000
+    intrinsics: CameraIntrinsics | None = None
+    color_intrinsics: CameraIntrinsics | None = None
+    depth_scale: PositiveNumber | None = None
+    time_unit: Literal["s", "ms", "us", "ns"] | None = None
+    depth_topic: str | tuple[str, ...] | None = None
+    color_topic: str | None = None
+    camera_info_topic: str | None = None
+    pose_topic: str | None = None
+    world_frame: str | None = None
+
+    @property
+    def paths(self) -> tuple[str, ...]:
+        return convert_to_tuple(self.path)
+
+
+def convert_to_tuple(value: str | tuple[str, ...] | None) -> tuple[str, ...]:
+    return (value,) if isinstance(value, str) else value or ()
 
 
 class SwarmSection(Section, frozen=True):

@@ -6,12 +6,15 @@ from typing import Final
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.scenario.schema import BuildingSection, Fault, Scenario, SwarmSection
 
+_FILE_KEYS: Final = ("path", "scale", "up_axis", "floor_levels_m", "bounds")
+_CAMERA_KEYS: Final = ("intrinsics", "color_intrinsics", "depth_scale", "time_unit")
+_BAG_KEYS: Final = ("depth_topic", "color_topic", "camera_info_topic", "pose_topic", "world_frame")
 # The generator's keys are ignored for other kinds, so that --set can replace the building of a
 # packaged scenario. The keys below are refused, since they indicate a missing or wrong `kind`.
 _KEYS_BY_KIND: Final[dict[str, set[str]]] = {
     "parking": set(),
-    "mesh": {"path", "scale", "up_axis", "entrance", "floor_levels_m", "bounds"},
-    "recording": {"path", "intrinsics", "depth_scale"},
+    "mesh": {*_FILE_KEYS, "entrance"},
+    "recording": {*_FILE_KEYS, *_CAMERA_KEYS, *_BAG_KEYS},
 }
 
 
@@ -35,13 +38,15 @@ def _validate_building(building: BuildingSection) -> None:
         return
     if not building.path:
         raise ScenarioError(f'building.path is required for building.kind = "{building.kind}"')
-    path = Path(building.path)
-    if building.kind == "mesh" and not path.is_file():
-        raise ScenarioError(f"building.path: no such file: {path}")
-    if building.kind == "recording" and not path.is_dir():
-        raise ScenarioError(f"building.path: no such directory: {path}")
-    if building.kind == "recording" and building.intrinsics is None:
-        raise ScenarioError("building.intrinsics = [fx, fy, cx, cy] is required for a recording")
+    if building.kind == "mesh" and not isinstance(building.path, str):
+        raise ScenarioError('building.path must be one file for building.kind = "mesh", not a list')
+    for path in map(Path, building.paths):
+        if building.kind == "mesh" and not path.is_file():
+            raise ScenarioError(f"building.path: no such file: {path}")
+        if not path.exists():
+            raise ScenarioError(f"building.path: no such directory or bag: {path}")
+    if len(set(building.paths)) < len(building.paths):
+        raise ScenarioError("building.path lists a recording twice")
     if building.bounds and any(low >= high for low, high in zip(*building.bounds, strict=True)):
         raise ScenarioError("building.bounds must be [minimum corner, maximum corner]")
     levels = building.floor_levels_m

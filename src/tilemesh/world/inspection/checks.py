@@ -6,22 +6,15 @@ from typing import Final
 import numpy as np
 
 from tilemesh.nodes.replica.node import estimate_min_memory_bytes
-from tilemesh.protocol.hardware import SensorFrame
-from tilemesh.world.arrays import FloatArray
 from tilemesh.world.building import Building
 from tilemesh.world.inspection.description import count_hops
 from tilemesh.world.motion.flight import Z
-from tilemesh.world.recording.index import MAX_TIME_DIFFERENCE_S
-from tilemesh.world.recording.recording import Recording
-from tilemesh.world.sensor.camera import unproject_frame
 from tilemesh.world.world import World
 
 _MAX_PLAUSIBLE_SIZE_M: Final = 500
 _MIN_PLAUSIBLE_SIZE_M: Final = 2
 _FLASH_BYTES_PER_TILE: Final = 12_000
 _MAX_OUT_OF_RANGE_SHARE: Final = 0.2
-_MAX_FRAME_DISAGREEMENT: Final = 0.06
-"""Upper quartile of the relative depth error between consecutive frames; a Kinect gives 0.02."""
 
 
 def check_building(building: Building) -> Iterator[str]:
@@ -34,7 +27,7 @@ def check_building(building: Building) -> Iterator[str]:
 
 
 def check_mission(world: World) -> Iterator[str]:
-    """Yield warnings about the flights, the radio links, the faults and a recording's frames."""
+    """Yield warnings about the flights, the radio links and the faults."""
     scenario = world.scenario
     yield from world.flight_plan.warnings
     if isolated_count := np.isinf(count_hops(world)).sum():
@@ -70,46 +63,9 @@ def check_mission(world: World) -> Iterator[str]:
     for index, fault in enumerate(scenario.faults):
         if fault.at_s >= scenario.duration_s + scenario.drain_s:
             yield f"faults[{index}].at_s = {fault.at_s:g} is after the end of the mission."
-    if world.recording:
-        yield from _check_recording(world, world.recording)
-    elif floors := sorted(
-        set(range(len(world.building.floor_levels_m))) - _list_visited_floors(world)
-    ):
+    floors = sorted(set(range(len(world.building.floor_levels_m))) - _list_visited_floors(world))
+    if floors and not world.recording:
         yield f"No scout flies on floors {floors}. Check building.entrance and swarm.drones."
-
-
-def _check_recording(world: World, recording: Recording) -> Iterator[str]:
-    if recording.unmatched_count:
-        yield (
-            f"{recording.unmatched_count} depth images are skipped, since no colour image or no "
-            f"pose is within {MAX_TIME_DIFFERENCE_S} s."
-        )
-    if idle_count := sum(len(frames) == 0 for frames in recording.scout_frames.values()):
-        yield f"{idle_count} scouts get no frame. Lower swarm.drones."
-    frames = recording.frames
-    indices = np.unique(np.linspace(0, len(frames) - 2, 12).astype(int))
-    errors = np.concatenate(
-        [_compare_depths(frames[index], frames[index + 1]) for index in indices]
-    )
-    error = np.quantile(errors, 0.75) if len(errors) else np.inf
-    if error > _MAX_FRAME_DISAGREEMENT:
-        finding = f"differ in depth by {error:.0%}" if len(errors) else "do not overlap"
-        yield (
-            f"Consecutive frames {finding}. Check building.intrinsics and building.depth_scale, "
-            "and that the poses are camera-to-world with the quaternion's scalar last."
-        )
-
-
-def _compare_depths(source: SensorFrame, target: SensorFrame) -> FloatArray:
-    """Return the relative depth errors of the points of `source` that `target` also sees."""
-    points = (unproject_frame(source)[0][::16] - target.position) @ target.rotation
-    points = points[points[:, 2] > 0.01]
-    pixels = np.rint(points[:, :2] / points[:, 2:] * target.intrinsics[:2] + target.intrinsics[2:])
-    is_inside = ((pixels >= 0) & (pixels < target.depth.shape[::-1])).all(axis=1)
-    columns, rows = pixels[is_inside].astype(int).T
-    depth = target.depth[rows, columns]
-    errors = np.abs(depth / points[is_inside, 2] - 1)
-    return np.asarray(errors[(depth > 0) & np.isfinite(depth)])
 
 
 def _list_visited_floors(world: World) -> set[int]:

@@ -1,27 +1,83 @@
-"""Loads the images of a recording on demand, so memory does not grow with their number."""
+"""The posed frames of a recording.
 
-from collections.abc import Sequence
-from dataclasses import replace
-from pathlib import Path
-from typing import overload
+Every image is decoded once. Two small copies go to an unnamed temporary file, so memory does not
+grow with the images' number: the frame that a scout gets, and a depth preview for the checks.
+"""
+
+import os
+import pickle
+import tempfile
+import weakref
+from collections import deque
+from collections.abc import Iterator, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
+from dataclasses import dataclass, replace
+from typing import Any, Final, Self, overload
 
 import numpy as np
-from numpy.typing import NDArray
-from PIL import Image
+from numpy.typing import ArrayLike, NDArray
+from scipy.spatial.transform import Rotation
 
 from tilemesh.protocol.hardware import SensorFrame
 from tilemesh.scenario.errors import ScenarioError
-from tilemesh.scenario.schema import Scenario
-from tilemesh.world.recording.index import FrameRecord
+from tilemesh.scenario.schema import SensorSection
+from tilemesh.world.arrays import FloatArray, IndexArray
+from tilemesh.world.recording.images import RgbdImage, resize_image, subsample_depth
+from tilemesh.world.recording.source import FrameSource, track_progress
 from tilemesh.world.sensor.camera import compute_ray_lengths
 
+_PREVIEW_SIDE_PX: Final = 128
+_DECODER_THREAD_COUNT: Final = 8
+_RECORD_TYPE: Final = np.dtype(
+    [
+        ("source_index", np.int64),
+        ("image_index", np.int64),
+        ("time_s", np.float64),
+        ("position", np.float64, 3),
+        ("rotation", np.float64, (3, 3)),
+        ("depth_scale", np.float64),
+        ("preview_key", np.int64),
+        ("scout_key", np.int64),
+    ]
+)
 
+
+class ImageCache:
+    """Reads use no file position, so forked processes can share the file."""
+
+    def __init__(self) -> None:
+        self._file = tempfile.TemporaryFile()  # noqa: SIM115
+        weakref.finalize(self, self._file.raw.close)
+        self._offsets = [0]
+
+    def add_image(self, image: RgbdImage) -> int:
+        """Return the image's key."""
+        try:
+            pickle.dump(image, self._file)
+            self._file.flush()
+        except OSError as error:
+            raise ScenarioError(
+                f"cannot cache the recording's frames in {tempfile.gettempdir()}: "
+                f"{error.strerror}; set TMPDIR to another directory"
+            ) from error
+        self._offsets.append(self._file.tell())
+        return len(self._offsets) - 2
+
+    def load_image(self, key: int) -> RgbdImage:
+        start, end = self._offsets[key : key + 2]
+        image: RgbdImage = pickle.loads(os.pread(self._file.fileno(), end - start, start))
+        return image
+
+
+@dataclass(frozen=True)
 class RecordedFrames(Sequence[SensorFrame]):
-    """Full-resolution frames. Depth beyond `sensor.range_m` reads as free up to that range."""
+    """Frames in order of source and image. Iteration decodes them again at full resolution."""
 
-    def __init__(self, records: Sequence[FrameRecord], scenario: Scenario) -> None:
-        self.records = records
-        self._scenario = scenario
+    records: NDArray[Any]
+    sources: Sequence[FrameSource]
+    cache: ImageCache
+    range_m: float
+    """Depth beyond it reads as free up to it."""
 
     def __len__(self) -> int:
         return len(self.records)
@@ -29,53 +85,96 @@ class RecordedFrames(Sequence[SensorFrame]):
     @overload
     def __getitem__(self, index: int) -> SensorFrame: ...
     @overload
-    def __getitem__(self, index: slice) -> "RecordedFrames": ...
-    def __getitem__(self, index: int | slice) -> "SensorFrame | RecordedFrames":
-        if isinstance(index, slice):
-            return RecordedFrames(self.records[index], self._scenario)
-        return _load_frame(self.records[index], self._scenario)
+    def __getitem__(self, index: slice | NDArray[Any]) -> Self: ...
+    def __getitem__(self, index: int | slice | NDArray[Any]) -> SensorFrame | Self:
+        frames = replace(self, records=np.atleast_1d(self.records[index]))
+        return frames if isinstance(index, slice | np.ndarray) else next(iter(frames))
+
+    def __iter__(self) -> Iterator[SensorFrame]:
+        for part in self.split_sources():
+            images = _decode_images(part.source, part.records["image_index"])
+            for index, image in enumerate(images):
+                yield part._create_frame(index, image)
+
+    @property
+    def positions(self) -> FloatArray:
+        return self.records["position"]
+
+    @property
+    def rotations(self) -> FloatArray:
+        return self.records["rotation"]
+
+    @property
+    def times_s(self) -> FloatArray:
+        return self.records["time_s"]
+
+    @property
+    def source(self) -> FrameSource:
+        """The source of the first frame."""
+        return self.sources[int(self.records["source_index"][0])]
+
+    def split_sources(self) -> list[Self]:
+        source_indices = self.records["source_index"]
+        return [self[source_indices == index] for index in np.unique(source_indices)]
+
+    def replace_fields(self, **values: ArrayLike) -> Self:
+        records = self.records.copy()
+        for name, value in values.items():
+            records[name] = value
+        return replace(self, records=records)
+
+    def load_preview_image(self, index: int) -> RgbdImage:
+        return self.cache.load_image(self.records["preview_key"][index])
+
+    def load_preview(self, index: int, min_side: int = _PREVIEW_SIDE_PX) -> SensorFrame:
+        return self._create_frame(index, subsample_depth(self.load_preview_image(index), min_side))
+
+    def load_scout_frame(self, index: int) -> SensorFrame:
+        return self._create_frame(index, self.cache.load_image(self.records["scout_key"][index]))
+
+    def _create_frame(self, index: int, image: RgbdImage) -> SensorFrame:
+        height, width = image.depth.shape
+        depth = (image.depth / self.records["depth_scale"][index]).astype(np.float32)
+        depth[depth * compute_ray_lengths(width, height, image.intrinsics) > self.range_m] = np.inf
+        pose = self.positions[index].copy(), self.rotations[index].copy()
+        return SensorFrame(depth, image.get_color(), *pose, image.intrinsics, self.range_m)
 
 
-def resize_frame(frame: SensorFrame, width: int, height: int) -> SensorFrame:
-    """Resample at the nearest pixel, since averaging across a depth edge invents surface."""
-    source_height, source_width = frame.depth.shape
-    x_scale, y_scale = width / source_width, height / source_height
-    pixels = np.ix_(
-        ((np.arange(height) + 0.5) / y_scale).astype(int),
-        ((np.arange(width) + 0.5) / x_scale).astype(int),
-    )
-    fx, fy, cx, cy = frame.intrinsics
-    intrinsics = fx * x_scale, fy * y_scale, (cx + 0.5) * x_scale - 0.5, (cy + 0.5) * y_scale - 0.5
-    return replace(
-        frame, depth=frame.depth[pixels], color=frame.color[pixels], intrinsics=intrinsics
-    )
+def read_frames(sources: Sequence[FrameSource], sensor: SensorSection) -> RecordedFrames:
+    """Decode and cache the images that have a pose. The depth scale is left at 1."""
+    cache, tables = ImageCache(), []
+    for source_index, source in enumerate(sources):
+        indices = np.flatnonzero(np.isfinite(source.poses[:, 0]))
+        records = np.ones(len(indices), _RECORD_TYPE)
+        records["source_index"], records["image_index"] = source_index, indices
+        records["time_s"], records["position"] = source.times_s[indices], source.poses[indices, :3]
+        records["rotation"] = Rotation.from_quat(source.poses[indices, 3:]).as_matrix()
+        for index, image in enumerate(
+            track_progress(_decode_images(source, indices), "Reading frames", len(indices))
+        ):
+            preview = subsample_depth(image, _PREVIEW_SIDE_PX)
+            scout_image = resize_image(image, sensor.width, sensor.height)
+            records["preview_key"][index] = cache.add_image(preview)
+            records["scout_key"][index] = cache.add_image(scout_image)
+        tables.append(records)
+    return RecordedFrames(np.concatenate(tables), sources, cache, sensor.range_m)
 
 
-def _load_frame(record: FrameRecord, scenario: Scenario) -> SensorFrame:
-    intrinsics, range_m = scenario.building.intrinsics, scenario.sensor.range_m
-    assert intrinsics is not None
-    raw_depth, color = _read_image(record.depth_path), _read_image(record.color_path, "RGB")
-    if raw_depth.ndim != 2 or raw_depth.dtype.itemsize < 2:
-        raise ScenarioError(f"{record.depth_path}: expected a 16-bit, single-channel depth image")
-    height, width = raw_depth.shape
-    if color.shape[:2] != (height, width):
-        raise ScenarioError(
-            f"{record.color_path} has {color.shape[1]} x {color.shape[0]} pixels, but its depth "
-            f"image has {width} x {height}"
-        )
-    if not (0 < intrinsics[2] < width and 0 < intrinsics[3] < height):
-        raise ScenarioError(
-            f"building.intrinsics: cx = {intrinsics[2]:g}, cy = {intrinsics[3]:g} is outside the "
-            f"{width} x {height} pixels of {record.depth_path}; the order is [fx, fy, cx, cy]"
-        )
-    depth = np.fmax(raw_depth / scenario.building.depth_scale, 0).astype(np.float32)
-    depth[depth * compute_ray_lengths(width, height, intrinsics) > range_m] = np.inf
-    return SensorFrame(depth, color, record.position, record.rotation, intrinsics, range_m)
+def concatenate_frames(parts: Sequence[RecordedFrames]) -> RecordedFrames:
+    return replace(parts[0], records=np.concatenate([part.records for part in parts]))
 
 
-def _read_image(path: Path, mode: str | None = None) -> NDArray[np.uint8]:
-    try:
-        with Image.open(path) as image:
-            return np.asarray(image.convert(mode) if mode else image)
-    except (OSError, SyntaxError, Image.DecompressionBombError) as error:
-        raise ScenarioError(f"building.path: cannot read the image {path}: {error}") from error
+def sample_indices(length: int, max_count: int) -> IndexArray:
+    """Return up to `max_count` evenly spaced indices below `length`."""
+    return np.linspace(0, length - 1, min(length, max_count)).round().astype(np.int64)
+
+
+def _decode_images(source: FrameSource, indices: IndexArray) -> Iterator[RgbdImage]:
+    """Decode in parallel, with a bounded number of images in memory."""
+    pending: deque[Future[RgbdImage]] = deque()
+    with ThreadPoolExecutor(_DECODER_THREAD_COUNT) as executor:
+        for decoder in source.read_images(indices):
+            pending.append(executor.submit(decoder))
+            if len(pending) > _DECODER_THREAD_COUNT:
+                yield pending.popleft().result()
+    yield from (future.result() for future in pending)

@@ -6,13 +6,14 @@ import pytest
 from PIL import Image
 
 from tests.sample_data import get_sample_path
-from tests.world.tum_directory import BUILDING, write_recording
+from tests.world.recording.captures import open_world
+from tests.world.recording.tum_directory import BUILDING, write_recording
 from tilemesh.api import run_mission
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.scenario.loader import load_scenario
 from tilemesh.world.inspection.checks import check_mission
 from tilemesh.world.raycast import RayCaster
-from tilemesh.world.recording.index import read_recording_index
+from tilemesh.world.recording.tum import TumSource
 from tilemesh.world.sensor.camera import unproject_frame
 from tilemesh.world.world import build_world
 
@@ -36,9 +37,12 @@ def list_scout_frames(world):
 
 
 def summarize_index(directory):
+    source = TumSource(directory, load_scenario(directory / "scenario.toml").building)
+    indices = np.flatnonzero(np.isfinite(source.poses[:, 0]))
+    images = [decode() for decode in source.read_images(indices)]
     return [
-        (record.depth_path, record.color_path, record.position.tolist(), record.rotation.tolist())
-        for record in read_recording_index(directory).records
+        (hash(image.depth.tobytes()), hash(image.color.tobytes()), pose.tolist())
+        for image, pose in zip(images, source.poses[indices], strict=True)
     ]
 
 
@@ -49,7 +53,7 @@ def test_every_fifth_frame_is_held_out_and_the_rest_are_divided_into_runs(scenar
     assert runs == [[0, 1, 2, 3, 5, 6], [7, 8, 10, 11, 12], [13, 15, 16, 17, 18]]
     assert world.create_mission_plan(b"key").replica_count == 3
     assert world.grid.cell_m == 0.25
-    assert list(check_mission(world)) == []
+    assert [*check_mission(world), *world.building.warnings] == []
 
 
 def test_resized_frames_lie_on_the_recorded_surface_within_range(scenario_path):
@@ -75,6 +79,9 @@ def test_resized_frames_lie_on_the_recorded_surface_within_range(scenario_path):
         lambda text: text.rstrip(),
         lambda text: "\n".join(reversed(text.splitlines())),
         lambda text: text + text,
+        lambda text: "timestamp value\n" + text,
+        lambda text: re.sub(r"\.(?=\d)", ",", text),
+        lambda text: re.sub(r"\.(?=\d)", ",", text).replace(" ", ";"),
     ],
     ids=[
         "bom",
@@ -87,6 +94,9 @@ def test_resized_frames_lie_on_the_recorded_surface_within_range(scenario_path):
         "no-newline",
         "reversed",
         "repeated",
+        "header",
+        "decimal-commas",
+        "semicolons",
     ],
 )
 def test_index_files_read_the_same_however_they_are_saved(scenario_path, rewrite):
@@ -102,13 +112,13 @@ def test_index_files_read_the_same_however_they_are_saved(scenario_path, rewrite
     ("name", "content", "message"),
     [
         ("groundtruth.txt", "1 0 0 0 0 0 1", "groundtruth.txt, line 1: expected the 8 numbers"),
-        ("groundtruth.txt", "#\n1 0 0 inf 0 0 0 1", "line 2: expected a finite number, got 'inf'"),
+        ("groundtruth.txt", "#\n1 0 0 x 0 0 0 1", "line 2: expected a number, got 'x'"),
         ("groundtruth.txt", "1 0 0 0 0 0 0 2", "the quaternion's norm is 2"),
-        ("groundtruth.txt", "1 0 0 0 0 0 0 0", "every pose has a NaN or a zero quaternion"),
-        ("groundtruth.txt", "1 0 0 0 0 0 0 1", "0 depth images have a colour image and a pose"),
+        ("groundtruth.txt", "1 0 0 0 0 0 0 0", "no depth image has a tracked pose"),
+        ("groundtruth.txt", "1 0 0 0 0 0 0 1", "and the poses 1.000 to 1.000 s"),
         ("depth.txt", "# nothing", "depth.txt has no entries"),
-        ("rgb.txt", "timestamp filename", "rgb.txt, line 1: expected a finite number"),
-        ("rgb.txt", "1305031453,011 rgb/0.png", "rgb.txt, line 1: expected a finite number"),
+        ("rgb.txt", "1 a.png\nx b.png", "rgb.txt, line 2: expected a number"),
+        ("rgb.txt", "1305031453.011", "rgb.txt, line 1: expected 'timestamp filename'"),
         ("depth/3.png", "truncated", "cannot read the image"),
         ("rgb/3.png", None, "3.png"),
         ("groundtruth.txt", None, "groundtruth.txt"),
@@ -131,7 +141,7 @@ def test_tracking_gap_skips_its_frame_alone(scenario_path, pose):
     lines[1:3] = [f"{line.split()[0]} {pose}" for line in lines[1:3]]
     (directory / "groundtruth.txt").write_text("\n".join(lines))
     assert summarize_index(directory) == expected
-    assert read_recording_index(directory).unmatched_count == 1
+    assert "1 of 20 depth" in build_world(load_scenario(scenario_path)).building.warnings[0]
 
 
 def test_eight_bit_depth_is_refused(scenario_path):
@@ -141,7 +151,7 @@ def test_eight_bit_depth_is_refused(scenario_path):
 
 
 def test_frame_limit_is_enforced(scenario_path, monkeypatch):
-    monkeypatch.setattr("tilemesh.world.recording.index.MAX_FRAME_COUNT", 19)
+    monkeypatch.setattr("tilemesh.world.recording.tum.MAX_FRAME_COUNT", 19)
     with pytest.raises(ScenarioError, match="limit of 19 images"):
         build_world(load_scenario(scenario_path))
 
@@ -150,13 +160,19 @@ def test_frame_limit_is_enforced(scenario_path, monkeypatch):
     ("override", "warning"),
     [
         ("swarm.drones=30", "8 scouts get no frame"),
-        ("building.intrinsics=[15, 15, 47.5, 35.5]", "Consecutive frames differ"),
+        ("duration_s=1", "11 frames are not mapped"),
         ("duration_s=1", "The first sweep ends at"),
     ],
 )
 def test_inspection_names_a_wrong_setting(scenario_path, override, warning):
     world = build_world(load_scenario(scenario_path, [override]))
-    assert any(warning in text for text in check_mission(world))
+    assert any(warning in text for text in (*check_mission(world), *world.building.warnings))
+
+
+@pytest.mark.parametrize("intrinsics", [None, (15, 15, 47.5, 35.5), (48, 48, 200, 35.5)])
+def test_missing_or_wrong_intrinsics_are_refused(scenario_path, intrinsics):
+    with pytest.raises(ScenarioError, match=r"building\.intrinsics"):
+        open_world({"path": str(scenario_path.parent), "intrinsics": intrinsics})
 
 
 def test_sample_recording_is_consistent(scenario_path):
@@ -166,7 +182,7 @@ def test_sample_recording_is_consistent(scenario_path):
     ]
     world = build_world(load_scenario(scenario_path, overrides))
     assert (len(world.recording.frames), len(world.held_out_frames)) == (32, 6)
-    assert list(check_mission(world)) == []
+    assert [*check_mission(world), *world.building.warnings] == []
 
 
 def test_swarm_maps_a_recording(scenario_path):

@@ -1,0 +1,139 @@
+"""Decodes, filters and resamples the images of a frame."""
+
+from pathlib import Path
+from typing import IO, Any, Final, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+from PIL import Image
+
+from tilemesh.scenario.errors import ScenarioError
+from tilemesh.world.arrays import FloatArray, IndexArray
+from tilemesh.world.sensor.camera import Intrinsics, compute_pixel_rays
+
+_GREY: Final = 128
+_MIN_NEIGHBOR_TOLERANCE: Final = 0.03
+_MAX_SURFACE_SLOPE: Final = 3
+
+
+class ColorCamera(NamedTuple):
+    """A colour camera whose view differs from the depth camera's."""
+
+    intrinsics: Intrinsics
+    rotation: FloatArray = np.eye(3)
+    """Colour camera to depth camera."""
+    position: FloatArray = np.zeros(3)
+    """In the depth camera's frame, in depth units."""
+
+
+class RgbdImage(NamedTuple):
+    depth: NDArray[np.float32]
+    """(height, width) in the recording's depth units; 0 is no reading."""
+    color: NDArray[np.uint8] | None
+    """(height, width, 3) RGB, registered to `depth`."""
+    intrinsics: Intrinsics
+
+    def get_color(self) -> NDArray[np.uint8]:
+        if self.color is None:
+            return np.full((*self.depth.shape, 3), _GREY, np.uint8)
+        return self.color
+
+
+def decode_image(file: Path | IO[bytes], name: object, mode: str | None = None) -> NDArray[Any]:
+    try:
+        with Image.open(file) as image:
+            return np.asarray(image.convert(mode) if mode else image)
+    except (OSError, SyntaxError, ValueError, Image.DecompressionBombError) as error:
+        raise ScenarioError(f"building.path: cannot read the image {name}: {error}") from error
+
+
+def create_rgbd_image(
+    raw_depth: NDArray[Any],
+    color: NDArray[np.uint8] | None,
+    intrinsics: Intrinsics,
+    color_camera: ColorCamera | None,
+    name: object,
+) -> RgbdImage:
+    """Without `color_camera`, `color` has the view of `raw_depth`, at any size."""
+    if raw_depth.ndim != 2 or raw_depth.dtype.itemsize < 2:
+        raise ScenarioError(f"{name}: expected a 16-bit or float, single-channel depth image")
+    height, width = raw_depth.shape
+    if not is_principal_point_central(intrinsics, raw_depth.shape, tolerance=0.45):
+        raise ScenarioError(
+            f"building.intrinsics: cx = {intrinsics[2]:g}, cy = {intrinsics[3]:g} is outside the "
+            f"{width} x {height} pixels of {name}; the order is [fx, fy, cx, cy]"
+        )
+    # Some drivers write the largest 16-bit value for no reading. NaN fails both comparisons.
+    limit = np.iinfo(np.uint16).max if raw_depth.dtype.itemsize == 2 else np.inf
+    depth = np.where((raw_depth > 0) & (raw_depth < limit), raw_depth, 0).astype(np.float32)
+    _remove_speckles(depth, max(_MIN_NEIGHBOR_TOLERANCE, _MAX_SURFACE_SLOPE / intrinsics[0]))
+    if color is not None and color_camera:
+        points = compute_pixel_rays(width, height, intrinsics) * depth.reshape(-1, 1)
+        points = (points - color_camera.position) @ color_camera.rotation
+        rows, columns, is_inside = project_points(points, color_camera.intrinsics, color.shape)
+        color = np.where(is_inside[:, None], color[rows, columns], _GREY).reshape(height, width, 3)
+    elif color is not None and color.shape[:2] != depth.shape:
+        color = _resample_nearest(color, width, height)
+    return RgbdImage(depth, color, intrinsics)
+
+
+def is_principal_point_central(
+    intrinsics: Intrinsics, shape: tuple[int, ...], tolerance: float
+) -> bool:
+    """`tolerance` is the allowed offset from the image's centre, as a share of its size."""
+    offsets = (np.array(intrinsics[2:]) + 0.5) / shape[1::-1] - 0.5
+    return bool(np.abs(offsets).max() < tolerance)
+
+
+def scale_intrinsics(
+    intrinsics: Intrinsics, source_shape: tuple[int, ...], target_shape: tuple[int, ...]
+) -> Intrinsics:
+    fx, fy, cx, cy = intrinsics
+    x_scale, y_scale = target_shape[1] / source_shape[1], target_shape[0] / source_shape[0]
+    return fx * x_scale, fy * y_scale, (cx + 0.5) * x_scale - 0.5, (cy + 0.5) * y_scale - 0.5
+
+
+def project_points(
+    points: NDArray[np.floating], intrinsics: Intrinsics, shape: tuple[int, ...]
+) -> tuple[IndexArray, IndexArray, NDArray[np.bool_]]:
+    """Return the row and column of (..., 3) camera-frame points, and whether each is in view."""
+    fx, fy, cx, cy = intrinsics
+    depth = np.maximum(points[..., 2], 1e-6)
+    rows = np.rint(points[..., 1] / depth * fy + cy)
+    columns = np.rint(points[..., 0] / depth * fx + cx)
+    is_inside = (rows >= 0) & (rows < shape[0]) & (columns >= 0) & (columns < shape[1])
+    is_inside &= points[..., 2] > 0
+    return (rows * is_inside).astype(np.int64), (columns * is_inside).astype(np.int64), is_inside
+
+
+def resize_image(image: RgbdImage, width: int, height: int) -> RgbdImage:
+    """Resample at the nearest pixel, since averaging across a depth edge invents surface."""
+    return RgbdImage(
+        _resample_nearest(image.depth, width, height),
+        None if image.color is None else _resample_nearest(image.color, width, height),
+        scale_intrinsics(image.intrinsics, image.depth.shape, (height, width)),
+    )
+
+
+def subsample_depth(image: RgbdImage, min_side: int) -> RgbdImage:
+    """Keep every nth row and column, so that the longer side has at least `min_side` pixels."""
+    stride = max(1, max(image.depth.shape) // min_side)
+    fx, fy, cx, cy = (value / stride for value in image.intrinsics)
+    return RgbdImage(image.depth[::stride, ::stride].copy(), None, (fx, fy, cx, cy))
+
+
+def _resample_nearest(pixels: NDArray[Any], width: int, height: int) -> NDArray[Any]:
+    rows = ((np.arange(height) + 0.5) / (height / pixels.shape[0])).astype(int)
+    columns = ((np.arange(width) + 0.5) / (width / pixels.shape[1])).astype(int)
+    return np.asarray(pixels[np.ix_(rows, columns)])
+
+
+def _remove_speckles(depth: NDArray[np.float32], tolerance: float) -> None:
+    """Clear each reading with fewer than 2 of 8 neighbours within the relative `tolerance`."""
+    height, width = depth.shape
+    padded, low, high = np.pad(depth, 1), depth * (1 - tolerance), depth * (1 + tolerance)
+    match_counts = np.zeros(depth.shape, np.uint8)
+    for row, column in np.ndindex(3, 3):
+        shifted = padded[row : row + height, column : column + width]
+        match_counts += (shifted >= low) & (shifted <= high)
+    depth[match_counts < 3] = 0

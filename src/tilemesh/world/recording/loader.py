@@ -1,0 +1,136 @@
+"""Opens the recordings of a scenario, checks them, and describes their site.
+
+A key of the scenario overrides what a format declares, and both are tested against the frames.
+Every inference is recorded in `Building.notes`; an ambiguous one is an error that names the key.
+"""
+
+from collections.abc import Sequence
+from dataclasses import replace
+from pathlib import Path
+from typing import Final
+
+import numpy as np
+
+from tilemesh.scenario.errors import ScenarioError
+from tilemesh.scenario.schema import BAG_SUFFIXES, BuildingSection, Scenario
+from tilemesh.world.arrays import FloatArray, convert_to_vector
+from tilemesh.world.building import Building
+from tilemesh.world.coordinates import describe_site_offset, find_site_offset
+from tilemesh.world.recording import survey, tracking
+from tilemesh.world.recording.calibration import calibrate_frames
+from tilemesh.world.recording.frames import RecordedFrames, concatenate_frames, read_frames
+from tilemesh.world.recording.orientation import find_rotation_to_z_up
+from tilemesh.world.recording.source import MAX_FRAME_COUNT, FrameSource
+from tilemesh.world.recording.tum import INDEX_NAMES, TumSource
+
+MIN_FRAME_COUNT: Final = 5
+
+
+def load_recordings(scenario: Scenario) -> tuple[RecordedFrames, Building]:
+    """Return the tracked frames, with z up, and their points as a building without faces."""
+    section = scenario.building
+    sources = [source for path in section.paths for source in _open_sources(Path(path), section)]
+    if sum(len(source.times_s) for source in sources) > MAX_FRAME_COUNT:
+        raise ScenarioError(f"building.path exceeds the limit of {MAX_FRAME_COUNT:,} depth images")
+    parts = read_frames(sources, scenario.sensor).split_sources()
+    frames = concatenate_frames([_verify_frames(part, section) for part in parts])
+    notes, warnings = [], []
+    for source in sources:
+        prefix = f"{source.name}: " if len(sources) > 1 else ""
+        notes += [prefix + note for note in source.notes]
+        warnings += [prefix + warning for warning in source.warnings]
+    rotation = find_rotation_to_z_up(frames, section.up_axis, notes, warnings)
+    positions = frames.positions @ rotation.T
+    offset = find_site_offset(positions.min(axis=0))
+    frames = frames.replace_fields(
+        position=positions - offset, rotation=rotation @ frames.rotations
+    )
+    notes += describe_site_offset(offset)
+    warnings += tracking.check_revisits(frames)
+    building = _create_building(frames, section, offset, notes)
+    return frames, replace(building, notes=tuple(notes), warnings=tuple(warnings))
+
+
+def _open_sources(path: Path, section: BuildingSection) -> Sequence[FrameSource]:
+    if any((path / name).exists() for name in INDEX_NAMES):
+        return [TumSource(path, section)]
+    files = sorted(path.glob("[!.]*")) if path.is_dir() else [path]
+    parts = [file for file in files if file.suffix in BAG_SUFFIXES]
+    if (path / "metadata.yaml").exists():
+        parts = [path]
+    if not parts:
+        raise ScenarioError(
+            f"building.path: {path} is neither a TUM directory with {', '.join(INDEX_NAMES)}, nor "
+            f"a ROS bag ({', '.join(BAG_SUFFIXES)}) or the directory of one"
+        )
+    # Imported here, since no other kind of building needs rosbags.
+    from tilemesh.world.recording.ros.bag import Bag
+    from tilemesh.world.recording.ros.source import open_bag_sources
+
+    return open_bag_sources(Bag(path, parts), section)
+
+
+def _verify_frames(frames: RecordedFrames, section: BuildingSection) -> RecordedFrames:
+    """Return one source's frames in metres, without those from lost tracking."""
+    source, posed_count = frames.source, len(frames)
+    frames = frames.replace_fields(position=frames.positions * (section.scale or 1))
+    frames = tracking.remove_frozen_frames(frames)
+    moving_count = len(frames)
+    if moving_count >= MIN_FRAME_COUNT:
+        frames = tracking.remove_misplaced_frames(calibrate_frames(frames, section.depth_scale))
+    image_count = len(source.times_s)
+    skipped_counts = {
+        "without a pose": image_count - posed_count,
+        "with a frozen pose": posed_count - moving_count,
+        "with a pose that contradicts the other frames": moving_count - len(frames),
+    }
+    if reasons := ", ".join(f"{count} {text}" for text, count in skipped_counts.items() if count):
+        source.warnings.append(
+            f"{image_count - len(frames)} of {image_count} depth images are skipped, since "
+            f"tracking was lost: {reasons}."
+        )
+    if len(frames) < MIN_FRAME_COUNT:
+        problem = f"{source.name} has {len(frames)} usable frames, and needs {MIN_FRAME_COUNT}."
+        raise ScenarioError(" ".join([problem, *source.warnings]))
+    return frames
+
+
+def _create_building(
+    frames: RecordedFrames, section: BuildingSection, offset: FloatArray, notes: list[str]
+) -> Building:
+    points = survey.collect_points(frames)
+    if len(points) == 0:
+        raise ScenarioError(
+            f"building.path: no depth reading is within sensor.range_m = {frames.range_m:g}; "
+            "check building.depth_scale"
+        )
+    extent = survey.find_extent(points)
+    if section.bounds:
+        bounds = np.array(section.bounds) - offset
+    else:
+        corners = np.concatenate([extent, frames.positions])
+        margin_m = survey.MARGIN_M
+        bounds = np.array([corners.min(axis=0) - margin_m, corners.max(axis=0) + margin_m])
+    is_inside = survey.is_within_bounds(points, bounds)
+    if not is_inside.any():
+        raise ScenarioError(
+            "building.bounds contains none of the recording, which spans "
+            f"{np.round(extent + offset, 2).tolist()} in metres with z up"
+        )
+    if not section.bounds and (stray_count := np.count_nonzero(~is_inside)):
+        notes.append(f"{stray_count} stray points are outside the mapped volume (building.bounds)")
+    levels_m = tuple(level_m - float(offset[2]) for level_m in section.floor_levels_m or ())
+    if levels_m and levels_m[-1] >= bounds[1, 2]:
+        raise ScenarioError(
+            f"building.floor_levels_m: {levels_m[-1] + offset[2]:g} is not below the top of the "
+            f"bounds at {bounds[1, 2] + offset[2]:.2f}; levels are in metres with z up"
+        )
+    return Building(
+        vertices=points[is_inside],
+        faces=np.empty((0, 3), np.int32),
+        face_colors=np.empty((0, 3), np.uint8),
+        bounds=(convert_to_vector(bounds[0]), convert_to_vector(bounds[1])),
+        floor_levels_m=levels_m or survey.find_floor_levels(frames, bounds),
+        entrance=convert_to_vector(frames.positions[0]),
+        site_offset=convert_to_vector(offset),
+    )

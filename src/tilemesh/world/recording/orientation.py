@@ -1,0 +1,105 @@
+"""Finds the rotation that turns a recording's world to z up.
+
+A camera is rarely rolled, so its x axis is close to horizontal at every heading.
+"""
+
+from typing import Final
+
+import numpy as np
+from scipy.spatial.transform import Rotation
+
+from tilemesh.scenario.errors import ScenarioError
+from tilemesh.world.arrays import FloatArray
+from tilemesh.world.coordinates import ROTATIONS_TO_Z_UP
+from tilemesh.world.recording.frames import RecordedFrames, sample_indices
+from tilemesh.world.recording.survey import sample_surface
+
+_MAX_ROLL_SINE: Final = 0.35
+_MIN_TILT_DEG: Final = 1.0
+_WARNING_TILT_DEG: Final = 6.0
+_SAME_VERTICAL_COSINE: Final = 0.996
+_SAME_NORMAL_COSINE: Final = 0.985
+_USUAL_AXES: Final = ("z", "y", "-y")
+"""Of robots, of phones, and of visual SLAM."""
+
+
+def find_rotation_to_z_up(
+    frames: RecordedFrames, up_axis: str | None, notes: list[str], warnings: list[str]
+) -> FloatArray:
+    axis = up_axis or _infer_up_axis(frames)
+    if up_axis is None and axis != "z":
+        notes.append(f"the cameras show that {axis} is up: turning it to z (building.up_axis)")
+    rotation = np.asarray(ROTATIONS_TO_Z_UP[axis], np.float64)
+    camera_vertical, floor_normal = _estimate_verticals(frames)
+    leveling, _ = Rotation.align_vectors([0, 0, 1], rotation @ floor_normal)
+    tilt_deg = np.degrees(leveling.magnitude())
+    # Visual SLAM has no gravity sensor: its world is as tilted as its first camera was.
+    is_slam_world = axis in ("-y", _find_first_camera_axis(frames)) and axis != "z"
+    if is_slam_world and tilt_deg > _MIN_TILT_DEG:
+        notes.append(f"the floor is tilted by {tilt_deg:.0f} degrees in the poses: levelling it")
+        return np.asarray(leveling.as_matrix() @ rotation)
+    if tilt_deg > _WARNING_TILT_DEG and camera_vertical @ floor_normal > _SAME_VERTICAL_COSINE:
+        warnings.append(
+            f"Both the floor and the camera are tilted by {tilt_deg:.0f} degrees. Unless the site "
+            "slopes, the poses are not aligned with gravity, and floor plans will be wrong."
+        )
+    return rotation
+
+
+def _infer_up_axis(frames: RecordedFrames) -> str:
+    camera_up = -frames.rotations[:, :, 1].mean(axis=0)
+    directions = {axis: rotation[2] for axis, rotation in ROTATIONS_TO_Z_UP.items()}
+    if (first_axis := _find_first_camera_axis(frames)) and camera_up @ directions[first_axis] > 0.4:
+        return first_axis
+    candidates = [
+        axis
+        for axis, direction in directions.items()
+        if np.sqrt(np.mean((frames.rotations[:, :, 0] @ direction) ** 2)) < _MAX_ROLL_SINE
+        and camera_up @ direction > -0.1
+    ]
+    # A z-up world with an inverted camera looks the same as a z-down world.
+    upright = [axis for axis in candidates if camera_up @ directions[axis] > 0.4 and axis != "-z"]
+    if "z" in upright or (_is_z_declared(frames) and not {"y", "-y"} & set(upright)):
+        return "z"
+    candidates = [axis for axis in candidates if axis in _USUAL_AXES] or upright
+    if len(candidates) > 1:
+        # With a single heading, the direction of travel is taken to be horizontal.
+        extents_m = np.ptp(frames.positions, axis=0)
+        candidates = [axis for axis in candidates if abs(extents_m @ directions[axis]) < 1]
+    if "z" in candidates and _is_z_declared(frames):
+        return "z"
+    if len(candidates) == 1:
+        return candidates[0]
+    raise ScenarioError(
+        "the camera's orientations do not show which axis of the poses is up; set "
+        f"building.up_axis to one of {', '.join(directions)}"
+    )
+
+
+def _is_z_declared(frames: RecordedFrames) -> bool:
+    return all(source.declares_z_up for source in frames.sources)
+
+
+def _find_first_camera_axis(frames: RecordedFrames) -> str | None:
+    """Return the first camera's up axis if the world has that camera's origin and axes."""
+    rotation = frames.rotations[0]
+    if np.linalg.norm(frames.positions[0]) > 0.05 or np.abs(rotation).max(axis=0).min() < 0.998:
+        return None
+    return max(ROTATIONS_TO_Z_UP, key=lambda axis: -rotation[:, 1] @ ROTATIONS_TO_Z_UP[axis][2])
+
+
+def _estimate_verticals(frames: RecordedFrames) -> tuple[FloatArray, FloatArray]:
+    """Return the up direction that the cameras suggest, and the commonest normal near it."""
+    rights, camera_up = frames.rotations[:, :, 0], -frames.rotations[:, :, 1].mean(axis=0)
+    vertical = np.linalg.solve(rights.T @ rights / len(rights) + 0.01 * np.eye(3), camera_up)
+    vertical = camera_vertical = vertical / np.linalg.norm(vertical)
+    _, normals = sample_surface(frames)
+    normals = normals[normals @ vertical > 0.7]
+    if len(normals):
+        candidates = normals[sample_indices(len(normals), 200)]
+        support_counts = (normals @ candidates.T > _SAME_NORMAL_COSINE).sum(axis=0)
+        vertical = candidates[support_counts.argmax()]
+        for _ in range(3):
+            vertical = np.median(normals[normals @ vertical > _SAME_NORMAL_COSINE], axis=0)
+            vertical /= np.linalg.norm(vertical)
+    return np.asarray(camera_vertical, np.float64), np.asarray(vertical, np.float64)

@@ -1,0 +1,1 @@
+"""Reads recordings from ROS 1 and ROS 2 bags."""
