@@ -110,6 +110,7 @@ def withhold_views(database, layout):
 
 def run_benchmark(browser, directory, database, browser_count):
     layout = TabletStore(database).read_layout()
+    TabletStore(database).initialize(layout)  # Upgrades the copy of an earlier format.
     views = withhold_views(database, layout)
     endpoint = create_endpoint()
     start_s = time.perf_counter()

@@ -19,6 +19,7 @@ from tilemesh.viewer.access import AccessMiddleware
 from tilemesh.viewer.annotations import RevisionConflictError
 from tilemesh.viewer.api import annotations, downloads, navigation, status, tiles
 from tilemesh.viewer.archive import find_tablet_directory
+from tilemesh.viewer.batching import BatchingMiddleware
 from tilemesh.viewer.clock import LiveClock
 from tilemesh.viewer.endpoint import Endpoint, open_listener
 from tilemesh.viewer.tablet_map import TabletMap
@@ -40,6 +41,7 @@ def create_app(tablet_map: TabletMap, endpoint: Endpoint, clock: LiveClock | Non
     for module in (status, tiles, navigation, annotations, downloads):
         app.include_router(module.router, prefix="/api")
     app.mount("/", StaticFiles(directory=Path(__file__).with_name("static"), html=True))
+    app.add_middleware(BatchingMiddleware)
     app.add_middleware(AccessMiddleware, endpoint=endpoint)
 
     @app.exception_handler(RequestValidationError)
