@@ -42,3 +42,17 @@ def test_open_ground_outside_a_door_is_no_opening():
     box_map.erase_box((9, 0, 0), (12, 12, 6))
     readiness = assess_ground_floor(box_map)
     assert (readiness.explored_share, readiness.openings) == (1, [])
+
+
+def test_space_behind_a_low_obstacle_is_unexplored():
+    box_map = BoxMap()
+    box_map.add_box((5, 0, 0), (6, 12, 1.4))
+    box_map.erase_box((6, 0, 0), (12, 12, 6))
+    assert assess_ground_floor(box_map).explored_share == pytest.approx(0.5)
+
+
+def test_entrance_is_no_opening():
+    box_map = BoxMap()
+    box_map.add_wall(1, door_y=1, door_width_m=2)
+    box_map.erase_box((0, 0, 0), (1, 12, 6))
+    assert assess_ground_floor(box_map).openings == []

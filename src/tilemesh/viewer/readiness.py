@@ -6,7 +6,7 @@ inside of a car or the ground behind an outer wall, counts neither way.
 """
 
 from dataclasses import dataclass
-from typing import Final
+from typing import Final, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -24,7 +24,7 @@ from tilemesh.viewer.floor_plan import (
 from tilemesh.viewer.tile_geometry import PIXELS_PER_CELL
 from tilemesh.viewer.volume import Volume
 
-_COMPLETE_SHARE: Final = 0.97
+_COMPLETE_SHARE: Final = 0.975
 _HULL_MARGIN_M: Final = 2.0
 """Free space is seen this much further than the ceiling above it."""
 _FINISHED_SIDE_SHARE: Final = 0.6
@@ -60,10 +60,18 @@ class Readiness:
         return self.explored_share >= _COMPLETE_SHARE
 
 
+class _Columns(NamedTuple):
+    unknown_shares: NDArray[np.float64]
+    has_free_cell: Mask
+    is_roofed: Mask
+    is_exposed: Mask
+    """An unknown cell touches a free one, which is not so in the solid under a ramp."""
+
+
 def assess_readiness(volume: Volume, plan: FloorPlan, entrance: Vector) -> Readiness:
     """`volume` must be the one from which `plan` was computed."""
     cell_m = volume.grid.cell_m
-    unknown_shares, is_roofed = _probe_columns(volume, plan)
+    unknown_shares, has_free_cell, is_roofed, is_exposed = _probe_columns(volume, plan)
     is_unknown = unknown_shares > 0.5
     is_blocked = _measure_pixel_shares(plan, Space.BLOCKED) > 0
     is_structure = is_roofed | is_blocked
@@ -74,17 +82,22 @@ def assess_readiness(volume: Volume, plan: FloorPlan, entrance: Vector) -> Readi
     hull = _compute_hull(is_structure)
     hull_distances_m = _measure_distances(hull.equations, is_unknown.shape) * cell_m
     is_passable = ~is_unknown & ~is_blocked & (_measure_pixel_shares(plan, Space.UNKNOWN) < 1)
-    is_open = _grow_mask(
-        is_passable & (hull_distances_m < -2 * cell_m), is_passable, _HULL_MARGIN_M / cell_m
-    )
+    is_interior = hull_distances_m < -2 * cell_m
+    is_open = _grow_mask(is_passable & is_interior, is_passable, _HULL_MARGIN_M / cell_m)
+    is_low_obstacle = is_blocked & has_free_cell
+    is_open = _grow_mask(is_open, is_low_obstacle, _HULL_MARGIN_M / cell_m)
     if not is_open.any():
         return Readiness(0.0, is_unknown.size * cell_m**2, [])
 
     # Gaps of one cell are noise at walls, through which the outside would join the inside.
     is_wide = ndimage.binary_opening(is_unknown, np.ones((2, 2), bool))
-    is_frontier = is_wide & ndimage.binary_dilation(is_open)
+    is_frontier = is_wide & is_exposed & ndimage.binary_dilation(is_open)
+    is_frontier &= is_interior | (ndimage.convolve(is_frontier, _NEIGHBOURS, np.uint8) > 1)
     finished_sides = _find_finished_sides(hull, is_frontier, is_wide & (hull_distances_m <= 0))
     is_inside = _measure_distances(finished_sides, is_unknown.shape) <= 0
+    # Of the doors in a finished side, the entrance leads outside, as does one with a view of it.
+    is_door = ndimage.binary_dilation(is_open & (hull_distances_m <= 0))
+    is_frontier &= is_inside | (is_door & ~_find_entrance_columns(volume, entrance))
     is_inside |= _grow_mask(is_frontier, is_wide, _OPENING_DEPTH_M / cell_m)
     is_unexplored = ndimage.binary_propagation(is_frontier, mask=is_wide & is_inside)
     is_explored = ~is_wide & (hull_distances_m <= 0)
@@ -94,6 +107,12 @@ def assess_readiness(volume: Volume, plan: FloorPlan, entrance: Vector) -> Readi
         float(unexplored_count * cell_m**2),
         _list_openings(volume.grid, plan.floor.level_m, is_frontier, is_unexplored),
     )
+
+
+def _find_entrance_columns(volume: Volume, entrance: Vector) -> Mask:
+    x_m, y_m = (np.indices(volume.cells.shape[:2]) + 0.5) * volume.grid.cell_m
+    offset_m = np.subtract(entrance, volume.grid.origin)
+    return np.asarray(np.hypot(x_m - offset_m[0], y_m - offset_m[1]) <= _OPENING_DEPTH_M)
 
 
 def _grow_mask(mask: Mask, limit: Mask, distance_cells: float) -> Mask:
@@ -107,8 +126,7 @@ def _measure_pixel_shares(plan: FloorPlan, *spaces: Space) -> NDArray[np.float64
     return np.asarray(np.isin(plan.spaces, spaces).reshape(shape).mean(axis=(1, 3)))
 
 
-def _probe_columns(volume: Volume, plan: FloorPlan) -> tuple[NDArray[np.float64], Mask]:
-    """Return each column's unknown share, and whether it has free space under a ceiling."""
+def _probe_columns(volume: Volume, plan: FloorPlan) -> _Columns:
     grid, floor = volume.grid, plan.floor
     room_top_m = min(floor.top_m, floor.level_m + MAX_ROOM_HEIGHT_M)
     first, room_stop, stop = (
@@ -117,14 +135,19 @@ def _probe_columns(volume: Volume, plan: FloorPlan) -> tuple[NDArray[np.float64]
     )
     cells, room_cells = volume.cells[:, :, first:stop], volume.cells[:, :, first:room_stop]
     is_above_free = np.logical_or.accumulate(cells == CELL_FREE, axis=2)
-    is_unseen = room_cells == CELL_UNKNOWN
-    lacks_ceiling = ((room_cells[:, :, :-1] == CELL_FREE) & is_unseen[:, :, 1:]).any(axis=2)
+    is_free, is_unseen = room_cells == CELL_FREE, room_cells == CELL_UNKNOWN
+    lacks_ceiling = (is_free[:, :, :-1] & is_unseen[:, :, 1:]).any(axis=2)
     # The ceiling is half of a column's surface, and all of it over a hole.
     unknown_shares = np.maximum(
         is_unseen.any(axis=2) * _measure_pixel_shares(plan, Space.UNKNOWN),
         lacks_ceiling * (1 + _measure_pixel_shares(plan, Space.HOLE)) / 2,
     )
-    return unknown_shares, (is_above_free & (cells == CELL_OCCUPIED)).any(axis=2)
+    return _Columns(
+        unknown_shares,
+        np.asarray(is_free.any(axis=2)),
+        (is_above_free & (cells == CELL_OCCUPIED)).any(axis=2),
+        (is_unseen & ndimage.binary_dilation(is_free)).any(axis=2),
+    )
 
 
 def _compute_hull(mask: Mask) -> ConvexHull:

@@ -1,0 +1,143 @@
+"""Freshness, completeness and the roster in Chromium, in the order of one mission's time."""
+
+import subprocess
+
+import pytest
+from playwright.sync_api import expect
+
+from tests.viewer.browser import TIMEOUT_S, wait_until
+from tests.viewer.swarm import SteppedSwarm, build_small_world
+from tilemesh.viewer.trust import Freshness
+
+FAULTS = """
+[[faults]]
+at_s = 1
+kind = "out_of_range"
+target = "scouts"
+floors = [0]
+duration_s = 45
+[[faults]]
+at_s = 1
+kind = "partition"
+floors = [1]
+duration_s = 45
+[[faults]]
+at_s = 110
+kind = "out_of_range"
+target = "scouts"
+floors = [1]
+count = 6
+duration_s = 30
+[[faults]]
+at_s = 150
+kind = "destroy"
+target = "scouts"
+floors = [1]
+"""
+OPENING_RGB = (255, 106, 0)
+
+expect.set_options(timeout=TIMEOUT_S * 1000)
+
+
+@pytest.fixture(scope="module")
+def swarm(browser, tmp_path_factory):
+    directory = tmp_path_factory.mktemp("freshness")
+    swarm = SteppedSwarm(build_small_world(directory, 200, FAULTS), directory / "run")
+    yield swarm
+    swarm.stop()
+
+
+@pytest.fixture
+def tablet(open_page, swarm):
+    return open_page(swarm.endpoint.url)
+
+
+def advance_mission(swarm, tablet, t):
+    swarm.advance_to(t)
+    tablet.wait_for_state(f"state.status.t === {t}")
+    return tablet.fetch_json("status")
+
+
+def count_opening_pixels(tablet):
+    box = {name: int(value) for name, value in tablet.page.locator("#stage").bounding_box().items()}
+    stage = tablet.capture_map()[box["y"] :, box["x"] :][: box["height"], : box["width"]]
+    return (stage == OPENING_RGB).all(axis=2).sum()
+
+
+def test_floor_that_is_cut_off_from_launch_is_flagged_with_its_drones(swarm, tablet):
+    status = advance_mission(swarm, tablet, 35)
+    expect(tablet.page.locator("#floor-1")).to_contain_text("CUT OFF")
+    assert status["unheard_floors"] == [1]
+    tablet.page.tap("#roster-summary")
+    names = status["unheard_drones"]
+    expect(tablet.page.locator("#tool-panel")).to_contain_text(
+        f"Never heard: {len(names)}{', '.join(names)}"
+    )
+
+
+def test_openings_are_marked_until_the_floor_is_complete(swarm, tablet):
+    advance_mission(swarm, tablet, 35)
+    panel, button = tablet.page.locator("#tool-panel"), tablet.page.locator("#floor-0")
+    expect(panel).to_contain_text("Floor 0: incomplete")
+    expect(button).to_contain_text("%")
+    early_pixel_count = wait_until(lambda: count_opening_pixels(tablet))
+    assert advance_mission(swarm, tablet, 56)["cut_off_floors"] == []
+    advance_mission(swarm, tablet, 108)
+    expect(button).to_have_text("0CompleteHas route")
+    expect(panel).to_contain_text("Floor 0: complete")
+    wait_until(lambda: count_opening_pixels(tablet) < early_pixel_count / 2)
+    assert "safe" not in tablet.page.inner_text("body").lower()
+
+
+def test_floor_with_silent_scouts_is_stale_everywhere_although_its_relays_answer(swarm, tablet):
+    assert advance_mission(swarm, tablet, 110)["cut_off_tiles"] == []
+    status = advance_mission(swarm, tablet, 130)
+    assert all(drone["is_recent"] for drone in status["drones"] if drone["is_relay"])
+    assert set(status["tile_states"][20:]) == {Freshness.STALE}
+    notices, panel = tablet.page.locator("#notices"), tablet.page.locator("#tool-panel")
+    expect(notices).to_contain_text("Cut off: floor 1.")
+    tablet.select_floor(1)
+    tablet.tap_position((2, 2, 3))
+    expect(panel).to_contain_text("Tile 20: staleThis part of the building is cut off")
+    pdf = tablet.context.request.get(f"{tablet.url}api/exports/map.pdf?floor=1").body()
+    text = subprocess.run(["pdftotext", "-", "-"], input=pdf, capture_output=True, check=True)
+    assert b"Stale or unavailable tiles: 20" in text.stdout
+
+    advance_mission(swarm, tablet, 150)
+    expect(notices).to_be_empty()
+    expect(panel).not_to_contain_text("cut off")
+    tablet.select_floor(0)
+    expect(panel).not_to_contain_text("Tile 20")
+
+
+def test_a_tap_in_the_roster_finds_a_silent_drone(swarm, tablet):
+    status = advance_mission(swarm, tablet, 170)
+    (drone,) = (drone for drone in status["drones"] if not drone["is_recent"])
+    assert 138 < drone["t"] <= 151
+    tablet.press_button("Drones: 10 of 11")
+    row = tablet.page.get_by_role("button", name=drone["name"])
+    expect(row).to_contain_text(f"Silent since 2:{int(drone['t'] - 120)}")
+    row.tap()
+    expect(tablet.page.locator("#floor-title")).to_have_text("Floor 1")
+    x, y = tablet.read_state(f"view.projectPoint({drone['position']})")
+    tablet.wait_for_state(
+        "String(document.getElementById('overlay').getContext('2d')"
+        f".getImageData({x + 10}, {y + 10}, 1, 1).data) === '11,87,208,255'"
+    )
+
+
+def test_ages_keep_counting_without_a_connection(swarm, tablet):
+    status = advance_mission(swarm, tablet, 170)
+    page, panel = tablet.page, tablet.page.locator("#tool-panel")
+    tablet.tap_position((2, 2, 0))
+    expect(panel).to_contain_text("Tile 0: current")
+    expect(panel).to_contain_text("Current tiles")
+    # The stepped mission has speed 0.
+    page.route("**/api/status*", lambda route: route.fulfill(json={**status, "speed": 100}))
+    tablet.wait_for_state("state.status.speed === 100")
+    page.route("**/api/**", lambda route: route.abort())
+    expect(panel).to_contain_text("Tile 0: stale")
+    tablet.wait_for_state("state.status.t > 400")
+    expect(panel).to_contain_text("min ago")
+    expect(panel).to_contain_text("Current tiles0 of 20")
+    expect(page.locator("#roster-summary")).to_have_text("Drones: 0 of 11")
