@@ -17,6 +17,7 @@ from tests.runtime.fakes import (
     create_world,
     wait_until,
 )
+from tilemesh.protocol.hardware import BROADCAST
 from tilemesh.runtime.deployment.collection import collect_run
 from tilemesh.runtime.deployment.deployment import plan_deployment, read_config, run_config
 from tilemesh.runtime.deployment.host_assignment import list_colocated_shards
@@ -29,7 +30,8 @@ from tilemesh.scenario.errors import ScenarioError
 
 NODES = {
     **dict.fromkeys((1, 2, 3), create_sender(0, interval_s=0.1, base=CountingReplica)),
-    **dict.fromkeys((4, 5, 6), create_sender(0, interval_s=0.1)),
+    **dict.fromkeys((4, 5), create_sender(0, interval_s=0.1)),
+    6: create_sender(*BROADCAST, interval_s=0.1),
 }
 
 
@@ -60,6 +62,7 @@ def test_hosts_fly_one_mission_with_a_restart_and_are_collected(tmp_path):
     run = FinishedRun(tmp_path / "run")
     assert (record.process_count, record.end_reason, record.violations) == (7, "timeout", ())
     assert {event["tile"] for event in run.list_events(0, "frame")} == set(range(1, 7))
+    assert all(run.list_events(node_id, "frame", sender=6) for node_id in range(6))
     assert [event["row_count"] for event in run.list_events(moved_id, "disk")] == [0, 0]
     restarted_names = [
         plan.get_node_name(n) for n in (4, 5, 6) if run.list_times(n, "boot")[-1] >= 17

@@ -132,7 +132,7 @@ def test_default_speed_settles_near_the_hosts_capacity(monkeypatch, capacity):
         governor.adjust_speed()
     speed = clock.get_time() / wall_s
     assert 0.85 * min(1, capacity) <= speed <= min(1, capacity / (1 - MAX_MEAN_STALL_SHARE))
-    assert describe_overload(*measure_stall_shares(clock.stall_s, 180), speed) is None
+    assert describe_overload(*measure_stall_shares(clock.stall_s, 180), 0, speed) is None
 
 
 def test_directory_that_holds_a_run_is_not_overwritten(tmp_path):

@@ -90,6 +90,7 @@ class ChannelProcess:
         self._grants: list[tuple[float, int]] = []
         """Heaps of (`wake_s`, id) and (`granted_s`, id). Outdated entries are skipped."""
         self._now = self._forced_s = self._clock_s = 0.0
+        self._counted_lag_s = 2 * MAX_LAG_S
 
     def run(self) -> None:
         sources: list[socket.socket | Connection] = [self._report_socket, self._supervisor]
@@ -132,6 +133,7 @@ class ChannelProcess:
     def _queue_event(self, node_id: int, event: RadioEvent) -> None:
         node = self._nodes[node_id]
         if isinstance(event, SendEnd):
+            self._clock.transmission_counts[event.delay_s > 0] += 1
             if event.delay_s:  # A longer delay than `MAX_LAG_S` may be that of a pause.
                 self._clock.stall_s[node_id] += min(event.delay_s, MAX_LAG_S)
         elif len(node.events) >= _MAX_QUEUED_EVENTS:
@@ -164,9 +166,14 @@ class ChannelProcess:
                 channel.run_next_event()
             else:
                 self._send_grant(*heappop(wakes))
-        if clock_s - t > 2 * MAX_LAG_S:
-            clock.stall_s += elapsed_s
+        self._record_lag(clock_s - t)
         return max(_STEP_S, clock.get_timeout(t + MAX_LAG_S, MAX_SLEEP_S))
+
+    def _record_lag(self, lag_s: float) -> None:
+        """Count the growth of the lag beyond twice `MAX_LAG_S` as a stall of every node."""
+        if lag_s > self._counted_lag_s:
+            self._clock.stall_s += lag_s - self._counted_lag_s
+        self._counted_lag_s = max(2 * MAX_LAG_S, lag_s, min(self._counted_lag_s, lag_s + MAX_LAG_S))
 
     def _get_horizon(self) -> float:
         """Return the earliest start of a frame of a node that the channel still waits for."""

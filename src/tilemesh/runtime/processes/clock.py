@@ -20,6 +20,8 @@ class MissionClock:
         self._words[0] = 1
         self.stall_s = np.frombuffer(mmap.mmap(-1, 8 * node_count))
         """Stalled mission time by node id. Each node process adds to its own element."""
+        self.transmission_counts = memoryview(mmap.mmap(-1, 8 * 2)).cast("q")
+        """The shared channel's transmissions that were on time, and those that it postponed."""
         self.set_time(-1, 0)
 
     def get_time(self) -> float:

@@ -27,7 +27,12 @@ from tilemesh.runtime.processes.clock import MAX_SLEEP_S, MissionClock
 from tilemesh.runtime.processes.datagrams import Address
 from tilemesh.runtime.processes.node_process import NodeProcess
 from tilemesh.runtime.processes.process_tools import fork_process, measure_pss
-from tilemesh.runtime.processes.stalls import SpeedGovernor, describe_overload, measure_stall_shares
+from tilemesh.runtime.processes.stalls import (
+    SpeedGovernor,
+    describe_overload,
+    measure_delayed_share,
+    measure_stall_shares,
+)
 from tilemesh.runtime.records import EndReason, RunRecord
 from tilemesh.world.radio.links import LinkFault
 
@@ -94,7 +99,8 @@ class Supervisor:
             self._control.injector.close()
         self._control.add_telemetry(self._tail.read_latest())
         mean_share, worst_share = measure_stall_shares(stall_s, end_s)
-        if overload := describe_overload(mean_share, worst_share, speed):
+        delayed_share = measure_delayed_share(*self._clock.transmission_counts)
+        if overload := describe_overload(mean_share, worst_share, delayed_share, speed):
             self._control.invalid_reasons.append(overload)
         process_count = len(self._local_ids)
         return msgspec.structs.replace(

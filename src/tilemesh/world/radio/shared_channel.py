@@ -17,6 +17,7 @@ hold exactly for the times at which frames were really on the air.
 import itertools
 import math
 import random
+from collections import deque
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from heapq import heappop, heappush
@@ -36,17 +37,22 @@ from tilemesh.world.radio.transceiver import (
 )
 
 CAPTURE_RATIO: Final = 1.26
+_HISTORY_S: Final = 0.02
+"""How far before the latest event on its channel a late frame may still start."""
 _EPSILON_S: Final = 1e-9
 """Intervals that overlap by less than this only touch, up to rounding."""
 
 
 @dataclass(slots=True, eq=False)
 class _Channel:
-    signals: list["_Signal"] = field(default_factory=list)
-    """The frames that are on the air, or that may overlap one that is."""
+    signals: deque["_Signal"] = field(default_factory=deque)
+    """The frames that are on the air, or that a late or unfinished frame may overlap."""
     overhearing_ids: set[int] = field(default_factory=set)
+    decisions: deque[tuple[float, float, int, float | None]] = field(default_factory=deque)
+    """(start, end, receiver, capture distance) of recent receptions, and (time, time, node, None)
+    of recent clear carrier senses."""
     decided_s: float = -math.inf
-    """The time of the latest reception or clear carrier sense. No frame may start before it."""
+    """The time of the latest frame end or clear carrier sense."""
 
 
 @dataclass(slots=True, eq=False)
@@ -60,8 +66,20 @@ class _Radio:
     """Infinite from the turn to sending until the end of the frame."""
     decided_s: float
     """The time of the latest reception or end of a transmission. It listens at least until then."""
+    past_listening: deque[tuple[_Channel, float, float]] = field(
+        default_factory=lambda: deque(maxlen=16)
+    )
+    """(channel, start, end) of the latest listening intervals."""
     overhears: bool = False
     signal: "_Signal | None" = None
+
+    def has_listened(self, channel: _Channel, start_s: float, end_s: float) -> bool:
+        if self.listening_since_s <= start_s:
+            return self.tuned_channel is channel
+        for past_channel, since_s, until_s in reversed(self.past_listening):
+            if since_s <= start_s:
+                return past_channel is channel and until_s >= end_s
+        return False
 
 
 @dataclass(slots=True, eq=False)
@@ -142,8 +160,9 @@ class SharedChannel:
         if radio.overhears:
             channel.overhearing_ids.add(radio.node_id)
         if channel is not radio.tuned_channel:
-            radio.tuned_channel = channel
-            radio.listening_since_s = max(t, radio.decided_s) + TURNAROUND_S
+            t = max(t, radio.decided_s)
+            radio.past_listening.append((radio.tuned_channel, radio.listening_since_s, t))
+            radio.tuned_channel, radio.listening_since_s = channel, t + TURNAROUND_S
 
     def _get_link(self, signal: _Signal, receiver: int) -> Link:
         link = signal.links.get(receiver)
@@ -182,30 +201,56 @@ class SharedChannel:
         """Turn to sending at `t`."""
         radio, transmission = signal.radio, signal.transmission
         channel = radio.tuned_channel
-        if t + TURNAROUND_S < channel.decided_s or t < radio.decided_s:
-            # After the turnaround, so that it senses a frame that the latest decision started.
-            retry_s = max(channel.decided_s, radio.decided_s)
+        air_time_s = (len(transmission.frame) + FRAME_OVERHEAD_BYTES) * self._byte_time_s
+        retry_s = max(
+            radio.decided_s, self._find_conflict_end(signal, t + TURNAROUND_S, air_time_s)
+        )
+        if retry_s > t:
+            # After the turnaround, so that it senses a frame that the decision started.
             retry_s += 0 if transmission.backoff is None else TURNAROUND_S
             signal.delay_s += retry_s - t
             self._begin_attempt(signal, retry_s)
             return
         if transmission.backoff is not None:
-            channel.decided_s = max(channel.decided_s, t)
+            self._advance_channel(channel, t)
+            channel.decisions.append((t, t, radio.node_id, None))
         if not transmission.frame:
             self._finish_transmission(signal, t, SendResult.SENT)
             return
-        air_time_s = (len(transmission.frame) + FRAME_OVERHEAD_BYTES) * self._byte_time_s
         signal.start_s = t + TURNAROUND_S
         signal.end_s = signal.start_s + air_time_s
+        radio.past_listening.append((channel, radio.listening_since_s, t))
         radio.listening_since_s = math.inf
         channel.signals.append(signal)
         self._schedule_event(signal.end_s, signal, is_sensing=False)
 
+    def _find_conflict_end(self, signal: _Signal, start_s: float, air_time_s: float) -> float:
+        """Return the time of the last decision that a frame from `start_s` could have changed."""
+        channel, sender = signal.radio.tuned_channel, signal.radio.node_id
+        if start_s < channel.decided_s - _HISTORY_S:
+            return channel.decided_s
+        conflict_s = -math.inf
+        for first_s, last_s, node_id, capture_m in (
+            channel.decisions if start_s < channel.decided_s else ()
+        ):
+            if last_s > max(start_s, conflict_s) and first_s < start_s + air_time_s:
+                link = self._links.get_link(start_s, sender, node_id)
+                if link.loss is not None if capture_m is None else link.distance_m < capture_m:
+                    conflict_s = last_s
+        return conflict_s
+
+    def _advance_channel(self, channel: _Channel, t: float) -> None:
+        """Set `decided_s`, and discard what no frame can overlap any more."""
+        channel.decided_s = max(channel.decided_s, t)
+        horizon_s = t - self._max_air_time_s - _HISTORY_S
+        while channel.signals and channel.signals[0].end_s < horizon_s:
+            channel.signals.popleft()
+        while channel.decisions and channel.decisions[0][1] < horizon_s:
+            channel.decisions.popleft()
+
     def _end_frame(self, signal: _Signal) -> None:
         channel, start_s, end_s = signal.radio.tuned_channel, signal.start_s, signal.end_s
-        channel.decided_s = max(channel.decided_s, end_s)
-        horizon_s = end_s - self._max_air_time_s
-        channel.signals = [other for other in channel.signals if other.end_s > horizon_s]
+        self._advance_channel(channel, end_s)
         interferers = [
             other
             for other in channel.signals
@@ -232,10 +277,8 @@ class SharedChannel:
     def _receive_frame(self, radio: _Radio, signal: _Signal, interferers: list[_Signal]) -> None:
         node_id, sender, end_s = radio.node_id, signal.radio.node_id, signal.end_s
         recipients, frame, class_bytes, _, _ = signal.transmission
-        has_listened = (
-            radio.tuned_channel is signal.radio.tuned_channel
-            and radio.listening_since_s <= signal.start_s + _EPSILON_S
-        )
+        channel = signal.radio.tuned_channel
+        has_listened = radio.has_listened(channel, signal.start_s + _EPSILON_S, end_s - _EPSILON_S)
         if not has_listened and node_id not in recipients:
             return
         distance_m, loss = self._get_link(signal, node_id)
@@ -250,11 +293,13 @@ class SharedChannel:
             status = ReceptionStatus.COLLIDED
         else:
             radio.decided_s = max(radio.decided_s, end_s)
+            channel.decisions.append((signal.start_s, end_s, node_id, CAPTURE_RATIO * distance_m))
             is_lost = radio.losses.draw_loss(sender, loss)
             status = ReceptionStatus.LOST if is_lost else ReceptionStatus.RECEIVED
         self._emit(node_id, Reception(end_s, status, sender, frame, class_bytes, distance_m))
         if (
             radio.signal is not None
+            and radio.signal.start_s == math.inf
             and status is ReceptionStatus.RECEIVED
             and node_id in recipients
             and (backoff := radio.signal.transmission.backoff) is not None
@@ -265,6 +310,7 @@ class SharedChannel:
     def _finish_transmission(self, signal: _Signal, t: float, result: SendResult) -> None:
         radio = signal.radio
         radio.signal, radio.decided_s = None, max(radio.decided_s, t)
-        radio.listening_since_s = min(radio.listening_since_s, t)
+        if radio.listening_since_s == math.inf:
+            radio.listening_since_s = t
         self._tune_radio(radio, t, radio.listening_channel)
         self._emit(radio.node_id, SendEnd(t, result, signal.delay_s))
