@@ -20,6 +20,7 @@ from trimesh.visual.material import PBRMaterial
 from tilemesh.world.arrays import FloatArray
 from tilemesh.world.coordinates import Axis
 from tilemesh.world.mesh_import.assets import AssetResolver
+from tilemesh.world.mesh_import.polygons import retriangulate_concave_fans
 from tilemesh.world.mesh_import.text import replace_decimal_commas
 
 _AXES: Final[dict[str, Axis]] = {"X_UP": "x", "Y_UP": "y", "Z_UP": "z"}
@@ -101,14 +102,17 @@ class ColladaScene:
     def _create_mesh(self, primitive: Any, material_id: str | None) -> trimesh.Trimesh | None:
         if isinstance(primitive, collada.lineset.LineSet) or not len(primitive):
             return None
-        if isinstance(primitive, collada.polylist.Polylist):
+        if has_polygons := isinstance(primitive, collada.polylist.Polylist):
             primitive = primitive.triangleset()
         source = primitive.sources["VERTEX"][0][4]
         if source not in self._positions:
             numbers = np.fromstring(source.xmlnode.findtext("{*}float_array"), sep=" ")
             self._positions[source] = numbers.reshape(-1, 3)
         vertices = self._positions[source][primitive.vertex_index.ravel()]
-        mesh = trimesh.Trimesh(vertices, np.arange(len(vertices)).reshape(-1, 3), process=False)
+        faces = np.arange(len(vertices), dtype=np.int64).reshape(-1, 3)
+        if has_polygons:
+            faces = retriangulate_concave_fans(vertices, faces)
+        mesh = trimesh.Trimesh(vertices, faces, process=False)
         if material_id and material_id not in self._materials:
             self._materials[material_id] = self._create_material(material_id)
         if material := self._materials.get(material_id or ""):

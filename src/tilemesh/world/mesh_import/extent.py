@@ -16,6 +16,7 @@ from tilemesh.world.raycast import RayCaster
 
 _MIN_SPIKE_RATIO: Final = 10
 """Of a triangle's two long edges to its base."""
+_SAMPLE_COUNT: Final = 10_000
 _CELLS_PER_SITE: Final = 20
 _GRID_RADIUS_CELLS: Final = 60
 _MAX_STRAY_SHARE: Final = 0.05
@@ -28,8 +29,9 @@ _TERRAIN_MARGIN_M: Final = 10
 def find_site_box(triangles: FloatArray) -> FloatArray:
     """Return the box without the tips of spikes and without small, distant parts, in any unit."""
     lows, highs, areas = _measure_without_spikes(triangles)
-    low = np.quantile(lows, _MAX_STRAY_SHARE, 0, weights=areas, method="inverted_cdf")
-    high = np.quantile(highs, 1 - _MAX_STRAY_SHARE, 0, weights=areas, method="inverted_cdf")
+    samples = np.random.default_rng(0).choice(len(areas), _SAMPLE_COUNT, p=areas / areas.sum())
+    low = np.quantile(lows[samples], _MAX_STRAY_SHARE, axis=0)
+    high = np.quantile(highs[samples], 1 - _MAX_STRAY_SHARE, axis=0)
     length = (high - low).max()
     cells = np.floor((np.array([lows, highs]) - (low + high) / 2) * _CELLS_PER_SITE / length)
     parts = _label_boxes((cells + _GRID_RADIUS_CELLS).clip(0, 2 * _GRID_RADIUS_CELLS).astype(int))

@@ -24,7 +24,7 @@ from tilemesh.world.mesh_import.polygons import retriangulate_concave_fans
 MAX_MESH_BYTES: Final = 512 * 2**20
 MAX_FACE_COUNT: Final = 5_000_000
 
-_POLYGON_SUFFIXES: Final = (".dae", ".obj", ".ply")
+_POLYGON_SUFFIXES: Final = (".obj", ".ply")
 _TEXT_SUFFIXES: Final = (".dae", ".obj")
 
 # trimesh logs a traceback for every missing texture; MeshFile.missing_assets reports them instead.
