@@ -33,6 +33,7 @@ and the bugs. An entry's figures describe the commit that was measured. The curr
 | World | [parking-generator](parking-generator.md) | Generate slabs from a raster, and count only removed slab as collapsed |
 | | [flight-planner](flight-planner.md) | Plan every building with one voxel planner: a lattice of viewpoints plus a set cover |
 | | [mesh-loading](mesh-loading.md) | Infer a mesh's unit from its room heights, and its up axis from projected area |
+| | [real-sites](real-sites.md) | Tell rooms from earth, solids and stray faces, and check that readers drop nothing |
 | | [recordings-and-input](recordings-and-input.md) | Play a recording once through the unchanged swarm, and detect wrong settings by reprojection |
 | | [sensor-rendering](sensor-rendering.md) | Rasterize sensor frames instead of casting rays |
 | | [collapse-and-sensor-errors](collapse-and-sensor-errors.md) | Fit a collapse to the planned flights, and keep one ground truth per state of the building |
