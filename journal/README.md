@@ -42,5 +42,7 @@ and the bugs. An entry's figures describe the commit that was measured. The curr
 | | [fault-search](fault-search.md) | Draw faults from narrow mixes, and check each acknowledgement when it is sent |
 | | [independent-check](independent-check.md) | Check the promises with code that shares nothing with the implementation |
 | Viewer | [viewer-architecture](viewer-architecture.md) | Serve from a child process, draw with plain WebGL2, and keep minimum versions in the browser |
+| | [tablet-freshness](tablet-freshness.md) | Judge a region by the drones last heard in it, from reports that carry ages |
+| | [floor-completeness](floor-completeness.md) | Count unknown space only where explored space opens into it, inside the finished sides |
 | | [viewer-floor-plans](viewer-floor-plans.md) | Derive plans from cells and surface together, and widen holes by one pixel |
 | | [viewer-routes](viewer-routes.md) | Search one cell graph for people and drones, with a bucket queue |

@@ -101,6 +101,7 @@ def test_floor_with_silent_scouts_is_stale_everywhere_although_its_relays_answer
     expect(panel).to_contain_text("Tile 20: staleThis part of the building is cut off")
     pdf = tablet.context.request.get(f"{tablet.url}api/exports/map.pdf?floor=1").body()
     text = subprocess.run(["pdftotext", "-", "-"], input=pdf, capture_output=True, check=True)
+    assert b"Cut off: no radio contact" in text.stdout
     assert b"Stale or unavailable tiles: 20" in text.stdout
 
     advance_mission(swarm, tablet, 150)

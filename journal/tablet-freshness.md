@@ -1,0 +1,45 @@
+# Freshness on the tablet
+
+## The problem
+
+With floor 2 of `demo` partitioned, the Trust view showed 36 of 36 tiles as current at 64% true coverage.
+A tile was current while its shard answered, and a shard has members on other floors. The floor's banner
+came after 60 s: relays resent cached positions every 20 s, the tablet stamped them on arrival, and the
+timeout was 45 s. A floor that was cut off from launch had no position to expire.
+
+## Reports
+
+A relay forwards each keep-alive once, with its age in seconds, so no clock is shared. Detection within
+20 s leaves a timeout of 18 s, which must hold a keep-alive interval (6 s, was 8), a report interval
+(5 s, was 20) and one lost report. `pollard`, seed 1, 230 s, simulated, one run each:
+
+| Reports | Usable, s | Into the tablet, MB | On the air, MB | Age p99, s | Live scouts ever shown silent |
+|---|---|---|---|---|---|
+| Every 20 s, feed class | 150 | 1.95 | 41.3 | | |
+| Every 5 s, feed class at the top priority | 150 | 2.04 | 41.9 | 14.8 | 11 |
+| **Every 5 s, control class** | 150 | 2.08 | 41.6 | 12.8 | 5 |
+
+The last two columns were read from the unfinished runs, after the launch. Those five scouts were silent
+for at most 6 s, all between 59 and 77 s, in the crowd at the entrance or on the way up. Above about 500
+drones, or on a slower radio, the interval and the timeout grow so that reports stay near 3% of the
+tablet's radio. Merging reports along a collection tree would save their headers; it was not tried.
+
+## From drones to regions
+
+The tablet knows no assignment of drones to floors, only where each was last heard.
+
+| Rule | Why |
+|---|---|
+| A floor is cut off when its scouts are silent, even if its relays answer | In a dropout, the relays stay in contact and receive nothing |
+| A drone that fell silent long before the floor's last scout left does not count | One wreck would otherwise flag every finished floor |
+| A tile is cut off if its nearest scout is silent, until another scout reaches that position | A fixed radius covers too little of a floor with many silent scouts, and a growing one covers a whole floor for one wreck |
+| A floor that was never heard is cut off once a drone falls silent next to it, or some were never heard and no new one has appeared for a timeout | Until then it cannot be told from a floor that the swarm has yet to reach |
+
+The last rule first counted from launch, and flagged all of `pollard` from 19 s until its first relay landed
+at 35 s. It now starts with the first drone heard. So a floor partitioned at 1 s shows "No contact"
+throughout, but "Cut off" only after 36 to 41 s: without a fault, its first report would come at 16 to 20 s.
+
+## Ages
+
+A paused node stops sending its time to the server, which then extrapolates at the measured speed. A
+crashed node takes the server with it, so the page does the same from the `speed` in its last status.
