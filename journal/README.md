@@ -44,5 +44,6 @@ and the bugs. An entry's figures describe the commit that was measured. The curr
 | Viewer | [viewer-architecture](viewer-architecture.md) | Serve from a child process, draw with plain WebGL2, and keep minimum versions in the browser |
 | | [tablet-freshness](tablet-freshness.md) | Judge a region by the drones last heard in it, from reports that carry ages |
 | | [floor-completeness](floor-completeness.md) | Count unknown space only where explored space opens into it, inside the finished sides |
+| | [viewer-field-use](viewer-field-use.md) | Keep drafts in the browser, print holes above labels, and batch identical reads |
 | | [viewer-floor-plans](viewer-floor-plans.md) | Derive plans from cells and surface together, and widen holes by one pixel |
 | | [viewer-routes](viewer-routes.md) | Search one cell graph for people and drones, with a bucket queue |

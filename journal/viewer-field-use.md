@@ -1,0 +1,60 @@
+# The tablet in the field: notes, paper, the end of a mission, and many pages
+
+A trial of the page with touch input lost typed text in five ways, printed labels over holes, and
+reconnected for ever after a mission.
+
+## Drafts
+
+The losses had two causes. The only copy of a note was a text area that any tap replaced, and the server
+could not tell a retry or a stale edit from a new one.
+
+- A draft is an entry in local storage, written at each keystroke. One entry per draft, not one list, keeps
+  tabs from overwriting each other.
+- Its key is the `Idempotency-Key` of the `POST`. The key alone is not enough: the operator may type on
+  between a lost reply and the retry, and the server would answer with the old text. So a draft remembers what
+  it has sent. If the marker holds one of those contents, the page updates it; any other content is a conflict.
+  The same rule covers a `PUT` whose reply was lost, which otherwise conflicts with itself.
+- A conflict joins both texts in the editor and waits for another Save. Saving the join unasked was rejected:
+  the notes may contradict each other or exceed the limit.
+- Saves are not retried in the background. A marker that appears minutes later has no one to resolve its conflict.
+- Version 1 of the database is upgraded by the first write and not by a read, so a read-only run still opens.
+
+## Paper
+
+| Choice | Reason |
+|---|---|
+| Vector areas with a hatch each, in place of one image | In grey, stairs and low headroom had the same brightness, and holes looked like obstacles |
+| Holes above labels, and labels on the nearest clear cell of a 3 pt raster | Either alone hides something: the label or the hole |
+| Symbols as outlines | The filled entrance hid a hazard. An outlined cross for victims was tried, but has almost no clear interior; it is a circle now |
+| One scale and orientation for all floors | Sheets can be laid over each other |
+
+With 30 victims 0.75 m from holes, the test finds as many hole pixels in the rendered page as with none.
+
+## The end of a mission
+
+The server cannot outlive the tablet's process, and an orderly end looked like a crash. The hook that stops it
+now learns which it is. With a page connected, the server stays for 4 s with `has_ended`, and pages load every
+plan. Staying until Ctrl-C was rejected, since scripts wait for `tilemesh run` to exit.
+
+## Twenty pages
+
+Twenty pages ask for the status 67 times a second. One answer on `pollard` cost 7.6 ms of CPU, which suggested
+half a core and no problem. In fact the server used 117% of a core, and every other request queued for the GIL.
+
+A cache with a lifetime was rejected: a status older than a plan that the page already has looks like a tablet
+that was rolled back. Identical reads are batched instead, as in group commit: a request joins only a
+computation that has not started. Overlapping batches are 80 ms apart. That pause was not measured by itself.
+
+`pollard`, seed 11, until usable; median and worst of ten, in seconds. One run each, at a load of 37 to 60 on
+32 cores, so differences under about 0.3 s mean little:
+
+| Server | Pages | Opening the page | Person's route | Drone's route | Tile to plan | Tile to 3D |
+|---|---|---|---|---|---|---|
+| 84237d2 | 1 | 1.07, 1.31 | 0.34, 5.64 | 0.40, 0.62 | 0.30, 0.36 | 0.48, 0.70 |
+| Batching | 1 | 0.69, 0.72 | 0.32, 0.36 | 0.39, 0.75 | 0.31, 0.60 | 0.37, 0.51 |
+| No batching | 20 | 3.05, 4.36 | 0.89, 1.09 | 1.15, 1.27 | | |
+| Batching | 20 | 0.71, 0.84 | 0.29, 0.36 | 0.54, 0.63 | | |
+| Batching, beside the first row's run | 20 | 0.96, 1.51 | 0.29, 0.40 | 0.56, 1.02 | 0.38, 0.56 | 0.50, 0.59 |
+
+On this map no person's route reached a target, in any row, so that column times a refusal. The map is at rest
+apart from the timed tiles; twenty pages during the sweep were not measured.
