@@ -20,6 +20,8 @@ def create_plan(positions, scout_count=0, frame_bytes=250, landing_times=None, k
         key=key,
         grid=TileGrid((0.0, 0.0, 0.0), (1, 1, 1)),
         floor_levels_m=tuple(3.0 * floor for floor in range(12)),
+        entrance=positions[0],
+        replica_count=len(positions) - 1,
         stations=tuple(map(Station, positions, times)),
         drone_count=len(positions) - 1 + scout_count,
         radio=RadioSpec(frame_bytes=frame_bytes),

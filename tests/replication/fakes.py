@@ -26,6 +26,8 @@ def create_plan(replica_count=3, tile_count=1, max_base_age=16, landing_s=2.0):
         key=b"",
         grid=TileGrid((0.0, 0.0, 0.0), (tile_count, 1, 1)),
         floor_levels_m=(0.0,),
+        entrance=(0.0, 0.0, 0.0),
+        replica_count=replica_count,
         stations=tuple(Station((2.0 * n, 0.0, 0.0), landing_s) for n in range(replica_count + 1)),
         drone_count=replica_count + 100,
         max_base_age=max_base_age,

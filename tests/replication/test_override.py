@@ -11,7 +11,6 @@ from tilemesh.protocol.messages import Status
 from tilemesh.replication.sharding.override import diagnose_shard, write_override
 from tilemesh.replication.storage import store
 from tilemesh.runtime.disk import SqliteDisk
-from tilemesh.runtime.json_files import write_json
 from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.scenario.errors import ScenarioError
 
@@ -27,7 +26,7 @@ def move_to_directory(cluster, path, gone=()):
     """Put the plan and the disks into a run directory; the replicas go on using those files."""
     directory = RunDirectory(path)
     (path / "history").mkdir()
-    write_json(path / "plan.json", cluster.plan)
+    directory.write_plan(cluster.plan)
     for node_id, replica in cluster.replicas.items():
         cluster.crash_replica(node_id)
         if node_id not in gone:

@@ -25,6 +25,8 @@ def create_plan(floor_count=12, side_count=2, shape=None, placement="across_floo
         key=b"",
         grid=TileGrid((0.0, 0.0, 0.0), shape or (side_tiles, side_tiles, floor_count)),
         floor_levels_m=tuple(3.0 * floor for floor in range(floor_count)),
+        entrance=(0.0, 32.0, 1.0),
+        replica_count=len(positions),
         stations=tuple(Station(position, 5.0) for position in [(0.0, 32.0, 1.0), *positions]),
         drone_count=5 * len(positions),
         placement=placement,

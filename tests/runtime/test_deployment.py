@@ -97,11 +97,11 @@ def test_file_of_a_later_format_version_is_refused(tmp_path, name):
     (path / "results").mkdir()
     (path / "results/tablet.json").write_text('{"format_version": 1}')
     document = json.loads((path / name).read_text())
-    assert document.pop("format_version") == 1
-    (path / name).write_text(json.dumps({"new_key": 0, **document, "format_version": 2}))
+    version = document["format_version"] + 1
+    (path / name).write_text(json.dumps({"new_key": 0, **document, "format_version": version}))
     collect = partial(collect_run, [path], tmp_path / "run")
     read_file = partial(read_config, path / name) if name.startswith("configs") else collect
-    with pytest.raises(ScenarioError, match=f"{name} has format version 2"):
+    with pytest.raises(ScenarioError, match=f"{name} has format version {version}"):
         read_file()
 
 

@@ -25,7 +25,7 @@ MAX_FAILURE_COUNT: Final = 255
 MAX_PACKET_BYTES: Final = MAX_MESSAGE_BYTES + 9 + 4 * MAX_FAILURE_COUNT
 CLASS_COUNT: Final = len(TrafficClass)
 URGENT_CLASSES: Final = 1 << TrafficClass.CONTROL | 1 << TrafficClass.REPLICATION
-LIFETIMES_S: Final = (10.0, 10.0, 30.0, 20.0, 20.0, 30.0, 30.0)
+LIFETIMES_S: Final = (10.0, 10.0, 30.0, 20.0, 20.0, 30.0, 30.0, 60.0)
 """By traffic class: the age at which a queued packet is dropped."""
 NO_NODE: Final = -1
 

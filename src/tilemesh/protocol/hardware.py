@@ -32,6 +32,8 @@ class TrafficClass(IntEnum):
     BASE = 4
     BACKLOG = 5
     CATCH_UP = 6
+    APPEARANCE = 7
+    """Uses only air time that the other classes leave idle."""
 
 
 ClassBytes = tuple[tuple[TrafficClass, int], ...]

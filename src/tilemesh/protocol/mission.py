@@ -55,9 +55,12 @@ class MissionPlan(msgspec.Struct, frozen=True, kw_only=True):
     grid: TileGrid
     floor_levels_m: tuple[float, ...]
     """The z coordinate of each floor's lower boundary plane, ascending."""
-    stations: tuple[Station, ...]
-    """Indexed by node id: the tablet, then the replicas."""
+    entrance: Vector
+    """Where the tablet stands and the drones launch."""
     drone_count: int
+    replica_count: int
+    stations: tuple[Station, ...] = ()
+    """Indexed by node id: the tablet, then the replicas."""
     hotspots: tuple[PlannedHotspot, ...] = ()
     """The busiest first."""
     site_offset: Vector = (0.0, 0.0, 0.0)
@@ -73,14 +76,10 @@ class MissionPlan(msgspec.Struct, frozen=True, kw_only=True):
     """Whether scouts train from the tile's current values or from its cell evidence alone."""
     placement: Literal["across_floors", "same_floor"] = "across_floors"
 
-    @property
-    def replica_count(self) -> int:
-        return len(self.stations) - 1
-
     def get_role(self, node_id: int) -> Role:
         if node_id == TABLET_ID:
             return "tablet"
-        return "replica" if node_id < len(self.stations) else "scout"
+        return "replica" if node_id <= self.replica_count else "scout"
 
     def get_node_name(self, node_id: int) -> str:
         return "tablet" if node_id == TABLET_ID else f"{self.get_role(node_id)}-{node_id:03d}"

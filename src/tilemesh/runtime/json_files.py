@@ -1,7 +1,8 @@
 """Typed JSON files. Any failure to read one is a `ScenarioError` that names the file."""
 
+from collections.abc import Callable
 from pathlib import Path
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import msgspec
 
@@ -25,11 +26,24 @@ def read_json(path: Path, document_type: type[Document]) -> Document:
         raise ScenarioError(f"cannot read {path}: {error}") from error
 
 
-def read_versioned_json(path: Path, document_type: type[Document], max_version: int) -> Document:
-    """Check the version before the other keys, which a later format may have changed."""
+def read_versioned_json(
+    path: Path,
+    document_type: type[Document],
+    max_version: int,
+    upgrade: Callable[[Path], dict[str, Any]] | None = None,
+) -> Document:
+    """Check the version before the other keys, which a later format may have changed.
+
+    `upgrade` reads a file of an earlier version, and returns the keys of `max_version`.
+    """
     version = read_json(path, _Header).format_version
     if version > max_version:
         raise ScenarioError(
             f"{path} has format version {version}; this release reads up to {max_version}"
         )
-    return read_json(path, document_type)
+    if upgrade is None or version == max_version:
+        return read_json(path, document_type)
+    try:
+        return msgspec.convert(upgrade(path), document_type)
+    except msgspec.ValidationError as error:
+        raise ScenarioError(f"cannot read {path}: {error}") from error

@@ -8,10 +8,11 @@ import os
 import sqlite3
 from collections.abc import Iterator
 from pathlib import Path
-from typing import Any, Final, TypeVar
+from typing import Annotated, Any, Final, TypeVar
 
 import msgspec
 
+from tilemesh.protocol.geometry import Vector
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.runtime.disk import connect_read_only
 from tilemesh.runtime.json_files import read_json, read_versioned_json, write_json
@@ -30,7 +31,14 @@ _RUN_ENTRIES: Final = (
     "telemetry",
 )
 
+_PLAN_FORMAT_VERSION: Final = 2
+
 _T = TypeVar("_T")
+
+
+class _PlanVersion1(msgspec.Struct):
+    stations: Annotated[list[tuple[Vector, float]], msgspec.Meta(min_length=1)]
+    """The position and landing time of the tablet and of each replica."""
 
 
 class RunDirectory:
@@ -59,8 +67,11 @@ class RunDirectory:
         except OSError as error:
             raise ScenarioError(f"cannot create output directory {self.path}: {error}") from error
         write_json(self.path / "scenario.json", scenario)
+        self.write_plan(plan)
+
+    def write_plan(self, plan: MissionPlan) -> None:
         (self.path / "plan.json").touch(mode=0o600)  # It holds the mission key.
-        document = {"format_version": FORMAT_VERSION, **msgspec.to_builtins(plan)}
+        document = {"format_version": _PLAN_FORMAT_VERSION, **msgspec.to_builtins(plan)}
         write_json(self.path / "plan.json", document)
 
     def get_node_directory(self, name: str) -> Path:
@@ -84,7 +95,8 @@ class RunDirectory:
         return read_json(self.path / "scenario.json", Scenario)
 
     def read_plan(self) -> MissionPlan:
-        return read_versioned_json(self.path / "plan.json", MissionPlan, FORMAT_VERSION)
+        path = self.path / "plan.json"
+        return read_versioned_json(path, MissionPlan, _PLAN_FORMAT_VERSION, _upgrade_plan)
 
     def read_run(self) -> RunRecord:
         return read_versioned_json(self.path / "run.json", RunRecord, FORMAT_VERSION)
@@ -106,6 +118,11 @@ class RunDirectory:
     def read_final_telemetry(self, name: str) -> list[Telemetry]:
         """Return the last record of each boot of a node. Counters restart at each boot."""
         return list({record.boot: record for record in self.read_telemetry(name)}.values())
+
+
+def _upgrade_plan(path: Path) -> dict[str, Any]:
+    (entrance, _), *replicas = read_json(path, _PlanVersion1).stations
+    return read_json(path, dict[str, Any]) | {"entrance": entrance, "replica_count": len(replicas)}
 
 
 def sync_path(path: Path) -> None:

@@ -89,6 +89,8 @@ class World:
             key=key,
             grid=self.grid,
             floor_levels_m=self.building.floor_levels_m,
+            entrance=self.flight_plan.stations[0].position,
+            replica_count=len(self.flight_plan.stations) - 1,
             stations=self.flight_plan.stations,
             drone_count=len(self.flight_plan.flights),
             hotspots=self._list_planned_hotspots(),

@@ -152,7 +152,7 @@ def encode_frame(sender: int, counter: int, frame: Frame) -> bytes:
         echo, base, bitmap, blocked_classes, rate_code, is_busy = ack
         length = bitmap.bit_length() + 7 >> 3
         header += echo & 0xFF, poll | base & SEQUENCE_MASK
-        header += is_busy << 7 | blocked_classes, rate_code << 3 | length
+        header += blocked_classes | is_busy, rate_code << 3 | length
         header += bitmap.to_bytes(length)
     if body:
         header.append(poll | sequence & SEQUENCE_MASK)
@@ -167,7 +167,7 @@ def decode_frame(frame: bytes) -> Frame:
         echo, base, load, packed = frame[3:7]
         offset = 7 + (packed & 7)
         bitmap = int.from_bytes(frame[7:offset])
-        ack = Ack(echo, base & SEQUENCE_MASK, bitmap, load & 0x7F, packed >> 3, load > 0x7F)
+        ack = Ack(echo, base & SEQUENCE_MASK, bitmap, load & 0xFE, packed >> 3, bool(load & 1))
         is_poll = base >= _POLL
     if not frame[0] & _HAS_DATA:
         if offset != end:

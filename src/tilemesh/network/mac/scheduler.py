@@ -16,7 +16,7 @@ from tilemesh.network.packets import CLASS_COUNT, URGENT_CLASSES
 from tilemesh.protocol.hardware import TrafficClass, Transmission
 from tilemesh.protocol.mission import FRAME_OVERHEAD_BYTES
 
-CLASS_WEIGHTS: Final = (64, 32, 24, 6, 6, 1.5, 24)
+CLASS_WEIGHTS: Final = (64, 32, 24, 6, 6, 1.5, 24, 1.5)
 """By traffic class: the relative share of the radio while several classes are backlogged."""
 
 _MAX_CONSECUTIVE_CONTROL_FRAMES: Final = 3
@@ -69,6 +69,7 @@ class Scheduler:
         return None
 
     def _choose_class(self, classes: int) -> int:
+        classes = classes & ~(1 << TrafficClass.APPEARANCE) or classes
         return min(_CLASSES_BY_MASK[classes], key=self._finish_times.__getitem__)
 
     def _transmit_control(self, now: float, links: list[Link], classes: int) -> Transmission:
