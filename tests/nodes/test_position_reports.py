@@ -1,11 +1,12 @@
 import math
 
 from tilemesh.nodes.position_reporter import compute_silence_timeout
+from tilemesh.nodes.tablet.store import TabletStore
 from tilemesh.protocol.mission import TABLET_ID
 
 
 def read_reports(swarm):
-    status = swarm.get_node(TABLET_ID)._store.read_status()
+    status = TabletStore(swarm.simulator.hosts[TABLET_ID]._disk.database).read_status()
     return {report.name: report for report in status.positions}
 
 

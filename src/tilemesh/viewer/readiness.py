@@ -26,7 +26,7 @@ from tilemesh.viewer.volume import Volume
 
 _COMPLETE_SHARE: Final = 0.975
 _HULL_MARGIN_M: Final = 2.0
-"""Free space is seen this much further than the ceiling above it."""
+"""Open space this near to the interior is part of it, since floors are seen before ceilings."""
 _FINISHED_SIDE_SHARE: Final = 0.6
 """A side of the building is finished if this share of it is known and away from any opening."""
 _OPENING_DEPTH_M: Final = 4.0
@@ -62,6 +62,8 @@ class Readiness:
 
 class _Columns(NamedTuple):
     unknown_shares: NDArray[np.float64]
+    is_mapped: Mask
+    is_blocked: Mask
     has_free_cell: Mask
     is_roofed: Mask
     is_exposed: Mask
@@ -71,27 +73,28 @@ class _Columns(NamedTuple):
 def assess_readiness(volume: Volume, plan: FloorPlan, entrance: Vector) -> Readiness:
     """`volume` must be the one from which `plan` was computed."""
     cell_m = volume.grid.cell_m
-    unknown_shares, has_free_cell, is_roofed, is_exposed = _probe_columns(volume, plan)
-    is_unknown = unknown_shares > 0.5
-    is_blocked = _measure_pixel_shares(plan, Space.BLOCKED) > 0
-    is_structure = is_roofed | is_blocked
+    columns = _probe_columns(volume, plan)
+    is_unknown = columns.unknown_shares > 0.5
+    unmapped = Readiness(0.0, is_unknown.size * cell_m**2, [])
+    is_structure = columns.is_roofed | columns.is_blocked
     if plan.floor.level_m > entrance[2] + UPRIGHT_HEADROOM_M:
         is_structure |= _measure_pixel_shares(plan, *WALKABLE_SPACES) > 0
     if not is_structure.any():
-        return Readiness(0.0, is_unknown.size * cell_m**2, [])
+        return unmapped
     hull = _compute_hull(is_structure)
     hull_distances_m = _measure_distances(hull.equations, is_unknown.shape) * cell_m
-    is_passable = ~is_unknown & ~is_blocked & (_measure_pixel_shares(plan, Space.UNKNOWN) < 1)
     is_interior = hull_distances_m < -2 * cell_m
+
+    is_passable = columns.is_mapped & ~columns.is_blocked & ~is_unknown
+    is_low_obstacle = columns.is_blocked & columns.has_free_cell
     is_open = _grow_mask(is_passable & is_interior, is_passable, _HULL_MARGIN_M / cell_m)
-    is_low_obstacle = is_blocked & has_free_cell
     is_open = _grow_mask(is_open, is_low_obstacle, _HULL_MARGIN_M / cell_m)
     if not is_open.any():
-        return Readiness(0.0, is_unknown.size * cell_m**2, [])
+        return unmapped
 
     # Gaps of one cell are noise at walls, through which the outside would join the inside.
     is_wide = ndimage.binary_opening(is_unknown, np.ones((2, 2), bool))
-    is_frontier = is_wide & is_exposed & ndimage.binary_dilation(is_open)
+    is_frontier = is_wide & columns.is_exposed & ndimage.binary_dilation(is_open)
     is_frontier &= is_interior | (ndimage.convolve(is_frontier, _NEIGHBOURS, np.uint8) > 1)
     finished_sides = _find_finished_sides(hull, is_frontier, is_wide & (hull_distances_m <= 0))
     is_inside = _measure_distances(finished_sides, is_unknown.shape) <= 0
@@ -99,9 +102,10 @@ def assess_readiness(volume: Volume, plan: FloorPlan, entrance: Vector) -> Readi
     is_door = ndimage.binary_dilation(is_open & (hull_distances_m <= 0))
     is_frontier &= is_inside | (is_door & ~_find_entrance_columns(volume, entrance))
     is_inside |= _grow_mask(is_frontier, is_wide, _OPENING_DEPTH_M / cell_m)
+
     is_unexplored = ndimage.binary_propagation(is_frontier, mask=is_wide & is_inside)
     is_explored = ~is_wide & (hull_distances_m <= 0)
-    unexplored_count = unknown_shares[is_unexplored | is_explored].sum()
+    unexplored_count = columns.unknown_shares[is_unexplored | is_explored].sum()
     return Readiness(
         float(1 - unexplored_count / max(1, np.count_nonzero(is_unexplored | is_explored))),
         float(unexplored_count * cell_m**2),
@@ -144,6 +148,8 @@ def _probe_columns(volume: Volume, plan: FloorPlan) -> _Columns:
     )
     return _Columns(
         unknown_shares,
+        _measure_pixel_shares(plan, Space.UNKNOWN) < 1,
+        _measure_pixel_shares(plan, Space.BLOCKED) > 0,
         np.asarray(is_free.any(axis=2)),
         (is_above_free & (cells == CELL_OCCUPIED)).any(axis=2),
         (is_unseen & ndimage.binary_dilation(is_free)).any(axis=2),
