@@ -35,6 +35,7 @@ and the bugs. An entry's figures describe the commit that was measured. The curr
 | | [mesh-loading](mesh-loading.md) | Infer a mesh's unit from its room heights, and its up axis from projected area |
 | | [real-sites](real-sites.md) | Tell rooms from earth, solids and stray faces, and check that readers drop nothing |
 | | [recordings-and-input](recordings-and-input.md) | Play a recording once through the unchanged swarm, and detect wrong settings by reprojection |
+| | [recording-checks](recording-checks.md) | Infer units and conventions from parallax, and skip frames that others see through |
 | | [sensor-rendering](sensor-rendering.md) | Rasterize sensor frames instead of casting rays |
 | | [collapse-and-sensor-errors](collapse-and-sensor-errors.md) | Fit a collapse to the planned flights, and keep one ground truth per state of the building |
 | Runtime | [drivers](drivers.md) | Enforce all limits in one class that reads no clock, for processes and the simulator |

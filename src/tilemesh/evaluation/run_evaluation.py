@@ -39,6 +39,9 @@ def evaluate_run(path: str | Path) -> Report:
     plan = directory.read_plan()
     check_model(directory, SceneModel(plan.merge_rule))
     world = build_world(directory.read_scenario())
+    if world.is_recording:
+        # Releases differ in the readings that they count as stray, and so in the bounds.
+        world.grid = plan.grid
     _check_world(world, plan, directory)
     return finish_evaluation(TabletScorer(GroundTruth(world), directory), directory)
 

@@ -1,3 +1,5 @@
+import sqlite3
+from contextlib import closing
 from dataclasses import replace
 
 import numpy as np
@@ -56,11 +58,23 @@ def test_storage_file_opens_without_its_metadata(tmp_path, suffix):
     assert_shows_room(open_world({"path": str(next(directory.iterdir()))}))
 
 
+def test_sqlite_bag_without_message_definitions_opens(tmp_path):
+    path = next(BagWriter(".db3").add_robot(LAP).write_bag(tmp_path).glob("*.db3"))
+    with closing(sqlite3.connect(path)) as database:
+        database.executescript(
+            "DROP TABLE message_definitions; UPDATE schema SET schema_version = 3"
+        )
+    assert_shows_room(open_world({"path": str(path)}))
+
+
 def test_directory_of_split_bags_is_one_recording(tmp_path):
     writer = BagWriter(".bag").add_robot(LAP)
     writer.write_bag(tmp_path, "part_9", slice(100))
     writer.write_bag(tmp_path, "part_10", slice(100, None))
     assert_shows_room(open_world({"path": str(tmp_path)}))
+    writer.write_bag(tmp_path, "second_robot")
+    with pytest.raises(ScenarioError, match="simultaneous recordings"):
+        open_world({"path": str(tmp_path)})
 
 
 @pytest.mark.parametrize("poses", ["tf", "odom"])

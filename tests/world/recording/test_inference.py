@@ -182,6 +182,13 @@ def test_stray_readings_move_neither_the_floor_nor_the_bounds(tmp_path, side_px)
     assert (actual.bounds, actual.floor_levels_m) == (expected.bounds, expected.floor_levels_m)
 
 
+def test_reflections_in_every_frame_are_not_a_floor(tmp_path):
+    depths_m = LAP.depths_m.copy()
+    depths_m[:, -6:, 30:50] *= 1.5
+    building = open_world(write_tum(tmp_path, replace(LAP, depths_m=depths_m))).building
+    assert building.floor_levels_m == pytest.approx([-0.1], abs=0.01)
+
+
 @pytest.mark.parametrize("seed", range(3))
 def test_noise_and_outliers_change_no_inference(tmp_path, seed):
     random, shape = np.random.default_rng(seed), LAP.depths_m.shape

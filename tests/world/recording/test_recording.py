@@ -116,6 +116,7 @@ def test_index_files_read_the_same_however_they_are_saved(scenario_path, rewrite
         ("groundtruth.txt", "1 0 0 0 0 0 0 2", "the quaternion's norm is 2"),
         ("groundtruth.txt", "1 0 0 0 0 0 0 0", "no depth image has a tracked pose"),
         ("groundtruth.txt", "1 0 0 0 0 0 0 1", "and the poses 1.000 to 1.000 s"),
+        ("groundtruth.txt", "n/a 0.5 0 0 0 0 0 1", "line 1: expected a number"),
         ("depth.txt", "# nothing", "depth.txt has no entries"),
         ("rgb.txt", "1 a.png\nx b.png", "rgb.txt, line 2: expected a number"),
         ("rgb.txt", "1305031453.011", "rgb.txt, line 1: expected 'timestamp filename'"),
@@ -182,6 +183,7 @@ def test_sample_recording_is_consistent(scenario_path):
     ]
     world = build_world(load_scenario(scenario_path, overrides))
     assert (len(world.recording.frames), len(world.held_out_frames)) == (32, 6)
+    assert world.building.floor_levels_m == pytest.approx([-0.1], abs=0.1)
     assert [*check_mission(world), *world.building.warnings] == []
 
 

@@ -35,6 +35,7 @@ _CAMERA_AXES: Final = {
     "": np.eye(3),
     "have OpenGL camera axes (y up, z backward)": np.diag([1.0, -1.0, -1.0]),
     "have body axes (x forward, z up)": compute_rotation(0),
+    "already include the rotation to optical axes": compute_rotation(0).T,
 }
 
 

@@ -16,7 +16,7 @@ from tilemesh.world.recording.survey import sample_surface
 
 _MAX_ROLL_SINE: Final = 0.35
 _MIN_TILT_DEG: Final = 1.0
-_WARNING_TILT_DEG: Final = 6.0
+_WARNING_TILTS_DEG: Final = (6.0, 60.0)
 _SAME_VERTICAL_COSINE: Final = 0.996
 _SAME_NORMAL_COSINE: Final = 0.985
 _USUAL_AXES: Final = ("z", "y", "-y")
@@ -38,7 +38,12 @@ def find_rotation_to_z_up(
     if is_slam_world and tilt_deg > _MIN_TILT_DEG:
         notes.append(f"the floor is tilted by {tilt_deg:.0f} degrees in the poses: levelling it")
         return np.asarray(leveling.as_matrix() @ rotation)
-    if tilt_deg > _WARNING_TILT_DEG and camera_vertical @ floor_normal > _SAME_VERTICAL_COSINE:
+    is_corroborated = camera_vertical @ floor_normal > _SAME_VERTICAL_COSINE
+    if up_axis is None and (frames.rotations[:, :, 1] @ rotation[2]).mean() > 0.5:
+        warnings.append(
+            'The camera is upside down. If z points down instead, set building.up_axis = "-z".'
+        )
+    elif is_corroborated and _WARNING_TILTS_DEG[0] < tilt_deg < _WARNING_TILTS_DEG[1]:
         warnings.append(
             f"Both the floor and the camera are tilted by {tilt_deg:.0f} degrees. Unless the site "
             "slopes, the poses are not aligned with gravity, and floor plans will be wrong."
@@ -93,7 +98,7 @@ def _estimate_verticals(frames: RecordedFrames) -> tuple[FloatArray, FloatArray]
     rights, camera_up = frames.rotations[:, :, 0], -frames.rotations[:, :, 1].mean(axis=0)
     vertical = np.linalg.solve(rights.T @ rights / len(rights) + 0.01 * np.eye(3), camera_up)
     vertical = camera_vertical = vertical / np.linalg.norm(vertical)
-    _, normals = sample_surface(frames)
+    _, normals, _ = sample_surface(frames)
     normals = normals[normals @ vertical > 0.7]
     if len(normals):
         candidates = normals[sample_indices(len(normals), 200)]

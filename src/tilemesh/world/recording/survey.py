@@ -59,9 +59,9 @@ def find_extent(points: Points) -> FloatArray:
     return np.array([points.min(axis=0), points.max(axis=0)], np.float64)
 
 
-def sample_surface(frames: RecordedFrames) -> tuple[FloatArray, FloatArray]:
-    """Return world points, and their unit normals on the camera's side."""
-    all_points, all_normals = [], []
+def sample_surface(frames: RecordedFrames) -> tuple[FloatArray, FloatArray, FloatArray]:
+    """Return world points, their unit normals on the camera's side, and the cameras' positions."""
+    all_points, all_normals, origins = [], [], []
     for index in sample_indices(len(frames), 300):
         frame = frames.load_preview(index, min_side=32)
         height, width = frame.depth.shape
@@ -75,14 +75,16 @@ def sample_surface(frames: RecordedFrames) -> tuple[FloatArray, FloatArray]:
         is_valid = lengths * depth[1:-1, 1:-1] > 0
         all_points.append(points[1:-1, 1:-1][is_valid] + frame.position)
         all_normals.append(normals[is_valid] / lengths[is_valid, None])
-    return np.concatenate(all_points), np.concatenate(all_normals)
+        origins.append(np.broadcast_to(frame.position, all_points[-1].shape))
+    return np.concatenate(all_points), np.concatenate(all_normals), np.concatenate(origins)
 
 
 def find_floor_levels(frames: RecordedFrames, bounds: FloatArray) -> tuple[float, ...]:
     """Return a level for each large upward-facing surface above which the camera travelled."""
-    points, normals = sample_surface(frames)
-    points = points[(normals[:, 2] > 0.9) & is_within_bounds(points, bounds)]
-    surfaces_m = _find_level_surfaces(_thin_points(points.astype(np.float32), _CUBE_M)[:, 2])
+    points, normals, origins = sample_surface(frames)
+    is_level = (normals[:, 2] > 0.9) & is_within_bounds(points, bounds)
+    rays = _thin_points(np.hstack([points, origins], dtype=np.float32)[is_level], _CUBE_M)
+    surfaces_m = _find_level_surfaces(rays)
     ascending_m = np.sort(surfaces_m)
     heights_m = frames.positions[:, 2]
     # Index 0 counts the cameras below every surface, as on a slope or over an unseen floor.
@@ -100,9 +102,16 @@ def is_within_bounds(points: NDArray[np.floating], bounds: FloatArray) -> NDArra
     return np.asarray(((points >= bounds[0]) & (points <= bounds[1])).all(axis=1))
 
 
-def _find_level_surfaces(heights_m: NDArray[np.float32]) -> list[float]:
-    """Return the heights at which many of `heights_m` cluster, the largest cluster first."""
-    heights_m = np.sort(heights_m)
+def _find_level_surfaces(rays: Points) -> list[float]:
+    """Return the heights at which many `rays` end, the commonest first.
+
+    Each row of `rays` is a point followed by its camera's position.
+    """
+    rays = rays[rays[:, 2].argsort()]
+    heights_m = rays[:, 2].copy()
+
+    def select_layer(index: np.intp) -> Points:
+        return rays.compress(np.abs(heights_m - heights_m[index]) < _FLOOR_TOLERANCE_M, axis=0)
 
     def count_within(radius_m: float) -> IndexArray:
         ends = np.searchsorted(heights_m, heights_m + radius_m)
@@ -117,15 +126,26 @@ def _find_level_surfaces(heights_m: NDArray[np.float32]) -> list[float]:
     surfaces_m = []
     while is_candidate.any():
         index = np.argmax(counts * is_candidate)
-        # Desks can hide most of the floor on which they stand.
         drops_m = heights_m[index] - heights_m
         lower_counts = counts * (is_candidate & (drops_m > 0.4) & (drops_m < _MIN_STOREY_M))
-        if lower_counts.max() >= 0.25 * counts[index]:
-            index = lower_counts.argmax()
-        distances_m = np.abs(heights_m - heights_m[index])
-        surfaces_m.append(float(np.median(heights_m[distances_m < _FLOOR_TOLERANCE_M])))
-        is_candidate &= distances_m >= _MIN_STOREY_M
+        lower_index = lower_counts.argmax()
+        if lower_counts.any() and _is_furniture(select_layer(index), select_layer(lower_index)):
+            index = lower_index
+        surfaces_m.append(float(np.median(select_layer(index)[:, 2])))
+        is_candidate &= np.abs(heights_m - heights_m[index]) >= _MIN_STOREY_M
     return surfaces_m
+
+
+def _is_furniture(upper: Points, lower: Points) -> bool:
+    """Return whether the layer `upper` stands on the smaller layer `lower`, as desks do.
+
+    A pit is small and compact instead, and a reflection is seen through the floor.
+    """
+    points, offsets = lower[:, :3], lower[:, 3:] - lower[:, :3]
+    crossings = points + offsets * (upper[:, 2].mean() - points[:, 2:]) / offsets[:, 2:].clip(0.01)
+    is_blocked = KDTree(upper[:, :3]).query(crossings)[0] < _CUBE_M * 0.7
+    is_widespread = points.var(axis=0).sum() > upper[:, :3].var(axis=0).sum() / 2
+    return bool(is_blocked.mean() < 0.6 and (is_widespread or len(lower) > len(upper) / 4))
 
 
 def _compute_cube_keys(points: Points, spacing_m: float) -> IndexArray:

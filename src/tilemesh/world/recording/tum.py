@@ -141,7 +141,8 @@ def _read_rows(path: Path, max_splits: int = 0) -> Iterator[tuple[str, float, li
         read_text_file(path, MAX_INDEX_CHARACTERS).split("\n"), start=1
     ):
         line = line.replace('"', "").strip().strip(",;")
-        if not line or line.startswith("#") or (line[0].isalpha() and not has_entries):
+        is_title = not has_entries and line[:1].isalpha() and not re.search(r"\d[.,]\w", line)
+        if not line or line.startswith("#") or is_title:
             continue
         has_entries, location = True, f"{path}, line {line_number}"
         # The separator is whatever follows the timestamp, which may have a decimal comma.

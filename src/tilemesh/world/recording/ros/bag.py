@@ -2,6 +2,7 @@
 
 from collections.abc import Collection, Iterator, Sequence
 from contextlib import contextmanager
+from itertools import pairwise
 from pathlib import Path
 from typing import Any
 
@@ -19,6 +20,20 @@ class Bag:
         self._parts = parts
         with self._open_reader() as reader:
             self._topics = {name: info for name, info in reader.topics.items() if info.msgcount}
+            self._spans = [
+                (part.start_time, part.end_time, {*part.topics}) for part in reader.readers
+            ]
+
+    def check_parts_are_consecutive(self, topic: str) -> None:
+        """Refuse simultaneous recordings of `topic`, whose frames and poses would interleave."""
+        spans = sorted((start, end) for start, end, topics in self._spans if topic in topics)
+        if any(
+            next_start < (start + end) // 2 for (start, end), (next_start, _) in pairwise(spans)
+        ):
+            raise ScenarioError(
+                f"{self.path} holds simultaneous recordings of {topic}, not the parts of one bag; "
+                "set building.path to a list of the files"
+            )
 
     def list_topics(self, *type_names: str) -> list[str]:
         """Return the topics that have messages of one of `type_names`, such as `Image`."""
@@ -87,9 +102,12 @@ def is_same_name(first: str, second: str) -> bool:
 
 
 def get_stamp(message: Any, log_time_s: float) -> float:
-    """Return the time in the header, or `log_time_s` if the publisher left it at zero."""
+    """Return the time in the header, or `log_time_s` if the publisher left it at zero.
+
+    Simulated time does start at zero.
+    """
     stamp = message.header.stamp
-    return float(stamp.sec + stamp.nanosec / 1e9) or log_time_s
+    return float(stamp.sec + stamp.nanosec / 1e9) or (log_time_s if log_time_s > 1 else 0.0)
 
 
 def get_frame_id(message: Any) -> str:

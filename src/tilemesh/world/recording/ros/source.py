@@ -40,6 +40,7 @@ class BagCamera:
     def __init__(
         self, bag: Bag, depth_topic: str, first_images: dict[str, Any], section: BuildingSection
     ) -> None:
+        bag.check_parts_are_consecutive(depth_topic)
         self.bag = bag
         self.depth_topic = depth_topic
         self.first_images = first_images
