@@ -11,6 +11,7 @@ import numpy as np
 from tilemesh.evaluation.history import History
 from tilemesh.evaluation.reports import diagnosis, dropouts
 from tilemesh.evaluation.reports.node_series import AIR_CLASSES, NodeSeries, sum_counts
+from tilemesh.evaluation.reports.simplifications import list_simplifications
 from tilemesh.evaluation.scoring.scores import FinalScores, ScoreSample
 from tilemesh.evaluation.scoring.thresholds import (
     MIN_BACKLOG_RECALL,
@@ -87,6 +88,8 @@ class Report(FinalScores, frozen=True, kw_only=True):
     tablet_bytes: int
     tablet_bytes_at_usable: int | None
     faults: tuple[FaultRecord, ...]
+    frames_collided: int = 0
+    simplifications: tuple[str, ...] = ()
     is_recording: bool = False
     """The scores compare the map with the recording's own frames, not with a true building."""
     usable_intervals_s: tuple[tuple[float, float], ...] = ()
@@ -160,6 +163,8 @@ def build_report(
         tablet_bytes=int(nodes[TABLET_ID].received_bytes[-1].sum()),
         tablet_bytes_at_usable=_count_received_bytes(nodes[TABLET_ID], scores.time_to_usable_s),
         faults=run.faults,
+        frames_collided=sum(record.counters.frames_collided for record in records),
+        simplifications=list_simplifications(scenario),
         is_recording=world.is_recording,
         usable_intervals_s=_list_usable_intervals(score_samples),
         last_floors=_list_last_floors(score_samples),

@@ -25,6 +25,7 @@ def summarize_report(report: Report) -> list[str]:
             + (f" Note: {fault.note}." if fault.note else "")
             for fault in report.faults
         ),
+        *_describe_simplifications(report),
         *(f"Note: {note}" for note in report.notes),
     ]
 
@@ -133,6 +134,11 @@ def _describe_traffic(report: Report) -> str:
         f"{report.tablet_bytes / 1e6:.2f} MB. The fullest drone used "
         f"{report.peak_memory_bytes / 2**20:.2f} MiB of memory."
     )
+
+
+def _describe_simplifications(report: Report) -> Iterator[str]:
+    if report.simplifications:
+        yield f"Simplifications in force: {', '.join(report.simplifications)}."
 
 
 def _list_items(items: Sequence[str], separator: str = ", ") -> str:
