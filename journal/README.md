@@ -10,7 +10,7 @@ and the bugs. An entry's figures describe the commit that was measured. The curr
 | | [alternatives](alternatives.md) | Compare with tuned voxel streaming and whole-model averaging, on the same flights and radios |
 | | [scoring](scoring.md) | Score with exact point-to-triangle distances, incrementally and during the flight |
 | | [harder-physics](harder-physics.md) | Pose drift and a flight-time limit are switches, off by default |
-| | [shared-channel](shared-channel.md) | Model a shared channel as carrier sense with a backoff, off by default |
+| | [shared-channel](shared-channel.md) | Model transceivers as discrete events, in a process that drives the nodes' time |
 | Model | [scene-model](scene-model.md) | Keep one distance per facing direction, since a single signed field loses thin surfaces |
 | | [decoder](decoder.md) | Run the MLP only where a surface is extracted, to undo quantization and noise |
 | | [codecs](codecs.md) | Code views and deltas with a range coder and a learned context network |

@@ -151,9 +151,13 @@ def test_power_loss_cuts_a_frame_short():
 
 
 def test_node_in_an_out_of_range_fault_neither_senses_nor_interferes():
-    driver = ChannelDriver(0, 5, 5, faults=[{"at_s": 0, "kind": "out_of_range", "target": "all"}])
+    driver = ChannelDriver(
+        0, *[5] * 9, faults=[{"at_s": 0, "kind": "out_of_range", "target": "all"}]
+    )
     driver.mission.links.add_fault(LinkFault(driver.mission.scenario.faults[0], frozenset({2})))
     driver.send_frame(1, 1, 0)
+    for node_id in range(3, 10):
+        driver.send_frame(1.002, node_id, 0, backoff=SENSE_ONCE)
     driver.send_frame(1.003, 2, 0, backoff=SENSE_ONCE)
     assert driver.list_statuses(0) == ["RECEIVED"]
     assert driver.list_events(2, SendEnd)[0].result == SendResult.SENT

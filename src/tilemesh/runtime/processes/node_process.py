@@ -118,6 +118,8 @@ class NodeProcess:
         self._send_report(report_socket)
 
     def _send_report(self, report_socket: socket.socket) -> None:
+        for command in self._commands:  # A command that a pause interrupted applies after it.
+            command.t = max(command.t, self._resumed_s)
         report = NodeReport(self._host.node_id, self._seed, self._host.wake_s, self._commands)
         report_socket.send(msgspec.msgpack.encode(report, enc_hook=np.generic.item))
         self._commands.clear()

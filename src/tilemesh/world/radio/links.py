@@ -32,13 +32,13 @@ class RangeModel:
     """A constant `radio.loss` up to `radio.range_m`, with `wall_penalty_m` for each wall."""
 
     def __init__(self, site: RadioSite, wall_penalty_m: float) -> None:
-        self._site, self._wall_penalty_m = site, wall_penalty_m
+        self._site, self.wall_penalty_m = site, wall_penalty_m
 
     def __call__(self, sender: Vector, receiver: Vector) -> Link:
         site = self._site
         distance_m = site.compute_radio_distance(sender, receiver)
-        if self._wall_penalty_m:
-            distance_m += self._wall_penalty_m * site.count_walls(sender, receiver)
+        if self.wall_penalty_m:
+            distance_m += self.wall_penalty_m * site.count_walls(sender, receiver)
         return Link(distance_m, site.radio.loss if distance_m <= site.radio.range_m else None)
 
 
@@ -57,6 +57,8 @@ class Links:
     def __init__(self, site: RadioSite, positions: Positions, model: RadioModel) -> None:
         self._site, self._positions, self._model = site, positions, model
         self._faults: list[LinkFault] = []
+        self.is_vectorized = isinstance(model, RangeModel)
+        """Whether `list_candidates` needs no model call per node."""
 
     def add_fault(self, link_fault: LinkFault) -> None:
         now = link_fault.fault.at_s
@@ -65,7 +67,7 @@ class Links:
     def list_candidates(self, t: float, sender: int) -> Iterable[int]:
         """Return a superset of the nodes in range of `sender`."""
         positions = self._positions.get_positions(t)
-        if isinstance(self._model, RangeModel):  # Walls can only remove nodes from this list.
+        if self.is_vectorized:  # Walls can only remove nodes from this list.
             distances_m = self._site.compute_radio_distances(positions, sender)
             is_in_range = distances_m <= self._site.radio.range_m + _RANGE_TOLERANCE_M
             node_ids: list[int] = is_in_range.nonzero()[0].tolist()
@@ -75,6 +77,11 @@ class Links:
             for receiver in range(len(positions))
             if receiver != sender and self.get_link(t, sender, receiver).loss is not None
         ]
+
+    def are_candidates_exact(self, t: float) -> bool:
+        """Return whether every node of `list_candidates` has a link at `t`."""
+        has_walls = isinstance(self._model, RangeModel) and self._model.wall_penalty_m > 0
+        return not has_walls and all(fault.end_s <= t for fault in self._faults)
 
     def get_link(self, t: float, sender: int, receiver: int) -> Link:
         """Return the link at time `t`. One that a fault cuts carries no interference either."""

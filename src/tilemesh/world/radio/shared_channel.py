@@ -39,6 +39,8 @@ from tilemesh.world.radio.transceiver import (
 CAPTURE_RATIO: Final = 1.26
 _HISTORY_S: Final = 0.02
 """How far before the latest event on its channel a late frame may still start."""
+_MAX_SINGLE_LINKS: Final = 4
+"""About this many link evaluations cost as much as one search for all nodes in range."""
 _EPSILON_S: Final = 1e-9
 """Intervals that overlap by less than this only touch, up to rounding."""
 
@@ -95,6 +97,9 @@ class _Signal:
     end_s: float = math.inf
     links: dict[int, Link] = field(default_factory=dict)
     """By receiver; filled on demand."""
+    candidate_ids: frozenset[int] | None = None
+    """A superset of the nodes in range, once enough nodes have sensed to pay for the search."""
+    are_candidates_exact: bool = False
 
 
 class SharedChannel:
@@ -171,6 +176,18 @@ class SharedChannel:
             signal.links[receiver] = link
         return link
 
+    def _is_audible(self, signal: _Signal, node_id: int) -> bool:
+        if signal.candidate_ids is not None:
+            if node_id not in signal.candidate_ids:
+                return False
+            if signal.are_candidates_exact:
+                return True
+        elif len(signal.links) >= _MAX_SINGLE_LINKS and self._links.is_vectorized:
+            candidates = self._links.list_candidates(signal.start_s, signal.radio.node_id)
+            signal.candidate_ids = frozenset(candidates)
+            signal.are_candidates_exact = self._links.are_candidates_exact(signal.start_s)
+        return self._get_link(signal, node_id).loss is not None
+
     def _begin_attempt(self, signal: _Signal, t: float) -> None:
         backoff = signal.transmission.backoff
         if backoff is None:
@@ -186,7 +203,7 @@ class SharedChannel:
             if (
                 other.end_s > idle_s + _EPSILON_S
                 and other.start_s <= t
-                and self._get_link(other, radio.node_id).loss is not None
+                and self._is_audible(other, radio.node_id)
             ):
                 idle_s = other.end_s
         if idle_s == t:
