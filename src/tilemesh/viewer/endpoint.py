@@ -37,9 +37,12 @@ def is_loopback(host: str) -> bool:
 def open_listener(host: str, port: int) -> socket.socket:
     try:
         family = socket.AF_INET6 if ":" in host else socket.AF_INET
-        return socket.create_server((host, port), family=family)
+        listener = socket.create_server((host, port), family=family)
     except (OSError, OverflowError) as error:
         raise ScenarioError(f"cannot listen on host {host!r}, port {port}: {error}") from error
+    # Connections inherit this. Otherwise a body waits for the delayed ACK of its headers.
+    listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    return listener
 
 
 def create_endpoint(host: str = "127.0.0.1", port: int = 0) -> Endpoint:
