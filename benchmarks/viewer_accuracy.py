@@ -1,35 +1,40 @@
-"""Checks the tablet's floor plans and routes against the true building of a finished run.
+"""Checks the tablet's floor plans and routes against the true buildings of finished runs.
 
-python benchmarks/viewer_accuracy.py RUN_DIRECTORY [--at-s T]
+python -m benchmarks.viewer_accuracy RUN_DIRECTORY... [--at-s T...] [--target-count N]
+
+Targets are random positions that the body can walk to in the true building, whatever the map
+shows there. Each run keeps its targets at all times.
 """
 
 import argparse
+import functools
 import math
-from collections import Counter
+from collections import Counter, defaultdict
+from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 import numpy as np
 
+from benchmarks.walkable_space import RAY_OFFSET_M, list_reachable_points
 from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.viewer.archive import find_tablet_directory
 from tilemesh.viewer.floor_plan import UPRIGHT_HEADROOM_M, Space
 from tilemesh.viewer.routing import BodySize
 from tilemesh.viewer.tablet_map import TabletMap
 from tilemesh.world.raycast import RayCaster
-from tilemesh.world.world import build_world
+from tilemesh.world.world import load_building
 
 TOLERANCE_M = 0.15
 STEP_M = 0.4
 """Rays start this far above a mapped floor, and a true floor further below it is a drop."""
 FALL_M = 0.75
-TARGETS_PER_FLOOR = 10
+CONSISTENCY_TARGET_COUNT = 10
 BODIES = [BodySize("person", 0.5, 1.5), BodySize("person", 1.0, 1.8), BodySize("drone", 0.5, 0.5)]
 
 
 def measure_columns(caster, positions):
     """Return, for mapped floor positions, the true floor's depth and the true headroom."""
-    # The lateral offset keeps rays off the edges between triangles, through which they can pass.
-    origins = positions + np.array([0.0031, 0.0017, STEP_M])
+    origins = positions + RAY_OFFSET_M + (0, 0, STEP_M)
     up = np.broadcast_to([0.0, 0.0, 1.0], origins.shape)
     down_m, up_m = caster.cast(origins, -up)[0], caster.cast(origins, up)[0]
     return down_m - STEP_M, down_m + up_m
@@ -47,12 +52,28 @@ def check_plans(tablet_map, plans, caster):
         for space in (Space.FREE, Space.HOLE)
     )
     depths_m, headrooms_m = measure_columns(caster, free)
-    is_low = headrooms_m < UPRIGHT_HEADROOM_M - TOLERANCE_M
-    print(f"free pixels: {len(free)}")
-    print(f"  with no true floor within {STEP_M} m: {np.mean(depths_m > STEP_M):.3%}")
-    print(f"  with too little true headroom: {np.mean(is_low):.3%}")
-    print(f"hole pixels: {len(holes)}")
-    print(f"  with a true floor: {np.mean(measure_columns(caster, holes)[0] <= STEP_M):.3%}")
+    return Counter(
+        free=len(free),
+        free_without_true_floor=int(np.sum(depths_m > STEP_M)),
+        free_without_true_headroom=int(np.sum(headrooms_m < UPRIGHT_HEADROOM_M - TOLERANCE_M)),
+        hole=len(holes),
+        hole_with_true_floor=int(np.sum(measure_columns(caster, holes)[0] <= STEP_M)),
+    )
+
+
+def check_measurements(tablet_map, snapshot, caster):
+    """Count the errors in the width of holes, tapped 0.2 m outside their true edges."""
+    counts = Counter()
+    for hole in caster.building.holes:
+        floor = min(tablet_map.floors, key=lambda floor: abs(floor.level_m - hole.z))
+        (x0, y0), (x1, y1) = hole.minimum_xy, hole.maximum_xy
+        taps = [(x, (y0 + y1) / 2 + 0.01, hole.z) for x in (x0 - 0.2, x1 + 0.2)]
+        inner_points = np.add(taps, [(0.3, 0, 0), (-0.3, 0, 0)])
+        depths_m = measure_columns(caster, np.r_[taps, inner_points])[0]
+        if depths_m[:2].max() < 0 and depths_m[2:].min() > FALL_M:  # Not a hinged panel.
+            first, second = tablet_map.resolve_ends(snapshot, [floor, floor], taps)
+            counts[round((second.position[0] - first.position[0] - (x1 - x0)) * 4) / 4] += 1
+    return counts
 
 
 def list_route_defects(route, body, caster):
@@ -78,36 +99,66 @@ def list_route_defects(route, body, caster):
     return defects
 
 
-def check_routes(tablet_map, snapshot, plans, caster):
-    random = np.random.default_rng(0)
-    targets = [
-        (plan.floor, x, y)
-        for plan in plans
-        for x, y, _ in random.permutation(list_positions(tablet_map, plan, Space.FREE))[
-            :TARGETS_PER_FLOOR
-        ]
+def draw_targets(caster, floors, body, target_count):
+    """Return (floor, x, y) for up to `target_count` targets nearest to each floor's level."""
+    points = list_reachable_points(caster, body.width_m, body.height_m)
+    points = np.random.default_rng(0).permutation(points)
+    indices = np.abs(points[:, 2:] - [floor.level_m for floor in floors]).argmin(axis=1)
+    return [
+        (floor, x, y)
+        for floor in floors
+        for x, y, _ in points[indices == floor.index][:target_count]
     ]
-    for body in BODIES:
-        outcomes = Counter()
-        for target in targets:
-            route = tablet_map.find_route(snapshot, body, *target)
-            outcomes[route.reason or "found"] += 1
-            if route.reason is None:
-                outcomes.update(list_route_defects(route, body, caster))
-        print(f"{body}, {len(targets)} free targets: {dict(outcomes)}")
+
+
+def check_run(run_directory, times_s, target_count):
+    """Return {(time, subject): (counts, share of targets reached on each floor)}."""
+    caster = RayCaster(load_building(RunDirectory(run_directory).read_scenario()))
+    tablet_map = TabletMap(find_tablet_directory(run_directory))
+    targets = {body: draw_targets(caster, tablet_map.floors, body, target_count) for body in BODIES}
+    results = {}
+    for at_s in times_s:
+        snapshot = tablet_map.archive.read_snapshot(at_s)
+        plans = [tablet_map.get_floor_plan(snapshot, floor) for floor in tablet_map.floors]
+        results[at_s, "plan pixels"] = check_plans(tablet_map, plans, caster), []
+        results[at_s, "hole width errors"] = check_measurements(tablet_map, snapshot, caster), []
+        for body in BODIES:
+            counts, is_found = Counter(), defaultdict(list)
+            for floor, x, y in targets[body]:
+                route = tablet_map.find_route(snapshot, body, floor, x, y)
+                counts[route.reason or "found"] += 1
+                is_found[floor.index].append(route.reason is None)
+                if route.reason is None:
+                    counts.update(list_route_defects(route, body, caster))
+                    stated = BodySize(body.traveler, route.tightest.width_m, body.height_m)
+                    if len(is_found[floor.index]) <= CONSISTENCY_TARGET_COUNT:
+                        reason = tablet_map.find_route(snapshot, stated, floor, x, y).reason
+                        counts["stated width has no route"] += reason is not None
+            subject = f"{body.traveler} of {body.width_m} x {body.height_m} m"
+            results[at_s, subject] = counts, list(map(np.mean, is_found.values()))
+    return results
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("run_directory", type=Path)
-    parser.add_argument("--at-s", type=float, default=math.inf)
+    parser.add_argument("run_directories", type=Path, nargs="+")
+    parser.add_argument("--at-s", type=float, nargs="+", default=[math.inf])
+    parser.add_argument("--target-count", type=int, default=100, help="on each floor")
+    parser.add_argument("--jobs", type=int, default=4)
     arguments = parser.parse_args()
-    caster = RayCaster(build_world(RunDirectory(arguments.run_directory).read_scenario()).building)
-    tablet_map = TabletMap(find_tablet_directory(arguments.run_directory))
-    snapshot = tablet_map.archive.read_snapshot(arguments.at_s)
-    plans = [tablet_map.get_floor_plan(snapshot, floor) for floor in tablet_map.floors]
-    check_plans(tablet_map, plans, caster)
-    check_routes(tablet_map, snapshot, plans, caster)
+    check = functools.partial(
+        check_run, times_s=arguments.at_s, target_count=arguments.target_count
+    )
+    with ProcessPoolExecutor(arguments.jobs) as executor:
+        runs = list(executor.map(check, arguments.run_directories))
+    for at_s, subject in runs[0]:
+        counts, shares = zip(*(run[at_s, subject] for run in runs), strict=True)
+        print(f"{at_s:g} s, {subject}: {dict(sum(counts, Counter()))}")
+        if len(shares := np.concatenate(shares)):
+            print(
+                f"  reached {shares.mean():.1%}, on the worst floor {shares.min():.1%}; "
+                f"{np.sum(shares < 0.95)} of {len(shares)} floors under 95%"
+            )
 
 
 if __name__ == "__main__":

@@ -1,12 +1,14 @@
 """Exact maps of buildings made of boxes, which do not depend on the scene model."""
 
+import math
+
 import numpy as np
 
 from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED, CELL_UNKNOWN, TileGrid
 from tilemesh.viewer.floor_plan import Space, compute_floor_plan
 from tilemesh.viewer.floors import Floor
 from tilemesh.viewer.routing import BodySize, RoutePlanner
-from tilemesh.viewer.tile_geometry import rasterize_crossings
+from tilemesh.viewer.tile_geometry import OBSTACLE, rasterize_crossings
 from tilemesh.viewer.volume import Volume
 
 SIZE_M = 12
@@ -36,6 +38,11 @@ class BoxMap:
             vertices = np.array([(x0, y0, z), (x1, y0, z), (x1, y1, z), (x0, y1, z)])
             faces = np.array([(0, 1, 2), (0, 2, 3)], np.int32)
             rasterize_crossings(vertices, faces, self.volume.crossings)
+        # The scene model gives the sides of a box one face for each pixel.
+        pixels = np.s_[int(2 * x0) : math.ceil(2 * x1), int(2 * y0) : math.ceil(2 * y1)]
+        for layer in range(int(z0), math.ceil(z1)):
+            codes = self.volume.crossings[pixels][:, :, layer, OBSTACLE]
+            np.maximum(codes, 1 + round(254 * min(z1 - layer, 1)), out=codes)
 
     def add_wall(self, x, door_y=0.0, door_width_m=0.0):
         self.add_box((x, 0, 0), (x + 0.5, door_y, 2.9))
@@ -57,8 +64,9 @@ class BoxMap:
     def get_space(self, floor, x, y):
         return Space(self.compute_plan(floor).spaces[int(4 * x), int(4 * y)])
 
-    def find_route(self, body, floor, x, y):
-        return RoutePlanner(self.volume, body).find_route(ENTRANCE, self.compute_plan(floor), x, y)
+    def find_route(self, body, floor, x, y, hazards=()):
+        planner = RoutePlanner(self.volume, body)
+        return planner.find_route(ENTRANCE, self.compute_plan(floor), x, y, dict(hazards))
 
     def list_reachable_floors(self):
         return RoutePlanner(self.volume, PERSON).list_reachable_floors(ENTRANCE, FLOORS)

@@ -1,10 +1,9 @@
-from itertools import pairwise
+from itertools import pairwise, product
 
 import numpy as np
 import pytest
 
 from tests.viewer.box_maps import DRONE, PERSON, BoxMap
-from tilemesh.protocol.geometry import CELL_FREE
 from tilemesh.viewer.routing import BodySize
 
 
@@ -16,7 +15,7 @@ def test_route_passes_the_door_and_marks_it_as_the_tightest_spot():
     assert route.points[0][:2] == (1.25, 1.25)
     assert route.points[-1][:2] == (10.25, 2.25)
     assert route.tightest.width_m == 1
-    assert route.tightest.position[0] == 6.25
+    assert route.tightest.position[0] == pytest.approx(6.25, abs=0.25)
     assert 8 < route.tightest.position[1] < 9
     assert route.length_m > 15
     assert route.tiles[0] == 0
@@ -60,12 +59,55 @@ def test_upper_floor_is_reachable_only_with_stairs():
     assert building.list_reachable_floors() == []
 
 
-def test_person_does_not_cross_a_gap_or_a_narrow_ledge():
-    building = BoxMap(openings=[(2, 8, 9.5, 10), (0, 4, 5, 5), (6, 4, 12, 5)])
+@pytest.mark.parametrize("width_m", [0, 0.25, 0.5, 1])
+def test_bridge_between_two_holes_is_closed_flagged_or_open(width_m):
+    building = BoxMap(openings=[(2, 8, 9.5, 10), (0, 4, 12, 5)])
     building.add_stairs(2, 8, 10)
+    if width_m:
+        building.add_box((5, 4, 2.85), (5 + width_m, 5, 3.15))
     route = building.find_route(PERSON, 1, 10, 2)
-    assert route.reason == "no_connection"
-    assert route.closest_point == pytest.approx((10, 5.75, 3.15), abs=0.3)
+    assert route.reason == ("no_connection" if width_m < 0.5 else None)
+    assert (route.ledge is not None) == (width_m == 0.5)
+    if route.reason:
+        assert route.closest_point == pytest.approx((10, 5.75, 3.15), abs=0.3)
+
+
+def test_wide_person_climbs_stairs_with_an_open_side_and_noisy_treads():
+    building = BoxMap(openings=[(2, 7, 9.5, 11)])
+    building.add_stairs(2, 8.25, 9.5)
+    for step in range(1, 14, 2):
+        building.add_box((2 + step / 2, 8.75, 0), (2.25 + step / 2, 9, 0.75 + 0.2 * step))
+    assert building.find_route(BodySize("person", 1, 1.8), 1, 10, 2).reason is None
+
+
+def test_person_does_not_cross_a_railing_between_probe_lines():
+    building = BoxMap()
+    building.add_box((6.15, 0, 0), (6.2, 12, 0.95))
+    assert building.find_route(PERSON, 0, 10, 3).reason == "no_connection"
+
+
+@pytest.mark.parametrize("body", [PERSON, DRONE])
+def test_route_avoids_hazards_or_names_them(body):
+    building = BoxMap()
+    route = building.find_route(body, 0, 10, 1.25, {7: (6, 1.25, 0.15), 8: (3, 1.25, 3.15)})
+    assert route.hazards == []
+    assert min(np.hypot(x - 6, y - 1.25) for x, y, _ in route.points) >= 1.25
+    building.add_wall(6, door_y=8, door_width_m=1)
+    route = building.find_route(body, 0, 10, 1.25, {7: (6, 8.5, 0.15), 8: (6, 8.5, 3.15)})
+    assert (route.reason, route.hazards) == (None, [7])
+
+
+@pytest.mark.parametrize("seed", range(12))
+@pytest.mark.parametrize("traveler", ["person", "drone"])
+def test_stated_width_and_headroom_have_a_route(seed, traveler):
+    random = np.random.default_rng(seed)
+    building = BoxMap()
+    for x, y in random.uniform((4, 0), (8, 11), (14, 2)):
+        building.add_box((x, y, random.choice([0, 0, 1.6])), (x + 0.6, y + 0.6, 2.9))
+    route = building.find_route(BodySize(traveler, 0.5, 1), 0, 10.25, 6.25)
+    sizes = [(width_m, 1) for width_m in np.arange(route.tightest.width_m, 0, -0.25)]
+    for size in [*sizes, (0.5, route.min_headroom_m)]:
+        assert building.find_route(BodySize(traveler, *size), 0, 10.25, 6.25).reason is None
 
 
 def test_person_does_not_climb_a_barrier_that_a_drone_flies_over():
@@ -122,18 +164,17 @@ def test_each_bad_target_has_its_reason():
 @pytest.mark.parametrize(
     "body", [PERSON, BodySize("person", 1, 1.5), DRONE, BodySize("drone", 1, 1)]
 )
-def test_body_stays_in_free_cells_among_random_obstacles(seed, body):
+def test_body_avoids_random_obstacles_and_unknown_cells(seed, body):
     random = np.random.default_rng(seed)
-    building = BoxMap()
-    for index, corner in enumerate(random.uniform((3, 0, 0), (9, 11, 2), (12, 3))):
-        change = building.add_box if index % 2 else building.erase_box
-        change(corner, corner + random.uniform(0.2, 1, 3))
+    building, boxes = BoxMap(), []
+    for index, low in enumerate(random.uniform((3, 0, 0), (9, 11, 2), (12, 3))):
+        high = low + random.uniform(0.2, 1, 3)
+        (building.add_box if index % 2 else building.erase_box)(low, high)
+        is_exact = index % 2 and body.traveler == "person"
+        boxes.append((low, high) if is_exact else (np.floor(2 * low) / 2, np.ceil(2 * high) / 2))
     route = building.find_route(body, 0, 11, 6)
     assert route.reason is None
     below_m, above_m = (-0.75, 1.2) if body.traveler == "person" else (body.height_m / 2,) * 2
-    for point in route.points:
-        low = np.subtract(point, (body.width_m / 2, body.width_m / 2, below_m)) / 0.5
-        high = np.add(point, (body.width_m / 2, body.width_m / 2, above_m)) / 0.5
-        cells = building.volume.cells[tuple(map(slice, low.astype(int), np.ceil(high).astype(int)))]
-        assert cells.size
-        assert (cells == CELL_FREE).all()
+    for point, (low, high) in product(np.array(route.points), boxes):
+        if low[2] < point[2] + above_m and high[2] > point[2] - below_m:
+            assert np.abs(point - point.clip(low, high))[:2].sum() >= body.width_m / 2

@@ -17,7 +17,7 @@ from scipy import ndimage
 from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED, TileGrid
 from tilemesh.viewer.floors import Floor, find_tile_range, list_layer_tiles
 from tilemesh.viewer.tile_geometry import PIXELS_PER_CELL
-from tilemesh.viewer.volume import Volume, find_run_end, probe_ceiling, probe_floor
+from tilemesh.viewer.volume import Volume, find_run_end, probe_ceiling, probe_floor, refine_cells
 
 UPRIGHT_HEADROOM_M: Final = 1.8
 _CRAWL_HEADROOM_M: Final = 0.8
@@ -91,9 +91,10 @@ def compute_floor_plan(volume: Volume, floor: Floor) -> FloorPlan:
     level, top = (
         (z - grid.origin[2]) / cell_m - window.start for z in (floor.level_m, floor.top_m)
     )
+    crossings = np.ascontiguousarray(volume.crossings[:, :, window])
     spaces, elevation, headroom = _probe_pixels(
-        np.ascontiguousarray(volume.cells[:, :, window]),
-        np.ascontiguousarray(volume.crossings[:, :, window]),
+        refine_cells(np.ascontiguousarray(volume.cells[:, :, window]), crossings),
+        crossings,
         level,
         top,
         cell_m,
@@ -144,9 +145,8 @@ def _probe_pixels(
     headroom = np.zeros(shape, np.float32)
     for i in range(shape[0]):
         for j in range(shape[1]):
-            column = cells[i // PIXELS_PER_CELL, j // PIXELS_PER_CELL]
             spaces[i, j], elevation[i, j], headroom[i, j] = _probe_pixel(
-                column, crossings[i, j], level, top, cell_m
+                cells[i, j], crossings[i, j], level, top, cell_m
             )
     return spaces, elevation, headroom
 

@@ -1,8 +1,8 @@
 """The graph of positions that a body can occupy.
 
-A node is a free cell with enough headroom: for a person, one directly above a surface that
-supports all of it. A body of `span` cells occupies the square of nodes whose minimum corner is
-its anchor node. Lengths and heights are in cells.
+A drone's node is a free cell. A person's node is a pixel of surface under a run of free cells, and
+its z index counts those runs from below. A body's position is its anchor, the minimum corner of
+the square at its core. Heights are in metres above the grid's origin.
 """
 
 import math
@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 
 from tilemesh.protocol.geometry import CELL_FREE
 from tilemesh.viewer.tile_geometry import PIXELS_PER_CELL
-from tilemesh.viewer.volume import find_run_end, probe_ceiling, probe_floor
+from tilemesh.viewer.volume import find_run_end, probe_ceiling, probe_floor, probe_obstacle
 
 MOVES: Final = (
     (1, 0),
@@ -28,153 +28,306 @@ MOVES: Final = (
     (0, 0),
     (0, 0),
 )
-"""(dx, dy). Diagonal move 4 + i lies between moves i and i + 1. The last two fly up and down."""
+"""(dx, dy). Diagonal move 4 + i lies between moves i and i + 1, and the opposite of a horizontal
+move m is m ^ 2. The last two fly up and down."""
 PLUS_X, PLUS_Y, MINUS_X, MINUS_Y, PLUS_XY, _, MINUS_XY, _, UP, DOWN = range(len(MOVES))
 NO_LINK: Final = -128
+_MOVE_OFFSETS: Final = np.array(MOVES)
 _MAX_SIZE: Final = 255
-_MAX_GRADE: Final = 0.9
-"""The steepest rise per run that a person walks: 42 degrees, a steep flight of stairs."""
+_MAX_STEP_M: Final = 0.3
+_MAX_GRADE: Final = 0.6
+_GRADE_RUN_M: Final = 1.0
+"""Over any run up to this, a person rises by at most _MAX_STEP_M + _MAX_GRADE * run."""
+_SURFACE_TOLERANCE_M: Final = 0.75
+"""Adjacent pixels whose heights differ by more are on different surfaces."""
+_FLAT_TOLERANCE_M: Final = 0.1
+_FILTER_PASS_COUNT: Final = 2
+_MAX_OBSTACLE_M: Final = 0.6
+"""Surface this far above a pixel's floor is a railing or a wall, and less may be a riser."""
 
 
 class RouteGraph(NamedTuple):
     floors: NDArray[np.float32]
-    """(x, y, z) height of the body's underside at each node; NaN for other cells."""
-    ceilings: NDArray[np.float32]
+    """(x, y, z) height of the body's underside at each node; NaN for other indices."""
+    headrooms: NDArray[np.float32]
+    """The least open height at each node and on its links."""
     links: NDArray[np.int8]
-    """(x, y, z, move) the change of layer that reaches the adjacent node, or NO_LINK."""
+    """(x, y, z, move) the change of z that reaches the adjacent node, or NO_LINK."""
     sizes: NDArray[np.uint8]
-    """Side of the largest square of linked nodes that each node anchors; 0 for other cells."""
-    height: float
+    """Side of the largest square of linked nodes that each node anchors; 0 for other indices."""
+    is_rough: NDArray[np.bool_]
+    """Whether a node is on stairs, rubble or a steep slope."""
+    spacing_m: float
     is_walking: bool
 
 
+class Footprint(NamedTuple):
+    """An octagon: the nodes within `rounding` moves along the axes from a square of `side`."""
+
+    side: int
+    rounding: int
+
+    @property
+    def span(self) -> int:
+        return self.side + 2 * self.rounding
+
+
 def build_graph(
-    cells: NDArray[np.uint8], crossings: NDArray[np.uint8], height: float, is_walking: bool
+    cells: NDArray[np.uint8],
+    crossings: NDArray[np.uint8],
+    cell_m: float,
+    height_m: float,
+    is_walking: bool,
 ) -> RouteGraph:
-    floors, ceilings = _find_nodes(cells, crossings, height, is_walking)
-    links = _link_nodes(floors, ceilings, height, is_walking)
-    return RouteGraph(floors, ceilings, links, _measure_squares(floors, links), height, is_walking)
+    """With `is_walking`, `cells` is the result of `refine_cells`."""
+    height_m -= 1e-4
+    spacing_m = cell_m / (PIXELS_PER_CELL if is_walking else 1)
+    if is_walking:
+        floors, ceilings, obstacles = _find_surfaces(cells, crossings, cell_m)
+        links, is_rough = _link_nodes(floors, True)
+        rough_nodes = np.column_stack(np.unravel_index(np.flatnonzero(is_rough), floors.shape))
+        for _ in range(_FILTER_PASS_COUNT):
+            bottoms = floors = _filter_floors(floors, links, rough_nodes)
+        floors[obstacles - floors >= _MAX_OBSTACLE_M] = np.nan
+        _unlink_steep_runs(floors, links, rough_nodes, spacing_m)
+    else:
+        floors, bottoms, ceilings = _find_free_cells(cells, cell_m, math.ceil(height_m / cell_m))
+        links, is_rough = _link_nodes(floors, False)
+    headrooms = _unlink_low_openings(bottoms, ceilings, links, height_m)
+    sizes = measure_squares(headrooms >= height_m, links)
+    return RouteGraph(floors, headrooms, links, sizes, is_rough, spacing_m, is_walking)
 
 
 @njit(cache=True, nogil=True)
-def _find_nodes(
-    cells: NDArray[np.uint8], crossings: NDArray[np.uint8], height: float, is_walking: bool
-) -> tuple[NDArray[np.float32], NDArray[np.float32]]:
-    floors = np.full(cells.shape, np.nan, np.float32)
-    ceilings = np.zeros(cells.shape, np.float32)
+def _find_free_cells(cells: NDArray[np.uint8], cell_m: float, height: int) -> NDArray[np.float32]:
+    """Return the bottom of each cell that starts `height` free cells, and both ends of its run."""
+    heights = np.full((3, *cells.shape), np.nan, np.float32)
     for x, y in np.ndindex(cells.shape[:2]):
-        column, layer = cells[x, y], 0
+        layer = 0
+        while layer < cells.shape[2]:
+            end_layer = find_run_end(cells[x, y], layer)
+            for z in range(layer, end_layer - max(height, 1) + 1):
+                heights[0, x, y, z] = z * cell_m
+                heights[1, x, y, z], heights[2, x, y, z] = layer * cell_m, end_layer * cell_m
+            layer = end_layer + 1
+    return heights
+
+
+@njit(cache=True, nogil=True)
+def _find_surfaces(
+    cells: NDArray[np.uint8], crossings: NDArray[np.uint8], cell_m: float
+) -> NDArray[np.float32]:
+    """Return the floor, the ceiling and the highest obstacle of each pixel's runs of free cells."""
+    run_count = 1
+    for x, y in np.ndindex(cells.shape[:2]):
+        count = int(cells[x, y, 0] == CELL_FREE)
+        for z in range(1, cells.shape[2]):
+            count += (cells[x, y, z] == CELL_FREE) & (cells[x, y, z - 1] != CELL_FREE)
+        run_count = max(run_count, count)
+    heights = np.full((3, *crossings.shape[:2], run_count), np.nan, np.float32)
+    for x, y in np.ndindex(crossings.shape[:2]):
+        column, line = cells[x, y], crossings[x, y]
+        layer, z = 0, 0
         while layer < len(column):
             end_layer = find_run_end(column, layer)
-            if not is_walking:
-                for z in range(layer, end_layer - math.ceil(height) + 1):
-                    floors[x, y, z], ceilings[x, y, z] = z, end_layer
-            elif end_layer > layer:
-                floor, ceiling = _probe_support(column, crossings, x, y, layer, end_layer)
-                if ceiling - floor >= height and not _is_beside_drop(cells, crossings, x, y, layer):
-                    floors[x, y, layer], ceilings[x, y, layer] = floor, ceiling
+            if end_layer > layer:
+                floor, free_layer = probe_floor(column, line, layer, layer - 3)
+                ceiling = probe_ceiling(column, line, end_layer)
+                if free_layer == layer and ceiling - floor >= 1:
+                    heights[0, x, y, z], heights[1, x, y, z] = floor * cell_m, ceiling * cell_m
+                    heights[2, x, y, z] = probe_obstacle(line, layer) * cell_m
+                z += 1
             layer = end_layer + 1
-    return floors, ceilings
-
-
-@njit(cache=True, nogil=True)
-def _probe_support(
-    column: NDArray[np.uint8], crossings: NDArray[np.uint8], x: int, y: int, layer: int, end: int
-) -> tuple[float, float]:
-    """Return the floor and ceiling of a run of free cells; NaN unless every probe has support.
-
-    The floor is the highest surface that two probes agree on. The others may pass through a
-    tread that no camera saw and stop at the underside of the stairs.
-    """
-    floors, ceiling = np.empty(PIXELS_PER_CELL**2), math.inf
-    for index, (i, j) in enumerate(np.ndindex(PIXELS_PER_CELL, PIXELS_PER_CELL)):
-        line = crossings[x * PIXELS_PER_CELL + i, y * PIXELS_PER_CELL + j]
-        floors[index], free_layer = probe_floor(column, line, layer, layer - 2)
-        if math.isnan(floors[index]) or free_layer < layer:
-            return math.nan, 0.0
-        ceiling = min(ceiling, probe_ceiling(column, line, end))
-    highest = floors[floors >= floors.max() - _MAX_GRADE / 2]
-    return (highest.mean() if len(highest) >= 2 else math.nan), ceiling
-
-
-@njit(cache=True, nogil=True)
-def _is_beside_drop(
-    cells: NDArray[np.uint8], crossings: NDArray[np.uint8], x: int, y: int, layer: int
-) -> bool:
-    """Return whether the cell borders a drop, which the mapped surface may overhang.
-
-    A drop is two probes around the cell that reach free space below; one alone is noise.
-    """
-    drop_count = 0
-    for i in _list_surrounding_lines(x, crossings.shape[0]):
-        for j in _list_surrounding_lines(y, crossings.shape[1]):
-            column = cells[i // PIXELS_PER_CELL, j // PIXELS_PER_CELL]
-            if column[layer] == CELL_FREE:
-                floor, free_layer = probe_floor(column, crossings[i, j], layer, layer - 3)
-                drop_count += free_layer < layer and not floor >= layer - 2
-    return drop_count >= 2
-
-
-@njit(cache=True, nogil=True)
-def _list_surrounding_lines(cell: int, line_count: int) -> range:
-    first = cell * PIXELS_PER_CELL
-    return range(max(first - 1, 0), min(first + PIXELS_PER_CELL + 1, line_count))
+    return heights
 
 
 @njit(cache=True, nogil=True)
 def _link_nodes(
-    floors: NDArray[np.float32], ceilings: NDArray[np.float32], height: float, is_walking: bool
-) -> NDArray[np.int8]:
+    floors: NDArray[np.float32], is_walking: bool
+) -> tuple[NDArray[np.int8], NDArray[np.bool_]]:
+    """Return the links, and whether each node has one that is not flat."""
+    is_rough = np.zeros(floors.shape, np.bool_)
     column_count, row_count, layer_count = floors.shape
     links = np.full((column_count, row_count, layer_count, len(MOVES)), NO_LINK, np.int8)
-    max_layer_step = 2 if is_walking else 0
     for x, y, z in np.ndindex(floors.shape):
-        floor, ceiling = floors[x, y, z], ceilings[x, y, z]
+        floor = floors[x, y, z]
         if math.isnan(floor):
             continue
         for move in range(UP):
-            i, j = x + MOVES[move][0], y + MOVES[move][1]
+            i, j = x + _MOVE_OFFSETS[move, 0], y + _MOVE_OFFSETS[move, 1]
             if not (0 <= i < column_count and 0 <= j < row_count):
                 continue
-            max_rise = _MAX_GRADE * (1.0 if move < PLUS_XY else math.sqrt(2))
-            for k in range(max(z - max_layer_step, 0), min(z + max_layer_step + 1, layer_count)):
-                opening = min(ceiling, ceilings[i, j, k]) - max(floor, floors[i, j, k])
-                if abs(floors[i, j, k] - floor) <= max_rise and opening >= height:
-                    links[x, y, z, move] = k - z
+            if abs(floors[i, j, z] - floor) <= _FLAT_TOLERANCE_M:
+                links[x, y, z, move] = 0
+            elif is_walking:
+                for k in range(layer_count):
+                    rise = abs(floors[i, j, k] - floor)
+                    if rise <= _SURFACE_TOLERANCE_M:
+                        links[x, y, z, move] = k - z
+                        is_rough[x, y, z] |= rise > _FLAT_TOLERANCE_M
         if not is_walking and z > 0 and not math.isnan(floors[x, y, z - 1]):
             links[x, y, z, DOWN], links[x, y, z - 1, UP] = -1, 1
-    return links
+    return links, is_rough
 
 
 @njit(cache=True, nogil=True)
-def _measure_squares(floors: NDArray[np.float32], links: NDArray[np.int8]) -> NDArray[np.uint8]:
-    sizes = np.zeros(floors.shape, np.uint8)
-    for i, j, z in np.ndindex(floors.shape):
-        x, y = floors.shape[0] - 1 - i, floors.shape[1] - 1 - j
+def _filter_floors(
+    floors: NDArray[np.float32], links: NDArray[np.int8], nodes: NDArray[np.int64]
+) -> NDArray[np.float32]:
+    """Replace each node's floor by the median with its opposite pairs of neighbours.
+
+    On stairs, single probes hit the tip of a riser, or pass through a tread that no camera saw.
+    """
+    filtered, values = floors.copy(), np.empty(UP + 1, np.float32)
+    for row in range(len(nodes)):
+        x, y, z = nodes[row, 0], nodes[row, 1], nodes[row, 2]
+        values[0], count = floors[x, y, z], 1
+        for move in range(UP):
+            dz = links[x, y, z, move]
+            if dz != NO_LINK and links[x, y, z, move ^ 2] != NO_LINK:
+                value = floors[x + _MOVE_OFFSETS[move, 0], y + _MOVE_OFFSETS[move, 1], z + dz]
+                index, count = count, count + 1  # An insertion sort, since np.median allocates.
+                while index and values[index - 1] > value:
+                    values[index] = values[index - 1]
+                    index -= 1
+                values[index] = value
+        filtered[x, y, z] = values[count // 2]
+    return filtered
+
+
+@njit(cache=True, nogil=True)
+def _unlink_steep_runs(
+    floors: NDArray[np.float32], links: NDArray[np.int8], nodes: NDArray[np.int64], spacing_m: float
+) -> None:
+    """Remove each sloping link that is too high a step, or the middle of too steep a run."""
+    original = links.copy()
+    for row in range(len(nodes)):
+        x, y, z = nodes[row, 0], nodes[row, 1], nodes[row, 2]
+        for move in range(UP):
+            if original[x, y, z, move] == NO_LINK:
+                continue
+            dx, dy = _MOVE_OFFSETS[move, 0], _MOVE_OFFSETS[move, 1]
+            first, last = (x, y, z), (x + dx, y + dy, z + original[x, y, z, move])
+            if abs(floors[last] - floors[first]) <= _MAX_GRADE * spacing_m:
+                continue
+            run_m = step_m = math.hypot(dx, dy) * spacing_m
+            for index in range(max(round(_GRADE_RUN_M / step_m), 1)):
+                if abs(floors[last] - floors[first]) > _MAX_STEP_M + _MAX_GRADE * run_m:
+                    links[x, y, z, move] = NO_LINK
+                # The run grows at alternate ends, in the same order for the opposite move.
+                is_forward = index % 2 == move // 2 % 2
+                dz = original[(*last, move)] if is_forward else original[(*first, move ^ 2)]
+                if dz != NO_LINK and is_forward:
+                    last, run_m = (last[0] + dx, last[1] + dy, last[2] + dz), run_m + step_m
+                elif dz != NO_LINK:
+                    first, run_m = (first[0] - dx, first[1] - dy, first[2] + dz), run_m + step_m
+
+
+@njit(cache=True, nogil=True)
+def _unlink_low_openings(
+    bottoms: NDArray[np.float32],
+    ceilings: NDArray[np.float32],
+    links: NDArray[np.int8],
+    height_m: float,
+) -> NDArray[np.float32]:
+    """Remove the links with less than `height_m` of opening, and return the nodes' headrooms."""
+    headrooms = ceilings - bottoms
+    for x, y, z in np.ndindex(bottoms.shape):
+        bottom, ceiling, headroom = bottoms[x, y, z], ceilings[x, y, z], headrooms[x, y, z]
+        for move in range(UP):
+            dz = links[x, y, z, move]
+            if dz != NO_LINK:
+                other = x + _MOVE_OFFSETS[move, 0], y + _MOVE_OFFSETS[move, 1], z + dz
+                top = min(ceiling, ceilings[other])
+                if top - bottom >= height_m and top - bottoms[other] >= height_m:
+                    headroom = min(headroom, top - bottom, top - bottoms[other])
+                else:
+                    links[x, y, z, move] = NO_LINK
+        headrooms[x, y, z] = headroom
+    return headrooms
+
+
+@njit(cache=True, nogil=True)
+def mark_drop_edges(
+    graph: RouteGraph, cells: NDArray[np.uint8], crossings: NDArray[np.uint8]
+) -> NDArray[np.bool_]:
+    """Mark a person's nodes next to a pixel whose probe line passes the floor into free space."""
+    floors, links, cell_m = graph.floors, graph.links, graph.spacing_m * PIXELS_PER_CELL
+    is_edge = np.zeros(floors.shape, np.bool_)
+    for x, y, z in np.ndindex(floors.shape):
         if math.isnan(floors[x, y, z]):
+            continue
+        for move in range(UP):
+            if links[x, y, z, move] != NO_LINK:
+                continue
+            i, j = x + _MOVE_OFFSETS[move, 0], y + _MOVE_OFFSETS[move, 1]
+            if 0 <= i < floors.shape[0] and 0 <= j < floors.shape[1]:
+                column = cells[i, j]
+                layer = min(int(floors[x, y, z] / cell_m) + 1, len(column) - 1)
+                floor, free_layer = probe_floor(column, crossings[i, j], layer, layer - 3)
+                is_edge[x, y, z] |= free_layer < layer and not floor >= layer - 2
+    return is_edge
+
+
+@njit(cache=True, nogil=True)
+def measure_squares(is_node: NDArray[np.bool_], links: NDArray[np.int8]) -> NDArray[np.uint8]:
+    sizes = np.zeros(is_node.shape, np.uint8)
+    for i, j, z in np.ndindex(is_node.shape):
+        x, y = is_node.shape[0] - 1 - i, is_node.shape[1] - 1 - j
+        if not is_node[x, y, z]:
             continue
         size = _MAX_SIZE - 1
         for move in (PLUS_X, PLUS_Y, PLUS_XY):
-            (dx, dy), dz = MOVES[move], links[x, y, z, move]
+            dx, dy, dz = _MOVE_OFFSETS[move, 0], _MOVE_OFFSETS[move, 1], links[x, y, z, move]
             size = 0 if dz == NO_LINK else min(size, sizes[x + dx, y + dy, z + dz])
+        if size and (
+            links[x + 1, y, z + links[x, y, z, PLUS_X], PLUS_Y] == NO_LINK
+            or links[x, y + 1, z + links[x, y, z, PLUS_Y], PLUS_X] == NO_LINK
+        ):
+            size = 0
         sizes[x, y, z] = size + 1
     return sizes
 
 
 @njit(cache=True, nogil=True)
-def measure_width(graph: RouteGraph, x: int, y: int, z: int, span: int, limit: int) -> int:
-    """Return the side, up to `limit`, of the largest square of nodes that contains the body."""
-    width, row_layer = span, z
-    for dx in range(limit - span + 1):
-        layer = row_layer
-        for dy in range(limit - span + 1):
-            size = min(int(graph.sizes[x - dx, y - dy, layer]), limit)
-            if size >= span + max(dx, dy):
-                width = max(width, size)
-            if graph.links[x - dx, y - dy, layer, MINUS_Y] == NO_LINK:
-                break
-            layer += graph.links[x - dx, y - dy, layer, MINUS_Y]
-        if graph.links[x - dx, y, row_layer, MINUS_X] == NO_LINK:
-            break
-        row_layer += graph.links[x - dx, y, row_layer, MINUS_X]
-    return width
+def mark_anchors(
+    graph: RouteGraph, footprint: Footprint, is_allowed: NDArray[np.bool_]
+) -> NDArray[np.bool_]:
+    """Return, by flat index, the anchors at which `footprint` fits in the allowed columns."""
+    links, is_anchor = graph.links, np.zeros(graph.sizes.shape, np.bool_)
+    columns = [(x, y) for x, y in np.ndindex(is_allowed.shape) if is_allowed[x, y]]
+    for x, y in columns:
+        for z in range(is_anchor.shape[2]):
+            is_anchor[x, y, z] = graph.sizes[x, y, z] >= footprint.side
+    for _ in range(footprint.rounding):
+        previous = is_anchor.copy()
+        for x, y in columns:
+            for z, move in np.ndindex(is_anchor.shape[2], PLUS_XY):
+                dx, dy, dz = _MOVE_OFFSETS[move, 0], _MOVE_OFFSETS[move, 1], links[x, y, z, move]
+                if dz == NO_LINK or not previous[x + dx, y + dy, z + dz]:
+                    is_anchor[x, y, z] = False
+    return is_anchor.ravel()
+
+
+@njit(cache=True, nogil=True)
+def measure_body(
+    graph: RouteGraph, x: int, y: int, z: int, footprint: Footprint
+) -> tuple[float, float]:
+    """Return the floor under the centre of the body at an anchor, and its least headroom."""
+    links, side = graph.links, footprint.side
+    floor_sum, center_count, nodes = 0.0, 0, {(x, y, z)}
+    for i in range(side):
+        k = z
+        for j in range(side):
+            nodes.add((x + i, y + j, k))
+            if max(abs(2 * i + 1 - side), abs(2 * j + 1 - side)) <= 1:
+                floor_sum += graph.floors[x + i, y + j, k]
+                center_count += 1
+            k += links[x + i, y + j, k, PLUS_Y]
+        z += links[x + i, y, z, PLUS_X]
+    for _ in range(footprint.rounding - 1):  # A node's headroom includes its neighbours.
+        for i, j, k in list(nodes):
+            for move in range(PLUS_XY):
+                dx, dy = _MOVE_OFFSETS[move, 0], _MOVE_OFFSETS[move, 1]
+                nodes.add((i + dx, j + dy, k + links[i, j, k, move]))
+    return floor_sum / center_count, min([graph.headrooms[node] for node in nodes])

@@ -1,23 +1,45 @@
 """Routes through known free space, or the reason why there is none."""
 
+import bisect
+import functools
 import itertools
 import math
-from dataclasses import dataclass, field
+from collections.abc import Mapping
+from dataclasses import dataclass, field, replace
 from typing import Final, Literal
 
 import numpy as np
 from numpy.typing import NDArray
+from scipy import ndimage
+from scipy.spatial import KDTree
 
-from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED, TILE_CELLS, Vector
-from tilemesh.viewer.floor_plan import FloorPlan, Space
+from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED, Vector
+from tilemesh.viewer.floor_plan import WALKABLE_SPACES, FloorPlan, Space
 from tilemesh.viewer.floors import Floor
-from tilemesh.viewer.route_graph import build_graph, measure_width
-from tilemesh.viewer.route_search import COST_PER_CELL, search_paths
-from tilemesh.viewer.tile_geometry import PIXELS_PER_CELL
-from tilemesh.viewer.volume import Volume
+from tilemesh.viewer.route_graph import (
+    Footprint,
+    build_graph,
+    mark_anchors,
+    mark_drop_edges,
+    measure_body,
+    measure_squares,
+)
+from tilemesh.viewer.route_search import COST_PER_MOVE, search_paths
+from tilemesh.viewer.tile_geometry import CROSSING_CHANNELS, PIXELS_PER_CELL
+from tilemesh.viewer.volume import Volume, refine_cells
 
 MAX_WIDTH_M: Final = 3.0
 """The widest body, and the width at which a passage is no longer measured."""
+HAZARD_RADIUS_M: Final = 1.0
+"""The horizontal distance that the side of a body keeps from a hazard marker."""
+_HAZARD_HEIGHT_M: Final = 2.0
+_HAZARD_PENALTY: Final = 8000
+_LEDGE_PENALTY: Final = 100
+_ROUGH_PENALTY: Final = 6
+"""The detour, in moves, that avoids one move near a hazard, along a drop or on rough ground. The
+last makes a route turn on the landing, clear of the slit between two flights of stairs."""
+_REACH_M: Final = 0.5
+"""A body that cannot cover its target may stop with its side this far from it."""
 _START_RADIUS_M: Final = 3.0
 """A route begins this near to its start, since no camera looks at the launch point itself."""
 _START_SPREAD_M: Final = 0.5
@@ -52,8 +74,6 @@ _SPACE_REASONS: Final[dict[int, Reason]] = {
     Space.HOLE: "target_unsupported",
 }
 
-Node = tuple[int, int, int]
-
 
 @dataclass(frozen=True)
 class BodySize:
@@ -82,164 +102,302 @@ class Route:
     """A person's feet or a drone's centre, from near the start to the target."""
     length_m: float = 0.0
     tightest: Passage | None = None
-    """Where the smaller of width and headroom is least."""
+    """Where the width is least. A body of that width has a route too."""
     min_headroom_m: float = 0.0
     closest_point: Vector | None = None
     """Without a route: the reachable point that is nearest to the target."""
     tiles: list[int] = field(default_factory=list)
     """The tiles that the route crosses."""
+    hazards: list[int] = field(default_factory=list)
+    """The ids of the hazard markers that the route cannot avoid."""
+    ledge: Vector | None = None
+    """The first point at which a person's centre has to pass within 0.5 m of a drop."""
+
+
+@dataclass(frozen=True)
+class _Query:
+    start_m: Vector
+    plan: FloorPlan
+    target_m: NDArray[np.float64]
+    """A person's feet or a drone's centre."""
+    penalties: NDArray[np.uint16]
+
+
+def load_route_kernels() -> None:
+    """Compile the kernels, or load them from Numba's cache, by routing through a single cell."""
+    cells = np.full((1, 1, 1), CELL_FREE, np.uint8)
+    crossings = np.zeros((PIXELS_PER_CELL, PIXELS_PER_CELL, 1, len(CROSSING_CHANNELS)), np.uint8)
+    pixels = refine_cells(cells, crossings)
+    mark_drop_edges(build_graph(pixels, crossings, 1.0, 1.0, is_walking=True), pixels, crossings)
+    graph = build_graph(cells, crossings, 1.0, 1.0, is_walking=False)
+    nodes, footprint = np.zeros(1, np.int64), Footprint(1, 0)
+    is_open = mark_anchors(graph, footprint, np.ones((1, 1), bool))
+    search_paths(graph, footprint, nodes, nodes, is_open, np.zeros(1, np.uint16), is_open)
+    measure_body(graph, 0, 0, 0, footprint)
 
 
 class RoutePlanner:
-    def __init__(self, volume: Volume, body: BodySize) -> None:
-        self._grid, self._cells = volume.grid, volume.cells.copy()
-        self._span = max(1, math.ceil(body.width_m / self._grid.cell_m - 1e-6))
-        self._graph = build_graph(
-            self._cells,
-            volume.crossings,
-            body.height_m / self._grid.cell_m - 1e-6,
-            body.traveler == "person",
-        )
+    """Thread-safe. The volume must not change while the planner is in use."""
 
-    def find_route(self, start_m: Vector, plan: FloorPlan, x_m: float, y_m: float) -> Route:
-        """Return the route to (x_m, y_m), which lies within the grid, on the floor of `plan`."""
-        origin = self._grid.origin
-        pixel = int((x_m - origin[0]) / plan.pixel_m), int((y_m - origin[1]) / plan.pixel_m)
-        is_goal = self._mark_goals(plan, pixel)
-        reason = self._check_target(int(plan.spaces[pixel]), is_goal)
-        sources, source_costs = self._find_sources(start_m)
-        if not len(sources):
-            return Route(reason or "start_closed")
-        is_goal &= reason is None
-        goal, parents = search_paths(
-            self._graph, self._span, sources, source_costs, is_goal.ravel()
+    def __init__(self, volume: Volume, body: BodySize) -> None:
+        self._grid, self._cells, self._body = volume.grid, volume.cells, body
+        cell_m, is_walking = float(self._grid.cell_m), body.traveler == "person"
+        cells = refine_cells(volume.cells, volume.crossings) if is_walking else volume.cells
+        graph = build_graph(cells, volume.crossings, cell_m, body.height_m, is_walking)
+        self._graph = graph
+        self._footprint = self._create_footprint(
+            max(1, math.ceil(body.width_m / graph.spacing_m - 1e-6))
         )
-        if goal < 0:
-            closest = self._find_closest(np.flatnonzero(parents >= 0), plan, x_m, y_m)
-            return Route(reason or "no_connection", closest_point=closest)
-        nodes = [goal]
-        while parents[nodes[-1]] != nodes[-1]:
-            nodes.append(int(parents[nodes[-1]]))
-        return self._describe_path(np.array(nodes[::-1]))
+        self._is_open = mark_anchors(graph, self._footprint, np.ones(graph.sizes.shape[:2], bool))
+        self._is_ledge = np.zeros(graph.sizes.size, bool)
+        self._penalties = np.zeros(graph.sizes.size, np.uint16)
+        self._height_offset_m = math.ceil(body.height_m / cell_m - 1e-6) * cell_m / 2
+        if is_walking:
+            is_inner = (graph.sizes > 0) & ~mark_drop_edges(graph, cells, volume.crossings)
+            self._is_ledge = measure_squares(is_inner, graph.links).ravel() < self._footprint.side
+            flat_sizes = measure_squares((graph.sizes > 0) & ~graph.is_rough, graph.links).ravel()
+            self._penalties[flat_sizes < self._footprint.side] = _ROUGH_PENALTY
+            self._penalties[self._is_ledge] = _LEDGE_PENALTY
+            self._height_offset_m = 0.0
+
+    def find_route(
+        self,
+        start_m: Vector,
+        plan: FloorPlan,
+        x_m: float,
+        y_m: float,
+        hazards: Mapping[int, Vector],
+    ) -> Route:
+        """Return the route to (x_m, y_m), which lies within the grid, on the floor of `plan`."""
+        graph = self._graph
+        pixel = self._get_pixels(plan, np.array([x_m, y_m]))
+        z_m = plan.floor.level_m + (
+            plan.elevation_m[pixel] if graph.is_walking else _HOVER_HEIGHT_M
+        )
+        hazard_nodes = {key: self._list_hazard_nodes(point) for key, point in hazards.items()}
+        penalties = self._penalties.copy()
+        for nodes in hazard_nodes.values():
+            penalties[nodes] = _HAZARD_PENALTY
+        query = _Query(start_m, plan, np.array([x_m, y_m, z_m]), penalties)
+        reason, goal, parents = self._search_target(query, self._footprint, self._is_open)
+        if reason:
+            return Route(reason, closest_point=self._find_closest(parents, query.target_m))
+        path = [goal]
+        while parents[path[-1]] != path[-1]:
+            path.append(int(parents[path[-1]]))
+        path.reverse()
+        passages = [self._measure_passage(node) for node in path]
+        points = [passage.position for passage in passages]
+        path_nodes = set(path)
+        return Route(
+            points=points,
+            length_m=sum(itertools.starmap(math.dist, itertools.pairwise(points))),
+            tightest=self._find_tightest(query, passages),
+            min_headroom_m=min(passage.headroom_m for passage in passages),
+            tiles=self._list_tiles(points),
+            hazards=[
+                key for key, nodes in hazard_nodes.items() if path_nodes & set(nodes.tolist())
+            ],
+            ledge=next(itertools.compress(points, self._is_ledge[path]), None),
+        )
 
     def list_reachable_floors(self, start_m: Vector, floors: list[Floor]) -> list[int]:
         """Return the indices of the `floors` at whose level a route from `start_m` can end."""
-        is_goal = np.zeros(self._graph.sizes.size, bool)
-        _, parents = search_paths(self._graph, self._span, *self._find_sources(start_m), is_goal)
-        z_m = self._get_positions(np.flatnonzero(parents >= 0))[:, 2]
+        is_open = self._is_open
+        sources = self._find_sources(start_m, self._footprint, is_open)
+        is_goal = np.zeros_like(is_open)
+        _, parents = search_paths(
+            self._graph, self._footprint, *sources, is_open, self._penalties, is_goal
+        )
+        z_m = self._graph.floors.ravel()[parents >= 0] + self._grid.origin[2]
         return [
             floor.index
             for floor in floors
             if (np.abs(z_m - floor.level_m) <= _FOOT_TOLERANCE_M / 2).any()
         ]
 
-    def _check_target(self, space: int, is_goal: NDArray[np.bool_]) -> Reason | None:
-        """A drone can hover over a hole or an obstacle, so for it only `is_goal` decides."""
-        space_reason = _SPACE_REASONS.get(space)
-        if is_goal.any():
-            return space_reason if self._graph.is_walking else None
+    def _create_footprint(self, span: int) -> Footprint:
+        """A person covers the pixels whose centres lie in a circle, and a drone a square."""
+        rounding = span // 4 if self._graph.is_walking else 0
+        return Footprint(span - 2 * rounding, rounding)
+
+    def _search_target(
+        self, query: _Query, footprint: Footprint, is_open: NDArray[np.bool_]
+    ) -> tuple[Reason | None, int, NDArray[np.int32]]:
+        """Return the reason for a failure, the last node, and each node's predecessor."""
+        goals = self._list_goals(query, footprint, is_open)
+        space = query.plan.spaces[self._get_pixels(query.plan, query.target_m)]
+        reason = None if len(goals) else self._explain_target(int(space))
+        sources, costs = self._find_sources(query.start_m, footprint, is_open)
+        is_goal = np.zeros_like(is_open)
+        is_goal[goals[:1]] = True
+        _, parents = search_paths(
+            self._graph, footprint, sources, costs, is_open, query.penalties, is_goal
+        )
+        for goal in goals[parents[goals] >= 0]:
+            return None, int(goal), parents
+        return reason or ("no_connection" if len(sources) else "start_closed"), -1, parents
+
+    def _explain_target(self, space: int) -> Reason:
         if space == Space.HOLE and not self._graph.is_walking:
             return "target_too_tight"
-        return space_reason or "target_too_tight"
+        return _SPACE_REASONS.get(space, "target_too_tight")
 
     def _find_closest(
-        self, nodes: NDArray[np.int64], plan: FloorPlan, x_m: float, y_m: float
-    ) -> Vector:
-        positions = self._get_positions(nodes)
-        z_m = plan.floor.level_m + (0 if self._graph.is_walking else _HOVER_HEIGHT_M)
-        offsets = (positions - (x_m, y_m, z_m)) * (1, 1, _VERTICAL_WEIGHT)
+        self, parents: NDArray[np.int32], target_m: NDArray[np.float64]
+    ) -> Vector | None:
+        positions = self._get_positions(
+            np.flatnonzero((parents >= 0) & ~self._is_ledge), self._footprint
+        )
+        if not len(positions):
+            return None
+        offsets = (positions - target_m) * (1, 1, _VERTICAL_WEIGHT)
         return _round_position(positions[np.argmin(np.einsum("ij,ij->i", offsets, offsets))])
 
-    def _mark_goals(self, plan: FloorPlan, pixel: tuple[int, int]) -> NDArray[np.bool_]:
-        """Mark the anchors at which the body covers `pixel` on the plan's floor."""
-        x, y = (index // PIXELS_PER_CELL for index in pixel)
-        window = np.s_[max(x - self._span + 1, 0) : x + 1, max(y - self._span + 1, 0) : y + 1]
-        z_m = self._grid.origin[2] + self._graph.floors[window] * self._grid.cell_m
-        if self._graph.is_walking:
-            tolerance_m = _FOOT_TOLERANCE_M + (self._span - 1) * self._grid.cell_m / 2
-            is_on_floor = np.abs(z_m - plan.floor.level_m - plan.elevation_m[pixel]) <= tolerance_m
-        else:
-            top_m = plan.floor.top_m - self._graph.height * self._grid.cell_m
-            is_on_floor = (z_m >= plan.floor.level_m) & (z_m <= top_m)
-        is_goal = np.zeros(self._cells.shape, bool)
-        is_goal[window] = is_on_floor & (self._graph.sizes[window] >= self._span)
-        return is_goal
+    def _list_goals(
+        self, query: _Query, footprint: Footprint, is_open: NDArray[np.bool_]
+    ) -> NDArray[np.int64]:
+        """Return the anchors at which a route may end, safest first and then by distance.
 
-    def _find_sources(self, start_m: Vector) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
+        A drone hovers over the target. A person may stop short, with only walkable pixels between.
+        """
+        plan, target_m = query.plan, query.target_m
+        half_width_m = footprint.span * self._graph.spacing_m / 2
+        nodes = self._list_nodes(
+            target_m, half_width_m + _REACH_M * self._graph.is_walking, footprint
+        )
+        nodes = nodes[is_open[nodes]]
+        offsets = self._get_positions(nodes, footprint) - target_m
+        if self._graph.is_walking:
+            samples = target_m + np.linspace(0, 1, 16)[:, None, None] * offsets
+            is_goal = np.isin(plan.spaces[self._get_pixels(plan, samples)], WALKABLE_SPACES).all(0)
+            is_goal &= np.abs(offsets[:, 2]) <= _FOOT_TOLERANCE_M
+        else:
+            z_m = target_m[2] + offsets[:, 2]
+            is_goal = z_m - self._height_offset_m >= plan.floor.level_m
+            is_goal &= z_m + self._height_offset_m <= plan.floor.top_m
+        goals = nodes[is_goal]
+        penalties = np.maximum(query.penalties[goals], _ROUGH_PENALTY)
+        return goals[np.lexsort((np.linalg.norm(offsets[is_goal], axis=1), penalties))]
+
+    def _find_sources(
+        self, start_m: Vector, footprint: Footprint, is_open: NDArray[np.bool_]
+    ) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
         """Return the anchors near `start_m` with no obstacle in between, and their costs."""
-        cell_m = self._grid.cell_m
-        start = (np.array(start_m) - self._grid.origin) / cell_m
-        radius = _START_RADIUS_M / cell_m + self._span
-        window = tuple(slice(max(int(c - radius), 0), max(int(c + radius) + 1, 0)) for c in start)
-        anchors = np.argwhere(self._graph.sizes[window] >= self._span) + [s.start for s in window]
-        nodes = np.ravel_multi_index(tuple(anchors.T), self._cells.shape).astype(np.int64)
-        distances_m = np.linalg.norm(self._get_positions(nodes) - start_m, axis=1)
-        centers = anchors + np.array([self._span / 2, self._span / 2, 0.5])
-        fractions = np.linspace(0, 1, 4 * math.ceil(radius))[:, None, None]
-        samples = np.floor(start + fractions * (centers - start)).astype(int)
+        grid = self._grid
+        nodes = self._list_nodes(np.array(start_m), _START_RADIUS_M, footprint)
+        nodes = nodes[is_open[nodes]]
+        positions = self._get_positions(nodes, footprint)
+        distances_m = np.linalg.norm(positions - start_m, axis=1)
+        start = (np.array(start_m) - grid.origin) / grid.cell_m
+        ends = (positions - grid.origin) / grid.cell_m + (0, 0, 1.5 * self._graph.is_walking)
+        fractions = np.linspace(0, 1, 4 * math.ceil(_START_RADIUS_M / grid.cell_m))[:, None, None]
+        samples = np.floor(start + fractions * (ends - start)).astype(int)
         samples = np.clip(samples, 0, np.array(self._cells.shape) - 1)
         is_solid = self._cells[samples[..., 0], samples[..., 1], samples[..., 2]] == CELL_OCCUPIED
         is_solid &= (samples != samples[0]).any(axis=2)
         is_source = (distances_m <= _START_RADIUS_M) & ~is_solid.any(axis=0)
         is_source &= distances_m <= distances_m[is_source].min(initial=np.inf) + _START_SPREAD_M
-        costs = distances_m[is_source] / cell_m * _START_COST * COST_PER_CELL
+        costs = distances_m[is_source] / self._graph.spacing_m * _START_COST * COST_PER_MOVE
         return nodes[is_source], costs.astype(np.int64)
 
-    def _get_positions(self, nodes: NDArray[np.int64]) -> NDArray[np.float64]:
-        x, y, z = np.unravel_index(nodes, self._cells.shape)
-        height_offset = 0.0 if self._graph.is_walking else math.ceil(self._graph.height) / 2
+    def _list_hazard_nodes(self, hazard_m: Vector) -> NDArray[np.int64]:
+        radius_m = HAZARD_RADIUS_M + self._footprint.span * self._graph.spacing_m / 2
+        nodes = self._list_nodes(np.array(hazard_m), radius_m, self._footprint)
+        dx, dy, dz = (self._get_positions(nodes, self._footprint) - hazard_m).T
+        dz -= self._height_offset_m
+        is_level = (dz > -self._body.height_m) & (dz <= _HAZARD_HEIGHT_M)
+        return np.asarray(nodes[is_level & (np.hypot(dx, dy) < radius_m)])
+
+    def _list_nodes(
+        self, position: NDArray[np.float64], distance_m: float, footprint: Footprint
+    ) -> NDArray[np.int64]:
+        """Return the indices at which a body's centre is within `distance_m` along x and y."""
+        shape, spacing_m = self._graph.sizes.shape, self._graph.spacing_m
+        anchor = (position[:2] - self._grid.origin[:2]) / spacing_m - footprint.side / 2
+        x, y = (
+            np.flatnonzero(np.abs(np.arange(count) - center) * spacing_m <= distance_m)
+            for count, center in zip(shape[:2], anchor, strict=True)
+        )
+        return np.ravel_multi_index(np.ix_(x, y, np.arange(shape[2])), shape).ravel()
+
+    def _get_pixels(
+        self, plan: FloorPlan, positions: NDArray[np.float64]
+    ) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
+        pixels = ((positions[..., :2] - self._grid.origin[:2]) / plan.pixel_m).astype(np.int64)
+        return pixels[..., 0], pixels[..., 1]
+
+    def _get_positions(self, nodes: NDArray[np.int64], footprint: Footprint) -> NDArray[np.float64]:
+        graph = self._graph
+        x, y = np.divmod(nodes // graph.sizes.shape[2], graph.sizes.shape[1])
+        z_m = graph.floors.ravel()[nodes] + self._height_offset_m
         local = np.stack(
-            [x + self._span / 2, y + self._span / 2, self._graph.floors[x, y, z] + height_offset]
+            [
+                (x + footprint.side / 2) * graph.spacing_m,
+                (y + footprint.side / 2) * graph.spacing_m,
+                z_m,
+            ]
         )
-        return np.asarray(local.T * self._grid.cell_m + self._grid.origin)
+        return np.asarray(local.T + self._grid.origin)
 
-    def _describe_path(self, nodes: NDArray[np.int64]) -> Route:
-        anchors: list[Node] = [
-            (int(x), int(y), int(z))
-            for x, y, z in zip(*np.unravel_index(nodes, self._cells.shape), strict=True)
-        ]
-        passages = list(map(self._measure_passage, anchors, self._get_positions(nodes)))
-        points = [passage.position for passage in passages]
-        return Route(
-            points=points,
-            length_m=sum(itertools.starmap(math.dist, itertools.pairwise(points))),
-            tightest=min(passages, key=lambda p: sorted((p.width_m, p.headroom_m))),
-            min_headroom_m=min(passage.headroom_m for passage in passages),
-            tiles=sorted({tile for anchor in anchors for tile in self._list_tiles(anchor)}),
-        )
-
-    def _measure_passage(self, anchor: Node, position: NDArray[np.float64]) -> Passage:
-        """Measure all columns that the body covers, which on a slope differ from the anchor's."""
-        x, y, z = anchor
-        graph, cell_m = self._graph, self._grid.cell_m
-        window = np.s_[x : x + self._span, y : y + self._span]
-        if graph.is_walking:
-            offsets = np.nan_to_num(np.abs(graph.floors[window] - graph.floors[anchor]), nan=np.inf)
-            layers = offsets.argmin(axis=2, keepdims=True)
-            floors = np.take_along_axis(graph.floors[window], layers, 2)
-            headroom = (np.take_along_axis(graph.ceilings[window], layers, 2) - floors).min()
-            position = np.array([*position[:2], self._grid.origin[2] + floors.mean() * cell_m])
-        else:
-            bottom = z
-            while bottom > 0 and (self._cells[window][..., bottom - 1] == CELL_FREE).all():
-                bottom -= 1
-            headroom = graph.ceilings[window][..., z].min() - bottom
-        width = measure_width(
-            graph, x, y, z, self._span, max(self._span, round(MAX_WIDTH_M / cell_m))
-        )
+    def _measure_passage(self, node: int) -> Passage:
+        """The width is the body's own."""
+        graph, footprint = self._graph, self._footprint
+        x, y, z = map(int, np.unravel_index(node, graph.sizes.shape))
+        floor_m, headroom_m = measure_body(graph, x, y, z, footprint)
+        x_m, y_m = ((index + footprint.side / 2) * graph.spacing_m for index in (x, y))
         return Passage(
-            _round_position(position), width * cell_m, round(float(headroom) * cell_m, 2)
+            _round_position(np.add((x_m, y_m, floor_m + self._height_offset_m), self._grid.origin)),
+            footprint.span * graph.spacing_m,
+            math.floor(headroom_m * 1000 + 0.01) / 1000,
         )
 
-    def _list_tiles(self, anchor: Node) -> list[int]:
-        extents = (self._span, self._span, math.ceil(self._graph.height))
-        ranges = [
-            range(index // size, min((index + extent - 1) // size + 1, count))
-            for index, extent, size, count in zip(
-                anchor, extents, TILE_CELLS, self._grid.shape, strict=True
-            )
-        ]
-        return [self._grid.get_tile_id(*index) for index in itertools.product(*ranges)]
+    def _find_tightest(self, query: _Query, passages: list[Passage]) -> Passage:
+        """Return the width of the widest body that can follow the route, and where a wider stops.
+
+        A body can fit at every point and yet not get from one to the next, as between two
+        obstacles on a diagonal. So the width comes from searches along the route.
+        """
+        graph = self._graph
+        points = np.array([passage.position for passage in passages])
+        columns = ((points - self._grid.origin)[:, :2] / graph.spacing_m).astype(int)
+        is_off_route = np.ones(graph.sizes.shape[:2], bool)
+        is_off_route[tuple(columns.T)] = False
+        # The area of the start is included, so that the sources equal those of a full search.
+        start_nodes = self._list_nodes(np.array(query.start_m), _START_RADIUS_M, self._footprint)
+        is_off_route.flat[start_nodes // graph.sizes.shape[2]] = False
+        distances = ndimage.distance_transform_cdt(is_off_route)
+
+        @functools.cache
+        def find_obstruction(span: int) -> Passage | None:
+            footprint = self._create_footprint(span)
+            is_open = mark_anchors(graph, footprint, distances <= span + footprint.rounding)
+            reason, _, parents = self._search_target(query, footprint, is_open)
+            if reason is None:
+                return None
+            reached = KDTree(self._get_positions(np.flatnonzero(parents >= 0), footprint))
+            radius_m = (span / 2 + 1.1) * graph.spacing_m
+            is_reached = np.isfinite(reached.query(points, distance_upper_bound=radius_m)[0])
+            return passages[int(np.flatnonzero(is_reached).max(initial=0))]
+
+        spans = range(self._footprint.span + 1, round(MAX_WIDTH_M / graph.spacing_m) + 1)
+        index = bisect.bisect(spans, False, key=lambda span: find_obstruction(span) is not None)
+        passage = find_obstruction(spans[index]) if index < len(spans) else None
+        passage = passage or min(passages, key=lambda passage: passage.headroom_m)
+        return replace(passage, width_m=(self._footprint.span + index) * graph.spacing_m)
+
+    def _list_tiles(self, points: list[Vector]) -> list[int]:
+        grid, width_m = self._grid, self._footprint.span * self._graph.spacing_m
+        low = np.subtract(points, grid.origin) - (width_m / 2, width_m / 2, self._height_offset_m)
+        corners = np.stack([low + 1e-6, low + (width_m, width_m, self._body.height_m) - 1e-6], 1)
+        boxes = np.clip(corners // grid.tile_size_m, 0, np.subtract(grid.shape, 1)).astype(int)
+        return sorted(
+            {
+                grid.get_tile_id(*index)
+                for first, last in np.unique(boxes, axis=0)
+                for index in itertools.product(*map(range, first, last + 1))
+            }
+        )
 
 
 def _round_position(position: NDArray[np.float64]) -> Vector:

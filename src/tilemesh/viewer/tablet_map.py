@@ -2,6 +2,7 @@
 
 import functools
 import threading
+from collections.abc import Mapping
 from pathlib import Path
 from typing import Final
 
@@ -10,14 +11,21 @@ from tilemesh.viewer.annotations import AnnotationStore
 from tilemesh.viewer.archive import MapArchive, Snapshot
 from tilemesh.viewer.floor_plan import FloorPlan, compute_floor_plan, list_source_tiles
 from tilemesh.viewer.floors import Floor, find_floor_index, list_floors
+from tilemesh.viewer.measurement import MeasurementEnd, resolve_end
 from tilemesh.viewer.readiness import Readiness, assess_readiness
-from tilemesh.viewer.route_search import load_route_kernels
-from tilemesh.viewer.routing import DEFAULT_PERSON, BodySize, Route, RoutePlanner
+from tilemesh.viewer.routing import (
+    DEFAULT_PERSON,
+    BodySize,
+    Route,
+    RoutePlanner,
+    load_route_kernels,
+)
 from tilemesh.viewer.tile_geometry import decode_tile
 from tilemesh.viewer.trust import Trust, assess_tiles
 from tilemesh.viewer.volume import Volume
 
 _CACHED_VIEWS_PER_TILE: Final = 3
+_CACHED_PLANNER_COUNT: Final = 3
 
 
 class TabletMap:
@@ -38,6 +46,8 @@ class TabletMap:
         self._plans: dict[int, tuple[list[int], FloorPlan]] = {}
         self._readiness: dict[int, tuple[FloorPlan, Readiness]] = {}
         self._trust: tuple[Snapshot, Trust] | None = None
+        self._planners: dict[tuple[BodySize, tuple[int, ...]], RoutePlanner] = {}
+        self._planner_lock = threading.Lock()
         self._reachable_floors: tuple[list[int], list[int]] = [], []
 
     def get_floor(self, index: int) -> Floor:
@@ -90,22 +100,35 @@ class TabletMap:
         x_m: float,
         y_m: float,
         start: Vector | None = None,
+        hazards: Mapping[int, Vector] | None = None,
     ) -> Route:
-        """`start` is a point in open space; by default the entrance."""
+        """`start` is a point in open space; by default the entrance. `hazards` is by marker id."""
         self.check_position(x_m, y_m)
         plan = self.get_floor_plan(snapshot, floor)
-        planner = self._build_planner(snapshot, body)
-        return planner.find_route(start or self.layout.entrance, plan, x_m, y_m)
+        planner = self._get_planner(snapshot, body)
+        return planner.find_route(start or self.layout.entrance, plan, x_m, y_m, hazards or {})
 
     def list_reachable_floors(self, snapshot: Snapshot) -> list[int]:
         """Return the floors that a route for DEFAULT_PERSON reaches from the entrance."""
         sequences = [view.sequence for view in snapshot.views.values()]
         cached_sequences, floors = self._reachable_floors
         if sequences != cached_sequences:
-            planner = self._build_planner(snapshot, DEFAULT_PERSON)
+            planner = self._get_planner(snapshot, DEFAULT_PERSON)
             floors = planner.list_reachable_floors(self.layout.entrance, self.floors)
             self._reachable_floors = sequences, floors
         return floors
+
+    def resolve_ends(
+        self, snapshot: Snapshot, floors: list[Floor], taps: list[Vector]
+    ) -> list[MeasurementEnd]:
+        """Return the ends of a measurement between two `taps` on the plans of `floors`."""
+        for x_m, y_m, _ in taps:
+            self.check_position(x_m, y_m)
+        volume = self._copy_volume(snapshot)
+        return [
+            resolve_end(volume, self.get_floor_plan(snapshot, floor), tap, other_tap)
+            for floor, tap, other_tap in zip(floors, taps, taps[::-1], strict=True)
+        ]
 
     def warm_entrance_floor(self) -> None:
         """Compute the plan that the page opens with."""
@@ -119,12 +142,21 @@ class TabletMap:
             self.get_floor_plan(snapshot, floor)
         load_route_kernels()
 
-    def _build_planner(self, snapshot: Snapshot, body: BodySize) -> RoutePlanner:
+    def _get_planner(self, snapshot: Snapshot, body: BodySize) -> RoutePlanner:
+        key = body, tuple(view.sequence for view in snapshot.views.values())
+        with self._planner_lock:
+            if key not in self._planners:
+                self._planners[key] = RoutePlanner(self._copy_volume(snapshot), body)
+                if len(self._planners) > _CACHED_PLANNER_COUNT:
+                    del self._planners[next(iter(self._planners))]
+            return self._planners[key]
+
+    def _copy_volume(self, snapshot: Snapshot) -> Volume:
         tiles = range(self.grid.tile_count)
         self._decode_tiles(snapshot, tiles)
         with self._volume_lock:
             self._volume.update_tiles(snapshot, tiles)
-            return RoutePlanner(self._volume, body)
+            return self._volume.copy()
 
     def _decode_tiles(self, snapshot: Snapshot, tiles: range) -> None:
         """Fill the cache outside the lock, so that a long request does not block a short one."""

@@ -1,5 +1,6 @@
 """The decoded content of one stored view, in the forms that the viewer needs."""
 
+import math
 from dataclasses import dataclass
 from typing import Final
 
@@ -21,6 +22,14 @@ TILE_CROSSINGS: Final = (
 )
 CROSSING_STEPS: Final = 254
 """A crossing is 0 (none) or 1 plus its height within the cell, in steps of 1/254 of a cell."""
+CROSSING_CHANNELS: Final = range(4)
+CEILING, FLOOR, OBSTACLE, IS_UNDERSIDE = CROSSING_CHANNELS
+"""Within one cell, CEILING and FLOOR are the lowest and highest surface on a probe line. If the
+line meets none, CEILING is the cell's lowest surface. OBSTACLE is the pixel's highest surface,
+which includes the vertical faces that pass between probe lines. IS_UNDERSIDE is 1 if FLOOR was
+seen from below."""
+_INSET_CELLS: Final = 0.2
+"""A face this near to a pixel's border is an obstacle in the pixel on its solid side."""
 _NOMINAL_CELL_M: Final = 0.5
 """The cell size at which the model states areas."""
 
@@ -30,7 +39,7 @@ class TileGeometry:
     cells: NDArray[np.uint8]
     """(8, 8, 6) CELL_* values."""
     crossings: NDArray[np.uint8]
-    """(16, 16, 6, 2) lowest and highest point at which each probe line meets the surface."""
+    """(16, 16, 6, 4) the CROSSING_CHANNELS of each probe line in each cell."""
     surface: Surface
     evidence_m2: float
 
@@ -39,7 +48,7 @@ def decode_tile(grid: TileGrid, stored: StoredView) -> TileGeometry:
     model = SceneModel()
     view = model.decode_view(stored.data, stored.quality)
     surface = model.extract_surface(grid, stored.tile, view)
-    crossings = np.zeros((*TILE_CROSSINGS, 2), np.uint8)
+    crossings = np.zeros((*TILE_CROSSINGS, len(CROSSING_CHANNELS)), np.uint8)
     local = (surface.vertices - np.array(grid.get_tile_origin(stored.tile))) / grid.cell_m
     rasterize_crossings(local, np.ascontiguousarray(surface.faces), crossings)
     evidence_m2 = float(view.evidence) * (grid.cell_m / _NOMINAL_CELL_M) ** 2
@@ -56,13 +65,46 @@ def rasterize_crossings(
         area = (b[0] - a[0]) * (c[1] - a[1]) - (c[0] - a[0]) * (b[1] - a[1])
         if abs(area) < 1e-9:
             continue
+        rise = max(a[2], b[2], c[2]) - min(a[2], b[2], c[2])
+        is_underside = area < 0 and rise**2 < -2 * area
         for i in _list_lines(a[0], b[0], c[0], crossings.shape[0]):
             for j in _list_lines(a[1], b[1], c[1], crossings.shape[1]):
                 x, y = (i + 0.5) / PIXELS_PER_CELL - a[0], (j + 0.5) / PIXELS_PER_CELL - a[1]
                 u = (x * (c[1] - a[1]) - (c[0] - a[0]) * y) / area
                 v = ((b[0] - a[0]) * y - x * (b[1] - a[1])) / area
                 if min(u, v, 1 - u - v) >= -1e-4:
-                    _record_crossing(crossings[i, j], a[2] + u * (b[2] - a[2]) + v * (c[2] - a[2]))
+                    z = a[2] + u * (b[2] - a[2]) + v * (c[2] - a[2])
+                    _record_crossing(crossings[i, j], z, is_underside)
+    _record_extents(vertices, faces, crossings)
+
+
+@njit(cache=True, nogil=True)
+def _record_extents(
+    vertices: NDArray[np.float64], faces: NDArray[np.int32], crossings: NDArray[np.uint8]
+) -> None:
+    """Record each face's top and bottom in the cell of its centroid."""
+    for face in faces:
+        a, b, c = vertices[face[0]], vertices[face[1]], vertices[face[2]]
+        normal_x = (b[1] - a[1]) * (c[2] - a[2]) - (b[2] - a[2]) * (c[1] - a[1])
+        normal_y = (b[2] - a[2]) * (c[0] - a[0]) - (b[0] - a[0]) * (c[2] - a[2])
+        scale = -_INSET_CELLS / (math.hypot(normal_x, normal_y) + 1e-9)
+        x = _find_pixel((a[0] + b[0] + c[0]) / 3, normal_x * scale, crossings.shape[0])
+        y = _find_pixel((a[1] + b[1] + c[1]) / 3, normal_y * scale, crossings.shape[1])
+        layer = min(max(int((a[2] + b[2] + c[2]) / 3), 0), crossings.shape[2] - 1)
+        top = _encode_height(max(a[2], b[2], c[2]) - layer)
+        crossings[x, y, layer, OBSTACLE] = max(crossings[x, y, layer, OBSTACLE], top)
+        bottom = _encode_height(min(a[2], b[2], c[2]) - layer)
+        for i, j in np.ndindex(PIXELS_PER_CELL, PIXELS_PER_CELL):
+            codes = crossings[x - x % PIXELS_PER_CELL + i, y - y % PIXELS_PER_CELL + j, layer]
+            if not codes[FLOOR]:
+                codes[CEILING] = min(codes[CEILING] or bottom, bottom)
+
+
+@njit(cache=True, nogil=True)
+def _find_pixel(position: float, shift: float, pixel_count: int) -> int:
+    """Return the pixel nearest to `position + shift` within the cell of `position`."""
+    first = min(max(int(position) * PIXELS_PER_CELL, 0), pixel_count - PIXELS_PER_CELL)
+    return min(max(int((position + shift) * PIXELS_PER_CELL), first), first + PIXELS_PER_CELL - 1)
 
 
 @njit(cache=True, nogil=True)
@@ -73,8 +115,14 @@ def _list_lines(a: float, b: float, c: float, line_count: int) -> range:
 
 
 @njit(cache=True, nogil=True)
-def _record_crossing(line: NDArray[np.uint8], z: float) -> None:
+def _record_crossing(line: NDArray[np.uint8], z: float, is_underside: bool) -> None:
     layer = min(max(int(z), 0), len(line) - 1)
-    code = 1 + round(min(max(z - layer, 0.0), 1.0) * CROSSING_STEPS)
-    line[layer, 0] = min(line[layer, 0], code) if line[layer, 0] else code
-    line[layer, 1] = max(line[layer, 1], code)
+    code = _encode_height(z - layer)
+    line[layer, CEILING] = min(line[layer, CEILING] or code, code)
+    if code > line[layer, FLOOR]:
+        line[layer, FLOOR], line[layer, IS_UNDERSIDE] = code, is_underside
+
+
+@njit(cache=True, nogil=True)
+def _encode_height(height_in_cell: float) -> int:
+    return 1 + round(min(max(height_in_cell, 0.0), 1.0) * CROSSING_STEPS)

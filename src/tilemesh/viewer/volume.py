@@ -1,11 +1,13 @@
 """The tiles of one snapshot assembled into dense arrays, and vertical queries on them.
 
-Heights in the compiled functions are in cells above the grid's origin. Open space is made of
-free cells only; the surface refines where it ends, and never adds a cell to it.
+Heights in the compiled functions are in cells above the grid's origin. The surface refines
+where open space ends within an occupied cell, and never adds an unknown cell to it.
 """
 
+import copy
 import math
 from collections.abc import Callable, Iterable
+from typing import Final
 
 import numpy as np
 from numba import njit
@@ -15,7 +17,20 @@ from tilemesh.evaluation.scoring.lattice import get_tile_slices
 from tilemesh.nodes.tablet.store import StoredView
 from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED, CELL_UNKNOWN, TILE_CELLS, TileGrid
 from tilemesh.viewer.archive import Snapshot
-from tilemesh.viewer.tile_geometry import CROSSING_STEPS, TILE_CROSSINGS, TileGeometry
+from tilemesh.viewer.tile_geometry import (
+    CEILING,
+    CROSSING_CHANNELS,
+    CROSSING_STEPS,
+    FLOOR,
+    IS_UNDERSIDE,
+    OBSTACLE,
+    PIXELS_PER_CELL,
+    TILE_CROSSINGS,
+    TileGeometry,
+)
+
+_SLAB_CELLS: Final = 0.5
+"""The assumed thickness of a slab or a flight of stairs that was seen only from below."""
 
 
 class Volume:
@@ -26,7 +41,15 @@ class Volume:
         self._get_geometry = get_geometry
         self._sequences = [0] * grid.tile_count
         self.cells = np.zeros(np.multiply(grid.shape, TILE_CELLS), np.uint8)
-        self.crossings = np.zeros((*np.multiply(grid.shape, TILE_CROSSINGS), 2), np.uint8)
+        self.crossings = np.zeros(
+            (*np.multiply(grid.shape, TILE_CROSSINGS), len(CROSSING_CHANNELS)), np.uint8
+        )
+
+    def copy(self) -> "Volume":
+        volume = copy.copy(self)
+        volume._sequences = self._sequences.copy()
+        volume.cells, volume.crossings = self.cells.copy(), self.crossings.copy()
+        return volume
 
     def update_tiles(self, snapshot: Snapshot, tiles: Iterable[int]) -> None:
         """Make `tiles` equal to their content in `snapshot`."""
@@ -41,6 +64,29 @@ class Volume:
             self.cells[get_tile_slices(self.grid, tile)] = cells
             self.crossings[get_tile_slices(self.grid, tile, TILE_CROSSINGS)] = crossings
             self._sequences[tile] = snapshot.get_sequence(tile)
+
+
+@njit(cache=True, nogil=True)
+def refine_cells(cells: NDArray[np.uint8], crossings: NDArray[np.uint8]) -> NDArray[np.uint8]:
+    """Return a column of CELL_* values for each pixel.
+
+    A quarter of an occupied cell is free if it holds no surface and borders a free cell of its
+    layer. Otherwise a wall would take up to a whole cell from the passage beside it.
+    """
+    refined = np.empty(crossings.shape[:3], np.uint8)
+    for i, j in np.ndindex(crossings.shape[:2]):
+        x, y = i // PIXELS_PER_CELL, j // PIXELS_PER_CELL
+        side_x = min(max(x + 2 * (i % PIXELS_PER_CELL) - 1, 0), cells.shape[0] - 1)
+        side_y = min(max(y + 2 * (j % PIXELS_PER_CELL) - 1, 0), cells.shape[1] - 1)
+        for z in range(cells.shape[2]):
+            is_free = (
+                cells[x, y, z] == CELL_OCCUPIED
+                and not crossings[i, j, z, FLOOR] | crossings[i, j, z, OBSTACLE]
+                and CELL_FREE
+                in (cells[side_x, y, z], cells[x, side_y, z], cells[side_x, side_y, z])
+            )
+            refined[i, j, z] = CELL_FREE if is_free else cells[x, y, z]
+    return refined
 
 
 @njit(cache=True, nogil=True)
@@ -63,8 +109,9 @@ def probe_floor(
     for current in range(layer, max(lowest_layer, 0) - 1, -1):
         if column[current] == CELL_FREE:
             free_layer = current
-        if line[current, 1]:
-            return current + (line[current, 1] - 1) / CROSSING_STEPS, free_layer
+        if line[current, FLOOR]:
+            height = current + (line[current, FLOOR] - 1) / CROSSING_STEPS
+            return height + _SLAB_CELLS * line[current, IS_UNDERSIDE], free_layer
         if column[current] == CELL_UNKNOWN:
             break
     return math.nan, free_layer
@@ -73,6 +120,16 @@ def probe_floor(
 @njit(cache=True, nogil=True)
 def probe_ceiling(column: NDArray[np.uint8], line: NDArray[np.uint8], end_layer: int) -> float:
     """Return the height up to which a run of free cells that stops at `end_layer` is open."""
-    if end_layer < len(column) and column[end_layer] == CELL_OCCUPIED and line[end_layer, 0]:
-        return float(end_layer + (line[end_layer, 0] - 1) / CROSSING_STEPS)
+    if end_layer < len(column) and column[end_layer] == CELL_OCCUPIED and line[end_layer, CEILING]:
+        return float(end_layer + (line[end_layer, CEILING] - 1) / CROSSING_STEPS)
     return float(end_layer)
+
+
+@njit(cache=True, nogil=True)
+def probe_obstacle(line: NDArray[np.uint8], layer: int) -> float:
+    """Return the height of the pixel's highest surface below `layer`, or 0 if there is none."""
+    for current in range(layer - 1, -1, -1):
+        code = max(line[current, OBSTACLE], line[current, FLOOR])
+        if code:
+            return float(current + (code - 1) / CROSSING_STEPS)
+    return 0.0

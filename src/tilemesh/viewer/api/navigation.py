@@ -1,4 +1,4 @@
-"""Floor plans and routes."""
+"""Floor plans, routes and measurements."""
 
 import base64
 from typing import Annotated, Any
@@ -10,6 +10,8 @@ from numpy.typing import NDArray
 from tilemesh.protocol.geometry import Vector
 from tilemesh.viewer.api.dependencies import ApiModel, Coordinate, MapDependency, SnapshotDependency
 from tilemesh.viewer.floor_plan import list_source_tiles
+from tilemesh.viewer.floors import find_floor_index
+from tilemesh.viewer.measurement import MeasurementEnd
 from tilemesh.viewer.routing import (
     MAX_WIDTH_M,
     REASON_MESSAGES,
@@ -21,6 +23,7 @@ from tilemesh.viewer.routing import (
 from tilemesh.viewer.trust import Freshness, assess_tiles
 
 router = APIRouter(tags=["navigation"])
+Position = Annotated[list[Coordinate], Query(min_length=3, max_length=3, description="x, y and z.")]
 
 
 class Plan(ApiModel):
@@ -51,7 +54,7 @@ class RouteAnswer(ApiModel):
     """A person's feet or a drone's centre, from within 3 m of the start to the target."""
     length_m: float
     tightest: Passage | None
-    """Where the smaller of width and headroom is least. Widths are measured up to 3 m."""
+    """The widest body, up to 3 m, that can follow the route, and where a wider one stops."""
     min_headroom_m: float
     closest_point: Vector | None
     """Without a route: the reachable point that is nearest to the target."""
@@ -60,6 +63,19 @@ class RouteAnswer(ApiModel):
     versions: list[int]
     """The version of each of `tiles`."""
     stale_tile_count: int
+    hazards: list[int]
+    """The ids of the hazard markers from which no route stays 1 m away."""
+    ledge: Vector | None
+    """The first point at which a person's centre has to pass within 0.5 m of a drop."""
+
+
+class Measurement(ApiModel):
+    ends: list[MeasurementEnd]
+    """The two points, each moved to a nearby edge of a hole or to the bottom of a drop."""
+    tiles: list[int]
+    """The tiles of the floors that the ends were taken from."""
+    versions: list[int]
+    """The version of each of `tiles`."""
 
 
 @router.get("/floors/{floor}/plan")
@@ -92,7 +108,8 @@ def get_route(
     y: float,
     traveler: Traveler = "person",
     width_m: Annotated[
-        float, Query(gt=0, le=MAX_WIDTH_M, description="Rounded up to whole cells.")
+        float,
+        Query(gt=0, le=MAX_WIDTH_M, description="Rounded up to whole pixels (person) or cells."),
     ] = 0.5,
     height_m: Annotated[
         float | None, Query(gt=0, le=5, description="Default: 1.5 for a person, 0.5 for a drone.")
@@ -105,13 +122,38 @@ def get_route(
     """A route through known free space, or the reason why there is none."""
     body = BodySize(traveler, width_m, height_m or (1.5 if traveler == "person" else 0.5))
     start_m = (start[0], start[1], start[2]) if start else None
-    route = tablet_map.find_route(snapshot, body, tablet_map.get_floor(floor), x, y, start_m)
+    markers = tablet_map.annotations.read_markers()
+    hazards = {marker.id: marker.position for marker in markers if marker.kind == "hazard"}
+    route = tablet_map.find_route(
+        snapshot, body, tablet_map.get_floor(floor), x, y, start_m, hazards
+    )
     states = assess_tiles(tablet_map.layout, snapshot).states
     return RouteAnswer(
         **vars(route),
         message=REASON_MESSAGES[route.reason] if route.reason else None,
         versions=[snapshot.get_version(tile) for tile in route.tiles],
         stale_tile_count=sum(states[tile] == Freshness.STALE for tile in route.tiles),
+    )
+
+
+@router.get("/measurement")
+def get_measurement(
+    tablet_map: MapDependency,
+    snapshot: SnapshotDependency,
+    first: Position,
+    second: Position,
+    floor: Annotated[list[int], Query(min_length=2, max_length=2, description="Of each point.")],
+) -> Measurement:
+    """The points of the building that two points of floor plans select."""
+    floors = [tablet_map.get_floor(index) for index in floor]
+    ends = tablet_map.resolve_ends(snapshot, floors, [(x, y, z) for x, y, z in (first, second)])
+    lowest = min(*floor, *(find_floor_index(tablet_map.layout, end.position[2]) for end in ends))
+    tiles = range(
+        list_source_tiles(tablet_map.grid, tablet_map.floors[lowest]).start,
+        list_source_tiles(tablet_map.grid, tablet_map.floors[max(floor)]).stop,
+    )
+    return Measurement(
+        ends=ends, tiles=list(tiles), versions=list(map(snapshot.get_version, tiles))
     )
 
 

@@ -38,8 +38,9 @@ export async function fetchJson(path, options) {
   return (await sendRequest(path, options)).json();
 }
 
-function isConnectionError(error) {
-  return ["TypeError", "TimeoutError", "AbortError"].includes(error.name);
+export function describeError(error) {
+  const isConnectionError = ["TypeError", "TimeoutError", "AbortError"].includes(error.name);
+  return isConnectionError ? "no connection to the tablet" : error.message;
 }
 
 /** Runs an operator's action. If it fails, shows `failure` with the cause and returns false. */
@@ -49,8 +50,7 @@ export async function runAction(failure, action) {
     await action();
     return true;
   } catch (error) {
-    const cause = isConnectionError(error) ? "no connection to the tablet" : error.message;
-    updateState({ error: `${failure}: ${cause}.` });
+    updateState({ error: `${failure}: ${describeError(error)}.` });
     return false;
   }
 }

@@ -1,5 +1,6 @@
 // The straight distance between two tapped points, which may be on different floors.
 
+import { describeError, fetchJson } from "../api.js";
 import {
   createButton,
   createCard,
@@ -11,14 +12,40 @@ import {
 import { formatLength } from "../format.js";
 import { state, updateState, watchState } from "../store.js";
 
+const END_HINTS = {
+  edge: "Measured from the hole's mapped edge, which is inside the red area.",
+  bottom: "Measured to the bottom of the drop.",
+  unmapped_bottom: "The bottom of the drop is not mapped, so it may be deeper.",
+};
+
 function createResult([first, second]) {
   if (!second) return createHint(`Tap the ${first ? "second" : "first"} point.`);
+  if (first.error) return createCard("warning", "Measuring failed", createHint(first.error));
+  if (!first.kind) return createCard("", "Measuring…");
+  const kinds = [...new Set([first.kind, second.kind])];
+  const bound = kinds.includes("unmapped_bottom") ? "at least " : "";
   const [dx, dy, dz] = first.position.map((value, axis) => second.position[axis] - value);
-  const definitions = createDefinitionList({
-    Horizontal: formatLength(Math.hypot(dx, dy)),
-    Vertical: formatLength(Math.abs(dz)),
-  });
-  return createCard("", `Distance: ${formatLength(Math.hypot(dx, dy, dz))}`, definitions);
+  return createCard(
+    "",
+    `Distance: ${bound}${formatLength(Math.hypot(dx, dy, dz))}`,
+    createDefinitionList({
+      Horizontal: formatLength(Math.hypot(dx, dy)),
+      Vertical: bound + formatLength(Math.abs(dz)),
+    }),
+    ...kinds.map((kind) => END_HINTS[kind] && createHint(END_HINTS[kind])),
+  );
+}
+
+/** Replaces the two taps with the points of the building that they select. */
+async function resolveEnds(taps) {
+  const [first, second] = taps.map((tap) => tap.position);
+  const query = { first, second, floor: taps.map((tap) => tap.floor) };
+  const ends = await fetchJson("measurement", { query }).then(
+    (measurement) => measurement.ends,
+    (error) => taps.map(() => ({ error: `Cause: ${describeError(error)}.` })),
+  );
+  if (state.measurement !== taps) return;
+  updateState({ measurement: taps.map((tap, index) => ({ ...tap, ...ends[index] })) });
 }
 
 export function createMeasureTool() {
@@ -28,9 +55,9 @@ export function createMeasureTool() {
     updateChildren(panel, createResult(state.measurement), state.measurement.length && clearButton);
   });
   const handlePick = (point) => {
-    updateState({
-      measurement: state.measurement.length === 1 ? [...state.measurement, point] : [point],
-    });
+    const taps = state.measurement.length === 1 ? [...state.measurement, point] : [point];
+    updateState({ measurement: taps });
+    if (taps.length === 2) resolveEnds(taps);
   };
   return { label: "Measure", panel, handlePick };
 }

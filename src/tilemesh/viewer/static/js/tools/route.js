@@ -1,6 +1,6 @@
 // A route from the entrance or a chosen start to a tapped point, recomputed as the map changes.
 
-import { ApiError, fetchJson } from "../api.js";
+import { describeError, fetchJson } from "../api.js";
 import {
   createButton,
   createCard,
@@ -22,6 +22,7 @@ const REFRESH_INTERVAL_MS = 3000;
 const MAX_MEASURED_WIDTH_M = 3;
 const START_HEIGHT_M = 1;
 const MIN_REPORTED_START_GAP_M = 1;
+const MIN_REPORTED_END_GAP_M = 0.5;
 const MIN_REPORTED_CLIMB_M = 0.5;
 const TRAVELERS = [
   ["person", "Person"],
@@ -46,13 +47,12 @@ async function fetchRoute(target) {
       query: { floor, x: position[0], y: position[1], start: getStart(target), ...body },
     });
     if (listRolledBackTiles(route.tiles, route.versions, minimumVersions).length) {
-      return { message: "The tablet restarted and is fetching tiles along the route again." };
+      return { error: "The tablet restarted and is fetching tiles along the route again." };
     }
     recordVersions(route.tiles, route.versions);
     return route;
   } catch (error) {
-    if (error instanceof ApiError) return { message: error.message };
-    throw error;
+    return { error: `Cause: ${describeError(error)}. A route may still exist.` };
   }
 }
 
@@ -65,6 +65,7 @@ function createFloorButton(label, position) {
 
 function createRouteCard(route) {
   if (!route) return createCard("", "Finding a route…");
+  if (route.error) return createCard("warning", "The route request failed", createHint(route.error));
   if (route.message) {
     const button = route.closest_point && createFloorButton("Closest", route.closest_point);
     return createCard("bad", "No route", createHint(route.message), button);
@@ -81,9 +82,13 @@ function createRouteCard(route) {
     state.routeTarget.body.traveler === "person" &&
     route.points.some((point) => Math.abs(point[2] - first[2]) > MIN_REPORTED_CLIMB_M);
   const gapM = Math.hypot(first[0] - start[0], first[1] - start[1]);
+  const [last, target] = [route.points.at(-1), state.routeTarget.position];
+  const endGapM = Math.hypot(last[0] - target[0], last[1] - target[1]);
   return createCard(
-    staleCount ? "warning" : "good",
+    route.hazards.length ? "bad" : staleCount || route.ledge ? "warning" : "good",
     `Route: ${formatLength(route.length_m)}`,
+    route.hazards.length && createHint(`No route avoids hazard ${route.hazards.join(", ")}.`),
+    route.ledge && createHint("Passes within 0.5 m of a drop. Check the edge on site."),
     createDefinitionList({
       Via: formatFloors(floors),
       "Tightest spot": `${formatClearance(widthM)}${widthM >= MAX_MEASURED_WIDTH_M ? "+" : ""} wide`,
@@ -92,20 +97,24 @@ function createRouteCard(route) {
     }),
     gapM >= MIN_REPORTED_START_GAP_M &&
       createHint(`The first ${formatLength(gapM)} from the start are not confirmed.`),
+    endGapM >= MIN_REPORTED_END_GAP_M &&
+      createHint(`Ends ${formatLength(endGapM)} from the target.`),
     isClimbing && createHint("Check slopes on site: they may be rubble or fallen slabs."),
     staleCount && createHint(`Crosses ${formatCount(staleCount, "stale tile")}.`),
     createFloorButton("Tightest", position),
   );
 }
 
-/** Requests the route whenever its target or the map changes. */
+/** Requests the route whenever its target, the map or a hazard changes, and after a failure. */
 function startRouteSync() {
   let lastRequest = {};
   const refreshRoute = createTask(async () => {
     const target = state.routeTarget;
     if (!target) return;
-    const key = getContentKey();
-    if (state.route && lastRequest.target === target && lastRequest.key === key) return;
+    const hazards = state.status.markers.filter((marker) => marker.kind === "hazard");
+    const key = JSON.stringify([getContentKey(), hazards]);
+    const isAnswered = state.route && !state.route.error;
+    if (isAnswered && lastRequest.target === target && lastRequest.key === key) return;
     const { atS } = state.status;
     const route = await fetchRoute(target);
     lastRequest = { target, key };

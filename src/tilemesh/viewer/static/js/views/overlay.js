@@ -130,8 +130,11 @@ export class Overlay {
 
   #drawRouteSymbols(route, target) {
     if (route?.tightest) {
-      const size = formatClearance(Math.min(route.tightest.width_m, route.tightest.headroom_m));
-      this.#drawSymbol(drawRing, route.tightest, COLORS.tightest, `Tightest ${size}`);
+      const label = `Tightest: ${formatClearance(route.tightest.width_m)} wide`;
+      this.#drawSymbol(drawRing, route.tightest, COLORS.tightest, label);
+    }
+    if (route?.ledge) {
+      this.#drawSymbol(drawRing, { position: route.ledge }, COLORS.failure, "Beside a drop");
     }
     if (route?.closest_point) {
       this.#drawSymbol(

@@ -1,0 +1,34 @@
+import pytest
+
+from tests.viewer.box_maps import BoxMap
+from tilemesh.viewer.measurement import resolve_end
+
+
+def resolve_ends(building, *x_values):
+    taps = [(x, 6.5, 3.0) for x in x_values]
+    plan = building.compute_plan(1)
+    return [resolve_end(building.volume, plan, *pair) for pair in (taps, taps[::-1])]
+
+
+@pytest.mark.parametrize("error_m", [-0.1, 0, 0.25, 0.35])
+def test_hole_and_ledge_are_measured_between_mapped_edges(error_m):
+    building = BoxMap(openings=[(4, 6, 5, 7), (7, 6, 9, 7)])
+    hole = resolve_ends(building, 4 - error_m, 5 + error_m)
+    assert [end.position[0] for end in hole] == pytest.approx([4, 5], abs=0.02)
+    ledge = resolve_ends(building, 5 + error_m, 7 - error_m)
+    assert [end.position[0] for end in ledge] == pytest.approx([5, 7], abs=0.02)
+
+
+def test_drop_is_measured_to_its_bottom_or_to_the_last_known_cell():
+    building = BoxMap(openings=[(4, 6, 5, 7)])
+    edge, bottom = resolve_ends(building, 3.8, 4.5)
+    assert (edge.kind, bottom.kind) == ("edge", "bottom")
+    assert edge.position[2] - bottom.position[2] == pytest.approx(3, abs=0.01)
+    building.erase_box((0, 0, 0), (12, 12, 1))
+    _, bottom = resolve_ends(building, 3.8, 4.5)
+    assert (bottom.kind, bottom.position[2]) == ("unmapped_bottom", 1)
+
+
+def test_taps_on_plain_floor_keep_their_position():
+    for x_values in [(0.01, 11.99), (3, 3)]:
+        assert tuple(end.position[0] for end in resolve_ends(BoxMap(), *x_values)) == x_values
