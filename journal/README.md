@@ -47,4 +47,4 @@ and the bugs. An entry's figures describe the commit that was measured. The curr
 | | [floor-completeness](floor-completeness.md) | Count unknown space only where explored space opens into it, inside the finished sides |
 | | [viewer-field-use](viewer-field-use.md) | Keep drafts in the browser, print holes above labels, and batch identical reads |
 | | [viewer-floor-plans](viewer-floor-plans.md) | Derive plans from cells and surface together, and widen holes by one pixel |
-| | [viewer-routes](viewer-routes.md) | Search one cell graph for people and drones, with a bucket queue |
+| | [viewer-routes](viewer-routes.md) | People walk on pixels of surface and drones fly in cells, with one search |

@@ -1,4 +1,4 @@
-# Routes in under a second
+# Routes in under a second, and over stairs
 
 ## Problem
 
@@ -39,7 +39,7 @@ person, so it is rebuilt for each request and nothing has to be invalidated.
 - **No start at all.** In both imported buildings that were tried, no floor could be reached from the entrance in
   a straight line, so no person's route existed. The operator can now move the start.
 
-## Left as it is
+## What the cell graph left open
 
 Probes often pass through stair treads that no camera saw, and stop at the underside of the flight. Accepting the
 highest surface that two of four probes agree on did not shorten a route to floor 11 (365 m before, 379 m after,
@@ -56,3 +56,45 @@ they differ between the two maps:
 
 The 21 routes come from two points, 0.45 and 0.46 m above the true surface; 20 of them share the first. No route
 passed over a larger fall or hit true surface. The five targets without a connection were not examined.
+
+## From cells to pixels of surface
+
+A route up the stairs of `demo` seed 7 existed at 180 s and was gone at 240 s. `benchmarks/viewer_accuracy.py` now
+draws its targets from what a cylinder can walk to in the true building (steps of 0.3 m, slopes of 39 degrees).
+Its first version put each target on the floor below it. On seeds 1 to 10 at 300 s, the cell graph reached 87% of
+those for a person of 0.5 m and 59% for 1.0 m, with 3% and 0% on the worst floor, and 24 routes passed over a fall.
+Targets now belong to the nearest floor level, since the plan shows a hanging panel on the floor that it hangs from.
+
+Sections through the stairs showed a good surface and bad cells. One noisy patch occupies a whole cell, and such
+cells accumulate. So a person's node is now a pixel of surface. Each change is on top of the last; the table counts
+the 30 floors of seeds 1 to 10 at 300 s with 300 targets each:
+
+| Change | Floors under 95%, 0.5 m | 1.0 m | Worst floor |
+|---|---|---|---|
+| Pixels, a median filter and a goal within reach (targets on the floor below) | 12 | 17 | 0% |
+| Free quarters of occupied cells (targets on the nearest floor, from here on) | 2 | 6 | 0% |
+| A round body, drops as a penalty, and 0.25 m added to surface seen only from below | 1 | 2 | 0% |
+| A second median pass, no nodes in voids of under one cell, and free quarters in the plan too | 0 | 0 | 96% |
+
+The changes within a row were not measured apart. The one attempt, for the undersides, changed no figure, probably
+because Numba does not recompile a cached kernel when a function in another file changes.
+
+- **Round body.** Seed 4's only way in is a diagonal gap of about 1.05 m, where a 1 m square does not fit.
+- **Drops.** A hard margin of one pixel cut off 15% of a floor behind a 0.73 m ledge. Without it, 0.1 to 0.4% of the
+  reachable nodes have their centre at or past a true edge, so the route avoids such nodes and warns if it cannot.
+- **The slit between two flights** is 0.25 m wide, and the map closes its end. 174 of 2,988 routes passed over a
+  fall, nearly all there. A margin of 1 m from edges made seed 7 worse (20 to 53 routes): the whole landing became
+  costly, so the shortest turn won. A penalty on rough ground took seed 9 from 153 to 0. Seed 7 keeps 23, where a gap
+  in the mapped landing leaves little room for the turn.
+- **Stated width.** The largest square at each point does not prove that a body can move between the points. The
+  width now comes from a bisection of searches along the route.
+- **Squares with a missing link.** The size recurrence checked three of a square's links, which was enough on cells.
+  On pixels it let a body straddle a step.
+
+CPU seconds for routes to the top floor of `pollard` seed 3 at 220 s, on a loaded host:
+
+| | First route for a body on a map | Further routes |
+|---|---|---|
+| Cell graph, rebuilt for each request | 0.33 to 0.58 | 0.30 to 0.39 |
+| Pixel graph, cached by map content | 0.71 to 0.90 | 0.27 to 0.44 |
+| Filters on rough nodes only, width searches on the route's columns only | 0.54 to 0.66 | 0.25 to 0.31 |

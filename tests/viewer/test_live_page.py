@@ -181,7 +181,7 @@ def test_floor_plan_shows_each_space_and_headroom(swarm, tablet):
     tablet.select_floor(1)
     for space in (Space.BLOCKED, Space.HOLE, Space.FREE):
         label, color = LEGEND[space]
-        position = find_position(tablet, space)
+        position = find_position(tablet, space, radius=0 if space == Space.BLOCKED else 1)
         tablet.tap_position(position)
         expect(tablet.page.locator("#tool-panel h2").first).to_have_text(label)
         assert read_color(tablet, position) == color
