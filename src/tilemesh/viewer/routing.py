@@ -389,7 +389,8 @@ class RoutePlanner:
     def _list_tiles(self, points: list[Vector]) -> list[int]:
         grid, width_m = self._grid, self._footprint.span * self._graph.spacing_m
         low = np.subtract(points, grid.origin) - (width_m / 2, width_m / 2, self._height_offset_m)
-        corners = np.stack([low + 1e-6, low + (width_m, width_m, self._body.height_m) - 1e-6], 1)
+        high = np.add(low, (width_m, width_m, self._body.height_m))
+        corners = np.stack([low + 1e-6, high - 1e-6], axis=1)
         boxes = np.clip(corners // grid.tile_size_m, 0, np.subtract(grid.shape, 1)).astype(int)
         return sorted(
             {
