@@ -297,12 +297,12 @@ def mark_anchors(
     links, is_anchor = graph.links, np.zeros(graph.sizes.shape, np.bool_)
     columns = [(x, y) for x, y in np.ndindex(is_allowed.shape) if is_allowed[x, y]]
     for x, y in columns:
-        for z in range(is_anchor.shape[2]):
+        for z in range(links.shape[2]):
             is_anchor[x, y, z] = graph.sizes[x, y, z] >= footprint.side
     for _ in range(footprint.rounding):
         previous = is_anchor.copy()
         for x, y in columns:
-            for z, move in np.ndindex(is_anchor.shape[2], PLUS_XY):
+            for z, move in np.ndindex(links.shape[2], PLUS_XY):
                 dx, dy, dz = _MOVE_OFFSETS[move, 0], _MOVE_OFFSETS[move, 1], links[x, y, z, move]
                 if dz == NO_LINK or not previous[x + dx, y + dy, z + dz]:
                     is_anchor[x, y, z] = False
