@@ -11,16 +11,16 @@ import numpy as np
 from benchmarks.alternatives import map_log
 from tilemesh.evaluation.parallel import limit_workers
 from tilemesh.evaluation.reports.node_series import read_node_series, sum_counts
+from tilemesh.evaluation.run_evaluation import list_outages
 from tilemesh.evaluation.scoring.scorer import MapUpdate, Scorer
 from tilemesh.evaluation.scoring.scores import FinalScores
 from tilemesh.evaluation.scoring.thresholds import SAMPLE_INTERVAL_S, STOP_AFTER_USABLE_S
-from tilemesh.evaluation.scoring.visibility import Outage
 from tilemesh.protocol.hardware import Node, Platform, SensorFrame
 from tilemesh.protocol.mission import TABLET_ID, MissionPlan
 from tilemesh.runtime.json_files import write_json
 from tilemesh.runtime.options import RunOptions
 from tilemesh.runtime.processes.launcher import launch
-from tilemesh.runtime.records import FaultRecord, RunRecord, Telemetry
+from tilemesh.runtime.records import FaultRecord, Telemetry
 from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.runtime.simulator.simulator import simulate
 from tilemesh.world.world import World
@@ -115,7 +115,7 @@ def run_system(
     log.scorer.truth.visibility.trace_until(run.end_s)
     log.score_until(math.ceil(run.end_s / SAMPLE_INTERVAL_S) * SAMPLE_INTERVAL_S)
     sensor_end_s = min(run.end_s, world.scenario.duration_s)
-    scores = log.scorer.finish(run.end_s, sensor_end_s, _list_outages(world, plan, run))
+    scores = log.scorer.finish(run.end_s, sensor_end_s, list_outages(plan, run))
     nodes = read_node_series(directory, plan)
     tablet, usable_s = nodes[TABLET_ID], scores.time_to_usable_s
     tablet_bytes = tablet.received_bytes.sum(axis=1)
@@ -146,12 +146,3 @@ def run_system(
     (directory.path / "scores.jsonl").write_bytes(samples)
     write_json(directory.path / "report.json", report)
     return report
-
-
-def _list_outages(world: World, plan: MissionPlan, run: RunRecord) -> list[Outage]:
-    node_ids = {plan.get_node_name(node_id): node_id for node_id in range(plan.drone_count + 1)}
-    return [
-        Outage(node_ids[name], fault.kind, fault.at_s, fault.end_s or math.inf)
-        for fault in run.faults
-        for name in fault.nodes
-    ]

@@ -4,7 +4,6 @@ import numpy as np
 import pytest
 import trimesh
 
-from tilemesh.evaluation.scoring import triangles
 from tilemesh.evaluation.scoring.holes import HoleProbes
 from tilemesh.evaluation.scoring.lattice import Lattice, count_cubes
 from tilemesh.evaluation.scoring.point_set import PointBatch, PointSet, create_voxel_lattice
@@ -13,6 +12,7 @@ from tilemesh.evaluation.scoring.true_surface import TrueSurface, sample_triangl
 from tilemesh.evaluation.scoring.zones import group_floors
 from tilemesh.model.surface.extraction import Surface
 from tilemesh.protocol.hardware import SensorFrame
+from tilemesh.world import triangles
 from tilemesh.world.building import Building, SlabHole
 
 BOUNDS = ((0.0, 0.0, 0.0), (4.0, 4.0, 4.0))

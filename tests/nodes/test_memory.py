@@ -44,7 +44,7 @@ class TracedScout:
         self.plan = msgspec.structs.replace(world.create_mission_plan(bytes(32)), **plan_changes)
         node_id = self.plan.drone_count
         self.frames = [world.render_frame(node_id, index) for index in range(frame_count)]
-        self.platform = NodePlatform("scout", "1", None, lambda now: (0.0, 0.0, 0.0), 0.0)
+        self.platform = NodePlatform("scout", "1", None, (0.0, 0.0, 0.0), 0.0)
         self.now = 0.0
         self.peak_bytes = 0
         plan_shards(self.plan)

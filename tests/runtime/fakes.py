@@ -108,6 +108,20 @@ def create_sender(*recipients, interval_s=0.0, frame_bytes=250, base=IdleNode):
     return Sender
 
 
+def create_pilot(waypoint):
+    """Return a node class that flies to `waypoint` from each boot on, or lands if it is None."""
+
+    class Pilot(IdleNode):
+        def __init__(self, node_id, plan, platform, now):
+            super().__init__(node_id, plan, platform, now)
+            if waypoint is None:
+                platform.land()
+            else:
+                platform.set_waypoint(waypoint, 0.0)
+
+    return Pilot
+
+
 class CountingReplica(IdleNode):
     """Writes a row four times a second, and syncs every fourth."""
 

@@ -30,7 +30,10 @@ def test_empty_file_gives_the_defaults(tmp_path):
     assert scenario.swarm.requested_hotspot_count == 50
 
 
-@pytest.mark.parametrize("name", ["demo", "pollard", "pollard-dropout", "pollard-1000"])
+@pytest.mark.parametrize(
+    "name",
+    ["demo", "pollard", "pollard-dropout", "pollard-1000", "field", "field-demo", "field-1000"],
+)
 def test_packaged_scenario_survives_a_json_round_trip(name):
     scenario = load_scenario(name)
     assert name in list_packaged_scenarios()

@@ -13,7 +13,7 @@ from tilemesh.world.sensor.camera import (
     compute_rotation,
     unproject_frame,
 )
-from tilemesh.world.sensor.odometry import Odometry
+from tilemesh.world.sensor.odometry import Odometry, apply_pose_error
 
 WALL = Building(
     vertices=np.array([[4, -50, -50], [4, 50, -50], [4, 50, 50], [4, -50, 50]], np.float32),
@@ -85,7 +85,8 @@ def test_yaw_drift_bends_a_straight_flight_into_an_arc():
         odometry = Odometry(section, np.random.default_rng(seed))
         for x in np.linspace(0, 30, 61):
             odometry.advance_to((x, 0, 0))
-        estimate, yaw_rad = odometry.apply_error(frame), odometry.yaw_error_rad
+        yaw_rad = odometry.yaw_error_rad
+        estimate = apply_pose_error(frame, odometry.position_error_m, yaw_rad)
         expected = 30 / yaw_rad * np.array([np.sin(yaw_rad), 1 - np.cos(yaw_rad), 0])
         assert estimate.position == pytest.approx(expected, abs=1e-3)
         assert estimate.rotation == pytest.approx(compute_rotation(yaw_rad))

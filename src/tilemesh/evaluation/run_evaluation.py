@@ -14,10 +14,11 @@ from tilemesh.evaluation.reports.html_report import write_html_report
 from tilemesh.evaluation.reports.node_series import read_node_series
 from tilemesh.evaluation.reports.report import REPORT_FORMAT_VERSION, Report, build_report
 from tilemesh.evaluation.reports.timeline import Timeline
-from tilemesh.evaluation.scoring.ground_truth import GroundTruth
+from tilemesh.evaluation.scoring.ground_truth import GroundTruth, create_run_truth
 from tilemesh.evaluation.scoring.tablet_scorer import TabletScorer
 from tilemesh.evaluation.scoring.visibility import Outage
 from tilemesh.evaluation.tablet_views import TABLET_NAME, check_model, read_tablet_views
+from tilemesh.evaluation.trajectories import write_trajectories
 from tilemesh.model.errors import MalformedDataError
 from tilemesh.model.scene_model import SceneModel
 from tilemesh.protocol.mission import MissionPlan
@@ -25,7 +26,6 @@ from tilemesh.runtime.json_files import read_versioned_json, write_json
 from tilemesh.runtime.records import RunRecord
 from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.scenario.errors import ScenarioError
-from tilemesh.scenario.schema import Scenario
 from tilemesh.world.world import World, build_world
 
 REPORT_NAME: Final = "report.json"
@@ -43,7 +43,7 @@ def evaluate_run(path: str | Path) -> Report:
         # Releases differ in the readings that they count as stray, and so in the bounds.
         world.grid = plan.grid
     _check_world(world, plan, directory)
-    return finish_evaluation(TabletScorer(GroundTruth(world), directory), directory)
+    return finish_evaluation(TabletScorer(create_run_truth(world, directory), directory), directory)
 
 
 def finish_evaluation(tablet: TabletScorer, directory: RunDirectory) -> Report:
@@ -57,14 +57,15 @@ def finish_evaluation(tablet: TabletScorer, directory: RunDirectory) -> Report:
         path = directory.get_database_path(TABLET_NAME)
         raise ScenarioError(f"{path} is damaged and cannot be scored: {error}") from error
     scorer = tablet.scorer
-    scores = scorer.finish(run.end_s, sensor_end_s, _list_outages(scenario, plan, run))
+    scores = scorer.finish(run.end_s, sensor_end_s, list_outages(plan, run))
     history, nodes = read_history(directory), read_node_series(directory, plan)
     violations = audit_history(directory, history).violations
     report = build_report(
-        scorer.truth.world, plan, run, scores, scorer.samples, history, nodes, violations
+        scorer.truth, directory, plan, run, scores, scorer.samples, history, nodes, violations
     )
     (directory.path / SCORES_NAME).write_bytes(msgspec.json.Encoder().encode_lines(scorer.samples))
     _write_truth(scorer.truth, directory.path)
+    write_trajectories(scorer.truth.world, plan, run, directory)
     write_json(directory.path / REPORT_NAME, report)
     timeline = Timeline(plan, run.end_s, nodes, history, read_tablet_views(directory).views)
     write_html_report(directory.path, report, scorer, timeline)
@@ -88,14 +89,15 @@ def _check_world(world: World, plan: MissionPlan, directory: RunDirectory) -> No
         )
 
 
-def _list_outages(scenario: Scenario, plan: MissionPlan, run: RunRecord) -> list[Outage]:
+def list_outages(plan: MissionPlan, run: RunRecord) -> list[Outage]:
     node_ids = {plan.get_node_name(node_id): node_id for node_id in range(plan.drone_count + 1)}
-    outages = []
-    for record in run.faults:
-        fault = scenario.faults[record.index]
-        end_s = float("inf") if record.end_s is None else fault.at_s + fault.duration_s
-        outages += [Outage(node_ids[name], fault.kind, fault.at_s, end_s) for name in record.nodes]
-    return outages
+    return [
+        Outage(
+            node_ids[name], fault.kind, fault.at_s, np.inf if fault.end_s is None else fault.end_s
+        )
+        for fault in run.list_faults_and_collisions()
+        for name in fault.nodes
+    ]
 
 
 def _write_truth(truth: GroundTruth, output_directory: Path) -> None:

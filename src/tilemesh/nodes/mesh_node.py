@@ -68,8 +68,8 @@ class MeshNode(ABC):
             else:
                 self._handle_message(now, source, message)
 
-    def handle_sensor_frame(self, now: float, frame: SensorFrame) -> None:
-        raise TypeError(f"{type(self).__name__} has no sensor")
+    def handle_sensor_frame(self, now: float, frame: SensorFrame) -> None:  # noqa: B027
+        """Ignore the frame. Every exploring drone gets frames, whatever its role."""
 
     def pop_transmission(self, now: float) -> Transmission | None:
         return self._mesh.pop_transmission(now)

@@ -4,6 +4,7 @@ Node code is sans-IO. A driver calls one `Node` method at a time and passes the 
 as `now`, in mission seconds. Clocks may be skewed; no promise depends on them.
 """
 
+import math
 import random
 import sqlite3
 from collections.abc import Mapping
@@ -18,6 +19,7 @@ from tilemesh.protocol.geometry import Vector
 
 TURNAROUND_S: Final = 0.0002
 """On the shared channel, the time of a retune, and of the turn from listening to sending."""
+MAX_YAW_RATE_RAD_S: Final = math.pi
 BROADCAST: Final[tuple[int, ...]] = (-1,)
 """As `Transmission.recipients`, addresses every node in range."""
 
@@ -92,6 +94,27 @@ class SensorFrame:
     """Maximum Euclidean length of a ray."""
 
 
+class FlightPhase(IntEnum):
+    WAITING = 0
+    """At the entrance, until the drone's launch time."""
+    FLYING = 1
+    """The only phase with sensor frames, and the only one that uses flight time."""
+    LANDED = 2
+    EXHAUSTED = 3
+    DESTROYED = 4
+    """By a collision. No node runs in this phase."""
+
+
+class FlightState(NamedTuple):
+    phase: FlightPhase
+    yaw_rad: float
+    """Estimated. It turns from +x towards +y."""
+    remaining_s: float
+    """Flight time; infinite without a limit."""
+    has_autopilot: bool
+    """Whether an autopilot steers, so that the node's flight commands have no effect."""
+
+
 class Disk(Protocol):
     """A node's SQLite database. Statements join one open transaction until `sync`."""
 
@@ -124,7 +147,20 @@ class Platform(Protocol):
     def boot_id(self) -> int:
         """A random 32-bit integer that changes at each start."""
 
-    def get_position(self) -> Vector: ...
+    def get_position(self) -> Vector:
+        """Return the estimated position, in the coordinates of the node's sensor frames."""
+
+    def get_flight_state(self) -> FlightState: ...
+
+    def set_waypoint(self, position: Vector, yaw_rad: float) -> None:
+        """Fly straight to an estimated pose and hover there, after a vertical take-off if landed.
+
+        A flight command replaces the previous one once the call's operations are done. It stays
+        in force while the node is down.
+        """
+
+    def land(self) -> None:
+        """Descend vertically to the surface below."""
 
     def tune_radio(self, channel: int, overhears: bool = False) -> None:
         """Set the listening channel, from the end of a pending transmission on. It is 0 at boot.

@@ -47,6 +47,16 @@ class RadioSpec(msgspec.Struct, frozen=True):
         return self.bitrate_kbit_s * 1000 / 8
 
 
+class NavigationSpec(msgspec.Struct, frozen=True):
+    """Who steers, and the limits of a drone's flight."""
+
+    mode: Literal["planned", "explore"] = "planned"
+    speed_m_s: float = 1.0
+    radius_m: float = 0.15
+    launch_interval_s: float = 0.25
+    flight_time_s: float | None = None
+
+
 class MissionPlan(msgspec.Struct, frozen=True, kw_only=True):
     """Read-only mission parameters, identical on all nodes."""
 
@@ -66,6 +76,7 @@ class MissionPlan(msgspec.Struct, frozen=True, kw_only=True):
     site_offset: Vector = (0.0, 0.0, 0.0)
     """Added to a position, it gives the coordinates of a georeferenced site."""
     radio: RadioSpec = RadioSpec()
+    navigation: NavigationSpec = NavigationSpec()
     memory_bytes: int = 2_097_152
     flash_bytes: int = 67_108_864
     compute_mflop_s: float = 100

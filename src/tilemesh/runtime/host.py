@@ -6,17 +6,15 @@ that is addressed to the node or, on the shared channel, `handle_radio_event`. I
 - The node runs in cycles: the radio frames that had arrived when the cycle began, at most one
   sensor frame, `poll`, and `pop_transmission`. No input can therefore starve another step.
 - A call that charges operations blocks the node for their duration. Its history records, its
-  retune and its frame wait, and the cycle then continues where it stopped.
+  retune, its flight command and its frame wait, and the cycle then continues where it stopped.
 - History records reach the writer before the next frame leaves.
-- A node that exceeds a limit or raises is never called again.
+- A node that exceeds a limit, raises or collides is never called again.
 """
 
-import bisect
 import math
 import random
 import traceback
 from collections.abc import Callable
-from functools import partial
 from heapq import heappop, heappush
 from typing import Any, Final
 
@@ -24,6 +22,7 @@ import msgspec
 
 from tilemesh.protocol.hardware import BROADCAST, ClassBytes, Node, SendResult, Transmission
 from tilemesh.runtime.disk import SqliteDisk
+from tilemesh.runtime.flight_log import resume_drone
 from tilemesh.runtime.line_files import LineWriter
 from tilemesh.runtime.mission import Mission
 from tilemesh.runtime.node_platform import NodePlatform
@@ -102,10 +101,11 @@ class NodeHost:
         """When the outgoing frame has been sent, if known, or when its deferral ends."""
         self._is_deferred = False
 
-        frame_times = mission.world.get_frame_times(node_id).tolist() if role == "scout" else []
-        self._frame_times: list[float] = [*frame_times, math.inf]
-        self._frame_index = bisect.bisect_left(self._frame_times, now)
-        self._sensor_s = self._frame_times[self._frame_index]
+        self._drone = (
+            None if role == "tablet" else resume_drone(mission, node_id, now, is_history_durable)
+        )
+        self._sensor_s = self._collision_s = math.inf
+        self._read_flight_times()
         self._sensor_bytes = scenario.sensor.width * scenario.sensor.height * _SENSOR_PIXEL_BYTES
 
         self._has_limits = role != "tablet"
@@ -118,8 +118,8 @@ class NodeHost:
         self._telemetry_s = now
         self._pending_backlog: LinkFault | None = None
 
-        get_position = partial(mission.positions.get_position, node_id)
-        self._platform = NodePlatform(name, seed, disk, get_position, self._operation_time_s)
+        carrier = self._drone or plan.entrance
+        self._platform = NodePlatform(name, seed, disk, carrier, self._operation_time_s)
         self._platform.now = now
         self._close_hook: Callable[[bool], None] | None = None
         try:
@@ -172,6 +172,10 @@ class NodeHost:
 
     def advance(self, now: float) -> None:
         """Do the work that is due at `now`, and set `wake_s`."""
+        if now >= self._collision_s:  # The fault injector removes the node and its disk.
+            self.history.flush()
+            self.wake_s = math.inf
+            return
         is_running = now >= self._blocked_until
         if is_running:
             self._release_output(now)
@@ -277,21 +281,29 @@ class NodeHost:
 
     def _handle_sensor_frame(self, now: float) -> bool:
         """Deliver the buffered frame, and shed those that were taken while it waited."""
-        frame = self._mission.world.render_frame(self.node_id, self._frame_index)
-        self.node.handle_sensor_frame(now, frame)
+        assert self._drone is not None
+        self.node.handle_sensor_frame(now, self._drone.pop_frame(now))
         self._is_poll_due = True
         is_blocked = self._finish_call(now)
-        next_index = bisect.bisect_right(self._frame_times, now)
         self.counters.sensor_frames += 1
-        self.counters.sensor_frames_shed += next_index - self._frame_index - 1
-        self._frame_index, self._sensor_s = next_index, self._frame_times[next_index]
+        self.counters.sensor_frames_shed = self._drone.shed_frame_count
+        self._read_flight_times()
         return is_blocked
+
+    def _read_flight_times(self) -> None:
+        if self._drone is not None:
+            self._sensor_s, self._collision_s = self._drone.next_frame_s, self._drone.collision_s
 
     def _pop_transmission(self, now: float) -> None:
         transmission = self.node.pop_transmission(now)
         if transmission is None:
             platform = self._platform
-            if platform.operation_count or platform.records or platform.tuning:
+            if (
+                platform.operation_count
+                or platform.records
+                or platform.tuning
+                or platform.flight_command
+            ):
                 self._finish_call(now)
             return
         self._check_transmission(transmission)
@@ -339,6 +351,8 @@ class NodeHost:
     def _transmit_frame(self, transmission: Transmission) -> None:
         if transmission.recipients == BROADCAST:
             recipients = self._mission.links.list_candidates(self._outgoing_s, self.node_id)
+            if self._mission.remote_steered_ids:  # Each receiver checks its own range.
+                recipients = self._mission.remote_steered_ids.union(recipients)
             transmission = transmission._replace(recipients=tuple(recipients))
         self._transmit(self.node_id, self._outgoing_s, transmission)
         self._outgoing, self._outgoing_s = None, math.inf
@@ -384,6 +398,10 @@ class NodeHost:
             if self._radio.shared_channel:
                 self._submit_command(self.node_id, Tune(now, *platform.tuning))
             platform.tuning = None
+        if platform.flight_command is not None:
+            platform.flight_command(now)
+            platform.flight_command = None
+            self._read_flight_times()
 
     def _record_peak_memory(self, memory_bytes: int) -> None:
         self.counters.peak_memory_bytes = int(memory_bytes)

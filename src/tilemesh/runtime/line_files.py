@@ -1,4 +1,4 @@
-"""Append-only JSON Lines files: history and telemetry."""
+"""Append-only JSON Lines files: history, telemetry and flight logs."""
 
 import os
 from collections.abc import Iterable
@@ -39,19 +39,26 @@ def _count_bytes(lines: list[bytes]) -> int:
     return sum(map(len, lines)) + len(lines)
 
 
+class LineTail:
+    """Follows a file that another process appends to."""
+
+    def __init__(self, path: Path) -> None:
+        self._path, self._offset = path, 0
+
+    def read_new_lines(self) -> list[bytes]:
+        lines = read_complete_lines(self._path, self._offset)
+        self._offset += _count_bytes(lines)
+        return lines
+
+
 class TelemetryTail:
     """Follows the telemetry files that other processes append to."""
 
     def __init__(self, directory: RunDirectory, names: Iterable[str]) -> None:
-        self._paths = {name: directory.get_telemetry_path(name) for name in names}
-        self._offsets = dict.fromkeys(self._paths, 0)
+        self._tails = [LineTail(directory.get_telemetry_path(name)) for name in names]
         self._decoder = msgspec.json.Decoder(Telemetry)
 
     def read_latest(self) -> list[Telemetry]:
         """Return the newest record of each node that wrote one since the last call."""
-        records = []
-        for name, path in self._paths.items():
-            if lines := read_complete_lines(path, self._offsets[name]):
-                self._offsets[name] += _count_bytes(lines)
-                records.append(self._decoder.decode(lines[-1]))
-        return records
+        new_lines = (tail.read_new_lines() for tail in self._tails)
+        return [self._decoder.decode(lines[-1]) for lines in new_lines if lines]

@@ -10,7 +10,7 @@ from tilemesh.runtime.disk import SqliteDisk
 from tilemesh.runtime.options import RunOptions
 from tilemesh.runtime.radio_models import load_radio_model
 from tilemesh.runtime.run_directory import RunDirectory
-from tilemesh.world.motion.positions import PlannedPositions, Positions
+from tilemesh.world.motion.positions import SwarmPositions
 from tilemesh.world.radio.links import Links
 from tilemesh.world.radio.site import RadioSite
 from tilemesh.world.world import World
@@ -28,7 +28,9 @@ class Mission:
         self.node_factory = options.node_factory or create_node
         self.node_ids = range(plan.drone_count + 1)
         self.names = [plan.get_node_name(node_id) for node_id in self.node_ids]
-        self.positions: Positions = PlannedPositions(world.flight_plan)
+        self.positions = SwarmPositions(world)
+        self.remote_steered_ids: frozenset[int] = frozenset()
+        """Steered drones on other hosts, whose positions arrive only with their frames."""
         self.site = RadioSite(world)
         radio_model = load_radio_model(self.scenario.radio.model)(self.scenario, self.site)
         self.links = Links(self.site, self.positions, radio_model)

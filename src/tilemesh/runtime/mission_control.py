@@ -62,11 +62,9 @@ class MissionControl:
         if end_reason == "interrupted":
             reasons.append(f"the run was interrupted at {end_s:.1f} s")
         begun, unreached = self.injector.records, self.injector.list_unreached_faults()
-        reasons += [
-            _describe_missed_fault(record)
-            for record in begun
-            if not record.nodes and record.kind != "collapse"
-        ]
+        hit_indices = {r.index for r in begun if r.nodes or r.kind == "collapse"}
+        missed = {record.index: record for record in begun if record.index not in hit_indices}
+        reasons += map(_describe_missed_fault, missed.values())
         if end_reason in ("drained", "timeout"):  # An early stop excuses the faults after it.
             reasons += [f"{_describe_missed_fault(record)}: {record.note}" for record in unreached]
         return RunRecord(
@@ -79,6 +77,7 @@ class MissionControl:
             end_s=round(end_s, 3),
             end_reason=end_reason,
             faults=(*begun, *unreached),
+            collisions=tuple(self.injector.collisions),
         )
 
     def get_leader_loads(self) -> LeaderLoads:

@@ -2,12 +2,17 @@
 
 import random
 from collections.abc import Callable
-from typing import Any
+from functools import partial
+from typing import Any, Final
 
 import msgspec
 
 from tilemesh.protocol.geometry import Vector
-from tilemesh.protocol.hardware import Disk, SendResult
+from tilemesh.protocol.hardware import Disk, FlightPhase, FlightState, SendResult
+from tilemesh.world.motion.drone import Drone
+
+_MAX_COORDINATE: Final = 1e9
+_GROUND_STATE: Final = FlightState(FlightPhase.LANDED, 0.0, 0.0, has_autopilot=True)
 
 
 class NodePlatform:
@@ -18,9 +23,10 @@ class NodePlatform:
         name: str,
         seed: str,
         disk: Disk | None,
-        get_position: Callable[[float], Vector],
+        carrier: Drone | Vector,
         operation_time_s: float,
     ) -> None:
+        """`carrier` is the node's drone, or the position of a node that has none."""
         self.random = random.Random(seed)
         self.boot_id = self.random.getrandbits(32)
         self.now = 0.0
@@ -31,10 +37,12 @@ class NodePlatform:
         """History records that the node has made but that are not yet visible."""
         self.tuning: tuple[int, bool] | None = None
         """The arguments of a `tune_radio` that has not taken effect yet."""
+        self.flight_command: Callable[[float], None] | None = None
+        """Applies the latest `set_waypoint` or `land` at a mission time."""
         self.send_result = SendResult.SENT
         self._name = name
         self._disk = disk
-        self._get_position = get_position
+        self._carrier = carrier
         self._operation_time_s = operation_time_s
 
     @property
@@ -44,7 +52,24 @@ class NodePlatform:
         return self._disk
 
     def get_position(self) -> Vector:
-        return self._get_position(self.now)
+        carrier = self._carrier
+        return carrier.estimate_position(self.now) if isinstance(carrier, Drone) else carrier
+
+    def get_flight_state(self) -> FlightState:
+        carrier = self._carrier
+        return carrier.get_flight_state(self.now) if isinstance(carrier, Drone) else _GROUND_STATE
+
+    def set_waypoint(self, position: Vector, yaw_rad: float) -> None:
+        x, y, z = map(float, position)
+        if not all(abs(value) < _MAX_COORDINATE for value in (x, y, z, yaw_rad)):
+            raise ValueError(f"position {position} or yaw_rad {yaw_rad} is out of range")
+        if isinstance(self._carrier, Drone):
+            set_waypoint = self._carrier.set_waypoint
+            self.flight_command = partial(set_waypoint, position=(x, y, z), yaw_rad=yaw_rad)
+
+    def land(self) -> None:
+        if isinstance(self._carrier, Drone):
+            self.flight_command = self._carrier.land
 
     def tune_radio(self, channel: int, overhears: bool = False) -> None:
         self.tuning = channel, overhears

@@ -4,6 +4,8 @@ from typing import Any, Final, Literal
 
 import msgspec
 
+from tilemesh.protocol.geometry import Vector
+
 FORMAT_VERSION: Final = 1
 
 EndReason = Literal["drained", "timeout", "stopped", "interrupted"]
@@ -70,6 +72,14 @@ class FaultRecord(msgspec.Struct, frozen=True, kw_only=True):
     """Set if fewer nodes matched than the fault asked for, or if the run ended before it."""
 
 
+class CollisionRecord(msgspec.Struct, frozen=True):
+    """A drone that flew into the building, which destroyed it and its disk."""
+
+    node: str
+    t: float
+    position: Vector
+
+
 class RunRecord(msgspec.Struct, frozen=True, kw_only=True):
     """`run.json`, written when the mission has ended."""
 
@@ -86,7 +96,30 @@ class RunRecord(msgspec.Struct, frozen=True, kw_only=True):
     end_s: float
     end_reason: EndReason
     faults: tuple[FaultRecord, ...]
+    collisions: tuple[CollisionRecord, ...] = ()
     peak_pss_bytes: int = 0
     mean_stall_share: float = 0
     """The share of mission time that node processes lost to the host, averaged over nodes."""
     worst_stall_share: float = 0
+
+    def get_end_time(self, name: str) -> float:
+        """Return when the node was destroyed, or else `end_s`."""
+        faults = self.list_faults_and_collisions()
+        return min(
+            [self.end_s, *(f.at_s for f in faults if f.kind == "destroy" and name in f.nodes)]
+        )
+
+    def list_faults_and_collisions(self) -> list[FaultRecord]:
+        """Return the faults, and each collision as a `destroy` with an `index` of -1."""
+        collisions = (
+            FaultRecord(
+                index=-1,
+                kind="destroy",
+                target="drones",
+                at_s=item.t,
+                end_s=None,
+                nodes=(item.node,),
+            )
+            for item in self.collisions
+        )
+        return [*self.faults, *collisions]

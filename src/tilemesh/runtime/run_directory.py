@@ -8,7 +8,7 @@ import os
 import sqlite3
 from collections.abc import Iterator
 from pathlib import Path
-from typing import Annotated, Any, Final, TypeVar
+from typing import Annotated, Any, Final, TypeVar, cast
 
 import msgspec
 
@@ -19,6 +19,7 @@ from tilemesh.runtime.json_files import read_json, read_versioned_json, write_js
 from tilemesh.runtime.records import FORMAT_VERSION, RunRecord, Telemetry
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.scenario.schema import Scenario
+from tilemesh.world.motion.drone import FlightRecord
 
 DATABASE_NAME: Final = "node.sqlite"
 _RUN_ENTRIES: Final = (
@@ -29,6 +30,8 @@ _RUN_ENTRIES: Final = (
     "nodes",
     "history",
     "telemetry",
+    "flights",
+    "trajectories",
 )
 
 _PLAN_FORMAT_VERSION: Final = 2
@@ -62,7 +65,7 @@ class RunDirectory:
         self.check_unused()
         try:
             # mkdir is atomic, so only one of two concurrent runs gets the directory.
-            for name in ("nodes", "history", "telemetry"):
+            for name in ("nodes", "history", "telemetry", "flights"):
                 (self.path / name).mkdir(parents=True)
         except OSError as error:
             raise ScenarioError(f"cannot create output directory {self.path}: {error}") from error
@@ -86,6 +89,9 @@ class RunDirectory:
 
     def get_telemetry_path(self, name: str) -> Path:
         return self.path / "telemetry" / f"{name}.jsonl"
+
+    def get_flight_log_path(self, name: str) -> Path:
+        return self.path / "flights" / f"{name}.jsonl"
 
     def open_database(self, name: str) -> sqlite3.Connection:
         """Open the committed state of a node's disk read-only. The caller closes it."""
@@ -114,6 +120,9 @@ class RunDirectory:
 
     def read_telemetry(self, name: str) -> Iterator[Telemetry]:
         return _read_lines(self.get_telemetry_path(name), Telemetry)
+
+    def read_flight_log(self, name: str) -> Iterator[FlightRecord]:
+        return _read_lines(self.get_flight_log_path(name), cast("type[FlightRecord]", FlightRecord))
 
     def read_final_telemetry(self, name: str) -> list[Telemetry]:
         """Return the last record of each boot of a node. Counters restart at each boot."""

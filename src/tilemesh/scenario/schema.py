@@ -10,7 +10,7 @@ from typing import Annotated, Final, Literal
 import msgspec
 from msgspec import Meta
 
-from tilemesh.protocol.mission import RadioSpec
+from tilemesh.protocol.mission import NavigationSpec, RadioSpec
 
 MAX_DRONE_COUNT: Final = 4000
 MAX_TILE_COUNT: Final = 65_536
@@ -36,7 +36,7 @@ FaultKind = Literal[
     "out_of_range", "crash", "destroy", "pause", "wipe", "rollback", "partition", "loss", "collapse"
 ]
 FaultTarget = Literal[
-    "hottest_leader", "scouts", "hotspot_scouts", "replicas", "leaders", "tablet", "all"
+    "hottest_leader", "scouts", "hotspot_scouts", "replicas", "leaders", "drones", "tablet", "all"
 ]
 
 
@@ -46,6 +46,8 @@ class Section(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 class BuildingSection(Section, frozen=True):
     kind: Literal["parking", "mesh", "recording"] = "parking"
+    search_bounds: tuple[Point, Point] | None = None
+    """Extends the box that the nodes are told to search. The building and its scores stay."""
 
     # kind = "parking"
     floors: Annotated[int, Meta(ge=1, le=64)] = 12
@@ -89,6 +91,7 @@ class SwarmSection(Section, frozen=True):
     drones: Annotated[int, Meta(ge=MIN_REPLICA_COUNT + 1, le=MAX_DRONE_COUNT)] = 240
     replicas: Annotated[int, Meta(ge=MIN_REPLICA_COUNT, le=MAX_DRONE_COUNT)] | None = None
     """None: `requested_replica_count`, or more if the mesh needs them to reach every floor."""
+    navigation: Literal["planned", "explore"] = "planned"
     speed_m_s: Annotated[float, Meta(ge=0.05, le=20)] = 1.0
     launch_interval_s: Annotated[float, Meta(ge=0, le=600)] = 0.25
     hotspot_drones: DroneCount | None = None
@@ -100,9 +103,13 @@ class SwarmSection(Section, frozen=True):
     flash_bytes: ByteCount = 67_108_864
     compute_mflop_s: PositiveNumber = 100
     flight_time_s: PositiveSeconds | None = None
-    """Battery life from launch, after which a scout stops moving and sensing. Off by default,
-    since the figures assume that batteries last; set it to size a swarm of real drones. See
+    """Time in the air, after which a drone stops moving and sensing. Off by default, so that a
+    scenario without the key keeps its meaning; set it to size a swarm of real drones. See
     journal/harder-physics.md."""
+
+    @property
+    def is_exploring(self) -> bool:
+        return self.navigation == "explore"
 
     @property
     def requested_replica_count(self) -> int:
@@ -114,7 +121,16 @@ class SwarmSection(Section, frozen=True):
     def requested_hotspot_count(self) -> int:
         if self.hotspot_drones is not None:
             return self.hotspot_drones
-        return self.drones * 50 // 240
+        return 0 if self.is_exploring else self.drones * 50 // 240
+
+    def create_navigation_spec(self) -> NavigationSpec:
+        return NavigationSpec(
+            mode=self.navigation,
+            speed_m_s=self.speed_m_s,
+            radius_m=self.radius_m,
+            launch_interval_s=self.launch_interval_s,
+            flight_time_s=self.flight_time_s,
+        )
 
 
 class SensorSection(Section, frozen=True):
@@ -134,6 +150,10 @@ class SensorSection(Section, frozen=True):
     """Sigma per square root of a second of a random walk in each scout's position estimate. Off
     by default, since the figures assume known poses; set it to model odometry without loop
     closure. See journal/harder-physics.md."""
+
+    @property
+    def has_drift(self) -> bool:
+        return bool(self.pose_drift_m or self.yaw_drift_deg_min)
 
     @property
     def focal_length_pixels(self) -> float:
@@ -201,6 +221,8 @@ class Fault(Section, frozen=True):
     floors: Annotated[tuple[Annotated[int, Meta(ge=0)], ...], Meta(min_length=1)] | None = None
     fill_target: FaultTarget | None = None
     """If fewer than `count` nodes match, draw the rest from this target, on any floor."""
+    spread_s: Seconds = 0
+    """Each node is hit at its own random time within this span after `at_s`."""
     duration_s: Seconds = 60
     backlog_bytes: ByteCount | None = None
     rollback_s: Seconds = 30

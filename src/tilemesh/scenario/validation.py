@@ -12,8 +12,8 @@ _BAG_KEYS: Final = ("depth_topic", "color_topic", "camera_info_topic", "pose_top
 # The generator's keys are ignored for other kinds, so that --set can replace the building of a
 # packaged scenario. The keys below are refused, since they indicate a missing or wrong `kind`.
 _KEYS_BY_KIND: Final[dict[str, set[str]]] = {
-    "parking": set(),
-    "mesh": {*_FILE_KEYS, "entrance"},
+    "parking": {"search_bounds"},
+    "mesh": {*_FILE_KEYS, "entrance", "search_bounds"},
     "recording": {*_FILE_KEYS, *_CAMERA_KEYS, *_BAG_KEYS},
 }
 
@@ -22,6 +22,10 @@ def validate_scenario(scenario: Scenario) -> None:
     """Raise ScenarioError, naming the key, if the values contradict each other."""
     _validate_building(scenario.building)
     _validate_swarm(scenario.swarm)
+    if scenario.swarm.is_exploring and scenario.building.kind == "recording":
+        raise ScenarioError(
+            'swarm.navigation = "explore" needs a building to fly in; a recording has fixed poses'
+        )
     if scenario.sensor.dropout + scenario.sensor.outliers > 1:
         raise ScenarioError("sensor.dropout and sensor.outliers must add up to at most 1")
     for index, fault in enumerate(scenario.faults):
@@ -34,6 +38,9 @@ def _validate_building(building: BuildingSection) -> None:
             raise ScenarioError(
                 f'building.{key} does not apply to building.kind = "{building.kind}"'
             )
+    for key, bounds in (("bounds", building.bounds), ("search_bounds", building.search_bounds)):
+        if bounds and any(low >= high for low, high in zip(*bounds, strict=True)):
+            raise ScenarioError(f"building.{key} must be [minimum corner, maximum corner]")
     if building.kind == "parking":
         return
     if not building.path:
@@ -47,8 +54,6 @@ def _validate_building(building: BuildingSection) -> None:
             raise ScenarioError(f"building.path: no such directory or bag: {path}")
     if len(set(building.paths)) < len(building.paths):
         raise ScenarioError("building.path lists a recording twice")
-    if building.bounds and any(low >= high for low, high in zip(*building.bounds, strict=True)):
-        raise ScenarioError("building.bounds must be [minimum corner, maximum corner]")
     levels = building.floor_levels_m
     if levels and list(levels) != sorted(set(levels)):
         raise ScenarioError(f"building.floor_levels_m must be ascending, got {list(levels)}")
@@ -78,6 +83,8 @@ def _validate_fault(fault: Fault, key: str, scenario: Scenario) -> None:
     ):
         if is_set and fault.kind != kind:
             raise ScenarioError(f'{key}.{name} applies only to kind = "{kind}"')
+    if fault.spread_s and fault.kind in ("partition", "collapse"):
+        raise ScenarioError(f'{key}.spread_s does not apply to kind = "{fault.kind}"')
     building = scenario.building
     if fault.kind == "collapse" and building.kind != "parking":
         raise ScenarioError(

@@ -20,7 +20,7 @@ from tilemesh.protocol.hardware import SensorFrame
 from tilemesh.protocol.mission import MissionPlan, PlannedHotspot
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.scenario.schema import MAX_TILE_COUNT, Scenario
-from tilemesh.world.arrays import FloatArray
+from tilemesh.world.arrays import FloatArray, convert_to_vector
 from tilemesh.world.building import Building
 from tilemesh.world.host_limits import check_host_limits
 from tilemesh.world.motion.flight import FlightPlan
@@ -29,7 +29,8 @@ from tilemesh.world.parking.generator import generate_collapses, generate_parkin
 from tilemesh.world.planning.flight_plan import plan_flights
 from tilemesh.world.recording.recording import Recording
 from tilemesh.world.sensor.camera import Sensor
-from tilemesh.world.sensor.odometry import Odometry
+from tilemesh.world.sensor.odometry import Odometry, apply_pose_error
+from tilemesh.world.triangle_tree import TriangleTree
 
 _NOISE_STREAM: Final = 1
 _DRIFT_STREAM: Final = 2
@@ -48,7 +49,8 @@ class World:
         self.scenario = scenario
         self.building = building
         """As it is at the launch; see `get_building`."""
-        self.grid = create_grid(building.bounds, scenario.model.tile_m)
+        self.search_bounds = _compute_search_bounds(scenario, building)
+        self.grid = create_grid(self.search_bounds, scenario.model.tile_m)
         flight_time_s = scenario.swarm.flight_time_s
         self.flight_plan = (
             flight_plan if flight_time_s is None else LimitedFlightPlan(flight_plan, flight_time_s)
@@ -69,12 +71,22 @@ class World:
         """A recording's full-resolution frames that no scout gets; otherwise empty."""
         return self.recording.held_out_frames if self.recording else ()
 
+    def is_steered(self, node_id: int) -> bool:
+        """Return whether a node steers its drone. Its planned flight is then only the reference."""
+        flight = self.flight_plan.flights.get(node_id)
+        return self.scenario.swarm.is_exploring and flight is not None and not flight.is_hotspot
+
     def count_collapses(self, t: float) -> int:
         return bisect_right(self.collapse_times_s, t)
 
     def get_building(self, t: float) -> Building:
         """Return the building at mission time `t`: the same object until the next collapse."""
         return self._buildings[self.count_collapses(t)]
+
+    def get_triangle_tree(self, t: float) -> TriangleTree:
+        source = self._sources[self.count_collapses(t)]
+        assert isinstance(source, Sensor)
+        return source.rasterizer
 
     def create_static_world(self, t: float) -> "World":
         """Return a world whose building is at all times as this one's is at `t`."""
@@ -85,16 +97,20 @@ class World:
 
     def create_mission_plan(self, key: bytes) -> MissionPlan:
         scenario = self.scenario
+        replica_count = len(self.flight_plan.stations) - 1
+        if scenario.swarm.is_exploring:  # The planner adds replicas from its knowledge of the site.
+            replica_count = scenario.swarm.requested_replica_count
         return MissionPlan(
             key=key,
             grid=self.grid,
             floor_levels_m=self.building.floor_levels_m,
             entrance=self.flight_plan.stations[0].position,
-            replica_count=len(self.flight_plan.stations) - 1,
-            stations=self.flight_plan.stations,
+            replica_count=replica_count,
+            stations=self.flight_plan.stations[: replica_count + 1],
             drone_count=len(self.flight_plan.flights),
             hotspots=self._list_planned_hotspots(),
             radio=scenario.radio.create_spec(),
+            navigation=scenario.swarm.create_navigation_spec(),
             memory_bytes=scenario.swarm.memory_bytes,
             flash_bytes=scenario.swarm.flash_bytes,
             compute_mflop_s=scenario.swarm.compute_mflop_s,
@@ -116,7 +132,7 @@ class World:
         return tuple(PlannedHotspot(*item) for item in scout_counts.most_common())
 
     def get_frame_times(self, node_id: int, until_s: float | None = None) -> FloatArray:
-        """Return the mission times of a node's frames; only scouts have any.
+        """Return the mission times of a node's planned frames; only scouts have any.
 
         They end before `duration_s` and the flight-time limit, or before `until_s` if given.
         """
@@ -126,23 +142,23 @@ class World:
         if until_s is None:
             flight_time_s = self.scenario.swarm.flight_time_s or math.inf
             until_s = min(self.scenario.duration_s, flight.launch_s + flight_time_s)
-        first_s, rate_hz = self._get_frame_time(node_id, 0), self.scenario.sensor.rate_hz
+        first_s, rate_hz = self.get_frame_time(node_id, 0), self.scenario.sensor.rate_hz
         frame_count = math.ceil((until_s - first_s) * rate_hz)
         if self.recording:
             frame_count = min(frame_count, len(self.recording.scout_frames[node_id]))
         return first_s + np.arange(frame_count, dtype=np.float64) / rate_hz
 
     def render_frame(self, node_id: int, frame_index: int, noisy: bool = True) -> SensorFrame:
-        """Return a scout's frame, a pure function of the scenario and the arguments.
+        """Return a scout's planned frame, a pure function of the scenario and the arguments.
 
         Without `noisy`, the sensor is ideal. A recorded frame gets only drift and `sensor.color`.
         """
-        sensor = self.scenario.sensor
-        t = self._get_frame_time(node_id, frame_index)
+        t = self.get_frame_time(node_id, frame_index)
         pose = self.flight_plan.flights[node_id].get_pose(t)
         frame = self.render_frame_at(node_id, frame_index, t, pose, noisy)
-        if noisy and (sensor.pose_drift_m or sensor.yaw_drift_deg_min):
-            return self._advance_odometry(node_id, frame_index).apply_error(frame)
+        if noisy and self.scenario.sensor.has_drift:
+            odometry = self._advance_odometry(node_id, frame_index)
+            return apply_pose_error(frame, odometry.position_error_m, odometry.yaw_error_rad)
         return frame
 
     def render_frame_at(
@@ -168,7 +184,7 @@ class World:
         random = np.random.default_rng([self.scenario.seed, _DRIFT_STREAM, node_id])
         return Odometry(self.scenario.sensor, random)
 
-    def _get_frame_time(self, node_id: int, frame_index: int) -> float:
+    def get_frame_time(self, node_id: int, frame_index: int) -> float:
         """Stagger the scouts within one frame period, which evens out the host's load."""
         phase, rate_hz = node_id * _GOLDEN_RATIO % 1, self.scenario.sensor.rate_hz
         return self.flight_plan.flights[node_id].launch_s + phase / rate_hz + frame_index / rate_hz
@@ -180,7 +196,7 @@ class World:
             odometry = self._odometry_by_node[node_id] = self.create_odometry(node_id)
         flight = self.flight_plan.flights[node_id]
         for index in range(odometry.step_count, frame_index + 1):
-            odometry.advance_to(flight.get_position(self._get_frame_time(node_id, index)))
+            odometry.advance_to(flight.get_position(self.get_frame_time(node_id, index)))
         return odometry
 
 
@@ -195,8 +211,9 @@ def build_world(scenario: Scenario) -> World:
 
 def plan_world(scenario: Scenario, building: Building) -> World:
     """Return the world of a generated or loaded building."""
-    create_grid(building.bounds, scenario.model.tile_m)  # Refuses an excess before planning.
-    check_host_limits(np.ptp(building.bounds, axis=0), building.generated)
+    search_bounds = _compute_search_bounds(scenario, building)
+    create_grid(search_bounds, scenario.model.tile_m)  # Refuses an excess before planning.
+    check_host_limits(np.ptp(search_bounds, axis=0), building.generated)
     return World(scenario, building, plan_flights(scenario, building))
 
 
@@ -212,6 +229,19 @@ def load_building(scenario: Scenario) -> Building:
     create_grid(((0, 0, 0), size_m), scenario.model.tile_m)  # Refuses an excess before meshing.
     check_host_limits(size_m, is_generated=True)
     return generate_parking(section, scenario.seed)
+
+
+def _compute_search_bounds(scenario: Scenario, building: Building) -> tuple[Vector, Vector]:
+    """The minimum moves by whole tiles, so that the building's cells stay the same."""
+    if scenario.building.search_bounds is None:
+        return building.bounds
+    (low, high), (search_low, search_high) = building.bounds, scenario.building.search_bounds
+    tile_size_m = np.array(create_grid(building.bounds, scenario.model.tile_m).tile_size_m)
+    tile_counts = np.ceil(np.subtract(low, search_low).clip(min=0) / tile_size_m)
+    return (
+        convert_to_vector(np.subtract(low, tile_counts * tile_size_m)),
+        convert_to_vector(np.maximum(high, search_high)),
+    )
 
 
 def create_grid(bounds: tuple[Vector, Vector], tile_m: float) -> TileGrid:

@@ -66,7 +66,8 @@ class _Auditor:
         self.logs = read_replica_logs(directory, plan)
         self.read_errors: list[Violation] = [(2, error) for error in self.logs.errors.values()]
         self.read_errors += [(3, f"incomplete record in {error}") for error in history.malformed]
-        faults = directory.read_run().faults if (directory.path / "run.json").exists() else ()
+        has_ended = (directory.path / "run.json").exists()
+        faults = directory.read_run().list_faults_and_collisions() if has_ended else []
         self._disk_losses = [fault for fault in faults if fault.kind in _DISK_LOSS_KINDS]
         self._tablet_views: dict[int, list[StoredView]] = {}
         try:

@@ -7,9 +7,13 @@ import msgspec
 import numpy as np
 
 from tilemesh.evaluation.reports.node_series import NodeSeries
+from tilemesh.evaluation.scoring.frame_sources import PlannedFrames
 from tilemesh.evaluation.scoring.thresholds import TOLERANCE_M
 from tilemesh.evaluation.scoring.visibility import CRASH_KINDS
+from tilemesh.protocol.hardware import FlightPhase
+from tilemesh.runtime.flight_log import read_legs
 from tilemesh.runtime.records import RunRecord
+from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.world.world import World
 
 _STALL_S: Final = 20.0
@@ -34,7 +38,7 @@ def list_down_nodes(run: RunRecord, nodes: Sequence[NodeSeries]) -> set[str]:
     """Return the names of the nodes that were not running when the run ended."""
     return {
         name
-        for fault in run.faults
+        for fault in run.list_faults_and_collisions()
         if fault.kind in CRASH_KINDS and (fault.end_s is None or fault.end_s > run.end_s)
         for name in fault.nodes
     } | {node.name for node in nodes if any(record.violation for record in node.final_records)}
@@ -80,18 +84,19 @@ def list_stalled_shards(
         yield StalledShard(shard, round(writable_s, 1), cause, remedy)
 
 
-def measure_pose_error(world: World, end_s: float) -> PoseError | None:
+def measure_pose_error(world: World, source: PlannedFrames, end_s: float) -> PoseError | None:
     """Return the position error over an even sample of the frames taken before `end_s`."""
     frames = [
         (node_id, index)
-        for node_id in world.flight_plan.flights
-        for index in range(np.count_nonzero(world.get_frame_times(node_id) < end_s))
+        for node_id, times_s in source.times_s.items()
+        for index in range(np.count_nonzero(times_s < end_s))
     ]
     if world.is_recording or not frames:
         return None
     errors_m = [
         np.linalg.norm(
-            world.render_frame(*frame).position - world.render_frame(*frame, noisy=False).position
+            source.render_frame(*frame, noisy=True).position
+            - source.render_frame(*frame, noisy=False).position
         )
         for frame in frames[:: max(1, len(frames) // _POSE_SAMPLE_COUNT)]
     ]
@@ -102,8 +107,43 @@ def is_pose_error_large(pose_error: PoseError | None) -> bool:
     return pose_error is not None and pose_error.p90 > TOLERANCE_M
 
 
-def list_flight_causes(world: World, run: RunRecord, nodes: Sequence[NodeSeries]) -> Iterator[str]:
+def list_flight_causes(
+    world: World,
+    directory: RunDirectory,
+    run: RunRecord,
+    nodes: Sequence[NodeSeries],
+    explored_s: float | None,
+) -> Iterator[str]:
     """Yield a sentence for each reason why the scouts did not see the whole building."""
+    if not world.scenario.swarm.is_exploring:
+        yield from _list_sweep_causes(world, run, nodes)
+        return
+    plan, down_nodes = directory.read_plan(), list_down_nodes(run, nodes)
+    scouts = {node_id: node.name for node_id, node in enumerate(nodes) if node.role == "scout"}
+    sensor_end_s = min(run.end_s, world.scenario.duration_s)
+    exhausted_count, lost_floors = 0, []
+    for node_id, name in scouts.items():
+        end_s = run.get_end_time(name)
+        *_, motion = world.flight_plan.flights[node_id], *read_legs(world, directory, node_id, name)
+        exhausted_count += motion.get_phase(min(end_s, sensor_end_s)) is FlightPhase.EXHAUSTED
+        if name in down_nodes:
+            lost_floors.append(plan.get_floor(motion.get_position(end_s)[2]))
+    if explored_s is None:
+        yield f"The swarm had not seen enough when the sensors stopped at {sensor_end_s:.0f} s."
+        if exhausted_count:
+            yield (
+                f"The batteries of {exhausted_count} of {len(scouts)} scouts ran out: "
+                f"swarm.flight_time_s is {world.scenario.swarm.flight_time_s:g}."
+            )
+    yield from _describe_lost_scouts(lost_floors, len(scouts))
+
+
+def _describe_lost_scouts(floors: Sequence[int], scout_count: int) -> Iterator[str]:
+    if floors:
+        yield f"{len(floors)} of {scout_count} scouts were lost, on floors {sorted(set(floors))}."
+
+
+def _list_sweep_causes(world: World, run: RunRecord, nodes: Sequence[NodeSeries]) -> Iterator[str]:
     scouts = {
         nodes[node_id].name: flight
         for node_id, flight in world.flight_plan.flights.items()
@@ -116,9 +156,8 @@ def list_flight_causes(world: World, run: RunRecord, nodes: Sequence[NodeSeries]
             f"scouts ran out before they had swept their areas: swarm.flight_time_s is "
             f"{limit_s:g}, and the longest sweep takes {max(sweeps_s):.0f} s."
         )
-    if lost_scouts := sorted(list_down_nodes(run, nodes) & scouts.keys()):
-        floors = sorted({scouts[name].floor for name in lost_scouts})
-        yield f"{len(lost_scouts)} of {len(scouts)} scouts were lost, on floors {floors}."
+    lost_scouts = list_down_nodes(run, nodes) & scouts.keys()
+    yield from _describe_lost_scouts([scouts[name].floor for name in lost_scouts], len(scouts))
     sensor_end_s = min(run.end_s, world.scenario.duration_s)
     if sensor_end_s < world.flight_plan.sweep_end_s:
         yield (

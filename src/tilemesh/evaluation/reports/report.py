@@ -12,6 +12,7 @@ from tilemesh.evaluation.history import History
 from tilemesh.evaluation.reports import diagnosis, dropouts
 from tilemesh.evaluation.reports.node_series import AIR_CLASSES, NodeSeries, sum_counts
 from tilemesh.evaluation.reports.simplifications import list_simplifications
+from tilemesh.evaluation.scoring.ground_truth import GroundTruth
 from tilemesh.evaluation.scoring.scores import FinalScores, ScoreSample
 from tilemesh.evaluation.scoring.thresholds import (
     MIN_BACKLOG_RECALL,
@@ -21,8 +22,8 @@ from tilemesh.evaluation.scoring.thresholds import (
 from tilemesh.model.field.tile_state import MODEL_BYTES_PER_TILE
 from tilemesh.protocol.mission import TABLET_ID, MissionPlan
 from tilemesh.runtime.records import FaultRecord, RunRecord
+from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.scenario.schema import Scenario
-from tilemesh.world.world import World
 
 REPORT_FORMAT_VERSION: Final = 1
 
@@ -89,6 +90,7 @@ class Report(FinalScores, frozen=True, kw_only=True):
     tablet_bytes_at_usable: int | None
     faults: tuple[FaultRecord, ...]
     frames_collided: int = 0
+    drone_collision_count: int = 0
     simplifications: tuple[str, ...] = ()
     is_recording: bool = False
     """The scores compare the map with the recording's own frames, not with a true building."""
@@ -111,7 +113,8 @@ class Report(FinalScores, frozen=True, kw_only=True):
 
 
 def build_report(
-    world: World,
+    truth: GroundTruth,
+    directory: RunDirectory,
     plan: MissionPlan,
     run: RunRecord,
     scores: FinalScores,
@@ -120,7 +123,7 @@ def build_report(
     nodes: Sequence[NodeSeries],
     audit_violations: Sequence[str],
 ) -> Report:
-    scenario = world.scenario
+    world, scenario = truth.world, truth.world.scenario
     records = [record for node in nodes for record in node.final_records]
     statuses = [record.status for record in records]
     dropout = dropouts.summarize_dropout(plan, run.faults, history, nodes, score_samples)
@@ -131,7 +134,11 @@ def build_report(
     )
     air_bytes = np.sum([node.sent_bytes[-1] for node in nodes], axis=0)
     full_disks = diagnosis.list_full_disks(nodes, plan.flash_bytes)
-    flight_causes = diagnosis.list_flight_causes(world, run, nodes) if scores.failures else ()
+    flight_causes = (
+        diagnosis.list_flight_causes(world, directory, run, nodes, scores.explored_s)
+        if scores.failures
+        else ()
+    )
     return Report(
         **msgspec.structs.asdict(scores),
         scenario=scenario.name,
@@ -164,13 +171,14 @@ def build_report(
         tablet_bytes_at_usable=_count_received_bytes(nodes[TABLET_ID], scores.time_to_usable_s),
         faults=run.faults,
         frames_collided=sum(record.counters.frames_collided for record in records),
+        drone_collision_count=len(run.collisions),
         simplifications=list_simplifications(scenario),
         is_recording=world.is_recording,
         usable_intervals_s=_list_usable_intervals(score_samples),
         last_floors=_list_last_floors(score_samples),
         stalled_shards=tuple(diagnosis.list_stalled_shards(run, nodes, full_disks)),
         full_disks=full_disks,
-        pose_error_m=diagnosis.measure_pose_error(world, run.end_s),
+        pose_error_m=diagnosis.measure_pose_error(world, truth.visibility.frames, run.end_s),
         flight_causes=tuple(flight_causes),
     )
 

@@ -20,14 +20,25 @@ def summarize_report(report: Report) -> list[str]:
         *_describe_audit(report),
         _describe_map(report),
         _describe_traffic(report),
-        *(
-            f"At {fault.at_s:.0f} s, {fault.kind} hit {_list_items(fault.nodes) or 'no node'}."
-            + (f" Note: {fault.note}." if fault.note else "")
-            for fault in report.faults
-        ),
+        *_describe_faults(report),
         *_describe_simplifications(report),
         *(f"Note: {note}" for note in report.notes),
     ]
+
+
+def _describe_faults(report: Report) -> Iterator[str]:
+    for index in dict.fromkeys(record.index for record in report.faults):
+        records = [record for record in report.faults if record.index == index]
+        first, last = records[0], records[-1]
+        start = f"From {first.at_s:.0f} to" if len(records) > 1 else "At"
+        nodes = _list_items([name for record in records for name in record.nodes]) or "no node"
+        note = f" Note: {last.note}." if last.note else ""
+        yield f"{start} {last.at_s:.0f} s, {last.kind} hit {nodes}.{note}"
+    if report.drone_collision_count:
+        yield (
+            f"Collisions with the building destroyed {report.drone_collision_count} of the "
+            "drones; run.json has their times and positions."
+        )
 
 
 def _describe_violations(report: Report) -> Iterator[str]:
@@ -59,6 +70,8 @@ def _describe_outcome(report: Report) -> str:
         if start_s != report.time_to_usable_s
     ]:
         sentences.append(f"It had been usable {_list_items(intervals)}, and then degraded.")
+    if report.explored_s not in (None, report.flight_bound_s):
+        sentences.append(f"The drones had seen enough at {report.explored_s:.0f} s.")
     if report.flight_bound_s is not None:
         sentences.append(f"The planned flight needs {report.flight_bound_s:.0f} s to see enough.")
     return " ".join(sentences)

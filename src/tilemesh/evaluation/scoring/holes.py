@@ -8,12 +8,12 @@ import numpy as np
 from numba import njit
 from numpy.typing import NDArray
 
-from tilemesh.evaluation.scoring import triangles
 from tilemesh.evaluation.scoring.lattice import Lattice, find_cube
 from tilemesh.evaluation.scoring.thresholds import MIN_HOLE_SIZE_M, TOLERANCE_M
 from tilemesh.evaluation.scoring.true_surface import TrueSurface
 from tilemesh.model.surface.extraction import Surface
 from tilemesh.protocol.geometry import CELL_UNKNOWN, Vector
+from tilemesh.world import triangles
 from tilemesh.world.building import SlabHole
 from tilemesh.world.vectors import get_row
 

@@ -31,6 +31,15 @@ def create_cell_lattice(grid: TileGrid) -> Lattice:
     return Lattice(tuple(origin.tolist()), tuple(shape.tolist()), float(grid.cell_m))
 
 
+def select_grid_cells(cells: Lattice, grid: TileGrid) -> NDArray[np.bool_]:
+    """Return, per cell, whether it is in `grid`, whose cells are a block of `cells`."""
+    block = create_cell_lattice(grid)
+    starts = np.round(np.subtract(block.origin, cells.origin) / cells.spacing_m).astype(int)
+    is_inside = np.zeros(cells.shape, dtype=np.bool_)
+    is_inside[tuple(map(slice, starts, starts + block.shape))] = True
+    return is_inside.ravel()
+
+
 def get_tile_slices(
     grid: TileGrid, tile: int, sizes: Sequence[int] = TILE_CELLS
 ) -> tuple[slice, ...]:

@@ -1,7 +1,7 @@
 """Finds the floors that a path of free cells reaches from the entrance.
 
 A path steps between cells that share a face, along the segment between their centres. It may not
-cross true surface.
+cross true surface or leave the building's own grid.
 """
 
 import itertools
@@ -24,9 +24,10 @@ class CellGraph:
         cells: Lattice,
         zones: Zones,
         touches_surface: NDArray[np.bool_],
+        is_inside: NDArray[np.bool_],
     ) -> None:
         """`touches_surface` selects at least all cells that contain or touch true surface."""
-        self._cells = cells
+        self._cells, self._is_inside = cells, is_inside
         self._floor_count = len(building.floor_levels_m)
         self._layer_floors = zones.find_floors(compute_centers(cells, np.arange(cells.shape[2])))
         self._is_passable = np.ones((count_cubes(cells), 3), dtype=np.bool_)
@@ -43,6 +44,7 @@ class CellGraph:
     def list_unreachable_floors(self, is_free: NDArray[np.bool_]) -> list[int]:
         _, row_count, layer_count = self._cells.shape
         strides = (row_count * layer_count, layer_count, 1)
+        is_free = is_free & self._is_inside
         is_reached = _flood_fill(self._start_cells, is_free, self._is_passable, strides)
         floors = self._layer_floors[is_reached.reshape(-1, layer_count).any(axis=0)]
         return sorted(set(range(self._floor_count)) - set(floors.tolist()))

@@ -6,7 +6,6 @@ import numpy as np
 from numba import njit
 from numpy.typing import NDArray
 
-from tilemesh.evaluation.scoring import triangles
 from tilemesh.evaluation.scoring.lattice import (
     Lattice,
     count_cubes,
@@ -17,6 +16,7 @@ from tilemesh.evaluation.scoring.lattice import (
 )
 from tilemesh.model.surface.extraction import Surface
 from tilemesh.protocol.geometry import Vector
+from tilemesh.world import triangles
 from tilemesh.world.vectors import dot, get_row, subtract
 
 THINNING_M: Final = 0.2
@@ -96,10 +96,16 @@ class PointSet:
         voxels = np.flatnonzero(np.logical_and(self._slots, other._slots))
         return self._slots[voxels] - 1, other._slots[voxels] - 1
 
-    def find_first_seen(self, queries: NDArray[Any], radius_m: float) -> NDArray[np.float32]:
-        """Return the earliest time in each query's voxel or within `radius_m`; inf if none."""
+    def find_first_seen(
+        self, queries: NDArray[Any], radius_m: float, times_s: NDArray[np.float32] | None = None
+    ) -> NDArray[np.float32]:
+        """Return the earliest time in each query's voxel or within `radius_m`; inf if none.
+
+        `times_s` replaces `first_seen_s`.
+        """
+        times_s = self._times_s if times_s is None else times_s
         return _find_first_seen(
-            queries, radius_m, self.voxels, self._slots, self._positions, self._times_s
+            queries, radius_m, self.voxels, self._slots, self._positions, times_s
         )
 
     def match_surface(self, surface: Surface, max_distance_m: float) -> Matches:

@@ -27,11 +27,11 @@ from tilemesh.evaluation.scoring.scores import (
     list_failures,
 )
 from tilemesh.evaluation.scoring.thresholds import FINE_TOLERANCE_M, SAMPLE_INTERVAL_S, TOLERANCE_M
-from tilemesh.evaluation.scoring.triangles import convert_mesh
 from tilemesh.evaluation.scoring.true_surface import sample_triangles
 from tilemesh.evaluation.scoring.visibility import Outage
 from tilemesh.model.surface.extraction import Surface
 from tilemesh.protocol.geometry import CELL_FREE
+from tilemesh.world.triangles import convert_mesh
 from tilemesh.world.world import World
 
 Source = TypeVar("Source")
@@ -127,6 +127,7 @@ class Scorer:
         return FinalScores(
             time_to_usable_s=self.time_to_usable_s,
             flight_bound_s=self._truths[0].compute_flight_bound(),
+            explored_s=self.truth.compute_explored_time(sensor_end_s, outages),
             reference_coverage=self._truths[0].reference_coverage,
             reference_point_count=len(self.truth.reference),
             precision_min=last.get_minimum("precision"),
@@ -147,7 +148,7 @@ class Scorer:
         )
 
     def find_first_seen(self) -> NDArray[np.float32]:
-        """Return when any scout first saw each reference point."""
+        """Return when any drone first saw each reference point."""
         return self.truth.visibility.points.find_first_seen(self.truth.reference.positions, 0.0)
 
     def _get_truth(self, t: float) -> GroundTruth:

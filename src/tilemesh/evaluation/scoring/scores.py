@@ -78,6 +78,7 @@ class FinalScores(msgspec.Struct, frozen=True, kw_only=True):
 
     time_to_usable_s: float | None
     flight_bound_s: float | None
+    explored_s: float | None = None
     reference_coverage: float | None
     reference_point_count: int
     precision_min: float | None

@@ -15,7 +15,7 @@ import numpy as np
 
 from tilemesh.evaluation.parallel import bind_to_parent, count_usable_cores, limit_workers
 from tilemesh.evaluation.run_evaluation import finish_evaluation
-from tilemesh.evaluation.scoring.ground_truth import GroundTruth
+from tilemesh.evaluation.scoring.ground_truth import GroundTruth, create_run_truth
 from tilemesh.evaluation.scoring.scorer import MapUpdate, Scorer
 from tilemesh.evaluation.scoring.scores import ScoreSample
 from tilemesh.evaluation.scoring.tablet_scorer import TabletScorer
@@ -105,7 +105,7 @@ class ScoringProcess:
     def _serve_requests(self, connection: Connection) -> None:
         bind_to_parent()
         self._connection.close()
-        tablet = TabletScorer(GroundTruth(self._world), self._directory)
+        tablet = TabletScorer(create_run_truth(self._world, self._directory), self._directory)
         _load_kernels(tablet.scorer.truth)
         connection.send(None)
         os.nice(_NICENESS)

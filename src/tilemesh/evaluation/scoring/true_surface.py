@@ -7,7 +7,6 @@ import numpy as np
 from numba import njit
 from numpy.typing import NDArray
 
-from tilemesh.evaluation.scoring import triangles
 from tilemesh.evaluation.scoring.lattice import (
     Lattice,
     count_cubes,
@@ -16,6 +15,7 @@ from tilemesh.evaluation.scoring.lattice import (
     flatten_index,
     get_index_range,
 )
+from tilemesh.world import triangles
 from tilemesh.world.building import Building
 from tilemesh.world.vectors import cross, dot, get_row, subtract
 

@@ -1,4 +1,4 @@
-"""What the planned flights see without noise, traced incrementally in mission time.
+"""What a mission's frames see without noise, traced incrementally in mission time.
 
 Every result carries the time of its first frame, so tracing ahead never changes a score.
 """
@@ -12,9 +12,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from tilemesh.evaluation.parallel import map_in_workers
+from tilemesh.evaluation.scoring.frame_sources import PlannedFrames
 from tilemesh.evaluation.scoring.lattice import count_cubes, create_cell_lattice
 from tilemesh.evaluation.scoring.point_set import PointSet, create_voxel_lattice
 from tilemesh.evaluation.scoring.ray_tracing import RayTracer, Trace
+from tilemesh.runtime.faults.events import list_fault_events
+from tilemesh.world.building import SlabHole
 from tilemesh.world.world import World
 
 CRASH_KINDS: Final = frozenset({"crash", "destroy", "wipe", "rollback"})
@@ -25,7 +28,7 @@ _MAX_CHUNK_COUNT: Final = 8
 
 
 class Outage(NamedTuple):
-    """A fault that hit one scout. It starts and ends at the times that the scenario gives."""
+    """A fault or a collision that hit one node."""
 
     node_id: int
     kind: str
@@ -40,25 +43,41 @@ class _Task(NamedTuple):
 
 
 class _Chunk(NamedTuple):
-    point_indices: NDArray[np.int32]
+    indices: NDArray[np.int32]
+    """Into the concatenation of all holes, cells and points."""
     times_s: NDArray[np.float32]
+
+
+class SeenTimes(NamedTuple):
+    """When each item was first seen, or inf."""
+
+    holes_s: dict[SlabHole, float]
+    cells_s: NDArray[np.float32]
+    points_s: NDArray[np.float32]
 
 
 class Visibility:
     """Surface points, crossed cells and holes, each with the time at which it was first seen.
 
-    An epoch is an interval in which no fault starts or ends. Points are also kept per scout and
-    epoch, so that the scouts that a fault hit can be identified after tracing.
+    An epoch is an interval in which no temporary fault starts or ends. Items are also kept per
+    drone and epoch, so that the drones that a fault hit can be identified after tracing.
     """
 
-    def __init__(self, world: World) -> None:
-        self._world = world
-        building, faults = world.building, world.scenario.faults
+    def __init__(self, world: World, frames: PlannedFrames | None = None) -> None:
+        self._world, building = world, world.building
+        self.frames = frames or PlannedFrames(world)
+        faults = [f for _, f in list_fault_events(world.scenario) if f.kind != "destroy"]
+        buildings = map(world.get_building, world.collapse_times_s)
+        self._holes = [*building.holes]
+        self._holes += dict.fromkeys(
+            h for b in buildings for h in b.holes if h not in building.holes
+        )
         self.cells = create_cell_lattice(world.grid)
         self.points = PointSet(create_voxel_lattice(building.bounds))
         self.crossed_s = np.full(count_cubes(self.cells), np.inf, dtype=np.float32)
-        self.hole_seen_s = np.full(len(building.holes), np.inf, dtype=np.float32)
-        self._tracer = RayTracer(building.bounds, self.cells, building.holes)
+        self.hole_seen_s = np.full(len(self._holes), np.inf, dtype=np.float32)
+        self._tracer = RayTracer(building.bounds, self.cells, self._holes)
+        self._point_offset = len(self._holes) + len(self.crossed_s)
         self._epoch_starts_s = sorted(
             {0.0, *(f.at_s for f in faults), *(f.at_s + f.duration_s for f in faults)}
         )
@@ -68,8 +87,7 @@ class Visibility:
             for node_id, flight in world.flight_plan.flights.items()
             if flight.role == "scout"
         }
-        self._traced_counts = dict.fromkeys(self._scouts, 0)
-        self._flown_times_s = {node_id: world.get_frame_times(node_id) for node_id in self._scouts}
+        self._traced_counts = dict.fromkeys(world.flight_plan.flights, 0)
         self.sweep_end_s = world.flight_plan.sweep_end_s
 
     def trace_sweep(self) -> None:
@@ -83,9 +101,24 @@ class Visibility:
 
     def trace_until(self, t: float) -> None:
         """Trace all frames of the mission up to time `t`."""
+        self.frames.read_new_frames()
         self._trace_frames(
-            {node_id: times[times <= t] for node_id, times in self._flown_times_s.items()}
+            {node_id: times[times <= t] for node_id, times in self.frames.times_s.items()}
         )
+
+    def get_traced_times(self) -> SeenTimes:
+        """Return the times of all traced frames, as if no fault had hit their drones."""
+        holes_s = dict(zip(self._holes, self.hole_seen_s.tolist(), strict=True))
+        return SeenTimes(holes_s, self.crossed_s, self.points.first_seen_s)
+
+    def find_seen_times(self, end_s: float, outages: Sequence[Outage]) -> SeenTimes:
+        """Return the times of the frames that running drones took up to `end_s`."""
+        self.trace_until(end_s)
+        seen_s = np.full(self._point_offset + len(self.points), np.inf, dtype=np.float32)
+        for _, _, (indices, times_s) in self._select_chunks(end_s, outages):
+            seen_s[indices] = np.minimum(seen_s[indices], times_s)
+        holes_s, cells_s, points_s = np.split(seen_s, [len(self._holes), self._point_offset])
+        return SeenTimes(dict(zip(self._holes, holes_s.tolist(), strict=True)), cells_s, points_s)
 
     def classify_points(
         self, end_s: float, outages: Sequence[Outage]
@@ -98,24 +131,38 @@ class Visibility:
         self.trace_until(end_s)
         surviving, remote = np.zeros((2, len(self.points)), dtype=np.bool_)
         connected_s = np.full(len(self.points), np.inf, dtype=np.float32)
-        for (node_id, epoch), chunks in self._chunks.items():
-            start_s = self._epoch_starts_s[epoch]
-            pending = [o for o in outages if o.node_id == node_id and start_s < o.end_s]
-            active_kinds = {o.kind for o in pending if o.start_s <= start_s}
-            if active_kinds & {*CRASH_KINDS, "pause"}:
+        get_role = self._world.create_mission_plan(b"").get_role
+        for node_id, start_s, (indices, times_s) in self._select_chunks(end_s, outages):
+            if get_role(node_id) != "scout":
                 continue
-            flown_s = self._flown_times_s[node_id]
-            last_s = np.float32(min(end_s, flown_s.max(initial=-math.inf)))
-            indices, times_s = _merge_chunks(chunks)
-            indices, times_s = indices[times_s <= last_s], times_s[times_s <= last_s]
+            pending = [o for o in outages if o.node_id == node_id and start_s < o.end_s]
+            is_point = indices >= self._point_offset
+            indices, times_s = indices[is_point] - self._point_offset, times_s[is_point]
             survives = not any(o.kind in CRASH_KINDS for o in pending)
             surviving[indices] |= survives
-            if "out_of_range" in active_kinds:
+            if any(o.kind == "out_of_range" and o.start_s <= start_s for o in pending):
                 remote[indices] |= survives
             else:
                 connected_s[indices] = np.minimum(connected_s[indices], times_s)
         return_s = max((o.end_s for o in outages if o.kind == "out_of_range"), default=0.0)
         return surviving, remote & np.isinf(connected_s), remote & (connected_s >= return_s)
+
+    def _select_chunks(
+        self, end_s: float, outages: Sequence[Outage]
+    ) -> Iterator[tuple[int, float, _Chunk]]:
+        """Yield (node id, start of the epoch, items) of the frames that reached a running node."""
+        for (node_id, epoch), chunks in self._chunks.items():
+            start_s = self._epoch_starts_s[epoch]
+            last_s = np.float32(min(end_s, self.frames.times_s[node_id].max(initial=-math.inf)))
+            down_times_s = [
+                o.start_s
+                for o in outages
+                if o.node_id == node_id and start_s < o.end_s and o.kind in {*CRASH_KINDS, "pause"}
+            ]
+            down_s = min(down_times_s, default=math.inf)
+            for indices, times_s in chunks:
+                is_taken = (times_s <= last_s) & (times_s < down_s)
+                yield node_id, start_s, _Chunk(indices[is_taken], times_s[is_taken])
 
     def _trace_frames(self, frame_times_s: dict[int, NDArray[np.float64]]) -> None:
         tasks = [
@@ -127,7 +174,7 @@ class Visibility:
         def trace_task(task: _Task) -> Trace:
             times_s = frame_times_s[task.node_id]
             return self._tracer.trace_frames(
-                (times_s[index], self._world.render_frame(task.node_id, index, noisy=False))
+                (times_s[index], self.frames.render_frame(task.node_id, index, noisy=False))
                 for index in task.frame_indices
             )
 
@@ -152,13 +199,19 @@ class Visibility:
         self.crossed_s[trace.cells] = np.minimum(self.crossed_s[trace.cells], trace.cell_times_s)
         np.minimum(self.hole_seen_s, trace.hole_times_s, out=self.hole_seen_s)
         chunks = self._chunks[task.node_id, task.epoch]
-        chunks.append(_Chunk(self.points.add_points(trace.points), trace.points.times_s))
+        holes = np.flatnonzero(np.isfinite(trace.hole_times_s)).astype(np.int32)
+        points = self.points.add_points(trace.points)
+        indices = np.concatenate(
+            [holes, trace.cells + len(self._holes), points + self._point_offset]
+        )
+        times_s = [trace.hole_times_s[holes], trace.cell_times_s, trace.points.times_s]
+        chunks.append(_Chunk(indices, np.concatenate(times_s)))
         if len(chunks) > _MAX_CHUNK_COUNT:
             chunks[:] = [_merge_chunks(chunks)]
 
 
 def _merge_chunks(chunks: Sequence[_Chunk]) -> _Chunk:
-    """Keep each point's first occurrence. `chunks` are in order of time."""
+    """Keep each item's first occurrence. `chunks` are in order of time."""
     indices, times_s = map(np.concatenate, zip(*chunks, strict=True))
     unique, first = np.unique(indices, return_index=True)
     return _Chunk(unique, times_s[first])

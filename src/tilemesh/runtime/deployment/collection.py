@@ -56,6 +56,8 @@ def _collect_node(name: str, sources: Sequence[RunDirectory], output: RunDirecto
             get_path(output, name).write_bytes(b"\n".join(lines) + b"\n")
     if end_times_s[ordered[-1]] < 0:
         return False
+    if (flight_log_path := ordered[-1].get_flight_log_path(name)).exists():
+        shutil.copy(flight_log_path, output.get_flight_log_path(name))
     if ordered[-1].get_node_directory(name).exists():
         shutil.copytree(ordered[-1].get_node_directory(name), output.get_node_directory(name))
     return True
@@ -95,6 +97,7 @@ def _merge_records(results: dict[str, RunRecord], missing_names: list[str]) -> R
         max(records, key=lambda record: record.end_s),
         valid=not reasons,
         invalid_reasons=tuple(reasons),
+        collisions=tuple({item.node: item for r in records for item in r.collisions}.values()),
         process_count=sum(process_counts),
         peak_pss_bytes=sum(record.peak_pss_bytes for record in records),
         mean_stall_share=statistics.fmean([r.mean_stall_share for r in records], process_counts),

@@ -18,6 +18,7 @@ from tilemesh.replication.sharding.placement import plan_shards
 from tilemesh.runtime.deployment.host_assignment import assign_hosts
 from tilemesh.runtime.deployment.hosts_file import Host
 from tilemesh.runtime.faults.targets import LeaderLoads
+from tilemesh.runtime.flight_log import restore_position
 from tilemesh.runtime.json_files import read_versioned_json, write_json
 from tilemesh.runtime.mission import Mission
 from tilemesh.runtime.options import DEFAULT_OPTIONS, RunOptions
@@ -60,6 +61,13 @@ def plan_deployment(
     mission = Mission(world, plan, output_directory, options)
     if world.scenario.radio.shared_channel:
         raise ScenarioError("radio.shared_channel works only with `run` and `simulate`")
+    for index, fault in enumerate(world.scenario.faults):
+        is_drawn_by_floor = fault.floors and fault.kind not in ("partition", "collapse")
+        if is_drawn_by_floor and world.scenario.swarm.is_exploring:
+            raise ScenarioError(
+                f'with swarm.navigation = "explore", faults[{index}].floors works only with `run` '
+                "and `simulate`, since no host knows the positions of the other hosts' drones"
+            )
     mission.create_directory()
     node_hosts = tuple(assign_hosts(plan, len(hosts)))
     groups = {
@@ -122,9 +130,12 @@ def run_config(path: Path, world: World, options: RunOptions = DEFAULT_OPTIONS) 
         n: bind_socket((config.hosts[config.node_hosts[n]].bind_address, addresses[n][1]))
         for n in config.node_ids
     }
-    for name in ("history", "telemetry", "results"):
+    for name in ("history", "telemetry", "flights", "results"):
         (directory.path / name).mkdir(exist_ok=True)
     _sync_files(mission, config)
+    mission.remote_steered_ids = mission.positions.steered_ids.difference(config.node_ids)
+    for node_id in config.node_ids:
+        restore_position(mission, node_id)
     setup = HostSetup(
         sockets=sockets,
         addresses=addresses,

@@ -15,13 +15,16 @@ from pathlib import Path
 from typing import Final, Protocol
 
 from tilemesh.runtime.disk import copy_database
+from tilemesh.runtime.faults.events import list_fault_events
 from tilemesh.runtime.faults.targets import LeaderLoads, is_counted, select_targets
 from tilemesh.runtime.mission import Mission
-from tilemesh.runtime.records import FaultRecord
+from tilemesh.runtime.records import CollisionRecord, FaultRecord
 from tilemesh.scenario.schema import Fault
 from tilemesh.world.radio.links import LinkFault
 
 LINK_FAULT_KINDS: Final = ("out_of_range", "partition", "loss")
+_COLLISION_DELAY_S: Final = 1.0
+"""A node stops itself at its collision. It is removed later, since its process may lag."""
 
 
 class Driver(Protocol):
@@ -48,16 +51,20 @@ class FaultInjector:
     ) -> None:
         """Faults are drawn over all nodes, and applied to the processes of `local_ids`."""
         self.records: list[FaultRecord] = []
+        self.collisions: list[CollisionRecord] = []
         self.lost_ids: set[int] = set()
         """Nodes that never return."""
         self._mission, self._driver = mission, driver
         self._local_ids = frozenset(local_ids)
         self._get_leader_loads = get_leader_loads
         self._down_ids: set[int] = set()
+        self._destroyed_ids: set[int] = set()
         self._pause_indices: dict[int, int] = {}
         self._actions: list[tuple[float, int, Callable[[], None]]] = []
         self._sequence = count()
-        for index, fault in enumerate(mission.scenario.faults):
+        self._events = list_fault_events(mission.scenario)
+        """Every `index` below is a position in this list."""
+        for index, (_, fault) in enumerate(self._events):
             if fault.kind == "rollback":
                 snapshot_s = max(0, fault.at_s - fault.rollback_s)
                 self._schedule(snapshot_s, partial(self._take_snapshots, index))
@@ -68,8 +75,24 @@ class FaultInjector:
         return self._actions[0][0] if self._actions else math.inf
 
     def advance(self, now: float) -> None:
+        delay_s = 0 if self.next_action_s <= now else _COLLISION_DELAY_S
+        self.destroy_collided_drones(now - delay_s)
         while self.next_action_s <= now:
             heappop(self._actions)[2]()
+
+    def destroy_collided_drones(self, until_s: float) -> None:
+        mission, positions = self._mission, self._mission.positions
+        for node_id in (positions.collisions_s <= until_s).nonzero()[0].tolist():
+            if node_id in self._destroyed_ids:
+                continue
+            if node_id in self._local_ids and not self.is_down(node_id):
+                self._driver.kill_node(node_id)
+            self._destroyed_ids.add(node_id)
+            self.lost_ids.add(node_id)
+            name, t = mission.names[node_id], min(positions.collisions_s.item(node_id), until_s)
+            self.collisions.append(CollisionRecord(name, t, positions.get_position(node_id, t)))
+            if (directory := mission.directory.get_node_directory(name)).exists():
+                _remove_directory(directory)
 
     def skip_until(self, now: float) -> None:
         """Repeat the draws up to `now` without touching processes or disks, after a restart."""
@@ -100,14 +123,16 @@ class FaultInjector:
 
     def list_unreached_faults(self) -> list[FaultRecord]:
         begun = {record.index for record in self.records}
-        indices = set(range(len(self._mission.scenario.faults))) - begun
+        indices = {
+            e.fault_index: i for i, e in enumerate(self._events) if e.fault_index not in begun
+        }
         return [
-            self._create_record(i, [], "the run ended before it began") for i in sorted(indices)
+            self._create_record(i, [], "the run ended before it began") for i in indices.values()
         ]
 
     def close(self) -> None:
         """Delete the snapshots of `rollback` faults that never began."""
-        for index in range(len(self._mission.scenario.faults)):
+        for index in range(len(self._events)):
             self._delete_snapshots(index)
 
     def _schedule(self, t: float, action: Callable[[], None]) -> None:
@@ -115,7 +140,7 @@ class FaultInjector:
 
     def _begin_fault(self, index: int) -> None:
         mission = self._mission
-        fault = mission.scenario.faults[index]
+        fault_index, fault = event = self._events[index]
         if fault.kind == "collapse":  # The world is a function of time, and needs no call.
             floors = f"floors {list(fault.floors)}" if fault.floors else "all floors"
             note = f"slabs fell on {floors}, and later scores are against the changed building"
@@ -123,9 +148,14 @@ class FaultInjector:
             return
         end_s = fault.at_s + fault.duration_s
         loads = {n: load for n, load in self._get_leader_loads().items() if not self.is_down(n)}
-        nodes = select_targets(mission, index, self.list_candidates(fault), loads)
-        is_short = is_counted(fault) and len(nodes) < fault.count
-        note = f"count is {fault.count}, but {len(nodes)} nodes matched" if is_short else ""
+        earlier = [record for record in self.records if record.index == fault_index]
+        hit_names = {name for record in earlier for name in record.nodes}
+        candidates = {n for n in self.list_candidates(fault) if mission.names[n] not in hit_names}
+        nodes = select_targets(mission, event, candidates, loads)
+        note = ""
+        if is_counted(fault) and len(nodes) < fault.count:
+            total_count = mission.scenario.faults[fault_index].count
+            note = f"count is {total_count}, but {len(hit_names) + len(nodes)} nodes matched"
         self.records.append(self._create_record(index, nodes, note))
         if fault.kind in LINK_FAULT_KINDS:
             self._driver.add_link_fault(LinkFault(fault, frozenset(nodes)))
@@ -135,10 +165,10 @@ class FaultInjector:
             self._kill_nodes(index, nodes, end_s)
 
     def _create_record(self, index: int, nodes: list[int], note: str) -> FaultRecord:
-        fault = self._mission.scenario.faults[index]
+        fault_index, fault = self._events[index]
         duration_s = 0 if fault.kind == "collapse" else fault.duration_s
         return FaultRecord(
-            index=index,
+            index=fault_index,
             kind=fault.kind,
             target=fault.target,
             at_s=fault.at_s,
@@ -163,8 +193,9 @@ class FaultInjector:
     def _kill_nodes(self, index: int, nodes: list[int], end_s: float) -> None:
         for node_id in nodes:
             self.crash_node(node_id, end_s)
-            if self._mission.scenario.faults[index].kind == "destroy":
+            if self._events[index].fault.kind == "destroy":
                 self.lost_ids.add(node_id)
+                self._destroyed_ids.add(node_id)
             if node_id in self._local_ids:
                 self._damage_disk(index, node_id)
         self._delete_snapshots(index)
@@ -175,12 +206,11 @@ class FaultInjector:
             self._driver.start_node(node_id)
 
     def _damage_disk(self, index: int, node_id: int) -> None:
-        kind = self._mission.scenario.faults[index].kind
+        kind = self._events[index].fault.kind
         database_path = self._mission.get_database_path(node_id)
         directory = database_path.parent
         if kind != "crash":
-            # A reader, such as the scorer, creates SQLite's WAL file under the old name.
-            shutil.rmtree(directory.rename(directory.with_suffix(".removed")))
+            _remove_directory(directory)
         if kind in ("wipe", "rollback"):
             directory.mkdir()
         snapshot_path = self._get_snapshot_path(index, node_id)
@@ -200,3 +230,8 @@ class FaultInjector:
 
     def _get_snapshot_path(self, index: int, node_id: int) -> Path:
         return self._mission.directory.path / f"snapshot-{index}-{node_id}.sqlite"
+
+
+def _remove_directory(directory: Path) -> None:
+    # A reader, such as the scorer, creates SQLite's WAL file under the old name.
+    shutil.rmtree(directory.rename(directory.with_suffix(".removed")))

@@ -6,6 +6,7 @@ from collections.abc import Collection, Mapping
 import numpy as np
 
 from tilemesh.protocol.mission import TABLET_ID
+from tilemesh.runtime.faults.events import FaultEvent
 from tilemesh.runtime.mission import Mission
 from tilemesh.scenario.schema import Fault, FaultTarget
 
@@ -14,13 +15,14 @@ LeaderLoads = Mapping[int, int]
 
 
 def select_targets(
-    mission: Mission, fault_index: int, candidates: Collection[int], leader_loads: LeaderLoads
+    mission: Mission, event: FaultEvent, candidates: Collection[int], leader_loads: LeaderLoads
 ) -> list[int]:
     """Return the nodes among `candidates` that the fault hits. Draws depend on the seed only."""
-    fault = mission.scenario.faults[fault_index]
+    fault_index, fault = event
     if fault.kind == "partition":
         return _find_nodes_on_floors(mission, fault, candidates)
-    generator = random.Random(f"{mission.scenario.seed}/fault/{fault_index}")
+    seed = f"{mission.scenario.seed}/fault/{fault_index}"
+    generator = random.Random(f"{seed}/{fault.at_s}" if fault.spread_s else seed)
 
     def rank_matches(target: FaultTarget) -> list[int]:
         nodes = [n for n in sorted(candidates) if _is_match(mission, target, n, leader_loads)]
@@ -31,11 +33,11 @@ def select_targets(
 
     nodes = rank_matches(fault.target)
     if fault.floors is not None:
-        nodes = [n for n in nodes if _get_assigned_floor(mission, n) in fault.floors]
+        nodes = [n for n in nodes if _get_floor(mission, n, fault.at_s) in fault.floors]
     if fault.fill_target is not None:
         fillers = rank_matches(fault.fill_target)
         nodes = [n for n in nodes if n not in fillers] + fillers
-    return sorted(nodes if fault.target == "all" else nodes[: fault.count])
+    return sorted(nodes[: fault.count] if is_counted(fault) or fault.spread_s else nodes)
 
 
 def is_counted(fault: Fault) -> bool:
@@ -58,13 +60,16 @@ def _is_match(
             return role == "scout"
         case "replicas":
             return role == "replica"
+        case "drones":
+            return role != "tablet"
         case "tablet":
             return role == "tablet"
 
 
-def _get_assigned_floor(mission: Mission, node_id: int) -> int:
-    if node_id == TABLET_ID:
-        return mission.plan.get_floor(mission.plan.stations[TABLET_ID].position[2])
+def _get_floor(mission: Mission, node_id: int, t: float) -> int:
+    """Return the assigned floor, or the current one of a node that has none."""
+    if node_id == TABLET_ID or mission.scenario.swarm.is_exploring:
+        return mission.plan.get_floor(mission.positions.get_position(node_id, t)[2])
     return mission.world.flight_plan.flights[node_id].floor
 
 

@@ -10,6 +10,7 @@ from typing import Final, Generic, TypeVar
 
 import msgspec
 
+from tilemesh.protocol.geometry import Vector
 from tilemesh.protocol.hardware import ClassBytes
 
 Address = tuple[str, int]
@@ -25,6 +26,8 @@ class Datagram(msgspec.Struct, array_like=True):
     sent_s: float
     frame: bytes
     class_bytes: ClassBytes
+    position: Vector | None = None
+    """The true position of a steered sender, which another host cannot derive."""
 
 
 class DatagramCodec(Generic[Content]):

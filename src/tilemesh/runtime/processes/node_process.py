@@ -155,6 +155,8 @@ class NodeProcess:
                 continue
             sent_s = min(datagram.sent_s, clock_s)  # Another host's clock may be ahead.
             self._radio_s = max(self._radio_s, self._now, sent_s)
+            if datagram.position and datagram.sender in self._mission.remote_steered_ids:
+                self._mission.positions.set_remote_position(datagram.sender, datagram.position)
             self._host.receive(
                 self._radio_s, datagram.sender, sent_s, datagram.frame, datagram.class_bytes
             )
@@ -176,7 +178,11 @@ class NodeProcess:
         self._host.history.flush()
         recipients, frame, class_bytes, _, _ = transmission
         sent_s = max(sent_s, self._resumed_s)  # A frame that a pause interrupted ends after it.
-        data = self._codec.encode(Datagram(sender, sent_s, frame, class_bytes))
+        positions = self._mission.positions
+        position = (
+            positions.get_position(sender, sent_s) if sender in positions.steered_ids else None
+        )
+        data = self._codec.encode(Datagram(sender, sent_s, frame, class_bytes, position))
         for recipient in recipients:
             if recipient != sender:
                 # An unreachable host is a lost frame, as on the air.

@@ -92,6 +92,7 @@ class Supervisor:
             speed = (end_s - start_s) / (time.monotonic() - start_wall_s)
             stall_s = self._clock.stall_s[self._local_ids]
             self._clock.set_time(end_s, 0)
+            self._control.injector.destroy_collided_drones(end_s)
             if end_reason != "interrupted":
                 self._measure_memory(list(self._children))
         finally:

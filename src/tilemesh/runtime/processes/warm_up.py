@@ -4,6 +4,7 @@ from tilemesh.model.scene_model import SceneModel
 from tilemesh.model.warm_up import load_kernels
 from tilemesh.replication.sharding.placement import plan_shards
 from tilemesh.runtime.mission import Mission
+from tilemesh.world.motion.drone import Drone
 
 
 def warm_kernels(mission: Mission) -> None:
@@ -16,3 +17,4 @@ def warm_kernels(mission: Mission) -> None:
     scout = next((n for n in world.flight_plan.flights if len(world.get_frame_times(n))), None)
     if scout is not None:
         world.render_frame(scout, 0)
+    Drone(world, 1).land(0.0)

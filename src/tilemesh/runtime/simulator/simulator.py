@@ -57,6 +57,7 @@ class Simulator:
             for node_id in self.mission.node_ids:
                 self.start_node(node_id)
             end_reason = self._run_mission(start_wall_s)
+            self.control.injector.destroy_collided_drones(self.now)
         except KeyboardInterrupt:
             end_reason = "interrupted"
         finally:

@@ -28,18 +28,10 @@ def check_building(building: Building) -> Iterator[str]:
 
 def check_mission(world: World) -> Iterator[str]:
     """Yield warnings about the flights, the radio links and the faults."""
-    scenario = world.scenario
+    scenario, plan = world.scenario, world.create_mission_plan(b"")
     yield from world.flight_plan.warnings
-    if isolated_count := np.isinf(count_hops(world)).sum():
-        yield (
-            f"{isolated_count} replicas have no radio path to the tablet. "
-            "Raise swarm.replicas or radio.range_m."
-        )
-    if (share := _measure_out_of_range_share(world)) > _MAX_OUT_OF_RANGE_SHARE:
-        yield (
-            f"Scouts are out of range of every replica for {share:.0%} of the first sweep. "
-            "Raise swarm.replicas or radio.range_m."
-        )
+    if not scenario.swarm.is_exploring:
+        yield from _check_stations(world)
     if (end_s := world.flight_plan.sweep_end_s) > scenario.duration_s:
         yield (
             f"The first sweep ends at {end_s:.0f} s, after duration_s = {scenario.duration_s:g}. "
@@ -48,13 +40,13 @@ def check_mission(world: World) -> Iterator[str]:
     flight_s = max(scout.sweep_end_s - scout.launch_s for scout in world.flight_plan.scout_flights)
     if (limit_s := scenario.swarm.flight_time_s) and flight_s > limit_s:
         yield f"A scout's first sweep takes {flight_s:.0f} s; swarm.flight_time_s is {limit_s:g}."
-    copy_count = 3 * world.grid.tile_count / world.create_mission_plan(b"").replica_count
+    copy_count = 3 * world.grid.tile_count / plan.replica_count
     if (flash_bytes := copy_count * _FLASH_BYTES_PER_TILE) > scenario.swarm.flash_bytes:
         yield (
             f"A replica needs about {flash_bytes:,.0f} bytes of flash, and swarm.flash_bytes is "
             f"{scenario.swarm.flash_bytes:,}. Shards take no writes once their disks are full."
         )
-    memory_bytes = estimate_min_memory_bytes(len(world.flight_plan.scout_flights))
+    memory_bytes = estimate_min_memory_bytes(plan.drone_count - plan.replica_count)
     if memory_bytes > scenario.swarm.memory_bytes:
         yield (
             f"A replica needs at least {memory_bytes:,} bytes of memory under load, and "
@@ -65,7 +57,23 @@ def check_mission(world: World) -> Iterator[str]:
             yield f"faults[{index}].at_s = {fault.at_s:g} is after the end of the mission."
     floors = sorted(set(range(len(world.building.floor_levels_m))) - _list_visited_floors(world))
     if floors and not world.recording:
-        yield f"No scout flies on floors {floors}. Check building.entrance and swarm.drones."
+        effect = (
+            "The reference sweep has no scout" if scenario.swarm.is_exploring else "No scout flies"
+        )
+        yield f"{effect} on floors {floors}. Check building.entrance and swarm.drones."
+
+
+def _check_stations(world: World) -> Iterator[str]:
+    if isolated_count := np.isinf(count_hops(world)).sum():
+        yield (
+            f"{isolated_count} replicas have no radio path to the tablet. "
+            "Raise swarm.replicas or radio.range_m."
+        )
+    if (share := _measure_out_of_range_share(world)) > _MAX_OUT_OF_RANGE_SHARE:
+        yield (
+            f"Scouts are out of range of every replica for {share:.0%} of the first sweep. "
+            "Raise swarm.replicas or radio.range_m."
+        )
 
 
 def _list_visited_floors(world: World) -> set[int]:

@@ -33,16 +33,29 @@ def describe_building(building: Building) -> list[Row]:
 
 def describe_mission(world: World) -> list[Row]:
     grid, plan = world.grid, world.flight_plan
-    scouts = plan.scout_flights
     shape = " x ".join(map(str, grid.shape))
     tile_size = " x ".join(f"{length:g}" for length in grid.tile_size_m)
-    hop_counts = count_hops(world)
+    replica_count = world.create_mission_plan(b"").replica_count
+    hotspot_count = sum(scout.is_hotspot for scout in plan.scout_flights)
     rows = [
         ("Tiles", f"{grid.tile_count:,} ({shape}) of {tile_size} m"),
         (
             "Scouts",
-            f"{len(scouts)}, of which {sum(scout.is_hotspot for scout in scouts)} circle landings",
+            f"{len(plan.flights) - replica_count}, of which {hotspot_count} circle landings",
         ),
+    ]
+    if world.scenario.swarm.is_exploring:
+        return [
+            *rows,
+            ("Relays", f"{replica_count} replicas, which choose their own positions"),
+            (
+                "Reference",
+                f"a planned sweep that ends at {plan.sweep_end_s:.0f} s. The picture shows that "
+                "plan; the drones steer themselves",
+            ),
+        ]
+    hop_counts = count_hops(world)
+    rows += [
         (
             "Relays",
             f"{len(plan.stations) - 1} replicas, the last landed at "

@@ -5,6 +5,7 @@ waits at its first keyframe before launch, and after the last keyframe it either
 loop or stays where it is. The camera is level, and the drone yaws at a constant rate.
 """
 
+import math
 from array import array
 from bisect import bisect_right
 from collections.abc import Mapping, Sequence
@@ -15,6 +16,7 @@ from numba import njit
 from numpy.typing import NDArray
 
 from tilemesh.protocol.geometry import Vector
+from tilemesh.protocol.hardware import FlightPhase
 from tilemesh.protocol.mission import Role, Station
 from tilemesh.world.arrays import FloatArray
 from tilemesh.world.sensor.camera import compute_rotation
@@ -57,6 +59,9 @@ class Flight:
         self.period_s = period_s
         self.launch_yaw_rad = launch_yaw_rad
         self.yaw_rate_rad_s = yaw_rate_rad_s
+        self.stop_s = arrival_s if role == "replica" else math.inf
+        self.stop_phase = FlightPhase.LANDED
+        """The phase from `stop_s` on."""
         # Indexing an array.array is several times faster than indexing an ndarray.
         self._times = array("d", self.keyframes[:, TIME].tobytes())
         self._values = array("d", self.keyframes.tobytes())
@@ -73,8 +78,18 @@ class Flight:
 
     def get_pose(self, t: float) -> tuple[FloatArray, FloatArray]:
         """Return the camera's position (3,) and its camera-to-world rotation (3, 3)."""
-        yaw = self.launch_yaw_rad + self.yaw_rate_rad_s * max(t - self.launch_s, 0.0)
-        return np.array(self.get_position(t)), compute_rotation(yaw)
+        return np.array(self.get_position(t)), compute_rotation(self.get_yaw(t))
+
+    def get_yaw(self, t: float) -> float:
+        return self.launch_yaw_rad + self.yaw_rate_rad_s * self.get_flown_time(t)
+
+    def get_phase(self, t: float) -> FlightPhase:
+        if t < self.launch_s:
+            return FlightPhase.WAITING
+        return FlightPhase.FLYING if t < self.stop_s else self.stop_phase
+
+    def get_flown_time(self, t: float) -> float:
+        return max(min(t, self.stop_s) - self.launch_s, 0.0)
 
     def _find_keyframes(self, t: float) -> tuple[int, int, float]:
         """Return the offsets of the keyframes around `t`, and the weight of the second."""
@@ -117,7 +132,8 @@ class FlightPlan:
         tables = [np.array([[0.0, *self.stations[0].position]])]
         tables += [flight.keyframes for flight in ordered]
         self._keyframes = np.concatenate(tables)
-        self._offsets = np.cumsum([0] + [len(table) for table in tables])
+        self._row_counts = np.array([len(table) for table in tables])
+        self._first_rows = np.cumsum(self._row_counts) - self._row_counts
         self._periods_s = np.array([0.0] + [flight.period_s for flight in ordered])
 
     @property
@@ -131,16 +147,24 @@ class FlightPlan:
 
     def get_positions(self, t: float) -> FloatArray:
         """Return the (node_count, 3) positions of all nodes at `t`, indexed by node id."""
-        return _interpolate_positions(self._keyframes, self._offsets, self._periods_s, float(t))
+        return interpolate_positions(
+            self._keyframes, self._first_rows, self._row_counts, self._periods_s, float(t)
+        )
 
 
 @njit(cache=True)
-def _interpolate_positions(
-    keyframes: FloatArray, offsets: NDArray[np.int64], periods_s: FloatArray, t: float
+def interpolate_positions(
+    keyframes: FloatArray,
+    first_rows: NDArray[np.int64],
+    row_counts: NDArray[np.int64],
+    periods_s: FloatArray,
+    t: float,
 ) -> FloatArray:
+    """Return the position of each node, which has a range of the rows of `keyframes`."""
     positions = np.empty((len(periods_s), 3))
     for node in range(len(periods_s)):
-        low, high = offsets[node], offsets[node + 1] - 1
+        low = first_rows[node]
+        high = low + row_counts[node] - 1
         time_s, end_s = max(t, keyframes[low, TIME]), keyframes[high, TIME]
         if time_s >= end_s:
             period_s = periods_s[node]

@@ -1,14 +1,13 @@
-"""The flight-time limit: a scout stops where it is, and its radio stays on.
+"""The flight-time limit: a drone stops where it is, and its radio stays on.
 
 Only positions are limited. `get_pose` keeps the planned trajectory, from which the scorer renders
 the reference; a stopped scout gets no frames.
 """
 
-import math
-
 import numpy as np
 
 from tilemesh.protocol.geometry import Vector
+from tilemesh.protocol.hardware import FlightPhase
 from tilemesh.world.arrays import FloatArray
 from tilemesh.world.motion.flight import Flight, FlightPlan
 
@@ -17,7 +16,8 @@ class LimitedFlight(Flight):
     def __init__(self, flight: Flight, flight_time_s: float) -> None:
         vars(self).update(vars(flight))
         self._planned_flight = flight
-        self.stop_s = flight.launch_s + flight_time_s if flight.role == "scout" else math.inf
+        if flight.launch_s + flight_time_s < flight.stop_s:
+            self.stop_s, self.stop_phase = flight.launch_s + flight_time_s, FlightPhase.EXHAUSTED
 
     def get_position(self, t: float) -> Vector:
         return super().get_position(min(t, self.stop_s))
@@ -37,7 +37,7 @@ class LimitedFlightPlan(FlightPlan):
         self._stop_times_s = np.full(len(flights) + 1, np.inf)
         self._stop_positions = np.zeros((len(flights) + 1, 3))
         for node_id, flight in flights.items():
-            if flight.role == "scout":
+            if flight.stop_phase is FlightPhase.EXHAUSTED:
                 self._stop_times_s[node_id] = flight.stop_s
                 self._stop_positions[node_id] = flight.get_position(flight.stop_s)
 

@@ -1,11 +1,16 @@
 """The true positions of all nodes, as the radio and the drivers read them."""
 
+import mmap
 from typing import Protocol
+
+import numpy as np
 
 from tilemesh.protocol.geometry import Vector
 from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.world.arrays import FloatArray
-from tilemesh.world.motion.flight import FlightPlan
+from tilemesh.world.motion.flight import KEYFRAME_COLUMNS, X, interpolate_positions
+from tilemesh.world.motion.steering import LEG_KEYFRAME_COUNT, Leg, interpolate_keyframes
+from tilemesh.world.world import World
 
 
 class Positions(Protocol):
@@ -15,14 +20,59 @@ class Positions(Protocol):
         """Return the (node_count, 3) positions at mission time `t`, indexed by node id."""
 
 
-class PlannedPositions:
-    def __init__(self, flight_plan: FlightPlan) -> None:
-        self._flight_plan = flight_plan
+class SwarmPositions:
+    """The planned flights, and each steered drone's current leg in memory that forks share.
+
+    A drone has two slots. Its process fills the unused one and then switches, so readers need no
+    lock, and a writer can be killed at any time. A time before the current leg gives its start.
+    """
+
+    def __init__(self, world: World) -> None:
+        self._flight_plan = world.flight_plan
+        launch_positions = world.flight_plan.get_positions(0.0)
+        node_count = len(launch_positions)
+        self.steered_ids = frozenset(filter(world.is_steered, range(node_count)))
+        self._autopilot_ids = sorted(world.flight_plan.flights.keys() - self.steered_ids)
+        self.collisions_s = _allocate_shared_array(node_count)
+        """By node id, when the current leg ends in a collision, or inf."""
+        self.collisions_s[:] = np.inf
+        slots = _allocate_shared_array(node_count, 2 * LEG_KEYFRAME_COUNT, KEYFRAME_COLUMNS)
+        slots[..., X:] = launch_positions[:, None]
+        self._keyframes = slots.reshape(-1, KEYFRAME_COLUMNS)
+        self._first_rows = _allocate_shared_array(node_count).view(np.int64)
+        self._first_rows[:] = np.arange(node_count) * 2 * LEG_KEYFRAME_COUNT
+        self._row_counts = np.full(node_count, LEG_KEYFRAME_COUNT)
+        self._periods_s = np.zeros(node_count)
+
+    def set_leg(self, node_id: int, leg: Leg) -> None:
+        row = (int(self._first_rows[node_id]) // LEG_KEYFRAME_COUNT ^ 1) * LEG_KEYFRAME_COUNT
+        self._keyframes[row : row + LEG_KEYFRAME_COUNT] = leg.keyframes
+        self._first_rows[node_id], self.collisions_s[node_id] = row, leg.collision_s
+
+    def set_remote_position(self, node_id: int, position: Vector) -> None:
+        """Store the position of a drone whose legs are on another host."""
+        row = self._first_rows[node_id]
+        self._keyframes[row : row + LEG_KEYFRAME_COUNT, X:] = position
 
     def get_position(self, node_id: int, t: float) -> Vector:
         if node_id == TABLET_ID:
             return self._flight_plan.stations[TABLET_ID].position
-        return self._flight_plan.flights[node_id].get_position(t)
+        if node_id not in self.steered_ids:
+            return self._flight_plan.flights[node_id].get_position(t)
+        row = self._first_rows.item(node_id)
+        return interpolate_keyframes(self._keyframes[row : row + LEG_KEYFRAME_COUNT].tolist(), t)
 
     def get_positions(self, t: float) -> FloatArray:
-        return self._flight_plan.get_positions(t)
+        if not self.steered_ids:
+            return self._flight_plan.get_positions(t)
+        positions = interpolate_positions(
+            self._keyframes, self._first_rows, self._row_counts, self._periods_s, float(t)
+        )
+        if self._autopilot_ids:
+            planned_positions = self._flight_plan.get_positions(t)
+            positions[self._autopilot_ids] = planned_positions[self._autopilot_ids]
+        return positions
+
+
+def _allocate_shared_array(*shape: int) -> FloatArray:
+    return np.frombuffer(mmap.mmap(-1, 8 * int(np.prod(shape)))).reshape(shape)

@@ -56,7 +56,7 @@ def plan_flights(scenario: Scenario, building: Building) -> FlightPlan:
         schedule.flights,
         space.sample_points,
         landings,
-        space.warnings + layout.warnings,
+        space.warnings if swarm.is_exploring else space.warnings + layout.warnings,
     )
 
 

@@ -70,12 +70,12 @@ class Sensor:
 
     def __init__(self, building: Building, section: SensorSection) -> None:
         self.section = section
-        self._rasterizer = Rasterizer(building)
+        self.rasterizer = Rasterizer(building)
         self._intrinsics = compute_intrinsics(section)
         ray_lengths = compute_ray_lengths(section.width, section.height, self._intrinsics)
         self._min_inverse_depth = (ray_lengths / section.range_m).astype(np.float32)
         # Index -1, a miss, selects the black last row.
-        colors = building.face_colors[self._rasterizer.face_indices]
+        colors = building.face_colors[self.rasterizer.face_indices]
         self._colors = np.concatenate([colors, np.zeros((1, 3), np.uint8)])
 
     def render_frame(
@@ -86,7 +86,7 @@ class Sensor:
         position = np.array(position, dtype=np.float64)
         rotation = np.array(rotation, dtype=np.float64, order="C")
         inverse_depth = self._min_inverse_depth.copy()
-        hits = self._rasterizer.rasterize(
+        hits = self.rasterizer.rasterize(
             position, rotation, self._intrinsics[0], section.range_m, inverse_depth
         )
         depth = np.reciprocal(inverse_depth)

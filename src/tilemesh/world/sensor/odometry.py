@@ -35,22 +35,25 @@ class Odometry:
         step_m = self._random.normal(0, self._position_step_m, 3)
         if self._true_position is not None:
             displacement = position - self._true_position
-            rotation = _compute_yaw_rotation(self.yaw_error_rad + self._yaw_step_rad / 2)
+            rotation = compute_yaw_rotation(self.yaw_error_rad + self._yaw_step_rad / 2)
             step_m += rotation @ displacement - displacement
             self.yaw_error_rad += self._yaw_step_rad
         self.position_error_m = self.position_error_m + step_m
         self._true_position = position
         self.step_count += 1
 
-    def apply_error(self, frame: SensorFrame) -> SensorFrame:
-        """Return the frame of the latest step with its estimated pose."""
-        return replace(
-            frame,
-            position=frame.position + self.position_error_m,
-            rotation=_compute_yaw_rotation(self.yaw_error_rad) @ frame.rotation,
-        )
+
+def apply_pose_error(
+    frame: SensorFrame, position_error_m: ArrayLike, yaw_error_rad: float
+) -> SensorFrame:
+    """Return the frame with its estimated pose."""
+    return replace(
+        frame,
+        position=np.add(frame.position, position_error_m),
+        rotation=compute_yaw_rotation(yaw_error_rad) @ frame.rotation,
+    )
 
 
-def _compute_yaw_rotation(yaw_rad: float) -> FloatArray:
+def compute_yaw_rotation(yaw_rad: float) -> FloatArray:
     cosine, sine = math.cos(yaw_rad), math.sin(yaw_rad)
     return np.array([[cosine, -sine, 0], [sine, cosine, 0], [0, 0, 1]])

@@ -15,27 +15,13 @@ from numpy.typing import NDArray
 
 from tilemesh.protocol.geometry import Vector
 from tilemesh.world.arrays import FloatArray
-from tilemesh.world.building import Building
+from tilemesh.world.triangle_tree import GROUP_LEAVES, LEAF_TRIANGLES, Float32Array, TriangleTree
 from tilemesh.world.vectors import cross, dot, multiply
 
-_LEAF_TRIANGLES: Final = 8
-_GROUP_LEAVES: Final = 32
 _EDGE_TOLERANCE_PIXELS: Final = 1e-6
 
-Float32Array = NDArray[np.float32]
 
-
-class Rasterizer:
-    """A two-level hierarchy of bounding boxes over spatially sorted triangles."""
-
-    def __init__(self, building: Building) -> None:
-        triangles = building.vertices[building.faces].astype(np.float32, copy=False)
-        self.face_indices = _sort_spatially(triangles)
-        """The building's face index of each triangle."""
-        self._triangles = triangles[self.face_indices]
-        self._leaf_boxes = _merge_boxes(self._triangles, _LEAF_TRIANGLES)
-        self._group_boxes = _merge_boxes(self._leaf_boxes, _GROUP_LEAVES)
-
+class Rasterizer(TriangleTree):
     def rasterize(
         self,
         position: FloatArray,
@@ -50,34 +36,15 @@ class Rasterizer:
         in place. The principal point is the image centre.
         """
         return _rasterize(
-            self._triangles,
-            self._leaf_boxes,
-            self._group_boxes,
+            self.triangles,
+            self.leaf_boxes,
+            self.group_boxes,
             position,
             rotation,
             float(focal_pixels),
             float(range_m),
             inverse_depth,
         )
-
-
-def _sort_spatially(triangles: Float32Array) -> NDArray[np.int64]:
-    """Order by size class, so that large triangles inflate few boxes, and then by Morton code."""
-    minimum, maximum = triangles.min(axis=1), triangles.max(axis=1)
-    centers = (minimum + maximum).astype(np.float64)
-    centers -= centers.min(axis=0)
-    cells = (centers * (0xFFFF / max(centers.max(), 1e-9))).astype(np.int64)
-    keys = np.digitize((maximum - minimum).max(axis=1), [3, 12]).astype(np.int64) << 48
-    for bit in range(16):
-        keys |= (cells >> bit & 1) @ np.array([1, 2, 4]) << 3 * bit
-    return np.argsort(keys, kind="stable")
-
-
-def _merge_boxes(point_sets: Float32Array, count: int) -> Float32Array:
-    """Return the (minimum, maximum) corners of each `count` consecutive point sets."""
-    starts = np.arange(0, len(point_sets), count)
-    minimum = np.minimum.reduceat(point_sets.min(axis=1), starts)
-    return np.stack([minimum, np.maximum.reduceat(point_sets.max(axis=1), starts)], axis=1)
 
 
 @njit(cache=True)
@@ -109,11 +76,11 @@ def _rasterize(
     for group in range(len(group_boxes)):
         if not _is_box_visible(group_boxes, group, position, normals, range_m):
             continue
-        for leaf in range(group * _GROUP_LEAVES, min((group + 1) * _GROUP_LEAVES, len(leaf_boxes))):
+        for leaf in range(group * GROUP_LEAVES, min((group + 1) * GROUP_LEAVES, len(leaf_boxes))):
             if not _is_box_visible(leaf_boxes, leaf, position, normals, range_m):
                 continue
-            start = leaf * _LEAF_TRIANGLES
-            for index in range(start, min(start + _LEAF_TRIANGLES, len(triangles))):
+            start = leaf * LEAF_TRIANGLES
+            for index in range(start, min(start + LEAF_TRIANGLES, len(triangles))):
                 a = _project_corner(triangles, index, 0, position, projection)
                 b = _project_corner(triangles, index, 1, position, projection)
                 c = _project_corner(triangles, index, 2, position, projection)

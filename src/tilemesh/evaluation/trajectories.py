@@ -1,0 +1,62 @@
+"""Writes `trajectories/NAME.csv`: each drone's true pose at every keyframe and second of flight."""
+
+import math
+from collections.abc import Iterator, Sequence
+
+import numpy as np
+
+from tilemesh.evaluation.parallel import map_in_workers
+from tilemesh.protocol.mission import MissionPlan
+from tilemesh.runtime.flight_log import read_legs
+from tilemesh.runtime.records import RunRecord
+from tilemesh.runtime.run_directory import RunDirectory
+from tilemesh.world.motion.flight import TIME, Flight
+from tilemesh.world.motion.steering import Leg
+from tilemesh.world.world import World
+
+
+def write_trajectories(
+    world: World, plan: MissionPlan, run: RunRecord, directory: RunDirectory
+) -> None:
+    """A drone's rows end with the run, or when it is destroyed."""
+    output_directory = directory.path / "trajectories"
+    output_directory.mkdir(exist_ok=True)
+
+    def write_trajectory(node_id: int) -> None:
+        name = plan.get_node_name(node_id)
+        end_s = run.get_end_time(name)
+        if legs := read_legs(world, directory, node_id, name):
+            samples = _sample_legs(legs, end_s)
+        else:
+            samples = _sample_flight(world.flight_plan.flights[node_id], end_s)
+        rows = {}
+        for t, motion in samples:
+            (x, y, z), yaw_deg = motion.get_position(t), math.degrees(motion.get_yaw(t)) % 360
+            rows[round(t, 6)] = f"{t:.6f},{x:.6f},{y:.6f},{z:.6f},{yaw_deg:.4f}\n"
+        (output_directory / f"{name}.csv").write_text("t,x,y,z,yaw_deg\n" + "".join(rows.values()))
+
+    list(map_in_workers(write_trajectory, range(1, plan.drone_count + 1), chunk_size=32))
+
+
+def _sample_legs(legs: Sequence[Leg], end_s: float) -> Iterator[tuple[float, Leg | Flight]]:
+    yield 0.0, legs[0]
+    for leg, next_s in zip(legs, [*(leg.start_s for leg in legs[1:]), end_s], strict=True):
+        last_s = min(next_s, end_s)
+        times_s = {*(keyframe[TIME] for keyframe in leg.keyframes), leg.turn_end_s, leg.stop_s}
+        times_s.update(_list_seconds(leg.start_s, min(leg.stop_s, last_s)), [last_s])
+        yield from ((t, leg) for t in sorted(times_s) if leg.start_s <= t <= last_s)
+
+
+def _sample_flight(flight: Flight, end_s: float) -> Iterator[tuple[float, Leg | Flight]]:
+    keyframes_s, last_s = flight.keyframes[:, TIME], min(flight.stop_s, end_s)
+    times_s = {0.0, last_s, *keyframes_s.tolist(), *_list_seconds(flight.launch_s, last_s)}
+    if flight.period_s:
+        loop_s = keyframes_s[keyframes_s > keyframes_s[-1] - flight.period_s]
+        offsets_s = np.arange(flight.period_s, last_s, flight.period_s)
+        times_s.update(np.add.outer(offsets_s, loop_s).ravel().tolist())
+    yield from ((t, flight) for t in sorted(times_s) if t <= last_s)
+    yield end_s, flight
+
+
+def _list_seconds(start_s: float, end_s: float) -> range:
+    return range(math.ceil(start_s), math.ceil(end_s))
