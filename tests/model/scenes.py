@@ -24,7 +24,15 @@ def create_wall(x):
 
 
 def render_frames(
-    rectangles, positions, seed=0, scale=1.0, frame_count=8, size=(64, 48), pose_noise_m=0.02
+    rectangles,
+    positions,
+    seed=0,
+    scale=1.0,
+    frame_count=8,
+    size=(64, 48),
+    pose_noise_m=0.02,
+    pitches=(-0.9, 0.3),
+    **sensor_options,
 ):
     """Return noisy frames from a full turn at each position, pitched down and up in turn."""
     vertices = scale * np.array(rectangles, np.float32).reshape(-1, 3)
@@ -33,27 +41,33 @@ def render_frames(
     bounds = (0, 0, 0), (4, 4, 3)
     building = Building(vertices, faces.astype(np.int32), colors, bounds, (0,), (1, 1, 1))
     sensor = Sensor(
-        building, SensorSection(width=size[0], height=size[1], pose_noise_m=pose_noise_m * scale)
+        building,
+        SensorSection(
+            width=size[0], height=size[1], pose_noise_m=pose_noise_m * scale, **sensor_options
+        ),
     )
     random = np.random.default_rng(seed)
     return [
         sensor.render_frame(scale * np.array(position), compute_rotation(yaw, pitch), random)
         for position in positions
         for yaw in np.linspace(0, 2 * np.pi, frame_count, endpoint=False) + random.random()
-        for pitch in (-0.9, 0.3)
+        for pitch in pitches
     ]
 
 
-def collect_samples(frames, grid=GRID):
+def collect_samples(frames, grid=GRID, base=None):
     store = SampleStore(grid, keep_redundant=True)
+    if base is not None:
+        store.record_view(0, base)
     for frame in frames:
         store.add_frame(frame)
     return store.take_samples(0)
 
 
-def apply_frames(model, state, frames, base=None, keep_redundant=False, grid=GRID):
+def apply_frames(model, state, frames, base=None, keep_redundant=False, grid=GRID, retracts=False):
     base = base or model.build_view(state, Quality.GEOMETRY)
-    payload = model.fit_delta(collect_samples(frames, grid), base, keep_redundant).payload
+    samples = collect_samples(frames, grid, base if retracts else None)
+    payload = model.fit_delta(samples, base, keep_redundant).payload
     return model.merge_delta(state, base, payload) if payload else state
 
 

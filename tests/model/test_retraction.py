@@ -15,6 +15,7 @@ from tilemesh.model.field.site_codes import DELTA_KIND, SiteCodes
 from tilemesh.model.field.tile_state import TileState
 from tilemesh.model.kernel import ignore_operations
 from tilemesh.model.merge_rules import BUILT_IN_RULES
+from tilemesh.model.sampling.mapped_tile import PATCH_DTYPE
 from tilemesh.model.sampling.tile_samples import TileSamples
 from tilemesh.model.scene_model import SceneModel
 from tilemesh.model.weights import load_weights
@@ -36,7 +37,9 @@ def list_patch_keys(view):
 
 
 def encode_retraction(base, keys):
-    return MODEL.fit_delta(TileSamples(retracted_keys=keys), base).payload
+    patches = np.zeros(len(keys), PATCH_DTYPE)
+    patches["key"] = keys
+    return MODEL.fit_delta(TileSamples(retracted_patches=patches), base).payload
 
 
 @pytest.mark.parametrize("first_cell_state", range(3))

@@ -8,7 +8,8 @@ import pytest
 from tests.model.scenes import GRID, collect_samples, create_floor, create_wall, render_frames
 from tilemesh.model.field.layout import CELL_COUNT, CELL_POSITIONS, CELL_UNITS, SURFACE_BIAS
 from tilemesh.model.sampling.frame_sampling import fit_planes
-from tilemesh.model.sampling.sample_store import MAX_CACHED_TILES, SampleStore
+from tilemesh.model.sampling.recent_frames import MAX_FRAME_COUNT
+from tilemesh.model.sampling.sample_store import MAX_CACHE_BYTES, SampleStore
 from tilemesh.model.scene_model import WORKING_MEMORY_BYTES, SceneModel
 from tilemesh.model.warm_up import load_kernels
 from tilemesh.protocol.geometry import TileGrid
@@ -30,7 +31,7 @@ def test_plane_fit_matches_least_squares():
     design = np.column_stack([np.ones(9), columns, rows])
     plane, (squared_error,), *_ = np.linalg.lstsq(design, 1 / depth.ravel())
     expected = [*plane, np.sqrt(squared_error / 6) / plane[0]]
-    np.testing.assert_allclose(fit_planes(depth)[1, 1], expected, rtol=1e-4)
+    np.testing.assert_allclose(fit_planes(1 / depth)[1, 1], expected, rtol=1e-4)
 
 
 @pytest.mark.parametrize("size", [(64, 48), (150, 101)])
@@ -114,12 +115,12 @@ def test_ray_without_a_usable_return_marks_no_surface(depth_m):
 def test_frame_outside_the_grid_is_ignored(coordinate):
     (frame, *_) = render_frames(ROOM, POSITIONS[:1])
     counts = SampleStore(GRID).add_frame(replace(frame, position=np.full(3, coordinate)))
-    assert counts == (0, 0, [])
+    assert counts == (0, 0, [], ())
 
 
 def test_store_accounts_for_its_memory_and_forgets_old_tiles():
     load_kernels()
-    frames, tile_count = render_frames(ROOM, POSITIONS[:1], frame_count=2), 2 * MAX_CACHED_TILES
+    frames, tile_count = render_frames(ROOM, POSITIONS[:1], frame_count=2), 256
     gc.collect()
     tracemalloc.start()
     store = SampleStore(TileGrid((0, 0, 0), (tile_count, 1, 1)))
@@ -132,7 +133,7 @@ def test_store_accounts_for_its_memory_and_forgets_old_tiles():
     traced_bytes = tracemalloc.get_traced_memory()[0]
     tracemalloc.stop()
     assert full_traced_bytes <= full_bytes < 1.2 * full_traced_bytes
-    assert traced_bytes < 1.05 * store.nbytes < 420_000
+    assert traced_bytes < 1.05 * store.nbytes < 1.1 * (MAX_CACHE_BYTES + 7000 * MAX_FRAME_COUNT)
 
 
 def test_calls_stay_within_the_working_memory():

@@ -86,7 +86,7 @@ class TracedScout:
 
 @pytest.mark.parametrize("send_redundant", [False, True])
 def test_scout_accounts_for_a_full_outbox_and_its_return(world, send_redundant):
-    scout = TracedScout(world, 120 if send_redundant else 500, send_redundant=send_redundant)
+    scout = TracedScout(world, 120 if send_redundant else 420, send_redundant=send_redundant)
     scout.node.hold_backlog(0.0, BACKLOG_BYTES, 1e6)
     scout.sense_frames()
     assert scout.node.get_status()["backlog_bytes"] >= BACKLOG_BYTES

@@ -1,4 +1,5 @@
 from collections import Counter
+from unittest.mock import Mock
 
 import pytest
 
@@ -183,7 +184,8 @@ def test_returning_scout_resumes_redundant_writes_once_its_backlog_is_resolved(s
     scout = next(scout for scout in scouts if scout._backlog.tiles)
     swarm.wait_until(lambda: not scout._backlog.tiles)
     deadline_s = swarm.now + 10
-    swarm.wait_until(lambda: scout._writer.count_active_writes(WriteClass.REDUNDANT))
+    start_write = scout._start_write = Mock(wraps=scout._start_write)
+    swarm.wait_until(lambda: any(WriteClass.REDUNDANT in c.args for c in start_write.mock_calls))
     assert swarm.now < deadline_s
 
 

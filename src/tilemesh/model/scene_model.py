@@ -9,14 +9,14 @@ from tilemesh.model.codec import retraction_codec
 from tilemesh.model.codec.sections import Section, join_sections, split_sections
 from tilemesh.model.codec.tile_codec import NO_REFERENCE, Codec, Content
 from tilemesh.model.field import retraction, training, views
-from tilemesh.model.field.layout import ROW_COUNT, SITE_COUNT
+from tilemesh.model.field.layout import SITE_COUNT
 from tilemesh.model.field.merge import merge_codes
 from tilemesh.model.field.site_codes import BLANK_CODES, DELTA_KIND, SiteCodes
 from tilemesh.model.field.tile_state import TileState, compute_digest
 from tilemesh.model.field.views import TileView
 from tilemesh.model.kernel import ChargeOperations, Integers, ignore_operations
 from tilemesh.model.merge_rules import load_merge_rule
-from tilemesh.model.sampling import coverage
+from tilemesh.model.sampling import coverage, mapped_tile
 from tilemesh.model.sampling.tile_samples import TileSamples
 from tilemesh.model.surface import extraction
 from tilemesh.model.surface.extraction import Surface
@@ -70,7 +70,7 @@ class SceneModel:
         self, samples: TileSamples, base: TileView, keep_redundant: bool = False
     ) -> FittedDelta:
         """Train on `samples`. Only with `keep_redundant` are patches of `base` sent again."""
-        keys = retraction.select_held_keys(base, samples.retracted_keys)
+        keys = retraction.select_held_keys(base, samples.retracted_patches["key"])
         remaining_base = retraction.retract_from_view(base, keys)
         codes, blocked_keys, kept_count = self._fit_codes(samples, remaining_base, keep_redundant)
         sections = {Section.GEOMETRY: b""}
@@ -85,7 +85,8 @@ class SceneModel:
         payload = join_sections(sections)
         if len(payload) > MAX_PAYLOAD_BYTES:
             if len(keys):  # The scout finds the other half again after its next read.
-                samples = replace(samples, retracted_keys=keys[: len(keys) // 2])
+                half = samples.retracted_patches[: len(samples.retracted_patches) // 2]
+                samples = replace(samples, retracted_patches=half)
                 return self.fit_delta(samples, base, keep_redundant)
             payload = sections[Section.GEOMETRY]
         return FittedDelta(payload, kept_count, samples.sample_count - kept_count)
@@ -140,9 +141,8 @@ class SceneModel:
     ) -> tuple[SiteCodes, Integers, int]:
         """Return the geometry, the keys of the free cells that it blocks, and its sample count."""
         base_codes, base_kind = base.codes.to_dense(), int(base.quality)
-        mapped = np.zeros(ROW_COUNT, np.uint8)
-        coverage.cover_view(mapped, base_codes, base_kind)
-        classes, _ = coverage.classify_patches(samples.patches, mapped)
+        mapped, _ = coverage.build_coverage(mapped_tile.list_view_patches(base_codes, base_kind))
+        classes = coverage.classify_patches(samples.patches, mapped)
         is_kept = classes != coverage.EXPLAINED if keep_redundant else classes <= coverage.SUPPORTED
         kept = samples.select_patches(is_kept)
         free_cells = samples.free_cells * (base.codes.cells == CELL_UNKNOWN)
@@ -150,7 +150,7 @@ class SceneModel:
             kept.patches, free_cells, base_codes, base_kind, self._rule.uses_prior
         )
         blocked_keys = retraction.find_blocked_cells(codes, cells, base.codes.cells)
-        self._charge_operations(400 * len(samples.patches) + 64 * SITE_COUNT)
+        self._charge_operations(400 * len(samples.patches) + 76 * SITE_COUNT)
         return SiteCodes.from_dense(codes, cells), blocked_keys, kept.sample_count
 
 

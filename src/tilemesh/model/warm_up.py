@@ -3,7 +3,8 @@
 import numpy as np
 
 from tilemesh.model.field.tile_state import TileState
-from tilemesh.model.sampling.sample_store import SampleStore
+from tilemesh.model.sampling.mapped_tile import list_view_patches
+from tilemesh.model.sampling.sample_store import SampleStore, TileSamples
 from tilemesh.model.scene_model import SceneModel
 from tilemesh.protocol.geometry import TileGrid
 from tilemesh.protocol.hardware import SensorFrame
@@ -25,5 +26,8 @@ def load_kernels() -> None:
     payload = model.fit_delta(store.take_samples(0), base).payload
     view = model.build_view(model.merge_delta(state, base, payload), Quality.FULL)
     model.decode_view(model.encode_view(view, base), Quality.FULL, base)
+    patches = list_view_patches(view.codes.to_dense(), int(view.quality))
+    retraction = TileSamples(retracted_patches=patches)
+    model.merge_delta(state, view, model.fit_delta(retraction, view).payload)
     model.measure_gain(view, base)
     model.extract_surface(grid, 0, view)

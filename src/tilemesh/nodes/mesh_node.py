@@ -11,6 +11,7 @@ import msgspec
 from tilemesh.model.scene_model import SceneModel
 from tilemesh.network.mesh import Mesh
 from tilemesh.nodes.feed_messages import FEED_MESSAGE_TYPES
+from tilemesh.nodes.revalidation_messages import REVALIDATION_MESSAGE_TYPES
 from tilemesh.protocol.hardware import Platform, SensorFrame, TrafficClass, Transmission
 from tilemesh.protocol.messages import Message
 from tilemesh.protocol.mission import MissionPlan
@@ -18,7 +19,9 @@ from tilemesh.replication.sharding.placement import plan_shards
 from tilemesh.replication.wire import MESSAGE_TYPES, encode_message
 
 _DECODER: Final = msgspec.msgpack.Decoder(
-    functools.reduce(operator.or_, (*MESSAGE_TYPES, *FEED_MESSAGE_TYPES))
+    functools.reduce(
+        operator.or_, (*MESSAGE_TYPES, *FEED_MESSAGE_TYPES, *REVALIDATION_MESSAGE_TYPES)
+    )
 )
 
 

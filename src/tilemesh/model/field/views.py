@@ -86,6 +86,12 @@ def measure_gain(view: TileView, reference: TileView) -> float:
     return PATCH_AREA_M2 * patch_count + FREE_CELL_AREA_M2 * int(cell_count)
 
 
+def count_revised_cells(view: TileView, reference: TileView) -> int:
+    """Count the cells that `reference` has as free or occupied, and `view` as something else."""
+    held_cells = reference.codes.cells
+    return int(np.count_nonzero((held_cells != CELL_UNKNOWN) & (view.codes.cells != held_cells)))
+
+
 @compile_kernel
 def expand_table(keys: Shorts, features: Shorts, counts: Bytes) -> tuple[Shorts, Bytes, Shorts]:
     """Return a hash table's dense distances, weights and colours."""

@@ -1,15 +1,15 @@
 """The redundancy filter: decides which samples add surface to what is already mapped.
 
-A *coverage* array has one byte per site: the patch mask in the low four bits, and the site's
-distance in the high four. Single samples are dropped only if their own patch is mapped. Nearness
-to other patches is judged on a patch's mean, since filtering single samples by distance would
-keep just the outliers and make noise look like new surface. Distances, margins and tolerances are
-in the units of `layout.CELL_UNITS`.
+A *coverage* array holds the distance of each (site, patch), or `ABSENT`. Single samples are dropped
+only if their own patch is mapped. Nearness to other patches is judged on a patch's mean, since
+filtering single samples by distance would keep just the outliers and make noise look like new
+surface. Distances, margins and tolerances are in the units of `layout.CELL_UNITS`.
 """
 
 from typing import Final
 
 import numpy as np
+from numpy.typing import NDArray
 
 from tilemesh.model.field.layout import (
     AXIS_DOWN,
@@ -22,13 +22,15 @@ from tilemesh.model.field.layout import (
     NO_SITE,
     PATCH_COUNT,
     PATCH_UNITS,
-    SITE_COUNT,
     SURFACE_BIAS,
+    U_DOWN,
+    V_UP,
     get_adjacent_patch,
     get_direction_sign,
 )
-from tilemesh.model.field.site_codes import DISTANCE, DISTANCE_STEPS, FULL_MASK, MASK
-from tilemesh.model.kernel import Bytes, Codes, Record, Records, as_int, compile_kernel
+from tilemesh.model.kernel import Bytes, Record, Records, Shorts, as_int, compile_kernel
+from tilemesh.model.sampling.mapped_tile import ABSENT, UNKNOWN_DISTANCE, scatter_patches
+from tilemesh.model.sampling.ray_votes import RETRACTION_SCORE
 
 NOVEL: Final = 0
 """A class of patch: no mapped surface is near it."""
@@ -37,7 +39,7 @@ UNORIENTED: Final = 1
 SUPPORTED: Final = 2
 """Near other surface, but observed well enough to go into a delta that is sent anyway."""
 EXPLAINED: Final = 3
-"""Near another patch: a sliver, or samples with a wrong normal."""
+"""A sliver of another patch, samples with a wrong normal, or noise that rays pass through."""
 MAPPED: Final = 4
 NOVELTY_SHARES: Final = np.array([1, 0.4, 0, 0, 0])
 """The share of a patch's area that counts as new surface, by class."""
@@ -45,10 +47,6 @@ NOVELTY_SHARES: Final = np.array([1, 0.4, 0, 0, 0])
 CLASSIFY_OPERATIONS: Final = 150
 """Per patch."""
 
-_DISTANCE_STEP: Final = 24
-_ZERO_DISTANCE_CODE: Final = 8
-_UNKNOWN_DISTANCE_CODE: Final = 0
-"""The code of a site from an EVIDENCE view. It matches its own direction only."""
 _UNKNOWN_DISTANCE_TOLERANCE: Final = 64
 _EDGE_MARGIN: Final = 36
 """A patch whose mean is this near to the open edge of a mapped patch is EXPLAINED."""
@@ -58,44 +56,30 @@ _NOVELTY_MARGIN: Final = 60
 """Within this margin of such an edge, a patch is at most SUPPORTED."""
 _BORDER_MARGIN: Final = 40
 _PERPENDICULAR_TOLERANCE: Final = 68
+_LEVEL_TOLERANCE: Final = 68
+_ENCLOSING_SIDE_COUNT: Final = 3
+"""A patch with level floor on this many sides may lie in a small hole."""
+_CONFIRMED_SCORE: Final = -8
+"""A floor patch with at most this `drop_score` is no hole."""
+_FIRST_HORIZONTAL_KEY: Final = 4 * CELL_COUNT * PATCH_COUNT
 _SUPPORT_WEIGHT: Final = 8
 _PASS_MIN_SAMPLE_COUNTS: Final = (48, 12, 3, 0)
 """Patches with more samples are classified first, and then explain those with fewer."""
 
 
 @compile_kernel
-def _cover_patches(coverage: Bytes, site: int, mask: int, distance: int) -> None:
-    code = max(1, min(15, _ZERO_DISTANCE_CODE + (distance + _DISTANCE_STEP // 2) // _DISTANCE_STEP))
-    coverage[site] |= mask if coverage[site] >> 4 else code << 4 | mask
+def _cover_sample(coverage: Shorts, sample: Record) -> None:
+    coverage[divmod(as_int(sample["key"]), PATCH_COUNT)] = sample["distance"]
 
 
 @compile_kernel
-def _cover_sample(coverage: Bytes, sample: Record) -> None:
-    site, patch = divmod(as_int(sample["key"]), PATCH_COUNT)
-    _cover_patches(coverage, site, 1 << patch, as_int(sample["distance"]))
-
-
-@compile_kernel
-def cover_view(coverage: Bytes, codes: Codes, kind: int) -> None:
-    """Add the patches of a view to `coverage`."""
-    for site in range(SITE_COUNT):
-        mask = as_int(codes[site, MASK])
-        if mask != 0 and DISTANCE_STEPS[kind] > 0:
-            coverage[site] &= FULL_MASK
-            _cover_patches(coverage, site, mask, codes[site, DISTANCE] * DISTANCE_STEPS[kind])
-        coverage[site] |= mask
-
-
-@compile_kernel
-def _has_patch(coverage: Bytes, site: int, patch: int, distance: int, tolerance: int) -> bool:
+def _has_patch(coverage: Shorts, site: int, patch: int, distance: int, tolerance: int) -> bool:
     """Return whether a patch in the layer of `site` or the nearer one is within `tolerance`."""
     for _ in range(2):
-        entry = as_int(coverage[site])
-        if entry >> 4 == _UNKNOWN_DISTANCE_CODE:
+        difference = abs(coverage[site, patch] - distance)
+        if coverage[site, patch] == UNKNOWN_DISTANCE:
             difference = max(abs(distance) - _UNKNOWN_DISTANCE_TOLERANCE, LAYER_TOLERANCE)
-        else:
-            difference = abs(((entry >> 4) - _ZERO_DISTANCE_CODE) * _DISTANCE_STEP - distance)
-        if entry >> patch & 1 and difference <= tolerance:
+        if difference <= tolerance:
             return True
         site = as_int(NEIGHBORS[site, AXIS_UP if distance > 0 else AXIS_DOWN])
         distance += -CELL_UNITS if distance > 0 else CELL_UNITS
@@ -103,7 +87,7 @@ def _has_patch(coverage: Bytes, site: int, patch: int, distance: int, tolerance:
 
 
 @compile_kernel
-def _has_same_surface(coverage: Bytes, sample: Record, u_step: int, v_step: int) -> bool:
+def _has_same_surface(coverage: Shorts, sample: Record, u_step: int, v_step: int) -> bool:
     """Return whether the surface of `sample` is mapped at a lateral offset in patches."""
     key = as_int(sample["key"])
     site, patch = get_adjacent_patch(key // PATCH_COUNT, key % PATCH_COUNT, u_step, v_step)
@@ -111,15 +95,46 @@ def _has_same_surface(coverage: Bytes, sample: Record, u_step: int, v_step: int)
 
 
 @compile_kernel
-def _is_mapped(coverage: Bytes, sample: Record) -> bool:
+def _is_mapped(coverage: Shorts, sample: Record) -> bool:
     key, zero = as_int(sample["key"]), as_int(0)
-    if coverage[key // PATCH_COUNT] >> key % PATCH_COUNT & 1:
+    if coverage[divmod(key, PATCH_COUNT)] != ABSENT:
         return True
     return _has_same_surface(coverage, sample, zero, zero)
 
 
 @compile_kernel
-def _is_sliver(coverage: Bytes, observed: Bytes, sample: Record, margin: int) -> bool:
+def _count_level_sides(coverage: Shorts, record: Record) -> int:
+    """Count the sides on which surface continues at a patch's distance; 0 on a step or a slope."""
+    distance, level_count = as_int(record["distance"]), 0
+    site, patch = divmod(as_int(record["key"]), PATCH_COUNT)
+    for step in range(U_DOWN, V_UP + 1):
+        other = as_int(NEIGHBORS[site, step])
+        if other == NO_SITE or _has_patch(
+            coverage, other, patch, distance, as_int(_LEVEL_TOLERANCE)
+        ):
+            level_count += 1
+        elif _has_patch(coverage, other, patch, distance, as_int(CELL_UNITS)):
+            return 0
+    return level_count
+
+
+@compile_kernel
+def build_coverage(patches: Records) -> tuple[Shorts, NDArray[np.bool_]]:
+    """Return the coverage of the mapped `patches` that are not contradicted, and which ones are."""
+    coverage, is_contradicted = scatter_patches(patches), np.empty(len(patches), np.bool_)
+    for index in range(len(patches)):
+        record = patches[index]
+        is_contradicted[index] = record["miss_score"] >= RETRACTION_SCORE or (
+            record["drop_score"] >= RETRACTION_SCORE
+            and _count_level_sides(coverage, record) >= _ENCLOSING_SIDE_COUNT
+        )
+        if is_contradicted[index]:
+            coverage[divmod(as_int(record["key"]), PATCH_COUNT)] = ABSENT
+    return coverage, is_contradicted
+
+
+@compile_kernel
+def _is_sliver(coverage: Shorts, observed: Shorts, sample: Record, margin: int) -> bool:
     """Return whether `sample` lies within `margin` of an open edge of a mapped patch."""
     u_step = as_int(sample["u"] >= PATCH_UNITS - margin) - as_int(sample["u"] < margin)
     v_step = as_int(sample["v"] >= PATCH_UNITS - margin) - as_int(sample["v"] < margin)
@@ -139,7 +154,7 @@ def _get_lateral_position(sample: Record) -> tuple[int, int]:
 
 
 @compile_kernel
-def _has_perpendicular_patch(coverage: Bytes, sample: Record, height: int) -> bool:
+def _has_perpendicular_patch(coverage: Shorts, sample: Record, height: int) -> bool:
     """Return whether a perpendicular patch is near the point `height` in front of `sample`."""
     site, patch = divmod(as_int(sample["key"]), PATCH_COUNT)
     direction, cell = divmod(site, CELL_COUNT)
@@ -177,7 +192,19 @@ def _is_near_border(sample: Record) -> bool:
 
 
 @compile_kernel
-def _classify_patch(coverage: Bytes, observed: Bytes, sample: Record) -> int:
+def _may_close_hole(mapped: Shorts, seen: Shorts, sample: Record) -> bool:
+    """Return whether an unconfirmed floor patch fills a gap, has drops, or adjoins a wall."""
+    if sample["key"] < _FIRST_HORIZONTAL_KEY or sample["drop_score"] <= _CONFIRMED_SCORE:
+        return False
+    if _count_level_sides(mapped, sample) >= _ENCLOSING_SIDE_COUNT:
+        return True
+    return _count_level_sides(seen, sample) >= 2 and (
+        sample["drop_score"] > 0 or _has_perpendicular_patch(seen, sample, as_int(-_EDGE_MARGIN))
+    )
+
+
+@compile_kernel
+def _classify_patch(coverage: Shorts, observed: Shorts, sample: Record) -> int:
     """`observed` is the mapped coverage plus the buffered patches with a normal and a margin."""
     if _is_sliver(coverage, observed, sample, as_int(_EDGE_MARGIN)):
         return EXPLAINED
@@ -200,14 +227,19 @@ def _classify_patch(coverage: Bytes, observed: Bytes, sample: Record) -> int:
 
 
 @compile_kernel
-def classify_patches(patches: Records, mapped: Bytes) -> tuple[Bytes, Bytes]:
-    """Return each patch's class, and `mapped` with the patches up to SUPPORTED added."""
+def classify_patches(patches: Records, mapped: Shorts) -> Bytes:
     classes, coverage, observed = np.empty(len(patches), np.uint8), mapped.copy(), mapped.copy()
+    seen = mapped.copy()
     for index in range(len(patches)):
         sample = patches[index]
+        _cover_sample(seen, sample)
         u, v = as_int(sample["u"]), as_int(sample["v"])
         edge_distance = min(u, v, PATCH_UNITS - 1 - u, PATCH_UNITS - 1 - v)
-        if sample["weight"] > 0 and edge_distance >= _POSE_NOISE_MARGIN:
+        if (
+            sample["miss_score"] <= 0
+            and sample["weight"] > 0
+            and edge_distance >= _POSE_NOISE_MARGIN
+        ):
             _cover_sample(observed, sample)
     previous_minimum = 1 << 16
     for minimum in _PASS_MIN_SAMPLE_COUNTS:
@@ -215,16 +247,20 @@ def classify_patches(patches: Records, mapped: Bytes) -> tuple[Bytes, Bytes]:
             sample = patches[index]
             if not minimum <= sample["sample_count"] < previous_minimum:
                 continue
-            is_mapped = _is_mapped(mapped, sample)
-            classes[index] = MAPPED if is_mapped else _classify_patch(coverage, observed, sample)
+            if _is_mapped(mapped, sample):
+                classes[index] = MAPPED
+            elif sample["miss_score"] > 0 or _may_close_hole(mapped, seen, sample):
+                classes[index] = EXPLAINED
+            else:
+                classes[index] = _classify_patch(coverage, observed, sample)
             if classes[index] <= SUPPORTED:
                 _cover_sample(coverage, sample)
         previous_minimum = minimum
-    return classes, coverage
+    return classes
 
 
 @compile_kernel
-def remove_mapped_samples(samples: Records, coverage: Bytes) -> int:
+def remove_mapped_samples(samples: Records, coverage: Shorts) -> int:
     """Move the samples whose patch is not mapped to the front, and return their number."""
     kept_count = 0
     for index in range(len(samples)):
@@ -232,12 +268,3 @@ def remove_mapped_samples(samples: Records, coverage: Bytes) -> int:
             samples[kept_count] = samples[index]
             kept_count += 1
     return kept_count
-
-
-@compile_kernel
-def uncover_patches(coverage: Bytes, patches: Records) -> None:
-    for index in range(len(patches)):
-        site, patch = divmod(as_int(patches[index]["key"]), PATCH_COUNT)
-        coverage[site] &= ~(1 << patch)
-        if coverage[site] & FULL_MASK == 0:
-            coverage[site] = 0

@@ -7,10 +7,10 @@ import math
 from typing import Final
 
 import numpy as np
+from numpy.typing import NDArray
 
 from tilemesh.model.field.layout import (
     CELL_COUNT,
-    CELL_SHAPE,
     CELL_UNITS,
     MAX_DISTANCE,
     PATCH_COUNT,
@@ -21,6 +21,7 @@ from tilemesh.model.field.layout import (
     get_direction_sign,
 )
 from tilemesh.model.kernel import Bytes, Floats, Integers, Record, Records, as_int, compile_kernel
+from tilemesh.model.sampling.depth_filter import filter_depth
 from tilemesh.protocol.geometry import TILE_CELLS
 
 SAMPLE_DTYPE: Final = np.dtype(
@@ -34,19 +35,32 @@ SAMPLE_DTYPE: Final = np.dtype(
         ("luma", np.uint8),
         ("orange", np.int8),  # YCoCg chroma
         ("green", np.int8),
+        ("miss_score", np.int8),  # see `ray_votes`
+        ("drop_score", np.int8),
     ]
 )
 """The weighted mean of one or more samples in one patch."""
 
+Pixels = NDArray[np.uint16]
+"""Per pixel, its depth code above its sample's direction; 0 if it has no reading."""
+DIRECTION_BITS: Final = 3
+MAX_DEPTH_CODE: Final = 4096
+"""The depth code of the sensor's range."""
+NO_RETURN: Final = 7
+"""The direction of a packed pixel that is free up to the range."""
 MAX_CROSSED_TILES: Final = 96
 """Free space is recorded for this many tiles per frame."""
-PIXEL_OPERATIONS: Final = 230
-STEP_OPERATIONS: Final = 16
+PIXEL_OPERATIONS: Final = 265
+STEP_OPERATIONS: Final = 24
 """Per step of a ray in `trace_free_space`."""
 
 _GRID_MARGIN_CELLS: Final = 0.3
 """A sample this far outside the grid still belongs to the nearest cell."""
 _STEP_CELLS: Final = 0.5
+_GRAZING_SINE: Final = 0.25
+_SIDE_MARGIN_CELLS: Final = 0.15
+"""A grazing ray crosses a side of a cell only this far beyond its centre. Pose noise moves a ray
+that runs along a wall by less, so that the wall's inside is never crossed."""
 _DEPTH_MARGIN: Final = 0.03
 """Free space ends this share of the depth, plus `_HIT_MARGIN_CELLS`, before a ray's hit."""
 _HIT_MARGIN_CELLS: Final = 0.2
@@ -69,18 +83,13 @@ _PRECISE_NOISE_CELLS: Final = 0.06
 
 
 @compile_kernel
-def fit_planes(depth: Floats) -> Floats:
+def fit_planes(inverse_depth: Floats) -> Floats:
     """Fit a plane to the inverse depth of each 3 x 3 window of pixels.
 
     Returns (row, column, 4): the value at the centre, its gradient per column and per row, and
     the relative RMS residual, which is infinite for a window with a missing depth.
     """
-    height, width = depth.shape
-    inverse_depth = np.zeros((height, width), np.float32)
-    for row in range(height):
-        for column in range(width):
-            if depth[row, column] > 0:
-                inverse_depth[row, column] = 1 / depth[row, column]
+    height, width = inverse_depth.shape
     planes = np.full((height, width, 4), np.inf, np.float32)
     for row in range(1, height - 1):
         for column in range(1, width - 1):
@@ -202,18 +211,28 @@ def _set_color(sample: Record, color: Bytes, row: int, column: int) -> None:
 
 
 @compile_kernel
+def _pack_pixel(range_share: float, direction: int) -> int:
+    return int(min(range_share, 1.5) * MAX_DEPTH_CODE + 0.5) << DIRECTION_BITS | direction
+
+
+@compile_kernel
 def extract_samples(
     depth: Floats,
     color: Bytes,
     position: tuple[float, float, float],
     rotation: Floats,
     intrinsics: tuple[float, float, float, float],
+    range_m: float,
     cell_m: float,
     shape: tuple[int, int, int],
+    pixels: Pixels,
 ) -> tuple[Records, Records, Records]:
-    """Return the frame's samples grouped by tile, the tiles, and the boundaries of the groups."""
+    """Return the frame's samples grouped by tile, the tiles, and the boundaries of the groups.
+
+    Removes the outliers from `depth`, and packs each reading into the zeroed array `pixels`.
+    """
     fx, fy, cx, cy = intrinsics
-    planes = fit_planes(depth)
+    planes = fit_planes(filter_depth(depth, fx))
     noise = estimate_noise(planes)
     samples = np.empty(depth.size, SAMPLE_DTYPE)
     tiles = np.empty(depth.size, np.int32)
@@ -221,9 +240,11 @@ def extract_samples(
     for row in range(depth.shape[0]):
         for column in range(depth.shape[1]):
             depth_m = float(depth[row, column])
+            x, y = (column - cx) / fx, (row - cy) / fy
+            if depth_m == np.inf:
+                pixels[row, column] = _pack_pixel(1 / math.sqrt(x * x + y * y + 1), NO_RETURN)
             if not 0 < depth_m < np.inf:
                 continue
-            x, y = (column - cx) / fx, (row - cy) / fy
             ray = _rotate_vector(rotation, x, y, 1.0)
             inverse_depth, column_slope, row_slope = _select_plane(planes, row, column, noise)
             sample = samples[sample_count]
@@ -243,9 +264,11 @@ def extract_samples(
                 position[1] + ray[1] * scale,
                 position[2] + ray[2] * scale,
             )
-            tiles[sample_count] = _locate_sample(sample, point, _classify_normal(normal), shape)
+            direction = _classify_normal(normal)
+            pixels[row, column] = _pack_pixel(depth_m / range_m, direction)
+            tiles[sample_count] = _locate_sample(sample, point, direction, shape)
             _set_color(sample, color, row, column)
-            sample["sample_count"] = 1
+            sample["sample_count"], sample["miss_score"], sample["drop_score"] = 1, 0, 0
             sample_count += tiles[sample_count] >= 0
     return _group_by_tile(samples[:sample_count], tiles[:sample_count])
 
@@ -273,6 +296,13 @@ def _group_by_tile(samples: Records, tiles: Records) -> tuple[Records, Records, 
 
 
 @compile_kernel
+def _classify_side(offset: float, step: float) -> int:
+    """Return the bit of the side at `offset` in a cell, for a ray that advances by `step`."""
+    margin = _SIDE_MARGIN_CELLS if abs(step) < _GRAZING_SINE * _STEP_CELLS else 0.0
+    return (offset < 0.5 - margin) + 2 * (offset >= 0.5 + margin)
+
+
+@compile_kernel
 def trace_free_space(
     depth: Floats,
     position: tuple[float, float, float],
@@ -282,12 +312,12 @@ def trace_free_space(
     cell_m: float,
     shape: tuple[int, int, int],
 ) -> tuple[Bytes, Integers, int]:
-    """Return the crossed octants as (tile, cell) bit masks, their tiles, and the step count."""
+    """Return the crossed sides as (tile, cell) bit masks, their tiles, and the step count."""
     fx, fy, cx, cy = intrinsics
-    octants = np.zeros((MAX_CROSSED_TILES, CELL_COUNT), np.uint8)
+    sides = np.zeros((MAX_CROSSED_TILES, CELL_COUNT), np.uint8)
     tiles = np.empty(MAX_CROSSED_TILES, np.int64)
     tile_count = step_count = slot = 0
-    size_x, size_y, size_z = 2 * CELL_SHAPE[0], 2 * CELL_SHAPE[1], 2 * CELL_SHAPE[2]
+    size_x, size_y, size_z = TILE_CELLS
     stride = max(1, round(fx / 16))
     for row in range(stride // 2, depth.shape[0], stride):
         for column in range(stride // 2, depth.shape[1], stride):
@@ -299,13 +329,13 @@ def trace_free_space(
                 depth[row, column] * norm * (1 - _DEPTH_MARGIN) / cell_m - _HIT_MARGIN_CELLS
             )
             length_cells = min(length_cells, range_m / cell_m - _HIT_MARGIN_CELLS)
-            scale = 2 * _STEP_CELLS / norm
+            scale = _STEP_CELLS / norm
             ray_step_count = int(length_cells / _STEP_CELLS) + 1 if length_cells > 0 else 0
             step_count += ray_step_count
             for step in range(ray_step_count):
-                px = 2 * position[0] + dx * scale * step
-                py = 2 * position[1] + dy * scale * step
-                pz = 2 * position[2] + dz * scale * step
+                px = position[0] + dx * scale * step
+                py = position[1] + dy * scale * step
+                pz = position[2] + dz * scale * step
                 if not (px >= 0 and py >= 0 and pz >= 0):
                     continue
                 x, y, z = int(px), int(py), int(pz)
@@ -321,6 +351,10 @@ def trace_free_space(
                         break
                     tiles[slot] = tile
                     tile_count = max(tile_count, slot + 1)
-                cell = get_cell_index(x % size_x >> 1, y % size_y >> 1, z % size_z >> 1)
-                octants[slot, cell] |= 1 << (4 * (x & 1) + 2 * (y & 1) + (z & 1))
-    return octants[:tile_count], tiles[:tile_count], step_count
+                cell = get_cell_index(x % size_x, y % size_y, z % size_z)
+                sides[slot, cell] |= (
+                    _classify_side(px - x, dx * scale)
+                    | _classify_side(py - y, dy * scale) << 2
+                    | _classify_side(pz - z, dz * scale) << 4
+                )
+    return sides[:tile_count], tiles[:tile_count], step_count

@@ -1,4 +1,4 @@
-"""A scout's buffer of samples, and its bounded LRU cache of what is already mapped.
+"""A scout's buffer of samples, its latest frames, and its LRU cache of what is already mapped.
 
 Every observed sample is counted exactly once: as redundant, as buffered, or in what
 `take_samples` or `shed_samples` returns. An eviction costs repeated evidence, never surface.
@@ -7,36 +7,48 @@ Every observed sample is counted exactly once: as redundant, as buffered, or in 
 import itertools
 import math
 from collections import OrderedDict
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import Final, NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from tilemesh.model.field.layout import (
     CELL_COUNT,
     FREE_CELL_AREA_M2,
     MAX_WEIGHT,
     PATCH_AREA_M2,
-    ROW_COUNT,
+    PATCH_COUNT,
     SITE_COUNT,
 )
 from tilemesh.model.field.views import TileView
-from tilemesh.model.kernel import Bytes, ChargeOperations, Floats, Records, ignore_operations
-from tilemesh.model.sampling import coverage, frame_sampling, tile_samples
+from tilemesh.model.kernel import (
+    Bytes,
+    ChargeOperations,
+    Integers,
+    Records,
+    Shorts,
+    ignore_operations,
+)
+from tilemesh.model.sampling import coverage, frame_sampling, mapped_tile, tile_samples
+from tilemesh.model.sampling.mapped_tile import ALL_SIDES, IS_KNOWN, MappedTile
+from tilemesh.model.sampling.ray_votes import MAX_SCORE, RETRACTION_SCORE
+from tilemesh.model.sampling.recent_frames import RecentFrames
 from tilemesh.model.sampling.tile_samples import FRAME_WEIGHT_LIMIT, RECORD_OPERATIONS, TileSamples
-from tilemesh.protocol.geometry import CELL_UNKNOWN, TileGrid, Vector
+from tilemesh.protocol.geometry import CELL_UNKNOWN, TileGrid
 from tilemesh.protocol.hardware import SensorFrame
 
 __all__ = ["FrameCounts", "SampleStore", "TileSamples"]
 
-MIN_CACHED_TILES: Final = 24
-MAX_CACHED_TILES: Final = 128
-_CACHE_ENTRY_BYTES: Final = ROW_COUNT + CELL_COUNT + 300
-_ALL_OCTANTS: Final = 255
+_MIN_CACHE_BYTES: Final = 80_000
+MAX_CACHE_BYTES: Final = 380_000
+_RETRACTION_FACTOR: Final = 2
+"""The novelty of a contradicted patch, relative to a new one."""
+_PHANTOM_FACTOR: Final = 10
+"""Added for a patch that many frames have seen through, so that even one is worth a write."""
+_COVERAGE_OPERATIONS: Final = 2 * SITE_COUNT
 _MAX_IMAGE_PIXELS: Final = 64 * 48
-
-_Camera = tuple[Vector, Floats, tuple[float, float, float, float]]
-"""The position in cells, the rotation and the intrinsics."""
+_UNMAPPED: Final = MappedTile()
 
 
 class FrameCounts(NamedTuple):
@@ -44,7 +56,8 @@ class FrameCounts(NamedTuple):
     """Depth pixels with a return inside the grid."""
     redundant: int
     tiles: Sequence[int]
-    """The tiles whose buffers gained surface or free space."""
+    """The tiles whose buffers gained surface or free space, or whose map is contradicted."""
+    visible_tiles: Sequence[int]
 
 
 class SampleStore:
@@ -60,8 +73,9 @@ class SampleStore:
         self._keep_redundant = keep_redundant
         self._charge_operations = charge_operations
         self._buffers: dict[int, TileSamples] = {}
-        self._coverage_cache: OrderedDict[int, Bytes] = OrderedDict()
-        self._buffer_bytes = 0
+        self._mapped_tiles: OrderedDict[int, MappedTile] = OrderedDict()
+        self._recent_frames = RecentFrames(grid, charge_operations)
+        self._buffer_bytes = self._cache_bytes = 0
         self.sample_count = 0
 
     def __contains__(self, tile: int) -> bool:
@@ -69,7 +83,7 @@ class SampleStore:
 
     @property
     def nbytes(self) -> int:
-        return self._buffer_bytes + len(self._coverage_cache) * _CACHE_ENTRY_BYTES
+        return self._buffer_bytes + self._cache_bytes + self._recent_frames.nbytes
 
     def list_tiles(self) -> list[int]:
         return list(self._buffers)
@@ -85,133 +99,183 @@ class SampleStore:
         step = math.ceil(math.sqrt(frame.depth.size / _MAX_IMAGE_PIXELS))
         changed_tiles: dict[int, None] = {}
         observed_count, count_before = 0, self.sample_count
+        limits = float(frame.range_m), float(grid.cell_m), grid.shape
         for row, column in itertools.product(range(step), repeat=2):
             depth = np.array(frame.depth[row::step, column::step], np.float32, order="C")
             color = np.array(frame.color[row::step, column::step], order="C")
             intrinsics = fx / step, fy / step, (cx - column) / step, (cy - row) / step
-            camera = (x, y, z), rotation, intrinsics
-            observed_count += self._add_surface(depth, color, camera, changed_tiles)
+            camera, pixels = ((x, y, z), rotation, intrinsics), np.zeros(depth.shape, np.uint16)
+            samples, tiles, bounds = frame_sampling.extract_samples(
+                depth, color, *camera, *limits, pixels
+            )
+            observed_count += len(samples)
+            self._charge_operations(
+                depth.size * frame_sampling.PIXEL_OPERATIONS + len(samples) * RECORD_OPERATIONS
+            )
             if row == column == 0:
-                self._add_free_space(depth, camera, float(frame.range_m), changed_tiles)
+                crossed_tiles = self._add_free_space(
+                    *frame_sampling.trace_free_space(depth, *camera, *limits), changed_tiles
+                )
+                visible_tiles = tuple(dict.fromkeys(crossed_tiles + tiles.tolist()))
+                self._recent_frames.add_frame(pixels, camera, frame.range_m, visible_tiles)
+                self._vote_on_map(visible_tiles, changed_tiles)
+            groups = zip(tiles.tolist(), itertools.pairwise(bounds.tolist()), strict=True)
+            for tile, (start, end) in groups:
+                if self._add_samples(tile, samples[start:end]):
+                    changed_tiles[tile] = None
+        for tile in visible_tiles:
+            if tile in self._buffers:
+                self._recent_frames.add_latest_votes(tile, self._buffers[tile].patches)
+                changed_tiles[tile] = None
         redundant_count = observed_count - (self.sample_count - count_before)
-        return FrameCounts(observed_count, redundant_count, list(changed_tiles))
+        return FrameCounts(observed_count, redundant_count, list(changed_tiles), visible_tiles)
 
     def get_novelty(self, tile: int) -> float:
-        """Return the buffered area, in nominal m2, that is not known to be mapped."""
+        """Return the buffered area, in nominal m2, that adds to the known map or contradicts it."""
         buffer = self._buffers.get(tile)
         if buffer is None:
             return 0.0
-        entry = self._coverage_cache.get(tile)
-        mapped = np.zeros(ROW_COUNT, np.uint8) if entry is None else entry[:ROW_COUNT]
-        classes, _ = self._classify_patches(buffer.patches, mapped)
+        entry = self._mapped_tiles.get(tile, _UNMAPPED)
+        mapped, is_contradicted = self._build_coverage(entry)
+        classes = self._classify_patches(buffer.patches, mapped)
         patch_count = float(coverage.NOVELTY_SHARES.take(classes).sum())
+        if contradicted_count := np.count_nonzero(is_contradicted):
+            phantom_count = np.count_nonzero(entry.patches["miss_score"] == MAX_SCORE)
+            patch_count += int(
+                _RETRACTION_FACTOR * contradicted_count + _PHANTOM_FACTOR * phantom_count
+            )
         free_count = int(np.count_nonzero(buffer.free_cells))
         return PATCH_AREA_M2 * patch_count + FREE_CELL_AREA_M2 * free_count
 
     def record_view(self, tile: int, view: TileView) -> int:
-        """Cache what `view` maps, and return the count of buffered samples that this drops."""
-        mapped, crossed = self._get_cache_entry(tile)
+        """Replace what is known to be mapped, and return the count of samples that this drops.
+
+        `view` must include every delta that was fitted on samples taken from this store.
+        """
+        entry = self._get_mapped_tile(tile)
+        patches = mapped_tile.list_view_patches(view.codes.to_dense(), int(view.quality))
+        self._recent_frames.replay_votes(tile, patches, entry.patches)
+        self._replace_mapped_patches(entry, patches)
+        mapped, is_contradicted = self._build_coverage(entry)
+        buffer, flags = self._open_buffer(tile), entry.cell_flags
         is_known = view.codes.cells != CELL_UNKNOWN
-        coverage.cover_view(mapped, view.codes.to_dense(), int(view.quality))
-        crossed[is_known] = _ALL_OCTANTS
-        self._charge_operations(8 * SITE_COUNT)
-        buffer = self._buffers.get(tile)
-        if buffer is None:
-            return 0
+        # A cell that has become unknown again is free only if new rays cross it.
+        flags[~is_known & (flags >= ALL_SIDES) & (buffer.free_cells == 0)] = 0
+        flags[is_known] |= IS_KNOWN
         buffer.free_cells[is_known] = 0
-        if self._keep_redundant:
-            return 0
-        classes, _ = self._classify_patches(buffer.patches, mapped)
-        kept = buffer.select_patches(classes != coverage.MAPPED)
-        dropped_count = buffer.sample_count - kept.sample_count
-        self._replace_patches(buffer, kept.patches, -dropped_count)
-        if buffer.is_empty:
+        self._charge_operations(12 * SITE_COUNT + 20 * len(patches))
+        self._recent_frames.replay_votes(tile, buffer.patches, buffer.patches)
+        dropped_count = 0
+        if not self._keep_redundant:
+            classes = self._classify_patches(buffer.patches, mapped)
+            kept = buffer.select_patches(classes != coverage.MAPPED)
+            dropped_count = buffer.sample_count - kept.sample_count
+            self._replace_patches(buffer, kept.patches, -dropped_count)
+        if buffer.is_empty and not is_contradicted.any():
             self._close_buffer(tile)
         return dropped_count
 
     def take_samples(self, tile: int) -> TileSamples:
-        """Remove and return the buffer of `tile`, whose surface from now on counts as mapped."""
-        samples, mapped = self._close_buffer(tile), self._get_cache_entry(tile)[0]
-        mapped[:] = self._classify_patches(samples.patches, mapped)[1]
+        """Remove and return the evidence on `tile`, which from now on counts as merged."""
+        samples, entry = self._close_buffer(tile), self._get_mapped_tile(tile)
+        mapped, is_contradicted = self._build_coverage(entry)
+        classes = self._classify_patches(samples.patches, mapped)
+        samples.retracted_patches = entry.patches[is_contradicted]
+        cells = samples.retracted_patches["key"] // PATCH_COUNT % CELL_COUNT
+        samples.free_cells[cells] = entry.cell_flags[cells] & ALL_SIDES == ALL_SIDES
+        added_patches = samples.patches[classes <= coverage.SUPPORTED]
+        patches = mapped_tile.append_patches(entry.patches[~is_contradicted], added_patches)
+        self._replace_mapped_patches(entry, patches)
         return samples
 
     def restore_samples(self, tile: int, samples: TileSamples) -> None:
         """Undo `take_samples`, coalescing `samples` with what was buffered since."""
         if samples.is_empty:
             return
-        coverage.uncover_patches(self._get_cache_entry(tile)[0], samples.patches)
+        entry = self._get_mapped_tile(tile)
+        patches = entry.patches[~np.isin(entry.patches["key"], samples.patches["key"])]
+        patches = mapped_tile.append_patches(patches, samples.retracted_patches)
+        self._replace_mapped_patches(entry, patches)
         buffer = self._open_buffer(tile)
         buffer.free_cells |= samples.free_cells
         patches = tile_samples.coalesce_samples(buffer.patches, samples.patches, MAX_WEIGHT)
         self._replace_patches(buffer, patches, samples.sample_count)
-        self._charge_operations(len(patches) * RECORD_OPERATIONS + 2 * SITE_COUNT)
+        self._charge_operations(len(patches) * RECORD_OPERATIONS + 8 * SITE_COUNT)
 
-    def forget_oldest_tile(self) -> bool:
-        """Evict the least recently used cache entry; return False at `MIN_CACHED_TILES`."""
-        if len(self._coverage_cache) <= MIN_CACHED_TILES:
-            return False
-        self._coverage_cache.popitem(last=False)
+    def evict_cache_entry(self) -> bool:
+        """Evict a mapped tile, or at `_MIN_CACHE_BYTES` a frame; return False if none is left."""
+        if self._cache_bytes <= _MIN_CACHE_BYTES:
+            return self._recent_frames.evict_frame()
+        self._cache_bytes -= self._mapped_tiles.popitem(last=False)[1].nbytes
         return True
 
     def shed_samples(self, tile: int) -> int:
         """Drop the buffer of `tile` and return its sample count. Later frames can refill it."""
         samples = self._close_buffer(tile)
-        if (entry := self._coverage_cache.get(tile)) is not None:
-            entry[ROW_COUNT:][samples.free_cells != 0] = 0
+        if (entry := self._mapped_tiles.get(tile)) is not None:
+            entry.cell_flags[samples.free_cells != 0] = 0
         return samples.sample_count
 
-    def _add_surface(
-        self, depth: Floats, color: Bytes, camera: _Camera, changed_tiles: dict[int, None]
-    ) -> int:
-        """Buffer the samples of one image, and return how many it has."""
-        samples, tiles, bounds = frame_sampling.extract_samples(
-            depth, color, *camera, float(self._grid.cell_m), self._grid.shape
-        )
-        operation_count = depth.size * frame_sampling.PIXEL_OPERATIONS
-        for tile, (start, end) in zip(
-            tiles.tolist(), itertools.pairwise(bounds.tolist()), strict=True
-        ):
-            kept = samples[start:end]
-            if not self._keep_redundant:
-                kept = kept[: coverage.remove_mapped_samples(kept, self._get_cache_entry(tile)[0])]
-            if len(kept) > 0:
-                buffer = self._open_buffer(tile)
-                patches = tile_samples.coalesce_samples(buffer.patches, kept, FRAME_WEIGHT_LIMIT)
-                self._replace_patches(buffer, patches, len(kept))
-                changed_tiles[tile] = None
-                operation_count += len(kept) * RECORD_OPERATIONS + 2 * SITE_COUNT
-        self._charge_operations(operation_count + len(samples) * RECORD_OPERATIONS)
-        return len(samples)
-
     def _add_free_space(
-        self, depth: Floats, camera: _Camera, range_m: float, changed_tiles: dict[int, None]
-    ) -> None:
-        octants, tiles, step_count = frame_sampling.trace_free_space(
-            depth, *camera, range_m, float(self._grid.cell_m), self._grid.shape
-        )
+        self, sides: Bytes, tiles: Integers, step_count: int, changed_tiles: dict[int, None]
+    ) -> list[int]:
+        """Buffer the cells that have become free, and return `tiles` as a list."""
         found = np.empty(CELL_COUNT, np.uint8)
-        for index, tile in enumerate(tiles.tolist()):
-            _, crossed = self._get_cache_entry(tile)
-            if tile_samples.accumulate_octants(crossed, octants[index], found):
+        crossed_tiles: list[int] = tiles.tolist()
+        for index, tile in enumerate(crossed_tiles):
+            flags = self._get_mapped_tile(tile).cell_flags
+            if mapped_tile.accumulate_sides(flags, sides[index], found):
                 self._open_buffer(tile).free_cells |= found
                 changed_tiles[tile] = None
         self._charge_operations(
             step_count * frame_sampling.STEP_OPERATIONS + len(tiles) * 8 * CELL_COUNT
         )
+        return crossed_tiles
 
-    def _classify_patches(self, patches: Records, mapped: Bytes) -> tuple[Bytes, Bytes]:
-        self._charge_operations(len(patches) * coverage.CLASSIFY_OPERATIONS + SITE_COUNT)
+    def _add_samples(self, tile: int, samples: Records) -> bool:
+        """Buffer the samples that the map does not make redundant; return False if none."""
+        if not self._keep_redundant:
+            mapped, _ = self._build_coverage(self._get_mapped_tile(tile))
+            samples = samples[: coverage.remove_mapped_samples(samples, mapped)]
+        if len(samples) == 0:
+            return False
+        buffer = self._open_buffer(tile)
+        patches = tile_samples.coalesce_samples(buffer.patches, samples, FRAME_WEIGHT_LIMIT)
+        self._replace_patches(buffer, patches, len(samples))
+        self._charge_operations(len(samples) * RECORD_OPERATIONS + 2 * SITE_COUNT)
+        return True
+
+    def _vote_on_map(self, tiles: Iterable[int], changed_tiles: dict[int, None]) -> None:
+        for tile in tiles:
+            patches = self._get_mapped_tile(tile).patches
+            if self._recent_frames.add_latest_votes(tile, patches) >= RETRACTION_SCORE:
+                self._open_buffer(tile)
+                changed_tiles[tile] = None
+
+    def _build_coverage(self, entry: MappedTile) -> tuple[Shorts, NDArray[np.bool_]]:
+        self._charge_operations(_COVERAGE_OPERATIONS + 14 * len(entry.patches))
+        return coverage.build_coverage(entry.patches)
+
+    def _classify_patches(self, patches: Records, mapped: Shorts) -> Bytes:
+        self._charge_operations(
+            len(patches) * coverage.CLASSIFY_OPERATIONS + 2 * _COVERAGE_OPERATIONS
+        )
         return coverage.classify_patches(patches, mapped)
 
-    def _get_cache_entry(self, tile: int) -> tuple[Bytes, Bytes]:
-        """Return the coverage and the crossed octants of `tile`, evicting the least recent tile."""
-        entry = self._coverage_cache.get(tile)
+    def _get_mapped_tile(self, tile: int) -> MappedTile:
+        """Return the cache entry of `tile`, evicting the least recently used ones."""
+        entry = self._mapped_tiles.get(tile)
         if entry is None:
-            if len(self._coverage_cache) == MAX_CACHED_TILES:
-                self._coverage_cache.popitem(last=False)
-            entry = self._coverage_cache[tile] = np.zeros(ROW_COUNT + CELL_COUNT, np.uint8)
-        self._coverage_cache.move_to_end(tile)
-        return entry[:ROW_COUNT], entry[ROW_COUNT:]
+            entry = self._mapped_tiles[tile] = MappedTile()
+            self._cache_bytes += entry.nbytes
+        self._mapped_tiles.move_to_end(tile)
+        while self._cache_bytes > MAX_CACHE_BYTES:
+            self.evict_cache_entry()
+        return entry
+
+    def _replace_mapped_patches(self, entry: MappedTile, patches: Records) -> None:
+        self._cache_bytes += patches.nbytes - entry.patches.nbytes
+        entry.patches = patches
 
     def _open_buffer(self, tile: int) -> TileSamples:
         buffer = self._buffers.get(tile)

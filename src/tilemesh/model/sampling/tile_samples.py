@@ -13,21 +13,16 @@ from tilemesh.model.field.layout import (
     SITE_COUNT,
     divide_rounded,
 )
-from tilemesh.model.field.retraction import NO_KEYS
-from tilemesh.model.kernel import Bytes, Integers, Record, Records, Shorts, as_int, compile_kernel
+from tilemesh.model.kernel import Bytes, Record, Records, Shorts, as_int, compile_kernel
 from tilemesh.model.sampling.frame_sampling import SAMPLE_DTYPE
+from tilemesh.model.sampling.mapped_tile import NO_PATCHES
 
 FRAME_WEIGHT_LIMIT: Final = 3
 """The samples of one frame share its pose error, so together they weigh at most this per patch."""
 RECORD_OPERATIONS: Final = 50
 """Per sample in `coalesce_samples`."""
 
-_HALF_CELL_MASKS: Final = (0x0F, 0xF0, 0x33, 0xCC, 0x55, 0xAA)
-_IS_FREE: Final = np.array(
-    [all(octants & half for half in _HALF_CELL_MASKS) for octants in range(256)]
-)
-"""A cell is free once rays have crossed all six of its halves, which no wall through it allows."""
-_OBJECT_BYTES: Final = 520
+_OBJECT_BYTES: Final = 560
 _MAX_SAMPLE_COUNT: Final = np.iinfo(SAMPLE_DTYPE["sample_count"]).max
 _SUM_DTYPE: Final = np.dtype(
     [(name, np.int32) for name in (*(SAMPLE_DTYPE.names or ()), "mean_weight")]
@@ -43,16 +38,16 @@ class TileSamples:
     """One `SAMPLE_DTYPE` record per observed patch."""
     free_cells: Bytes = field(default_factory=lambda: np.zeros(CELL_COUNT, np.uint8))
     sample_count: int = 0
-    retracted_keys: Integers = field(default_factory=lambda: NO_KEYS)
+    retracted_patches: Records = field(default_factory=lambda: NO_PATCHES)
     """The mapped patches that the scout has seen through."""
 
     @property
     def nbytes(self) -> int:
-        return self.patches.nbytes + self.retracted_keys.nbytes + CELL_COUNT + _OBJECT_BYTES
+        return self.patches.nbytes + self.retracted_patches.nbytes + CELL_COUNT + _OBJECT_BYTES
 
     @property
     def is_empty(self) -> bool:
-        return len(self.patches) == 0 and not self.free_cells.any()
+        return len(self.patches) == len(self.retracted_patches) == 0 and not self.free_cells.any()
 
     def select_patches(self, is_selected: NDArray[np.bool_]) -> "TileSamples":
         """Return the selected patches. They get the samples that saturated counts do not show."""
@@ -91,6 +86,7 @@ def _sum_samples(samples: Records) -> tuple[Records, Shorts]:
         total["sample_count"] += sample["sample_count"]
         total["weight"] += sample["weight"]
         total["mean_weight"] += weight
+        total["miss_score"], total["drop_score"] = sample["miss_score"], sample["drop_score"]
         total["distance"] += weight * sample["distance"]
         total["u"] += weight * sample["u"]
         total["v"] += weight * sample["v"]
@@ -105,7 +101,9 @@ def _add_to_patch(patch: Record, total: Record, weight_limit: int) -> None:
     added_weight, divisor = min(total["weight"], weight_limit), as_int(total["mean_weight"])
     old = _get_mean_weight(as_int(patch["weight"])) if patch["sample_count"] else 0
     new = _get_mean_weight(added_weight)
-    patch["key"] = total["key"]
+    if patch["sample_count"] == 0:
+        patch["key"] = total["key"]
+        patch["miss_score"], patch["drop_score"] = total["miss_score"], total["drop_score"]
     patch["sample_count"] = min(patch["sample_count"] + total["sample_count"], _MAX_SAMPLE_COUNT)
     patch["weight"] = min(patch["weight"] + added_weight, MAX_WEIGHT)
     patch["distance"] = _update_mean(patch["distance"], old, total["distance"], new, divisor)
@@ -135,15 +133,3 @@ def coalesce_samples(patches: Records, samples: Records, weight_limit: int) -> R
             row_count += 1
         _add_to_patch(result[rows[group]], sums[group], weight_limit)
     return result
-
-
-@compile_kernel
-def accumulate_octants(crossed_octants: Bytes, octants: Bytes, new_free_cells: Bytes) -> int:
-    """Add `octants` to `crossed_octants`. Flag the cells that become free, and count them."""
-    new_count = 0
-    for cell in range(CELL_COUNT):
-        was_free = _IS_FREE[crossed_octants[cell]]
-        crossed_octants[cell] |= octants[cell]
-        new_free_cells[cell] = _IS_FREE[crossed_octants[cell]] and not was_free
-        new_count += new_free_cells[cell]
-    return new_count

@@ -6,7 +6,9 @@ from tilemesh.model.scene_model import WORKING_MEMORY_BYTES
 from tilemesh.nodes.feed_messages import FeedAck, Subscribe
 from tilemesh.nodes.mesh_node import MeshNode
 from tilemesh.nodes.position_reporter import PositionReporter
+from tilemesh.nodes.replica.conflicts import answer_conflict_query
 from tilemesh.nodes.replica.feed import Feed
+from tilemesh.nodes.revalidation_messages import ConflictQuery
 from tilemesh.protocol.hardware import Platform, Transmission
 from tilemesh.protocol.messages import Message
 from tilemesh.protocol.mission import MissionPlan
@@ -46,6 +48,8 @@ class Replica(MeshNode):
             self._feed.handle_subscribe(now, message)
         elif isinstance(message, FeedAck):
             self._feed.handle_ack(now, message)
+        elif isinstance(message, ConflictQuery):
+            answer_conflict_query(self._context, self._service, now, source, message)
         else:
             self._service.handle_message(now, source, message)
 

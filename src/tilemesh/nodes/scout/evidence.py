@@ -4,6 +4,7 @@ Each observed sample is in exactly one state: applied, redundant, buffered or sh
 buffered, beside their delta, until that delta is acknowledged, so that it can be fitted again.
 """
 
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 from typing import Final
 
@@ -76,7 +77,8 @@ class Evidence:
     def count_buffered_bytes(self) -> int:
         return sum(map(self._store.get_tile_nbytes, self.pending))
 
-    def add_frame(self, now: float, frame: SensorFrame) -> None:
+    def add_frame(self, now: float, frame: SensorFrame) -> Sequence[int]:
+        """Buffer `frame`, and return the tiles that it sees."""
         counts = self._store.add_frame(frame)
         self._sample_counts["observed"] += counts.observed
         self._sample_counts["redundant"] += counts.redundant
@@ -91,18 +93,19 @@ class Evidence:
             if growth_m2 >= _GROWTH_M2:
                 pending.grown_s = now
             pending.novelty_m2 = novelty_m2
+        return counts.visible_tiles
 
-    def record_view(self, tile: int, view: TileView) -> None:
-        """Drop the buffered samples that `view` makes redundant."""
+    def record_view(self, now: float, tile: int, view: TileView) -> None:
+        """Drop the buffered samples that `view` makes redundant, and check it against frames."""
         self._sample_counts["redundant"] += self._store.record_view(tile, view)
         if tile in self._store:
-            self.pending[tile].novelty_m2 = self._store.get_novelty(tile)
-            self.pending[tile].is_checked = True
+            pending = self.pending.setdefault(tile, PendingTile(now, now, now))
+            pending.novelty_m2, pending.is_checked = self._store.get_novelty(tile), True
         else:
             self.pending.pop(tile, None)
 
-    def forget_mapped_tile(self) -> bool:
-        return self._store.forget_oldest_tile()
+    def evict_cache_entry(self) -> bool:
+        return self._store.evict_cache_entry()
 
     def shed_least_novel_tile(self) -> bool:
         """Free memory at the least loss of new surface; return False if nothing is buffered."""

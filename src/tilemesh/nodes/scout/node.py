@@ -5,8 +5,10 @@ from typing import Any, Final
 
 from tilemesh.model.scene_model import WORKING_MEMORY_BYTES
 from tilemesh.nodes.mesh_node import MeshNode
+from tilemesh.nodes.revalidation_messages import ConflictReply
 from tilemesh.nodes.scout.backlog import Backlog
 from tilemesh.nodes.scout.evidence import Evidence, PendingTile
+from tilemesh.nodes.scout.revalidation import Revalidator
 from tilemesh.nodes.scout.tile_writer import TileWriter
 from tilemesh.nodes.scout.write_schedule import (
     MIN_NOVELTY_M2,
@@ -40,7 +42,10 @@ class Scout(MeshNode):
         self._evidence = Evidence(self._context)
         self._directory = ShardDirectory(self._context)
         self._forecast = NoveltyForecast()
-        self._writer = TileWriter(self._context, self._evidence, self._directory, self._forecast)
+        self._revalidator = Revalidator(self._context, self._directory)
+        self._writer = TileWriter(
+            self._context, self._evidence, self._directory, self._forecast, self._revalidator
+        )
         self._backlog = Backlog(self._context, self._evidence, self._writer)
         self._tick_s = self._sensed_s = now
         self._attached_s = math.inf
@@ -52,7 +57,7 @@ class Scout(MeshNode):
 
     def handle_sensor_frame(self, now: float, frame: SensorFrame) -> None:
         self._sensed_s = self._tick_s = now
-        self._evidence.add_frame(now, frame)
+        self._revalidator.record_seen_tiles(self._evidence.add_frame(now, frame))
         if not self._is_attached:
             self._backlog.fit_held_deltas(now)
         self._enforce_memory_limit()
@@ -64,14 +69,17 @@ class Scout(MeshNode):
                 break
 
     def _free_memory(self) -> bool:
-        """Give up the cheapest thing: what is known to be mapped, separate deltas, then samples."""
+        """Give up the cheapest thing: cached tiles and frames, separate deltas, then samples."""
         return (
-            self._evidence.forget_mapped_tile()
+            self._evidence.evict_cache_entry()
             or self._backlog.coalesce_tile()
             or self._evidence.shed_least_novel_tile()
         )
 
     def _handle_message(self, now: float, source: int, message: Message) -> None:
+        if isinstance(message, ConflictReply):
+            self._revalidator.handle_reply(message)
+            return
         write_count = len(self._writer)
         self._writer.handle_message(now, source, message)
         if len(self._writer) < write_count:
@@ -87,6 +95,7 @@ class Scout(MeshNode):
             self._writer.poll(now)
             if not self._backlog.coalesce_tile():
                 self._start_writes(now)
+                self._revalidate_tiles(now)
             else:
                 self._tick_s = now + 0.01
             self._enforce_memory_limit()
@@ -102,6 +111,7 @@ class Scout(MeshNode):
             + self._writer.nbytes
             + self._directory.nbytes
             + self._forecast.nbytes
+            + self._revalidator.nbytes
         )
 
     def get_status(self) -> dict[str, Any]:
@@ -173,6 +183,22 @@ class Scout(MeshNode):
                 free_counts[write_class] -= 1
                 started_shards.add(shard)
                 self._start_write(now, tile, write_class)
+
+    def _revalidate_tiles(self, now: float) -> None:
+        """Read outdated tiles in the room that writes of new surface leave."""
+        if self._context.plan.send_redundant:  # Every tile in sight is read anyway.
+            return
+        writer, write_class = self._writer, WriteClass.FRESH
+        if not writer.count_active_writes(write_class):
+            self._revalidator.poll(now)
+        for tile in sorted(self._revalidator.outdated_tiles):
+            has_room = writer.count_active_writes(write_class) < write_class.window
+            if (
+                has_room
+                and len(writer) < _MAX_WRITE_COUNT
+                and writer.can_start(now, tile, write_class)
+            ):
+                writer.start_read(now, tile, write_class)
 
     def _awaits_forecast(self, tile: int) -> bool:
         """Return whether a read in the same shard will soon tell if `tile` is already mapped."""

@@ -13,6 +13,7 @@ from typing import Final
 from tilemesh.model.field.views import TileView
 from tilemesh.nodes.mesh_node import NodeContext
 from tilemesh.nodes.scout.evidence import Delta, Evidence
+from tilemesh.nodes.scout.revalidation import Revalidator
 from tilemesh.nodes.scout.tile_reader import TileReader
 from tilemesh.nodes.scout.write_schedule import MIN_NOVELTY_M2, NoveltyForecast, WriteClass
 from tilemesh.nodes.shard_directory import ShardDirectory
@@ -65,11 +66,13 @@ class TileWriter:
         evidence: Evidence,
         directory: ShardDirectory,
         forecast: NoveltyForecast,
+        revalidator: Revalidator,
     ) -> None:
         self._context = context
         self._evidence = evidence
         self._directory = directory
         self._forecast = forecast
+        self._revalidator = revalidator
         self._reader = TileReader(context, directory)
         self._writes: dict[int, _Write] = {}
 
@@ -117,7 +120,13 @@ class TileWriter:
         priority = write_class.write_priority + min(
             90, int(2 * self._forecast.predict_novelty(pending))
         )
-        request = self._reader.create_request(tile, priority if requests_grant else 0)
+        self.start_read(now, tile, write_class, priority if requests_grant else 0)
+
+    def start_read(
+        self, now: float, tile: int, write_class: WriteClass, write_priority: int = 0
+    ) -> None:
+        """Fetch the base of `tile`. A delta follows if the scout's evidence calls for one."""
+        request = self._reader.create_request(tile, write_priority)
         write = self._writes[tile] = _Write(tile, write_class, now, request)
         self._transmit(now, write, sends_payload=False)
 
@@ -235,8 +244,10 @@ class TileWriter:
         round_trip_s = min(now - write.started_s, _MAX_ROUND_TRIP_S)
         route.round_trip_s += 0.3 * (round_trip_s - route.round_trip_s)
         view = self._reader.accept_reply(reply)
-        if view and (self._check_novelty(tile, view) or self._context.plan.send_redundant):
-            write.delta = self._evidence.fit_delta(tile, coded.version, view)
+        if view is not None:
+            self._revalidator.record_read(tile, coded.version)
+            if self._check_novelty(now, tile, view) or self._context.plan.send_redundant:
+                write.delta = self._evidence.fit_delta(tile, coded.version, view)
         if write.delta is not None:
             self._evidence.record_submit(write.delta)
             self._transmit(now, write, sends_payload=True)
@@ -247,15 +258,15 @@ class TileWriter:
                 now, write.target, Release(tile), TrafficClass.DELTA, priority=3
             )
 
-    def _check_novelty(self, tile: int, view: TileView) -> bool:
-        """Return whether the buffered samples of `tile` add enough to `view`."""
-        pending = self._evidence.pending.get(tile)
-        if pending is None:
-            return False
-        before_m2 = pending.novelty_m2
-        self._evidence.record_view(tile, view)
-        after_m2 = pending.novelty_m2 if tile in self._evidence.pending else 0.0
-        self._forecast.record_read(pending, before_m2, after_m2)
+    def _check_novelty(self, now: float, tile: int, view: TileView) -> bool:
+        """Return whether the evidence on `tile` adds enough to `view`, or corrects enough of it."""
+        pending_tiles = self._evidence.pending
+        pending = pending_tiles.get(tile)
+        before_m2 = pending.novelty_m2 if pending else 0.0
+        self._evidence.record_view(now, tile, view)
+        after_m2 = pending_tiles[tile].novelty_m2 if tile in pending_tiles else 0.0
+        if pending is not None:
+            self._forecast.record_read(pending, before_m2, after_m2)
         return after_m2 >= max(MIN_NOVELTY_M2, min(_REMAINDER_M2, before_m2 / 2))
 
     def _handle_outcome(self, now: float, source: int, outcome: Outcome) -> None:
@@ -278,4 +289,6 @@ class TileWriter:
             del self._writes[write.tile]
             self._directory.get_tile_route(write.tile).timeout_count = 0
             self._reader.record_version(write.tile, outcome.version)
+            if outcome.status == Status.APPLIED:
+                self._revalidator.record_own_version(write.tile, outcome.version)
             self._evidence.resolve_delta(write.delta, outcome)

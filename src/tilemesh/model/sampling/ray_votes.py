@@ -1,0 +1,264 @@
+"""Evidence against surface: each ray that reaches a patch votes for or against it.
+
+A ray that ends at the patch is a *hit*, and one that ends well beyond it is a *miss*. A ray that
+ends in front of the patch, or on it from behind, says nothing, so unseen patches and thin walls are
+safe. Misses count only if the solid behind the patch is seen through as well, since a grazing ray
+can cross a quantized patch above the true surface. Scores are clamped, so that old votes can be
+outvoted.
+
+No level ray gets through a small hole in a slab: it ends on the hole's far wall. Such a *drop* goes
+into a separate score, because stairs and slopes cause drops too; `coverage` tells them apart.
+
+Lengths are in cells. A `_Point` is an offset from the camera along a patch's axis, u and v. The
+rows of `camera` are its rotation (three), its grid position, (fx, fy, range) and (cx, cy, 0).
+"""
+
+from typing import Final
+
+import numpy as np
+
+from tilemesh.model.field.layout import (
+    CELL_COUNT,
+    CELL_POSITIONS,
+    CELL_UNITS,
+    LAYER_TOLERANCE,
+    MAX_DISTANCE,
+    NEIGHBORS,
+    PATCH_COUNT,
+    SITE_COUNT,
+    SURFACE_BIAS,
+    get_direction_sign,
+)
+from tilemesh.model.kernel import Floats, Records, Shorts, as_int, compile_kernel
+from tilemesh.model.sampling.frame_sampling import (
+    DIRECTION_BITS,
+    MAX_DEPTH_CODE,
+    NO_RETURN,
+    Pixels,
+)
+from tilemesh.model.sampling.mapped_tile import measure_gap, scatter_patches
+from tilemesh.protocol.geometry import TILE_CELLS
+
+RETRACTION_SCORE: Final = 24
+"""A mapped patch with this `miss_score` or `drop_score` is contradicted."""
+MAX_SCORE: Final = 64
+
+_MIN_SCORE: Final = -16
+_MAX_FRAME_SCORE: Final = 10
+"""The rays of one frame share its pose error, so no single frame decides."""
+_HIT_VOTE: Final = -20
+_MISS_VOTE: Final = 3
+"""A hit outweighs several misses, so that a thin post keeps its patches."""
+_COVER_VOTE: Final = 6
+_DROP_VOTE: Final = 8
+_CORE_HIT_VOTES: Final = np.array([-8, -3])
+"""Against drops, near and far. Noise rarely moves a sample from a hole's rim to a patch's core."""
+_FAR_PIXEL_WIDTH: Final = 0.21
+
+_CORE_HALF_WIDTH: Final = 0.18
+_HALF_WIDTH: Final = 0.25
+_REACH: Final = 0.4
+"""A mapped patch with surface this near to its centre is not worth a retraction."""
+_HALF_THICKNESS: Final = 0.32
+_MIN_DROPS: Final = np.array([0.07, 0.13])
+"""For a buffered patch, and for a mapped one, whose distance is quantized."""
+_MAX_SITE_DISTANCE: Final = 0.6
+_MAX_SLOPE: Final = 1.4
+_MIN_INCIDENCE_SINE: Final = 0.15
+"""A thin sheet that is seen at a flatter angle is invisible, although it is there."""
+
+_Z_AXIS: Final = 2
+_DIRECTION_MASK: Final = (1 << DIRECTION_BITS) - 1
+_PATCH_OPERATIONS: Final = 45
+_RAY_OPERATIONS: Final = 45
+
+_Point = tuple[float, float, float]
+
+
+@compile_kernel
+def _project_point(camera: Floats, axis: int, point: _Point) -> _Point:
+    """Return the row, column and depth of `point`."""
+    u, v = (axis + 1) % 3, (axis + 2) % 3
+    x = camera[axis, 0] * point[0] + camera[u, 0] * point[1] + camera[v, 0] * point[2]
+    y = camera[axis, 1] * point[0] + camera[u, 1] * point[1] + camera[v, 1] * point[2]
+    z = camera[axis, 2] * point[0] + camera[u, 2] * point[1] + camera[v, 2] * point[2]
+    return y / z * camera[4, 1] + camera[5, 1], x / z * camera[4, 0] + camera[5, 0], z
+
+
+@compile_kernel
+def _get_nearest_pixel(pixels: Pixels, projection: _Point) -> int:
+    """Return the packed pixel at a projected point, or 0 if there is no reading."""
+    row, column, depth = projection
+    if depth > 0 and -0.5 < row < pixels.shape[0] - 0.5 and -0.5 < column < pixels.shape[1] - 0.5:
+        return as_int(pixels[int(row + 0.5), int(column + 0.5)])
+    return 0
+
+
+@compile_kernel
+def _get_depth(camera: Floats, pixel: int) -> float:
+    return float((pixel >> DIRECTION_BITS) * (camera[4, 2] / MAX_DEPTH_CODE))
+
+
+@compile_kernel
+def _get_ray_end(camera: Floats, axis: int, pixel: int, row: int, column: int) -> _Point:
+    u, v, z = (axis + 1) % 3, (axis + 2) % 3, _get_depth(camera, pixel)
+    x, y = (column - camera[5, 0]) / camera[4, 0], (row - camera[5, 1]) / camera[4, 1]
+    return (
+        z * (camera[axis, 0] * x + camera[axis, 1] * y + camera[axis, 2]),
+        z * (camera[u, 0] * x + camera[u, 1] * y + camera[u, 2]),
+        z * (camera[v, 0] * x + camera[v, 1] * y + camera[v, 2]),
+    )
+
+
+@compile_kernel
+def _measure_lateral_offset(end: _Point, center: _Point, share: float) -> float:
+    """Return how far from a patch's `center` the point at `share` of a ray is, across the axis."""
+    return max(abs(share * end[1] - center[1]), abs(share * end[2] - center[2]))
+
+
+@compile_kernel
+def _score_ray(
+    end: _Point, pixel: int, direction: int, center: _Point, is_mapped: bool, is_far: bool
+) -> tuple[int, int]:
+    """Return one ray's votes for the `miss_score` and the `drop_score` of a patch."""
+    end_direction, offset = pixel & _DIRECTION_MASK, _measure_lateral_offset(end, center, 1.0)
+    share = center[0] / end[0]
+    is_through = 0 < share < 1 and _measure_lateral_offset(end, center, share) <= _HALF_WIDTH
+    is_horizontal, is_on_wall = direction >> 1 == _Z_AXIS, end_direction >> 1 < _Z_AXIS
+    miss_vote = drop_vote = 0
+    if abs(end[0] - center[0]) > _HALF_THICKNESS:
+        miss_vote = _MISS_VOTE * is_through
+    elif end_direction == direction or is_on_wall:
+        miss_vote = _HIT_VOTE * (offset <= (_REACH if is_mapped else _HALF_WIDTH))
+    elif end_direction != NO_RETURN:  # A floor does not vouch for what once stood on it.
+        miss_vote = _HIT_VOTE * (offset <= _CORE_HALF_WIDTH)
+    if is_horizontal and is_on_wall:
+        lateral_axis = 1 + (end_direction >> 1)
+        if (center[lateral_axis] - end[lateral_axis]) * get_direction_sign(end_direction) > 0:
+            is_below = abs(end[0]) - abs(center[0]) > _MIN_DROPS[int(is_mapped)]
+            drop_vote = _DROP_VOTE * (is_below and (is_through or offset <= _REACH))
+        elif miss_vote < 0 and offset <= _HALF_WIDTH:
+            drop_vote = _CORE_HIT_VOTES[int(is_far)]
+    elif miss_vote < 0 and offset <= _CORE_HALF_WIDTH:
+        drop_vote = _CORE_HIT_VOTES[int(is_far)]
+    return miss_vote, drop_vote
+
+
+@compile_kernel
+def _score_window(
+    pixels: Pixels, camera: Floats, direction: int, center: _Point, is_mapped: bool, is_far: bool
+) -> tuple[int, int, int]:
+    """Return the sums of `_score_ray` over the rays near a patch, and their count."""
+    axis, (height, width) = direction >> 1, pixels.shape
+    row, column, depth = _project_point(camera, axis, center)
+    radius = min(_REACH * camera[4, 0] / depth, width) + 0.5
+    stride = int(radius / 3) + 1
+    first_row, first_column = max(0, int(row - radius + 1)), max(0, int(column - radius + 1))
+    miss_score = drop_score = ray_count = 0
+    for i in range(first_row, min(height, int(row + radius) + 1), stride):
+        for j in range(first_column, min(width, int(column + radius) + 1), stride):
+            pixel = as_int(pixels[i, j])
+            end = _get_ray_end(camera, axis, pixel, i, j)
+            miss_vote, drop_vote = _score_ray(end, pixel, direction, center, is_mapped, is_far)
+            miss_score += miss_vote
+            drop_score += drop_vote
+            ray_count += 1
+    solid = center[0] - get_direction_sign(direction) * _HALF_THICKNESS, center[1], center[2]
+    projection = _project_point(camera, axis, solid)
+    if _get_depth(camera, _get_nearest_pixel(pixels, projection)) <= projection[2]:
+        miss_score = min(miss_score, 0)
+    return miss_score, drop_score, ray_count + 1
+
+
+@compile_kernel
+def _has_core_hit(pixels: Pixels, camera: Floats, direction: int, center: _Point) -> bool:
+    row, column, _ = projection = _project_point(camera, direction >> 1, center)
+    pixel = _get_nearest_pixel(pixels, projection)
+    if pixel == 0 or pixel & _DIRECTION_MASK != direction:
+        return False
+    end = _get_ray_end(camera, direction >> 1, pixel, int(row + 0.5), int(column + 0.5))
+    return (
+        max(abs(end[0] - center[0]), _measure_lateral_offset(end, center, 1.0)) <= _CORE_HALF_WIDTH
+    )
+
+
+@compile_kernel
+def _is_edge_on(coverage: Shorts, site: int, patch: int, center: _Point) -> bool:
+    """Return whether the camera lies in the plane that a patch and its neighbours span."""
+    distance, height, squared_norm = as_int(coverage[site, patch]), center[0], 1.0
+    for lateral_axis in (1, 2):
+        rise = run = 0
+        for step in (-1, 1):
+            other = as_int(NEIGHBORS[site, 2 * lateral_axis + (step > 0)])
+            gap = measure_gap(coverage, other, patch, distance)
+            if abs(gap) < _MAX_SLOPE * CELL_UNITS:
+                rise, run = rise + step * gap, run + CELL_UNITS
+        slope = rise / max(run, 1)
+        height -= slope * center[lateral_axis]
+        squared_norm += slope * slope
+    squared_range = center[0] ** 2 + center[1] ** 2 + center[2] ** 2
+    return height * height < _MIN_INCIDENCE_SINE**2 * squared_norm * squared_range
+
+
+@compile_kernel
+def _add_votes(score: int, votes: int) -> int:
+    return max(_MIN_SCORE, min(MAX_SCORE, score + min(votes, _MAX_FRAME_SCORE)))
+
+
+@compile_kernel
+def vote_on_patches(
+    patches: Records, is_mapped: bool, pixels: Pixels, camera: Floats, x: int, y: int, z: int
+) -> tuple[int, int]:
+    """Vote on the patches of tile (`x`, `y`, `z`). Return the highest score and the operations."""
+    origin = (
+        x * TILE_CELLS[0] - camera[3, 0],
+        y * TILE_CELLS[1] - camera[3, 1],
+        z * TILE_CELLS[2] - camera[3, 2],
+    )
+    ray_count = max_score = 0
+    coverage = np.empty((0, PATCH_COUNT), np.int16)
+    for index in range(len(patches)):
+        record = patches[index]
+        site, patch = divmod(as_int(record["key"]), PATCH_COUNT)
+        direction, cell = divmod(site, CELL_COUNT)
+        axis, sign = direction >> 1, get_direction_sign(direction)
+        u, v, distance = (axis + 1) % 3, (axis + 2) % 3, record["distance"] / CELL_UNITS
+        axial_position = 0.5 + distance + sign * SURFACE_BIAS / CELL_UNITS
+        center = (
+            origin[axis] + CELL_POSITIONS[cell, axis] + axial_position,
+            origin[u] + CELL_POSITIONS[cell, u] + 0.25 + 0.5 * (patch >> 1),
+            origin[v] + CELL_POSITIONS[cell, v] + 0.25 + 0.5 * (patch & 1),
+        )
+        row, column, depth = projection = _project_point(camera, axis, center)
+        pixel = _get_nearest_pixel(pixels, projection)
+        if pixel == 0 or abs(record["distance"]) > MAX_DISTANCE:
+            continue
+        end = _get_ray_end(camera, axis, pixel, int(row + 0.5), int(column + 0.5))
+        is_far, is_behind = depth > _FAR_PIXEL_WIDTH * camera[4, 0], sign * center[0] > 0
+        miss_votes, drop_votes = _score_ray(end, pixel, direction, center, is_mapped, is_far)
+        is_confirmed = drop_votes < 0 or (miss_votes < 0 and axis != _Z_AXIS)
+        overshoot = abs(end[0]) - abs(center[0])
+        if not is_confirmed and overshoot > (_HALF_THICKNESS if is_behind else -_HALF_THICKNESS):
+            miss_votes, drop_votes, count = _score_window(
+                pixels, camera, direction, center, is_mapped, is_far
+            )
+            ray_count += count
+            if miss_votes > 0:
+                if len(coverage) == 0:
+                    coverage = scatter_patches(patches)
+                    ray_count += (2 * SITE_COUNT + 6 * len(patches)) // _RAY_OPERATIONS
+                miss_votes *= not _is_edge_on(coverage, site, patch, center)
+                ray_count += 3
+        elif not is_behind and -overshoot > LAYER_TOLERANCE / CELL_UNITS:
+            # New surface within the patch's own site, such as a fallen slab, replaces the patch.
+            is_in_site = abs(distance - sign * overshoot) < _MAX_SITE_DISTANCE
+            cover = end[0], center[1], center[2]
+            miss_votes = _COVER_VOTE * (
+                is_in_site and _has_core_hit(pixels, camera, direction, cover)
+            )
+            ray_count += 2 * is_in_site
+        record["miss_score"] = miss_score = _add_votes(as_int(record["miss_score"]), miss_votes)
+        record["drop_score"] = drop_score = _add_votes(as_int(record["drop_score"]), drop_votes)
+        max_score = max(max_score, miss_score, drop_score)
+        ray_count += 1
+    return max_score, _PATCH_OPERATIONS * len(patches) + _RAY_OPERATIONS * ray_count

@@ -1,0 +1,75 @@
+"""A scout's latest depth images. It reads a view after it has seen the tile, so they vote late."""
+
+from collections import deque
+from typing import Final, NamedTuple
+
+import numpy as np
+
+from tilemesh.model.field.layout import SITE_COUNT
+from tilemesh.model.kernel import ChargeOperations, Floats, Records
+from tilemesh.model.sampling import mapped_tile, ray_votes
+from tilemesh.model.sampling.frame_sampling import Pixels
+from tilemesh.protocol.geometry import TileGrid, Vector
+
+MAX_FRAME_COUNT: Final = 32
+
+_OBJECT_BYTES: Final = 900
+
+Camera = tuple[Vector, Floats, tuple[float, float, float, float]]
+"""The position in cells, the rotation and the intrinsics."""
+
+
+class _Frame(NamedTuple):
+    pixels: Pixels
+    camera: Floats
+    tiles: tuple[int, ...]
+    """Those that its rays reach."""
+
+
+class RecentFrames:
+    def __init__(self, grid: TileGrid, charge_operations: ChargeOperations) -> None:
+        self._grid = grid
+        self._charge_operations = charge_operations
+        self._frames: deque[_Frame] = deque()
+        self.nbytes = 0
+
+    def add_frame(
+        self, pixels: Pixels, camera: Camera, range_m: float, tiles: tuple[int, ...]
+    ) -> None:
+        if len(self._frames) == MAX_FRAME_COUNT:
+            self.evict_frame()
+        position, rotation, (fx, fy, cx, cy) = camera
+        rows = [*rotation.tolist(), position, (fx, fy, range_m / self._grid.cell_m), (cx, cy, 0)]
+        self._frames.append(_Frame(pixels, np.array(rows, np.float32), tiles))
+        self.nbytes += pixels.nbytes + _OBJECT_BYTES
+
+    def evict_frame(self) -> bool:
+        """Drop the oldest frame; return False if there is none."""
+        if not self._frames:
+            return False
+        self.nbytes -= self._frames.popleft().pixels.nbytes + _OBJECT_BYTES
+        return True
+
+    def add_latest_votes(self, tile: int, patches: Records) -> int:
+        """Add the votes of the latest frame, and return the highest score that it touches."""
+        return self._add_votes(self._frames[-1], tile, patches)
+
+    def replay_votes(self, tile: int, patches: Records, previous: Records) -> None:
+        """Score `patches` by all frames, and by their scores in `previous`, which may be them."""
+        previous = mapped_tile.append_patches(mapped_tile.NO_PATCHES, previous)
+        patches["miss_score"] = patches["drop_score"] = 0
+        for frame in self._frames:
+            if tile in frame.tiles:
+                self._add_votes(frame, tile, patches)
+        mapped_tile.inherit_scores(patches, previous)
+        self._charge_operations(2 * SITE_COUNT + 16 * (len(patches) + len(previous)))
+
+    def _add_votes(self, frame: _Frame, tile: int, patches: Records) -> int:
+        if len(patches) == 0:
+            return 0
+        is_mapped = patches.dtype == mapped_tile.PATCH_DTYPE
+        max_score, operation_count = ray_votes.vote_on_patches(
+            patches, is_mapped, frame.pixels, frame.camera, *self._grid.get_tile_index(tile)
+        )
+        self._charge_operations(operation_count)
+        return max_score

@@ -1,0 +1,168 @@
+"""From frames to the merged map: what is retracted, and what must stay."""
+
+import numpy as np
+import pytest
+
+from tests.model.scenes import (
+    GRID,
+    apply_frames,
+    create_floor,
+    create_wall,
+    measure_triangles,
+    render_frames,
+)
+from tilemesh.model.field.layout import CELL_COUNT
+from tilemesh.model.sampling.sample_store import SampleStore
+from tilemesh.model.scene_model import SceneModel
+from tilemesh.model.surface.extraction import list_patches
+from tilemesh.protocol.geometry import CELL_FREE
+from tilemesh.protocol.messages import Quality
+
+MODEL = SceneModel()
+ROOM = [create_floor(0.15), create_floor(2.85), create_wall(0.2), create_wall(3.8)]
+CORNERS = [(0.7, 0.4, 1.5), (3.3, 3.6, 1.5), (0.7, 3.6, 1.5), (3.3, 0.4, 1.5)]
+DIRTY = {"attitude_noise_deg": 0.5, "dropout": 0.05, "outliers": 0.005}
+each_sensor = pytest.mark.parametrize("sensor", [{}, DIRTY], ids=["clean", "dirty"])
+
+
+def create_sides(xs, ys, zs):
+    return [[(x, y, z) for y in ys for z in zs] for x in xs] + [
+        [(x, y, z) for x in xs for z in zs] for y in ys
+    ]
+
+
+def create_box(xs, ys, zs):
+    return [*create_sides(xs, ys, zs), [(x, y, zs[1]) for x in xs for y in ys]]
+
+
+PERSON = create_box((1.8, 2.3), (1.7, 2.2), (0.15, 1.9))
+
+
+def merge_frames(state, frames, **options):
+    return apply_frames(MODEL, state, frames, retracts=True, **options)
+
+
+def map_scene(scene, state=None, positions=CORNERS, **options):
+    frames = render_frames(scene, positions, **options)
+    return merge_frames(state or MODEL.create_state(), frames)
+
+
+def measure_area(state, low=(0.6, 0, 0.4), high=(3.4, 4, 2.6)):
+    """Return the mapped area in a box, by default the room's open space."""
+    centers, area_vectors = measure_triangles(MODEL, state)
+    is_inside = ((centers > low) & (centers < high)).all(axis=1)
+    return np.linalg.norm(area_vectors[is_inside], axis=1).sum()
+
+
+def get_cells(state):
+    return MODEL.build_view(state, Quality.GEOMETRY).cells
+
+
+@each_sensor
+@pytest.mark.parametrize("confirmation_count", [0, 20])
+def test_departed_person_is_removed_from_one_side(sensor, confirmation_count):
+    frames = render_frames(ROOM + PERSON, CORNERS, frame_count=4, **sensor)
+    state = MODEL.create_state()
+    for _ in range(1 + confirmation_count):
+        state = merge_frames(state, frames, keep_redundant=True)
+    assert measure_area(state) > 2
+    state = map_scene(ROOM, state, CORNERS[:1], frame_count=32, **sensor)
+    assert measure_area(state) == 0
+    assert (get_cells(state)[3:5, 3:5, 1:4] == CELL_FREE).all()
+
+
+def test_frames_from_before_the_read_remove_a_phantom():
+    state, store = map_scene(ROOM + PERSON), SampleStore(GRID)
+    for frame in render_frames(ROOM, CORNERS[:1], frame_count=60)[:30]:
+        store.add_frame(frame)
+    base = MODEL.build_view(state, Quality.GEOMETRY)
+    store.record_view(0, base)
+    novelty_m2 = store.get_novelty(0)
+    store.restore_samples(0, store.take_samples(0))
+    assert store.get_novelty(0) >= novelty_m2 > 2.5
+    payload = MODEL.fit_delta(store.take_samples(0), base).payload
+    assert store.get_novelty(0) == 0
+    assert len(payload) < 120
+    assert measure_area(MODEL.merge_delta(state, base, payload)) == 0
+
+
+def test_two_frames_remove_nothing():
+    state = map_scene(ROOM + PERSON)
+    frames = render_frames(ROOM, CORNERS[:1])
+    assert measure_area(merge_frames(state, frames[1:2] * 2)) == measure_area(state)
+    assert measure_area(merge_frames(state, frames[1:2] * 3)) < measure_area(state)
+
+
+def test_hidden_surface_stays():
+    state = map_scene(ROOM + PERSON)
+    merged = map_scene([*ROOM, create_wall(1.2)], state, [(0.7, 2, 1.5)], frame_count=40)
+    box = (1.6, 0, 0.4), (3.4, 4, 2.6)
+    assert measure_area(merged, *box) >= measure_area(state, *box) > 2
+
+
+@each_sensor
+def test_thin_wall_post_and_slope_survive_grazing_rays(sensor):
+    post = create_box((1.03, 1.09), (2.03, 2.09), (0.15, 2.85))
+    slope = [(x, y, 0.15 + 0.4 * y) for x in (2.6, 3.6) for y in (0, 3)]
+    scene = [*ROOM, [(2.1, y, z) for y in (1, 3) for z in (0, 3)], *post, slope]
+    positions = [*CORNERS, (2.0, 0.3, 1.5), (2.2, 3.8, 1.5), (3.1, 3.9, 1.7)]
+    state = map_scene(scene, None, positions, **sensor)
+    merged = state
+    for seed, position in enumerate(positions):
+        merged = map_scene(scene, merged, [position], seed=seed + 1, frame_count=40, **sensor)
+        for low_x, high_x in [(0.7, 1.4), (1.9, 2.3), (2.6, 3.6)]:
+            box = (low_x, 1, 0.4), (high_x, 3, 2.6)
+            assert measure_area(merged, *box) >= 0.9 * measure_area(state, *box) > 0.2
+
+
+def test_blocked_space_stops_being_free_until_it_is_cleared():
+    state = map_scene(ROOM)
+    assert (get_cells(state)[2:6, 2:6, 1:4] == CELL_FREE).all()
+    state = map_scene(ROOM + create_box((1.2, 2.8), (1.2, 2.8), (0.15, 2.2)), state, CORNERS[:1])
+    assert not (get_cells(state)[2:5, 2:5, 1:4] == CELL_FREE).any()
+    state = map_scene(ROOM, state, frame_count=16)
+    assert (get_cells(state)[2:6, 2:6, 1:4] == CELL_FREE).all()
+
+
+def test_slab_on_the_floor_replaces_the_floor_in_the_same_cells():
+    state = map_scene([*ROOM, create_floor(0.48)], map_scene(ROOM), frame_count=24)
+    assert measure_area(state, (1, 1, 0.38), (3, 3, 0.6)) > 3.6
+
+
+@each_sensor
+@pytest.mark.parametrize("seed", range(3))
+def test_level_cameras_open_a_new_small_hole(sensor, seed):
+    edges = (0, 1.75, 2.25, 4)
+    slab = [
+        [(x, y, 0.65) for x in edges[i : i + 2] for y in edges[j : j + 2]]
+        for i, j in np.ndindex(3, 3)
+        if (i, j) != (1, 1)
+    ]
+    scene = slab + create_sides(edges[1:3], edges[1:3], (0.35, 0.65))
+    state = map_scene([create_floor(0.65)], None, [(x, y, 2.5) for x, y, _ in CORNERS])
+    for index, (x, y) in enumerate([(2, -0.5), (4.5, 2.5), (1.5, 4.5), (-0.5, 2)]):
+        options = {"seed": 10 * seed + index, "frame_count": 32, "pitches": (0,), **sensor}
+        state = map_scene(scene, state, [(x, y, 2.0)], **options)
+    patches = list_patches(MODEL.build_view(state, Quality.GEOMETRY))
+    centers = patches.centers[patches.keys // (4 * CELL_COUNT) == 4, 1:] * GRID.cell_m
+    assert np.abs(centers - 2).max(axis=1).min() > 0.25
+    assert measure_area(state, (0, 0, 0.55), (4, 4, 0.8)) > 15
+
+
+def test_outliers_add_no_surface_and_free_no_cell_behind_a_wall():
+    scene = [*ROOM, create_wall(2.2)]
+    state = map_scene(scene, None, [(0.8, 2, 1.5)], frame_count=150, **DIRTY)
+    assert measure_area(state, high=(2, 4, 2.6)) == measure_area(state, (2.4, 0, 0.4)) == 0
+    assert not (get_cells(state)[5:] == CELL_FREE).any()
+
+
+def test_rays_along_an_unseen_wall_do_not_free_its_cells():
+    """The wall is at x = 2.25, in the middle of its cells, and pose noise reaches past it."""
+    frames = render_frames(ROOM, [(2.24, 0.1, 1.5)], frame_count=100)
+    for frame in frames:
+        rays = np.indices(frame.depth.shape)[::-1].T - frame.intrinsics[2:]
+        rays = np.dstack([rays / frame.intrinsics[:2], np.ones(rays.shape[:2])])
+        frame.depth[(rays @ frame.rotation[0] > 0).T] = 0
+    cells = get_cells(merge_frames(MODEL.create_state(), frames))
+    assert (cells[3] == CELL_FREE).any()
+    assert not (cells[4, 1:] == CELL_FREE).any()  # The camera itself is at y = 0.

@@ -1,0 +1,41 @@
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from tilemesh.nodes.revalidation_messages import ConflictReply
+from tilemesh.protocol.geometry import CELL_OCCUPIED
+from tilemesh.protocol.messages import Quality
+
+
+def find_occupied_cells(swarm):
+    """Return a (tile, cell) mask of the tablet's map."""
+    is_occupied = np.zeros((swarm.plan.grid.tile_count, 8, 8, 6), bool)
+    for coded in swarm.read_tablet_views():
+        view = swarm.model.decode_view(coded.data, Quality(coded.quality))
+        is_occupied[coded.tile] = view.cells == CELL_OCCUPIED
+    return is_occupied
+
+
+@pytest.mark.parametrize("delivers_replies", [True, False])
+def test_scouts_remove_the_phantom_of_a_lost_scout(start_swarm, delivers_replies):
+    """The others read the tiles before the phantom appeared, and have nothing new to write."""
+    swarm = start_swarm(
+        "duration_s=200", "building.floors=1", "sensor.width=32", "sensor.height=24"
+    )
+    swarm.accept_delivery = lambda e: delivers_replies or not isinstance(e.message, ConflictReply)
+    swarm.run_for(120)
+    was_occupied, scout_id = find_occupied_cells(swarm), swarm.scout_ids[0]
+    frame = swarm.world.render_frame(scout_id, 0)
+    frame = replace(frame, position=np.array([8.1, 7.1, 2.0]), depth=np.full_like(frame.depth, 0.8))
+    for _ in range(6):
+        swarm.get_node(scout_id).handle_sensor_frame(swarm.now, frame)
+    swarm.get_node(scout_id).handle_sensor_frame = lambda now, frame: None
+
+    def count_phantom_cells():
+        return np.count_nonzero((find_occupied_cells(swarm) & ~was_occupied)[5, :3, 4:, 3:5])
+
+    swarm.wait_until(lambda: count_phantom_cells() >= 5)
+    swarm.simulator.kill_node(scout_id)
+    swarm.run_for(30)
+    assert (count_phantom_cells() == 0) == delivers_replies
