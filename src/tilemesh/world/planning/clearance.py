@@ -9,11 +9,14 @@ from numpy.typing import NDArray
 
 from tilemesh.protocol.geometry import Vector
 from tilemesh.world.arrays import FloatArray
+from tilemesh.world.triangles import find_closest_point
 from tilemesh.world.vectors import cross, dot, get_row, subtract
 
 CLEARANCE_LEVELS: Final = 255
 """A voxel's clearance is stored in this many steps up to the truncation distance, rounded down."""
 
+_ROUNDING_LEVELS: Final = 1e-9
+"""Within this, the plane's distance is used, whose rounding is the same all along a flat wall."""
 _MAX_ADVANCE_STEPS: Final = 24
 
 
@@ -23,34 +26,11 @@ def _get_corners(triangle: FloatArray) -> tuple[Vector, Vector, Vector]:
 
 
 @njit(cache=True)
-def _measure_edge_distance(point: Vector, start: Vector, end: Vector, normal: Vector) -> float:
-    """Return the squared distance to an edge, or inf if `point` is on the triangle's side of it."""
-    edge, offset = subtract(end, start), subtract(point, start)
-    if dot(cross(edge, offset), normal) > 0:
-        return math.inf
-    projection = dot(offset, edge)
-    fraction = min(max(projection / max(dot(edge, edge), 1e-24), 0.0), 1.0)
-    return max(dot(offset, offset) - fraction * (2 * projection - fraction * dot(edge, edge)), 0)
-
-
-@njit(cache=True)
 def _compute_normal(a: Vector, b: Vector, c: Vector) -> Vector:
     """Return the unit normal, or a zero vector for a degenerate triangle."""
     x, y, z = cross(subtract(b, a), subtract(c, a))
     length = math.sqrt(x * x + y * y + z * z)
     return (x / length, y / length, z / length) if length > 1e-12 else (0.0, 0.0, 0.0)
-
-
-@njit(cache=True)
-def _measure_triangle_distance(
-    point: Vector, a: Vector, b: Vector, c: Vector, normal: Vector
-) -> float:
-    squared = min(
-        _measure_edge_distance(point, a, b, normal),
-        _measure_edge_distance(point, b, c, normal),
-        _measure_edge_distance(point, c, a, normal),
-    )
-    return abs(dot(subtract(point, a), normal)) if squared == math.inf else math.sqrt(squared)
 
 
 @njit(cache=True)
@@ -73,8 +53,11 @@ def rasterize_clearance(triangles: FloatArray, truncation: float, grid: NDArray[
                 for z in range(low[2], high[2]):
                     point = (float(x), float(y), float(z))
                     # The distance to the plane is a cheap lower bound.
-                    if abs(dot(subtract(point, a), normal)) * scale < grid[x, y, z]:
-                        level = _measure_triangle_distance(point, a, b, c, normal) * scale
+                    level = abs(dot(subtract(point, a), normal)) * scale
+                    if level < grid[x, y, z]:
+                        exact_level = math.sqrt(find_closest_point(point, a, b, c)[0]) * scale
+                        if exact_level > level + _ROUNDING_LEVELS:
+                            level = exact_level
                         if level < grid[x, y, z]:
                             grid[x, y, z] = int(level)
 
@@ -91,9 +74,7 @@ def measure_clearance(triangles: FloatArray, position: FloatArray) -> float:
             below = min(a[axis], b[axis], c[axis]) - point[axis]
             box_distance = max(box_distance, below, point[axis] - max(a[axis], b[axis], c[axis]))
         if box_distance < nearest:
-            nearest = min(
-                nearest, _measure_triangle_distance(point, a, b, c, _compute_normal(a, b, c))
-            )
+            nearest = min(nearest, math.sqrt(find_closest_point(point, a, b, c)[0]))
     return nearest
 
 
