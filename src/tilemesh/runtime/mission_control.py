@@ -3,6 +3,7 @@
 from collections.abc import Collection, Iterable, Sequence
 from typing import Any, Final, Literal
 
+from tilemesh.runtime.faults.events import list_fault_events
 from tilemesh.runtime.faults.injector import Driver, FaultInjector
 from tilemesh.runtime.faults.targets import LeaderLoads
 from tilemesh.runtime.host import TELEMETRY_INTERVAL_S
@@ -28,6 +29,7 @@ class MissionControl:
         self._mission = mission
         self._node_ids = {name: node_id for node_id, name in enumerate(mission.names)}
         self._planned_leader_loads = planned_leader_loads
+        self._fault_times_s = [fault.at_s for _, fault in list_fault_events(mission.scenario)]
         self._violations: dict[str, str] = {}
         self._drained_since_s: float | None = None
 
@@ -93,7 +95,7 @@ class MissionControl:
         """Return whether no fault is to begin, all clients are done and all shards agree."""
         scenario = self._mission.scenario
         timeout_s = scenario.duration_s + scenario.drain_s
-        if any(now < fault.at_s <= timeout_s for fault in scenario.faults):
+        if any(now < at_s <= timeout_s for at_s in self._fault_times_s):
             return False
         shards: dict[str, dict[int, Any]] = {}
         for node_id, name in enumerate(self._mission.names):
