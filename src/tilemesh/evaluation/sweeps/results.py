@@ -50,7 +50,7 @@ def _create_row(result: SweepResult) -> Row:
         if isinstance(value, dict):
             row |= {f"{key}.{name}": item for name, item in value.items()}
         elif key not in ("faults", "dropout", "format_version"):
-            row[key] = "; ".join(value) if isinstance(value, list | tuple) else value
+            row[key] = "; ".join(map(str, value)) if isinstance(value, list | tuple) else value
     return row
 
 
