@@ -69,3 +69,12 @@ nodes. Wall counts are cached, by positions rounded to 0.125 m.
   because the lag drains slowly. Only its growth counts now.
 - A node that was paused between a decision to send and its report got on the air just before the
   end of the pause. It failed a test once; such a command now takes the time of the resumption.
+
+## An independent check
+
+Twenty scripted nodes sent about 1,600 random frames on two channels, and a separate script recomputed
+every reception and carrier sense from the rules alone. The simulator matched in all 3,298 receptions.
+Processes got 6 to 9 receptions too many in each of three runs. The channel had waited for a node only
+until it could be on the air, but a node is deaf 0.2 ms earlier, so it kept a frame that ended during
+its turn. Waiting for every node at every frame end would serialize the processes, so a frame's end now
+waits for its own receivers only. Two further runs matched exactly.

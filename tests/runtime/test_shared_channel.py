@@ -265,6 +265,25 @@ def test_late_processes_get_exactly_the_receptions_of_the_simulator(tmp_path, mo
     assert launched.get_counters(3).frames_collided > 0
 
 
+def test_late_process_that_turns_to_sending_misses_the_end_of_a_frame(tmp_path, monkeypatch):
+    class Sender(create_sender(2, interval_s=0.5)):
+        next_s = 0.5
+
+    class Receiver(create_sender(1, interval_s=1000)):
+        next_s = 0.5001 + FRAME_TIME_S
+
+        def poll(self, now):
+            time.sleep(0.05)
+
+    def is_complete(t, telemetry):
+        return len(telemetry) == 5 and min(record.t for record in telemetry.values()) >= 2
+
+    monkeypatch.setattr(channel_process, "MAX_LAG_S", 1000)
+    world, nodes = create_line_world((0, 5, 10), 600), {1: Sender, 2: Receiver}
+    run = run_fake_mission(tmp_path, nodes, world, "run", monitor=is_complete)
+    assert run.list_events(2, "frame")[0]["sequence"] == 2
+
+
 def test_many_postponed_transmissions_lower_the_speed_and_invalidate_a_run():
     clock = MissionClock(2)
     governor = SpeedGovernor(clock)

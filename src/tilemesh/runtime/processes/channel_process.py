@@ -3,7 +3,8 @@
 Collisions depend on 0.2 ms, and processes are scheduled far less exactly. So a node runs only up
 to the time of its latest `Grant`, and answers each with a `NodeReport`. A node that is granted
 time `t` cannot be on the air before `t + TURNAROUND_S`, and the channel goes no further until it
-has the report. The result is that of the simulator, however late any process runs.
+has the report. It can stop listening at `t`, so its own later receptions wait for the report too.
+The result is that of the simulator, however late any process runs.
 
 The channel waits only while it is less than `MAX_LAG_S` behind the mission clock. Beyond that it
 proceeds, and may have to postpone a late node's frame, which counts as a stall of that node.
@@ -161,6 +162,8 @@ class ChannelProcess:
                 return clock.get_timeout(t, MAX_SLEEP_S)
             if t > self._now and t > self._forced_s and t >= self._get_horizon():
                 break
+            if t == channel.next_event_s and t > self._forced_s and self._awaits_receiver(t):
+                break
             self._now = max(self._now, t)
             if t == channel.next_event_s:
                 channel.run_next_event()
@@ -185,6 +188,16 @@ class ChannelProcess:
                 return horizon_s
             heappop(grants)
         return math.inf
+
+    def _awaits_receiver(self, t: float) -> bool:
+        """Return whether a receiver of a frame that ends at `t` may have stopped listening."""
+        return any(
+            self._now - TURNAROUND_S < granted_s < t
+            and (node := self._nodes.get(node_id)) is not None
+            and node.granted_s == granted_s
+            and self._channel.is_next_receiver(node_id)
+            for granted_s, node_id in self._grants
+        )
 
     def _send_grant(self, wake_s: float, node_id: int) -> None:
         node = self._nodes.get(node_id)

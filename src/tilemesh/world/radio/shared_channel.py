@@ -156,6 +156,13 @@ class SharedChannel:
         else:
             self._end_frame(signal)
 
+    def is_next_receiver(self, node_id: int) -> bool:
+        """Return whether the next event ends a frame for which the node is listening."""
+        (_, is_sensing, _, signal), radio = self._events[0], self._radios[node_id]
+        recipients = signal.transmission.recipients
+        is_addressed = radio.overhears or recipients == BROADCAST or node_id in recipients
+        return not is_sensing and is_addressed and radio.tuned_channel is signal.radio.tuned_channel
+
     def _schedule_event(self, t: float, signal: _Signal, *, is_sensing: bool) -> None:
         heappush(self._events, (t, is_sensing, next(self._sequence), signal))
         self.next_event_s = self._events[0][0]
