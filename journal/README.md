@@ -39,6 +39,7 @@ and the bugs. An entry's figures describe the commit that was measured. The curr
 | | [sensor-rendering](sensor-rendering.md) | Rasterize sensor frames instead of casting rays |
 | | [collapse-and-sensor-errors](collapse-and-sensor-errors.md) | Fit a collapse to the planned flights, and keep one ground truth per state of the building |
 | Runtime | [drivers](drivers.md) | Enforce all limits in one class that reads no clock, for processes and the simulator |
+| | [steered-flight](steered-flight.md) | Resolve each flight command into a complete leg, in shared memory and in a log that the scorer follows |
 | Testing | [audit](audit.md) | Replay the logs with a separate apply rule, from files alone |
 | | [fault-search](fault-search.md) | Draw faults from narrow mixes, and check each acknowledgement when it is sent |
 | | [independent-check](independent-check.md) | Check the promises with code that shares nothing with the implementation |
