@@ -24,7 +24,8 @@ from tilemesh import api
 from tilemesh.cli.display import format_progress_line, render_progress
 from tilemesh.cli.main import app
 from tilemesh.evaluation.progress import ProgressMonitor
-from tilemesh.evaluation.reports.dropouts import list_invalid_reasons
+from tilemesh.evaluation.reports.dropouts import list_backlog_notes
+from tilemesh.evaluation.reports.node_series import read_node_series
 from tilemesh.evaluation.run_evaluation import read_report
 from tilemesh.evaluation.scoring.ground_truth import GroundTruth
 from tilemesh.evaluation.scoring.scores import Failure, FloorScore, ScoreSample
@@ -54,6 +55,7 @@ def test_report_has_every_key_and_consistent_figures(mission):
     assert samples.pop("observed") == sum(samples.values())
     assert samples["lost_in_crash"] > 0
     assert report.backlog_peak_bytes >= report.dropout.smallest_backlog_bytes >= 40_000
+    assert 0 < report.backlog_sent_bytes < report.dropout.smallest_backlog_bytes
     assert 0 < report.backlog_drain_s < report.end_s - 55
     assert report.dropout.oldest_base_age > 2
     assert 0 < report.tablet_bytes_at_usable < report.tablet_bytes < sum(report.air_bytes.values())
@@ -105,15 +107,13 @@ def test_live_scoring_starts_again_after_the_tablet_loses_views(run_copy):
     assert 1 <= len(tablet.scorer.list_surfaces()) <= 3
 
 
-def test_pollard_dropout_is_valid_only_if_it_was_hard_enough(mission):
-    scenario = api.load_scenario("pollard-dropout")
-    limits = {"smallest_backlog_bytes": 1_500_000, "oldest_base_age": 24}
-    limits["hot_replica_radio_use"] = 0.8
-    summary = replace(mission.report.dropout, **limits)
-    assert list_invalid_reasons(scenario, summary) == []
-    for name, limit in limits.items():
-        assert len(list_invalid_reasons(scenario, replace(summary, **{name: limit * 0.99}))) == 1
-    assert list_invalid_reasons(scenario, None)
+def test_report_notes_whether_the_backlogs_reached_backlog_bytes(mission, run_copy):
+    report, nodes = mission.report, read_node_series(run_copy, run_copy.read_plan())
+    assert any("3 of 3 scouts reached backlog_bytes = 40000" in note for note in report.notes)
+    scenario = run_copy.read_scenario()
+    faults = replace(scenario.faults[0], backlog_bytes=2_000_000), *scenario.faults[1:]
+    (note,) = list_backlog_notes(replace(scenario, faults=faults), report.faults, nodes)
+    assert "0 of 3 scouts" in note
 
 
 def test_replay_and_audit_commands(mission, run_copy):

@@ -47,10 +47,6 @@ class SkewedNode:
     def get_deadline(self):
         return (self.inner.get_deadline() - self._offset_s) / self._rate + 1e-9
 
-    def hold_backlog(self, now, backlog_bytes, until_s):
-        now, until_s = (t * self._rate + self._offset_s for t in (now, until_s))
-        self.inner.hold_backlog(now, backlog_bytes, until_s)
-
 
 def _decode_if_known(payload):
     try:

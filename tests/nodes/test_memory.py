@@ -18,7 +18,6 @@ from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.replication.sharding.placement import plan_shards
 from tilemesh.runtime.node_platform import NodePlatform
 
-BACKLOG_BYTES = 1_500_000
 UNACCOUNTED_BYTES = 30_000
 """Fixed objects and the libraries' free lists, which the working memory's slack covers."""
 LARGE_FLOORS = ("building.width_m=64", "building.depth_m=64", "swarm.speed_m_s=4")
@@ -85,18 +84,8 @@ class TracedScout:
 
 
 @pytest.mark.parametrize("send_redundant", [False, True])
-def test_scout_accounts_for_a_full_outbox_and_its_return(world, send_redundant):
-    scout = TracedScout(world, 120 if send_redundant else 420, send_redundant=send_redundant)
-    scout.node.hold_backlog(0.0, BACKLOG_BYTES, 1e6)
-    scout.sense_frames()
-    assert scout.node.get_status()["backlog_bytes"] >= BACKLOG_BYTES
-    assert scout.peak_bytes > BACKLOG_BYTES
-    scout.reconnect()
-    assert scout.count_samples()["shed"] == 0
-
-
-def test_scout_without_a_link_sheds_samples_to_stay_within_its_memory(world):
-    scout = TracedScout(world, 700)
+def test_scout_without_a_link_sheds_samples_to_stay_within_its_memory(world, send_redundant):
+    scout = TracedScout(world, 700, send_redundant=send_redundant)
     scout.sense_frames()
     counts = scout.count_samples()
     assert counts["shed"] > 0

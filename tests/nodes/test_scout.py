@@ -14,7 +14,7 @@ from tilemesh.protocol.messages import (
     Unavailable,
 )
 
-DROPOUT = 'faults=[{at_s=20, kind="out_of_range", target="scouts", count=2, duration_s=30%s}]'
+DROPOUT = 'faults=[{at_s=20, kind="out_of_range", target="scouts", count=2, duration_s=30}]'
 HOT_TILES = ("merge.send_redundant=true", "merge.max_base_age=2", "swarm.hotspot_drones=4")
 
 
@@ -34,10 +34,10 @@ def count_samples(swarm):
     "overrides",
     [
         ("radio.duplicate=0.2", "radio.reorder=0.2"),
-        (*HOT_TILES, DROPOUT % ", backlog_bytes=60000"),
-        (DROPOUT % "",),
+        (*HOT_TILES, DROPOUT),
+        (DROPOUT,),
     ],
-    ids=["duplication", "held backlog", "coalesced backlog"],
+    ids=["duplication", "stale backlog", "backlog"],
 )
 def test_every_observed_sample_is_in_exactly_one_state(start_swarm, overrides):
     swarm = start_swarm("duration_s=55", *overrides)
@@ -50,6 +50,28 @@ def test_every_observed_sample_is_in_exactly_one_state(start_swarm, overrides):
     sample_counts = {r["delta"]: r["sample_count"] for r in swarm.read_history("submit")}
     assert counts["applied"] == sum(sample_counts[delta] for delta in acknowledged)
     assert len(acknowledged) == sum(version for version, _ in swarm.read_tiles().values())
+
+
+def test_scout_returns_with_full_memory_and_delivers_all_that_it_kept(start_swarm):
+    fault = '{at_s=15, kind="out_of_range", target="scouts", duration_s=75}'
+    site = ("building.width_m=48", "building.depth_m=48", "building.floors=1", "radio.range_m=200")
+    drones = ("swarm.drones=4", "swarm.speed_m_s=4", "swarm.memory_bytes=750000")
+    sensor = ("sensor.width=32", "sensor.height=24")
+    swarm = start_swarm(*site, *drones, *sensor, "duration_s=88", f"faults=[{fault}]")
+    scout = swarm.get_node(swarm.scout_ids[0])
+    swarm.run_for(89)
+    before, tiles = count_samples(swarm), scout._evidence.pending
+    kept_tiles = {tile for tile, pending in tiles.items() if pending.novelty_m2 >= 1}
+    assert before["shed"] > 0
+    assert scout.get_memory_bytes() > 0.75 * swarm.plan.memory_bytes
+    swarm.drain()
+    after, status = count_samples(swarm), scout.get_status()
+    assert after["shed"] == before["shed"]
+    assert after["applied"] - before["applied"] > 0.8 * before["buffered"]
+    assert kept_tiles <= swarm.read_tablet_map().keys()
+    assert status["backlog_bytes"] == 0
+    submits = {e.message for e in swarm.list_deliveries(Submit) if e.t > 89}
+    assert 0 < status["backlog_sent_bytes"] <= sum(len(submit.payload) for submit in submits)
 
 
 def test_duplicated_deltas_and_outcomes_change_nothing(start_swarm):
@@ -158,7 +180,7 @@ def test_redundant_writes_await_an_unresolved_backlog_for_180_s(start_swarm, mon
         start_write(scout, now, tile, write_class)
 
     monkeypatch.setattr(Scout, "_start_write", record_write_class)
-    swarm = start_swarm("duration_s=250", *HOT_TILES, DROPOUT % "")
+    swarm = start_swarm("duration_s=250", *HOT_TILES, DROPOUT)
     swarm.run_for(45)
     scouts = {i: swarm.get_node(i) for i in swarm.scout_ids if not swarm.get_node(i)._is_attached}
     swarm.accept_delivery = lambda e: (
@@ -178,7 +200,7 @@ def test_redundant_writes_await_an_unresolved_backlog_for_180_s(start_swarm, mon
 
 
 def test_returning_scout_resumes_redundant_writes_once_its_backlog_is_resolved(start_swarm):
-    swarm = start_swarm("duration_s=120", *HOT_TILES, DROPOUT % "")
+    swarm = start_swarm("duration_s=120", *HOT_TILES, DROPOUT)
     scouts = [swarm.get_node(scout_id) for scout_id in swarm.scout_ids]
     swarm.wait_until(lambda: any(scout._backlog.tiles for scout in scouts))
     scout = next(scout for scout in scouts if scout._backlog.tiles)

@@ -86,15 +86,8 @@ def test_frame_in_flight_at_a_pause_arrives_after_the_pause(tmp_path, mode):
 
 
 @both_drivers
-def test_out_of_range_cuts_both_directions_and_requests_a_backlog(tmp_path, mode):
-    class Holder(IdleNode):
-        def hold_backlog(self, now, backlog_bytes, until_s):
-            self.platform.record_event("hold", 0, size=backlog_bytes, until_s=until_s)
-
-    nodes = {
-        0: create_sender(4, 6, interval_s=0.1),
-        6: create_sender(0, interval_s=0.1, base=Holder),
-    }
+def test_out_of_range_cuts_both_directions(tmp_path, mode):
+    nodes = {0: create_sender(4, 6, interval_s=0.1), 6: create_sender(0, interval_s=0.1)}
     fault = create_fault("out_of_range", "hotspot_scouts", backlog_bytes=5000)
     run = run_fake_mission(tmp_path, nodes, create_world(8, faults=[fault]), mode)
     for node_id in (0, 6):
@@ -102,7 +95,6 @@ def test_out_of_range_cuts_both_directions_and_requests_a_backlog(tmp_path, mode
         assert count_between(times, 4, 6) == 0 < count_between(times, 6, 8)
     assert count_between(run.list_times(4, "frame"), 4, 6) > 0
     assert count_between(run.list_times(6, "sensor"), 4, 6) > 0
-    assert [(r["size"], r["until_s"]) for r in run.list_events(6, "hold")] == [(5000, 6)]
 
 
 @pytest.mark.parametrize(

@@ -28,7 +28,7 @@ from tilemesh.runtime.mission import Mission
 from tilemesh.runtime.node_platform import NodePlatform
 from tilemesh.runtime.radio_budget import RadioBudget
 from tilemesh.runtime.records import Counters, Telemetry
-from tilemesh.world.radio.links import LinkFault, LossProcess
+from tilemesh.world.radio.links import LossProcess
 from tilemesh.world.radio.transceiver import (
     RadioCommand,
     RadioEvent,
@@ -116,7 +116,6 @@ class NodeHost:
         self._has_polled = False
         self._deadline_s = now
         self._telemetry_s = now
-        self._pending_backlog: LinkFault | None = None
 
         carrier = self._drone or plan.entrance
         self._platform = NodePlatform(name, seed, disk, carrier, self._operation_time_s)
@@ -204,11 +203,6 @@ class NodeHost:
         self._blocked_until = max(self._blocked_until, until_s)
         self.wake_s = max(self.wake_s, until_s)
 
-    def notify_link_fault(self, link_fault: LinkFault) -> None:
-        """Make a scout build a backlog if `link_fault` asks for one."""
-        if link_fault.fault.backlog_bytes is not None and self.node_id in link_fault.nodes:
-            self._pending_backlog = link_fault
-
     def shut_down(self, now: float) -> None:
         """End this boot at the end of the mission."""
         if self.violation is None:
@@ -253,8 +247,6 @@ class NodeHost:
         if self._cycle_start_s is None:
             self._cycle_start_s = now
         if not self._has_polled:
-            if self._pending_backlog is not None:
-                self._start_backlog(now, self._pending_backlog)
             while arrivals and arrivals[0][0] <= self._cycle_start_s:
                 arrival_s, _, frame, distance_m = heappop(arrivals)
                 node.handle_radio_frame(now, frame, distance_m, now - arrival_s)
@@ -273,11 +265,6 @@ class NodeHost:
         earliest_s = now + _MIN_POLL_INTERVAL_S if self._has_polled else now
         self._deadline_s = max(node.get_deadline(), earliest_s)
         self._cycle_start_s, self._has_polled = None, False
-
-    def _start_backlog(self, now: float, link_fault: LinkFault) -> None:
-        self._pending_backlog = None
-        if hasattr(self.node, "hold_backlog"):
-            self.node.hold_backlog(now, link_fault.fault.backlog_bytes, link_fault.end_s)
 
     def _handle_sensor_frame(self, now: float) -> bool:
         """Deliver the buffered frame, and shed those that were taken while it waited."""

@@ -1,4 +1,4 @@
-"""Measures `out_of_range` faults, and decides whether `pollard-dropout` was as hard as defined."""
+"""Measures the return of scouts from `out_of_range` faults."""
 
 from collections import Counter
 from collections.abc import Sequence
@@ -15,9 +15,7 @@ from tilemesh.replication.sharding.placement import plan_shards
 from tilemesh.runtime.records import FaultRecord
 from tilemesh.scenario.schema import Scenario
 
-_SCENARIO_NAME: Final = "pollard-dropout"
-_MIN_BASE_AGE: Final = 24
-_MIN_RADIO_USE: Final = 0.8
+_REATTACHMENT_S: Final = 15.0
 _RADIO_WINDOW_S: Final = 10.0
 _COMPARISON_WINDOW_S: Final = 60.0
 
@@ -32,7 +30,7 @@ class DropoutSummary(msgspec.Struct, frozen=True, kw_only=True):
     oldest_base_age: int
     """In versions, over the deltas of those scouts that were refused after the return."""
     hot_replica_radio_use: float
-    """Mean over the replicas of the tile with the most writers, just before the return."""
+    """Mean over the last replicas of the tile with the most writers, just before the return."""
     drain_s: float | None
     """From the return until every backlog is empty; None if one never is."""
     largest_score_drop: float
@@ -40,6 +38,8 @@ class DropoutSummary(msgspec.Struct, frozen=True, kw_only=True):
     connected_ack_p99_before_s: float | None
     connected_ack_p99_during_s: float | None
     """Of the other scouts' deltas submitted in the 60 s before the return, and during the drain."""
+    sent_bytes: int | None = None
+    """The median over the scouts of the coded deltas that carried their backlogs."""
 
 
 def summarize_dropout(
@@ -82,32 +82,36 @@ def summarize_dropout(
         largest_score_drop=_find_largest_drop([s for s in samples if s.t >= return_s]),
         connected_ack_p99_before_s=compute_connected_p99(return_s - _COMPARISON_WINDOW_S, return_s),
         connected_ack_p99_during_s=compute_connected_p99(return_s, return_s + drain_s),
+        sent_bytes=int(np.median([_count_sent_bytes(node) for node in absent.values()])),
     )
 
 
-def list_invalid_reasons(scenario: Scenario, summary: DropoutSummary | None) -> list[str]:
-    if scenario.name != _SCENARIO_NAME:
-        return []
-    if summary is None:
-        return ["no scout went out of range"]
-    reasons = []
-    expected_bytes = max(fault.backlog_bytes or 0 for fault in scenario.faults)
-    if summary.smallest_backlog_bytes < expected_bytes:
-        reasons.append(
-            f"a scout's backlog peaked at {summary.smallest_backlog_bytes} bytes, "
-            f"below backlog_bytes = {expected_bytes}"
-        )
-    if summary.oldest_base_age < _MIN_BASE_AGE:
-        reasons.append(
-            f"the oldest refused base was {summary.oldest_base_age} versions old, "
-            f"below {_MIN_BASE_AGE}"
-        )
-    if summary.hot_replica_radio_use < _MIN_RADIO_USE:
-        reasons.append(
-            f"the hot tile's replicas used {summary.hot_replica_radio_use:.0%} of their radios "
-            f"before the return, below {_MIN_RADIO_USE:.0%}"
-        )
-    return reasons
+def list_backlog_notes(
+    scenario: Scenario, faults: Sequence[FaultRecord], nodes: Sequence[NodeSeries]
+) -> list[str]:
+    """Say for each fault with `backlog_bytes` how many of its scouts buffered that much."""
+    notes = []
+    for fault in faults:
+        expected_bytes = scenario.faults[fault.index].backlog_bytes
+        end_s = (fault.end_s or np.inf) + _REATTACHMENT_S
+        peak_bytes = [
+            node.backlog_bytes[(fault.at_s <= node.times_s) & (node.times_s <= end_s)].max(
+                initial=0
+            )
+            for node in nodes
+            if node.role == "scout" and node.name in fault.nodes
+        ]
+        if expected_bytes is not None and peak_bytes:
+            notes.append(
+                f"faults[{fault.index}]: {sum(size >= expected_bytes for size in peak_bytes)} of "
+                f"{len(peak_bytes)} scouts reached backlog_bytes = {expected_bytes}; their "
+                f"backlogs peaked at {min(peak_bytes):.0f} to {max(peak_bytes):.0f} bytes"
+            )
+    return notes
+
+
+def _count_sent_bytes(node: NodeSeries) -> int:
+    return sum(record.status.get("backlog_sent_bytes", 0) for record in node.final_records)
 
 
 def _find_drain_time(node: NodeSeries, return_s: float) -> float:
@@ -132,10 +136,8 @@ def _measure_hot_radio_use(
     if not writers:
         return 0.0
     ((hot_tile, _),) = Counter(tile for tile, _ in sorted(writers)).most_common(1)
-    placement = plan_shards(plan)
+    shard = plan_shards(plan).tile_shards[hot_tile]
+    _, members = max(node.shard_members.get(shard, (-1, [])) for node in nodes)
     window_s = (return_s - _RADIO_WINDOW_S, return_s)
-    used_bytes = [
-        np.diff(nodes[member].interpolate_radio_bytes(window_s))[0]
-        for member in placement.members[placement.tile_shards[hot_tile]]
-    ]
-    return round(float(np.mean(used_bytes)) / (_RADIO_WINDOW_S * plan.radio.bytes_per_s), 3)
+    used_bytes = [np.diff(nodes[member].interpolate_radio_bytes(window_s))[0] for member in members]
+    return round(float(np.mean(used_bytes or [0])) / (_RADIO_WINDOW_S * plan.radio.bytes_per_s), 3)

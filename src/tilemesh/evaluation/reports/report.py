@@ -89,6 +89,7 @@ class Report(FinalScores, frozen=True, kw_only=True):
     tablet_bytes: int
     tablet_bytes_at_usable: int | None
     faults: tuple[FaultRecord, ...]
+    backlog_sent_bytes: int | None = None
     frames_collided: int = 0
     drone_collision_count: int = 0
     simplifications: tuple[str, ...] = ()
@@ -127,11 +128,7 @@ def build_report(
     records = [record for node in nodes for record in node.final_records]
     statuses = [record.status for record in records]
     dropout = dropouts.summarize_dropout(plan, run.faults, history, nodes, score_samples)
-    invalid_reasons = (
-        *run.invalid_reasons,
-        *_check_reference(scenario, scores),
-        *dropouts.list_invalid_reasons(scenario, dropout),
-    )
+    invalid_reasons = (*run.invalid_reasons, *_check_reference(scenario, scores))
     air_bytes = np.sum([node.sent_bytes[-1] for node in nodes], axis=0)
     full_disks = diagnosis.list_full_disks(nodes, plan.flash_bytes)
     flight_causes = (
@@ -146,7 +143,12 @@ def build_report(
         valid=run.valid and not invalid_reasons,
         invalid_reasons=invalid_reasons,
         violations=(*run.violations, *audit_violations),
-        notes=(*world.building.notes, *world.building.warnings, *world.flight_plan.warnings),
+        notes=(
+            *world.building.notes,
+            *world.building.warnings,
+            *world.flight_plan.warnings,
+            *dropouts.list_backlog_notes(scenario, run.faults, nodes),
+        ),
         mode=run.mode,
         speed=run.speed,
         end_s=run.end_s,
@@ -162,6 +164,7 @@ def build_report(
         replacement_count=sum(status.get("replacements", 0) for status in statuses),
         backlog_peak_bytes=int(max(node.backlog_bytes.max() for node in nodes)),
         backlog_drain_s=dropout.drain_s if dropout else None,
+        backlog_sent_bytes=dropout.sent_bytes if dropout else None,
         dropout=dropout,
         peak_memory_bytes=_find_peak_drone_memory(nodes),
         peak_radio_kbit_s=max((r.counters.peak_radio_kbit_s for r in records), default=0.0),

@@ -14,7 +14,10 @@ from tilemesh.nodes.mesh_node import NodeContext
 from tilemesh.protocol.hardware import SensorFrame
 from tilemesh.protocol.messages import DeltaId, Outcome, Status, Submit
 
-_PENDING_TILE_BYTES: Final = 300
+MIN_NOVELTY_M2: Final = 0.15
+"""Less than this stays buffered until more is seen."""
+
+_PENDING_TILE_BYTES: Final = 380
 _DELTA_OVERHEAD_BYTES: Final = 600
 _GROWTH_M2: Final = 0.25
 
@@ -74,8 +77,8 @@ class Evidence:
     def get_buffered_bytes(self, tile: int) -> int:
         return self._store.get_tile_nbytes(tile)
 
-    def count_buffered_bytes(self) -> int:
-        return sum(map(self._store.get_tile_nbytes, self.pending))
+    def is_worth_writing(self, pending: PendingTile) -> bool:
+        return self._keeps_redundant or pending.novelty_m2 >= MIN_NOVELTY_M2
 
     def add_frame(self, now: float, frame: SensorFrame) -> Sequence[int]:
         """Buffer `frame`, and return the tiles that it sees."""
@@ -145,8 +148,8 @@ class Evidence:
         self._count_delta(delta, 1)
         return delta
 
-    def requeue_samples(self, delta: Delta) -> PendingTile:
-        """Coalesce the samples of a refused or never sent delta with the tile's buffer."""
+    def _requeue_samples(self, delta: Delta) -> PendingTile:
+        """Coalesce the samples of a refused delta with the tile's buffer."""
         tile, origin = delta.submit.tile, delta.origin
         self._count_delta(delta, -1)
         self._store.restore_samples(tile, delta.samples)
@@ -188,7 +191,7 @@ class Evidence:
         record_event("refuse", submit.tile, reason=outcome.status.name.lower(), **fields)
         self.delta_counts["refused"] += 1
         delta.origin.replaces = [submit.delta_id]
-        self.requeue_samples(delta).is_checked = True
+        self._requeue_samples(delta).is_checked = True
 
     def _count_delta(self, delta: Delta, sign: int) -> None:
         self.delta_bytes += sign * delta.nbytes

@@ -7,11 +7,10 @@ from tilemesh.model.scene_model import WORKING_MEMORY_BYTES
 from tilemesh.nodes.mesh_node import MeshNode
 from tilemesh.nodes.revalidation_messages import ConflictReply
 from tilemesh.nodes.scout.backlog import Backlog
-from tilemesh.nodes.scout.evidence import Evidence, PendingTile
+from tilemesh.nodes.scout.evidence import MIN_NOVELTY_M2, Evidence, PendingTile
 from tilemesh.nodes.scout.revalidation import Revalidator
 from tilemesh.nodes.scout.tile_writer import TileWriter
 from tilemesh.nodes.scout.write_schedule import (
-    MIN_NOVELTY_M2,
     NoveltyForecast,
     WriteClass,
     compute_flush_threshold,
@@ -26,6 +25,8 @@ from tilemesh.protocol.mission import MissionPlan
 _TICK_S: Final = 0.5
 _MEMORY_MARGIN_BYTES: Final = 90_000
 """Room for the driver's frame buffers and for what one sensor frame adds."""
+_RETURN_RESERVE_BYTES: Final = 60_000
+"""Kept free while out of range, so that the links and writes of the return shed no samples."""
 _DROPOUT_S: Final = 20.0
 """After this long without a gateway, buffered evidence returns as backlog."""
 _BACKLOG_PRECEDENCE_S: Final = 180.0
@@ -46,35 +47,23 @@ class Scout(MeshNode):
         self._writer = TileWriter(
             self._context, self._evidence, self._directory, self._forecast, self._revalidator
         )
-        self._backlog = Backlog(self._context, self._evidence, self._writer)
+        self._backlog = Backlog(self._evidence, self._writer)
         self._tick_s = self._sensed_s = now
         self._attached_s = math.inf
         self._is_attached = False
 
-    def hold_backlog(self, now: float, backlog_bytes: int, until_s: float) -> None:
-        """Coalesce nothing before `until_s`, or until deltas and samples fill `backlog_bytes`."""
-        self._backlog.hold(backlog_bytes, until_s)
-
     def handle_sensor_frame(self, now: float, frame: SensorFrame) -> None:
         self._sensed_s = self._tick_s = now
         self._revalidator.record_seen_tiles(self._evidence.add_frame(now, frame))
-        if not self._is_attached:
-            self._backlog.fit_held_deltas(now)
         self._enforce_memory_limit()
 
     def _enforce_memory_limit(self) -> None:
         limit_bytes = self._context.plan.memory_bytes - _MEMORY_MARGIN_BYTES
+        if not self._is_attached:
+            limit_bytes -= _RETURN_RESERVE_BYTES
         while self.get_memory_bytes() > limit_bytes:
-            if not self._free_memory():
+            if not (self._evidence.evict_cache_entry() or self._evidence.shed_least_novel_tile()):
                 break
-
-    def _free_memory(self) -> bool:
-        """Give up the cheapest thing: cached tiles and frames, separate deltas, then samples."""
-        return (
-            self._evidence.evict_cache_entry()
-            or self._backlog.coalesce_tile()
-            or self._evidence.shed_least_novel_tile()
-        )
 
     def _handle_message(self, now: float, source: int, message: Message) -> None:
         if isinstance(message, ConflictReply):
@@ -93,11 +82,8 @@ class Scout(MeshNode):
         self._track_attachment(now)
         if self._is_attached:
             self._writer.poll(now)
-            if not self._backlog.coalesce_tile():
-                self._start_writes(now)
-                self._revalidate_tiles(now)
-            else:
-                self._tick_s = now + 0.01
+            self._start_writes(now)
+            self._revalidate_tiles(now)
             self._enforce_memory_limit()
 
     def get_deadline(self) -> float:
@@ -116,13 +102,14 @@ class Scout(MeshNode):
 
     def get_status(self) -> dict[str, Any]:
         evidence = self._evidence
-        has_work = any(self._is_worth_writing(pending) for pending in evidence.pending.values())
+        has_work = any(map(evidence.is_worth_writing, evidence.pending.values()))
         return {
             **super().get_status(),
             "samples": evidence.get_sample_counts(),
             "deltas": dict(evidence.delta_counts),
             "outbox_bytes": evidence.delta_bytes,
             "backlog_bytes": self._backlog.count_bytes(),
+            "backlog_sent_bytes": self._writer.backlog_sent_bytes,
             "pending_tiles": len(evidence.pending),
             "pending_novelty_m2": round(sum(p.novelty_m2 for p in evidence.pending.values()), 1),
             "is_drained": not (has_work or evidence.delta_bytes),
@@ -130,15 +117,12 @@ class Scout(MeshNode):
 
     def _track_attachment(self, now: float) -> None:
         was_attached, self._is_attached = self._is_attached, self._mesh.is_attached(now)
+        if now - self._attached_s > _DROPOUT_S:
+            self._backlog.record_outage(now)
         if self._is_attached:
-            if now - self._attached_s > _DROPOUT_S:
-                self._backlog.begin_return(now)
             self._attached_s = now
         elif was_attached:
             self._writer.suspend_writes()
-
-    def _is_worth_writing(self, pending: PendingTile) -> bool:
-        return self._context.plan.send_redundant or pending.novelty_m2 >= MIN_NOVELTY_M2
 
     def _rank_tile(self, now: float, tile: int, pending: PendingTile) -> tuple[float, WriteClass]:
         """Return how urgent the tile is, with 1 meaning due, and its write class."""
@@ -157,7 +141,7 @@ class Scout(MeshNode):
     def _start_writes(self, now: float) -> None:
         """Fill each write class's window, the most urgent tile first."""
         writer, pending_tiles = self._writer, self._evidence.pending
-        self._retire_backlog_tiles()
+        self._backlog.remove_resolved_tiles()
         free_counts = {
             write_class: write_class.window - writer.count_active_writes(write_class)
             for write_class in WriteClass
@@ -166,7 +150,7 @@ class Scout(MeshNode):
             free_counts[WriteClass.REDUNDANT] = 0
         candidates = []
         for tile, pending in pending_tiles.items():
-            if self._is_worth_writing(pending):
+            if self._evidence.is_worth_writing(pending):
                 priority, write_class = self._rank_tile(now, tile, pending)
                 if priority >= _PIGGYBACK_PRIORITY and free_counts[write_class] > 0:
                     candidates.append((priority, tile, write_class))
@@ -223,16 +207,3 @@ class Scout(MeshNode):
             self._writer.start_write(now, tile, write_class)
         elif delta := self._evidence.fit_delta(tile, *base):
             self._writer.query_outcome(now, delta, write_class)
-
-    def _retire_backlog_tiles(self) -> None:
-        """Forget backlog tiles whose evidence from before the reconnection is resolved."""
-        backlog = self._backlog
-        for tile in list(backlog.tiles):
-            pending = self._evidence.pending.get(tile)
-            is_waiting = (
-                pending is not None
-                and pending.first_seen_s <= backlog.returned_s
-                and self._is_worth_writing(pending)
-            )
-            if not is_waiting and not self._writer.get_delta_bytes(tile):
-                backlog.tiles.discard(tile)

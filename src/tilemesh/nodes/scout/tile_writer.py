@@ -12,10 +12,10 @@ from typing import Final
 
 from tilemesh.model.field.views import TileView
 from tilemesh.nodes.mesh_node import NodeContext
-from tilemesh.nodes.scout.evidence import Delta, Evidence
+from tilemesh.nodes.scout.evidence import MIN_NOVELTY_M2, Delta, Evidence
 from tilemesh.nodes.scout.revalidation import Revalidator
 from tilemesh.nodes.scout.tile_reader import TileReader
-from tilemesh.nodes.scout.write_schedule import MIN_NOVELTY_M2, NoveltyForecast, WriteClass
+from tilemesh.nodes.scout.write_schedule import NoveltyForecast, WriteClass
 from tilemesh.nodes.shard_directory import ShardDirectory
 from tilemesh.protocol.hardware import TrafficClass
 from tilemesh.protocol.messages import (
@@ -57,6 +57,7 @@ class _Write:
     is_answered: bool = True
     """The target has replied since the last transmission, so the deadline is not a timeout."""
     timeout_count: int = 0
+    is_payload_sent: bool = False
 
 
 class TileWriter:
@@ -75,6 +76,8 @@ class TileWriter:
         self._revalidator = revalidator
         self._reader = TileReader(context, directory)
         self._writes: dict[int, _Write] = {}
+        self.backlog_sent_bytes = 0
+        """Coded deltas of the backlog, each counted once."""
 
     def __len__(self) -> int:
         return len(self._writes)
@@ -197,6 +200,10 @@ class TileWriter:
             now, write.target, message, traffic_class, key=write.tile, priority=priority
         )
         write.is_answered = not is_queued
+        if is_queued and isinstance(message, Submit) and not write.is_payload_sent:
+            write.is_payload_sent = True
+            if write.write_class is WriteClass.BACKLOG:
+                self.backlog_sent_bytes += len(message.payload)
         hop_count = min(16.0, self._context.mesh.estimate_cost(write.target))
         backoff = 1 + 0.5 * min(write.timeout_count, 4) * self._context.platform.random.random()
         round_trip_s = max(route.round_trip_s, _TIMEOUT_PER_HOP_S * hop_count)

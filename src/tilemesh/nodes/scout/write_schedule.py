@@ -13,9 +13,6 @@ from tilemesh.protocol.hardware import TrafficClass
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.replication.admission.write_throttle import REDUNDANT_PRIORITY
 
-MIN_NOVELTY_M2: Final = 0.15
-"""Less than this stays buffered until more is seen."""
-
 _FLUSH_THRESHOLD_M2_S: Final = 0.6
 """Per tile that a replica's radio must serve, at 250 kbit/s: small sites have air time to spare."""
 _MIN_FLUSH_THRESHOLD_M2_S: Final = 2.0

@@ -94,9 +94,7 @@ class NodeProcess:
                     timeout_ms = 1000 * clock.get_timeout(host.wake_s, MAX_SLEEP_S)
                 for descriptor, _ in poller.poll(timeout_ms):
                     if descriptor != self._socket.fileno():
-                        link_fault = self._supervisor.recv()
-                        self._mission.links.add_fault(link_fault)
-                        host.notify_link_fault(link_fault)
+                        self._mission.links.add_fault(self._supervisor.recv())
                 if self._report_socket is None:
                     self._run_due_events()
                 else:

@@ -121,8 +121,6 @@ class Simulator:
 
     def add_link_fault(self, link_fault: LinkFault) -> None:
         self.mission.links.add_fault(link_fault)
-        for host in self.hosts.values():
-            host.notify_link_fault(link_fault)
 
     def _schedule_host(self, host: NodeHost) -> None:
         self._scheduled_s[host.node_id] = host.wake_s
