@@ -147,14 +147,14 @@ def _score_ray(
 @compile_kernel
 def _score_window(
     pixels: Pixels, camera: Floats, direction: int, center: _Point, is_mapped: bool, is_far: bool
-) -> tuple[int, int, int]:
-    """Return the sums of `_score_ray` over the rays near a patch, and their count."""
+) -> tuple[int, int, bool, int]:
+    """Sum `_score_ray` near a patch. Also return whether it is in open air, and the ray count."""
     axis, (height, width) = direction >> 1, pixels.shape
     row, column, depth = _project_point(camera, axis, center)
     radius = min(_REACH * camera[4, 0] / depth, width) + 0.5
     stride = int(radius / 3) + 1
     first_row, first_column = max(0, int(row - radius + 1)), max(0, int(column - radius + 1))
-    miss_score = drop_score = ray_count = 0
+    miss_score = drop_score = hit_count = ray_count = 0
     for i in range(first_row, min(height, int(row + radius) + 1), stride):
         for j in range(first_column, min(width, int(column + radius) + 1), stride):
             pixel = as_int(pixels[i, j])
@@ -162,12 +162,19 @@ def _score_window(
             miss_vote, drop_vote = _score_ray(end, pixel, direction, center, is_mapped, is_far)
             miss_score += miss_vote
             drop_score += drop_vote
+            hit_count += miss_vote < 0
             ray_count += 1
     solid = center[0] - get_direction_sign(direction) * _HALF_THICKNESS, center[1], center[2]
     projection = _project_point(camera, axis, solid)
-    if _get_depth(camera, _get_nearest_pixel(pixels, projection)) <= projection[2]:
-        miss_score = min(miss_score, 0)
-    return miss_score, drop_score, ray_count + 1
+    solid_overshoot = _get_depth(camera, _get_nearest_pixel(pixels, projection)) - projection[2]
+    overshoot = _get_depth(camera, _get_nearest_pixel(pixels, (row, column, depth))) - depth
+    is_open = hit_count == 0 and solid_overshoot > 0 and overshoot > _REACH
+    return (
+        miss_score if solid_overshoot > 0 else min(miss_score, 0),
+        drop_score,
+        is_open,
+        ray_count + 1,
+    )
 
 
 @compile_kernel
@@ -183,9 +190,10 @@ def _has_core_hit(pixels: Pixels, camera: Floats, direction: int, center: _Point
 
 
 @compile_kernel
-def _is_edge_on(coverage: Shorts, site: int, patch: int, center: _Point) -> bool:
-    """Return whether the camera lies in the plane that a patch and its neighbours span."""
+def _measure_sheet(coverage: Shorts, site: int, patch: int, center: _Point) -> tuple[bool, bool]:
+    """Return whether a patch and its neighbours are seen edge-on, and whether they span a plane."""
     distance, height, squared_norm = as_int(coverage[site, patch]), center[0], 1.0
+    is_wide = True
     for lateral_axis in (1, 2):
         rise = run = 0
         for step in (-1, 1):
@@ -193,11 +201,11 @@ def _is_edge_on(coverage: Shorts, site: int, patch: int, center: _Point) -> bool
             gap = measure_gap(coverage, other, patch, distance)
             if abs(gap) < _MAX_SLOPE * CELL_UNITS:
                 rise, run = rise + step * gap, run + CELL_UNITS
-        slope = rise / max(run, 1)
+        slope, is_wide = rise / max(run, 1), is_wide and run > 0
         height -= slope * center[lateral_axis]
         squared_norm += slope * slope
     squared_range = center[0] ** 2 + center[1] ** 2 + center[2] ** 2
-    return height * height < _MIN_INCIDENCE_SINE**2 * squared_norm * squared_range
+    return height * height < _MIN_INCIDENCE_SINE**2 * squared_norm * squared_range, is_wide
 
 
 @compile_kernel
@@ -239,15 +247,19 @@ def vote_on_patches(
         is_confirmed = drop_votes < 0 or (miss_votes < 0 and axis != _Z_AXIS)
         overshoot = abs(end[0]) - abs(center[0])
         if not is_confirmed and overshoot > (_HALF_THICKNESS if is_behind else -_HALF_THICKNESS):
-            miss_votes, drop_votes, count = _score_window(
+            miss_votes, drop_votes, is_open, count = _score_window(
                 pixels, camera, direction, center, is_mapped, is_far
             )
             ray_count += count
-            if miss_votes > 0:
+            if miss_votes > 0 or (is_open and is_mapped):
                 if len(coverage) == 0:
                     coverage = scatter_patches(patches)
                     ray_count += (2 * SITE_COUNT + 6 * len(patches)) // _RAY_OPERATIONS
-                miss_votes *= not _is_edge_on(coverage, site, patch, center)
+                is_edge_on, is_wide = _measure_sheet(coverage, site, patch, center)
+                if is_edge_on:
+                    miss_votes = 0
+                elif is_open and is_wide and is_mapped:  # No sheet hides between rays.
+                    miss_votes = _MAX_FRAME_SCORE
                 ray_count += 3
         elif not is_behind and -overshoot > LAYER_TOLERANCE / CELL_UNITS:
             # New surface within the patch's own site, such as a fallen slab, replaces the patch.
