@@ -13,11 +13,11 @@ import random
 
 import raptorq
 
-from benchmarks.mesh_throughput import Workload
-from tests.network.testbed import list_chain_positions
 from tilemesh.network.link.frames import DATA_OVERHEAD_BYTES
 from tilemesh.protocol.hardware import TrafficClass
 from tilemesh.protocol.mission import FRAME_OVERHEAD_BYTES, RadioSpec
+from tilemesh.runtime.simulator.mesh_testbed import MeshTestbed, list_chain_positions
+from tilemesh.runtime.simulator.mesh_workloads import Workload
 
 RADIO = RadioSpec()
 FRAME_COST_BYTES = FRAME_OVERHEAD_BYTES + DATA_OVERHEAD_BYTES + 2
@@ -59,10 +59,9 @@ def measure_coding(mean_size, loss):
 
 
 def measure_retransmission(mean_size, loss):
-    workload = Workload(list_chain_positions(2), 0, RADIO.frame_bytes, loss=loss)
-    workload.add_bulk_flow(1, [0], TrafficClass.FEED, mean_size, backlog_bytes=12_000)
-    workload.testbed.run_for(130)
-    return workload.bulk_bytes.total() / 120
+    workload = Workload(MeshTestbed(list_chain_positions(2), loss=loss))
+    workload.add_flow(1, [0], TrafficClass.FEED, window=30_000 // mean_size, size=mean_size)
+    return workload.measure(120)["goodput_B_s"]
 
 
 def print_comparison():

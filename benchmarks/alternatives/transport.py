@@ -57,7 +57,7 @@ class MeshEndpoint:
         """Run the periodic work."""
 
     def handle_radio_frame(self, now: float, frame: bytes, distance_m: float, age_s: float) -> None:
-        for source, message in self._mesh.handle_frame(now, frame):
+        for source, message in self._mesh.handle_frame(now, frame, distance_m, age_s):
             self._handle_message(now, source, message)
 
     def handle_sensor_frame(self, now: float, frame: SensorFrame) -> None:

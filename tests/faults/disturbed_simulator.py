@@ -170,8 +170,8 @@ class DisturbedSimulator(Simulator):
                     self.checker.check_acknowledgement(self.now, node_id, message.delta_id)
             return send(now, destination, payload, *arguments, **keywords)
 
-        def handle_and_disturb(now, frame):
-            deliveries, delayed = handle_frame(now, frame), self._delayed_messages[node_id]
+        def handle_and_disturb(now, *reception):
+            deliveries, delayed = handle_frame(now, *reception), self._delayed_messages[node_id]
             if self.now < self._message_faults_end_s:
                 deliveries = [d for d in deliveries if self._passes_message(d, delayed)]
             while delayed and delayed[0][0] <= self.now:

@@ -35,10 +35,10 @@ class MessageTap:
             self.record_sent(now, scout_id, decode_message(payload))
             return send(now, destination, payload, *arguments, **keywords)
 
-        def handle_and_filter(now, frame):
+        def handle_and_filter(now, *reception):
             return [
                 delivery
-                for delivery in handle_frame(now, frame)
+                for delivery in handle_frame(now, *reception)
                 if self.accept_delivery(now, scout_id, delivery[0], decode_message(delivery[1]))
             ]
 

@@ -6,15 +6,15 @@ import tracemalloc
 
 import pytest
 
-from benchmarks.mesh_throughput import Workload, create_feed, create_hotspot, measure_case
-from tests.network.testbed import Testbed, create_plan, list_chain_positions
 from tilemesh.network.buffers import MEMORY_LIMIT_BYTES
 from tilemesh.protocol.hardware import TrafficClass
+from tilemesh.runtime.simulator.mesh_testbed import MeshTestbed, list_chain_positions
+from tilemesh.runtime.simulator.mesh_workloads import Workload, create_feed, create_hotspot
 
 
 @pytest.mark.parametrize(("loss", "min_goodput"), [(0.3, 17_000), (0.5, 11_000)])
 def test_the_feed_fills_the_tablet_radio_and_is_shared_fairly(loss, min_goodput):
-    result = measure_case("feed", 25, frame_bytes=250, loss=loss, seed=11)
+    result = create_feed(loss=loss, seed=11).measure(25)
     assert result["goodput_B_s"] > min_goodput
     assert result["jain_index"] > 0.9
     assert result["link_failures"] == result["drops"] == 0
@@ -22,10 +22,10 @@ def test_the_feed_fills_the_tablet_radio_and_is_shared_fairly(loss, min_goodput)
 
 def test_a_replica_under_fifty_senders_still_sends_and_answers_quickly():
     workload = create_hotspot(frame_bytes=250, seed=11)
-    workload.testbed.run_for(40)
-    assert workload.bulk_bytes[1] / 30 > 5_000
-    assert min(workload.bulk_bytes[scout] for scout in workload.scouts) > 0
-    assert workload.bulk_bytes.total() / 30 > 15_000
+    workload.measure(30)
+    assert workload.delivered_bytes[1] / 30 > 5_000
+    assert min(workload.delivered_bytes[scout] for scout in workload.testbed.scout_ids) > 0
+    assert workload.delivered_bytes.total() / 30 > 15_000
     latencies_s = sorted(workload.latencies_s[TrafficClass.CONTROL])
     assert latencies_s[len(latencies_s) * 9 // 10] < 0.6
 
@@ -33,11 +33,11 @@ def test_a_replica_under_fifty_senders_still_sends_and_answers_quickly():
 def test_backpressure_around_a_ring_does_not_deadlock():
     angles = [2 * math.pi * index / 7 for index in range(7)]
     ring = [(35 * math.cos(angle), 35 * math.sin(angle), 0.0) for angle in angles]
-    workload = Workload([(500.0, 0.0, 0.0), *ring], 0, 250)
+    workload = Workload(MeshTestbed([(500.0, 0.0, 0.0), *ring]))
     for index in range(7):
-        workload.add_bulk_flow(index + 1, [(index + 3) % 7 + 1], TrafficClass.CATCH_UP)
-    workload.testbed.run_for(40)
-    assert workload.bulk_bytes.total() / 30 > 15_000
+        workload.add_flow(index + 1, [(index + 3) % 7 + 1], TrafficClass.CATCH_UP, window=18)
+    workload.measure(30)
+    assert workload.delivered_bytes.total() / 30 > 15_000
     assert workload.testbed.sum_counter("link_failures") == 0
 
 
@@ -45,14 +45,13 @@ def measure_mesh_bytes(testbed, node_id):
     """Return the traced bytes that are freed with one node's mesh."""
     gc.collect()
     before = tracemalloc.get_traced_memory()[0]
-    testbed.crash_node(node_id)
+    testbed.hosts[node_id].mesh = None
     gc.collect()
     return before - tracemalloc.get_traced_memory()[0]
 
 
 def create_hotspot_testbed():
-    plan = create_plan([(0.0, 0.0, 0.0), (5.0, 0.0, 0.0)], scout_count=200)
-    return Testbed(plan, scout_path=lambda *_: (1.0, 1.0, 1.0))
+    return MeshTestbed([(0.0, 0.0, 0.0), (5.0, 0.0, 0.0)], 200, lambda *_: (1.0, 1.0, 1.0))
 
 
 @pytest.mark.parametrize(
@@ -61,8 +60,9 @@ def create_hotspot_testbed():
         (lambda: create_hotspot(frame_bytes=250).testbed, (1, 2, 3, 4)),
         (lambda: create_feed(floor_count=4, frame_bytes=127).testbed, (1, 2, 5, 16)),
         (create_hotspot_testbed, (1, 2)),
+        (lambda: MeshTestbed([(30.0, 0.0, 0.0)] * 41, 1), (1, 41)),
     ],
-    ids=["hotspot", "feed", "crowd"],
+    ids=["hotspot", "feed", "crowd", "launch"],
 )
 def test_memory_accounting_covers_traced_memory(create_testbed, node_ids):
     tracemalloc.start()
@@ -91,8 +91,8 @@ def test_memory_accounting_covers_traced_memory(create_testbed, node_ids):
     ],
 )
 def test_relay_delay_counts_only_the_traffic_of_writes(traffic_class, is_counted):
-    testbed = Testbed(create_plan(list_chain_positions(3)))
-    testbed.run_for(3)
+    testbed = MeshTestbed(list_chain_positions(3))
+    testbed.run_for(15)
     for _ in range(10):
         assert testbed.send(0, 2, bytes(400), traffic_class)
     delays_s = []

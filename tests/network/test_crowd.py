@@ -1,15 +1,14 @@
 """Hundreds of scouts wait at the entrance when the first replicas land."""
 
-from tests.network.testbed import Testbed, create_plan
 from tilemesh.protocol.hardware import TrafficClass
+from tilemesh.runtime.simulator.mesh_testbed import MeshTestbed
 
 SCOUT_IDS = range(4, 304)
 
 
-def test_a_crowd_of_scouts_does_not_silence_a_replica():
+def test_a_crowd_of_scouts_does_not_silence_a_replica(radio):
     positions = [(0.0, 0.0, 0.0), (15.0, 0.0, 0.0), (15.0, 0.0, 3.0), (15.0, 5.0, 0.0)]
-    plan = create_plan(positions, scout_count=len(SCOUT_IDS), landing_times=[0, 2, 2, 2])
-    testbed = Testbed(plan, scout_path=lambda *_: (1.0, 1.0, 1.0))
+    testbed = MeshTestbed(positions, len(SCOUT_IDS), lambda *_: (1.0, 1.0, 1.0), **radio)
     served, accepted = set(), []
 
     def answer_request(node_id, source, payload):

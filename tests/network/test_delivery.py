@@ -4,15 +4,19 @@ import random
 
 import pytest
 
-from tests.network.testbed import Testbed, create_plan, list_chain_positions
 from tilemesh.network.mac.scheduler import CLASS_WEIGHTS
+from tilemesh.network.mesh import Mesh
 from tilemesh.network.packets import MAX_MESSAGE_BYTES
 from tilemesh.protocol.hardware import TrafficClass
+from tilemesh.runtime.simulator.mesh_testbed import MeshTestbed, list_chain_positions
 
 
 def create_pair(frame_bytes=250, **radio):
-    testbed = Testbed(create_plan(list_chain_positions(2), frame_bytes=frame_bytes), **radio)
+    testbed = MeshTestbed(list_chain_positions(2), frame_bytes=frame_bytes, **radio)
+    testbed.run_for(15)
+    testbed.send(1, 0, b"opens the link", TrafficClass.CONTROL)
     testbed.run_for(3)
+    assert testbed.deliveries.pop(0)
     return testbed
 
 
@@ -22,12 +26,12 @@ def list_payloads(testbed, node_id):
 
 @pytest.mark.parametrize("frame_bytes", [32, 127, 250, 1500])
 @pytest.mark.parametrize(
-    "radio",
+    "faults",
     [{"loss": 0.5}, {"burst_frames": 4}, {"duplicate": 0.3, "reorder": 0.3}],
     ids=["heavy_loss", "bursts", "duplicates_and_reordering"],
 )
-def test_a_link_delivers_every_message_exactly_once(frame_bytes, radio):
-    testbed = create_pair(frame_bytes, **radio)
+def test_a_link_delivers_every_message_exactly_once(frame_bytes, faults, radio):
+    testbed = create_pair(frame_bytes, **faults, **radio)
     idle_bytes = testbed.get_mesh(1).get_memory_bytes()
     generator = random.Random(frame_bytes)
     expected = {0: [], 1: []}
@@ -75,7 +79,7 @@ def test_small_messages_share_frames():
         testbed.send(1, 0, bytes(20), TrafficClass.CONTROL)
     testbed.run_for(1)
     assert len(testbed.deliveries[0]) == 100
-    assert testbed.sum_counter("data_frames") == 10
+    assert testbed.sum_counter("data_frames") == 1 + 10
 
 
 def test_a_keyed_message_replaces_its_queued_predecessor():
@@ -134,7 +138,7 @@ def test_a_starved_message_expires():
     while testbed.send(1, 0, bytes(4000), TrafficClass.REPLICATION, priority=3):
         pass
     testbed.on_delivery = lambda *_: (
-        testbed.now < 18 and testbed.send(1, 0, bytes(4000), TrafficClass.REPLICATION, priority=3)
+        testbed.now < 33 and testbed.send(1, 0, bytes(4000), TrafficClass.REPLICATION, priority=3)
     )
     testbed.run_for(20)
     assert b"stale" not in list_payloads(testbed, 0)
@@ -145,20 +149,21 @@ def test_frames_buffered_during_a_pause_are_void():
     testbed = create_pair(loss=0)
     frames = []
     testbed.on_transmission = lambda _, transmission: frames.append(transmission.frame)
-    testbed.cut_links.add((1, 0))
+    testbed.links.cut_pairs.add((1, 0))
     testbed.send(1, 0, b"late", TrafficClass.CONTROL)
     testbed.run_for(0.01)
-    assert testbed.get_mesh(0).handle_frame(testbed.now + 120, frames[0]) == []
+    testbed.hosts[0].clock_offset_s += 120
+    assert testbed.call_mesh(0, Mesh.handle_frame, frames[0], 30, 120) == []
 
 
 def test_multicast_reaches_direct_and_distant_destinations():
     positions = [*list_chain_positions(4), (30.0, 10.0, 0.0), (30.0, 20.0, 0.0)]
-    testbed = Testbed(create_plan(positions))
-    testbed.run_for(3)
+    testbed = MeshTestbed(positions)
+    testbed.run_for(15)
     generator = random.Random(1)
     payloads = [generator.randbytes(generator.randrange(1, 900)) for _ in range(60)]
     for payload in payloads:
-        assert testbed.multicast(1, [3, 4, 5], payload, TrafficClass.REPLICATION)
+        assert testbed.call_mesh(1, Mesh.multicast, [3, 4, 5], payload, TrafficClass.REPLICATION)
         testbed.run_for(generator.choice([0, 0.5]))
     testbed.run_for(10)
     assert testbed.sum_counter("multicast_frames") > 100

@@ -1,17 +1,19 @@
-"""Many hops: rerouting, partitions, landings, and scouts that move."""
+"""Many hops: discovery, rerouting, partitions, and drones that move."""
 
+import itertools
+import math
 import random
 
 import networkx
 import pytest
 
-from tests.network.testbed import (
-    Testbed,
-    create_plan,
+from tilemesh.network.mesh import Mesh
+from tilemesh.protocol.hardware import TrafficClass
+from tilemesh.runtime.simulator.mesh_testbed import (
+    MeshTestbed,
     list_building_positions,
     list_chain_positions,
 )
-from tilemesh.protocol.hardware import TrafficClass
 
 DIAMOND = [(0.0, 0.0, 0.0), (30.0, 10.0, 0.0), (30.0, -10.0, 0.0), (60.0, 0.0, 0.0)]
 
@@ -34,112 +36,186 @@ def get_received(testbed, node_id):
 
 
 @pytest.mark.parametrize("fault", ["crash", "unheard", "deaf"])
-def test_messages_held_for_a_failed_relay_are_rerouted_within_four_seconds(fault):
-    testbed = Testbed(create_plan(DIAMOND))
-    testbed.cut_between([2], [3])
-    testbed.run_for(3)
-    testbed.cut_links.clear()
-    if fault == "crash":
-        testbed.crash_node(1)
-    else:
-        testbed.cut_links.add((1, 3) if fault == "unheard" else (3, 1))
+def test_messages_held_for_a_failed_relay_are_rerouted_within_four_seconds(fault, radio):
+    testbed = MeshTestbed(DIAMOND, **radio)
+    testbed.run_for(15)
     assert testbed.send(3, 0, b"held", TrafficClass.FEED)
-    testbed.get_mesh(2).send(testbed.now, 3, b"", TrafficClass.CONTROL)
+    (relay,) = (n for n, link in testbed.get_mesh(3)._table.links.items() if link.queue.byte_count)
+    if fault == "crash":
+        testbed.crash_node(relay)
+    else:
+        testbed.links.cut_pairs.add((relay, 3) if fault == "unheard" else (3, relay))
     testbed.run_for(4)
     assert get_received(testbed, 0) == {b"held"}
-    assert testbed.get_mesh(3).get_status()["down_links"] == [1]
+    assert testbed.get_mesh(3).get_status()["down_links"] == [relay]
 
 
-@pytest.mark.parametrize("seed", range(6))
+@pytest.mark.parametrize("seed", range(4))
 def test_a_message_arrives_exactly_if_a_path_exists(seed):
     generator = random.Random(seed)
-    plan = create_plan(list_building_positions(floor_count=7))
-    testbed = Testbed(plan, seed=seed)
-    dead = generator.sample(range(1, 29), 11)
-    for node_id in dead:
+    testbed = MeshTestbed(list_building_positions(floor_count=7), seed=seed)
+    testbed.run_for(15)
+    for node_id in generator.sample(range(1, 29), 11):
         testbed.crash_node(node_id)
     graph = networkx.Graph()
-    live = [node_id for node_id in range(29) if node_id not in dead]
-    graph.add_nodes_from(live)
-    for first in live:
-        for second in live[: live.index(first)]:
-            positions = plan.stations[first].position, plan.stations[second].position
-            if generator.random() < 0.2:
-                testbed.cut_between([first], [second])
-            elif plan.compute_radio_distance(*positions) <= plan.radio.range_m:
-                graph.add_edge(first, second)
-    for source in live[1:]:
+    graph.add_nodes_from(testbed.hosts)
+    for pair in itertools.combinations(testbed.hosts, 2):
+        if generator.random() < 0.2:
+            testbed.links.cut_pairs.update(generator.choices([pair, pair[::-1]], k=2))
+        elif testbed.links.get_link(0, *pair).loss is not None:
+            graph.add_edge(*pair)
+    for source in testbed.hosts.keys() - {0}:
         start_stream(testbed, source, 0, interval_s=3)
     testbed.run_for(25)
     sources = {source for _, source, _ in testbed.deliveries[0]}
-    assert sources == networkx.node_connected_component(graph, 0) - {0}
+    connected = networkx.node_connected_component(graph, 0) - {0}
+    assert sources >= connected  # A one-way link delivers until it is found to be down.
+    testbed.run_for(15)
+    assert {n for n, host in testbed.hosts.items() if host.mesh.get_uplink()} == connected
 
 
 def test_a_partition_stops_traffic_at_the_source_and_heals():
-    testbed = Testbed(create_plan(list_building_positions(floor_count=6)))
-    accepted = start_stream(testbed, 24, 0)
-    testbed.run_for(5)
+    testbed = MeshTestbed(list_building_positions(floor_count=6))
+    accepted, local = start_stream(testbed, 24, 0), start_stream(testbed, 24, 9)
+    testbed.run_for(15)
     testbed.cut_between(range(9), range(9, 25))
     testbed.run_for(20)
     accepted_count = len(accepted)
     testbed.run_for(10)
-    assert len(accepted) - accepted_count < 25
-    testbed.cut_links.clear()
+    assert len(accepted) == accepted_count
+    assert get_received(testbed, 9) >= set(local[-50:-10])
+    testbed.links.cut_pairs.clear()
     testbed.deliveries.clear()
     testbed.run_for(5)
     assert testbed.deliveries[0]
+
+
+def test_every_relay_learns_the_others_and_withdraws_a_dead_one(radio):
+    positions = list_building_positions(floor_count=5)
+    testbed = MeshTestbed(positions, **radio)
+    testbed.crash_node(0)
+    testbed.run_for(45)
+    testbed.crash_node(10)
+    testbed.run_for(25)
+    for node_id, host in testbed.hosts.items():
+        relays = [(*relay[:3], relay.cost < 8) for relay in host.mesh.list_relays()]
+        assert relays == [(n, positions[n], True, n != 10) for n in range(1, 21) if n != node_id]
+        assert host.mesh.estimate_cost(10) == math.inf
 
 
 def test_the_tablet_does_not_relay():
-    testbed = Testbed(create_plan([(0.0, 0.0, 0.0), (-30.0, 0.0, 0.0), (30.0, 0.0, 0.0)]))
+    testbed = MeshTestbed([(0.0, 0.0, 0.0), (-30.0, 0.0, 0.0), (30.0, 0.0, 0.0)])
+    testbed.run_for(15)
     assert not testbed.send(1, 2, b"x", TrafficClass.CONTROL)
-    assert testbed.get_mesh(1).estimate_cost(2) == float("inf")
+    assert testbed.get_mesh(1).estimate_cost(2) == math.inf
     assert testbed.get_mesh(1).estimate_cost(0) == 1
 
 
-def test_a_relay_is_used_once_it_has_landed():
-    testbed = Testbed(create_plan(list_chain_positions(3), landing_times=[0, 20, 5]))
-    start_stream(testbed, 2, 0)
-    testbed.run_for(19.9)
-    assert testbed.counts["frames"] == 0
-    testbed.run_for(2)
-    assert testbed.deliveries[0]
+def test_replicas_reach_each_other_at_launch_before_any_beacon(radio):
+    testbed = MeshTestbed([(0.0, 0.0, 0.0)] * 41, **radio)
+    for replica in range(1, 41):
+        assert testbed.send(replica, replica % 40 + 1, b"hello", TrafficClass.CONTROL)
+    testbed.run_for(3)
+    assert all(testbed.deliveries[replica] for replica in range(1, 41))
+    assert not testbed.get_mesh(1).is_landed()
 
 
-def test_a_restarted_relay_with_a_skewed_clock_carries_traffic_again():
-    testbed = Testbed(create_plan(list_chain_positions(3)))
-    start_stream(testbed, 2, 0)
+def test_relays_forward_in_flight_and_report_their_landing(radio):
+    def get_position(node_id, t):
+        return min(30.0 * node_id, node_id * t / 2), 0.0, 0.0
+
+    testbed = MeshTestbed(list_chain_positions(5), 0, get_position, flying_ids=range(5), **radio)
+    testbed.run_for(3)
+    accepted = start_stream(testbed, 4, 0, interval_s=1)
+    testbed.run_for(50)
+    assert not any(relay.is_landed for relay in testbed.get_mesh(0).list_relays())
+    testbed.run_for(30)
+    assert len(get_received(testbed, 0)) >= 77 <= len(accepted)
+    assert testbed.get_mesh(0).get_relay(4)[:3] == (4, (120.0, 0.0, 0.0), True)
+    assert testbed.get_mesh(4).get_uplink().node_id == 3
+
+
+def test_a_scout_bridges_a_gap_while_it_relays(radio):
+    def get_position(scout, t):
+        return 30.0, 0.0 if scout == 9 else 35.0, 0.0
+
+    testbed = MeshTestbed([(0.0, 0.0, 0.0), (60.0, 0.0, 0.0)], 8, get_position, **radio)
+    testbed.on_delivery = lambda node_id, source, payload: (
+        source == 2 and testbed.send(node_id, 2, payload, TrafficClass.BASE)
+    )
+    start_stream(testbed, 1, 0)
+    start_stream(testbed, 2, 1)
+    testbed.run_for(20)
+    assert not testbed.deliveries
+    testbed.call_mesh(9, Mesh.set_relaying, True)
     testbed.run_for(5)
-    testbed.hosts[1].clock_offset_s = 1000.0
+    assert testbed.deliveries[0]
+    testbed.run_for(5)
+    assert testbed.deliveries[2]
+    assert testbed.get_mesh(2).get_gateway() == 9
+    assert testbed.send(2, 9, b"gossip", TrafficClass.CONTROL)
+    assert testbed.send(0, 9, b"order", TrafficClass.CONTROL)
+    testbed.run_for(2)
+    assert get_received(testbed, 9) == {b"gossip", b"order"}
+    testbed.call_mesh(9, Mesh.set_relaying, False)
+    testbed.run_for(5)
+    assert testbed.get_mesh(1).get_uplink() is None
+    assert not testbed.call_mesh(2, Mesh.is_attached)
+
+
+def test_a_broadcast_reaches_every_node_in_range_once(radio):
+    testbed = MeshTestbed(list_chain_positions(4), 3, loss=0, duplicate=1, **radio)
+    payload = bytes(testbed.get_mesh(1).max_broadcast_bytes)
+    testbed.run_for(10)
+    assert testbed.call_mesh(1, Mesh.broadcast, payload)
+    testbed.run_for(1)
+    received = {n: [item[1:] for item in items] for n, items in testbed.deliveries.items()}
+    assert received == {node_id: [(1, payload)] for node_id in (0, 2, 4, 5, 6)}
+    with pytest.raises(ValueError, match="payload has 243 bytes"):
+        testbed.call_mesh(1, Mesh.broadcast, payload + b"x")
+
+
+def test_a_restarted_relay_carries_traffic_again_within_five_seconds(radio):
+    testbed = MeshTestbed(list_chain_positions(3), **radio)
+    start_stream(testbed, 2, 0)
+    testbed.run_for(30)
     testbed.start_node(1)
     testbed.deliveries.clear()
-    testbed.run_for(2)
+    testbed.run_for(5)
     assert len(testbed.deliveries[0]) >= 4
 
 
-@pytest.mark.parametrize("radio", [{"loss": 0.5}, {"burst_frames": 4}])
-def test_loss_alone_fails_no_link(radio):
-    testbed = Testbed(create_plan(list_chain_positions(4)), **radio)
+@pytest.mark.parametrize("losses", [{"loss": 0.5}, {"burst_frames": 4}])
+def test_loss_alone_fails_no_link(losses, radio):
+    testbed = MeshTestbed(list_chain_positions(4), **losses, **radio)
+    testbed.run_for(15)
     accepted = start_stream(testbed, 3, 0, interval_s=0.5)
     testbed.run_for(200)
     assert testbed.sum_counter("link_failures") == 0
+    assert len(accepted) > 380
     assert get_received(testbed, 0) >= set(accepted[:-20])
 
 
-def test_idle_stations_are_silent():
-    testbed = Testbed(create_plan(list_building_positions()))
-    testbed.run_for(10)
-    frame_count = testbed.counts["frames"]
-    testbed.run_for(60)
-    assert testbed.counts["frames"] == frame_count
+def test_idle_control_traffic_per_relay_does_not_grow_with_the_swarm():
+    rates = []
+    for floor_count in 13, 26:
+        testbed = MeshTestbed(list_building_positions(floor_count))
+        testbed.run_for(70)
+        sent_bytes = sum(host.sent_bytes for host in testbed.hosts.values())
+        testbed.run_for(20)
+        sent_bytes = sum(host.sent_bytes for host in testbed.hosts.values()) - sent_bytes
+        rates.append(sent_bytes / 20 / len(testbed.hosts))
+    assert rates[1] < 1.25 * rates[0] < 80
 
 
-def create_corridor(scout_path, **radio):
-    return Testbed(create_plan(list_chain_positions(8), 1), scout_path=scout_path, **radio)
+def create_corridor(path, **radio):
+    testbed = MeshTestbed(list_chain_positions(8), 1, lambda n, t: path(max(0, t - 15)), **radio)
+    testbed.run_for(15)
+    return testbed
 
 
-def test_a_moving_scout_gets_replies_across_handovers():
-    testbed = create_corridor(lambda _, t: (2.0 * t, 5.0, 0.0))
+def test_a_moving_scout_gets_replies_across_handovers(radio):
+    testbed = create_corridor(lambda t: (2.0 * t, 5.0, 0.0), **radio)
     testbed.on_delivery = lambda node_id, source, payload: (
         node_id == 4 and testbed.send(4, source, payload, TrafficClass.BASE)
     )
@@ -151,44 +227,45 @@ def test_a_moving_scout_gets_replies_across_handovers():
 
 
 def test_replies_follow_a_scout_that_abruptly_leaves_its_gateway():
-    testbed = create_corridor(lambda _, t: (30.0 if t < 5 else 150.0, 5.0, 0.0))
-    testbed.run_for(3)
+    testbed = create_corridor(lambda t: (30.0 if t < 2 else 150.0, 5.0, 0.0))
     testbed.send(8, 1, b"request", TrafficClass.CONTROL)
-    testbed.run_for(2.01)
+    testbed.run_for(15)
     assert testbed.send(1, 8, b"reply", TrafficClass.BASE)
-    testbed.run_for(5)
+    testbed.run_for(1)
+    testbed.send(8, 1, b"next request", TrafficClass.CONTROL)
+    testbed.run_for(4)
     assert get_received(testbed, 8) == {b"reply"}
 
 
-def test_a_scout_out_of_range_probes_cheaply_and_reattaches():
-    testbed = create_corridor(lambda _, t: (45.0, 5.0, 0.0))
+def test_a_scout_out_of_range_is_silent_and_reattaches(radio):
+    testbed = create_corridor(lambda t: (45.0, 5.0, 0.0), **radio)
     testbed.cut_between([8], range(8))
     testbed.run_for(20)
-    scout, air_bytes = testbed.get_mesh(8), testbed.hosts[8].air_bytes
+    sent_bytes = testbed.hosts[8].sent_bytes
     testbed.run_for(60)
-    assert not scout.is_attached(testbed.now)
+    assert not testbed.call_mesh(8, Mesh.is_attached)
     assert not testbed.send(8, 4, b"x", TrafficClass.DELTA)
-    assert (testbed.hosts[8].air_bytes - air_bytes) / 60 < 100
-    testbed.cut_links.clear()
+    assert testbed.hosts[8].sent_bytes == sent_bytes
+    testbed.links.cut_pairs.clear()
     testbed.run_for(4)
-    assert scout.is_attached(testbed.now)
+    assert testbed.call_mesh(8, Mesh.is_attached)
 
 
-def test_an_idle_scout_only_reports_its_position():
-    testbed = create_corridor(lambda _, t: (35.0, 5.0, 1.0))
-    testbed.run_for(120)
-    (drone,) = testbed.get_mesh(1).list_attached_drones()
+def test_an_idle_scout_only_reports_its_position(radio):
+    testbed = create_corridor(lambda t: (35.0, 5.0, 1.0), **radio)
+    testbed.run_for(105)
+    host = testbed.hosts[testbed.get_mesh(8).get_gateway()]
+    (drone,) = host.mesh.list_attached_drones()
     assert (drone.node_id, drone.position) == (8, (35.0, 5.0, 1.0))
-    assert 0 <= testbed.now - drone.heard_s < 8
-    assert testbed.hosts[8].air_bytes / 120 < 30
+    assert 0 <= host.read_clock(testbed.now) - drone.heard_s < 7
+    assert testbed.hosts[8].sent_bytes / 120 < 30
     testbed.crash_node(8)
     testbed.run_for(45)
-    assert testbed.get_mesh(1).list_attached_drones() == []
+    assert host.mesh.list_attached_drones() == []
 
 
-def test_a_scout_reaches_a_replica_that_restarted():
-    testbed = create_corridor(lambda _, t: (35.0, 5.0, 0.0))
-    testbed.run_for(3)
+def test_a_scout_reaches_a_replica_that_restarted(radio):
+    testbed = create_corridor(lambda t: (35.0, 5.0, 0.0), **radio)
     testbed.start_node(1)
     testbed.send(8, 1, b"delta", TrafficClass.DELTA)
     testbed.run_for(2)

@@ -133,10 +133,12 @@ class Swarm:
         node = create_node(node_id, plan, platform, now)
         handle_frame = node._mesh.handle_frame
 
-        def handle_and_filter(now, frame):
+        def handle_and_filter(now, *reception):
             if self._injections:
                 return [self._injections.pop()]
-            return [d for d in handle_frame(now, frame) if self._record_delivery(now, node_id, d)]
+            return [
+                d for d in handle_frame(now, *reception) if self._record_delivery(now, node_id, d)
+            ]
 
         node._mesh.handle_frame = handle_and_filter
         return node

@@ -37,14 +37,17 @@ class PacketBuffer:
         self.relayed_write_bytes = 0
         self.local_bytes = [0] * CLASS_COUNT
         self.drops: Counter[str] = Counter()
-        self._memory_limit_bytes = MEMORY_LIMIT_BYTES[role]
-        self._class_limit_bytes = CLASS_LIMIT_BYTES[role]
-        self._relay_reserve_bytes = _RELAY_RESERVE_BYTES if role == "replica" else 0
+        self.set_role(role)
         self._relayed_bytes: dict[int, list[int]] = {}
         self._keyed_packets: dict[tuple[int, Hashable], Packet] = {}
         self._sent_counts = [0] * CLASS_COUNT
         self._total_waits_s = [0.0] * CLASS_COUNT
         self._longest_waits_s = [0.0] * CLASS_COUNT
+
+    def set_role(self, role: Role) -> None:
+        self._memory_limit_bytes = MEMORY_LIMIT_BYTES[role]
+        self._class_limit_bytes = CLASS_LIMIT_BYTES[role]
+        self._relay_reserve_bytes = _RELAY_RESERVE_BYTES if role == "replica" else 0
 
     def has_memory(self, byte_count: int, is_urgent: bool) -> bool:
         limit = self._memory_limit_bytes * (1.0 if is_urgent else _BULK_SHARE)

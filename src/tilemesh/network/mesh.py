@@ -9,17 +9,27 @@ import math
 from collections.abc import Hashable, Iterable
 from typing import Any, Final, NamedTuple
 
+from tilemesh.network.discovery import beacons
+from tilemesh.network.discovery.advertiser import Advertiser
+from tilemesh.network.discovery.beacons import HOP_COST, UNREACHABLE, decode_position
+from tilemesh.network.discovery.neighbours import NeighbourTable
 from tilemesh.network.link import frames
+from tilemesh.network.link.frames import MalformedFrameError
+from tilemesh.network.link.link import Link
 from tilemesh.network.link.link_table import LinkTable
+from tilemesh.network.mac.contention import Contention
 from tilemesh.network.mac.scheduler import Scheduler
-from tilemesh.network.packets import MAX_MESSAGE_BYTES, MAX_PRIORITY, Packet, PacketKind
-from tilemesh.network.routing.attachment import KEEP_ALIVE_INTERVAL_S, POSITION_FORMAT, ScoutRouter
-from tilemesh.network.routing.router import StationRouter
+from tilemesh.network.packets import MAX_MESSAGE_BYTES, MAX_PRIORITY, NO_NODE, Packet, PacketKind
+from tilemesh.network.routing.attachment import KEEP_ALIVE_INTERVAL_S, Attachment
+from tilemesh.network.routing.distance_vector import DistanceVector
+from tilemesh.network.routing.router import Router
 from tilemesh.protocol.geometry import Vector
 from tilemesh.protocol.hardware import Platform, TrafficClass, Transmission
-from tilemesh.protocol.mission import MissionPlan
+from tilemesh.protocol.mission import TABLET_ID, MissionPlan
 
-_FIXED_BYTES: Final = 6_000
+_FIXED_BYTES: Final = 14_000
+_ROUTER_MAINTENANCE_INTERVAL_S: Final = 0.5
+_SCOUT_MAINTENANCE_INTERVAL_S: Final = 1.0
 _POSITION_BYTES: Final = 250
 _POSITION_EXPIRY_S: Final = 1.5 * KEEP_ALIVE_INTERVAL_S
 _PAUSE_TIMEOUT_S: Final = 8.0
@@ -44,6 +54,28 @@ class AttachedDrone(NamedTuple):
     position: Vector
 
 
+class Relay(NamedTuple):
+    node_id: int
+    position: Vector
+    is_landed: bool
+    cost: float
+    """Of the best route, in good hops; infinite without one."""
+
+
+class Neighbour(NamedTuple):
+    """A relay or the tablet that is heard directly, and whose link is not down."""
+
+    node_id: int
+    position: Vector
+    is_landed: bool
+    distance_m: float
+    """The smoothed signal strength, as a radio distance."""
+    cost: float
+    """Of this link, in good hops."""
+    heard_s: float
+    tablet_cost: float
+
+
 class Mesh:
     def __init__(self, node_id: int, plan: MissionPlan, platform: Platform, now: float) -> None:
         if plan.radio.frame_bytes < frames.MIN_FRAME_BYTES:
@@ -57,19 +89,17 @@ class Mesh:
             )
         self._node_id = node_id
         self._plan = plan
-        self._role = plan.get_role(node_id)
         self._table = LinkTable(node_id, plan, platform.random, now)
         self._context = self._table.context
-        self._scheduler = Scheduler(self._context)
+        contention = Contention(self._context, platform) if plan.radio.shared_channel else None
+        self._scheduler = Scheduler(self._context, contention)
         self._buffer = self._context.buffer
-        self._router = (
-            ScoutRouter(plan, platform, self._table, self._send_notice)
-            if self._role == "scout"
-            else StationRouter(node_id, plan, self._table)
-        )
-        self._router.topology.update_landings(now)
-        self._buffer.memory_bytes += _FIXED_BYTES
-        self._router_bytes = 0
+        self._neighbours = neighbours = NeighbourTable(plan, self._table)
+        self._vector = DistanceVector(node_id, neighbours)
+        self._advertiser = Advertiser(plan, platform, self._context, neighbours, self._vector, now)
+        self._router = Router(plan, self._table, neighbours, self._vector, now)
+        self._attachment = Attachment(plan, platform, self._table, neighbours, self._send_notice)
+        self._table_bytes = _FIXED_BYTES
         self._multicast_count = 0
         self._maintenance_at = now
         self._attached_drones: dict[int, AttachedDrone] = {}
@@ -102,33 +132,71 @@ class Mesh:
     ) -> bool:
         """Queue a message for each of `destinations`. Return whether all were accepted.
 
-        Pairs of neighbours share the first transmission of each fragment.
+        On a single channel, pairs of neighbours share the first transmission of each fragment.
         """
         packets = []
         for destination in destinations:
             self._check_message(destination, payload, 0)
             packets.append(Packet(self._node_id, destination, traffic_class, payload, now))
         direct = [packet for packet in packets if self._is_connected(packet.destination)]
-        if min(len(payload), self._context.frame_bytes) >= _MIN_MULTICAST_BYTES:
+        is_long = min(len(payload), self._context.frame_bytes) >= _MIN_MULTICAST_BYTES
+        if is_long and self._context.channel_count == 1:
             self._multicast_count += 1
             for packet in direct[: len(direct) // 2 * 2]:
                 packet.multicast_id = self._multicast_count
         results = [self._admit_packet(now, packet) for packet in packets]
         return all(results)
 
-    def handle_frame(self, now: float, frame: bytes) -> list[Delivery]:
+    def broadcast(self, now: float, payload: bytes) -> bool:
+        """Send one unacknowledged frame to every node in range. Return False if too many wait."""
+        if len(payload) > self.max_broadcast_bytes:
+            raise ValueError(
+                f"payload has {len(payload)} bytes; the limit is {self.max_broadcast_bytes}"
+            )
+        return self._advertiser.broadcast(payload)
+
+    @property
+    def max_broadcast_bytes(self) -> int:
+        return self._context.frame_bytes - beacons.BROADCAST_OVERHEAD_BYTES
+
+    def set_relaying(self, now: float, is_relay: bool) -> None:
+        """Start or stop offering routes. Packets that still arrive are forwarded."""
+        if is_relay != self._advertiser.is_relay:
+            self._table.set_relaying(self._node_id, is_relay)
+            self._vector.update_routes(now)
+            self._advertiser.set_relaying(now, is_relay)
+
+    def handle_frame(
+        self, now: float, frame: bytes, distance_m: float, age_s: float
+    ) -> list[Delivery]:
         """Process arbitrary bytes from the radio, and return the messages that they complete."""
         if now >= self._maintenance_at:
             self._run_maintenance(now)
-        packets = self._table.handle_frame(now, frame)
+        self._context.counters["received_frames"] += 1
+        try:
+            frame = frames.extract_frame(frame, self._node_id)
+            sender, is_hello = frames.decode_prefix(frame)
+            if sender == self._node_id or sender > self._plan.drone_count:
+                raise MalformedFrameError(f"node {sender} cannot be a neighbour")
+            if is_hello and frame[2] & frames.BROADCAST_KIND:
+                if age_s > _PAUSE_TIMEOUT_S:
+                    return []
+                payload = self._advertiser.handle_broadcast(now, sender, frame, distance_m)
+                return [] if payload is None else [Delivery(sender, payload)]
+            packets = self._table.handle_frame(now, sender, frame, is_hello)
+        except MalformedFrameError:
+            self._context.counters["malformed_frames"] += 1
+            packets = None
+        if packets is not None:
+            self._neighbours.record_signal(now, sender, distance_m)
         self._reroute_packets(now)
         deliveries = []
-        for packet in packets:
+        for packet in packets or ():
             self._unreachable_until.pop(packet.source, None)
             if packet.destination != self._node_id:
                 self._relay_packet(now, packet)
                 continue
-            self._record_gateway(packet)
+            self._record_gateway(now, packet)
             if packet.kind is PacketKind.DATA:
                 deliveries.append(Delivery(packet.source, packet.payload))
             else:
@@ -145,6 +213,8 @@ class Mesh:
     def pop_transmission(self, now: float) -> Transmission | None:
         if now >= self._maintenance_at:
             self._run_maintenance(now)
+        if now >= self._advertiser.deadline:
+            self._advertiser.poll(now)
         transmission = self._scheduler.pop_transmission(now)
         while self._context.unrouted_packets:
             self._reroute_packets(now)
@@ -152,15 +222,70 @@ class Mesh:
         return transmission
 
     def get_deadline(self) -> float:
-        return min(self._maintenance_at, self._scheduler.wakeup_at)
+        return min(self._maintenance_at, self._scheduler.wakeup_at, self._advertiser.deadline)
 
     def get_memory_bytes(self) -> int:
-        return self._buffer.memory_bytes
+        return self._buffer.memory_bytes + self._table_bytes
 
     def is_attached(self, now: float) -> bool:
-        """Return whether a scout has a working link to a replica, or a station has landed."""
-        self._router.topology.update_landings(now)
-        return self._router.is_attached()
+        """Return whether a scout has a working link to a relay, or any other node a neighbour."""
+        entries, links = self._neighbours.entries, self._table.links
+        if self._context.is_router(self._node_id):
+            return bool(self._neighbours.list_usable())
+        return any(
+            link.is_established and peer in entries and entries[peer].is_relay
+            for peer, link in links.items()
+        )
+
+    def is_landed(self) -> bool:
+        """Return whether this node has stopped moving. Waiting for the launch does not count."""
+        return self._advertiser.is_landed
+
+    def get_gateway(self) -> int | None:
+        """Return the relay to which this node reports its position, unless it relays itself."""
+        link = self._table.links.get(self._attachment.gateway)
+        is_usable = link and not link.is_down and not self._context.is_router(self._node_id)
+        return self._attachment.gateway if is_usable else None
+
+    def get_uplink(self) -> Neighbour | None:
+        """Return the first hop toward the tablet, or None without a path."""
+        neighbours = [item for item in self.list_neighbours() if item.tablet_cost < math.inf]
+        if self.estimate_cost(TABLET_ID) in (0, math.inf):
+            return None
+        return min(neighbours, key=lambda item: item.cost + item.tablet_cost, default=None)
+
+    def list_neighbours(self) -> list[Neighbour]:
+        return [
+            Neighbour(
+                entry.node_id,
+                decode_position(entry.position, self._plan.entrance),
+                entry.is_landed,
+                entry.distance_m,
+                entry.link_cost / HOP_COST,
+                entry.heard_at,
+                self.estimate_cost_from(entry.node_id, TABLET_ID),
+            )
+            for entry in self._neighbours.list_usable()
+        ]
+
+    def get_relay(self, node_id: int) -> Relay | None:
+        """Return what is known of another relay. A scout knows only its neighbours."""
+        records = self._advertiser.directory.records
+        known = self._neighbours.entries.get(node_id) or records.get(node_id)
+        if known is None or node_id in (TABLET_ID, self._node_id):
+            return None
+        position = decode_position(known.position, self._plan.entrance)
+        return Relay(node_id, position, known.is_landed, self.estimate_cost(node_id))
+
+    def list_relays(self) -> list[Relay]:
+        node_ids = self._advertiser.directory.records.keys() | self._neighbours.entries.keys()
+        return [relay for node_id in sorted(node_ids) if (relay := self.get_relay(node_id))]
+
+    def estimate_cost_from(self, neighbour: int, destination: int) -> float:
+        """Return the cost to `destination` that `neighbour` advertises; infinite if unknown."""
+        entry = self._neighbours.entries.get(neighbour)
+        cost = entry.costs[destination] if entry and destination < len(entry.costs) else UNREACHABLE
+        return cost / HOP_COST if cost < UNREACHABLE else math.inf
 
     def estimate_relay_delay_s(self) -> float:
         """Return the air time of the requests, bases and deltas that wait here to be relayed."""
@@ -171,7 +296,7 @@ class Mesh:
         return self._buffer.find_packet(destination, key) is not None
 
     def estimate_cost(self, destination: int) -> float:
-        """Return the planned hop count to `destination`; infinite if no route is known."""
+        """Return the cost of the route to `destination` in good hops; infinite without one."""
         return self._router.estimate_cost(destination)
 
     def get_load(self) -> float:
@@ -192,7 +317,8 @@ class Mesh:
             **self._table.get_status(),
             "class_bytes": self._scheduler.get_class_bytes(),
             "load": round(self.get_load(), 3),
-            "memory_bytes": self._buffer.memory_bytes,
+            "memory_bytes": self.get_memory_bytes(),
+            "neighbour_count": len(self._neighbours.entries),
             "queues": self._buffer.get_queue_status(),
             "drops": dict(self._buffer.drops),
         }
@@ -202,8 +328,7 @@ class Mesh:
             raise ValueError(f"payload has {len(payload)} bytes; the limit is {MAX_MESSAGE_BYTES}")
         if not 0 <= priority <= MAX_PRIORITY:
             raise ValueError(f"priority is {priority}; expected 0 to {MAX_PRIORITY}")
-        last_id = self._plan.replica_count if self._role == "scout" else self._plan.drone_count
-        if not 0 <= destination <= last_id or destination == self._node_id:
+        if not 0 <= destination <= self._plan.drone_count or destination == self._node_id:
             raise ValueError(f"node {self._node_id} cannot send to destination {destination}")
 
     def _is_connected(self, node_id: int) -> bool:
@@ -211,7 +336,7 @@ class Mesh:
         return link is not None and link.is_established
 
     def _admit_packet(self, now: float, packet: Packet) -> bool:
-        destination, is_local = packet.destination, packet.source == self._node_id
+        destination, is_local = packet.destination, packet.upstream == NO_NODE
         is_unreachable = now < self._unreachable_until.get(destination, now)
         if is_unreachable and is_local and not self._is_connected(destination):
             self._buffer.drops["no_route"] += 1
@@ -238,25 +363,25 @@ class Mesh:
         return self._admit_packet(now, packet)
 
     def _relay_packet(self, now: float, packet: Packet) -> None:
-        if self._role != "replica":
-            self._buffer.drops["not_a_relay"] += 1
-            return
         if packet.upstream == packet.source:
-            self._record_gateway(packet)
+            self._record_gateway(now, packet)
         self._admit_packet(now, packet)
 
     def _route_packet(self, now: float, packet: Packet) -> bool:
         if packet.is_expired(now):
             self._buffer.remove_packet(packet, "expired")
             return False
-        link = self._router.choose_link(now, packet)
+        if packet.kind is PacketKind.POSITION and packet.upstream == NO_NODE:
+            link: Link | None = self._table.get_link(packet.destination)
+        else:
+            link = self._router.choose_link(now, packet)
         if link:
             link.add_packet(now, packet)
             return True
         self._buffer.remove_packet(packet, "no_route")
         is_reportable = packet.kind is PacketKind.DATA and packet.source != self._node_id
         if is_reportable and packet.destination <= self._plan.replica_count:
-            self._record_gateway(packet)
+            self._record_gateway(now, packet)
             payload = packet.destination.to_bytes(2)
             self._send_notice(now, packet.source, PacketKind.UNREACHABLE, payload)
         return False
@@ -270,9 +395,9 @@ class Mesh:
             else:
                 self._route_packet(now, packet)
 
-    def _record_gateway(self, packet: Packet) -> None:
-        if packet.source > self._plan.replica_count and isinstance(self._router, StationRouter):
-            self._router.record_gateway(packet.source, packet.gateway)
+    def _record_gateway(self, now: float, packet: Packet) -> None:
+        if packet.source > self._plan.replica_count:
+            self._router.record_gateway(now, packet.source, packet.source_gateway)
 
     def _send_notice(self, now: float, destination: int, kind: PacketKind, payload: bytes) -> None:
         key = kind, payload if kind is PacketKind.UNREACHABLE else None
@@ -285,19 +410,20 @@ class Mesh:
         is_from_scout = packet.source > self._plan.replica_count
         if packet.kind is PacketKind.UNREACHABLE and len(packet.payload) == 2:
             self._unreachable_until[int.from_bytes(packet.payload)] = now + _UNREACHABLE_HOLD_S
-        elif packet.kind is PacketKind.DETACHED and is_from_scout:
-            if packet.gateway != self._node_id and (link := self._table.links.get(packet.source)):
-                self._table.remove_link(link)
-        elif packet.kind is PacketKind.POSITION and len(packet.payload) == POSITION_FORMAT.size:
-            position = POSITION_FORMAT.unpack(packet.payload)
-            if is_from_scout and packet.upstream == packet.source and math.isfinite(sum(position)):
+        elif packet.kind is PacketKind.ROUTE_REQUEST:
+            self._advertiser.repeat_routes(is_urgent=True)
+        elif packet.kind is PacketKind.POSITION and len(packet.payload) == beacons.POSITION_BYTES:
+            position = decode_position(packet.payload, self._plan.entrance)
+            if is_from_scout and packet.upstream == packet.source:
                 self._attached_drones[packet.source] = AttachedDrone(packet.source, now, position)
         else:
             self._context.counters["malformed_frames"] += 1
 
     def _run_maintenance(self, now: float) -> None:
         was_paused = now - self._maintenance_at > _PAUSE_TIMEOUT_S
-        self._maintenance_at = now + self._router.maintenance_interval_s
+        is_router = self._context.is_router(self._node_id)
+        interval_s = _ROUTER_MAINTENANCE_INTERVAL_S if is_router else _SCOUT_MAINTENANCE_INTERVAL_S
+        self._maintenance_at = now + interval_s * self._context.random.uniform(0.8, 1)
         self._context.rate_controller.update_rate(now)
         if was_paused:
             for link in list(self._table.links.values()):
@@ -305,7 +431,20 @@ class Mesh:
         for link in self._context.active_links.values():
             link.queue.drop_expired(now)
             link.wakeup_at = -math.inf
-        self._router.run_maintenance(now)
+        self._table.remove_idle_links(now)
+        self._advertiser.track_motion(now)
+        self._neighbours.run_maintenance(now)
+        if is_router:
+            is_changed, is_urgent = self._vector.update_routes(now)
+            if is_changed and self._advertiser.is_relay:
+                self._advertiser.announce_change(is_urgent=is_urgent)
+            # In flight, routes change so often that a missed beacon is soon replaced.
+            for entry in self._neighbours.list_usable() if self.is_landed() else ():
+                if entry.is_outdated and entry.is_landed:
+                    entry.is_outdated = False
+                    self._send_notice(now, entry.node_id, PacketKind.ROUTE_REQUEST, b"")
+        elif now >= self._advertiser.start_at:
+            self._attachment.run_maintenance(now)
         self._reroute_packets(now)
         self._unreachable_until = {n: t for n, t in self._unreachable_until.items() if t > now}
         self._attached_drones = {
@@ -313,7 +452,6 @@ class Mesh:
             for node_id, drone in self._attached_drones.items()
             if now - drone.heard_s < _POSITION_EXPIRY_S
         }
-        position_bytes = _POSITION_BYTES * len(self._attached_drones)
-        router_bytes = self._router.get_memory_bytes() + position_bytes
-        self._buffer.memory_bytes += router_bytes - self._router_bytes
-        self._router_bytes = router_bytes
+        tables = self._router, self._neighbours, self._vector, self._advertiser.directory
+        self._table_bytes = _FIXED_BYTES + sum(table.get_memory_bytes() for table in tables)
+        self._table_bytes += _POSITION_BYTES * len(self._attached_drones)

@@ -1,12 +1,12 @@
 """Packets: a message with the envelope that takes it across the mesh.
 
-    packet   = flags [source] [destination age] [gateway] [failures] payload
-    flags    = has_source, 2-bit kind, has_failures, is_lateral, has_destination, 2-bit priority
-    failures = count, then that many pairs of node ids
+    packet  = flags [source [gateway]] [destination [gateway] age bound] [detours] payload
+    flags   = has_source, 2-bit kind, has_detours, unused, has_destination, 2-bit priority
+    detours = count, then that many node ids
 
-The source and the destination are omitted where they are the ends of the link. `gateway` is
-present if either of them is a scout that is not on this link. The age grows by at least one unit
-at each hop, so the lifetime also limits the hop count. No field depends on synchronized clocks.
+The source and the destination are omitted where they are the ends of the link. The high bit of a
+scout's id says that its gateway follows; otherwise the gateway is the nearer end of the link.
+The age is the time spent so far, so no field depends on synchronized clocks.
 """
 
 import struct
@@ -15,14 +15,15 @@ from dataclasses import dataclass
 from enum import IntEnum
 from typing import Final
 
+from tilemesh.network.discovery.beacons import UNREACHABLE
 from tilemesh.network.link.frames import MalformedFrameError
 from tilemesh.protocol.hardware import TrafficClass
 from tilemesh.protocol.mission import MissionPlan
 
 MAX_MESSAGE_BYTES: Final = 16_384
 MAX_PRIORITY: Final = 3
-MAX_FAILURE_COUNT: Final = 255
-MAX_PACKET_BYTES: Final = MAX_MESSAGE_BYTES + 9 + 4 * MAX_FAILURE_COUNT
+MAX_DETOUR_COUNT: Final = 6
+MAX_PACKET_BYTES: Final = MAX_MESSAGE_BYTES + 12 + 2 * MAX_DETOUR_COUNT
 CLASS_COUNT: Final = len(TrafficClass)
 URGENT_CLASSES: Final = 1 << TrafficClass.CONTROL | 1 << TrafficClass.REPLICATION
 LIFETIMES_S: Final = (10.0, 10.0, 30.0, 20.0, 20.0, 30.0, 30.0, 60.0)
@@ -32,13 +33,9 @@ NO_NODE: Final = -1
 _AGE_UNIT_S: Final = 0.125
 _HAS_SOURCE: Final = 0x80
 _HAS_DESTINATION: Final = 0x04
-_LATERAL: Final = 0x08
-_HAS_FAILURES: Final = 0x10
+_HAS_DETOURS: Final = 0x10
 _KIND_SHIFT: Final = 5
-_ROUTE: Final = struct.Struct(">HB")
-_EDGE: Final = struct.Struct(">HH")
-
-Edge = tuple[int, int]
+_HAS_GATEWAY: Final = 0x8000
 
 
 class PacketKind(IntEnum):
@@ -47,8 +44,8 @@ class PacketKind(IntEnum):
     """A scout's keep-alive to its gateway."""
     UNREACHABLE = 2
     """Tells a source that a relay found no path to the node named in the payload."""
-    DETACHED = 3
-    """Tells a station that the source scout has left its range."""
+    ROUTE_REQUEST = 3
+    """Asks a neighbour to advertise its routes again."""
 
 
 _KINDS: Final = tuple(PacketKind)
@@ -64,12 +61,14 @@ class Packet:
     """On this node's clock."""
     priority: int = 0
     kind: PacketKind = PacketKind.DATA
-    gateway: int = NO_NODE
-    """The station next to the scout that is the source or the destination."""
-    failures: tuple[Edge, ...] = ()
-    """Planned links that this packet found down, and that later hops must route around."""
-    is_lateral: bool = False
-    """The last hop did not bring this packet closer to its destination."""
+    source_gateway: int = NO_NODE
+    """If the source is a scout, the first relay after it."""
+    destination_gateway: int = NO_NODE
+    bound: int = UNREACHABLE
+    """The cost to the destination that the last hop expected of this node."""
+    next_bound: int = 0
+    detours: tuple[int, ...] = ()
+    """The relays that could not lower the bound, and to which this packet does not return."""
     multicast_id: int = 0
     """If positive, packets with this id have one payload, and their fragments are sent together."""
     key: Hashable | None = None
@@ -88,23 +87,19 @@ class Packet:
         return now - self.created_at > LIFETIMES_S[self.traffic_class]
 
 
-def encode_packet(
-    packet: Packet, now: float, sender: int, recipient: int, station_count: int
-) -> bytes:
+def encode_packet(packet: Packet, now: float, sender: int, recipient: int) -> bytes:
     flags, header = packet.kind << _KIND_SHIFT | packet.priority, b""
     if packet.source != sender:
         flags |= _HAS_SOURCE
-        header += packet.source.to_bytes(2)
+        header += _encode_address(packet.source, packet.source_gateway, sender)
     if packet.destination != recipient:
-        flags |= _HAS_DESTINATION | (_LATERAL if packet.is_lateral else 0)
-        age = min(255, int(max(0.0, now - packet.created_at) / _AGE_UNIT_S + 1e-6) + 1)
-        header += _ROUTE.pack(packet.destination, age)
-    if max(sender, recipient) < station_count <= max(packet.source, packet.destination):
-        header += packet.gateway.to_bytes(2)
-    if packet.failures and packet.destination != recipient:
-        flags |= _HAS_FAILURES
-        header += bytes((len(packet.failures),))
-        header += b"".join(_EDGE.pack(*edge) for edge in packet.failures)
+        flags |= _HAS_DESTINATION
+        header += _encode_address(packet.destination, packet.destination_gateway, recipient)
+        age = min(255, int(max(0.0, now - packet.created_at) / _get_age_unit(packet) + 1e-6) + 1)
+        header += bytes((age, packet.next_bound))
+        if packet.detours:
+            flags |= _HAS_DETOURS
+            header += struct.pack(f">B{len(packet.detours)}H", len(packet.detours), *packet.detours)
     return bytes((flags,)) + header + packet.payload
 
 
@@ -112,47 +107,62 @@ def decode_packet(
     data: bytes, traffic_class: int, now: float, sender: int, recipient: int, plan: MissionPlan
 ) -> Packet:
     """Parse a reassembled packet that `recipient` received from its neighbour `sender`."""
-    station_count = len(plan.stations)
     try:
         kind = _KINDS[data[0] >> _KIND_SHIFT & 3]
         packet = Packet(sender, recipient, traffic_class, b"", now, data[0] & 3, kind)
+        if sender > plan.replica_count:
+            packet.source_gateway = recipient
         is_routed = data[0] & (_HAS_SOURCE | _HAS_DESTINATION)
         offset = _decode_route(packet, data, plan) if is_routed else 1
     except (IndexError, struct.error) as error:
         raise MalformedFrameError(f"packet envelope is invalid: {error}") from error
     if not 0 <= len(data) - offset <= MAX_MESSAGE_BYTES:
         raise MalformedFrameError(f"payload length {len(data) - offset} is out of range")
-    if sender >= station_count:
-        if packet.source != sender:
-            raise MalformedFrameError(f"scout {sender} relayed a packet of node {packet.source}")
-        packet.gateway = recipient
     packet.payload = data[offset:]
     packet.upstream = sender
     return packet
 
 
+def _get_age_unit(packet: Packet) -> float:
+    return _AGE_UNIT_S * (2 if packet.traffic_class == TrafficClass.APPEARANCE else 1)
+
+
+def _encode_address(node_id: int, gateway: int, implied_gateway: int) -> bytes:
+    if gateway in (NO_NODE, implied_gateway):
+        return node_id.to_bytes(2)
+    return (node_id | _HAS_GATEWAY).to_bytes(2) + gateway.to_bytes(2)
+
+
+def _decode_address(
+    data: bytes, offset: int, gateway: int, plan: MissionPlan
+) -> tuple[int, int, int]:
+    """Return a node id, its gateway, which defaults to `gateway`, and the next offset."""
+    node_id = data[offset] << 8 | data[offset + 1]
+    if node_id & _HAS_GATEWAY:
+        offset += 2
+        node_id, gateway = node_id - _HAS_GATEWAY, data[offset] << 8 | data[offset + 1]
+    if max(node_id, gateway) > plan.drone_count:
+        raise MalformedFrameError(f"node {max(node_id, gateway)} does not exist")
+    return node_id, gateway if node_id > plan.replica_count else NO_NODE, offset + 2
+
+
 def _decode_route(packet: Packet, data: bytes, plan: MissionPlan) -> int:
     """Set the routing fields of `packet`, which names the link's ends. Return the next offset."""
-    station_count, flags, offset = len(plan.stations), data[0], 1
-    is_trunk = max(packet.source, packet.destination) < station_count
+    flags, offset = data[0], 1
     if flags & _HAS_SOURCE:
-        packet.source, offset = data[1] << 8 | data[2], 3
+        address = _decode_address(data, offset, packet.source, plan)
+        packet.source, packet.source_gateway, offset = address
     if flags & _HAS_DESTINATION:
-        packet.destination, age = _ROUTE.unpack_from(data, offset)
-        packet.created_at -= age * _AGE_UNIT_S
-        packet.is_lateral = bool(flags & _LATERAL)
-        offset += _ROUTE.size
-    lowest, highest = sorted((packet.source, packet.destination))
-    if lowest == highest or lowest >= station_count or highest > plan.drone_count:
-        raise MalformedFrameError(f"no route exists between nodes {lowest} and {highest}")
-    if is_trunk and highest >= station_count:
-        packet.gateway = data[offset] << 8 | data[offset + 1]
+        address = _decode_address(data, offset, packet.destination, plan)
+        packet.destination, packet.destination_gateway, offset = address
+        packet.created_at -= data[offset] * _get_age_unit(packet)
+        packet.bound = data[offset + 1]
         offset += 2
-        if packet.gateway >= station_count:
-            raise MalformedFrameError(f"gateway {packet.gateway} is not a station")
-    if flags & _HAS_FAILURES:
-        start, offset = offset + 1, offset + 1 + data[offset] * _EDGE.size
-        packet.failures = tuple(_EDGE.iter_unpack(data[start:offset]))
-        if any(max(edge) >= station_count for edge in packet.failures):
-            raise MalformedFrameError("a failed link names a node that is not a station")
+    if packet.source == packet.destination:
+        raise MalformedFrameError(f"node {packet.source} is both source and destination")
+    if flags & _HAS_DETOURS:
+        if data[offset] > MAX_DETOUR_COUNT:
+            raise MalformedFrameError(f"detour count {data[offset]} exceeds {MAX_DETOUR_COUNT}")
+        packet.detours = struct.unpack_from(f">{data[offset]}H", data, offset + 1)
+        offset += 1 + 2 * data[offset]
     return offset

@@ -63,7 +63,7 @@ class MeshNode(ABC):
     def _handle_message(self, now: float, source: int, message: Message) -> None: ...
 
     def handle_radio_frame(self, now: float, frame: bytes, distance_m: float, age_s: float) -> None:
-        for source, payload in self._mesh.handle_frame(now, frame):
+        for source, payload in self._mesh.handle_frame(now, frame, distance_m, age_s):
             try:
                 message = _DECODER.decode(payload)
             except msgspec.DecodeError:

@@ -21,7 +21,6 @@ class FlowControl:
     __slots__ = (
         "_blocked_since",
         "_bytes_per_s",
-        "_initial_share",
         "_updated_at",
         "blocked_classes",
         "in_flight_limit",
@@ -36,8 +35,7 @@ class FlowControl:
         self.paced_until = self._updated_at = -math.inf
         self._blocked_since = math.inf
         self._bytes_per_s = bytes_per_s
-        self._initial_share = _INITIAL_SCOUT_SHARE if is_scout else 1.0
-        self._set_share(self._initial_share)
+        self._set_share(_INITIAL_SCOUT_SHARE if is_scout else 1.0)
 
     def _set_share(self, share: float) -> None:
         self.rate_share = share
@@ -50,9 +48,9 @@ class FlowControl:
             self._set_share(RATE_SHARES[ack.rate_code])
 
     def expire_rate(self, now: float) -> None:
-        """Fall back to the initial rate if the peer's load may have changed unnoticed."""
-        if now - self._updated_at > _RATE_EXPIRY_S and self.rate_share > self._initial_share:
-            self._set_share(self._initial_share)
+        """Return a scout to its initial rate if the peer's load may have changed unnoticed."""
+        if now - self._updated_at > _RATE_EXPIRY_S and self.rate_share > _INITIAL_SCOUT_SHARE:
+            self._set_share(_INITIAL_SCOUT_SHARE)
 
     def charge_frame(self, now: float, air_bytes: int, frame_bytes: int) -> None:
         rate = self.rate_share * self._bytes_per_s

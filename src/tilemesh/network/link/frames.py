@@ -23,7 +23,9 @@ import struct
 from collections.abc import Sequence
 from typing import Final, NamedTuple
 
-FORMAT_VERSION: Final = 1
+FORMAT_VERSION: Final = 2
+BROADCAST_KIND: Final = 0x40
+"""In the position of a hello's version, marks a frame of `discovery.beacons`."""
 MAX_NODE_COUNT: Final = 1 << 14
 TAG_BYTES: Final = 4
 DATA_OVERHEAD_BYTES: Final = 4 + TAG_BYTES
@@ -92,7 +94,7 @@ def verify_tag(
 
 def decode_prefix(frame: bytes) -> tuple[int, bool]:
     """Return the claimed sender of `frame` and whether it is a hello."""
-    if not DATA_OVERHEAD_BYTES < len(frame) <= MAX_FRAME_BYTES:
+    if not DATA_OVERHEAD_BYTES <= len(frame) <= MAX_FRAME_BYTES:
         raise MalformedFrameError(f"frame length {len(frame)} is out of range")
     return (frame[0] & 0x3F) << 8 | frame[1], frame[0] < _HAS_DATA
 

@@ -13,15 +13,15 @@ from tilemesh.network.link.flow_control import MAX_IN_FLIGHT, FlowControl
 from tilemesh.network.link.fragments import Reassembler
 from tilemesh.network.link.frames import Ack, Frame
 from tilemesh.network.link.link_context import LinkContext
-from tilemesh.network.link.retry_timer import ACK_DELAY_S, RetryTimer
+from tilemesh.network.link.retry_timer import ACK_DELAY_S, FADING_SHARE, RetryTimer
 from tilemesh.network.link.send_queue import FrameBody, SendQueue
 from tilemesh.network.link.session import HelloResult, Session
 from tilemesh.network.link.windows import ReceiveWindow, SendWindow
 from tilemesh.network.packets import URGENT_CLASSES, Packet
 from tilemesh.protocol.mission import FRAME_OVERHEAD_BYTES
 
-_OPEN_TIMEOUT_RETRIES: Final = 29
-"""In retry intervals: 2 s on the default radio. Doubled for scouts, whose hellos back off."""
+_OPEN_TIMEOUT_RETRIES: Final = 43
+"""In retry intervals: 3 s on the default radio."""
 _ACK_INTERVAL_FRAMES: Final = 8
 _BULK_HOLD_S: Final = 0.25
 _URGENT_HOLD_S: Final = 0.05
@@ -40,14 +40,17 @@ class Link:
         "_held_since",
         "_is_probe_due",
         "_is_scout",
-        "_is_trunk",
         "_reassembler",
         "_session",
         "_timer",
+        "channel",
         "flow",
+        "has_router_peer",
         "is_control_due",
         "is_down",
         "is_established",
+        "is_fading",
+        "is_trunk",
         "last_heard_at",
         "last_sent_at",
         "peer",
@@ -61,15 +64,17 @@ class Link:
 
     def __init__(self, context: LinkContext, peer: int) -> None:
         self.peer = peer
+        self.channel = context.get_channel(peer)
         self.queue = SendQueue(context, peer)
         self.send_window = SendWindow(context.buffer)
         self.is_down = False
         """The last attempt to use this link failed, and no handshake has succeeded since."""
+        self.is_fading = False
+        """An end is moving and the signal is weak, so a short silence fails the link."""
         self.last_heard_at = self.last_sent_at = -math.inf
         self.sent_bytes = 0
         self._context = context
-        self._is_scout = context.node_id >= context.station_count
-        self._is_trunk = not self._is_scout and peer < context.station_count
+        self.update_roles()
         self._session = Session(context.key, context.node_id, peer, context.random)
         self._reassembler = Reassembler(context.buffer)
         self._reset_state()
@@ -85,8 +90,14 @@ class Link:
         self.sendable_classes = self._advertised_classes = 0
         self.wakeup_at = self._held_since = math.inf
 
+    def update_roles(self) -> None:
+        self._is_scout = not self._context.is_router(self._context.node_id)
+        self.has_router_peer = self._context.is_router(self.peer)
+        self.is_trunk = self.has_router_peer and not self._is_scout
+
     def add_packet(self, now: float, packet: Packet) -> None:
-        self.flow.expire_rate(now)
+        if self._is_scout:
+            self.flow.expire_rate(now)
         self.queue.add_packet(packet)
         self.open(now)
 
@@ -101,6 +112,24 @@ class Link:
         if now - self.last_sent_at >= _MIN_HELLO_PROBE_RETRIES * self._timer.get_retry_interval():
             self._session.request_session()
             self.activate()
+
+    def request_answer(self, now: float) -> None:
+        """Probe the peer until it answers or the link fails."""
+        if self._timer.waiting_since == math.inf:
+            self._is_probe_due = self.is_established
+            self.open(now)
+
+    def handle_beacon(self, now: float) -> None:
+        if self.is_established:
+            self.last_heard_at = now
+        elif self.is_down and self._is_scout:
+            self.send_probe(now)
+        elif self.is_down:
+            self.open(now)
+
+    def postpone_retry(self, delay_s: float) -> None:
+        """Allow for the time that the last frame waited for the channel."""
+        self._timer.postpone(delay_s)
 
     def close(self) -> None:
         self._session.close()
@@ -149,7 +178,7 @@ class Link:
         self.activate()
         if advance > 0:
             air_bytes = min(advance, MAX_IN_FLIGHT) * (len(data) + FRAME_OVERHEAD_BYTES)
-            context.rate_controller.record_offered(now, self.peer, air_bytes)
+            context.rate_controller.record_offered(now, self.peer, self.has_router_peer, air_bytes)
             if ack:
                 self._handle_ack(now, ack)
         window = self.receive_window
@@ -215,18 +244,19 @@ class Link:
 
     def _refresh_opening(self, now: float) -> None:
         silence_s, interval_s = self.get_silence_s(now), self._timer.get_retry_interval()
-        if silence_s >= _OPEN_TIMEOUT_RETRIES * interval_s * (2 if self._is_scout else 1):
+        scale = FADING_SHARE if self.is_fading else 1
+        if silence_s >= _OPEN_TIMEOUT_RETRIES * interval_s * scale:
             self._fail()
         elif now >= self._timer.retry_at:
             self._session.request_session()
-            backoff_s = 0.3 * silence_s if self._is_scout else 0.0
+            backoff_s = 0.3 * silence_s if self._is_scout or self.is_down else 0.0
             self._timer.retry_at = now + interval_s + min(backoff_s, 2.5 * interval_s)
         self.is_control_due, self.wakeup_at = False, self._timer.retry_at
 
     def _refresh_established(self, now: float) -> None:
         timer, flow = self._timer, self.flow
         if now >= timer.retry_at:
-            if timer.has_expired(now):
+            if timer.has_expired(now, self.is_fading):
                 self._fail()
                 return
             timer.retry_at, self._is_probe_due = math.inf, True
@@ -241,7 +271,7 @@ class Link:
         if classes and not self.is_control_due and now < (until := self._hold_data(now, classes)):
             classes, wakeup_at = 0, min(wakeup_at, until)
         if classes and now < flow.paced_until:
-            classes &= URGENT_CLASSES if self._is_trunk else 0
+            classes &= URGENT_CLASSES if self.is_trunk else 0
             wakeup_at = min(wakeup_at, flow.paced_until)
         self.sendable_classes = classes
         self.wakeup_at = min(wakeup_at, timer.retry_at, ack_at)
@@ -252,7 +282,7 @@ class Link:
         is_blocked = queue.get_classes() != queue.get_classes(self.flow.blocked_classes)
         if is_blocked and timer.waiting_since == math.inf:
             timer.retry_at = min(timer.retry_at, now + _BLOCKED_PROBE_S)
-        if self._is_trunk:
+        if self.is_trunk:
             self.flow.break_deadlock(now, is_blocked)
         if not self._advertised_classes:
             return math.inf
@@ -277,7 +307,7 @@ class Link:
         in_flight_count = len(self.send_window.in_flight)
         if in_flight_count < self.flow.in_flight_limit:
             return classes
-        return classes & URGENT_CLASSES if self._is_trunk and in_flight_count < MAX_IN_FLIGHT else 0
+        return classes & URGENT_CLASSES if self.is_trunk and in_flight_count < MAX_IN_FLIGHT else 0
 
     def _finish_frame(self, now: float, ack: Ack | None, body: FrameBody | None) -> bytes:
         self.wakeup_at, self.last_sent_at = -math.inf, now
@@ -285,13 +315,13 @@ class Link:
         is_poll, self._is_probe_due = self._is_probe_due, False
         if body:
             self.send_window.record_transmission(body, counter)
-            if not (self._is_trunk and body.class_mask & URGENT_CLASSES):
+            if not (self.is_trunk and body.class_mask & URGENT_CLASSES):
                 air_bytes = len(body.data) + frames.DATA_OVERHEAD_BYTES + FRAME_OVERHEAD_BYTES
                 flow.charge_frame(now, air_bytes, self._context.frame_bytes)
             is_poll = is_poll or self._should_poll(body)
         if body or is_poll:
             retry_at = now + flow.get_probe_interval()
-            if not self._is_trunk:  # A lost body could not be sent again any earlier.
+            if not self.is_trunk:  # A lost body could not be sent again any earlier.
                 retry_at = max(retry_at, flow.paced_until)
             self._timer.start(now, counter, is_poll, retry_at)
         frame = Frame(ack, body.sequence if body else 0, body.data if body else b"", is_poll)
@@ -318,7 +348,7 @@ class Link:
             window.base,
             window.bitmap,
             self._advertised_classes,
-            controller.get_rate_code(self.peer),
+            controller.get_rate_code(self.has_router_peer),
             controller.is_busy,
         )
 

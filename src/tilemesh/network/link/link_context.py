@@ -1,13 +1,14 @@
 """The state that all links of one node share."""
 
 import random
-from collections import Counter
+from collections import Counter, deque
 from dataclasses import dataclass, field
 from typing import TYPE_CHECKING
 
 from tilemesh.network.buffers import PacketBuffer
 from tilemesh.network.mac.pacing import RateController
 from tilemesh.network.packets import Packet
+from tilemesh.protocol.hardware import Transmission
 
 if TYPE_CHECKING:
     from tilemesh.network.link.link import Link
@@ -19,7 +20,8 @@ class LinkContext:
     key: bytes
     frame_bytes: int
     bytes_per_s: float
-    station_count: int
+    replica_count: int
+    channel_count: int
     random: random.Random
     buffer: PacketBuffer
     rate_controller: RateController
@@ -28,3 +30,14 @@ class LinkContext:
     """The links that have something to send or a timer."""
     unrouted_packets: list[Packet] = field(default_factory=list)
     """Packets handed back by links whose session ended."""
+    broadcasts: deque[Transmission] = field(default_factory=deque)
+    relaying_scouts: set[int] = field(default_factory=set)
+    """Of this node and its neighbours."""
+
+    def is_router(self, node_id: int) -> bool:
+        """Return whether `node_id` sends beacons: the tablet, a replica or a relaying scout."""
+        return node_id <= self.replica_count or node_id in self.relaying_scouts
+
+    def get_channel(self, node_id: int) -> int:
+        """Return the channel on which `node_id` listens. The tablet has one to itself."""
+        return 1 + node_id % (self.channel_count - 1) if node_id and self.channel_count > 1 else 0

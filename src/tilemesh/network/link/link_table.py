@@ -8,18 +8,24 @@ from typing import Any, Final
 
 from tilemesh.network.buffers import PacketBuffer
 from tilemesh.network.link import frames
-from tilemesh.network.link.frames import MalformedFrameError
 from tilemesh.network.link.link import Link
 from tilemesh.network.link.link_context import LinkContext
 from tilemesh.network.mac.pacing import RateController
 from tilemesh.network.packets import Packet, decode_packet
-from tilemesh.protocol.mission import FRAME_OVERHEAD_BYTES, MissionPlan
+from tilemesh.protocol.mission import FRAME_OVERHEAD_BYTES, MissionPlan, Role
 
 LINK_LIMITS: Final = {"scout": 10, "replica": 80, "tablet": 1024}
 """Above this count, the least recently used idle link is evicted, or a scout's hello refused."""
 
-_LINK_BYTES: Final = 1_700
+_LINK_BYTES: Final = 1_800
+_MAX_CHANNEL_COUNT: Final = 16
+"""A beacon is sent on every channel in use, so more would cost more than they save."""
+_IDLE_EXPIRY_S: Final = 40.0
+_SCOUT_EXPIRY_S: Final = 30.0
+"""A scout forgets an idle link before the relay does."""
 _CHALLENGE_INTERVAL_S: Final = 0.05
+_CHALLENGE_RESERVE: Final = 4
+"""Links above the limit, with which evicted peers are told that their session has ended."""
 
 
 class LinkTable:
@@ -33,10 +39,11 @@ class LinkTable:
             key=hashlib.blake2s(plan.key, person=b"tilemesh").digest(),
             frame_bytes=min(plan.radio.frame_bytes, frames.MAX_FRAME_BYTES),
             bytes_per_s=plan.radio.bytes_per_s,
-            station_count=len(plan.stations),
+            replica_count=plan.replica_count,
+            channel_count=min(plan.radio.channels, _MAX_CHANNEL_COUNT),
             random=generator,
             buffer=PacketBuffer(role),
-            rate_controller=RateController(now, plan.radio.bytes_per_s, len(plan.stations)),
+            rate_controller=RateController(now, plan.radio.bytes_per_s),
         )
         self._plan = plan
         self._link_limit = LINK_LIMITS[role]
@@ -57,29 +64,46 @@ class LinkTable:
         self.context.active_links.pop(link.peer, None)
         self.context.buffer.memory_bytes -= _LINK_BYTES
 
-    def handle_frame(self, now: float, frame: bytes) -> list[Packet]:
-        """Return the packets that `frame` completes. Invalid frames are counted and dropped."""
+    def set_relaying(self, node_id: int, is_relay: bool) -> None:
+        """Give this node or a neighbour, if it is a scout, the limits and shares of a relay."""
         context = self.context
-        context.counters["received_frames"] += 1
-        try:
-            frame = frames.extract_frame(frame, context.node_id)
-            sender, is_hello = frames.decode_prefix(frame)
-            self._check_sender(sender)
-            if is_hello:
-                self._handle_hello(now, sender, frame)
-                return []
-            link = self.links.get(sender)
-            completed = link.handle_frame(now, frame) if link else None
-            if completed is None:
-                self._reject_frame(now, sender)
-                return []
-            return [
-                decode_packet(data, traffic_class, now, sender, context.node_id, self._plan)
-                for traffic_class, data in completed
-            ]
-        except MalformedFrameError:
-            context.counters["malformed_frames"] += 1
-            return []
+        if node_id <= context.replica_count:
+            return
+        (context.relaying_scouts.add if is_relay else context.relaying_scouts.discard)(node_id)
+        for link in self.links.values():
+            link.update_roles()
+        if node_id == context.node_id:
+            role: Role = "replica" if is_relay else "scout"
+            context.buffer.set_role(role)
+            self._link_limit = LINK_LIMITS[role]
+
+    def remove_idle_links(self, now: float) -> None:
+        self._evict_idle_links()
+        is_router = self.context.is_router(self.context.node_id)
+        for link in list(self.links.values()):
+            if is_router:
+                is_idle = now - max(link.last_heard_at, link.last_sent_at) > _IDLE_EXPIRY_S
+            else:
+                is_idle = now - link.last_sent_at > _SCOUT_EXPIRY_S
+            if is_idle and link.peer not in self.context.active_links:
+                self.remove_link(link)
+
+    def handle_frame(
+        self, now: float, sender: int, frame: bytes, is_hello: bool
+    ) -> list[Packet] | None:
+        """Return the packets that `frame` completes, or None if it is not part of a session."""
+        if is_hello:
+            self._handle_hello(now, sender, frame)
+            return None
+        link = self.links.get(sender)
+        completed = link.handle_frame(now, frame) if link else None
+        if completed is None:
+            self._reject_frame(now, sender)
+            return None
+        return [
+            decode_packet(data, traffic_class, now, sender, self.context.node_id, self._plan)
+            for traffic_class, data in completed
+        ]
 
     def get_status(self) -> dict[str, Any]:
         busiest = heapq.nlargest(3, self.links.values(), key=lambda link: link.sent_bytes)
@@ -97,12 +121,6 @@ class LinkTable:
             ],
         }
 
-    def _check_sender(self, sender: int) -> None:
-        node_id = self.context.node_id
-        has_station = min(sender, node_id) < self.context.station_count
-        if sender == node_id or sender > self._plan.drone_count or not has_station:
-            raise MalformedFrameError(f"node {sender} cannot be a neighbour of node {node_id}")
-
     def _handle_hello(self, now: float, sender: int, frame: bytes) -> None:
         context = self.context
         nonce, echo = frames.decode_hello(frame)
@@ -113,13 +131,16 @@ class LinkTable:
         elif sender not in self.links and not self._make_room(sender):
             context.counters["refused_hellos"] += 1
         else:
-            context.rate_controller.record_offered(now, sender, len(frame) + FRAME_OVERHEAD_BYTES)
+            air_bytes = len(frame) + FRAME_OVERHEAD_BYTES
+            context.rate_controller.record_offered(
+                now, sender, context.is_router(sender), air_bytes
+            )
             self.get_link(sender).handle_hello(now, nonce, echo)
 
     def _make_room(self, peer: int) -> bool:
         """Return whether `peer` may open a link. A crowd of scouts waits at the link limit."""
         self._evict_idle_links()
-        if peer >= self.context.station_count and len(self.links) >= self._link_limit:
+        if not self.context.is_router(peer) and len(self.links) >= self._link_limit:
             return False
         return self.context.buffer.has_memory(_LINK_BYTES, True)
 
@@ -130,7 +151,8 @@ class LinkTable:
         """
         self.context.counters["unauthenticated_frames"] += 1
         link = self.links.get(sender)
-        is_eligible = not link.is_established if link else len(self.links) < self._link_limit
+        has_room = len(self.links) < self._link_limit + _CHALLENGE_RESERVE
+        is_eligible = not link.is_established if link else has_room
         if is_eligible and now - self._challenged_at >= _CHALLENGE_INTERVAL_S:
             self._challenged_at = now
             self.get_link(sender).send_probe(now)
@@ -146,4 +168,4 @@ class LinkTable:
                 self.remove_link(link)
 
     def _get_eviction_rank(self, link: Link) -> tuple[bool, float]:
-        return link.peer < self.context.station_count, max(link.last_heard_at, link.last_sent_at)
+        return link.has_router_peer, link.last_sent_at

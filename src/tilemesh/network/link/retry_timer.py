@@ -7,9 +7,13 @@ many attempts. An answer must echo a new transmission counter, so a one-way link
 import math
 from typing import Final
 
+from tilemesh.network.round_trip import RoundTripEstimator
+
 LINK_TIMEOUT_S: Final = 3.0
 ACK_DELAY_S: Final = 0.2
 """The longest that a receiver waits for a frame on which to piggyback an acknowledgement."""
+FADING_SHARE: Final = 0.35
+"""A fading link fails after this share of the usual time and attempts."""
 
 _MIN_FRAME_TIME_S: Final = 0.00875
 """Timers scale with the air time of a frame, but not below this, which covers compute delays."""
@@ -18,7 +22,6 @@ _MIN_ATTEMPT_COUNT: Final = 32
 _MAX_SILENCE_RETRIES: Final = 170
 _MAX_ROUND_TRIP_FRAMES: Final = 30
 """Limit on a round trip sample, in frame times: both radios' backlogs and some slack."""
-_ROUND_TRIP_GAIN: Final = 0.2
 
 
 class RetryTimer:
@@ -27,7 +30,7 @@ class RetryTimer:
         "_frame_time_s",
         "_poll_counter",
         "_polled_at",
-        "_round_trip_s",
+        "_round_trip",
         "attempt_count",
         "retry_at",
         "waiting_since",
@@ -40,11 +43,12 @@ class RetryTimer:
         self.retry_at = self.waiting_since = math.inf
         self._echo = self._poll_counter = 0
         self._frame_time_s = max(frame_time_s, _MIN_FRAME_TIME_S)
-        self._round_trip_s = 4 * frame_time_s
+        self._round_trip = RoundTripEstimator(2 * frame_time_s)
 
-    def has_expired(self, now: float) -> bool:
-        silence_s = now - self.waiting_since
-        if self.attempt_count >= _MIN_ATTEMPT_COUNT:
+    def has_expired(self, now: float, is_fading: bool) -> bool:
+        scale = FADING_SHARE if is_fading else 1
+        silence_s = (now - self.waiting_since) / scale
+        if self.attempt_count >= _MIN_ATTEMPT_COUNT * scale:
             return silence_s >= LINK_TIMEOUT_S
         return silence_s >= _MAX_SILENCE_RETRIES * self.get_retry_interval()
 
@@ -58,7 +62,7 @@ class RetryTimer:
             self.waiting_since = now
         self.attempt_count += 1
         max_timeout_s = _MAX_ROUND_TRIP_FRAMES * self._frame_time_s
-        timeout_s = min(max_timeout_s, 1.5 * self._round_trip_s + 0.02)
+        timeout_s = self._round_trip.get_timeout_s(4 * self._frame_time_s, max_timeout_s)
         if not is_poll:
             timeout_s += ACK_DELAY_S
         else:
@@ -67,6 +71,9 @@ class RetryTimer:
                 timeout_s = self.get_retry_interval()
         self.retry_at = max(now + timeout_s, earliest_retry_at)
 
+    def postpone(self, delay_s: float) -> None:
+        self.retry_at += delay_s
+
     def handle_echo(self, now: float, echo: int, is_waiting: bool) -> bool:
         """Return whether `echo` is new. `is_waiting`: later frames still need an answer."""
         if echo <= self._echo:
@@ -74,7 +81,7 @@ class RetryTimer:
         self._echo, self.attempt_count = echo, 0
         if echo == self._poll_counter:
             sample_s = min(_MAX_ROUND_TRIP_FRAMES * self._frame_time_s, now - self._polled_at)
-            self._round_trip_s += _ROUND_TRIP_GAIN * (sample_s - self._round_trip_s)
+            self._round_trip.add_sample(sample_s)
         if is_waiting:
             self.waiting_since = now
         else:

@@ -147,8 +147,7 @@ class SendQueue:
             self.remove_packet(packet)
             packet.is_started, packet.reference_count = True, 1
             arrival_at = now if URGENT_CLASSES >> traffic_class & 1 else now + self.transit_s
-            node_id, station_count = self._context.node_id, self._context.station_count
-            data = encode_packet(packet, arrival_at, node_id, self._peer, station_count)
+            data = encode_packet(packet, arrival_at, self._context.node_id, self._peer)
         record, end = encode_record(
             traffic_class, data, offset, self._numbers[traffic_class], space
         )

@@ -19,36 +19,36 @@ _BUSY_LOAD: Final = 0.4
 _SEND_SHARE: Final = 0.55
 """Share of the radio that is kept for this node's own frames while it has a backlog."""
 _MIN_RECEIVE_SHARE: Final = 0.3
-_STATION_WEIGHT: Final = 8
-"""A station relays for many nodes, so it gets this multiple of a scout's rate."""
+_ROUTER_WEIGHT: Final = 8
+"""A relay forwards for many nodes, so it gets this multiple of a scout's rate."""
 _MAX_GAIN: Final = 0.4
 _GAIN_PER_SHARE: Final = 5.0
 _LOAD_TIME_CONSTANT_S: Final = 3.0
 
 
 class RateController:
-    def __init__(self, now: float, bytes_per_s: float, station_count: int) -> None:
+    def __init__(self, now: float, bytes_per_s: float) -> None:
         self.load = 0.0
         """Smoothed share of the radio in use."""
         self.is_busy = False
         self._bytes_per_s = bytes_per_s
-        self._station_count = station_count
         self._interval_s = max(_INTERVAL_S, 7_500 / bytes_per_s)
         self._started_at = now
-        self._offered_bytes: dict[int, int] = {}
+        self._offered_bytes: dict[tuple[int, bool], int] = {}
         self._sent_bytes = 0
         self._idle_since = now
         self._idle_s = 0.0
         self._share = 1.0
         self._codes = 0, 0
 
-    def get_rate_code(self, neighbour: int) -> int:
-        return self._codes[neighbour < self._station_count]
+    def get_rate_code(self, is_router: bool) -> int:
+        return self._codes[is_router]
 
-    def record_offered(self, now: float, neighbour: int, air_bytes: int) -> None:
+    def record_offered(self, now: float, neighbour: int, is_router: bool, air_bytes: int) -> None:
         if now - self._started_at >= self._interval_s:
             self.update_rate(now)
-        self._offered_bytes[neighbour] = self._offered_bytes.get(neighbour, 0) + air_bytes
+        key = neighbour, is_router
+        self._offered_bytes[key] = self._offered_bytes.get(key, 0) + air_bytes
 
     def record_sent(self, now: float, air_bytes: int) -> None:
         if now - self._started_at >= self._interval_s:
@@ -92,13 +92,13 @@ class RateController:
         if offered > target:
             self._share = min(self._share, 1.5 * self._compute_fair_share(target, capacity_bytes))
         self._share = min(1.0, max(RATE_SHARES[-1], self._share))
-        self._codes = _encode_share(self._share), _encode_share(self._share * _STATION_WEIGHT)
+        self._codes = _encode_share(self._share), _encode_share(self._share * _ROUTER_WEIGHT)
 
     def _compute_fair_share(self, target: float, capacity_bytes: float) -> float:
         """Return the share per unit weight that limits the measured demands to `target`."""
         demands = []
-        for neighbour, air_bytes in self._offered_bytes.items():
-            weight = _STATION_WEIGHT if neighbour < self._station_count else 1
+        for (_, is_router), air_bytes in self._offered_bytes.items():
+            weight = _ROUTER_WEIGHT if is_router else 1
             demands.append((air_bytes / capacity_bytes / weight, weight))
         total_weight = sum(weight for _, weight in demands)
         for demand, weight in sorted(demands):

@@ -5,6 +5,7 @@ weighted fair queueing over the traffic classes, and round robin over the links 
 """
 
 import math
+from collections.abc import Container
 from typing import Final
 
 from tilemesh.network.link import frames
@@ -12,6 +13,7 @@ from tilemesh.network.link.link import Link
 from tilemesh.network.link.link_context import LinkContext
 from tilemesh.network.link.retry_timer import ACK_DELAY_S
 from tilemesh.network.link.send_queue import FrameBody
+from tilemesh.network.mac.contention import Contention
 from tilemesh.network.packets import CLASS_COUNT, URGENT_CLASSES
 from tilemesh.protocol.hardware import TrafficClass, Transmission
 from tilemesh.protocol.mission import FRAME_OVERHEAD_BYTES
@@ -30,10 +32,11 @@ _CLASSES_BY_MASK: Final = tuple(
 
 
 class Scheduler:
-    def __init__(self, context: LinkContext) -> None:
+    def __init__(self, context: LinkContext, contention: Contention | None) -> None:
         self.wakeup_at = math.inf
         """When a link timer is next due, as of the last `pop_transmission` that returned None."""
         self._context = context
+        self._contention = contention
         self._control_frame_count = 0
         self._virtual_time = 0.0
         self._finish_times = [0.0] * CLASS_COUNT
@@ -48,13 +51,37 @@ class Scheduler:
         }
 
     def pop_transmission(self, now: float) -> Transmission | None:
-        active_links = self._context.active_links
-        wakeup_at, classes, control_links = math.inf, 0, []
+        contention = self._contention
+        if contention is None:
+            return self._choose_frame(now, ())
+        if retry := contention.pop_retry(now):
+            return retry
+        if transmission := self._choose_frame(now, contention.deferred):
+            return contention.start_attempt(now, transmission)
+        if contention.deferred:
+            self.wakeup_at = min(self.wakeup_at, contention.get_deadline())
+        return None
+
+    def _choose_frame(self, now: float, busy_channels: Container[int]) -> Transmission | None:
+        context = self._context
+        while context.broadcasts:
+            broadcast = context.broadcasts.popleft()
+            if broadcast.channel not in busy_channels:
+                air_bytes = len(broadcast.frame) + FRAME_OVERHEAD_BYTES
+                context.rate_controller.record_sent(now, air_bytes)
+                context.counters["broadcast_bytes"] += air_bytes
+                return broadcast
+        active_links = context.active_links
+        wakeup_at, classes, control_links, data_links = math.inf, 0, [], []
         for link in list(active_links.values()):
+            if link.channel in busy_channels:
+                continue
             if now >= link.wakeup_at and not link.refresh(now):
                 del active_links[link.peer]
                 continue
-            classes |= link.sendable_classes
+            if link.sendable_classes:
+                classes |= link.sendable_classes
+                data_links.append(link)
             if link.wakeup_at < wakeup_at:
                 wakeup_at = link.wakeup_at
             if link.is_control_due:
@@ -63,7 +90,7 @@ class Scheduler:
         if control_links and not (classes and self._control_frame_count >= control_limit):
             return self._transmit_control(now, control_links, classes)
         if classes:
-            return self._transmit_data(now, self._choose_class(classes))
+            return self._transmit_data(now, data_links, self._choose_class(classes))
         self.wakeup_at = wakeup_at
         self._context.rate_controller.record_idle(now)
         return None
@@ -74,11 +101,12 @@ class Scheduler:
 
     def _transmit_control(self, now: float, links: list[Link], classes: int) -> Transmission:
         context = self._context
-        links.sort(key=lambda link: (link.peer >= context.station_count, link.last_sent_at))
+        links.sort(key=lambda link: (not link.has_router_peer, link.last_sent_at))
         first = links[0]
-        if first.peer >= context.station_count and (len(links) > 2 or not first.sendable_classes):
+        if not first.has_router_peer and (len(links) > 2 or not first.sendable_classes):
             links += self._list_early_acks(now)
-        if first.peer < context.station_count or len(links) <= (2 if first.sendable_classes else 1):
+        links = [link for link in links if link.channel == first.channel]
+        if first.has_router_peer or len(links) <= (2 if first.sendable_classes else 1):
             return self._transmit_frame(now, first, self._get_piggyback_class(first, classes))
         # A receiver with many senders gets few turns to send, so it answers several at once.
         count = (context.frame_bytes - frames.BUNDLE_HEADER_BYTES) // frames.MAX_BUNDLE_ENTRY_BYTES
@@ -92,7 +120,7 @@ class Scheduler:
             link
             for link in self._context.active_links.values()
             if link.receive_window.ack_at < now + 0.7 * ACK_DELAY_S
-            and link.peer >= self._context.station_count
+            and not link.has_router_peer
             and not link.is_control_due
             and not link.queue.byte_count
         ]
@@ -108,9 +136,8 @@ class Scheduler:
         slack = self._context.frame_bytes / CLASS_WEIGHTS[traffic_class]
         return traffic_class if self._finish_times[traffic_class] <= earliest + slack else None
 
-    def _transmit_data(self, now: float, traffic_class: int) -> Transmission:
-        active_links = self._context.active_links.values()
-        links = [link for link in active_links if link.sendable_classes >> traffic_class & 1]
+    def _transmit_data(self, now: float, links: list[Link], traffic_class: int) -> Transmission:
+        links = [link for link in links if link.sendable_classes >> traffic_class & 1]
         link = min(links, key=lambda link: link.last_sent_at)
         if link.send_window.lost or not link.get_multicast_position(traffic_class):
             return self._transmit_frame(now, link, traffic_class)
@@ -122,7 +149,7 @@ class Scheduler:
         }
         earliest = min(positions.values())
         group = [other for other, position in positions.items() if position == earliest]
-        if len(group) == 1:
+        if len(group) == 1 or group[0].channel != group[1].channel:
             return self._transmit_frame(now, group[0], traffic_class)
         return self._transmit_pair(now, group[0], group[1], traffic_class)
 

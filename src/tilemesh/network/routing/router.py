@@ -1,167 +1,166 @@
-"""Next-hop selection on stations, with no routing protocol.
+"""Chooses each packet's next hop from the costs that neighbours advertise.
 
-Every station knows the planned graph. A packet goes to the least loaded neighbour that is one hop
-closer to its target. Where all such links are down, the station adds them to the packet's list of
-failures and routes on the graph without them, as does every later hop. The list only grows, so a
-packet cannot loop, and it arrives if any path of working links exists.
+A packet carries the cost that its last hop expected of this one. A hop that cannot lower that
+bound makes a detour: it adds itself to a list of nodes to which the packet never returns. The list
+is limited, so no packet loops, however stale the routes are.
+
+A scout that does not relay has no route of its own. Packets reach it through the gateway of its
+latest message.
 """
 
 import math
 from typing import Final
 
+from tilemesh.network.discovery.beacons import HOP_COST, UNREACHABLE
+from tilemesh.network.discovery.neighbours import NeighbourEntry, NeighbourTable
 from tilemesh.network.link.link import Link
 from tilemesh.network.link.link_table import LinkTable
-from tilemesh.network.packets import MAX_FAILURE_COUNT, NO_NODE, URGENT_CLASSES, Packet
-from tilemesh.network.routing.topology import UNREACHABLE, Topology, iterate_bits
+from tilemesh.network.packets import MAX_DETOUR_COUNT, NO_NODE, URGENT_CLASSES, Packet
+from tilemesh.network.routing.distance_vector import DistanceVector
 from tilemesh.protocol.mission import TABLET_ID, MissionPlan
-
-SCOUT_LINK_EXPIRY_S: Final = 40.0
 
 _SCOUT_ROUTE_LIMIT: Final = 256
 _SCOUT_ROUTE_BYTES: Final = 100
-_INITIAL_LINK_COUNT: Final = 12
-_BASE_COST_BYTES: Final = 500
-_UNOPENED_COST_S: Final = 0.1
-_BLOCKED_COST_S: Final = 1.0
-_LATERAL_COST_S: Final = 0.4
+_UNKNOWN_ROUTE_COST: Final = 3 * HOP_COST // 2
+"""A scout assumes that any relay is at most this much farther than the best that it knows of."""
+_STARTUP_INTERVAL_COUNT: Final = 3
+
+# The penalties of a link are in hops.
+_HOP_DELAY_S: Final = 0.4
+"""One more hop is taken to save this much queueing."""
+_UNOPENED_PENALTY: Final = 0.3
+_BLOCKED_PENALTY: Final = 2.5
+_RETURN_PENALTY: Final = 8.0
+_USUAL_SILENCE_S: Final = 0.8
+
+_Candidate = tuple[int, NeighbourEntry]
+"""A neighbour, after its cost to the target."""
 
 
-def _estimate_delay(link: Link | None, now: float, traffic_class: int, bytes_per_s: float) -> float:
-    """Return the expected seconds for a new packet to cross `link`."""
-    if link is None:
-        return _UNOPENED_COST_S
-    rate = bytes_per_s * link.flow.rate_share * (1.01 - link.send_window.loss_rate)
-    delay_s = (link.queue.byte_count + _BASE_COST_BYTES) / rate
-    delay_s += max(0.0, link.get_silence_s(now) - 0.8)
-    if not link.is_established:
-        delay_s += _UNOPENED_COST_S
-    return delay_s + _BLOCKED_COST_S * (link.flow.blocked_classes >> traffic_class & 1)
-
-
-class StationRouter:
-    """Routes for a replica or the tablet."""
-
-    maintenance_interval_s: Final = 2.0
-
-    def __init__(self, node_id: int, plan: MissionPlan, table: LinkTable) -> None:
-        self.topology = Topology(plan, cache_limit_bytes=24_000)
-        self._node_id = node_id
-        self._plan = plan
-        self._table = table
-        self._neighbours = tuple(iterate_bits(self.topology.adjacency[node_id]))
+class Router:
+    def __init__(
+        self,
+        plan: MissionPlan,
+        table: LinkTable,
+        neighbours: NeighbourTable,
+        vector: DistanceVector,
+        now: float,
+    ) -> None:
+        self._context = table.context
+        self._node_id = table.context.node_id
+        self._replica_count = plan.replica_count
+        self._table, self._neighbours, self._vector = table, neighbours, vector
         self._scout_gateways: dict[int, int] = {}
-        self._scout_limit = plan.drone_count if node_id == TABLET_ID else _SCOUT_ROUTE_LIMIT
-        self._has_opened_links = False
+        self._scout_limit = plan.drone_count if self._node_id == TABLET_ID else _SCOUT_ROUTE_LIMIT
+        interval_s = neighbours.compute_beacon_interval(plan.replica_count)
+        self._startup_until = now + _STARTUP_INTERVAL_COUNT * interval_s
 
     def get_memory_bytes(self) -> int:
-        return self.topology.get_memory_bytes() + _SCOUT_ROUTE_BYTES * len(self._scout_gateways)
+        return _SCOUT_ROUTE_BYTES * len(self._scout_gateways)
 
-    def is_attached(self) -> bool:
-        return bool(self.topology.landed_mask >> self._node_id & 1)
-
-    def estimate_cost(self, destination: int) -> float:
-        is_scout = destination >= len(self._plan.stations)
-        target = self._scout_gateways.get(destination, NO_NODE) if is_scout else destination
-        if target == NO_NODE:
-            return math.inf
-        hop_count = self.topology.get_hop_counts(target)[self._node_id]
-        return math.inf if hop_count == UNREACHABLE else float(hop_count + is_scout)
-
-    def record_gateway(self, scout: int, gateway: int) -> None:
+    def record_gateway(self, now: float, scout: int, gateway: int) -> None:
+        """Route to `scout` through `gateway`, also what waits on a direct link that is silent."""
+        link = self._table.links.get(scout)
+        if link and gateway != self._node_id and link.get_silence_s(now) > _USUAL_SILENCE_S:
+            self._table.remove_link(link)
         self._scout_gateways.pop(scout, None)
         self._scout_gateways[scout] = gateway
         if len(self._scout_gateways) > self._scout_limit:
             del self._scout_gateways[next(iter(self._scout_gateways))]
 
-    def run_maintenance(self, now: float) -> None:
-        self.topology.update_landings(now)
-        if not self._has_opened_links and self.is_attached():
-            self._open_shortest_links(now)
-        for link in list(self._table.links.values()):
-            if link.peer in self._neighbours:
-                if link.is_down:
-                    link.send_probe(now)
-            elif now - max(link.last_heard_at, link.last_sent_at) > SCOUT_LINK_EXPIRY_S:
-                self._table.remove_link(link)
+    def estimate_cost(self, destination: int) -> float:
+        if destination == self._node_id:
+            return 0.0
+        if self._context.is_router(self._node_id):
+            cost = self._vector.get_cost(destination)
+        else:
+            candidates = self._list_candidates(destination)
+            cost = min((cost + entry.link_cost for cost, entry in candidates), default=UNREACHABLE)
+        if cost < UNREACHABLE:
+            return cost / HOP_COST
+        gateway = self._scout_gateways.get(destination, destination)
+        cost = 0 if gateway == self._node_id else self._vector.get_cost(gateway)
+        return 1 + cost / HOP_COST if cost < UNREACHABLE else math.inf
 
     def choose_link(self, now: float, packet: Packet) -> Link | None:
         """Return the link for `packet`, whose routing fields are updated, or None."""
-        self.topology.update_landings(now)
-        if packet.destination < len(self._plan.stations):
-            return self._choose_station_link(now, packet, packet.destination)
-        link = self._table.links.get(packet.destination)
-        if packet.upstream == NO_NODE or packet.gateway == self._node_id:
-            packet.gateway = self._scout_gateways.get(packet.destination, self._node_id)
-        if packet.gateway == self._node_id:
+        target = packet.destination
+        if target > self._replica_count:
+            target = packet.destination_gateway = self._find_gateway(packet)
+        if target == self._node_id:
+            link = self._table.links.get(packet.destination)
             return link if link and link.is_established else None
-        return self._choose_station_link(now, packet, packet.gateway)
-
-    def _open_shortest_links(self, now: float) -> None:
-        """Start handshakes, so that near neighbours notice a landing or a restart at once."""
-        self._has_opened_links = True
-        stations = self._plan.stations
-        position = stations[self._node_id].position
-        landed = [peer for peer in self._neighbours if self.topology.landed_mask >> peer & 1]
-        landed.sort(
-            key=lambda peer: self._plan.compute_radio_distance(position, stations[peer].position)
-        )
-        for peer in landed[:_INITIAL_LINK_COUNT]:
-            self._table.get_link(peer).open(now)
-
-    def _choose_station_link(self, now: float, packet: Packet, target: int) -> Link | None:
-        node_id, links = self._node_id, self._table.links
-        direct = links.get(target)
-        if direct and direct.is_established:
-            return direct
-        while len(packet.failures) <= MAX_FAILURE_COUNT:
-            hop_counts = self.topology.get_hop_counts(target, packet.failures)
-            if hop_counts[node_id] == UNREACHABLE:
-                return None
-            closer = self._list_candidates(packet, hop_counts, hop_counts[node_id] - 1)
-            usable = [peer for peer in closer if not self._probe_if_down(now, peer)]
-            if usable:
-                return self._choose_fastest_link(now, packet, usable, hop_counts)
-            packet.failures += tuple((node_id, peer) for peer in closer)
+        packet.next_bound = 0
+        link, entry = self._table.links.get(target), self._neighbours.entries.get(target)
+        if link and link.is_established and link.get_silence_s(now) < _USUAL_SILENCE_S:
+            is_good = entry.link_cost < 2 * HOP_COST if entry else now - link.last_heard_at < 1
+            if is_good:
+                return link
+        if candidates := self._list_candidates(target, packet.detours):
+            return self._choose_neighbour(now, packet, candidates)
+        # Until beacons have been heard, a replica that starts among the others tries them directly.
+        is_starting = now < self._startup_until and self._context.is_router(self._node_id)
+        if is_starting and packet.upstream == NO_NODE and not (link and link.is_down):
+            return self._table.get_link(target) if target <= self._replica_count else None
         return None
 
-    def _list_candidates(self, packet: Packet, hop_counts: bytes, hop_count: int) -> list[int]:
-        node_id, failures = self._node_id, packet.failures
-        return [
-            peer
-            for peer in self._neighbours
-            if hop_counts[peer] == hop_count
-            and (peer != TABLET_ID or hop_count == 0)
-            and not (failures and ((node_id, peer) in failures or (peer, node_id) in failures))
+    def _find_gateway(self, packet: Packet) -> int:
+        """Return the relay next to the scout that is the destination, or the scout if it relays."""
+        scout = packet.destination
+        if packet.upstream != NO_NODE and packet.destination_gateway != self._node_id:
+            return packet.destination_gateway
+        if self._vector.get_cost(scout) < UNREACHABLE:
+            return scout
+        return self._scout_gateways.get(scout, scout)
+
+    def _list_candidates(self, target: int, excluded: tuple[int, ...] = ()) -> list[_Candidate]:
+        entries = [e for e in self._neighbours.list_usable() if e.node_id not in excluded]
+        is_known = target < self._neighbours.destination_count
+        candidates = [
+            (e.costs[target], e) for e in entries if is_known and e.costs[target] < UNREACHABLE
         ]
+        if self._context.is_router(self._node_id):
+            return candidates
+        costs = {entry: cost for cost, entry in candidates}
+        limit = min(costs.values(), default=HOP_COST) + _UNKNOWN_ROUTE_COST
+        return [(min(limit, costs.get(e, limit)), e) for e in entries if e.is_relay or e in costs]
 
-    def _probe_if_down(self, now: float, peer: int) -> bool:
-        """Return whether the link to `peer` is down; since a packet needs it, probe it if so."""
-        link = self._table.links.get(peer)
-        if link is None or not link.is_down:
-            return False
-        link.send_probe(now)
-        return True
-
-    def _choose_fastest_link(
-        self, now: float, packet: Packet, closer: list[int], hop_counts: bytes
-    ) -> Link:
-        """Choose among `closer`, or a lateral hop if that spreads bulk traffic to the tablet."""
-        links, bytes_per_s = self._table.links, self._plan.radio.bytes_per_s
-        traffic_class, hop_count = packet.traffic_class, hop_counts[self._node_id]
-        delay_s, peer = min(
-            (_estimate_delay(links.get(peer), now, traffic_class, bytes_per_s), peer)
-            for peer in closer
+    def _choose_neighbour(
+        self, now: float, packet: Packet, candidates: list[_Candidate]
+    ) -> Link | None:
+        """Choose among the neighbours that are closer to the target than this node is."""
+        own_cost = min(cost + entry.link_cost for cost, entry in candidates)
+        # Bulk traffic to the tablet may take one lateral hop at a time, which spreads the load.
+        slack = packet.destination == TABLET_ID and not URGENT_CLASSES >> packet.traffic_class & 1
+        limit = max(own_cost, min(own_cost + slack, packet.bound))
+        _, cost, peer = min(
+            (
+                cost + entry.link_cost + HOP_COST * self._compute_penalty(now, packet, entry),
+                cost,
+                entry.node_id,
+            )
+            for cost, entry in candidates
+            if cost < limit
         )
-        if (
-            delay_s > _LATERAL_COST_S
-            and packet.destination == TABLET_ID
-            and hop_count > 1
-            and not packet.is_lateral
-            and not URGENT_CLASSES >> traffic_class & 1
-        ):
-            for other in self._list_candidates(packet, hop_counts, hop_count):
-                lateral_s = _estimate_delay(links.get(other), now, traffic_class, bytes_per_s)
-                if lateral_s + _LATERAL_COST_S < delay_s and not self._probe_if_down(now, other):
-                    delay_s, peer = lateral_s + _LATERAL_COST_S, other
-        packet.is_lateral = hop_counts[peer] == hop_count
+        if cost and cost >= packet.bound and self._node_id not in packet.detours:
+            if len(packet.detours) == MAX_DETOUR_COUNT:
+                return None
+            packet.detours += (self._node_id,)
+            self._context.counters["detours"] += 1
+        packet.next_bound = cost + (slack and cost < own_cost and cost + 1 < packet.bound)
+        if not self._context.is_router(self._node_id):
+            packet.next_bound = UNREACHABLE
         return self._table.get_link(peer)
+
+    def _compute_penalty(self, now: float, packet: Packet, entry: NeighbourEntry) -> float:
+        """Return what the present state of the link to `entry` adds to its cost."""
+        link = self._table.links.get(entry.node_id)
+        if link is None:
+            return _UNOPENED_PENALTY
+        delay_s = max(0.0, link.get_silence_s(now) - _USUAL_SILENCE_S)
+        penalty = 0.0 if link.is_established else _UNOPENED_PENALTY
+        if link.is_trunk:
+            share = link.flow.rate_share * (1.01 - link.send_window.loss_rate)
+            delay_s += link.queue.byte_count / (share * self._context.bytes_per_s)
+            penalty += _BLOCKED_PENALTY * (link.flow.blocked_classes >> packet.traffic_class & 1)
+        return penalty + delay_s / _HOP_DELAY_S + _RETURN_PENALTY * (link.peer == packet.upstream)

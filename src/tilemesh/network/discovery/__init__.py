@@ -1,0 +1,1 @@
+"""Beacons, and what a node learns from them about other nodes."""

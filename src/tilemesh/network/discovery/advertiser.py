@@ -1,0 +1,208 @@
+"""Sends and receives one node's beacons and broadcast messages.
+
+A short beacon goes out at a steady interval, so that passing drones find this node. The routes
+and positions that it can carry back off while nothing changes, as in Trickle (RFC 6206). Their
+size is bounded, so control traffic per node does not grow with the swarm.
+"""
+
+import math
+from collections import deque
+from typing import Final
+
+from tilemesh.network.discovery import beacons
+from tilemesh.network.discovery.beacons import Beacon, PositionRecord
+from tilemesh.network.discovery.directory import RelayDirectory
+from tilemesh.network.discovery.neighbours import NeighbourTable
+from tilemesh.network.link.link_context import LinkContext
+from tilemesh.network.routing.distance_vector import DistanceVector
+from tilemesh.protocol.hardware import BROADCAST, Platform, Transmission
+from tilemesh.protocol.mission import TABLET_ID, MissionPlan
+
+_MAX_ROUTE_BYTES: Final = 112
+_IDLE_RECORD_COUNT: Final = 3
+_REPEAT_COUNT: Final = 3
+"""A change is in this many consecutive beacons."""
+_IDLE_PERIOD: Final = 3
+"""Without a change, one in this many beacons carries routes."""
+_EARLY_SHARE: Final = 0.25
+"""Share of the interval after which an urgent change may be advertised."""
+_EARLY_BURST_COUNT: Final = 6
+_EARLY_RATE: Final = 0.15
+"""Early beacons per regular one, in the long run."""
+_JITTER: Final = 0.25
+_LANDING_S: Final = 2.0
+_LAUNCH_WAIT_S: Final = 30.0
+_LAUNCH_WAIT_PER_DRONE_S: Final = 0.5
+_STILL_RADIUS_M: Final = 0.3
+_RECENT_TAG_COUNT: Final = 8
+
+
+class Advertiser:
+    def __init__(
+        self,
+        plan: MissionPlan,
+        platform: Platform,
+        context: LinkContext,
+        neighbours: NeighbourTable,
+        vector: DistanceVector,
+        now: float,
+    ) -> None:
+        self.directory = RelayDirectory()
+        self.is_relay = plan.get_role(context.node_id) == "replica"
+        self.is_landed = context.node_id == TABLET_ID
+        self._plan, self._platform, self._context = plan, platform, context
+        self._neighbours, self._vector = neighbours, vector
+        self._anchor, self._anchored_at = platform.get_position(), now
+        self._counter = platform.random.getrandbits(8)
+        self._message_count = self._unchanged_count = self._farewell_count = 0
+        self._request_count = _REPEAT_COUNT
+        self._urgent_count = self._version = 0
+        self._has_new_routes = False
+        self._early_credit = float(_EARLY_BURST_COUNT)
+        self._recent_tags: deque[bytes] = deque(maxlen=_RECENT_TAG_COUNT)
+        self._sent_at = -math.inf
+        # A drone that starts at the entrance may be starting with all the others.
+        is_crowded = self._is_at_entrance() and not self.is_landed
+        interval_s = neighbours.compute_beacon_interval(is_crowded * plan.replica_count)
+        self.start_at = now + platform.random.random() * interval_s * (is_crowded or _EARLY_SHARE)
+        self.deadline = self.start_at if context.is_router(context.node_id) else math.inf
+
+    def set_relaying(self, now: float, is_relay: bool) -> None:
+        self.is_relay = is_relay
+        self._request_count = self._farewell_count = _REPEAT_COUNT
+        self._send_beacon(now)
+        self.announce_change(is_urgent=True)
+
+    def announce_change(self, *, is_urgent: bool) -> None:
+        self._has_new_routes = True
+        self.repeat_routes(is_urgent=is_urgent)
+
+    def repeat_routes(self, *, is_urgent: bool) -> None:
+        self._unchanged_count = 0
+        if is_urgent:
+            self._urgent_count = _REPEAT_COUNT - 1
+            self._schedule_early_beacon()
+
+    def track_motion(self, now: float) -> None:
+        position = self._platform.get_position()
+        if math.dist(position, self._anchor) > _STILL_RADIUS_M:
+            self._anchor, self._anchored_at, self.is_landed = position, now, False
+        elif not self.is_landed:
+            launch_wait_s = _LAUNCH_WAIT_S + _LAUNCH_WAIT_PER_DRONE_S * self._context.node_id
+            if now - self._anchored_at >= (launch_wait_s if self._is_at_entrance() else _LANDING_S):
+                self._anchor, self.is_landed = position, True
+        context = self._context
+        self._neighbours.is_landed = self.is_landed and context.is_router(context.node_id)
+
+    def poll(self, now: float) -> None:
+        if self._context.is_router(self._context.node_id) or self._farewell_count > 0:
+            self._send_beacon(now)
+        else:
+            self.deadline = math.inf
+
+    def broadcast(self, payload: bytes) -> bool:
+        context = self._context
+        if len(context.broadcasts) > context.channel_count:
+            return False
+        self._message_count += 1
+        frame = self._sign(beacons.IS_MESSAGE, self._message_count, payload)
+        self._queue_frames([frame] * context.channel_count)
+        return True
+
+    def handle_broadcast(
+        self, now: float, sender: int, frame: bytes, distance_m: float
+    ) -> bytes | None:
+        """Return the payload if `frame` is a broadcast message."""
+        context = self._context
+        content = beacons.verify_broadcast(context.key, sender, frame)
+        if content is None or frame[-4:] in self._recent_tags:
+            context.counters["replayed_frames" if content else "unauthenticated_frames"] += 1
+            return None
+        self._recent_tags.append(frame[-4:])
+        flags, counter, body = content
+        if flags & beacons.IS_MESSAGE:
+            return body
+        beacon = beacons.decode_beacon(now, body)
+        self._neighbours.record_beacon(now, sender, flags, counter, beacon, distance_m)
+        if context.is_router(context.node_id):
+            own = PositionRecord(sender, now, bool(flags & beacons.IS_LANDED), beacon.position)
+            for record in own, *beacon.records:
+                if 0 < record.node_id <= self._plan.drone_count:
+                    self.directory.add_record(record)
+            if self._request_count > -_REPEAT_COUNT:
+                self._resume_numbering(beacon)
+            if flags & beacons.REQUESTS_ROUTES:
+                self.repeat_routes(is_urgent=True)
+        return None
+
+    def _resume_numbering(self, beacon: Beacon) -> None:
+        """Get ahead of the sequence number that other nodes remember from an earlier boot."""
+        for destination, sequence, _ in beacons.decode_routes(beacon.routes):
+            advance = sequence - self._counter & beacons.SEQUENCE_MASK
+            if destination == self._context.node_id and advance < beacons.MAX_SEQUENCE_ADVANCE:
+                self._counter += advance
+
+    def _is_at_entrance(self) -> bool:
+        return math.dist(self._anchor, self._plan.entrance) <= _STILL_RADIUS_M
+
+    def _schedule_early_beacon(self) -> None:
+        gap_s = _EARLY_SHARE * self._neighbours.compute_beacon_interval()
+        # The first beacon is never early: in a crowd, every node would send it at once.
+        if self._early_credit >= 1 and self.deadline > self._sent_at + 2 * gap_s > -math.inf:
+            self._early_credit -= 1
+            self.deadline = self._sent_at + gap_s * self._context.random.uniform(1, 2)
+
+    def _send_beacon(self, now: float) -> None:
+        context = self._context
+        self._counter += 1
+        flags = self.is_relay * beacons.IS_RELAY | self.is_landed * beacons.IS_LANDED
+        self._version += beacons.VERSION_STEP * self._has_new_routes
+        self._has_new_routes = False
+        flags |= (self._request_count > 0) * beacons.REQUESTS_ROUTES
+        flags |= self._version & beacons.VERSION_MASK
+        routes = self._vector.encode_tablet_route() if self.is_relay else b""
+        position = beacons.encode_position(self._anchor, self._plan.entrance)
+        beacon = Beacon(position, False, [], routes)
+        frames = [self._sign(flags, self._counter, beacons.encode_beacon(now, beacon))]
+        frames *= context.channel_count
+        is_changed = self._unchanged_count < _REPEAT_COUNT or self.directory.news
+        if is_changed or self._unchanged_count % _IDLE_PERIOD == 0:
+            body = beacons.encode_beacon(now, self._add_tables(beacon))
+            frame = self._sign(flags, self._counter, body)
+            for node_id in self._neighbours.entries:
+                frames[context.get_channel(node_id)] = frame
+        self._queue_frames(frames)
+        self._unchanged_count += 1
+        self._request_count -= 1
+        self._farewell_count -= 1
+        self._urgent_count -= 1
+        self._early_credit = min(_EARLY_BURST_COUNT, self._early_credit + _EARLY_RATE)
+        jitter = context.random.uniform(1 - _JITTER, 1 + _JITTER)
+        self._sent_at, self.deadline = (
+            now,
+            now + jitter * self._neighbours.compute_beacon_interval(),
+        )
+        if self._urgent_count > 0:
+            self._schedule_early_beacon()
+
+    def _add_tables(self, beacon: Beacon) -> Beacon:
+        space = self._context.frame_bytes - beacons.BEACON_OVERHEAD_BYTES
+        record_count = max(_IDLE_RECORD_COUNT, len(self.directory.news))
+        records = self.directory.pop_records(
+            min(record_count, max(1, space // 2 // beacons.RECORD_BYTES))
+        )
+        space = min(_MAX_ROUTE_BYTES, space - len(records) * beacons.RECORD_BYTES)
+        routes = self._vector.pop_routes(space)
+        return beacon._replace(
+            is_full=True, records=records, routes=routes if self.is_relay else b""
+        )
+
+    def _sign(self, flags: int, counter: int, body: bytes) -> bytes:
+        return beacons.sign_broadcast(
+            self._context.key, self._context.node_id, flags, counter, body
+        )
+
+    def _queue_frames(self, frames: list[bytes]) -> None:
+        self._context.broadcasts.extend(
+            Transmission(BROADCAST, frame, channel=channel) for channel, frame in enumerate(frames)
+        )

@@ -1,0 +1,134 @@
+"""The layout of broadcast frames.
+
+    broadcast = hello prefix, flags, counter, (payload | beacon), tag
+    beacon    = position, is_full bit and 7-bit record count, record*, route word*
+    position  = three signed 16-bit offsets from the entrance
+    record    = node id, is_landed bit and 7-bit age, position
+    route word = 2-bit step to the next destination id, 6-bit sequence number, 8-bit cost
+
+A route word with a step of 0 instead holds the id that a following step of 1 leads to.
+"""
+
+import math
+import struct
+from collections.abc import Iterable, Iterator
+from typing import Final, NamedTuple
+
+from tilemesh.network.link import frames
+from tilemesh.network.link.frames import MalformedFrameError
+from tilemesh.protocol.geometry import Vector
+
+HOP_COST: Final = 4
+"""The cost of one good link."""
+UNREACHABLE: Final = 255
+SEQUENCE_MASK: Final = 0x3F
+MAX_SEQUENCE_ADVANCE: Final = 32
+"""A number that is further ahead counts as older."""
+POSITION_BYTES: Final = 6
+RECORD_BYTES: Final = 3 + POSITION_BYTES
+ROUTE_BYTES: Final = 2
+MAX_ROUTE_STEP: Final = 3
+BROADCAST_OVERHEAD_BYTES: Final = 4 + frames.TAG_BYTES
+BEACON_OVERHEAD_BYTES: Final = BROADCAST_OVERHEAD_BYTES + POSITION_BYTES + 1
+
+IS_MESSAGE: Final = 0x01
+IS_RELAY: Final = 0x02
+IS_LANDED: Final = 0x04
+REQUESTS_ROUTES: Final = 0x08
+VERSION_MASK: Final = 0x30
+"""Counts the changes of the sender's routes, so that a neighbour notices one that it missed."""
+VERSION_STEP: Final = 0x10
+
+_POSITION: Final = struct.Struct(">3h")
+_POSITION_UNIT_M: Final = 0.125
+_RECORD: Final = struct.Struct(f">HB{POSITION_BYTES}s")
+_AGE_UNIT_S: Final = 2.0
+_SALT: Final = bytes((frames.FORMAT_VERSION,))
+
+
+class PositionRecord(NamedTuple):
+    node_id: int
+    observed_at: float
+    """On this node's clock, when a neighbour heard it from `node_id`; never too late."""
+    is_landed: bool
+    position: bytes
+
+
+class Beacon(NamedTuple):
+    position: bytes
+    is_full: bool
+    """Otherwise it has no record, and only the route to the tablet."""
+    records: list[PositionRecord]
+    routes: bytes
+
+
+def encode_position(position: Vector, entrance: Vector) -> bytes:
+    """The height is rounded up, which keeps a landed drone on its floor."""
+    x, y, z = ((a - b) / _POSITION_UNIT_M for a, b in zip(position, entrance, strict=True))
+    offsets = round(x), round(y), math.ceil(z)
+    return _POSITION.pack(*(max(-0x8000, min(0x7FFF, offset)) for offset in offsets))
+
+
+def decode_position(data: bytes, entrance: Vector) -> Vector:
+    x, y, z = _POSITION.unpack(data)
+    unit_m = _POSITION_UNIT_M
+    return entrance[0] + x * unit_m, entrance[1] + y * unit_m, entrance[2] + z * unit_m
+
+
+def sign_broadcast(key: bytes, sender: int, flags: int, counter: int, body: bytes) -> bytes:
+    content = sender.to_bytes(2) + bytes((frames.BROADCAST_KIND | flags, counter & 0xFF)) + body
+    return content + frames.compute_tag(key, _SALT, sender, sender, 0, content)
+
+
+def verify_broadcast(key: bytes, sender: int, frame: bytes) -> tuple[int, int, bytes] | None:
+    """Return the flags, the counter and the body, or None if the tag is invalid."""
+    if not frames.verify_tag(key, _SALT, sender, sender, 0, frame):
+        return None
+    return frame[2], frame[3], frame[4 : -frames.TAG_BYTES]
+
+
+def encode_beacon(now: float, beacon: Beacon) -> bytes:
+    parts = [beacon.position, bytes((beacon.is_full << 7 | len(beacon.records),))]
+    for node_id, observed_at, is_landed, position in beacon.records:
+        age = math.ceil(min(0x7F, (now - observed_at) / _AGE_UNIT_S))
+        parts.append(_RECORD.pack(node_id, is_landed << 7 | age, position))
+    return b"".join(parts) + beacon.routes
+
+
+def decode_beacon(now: float, body: bytes) -> Beacon:
+    start = POSITION_BYTES + 1
+    is_full, record_count = divmod(int.from_bytes(body[POSITION_BYTES:start]), 0x80)
+    end = start + RECORD_BYTES * record_count
+    if end > len(body) or (len(body) - end) % ROUTE_BYTES:
+        raise MalformedFrameError(f"beacon length {len(body)} is invalid")
+    records = [
+        PositionRecord(node_id, _decode_age(now, packed & 0x7F), packed > 0x7F, position)
+        for node_id, packed, position in _RECORD.iter_unpack(body[start:end])
+    ]
+    return Beacon(body[:POSITION_BYTES], bool(is_full), records, body[end:])
+
+
+def _decode_age(now: float, age: int) -> float:
+    return now - age * _AGE_UNIT_S if age < 0x7F else -math.inf
+
+
+def encode_routes(routes: Iterable[tuple[int, int, int]]) -> bytes:
+    """Encode (destination, sequence number, cost) triples with ascending destinations."""
+    words, previous = [], -1
+    for destination, sequence, cost in routes:
+        step, previous = destination - previous, destination
+        if step > MAX_ROUTE_STEP:
+            words.append(destination)
+            step = 1
+        words.append(step << 14 | sequence << 8 | cost)
+    return struct.pack(f">{len(words)}H", *words)
+
+
+def decode_routes(data: bytes) -> Iterator[tuple[int, int, int]]:
+    destination = -1
+    for high, low in zip(data[::2], data[1::2], strict=True):
+        if high > SEQUENCE_MASK:
+            destination += high >> 6
+            yield destination, high & SEQUENCE_MASK, low
+        else:
+            destination = (high << 8 | low) - 1

@@ -1,0 +1,168 @@
+"""The nodes whose beacons this one hears, with the cost of each link and the routes they offer.
+
+A beacon only nominates a link. Whether it works in both directions is learned when it is used.
+A silent neighbour is probed if both ends have landed, so congestion alone never removes it.
+"""
+
+import math
+from dataclasses import dataclass
+from typing import Final
+
+from tilemesh.network.discovery import beacons
+from tilemesh.network.discovery.beacons import HOP_COST, UNREACHABLE, Beacon
+from tilemesh.network.link.frames import MalformedFrameError
+from tilemesh.network.link.link_table import LinkTable
+from tilemesh.protocol.mission import MissionPlan
+
+_MIN_BEACON_INTERVAL_S: Final = 2.0
+_BEACON_BUDGET_BYTES: Final = 3_750
+"""Each neighbour adds the air time of this many bytes to the beacon interval."""
+_MEMORY_LIMIT_BYTES: Final = 150_000
+_ENTRY_BYTES: Final = 450
+_PROBE_INTERVAL_COUNT: Final = 3.3
+_EXPIRY_INTERVAL_COUNT: Final = 6
+_DRIFT_M_S: Final = 1.0
+"""How fast the signal of a moving link is assumed to weaken while it is not heard."""
+_SIGNAL_GAIN: Final = 0.2
+_SIGNAL_MEMORY_S: Final = 6.0
+_FADE_START: Final = 0.7
+"""Share of the radio's nominal range from which a moving link may break at any moment."""
+_FADE_HOPS: Final = 8.0
+_WEAK_SHARE: Final = 0.8
+_EXPIRY_SHARE: Final = 1.25
+_GOOD_DELIVERY_RATE: Final = 0.55
+_MAX_LOSS_HOPS: Final = 3.0
+_CONTENTION_HOPS: Final = 1.0
+"""Added to a link at full range on one channel: it has more hidden senders than a short one."""
+
+
+@dataclass(slots=True, eq=False)
+class NeighbourEntry:
+    node_id: int
+    heard_at: float
+    distance_m: float
+    costs: bytearray
+    """By destination: the cost that it advertises."""
+    sequences: bytearray
+    position: bytes = b""
+    is_relay: bool = False
+    is_landed: bool = False
+    link_cost: int = HOP_COST
+    version: int = -1
+    is_outdated: bool = False
+    """Its routes have changed since those that were received."""
+
+
+class NeighbourTable:
+    def __init__(self, plan: MissionPlan, table: LinkTable) -> None:
+        self.entries: dict[int, NeighbourEntry] = {}
+        self.destination_count = plan.replica_count + 1
+        """The length of each entry's vectors. It grows once a scout relays."""
+        self.is_landed = False
+        self._plan = plan
+        self._table = table
+
+    def get_memory_bytes(self) -> int:
+        return len(self.entries) * (_ENTRY_BYTES + 2 * self.destination_count)
+
+    def compute_beacon_interval(self, min_neighbour_count: int = 0) -> float:
+        """Return the interval that keeps beacons to a fixed share of a listener's air time."""
+        budget_bytes = _BEACON_BUDGET_BYTES * max(min_neighbour_count, len(self.entries))
+        return max(_MIN_BEACON_INTERVAL_S, budget_bytes / self._plan.radio.bytes_per_s)
+
+    def list_usable(self) -> list[NeighbourEntry]:
+        links = self._table.links
+        return [
+            entry
+            for node_id, entry in self.entries.items()
+            if node_id not in links or not links[node_id].is_down
+        ]
+
+    def record_signal(self, now: float, sender: int, distance_m: float) -> None:
+        if entry := self.entries.get(sender):
+            gain = _SIGNAL_GAIN
+            if not (self.is_landed and entry.is_landed):
+                gain = min(1.0, gain + (now - entry.heard_at) / _SIGNAL_MEMORY_S)
+            entry.distance_m += gain * (distance_m - entry.distance_m)
+            entry.heard_at = now
+
+    def record_beacon(
+        self, now: float, sender: int, flags: int, counter: int, beacon: Beacon, distance_m: float
+    ) -> None:
+        is_relay = bool(flags & beacons.IS_RELAY)
+        if sender > self._plan.replica_count and not is_relay:
+            self._remove_entry(sender)
+            return
+        self.record_signal(now, sender, distance_m)
+        entry = self.entries.get(sender) or self._add_entry(now, sender, distance_m)
+        if entry.is_relay and not is_relay:
+            entry.costs = bytearray((UNREACHABLE,)) * self.destination_count
+        entry.position, entry.is_relay = beacon.position, is_relay
+        entry.is_landed = bool(flags & beacons.IS_LANDED)
+        costs, sequences = entry.costs, entry.sequences
+        for destination, sequence, cost in beacons.decode_routes(beacon.routes):
+            if destination >= self.destination_count:
+                self._add_destination(destination)
+            sequences[destination], costs[destination] = sequence, cost
+        if beacon.is_full:
+            entry.version = flags & beacons.VERSION_MASK
+        entry.is_outdated = is_relay and entry.version != flags & beacons.VERSION_MASK
+        sequences[sender], costs[sender] = counter & beacons.SEQUENCE_MASK, 0
+        self._update_cost(now, entry)
+        if link := self._table.links.get(sender):
+            link.handle_beacon(now)
+
+    def run_maintenance(self, now: float) -> None:
+        interval_s = self.compute_beacon_interval()
+        for node_id, entry in list(self.entries.items()):
+            share = self._update_cost(now, entry)
+            missed_count = (now - entry.heard_at) / interval_s
+            if missed_count < _PROBE_INTERVAL_COUNT:
+                continue
+            link = self._table.links.get(node_id)
+            if self.is_landed and entry.is_landed and not (link and link.is_down):
+                self._table.get_link(node_id).request_answer(now)
+            elif missed_count > _EXPIRY_INTERVAL_COUNT or share > _EXPIRY_SHARE:
+                self._remove_entry(node_id)
+
+    def _add_entry(self, now: float, node_id: int, distance_m: float) -> NeighbourEntry:
+        self._add_destination(node_id)
+        while self.get_memory_bytes() > _MEMORY_LIMIT_BYTES:
+            self._remove_entry(max(self.entries.values(), key=lambda e: e.link_cost).node_id)
+        costs = bytearray((UNREACHABLE,)) * self.destination_count
+        entry = NeighbourEntry(node_id, now, distance_m, costs, bytearray(len(costs)))
+        self.entries[node_id] = entry
+        self._table.set_relaying(node_id, True)
+        return entry
+
+    def _remove_entry(self, node_id: int) -> None:
+        self.entries.pop(node_id, None)
+        self._table.set_relaying(node_id, False)
+        if (link := self._table.links.get(node_id)) and link.is_down:
+            self._table.remove_link(link)
+
+    def _add_destination(self, node_id: int) -> None:
+        if node_id > self._plan.drone_count:
+            raise MalformedFrameError(f"destination {node_id} does not exist")
+        added_count = node_id + 1 - self.destination_count
+        if added_count > 0:
+            self.destination_count += added_count
+            for entry in self.entries.values():
+                entry.costs += bytes((UNREACHABLE,)) * added_count
+                entry.sequences += bytes(added_count)
+
+    def _update_cost(self, now: float, entry: NeighbourEntry) -> float:
+        """Set `entry.link_cost`, and return its signal as a share of the nominal range."""
+        radio, link = self._plan.radio, self._table.links.get(entry.node_id)
+        is_moving = not (self.is_landed and entry.is_landed)
+        drift_m = is_moving * _DRIFT_M_S * (now - entry.heard_at)
+        share = min(2 * _EXPIRY_SHARE - 1, max(0.0, entry.distance_m + drift_m) / radio.range_m)
+        hops = 1 + is_moving * _FADE_HOPS * max(0.0, share - _FADE_START)
+        if radio.shared_channel:
+            hops += _CONTENTION_HOPS * share**2 / math.sqrt(radio.channels)
+        if link:
+            link.is_fading = is_moving and share > _WEAK_SHARE
+            excess = _GOOD_DELIVERY_RATE / (1.01 - link.send_window.loss_rate) - 1
+            hops += min(_MAX_LOSS_HOPS, max(0.0, excess))
+        entry.link_cost = round(HOP_COST * hops)
+        return share

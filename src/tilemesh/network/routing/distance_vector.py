@@ -1,0 +1,140 @@
+"""The cost of this node's best route to every relay, and the choice of those to advertise.
+
+Each destination numbers its beacons, and a route carries the newest number that came along it.
+As in Babel (RFC 8966), a node changes its next hop only for a newer number, or for the same one
+from a neighbour that is closer than this node has been. Routes therefore never loop, and those to
+a lost node are withdrawn without counting to infinity.
+
+A node whose own link fails keeps advertising for a grace period, while it waits for a newer number
+and packets take detours.
+"""
+
+from typing import Final
+
+import numpy as np
+from numpy.typing import NDArray
+
+from tilemesh.network.discovery import beacons
+from tilemesh.network.discovery.beacons import (
+    HOP_COST,
+    MAX_SEQUENCE_ADVANCE,
+    SEQUENCE_MASK,
+    UNREACHABLE,
+)
+from tilemesh.network.discovery.neighbours import NeighbourEntry, NeighbourTable
+from tilemesh.protocol.mission import TABLET_ID
+
+_GRACE_S: Final = 2.0
+_GRACE_PER_HOP_S: Final = 2.5
+_TABLET_GRACE_SHARE: Final = 0.6
+"""Every beacon carries the route to the tablet, so its numbers arrive sooner."""
+_HOLD_DOWN_S: Final = 20.0
+"""After this long without a route, any sequence number is accepted."""
+_SIGNIFICANT_CHANGE: Final = HOP_COST
+_SIGNIFICANT_SHARE: Final = 0.25
+_CHANGE_PRIORITY: Final = 4.0
+_ROUTE: Final = np.dtype(
+    [
+        ("cost", np.int16),
+        ("advertised_cost", np.int16),
+        ("lowest_cost", np.int16),  # Since the sequence number last changed.
+        ("sequence", np.int16),
+        ("next_hop", np.int16),
+        ("reached_at", np.float64),
+        ("priority", np.float32),
+    ],
+    align=True,
+)
+_NO_ROUTE: Final = np.array([(UNREACHABLE, UNREACHABLE, UNREACHABLE, 0, -1, -np.inf, 0)], _ROUTE)
+
+
+class DistanceVector:
+    def __init__(self, node_id: int, neighbours: NeighbourTable) -> None:
+        self._node_id = node_id
+        self._neighbours = neighbours
+        self._routes = _NO_ROUTE.repeat(neighbours.destination_count)
+        self._costs = b""
+
+    def get_memory_bytes(self) -> int:
+        return self._routes.nbytes + len(self._costs)
+
+    def get_cost(self, destination: int) -> int:
+        return self._costs[destination] if destination < len(self._costs) else UNREACHABLE
+
+    def update_routes(self, now: float) -> tuple[bool, bool]:
+        """Return whether a cost differs much from its last advertisement, and if that is urgent."""
+        if added_count := self._neighbours.destination_count - len(self._routes):
+            self._routes = np.concatenate([self._routes, _NO_ROUTE.repeat(added_count)])
+        routes = self._routes
+        costs = routes["cost"]
+        is_forgotten = (costs == UNREACHABLE) & (routes["reached_at"] < now - _HOLD_DOWN_S)
+        routes["lowest_cost"][is_forgotten] = UNREACHABLE
+        if entries := self._neighbours.list_usable():
+            self._select_routes(now, entries)
+        else:
+            costs[:], routes["next_hop"] = UNREACHABLE, -1
+        self._costs = costs.astype(np.uint8).tobytes()
+        is_urgent = (costs == UNREACHABLE) != (routes["advertised_cost"] == UNREACHABLE)
+        return bool(self._find_changes().any()), bool(is_urgent.any())
+
+    def encode_tablet_route(self) -> bytes:
+        return self._encode_routes(np.array([TABLET_ID]))
+
+    def pop_routes(self, space: int) -> bytes:
+        """Encode the routes that fit in `space` bytes: changed and near ones most often."""
+        routes, is_changed = self._routes, self._find_changes()
+        priorities = routes["priority"]
+        priorities += np.sqrt(HOP_COST / routes["cost"]) + _CHANGE_PRIORITY * is_changed
+        priorities[TABLET_ID] = np.inf
+        known = np.flatnonzero(routes["reached_at"] > -np.inf)
+        ranked = known[np.argsort(-priorities[known], kind="stable")]
+        count = space // beacons.ROUTE_BYTES
+        while len(data := self._encode_routes(chosen := np.sort(ranked[:count]))) > space:
+            count -= max(1, (len(data) - space) // (2 * beacons.ROUTE_BYTES))
+        # A changed route keeps some priority, since this beacon may be lost.
+        priorities[chosen] = _CHANGE_PRIORITY / 2 * is_changed[chosen]
+        routes["advertised_cost"][chosen] = routes["cost"][chosen]
+        return data
+
+    def _encode_routes(self, destinations: NDArray[np.intp]) -> bytes:
+        routes = self._routes[destinations]
+        columns = destinations.tolist(), routes["sequence"].tolist(), routes["cost"].tolist()
+        return beacons.encode_routes(zip(*columns, strict=True))
+
+    def _select_routes(self, now: float, entries: list[NeighbourEntry]) -> None:
+        routes = self._routes
+        lowest = routes["lowest_cost"]
+        peers, link_costs = np.array([(e.node_id, e.link_cost) for e in entries], np.int16).T
+        advertised = _stack_rows([entry.costs for entry in entries])
+        sequences = _stack_rows([entry.sequences for entry in entries])
+        offers = advertised + link_costs[:, None]
+        offers[:, self._node_id : self._node_id + 1] = UNREACHABLE
+        advances = sequences - routes["sequence"] & SEQUENCE_MASK
+        is_feasible = np.where(advances == 0, advertised < lowest, advances <= MAX_SEQUENCE_ADVANCE)
+        is_current = peers[:, None] == routes["next_hop"]
+        is_feasible |= is_current | (advertised == 0) | (lowest == UNREACHABLE)
+        feasible_offers = np.where(is_feasible, offers, UNREACHABLE)
+        best = feasible_offers.argmin(axis=0), np.arange(len(routes))
+        costs = np.minimum(feasible_offers[best], UNREACHABLE)
+        is_routed = costs < UNREACHABLE
+        np.copyto(lowest, costs, where=is_routed & ((advances[best] > 0) | (costs < lowest)))
+        np.copyto(routes["sequence"], sequences[best], where=is_routed)
+        routes["next_hop"] = np.where(is_routed, peers[best[0]], -1)
+        routes["reached_at"][is_routed] = now
+        is_starved = ~is_routed & (routes["cost"] < UNREACHABLE)
+        if is_starved.any():
+            graces_s = _GRACE_S + _GRACE_PER_HOP_S / HOP_COST * routes["cost"]
+            graces_s[TABLET_ID] *= _TABLET_GRACE_SHARE
+            is_starved &= now - routes["reached_at"] < graces_s
+            is_starved &= (offers.min(axis=0) < UNREACHABLE) & ~is_current.any(axis=0)
+        np.copyto(routes["cost"], costs, where=~is_starved)
+
+    def _find_changes(self) -> NDArray[np.bool_]:
+        costs, advertised = self._routes["cost"], self._routes["advertised_cost"]
+        limits = np.maximum(_SIGNIFICANT_CHANGE, _SIGNIFICANT_SHARE * np.minimum(costs, advertised))
+        is_changed: NDArray[np.bool_] = np.abs(costs - advertised) >= limits
+        return is_changed
+
+
+def _stack_rows(rows: list[bytearray]) -> NDArray[np.uint8]:
+    return np.frombuffer(b"".join(rows), np.uint8).reshape(len(rows), -1)

@@ -1,0 +1,12 @@
+import pytest
+
+RADIOS = {
+    "own_budgets": {},
+    "16_channels": {"shared_channel": True, "channels": 16},
+    "1_channel": {"shared_channel": True},
+}
+
+
+@pytest.fixture(params=list(RADIOS)[:1])
+def radio(request):
+    return RADIOS[request.param]
