@@ -2,7 +2,7 @@
 
 python benchmarks/unlearning_delay.py RUN_DIRECTORY  # a planned flight with one `collapse` fault
 
-A point counts as seen through by the third frame of one scout whose ray ends well beyond it.
+A point counts as seen through once the rays of `--frame-count` frames of one scout end beyond it.
 """
 
 import argparse
@@ -24,7 +24,6 @@ from tilemesh.world.world import World, build_world
 
 CLEARANCE_M = 0.3
 SAME_POINT_M = 0.12
-FRAME_COUNT = 3
 TARGET_DELAY_S = 30
 
 Floats = NDArray[np.float64]
@@ -40,21 +39,23 @@ def find_seen_through(points: Floats, frame: SensorFrame) -> NDArray[np.bool_]:
     return np.asarray(is_inside & (depths > z + CLEARANCE_M))
 
 
-def find_seen_times(world: World, points: Floats) -> Floats:
+def find_seen_times(world: World, points: Floats, frame_count: int) -> Floats:
     seen_s = np.full(len(points), np.inf)
     for node_id in world.flight_plan.flights:
         counts = np.zeros(len(points), int)
         for index, t in enumerate(world.get_frame_times(node_id, world.scenario.duration_s)):
             if t >= world.collapse_times_s[0]:
                 counts += find_seen_through(points, world.render_frame(node_id, index, noisy=False))
-                seen_s[(counts >= FRAME_COUNT) & (seen_s > t)] = t
+                seen_s[(counts >= frame_count) & (seen_s > t)] = t
     return seen_s
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directory", type=Path)
-    directory = RunDirectory(parser.parse_args().directory)
+    parser.add_argument("--frame-count", type=int, default=3)
+    arguments = parser.parse_args()
+    directory = RunDirectory(arguments.directory)
     world = build_world(directory.read_scenario())
     (collapse_s,), model = world.collapse_times_s, SceneModel(world.scenario.merge.rule)
     views, _ = read_tablet_views(directory, 0)
@@ -75,7 +76,7 @@ def main() -> None:
                 times_s = np.where(is_shown, np.inf, np.minimum(times_s, view.t))
         tile_points.append(points)
         gone_s.append(times_s)
-    seen_s = find_seen_times(world, np.concatenate(tile_points))
+    seen_s = find_seen_times(world, np.concatenate(tile_points), arguments.frame_count)
     is_seen = seen_s <= world.scenario.duration_s - TARGET_DELAY_S
     delays_s = np.concatenate(gone_s)[is_seen] - seen_s[is_seen]
     quantiles = np.quantile(delays_s, (0.5, 0.9, 0.99), method="inverted_cdf").round(1)

@@ -1,0 +1,95 @@
+# Unlearning: votes on the scout, retractions in the delta
+
+## Problem
+
+Nothing could remove a merged patch. A person who walked away stayed on the map. One stray sample
+closed a 0.5 m hole for good, so `demo` seeds 101 and 122 were never usable. A sensor with 0.5%
+outliers, 5% dropout and 0.5° of attitude noise gave a detail precision of 0.41 and a free recall of
+0.29 after 180 s, with 541 bytes a view instead of 65.
+
+Figures are per tile and without a radio unless stated. For *small holes*, the generator was patched
+so that every opening is 0.5 x 0.5 m: 18 per `demo` building, scored at 120 s.
+
+## Where the votes are counted
+
+| Option | Verdict |
+|---|---|
+| Misses in the delta, against a clamped weight on the replica | Not built. Views carry no weights, and the redundancy filter leaves most patches with one delta, so a weight says little. A patch with two writers would need two passes to go |
+| A counter of empty space per 0.25 m octant | Not built. It needs no base, but level rays never clear an octant inside a small hole, and after a dropout it would erase surface that fell in the meantime |
+| **Clamped scores on the scout, and a decisive retraction** | Built. The tile state keeps its format, and only conclusions use the radio |
+
+A scout usually reads a tile after passing it, so it keeps its last 32 depth images (225 kB, evicted
+under pressure) and replays them on each view. That also bounds the age of evidence against surface
+that the scout has not seen before.
+
+A released payload cannot start with the fixed-width flag and then a cell state of 3. A MessagePack
+map with small keys starts with exactly that, so sections needed no new format version.
+
+## The vote, in the order tried
+
+| Step | Small holes closed | Deltas in the sweep | Retracted patches, ordinary `demo` |
+|---|---|---|---|
+| Before | 34 of 36 | 4.07 | 0 |
+| One score: a ray ends in the patch, or passes through it | both of 2 | | 10.1 |
+| Floors: weights from measured likelihood ratios | 19 of 36 | 4.31 | |
+| A new floor patch needs a favourable score | 9 of 36 | 4.44 | 6.8 |
+| Heavier misses, and a stricter score | 5 of 36 | 5.32 | 6.8 |
+| Two scores; the sensitive one counts only amid level floor | 6 of 36 | 4.22 | 2.8 |
+| Any patch amid level floor needs core hits (dropped) | 4 of 72 | 5.08 | |
+| Instead, only one that adjoins a wall | 8 of 72 | 4.42 | |
+| **Also one that fills a gap in mapped floor;** wider level tolerance | 1 of 72 | 4.59 | 3.4 |
+| Rays that land just beyond a patch count against it (dropped) | 2 of 72 | 4.80 | |
+| Two near core hits instead of one (dropped) | 0 of 72 | 5.14 | |
+
+Four new seeds then gave 1 of 72, and two with the dirty sensor 1 of 36.
+
+The first guess, that rays pass through a small hole, was wrong: a level camera sees only the hole's
+far wall, two or three pixels high, and a quarter of those pixels get a floor normal. Rays per patch in
+one sweep, from within 3.8 m, showed what does separate the cases:
+
+| Ray ends | Patch in the hole | Patch on its rim |
+|---|---|---|
+| With a floor normal, within 0.09 m of the centre | 0.8 | 16.4 |
+| With a floor normal, nearer to the edge | 4.4 | 14.9 |
+| On a wall that faces the centre, over 0.08 m below | 19.0 | 0.8 |
+
+With one score, that last signal also cut holes into stairs, ramps and tilted slabs, and scouts then
+refilled them, over and over. Hence the second score, and the test for level surroundings.
+
+## Traps
+
+- **Quantized slopes.** A view can hold a patch 0.1 m above a descending ramp, and rays cross it. A miss
+  now needs the point 0.16 m inside the solid to be seen through too.
+- **A sheet seen edge-on.** A camera in the plane of a sloping sheet erased 85% of it. Neighbours now
+  give the slope, and views flatter than 9° do not vote. Adjacent patches still lost a quarter of the
+  sheet, since they share a quantized distance; adjacent sites work.
+- **Thin posts against far slabs.** A hit must outweigh several misses, or posts vanish between rays.
+  But then a fallen slab at 5 m went slowly: 83% within 30 s of the third frame through it, median
+  12 s. A full vote per frame for patches with neighbours along both axes gave 96% and 4 s. The rest
+  lies mostly near the outer walls; counted from the ninth frame, 98.7% goes in time.
+- **Kerbs.** Replacing a patch that is covered within its site flipped between a kerb and the wall
+  behind it. The cover must be 0.22 m in front, and hit in its core.
+- **Nobody looks.** A scout with a cached view never learns of another's phantom. Reading every tile in
+  sight would be about as much traffic as the first sweep, and reading changed ones about half of that
+  (estimates). So a replica compares cell states between the two versions, and names only conflicts.
+
+## The dirty sensor
+
+Outliers are removed before anything else, since a long one also frees cells behind walls. With that
+filter and the first vote together, detail precision went from 0.41 to 0.999 and a view from 541 to 70
+bytes. A fixed tolerance of 6% lowered the recall of a 16 x 12 sensor from 0.980 to 0.960; one that
+grows with the pixel's width gives 0.972. Depth noise 0.05 with pose noise 0.1 m became usable (detail
+precision 0.70 to 0.87).
+
+## Free cells in a wall
+
+At an entrance, rays run along the outside of a wall that no ray hits, and 2 cm of pose noise put them
+inside it: 2% of free cells were false. A 7.5 cm margin around each cell's centre planes gave none, but
+lowered the tunnel's free recall from 0.854 to 0.822. Applied to grazing rays only, it leaves 0.836.
+
+## Costs
+
+A frame costs 2.2 million operations instead of 1.1, and a buffered patch 14 bytes instead of 12. With
+`pose_drift_m = 0.02`, which is unusable either way, scouts retract each other's surface: 24 deltas a
+tile in 180 s instead of 16. With the radio, `demo` seed 201 is usable at 50 s as before, but sends
+2.1 MB in 180 s instead of 1.5: 1,003 deltas instead of 814, and the conflict queries.
