@@ -56,6 +56,9 @@ class BuildingSection(Section, frozen=True):
     floor_height_m: Annotated[float, Meta(ge=1.5, le=6)] = 3
     stairwells: Annotated[int, Meta(ge=1, le=16)] = 2
     collapse: Annotated[float, Meta(ge=0, le=0.8)] = 0.25
+    textures: bool = False
+    """Per-pixel colour and targets. Off by default, so that a scenario without the key keeps its
+    frames; set it to measure `time_to_detailed_s`. See journal/textures.md."""
 
     # kind = "mesh" or "recording". None: declared by the file, or found from the geometry.
     path: str | tuple[str, ...] | None = None

@@ -6,6 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from tilemesh.protocol.geometry import Vector
+from tilemesh.world.textures.texture import Decals, Target, Texture
 
 
 @dataclass(frozen=True)
@@ -26,7 +27,7 @@ class Building:
     faces: NDArray[np.int32]
     """(face_count, 3)"""
     face_colors: NDArray[np.uint8]
-    """(face_count, 3) RGB."""
+    """(face_count, 3) RGB. With a `texture`, the colour varies around these."""
     bounds: tuple[Vector, Vector]
     """Minimum and maximum corner of the volume to map."""
     floor_levels_m: tuple[float, ...]
@@ -44,3 +45,7 @@ class Building:
     """What the loader left out or may have got wrong, as sentences for the user."""
     site_offset: Vector = (0.0, 0.0, 0.0)
     """Added to any of these coordinates, it gives those of a georeferenced input."""
+    texture: Texture | None = None
+    decals: Decals | None = None
+    targets: tuple[Target, ...] = ()
+    """As at the launch: a collapse can remove or bury the surface of some."""

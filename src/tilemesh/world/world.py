@@ -23,8 +23,9 @@ from tilemesh.scenario.schema import MAX_TILE_COUNT, Scenario
 from tilemesh.world.arrays import FloatArray, convert_to_vector
 from tilemesh.world.building import Building
 from tilemesh.world.host_limits import check_host_limits
-from tilemesh.world.motion.flight import FlightPlan
+from tilemesh.world.motion.flight import Flight, FlightPlan
 from tilemesh.world.motion.flight_limit import LimitedFlightPlan
+from tilemesh.world.parking.decals import add_decals
 from tilemesh.world.parking.generator import generate_collapses, generate_parking
 from tilemesh.world.planning.flight_plan import plan_flights
 from tilemesh.world.recording.recording import Recording
@@ -47,8 +48,6 @@ class World:
         recording: Recording | None = None,
     ) -> None:
         self.scenario = scenario
-        self.building = building
-        """As it is at the launch; see `get_building`."""
         self.search_bounds = _compute_search_bounds(scenario, building)
         self.grid = create_grid(self.search_bounds, scenario.model.tile_m)
         flight_time_s = scenario.swarm.flight_time_s
@@ -58,7 +57,14 @@ class World:
         self.recording = recording
         collapses = dict(generate_collapses(scenario, flight_plan))
         self.collapse_times_s = tuple(collapses)
-        self._buildings = [building, *collapses.values()]
+        if building.generated and building.texture:
+            building = add_decals(building, scenario, self._list_sweep_frames())
+        self.building = building
+        """As it is at the launch; see `get_building`."""
+        self._buildings = [building] + [
+            replace(item, decals=building.decals, targets=building.targets)
+            for item in collapses.values()
+        ]
         self._sources = [recording or Sensor(item, scenario.sensor) for item in self._buildings]
         self._odometry_by_node: dict[int, Odometry] = {}
 
@@ -147,6 +153,13 @@ class World:
         if self.recording:
             frame_count = min(frame_count, len(self.recording.scout_frames[node_id]))
         return first_s + np.arange(frame_count, dtype=np.float64) / rate_hz
+
+    def _list_sweep_frames(self) -> list[tuple[Flight, float]]:
+        return [
+            (flight, t)
+            for node_id, flight in self.flight_plan.flights.items()
+            for t in self.get_frame_times(node_id, flight.sweep_end_s).tolist()
+        ]
 
     def render_frame(self, node_id: int, frame_index: int, noisy: bool = True) -> SensorFrame:
         """Return a scout's planned frame, a pure function of the scenario and the arguments.

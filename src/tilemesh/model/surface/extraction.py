@@ -15,6 +15,7 @@ from tilemesh.model.field.site_codes import BLANK_CODES
 from tilemesh.model.field.views import TileView
 from tilemesh.model.kernel import Bytes, Floats, Integers, as_int, compile_kernel
 from tilemesh.model.surface import decoder
+from tilemesh.model.surface.barycentric import compute_corner_weights
 from tilemesh.model.surface.decoder import COLORS, OFFSET, SLOPE_U, SLOPE_V, TRIMS, Patches
 from tilemesh.protocol.geometry import TILE_CELLS, TileGrid
 from tilemesh.protocol.messages import Quality
@@ -40,6 +41,13 @@ class Surface:
     """(face_count, 3), counter-clockwise as seen from the observed side."""
     colors: Bytes
     """(vertex_count, 3) RGB; grey if the view has no colour."""
+
+    def sample_colors(self, face_indices: NDArray[np.integer], points: Floats) -> Bytes:
+        """Return the (n, 3) RGB colours at `points`, each on its face or just outside it."""
+        weights = compute_corner_weights(self.vertices, self.faces, face_indices, points)
+        corners = self.colors.take(self.faces.take(face_indices, axis=0), axis=0)
+        colors: Floats = np.einsum("nc,nck->nk", weights, corners) + 0.5
+        return colors.clip(0, 255).astype(np.uint8)
 
 
 def list_patches(view: TileView) -> Patches:

@@ -1,45 +1,91 @@
-"""Reduces the textures, vertex colours and material of a trimesh mesh to one colour per face."""
+"""Collects the textures, vertex colours and materials of trimesh meshes into one `Texture`.
 
+In glTF, a colour is the product of the texture, the vertex colour and the material's factor in
+linear light, and only the texture is stored as sRGB. In the other formats all three are sRGB, and
+the first that exists counts.
+"""
+
+import math
 from typing import Any, Final
 
 import numpy as np
-from numpy.typing import NDArray
+from PIL.Image import Image
 from trimesh.visual.color import linear_to_srgb, srgb_to_linear, to_rgba
 from trimesh.visual.material import PBRMaterial
 
-from tilemesh.world.arrays import FloatArray, IndexArray
+from tilemesh.world.arrays import IndexArray
+from tilemesh.world.textures.sampling import sample_texture
+from tilemesh.world.textures.texture import Pixels, Texture, create_image_set
+
+MAX_TEXEL_COUNT: Final = 2**26
+"""Of all images together. Above it, all are reduced by the same factor."""
 
 _DEFAULT_COLOR: Final = (170, 170, 170)
-_TEXTURE_SAMPLE_WEIGHTS: Final = (
+_MAX_REPEAT_COUNT: Final = 1e6
+_FACE_SAMPLE_WEIGHTS: Final = (
     np.array(
-        [(4, 1, 1), (1, 4, 1), (1, 1, 4), (2, 2, 2), (2.5, 2.5, 1), (2.5, 1, 2.5), (1, 2.5, 2.5)]
+        [(4, 1, 1), (1, 4, 1), (1, 1, 4), (2, 2, 2), (2.5, 2.5, 1), (2.5, 1, 2.5), (1, 2.5, 2.5)],
+        np.float32,
     )
     / 6
 )
-"""Barycentric coordinates of the texels that are averaged into a face's colour."""
+"""Barycentric coordinates of the points that are averaged into a face's colour."""
 
 
-def compute_face_colors(mesh: Any, faces: IndexArray, is_gltf: bool) -> NDArray[np.uint8]:
-    """Return (face_count, 3) sRGB colours of `faces`, the triangulation of `mesh`.
+class TextureBuilder:
+    def __init__(self, is_gltf: bool) -> None:
+        self._is_gltf = is_gltf
+        self._images: dict[int, tuple[int, Image]] = {}
+        """By `id`: the index and the image."""
+        self._parts = [
+            (np.empty(0, np.int32), np.empty((0, 3, 2), np.float32), np.empty((0, 3, 3), np.uint8))
+        ]
 
-    In glTF, a colour is the product of the texture, the vertex colour and the material's factor
-    in linear light, and only the texture is stored as sRGB. In the other formats all three are
-    sRGB, and the first that exists counts.
-    """
-    image, material_color = _get_material(mesh.visual)
-    texture_colors = None
-    if image is not None and mesh.visual.uv is not None:
-        texture_colors = _sample_texture(np.asarray(image.convert("RGB")), mesh.visual.uv[faces])
-        if is_gltf:
-            texture_colors = 255 * srgb_to_linear(texture_colors / 255)
-    sources = [texture_colors, _compute_attribute_colors(mesh, faces), material_color]
-    terms = [np.full((len(faces), 3), item, np.float64) for item in sources if item is not None]
-    if is_gltf and terms:
-        terms = [np.rint(255 * linear_to_srgb(np.prod(np.divide(terms, 255), axis=0)))]
-    return np.full((len(faces), 3), terms[0] if terms else _DEFAULT_COLOR, np.uint8)
+    def add_faces(self, mesh: Any, faces: IndexArray) -> None:
+        """Append `faces`, the triangulation of `mesh`."""
+        image, material_color = _get_material(mesh.visual)
+        shape = len(faces), 3, 3
+        sources = [_get_attribute_colors(mesh, faces), material_color]
+        image_index, uvs = -1, np.zeros((len(faces), 3, 2), np.float32)
+        if image is not None and mesh.visual.uv is not None:
+            image_index, _ = self._images.setdefault(id(image), (len(self._images), image))
+            corner_uvs = np.nan_to_num(mesh.visual.uv[faces, :2])
+            corner_uvs = corner_uvs.clip(-_MAX_REPEAT_COUNT, _MAX_REPEAT_COUNT)
+            uvs[:] = corner_uvs - np.floor(corner_uvs[:, :1])
+            sources.insert(0, 255)
+        terms = [item for item in sources if item is not None]
+        if self._is_gltf and terms:
+            product = math.prod(np.divide(term, 255) for term in terms)
+            terms = [np.rint(255 * linear_to_srgb(np.atleast_1d(product)))]
+        colors = np.full(shape, terms[0] if terms else _DEFAULT_COLOR, np.uint8)
+        self._parts.append((np.full(len(faces), image_index, np.int32), uvs, colors))
+
+    def build_texture(self, is_kept: Any) -> tuple[Pixels, Texture | None]:
+        """Return the kept faces' mean colours, and their texture unless each is uniform."""
+        face_images, uvs, colors = (
+            np.concatenate(arrays)[is_kept] for arrays in zip(*self._parts, strict=True)
+        )
+        if not self._images and (colors == colors[:, :1]).all():
+            return colors[:, 0].copy(), None
+        images = [image for _, image in self._images.values()]
+        texel_count = sum(image.width * image.height for image in images)
+        factor = math.ceil(math.sqrt(texel_count / MAX_TEXEL_COUNT))
+        pixels = [np.asarray(item.convert("RGB").reduce(factor).convert("RGBA")) for item in images]
+        linear = srgb_to_linear(np.arange(256) / 255)
+        products = np.rint(255 * linear_to_srgb(np.outer(linear, linear))).astype(np.uint8)
+        texture = Texture(create_image_set(pixels), face_images, uvs, colors, products)
+        return _compute_face_colors(texture), texture
 
 
-def _get_material(visual: Any) -> tuple[Any, NDArray[np.uint8] | None]:
+def _compute_face_colors(texture: Texture) -> Pixels:
+    faces = np.arange(len(texture.face_images), dtype=np.int32)
+    sums = np.zeros((len(faces), 3), np.float32)
+    for weights in _FACE_SAMPLE_WEIGHTS:
+        sums += sample_texture(texture, faces, np.tile(weights, (len(faces), 1)))
+    return np.rint(sums / len(_FACE_SAMPLE_WEIGHTS)).astype(np.uint8)
+
+
+def _get_material(visual: Any) -> tuple[Any, Pixels | None]:
     """Return the material's image and its RGB colour; either may be None."""
     if visual.kind != "texture":
         return None, None
@@ -52,27 +98,17 @@ def _get_material(visual: Any) -> tuple[Any, NDArray[np.uint8] | None]:
     return material.image, material.diffuse[:3]
 
 
-def _compute_attribute_colors(mesh: Any, faces: IndexArray) -> Any:
-    """Return each face's own RGB colour or the mean of its vertices', or None."""
+def _get_attribute_colors(mesh: Any, faces: IndexArray) -> Any:
+    """Return the RGB colours of the faces as (n, 1, 3) or of their corners as (n, 3, 3), if any."""
     visual = mesh.visual
     if visual.kind == "face":
-        return visual.face_colors[:, :3]
+        return visual.face_colors[:, None, :3]
     if visual.kind == "vertex":
-        return visual.vertex_colors[faces, :3].mean(axis=1)
+        return visual.vertex_colors[faces, :3]
     if "color" in mesh.face_attributes:
-        return to_rgba(mesh.face_attributes["color"])[:, :3]
+        return to_rgba(mesh.face_attributes["color"])[:, None, :3]
     # Beside a material, trimesh keeps glTF's colours in the visual and all others in the mesh.
     for attributes in (getattr(visual, "vertex_attributes", {}), mesh.vertex_attributes):
         if "color" in attributes:
-            return to_rgba(attributes["color"])[faces, :3].mean(axis=1)
+            return to_rgba(attributes["color"])[faces, :3]
     return None
-
-
-def _sample_texture(texels: NDArray[np.uint8], corner_uvs: FloatArray) -> FloatArray:
-    """Return each face's mean colour. The texture repeats, and v points up."""
-    height, width = texels.shape[:2]
-    sums = np.zeros((len(corner_uvs), 3))
-    for weights in _TEXTURE_SAMPLE_WEIGHTS:
-        u, v = np.nan_to_num(weights @ corner_uvs).T
-        sums += texels[(-v % 1 * height).astype(int) % height, (u % 1 * width).astype(int) % width]
-    return sums / len(_TEXTURE_SAMPLE_WEIGHTS)

@@ -1,4 +1,4 @@
-"""Reads a mesh file into triangles with one colour each, in the file's own units and axes."""
+"""Reads a mesh file into textured triangles, in the file's own units and axes."""
 
 import io
 import logging
@@ -17,9 +17,10 @@ from tilemesh.world.arrays import FloatArray, compute_area_vectors
 from tilemesh.world.coordinates import Axis
 from tilemesh.world.mesh_import.assets import AssetResolver
 from tilemesh.world.mesh_import.collada_scene import ColladaScene
-from tilemesh.world.mesh_import.colors import compute_face_colors
+from tilemesh.world.mesh_import.colors import TextureBuilder
 from tilemesh.world.mesh_import.formats import GLTF_SUFFIXES, count_declared_faces, normalize_file
 from tilemesh.world.mesh_import.polygons import retriangulate_concave_fans
+from tilemesh.world.textures.texture import Texture
 
 MAX_MESH_BYTES: Final = 512 * 2**20
 MAX_FACE_COUNT: Final = 5_000_000
@@ -35,6 +36,8 @@ class MeshFile(NamedTuple):
     triangles: FloatArray
     """(face_count, 3, 3), each with a finite and non-zero area."""
     colors: NDArray[np.uint8]
+    """The mean of each face."""
+    texture: Texture | None
     scale: float | None
     """Metres per unit, if the format declares it."""
     up_axis: Axis | None
@@ -64,7 +67,9 @@ def read_mesh_file(path: Path) -> MeshFile:
     try:
         scene = _load_scene(data, suffix, resolver)
         meshes = [item for item in scene.instances if len(getattr(item[1], "faces", ()))]
-        triangles, colors = _flatten_instances(meshes, path)
+        triangles, textures = _flatten_instances(meshes, path)
+        has_area = compute_area_vectors(triangles).any(axis=1)
+        colors, texture = textures.build_texture(has_area)
     except ScenarioError:
         raise
     except Exception as error:  # trimesh's parsers have no exception type of their own.
@@ -72,7 +77,6 @@ def read_mesh_file(path: Path) -> MeshFile:
         raise ScenarioError(
             f"building.path: cannot read {path} as {suffix[1:].upper()}: {cause}"
         ) from error
-    has_area = compute_area_vectors(triangles).any(axis=1)
     if not has_area.any():
         raise ScenarioError(
             f"building.path: {path} has no triangles; it is empty, damaged or a point cloud"
@@ -91,7 +95,8 @@ def read_mesh_file(path: Path) -> MeshFile:
     is_text = suffix in _TEXT_SUFFIXES
     return MeshFile(
         triangles[has_area],
-        colors[has_area],
+        colors,
+        texture,
         scene.scale,
         scene.up_axis,
         0.0 if is_text else max(_measure_resolution(*instance) for instance in meshes),
@@ -153,11 +158,11 @@ def _check_face_count(path: Path, face_count: int) -> None:
 
 def _flatten_instances(
     instances: list[tuple[FloatArray, Any]], path: Path
-) -> tuple[FloatArray, NDArray[np.uint8]]:
+) -> tuple[FloatArray, TextureBuilder]:
     """Return the triangles and colours of all instances."""
     suffix = path.suffix.lower()
     _check_face_count(path, sum(len(mesh.faces) for _, mesh in instances))
-    triangles, colors = [np.empty((0, 3, 3))], [np.empty((0, 3), np.uint8)]
+    triangles, textures = [np.empty((0, 3, 3))], TextureBuilder(is_gltf=suffix in GLTF_SUFFIXES)
     for transform, mesh in instances:
         vertices, faces = trimesh.transform_points(mesh.vertices, transform), np.asarray(mesh.faces)
         if not np.isfinite(vertices)[faces].all():
@@ -167,5 +172,5 @@ def _flatten_instances(
         if np.linalg.det(transform) < 0:
             faces = faces[:, ::-1]
         triangles.append(vertices[faces])
-        colors.append(compute_face_colors(mesh, faces, is_gltf=suffix in GLTF_SUFFIXES))
-    return np.concatenate(triangles), np.concatenate(colors)
+        textures.add_faces(mesh, faces)
+    return np.concatenate(triangles), textures

@@ -113,6 +113,7 @@ def _convert_to_world(section: BuildingSection, file: MeshFile) -> Building:
         notes=(*notes, *describe_site_offset(offset)),
         warnings=tuple(warnings),
         site_offset=convert_to_vector(offset),
+        texture=file.texture,
     )
 
 

@@ -14,6 +14,7 @@ from tilemesh.world.parking.layout import SLAB_M, Layout, is_clear
 from tilemesh.world.parking.primitives import (
     RASTER_M,
     Color,
+    Material,
     MeshBuilder,
     Rectangle,
     snap_to_raster,
@@ -119,7 +120,8 @@ def add_rubble_heap(
     points = np.stack([area.x0 + u * area.width, area.y0 + v * area.depth, z], axis=-1)
     quads = np.stack([points[:-1, :-1], points[1:, :-1], points[1:, 1:], points[:-1, 1:]], axis=2)
     quads = quads.reshape(-1, 4, 3)
-    builder.add_quads(quads, np.outer(random.uniform(0.75, 1.2, len(quads)), _RUBBLE))
+    with builder.use_material(Material.RUBBLE):
+        builder.add_quads(quads, np.outer(random.uniform(0.75, 1.2, len(quads)), _RUBBLE))
     for quad in random.permutation(quads)[: round(area.area / 8)]:
         bottom, top = quad.copy(), quad.copy()
         bottom[:, 2] = floor_z
@@ -178,7 +180,8 @@ def _add_fallen_panel(
         first, second = random.dirichlet([2, 2]) * random.uniform(0.5, 1) * (max_height_m - SLAB_M)
         lift_m = np.roll([0, first, first + second, second], random.integers(4))
         underside = piece.get_corners(floor_z + lift_m)
-        builder.add_hexahedron(piece.get_corners(floor_z - 0.02), underside, _RUBBLE)
+        with builder.use_material(Material.RUBBLE):
+            builder.add_hexahedron(piece.get_corners(floor_z - 0.02), underside, _RUBBLE)
         builder.add_hexahedron(
             underside,
             piece.get_corners(floor_z + lift_m + SLAB_M),

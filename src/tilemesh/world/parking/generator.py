@@ -34,7 +34,8 @@ from tilemesh.world.parking.layout import (
     is_clear,
     plan_layout,
 )
-from tilemesh.world.parking.primitives import MeshBuilder, Rectangle
+from tilemesh.world.parking.materials import create_texture
+from tilemesh.world.parking.primitives import Material, MeshBuilder, Rectangle
 from tilemesh.world.parking.structure import add_slab, add_stairs_and_ramp, add_walls
 
 _COLLAPSE_STREAM: Final = 3
@@ -64,6 +65,10 @@ def generate_parking(
     damages = _sample_slabs(layout, section.collapse, random)
     builder = _build_structure(layout, damages, fallen_panels, section.collapse, random)
     vertices, faces, colors = builder.build_mesh()
+    texture = None
+    if section.textures:
+        triangles = vertices[:, layout.axes][faces]
+        texture = create_texture(triangles, colors, builder.list_face_materials(), seed)
     axes = layout.axes
 
     def orient_point(*point: float) -> Vector:
@@ -93,6 +98,7 @@ def generate_parking(
             for floor, (x0, y0, x1, y1) in holes
         ),
         landings=tuple(orient_point(*point) for point in _list_landings(layout)),
+        texture=texture,
     )
 
 
@@ -185,7 +191,8 @@ def _add_stall_contents(
         occupied.append(stall.expand(1, 0))
         with builder.discard_if(not is_clear(stall, fallen_openings)):
             if random.random() >= collapse / 2:
-                _add_car(builder, stall.center, floor_z, layout.vertical_scale, random)
+                with builder.use_material(Material.BODYWORK):
+                    _add_car(builder, stall.center, floor_z, layout.vertical_scale, random)
             else:
                 height_m = random.uniform(0.6, 1)
                 add_rubble_heap(builder, stall.expand(0, -1), floor_z, height_m, random)

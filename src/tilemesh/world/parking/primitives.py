@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
+from enum import IntEnum
 from typing import Final, NamedTuple
 
 import numpy as np
@@ -15,6 +16,14 @@ RASTER_M: Final = 0.25
 """Slabs are meshed from a raster of this pitch, so the edges of all openings lie on it."""
 
 _HEXAHEDRON_SIDES: Final = [[0, 1, 5, 4], [1, 2, 6, 5], [2, 3, 7, 6], [3, 0, 4, 7]]
+
+
+class Material(IntEnum):
+    WALL = 0
+    """Concrete. Its horizontal faces get the texture of `SLAB`."""
+    SLAB = 1
+    RUBBLE = 2
+    BODYWORK = 3
 
 
 def snap_to_raster(length_m: float) -> float:
@@ -91,6 +100,14 @@ class MeshBuilder:
     def __init__(self) -> None:
         self._quads: list[FloatArray] = []
         self._colors: list[FloatArray] = []
+        self._materials: list[Material] = []
+
+    @contextmanager
+    def use_material(self, material: Material) -> Iterator[None]:
+        """Give `material` to the quads that the block adds."""
+        count = len(self._quads)
+        yield
+        self._materials[count:] = [material] * (len(self._quads) - count)
 
     @contextmanager
     def discard_if(self, condition: bool) -> Iterator[None]:
@@ -98,13 +115,14 @@ class MeshBuilder:
         count = len(self._quads)
         yield
         if condition:
-            del self._quads[count:], self._colors[count:]
+            del self._quads[count:], self._colors[count:], self._materials[count:]
 
     def add_quads(self, corners: ArrayLike, colors: ArrayLike) -> None:
         """Add (n, 4, 3) corners, with one colour or n."""
         quads = np.asarray(corners, dtype=np.float64).reshape(-1, 4, 3)
         self._quads.append(quads)
         self._colors.append(np.full((len(quads), 3), colors, dtype=np.float64))
+        self._materials.append(Material.WALL)
 
     def add_hexahedron(
         self,
@@ -128,6 +146,9 @@ class MeshBuilder:
         for z0, z1, color in zip(heights[:-1], heights[1:], colors, strict=True):
             corners = np.concatenate([footprint.get_corners(z0), footprint.get_corners(z1)])
             self.add_quads(corners[_HEXAHEDRON_SIDES], color)
+
+    def list_face_materials(self) -> NDArray[np.int32]:
+        return np.array(self._materials, np.int32).repeat([2 * len(item) for item in self._quads])
 
     def build_mesh(self) -> tuple[NDArray[np.float32], NDArray[np.int32], NDArray[np.uint8]]:
         """Return vertices, triangles and triangle colours."""

@@ -8,9 +8,10 @@ from scipy.spatial.transform import Rotation
 
 from tilemesh.protocol.hardware import SensorFrame
 from tilemesh.scenario.schema import SensorSection
-from tilemesh.world.arrays import FloatArray
+from tilemesh.world.arrays import FloatArray, IndexArray
 from tilemesh.world.building import Building
 from tilemesh.world.sensor.raster import Rasterizer
+from tilemesh.world.textures.sampling import sample_true_colors
 
 Intrinsics = tuple[float, float, float, float]
 
@@ -74,6 +75,9 @@ class Sensor:
         self._intrinsics = compute_intrinsics(section)
         ray_lengths = compute_ray_lengths(section.width, section.height, self._intrinsics)
         self._min_inverse_depth = (ray_lengths / section.range_m).astype(np.float32)
+        self._building = building
+        self._rays = compute_pixel_rays(section.width, section.height, self._intrinsics)
+        self._face_indices = self.rasterizer.face_indices.astype(np.int32)
         # Index -1, a miss, selects the black last row.
         colors = building.face_colors[self.rasterizer.face_indices]
         self._colors = np.concatenate([colors, np.zeros((1, 3), np.uint8)])
@@ -90,6 +94,7 @@ class Sensor:
             position, rotation, self._intrinsics[0], section.range_m, inverse_depth
         )
         depth = np.reciprocal(inverse_depth)
+        color = self._shade_pixels(hits, depth, position, rotation)
         depth[hits < 0] = np.inf
         if random is not None:
             noise = random.standard_normal(depth.shape, dtype=np.float32)
@@ -100,8 +105,27 @@ class Sensor:
                 rotation @= Rotation.from_rotvec(error_rad).as_matrix()
             if section.dropout or section.outliers:
                 self._corrupt_pixels(depth, random)
-        color = self._colors.take(hits, axis=0)
         return SensorFrame(depth, color, position, rotation, self._intrinsics, section.range_m)
+
+    def _shade_pixels(
+        self,
+        hits: NDArray[np.int32],
+        depth: NDArray[np.float32],
+        position: FloatArray,
+        rotation: FloatArray,
+    ) -> NDArray[np.uint8]:
+        """Return the true colour at each pixel's centre; black for a miss."""
+        if self._building.texture is None:
+            return self._colors.take(hits, axis=0)
+        is_hit = hits.ravel() >= 0
+        pixels = np.flatnonzero(is_hit)
+        offsets = rotation.astype(np.float32) @ (self._rays.take(pixels, axis=0).T)
+        points = (offsets * depth.take(pixels) + position[:, None].astype(np.float32)).T
+        faces = self._face_indices.take(hits.take(pixels))
+        colors = np.zeros((len(pixels) + 1, 3), np.uint8)
+        colors[1:] = sample_true_colors(self._building, faces, points)
+        rows: IndexArray = is_hit.cumsum() * is_hit
+        return colors.take(rows.reshape(hits.shape), axis=0)
 
     def _corrupt_pixels(self, depth: NDArray[np.float32], random: np.random.Generator) -> None:
         """Write outliers, uniform within the range, and dropouts to disjoint sets of pixels."""

@@ -1,0 +1,1 @@
+"""The true colour of every point of a building."""
