@@ -7,7 +7,7 @@ from tilemesh.model.scene_model import SceneModel
 from tilemesh.model.surface import decoder
 from tilemesh.model.weights import Weights, load_weights, save_weights
 from tilemesh.protocol.messages import Quality
-from tilemesh.training.contexts import train_context_network
+from tilemesh.training.contexts import train_geometry_contexts
 from tilemesh.training.examples import collect_examples
 from tilemesh.training.surface_decoder import train_decoder
 
@@ -24,7 +24,7 @@ def test_trained_context_network_compresses_an_unseen_tile(examples, tmp_path):
         if content.kind == Quality.GEOMETRY and reference == NO_REFERENCE
     ]
     weights, untrained = Weights.create_untrained(), SceneModel(weights=Weights.create_untrained())
-    weights.context_networks[0], _ = train_context_network(pairs[:200])
+    weights.context_networks[0], _ = train_geometry_contexts(pairs[:200])
     save_weights(weights, tmp_path / "weights.npz")
     model = SceneModel(weights=load_weights(tmp_path / "weights.npz"))
     frames = render_frames([create_floor(0.15)], [(2, 2, 1.5)])

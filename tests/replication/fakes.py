@@ -150,6 +150,7 @@ class Merge(NamedTuple):
 
 class FakeModel:
     model_hash = MODEL_HASH
+    accepted_hashes = (MODEL_HASH,)
 
     def __init__(self):
         self.merges = []

@@ -39,7 +39,7 @@ def group_views_by_tile(views: Iterable[StoredView]) -> dict[int, list[StoredVie
 def check_model(directory: RunDirectory, model: SceneModel) -> None:
     """Raise `ScenarioError` if the run used another model, whose data `model` would misread."""
     with suppress(sqlite3.DatabaseError), _open_store(directory) as store:
-        if store and (model_hash := store.read_layout().model_hash) != model.model_hash:
+        if store and (model_hash := store.read_layout().model_hash) not in model.accepted_hashes:
             raise ScenarioError(
                 f"{directory.path} was flown with model {model_hash:08x}, but this installation "
                 f"has model {model.model_hash:08x}; use the release that flew it"

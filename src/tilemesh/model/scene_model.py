@@ -5,8 +5,10 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
+from tilemesh.model.appearance.blocks import Appearance
+from tilemesh.model.appearance.model import AppearanceModel
 from tilemesh.model.codec import retraction_codec
-from tilemesh.model.codec.sections import Section, join_sections, split_sections
+from tilemesh.model.codec.sections import MAX_FRAMING_BYTES, Section, join_sections, split_sections
 from tilemesh.model.codec.tile_codec import NO_REFERENCE, Codec, Content
 from tilemesh.model.field import retraction, training, views
 from tilemesh.model.field.layout import SITE_COUNT
@@ -31,6 +33,7 @@ _MERGE_SETUP_OPERATIONS: Final = 70 * SITE_COUNT
 """Calibrated by instruction count against the dense merge; see journal/apply-cost.md."""
 _RETRACTION_CODING_OPERATIONS: Final = 80 * SITE_COUNT
 _RETRACTION_MERGE_OPERATIONS: Final = 60 * SITE_COUNT
+_VIEW_SECTIONS: Final = (Section.GEOMETRY, Section.APPEARANCE)
 _BLANK_VIEW: Final = TileView(Quality.EVIDENCE, BLANK_CODES)
 
 
@@ -46,6 +49,7 @@ class DecodedDelta(NamedTuple):
     remaining_base: TileView
     """The base without the retracted patches, on which `codes` were fitted."""
     codes: SiteCodes
+    appearance: Appearance
 
 
 class SceneModel:
@@ -61,7 +65,11 @@ class SceneModel:
         self._codec = Codec(self._weights.context_networks, charge_operations)
         self._rule = load_merge_rule(merge_rule)
         self._charge_operations = charge_operations
-        self.model_hash = compute_digest(f"{self._weights.digest} {merge_rule}".encode())
+        self.appearance = AppearanceModel(self._weights, charge_operations)
+        name = f"{self._weights.digest} {merge_rule}"
+        self.model_hash = compute_digest(f"{name} {self._weights.appearance_digest}".encode())
+        self.accepted_hashes = self.model_hash, compute_digest(name.encode())
+        """Also that of the same model without appearance, as release 0.1.0 flew it."""
 
     def create_state(self) -> TileState:
         return TileState.create_blank()
@@ -101,32 +109,44 @@ class SceneModel:
             base = retraction.retract_from_view(base, keys)
         if Section.GEOMETRY in sections:
             codes = self._codec.decode(sections[Section.GEOMETRY], DELTA_KIND, _get_content(base))
-        return DecodedDelta(keys, base, codes)
+        appearance = self.appearance.decode_delta(sections.get(Section.APPEARANCE, b""), base)
+        return DecodedDelta(keys, base, codes, appearance)
 
     def merge_delta(self, state: TileState, base: TileView, payload: bytes) -> TileState:
         """Return the next version of `state`. `base` is the view that `payload` was fitted on."""
-        keys, remaining_base, codes = self.decode_delta(payload, base)
+        keys, remaining_base, codes, appearance = self.decode_delta(payload, base)
+        table = state.appearance
         if len(keys):
             self._charge_operations(150 * len(keys) + _RETRACTION_MERGE_OPERATIONS)
             state = retraction.retract_from_state(state, base, keys)
-        site_operations = 600 * codes.site_count + 20 * base.codes.site_count
-        self._charge_operations(site_operations + _MERGE_SETUP_OPERATIONS)
-        return merge_codes(state, remaining_base, codes, self._rule)
+        if codes != BLANK_CODES or not appearance:
+            site_operations = 600 * codes.site_count + 20 * base.codes.site_count
+            self._charge_operations(site_operations + _MERGE_SETUP_OPERATIONS)
+            state = merge_codes(state, remaining_base, codes, self._rule)
+        if appearance or (table and len(keys)):
+            geometry = self._build_geometry(state, Quality.EVIDENCE)
+            table = self.appearance.merge_delta(table, geometry, appearance)
+        return TileState(state.data, table)
 
     def build_view(self, state: TileState, quality: Quality) -> TileView:
-        view = views.build_view(state, quality)
-        self._charge_operations(400 * view.codes.site_count + 16 * SITE_COUNT)
-        return view
+        codes = self._build_geometry(state, quality)
+        appearance = self.appearance.build_view(state.appearance, codes, quality)
+        return TileView(Quality(quality), codes, appearance)
 
     def encode_view(self, view: TileView, reference: TileView | None = None) -> bytes:
-        return self._codec.encode(_get_content(view), _get_content(reference))
+        appearance = self.appearance.encode_view(view, reference)
+        max_bytes = MAX_PAYLOAD_BYTES - MAX_FRAMING_BYTES - len(appearance)
+        geometry = self._codec.encode(_get_content(view), _get_content(reference), max_bytes)
+        return join_sections({Section.GEOMETRY: geometry, Section.APPEARANCE: appearance})
 
     def decode_view(
         self, data: bytes, quality: Quality, reference: TileView | None = None
     ) -> TileView:
-        return TileView(
-            Quality(quality), self._codec.decode(data, quality, _get_content(reference))
-        )
+        sections = split_sections(data, _VIEW_SECTIONS[: 1 + (quality != Quality.GEOMETRY)])
+        geometry = sections.get(Section.GEOMETRY, b"")
+        codes = self._codec.decode(geometry, quality, _get_content(reference))
+        view, section = TileView(Quality(quality), codes), sections.get(Section.APPEARANCE, b"")
+        return TileView(view.quality, codes, self.appearance.decode_view(section, view, reference))
 
     def measure_gain(self, view: TileView, reference: TileView | None) -> float:
         """Return the nominal m2 of new or corrected surface for a reader that holds `reference`."""
@@ -134,7 +154,12 @@ class SceneModel:
         return views.measure_gain(view, reference or _BLANK_VIEW)
 
     def extract_surface(self, grid: TileGrid, tile: int, view: TileView) -> Surface:
-        return extraction.extract_surface(grid, tile, view, self._weights.decoder)
+        return extraction.extract_surface(grid, tile, view, self._weights)
+
+    def _build_geometry(self, state: TileState, quality: Quality) -> SiteCodes:
+        codes = views.build_view(state, quality).codes
+        self._charge_operations(400 * codes.site_count + 16 * SITE_COUNT)
+        return codes
 
     def _fit_codes(
         self, samples: TileSamples, base: TileView, keep_redundant: bool

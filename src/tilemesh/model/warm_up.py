@@ -1,5 +1,8 @@
 """Loads every model kernel, so that forked processes share the compiled code."""
 
+import math
+from functools import partial
+
 import numpy as np
 
 from tilemesh.model.field.tile_state import TileState
@@ -14,17 +17,23 @@ from tilemesh.protocol.messages import Quality
 def load_kernels() -> None:
     """Map one small frame from end to end. This compiles the kernels if Numba's cache is cold."""
     grid, model = TileGrid((0, 0, 0), (1, 1, 1)), SceneModel()
-    depth, color = np.full((6, 8), 2, np.float32), np.zeros((6, 8, 3), np.uint8)
-    frame = SensorFrame(depth, color, np.array([2, 2, 0.5]), np.eye(3), (8, 8, 3.5, 2.5), 6)
+    depth = np.full((24, 32), 2, np.float32)
+    color = np.random.default_rng(0).integers(256, size=(*depth.shape, 3), dtype=np.uint8)
+    frame = SensorFrame(depth, color, np.array([2, 2, 0.5]), np.eye(3), (32, 32, 15.5, 11.5), 6)
     state = TileState.from_bytes(model.create_state().to_bytes())
     base = model.build_view(state, Quality.GEOMETRY)
     store = SampleStore(grid)
-    store.add_frame(frame)
+    appearance_store = model.appearance.create_store(1)
+    store.add_frame(frame, partial(appearance_store.add_samples, 0.0))
     store.record_view(0, base)
     store.restore_samples(0, store.take_samples(0))
     store.get_novelty(0)
     payload = model.fit_delta(store.take_samples(0), base).payload
-    view = model.build_view(model.merge_delta(state, base, payload), Quality.FULL)
+    state = model.merge_delta(state, base, payload)
+    appearance_store.train_batch(math.inf)
+    evidence = model.build_view(state, Quality.EVIDENCE)
+    payload = model.appearance.create_delta(appearance_store.take_features(0), 1, evidence).payload
+    view = model.build_view(model.merge_delta(state, evidence, payload), Quality.FULL)
     model.decode_view(model.encode_view(view, base), Quality.FULL, base)
     patches = list_view_patches(view.codes.to_dense(), int(view.quality))
     retraction = TileSamples(retracted_patches=patches)

@@ -1,19 +1,21 @@
 """The frozen weights that all nodes share, as `tilemesh train` writes them."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field, fields
 from functools import cache, cached_property
 from pathlib import Path
 from typing import Final
 
 import numpy as np
 
+from tilemesh.model.appearance.network import LAYER_COUNT, LAYER_DTYPE
 from tilemesh.model.codec.range_coder import NETWORK_DTYPE
 from tilemesh.model.codec.tile_codec import NETWORK_NAMES
 from tilemesh.model.field.tile_state import compute_digest
 from tilemesh.model.kernel import Records
 from tilemesh.model.surface.decoder import DECODER_DTYPE
 
-FORMAT_VERSION: Final = 2
+FORMAT_VERSION: Final = 3
+"""Version 2 lacks the weights for appearance, and loads with untrained ones."""
 SHIPPED_PATH: Final = Path(__file__).with_name("weights.npz")
 
 
@@ -23,6 +25,8 @@ class Weights:
     """One `NETWORK_DTYPE` record for each of `NETWORK_NAMES`."""
     decoder: Records
     """One `DECODER_DTYPE` record."""
+    appearance_layers: Records = field(default_factory=lambda: np.zeros(LAYER_COUNT, LAYER_DTYPE))
+    appearance_contexts: Records = field(default_factory=lambda: np.zeros(1, NETWORK_DTYPE))
 
     @staticmethod
     def create_untrained() -> "Weights":
@@ -31,22 +35,23 @@ class Weights:
 
     @cached_property
     def digest(self) -> int:
+        """Of the weights for geometry."""
         return compute_digest(self.context_networks.tobytes() + self.decoder.tobytes())
+
+    @cached_property
+    def appearance_digest(self) -> int:
+        return compute_digest(self.appearance_layers.tobytes() + self.appearance_contexts.tobytes())
 
 
 def save_weights(weights: Weights, path: Path) -> None:
     with path.open("wb") as file:
-        np.savez_compressed(
-            file,
-            format_version=FORMAT_VERSION,
-            context_networks=weights.context_networks,
-            decoder=weights.decoder,
-        )
+        arrays = {item.name: getattr(weights, item.name) for item in fields(weights)}
+        np.savez_compressed(file, format_version=FORMAT_VERSION, **arrays)
 
 
 @cache
 def load_weights(path: Path = SHIPPED_PATH) -> Weights:
     with np.load(path) as arrays:
-        if (version := int(arrays["format_version"])) != FORMAT_VERSION:
+        if (version := int(arrays["format_version"])) not in (2, FORMAT_VERSION):
             raise ValueError(f"{path} has format version {version}, not {FORMAT_VERSION}")
-        return Weights(arrays["context_networks"], arrays["decoder"])
+        return Weights(**{name: arrays[name] for name in arrays if name != "format_version"})

@@ -1,7 +1,7 @@
 """Trains one context network of the range coder on traces of its binary decisions."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import Final
 
 import numpy as np
@@ -25,16 +25,21 @@ _CONTEXT_LEARNING_RATES: Final = (0.02, 0.01, 0.004, 0.001)
 _MAX_WEIGHT: Final = 127 / WEIGHT_SCALE
 
 
-def train_context_network(pairs: Sequence[tuple[Content, Content]]) -> tuple[Records, float]:
-    """Return a `NETWORK_DTYPE` record, and its mean coded size on `pairs` in the last epoch."""
-    random = np.random.default_rng(0)
+def train_geometry_contexts(pairs: Sequence[tuple[Content, Content]]) -> tuple[Records, float]:
     codec = Codec(Weights.create_untrained().context_networks, ignore_operations)
+    order = np.random.default_rng(0).permutation(len(pairs))
+    return train_context_network(codec.trace_decisions(*pairs[index]) for index in order)
+
+
+def train_context_network(all_traces: Iterable[Records]) -> tuple[Records, float]:
+    """Return a `NETWORK_DTYPE` record, and the mean coded size of a trace in the last epoch."""
+    random = np.random.default_rng(0)
     traces, decision_count = [], 0
-    for index in random.permutation(len(pairs)):
-        traces.append(codec.trace_decisions(*pairs[index]))
-        if (decision_count := decision_count + len(traces[-1])) >= _MAX_DECISION_COUNT:
+    for trace in all_traces:
+        traces.append(trace)
+        if (decision_count := decision_count + len(trace)) >= _MAX_DECISION_COUNT:
             break
-    decisions, pair_count = np.concatenate(traces), len(traces)
+    decisions, trace_count = np.concatenate(traces), len(traces)
     del traces
     embeddings = np.zeros((CONTEXT_COUNT * CONTEXT_VALUES, HIDDEN_COUNT), np.float32)
     is_used = np.zeros(len(embeddings) + 1, np.bool_)
@@ -49,7 +54,7 @@ def train_context_network(pairs: Sequence[tuple[Content, Content]]) -> tuple[Rec
     network["embeddings"] = np.rint(embeddings.ravel() * WEIGHT_SCALE)
     network["outputs"] = np.rint(outputs.ravel() * WEIGHT_SCALE)
     network["biases"] = np.rint(biases * WEIGHT_SCALE**2)
-    return network, loss_bits / 8 / pair_count
+    return network, loss_bits / 8 / trace_count
 
 
 @compile_kernel

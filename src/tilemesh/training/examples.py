@@ -45,7 +45,7 @@ class Examples:
     """Decoder outputs; NaN where there is no true surface to compare with."""
 
 
-def _build_training_world(seed: int, random: np.random.Generator) -> World:
+def build_training_world(seed: int, random: np.random.Generator, *overrides: str) -> World:
     settings = {
         "building.floors": 2,
         "building.width_m": random.choice([20, 24, 28, 32]),
@@ -56,11 +56,11 @@ def _build_training_world(seed: int, random: np.random.Generator) -> World:
         "sensor.depth_noise": random.choice([0.005, 0.01, 0.01, 0.01, 0.02]),
         "sensor.pose_noise_m": random.choice([0.01, 0.02, 0.02, 0.02, 0.04]),
     }
-    overrides = [f"{key}={value}" for key, value in settings.items()]
-    return build_world(load_scenario("demo", overrides, seed))
+    defaults = [f"{key}={value}" for key, value in settings.items()]
+    return build_world(load_scenario("demo", [*defaults, *overrides], seed))
 
 
-def _misalign_swarm(swarm: OfflineSwarm, random: np.random.Generator) -> Building:
+def misalign_swarm(swarm: OfflineSwarm, random: np.random.Generator) -> Building:
     """Rotate the swarm's frames and shift its grid; return the building as the swarm sees it."""
     building = swarm.world.building
     yaw_rad = random.choice([0, math.pi / 2, random.uniform(0, 2 * math.pi)])
@@ -79,7 +79,7 @@ def collect_examples(building_index: int) -> Examples:
     """Map one training building, and return its deltas, views and decoder examples."""
     seed = FIRST_SEED + building_index
     random = np.random.default_rng(seed)
-    world = _build_training_world(seed, random)
+    world = build_training_world(seed, random)
     model = SceneModel(weights=Weights.create_untrained())
     swarm = OfflineSwarm(
         world,
@@ -88,11 +88,11 @@ def collect_examples(building_index: int) -> Examples:
         write_delay_s=random.choice([6, 12, 24]),
         keep_redundant=building_index % 7 == 6,
     )
-    building = _misalign_swarm(swarm, random) if building_index % 2 else world.building
+    building = misalign_swarm(swarm, random) if building_index % 2 else world.building
     examples = Examples()
     for write in swarm.run_until(world.flight_plan.sweep_end_s):
         if write.payload:
-            _, base, codes = model.decode_delta(write.payload, write.base)
+            _, base, codes, _ = model.decode_delta(write.payload, write.base)
             reference = Content(base.quality, base.codes)
             examples.contents.append((Content(DELTA_KIND, codes), reference))
     for versions in swarm.versions.values():

@@ -7,9 +7,11 @@ import numpy as np
 
 from tilemesh.model.kernel import Floats, Records
 from tilemesh.model.surface import decoder
+from tilemesh.training.adam import Adam
 
 _EPOCH_COUNT: Final = 8
 _BATCH_SIZE: Final = 256
+_LEARNING_RATE: Final = 0.002
 _HUBER_DELTAS: Final = np.array([0.06] * 3 + [0.2] * 4 + [0.3] * 3, np.float32)
 
 
@@ -18,11 +20,9 @@ def train_decoder(inputs: Floats, targets: Floats) -> tuple[Records, float]:
     random = np.random.default_rng(0)
     weights, gradients = np.zeros((2, 1), decoder.DECODER_DTYPE)
     weights["hidden_weights"] = random.normal(0, 0.15, weights["hidden_weights"].shape)
-    parameters, flat_gradients = weights.view(np.float32), gradients.view(np.float32)
-    first_moment, second_moment = np.zeros_like(parameters), np.zeros_like(parameters)
     record = weights.reshape(())
     step_count = _EPOCH_COUNT * math.ceil(len(inputs) / _BATCH_SIZE)
-    loss = 0.0
+    optimizer, loss = Adam(weights.view(np.float32), _LEARNING_RATE, step_count), 0.0
     for step in range(1, step_count + 1):
         batch = random.integers(len(inputs), size=_BATCH_SIZE)
         batch_inputs = inputs[batch]
@@ -37,8 +37,5 @@ def train_decoder(inputs: Floats, targets: Floats) -> tuple[Records, float]:
         gradients["output_biases"] = output_gradients.sum(0)
         gradients["hidden_weights"] = batch_inputs.T @ hidden_gradients
         gradients["hidden_biases"] = hidden_gradients.sum(0)
-        first_moment += 0.1 * (flat_gradients - first_moment)
-        second_moment += max(0.002, 1 / step) * (flat_gradients**2 - second_moment)
-        learning_rate = 0.002 * (1 - step / step_count)
-        parameters -= learning_rate * first_moment / (np.sqrt(second_moment) + 1e-6)
+        optimizer.take_step(gradients.view(np.float32))
     return record, loss

@@ -5,14 +5,16 @@ It yields the deltas and views on which the shipped model is trained and benchma
 
 from collections import defaultdict
 from collections.abc import Callable, Iterator
-from dataclasses import dataclass, field
-from typing import Final, NamedTuple
+from dataclasses import dataclass, field, replace
+from functools import partial
+from typing import Any, Final, NamedTuple
 
 from tilemesh.model.field.tile_state import TileState
 from tilemesh.model.field.views import TileView
+from tilemesh.model.kernel import Bytes, Records
 from tilemesh.model.sampling.sample_store import SampleStore
 from tilemesh.model.scene_model import SceneModel
-from tilemesh.protocol.geometry import TileGrid
+from tilemesh.protocol.geometry import TileGrid, Vector
 from tilemesh.protocol.hardware import SensorFrame
 from tilemesh.protocol.messages import Quality
 from tilemesh.world.world import World
@@ -32,6 +34,17 @@ class Write(NamedTuple):
     payload: bytes
 
 
+class Observation(NamedTuple):
+    """The time and the scout of a frame, and then the arguments of a `SampleObserver`."""
+
+    t: float
+    node_id: int
+    tile: int
+    samples: Records
+    camera: Vector
+    focal_length: float
+
+
 @dataclass
 class OfflineSwarm:
     world: World
@@ -41,11 +54,15 @@ class OfflineSwarm:
     """How many versions old each base is."""
     write_delay_s: float = 12.0
     keep_redundant: bool = False
+    paint_frame: Callable[[SensorFrame], Bytes] | None = None
+    """Given the frame of an ideal sensor, it returns the colours to use instead."""
     transform_frame: Callable[[SensorFrame], SensorFrame] = lambda frame: frame
     grid: TileGrid | None = None
     """Replaces the world's grid, for frames that `transform_frame` moves."""
     versions: dict[int, list[TileState]] = field(default_factory=dict)
     """Each tile's states, from version 0."""
+    observations: list[Observation] | None = None
+    """If not None, it collects all samples."""
 
     def run_until(self, until_s: float) -> Iterator[Write]:
         """Feed all frames before `until_s` in order of time, then flush every buffer."""
@@ -59,8 +76,12 @@ class OfflineSwarm:
         first_seen_s = defaultdict[int, dict[int, float]](dict)
         for t, node_id, index in frames:
             store, pending = stores[node_id], first_seen_s[node_id]
-            frame = self.transform_frame(world.render_frame(node_id, index))
-            for tile in store.add_frame(frame).tiles:
+            frame = world.render_frame(node_id, index)
+            if self.paint_frame is not None:
+                ideal_frame = world.render_frame(node_id, index, noisy=False)
+                frame = replace(frame, color=self.paint_frame(ideal_frame))
+            observer = partial(self._record_observation, t, node_id)
+            for tile in store.add_frame(self.transform_frame(frame), observer).tiles:
                 pending.setdefault(tile, t)
             for tile, seen_s in list(pending.items()):
                 if index % _WRITE_CHECK_PERIOD_FRAMES == 0 and self._is_due(
@@ -72,6 +93,10 @@ class OfflineSwarm:
             for tile in store.list_tiles():
                 if self._is_due(store, tile, float("inf")):
                     yield self._write_tile(until_s, store, tile)
+
+    def _record_observation(self, *fields: Any) -> None:
+        if self.observations is not None:
+            self.observations.append(Observation(*fields))
 
     def _is_due(self, store: SampleStore, tile: int, age_s: float) -> bool:
         if age_s < self.write_delay_s:

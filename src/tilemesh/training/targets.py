@@ -5,10 +5,10 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
+from tilemesh.model.appearance.texture import RGB_FROM_YCOCG
 from tilemesh.model.field.layout import CELL_COUNT, PATCH_COUNT
 from tilemesh.model.surface import decoder
 from tilemesh.model.surface.decoder import Patches
-from tilemesh.model.surface.extraction import RGB_FROM_YCOCG
 from tilemesh.protocol.geometry import TileGrid
 from tilemesh.world.raycast import RayCaster
 

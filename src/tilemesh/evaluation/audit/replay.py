@@ -63,7 +63,7 @@ class TileReplay:
             is_acceptable = (
                 submit.delta_id not in decided
                 and 0 <= len(self.applied) - submit.base_version <= max_base_age
-                and submit.model_hash == model.model_hash
+                and submit.model_hash in model.accepted_hashes
             )
             decided.add(submit.delta_id)
             if is_acceptable:
@@ -120,7 +120,7 @@ class TileReplays:
                     f"{name} stores tile {self.tile} at version {stored_version}, "
                     f"but its log produces version {version}"
                 )
-            elif log.stored and log.stored.data != self.replays[name].states[version].to_bytes():
+            elif log.stored and not self.replays[name].states[version].matches(log.stored.data):
                 yield f"{name} stores tile {self.tile} with content that its log does not produce"
 
 

@@ -13,6 +13,8 @@ import msgspec
 
 from tilemesh.model.errors import MalformedDataError
 
+MAX_FRAMING_BYTES: Final = 13
+
 _MIN_MAP_HEADER: Final = 0x80
 _SECTION_LIMIT: Final = 0x40
 
@@ -24,6 +26,7 @@ class Section(IntEnum):
 
     GEOMETRY = 0
     RETRACTION = 1
+    APPEARANCE = 2
 
 
 def join_sections(sections: Mapping[Section, bytes]) -> bytes:

@@ -29,6 +29,7 @@ from tilemesh.model.field.site_codes import (
     FULL_MASK,
     MASK,
     QUANTIZER_STEPS,
+    SiteCodes,
 )
 from tilemesh.model.kernel import Record, Records, as_int, compile_kernel
 from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED, CELL_UNKNOWN, TILE_CELLS
@@ -302,6 +303,12 @@ def code_with_contexts(
         if not _code_site_layer(coder, network, trace, source, tile, reference, history, layer):
             return False
     return True
+
+
+def count_fixed_width_bytes(kind: int, codes: SiteCodes) -> int:
+    """Return an upper bound on the size of `codes` in fixed-width fields, with their header."""
+    site_bits = int(_FIXED_WIDTH_BITS @ (QUANTIZER_STEPS[kind] > 0))
+    return 4 + (2 * CELL_COUNT + SITE_COUNT + site_bits * codes.site_count) // 8
 
 
 @compile_kernel

@@ -65,10 +65,13 @@ class Codec:
         self._networks = networks
         self._charge_operations = charge_operations
 
-    def encode(self, content: Content, reference: Content) -> bytes:
+    def encode(
+        self, content: Content, reference: Content, max_bytes: int = MAX_PAYLOAD_BYTES
+    ) -> bytes:
+        """`max_bytes` must be at least what `count_fixed_width_bytes` returns."""
         body, _, _ = self._transcode(content, reference, None, False)
         header = _compute_checksum(content)
-        if len(body) >= MAX_PAYLOAD_BYTES:
+        if len(body) >= max_bytes:
             body, _, _ = self._transcode(content, reference, None, True)
             header |= _FIXED_WIDTH_FLAG
         return bytes([header]) + body

@@ -13,6 +13,7 @@ from typing import Final
 
 import numpy as np
 
+from tilemesh.model.appearance import hash_table
 from tilemesh.model.errors import MalformedDataError
 from tilemesh.model.field.layout import CELL_COUNT, MAX_DISTANCE, MAX_SITES, PATCH_COUNT, SITE_COUNT
 from tilemesh.model.field.patch_grid import sum_weights
@@ -47,6 +48,8 @@ def compute_digest(data: bytes) -> int:
 class TileState:
     data: bytes
     """One `STATE_DTYPE` record."""
+    appearance: bytes = b""
+    """See `appearance.hash_table`. In the stored form it follows `data`."""
 
     @staticmethod
     def create_blank() -> "TileState":
@@ -56,11 +59,14 @@ class TileState:
 
     @staticmethod
     def from_bytes(data: bytes) -> "TileState":
-        if len(data) != STATE_DTYPE.itemsize:
+        if len(data) < STATE_DTYPE.itemsize:
             raise MalformedDataError(
-                f"a tile state has {STATE_DTYPE.itemsize} bytes, not {len(data)}"
+                f"a tile state has at least {STATE_DTYPE.itemsize} bytes, not {len(data)}"
             )
-        state = TileState(bytes(data))
+        state = TileState(
+            bytes(data[: STATE_DTYPE.itemsize]),
+            hash_table.parse_table(bytes(data[STATE_DTYPE.itemsize :])),
+        )
         table = state.table
         if (version := table["format_version"]) != FORMAT_VERSION:
             raise MalformedDataError(f"tile state has format {version}, not {FORMAT_VERSION}")
@@ -69,7 +75,11 @@ class TileState:
         return state
 
     def to_bytes(self) -> bytes:
-        return self.data
+        return self.data + self.appearance
+
+    def matches(self, data: bytes) -> bool:
+        """Return whether `data` is a stored form of this state. Final zeros carry no meaning."""
+        return data.rstrip(b"\0") == self.to_bytes().rstrip(b"\0")
 
     @property
     def table(self) -> Records:
@@ -78,11 +88,16 @@ class TileState:
 
     @cached_property
     def digest(self) -> int:
-        return compute_digest(self.data)
+        return compute_digest(self.to_bytes())
 
     @property
     def nbytes(self) -> int:
-        return len(self.data) + _OBJECT_BYTES
+        return len(self.data) + len(self.appearance) + _OBJECT_BYTES
+
+    def count_parameter_bytes(self) -> int:
+        """Count the bytes of the features in use, without their keys and evidence."""
+        entry_count = int(np.count_nonzero(self.table["keys"] != EMPTY_KEY))
+        return 2 * FEATURE_COUNT * entry_count + hash_table.count_parameter_bytes(self.appearance)
 
 
 @compile_kernel

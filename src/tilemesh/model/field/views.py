@@ -5,6 +5,7 @@ from typing import Final
 
 import numpy as np
 
+from tilemesh.model.appearance.blocks import NO_APPEARANCE, Appearance
 from tilemesh.model.field import patch_grid
 from tilemesh.model.field.layout import (
     AXIS_DOWN,
@@ -49,6 +50,8 @@ _OBJECT_BYTES: Final = 150
 class TileView:
     quality: Quality
     codes: SiteCodes
+    appearance: Appearance = NO_APPEARANCE
+    """Its evidence at `Quality.EVIDENCE`, and its features at `Quality.FULL`."""
 
     @property
     def cells(self) -> Bytes:
@@ -57,11 +60,12 @@ class TileView:
 
     @property
     def digest(self) -> int:
-        return compute_digest(bytes([self.quality]) + self.codes.data)
+        step = bytes([self.appearance.step]) if self.appearance else b""
+        return compute_digest(bytes([self.quality]) + self.codes.data + step + self.appearance.data)
 
     @property
     def nbytes(self) -> int:
-        return len(self.codes.data) + _OBJECT_BYTES
+        return len(self.codes.data) + len(self.appearance.data) + _OBJECT_BYTES
 
     @property
     def evidence(self) -> float:

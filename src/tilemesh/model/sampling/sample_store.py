@@ -7,7 +7,7 @@ Every observed sample is counted exactly once: as redundant, as buffered, or in 
 import itertools
 import math
 from collections import OrderedDict
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import Final, NamedTuple
 
 import numpy as np
@@ -35,7 +35,7 @@ from tilemesh.model.sampling.mapped_tile import ALL_SIDES, IS_KNOWN, MappedTile
 from tilemesh.model.sampling.ray_votes import MAX_SCORE, RETRACTION_SCORE
 from tilemesh.model.sampling.recent_frames import RecentFrames
 from tilemesh.model.sampling.tile_samples import FRAME_WEIGHT_LIMIT, RECORD_OPERATIONS, TileSamples
-from tilemesh.protocol.geometry import CELL_UNKNOWN, TileGrid
+from tilemesh.protocol.geometry import CELL_UNKNOWN, TILE_CELLS, TileGrid, Vector
 from tilemesh.protocol.hardware import SensorFrame
 
 __all__ = ["FrameCounts", "SampleStore", "TileSamples"]
@@ -49,6 +49,9 @@ _PHANTOM_FACTOR: Final = 10
 _COVERAGE_OPERATIONS: Final = 2 * SITE_COUNT
 _MAX_IMAGE_PIXELS: Final = 64 * 48
 _UNMAPPED: Final = MappedTile()
+
+SampleObserver = Callable[[int, Records, Vector, float], None]
+"""Gets a tile, its samples, the camera in cells from the tile's origin, and the focal length."""
 
 
 class FrameCounts(NamedTuple):
@@ -91,7 +94,7 @@ class SampleStore:
     def get_tile_nbytes(self, tile: int) -> int:
         return self._buffers[tile].nbytes if tile in self._buffers else 0
 
-    def add_frame(self, frame: SensorFrame) -> FrameCounts:
+    def add_frame(self, frame: SensorFrame, observer: SampleObserver | None = None) -> FrameCounts:
         """Buffer a frame. A large one is split into interleaved images to bound the memory."""
         grid, (fx, fy, cx, cy) = self._grid, frame.intrinsics
         x, y, z = ((frame.position - grid.origin) / grid.cell_m).tolist()
@@ -121,6 +124,10 @@ class SampleStore:
                 self._vote_on_map(visible_tiles, changed_tiles)
             groups = zip(tiles.tolist(), itertools.pairwise(bounds.tolist()), strict=True)
             for tile, (start, end) in groups:
+                if observer is not None:
+                    (i, j, k), (size_x, size_y, size_z) = grid.get_tile_index(tile), TILE_CELLS
+                    offset = x - i * size_x, y - j * size_y, z - k * size_z
+                    observer(tile, samples[start:end], offset, float(fx))
                 if self._add_samples(tile, samples[start:end]):
                     changed_tiles[tile] = None
         for tile in visible_tiles:

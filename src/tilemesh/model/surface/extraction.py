@@ -10,6 +10,7 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
+from tilemesh.model.appearance.texture import RGB_FROM_YCOCG, Texture, create_texture
 from tilemesh.model.field.layout import CELL_COUNT, DIRECTION_COUNT, PATCH_COUNT, get_direction_sign
 from tilemesh.model.field.site_codes import BLANK_CODES
 from tilemesh.model.field.views import TileView
@@ -17,10 +18,9 @@ from tilemesh.model.kernel import Bytes, Floats, Integers, as_int, compile_kerne
 from tilemesh.model.surface import decoder
 from tilemesh.model.surface.barycentric import compute_corner_weights
 from tilemesh.model.surface.decoder import COLORS, OFFSET, SLOPE_U, SLOPE_V, TRIMS, Patches
+from tilemesh.model.weights import Weights
 from tilemesh.protocol.geometry import TILE_CELLS, TileGrid
 from tilemesh.protocol.messages import Quality
-
-RGB_FROM_YCOCG: Final = np.array([[1, 1, 1], [1, 0, -1], [-1, 1, -1]], np.float32)
 
 _LATTICE_SIZE: Final = 2 * max(TILE_CELLS) + 1
 _WELD_CELLS: Final = 0.3
@@ -41,6 +41,7 @@ class Surface:
     """(face_count, 3), counter-clockwise as seen from the observed side."""
     colors: Bytes
     """(vertex_count, 3) RGB; grey if the view has no colour."""
+    texture: Texture | None = None
 
     def sample_colors(self, face_indices: NDArray[np.integer], points: Floats) -> Bytes:
         """Return the (n, 3) RGB colours at `points`, each on its face or just outside it."""
@@ -55,17 +56,18 @@ def list_patches(view: TileView) -> Patches:
     return Patches(*decoder.list_patches(codes.to_dense(), codes.cells, int(view.quality)))
 
 
-def extract_surface(grid: TileGrid, tile: int, view: TileView, weights: np.ndarray) -> Surface:
+def extract_surface(grid: TileGrid, tile: int, view: TileView, weights: Weights) -> Surface:
     patches = list_patches(view)
-    outputs = decoder.evaluate_decoder(weights, patches.inputs)
+    outputs = decoder.evaluate_decoder(weights.decoder, patches.inputs)
     decoder.limit_outputs(patches.inputs, outputs)
     patches.colors[:] += decoder.COLOR_SCALE * outputs[:, COLORS:]
     attributes, corners = _weld_corners(patches.keys, patches.centers, patches.colors, outputs)
-    vertices, colors, faces = _triangulate(patches.keys, attributes, corners)
+    vertices, colors, faces, quad_sites = _triangulate(patches.keys, attributes, corners)
     return Surface(
         (vertices * grid.cell_m + grid.get_tile_origin(tile)).astype(np.float32),
         faces,
         (colors @ RGB_FROM_YCOCG + 128.5).clip(0, 255).astype(np.uint8),
+        create_texture(grid, tile, view, quad_sites, weights.appearance_layers),
     )
 
 
@@ -132,8 +134,8 @@ def _flatten_site(attributes: Floats, corners: Integers, first: int, lattice: In
 @compile_kernel
 def _triangulate(
     keys: Integers, attributes: Floats, corners: Integers
-) -> tuple[Floats, Floats, NDArray[np.int32]]:
-    """Return the vertices in cells, their YCoCg colours and the faces."""
+) -> tuple[Floats, Floats, NDArray[np.int32], Integers]:
+    """Return the vertices in cells, their YCoCg colours, the faces and each quad's site."""
     quads, lattice = np.empty((len(keys), 5), np.int64), np.empty(9, np.int64)
     quad_count, index = 0, as_int(0)
     while index < len(keys):
@@ -144,7 +146,7 @@ def _triangulate(
         is_flat = is_full and _flatten_site(attributes, corners, index, lattice)
         for corner in range(4):
             quads[quad_count, corner] = corners[index + corner * is_flat, corner]
-        quads[quad_count, 4] = keys[index] // (PATCH_COUNT * CELL_COUNT)
+        quads[quad_count, 4] = keys[index] // PATCH_COUNT
         quad_count += 1
         index += PATCH_COUNT if is_flat else 1
     vertices = np.empty((len(attributes), 3), np.float32)
@@ -152,7 +154,7 @@ def _triangulate(
     renumbered = np.full(len(attributes), -1, np.int64)
     vertex_count = 0
     for quad in range(quad_count):
-        direction = quads[quad, 4]
+        direction = quads[quad, 4] // CELL_COUNT
         for position, corner in enumerate((0, 2, 3, 0, 3, 1)):
             vertex = quads[quad, corner]
             if renumbered[vertex] < 0:
@@ -166,4 +168,4 @@ def _triangulate(
                 vertex_count += 1
             column = 2 - position % 3 if direction & 1 else position % 3
             faces[2 * quad + position // 3, column] = renumbered[vertex]
-    return vertices[:vertex_count], colors[:vertex_count], faces
+    return vertices[:vertex_count], colors[:vertex_count], faces, quads[:quad_count, 4]

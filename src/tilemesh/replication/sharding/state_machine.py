@@ -69,7 +69,7 @@ class StateMachine:
 
     def _merge_delta(self, submit: Submit) -> Status:
         tiles, tile = self._tiles, submit.tile
-        if submit.model_hash != self._model.model_hash:
+        if submit.model_hash not in self._model.accepted_hashes:
             return Status.WRONG_MODEL
         if submit.base_version > tiles.versions[tile]:
             return Status.MALFORMED

@@ -2,7 +2,8 @@
 
 The record of a version holds the 16-bit words in which its state differs from the previous one, as
 XORs, so one record leads forward or back. Every `SNAPSHOT_INTERVAL` versions it also holds the
-whole state. Before the first snapshot, the differences start from the blank state.
+whole state. Before the first snapshot, the differences start from the blank state. States vary in
+length, and zeros at their end carry no meaning.
 """
 
 import zlib
@@ -12,6 +13,7 @@ from typing import Final
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 SNAPSHOT_INTERVAL: Final = 16
 
@@ -28,8 +30,12 @@ class TileRecord(msgspec.Struct, frozen=True, array_like=True):
     """The deflated state, or empty."""
 
 
+def _get_words(data: bytes, min_bytes: int) -> NDArray[np.uint16]:
+    return np.frombuffer(data.ljust(min_bytes, b"\0"), _WORD_DTYPE)
+
+
 def create_record(version: int, previous_data: bytes, data: bytes) -> TileRecord:
-    xors = np.frombuffer(previous_data, _WORD_DTYPE) ^ np.frombuffer(data, _WORD_DTYPE)
+    xors = _get_words(previous_data, len(data)) ^ _get_words(data, len(previous_data))
     indices = np.flatnonzero(xors != 0)
     difference = indices.astype(_WORD_DTYPE).tobytes() + xors[indices].tobytes()
     if version % SNAPSHOT_INTERVAL:
@@ -45,6 +51,8 @@ def apply_differences(data: bytes, records: Iterable[TileRecord]) -> bytes:
     words = np.frombuffer(data, _WORD_DTYPE).copy()
     for record in records:
         indices, xors = np.frombuffer(record.difference, _WORD_DTYPE).reshape(2, -1)
+        if len(indices) and indices[-1] >= len(words):
+            words = np.pad(words, (0, int(indices[-1]) + 1 - len(words)))
         words[indices] ^= xors
     return words.tobytes()
 

@@ -1,0 +1,1 @@
+"""Trained appearance: hashed feature levels that a small shared network decodes into texels."""

@@ -1,0 +1,60 @@
+"""Decides which trained blocks are worth their bytes, given the evidence that the map has.
+
+Everything is in squared colour levels summed over texels, and a bit has the price at which the
+quantizer step is optimal. So high-contrast surface gets a second look, and dull surface only one.
+"""
+
+from typing import Final
+
+import numpy as np
+from numpy.typing import NDArray
+
+from tilemesh.model.appearance.layout import ENTRY_AREAS, ENTRY_COUNT, FEATURE_COUNT, TEXEL_COUNT
+from tilemesh.model.kernel import Bytes, Floats, Records, as_int, compile_kernel
+
+WRITE_BITS: Final = 800
+"""What a write costs beside its payload."""
+
+_BIT_PRICE: Final = 0.1 * TEXEL_COUNT
+"""Times the squared quantizer step."""
+_HALF_ERROR_WEIGHT: Final = 5.0
+_SITE_COLOR_ERROR: Final = 20.0
+"""The squared error per texel by which a site's own colour is worse than a block's mean."""
+_MIN_VARIANCE: Final = 16.0
+_MIN_EVIDENCE_RATIO: Final = 2
+_BLOCK_BITS: Final = 8
+_FEATURE_BITS: Final = 4.5
+
+
+def find_promising_blocks(
+    variances: Floats, weights: Bytes, map_weights: Bytes
+) -> NDArray[np.bool_]:
+    """Return which blocks of texels are worth training: not flat, and seen better than before."""
+    return (variances >= _MIN_VARIANCE) & (weights / _MIN_EVIDENCE_RATIO > map_weights)
+
+
+@compile_kernel
+def _estimate_error_share(weight: int) -> float:
+    """Return the share of a block's variance that so much evidence leaves unexplained."""
+    return _HALF_ERROR_WEIGHT / (_HALF_ERROR_WEIGHT + weight)
+
+
+@compile_kernel
+def estimate_profits(blocks: Records, map_blocks: Records, step: int) -> Floats:
+    """Return each block's reduction of the map's error in units of a bit's price, less its bits."""
+    profits = np.zeros(len(blocks), np.float32)
+    for index, block in enumerate(blocks):
+        weight, map_weight = as_int(block.weights[0]), as_int(map_blocks[index].weights[0])
+        if weight == 0:
+            continue
+        energy, bit_count = 0, float(_BLOCK_BITS)
+        for entry in range(1, ENTRY_COUNT):
+            for feature in range(FEATURE_COUNT):
+                value = as_int(block.features[entry, feature])
+                energy += ENTRY_AREAS[entry] * value * value
+                bit_count += _FEATURE_BITS * (value != 0)
+        share = _estimate_error_share(map_weight) - _estimate_error_share(map_weight + weight)
+        gain = share * energy / (1 - _estimate_error_share(weight))
+        gain += _SITE_COLOR_ERROR * TEXEL_COUNT * (map_weight == 0)
+        profits[index] = gain / (_BIT_PRICE * step**2) - bit_count
+    return profits

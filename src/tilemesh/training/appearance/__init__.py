@@ -1,0 +1,1 @@
+"""Pretraining of the appearance network and of its entropy model."""

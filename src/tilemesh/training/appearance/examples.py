@@ -1,0 +1,63 @@
+"""Maps textured buildings to get training examples for the appearance weights."""
+
+from collections import defaultdict, deque
+from collections.abc import Iterable, Iterator, Sequence
+from typing import Final, NamedTuple
+
+import numpy as np
+
+from tilemesh.model.appearance.layout import NO_BLOCK, index_blocks
+from tilemesh.model.appearance.texels import TEXELS_DTYPE, accumulate_samples
+from tilemesh.model.field.layout import CELL_COUNT, DIRECTION_COUNT
+from tilemesh.model.field.tile_state import TileState
+from tilemesh.model.kernel import Records
+from tilemesh.model.scene_model import SceneModel
+from tilemesh.model.weights import Weights
+from tilemesh.training.appearance.photographs import PhotoPainter
+from tilemesh.training.examples import FIRST_SEED, build_training_world, misalign_swarm
+from tilemesh.training.swarm import Observation, OfflineSwarm
+
+_MIN_PLANE_BLOCKS: Final = 8
+
+
+class Sweep(NamedTuple):
+    states: dict[int, TileState]
+    """The geometry at its end."""
+    observations: list[Observation]
+
+
+def record_sweep(swarm: OfflineSwarm, until_s: float) -> Sweep:
+    swarm.observations = []
+    deque(swarm.run_until(until_s), maxlen=0)
+    return Sweep({tile: states[-1] for tile, states in swarm.versions.items()}, swarm.observations)
+
+
+def record_training_sweep(building_index: int) -> Sweep:
+    seed = FIRST_SEED + building_index
+    random = np.random.default_rng(seed)
+    world = build_training_world(seed, random)
+    swarm = OfflineSwarm(world, SceneModel(weights=Weights.create_untrained()))
+    swarm.paint_frame = PhotoPainter(random).paint_frame
+    if building_index % 4 == 1:
+        misalign_swarm(swarm, random)
+    return record_sweep(swarm, world.flight_plan.sweep_end_s)
+
+
+def accumulate_texels(observations: Iterable[Observation]) -> dict[int, Records]:
+    texels = defaultdict[int, Records](lambda: np.empty(0, TEXELS_DTYPE))
+    for item in observations:
+        texels[item.tile] = accumulate_samples(texels[item.tile], *item[3:])
+    return texels
+
+
+def list_planes(observations: Sequence[Observation]) -> Iterator[tuple[Records, Records]]:
+    """Yield the examples that `train_layers` takes."""
+    all_texels = accumulate_texels(observations)
+    for node_id in sorted({item.node_id for item in observations}):
+        own = (item for item in observations if item.node_id == node_id)
+        for tile, texels in accumulate_texels(own).items():
+            indices = index_blocks(all_texels[tile])[texels["site"]]
+            for direction in range(DIRECTION_COUNT):
+                is_kept = (texels["site"] // CELL_COUNT == direction) & (indices != NO_BLOCK)
+                if np.count_nonzero(is_kept) >= _MIN_PLANE_BLOCKS:
+                    yield texels[is_kept], all_texels[tile][indices[is_kept]]

@@ -1,0 +1,33 @@
+import numpy as np
+import pytest
+
+from tilemesh.model.appearance.blocks import create_blocks
+from tilemesh.model.appearance.layout import FIRST_TEXEL_NODE, NODE_COUNT, find_adjacent_blocks
+from tilemesh.model.appearance.network import ACTIVATION_DTYPE, run_backward, run_forward
+from tilemesh.model.weights import load_weights
+
+
+def test_backward_pass_matches_finite_differences():
+    random, layers = np.random.default_rng(0), load_weights().appearance_layers
+    adjacent = find_adjacent_blocks(create_blocks(np.arange(18)))
+    activations = np.zeros(len(adjacent), ACTIVATION_DTYPE)
+    features = random.normal(0, 12, activations["features"].shape)
+    loss_weights = random.normal(size=(len(adjacent), NODE_COUNT))
+    loss_weights[:, :FIRST_TEXEL_NODE] = 0
+
+    def compute_loss(features):
+        activations["features"] = features
+        run_forward(layers, activations, adjacent, 3)
+        return np.sum(activations["nodes"] * loss_weights)
+
+    compute_loss(features)
+    assert activations["saturated_units"].any()
+    activations["node_gradients"] = loss_weights
+    run_backward(layers, activations, adjacent, 3)
+    errors = []
+    for index in zip(*(random.integers(size, size=200) for size in features.shape), strict=True):
+        step = np.zeros_like(features)
+        step[index] = 0.01
+        slope = (compute_loss(features + step) - compute_loss(features - step)) / 0.02
+        errors.append(abs(slope - activations["feature_gradients"][index]))
+    assert np.quantile(errors, 0.9) == pytest.approx(0, abs=0.02)
