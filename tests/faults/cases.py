@@ -65,7 +65,7 @@ class ApplyStall(NamedTuple):
 
 
 class AppendOutage(NamedTuple):
-    """`receiver` gets every message except the leaders' appends."""
+    """`receiver` gets every message except the leaders' entries."""
 
     receiver: int
     start_s: float

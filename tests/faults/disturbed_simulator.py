@@ -13,8 +13,9 @@ from tests.faults.online_checks import OnlineChecker
 from tests.replication.copies import stall_applies
 from tilemesh.nodes.factory import create_node
 from tilemesh.protocol.messages import Outcome, Status, Submit
+from tilemesh.replication.raft.messages import Append
 from tilemesh.replication.sharding.placement import plan_shards
-from tilemesh.replication.wire import Append, decode_message
+from tilemesh.replication.wire import decode_message
 from tilemesh.runtime.options import RunOptions
 from tilemesh.runtime.simulator.simulator import Simulator
 
@@ -185,9 +186,13 @@ class DisturbedSimulator(Simulator):
     def _deliver_to_replica(self, node_id, source, payload):
         """Return False if the message is lost in an append outage."""
         message = _decode_if_known(payload)
-        if isinstance(message, Append) and any(
-            outage.receiver == node_id and outage.start_s <= self.now < outage.end_s
-            for outage in self._case.append_outages
+        if (
+            isinstance(message, Append)
+            and message.entries
+            and any(
+                outage.receiver == node_id and outage.start_s <= self.now < outage.end_s
+                for outage in self._case.append_outages
+            )
         ):
             return False
         self.checker.copies.record_delivery(source, node_id, message)

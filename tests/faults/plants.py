@@ -2,7 +2,7 @@
 
 import msgspec
 
-from tests.replication.plants import SLOW_APPLY_PLANTS
+from tests.replication.plants import SLOW_APPLY_PLANTS, count_any_majority
 from tilemesh.nodes.scout.evidence import Evidence
 from tilemesh.nodes.tablet.node import Tablet
 from tilemesh.protocol.messages import Status
@@ -48,7 +48,7 @@ def skip_fsync(patch):
 
 
 def vote_while_recovering(patch):
-    patch.setattr(Election, "counts_vote", lambda self, vote: True)
+    patch.setattr(Election, "is_won", count_any_majority)
 
 
 def read_below_version(patch):

@@ -9,7 +9,8 @@ from tilemesh.nodes.feed_messages import FeedViews
 from tilemesh.nodes.mesh_node import _DECODER
 from tilemesh.protocol.messages import MAX_PAYLOAD_BYTES, Outcome, Status, Submit
 from tilemesh.protocol.mission import TABLET_ID
-from tilemesh.replication.wire import GroupMessage, encode_message
+from tilemesh.replication.raft.messages import GroupMessage
+from tilemesh.replication.wire import encode_message
 
 MESSAGE_TYPES = typing.get_args(_DECODER.type)
 EDGE_VALUES = (0, 1, 2, 3, 255, 2**16, 2**31, 2**32 - 1)
@@ -19,6 +20,7 @@ def list_leaves(type_info, field_name=None):
     """Yield the name and type of each scalar that `type_info` can hold at any depth."""
     match type_info:
         case inspect.StructType():
+            yield f"{type_info.cls.__name__}.tag", inspect.IntType()
             for field in type_info.fields:
                 yield from list_leaves(field.type, f"{type_info.cls.__name__}.{field.name}")
         case inspect.UnionType(types=items) | inspect.TupleType(item_types=items):

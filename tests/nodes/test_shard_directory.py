@@ -3,18 +3,50 @@ from types import SimpleNamespace
 import pytest
 
 from tests.replication.fakes import create_plan
+from tilemesh.network.mesh import Relay
 from tilemesh.nodes.shard_directory import ShardDirectory
 from tilemesh.protocol.messages import Redirect
 from tilemesh.replication.sharding.placement import plan_shards
 
 
-@pytest.mark.parametrize("names_leader", [True, False])
-def test_member_that_named_the_leader_is_tried_before_a_silent_one(names_leader):
-    plan = create_plan()
-    directory = ShardDirectory(SimpleNamespace(plan=plan, placement=plan_shards(plan)))
-    route = directory.get_route(0)
-    silent, follower, leader = members = tuple(route.candidates)
-    directory.record_timeout(0, silent)
-    directory.handle_redirect(follower, Redirect(0, leader if names_leader else None, members))
-    expected = [leader, follower, silent] if names_leader else [leader, silent, follower]
-    assert route.candidates == expected
+def create_directory(*relays):
+    plan = create_plan(replica_count=12)
+    mesh = SimpleNamespace(list_relays=lambda: relays, estimate_cost=lambda _: 1.0)
+    return ShardDirectory(SimpleNamespace(plan=plan, placement=plan_shards(plan), mesh=mesh))
+
+
+def list_targets(directory, count):
+    """Return the next targets, if none of them answers."""
+    targets = []
+    for _ in range(count):
+        targets.append(directory.get_route(0).target)
+        directory.record_timeout(0, targets[-1])
+    return targets
+
+
+@pytest.mark.parametrize(("leader", "expected"), [(3, [3, 2, 1]), (None, [3, 1])])
+def test_member_that_named_the_leader_is_tried_before_a_silent_one(leader, expected):
+    directory = create_directory()
+    directory.record_timeout(0, 1)
+    directory.handle_redirect(2, Redirect(0, leader, (3, 1, 2), 1))
+    assert list_targets(directory, len(expected)) == expected
+
+
+def test_first_guess_is_the_landed_replica_nearest_to_the_tiles():
+    flying, far = Relay(7, (2.0, 2.0, 1.0), False, 1.0), Relay(8, (20.0, 2.0, 1.0), True, 1.0)
+    directory = create_directory(flying, far, Relay(9, (6.0, 2.0, 1.0), True, 2.0))
+    assert list_targets(directory, 4) == [9, 1, 2, 3]
+
+
+def test_search_reaches_every_replica_and_returns_to_the_members_in_between():
+    targets = list_targets(create_directory(), 30)
+    assert set(targets) == set(range(1, 13))
+    assert targets.count(1) == 6
+
+
+def test_outdated_redirect_does_not_lead_back_to_former_members():
+    directory = create_directory()
+    directory.get_route(0)
+    directory.handle_redirect(1, Redirect(0, 7, (7, 8, 9), 5))
+    directory.handle_redirect(7, Redirect(0, 1, (1, 2, 3)))
+    assert list_targets(directory, 2) == [8, 9]

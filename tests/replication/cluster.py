@@ -27,6 +27,8 @@ from tilemesh.replication.sharding.placement import plan_shards
 from tilemesh.replication.storage.store import initialize_disk
 from tilemesh.replication.wire import decode_message, encode_message
 
+BEACON_INTERVAL_S = 2
+
 
 class Replica:
     def __init__(self, node_id):
@@ -38,6 +40,7 @@ class Replica:
         self.clock_offset_s = 0.0
         self.timer_s = math.inf
         self.paused_until_s = 0.0
+        self.position, self.is_landed = (0.0, 0.0, 0.0), False
 
 
 class Cluster:
@@ -49,6 +52,8 @@ class Cluster:
         self.loss, self.duplicate, self.delay_s, self.late = loss, duplicate, delay_s, late
         self.now = 0.0
         self.cut_links = set()
+        self.distant_ids = set()
+        """Replicas that are nobody's direct neighbours."""
         self.draw_load = lambda: 0.0
         self.allows_divergence = False
         self.filter_message = lambda source, destination, message: True
@@ -59,11 +64,13 @@ class Cluster:
         """By (tile, version): what some replica has applied and synced."""
         self.payload_versions = {}
         self._copies = CopyCounter(plan, self._has_delta)
+        self._commits = {}
         self._events = []
         self._order = itertools.count()
         self.replicas = {n: Replica(n) for n in range(1, plan.replica_count + 1)}
         for node_id, replica in self.replicas.items():
             initialize_disk(replica.disk, node_id, plan)
+        self._send_beacons()
 
     def start_all(self):
         for node_id, replica in self.replicas.items():
@@ -74,10 +81,10 @@ class Cluster:
     def start_replica(self, node_id):
         replica = self.replicas[node_id]
         replica.model = FakeModel()
-        replica.mesh = FakeMesh(lambda to, payload: self.transmit(node_id, to, payload))
+        replica.mesh = FakeMesh(self, node_id)
         replica.mesh.load = self.draw_load()
         replica.disk.on_sync = lambda: self._record_merges(replica)
-        platform = FakePlatform(replica.disk, self.random.random(), lambda: self._locate(node_id))
+        platform = FakePlatform(replica.disk, self.random.random(), lambda: replica.position)
         now = self.now + replica.clock_offset_s
         replica.service = ReplicationService(
             node_id, self.plan, platform, replica.model, replica.mesh, now
@@ -137,6 +144,35 @@ class Cluster:
             for member in infos[leader].members
         )
 
+    def get_group(self, node_id, shard=0):
+        service = self.replicas[node_id].service
+        return service._shards[shard].group if service and shard in service._shards else None
+
+    def get_configuration(self, shard=0):
+        return self.get_group(self.find_leader(shard), shard).log.configuration
+
+    def is_healed(self, shard=0):
+        """Return whether, in addition, every voter runs, has recovered and knows the others."""
+        if not self.is_healthy(shard):
+            return False
+        configuration = self.get_configuration(shard)
+        groups = {n: group for n in self.replicas if (group := self.get_group(n, shard))}
+        return (
+            not groups[self.find_leader(shard)].leader.is_configuration_pending
+            and not any(group.is_recovering for group in groups.values())
+            and all(groups[m].log.configuration == configuration for m in configuration.members)
+            and all(
+                voter.node_id in groups
+                and groups[voter.node_id].log.incarnation == voter
+                and groups[voter.node_id].log.configuration.version == configuration.version
+                for voter in configuration.voters
+            )
+        )
+
+    def land_replicas(self, positions):
+        for replica, position in zip(self.replicas.values(), positions, strict=True):
+            replica.position, replica.is_landed = position, True
+
     def schedule(self, delay_s, action, *arguments):
         heapq.heappush(self._events, (self.now + delay_s, next(self._order), action, arguments))
 
@@ -184,10 +220,28 @@ class Cluster:
         except (sqlite3.Error, UnicodeDecodeError):  # The disk is empty or damaged.
             return False
 
-    def _locate(self, node_id):
-        """A replica waits at the launch point until half a second before it lands."""
-        stations = self.plan.stations
-        return stations[node_id if self.now > stations[node_id].landing_s - 0.5 else 0].position
+    def _send_beacons(self):
+        self.schedule(BEACON_INTERVAL_S, self._send_beacons)
+        for source, destination in itertools.permutations(self.replicas, 2):
+            if self.replicas[source].service and self.now >= self.replicas[source].paused_until_s:
+                self._record_frame(source, destination, self.random.random() < self.loss)
+
+    def _record_frame(self, source, destination, is_lost=False):
+        replica = self.replicas.get(destination)
+        if replica and replica.mesh and (source, destination) not in self.cut_links:
+            replica.mesh.routed_s[source] = self.now
+            if not is_lost and self.distant_ids.isdisjoint((source, destination)):
+                replica.mesh.heard_s[source] = self.now
+
+    def _check_leaders(self, replica):
+        """A leader holds every entry that was committed up to its term."""
+        for shard_id, shard in replica.service._shards.items():
+            if shard.group.leader:
+                log, (index, term) = shard.log, self._commits.get(shard_id, (0, 0))
+                is_held = index <= log.last_index and log.get_term(index) == term
+                assert is_held or log.term < term, "a leader lacks a committed entry"
+                if log.commit_index > index:
+                    self._commits[shard_id] = log.commit_index, log.get_term(log.commit_index)
 
     def _deliver(self, source, destination, message):
         replica = self.replicas.get(destination)
@@ -197,6 +251,8 @@ class Cluster:
             wait_s = replica.paused_until_s - self.now + 1e-6
             self.schedule(wait_s, self._deliver, source, destination, message)
         elif replica.service:
+            self._record_frame(source, destination)
+            self._record_frame(destination, source)
             self._copies.record_delivery(source, destination, message)
             replica.service.handle_message(self.now + replica.clock_offset_s, source, message)
             self._drive(replica)
@@ -216,7 +272,9 @@ class Cluster:
             return
         replica.model.merges.clear()
         is_diverged = replica.service._diverged_shard is not None
-        assert self.allows_divergence or not is_diverged, "the logs diverged"
+        if not self.allows_divergence:
+            assert not is_diverged, "the logs diverged"
+            self._check_leaders(replica)
         deadline_s = replica.service.get_deadline() - replica.clock_offset_s
         timer_s = max(deadline_s, replica.paused_until_s, self.now) + 1e-6
         if timer_s < replica.timer_s:
@@ -242,5 +300,5 @@ class Cluster:
 def start_cluster(replica_count=3, tile_count=1, max_base_age=4, **options):
     cluster = Cluster(create_plan(replica_count, tile_count, max_base_age), **options).start_all()
     shards = range(len(cluster.placement.members))
-    cluster.run_until(lambda: all(cluster.is_healthy(shard) for shard in shards), 60)
+    cluster.run_until(lambda: all(cluster.is_healed(shard) for shard in shards), 60)
     return cluster

@@ -4,9 +4,9 @@ from collections import defaultdict
 from unittest import mock
 
 from tilemesh.protocol.messages import OutcomeQuery, Submit
+from tilemesh.replication.raft.messages import Probe
 from tilemesh.replication.sharding.placement import plan_shards
 from tilemesh.replication.sharding.shard import Shard
-from tilemesh.replication.wire import ReportRequest
 
 
 class CopyCounter:
@@ -31,10 +31,10 @@ class CopyCounter:
         if isinstance(message, Submit | OutcomeQuery) and message.tile < len(tile_shards):
             shard = self._shards[message.delta_id] = tile_shards[message.tile]
             self._requests[destination, shard].add(message.delta_id)
-        elif isinstance(message, ReportRequest):
-            key = (destination, message.shard, source)
-            if (key, message.nonce) not in self._announcements:
-                self._announcements.add((key, message.nonce))
+        elif isinstance(message, Probe) and message.restarted:
+            key = (destination, message.group, source)
+            if (key, message.restarted) not in self._announcements:
+                self._announcements.add((key, message.restarted))
                 self._lost_copies.pop(key, None)
 
     def record_disk_loss(self, holder, statuses):
@@ -64,5 +64,5 @@ def stall_applies(is_stalled):
     return mock.patch.object(
         Shard,
         "_has_entries_to_apply",
-        lambda self, now: not is_stalled() and has_entries(self, now),
+        lambda self: not is_stalled() and has_entries(self),
     )

@@ -9,10 +9,12 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 from tilemesh.model.errors import MalformedDataError
+from tilemesh.network.mesh import Relay
 from tilemesh.protocol.geometry import TileGrid
-from tilemesh.protocol.mission import MissionPlan, Station
+from tilemesh.protocol.mission import MissionPlan
 
 MODEL_HASH = 7
+ROUTE_LIFETIME_S = 13
 PAYLOAD = struct.Struct("<HHI")
 """Tile, scout and sequence number."""
 
@@ -21,14 +23,13 @@ class PowerLossError(Exception):
     """Raised by a disk instead of a sync."""
 
 
-def create_plan(replica_count=3, tile_count=1, max_base_age=16, landing_s=2.0):
+def create_plan(replica_count=3, tile_count=1, max_base_age=16):
     return MissionPlan(
         key=b"",
         grid=TileGrid((0.0, 0.0, 0.0), (tile_count, 1, 1)),
-        floor_levels_m=(0.0,),
+        floor_levels_m=tuple(3.0 * floor for floor in range(12)),
         entrance=(0.0, 0.0, 0.0),
         replica_count=replica_count,
-        stations=tuple(Station((2.0 * n, 0.0, 0.0), landing_s) for n in range(replica_count + 1)),
         drone_count=replica_count + 100,
         max_base_age=max_base_age,
     )
@@ -88,15 +89,18 @@ class FakePlatform:
 
 
 class FakeMesh:
-    def __init__(self, transmit):
-        self._transmit = transmit
+    def __init__(self, cluster, node_id):
+        self._cluster, self._node_id = cluster, node_id
+        self.heard_s = {}
+        self.routed_s = dict.fromkeys(cluster.replicas, cluster.now)
+        """Like `heard_s`, by the cluster's clock."""
         self.load = 0.0
         self.starved_class = None
         self.relay_delay_s = 0.0
 
     def send(self, now, destination, payload, traffic_class, *, key=None, priority=0):
         if traffic_class != self.starved_class:
-            self._transmit(destination, payload)
+            self._cluster.transmit(self._node_id, destination, payload)
         return True
 
     def multicast(self, now, destinations, payload, traffic_class):
@@ -105,7 +109,21 @@ class FakeMesh:
         return True
 
     def get_last_heard(self, node_id):
-        return -math.inf
+        offset_s = self._cluster.replicas[self._node_id].clock_offset_s
+        return self.heard_s.get(node_id, -math.inf) + offset_s
+
+    def estimate_cost(self, node_id):
+        return 1.0 if self._cluster.now - self.routed_s[node_id] < ROUTE_LIFETIME_S else math.inf
+
+    def is_landed(self):
+        return self._cluster.replicas[self._node_id].is_landed
+
+    def list_relays(self):
+        return [
+            Relay(node_id, replica.position, replica.is_landed, self.estimate_cost(node_id))
+            for node_id, replica in self._cluster.replicas.items()
+            if node_id != self._node_id
+        ]
 
     def is_queued(self, destination, key):
         return False

@@ -1,17 +1,41 @@
 """Bugs that the fault search must catch. Each replaces one method of the product."""
 
-import msgspec
-
-from tilemesh.replication.admission.shared_bases import SharedBases
 from tilemesh.replication.admission.writes import WriteServer
 from tilemesh.replication.context import ReplicaContext
+from tilemesh.replication.raft import election, quorum
 from tilemesh.replication.raft.election import Election
 from tilemesh.replication.raft.group import Group
 from tilemesh.replication.raft.leader import Leader
+from tilemesh.replication.raft.reconfiguration import Reconfigurer
 from tilemesh.replication.sharding.reads import ReadServer
 from tilemesh.replication.sharding.state_machine import StateMachine
 
-_find_reply = SharedBases.find_reply
+_create_group, _propose_configuration = Group.__init__, Leader.propose_configuration
+
+
+def resume_incarnation(self, host, log, now):
+    log.incarnation = log.configuration.get_voter(host.node_id) or log.incarnation
+    _create_group(self, host, log, now)
+
+
+def count_any_majority(self):
+    return 2 * len(self.votes) > len(self._log.configuration.voters)
+
+
+def await_only_new_members(self, configuration):
+    self._awaited = []
+    _propose_configuration(self, configuration)
+
+
+def commit_before_own_configuration(self, configuration):
+    _propose_configuration(self, configuration)
+    self.may_commit = True
+
+
+def confirm_by_any_incarnation(self, voter, index, min_round):
+    progress = self.followers[voter.node_id]
+    return progress.match_index >= index and progress.replied_round >= min_round
+
 
 PLANTS = {
     "no_duplicate_check": (StateMachine, "find_outcome", lambda self, delta_id: None),
@@ -22,20 +46,49 @@ PLANTS = {
     ),
     "acknowledgement_after_one_copy": (Leader, "is_stored", lambda self, index, min_round=0: True),
     "no_fsync": (ReplicaContext, "sync_disk", lambda self: None),
-    "voting_while_recovering": (Election, "counts_vote", lambda self, vote: True),
+    "voting_while_recovering": (Election, "is_won", count_any_majority),
     "read_below_version": (
         ReadServer,
         "is_servable",
         lambda self, request: request.min_index is not None,
     ),
-    "shared_base_below_version": (
-        SharedBases,
-        "find_reply",
-        lambda self, now, request: _find_reply(
-            self, now, msgspec.structs.replace(request, min_version=0, min_index=0)
+    "no_recovery": (Group, "__init__", resume_incarnation),
+}
+
+HEALING_PLANTS = {
+    "removed_member_not_awaited": (Leader, "propose_configuration", await_only_new_members),
+    "commit_before_own_configuration": (
+        Leader,
+        "propose_configuration",
+        commit_before_own_configuration,
+    ),
+    "restarted_member_confirms": (Leader, "has_confirmed", confirm_by_any_incarnation),
+    "in_sync_before_catching_up": (
+        Reconfigurer,
+        "has_caught_up",
+        lambda self, replica: self._leader.followers[replica].incarnation is not None,
+    ),
+    "old_voters_ignored": (
+        quorum,
+        "is_quorum",
+        lambda configuration, responders: quorum.is_quorum_of(
+            configuration.voters, {responder.node_id: responder for responder in responders}
         ),
     ),
-    "no_recovery": (Group, "_is_first_start", lambda self: True),
+    "outdated_candidate_elected": (Group, "is_outdated", lambda self, request: False),
+    "lagging_member_elected": (
+        election,
+        "is_eligible",
+        lambda log: log.incarnation.node_id in log.configuration.members,
+    ),
+    "restarted_candidate_unchecked": (Election, "has_committed_entries", lambda self: True),
+    "restarted_voter_counts_fully": (
+        quorum,
+        "is_quorum_of",
+        lambda voters, responders: 2 * sum(v.node_id in responders for v in voters) > len(voters),
+    ),
+    "empty_disk_counts_as_intact": (quorum, "is_intact", lambda voter, responder: True),
+    "former_voter_keeps_votes": (Group, "forget_votes", lambda self: None),
 }
 
 SLOW_APPLY_PLANTS = {

@@ -13,17 +13,23 @@ from tests.replication.clients import Writer
 from tests.replication.cluster import Cluster
 from tests.replication.copies import stall_applies
 from tests.replication.fakes import create_plan
-from tilemesh.replication.raft import replacement
-from tilemesh.replication.wire import Append
+from tilemesh.evaluation.parallel import map_in_workers
+from tilemesh.replication.raft import leader, log, peers
+from tilemesh.replication.raft.messages import MAX_VOTER_COUNT, Append
+from tilemesh.replication.sharding import placer
 
 FAULT_DURATION_S = 150
 
 
 class FaultSearch:
+    replica_counts = (3, 4, 5)
+
     def __init__(self, seed):
         self.random = choose = random.Random(seed)
         self.is_survivable = seed % 4 != 0
-        plan = create_plan(choose.choice([3, 4, 5]), choose.choice([1, 2]), choose.choice([1, 4]))
+        plan = create_plan(
+            choose.choice(self.replica_counts), choose.choice([1, 2]), choose.choice([1, 4])
+        )
         self.cluster = Cluster(
             plan,
             seed,
@@ -47,11 +53,15 @@ class FaultSearch:
         self.writers = [Writer(self.cluster, think_s=1.0, grant_share=0.5) for _ in range(3)]
 
     def run(self):
-        """Half of the seeds replace members after seconds, so that changes meet other faults."""
+        """Half of the seeds change members hastily, and need a standby even for short logs."""
         if self.random.random() < 0.5:
             return self._run_faults()
-        timeouts = {"REPLACEMENT_OUTAGE_S": 5, "_MIN_OUTAGE_S": 3, "CONTACT_TIMEOUT_S": 4}
-        with mock.patch.multiple(replacement, **timeouts):
+        with (
+            mock.patch.multiple(peers, _GONE_OUTAGE_S=2, _MISSED_BEACONS_S=3),
+            mock.patch.multiple(placer, _MOVE_INTERVAL_S=2, STANDBY_LAG_BYTES=200),
+            mock.patch.multiple(leader, STANDBY_LAG_BYTES=200, COMMIT_NOTICE_DELAY_S=0.5),
+            mock.patch.multiple(log, _MARK_BYTES=100),
+        ):
             return self._run_faults()
 
     def _run_faults(self):
@@ -66,7 +76,7 @@ class FaultSearch:
             self._check_progress()
         else:
             cluster.run_for(40)
-        for name in ("recoveries", "duplicates_suppressed", "refused", "state_resets"):
+        for name in ("recoveries", "duplicates_suppressed", "refused", "state_resets", "transfers"):
             self.counts[name] += cluster.sum_counter(name)
         self.counts["replacements"] = len(self.memberships)
         self.counts["applied"] = len(cluster.merges)
@@ -98,7 +108,7 @@ class FaultSearch:
         return True
 
     def _is_healthy(self):
-        return all(self.cluster.is_healthy(shard) for shard in self.shards)
+        return all(self.cluster.is_healed(shard) for shard in self.shards)
 
     def _inject_fault(self):
         cluster, choose = self.cluster, self.random
@@ -144,7 +154,7 @@ class FaultSearch:
             self.cluster.start_replica(node_id)
 
     def _awaits_replacement(self):
-        """A restart blocks a shard for good while one of its members is destroyed."""
+        """A shard needs the operator if its only in-sync survivor restarts."""
         return self.is_survivable and any(f[0] == "destroy" for f in self.unrecovered.values())
 
     def _lose_disk(self, node_id, fault):
@@ -233,15 +243,17 @@ class FaultSearch:
         self.cluster.replace_disk(node_id, bytes(damaged))
         return self._restart_later(node_id)
 
+    def _is_calm(self):
+        return self._is_healthy() and all(
+            replica.service and replica.disk.syncs_until_power_loss > 9
+            for n, replica in self.cluster.replicas.items()
+            if n not in self.destroyed
+        )
+
     def _destroy(self, node_id):
         cluster = self.cluster
         has_spare = len(cluster.replicas) - len(self.destroyed) > 3
-        is_calm = self._is_healthy() and all(
-            replica.service and replica.disk.syncs_until_power_loss > 9
-            for n, replica in cluster.replicas.items()
-            if n not in self.destroyed
-        )
-        if self.is_survivable and not (has_spare and is_calm):
+        if self.is_survivable and not (has_spare and self._is_calm()):
             return False
         if not self._lose_disk(node_id, "destroy"):
             return False
@@ -257,7 +269,7 @@ class SlowApplySearch(FaultSearch):
         self._stall_end_s = 0.0
         self._append_outage_end_s = dict.fromkeys(self.cluster.replicas, 0.0)
         self.cluster.filter_message = lambda _, destination, message: (
-            not isinstance(message, Append)
+            not (isinstance(message, Append) and message.entries)
             or self.cluster.now >= self._append_outage_end_s[destination]
         )
 
@@ -280,6 +292,78 @@ class SlowApplySearch(FaultSearch):
         return choose.choice([self._wipe, self._roll_back])(node_id)
 
 
+class HealingSearch(FaultSearch):
+    """Replicas move, so members and witnesses change, and two members fail at once."""
+
+    replica_counts = (5, 6, 7, 10)
+
+    def __init__(self, seed):
+        super().__init__(seed)
+        for node_id in self.cluster.replicas:
+            self._move(node_id)
+
+    def _get_fault_weights(self):
+        return super()._get_fault_weights() | {
+            self._move: 6,
+            self._partition: 6,
+            self._destroy_two: 3,
+            self._destroy_and_restart: 3,
+        }
+
+    def _move(self, node_id):
+        cluster, choose = self.cluster, self.random
+        replica = cluster.replicas[node_id]
+        replica.position = (choose.uniform(0, 40), 0.0, 3.0 * choose.randrange(4))
+        replica.is_landed = choose.random() < 0.8
+        cluster.distant_ids.discard(node_id)
+        if choose.random() < 0.2:
+            cluster.distant_ids.add(node_id)
+
+    def _partition(self, node_id):
+        """One side is two members, or any set of replicas. Clients reach both sides."""
+        cluster, choose = self.cluster, self.random
+        side = {n for n in cluster.replicas if choose.random() < 0.5}
+        if cluster.find_leader(0) and choose.random() < 0.5:
+            side = set(self._draw_two_members())
+        others = cluster.replicas.keys() - side
+        cut = {link for a in side for b in others for link in ((a, b), (b, a))}
+        cluster.cut_links |= cut
+        cluster.schedule(choose.uniform(5, 40), cluster.cut_links.difference_update, cut)
+
+    def _draw_two_members(self):
+        return self.random.sample(self.cluster.get_configuration().members, 2)
+
+    def _survives_two_losses(self):
+        voter_count = min(len(self.cluster.replicas) - len(self.destroyed), MAX_VOTER_COUNT)
+        if voter_count < 5 or self.unrecovered or not self._is_calm():
+            return False
+        groups = [self.cluster.get_group(self.cluster.find_leader(s), s) for s in self.shards]
+        return all(
+            len(group.log.configuration.voters) >= 5 <= sum(map(len, group.reconfigurer.target))
+            for group in groups
+        )
+
+    def _destroy_two(self, _):
+        if not self._survives_two_losses():
+            return False
+        for node_id in self._draw_two_members():
+            self.unrecovered[node_id] = "destroy", self.cluster.now + 20
+            self.destroyed.add(node_id)
+            self.cluster.replace_disk(node_id)
+        return None
+
+    def _destroy_and_restart(self, _):
+        if not self._survives_two_losses():
+            return False
+        destroyed, restarted = self._draw_two_members()
+        self._destroy(destroyed)
+        self.cluster.crash_replica(restarted)
+        return self._restart_later(restarted)
+
+
+SEARCH_TYPES = (FaultSearch, SlowApplySearch, HealingSearch)
+
+
 def run_seeds(first_seed, seed_count, search_type=FaultSearch):
     counts = Counter()
     for seed in range(first_seed, first_seed + seed_count):
@@ -291,6 +375,20 @@ def run_seeds(first_seed, seed_count, search_type=FaultSearch):
     return counts
 
 
+def check_seed(seed):
+    """Return the counts of all searches of `seed`, and print each failure."""
+    counts = Counter()
+    for search_type in SEARCH_TYPES:
+        try:
+            counts += search_type(seed).run()
+        except Exception as error:
+            counts["failures"] += 1
+            print(f"FAILED: seed {seed} of {search_type.__name__}: {error!r}", flush=True)
+    return counts
+
+
 if __name__ == "__main__":
-    for each_type in (FaultSearch, SlowApplySearch):
-        print(each_type.__name__, dict(run_seeds(int(sys.argv[1]), int(sys.argv[2]), each_type)))
+    first, count = map(int, sys.argv[1:])
+    totals = sum(map_in_workers(check_seed, range(first, first + count)), Counter())
+    print(dict(sorted(totals.items())))
+    sys.exit(totals["failures"] > 0)

@@ -70,6 +70,7 @@ def test_corrupt_outcome_gives_no_answer_and_the_replica_heals(cluster, client):
 
 def test_corrupt_tile_gives_no_read_and_the_replica_heals(cluster, client):
     client.write_versions(1)
+    cluster.run_for(5)
     follower = cluster.list_followers()[0]
     cluster.crash_replica(follower)
     cluster.start_all().run_until(cluster.is_healthy, 10)
@@ -155,14 +156,14 @@ def test_files_of_an_unknown_format_are_all_kept_and_use_flash(cluster, client, 
     client.write_versions(3)
     follower = cluster.list_followers()[0]
     disk = FileDisk(tmp_path / "node.sqlite")
-    for version in (0, 3, 0):
+    for version in (0, 7, 0):
         cluster.crash_replica(follower)
         cluster.replicas[follower].disk = disk
         disk.database.execute(f"PRAGMA user_version = {version}")
         disk.sync()
         cluster.start_all()
         assert_all_replicas_are_intact(cluster, 3)
-    for name, version in (("node.sqlite.damaged", 3), ("node.sqlite.damaged.1", 0)):
+    for name, version in (("node.sqlite.damaged", 7), ("node.sqlite.damaged.1", 0)):
         with closing(sqlite3.connect(tmp_path / name)) as database:
             assert database.execute("PRAGMA user_version").fetchone() == (version,)
             assert len(list(store.read_log(database, 0))) == 3

@@ -1,11 +1,8 @@
-import msgspec
 import pytest
 
 from tests.replication.clients import Writer
-from tests.replication.cluster import Cluster, start_cluster
-from tests.replication.fakes import create_plan
+from tests.replication.cluster import start_cluster
 from tilemesh.protocol.messages import Status
-from tilemesh.protocol.mission import PlannedHotspot
 
 
 def start_loaded_cluster(loads):
@@ -35,18 +32,6 @@ def test_leadership_stays_if_moving_it_gains_nothing(loads, writer_count):
     assert cluster.sum_counter("elections") == 1
 
 
-def test_hot_shard_stays_with_its_overloaded_planned_leader():
-    """Its followers lead the hotspot's other shards, so a transfer would only come back."""
-    hotspots = (PlannedHotspot((2.0, 2.0, 1.0), 50),)
-    cluster = Cluster(msgspec.structs.replace(create_plan(tile_count=3), hotspots=hotspots))
-    cluster.start_all().run_until(lambda: all(map(cluster.is_healthy, range(3))), 60)
-    cluster.replicas[cluster.find_leader()].mesh.load = 0.95
-    for _ in range(5):
-        Writer(cluster)
-    cluster.run_for(60)
-    assert cluster.sum_counter("elections") == 3
-
-
 def test_busy_radio_sends_several_entries_in_one_append():
     cluster, _ = start_loaded_cluster([0.8, 0.8, 0.8])
     for _ in range(15):
@@ -68,14 +53,12 @@ def test_shard_serves_again_after_every_member_has_lost_its_tiles():
     cluster.run_until(lambda: all(w.acknowledged_s[-1] > restart_s + 1 for w in writers), 20)
 
 
-def test_shard_returns_to_its_planned_leader_after_a_crash():
-    cluster = start_cluster(tile_count=3, max_base_age=16)
-    planned_leader = cluster.find_leader()
-    for _ in range(9):
+def test_shard_returns_to_the_nearest_replica_after_a_crash():
+    cluster = start_cluster(max_base_age=16)
+    cluster.land_replicas([(2.0, 2.0, 0.0), (2.0, 2.0, 3.0), (2.0, 2.0, 6.0)])
+    for _ in range(3):
         Writer(cluster)
-    cluster.crash_replica(planned_leader)
-    for replica in cluster.replicas.values():
-        replica.mesh.load = 0.6
+    cluster.crash_replica(1)
     cluster.run_for(30)
-    assert cluster.find_leader() not in (None, planned_leader)
-    cluster.start_all().run_until(lambda: cluster.find_leader() == planned_leader, 30)
+    assert cluster.find_leader() in (2, 3)
+    cluster.start_all().run_until(lambda: cluster.find_leader() == 1, 30)

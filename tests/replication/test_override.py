@@ -18,7 +18,7 @@ from tilemesh.scenario.errors import ScenarioError
 def override_shard(cluster, gone=()):
     databases = {n: r.disk.database for n, r in cluster.replicas.items() if n not in gone}
     diagnosis = diagnose_shard(cluster.plan, 0, databases)
-    write_override(databases[diagnosis.survivor], diagnosis)
+    write_override(databases[diagnosis.survivor], 0)
     cluster.replicas[diagnosis.survivor].disk.sync()
 
 
@@ -43,13 +43,16 @@ def move_to_directory(cluster, path, gone=()):
     "faults", [("gone", "gone"), ("gone", "wipe"), ("wipe", "wipe"), ("gone", "crash")]
 )
 def test_override_restores_three_copies(faults, restarts_survivor):
-    cluster = start_cluster(replica_count=5)
+    cluster = start_cluster(replica_count=9)
     client, survivor = Client(cluster), cluster.find_leader()
     client.write_versions(3)
     gone = []
     for fault, follower in zip(faults, cluster.list_followers(), strict=True):
         (cluster.crash_replica if fault == "crash" else cluster.replace_disk)(follower)
         gone.append(follower) if fault == "gone" else cluster.start_replica(follower)
+    for witness in cluster.placement.witnesses[0][1:]:
+        cluster.replace_disk(witness)
+        gone.append(witness)
     if restarts_survivor:
         cluster.crash_replica(survivor)
         cluster.start_replica(survivor)
@@ -73,6 +76,7 @@ def test_override_is_void_once_the_shard_has_made_progress(cluster, client):
 def test_member_with_entries_that_the_override_dropped_takes_the_survivors_log(cluster, client):
     survivor, other = cluster.list_followers()
     cluster.isolate_replica(survivor)
+    cluster.run_for(15)
     client.write_versions(3)
     cluster.run_for(15)
     cluster.allows_divergence = True
@@ -92,7 +96,7 @@ def test_command_states_the_loss_before_it_changes_a_running_replica(tmp_path):
     survivor, other = cluster.list_followers()
     client.write_versions(1)
     cluster.isolate_replica(survivor)
-    assert client.write_delta(1).status == Status.APPLIED
+    assert client.write_delta(1, wait_s=5).status == Status.APPLIED
     directory = move_to_directory(cluster, tmp_path, gone=(leader, other))
     cluster.cut_links.clear()
     records = (
@@ -108,6 +112,7 @@ def test_command_states_the_loss_before_it_changes_a_running_replica(tmp_path):
     cluster.run_for(30)
     assert cluster.find_leader() is None
 
+    cluster.allows_divergence = True
     assert CliRunner().invoke(app, ["recover", str(tmp_path), "--yes"]).exit_code == 0
     cluster.run_until(cluster.is_healthy, 15)
     assert client.write_delta(7, base_version=1).version == 2
@@ -116,7 +121,7 @@ def test_command_states_the_loss_before_it_changes_a_running_replica(tmp_path):
 @pytest.mark.parametrize(
     ("arguments", "cause"),
     [
-        (["--shard", "0"], "no member of shard 0 is gone"),
+        (["--shard", "0"], "no member or witness of shard 0 is gone"),
         (["--shard", "4"], "--shard is 4"),
         (["--lost", "replica-009"], "names no replica"),
     ],

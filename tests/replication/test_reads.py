@@ -1,13 +1,14 @@
 from tests.replication.clients import create_read, create_submit
 from tilemesh.protocol.messages import ReadReply, Redirect, Unavailable
-from tilemesh.replication.wire import AppendReply
+from tilemesh.replication.raft.messages import AppendReply
 
 
 def test_stale_follower_answers_only_readers_that_have_seen_nothing_newer(cluster, client):
     client.write_versions(1)
+    cluster.run_for(5)
     follower = cluster.list_followers()[0]
     cluster.cut_links |= {(replica, follower) for replica in cluster.replicas}
-    client.write_delta(1, base_version=1)
+    client.write_delta(1, base_version=1, wait_s=6)
     (reply,) = client.send_request(follower, create_read(min_version=1))
     assert reply.view.version == 1
     assert client.send_request(follower, create_read(min_version=2)) == [Unavailable(1)]
@@ -23,11 +24,11 @@ def test_confirmed_read_is_not_answered_by_a_deposed_leader(cluster, client):
     assert not cluster.list_infos()[old_leader].connected
 
 
-def test_confirmed_read_includes_what_a_follower_applied_before_the_leader(cluster, client):
+def test_follower_shows_no_entry_that_another_in_sync_member_may_lack(cluster, client):
     leader, follower = cluster.find_leader(), cluster.list_followers()[0]
     cluster.filter_message = lambda _, __, message: not isinstance(message, AppendReply)
     client.send_request(leader, create_submit(client.node_id, 1))
-    assert client.send_request(follower, create_read())[0].view.version == 1
+    assert client.send_request(follower, create_read())[0].view.version == 0
     assert client.send_request(leader, create_read(min_index=None)) == []
     cluster.filter_message = lambda *_: True
     cluster.run_for(6)

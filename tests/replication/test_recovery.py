@@ -3,52 +3,44 @@ import pytest
 from tests.replication.clients import Client, Writer, create_submit
 from tests.replication.cluster import Cluster, start_cluster
 from tests.replication.fakes import create_plan
-from tilemesh.protocol.messages import Status
+from tilemesh.protocol.messages import Redirect, Status
 
 
 def list_versions(cluster):
     return [r.service.get_tile_version(0) for r in cluster.replicas.values() if r.service]
 
 
-def test_preferred_leader_serves_within_a_second_of_landing():
-    cluster = Cluster(create_plan(landing_s=30)).start_all()
-    cluster.run_for(29.9)
-    assert not cluster.message_counts
-    assert cluster.run_until(cluster.is_healthy, 5) <= 1.1
+def test_first_leader_serves_within_a_second_of_the_start():
+    cluster = Cluster(create_plan(replica_count=9)).start_all()
+    assert cluster.run_until(cluster.is_healed, 5) <= 1
     assert cluster.find_leader() == cluster.placement.members[0][0]
+    assert cluster.sum_counter("configurations") == 1
 
 
-@pytest.mark.parametrize("rank", range(3))
-def test_member_destroyed_before_the_first_contact_is_replaced_after_its_landing_time(rank):
-    cluster = Cluster(create_plan(replica_count=4, landing_s=100)).start_all()
-    cluster.replace_disk(cluster.placement.members[0][rank])
-    cluster.run_for(110)
+@pytest.mark.parametrize(
+    ("replica_count", "destroyed_ids"), [(4, [1]), (4, [2]), (5, [3]), (6, [1, 2]), (9, [2, 3])]
+)
+def test_members_destroyed_before_the_first_contact_are_replaced(replica_count, destroyed_ids):
+    cluster = Cluster(create_plan(replica_count))
+    for node_id in cluster.replicas.keys() - destroyed_ids:
+        cluster.start_replica(node_id)
+    cluster.run_until(cluster.is_healthy, 30)
     assert Client(cluster).write_delta(1).status == Status.APPLIED
-    assert cluster.sum_counter("replacements") == 0
-    cluster.run_until(cluster.is_healthy, 100)
 
 
-@pytest.mark.parametrize("clock_offset_s", [0, -6])
-def test_launch_image_that_starts_at_its_station_is_recovering(clock_offset_s):
-    cluster = Cluster(create_plan(landing_s=5))
-    cluster.run_for(6)
-    for replica in cluster.replicas.values():
-        replica.clock_offset_s = clock_offset_s
-    cluster.start_replica(1)
-    cluster.start_replica(2)
-    cluster.run_for(30)
-    assert cluster.find_leader() is None
-    cluster.start_replica(3)
+def test_launch_image_starts_no_second_group_with_those_that_missed_the_first():
+    cluster = Cluster(create_plan(replica_count=5))
+    launch_image = cluster.replicas[3].disk.create_image()
+    for node_id in (1, 2, 3, 4):
+        cluster.start_replica(node_id)
     cluster.run_until(cluster.is_healthy, 10)
-
-
-def test_replica_whose_clock_is_ahead_sends_nothing_from_the_launch_point():
-    cluster = Cluster(create_plan(landing_s=30))
-    for replica in cluster.replicas.values():
-        replica.clock_offset_s = 100
-    cluster.start_all().run_for(29)
-    assert not cluster.message_counts
-    cluster.run_until(cluster.is_healthy, 5)
+    Client(cluster).write_versions(1)
+    cluster.isolate_replica(1)
+    cluster.isolate_replica(2)
+    cluster.replace_disk(3, launch_image)
+    cluster.replace_disk(4)
+    cluster.start_all().run_for(60)
+    assert cluster.get_group(3).log.term == 0
 
 
 @pytest.mark.parametrize("seed", range(5))
@@ -98,7 +90,7 @@ def test_whole_shard_restarts_after_a_power_cut(cluster, client, wiped_count):
 def test_wiped_replica_elects_no_member_that_lacks_an_acknowledged_delta(cluster, client):
     leader, (wiped, lagging) = cluster.find_leader(), cluster.list_followers()
     cluster.isolate_replica(lagging)
-    client.write_versions(1)
+    assert client.write_delta(0, wait_s=6).status == Status.APPLIED
     cluster.cut_links.clear()
     cluster.isolate_replica(leader)
     cluster.replace_disk(wiped)
@@ -134,5 +126,6 @@ def test_two_empty_disks_stop_the_shard(cluster, client):
     for follower in cluster.list_followers():
         cluster.replace_disk(follower)
     cluster.start_all().run_for(30)
-    assert client.send_request(leader, create_submit(client.node_id, 5), wait_s=30) == []
+    (answer,) = client.send_request(leader, create_submit(client.node_id, 5), wait_s=30)
+    assert isinstance(answer, Redirect)
     assert cluster.find_leader() is None

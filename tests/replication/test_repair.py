@@ -1,14 +1,11 @@
-"""A long catch-up takes precedence over redundant writes, and stalls no shard."""
-
-from itertools import pairwise
+"""A long catch-up stalls no shard."""
 
 import pytest
 
 from tests.replication.clients import Client, Writer, create_read, create_submit
 from tests.replication.cluster import start_cluster
-from tilemesh.replication.admission.write_throttle import REDUNDANT_PRIORITY, REPAIR_LAG
+from tilemesh.replication.raft.messages import Append
 from tilemesh.replication.sharding.shard import Shard
-from tilemesh.replication.wire import Append, VoteRequest
 
 
 @pytest.fixture
@@ -16,8 +13,8 @@ def stalled_applies(monkeypatch):
     """The (replica, shard) pairs that apply nothing, as if their backlog took minutes."""
     stalled, has_entries = set(), Shard._has_entries_to_apply
 
-    def has_entries_unless_stalled(self, now):
-        return (self._context.node_id, self.log.shard) not in stalled and has_entries(self, now)
+    def has_entries_unless_stalled(self):
+        return (self._context.node_id, self.log.group) not in stalled and has_entries(self)
 
     monkeypatch.setattr(Shard, "_has_entries_to_apply", has_entries_unless_stalled)
     return stalled
@@ -33,19 +30,13 @@ def count_acknowledgements(writers, start_s):
     return sum(t > start_s for writer in writers for t in writer.acknowledged_s)
 
 
-def list_learners(cluster, shard):
-    members = cluster.placement.members[shard]
-    holders = (n for n, r in cluster.replicas.items() if r.service and shard in r.service._shards)
-    return [replica for replica in holders if replica not in members]
-
-
 @pytest.mark.parametrize("seed", range(3))
 def test_leader_crash_while_the_longest_log_is_unapplied_costs_under_10_s(stalled_applies, seed):
     cluster = start_cluster(replica_count=4, max_base_age=16, seed=seed, delay_s=(0.03, 0.3))
     leader, (destroyed, survivor) = cluster.find_leader(), cluster.list_followers()
     (learner,) = set(cluster.replicas) - {leader, destroyed, survivor}
     stalled_applies.add((learner, 0))
-    writers = start_writers(cluster, 4, 2 * REPAIR_LAG, priority=32)
+    writers = start_writers(cluster, 4, 256, priority=32)
     cluster.replace_disk(destroyed)
     cluster.run_until(cluster.is_healthy, 120)
     cluster.filter_message = lambda source, destination, message: (
@@ -59,83 +50,16 @@ def test_leader_crash_while_the_longest_log_is_unapplied_costs_under_10_s(stalle
     assert cluster.find_leader() == survivor
 
 
-def test_repair_throttles_only_redundant_writes_and_starves_no_scout(stalled_applies):
-    cluster = start_cluster(max_base_age=16)
-    redundant_writers = start_writers(cluster, 30, 20, priority=REDUNDANT_PRIORITY)
-    fresh_writer = Writer(cluster, priority=32)
-    stalled_applies.add((cluster.list_followers()[0], 0))
-    cluster.run_for(20)
-    start_s = cluster.now
-    cluster.run_for(70)
-    assert count_acknowledgements(redundant_writers, start_s) < 1.5 * 70
-    assert count_acknowledgements([fresh_writer], start_s) > 0.7 * 70
-    for writer in redundant_writers:
-        assert max(b - a for a, b in pairwise([*writer.acknowledged_s, cluster.now])) < 45
-    stalled_applies.clear()
-    cluster.run_for(10)
-    assert count_acknowledgements(redundant_writers, cluster.now - 5) > 10 * 5
-
-
-def test_repair_of_one_shard_throttles_the_other_shards_of_the_replica(stalled_applies):
-    cluster = start_cluster(tile_count=2, max_base_age=16)
-    (follower,) = set(cluster.replicas) - {cluster.find_leader(0), cluster.find_leader(1)}
-    stalled_applies.add((follower, 0))
-    start_writers(cluster, 10, 4 * REPAIR_LAG, priority=32)
-    leader = cluster.replicas[cluster.find_leader(1)].service._shards[1].group.leader
-    assert leader.count_follower_lag(cluster.now) < REPAIR_LAG
-    assert leader.competes_with_repair(cluster.now)
-
-
-@pytest.mark.parametrize("destroyed", range(1, 7))
-def test_shards_of_a_lost_replica_get_different_learners(destroyed):
-    cluster = start_cluster(replica_count=6, tile_count=6)
-    shards = [s for s, members in enumerate(cluster.placement.members) if destroyed in members]
-    cluster.replace_disk(destroyed)
-    cluster.run_until(lambda: all(cluster.is_healthy(shard) for shard in shards), 120)
-    learners = {learner for shard in shards for learner in list_learners(cluster, shard)}
-    assert len(learners) == min(len(shards), 3)
-
-
-def test_leader_of_two_copies_hands_one_to_the_other_survivor():
-    cluster = start_cluster(tile_count=2, max_base_age=16)
-    leader = cluster.find_leader(0)
-    cluster.filter_message = lambda source, _, message: (
-        source == leader or not isinstance(message, VoteRequest)
-    )
-    cluster.crash_replica(cluster.find_leader(1))
-    cluster.run_until(lambda: cluster.find_leader(1) == leader, 20)
-    cluster.filter_message = lambda source, destination, message: True
-    cluster.start_all()
-    start_writers(cluster, 30, 2600, think_s=0.05, padding_bytes=300, priority=32)
-    survivor, wiped = cluster.list_followers()
-    cluster.delay_s = (0.2, 0.3)
-    cluster.replace_disk(wiped)
-    cluster.start_all().run_for(10)
-    assert {cluster.find_leader(0), cluster.find_leader(1)} == {leader, survivor}
-
-
-def test_learner_of_an_idle_shard_is_kept_until_the_swap():
-    cluster = start_cluster(replica_count=6, max_base_age=16)
-    for writer in start_writers(cluster, 5, 100, padding_bytes=1500):
-        writer.is_stopped = True
-    cluster.replace_disk(cluster.list_followers()[0])
-    cluster.run_until(cluster.is_healthy, 80)
-    assert len(list_learners(cluster, 0)) == 1
-
-
-def test_abandoned_learner_leaves_its_backlog_unapplied(stalled_applies):
-    cluster = start_cluster(replica_count=4, max_base_age=16)
-    (learner,) = set(cluster.replicas) - set(cluster.placement.members[0])
-    stalled_applies.add((learner, 0))
-    start_writers(cluster, 5, 100, padding_bytes=1500)
-    cluster.crash_replica(cluster.list_followers()[0])
-    cluster.run_for(30)
-    assert list_learners(cluster, 0) == [learner]
-    cluster.start_all().run_for(20)
-    stalled_applies.clear()
-    cluster.run_for(5)
-    assert cluster.is_healthy()
-    assert cluster.get_status(learner)["applied"] == 0
+@pytest.mark.parametrize("role", ["leader", "follower"])
+def test_repair_copies_only_the_end_of_a_long_log(role):
+    cluster = start_cluster(replica_count=9, max_base_age=16)
+    start_writers(cluster, 10, 600, think_s=0.1, padding_bytes=1000)
+    cluster.delay_s = (0.3, 0.4)  # The whole log would take over a minute.
+    cluster.replace_disk(cluster.find_leader() if role == "leader" else cluster.list_followers()[0])
+    version = len(cluster.merges)
+    cluster.run_until(cluster.is_healthy, 30)
+    for member in cluster.get_configuration().members:
+        assert cluster.replicas[member].service.get_tile_version(0) >= version
 
 
 @pytest.mark.parametrize(("load", "expected_count"), [(0.9, 1), (0.1, 4)])
@@ -143,7 +67,7 @@ def test_replica_serves_a_busy_radio_after_each_apply(stalled_applies, load, exp
     cluster = start_cluster(max_base_age=16)
     replica = cluster.replicas[cluster.list_followers()[0]]
     stalled_applies.add((replica.node_id, 0))
-    start_writers(cluster, 10, 2 * REPAIR_LAG, priority=32)
+    start_writers(cluster, 10, 256, priority=32)
     stalled_applies.clear()
     replica.mesh.load = load
     record = replica.service._shards[0].log.record
@@ -156,11 +80,11 @@ def test_shards_take_turns_at_one_apply_per_poll_on_a_busy_radio(stalled_applies
     cluster = start_cluster(tile_count=3, max_base_age=16)
     replica = cluster.replicas[1]
     shards = [s for s in replica.service._shards.values() if not s.group.leader]
-    stalled_applies.update((replica.node_id, shard.log.shard) for shard in shards)
+    stalled_applies.update((replica.node_id, shard.log.group) for shard in shards)
     start_writers(cluster, 9, 90, priority=32)
     replica.mesh.load = 0.9
     stalled_applies.clear()
-    replica.service._touched_shards = {shard.log.shard: shard for shard in shards}
+    replica.service._touched_shards = {shard.log.group: shard for shard in shards}
     start_indexes = [shard.log.record.applied_index for shard in shards]
     for expected_counts in ([1, 0], [1, 1], [2, 1]):
         replica.service._advance_shards(cluster.now)

@@ -4,7 +4,7 @@ from tests.replication.clients import Client, Writer, create_read
 from tests.replication.cluster import start_cluster
 from tilemesh.protocol.hardware import TrafficClass
 from tilemesh.protocol.messages import Redirect
-from tilemesh.replication.wire import Append
+from tilemesh.replication.raft.messages import Append
 
 
 def list_members(cluster):
@@ -12,14 +12,14 @@ def list_members(cluster):
 
 
 @pytest.mark.parametrize("role", ["leader", "follower"])
-def test_destroyed_member_is_replaced_within_120_s_under_load(role):
+def test_destroyed_member_is_replaced_within_30_s_under_load(role):
     cluster = start_cluster(replica_count=5, loss=0.1)
     for _ in range(5):
         Writer(cluster, padding_bytes=300)
-    cluster.run_for(60)
+    cluster.run_until(lambda: len(cluster.merges) > 100 and cluster.is_healthy(), 130)
     destroyed = cluster.find_leader() if role == "leader" else cluster.list_followers()[0]
     cluster.replace_disk(destroyed)
-    cluster.run_until(cluster.is_healthy, 120)
+    cluster.run_until(cluster.is_healthy, 30)
     version = len(cluster.merges)
     cluster.run_for(10)
     assert destroyed not in list_members(cluster)
@@ -51,27 +51,14 @@ def test_member_wiped_right_after_a_swap_recovers():
     cluster.start_all().run_until(cluster.is_healthy, 20)
 
 
-def test_deposed_leader_does_not_end_a_learners_recovery():
-    cluster = start_cluster(replica_count=4)
-    leader, followers = cluster.find_leader(), cluster.list_followers()
-    (learner,) = set(cluster.replicas) - {leader, *followers}
-    for follower in followers:
-        cluster.isolate_replica(follower)
-    cluster.replicas[leader].service._shards[0].group.leader.add_follower(cluster.now, learner)
-    cluster.run_for(10)
-    shard = cluster.replicas[learner].service._shards[0]
-    assert shard.log.last_index == 1
-    assert shard.group.is_recovering
-
-
-def test_crash_of_a_minute_causes_no_copy():
+def test_short_crash_causes_no_copy():
     cluster = start_cluster(replica_count=4)
     Client(cluster).write_versions(5)
     cluster.crash_replica(cluster.find_leader())
-    cluster.run_for(60)
+    cluster.run_for(10)
     cluster.start_all().run_for(60)
-    assert cluster.is_healthy()
-    assert sum(0 in replica.service._shards for replica in cluster.replicas.values()) == 3
+    assert cluster.is_healed()
+    assert cluster.get_group(4).log.last_index == 0
 
 
 def test_next_candidate_is_tried_when_the_best_is_dead():
@@ -81,7 +68,7 @@ def test_next_candidate_is_tried_when_the_best_is_dead():
 
     def destroy_first_candidate(_, destination, message):
         is_new = destination not in (*cluster.placement.members[0], *candidates)
-        if isinstance(message, Append) and is_new:
+        if isinstance(message, Append) and message.entries and is_new:
             candidates.append(destination)
             if len(candidates) == 1:
                 cluster.replace_disk(destination)
@@ -137,23 +124,8 @@ def test_member_that_is_replaced_while_it_hears_the_leader_stops_serving():
     cluster.run_until(lambda: old_member not in cluster.list_infos(), 20)
 
 
-def test_new_member_stores_and_applies_a_long_log_under_load():
-    cluster = start_cluster(replica_count=4, max_base_age=16)
-    (learner,) = set(cluster.replicas) - set(cluster.placement.members[0])
-    for _ in range(10):
-        Writer(cluster, think_s=0.1, padding_bytes=100)
-    cluster.run_until(lambda: len(cluster.merges) > 600, 200)
-    cluster.replace_disk(cluster.list_followers()[0])
-    shards = cluster.replicas[learner].service._shards
-    cluster.run_until(lambda: 0 in shards and shards[0].log.last_index > 500, 70, step_s=0.01)
-    cluster.run_until(cluster.is_healthy, 70)
-    version = len(cluster.merges)
-    cluster.run_until(lambda: cluster.replicas[learner].service.get_tile_version(0) >= version, 30)
-
-
 @pytest.mark.parametrize("seed", range(4))
 def test_member_is_replaced_although_the_overload_follows_the_leader(seed):
-    """Each survivor hands the shard on after 8 s, but a swap needs a leader of 12 s."""
     cluster = start_cluster(replica_count=4, max_base_age=16, seed=seed)
     for _ in range(5):
         Writer(cluster, priority=32)
@@ -165,5 +137,5 @@ def test_member_is_replaced_although_the_overload_follows_the_leader(seed):
             replica.mesh.load = 0.95 if node_id == cluster.find_leader() else 0.4
         return cluster.is_healthy()
 
-    cluster.run_until(move_load_and_check_health, 90)
-    assert cluster.sum_counter("transfers") > 0
+    cluster.run_until(move_load_and_check_health, 30)
+    cluster.run_until(lambda: move_load_and_check_health() and cluster.sum_counter("transfers"), 30)

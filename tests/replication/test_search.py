@@ -1,14 +1,9 @@
-from collections import Counter
-
 import pytest
 
 from tests.replication.plants import PLANTS, SLOW_APPLY_PLANTS
 from tests.replication.search import SlowApplySearch, run_seeds
-from tilemesh.replication import service
-from tilemesh.replication.admission import grants
-from tilemesh.replication.raft import leader, log
-from tilemesh.replication.raft.group import Group
-from tilemesh.replication.sharding import balancing, shard
+from tilemesh.replication.raft import log
+from tilemesh.replication.sharding import placer, shard
 from tilemesh.replication.sharding.shard import Shard
 
 
@@ -21,30 +16,21 @@ def test_random_faults_break_no_promise():
 
 def test_random_faults_during_repairs_break_no_promise(monkeypatch):
     """The thresholds are scaled to the search's short logs, and each replica in turn stalls."""
-    has_entries, blocks_election = Shard._has_entries_to_apply, Group._blocks_election
-    blocking_counts = Counter()
+    has_entries = Shard._has_entries_to_apply
 
-    def has_entries_unless_stalled(self, now):
+    def has_entries_unless_stalled(self):
+        now = self._context.mesh._cluster.now
         is_stalled = now < 150 and now % 40 < 25 and self._context.node_id == 1 + now // 40 % 3
-        return has_entries(self, now) and not is_stalled
-
-    def count_blocked_elections(self):
-        blocking_counts[blocks_election(self)] += 1
-        return blocks_election(self)
+        return has_entries(self) and not is_stalled
 
     for target, name, value in (
-        (balancing, "REPAIR_LAG", 4),
-        (service, "REPAIR_LAG", 4),
+        (placer, "_MAX_LEADER_BACKLOG_COUNT", 1),
         (log, "_BACKLOG_COUNT", 2),
-        (leader, "_CATCH_UP_LAG", 2),
         (shard, "_MAX_UNAPPLIED_COUNT", 4),
-        (grants, "_BACKDATE_SHARE", 1.0),
         (Shard, "_has_entries_to_apply", has_entries_unless_stalled),
-        (Group, "_blocks_election", count_blocked_elections),
     ):
         monkeypatch.setattr(target, name, value)
-    run_seeds(100, 40)
-    assert blocking_counts[True] > 0
+    assert run_seeds(100, 40)["transfers"] > 0
 
 
 @pytest.mark.parametrize("name", PLANTS)

@@ -1,41 +1,37 @@
 import pytest
+from msgspec.structs import replace
 
 from tests.replication.clients import Writer, create_submit
 from tests.replication.cluster import start_cluster
-from tilemesh.replication.wire import (
-    Append,
-    Entry,
-    Heartbeat,
-    Membership,
-    MembershipChange,
-    RecoveryReport,
-    ReportRequest,
-)
+from tilemesh.replication.raft.messages import Append, Entry, Incarnation, PeerState, Probe
 
 LAST_TERM = 2**32 - 1
 
 
-def create_append(log, entry):
-    return Append(0, log.term, 1, log.last_index, log.last_term, log.last_index + 1, (entry,))
+def create_append(log, *entries, configuration=None):
+    term, index = log.end
+    return Append(0, log.term, 1, index, term, index + 1, 0, configuration, entries)
+
+
+def create_state(log, **changes):
+    return PeerState(0, log.term, replace(log.configuration, **{"sequence": 99} | changes))
 
 
 MESSAGE_FACTORIES = {
-    "last_term": lambda log, nonce: ReportRequest(0, LAST_TERM, 1),
-    "last_term_in_heartbeat": lambda log, nonce: Heartbeat(
-        ((0, LAST_TERM, (1, 2, 3)),), (), 0, False, False
+    "last_term": lambda log: Probe(0, LAST_TERM, None),
+    "last_term_in_configuration": lambda log: create_state(log, term=LAST_TERM),
+    "last_sequence": lambda log: create_state(log, sequence=LAST_TERM),
+    "last_term_in_entry": lambda log: create_append(log, Entry(LAST_TERM, None)),
+    "unknown_shard": lambda log: Probe(2, 1, None),
+    "other_sender": lambda log: Probe(0, 1, Incarnation(99, 0, 0)),
+    "unknown_tile": lambda log: create_append(log, Entry(log.term, create_submit(9, 1, 2))),
+    "tile_of_another_shard": lambda log: create_append(
+        log, Entry(log.term, create_submit(9, 1, 0))
     ),
-    "last_term_in_entry": lambda log, nonce: create_append(log, Entry(LAST_TERM, None)),
-    "unknown_shard": lambda log, nonce: ReportRequest(2, 1, 1),
-    "unknown_tile": lambda log, nonce: create_append(log, Entry(log.term, create_submit(9, 1, 2))),
-    "tile_of_another_shard": lambda log, nonce: create_append(
-        log, Entry(log.term, create_submit(9, 1, 1))
+    "member_that_is_no_voter": lambda log: create_append(
+        log, configuration=create_state(log, members=(1, 2, 99)).configuration
     ),
-    "unknown_member_in_entry": lambda log, nonce: create_append(
-        log, Entry(log.term, MembershipChange((1, 2, 3, 99)))
-    ),
-    "unknown_member_in_report": lambda log, nonce: RecoveryReport(
-        0, log.term, nonce, (Membership(9, (1, 2, 3, 99)),), False, None, False
-    ),
+    "unknown_voter": lambda log: create_state(log, previous_voters=(Incarnation(99, 0, 0),)),
 }
 
 
@@ -43,8 +39,7 @@ MESSAGE_FACTORIES = {
 def test_impossible_peer_message_is_counted_and_dropped(name):
     cluster = start_cluster(tile_count=2)
     leader, (follower, _) = cluster.find_leader(), cluster.list_followers()
-    service = cluster.replicas[follower].service
-    message = MESSAGE_FACTORIES[name](service._shards[0].log, service._context.nonce)
+    message = MESSAGE_FACTORIES[name](cluster.get_group(follower).log)
     cluster.send_message(leader, follower, message)
     cluster.run_for(5)
     assert cluster.sum_counter("invalid_messages") == 1

@@ -5,17 +5,9 @@ import msgspec
 
 from tests.replication.clients import Writer, create_submit
 from tests.replication.cluster import start_cluster
-from tilemesh.protocol.messages import DeltaId
-from tilemesh.replication.wire import (
-    MESSAGE_TYPES,
-    Append,
-    Entry,
-    MembershipChange,
-    compact_entries,
-    decode_message,
-    encode_message,
-    expand_entries,
-)
+from tilemesh.protocol.messages import DeltaId, Message
+from tilemesh.replication.raft.messages import Append, Entry
+from tilemesh.replication.wire import compact_append, decode_message, encode_message, expand_append
 
 
 def test_mutated_messages_decode_or_raise_decode_error():
@@ -35,7 +27,7 @@ def test_mutated_messages_decode_or_raise_decode_error():
             mutated[choose.randrange(len(mutated))] = choose.randrange(256)
             with contextlib.suppress(msgspec.DecodeError):
                 size = choose.choice([len(mutated), choose.randrange(len(mutated))])
-                assert isinstance(decode_message(bytes(mutated[:size])), MESSAGE_TYPES)
+                assert isinstance(decode_message(bytes(mutated[:size])), Message)
 
 
 def test_compact_entries_are_shorter_and_expand_to_the_originals():
@@ -46,8 +38,8 @@ def test_compact_entries_are_shorter_and_expand_to_the_originals():
 
     repeated = [create_entry(10 + n % 2, 2**31 + n % 2, 5000 + n) for n in range(10)]
     restarted, other_model = create_entry(10, 7, 0), create_entry(11, 2**31 + 1, 5, model_hash=3)
-    change = Entry(2, MembershipChange((1, 2, 3)))
-    entries = (Entry(1, None), *repeated, restarted, other_model, change, repeated[0])
-    payload = encode_message(Append(0, 2, 1, 0, 0, 0, compact_entries(entries)))
-    assert tuple(expand_entries(decode_message(payload).entries)) == entries
-    assert len(payload) <= len(encode_message(Append(0, 2, 1, 0, 0, 0, entries))) - 8 * 10
+    entries = (Entry(1, None), *repeated, restarted, other_model, Entry(2, None), repeated[0])
+    append = Append(0, 2, 1, 0, 0, 0, 0, None, entries)
+    payload = encode_message(compact_append(append))
+    assert expand_append(decode_message(payload)) == append
+    assert len(payload) <= len(encode_message(append)) - 8 * 10

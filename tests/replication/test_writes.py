@@ -1,16 +1,21 @@
 import msgspec
 import pytest
 
-from tests.replication.clients import create_outcome_query, create_submit
+from tests.replication.clients import Client, create_outcome_query, create_submit
+from tests.replication.cluster import start_cluster
 from tests.replication.copies import stall_applies
 from tests.replication.test_override import override_shard
 from tilemesh.protocol.messages import Outcome, Redirect, Status
+from tilemesh.replication.raft.messages import Append, AppendReply, Probe
 from tilemesh.replication.storage import store
-from tilemesh.replication.wire import Append, AppendReply, ReportRequest
 
 
 def list_statuses(messages):
     return [message.status for message in messages if isinstance(message, Outcome)]
+
+
+def has_entries(message):
+    return isinstance(message, Append) and bool(message.entries)
 
 
 def count_synced_copies(cluster, submit):
@@ -47,7 +52,7 @@ def test_duplicate_in_the_log_is_applied_once(cluster, client):
     client.write_versions(1)
     leader = cluster.replicas[cluster.find_leader()].service._shards[0].group.leader
     leader.propose_command(create_submit(client.node_id, 0))
-    cluster.run_for(2)
+    cluster.run_for(6)
     assert cluster.sum_counter("duplicates_suppressed") == 3
     assert len(cluster.merges) == 1
 
@@ -66,10 +71,11 @@ def test_entry_that_lost_a_copy_before_its_apply_waits_for_another_copy(cluster,
     survivor, wiped = (leader, follower) if fault == "wipe_follower" else (follower, leader)
     submit = create_submit(client.node_id, 1)
     with stall_applies(lambda: True):
-        cluster.filter_message = lambda _, to, message: to != third or type(message) is not Append
-        assert client.send_request(leader, submit) == []
+        cluster.filter_message = lambda _, to, message: to != third or not has_entries(message)
+        assert client.send_request(leader, submit, wait_s=13) == []
+        assert cluster.get_group(survivor).log.unapplied_count == 1
         assert count_synced_copies(cluster, submit) == 2
-        cluster.filter_message = lambda _, __, message: not isinstance(message, Append)
+        cluster.filter_message = lambda _, __, message: not has_entries(message)
         cluster.replace_disk(wiped)
         if fault == "override":
             cluster.replace_disk(third)
@@ -86,7 +92,7 @@ def test_entry_that_lost_a_copy_before_its_apply_waits_for_another_copy(cluster,
     assert count_synced_copies(cluster, submit) >= 2
 
 
-@pytest.mark.parametrize("announcement", [ReportRequest, AppendReply, None])
+@pytest.mark.parametrize("announcement", [Probe, AppendReply, None])
 def test_reply_from_before_a_wipe_counts_only_until_the_restart_is_announced(
     cluster, client, announcement
 ):
@@ -94,12 +100,13 @@ def test_reply_from_before_a_wipe_counts_only_until_the_restart_is_announced(
     held_replies = []
 
     def hold_replies(source, _, message):
-        if isinstance(message, AppendReply) and not message.is_recovering:
+        if isinstance(message, AppendReply) and message.sender is None:
             held_replies.append(message)
             return False
         return source != wiped or type(message) is announcement
 
     cluster.isolate_replica(isolated)
+    cluster.run_for(15)
     cluster.filter_message = hold_replies
     client.send_request(leader, create_submit(client.node_id, 1))
     cluster.replace_disk(wiped)
@@ -158,7 +165,7 @@ def test_outcome_query_of_an_unknown_delta_asks_for_the_payload(cluster, client)
 
 def test_follower_redirects_a_write(cluster, client):
     answers = client.send_request(cluster.list_followers()[0], create_submit(client.node_id, 1))
-    assert answers == [Redirect(0, cluster.find_leader(), cluster.placement.members[0])]
+    assert answers == [Redirect(0, cluster.find_leader(), cluster.placement.members[0], 1)]
 
 
 def test_delta_for_a_tile_outside_the_grid_is_counted_and_dropped(cluster, client):
@@ -166,10 +173,13 @@ def test_delta_for_a_tile_outside_the_grid_is_counted_and_dropped(cluster, clien
     assert cluster.sum_counter("invalid_messages") == 1
 
 
-def test_write_costs_one_append_and_one_reply_per_follower_and_an_idle_shard_none(cluster, client):
-    cluster.run_for(5)
+def test_write_costs_one_append_and_one_reply_per_member_and_an_idle_shard_little():
+    cluster = start_cluster(replica_count=9)
     cluster.message_counts.clear()
-    client.write_versions(10)
-    cluster.run_for(60)
-    assert (cluster.message_counts["Append"], cluster.message_counts["AppendReply"]) == (20, 20)
+    Client(cluster).write_versions(10)
+    assert cluster.message_counts == {"Submit": 10, "Append": 20, "AppendReply": 20, "Outcome": 10}
+    cluster.run_for(5)
     assert {info.applied_index for info in cluster.list_infos().values()} == {11}
+    cluster.message_counts.clear()
+    cluster.run_for(60)
+    assert cluster.message_counts.total() <= 20

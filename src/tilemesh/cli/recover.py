@@ -1,4 +1,4 @@
-"""`tilemesh recover`: the operator's override for a shard that has lost two members."""
+"""`tilemesh recover`: the operator's override for a shard that cannot heal itself."""
 
 import sqlite3
 from contextlib import ExitStack, closing, suppress
@@ -36,7 +36,7 @@ def recover_shards(
     diagnoses = _diagnose_shards(directory, plan, shard, lost_names or [])
     if shard is not None and not diagnoses[0].lost_count:
         raise ScenarioError(
-            f"no member of shard {shard} is gone or empty; name one that is with --lost"
+            f"no member or witness of shard {shard} is gone or empty; name one that is with --lost"
         )
     overrides = {}
     for diagnosis in diagnoses:
@@ -44,12 +44,12 @@ def recover_shards(
             typer.echo(_describe_members(plan, diagnosis))
         if diagnosis.survivor is None:
             typer.echo("  No member has a disk, so the shard cannot be recovered.")
-        elif diagnosis.lost_count > 1 or shard is not None:
+        elif diagnosis.may_be_stalled or shard is not None:
             name = overrides[diagnosis] = plan.get_node_name(diagnosis.survivor)
             typer.echo(_describe_loss(directory, plan, diagnosis, name))
         elif diagnosis.lost_count:
             typer.echo(
-                "  It recovers automatically unless another member restarts first. "
+                "  It should heal by itself. "
                 f"If it takes no writes, repeat with --shard {diagnosis.shard}."
             )
     if not overrides:
@@ -60,7 +60,7 @@ def recover_shards(
     for diagnosis, name in overrides.items():
         try:
             with closing(sqlite3.connect(directory.get_database_path(name))) as database, database:
-                write_override(database, diagnosis)
+                write_override(database, diagnosis.shard)
         except sqlite3.Error as error:
             typer.echo(f"Shard {diagnosis.shard}: cannot write to the disk of {name}: {error}.")
             failed_shards.append(diagnosis.shard)
@@ -99,7 +99,10 @@ def _describe_members(plan: MissionPlan, diagnosis: "ShardDiagnosis") -> str:
         diagnosis.empty, "empty or damaged"
     )
     members = (f"{plan.get_node_name(m)} is {states.get(m, 'intact')}" for m in diagnosis.members)
-    return f"Shard {diagnosis.shard}: {', '.join(members)}."
+    return (
+        f"Shard {diagnosis.shard}: {', '.join(members)}. "
+        f"{diagnosis.lost_count} of its {diagnosis.voter_count} voters are lost."
+    )
 
 
 def _describe_loss(
@@ -118,10 +121,8 @@ def _describe_loss(
     with closing(directory.open_database(survivor_name)) as database, suppress(sqlite3.Error):
         for delta in read_log(database, diagnosis.shard):
             missing.pop(str(delta.submit.delta_id), None)
-    new_names = ", ".join(map(plan.get_node_name, diagnosis.new_members))
     return (
-        f"  It will continue from the {diagnosis.last_index} log entries of {survivor_name}, "
-        f"on {new_names}.\n"
+        f"  It will continue from the {diagnosis.last_index} log entries of {survivor_name}.\n"
         "  May be lost: every delta that only the other members stored. The history here has "
         f"{len(missing)} such acknowledged deltas, on {len(set(missing.values()))} of the "
         f"shard's {len(tiles)} tiles.\n"

@@ -1,24 +1,34 @@
-"""A client's knowledge of where each shard is served, and of how far it has read."""
+"""A client's knowledge of where each shard is led, and of how far it has read.
 
+A client tries the members that it knows of, and between those rounds it searches: first the
+replicas nearest to the shard's tiles, then all others. So it finds a shard whose members have all
+changed.
+"""
+
+import math
 from dataclasses import dataclass
 from typing import Final
 
 from tilemesh.nodes.mesh_node import NodeContext
 from tilemesh.protocol.messages import Redirect
+from tilemesh.replication.sharding.placement import rank_leaders
 
+_SEARCH_COUNT: Final = 2
+"""Other replicas tried after each round of the members."""
 _MAX_CANDIDATE_COUNT: Final = 8
-_MEMBER_COUNT: Final = 3
-_ROUTE_BYTES: Final = 400
+_ROUTE_BYTES: Final = 450
 
 
 @dataclass(slots=True)
 class ShardRoute:
     candidates: list[int]
-    """Replicas to try, starting with the presumed leader."""
-    ready_s: float
-    """When the initial members will have landed."""
+    """The replicas that remain to be tried in this round, starting with the presumed leader."""
+    members: tuple[int, ...]
+    sequence: int = 0
+    """Of the configuration that named `members`."""
+    search_index: int = 0
     min_index: int | None = None
-    """The highest log index read in this boot; None until a quorum has confirmed one."""
+    """The highest log index read in this boot; None until the shard has confirmed one."""
     timeout_count: int = 0
     """Timeouts and redirects since the last answer."""
     round_trip_s: float = 0.0
@@ -30,11 +40,10 @@ class ShardRoute:
 
 
 class ShardDirectory:
-    """Follows redirects, and rotates through a shard's members when they do not answer."""
-
     def __init__(self, context: NodeContext) -> None:
         self._plan = context.plan
         self._placement = context.placement
+        self._mesh = context.mesh
         self._routes: dict[int, ShardRoute] = {}
 
     @property
@@ -44,9 +53,9 @@ class ShardDirectory:
     def get_route(self, shard: int) -> ShardRoute:
         route = self._routes.get(shard)
         if route is None:
-            members = list(self._placement.members[shard])
-            ready_s = max(self._plan.stations[member].landing_s for member in members)
-            route = self._routes[shard] = ShardRoute(members, ready_s)
+            members = self._placement.members[shard]
+            candidates = dict.fromkeys((*self._list_local_replicas(shard)[:1], *members))
+            route = self._routes[shard] = ShardRoute(list(candidates), members)
         return route
 
     def get_tile_route(self, tile: int) -> ShardRoute:
@@ -55,45 +64,58 @@ class ShardDirectory:
     def record_index(self, shard: int, index: int) -> None:
         route = self.get_route(shard)
         route.min_index = max(route.min_index or 0, index)
-        route.timeout_count = 0
+        self.record_answer(shard)
+
+    def record_answer(self, shard: int) -> None:
+        """Note that the target has served a request."""
+        route = self.get_route(shard)
+        route.timeout_count = route.search_index = 0
+        if route.target not in route.members:  # The shard has moved away from those members.
+            route.members = (route.target,)
+        route.candidates = list(dict.fromkeys((route.target, *route.members)))
 
     def record_timeout(self, shard: int, replica: int) -> None:
-        """Move on from `replica`. After two silent rounds, also try the shard's neighbours."""
         route = self.get_route(shard)
-        if route.target != replica:
-            return
-        route.candidates.append(route.candidates.pop(0))
-        route.timeout_count += 1
-        if route.timeout_count % (2 * _MEMBER_COUNT) == 0:
-            self._add_nearest_replica(shard, route)
+        if route.target == replica:
+            self._replace_target(shard, route, [])
 
     def handle_redirect(self, source: int, redirect: Redirect) -> None:
         route = self._routes.get(redirect.shard)
         if route is None or route.target != source:
             return
-        route.timeout_count += 1
-        hinted = [] if redirect.leader is None else [redirect.leader]
-        # Members keep their rotation order, so that leaderless redirects visit each in turn.
-        known = [replica for replica in route.candidates[1:] if replica in redirect.members]
-        ordered = dict.fromkeys(
-            replica
-            for replica in (*hinted, *known, *redirect.members, *route.candidates)
-            if replica != source and 0 < replica <= self._plan.replica_count
-        )
-        route.candidates = list(ordered)[: _MAX_CANDIDATE_COUNT - 1]
-        # If the named leader fails, a member that has answered is a better guess than the third.
-        is_informed = bool(hinted) and source in redirect.members
-        route.candidates.insert(1 if is_informed else len(route.candidates), source)
+        hints = [] if redirect.leader is None else [redirect.leader]
+        is_valid = all(0 < n <= self._plan.replica_count for n in (*hints, *redirect.members))
+        if is_valid and redirect.sequence > route.sequence:
+            route.sequence, route.members = redirect.sequence, redirect.members
+            route.candidates = [source, *(n for n in route.members if n != source)]
+        elif not is_valid or redirect.sequence < route.sequence or source not in redirect.members:
+            hints = []  # Only a current member watches the leader.
+        if hints and source in route.members and route.timeout_count < _MAX_CANDIDATE_COUNT:
+            hints.append(source)  # If that leader is silent, this member is the best guess.
+        self._replace_target(redirect.shard, route, hints)
 
-    def _add_nearest_replica(self, shard: int, route: ShardRoute) -> None:
-        """Replacements come from the neighbourhood, and may outlive every known member."""
-        plan = self._plan
-        others = set(range(1, plan.replica_count + 1)).difference(route.candidates)
-        if others and len(route.candidates) < _MAX_CANDIDATE_COUNT:
-            origin = plan.stations[self._placement.members[shard][0]].position
-            route.candidates.append(
-                min(
-                    others,
-                    key=lambda r: plan.compute_radio_distance(origin, plan.stations[r].position),
-                )
-            )
+    def list_search_order(self, shard: int) -> list[int]:
+        """Return all replicas, those first that are likely to know the shard's members."""
+        placement, replica_count = self._placement, self._plan.replica_count
+        nearest = rank_leaders(self._plan, placement.centers[shard], self._mesh.list_relays())
+        first = placement.members[shard][0] - 1
+        others = (1 + (first + offset) % replica_count for offset in range(replica_count))
+        return list(dict.fromkeys((*(relay.node_id for relay in nearest), *others)))
+
+    def _list_local_replicas(self, shard: int) -> list[int]:
+        plan, center = self._plan, self._placement.centers[shard]
+        return [
+            relay.node_id
+            for relay in rank_leaders(plan, center, self._mesh.list_relays())
+            if plan.compute_radio_distance(center, relay.position) < plan.radio.range_m
+        ]
+
+    def _replace_target(self, shard: int, route: ShardRoute, hints: list[int]) -> None:
+        route.timeout_count += 1
+        remaining = [n for n in route.candidates[1:] if self._mesh.estimate_cost(n) < math.inf]
+        if not remaining:
+            others = [n for n in self.list_search_order(shard) if n not in route.members]
+            start = route.search_index % len(others) if others else 0
+            route.search_index += _SEARCH_COUNT
+            remaining = [*(2 * others)[start : start + _SEARCH_COUNT], *route.members, route.target]
+        route.candidates = list(dict.fromkeys(hints + remaining))[:_MAX_CANDIDATE_COUNT]

@@ -95,6 +95,8 @@ class Redirect(Message, frozen=True, tag=4):
     shard: Unsigned
     leader: Unsigned | None
     members: Annotated[tuple[Unsigned, ...], msgspec.Meta(max_length=8)]
+    sequence: Unsigned = 0
+    """Of the configuration that names `members`; a higher one is newer."""
 
 
 class Release(Message, frozen=True, tag=5):

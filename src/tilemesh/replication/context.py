@@ -1,6 +1,5 @@
 """The resources that all shards of one replica share."""
 
-import math
 import sqlite3
 from collections import Counter
 from collections.abc import Hashable, Sequence
@@ -9,14 +8,14 @@ from typing import Final, NamedTuple
 
 from tilemesh.network.mesh import Mesh
 from tilemesh.protocol.hardware import Platform, TrafficClass
-from tilemesh.protocol.messages import Message
-from tilemesh.protocol.mission import TABLET_ID, MissionPlan
+from tilemesh.protocol.messages import Message, Submit
+from tilemesh.protocol.mission import MissionPlan
+from tilemesh.replication.raft.messages import Append
 from tilemesh.replication.raft.peers import Peers
 from tilemesh.replication.sharding.placement import plan_shards
-from tilemesh.replication.wire import encode_message
+from tilemesh.replication.wire import compact_append, encode_message
 
 _BUSY_LOAD: Final = 0.4
-_MAX_LAUNCH_RADIUS_M: Final = 2.0
 
 
 class _Outgoing(NamedTuple):
@@ -30,31 +29,23 @@ class _Outgoing(NamedTuple):
 class ReplicaContext:
     """Messages wait here until `flush` has synced the writes that preceded them."""
 
-    def __init__(
-        self, node_id: int, plan: MissionPlan, platform: Platform, mesh: Mesh, now: float
-    ) -> None:
+    def __init__(self, node_id: int, plan: MissionPlan, platform: Platform, mesh: Mesh) -> None:
         self.node_id = node_id
         self.plan = plan
+        self.replica_count = plan.replica_count
         self.placement = plan_shards(plan)
         self.mesh = mesh
         self.random = platform.random
-        self.peers = Peers(plan, mesh, now)
+        self.peers = Peers(mesh)
         self.nonce = platform.boot_id
         self.counters: Counter[str] = Counter()
         self.led_count = 1
         """How many shards this replica leads; at least 1."""
-        self.learners: dict[int, int] = {}
-        """By shard, the replicas to which this one is copying a log."""
-        self.repair_count = 0
-        """For how many shards this replica is sending, receiving or applying a long catch-up."""
-        self.transfer_s = -math.inf
-        """When this replica last began to hand over a shard."""
         self.peak_writer_count = 0
         self.longest_wait_s = 0.0
         self._disk = platform.disk
-        self._get_position = platform.get_position
-        flight_m = math.dist(plan.stations[TABLET_ID].position, plan.stations[node_id].position)
-        self._launch_radius_m = min(flight_m / 3, _MAX_LAUNCH_RADIUS_M)
+        self.get_position = platform.get_position
+        self.charge_operations = platform.charge_operations
         self._outbox: list[_Outgoing] = []
         self._synced_change_count = -1
 
@@ -62,23 +53,12 @@ class ReplicaContext:
     def database(self) -> sqlite3.Connection:
         return self._disk.database
 
-    def get_activation_s(self, replica: int) -> float:
-        """Return when `replica` should have landed. Only timers depend on this."""
-        return self.plan.stations[replica].landing_s
-
     def is_radio_busy(self) -> bool:
         """While this holds, a `poll` does one apply or one grant: about one frame's air time.
 
         A computing node starts no frame, and sends at most one between two polls.
         """
         return self.mesh.get_load() > _BUSY_LOAD
-
-    def is_at_launch_point(self) -> bool:
-        return self._measure_launch_distance() < self._launch_radius_m
-
-    def has_departed(self) -> bool:
-        """A replica takes part in no shard until this holds, and never flies back."""
-        return self._measure_launch_distance() >= 2 * self._launch_radius_m
 
     def send_message(
         self,
@@ -92,12 +72,11 @@ class ReplicaContext:
         payload = encode_message(message)
         self._outbox.append(_Outgoing((destination,), payload, traffic_class, key, priority))
 
-    def multicast_message(
-        self, destinations: Sequence[int], message: Message, traffic_class: TrafficClass
+    def send_append(
+        self, destinations: Sequence[int], append: Append[Submit], traffic_class: TrafficClass
     ) -> None:
-        self._outbox.append(
-            _Outgoing(destinations, encode_message(message), traffic_class, None, 0)
-        )
+        payload = encode_message(compact_append(append))
+        self._outbox.append(_Outgoing(destinations, payload, traffic_class, None, 0))
 
     def flush(self, now: float) -> None:
         """Sync, then send. If the sync raises `sqlite3.Error`, nothing is sent."""
@@ -124,19 +103,9 @@ class ReplicaContext:
         self.database.rollback()
         self._disk.sync()
 
-    def _measure_launch_distance(self) -> float:
-        return math.dist(self._get_position(), self.plan.stations[TABLET_ID].position)
-
     def _transmit(self, now: float, outgoing: _Outgoing) -> None:
-        destinations = []
-        for destination in outgoing.destinations:
-            if 0 < destination <= self.plan.replica_count:
-                if now < self.get_activation_s(destination):
-                    continue
-                self.peers[destination].sent_s = now
-            destinations.append(destination)
-        _, payload, traffic_class, key, priority = outgoing
+        destinations, payload, traffic_class, key, priority = outgoing
         if len(destinations) == 1:
             self.mesh.send(now, destinations[0], payload, traffic_class, key=key, priority=priority)
-        elif destinations:
+        else:
             self.mesh.multicast(now, destinations, payload, traffic_class)

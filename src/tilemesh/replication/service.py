@@ -9,29 +9,29 @@ import math
 import sqlite3
 from typing import Any, Final, NamedTuple
 
+from msgspec.structs import replace
+
 from tilemesh.model.field.tile_state import TileState
 from tilemesh.model.scene_model import SceneModel
 from tilemesh.network.mesh import Mesh
-from tilemesh.protocol.hardware import Platform
+from tilemesh.protocol.hardware import Platform, TrafficClass
 from tilemesh.protocol.messages import Message, Redirect
-from tilemesh.protocol.mission import MissionPlan
-from tilemesh.replication.admission.write_throttle import REPAIR_LAG
+from tilemesh.protocol.mission import TABLET_ID, MissionPlan
 from tilemesh.replication.context import ReplicaContext
-from tilemesh.replication.raft.liveness import Heartbeats
 from tilemesh.replication.raft.log import DivergedLogError
+from tilemesh.replication.raft.messages import Append, GroupMessage, TransferLeadership, VoteRequest
 from tilemesh.replication.sharding.shard import ClientMessage, Shard
 from tilemesh.replication.storage import store
 from tilemesh.replication.storage.records import CorruptRecordError
 from tilemesh.replication.storage.tiles import TileStore
 from tilemesh.replication.validation import is_valid_peer_message
-from tilemesh.replication.wire import Append, GroupMessage, Heartbeat, ReportRequest, VoteRequest
+from tilemesh.replication.wire import CopyQuery, ForceRecovery, encode_message, expand_append
 
 _IDLE_TICK_S: Final = 0.5
 _BUSY_TICK_S: Final = 0.2
 _REOPEN_DELAY_S: Final = 1.0
 _WRITE_RETRY_DELAY_S: Final = 10.0
 """A replica that cannot write ignores entries meanwhile, and so can help others recover."""
-_WRITE_FAILURE_MEMORY_S: Final = 40.0
 _FIXED_BYTES: Final = 112_640 + 80_000
 """SQLite's heap with a 32 kB page cache; then statements, the compressor and a state in use."""
 _COUNTERS: Final = ("applied", "refused", "duplicates_suppressed", "elections", "replacements")
@@ -40,7 +40,7 @@ _COUNTERS: Final = ("applied", "refused", "duplicates_suppressed", "elections", 
 class ShardInfo(NamedTuple):
     readable: bool
     connected: bool
-    """In recent contact with a majority, or with a leader that is."""
+    """Able to commit, or in sync with a leader."""
     leader: int | None
     members: tuple[int, ...]
     applied_index: int
@@ -56,20 +56,16 @@ class ReplicationService:
         mesh: Mesh,
         now: float,
     ) -> None:
-        self._context = ReplicaContext(node_id, plan, platform, mesh, now)
+        self._context = ReplicaContext(node_id, plan, platform, mesh)
         self._platform = platform
         self._model = model
-        self._heartbeats = Heartbeats(self._context)
         self._tiles = TileStore(plan, platform, model)
         self._shards: dict[int, Shard] = {}
         self._touched_shards: dict[int, Shard] = {}
         self._changed_tiles: set[int] = set()
-        self._activation_s = self._context.get_activation_s(node_id)
-        self._tick_s = self._deadline_s = max(now, self._activation_s)
+        self._tick_s = self._deadline_s = now
         self._write_failure_s = -math.inf
         self._shard_bytes = 0
-        self._is_active = False
-        """The landing time has passed and the drone has left the launch point."""
         self._is_open = False
         self._needs_erase = False
         self._diverged_shard: int | None = None
@@ -81,24 +77,22 @@ class ReplicationService:
 
     def handle_message(self, now: float, source: int, message: Message) -> None:
         """The driver calls `poll` afterwards, which sends the replies."""
-        if not (self._is_open and self._is_active):
+        if not self._is_open:
             return
         self._now = self._deadline_s = now
         try:
             if isinstance(message, ClientMessage):
                 self._handle_request(now, source, message)
-            elif 0 < source <= self._context.plan.replica_count:
+            elif source == TABLET_ID:
+                self._handle_operator_message(now, message)
+            elif source <= self._context.replica_count and isinstance(message, GroupMessage):
                 self._handle_peer_message(now, source, message)
-        except sqlite3.Error as error:
+        except (sqlite3.Error, DivergedLogError) as error:
             self._handle_disk_error(now, error)
 
     def poll(self, now: float) -> None:
         self._now = now
         if now < self._deadline_s:
-            return
-        self._is_active = self._is_active or self._context.has_departed()
-        if not self._is_active:
-            self._deadline_s = now + _IDLE_TICK_S
             return
         try:
             if not self._is_open:
@@ -136,7 +130,11 @@ class ReplicationService:
             },
             "shards": {
                 shard_id: {
-                    "members": list(shard.group.list_members()),
+                    "members": list(shard.log.configuration.members),
+                    "in_sync": list(shard.log.configuration.in_sync),
+                    "voters": shard.log.configuration.list_voter_ids(),
+                    "configuration": list(shard.log.configuration.version),
+                    "connected": shard.group.is_connected(self._now),
                     "role": "leader" if shard.group.leader else "follower",
                     "recovering": shard.group.is_recovering,
                     "commit_index": shard.log.commit_index,
@@ -157,14 +155,15 @@ class ReplicationService:
             shard.is_readable,
             group.is_connected(now),
             group.get_live_leader(now),
-            group.list_members(),
+            shard.log.configuration.members,
             shard.log.record.applied_index,
         )
 
     def create_redirect(self, shard_id: int) -> Redirect:
         if shard := self._shards.get(shard_id):
             return shard.create_redirect(self._now)
-        return Redirect(shard_id, None, self._context.placement.members[shard_id])
+        members = self._context.placement.members[shard_id]
+        return Redirect(shard_id, members[0], members)
 
     def get_tile_version(self, tile: int) -> int:
         return self._tiles.versions[tile]
@@ -202,29 +201,34 @@ class ReplicationService:
             redirect = self.create_redirect(shard_id)
             self._context.send_message(client, redirect, key=("redirect", shard_id))
 
-    def _handle_peer_message(self, now: float, source: int, message: Message) -> None:
-        if not is_valid_peer_message(self._context, message, self._get_term):
+    def _handle_operator_message(self, now: float, message: Message) -> None:
+        if isinstance(message, CopyQuery) and (shard := self._shards.get(message.shard)):
+            self._context.send_message(
+                TABLET_ID, shard.create_report(), key=("copy", message.shard)
+            )
+        elif isinstance(message, ForceRecovery):
+            report = message.report
+            shard = self._shards.get(report.shard)
+            if shard and report == shard.create_report() and not report.has_leader:
+                shard.group.force_leadership(now)
+                self._touched_shards[report.shard] = shard
+
+    def _handle_peer_message(self, now: float, source: int, message: GroupMessage) -> None:
+        shard = self._shards.get(message.group)
+        if not is_valid_peer_message(
+            self._context, source, message, shard.log.term if shard else 0
+        ):
             self._context.counters["invalid_messages"] += 1
             return
-        self._context.peers[source].received_s = now
-        if isinstance(message, Heartbeat):
-            groups = [shard.group for shard in self._shards.values()]
-            for group in groups:
-                group.handle_heartbeat(now, source, message)
-            self._heartbeats.record_heartbeat(now, source, message, groups)
-        elif isinstance(message, Append) and now - self._write_failure_s < _WRITE_RETRY_DELAY_S:
-            return
-        elif isinstance(message, GroupMessage):
-            shard_id = message.shard
-            is_request = isinstance(message, Append | VoteRequest | ReportRequest)
-            if is_request and shard_id not in self._shards:
-                self._open_shard(now, shard_id)
-            if shard := self._shards.get(shard_id):
-                shard.group.handle_message(now, source, message)
-                self._touched_shards[shard_id] = shard
-
-    def _get_term(self, shard_id: int) -> int:
-        return self._shards[shard_id].log.term if shard_id in self._shards else 0
+        self._context.peers.record_message(now, source)
+        if isinstance(message, Append):
+            can_write = now - self._write_failure_s >= _WRITE_RETRY_DELAY_S
+            message = expand_append(message) if can_write else replace(message, entries=())
+        if shard is None and isinstance(message, Append | VoteRequest):
+            shard = self._open_shard(now, message.group)
+        if shard:
+            shard.group.handle_message(now, source, message)
+            self._touched_shards[message.group] = shard
 
     def _advance_shards(self, now: float) -> None:
         """On a busy radio, the first shard with more to compute ends the call and goes last."""
@@ -244,12 +248,7 @@ class ReplicationService:
             shard.run_timers(now)
         self._touched_shards.update(self._shards)
         self._context.led_count = max(1, sum(shard.group.leader is not None for shard in shards))
-        self._context.repair_count = sum(
-            shard.group.count_lag(now) > REPAIR_LAG for shard in shards
-        )
-        self._heartbeats.has_disk_failure = now - self._write_failure_s < _WRITE_FAILURE_MEMORY_S
-        self._heartbeats.send_heartbeats(now, [shard.group for shard in shards])
-        is_busy = any(shard.has_writers or shard.group.is_leader_overdue(now) for shard in shards)
+        is_busy = any(shard.has_writers or shard.group.is_leader_overdue for shard in shards)
         self._tick_s = now + (_BUSY_TICK_S if is_busy else _IDLE_TICK_S)
 
     def _open_disk(self, now: float) -> None:
@@ -270,33 +269,43 @@ class ReplicationService:
             store.create_tables(database)
         if self._diverged_shard is not None:
             store.archive_log(database, self._diverged_shard)
-        members = context.placement.members
-        shard_ids = {s for s in range(len(members)) if context.node_id in members[s]}
+        store.upgrade_disk(self._platform.disk, context.node_id, context.plan)
+        members, witnesses = context.placement.members, context.placement.witnesses
+        shard_ids = {s for s in range(len(members)) if context.node_id in members[s] + witnesses[s]}
         for shard_id in sorted(shard_ids.union(store.list_shards(database))):
             if 0 <= shard_id < len(members):
                 self._open_shard(now, shard_id)
         context.sync_disk()
         self._is_open, self._diverged_shard = True, None
 
-    def _open_shard(self, now: float, shard_id: int) -> None:
+    def _open_shard(self, now: float, shard_id: int) -> Shard:
         self._shards[shard_id] = Shard(self._context, shard_id, self._tiles, self._model, now)
+        return self._shards[shard_id]
 
-    def _handle_disk_error(self, now: float, error: sqlite3.Error) -> None:
+    def _hand_over_shards(self, now: float) -> None:
+        """The followers still hear this radio. The message needs no sync: it promises nothing."""
+        for shard_id, shard in self._shards.items():
+            successors = set(shard.log.configuration.in_sync) - {self._context.node_id}
+            if shard.group.leader and successors:
+                payload = encode_message(TransferLeadership(shard_id, shard.log.term))
+                self._context.mesh.send(now, min(successors), payload, TrafficClass.CONTROL)
+
+    def _handle_disk_error(self, now: float, error: Exception) -> None:
         context = self._context
         context.counters["disk_errors"] += 1
         self._is_open = False
+        self._hand_over_shards(now)
         self._shards, self._touched_shards, self._changed_tiles = {}, {}, set()
         self._tiles = TileStore(context.plan, self._platform, self._model)
         context.discard_unsynced()
-        context.learners.clear()
         is_unreadable = getattr(error, "sqlite_errorcode", 0) & 0xFF in (
             sqlite3.SQLITE_CORRUPT,
             sqlite3.SQLITE_NOTADB,
         )
         self._needs_erase |= is_unreadable
         if isinstance(error, DivergedLogError):
-            self._diverged_shard = error.shard
+            self._diverged_shard = error.group
             context.counters["diverged_logs"] += 1
-        if not is_unreadable and not isinstance(error, CorruptRecordError):
+        if not is_unreadable and not isinstance(error, CorruptRecordError | DivergedLogError):
             self._write_failure_s = now
-        self._tick_s = self._deadline_s = max(now + _REOPEN_DELAY_S, self._activation_s)
+        self._tick_s = self._deadline_s = now + _REOPEN_DELAY_S

@@ -4,44 +4,60 @@ A replica stores the terms and entries that it receives, so an impossible value 
 on every later start too. Members are trusted otherwise: a possible but false value is not detected.
 """
 
-from collections.abc import Callable, Iterable
 from typing import Final
 
-from tilemesh.protocol.messages import Message, Submit
+from tilemesh.protocol.messages import Submit
 from tilemesh.replication.context import ReplicaContext
-from tilemesh.replication.wire import Append, Entry, GroupMessage, Heartbeat, RecoveryReport
+from tilemesh.replication.raft.messages import (
+    Append,
+    AppendReply,
+    Configuration,
+    Entry,
+    GroupMessage,
+    PeerState,
+    Probe,
+    Vote,
+)
 
 _MAX_TERM_STEP: Final = 2**24
 """More than any mission's elections, and far from 2**32, beyond which no term can be sent."""
+_MAX_SEQUENCE: Final = 2**30
 
 
 def is_valid_peer_message(
-    context: ReplicaContext, message: Message, get_term: Callable[[int], int]
+    context: ReplicaContext, source: int, message: GroupMessage, own_term: int
 ) -> bool:
-    """`get_term` returns this replica's term in a shard, or 0 if it does not hold the shard."""
-
-    def is_valid_term(shard: int, term: int) -> bool:
-        return shard < len(context.placement.members) and term <= get_term(shard) + _MAX_TERM_STEP
-
-    if isinstance(message, Heartbeat):
-        return all(is_valid_term(shard, term) for shard, term, _ in message.leading)
-    if not isinstance(message, GroupMessage) or not is_valid_term(message.shard, message.term):
+    """`own_term` is 0 if this replica does not hold the shard."""
+    if message.group >= len(context.placement.members) or message.term > own_term + _MAX_TERM_STEP:
         return False
-    if isinstance(message, Append):
-        return all(_is_valid_entry(context, message, entry) for entry in message.entries)
-    if isinstance(message, RecoveryReport):
-        return all(_are_replicas(context, each.members) for each in message.memberships)
+    match message:
+        case Append(configuration=configuration, entries=entries):
+            return all(_is_valid_entry(context, message, entry) for entry in entries) and (
+                configuration is None or _is_valid_configuration(context, message, configuration)
+            )
+        case PeerState(configuration=configuration):
+            return _is_valid_configuration(context, message, configuration)
+        case AppendReply(sender=sender) | Vote(sender=sender) | Probe(restarted=sender):
+            return sender is None or sender.node_id == source
     return True
 
 
-def _is_valid_entry(context: ReplicaContext, append: Append, entry: Entry) -> bool:
-    command, tile_shards = entry.command, context.placement.tile_shards
-    if entry.term > append.term:
-        return False
-    if isinstance(command, Submit):
-        return command.tile < len(tile_shards) and tile_shards[command.tile] == append.shard
-    return command is None or _are_replicas(context, command.members)
+def _is_valid_entry(context: ReplicaContext, append: GroupMessage, entry: Entry[Submit]) -> bool:
+    submit, tile_shards = entry.command, context.placement.tile_shards
+    return entry.term <= append.term and (
+        submit is None
+        or (submit.tile < len(tile_shards) and tile_shards[submit.tile] == append.group)
+    )
 
 
-def _are_replicas(context: ReplicaContext, node_ids: Iterable[int]) -> bool:
-    return all(0 < node_id <= context.plan.replica_count for node_id in node_ids)
+def _is_valid_configuration(
+    context: ReplicaContext, message: GroupMessage, configuration: Configuration
+) -> bool:
+    voter_ids = {voter.node_id for voter in configuration.voters}
+    return (
+        configuration.term <= message.term
+        and configuration.sequence < _MAX_SEQUENCE
+        and bool(configuration.members)
+        and set(configuration.in_sync) <= set(configuration.members) <= voter_ids
+        and all(0 < node_id <= context.replica_count for node_id in configuration.list_voter_ids())
+    )

@@ -13,7 +13,6 @@ from tilemesh.evaluation.parallel import map_in_workers
 from tilemesh.protocol.messages import Submit
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.replication.storage import store
-from tilemesh.replication.wire import MembershipChange
 from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.scenario.errors import ScenarioError
 
@@ -31,14 +30,15 @@ class TileLog:
     log_end: tuple[int, int] = (0, 0)
     """The term and the index of the last entry in the shard's log."""
     stored: store.StoredTile | None = None
+    shard: int = 0
 
 
 @dataclass
 class ReplicaLogs:
     tiles: dict[int, dict[str, TileLog]] = field(default_factory=lambda: defaultdict(dict))
     """By tile, then by replica name."""
-    joined_members: dict[int, set[int]] = field(default_factory=lambda: defaultdict(set))
-    """By shard, the node ids that a membership change names."""
+    past_members: dict[int, set[int]] = field(default_factory=lambda: defaultdict(set))
+    """By shard, the node ids that have been in sync. Disks of version 2 name none."""
     rebuilding: set[tuple[str, int]] = field(default_factory=set)
     """(replica, shard) pairs in which the replica has lost its state and not yet caught up."""
     replica_count: int = 0
@@ -49,8 +49,8 @@ class ReplicaLogs:
         """Add the logs of other replicas."""
         for tile, tile_logs in other.tiles.items():
             self.tiles[tile].update(tile_logs)
-        for shard, node_ids in other.joined_members.items():
-            self.joined_members[shard] |= node_ids
+        for shard, node_ids in other.past_members.items():
+            self.past_members[shard] |= node_ids
         self.rebuilding |= other.rebuilding
         self.replica_count += other.replica_count
         self.errors |= other.errors
@@ -105,15 +105,15 @@ def _read_disk(database: sqlite3.Connection, name: str, logs: ReplicaLogs) -> di
         record = store.read_shard_record(database, shard)
         if record.has_lost_state:
             logs.rebuilding.add((name, shard))
+        logs.past_members[shard].update(record.past_members)
         entries = list(store.read_entries(database, shard))
         for index, entry in entries:
-            if isinstance(entry.command, Submit):
+            if entry.command:
                 tile_log = tile_logs[entry.command.tile]
+                tile_log.shard = shard
                 tile_log.submits.append(entry.command)
                 tile_log.committed_count += index <= record.applied_index
                 tile_log.log_end = (entries[-1][1].term, len(entries))
-            elif isinstance(entry.command, MembershipChange):
-                logs.joined_members[shard].update(entry.command.members)
     for stored in store.read_tiles(database):
         tile_logs[stored.tile].stored = stored
     return tile_logs

@@ -17,7 +17,6 @@ from tilemesh.evaluation.tablet_views import check_model, group_views_by_tile, r
 from tilemesh.model.errors import MalformedDataError
 from tilemesh.model.scene_model import SceneModel
 from tilemesh.nodes.tablet.store import StoredView
-from tilemesh.replication.sharding.placement import plan_shards
 from tilemesh.runtime.run_directory import RunDirectory
 
 _DISK_LOSS_KINDS: Final = {"destroy", "wipe", "rollback"}
@@ -59,7 +58,6 @@ class _Auditor:
     def __init__(self, directory: RunDirectory, history: History) -> None:
         self._history = history
         self._plan = plan = directory.read_plan()
-        self._placement = plan_shards(plan)
         self._model = SceneModel(plan.merge_rule)
         check_model(directory, self._model)
         self._empty_replay = TileReplay(self._model, plan.max_base_age, ())
@@ -88,7 +86,7 @@ class _Auditor:
             self._empty_replay,
             events,
             self._plan.max_base_age,
-            lambda t: self._list_lost_disks(int(self._placement.tile_shards[tile]), t),
+            lambda t: self._list_lost_disks(tile, t),
         )
         return list(audit.find_violations())
 
@@ -110,8 +108,9 @@ class _Auditor:
             view_digest=view_digest,
         )
 
-    def _list_lost_disks(self, shard: int, t: float) -> set[str]:
-        node_ids = {*self._placement.members[shard], *self.logs.joined_members.get(shard, ())}
+    def _list_lost_disks(self, tile: int, t: float) -> set[str]:
+        shard = max(log.shard for log in self.logs.tiles[tile].values())
+        node_ids = self.logs.past_members[shard] or range(1, self._plan.replica_count + 1)
         lost = {name for fault in self._disk_losses if fault.at_s >= t for name in fault.nodes}
         return {
             name

@@ -31,6 +31,7 @@ from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.replication.service import ReplicationService
 
 _TICK_S: Final = 0.25
+_IDLE_TICK_S: Final = 1.0
 _SUBSCRIPTION_TIMEOUT_S: Final = 40.0
 _BATCH_TIMEOUT_S: Final = 15.0
 _CACHE_BYTES: Final = 160_000
@@ -73,7 +74,7 @@ class Feed:
         return sum(s.count_pending_tiles() for s in self._subscriptions.values())
 
     def handle_subscribe(self, now: float, request: Subscribe) -> None:
-        if self._redirect_if_not_member(now, request.shard):
+        if self._redirect_if_led_elsewhere(now, request.shard):
             return
         subscription = self._subscriptions.get(request.shard)
         if subscription is None or subscription.epoch != request.epoch:
@@ -97,7 +98,7 @@ class Feed:
         self.deadline_s = now
 
     def handle_ack(self, now: float, ack: FeedAck) -> None:
-        if self._redirect_if_not_member(now, ack.shard):
+        if self._redirect_if_led_elsewhere(now, ack.shard):
             return
         subscription = self._subscriptions.get(ack.shard)
         if subscription is not None and subscription.epoch != ack.epoch:
@@ -119,12 +120,13 @@ class Feed:
             self.deadline_s = min(self.deadline_s, now + _TICK_S)
 
     def poll(self, now: float) -> None:
-        self.deadline_s = math.inf
+        self.deadline_s = now + _IDLE_TICK_S if self._subscriptions else math.inf
         self._subscription_bytes = 0
         for shard, subscription in list(self._subscriptions.items()):
             # After a disk error, every tile reads as version 0 until the shard is open again.
-            is_closed = self._service.get_shard_info(now, shard) is None
-            if is_closed or now - subscription.renewed_s > _SUBSCRIPTION_TIMEOUT_S:
+            if self._redirect_if_led_elsewhere(now, shard):
+                continue
+            if now - subscription.renewed_s > _SUBSCRIPTION_TIMEOUT_S:
                 del self._subscriptions[shard]
                 continue
             self._expire_batches(now, subscription)
@@ -135,10 +137,11 @@ class Feed:
                 self.deadline_s = min(self.deadline_s, now + (0.02 if has_sent else 2 * _TICK_S))
             self._subscription_bytes += subscription.count_bytes()
 
-    def _redirect_if_not_member(self, now: float, shard: int) -> bool:
+    def _redirect_if_led_elsewhere(self, now: float, shard: int) -> bool:
         if shard >= len(self._context.placement.members):
             return True
-        if self._service.get_shard_info(now, shard) is not None:
+        info = self._service.get_shard_info(now, shard)
+        if info is not None and info.leader in (None, self._context.node_id):
             return False
         self._subscriptions.pop(shard, None)
         redirect = self._service.create_redirect(shard)

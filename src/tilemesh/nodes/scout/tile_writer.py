@@ -100,13 +100,13 @@ class TileWriter:
         return write.delta.nbytes if write and write.delta else 0
 
     def can_start(self, now: float, tile: int, write_class: WriteClass) -> bool:
-        """A shard gets no request before it has landed, and one at a time until it answers.
+        """A shard gets one request at a time until it answers.
 
         A slow shard gets one per write class, since more would only lengthen its queues. Backlog is
         exempt: it is finite, and its grants go first.
         """
         route = self._directory.get_tile_route(tile)
-        if now < route.ready_s or tile in self._writes:
+        if tile in self._writes:
             return False
         writes = self._list_shard_writes(self._get_shard(tile))
         if route.timeout_count or route.min_index is None:

@@ -11,7 +11,7 @@ from typing import Final
 from tilemesh.nodes.scout.evidence import PendingTile
 from tilemesh.protocol.hardware import TrafficClass
 from tilemesh.protocol.mission import MissionPlan
-from tilemesh.replication.admission.write_throttle import REDUNDANT_PRIORITY
+from tilemesh.replication.admission.grants import REDUNDANT_PRIORITY
 
 _FLUSH_THRESHOLD_M2_S: Final = 0.6
 """Per tile that a replica's radio must serve, at 250 kbit/s: small sites have air time to spare."""

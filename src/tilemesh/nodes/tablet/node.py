@@ -37,7 +37,7 @@ def create_map_layout(plan: MissionPlan) -> MapLayout:
     return MapLayout(
         plan.grid,
         plan.floor_levels_m,
-        plan.stations[TABLET_ID].position,
+        plan.entrance,
         tuple(int(shard) for shard in plan_shards(plan).tile_shards),
         SceneModel(plan.merge_rule).model_hash,
         hashlib.blake2s(plan.key, digest_size=8, person=b"mission").hexdigest(),

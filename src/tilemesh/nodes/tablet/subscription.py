@@ -18,6 +18,8 @@ _POLLS_PER_S: Final = 10.0
 """Over all shards, unless that exceeds the longest interval."""
 _ACTIVE_S: Final = 20.0
 _MISSED_POLL_LIMIT: Final = 2
+_REDIRECT_DELAY_S: Final = 0.5
+"""For each earlier redirect or timeout since the last answer."""
 _MAX_HOLDING_COUNT: Final = 1000
 """Per message; the remainder follows in acknowledgements."""
 _MAX_PRIORITY_TILE_COUNT: Final = 1000
@@ -26,7 +28,7 @@ _NO_VIEW: Final = ViewId(0, 0, Quality.EVIDENCE)
 
 
 class ShardSubscription:
-    """Reads one shard from its nearest member that is in contact with a majority."""
+    """Reads one shard from its leader, or from any member while it has none."""
 
     def __init__(
         self, context: NodeContext, directory: ShardDirectory, views: ViewCache, shard: int
@@ -38,7 +40,6 @@ class ShardSubscription:
         self._route = directory.get_route(shard)
         self._tiles = context.placement.get_tiles(shard)
         self._priority_tiles: tuple[int, ...] = ()
-        self._member = min(self._route.candidates, key=context.mesh.estimate_cost)
         self._epoch = 0
         self._is_subscribed = False
         self._sequences: list[int] = []
@@ -47,7 +48,7 @@ class ShardSubscription:
         self._unreported_tiles: dict[int, None] = {}
         self._missed_poll_count = 0
         self._ack_s = math.inf
-        self._poll_s = self._route.ready_s
+        self._poll_s = -math.inf
         self._view_s = -math.inf
         self.request_id = context.platform.random.getrandbits(32)
         """Identifies this boot's request for a confirmed index."""
@@ -65,7 +66,7 @@ class ShardSubscription:
         priority_tiles = tuple(filter(tiles.__contains__, self._tiles))[:_MAX_PRIORITY_TILE_COUNT]
         if priority_tiles != self._priority_tiles:
             self._priority_tiles = priority_tiles
-            self._restart(max(now, self._route.ready_s))
+            self._restart(now)
 
     def record_confirmed_index(self, now: float, index: int) -> None:
         if self._route.min_index is None:
@@ -85,7 +86,7 @@ class ShardSubscription:
         self.outdated_tiles -= {view.tile for view in batch.views}.difference(rejected_tiles)
 
     def handle_status(self, now: float, source: int, status: FeedStatus) -> None:
-        if source != self._member:
+        if source != self._route.target:
             return
         if status.epoch != self._epoch:
             if self._is_subscribed:
@@ -95,6 +96,7 @@ class ShardSubscription:
         if not status.is_connected:
             return
         self._missed_poll_count = 0
+        self._directory.record_answer(self._shard)
         self.contact_s = now
         self.pending_count = status.pending_count
         mask = int.from_bytes(status.outdated_mask, "little")
@@ -105,22 +107,10 @@ class ShardSubscription:
         self._poll_s = now + min(_MAX_POLL_INTERVAL_S, max(interval_s, shared_interval_s))
 
     def handle_redirect(self, now: float, source: int, redirect: Redirect) -> None:
-        if self._route.min_index is None:
+        if source == self._route.target:
+            delay_s = min(_REDIRECT_DELAY_S * self._route.timeout_count, _ACTIVE_POLL_INTERVAL_S)
             self._directory.handle_redirect(source, redirect)
-            self._missed_poll_count = 0
-            self._poll_s = min(self._poll_s, now + 1.0)
-        elif source == self._member and source not in redirect.members:
-            self._select_member(source)
-            self._directory.handle_redirect(source, redirect)
-            self._member = self._route.target
-            self._restart(now + 1.0)
-
-    def _select_member(self, member: int) -> None:
-        """Make `member` the directory's target, so that its failure rotates the candidates."""
-        candidates = self._route.candidates
-        if member in candidates:
-            index = candidates.index(member)
-            self._route.candidates = candidates[index:] + candidates[:index]
+            self._restart(now + delay_s)
 
     def _restart(self, at_s: float) -> None:
         self._epoch = self._context.platform.random.randrange(1, 2**32)
@@ -131,10 +121,11 @@ class ShardSubscription:
 
     def _send_poll(self, now: float, accepts_refinements: bool) -> None:
         if self._missed_poll_count >= _MISSED_POLL_LIMIT:
-            self._fail_over(now)
+            self._directory.record_timeout(self._shard, self._route.target)
+            self._restart(now)
         self._missed_poll_count += 1
         min_index = self._route.min_index
-        destination = self._route.target if min_index is None else self._member
+        destination = self._route.target
         self._poll_s = now + 2.0 + 0.3 * min(20.0, self._context.mesh.estimate_cost(destination))
         if min_index is None:
             request = ReadRequest(self.request_id, self._tiles[0], Quality.EVIDENCE, 0, None)
@@ -152,14 +143,6 @@ class ShardSubscription:
                 ),
             )
 
-    def _fail_over(self, now: float) -> None:
-        if self._route.min_index is not None:
-            self._select_member(self._member)
-        self._directory.record_timeout(self._shard, self._route.target)
-        if self._route.min_index is not None:
-            self._member = self._route.target
-        self._restart(now)
-
     def _send_ack(self, now: float, accepts_refinements: bool, *, requests_status: bool) -> None:
         self._unreported_tiles = dict.fromkeys(self._rejected_tiles) | self._unreported_tiles
         stored_versions, sequences = self._pop_stored_versions(), tuple(self._sequences)
@@ -173,7 +156,7 @@ class ShardSubscription:
             requests_status,
         )
         self._ack_s = now if self._unreported_tiles else math.inf
-        self._send(now, self._member, ack)
+        self._send(now, self._route.target, ack)
 
     def _pop_stored_versions(self) -> tuple[StoredVersion, ...]:
         tiles = list(self._unreported_tiles)

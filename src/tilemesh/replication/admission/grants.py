@@ -11,7 +11,9 @@ from dataclasses import dataclass, field
 from typing import Final
 
 from tilemesh.protocol.messages import ReadRequest
-from tilemesh.replication.admission.write_throttle import is_redundant_write
+
+REDUNDANT_PRIORITY: Final = 1
+"""The `write_priority` of evidence that adds nothing to the map."""
 
 _GRANT_TIMEOUT_S: Final = 10.0
 _MAX_GRANT_AGE_S: Final = 25.0
@@ -23,8 +25,6 @@ _MAX_DEFERRAL_S: Final = 20.0
 """A redundant write yields to a congested radio for at most this long."""
 _MAX_GRANT_INTERVAL_S: Final = 2.0
 """A congested shard still grants this often, so that it acknowledges soon after a failover."""
-_BACKDATE_SHARE: Final = 0.4
-"""Of `max_base_age`: how old a shared base may be when it is granted."""
 _FINISHED_COUNT: Final = 64
 _LATE_COPY_S: Final = 3.0
 _WRITER_BYTES: Final = 600
@@ -42,7 +42,8 @@ class _Writer:
     base_version: int = 0
 
     def is_deferrable(self, now: float) -> bool:
-        return is_redundant_write(self.request) and now - self.queued_s < _MAX_DEFERRAL_S
+        is_redundant = self.request.write_priority == REDUNDANT_PRIORITY
+        return is_redundant and now - self.queued_s < _MAX_DEFERRAL_S
 
 
 @dataclass(slots=True)
@@ -150,16 +151,6 @@ class Grants:
         writer.expiry_s = now + _GRANT_TIMEOUT_S
         self.longest_wait_s = max(self.longest_wait_s, now - writer.queued_s)
         return writer.scout, writer.request
-
-    def backdate_grant(self, scout: int, tile: int, base_version: int) -> bool:
-        """Move a new grant to an older base, if that is recent and its holder can come last."""
-        holders = self._tiles[tile].holders
-        age = self._get_version(tile) - base_version
-        final_age = age + self._count_pending(tile) + len(holders) - 1
-        if age > _BACKDATE_SHARE * self._max_base_age or final_age > self._max_base_age:
-            return False
-        holders[scout].base_version = base_version
-        return True
 
     def close_grant(self, now: float, scout: int, tile: int) -> None:
         if self.is_holder(scout, tile):

@@ -1,8 +1,8 @@
 """The leader's handling of deltas and write grants during one term.
 
-A delta is acknowledged once it is applied here, and a quorum has confirmed its entry to this
-leader after the request arrived and has not restarted since, as far as this leader knows.
-That the entry is committed is not enough: its other holder may have lost its disk.
+A delta is acknowledged once it is applied here, and every in-sync member has confirmed its entry
+to this leader after the request arrived and has not restarted since, as far as this leader knows.
+That the entry is committed is not enough: its other holders may have lost their disks.
 """
 
 import math
@@ -12,13 +12,11 @@ from typing import Final
 
 from tilemesh.protocol.messages import DeltaId, Outcome, OutcomeQuery, ReadRequest, Status, Submit
 from tilemesh.replication.admission.grants import Grants
-from tilemesh.replication.admission.shared_bases import SharedBases
-from tilemesh.replication.admission.write_throttle import is_redundant_write
 from tilemesh.replication.context import ReplicaContext
 from tilemesh.replication.raft.leader import Leader
-from tilemesh.replication.raft.log import ShardLog
 from tilemesh.replication.sharding.reads import ReadServer, send_unavailable
 from tilemesh.replication.sharding.state_machine import StateMachine
+from tilemesh.replication.storage.shard_log import ShardLog
 from tilemesh.replication.storage.store import OutcomeRecord
 from tilemesh.replication.storage.tiles import TileStore
 
@@ -64,7 +62,6 @@ class WriteServer:
         self._pending_counts: Counter[int] = Counter()
         self._unanswered: list[tuple[int, ReadRequest]] = []
         self._queued_bases: list[tuple[int, ReadRequest]] = []
-        self._shared_bases = SharedBases()
         self._congestion_end_s = -math.inf
         self.grants = Grants(
             context.plan.max_base_age, self._versions.__getitem__, self._pending_counts.__getitem__
@@ -77,7 +74,6 @@ class WriteServer:
     def nbytes(self) -> int:
         return (
             self.grants.nbytes
-            + self._shared_bases.nbytes
             + len(self._pending) * _PENDING_BYTES
             + len(self._queued_bases) * _QUEUED_BASE_BYTES
         )
@@ -146,7 +142,7 @@ class WriteServer:
         grant = self.grants.pop_grant(now, self._reads.is_servable, is_congested=is_congested)
         if grant is not None:
             self._context.counters["grants"] += 1
-            self._send_base(now, *grant)
+            self._reads.answer_request(*grant)
             self._queued_bases.append(grant)
         return grant is not None
 
@@ -156,13 +152,6 @@ class WriteServer:
             if self.grants.is_waiting(scout, request.tile):
                 send_unavailable(self._context, scout, request, is_queued=True)
         self._unanswered.clear()
-
-    def _send_base(self, now: float, scout: int, request: ReadRequest) -> None:
-        reply = self._shared_bases.find_reply(now, request) if is_redundant_write(request) else None
-        if reply is None or not self.grants.backdate_grant(scout, request.tile, reply.view.version):
-            reply = self._reads.create_reply(request)
-            self._shared_bases.store_reply(now, reply)
-        self._reads.send_reply(scout, request, reply)
 
     def _is_congested(self, now: float) -> bool:
         if self._context.mesh.estimate_relay_delay_s() > _CONGESTED_RELAY_DELAY_S:

@@ -2,59 +2,76 @@
 
 from typing import Final
 
-from tilemesh.replication.context import ReplicaContext
-from tilemesh.replication.raft.log import ShardLog, is_recoverable
-from tilemesh.replication.wire import Vote, VoteRequest
+from tilemesh.replication.raft import quorum
+from tilemesh.replication.raft.host import Host
+from tilemesh.replication.raft.log import AnyLog
+from tilemesh.replication.raft.messages import Vote, VoteRequest
 
-_RETRY_S: Final = 0.7
-_MAX_RETRY_S: Final = 2.0
+_RETRY_S: Final = 1.0
+_MAX_RETRY_S: Final = 5.0
+
+
+def is_eligible(log: AnyLog) -> bool:
+    configuration, own = log.configuration, log.incarnation
+    if not configuration.in_sync:
+        return own.node_id in configuration.members
+    voters = configuration.list_in_sync_voters()
+    return any(voter.node_id == own.node_id and quorum.is_intact(voter, own) for voter in voters)
+
+
+def create_vote(log: AnyLog, request: VoteRequest) -> Vote:
+    return Vote(
+        log.group, request.term, request.nonce, request.is_pre_vote, log.incarnation, log.end
+    )
 
 
 class Election:
-    """Collects the votes for one phase of one term."""
+    """Collects the votes for one phase of one term, under one configuration."""
 
-    def __init__(
-        self, context: ReplicaContext, log: ShardLog, now: float, *, is_pre_vote: bool
-    ) -> None:
-        self._context = context
+    def __init__(self, host: Host, log: AnyLog, now: float, *, is_pre_vote: bool) -> None:
+        self._host = host
         self._log = log
-        self.is_pre_vote = is_pre_vote
-        self.term = log.term + is_pre_vote
-        self.start_s = now
-        self._request_s = now
-        self._votes: dict[int, Vote] = {}
+        term, version = log.term + is_pre_vote, log.configuration.version
+        self.request = VoteRequest(log.group, term, log.incarnation.nonce, is_pre_vote, version)
+        self.votes = {host.node_id: create_vote(log, self.request)}
+        self._start_s = self._request_s = now
 
     def send_requests(self, now: float) -> None:
         if now < self._request_s:
             return
-        self._request_s = now + min(_RETRY_S + (now - self.start_s) / 10, _MAX_RETRY_S)
-        log, context = self._log, self._context
-        request = VoteRequest(
-            log.shard, self.term, context.nonce, self.is_pre_vote, log.last_term, log.last_index
-        )
-        for voter in sorted(log.get_voters() - {context.node_id}):
-            vote = self._votes.get(voter)
-            if vote is None or vote.is_recovering:
-                context.send_message(voter, request, key=("vote_request", log.shard), priority=3)
+        self._request_s = now + min(_RETRY_S + (now - self._start_s) / 10, _MAX_RETRY_S)
+        key = ("vote_request", self._log.group)
+        for voter in self._log.configuration.list_voter_ids():
+            if voter not in self.votes:
+                self._host.peers.record_request(now, voter)
+                self._host.send_message(voter, self.request, key=key, priority=3)
 
-    def handle_vote(self, source: int, vote: Vote) -> None:
-        expected = (self.term, self.is_pre_vote, self._context.nonce)
+    def handle_vote(self, vote: Vote) -> None:
+        request = self.request
+        expected = (request.term, request.is_pre_vote, request.nonce)
         if (vote.term, vote.is_pre_vote, vote.nonce) == expected:
-            self._votes[source] = vote
+            self.votes[vote.sender.node_id] = vote
 
     def is_won(self) -> bool:
-        """A recovering voter may have forgotten entries, so it counts only if every member votes.
+        return self.has_quorum() and self.has_committed_entries()
 
-        The other holder of each committed entry has then compared its log with the candidate's.
+    def has_quorum(self) -> bool:
+        senders = [vote.sender for vote in self.votes.values()]
+        return quorum.is_quorum(self._log.configuration, senders)
+
+    def has_committed_entries(self) -> bool:
+        """After a restart the disk may be old. Of two in-sync disks, at most one is.
+
+        An empty disk counts as that one only if no other in-sync member is left to ask.
         """
-        votes = self._votes
-        if self._log.is_quorum([voter for voter in votes if self.counts_vote(votes[voter])]):
+        log = self._log
+        in_sync = log.configuration.list_in_sync_voters()
+        if not in_sync or log.incarnation in log.configuration.voters:
             return True
-        lost_voters = [voter for voter in votes if votes[voter].has_lost_state]
-        return self._log.get_voters() <= votes.keys() and is_recoverable(
-            self._log.get_memberships(), lost_voters
+        votes = {voter: vote for voter in in_sync if (vote := self.votes.get(voter.node_id))}
+        covered_count = sum(
+            quorum.is_intact(voter, vote.sender) and vote.log_end <= log.end
+            for voter, vote in votes.items()
         )
-
-    def counts_vote(self, vote: Vote) -> bool:
-        """Return whether `vote` counts toward a majority."""
-        return not vote.is_recovering
+        lost_count = sum(not quorum.is_intact(voter, vote.sender) for voter, vote in votes.items())
+        return covered_count >= 2 or covered_count + lost_count == len(in_sync) <= 2

@@ -1,83 +1,98 @@
-"""A follower of one leader in one term: stores its entries in order."""
+"""A follower of one leader in one term: stores its entries in order, and watches for its loss."""
 
-from typing import Final
-
-import msgspec
+import math
+from typing import Any, Final
 
 from tilemesh.protocol.hardware import TrafficClass
-from tilemesh.replication.context import ReplicaContext
-from tilemesh.replication.raft.log import ShardLog
-from tilemesh.replication.wire import Append, AppendReply, encode_message, expand_entries
+from tilemesh.replication.raft.host import Host
+from tilemesh.replication.raft.leader import COMMIT_NOTICE_DELAY_S, MEMBER_POLL_INTERVAL_S
+from tilemesh.replication.raft.log import AnyLog
+from tilemesh.replication.raft.messages import Append, AppendReply
+from tilemesh.replication.raft.peers import CONTACT_TIMEOUT_S
 
-_REORDER_BUFFER_BYTES: Final = 16_000
-_BUFFER_ENTRY_BYTES: Final = 150
+RECENT_CONTACT_S: Final = 2.0
+
+_REORDER_BUFFER_BYTES: Final = 24_000
+_BUFFERED_OBJECT_BYTES: Final = 400
 
 
 class Follower:
-    def __init__(self, context: ReplicaContext, log: ShardLog, now: float, leader: int) -> None:
-        self._context = context
+    def __init__(self, host: Host, log: AnyLog, now: float, leader: int) -> None:
+        self._host = host
         self._log = log
         self.leader = leader
         self.contact_s = now
-        """When the leader last said that it leads this shard."""
+        self.asked_s = math.inf
+        """When the leader was first probed since `contact_s`."""
+        self.has_waiting_client = False
+        """A client has looked for the leader here since `contact_s`."""
         self.match_index = log.commit_index
         """The log is known to equal the leader's up to this index."""
-        self.leader_commit_index = 0
         self.is_reply_due = False
         self.nbytes = 0
         self._round = 0
-        self._early_appends: dict[int, bytes] = {}
-        """Encoded, by previous index: the mesh may reorder messages."""
+        self._early_appends: dict[int, Append[Any]] = {}
+        """By previous index: the mesh may reorder messages."""
 
-    def handle_append(self, now: float, append: Append) -> None:
-        self.contact_s = now
+    def handle_append(self, now: float, append: Append[Any]) -> None:
+        self.contact_s, self.asked_s, self.has_waiting_client = now, math.inf, False
         self._round = max(self._round, append.round)
-        self.leader_commit_index = max(self.leader_commit_index, append.commit_index)
-        self.is_reply_due = True
+        self.is_reply_due |= append.round > 0
         if not self._store_entries(append):
             self._buffer_append(append)
             return
         for previous_index in sorted(self._early_appends):
             if previous_index <= self.match_index:
-                payload = self._early_appends.pop(previous_index)
-                self.nbytes -= len(payload) + _BUFFER_ENTRY_BYTES
-                self._store_entries(msgspec.msgpack.decode(payload, type=Append))
+                early_append = self._early_appends.pop(previous_index)
+                self.nbytes -= self._count_bytes(early_append)
+                self._store_entries(early_append)
 
-    def infer_commit(self) -> None:
-        """The leader syncs before it sends, so the two copies of its entry are a majority of three.
+    def needs_probe(self, now: float) -> bool:
+        log, peers, quiet_s = self._log, self._host.peers, now - self.contact_s
+        if quiet_s < RECENT_CONTACT_S:
+            return False
+        awaits_commit = log.commit_index < self.match_index or log.configuration.previous_voters
+        is_waiting = awaits_commit or self.has_waiting_client
+        interval_s = COMMIT_NOTICE_DELAY_S if is_waiting else MEMBER_POLL_INTERVAL_S
+        return (
+            quiet_s > interval_s + RECENT_CONTACT_S
+            or peers.is_missing(now, self.leader)
+            or (self.has_waiting_client and self.is_leader_silent(now))
+        )
 
-        Followers therefore apply an entry at once, and no message announces the commit.
-        """
-        log = self._log
-        holders = (self.leader, self._context.node_id)
-        if log.get_term(self.match_index) == log.term and log.is_quorum(holders):
-            log.advance_commit(self.match_index)
+    def is_leader_silent(self, now: float) -> bool:
+        return self._host.peers.measure_absence(now, self.leader) > RECENT_CONTACT_S
 
-    def send_reply(self, *, is_recovering: bool) -> None:
-        log = self._log
+    def has_lost_leader(self, now: float) -> bool:
+        return now > self.asked_s and (
+            now - self.asked_s > CONTACT_TIMEOUT_S or self._host.peers.is_down(now, self.leader)
+        )
+
+    def send_reply(self) -> None:
+        log, configuration = self._log, self._log.configuration
         self.is_reply_due = False
-        uncommitted_count = self.match_index - log.commit_index
+        sequence = configuration.sequence if configuration.term == log.term else 0
         reply = AppendReply(
-            log.shard,
+            log.group,
             log.term,
             self._round,
             self.match_index,
-            uncommitted_count,
-            is_recovering,
-            self._context.repair_count,
+            sequence,
+            None if sequence and log.incarnation in configuration.voters else log.incarnation,
+            None if log.has_backlog else round(100 * self._host.mesh.get_load()),
         )
-        self._context.send_message(
-            self.leader, reply, TrafficClass.REPLICATION, key=("reply", log.shard), priority=3
+        self._host.send_message(
+            self.leader, reply, TrafficClass.REPLICATION, key=("reply", log.group), priority=3
         )
 
-    def _store_entries(self, append: Append) -> bool:
+    def _store_entries(self, append: Append[Any]) -> bool:
         """Return False if the log lacks the entry that precedes those of `append`."""
         log, index = self._log, append.previous_index
         if not log.has_entry(index, append.previous_term):
             return False
-        for index, entry in enumerate(expand_entries(append.entries), append.previous_index + 1):
+        for index, entry in enumerate(append.entries, append.previous_index + 1):
             if log.has_entry(index, entry.term):
-                self._context.counters["duplicate_entries"] += 1
+                self._host.counters["duplicate_entries"] += 1
                 continue
             if index <= log.last_index:
                 log.truncate_entries(index)
@@ -86,13 +101,16 @@ class Follower:
         log.advance_commit(min(append.commit_index, self.match_index))
         return True
 
-    def _buffer_append(self, append: Append) -> None:
-        payload = encode_message(append)
-        size_bytes = len(payload) + _BUFFER_ENTRY_BYTES
+    def _buffer_append(self, append: Append[Any]) -> None:
+        size_bytes = self._count_bytes(append)
         if (
             append.entries
             and append.previous_index not in self._early_appends
             and self.nbytes + size_bytes <= _REORDER_BUFFER_BYTES
         ):
-            self._early_appends[append.previous_index] = payload
+            self._early_appends[append.previous_index] = append
             self.nbytes += size_bytes
+
+    def _count_bytes(self, append: Append[Any]) -> int:
+        object_bytes = _BUFFERED_OBJECT_BYTES * (1 + len(append.entries))
+        return object_bytes + sum(map(self._log.estimate_entry_bytes, append.entries))

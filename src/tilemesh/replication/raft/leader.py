@@ -1,29 +1,47 @@
-"""The leader of one term: sends entries, commits them, and confirms who holds them."""
+"""The leader of one term: sends entries and configurations, and commits them."""
 
 import math
 from collections import defaultdict
-from collections.abc import Callable
-from typing import Final, NamedTuple
+from collections.abc import Callable, Mapping
+from typing import Any, Final, NamedTuple
+
+from msgspec.structs import replace
 
 from tilemesh.protocol.hardware import TrafficClass
-from tilemesh.protocol.messages import Submit
-from tilemesh.replication.context import ReplicaContext
-from tilemesh.replication.raft.log import ShardLog, estimate_entry_bytes
-from tilemesh.replication.raft.progress import YIELD_S, FollowerProgress, InflightAppend
-from tilemesh.replication.wire import Append, AppendReply, Entry, MembershipChange, compact_entries
+from tilemesh.replication.raft import quorum
+from tilemesh.replication.raft.host import Host
+from tilemesh.replication.raft.log import AnyLog
+from tilemesh.replication.raft.messages import (
+    MEMBER_COUNT,
+    Append,
+    AppendReply,
+    Configuration,
+    Entry,
+    Incarnation,
+    TransferLeadership,
+)
+from tilemesh.replication.raft.progress import FollowerProgress, InflightAppend, Role
 
-CONTACT_TIMEOUT_S: Final = 12.0
-"""Without a message about their shard for this long, leader and follower are disconnected."""
+MEMBER_POLL_INTERVAL_S: Final = 20.0
+WITNESS_POLL_INTERVAL_S: Final = 60.0
+"""A poll finds a replica that has restarted without knowing that it is a voter."""
+COMMIT_NOTICE_DELAY_S: Final = 4.0
+"""A commit is announced by the next append, or by a message of its own after this long."""
+STANDBY_LAG_BYTES: Final = 24_000
+"""About what a full radio copies in ten seconds. A shorter log needs no standby."""
 
 _BATCH_BYTES: Final = 2000
 _BATCH_ENTRY_COUNT: Final = 32
 _MAX_BATCH_INTERVAL_S: Final = 0.5
-_CATCH_UP_LAG: Final = 32
-"""Entries further behind the commit index than this belong to a catch-up."""
-_MAX_PROBE_INTERVAL_S: Final = 4.0
+_MAX_COMMIT_DELAY_S: Final = 4.0
+"""Commits wait this long for a member that shows signs of life."""
+_MAX_JOIN_DELAY_S: Final = 1.5
+_MAX_RETRY_INTERVAL_S: Final = 4.0
+_TRANSFER_TIMEOUT_S: Final = 2.5
 _MAX_CONFIRMATION_COUNT: Final = 96
 _CONFIRMATION_BYTES: Final = 600
-_PROGRESS_BYTES: Final = 5000
+_PROGRESS_BYTES: Final = 800
+_INFLIGHT_BYTES: Final = 200
 
 
 class _Confirmation(NamedTuple):
@@ -33,64 +51,68 @@ class _Confirmation(NamedTuple):
 
 
 class Leader:
-    def __init__(
-        self,
-        context: ReplicaContext,
-        log: ShardLog,
-        now: float,
-        forced_change: MembershipChange | None = None,
-    ) -> None:
-        self._context = context
+    def __init__(self, host: Host, log: AnyLog) -> None:
+        self._host = host
         self._log = log
         self._round = 0
         self._confirmations: list[_Confirmation] = []
         self._released_index = self._released_round = 0
         """Entries and confirmations up to these may be sent."""
         self._released_s = -math.inf
-        self.start_s = now
-        self.is_forced = forced_change is not None
-        """Leads by the operator's override, and no follower has recovered yet."""
-        self.is_transferring = False
-        """New deltas are held off, so that a successor can catch up."""
-        self.first_index = self.propose_command(forced_change)
+        self._awaited: list[Incarnation] = []
+        """The other in-sync members of the committed configuration and of the pending one."""
+        self._successor: int | None = None
+        self._transfer_end_s = math.inf
+        self.committed_sequence = 0
+        """Of the last configuration that this leader has committed."""
+        self.may_commit = False
+        """This leader has committed a configuration with in-sync members."""
+        self.first_index = self.propose_command(None)
         self.followers: dict[int, FollowerProgress] = {}
-        for voter in sorted(log.get_voters() - {context.node_id}):
-            self.add_follower(now, voter, self.first_index)
 
     @property
     def nbytes(self) -> int:
-        return (
-            len(self.followers) * _PROGRESS_BYTES + len(self._confirmations) * _CONFIRMATION_BYTES
+        return len(self._confirmations) * _CONFIRMATION_BYTES + sum(
+            _PROGRESS_BYTES + _INFLIGHT_BYTES * len(p.in_flight) for p in self.followers.values()
         )
 
-    def propose_command(self, command: Submit | MembershipChange | None) -> int:
+    @property
+    def max_commit_index(self) -> int:
+        """No leader has committed a later entry."""
+        return max(self._log.commit_index, self.first_index)
+
+    @property
+    def is_configuration_pending(self) -> bool:
+        configuration = self._log.configuration
+        is_own = configuration.term == self._log.term
+        return is_own and configuration.sequence > self.committed_sequence
+
+    @property
+    def is_transferring(self) -> bool:
+        """New commands are held off, so that the successor stores and this replica applies all."""
+        return self._transfer_end_s < math.inf
+
+    def propose_command(self, command: object) -> int:
         self._log.append_entry(Entry(self._log.term, command))
         return self._log.last_index
 
-    def add_follower(
-        self, now: float, replica: int, next_index: int | None = None
-    ) -> FollowerProgress:
-        """Start without assumptions about `replica`; its earlier replies no longer count."""
-        next_round = self._round + 1
-        progress = FollowerProgress(
-            next_index or self._log.last_index + 1, next_round, now, next_round
-        )
-        self.followers[replica] = progress
-        return progress
+    def propose_configuration(self, configuration: Configuration) -> None:
+        assert not self.is_configuration_pending
+        self._log.store_configuration(configuration)
+        self._awaited = list(dict.fromkeys(self._awaited + self._list_in_sync_followers()))
+        self._host.counters["configurations"] += 1
 
-    def record_nonce(self, now: float, replica: int, nonce: int) -> None:
-        """A new nonce means that `replica` has restarted, and may have lost what it confirmed."""
-        if replica in self.followers and self.followers[replica].nonce != nonce:
-            contact_s = self.followers[replica].contact_s
-            progress = self.add_follower(now, replica)
-            progress.nonce, progress.is_recovering, progress.contact_s = nonce, True, contact_s
+    def set_roles(self, roles: Mapping[int, Role]) -> None:
+        """Make the replicas in `roles` the only followers."""
+        self.followers = {r: self.followers.get(r) or self._create_progress() for r in roles}
+        for replica, role in roles.items():
+            self.followers[replica].set_role(role)
 
-    def record_contact(self, now: float, replica: int) -> None:
-        if replica in self.followers:
-            self.followers[replica].contact_s = now
+    def start_transfer(self, now: float, successor: int) -> None:
+        self._successor, self._transfer_end_s = successor, now + _TRANSFER_TIMEOUT_S
 
     def confirm_index(self, index: int, callback: Callable[[float], None]) -> bool:
-        """Call back once `index` is applied and a quorum has confirmed it after this call."""
+        """Call back once `index` is applied, and confirmed by all in-sync members from now on."""
         if len(self._confirmations) >= _MAX_CONFIRMATION_COUNT:
             return False
         self._confirmations.append(_Confirmation(self._round + 1, index, callback))
@@ -106,142 +128,198 @@ class Leader:
                 self._confirmations.append(confirmation)
 
     def is_stored(self, index: int, min_round: int = 0) -> bool:
-        """Return whether a quorum has confirmed `index`, in `min_round` or later."""
-        return self._is_quorum(lambda p: p.counted_index >= index and p.counted_round >= min_round)
+        """Return whether every in-sync member has confirmed `index`, in `min_round` or later."""
+        return (
+            self.may_commit
+            and bool(self._awaited)
+            and all(self.has_confirmed(voter, index, min_round) for voter in self._awaited)
+        )
 
-    def has_contact(self, now: float) -> bool:
-        return self.is_forced or self._is_quorum(lambda p: now - p.contact_s < CONTACT_TIMEOUT_S)
+    def has_confirmed(self, voter: Incarnation, index: int, min_round: int) -> bool:
+        progress = self.followers[voter.node_id]
+        return (
+            progress.incarnation == voter
+            and progress.match_index >= index
+            and progress.replied_round >= min_round
+        )
 
     def can_commit(self, now: float) -> bool:
-        return self._is_quorum(
-            lambda p: p.counted_index > 0 and now - p.contact_s < CONTACT_TIMEOUT_S
-        )
+        return self.is_stored(0) and not any(self.is_late(now, v.node_id) for v in self._awaited)
 
-    def count_follower_lag(self, now: float) -> int:
-        """Return how many committed entries the slowest responsive follower lacks."""
-        commit_index = self._log.commit_index
-        return max((commit_index - p.match_index for p in self._list_responsive(now)), default=0)
+    def is_late(self, now: float, replica: int) -> bool:
+        delay_s = now - self.followers[replica].waiting_s
+        return delay_s > _MAX_COMMIT_DELAY_S or self._host.peers.is_down(now, replica)
 
-    def competes_with_repair(self, now: float) -> bool:
-        """Return whether a write would load a replica that is repairing any shard."""
-        return self._context.repair_count > 0 or any(
-            progress.repair_count for progress in self._list_responsive(now)
-        )
+    def has_quorum(self, predicate: Callable[[FollowerProgress], bool]) -> bool:
+        others = [p.incarnation for p in self.followers.values() if p.incarnation and predicate(p)]
+        return quorum.is_quorum(self._log.configuration, [self._log.incarnation, *others])
+
+    def record_incarnation(self, incarnation: Incarnation) -> None:
+        """What another incarnation of that replica has confirmed no longer counts."""
+        previous = self.followers[incarnation.node_id]
+        progress = self.followers[incarnation.node_id] = self._create_progress()
+        progress.incarnation = incarnation
+        progress.role, progress.waiting_s = previous.role, previous.waiting_s
+        progress.sent_index = previous.sent_index
+
+    def answer_probe(self, now: float, source: int) -> None:
+        if not self.followers[source].is_probe_due:
+            self._send_append(now, [source], (), requests_reply=False)
 
     def handle_reply(self, now: float, source: int, reply: AppendReply) -> None:
-        progress = self.followers.get(source)
+        progress, configuration = self.followers.get(source), self._log.configuration
+        is_named = reply.sequence == configuration.sequence
+        sender = reply.sender or (configuration.get_voter(source) if is_named else None)
         if (
             progress is None
+            or sender is None
             or not progress.min_round <= reply.round <= self._round
             or reply.match_index > self._log.last_index
         ):
             return
+        if progress.incarnation not in (None, sender):
+            self.record_incarnation(sender)
+            return
+        progress.incarnation = sender
         round_trip_s = progress.handle_reply(now, reply)
-        if round_trip_s is not None and progress.traffic_class == TrafficClass.REPLICATION:
-            self._context.peers.record_round_trip(source, round_trip_s)
-        self.is_forced = self.is_forced and reply.is_recovering
+        if round_trip_s is not None and source in configuration.in_sync:
+            self._host.peers.record_round_trip(source, round_trip_s)
 
-    def advance_commit(self) -> None:
+    def advance_commit(self, now: float) -> None:
         log = self._log
+        sequence = log.configuration.sequence
+        if self.is_configuration_pending and self.has_quorum(lambda p: p.sequence == sequence):
+            self.committed_sequence, self._awaited = sequence, self._list_in_sync_followers()
+            self.may_commit = bool(log.configuration.in_sync)
+            log.store_configuration(replace(log.configuration, previous_voters=()))
         if log.commit_index == log.last_index:
             return
-        voters = log.get_voters()
-        for index in sorted({log.last_index, *(p.counted_index for p in self.followers.values())}):
-            if index > log.commit_index and index >= self.first_index and self.is_stored(index):
-                log.advance_commit(index)
-        for removed in voters - log.get_voters():
-            self.followers.pop(removed, None)
+        match_indices = (
+            progress.match_index
+            for replica, progress in self.followers.items()
+            if progress.incarnation in self._awaited or self._is_joining(now, replica)
+        )
+        index = min(match_indices, default=0)
+        if index >= self.first_index and self.is_stored(index):
+            log.advance_commit(index)
 
     def send_entries(self, now: float) -> float:
-        """Send what is due, and return when to call again for what is held back.
-
-        Followers at the same index share one transmission.
-        """
+        """Send what is due, and return when to call again for what is held back."""
         release_s = self._release_batch(now)
-        while batches := self._group_followers(now):
-            for (next_index, traffic_class), followers in batches.items():
-                entries = self._read_batch(next_index)
-                self._send_append(now, followers, next_index, entries, traffic_class)
-        voters = self._log.get_voters()
-        idle_followers = defaultdict(list)
+        while batches := self._group_followers():
+            for (next_index, last_index, *_), followers in batches.items():
+                self._send_append(now, followers, self._read_batch(next_index, last_index))
         for follower, progress in self.followers.items():
-            is_needed = progress.replied_round == progress.sent_round < self._released_round
-            if progress.is_probe_due or (is_needed and follower in voters):
-                idle_followers[progress.next_index].append(follower)
-        for next_index, followers in idle_followers.items():
-            self._send_append(now, followers, next_index, (), TrafficClass.REPLICATION)
+            is_unconfirmed = progress.replied_round == progress.sent_round < self._released_round
+            if (
+                progress.is_probe_due
+                or self._needs_configuration(follower)
+                or (is_unconfirmed and progress.incarnation in self._awaited)
+            ):
+                self._send_append(now, [follower], ())
+            elif progress.role is Role.MEMBER and progress.sent_commit[0] < self.committed_sequence:
+                self._send_append(now, [follower], (), requests_reply=False)
+        self._request_transfer()
         return release_s
 
-    def send_probes(self, now: float) -> None:
-        """Ask followers that are overdue for their state, behind the entries sent to them."""
+    def poll_followers(self, now: float, max_age_s: float) -> None:
+        """Ask those for a reply that have not been asked within `max_age_s`."""
         for follower, progress in self.followers.items():
-            if self._is_up_to_date(now, progress):
-                continue
-            timeout_s = self._context.peers.get_reply_timeout_s(follower)
-            backoff_s = min(timeout_s * (1 + progress.timeout_count / 2), _MAX_PROBE_INTERVAL_S)
-            if progress.get_waiting_s(now) > max(timeout_s, backoff_s):
-                progress.timeout_count += 1
-                is_trailing = progress.in_flight and now < progress.urgent_s
-                traffic_class = progress.traffic_class if is_trailing else TrafficClass.REPLICATION
-                self._send_append(now, [follower], progress.next_index, (), traffic_class)
-                progress.probe_round = progress.probe_round or self._round
+            if progress.waiting_s == math.inf and now - progress.sent_s > max_age_s:
+                self._send_append(now, [follower], ())
+
+    def run_timers(self, now: float) -> None:
+        peers, commit_index = self._host.peers, self._log.commit_index
+        if now >= self._transfer_end_s:
+            self._successor, self._transfer_end_s = None, math.inf
+        for follower, progress in self.followers.items():
+            is_member, idle_s = progress.role is Role.MEMBER, now - progress.sent_s
+            poll_interval_s = MEMBER_POLL_INTERVAL_S if is_member else WITNESS_POLL_INTERVAL_S
+            is_uninformed = is_member and progress.sent_commit[1] < commit_index
+            if progress.waiting_s < math.inf:
+                backoff_s = min((now - progress.waiting_s) / 4, _MAX_RETRY_INTERVAL_S)
+                timeout_s = max(peers.get_reply_timeout_s(follower), backoff_s)
+                if now - progress.timer_start_s > timeout_s:
+                    progress.sent_sequence = progress.sequence
+                    self._send_append(now, [follower], ())
+                    progress.probe_round = progress.probe_round or self._round
+            elif idle_s > poll_interval_s or peers.is_missing(
+                now, follower, is_witness=not is_member
+            ):
+                self._send_append(now, [follower], ())
+            elif is_uninformed and idle_s > COMMIT_NOTICE_DELAY_S:
+                self._send_append(now, [follower], (), requests_reply=False)
+
+    def _create_progress(self) -> FollowerProgress:
+        return FollowerProgress(self._log.last_index, self._round + 1, self._round + 1)
+
+    def _list_in_sync_followers(self) -> list[Incarnation]:
+        voters = self._log.configuration.list_in_sync_voters()
+        return [voter for voter in voters if voter.node_id != self._host.node_id]
+
+    def _is_joining(self, now: float, replica: int) -> bool:
+        """Commits wait for a nearly current member, or a slower one would never reach them."""
+        progress = self.followers[replica]
+        return (
+            progress.role is Role.MEMBER
+            and progress.probe_round is None
+            and progress.next_index > self._log.commit_index
+            and now - progress.waiting_s < _MAX_JOIN_DELAY_S
+        )
+
+    def _request_transfer(self) -> None:
+        log = self._log
+        if self._successor is not None and log.record.applied_index == log.last_index:
+            self._host.send_message(self._successor, TransferLeadership(log.group, log.term))
+            self._host.counters["transfers"] += 1
+            self._successor = None
 
     def _release_batch(self, now: float) -> float:
         """Frames cost more than entries do, so a busier radio collects a batch for longer."""
         needed_round = self._confirmations[-1].round if self._confirmations else 0
         if self._released_index == self._log.last_index and self._released_round >= needed_round:
             return math.inf
-        release_s = self._released_s + _MAX_BATCH_INTERVAL_S * self._context.mesh.get_load()
+        release_s = self._released_s + _MAX_BATCH_INTERVAL_S * self._host.mesh.get_load()
         if now < release_s:
             return release_s
         self._released_index, self._released_round = self._log.last_index, needed_round
         self._released_s = now
         return math.inf
 
-    def _list_responsive(self, now: float) -> list[FollowerProgress]:
-        return [p for p in self.followers.values() if now - p.replied_s < CONTACT_TIMEOUT_S / 2]
-
-    def _is_quorum(self, predicate: Callable[[FollowerProgress], bool]) -> bool:
-        followers = [replica for replica, p in self.followers.items() if predicate(p)]
-        return self._log.is_quorum([self._context.node_id, *followers])
-
-    def _is_up_to_date(self, now: float, progress: FollowerProgress) -> bool:
-        return (
-            progress.replied_round == progress.sent_round
-            and progress.counted_index >= self._released_index
-            and progress.commit_index >= self._log.commit_index
-            and now - progress.contact_s < CONTACT_TIMEOUT_S / 2
-        )
-
-    def _group_followers(self, now: float) -> dict[tuple[int, TrafficClass], list[int]]:
+    def _group_followers(self) -> dict[tuple[int, int, TrafficClass, bool], list[int]]:
+        """Followers that need the same append share one transmission."""
         batches = defaultdict(list)
         for follower, progress in self.followers.items():
-            if progress.next_index <= self._released_index and progress.accepts_entries(now):
-                batches[progress.next_index, self._choose_class(now, progress)].append(follower)
+            if progress.role is Role.WITNESS:
+                continue
+            last_index = self._released_index
+            if progress.role is Role.STANDBY:
+                last_index = self._log.find_index_before(STANDBY_LAG_BYTES)
+            if progress.next_index <= last_index and progress.accepts_entries:
+                content = self._choose_class(follower), self._needs_configuration(follower)
+                batches[progress.next_index, last_index, *content].append(follower)
         return batches
 
-    def _choose_class(self, now: float, progress: FollowerProgress) -> TrafficClass:
-        """Old entries yield while they keep a minimum rate, unless commits wait for this follower.
+    def _choose_class(self, follower: int) -> TrafficClass:
+        """A copy is paced, unless the group lacks a member."""
+        in_sync = self._log.configuration.in_sync
+        is_optional = follower not in in_sync and len(in_sync) == MEMBER_COUNT and self.is_stored(0)
+        return TrafficClass.CATCH_UP if is_optional else TrafficClass.REPLICATION
 
-        The catch-up class is paced, which leaves the receiver air time for its own sending.
-        """
-        min_index = self._log.commit_index - _CATCH_UP_LAG
-        if progress.match_index >= min_index:
-            progress.urgent_s = math.inf
-        if progress.next_index >= min_index or not self._is_quorum(
-            lambda p: p is not progress and p.timeout_count < 2 and p.counted_index >= min_index
-        ):
-            return TrafficClass.REPLICATION
-        if progress.urgent_s == math.inf:
-            progress.urgent_s = now + YIELD_S
-        return TrafficClass.CATCH_UP if now < progress.urgent_s else TrafficClass.REPLICATION
+    def _needs_configuration(self, follower: int) -> bool:
+        configuration = self._log.configuration
+        return (
+            self.followers[follower].sent_sequence < configuration.sequence
+            and configuration.term == self._log.term
+            and follower in configuration.list_voter_ids()
+        )
 
-    def _read_batch(self, first_index: int) -> tuple[Entry, ...]:
-        last_index = min(self._released_index, first_index + _BATCH_ENTRY_COUNT - 1)
-        entries: list[Entry] = []
+    def _read_batch(self, first_index: int, last_index: int) -> tuple[Entry[Any], ...]:
+        last_index = min(last_index, first_index + _BATCH_ENTRY_COUNT - 1)
+        entries: list[Entry[Any]] = []
         size_bytes = 0
         for _, entry in self._log.read_entries(first_index, last_index):
-            size_bytes += estimate_entry_bytes(entry)
+            size_bytes += self._log.estimate_entry_bytes(entry)
             if entries and size_bytes > _BATCH_BYTES:
                 break
             entries.append(entry)
@@ -251,29 +329,44 @@ class Leader:
         self,
         now: float,
         followers: list[int],
-        next_index: int,
-        entries: tuple[Entry, ...],
-        traffic_class: TrafficClass,
+        entries: tuple[Entry[Any], ...],
+        *,
+        requests_reply: bool = True,
     ) -> None:
-        log = self._log
-        self._round += 1
+        log, first = self._log, self.followers[followers[0]]
+        self._round += requests_reply
+        has_configuration = requests_reply and self._needs_configuration(followers[0])
         append = Append(
-            log.shard,
+            log.group,
             log.term,
-            self._round,
-            next_index - 1,
-            log.get_term(next_index - 1),
+            self._round if requests_reply else 0,
+            first.next_index - 1,
+            log.get_term(first.next_index - 1),
             log.commit_index,
-            compact_entries(entries),
+            self.committed_sequence,
+            log.configuration if has_configuration else None,
+            entries,
         )
-        self._context.multicast_message(followers, append, traffic_class)
-        size_bytes = sum(map(estimate_entry_bytes, entries))
+        # An empty append must not overtake the entries about which it asks.
+        is_copying = entries or (first.in_flight and not has_configuration)
+        traffic_class = self._choose_class(followers[0]) if is_copying else TrafficClass.REPLICATION
+        self._host.send_append(followers, append, traffic_class)
         for follower in followers:
-            progress = self.followers[follower]
-            progress.sent_round, progress.sent_s = self._round, now
-            if entries:
-                progress.next_index += len(entries)
-                progress.traffic_class = traffic_class
-                batch = InflightAppend(self._round, progress.next_index - 1, size_bytes, now)
-                progress.in_flight.append(batch)
-                self._context.counters["entries_sent"] += len(entries)
+            self._record_append(now, follower, append)
+
+    def _record_append(self, now: float, follower: int, append: Append[Any]) -> None:
+        progress = self.followers[follower]
+        progress.sent_commit = append.committed_sequence, append.commit_index
+        if append.round:
+            self._host.peers.record_request(now, follower)
+            progress.sent_round, progress.sent_s = append.round, now
+            progress.waiting_s = min(progress.waiting_s, now)
+        if append.configuration:
+            progress.sent_sequence = append.configuration.sequence
+        if append.entries:
+            progress.next_index += len(append.entries)
+            progress.sent_index = progress.next_index - 1
+            size_bytes = sum(map(self._log.estimate_entry_bytes, append.entries))
+            batch = InflightAppend(append.round, progress.sent_index, size_bytes, now)
+            progress.in_flight.append(batch)
+            self._host.counters["entries_sent"] += len(append.entries)

@@ -1,86 +1,85 @@
-"""One shard's Raft log on one replica, and the quorum rules that follow from it.
-
-Writes join the disk's open transaction; the service syncs it before any message leaves.
-A membership change replaces one member. Until it is known to be committed, a quorum is a
-majority of the old members and of the new ones, so every quorum holds two of the old members.
-"""
+"""One group's durable state on one replica: its log, its term and its configuration."""
 
 import bisect
-import sqlite3
-from collections.abc import Collection, Iterable, Iterator
-from typing import Final
+from abc import ABC, abstractmethod
+from array import array
+from collections.abc import Iterator
+from typing import Any, Final, Generic, Protocol
 
-from tilemesh.protocol.messages import Submit
-from tilemesh.replication.storage import store
-from tilemesh.replication.storage.records import CorruptRecordError
-from tilemesh.replication.storage.store import ShardRecord
-from tilemesh.replication.wire import Entry, Membership, MembershipChange
+from tilemesh.replication.raft.messages import Command, Configuration, Entry, Incarnation
 
-_ENTRY_OVERHEAD_BYTES: Final = 32
 _BACKLOG_COUNT: Final = 24
+_MARK_BYTES: Final = 2000
 
 
-class DivergedLogError(CorruptRecordError):
+class DivergedLogError(Exception):
     """The leader contradicts this log: only after an override, or with two old disks at once."""
 
-    def __init__(self, shard: int, cause: str) -> None:
-        super().__init__(f"shard {shard} has diverged: {cause}")
-        self.shard = shard
+    def __init__(self, group: int, cause: str) -> None:
+        super().__init__(f"group {group} has diverged: {cause}")
+        self.group = group
 
 
-def estimate_entry_bytes(entry: Entry) -> int:
-    command = entry.command
-    return _ENTRY_OVERHEAD_BYTES + (len(command.payload) if isinstance(command, Submit) else 0)
+class Record(Protocol):
+    term: int
+    applied_index: int
+    configuration: Configuration
 
 
-def is_recoverable(memberships: Iterable[Membership], lost_replicas: Collection[int]) -> bool:
-    """Return whether every past quorum of `memberships` has a member that has not lost state."""
-    return all(sum(m in lost_replicas for m in each.members) <= 1 for each in memberships)
+class Log(ABC, Generic[Command]):
+    """A subclass provides the storage, whose writes are synced before any message leaves."""
 
+    record: Record
+    incarnation: Incarnation
 
-class ShardLog:
-    def __init__(
-        self, database: sqlite3.Connection, shard: int, initial_members: tuple[int, ...]
-    ) -> None:
-        """Load and verify the log. It ends before its first corrupt entry."""
-        self.shard = shard
-        self._database = database
+    def __init__(self, group: int) -> None:
+        self.group = group
         self.last_index = 0
-        self.entry_bytes = 0
-        """Bytes appended, an estimate of what a new member must receive."""
+        self.commit_index = 0
         self._term_starts = [0]
         self._terms = [0]
-        self._memberships = [Membership(0, initial_members)]
-        self._commit_index = 0
-        self.record = self._load_record()
-        self.is_repaired = False
-        try:
-            for _, entry in store.read_entries(database, shard):
-                self._index_entry(entry)
-        except CorruptRecordError:
-            self.is_repaired = True
-        if self.is_repaired or self.record.applied_index > self.last_index:
-            store.LOG.delete_from(database, shard, self.last_index + 1)
-            self.is_repaired = self.record.has_lost_state = True
-        self.record.term = max(self.record.term, self.last_term)
-        self.advance_commit(min(self.record.applied_index, self.last_index))
+        self._marks = array("I")
+        """The index at which each further `_MARK_BYTES` were reached."""
+        self._unmarked_bytes = 0
+
+    @abstractmethod
+    def save_record(self) -> None: ...
+
+    @abstractmethod
+    def renew_copy_id(self) -> None:
+        """Disown whatever earlier incarnations have stored and promised."""
+
+    @abstractmethod
+    def read_entries(
+        self, first_index: int, last_index: int
+    ) -> Iterator[tuple[int, Entry[Command]]]: ...
+
+    @abstractmethod
+    def estimate_entry_bytes(self, entry: Entry[Command]) -> int: ...
+
+    @abstractmethod
+    def _write_entry(self, index: int, entry: Entry[Command]) -> None: ...
+
+    @abstractmethod
+    def _delete_entries(self, first_index: int) -> None: ...
 
     @property
     def term(self) -> int:
         return self.record.term
 
     @property
-    def last_term(self) -> int:
-        return self._terms[-1]
+    def configuration(self) -> Configuration:
+        return self.record.configuration
 
     @property
-    def commit_index(self) -> int:
-        return self._commit_index
+    def end(self) -> tuple[int, int]:
+        """The term and the index of the last entry."""
+        return self._terms[-1], self.last_index
 
     @property
     def unapplied_count(self) -> int:
         """The committed entries that await their apply."""
-        return self._commit_index - self.record.applied_index
+        return self.commit_index - self.record.applied_index
 
     @property
     def has_backlog(self) -> bool:
@@ -89,73 +88,58 @@ class ShardLog:
 
     @property
     def nbytes(self) -> int:
-        return 80 * len(self._terms) + 200 * len(self._memberships)
+        return 80 * len(self._terms) + 5 * len(self._marks)
 
-    def save_record(self) -> None:
-        store.SHARDS.write(self._database, self.shard, 0, self.record)
+    def store_configuration(self, configuration: Configuration) -> None:
+        """Keep `configuration` if it is newer, or the same one and known to be committed."""
+        ranks = [(c.version, not c.previous_voters) for c in (configuration, self.configuration)]
+        if ranks[0] > ranks[1]:
+            self.record.configuration = configuration
+            self.save_record()
 
     def get_term(self, index: int) -> int:
         return self._terms[bisect.bisect_right(self._term_starts, index) - 1]
 
-    def get_memberships(self) -> list[Membership]:
-        """Return the last membership known to be committed, then the pending one, if any."""
-        is_pending = self._memberships[-1].index > self._commit_index
-        return self._memberships[-2:] if is_pending else self._memberships[-1:]
+    def estimate_bytes_after(self, index: int) -> int:
+        return _MARK_BYTES * (len(self._marks) - bisect.bisect_right(self._marks, index))
 
-    def get_voters(self) -> set[int]:
-        return {member for membership in self.get_memberships() for member in membership.members}
-
-    def is_quorum(self, replicas: Collection[int]) -> bool:
-        return all(
-            2 * sum(member in replicas for member in membership.members) > len(membership.members)
-            for membership in self.get_memberships()
-        )
+    def find_index_before(self, byte_count: int) -> int:
+        """Return an index that about `byte_count` bytes follow; 0 if the log is shorter."""
+        mark = len(self._marks) - 1 - byte_count // _MARK_BYTES
+        return self._marks[mark] if mark >= 0 else 0
 
     def advance_commit(self, index: int) -> None:
         assert index <= self.last_index
-        self._commit_index = max(self._commit_index, index)
+        self.commit_index = max(self.commit_index, index)
 
     def has_entry(self, index: int, term: int) -> bool:
         """Return whether the log holds the leader's entry of `term` at `index`."""
         is_held = index <= self.last_index and self.get_term(index) == term
-        if not is_held and index <= self._commit_index:
-            raise DivergedLogError(self.shard, f"committed entry {index} is not of term {term}")
+        if not is_held and index <= self.commit_index:
+            raise DivergedLogError(self.group, f"committed entry {index} is not of term {term}")
         return is_held
 
-    def append_entry(self, entry: Entry) -> None:
-        store.LOG.write(self._database, self.shard, self.last_index + 1, entry)
+    def append_entry(self, entry: Entry[Command]) -> None:
+        self._write_entry(self.last_index + 1, entry)
         self._index_entry(entry)
 
     def truncate_entries(self, first_index: int) -> None:
         """Delete the uncommitted entries from `first_index` on."""
-        assert first_index > self._commit_index
-        store.LOG.delete_from(self._database, self.shard, first_index)
+        assert first_index > self.commit_index
+        self._delete_entries(first_index)
         self.last_index = first_index - 1
         while self._term_starts[-1] >= first_index:
             del self._term_starts[-1], self._terms[-1]
-        while self._memberships[-1].index >= first_index:
-            del self._memberships[-1]
+        del self._marks[bisect.bisect_left(self._marks, first_index) :]
 
-    def read_entries(self, first_index: int, last_index: int) -> Iterator[tuple[int, Entry]]:
-        for index in range(first_index, last_index + 1):
-            entry = store.LOG.read(self._database, self.shard, index)
-            if entry is None:
-                raise CorruptRecordError(f"entry {index} of shard {self.shard} is missing")
-            yield index, entry
-
-    def _load_record(self) -> ShardRecord:
-        try:
-            return store.read_shard_record(self._database, self.shard)
-        except CorruptRecordError:
-            return ShardRecord(has_lost_state=True)
-
-    def _index_entry(self, entry: Entry) -> None:
+    def _index_entry(self, entry: Entry[Command]) -> None:
         self.last_index += 1
-        self.entry_bytes += estimate_entry_bytes(entry)
-        if entry.term != self.last_term:
+        size_bytes = self._unmarked_bytes + self.estimate_entry_bytes(entry)
+        mark_count, self._unmarked_bytes = divmod(size_bytes, _MARK_BYTES)
+        self._marks.extend([self.last_index] * mark_count)
+        if entry.term != self._terms[-1]:
             self._term_starts.append(self.last_index)
             self._terms.append(entry.term)
-        if isinstance(entry.command, MembershipChange):
-            self._memberships.append(Membership(self.last_index, entry.command.members))
-            if entry.command.is_forced:
-                self.advance_commit(self.last_index)
+
+
+AnyLog = Log[Any]

@@ -1,72 +1,91 @@
-"""What a replica has measured about the other replicas: silence, round trips and load."""
+"""Failure detection from what the mesh observes anyway, so that idle groups need no heartbeat.
+
+A sign of life is a message, any frame of a neighbour, or a route to a replica that is no
+neighbour. Congestion removes none of them. Everything here is advisory.
+"""
 
 import math
-from dataclasses import dataclass
+from collections import defaultdict
+from dataclasses import dataclass, field
 from typing import Final
 
 from tilemesh.network.mesh import Mesh
-from tilemesh.protocol.mission import MissionPlan
+from tilemesh.network.round_trip import RoundTripEstimator
+
+CONTACT_TIMEOUT_S: Final = 12.0
+"""A replica that shows signs of life may leave a group's requests unanswered for this long."""
 
 _MIN_REPLY_TIMEOUT_S: Final = 1.5
 _MAX_REPLY_TIMEOUT_S: Final = 6.0
-_SILENCE_TIMEOUT_S: Final = 3.0
-_MAX_ROUND_TRIP_ALLOWANCE_S: Final = 1.5
+_MIN_DOWN_ABSENCE_S: Final = 3.0
+_MISSED_BEACONS_S: Final = 4.8
+_GONE_OUTAGE_S: Final = 6.0
+_DIRECT_FRAME_AGE_S: Final = 1.0
+_NEIGHBOUR_EXPIRY_S: Final = 20.0
+"""By then the mesh has withdrawn the routes to a dead neighbour."""
 _PEER_BYTES: Final = 450
 
 
 @dataclass(slots=True)
-class Peer:
-    received_s: float
-    """When its last message arrived; at first, the later of its landing and our start."""
-    sent_s: float = -math.inf
-    heartbeat_sent_s: float = -math.inf
-    round_trip_s: float = 0.5
-    round_trip_deviation_s: float = 0.25
-    load: float = 0.0
-    disk_failure_s: float = math.inf
-    """Since when it has reported that it cannot write."""
+class _Peer:
+    alive_s: float = -math.inf
+    asked_s: float = math.inf
+    """The first request since the last sign of life, if it is later than `alive_s`."""
+    is_neighbour: bool = False
+    round_trip: RoundTripEstimator = field(default_factory=lambda: RoundTripEstimator(0.5))
 
 
 class Peers:
-    def __init__(self, plan: MissionPlan, mesh: Mesh, now: float) -> None:
-        self._stations = plan.stations
+    def __init__(self, mesh: Mesh) -> None:
         self._mesh = mesh
-        self._start_s = now
-        self._peers: dict[int, Peer] = {}
-
-    def __getitem__(self, replica: int) -> Peer:
-        peer = self._peers.get(replica)
-        if peer is None:
-            peer = Peer(max(self._start_s, self._stations[replica].landing_s))
-            self._peers[replica] = peer
-        return peer
+        self._peers: dict[int, _Peer] = defaultdict(_Peer)
 
     @property
     def nbytes(self) -> int:
         return len(self._peers) * _PEER_BYTES
 
-    def get_silence_s(self, now: float, replica: int) -> float:
-        """Any frame ends a silence, so a congested replica never looks like a crashed one."""
-        return now - max(self[replica].received_s, self._mesh.get_last_heard(replica))
+    def record_message(self, now: float, replica: int) -> None:
+        peer = self._peers[replica]
+        peer.alive_s, peer.asked_s = now, math.inf
+        peer.is_neighbour = now - self._mesh.get_last_heard(replica) < _DIRECT_FRAME_AGE_S
 
-    def get_silence_timeout_s(self, replica: int) -> float:
-        return _SILENCE_TIMEOUT_S + min(self[replica].round_trip_s, _MAX_ROUND_TRIP_ALLOWANCE_S)
-
-    def get_outage_s(self, now: float, replica: int) -> float:
-        """Return for how long `replica` has sent no message, or has been unable to write.
-
-        Frames do not count here: a replica whose disk does not open still relays them.
-        """
-        peer = self[replica]
-        return now - min(peer.received_s, peer.disk_failure_s)
-
-    def get_reply_timeout_s(self, replica: int) -> float:
-        peer = self[replica]
-        timeout_s = peer.round_trip_s + 4 * peer.round_trip_deviation_s
-        return min(max(timeout_s, _MIN_REPLY_TIMEOUT_S), _MAX_REPLY_TIMEOUT_S)
+    def record_request(self, now: float, replica: int) -> None:
+        if not self._measure_outage(now, replica):
+            self._peers[replica].asked_s = now
 
     def record_round_trip(self, replica: int, round_trip_s: float) -> None:
-        peer = self[replica]
-        error_s = round_trip_s - peer.round_trip_s
-        peer.round_trip_s += error_s / 8
-        peer.round_trip_deviation_s += (abs(error_s) - peer.round_trip_deviation_s) / 4
+        self._peers[replica].round_trip.add_sample(round_trip_s)
+
+    def get_reply_timeout_s(self, replica: int) -> float:
+        round_trip = self._peers[replica].round_trip
+        return round_trip.get_timeout_s(_MIN_REPLY_TIMEOUT_S, _MAX_REPLY_TIMEOUT_S)
+
+    def measure_absence(self, now: float, replica: int) -> float:
+        """Return the seconds since the last sign of life."""
+        peer = self._peers[replica]
+        peer.alive_s = max(peer.alive_s, self._mesh.get_last_heard(replica))
+        peer.is_neighbour &= now - peer.alive_s < _NEIGHBOUR_EXPIRY_S
+        if not peer.is_neighbour and self._mesh.estimate_cost(replica) < math.inf:
+            peer.alive_s = now
+        return now - peer.alive_s
+
+    def is_missing(self, now: float, replica: int, *, is_witness: bool = False) -> bool:
+        """Return whether `replica` should be asked for a reply, although none is needed."""
+        absence_s = self.measure_absence(now, replica)
+        timeout_s = _MISSED_BEACONS_S * (2 if is_witness else 1)
+        return absence_s > (timeout_s if self._peers[replica].is_neighbour else 0)
+
+    def is_down(self, now: float, replica: int) -> bool:
+        """Return whether a group should go on without `replica`."""
+        return (
+            self._measure_outage(now, replica) > self.get_reply_timeout_s(replica)
+            and self.measure_absence(now, replica) > _MIN_DOWN_ABSENCE_S
+        )
+
+    def is_gone(self, now: float, replica: int) -> bool:
+        """Return whether `replica` should be replaced."""
+        return replica in self._peers and self._measure_outage(now, replica) > _GONE_OUTAGE_S
+
+    def _measure_outage(self, now: float, replica: int) -> float:
+        waiting_s = now - self._peers[replica].asked_s
+        return waiting_s if 0 < waiting_s <= self.measure_absence(now, replica) else 0.0

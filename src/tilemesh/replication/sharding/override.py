@@ -1,7 +1,7 @@
-"""The operator's override for a shard that has lost its majority.
+"""The operator's override from the replicas' disks, as `tilemesh recover` makes it.
 
 The override is a record on the disk of the member with the most recent log. When that replica
-finds it, it declares its whole log committed and leads the new members without an election.
+finds it, it makes itself the only voter, and then recruits new members and witnesses.
 """
 
 import sqlite3
@@ -10,9 +10,9 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 from tilemesh.protocol.mission import MissionPlan
-from tilemesh.replication.sharding.placement import plan_shards, rank_replacements
+from tilemesh.replication.raft.messages import Configuration
+from tilemesh.replication.sharding.placement import plan_shards
 from tilemesh.replication.storage import store
-from tilemesh.replication.wire import MembershipChange
 
 
 @dataclass(frozen=True)
@@ -20,81 +20,87 @@ class ShardDiagnosis:
     shard: int
     members: tuple[int, ...]
     gone: tuple[int, ...]
-    """Members without a disk."""
+    """Voters without a disk."""
     empty: tuple[int, ...]
-    """Members that have lost the shard's state and not caught up."""
+    """Voters that have lost the shard's state."""
     survivor: int | None
-    """The member with the most recent log; None if all are gone."""
+    """The member with the most recent log, else any replica with a part of it, else None."""
     last_index: int
-    new_members: tuple[int, ...]
+    voter_count: int
 
     @property
     def lost_count(self) -> int:
         return len(self.gone) + len(self.empty)
 
+    @property
+    def may_be_stalled(self) -> bool:
+        """Whether no majority is left, or one member, which cannot lead once it has restarted."""
+        lost_members = {*self.gone, *self.empty}.intersection(self.members)
+        return len(lost_members) > 1 or 2 * self.lost_count >= self.voter_count
+
 
 class _Copy(NamedTuple):
-    last_term: int
-    last_index: int
-    is_intact: bool
-    members: tuple[int, ...]
+    log_end: tuple[int, int]
+    record: store.ShardRecord | None
+    """None if it is missing, or if it or the log is damaged."""
 
 
 def diagnose_shard(
     plan: MissionPlan, shard: int, databases: Mapping[int, sqlite3.Connection]
 ) -> ShardDiagnosis:
     """`databases` holds the disk of every replica that still exists, by node id."""
-    initial_members = plan_shards(plan).members[shard]
-    copies = {r: _read_copy(database, shard, initial_members) for r, database in databases.items()}
-    members = max(copies.values()).members if copies else initial_members
-    present = tuple(member for member in members if member in copies)
-    survivor = max(present, key=copies.__getitem__, default=None)
-    gone = tuple(member for member in members if member not in copies)
-    # Without a spare replica, a member that is gone stays listed, so a quorum remains two.
-    spares = [replica for replica in rank_replacements(plan, present, shard) if replica in copies]
+    copies = {replica: _read_copy(database, shard) for replica, database in databases.items()}
+    records = {replica: copy.record for replica, copy in copies.items() if copy.record}
+    configuration: Configuration = max(
+        [
+            plan_shards(plan).create_configuration(shard),
+            *(r.configuration for r in records.values()),
+        ],
+        key=lambda each: each.version,
+    )
+    gone = tuple(voter.node_id for voter in configuration.voters if voter.node_id not in copies)
+    intact = {(replica, record.copy_id) for replica, record in records.items()}
+    empty = tuple(
+        voter.node_id
+        for voter in configuration.voters
+        if voter.node_id in copies and (voter.node_id, voter.copy_id) not in intact
+    )
+    survivor = max(
+        (r for r, copy in copies.items() if r in configuration.members or copy.log_end[1]),
+        key=lambda r: (copies[r].log_end, r not in empty, r in configuration.members),
+        default=None,
+    )
+    last_index = 0 if survivor is None else copies[survivor].log_end[1]
     return ShardDiagnosis(
-        shard,
-        members,
-        gone,
-        tuple(member for member in present if not copies[member].is_intact),
-        survivor,
-        0 if survivor is None else copies[survivor].last_index,
-        (*present, *spares, *gone)[: len(members)],
+        shard, configuration.members, gone, empty, survivor, last_index, len(configuration.voters)
     )
 
 
-def write_override(database: sqlite3.Connection, diagnosis: ShardDiagnosis) -> None:
+def write_override(database: sqlite3.Connection, shard: int) -> None:
     """Write the override to the survivor's database. The caller commits."""
     if not store.is_initialized(database):
         store.create_tables(database)
-    record = store.SHARDS.read(database, diagnosis.shard, 0)
-    override = store.Override(diagnosis.new_members, record.applied_index if record else 0)
-    store.OVERRIDES.write(database, diagnosis.shard, 0, override)
+    record = store.SHARDS.read(database, shard, 0)
+    store.OVERRIDES.write(database, shard, 0, store.Override(record.applied_index if record else 0))
 
 
-def pop_override(
-    database: sqlite3.Connection, shard: int, applied_index: int
-) -> MembershipChange | None:
+def pop_override(database: sqlite3.Connection, shard: int, applied_index: int) -> bool:
     """Consume the override. It is void if the shard has made progress since it was written."""
     override = store.OVERRIDES.read(database, shard, 0)
     if override is None:
-        return None
+        return False
     store.OVERRIDES.delete(database, shard, 0)
-    is_current = override.applied_index == applied_index
-    return MembershipChange(override.members, is_forced=True) if is_current else None
+    return override.applied_index == applied_index
 
 
-def _read_copy(database: sqlite3.Connection, shard: int, members: tuple[int, ...]) -> _Copy:
+def _read_copy(database: sqlite3.Connection, shard: int) -> _Copy:
     """A damaged log counts up to its first corrupt entry."""
-    last_term = last_index = 0
+    log_end = (0, 0)
     try:
         if shard not in store.list_shards(database):
-            return _Copy(0, 0, False, members)
+            return _Copy(log_end, None)
         for index, entry in store.read_entries(database, shard):
-            last_term, last_index = entry.term, index
-            if isinstance(entry.command, MembershipChange):
-                members = entry.command.members
-        is_intact = not store.read_shard_record(database, shard).has_lost_state
+            log_end = (entry.term, index)
+        return _Copy(log_end, store.read_shard_record(database, shard))
     except (sqlite3.DatabaseError, UnicodeDecodeError):
-        is_intact = False
-    return _Copy(last_term, last_index, is_intact, members)
+        return _Copy(log_end, None)

@@ -4,7 +4,7 @@ from tilemesh.protocol.hardware import TrafficClass
 from tilemesh.protocol.messages import ReadReply, ReadRequest, Unavailable
 from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.replication.context import ReplicaContext
-from tilemesh.replication.raft.log import ShardLog
+from tilemesh.replication.storage.shard_log import ShardLog
 from tilemesh.replication.storage.tiles import TileStore
 
 
@@ -26,20 +26,13 @@ class ReadServer:
         return self._context.mesh.is_queued(reader, ("read", request.tile))
 
     def answer_request(self, reader: int, request: ReadRequest) -> None:
-        if self.is_servable(request):
-            self.send_reply(reader, request, self.create_reply(request))
-        else:
+        if not self.is_servable(request):
             send_unavailable(self._context, reader, request)
-
-    def create_reply(self, request: ReadRequest) -> ReadReply:
-        """Only valid for a servable `request`."""
+            return
         view = self._tiles.read_view(request.tile, request.quality, request.held)
-        return ReadReply(request.request_id, self._log.record.applied_index, view)
-
-    def send_reply(self, reader: int, request: ReadRequest, reply: ReadReply) -> None:
         self._context.send_message(
             reader,
-            reply,
+            ReadReply(request.request_id, self._log.record.applied_index, view),
             TrafficClass.FEED if reader == TABLET_ID else TrafficClass.BASE,
             key=("read", request.tile),
             priority=2 if request.write_priority else 1,

@@ -8,14 +8,16 @@ import msgspec
 
 from tilemesh.model.scene_model import SceneModel
 from tilemesh.protocol.messages import OutcomeQuery, ReadRequest, Redirect, Release, Status, Submit
-from tilemesh.replication.admission.write_throttle import WriteThrottle, is_redundant_write
 from tilemesh.replication.admission.writes import WriteServer
 from tilemesh.replication.context import ReplicaContext
 from tilemesh.replication.raft.group import Group
-from tilemesh.replication.raft.log import ShardLog
+from tilemesh.replication.sharding.override import pop_override
+from tilemesh.replication.sharding.placer import Placer
 from tilemesh.replication.sharding.reads import ReadServer, send_unavailable
 from tilemesh.replication.sharding.state_machine import StateMachine
+from tilemesh.replication.storage.shard_log import ShardLog
 from tilemesh.replication.storage.tiles import TileStore
+from tilemesh.replication.wire import CopyReport
 
 ClientMessage = ReadRequest | Submit | OutcomeQuery | Release
 
@@ -24,7 +26,11 @@ _APPLY_BATCH_COUNT: Final = 4
 _MAX_UNAPPLIED_COUNT: Final = 96
 """A new leader takes no write before it is this close, since it tracks each unapplied delta."""
 _RATE_WINDOW_S: Final = 20
+_OVERRIDE_DELAY_S: Final = 12.0
+"""A shard is given this long to find a leader by itself."""
+_OVERRIDE_CHECK_INTERVAL_S: Final = 3.0
 _FIXED_BYTES: Final = 6000
+_LEADER_BYTES: Final = 4000
 
 
 class Shard:
@@ -33,18 +39,19 @@ class Shard:
     ) -> None:
         self._context = context
         self._tiles = tiles
-        self.log = ShardLog(context.database, shard, context.placement.members[shard])
+        self.log = ShardLog(context, shard)
         self._machine = StateMachine(context, self.log, tiles, model)
         self.group = Group(context, self.log, now)
         self._reads = ReadServer(context, self.log, tiles)
         self._writes: WriteServer | None = None
-        self._throttle = WriteThrottle()
+        self._placer: Placer | None = None
+        self._override_check_s = now + _OVERRIDE_DELAY_S
         self._applied_counts: deque[list[int]] = deque(maxlen=_RATE_WINDOW_S)
         """[second, deltas applied in it]."""
 
     @property
     def nbytes(self) -> int:
-        write_bytes = self._throttle.nbytes + (self._writes.nbytes if self._writes else 0)
+        write_bytes = _LEADER_BYTES + self._writes.nbytes if self._writes else 0
         return _FIXED_BYTES + self.group.nbytes + write_bytes
 
     @property
@@ -59,9 +66,16 @@ class Shard:
         return sum(count for second, count in self._applied_counts if second > now - _RATE_WINDOW_S)
 
     def create_redirect(self, now: float) -> Redirect:
+        self.group.record_waiting_client(now)
         is_unready = self.group.leader is not None and self._writes is None
         leader = None if is_unready else self.group.get_live_leader(now)
-        return Redirect(self.log.shard, leader, self.group.list_members())
+        configuration = self.log.configuration
+        return Redirect(self.log.group, leader, configuration.members, configuration.sequence)
+
+    def create_report(self) -> CopyReport:
+        log, group = self.log, self.group
+        has_leader = bool(group.leader or (group.follower and group.is_member))
+        return CopyReport(log.group, log.incarnation, log.configuration, log.end, has_leader)
 
     def handle_request(self, now: float, client: int, request: ClientMessage) -> None:
         writes = self._get_write_server()
@@ -74,10 +88,21 @@ class Shard:
             writes.handle_delta(now, client, request)
         else:
             redirect = self.create_redirect(now)
-            self._context.send_message(client, redirect, key=("redirect", self.log.shard))
+            self._context.send_message(client, redirect, key=("redirect", self.log.group))
 
     def run_timers(self, now: float) -> None:
-        self.group.run_timers(now)
+        group = self.group
+        group.run_timers(now)
+        if group.leader and group.reconfigurer:
+            if self._placer is None or self._placer.leader is not group.leader:
+                self._placer = Placer(self._context, self.log, group.leader, group.reconfigurer)
+            self._placer.poll(now)
+        else:
+            self._placer = None
+        if group.is_connected(now):
+            self._override_check_s = now + _OVERRIDE_DELAY_S
+        elif now >= self._override_check_s:
+            self._check_override(now)
         if self._writes:
             self._context.counters["expired_grants"] += self._writes.grants.expire_writers(now)
 
@@ -85,7 +110,7 @@ class Shard:
         """Do the work that has become possible, and return when more of it is due."""
         self.group.advance(now)
         writes, leader, due_s = self._get_write_server(), self.group.leader, math.inf
-        is_applying = self._has_entries_to_apply(now)
+        is_applying = self._has_entries_to_apply()
         if is_applying:
             self._apply_entries(now, changed_tiles)
         if leader:
@@ -98,13 +123,16 @@ class Shard:
                 due_s = now
                 self._record_grant_peaks(writes)
             writes.notify_waiters()
-        return now if self._has_entries_to_apply(now) else due_s
+        return now if self._has_entries_to_apply() else due_s
 
-    def _has_entries_to_apply(self, now: float) -> bool:
-        """A learner whose copy has been abandoned leaves its backlog unapplied."""
-        if self.log.has_backlog and not self.group.is_member:
-            return self.group.has_leader_contact(now)
+    def _has_entries_to_apply(self) -> bool:
         return self.log.unapplied_count > 0
+
+    def _check_override(self, now: float) -> None:
+        self._override_check_s = now + _OVERRIDE_CHECK_INTERVAL_S
+        self._context.sync_disk()  # Only a new transaction sees another process's write.
+        if pop_override(self._context.database, self.log.group, self.log.record.applied_index):
+            self.group.force_leadership(now)
 
     def _get_write_server(self) -> WriteServer | None:
         leader = self.group.leader
@@ -121,34 +149,19 @@ class Shard:
         return request.min_index is not None and not request.write_priority and self.is_readable
 
     def _handle_read(self, now: float, reader: int, request: ReadRequest) -> None:
-        if request.min_index is None:
-            # Followers may apply an entry before the leader, so the bound is its last index.
-            leader, index = self.group.leader, self.log.last_index
+        leader = self.group.leader
+        # A reader can be ahead of the leader's log after an override.
+        if leader and (request.min_index is None or request.min_index > self.log.last_index):
+            index = leader.max_commit_index
             bounded = msgspec.structs.replace(request, min_index=index)
-            if leader is None or not leader.confirm_index(
+            if not leader.confirm_index(
                 index, lambda confirmed_s: self._handle_read(confirmed_s, reader, bounded)
             ):
                 send_unavailable(self._context, reader, request)
         elif request.write_priority and self._writes:
-            self._request_grant(now, self._writes, reader, request)
+            self._writes.request_grant(now, reader, request)
         else:
             self._reads.answer_request(reader, request)
-
-    def _request_grant(
-        self, now: float, writes: WriteServer, scout: int, request: ReadRequest
-    ) -> None:
-        """A scout whose redundant write is throttled asks again, like one that is queued."""
-        if (
-            not is_redundant_write(request)
-            or not writes.leader.competes_with_repair(now)
-            or writes.grants.is_holder(scout, request.tile)
-            or writes.grants.is_waiting(scout, request.tile)
-            or self._throttle.admit_write(now, scout)
-        ):
-            writes.request_grant(now, scout, request)
-        else:
-            self._context.counters["throttled_requests"] += 1
-            send_unavailable(self._context, scout, request, is_queued=True)
 
     def _apply_entries(self, now: float, changed_tiles: set[int]) -> None:
         counts = self._applied_counts

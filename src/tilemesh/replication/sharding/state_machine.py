@@ -12,9 +12,9 @@ from tilemesh.model.errors import MalformedDataError
 from tilemesh.model.scene_model import SceneModel
 from tilemesh.protocol.messages import DeltaId, OutcomeQuery, Status, Submit
 from tilemesh.replication.context import ReplicaContext
-from tilemesh.replication.raft.log import ShardLog
 from tilemesh.replication.storage import store
 from tilemesh.replication.storage.records import CorruptRecordError
+from tilemesh.replication.storage.shard_log import ShardLog
 from tilemesh.replication.storage.store import OutcomeRecord
 from tilemesh.replication.storage.tiles import TileStore
 
@@ -32,7 +32,7 @@ class StateMachine:
             self._reset_state()
 
     def find_outcome(self, delta_id: DeltaId) -> OutcomeRecord | None:
-        return store.OUTCOMES.read(self._context.database, self._log.shard, _encode_id(delta_id))
+        return store.OUTCOMES.read(self._context.database, self._log.group, _encode_id(delta_id))
 
     def check_age(self, delta: Submit | OutcomeQuery) -> OutcomeRecord | None:
         """Versions only grow, so a refusal from any committed state is final."""
@@ -62,7 +62,7 @@ class StateMachine:
             return outcome
         status = self._merge_delta(submit) if outcome is None else outcome.status
         outcome = OutcomeRecord(status, self._tiles.versions[submit.tile], index)
-        database, shard = self._context.database, self._log.shard
+        database, shard = self._context.database, self._log.group
         store.OUTCOMES.write(database, shard, _encode_id(submit.delta_id), outcome)
         self._log.record.outcome_count += 1
         return outcome
@@ -84,7 +84,7 @@ class StateMachine:
         return Status.APPLIED
 
     def _is_state_intact(self) -> bool:
-        shard, record = self._log.shard, self._log.record
+        shard, record = self._log.group, self._log.record
         try:
             versions = map(self._tiles.load_version, self._context.placement.get_tiles(shard))
             version_count = sum(versions)
@@ -94,7 +94,7 @@ class StateMachine:
         return (version_count, outcome_count) == (record.version_count, record.outcome_count)
 
     def _reset_state(self) -> None:
-        record, shard = self._log.record, self._log.shard
+        record, shard = self._log.record, self._log.group
         for tile in self._context.placement.get_tiles(shard):
             self._tiles.delete_tile(tile)
         store.OUTCOMES.delete_from(self._context.database, shard)

@@ -16,12 +16,14 @@ from tilemesh.model.field.tile_state import TileState
 from tilemesh.protocol.hardware import Disk
 from tilemesh.protocol.messages import Status, Submit
 from tilemesh.protocol.mission import MissionPlan
+from tilemesh.replication.raft.messages import Configuration, Entry
 from tilemesh.replication.sharding.placement import plan_shards
 from tilemesh.replication.storage.records import CorruptRecordError, RecordTable
 from tilemesh.replication.storage.tile_records import TileRecord, get_restore_range, restore_state
-from tilemesh.replication.wire import Entry
 
-FORMAT_VERSION: Final = 2
+FORMAT_VERSION: Final = 3
+RELEASED_FORMAT_VERSION: Final = 2
+"""The readers accept it too. Its shards had other tiles, so no replica can continue from it."""
 
 
 class LaterFormatError(ValueError):
@@ -40,6 +42,20 @@ class ShardRecord(msgspec.Struct, array_like=True):
     outcome_count: int = 0
     version_count: int = 0
     """The sum of the versions of the shard's tiles."""
+    copy_id: int = 0
+    """Version 2 lacks this field and the following ones."""
+    configuration: Configuration = Configuration(0, 0, (), (), ())
+    past_members: tuple[int, ...] = ()
+    """Every replica that this one has known to be in sync. Only the audit reads it."""
+
+
+class _MembershipChange(msgspec.Struct, array_like=True, tag=32):
+    """A log command of version 2, which changes no tile."""
+
+
+class StoredEntry(NamedTuple):
+    term: int
+    command: Submit | _MembershipChange | None
 
 
 class OutcomeRecord(msgspec.Struct, frozen=True, array_like=True):
@@ -50,7 +66,6 @@ class OutcomeRecord(msgspec.Struct, frozen=True, array_like=True):
 
 
 class Override(msgspec.Struct, frozen=True, array_like=True):
-    members: tuple[int, ...]
     applied_index: int
     """The shard's applied index when the operator decided."""
 
@@ -69,7 +84,7 @@ class LoggedDelta(NamedTuple):
 
 
 SHARDS: Final = RecordTable("shards", "shard", "slot", ShardRecord)
-LOG: Final = RecordTable("log", "shard", "log_index", Entry)
+LOG: Final = RecordTable("log", "shard", "log_index", StoredEntry)
 OUTCOMES: Final = RecordTable("outcomes", "shard", "delta_id", OutcomeRecord)
 TILES: Final = RecordTable("tiles", "tile", "version", TileRecord)
 OVERRIDES: Final = RecordTable("overrides", "shard", "slot", Override)
@@ -80,10 +95,27 @@ _TABLES: Final = (SHARDS, LOG, OUTCOMES, TILES, OVERRIDES)
 def initialize_disk(disk: Disk, node_id: int, plan: MissionPlan) -> None:
     """Create the replica's shards before launch. An empty disk never means a new shard."""
     create_tables(disk.database)
-    for shard, members in enumerate(plan_shards(plan).members):
-        if node_id in members:
-            SHARDS.write(disk.database, shard, 0, ShardRecord())
+    placement = plan_shards(plan)
+    for shard in range(len(placement.members)):
+        configuration = placement.create_configuration(shard)
+        if configuration.get_voter(node_id):
+            SHARDS.write(disk.database, shard, 0, ShardRecord(configuration=configuration))
     disk.sync()
+
+
+def upgrade_disk(disk: Disk, node_id: int, plan: MissionPlan) -> None:
+    """Initialize an unused disk of version 2 anew. A used one raises `ValueError`."""
+    database = disk.database
+    if database.execute("PRAGMA user_version").fetchone() != (RELEASED_FORMAT_VERSION,):
+        return
+    if any(read_shard_record(database, shard) != ShardRecord() for shard in list_shards(database)):
+        raise ValueError(
+            f"the replica database of node {node_id} has format version {RELEASED_FORMAT_VERSION} "
+            "and is in use; finish this mission with the release that began it"
+        )
+    erase_database(database)
+    disk.sync()
+    initialize_disk(disk, node_id, plan)
 
 
 def create_tables(database: sqlite3.Connection) -> None:
@@ -101,18 +133,21 @@ def compute_version_checksum(version: int) -> int:
 def is_initialized(database: sqlite3.Connection) -> bool:
     """Return False for an empty database; raise `LaterFormatError` or `UnknownFormatError`."""
     (version,) = database.execute("PRAGMA user_version").fetchone()
-    if version == FORMAT_VERSION:
+    (checksum,) = database.execute("PRAGMA application_id").fetchone()
+    is_confirmed = checksum == compute_version_checksum(version)
+    if version == FORMAT_VERSION and is_confirmed:
+        return True
+    if version == RELEASED_FORMAT_VERSION and (is_confirmed or checksum == 0):
         return True
     if version == 0 and not database.execute("SELECT 1 FROM sqlite_schema").fetchall():
         return False
-    if database.execute("PRAGMA application_id").fetchone() == (compute_version_checksum(version),):
+    if is_confirmed:
         raise LaterFormatError(
             f"replica database has format version {version}; "
-            f"this release reads only {FORMAT_VERSION}"
+            f"this release reads up to {FORMAT_VERSION}"
         )
     raise UnknownFormatError(
-        f"the header has format version {version} instead of {FORMAT_VERSION}, "
-        "and is probably damaged"
+        f"the header has format version {version} without its checksum, and is probably damaged"
     )
 
 
@@ -143,9 +178,12 @@ def archive_log(database: sqlite3.Connection, shard: int) -> None:
     LOG.delete_from(database, ~shard)
     with suppress(CorruptRecordError):
         for index, entry in read_entries(database, shard):
-            LOG.write(database, ~shard, index, entry)
+            LOG.write(database, ~shard, index, StoredEntry(entry.term, entry.command))
     LOG.delete_from(database, shard)
-    SHARDS.write(database, shard, 0, ShardRecord(has_lost_state=True))
+    with suppress(CorruptRecordError):
+        record = read_shard_record(database, shard)
+        # An applied index beyond the log's end marks the state as lost.
+        SHARDS.write(database, shard, 0, msgspec.structs.replace(record, applied_index=1))
 
 
 def list_shards(database: sqlite3.Connection) -> list[int]:
@@ -160,20 +198,25 @@ def read_shard_record(database: sqlite3.Connection, shard: int) -> ShardRecord:
     return record
 
 
+def convert_entry(entry: StoredEntry) -> Entry[Submit]:
+    term, command = entry
+    return Entry(term, command if isinstance(command, Submit) else None)
+
+
 def read_entries(
     database: sqlite3.Connection, shard: int, first_index: int = 1
-) -> Iterator[tuple[int, Entry]]:
+) -> Iterator[tuple[int, Entry[Submit]]]:
     """Yield (index, entry) without gaps. Entries past `applied_index` may be uncommitted."""
     for index, (item, entry) in enumerate(LOG.scan(database, shard, first_index), first_index):
         if item != index:
             raise CorruptRecordError(f"entry {index} of shard {shard} is missing")
-        yield index, entry
+        yield index, convert_entry(entry)
 
 
 def read_log(database: sqlite3.Connection, shard: int) -> Iterator[LoggedDelta]:
     """Yield the deltas in the log, including refused and not yet applied ones."""
     for index, entry in read_entries(database, shard):
-        if isinstance(entry.command, Submit):
+        if entry.command:
             yield LoggedDelta(index, entry.term, entry.command)
 
 

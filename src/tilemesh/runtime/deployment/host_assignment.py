@@ -29,7 +29,7 @@ def list_colocated_shards(plan: MissionPlan, node_hosts: Sequence[int]) -> list[
 
 def _color_replicas(plan: MissionPlan, host_count: int) -> dict[int, int]:
     """Colour the graph of replicas that share a shard, the most constrained replica first."""
-    peers: dict[int, set[int]] = {replica: set() for replica in range(1, len(plan.stations))}
+    peers: dict[int, set[int]] = {replica: set() for replica in range(1, plan.replica_count + 1)}
     for members in plan_shards(plan).members:
         for member in members:
             peers[member] |= set(members) - {member}

@@ -1,0 +1,37 @@
+"""What a group needs from the replica that runs it."""
+
+from collections import Counter
+from collections.abc import Hashable, Sequence
+from random import Random
+from typing import Any, Protocol
+
+from tilemesh.network.mesh import Mesh
+from tilemesh.protocol.hardware import TrafficClass
+from tilemesh.protocol.messages import Message
+from tilemesh.replication.raft.messages import Append
+from tilemesh.replication.raft.peers import Peers
+
+
+class Host(Protocol):
+    """No message leaves before the writes that preceded it are synced."""
+
+    node_id: int
+    replica_count: int
+    mesh: Mesh
+    peers: Peers
+    random: Random
+    counters: Counter[str]
+
+    def send_message(
+        self,
+        destination: int,
+        message: Message,
+        traffic_class: TrafficClass = ...,
+        *,
+        key: Hashable | None = ...,
+        priority: int = ...,
+    ) -> None: ...
+
+    def send_append(
+        self, destinations: Sequence[int], append: Append[Any], traffic_class: TrafficClass
+    ) -> None: ...

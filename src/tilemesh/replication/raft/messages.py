@@ -1,0 +1,124 @@
+"""Configurations, log entries, and the messages between the replicas of one group."""
+
+from typing import Annotated, Final, Generic, TypeVar
+
+import msgspec
+
+from tilemesh.protocol.messages import Message, Unsigned
+
+MEMBER_COUNT: Final = 3
+MAX_VOTER_COUNT: Final = 7
+"""A group survives the loss of any three voters that leaves one in-sync member."""
+
+Command = TypeVar("Command")
+Members = Annotated[tuple[Unsigned, ...], msgspec.Meta(max_length=MEMBER_COUNT)]
+
+
+class Incarnation(msgspec.Struct, frozen=True, array_like=True):
+    """One start of one replica."""
+
+    node_id: Unsigned
+    copy_id: Unsigned
+    """Changes when the replica knows that it has lost the group's state; 0 at launch."""
+    nonce: Unsigned
+    """Changes at every start; 0 in the configuration from before launch."""
+
+
+Voters = Annotated[tuple[Incarnation, ...], msgspec.Meta(max_length=MAX_VOTER_COUNT)]
+
+
+class Configuration(msgspec.Struct, frozen=True, array_like=True):
+    term: Unsigned
+    sequence: Unsigned
+    members: Members
+    """The voters that store the log, starting with the leader of `term`."""
+    in_sync: Members
+    """The members that store every committed entry. Empty while no entry can be committed."""
+    voters: Voters
+    previous_voters: Voters = ()
+    """Set until this configuration is known to be committed, if it changes the voters."""
+
+    @property
+    def version(self) -> tuple[int, int]:
+        return self.term, self.sequence
+
+    def get_voter(self, node_id: int) -> Incarnation | None:
+        return next((voter for voter in self.voters if voter.node_id == node_id), None)
+
+    def list_voter_ids(self) -> list[int]:
+        return sorted({voter.node_id for voter in self.voters + self.previous_voters})
+
+    def list_in_sync_voters(self) -> list[Incarnation]:
+        return [voter for voter in self.voters if voter.node_id in self.in_sync]
+
+
+class Entry(msgspec.Struct, Generic[Command], frozen=True, array_like=True):
+    term: Unsigned
+    command: Command | None
+    """None in the first entry of a term."""
+
+
+class GroupMessage(Message, frozen=True):
+    group: Unsigned
+    term: Unsigned
+
+
+class Append(GroupMessage, Generic[Command], frozen=True, tag=33):
+    """The leader's only periodic message: its synced entries, its configuration, or neither."""
+
+    round: Unsigned
+    """Increases within a term, so a reply proves when it was written. 0 asks for no reply."""
+    previous_index: Unsigned
+    previous_term: Unsigned
+    commit_index: Unsigned
+    committed_sequence: Unsigned
+    """Of the last configuration that was committed in this term."""
+    configuration: Configuration | None
+    entries: Annotated[tuple[Entry[Command], ...], msgspec.Meta(max_length=64)]
+
+
+class AppendReply(GroupMessage, frozen=True, tag=34):
+    round: Unsigned
+    match_index: Unsigned
+    """The sender has synced the leader's log up to this index."""
+    sequence: Unsigned
+    """Of the sender's configuration; 0 if that is of another term."""
+    sender: Incarnation | None
+    """None if it is the incarnation that the configuration `sequence` names."""
+    load_percent: Unsigned | None
+    """Of the sender's radio. None if it has too many entries to apply to take the leadership."""
+
+
+class VoteRequest(GroupMessage, frozen=True, tag=35):
+    """`term` is the term of the election; a pre-vote changes no state."""
+
+    nonce: Unsigned
+    is_pre_vote: bool
+    configuration_version: tuple[Unsigned, Unsigned]
+
+
+class Vote(GroupMessage, frozen=True, tag=36):
+    """A granted vote. A refusal is silence, or a `PeerState` if the candidate is out of date."""
+
+    nonce: Unsigned
+    is_pre_vote: bool
+    sender: Incarnation
+    log_end: tuple[Unsigned, Unsigned]
+    """The term and the index of the sender's last entry."""
+
+
+class Probe(GroupMessage, frozen=True, tag=37):
+    """Looks for the leader, which answers with an `Append`. Others answer with a `PeerState`."""
+
+    restarted: Incarnation | None
+    """The sender, if it is recovering."""
+
+
+class PeerState(GroupMessage, frozen=True, tag=38):
+    """The sender does not lead the recipient."""
+
+    configuration: Configuration
+
+
+class TransferLeadership(GroupMessage, frozen=True, tag=39):
+    """Asks an in-sync follower to start an election at once."""

@@ -1,0 +1,79 @@
+"""A shard's consensus state in the replica's database."""
+
+from collections.abc import Iterator
+from typing import Final
+
+from msgspec.structs import replace
+
+from tilemesh.protocol.messages import Submit
+from tilemesh.replication.context import ReplicaContext
+from tilemesh.replication.raft.log import Log
+from tilemesh.replication.raft.messages import Entry, Incarnation
+from tilemesh.replication.storage import store
+from tilemesh.replication.storage.records import CorruptRecordError
+from tilemesh.replication.storage.store import ShardRecord
+
+_ENTRY_OVERHEAD_BYTES: Final = 32
+_COPY_ID_LIMIT: Final = 2**16
+
+
+class ShardLog(Log[Submit]):
+    record: ShardRecord
+
+    def __init__(self, context: ReplicaContext, shard: int) -> None:
+        """Load and verify the log. It ends before its first corrupt entry."""
+        super().__init__(shard)
+        database = self._database = context.database
+        self._random = context.random
+        self.is_repaired = is_lost = False
+        try:
+            self.record = store.read_shard_record(database, shard)
+        except CorruptRecordError:
+            configuration = context.placement.create_configuration(shard)
+            self.record, is_lost = ShardRecord(configuration=configuration), True
+        try:
+            for _, entry in store.read_entries(database, shard):
+                self._index_entry(entry)
+        except CorruptRecordError:
+            self.is_repaired = True
+        if self.is_repaired or self.record.applied_index > self.last_index:
+            self._delete_entries(self.last_index + 1)
+            self.is_repaired = is_lost = True
+        self.record.term = max(self.record.term, self.end[0])
+        self.advance_commit(min(self.record.applied_index, self.last_index))
+        self.incarnation = Incarnation(context.node_id, self.record.copy_id, context.nonce)
+        if is_lost:
+            self.record.has_lost_state = True
+            self.renew_copy_id()
+
+    def save_record(self) -> None:
+        record = self.record
+        record.past_members = tuple(sorted({*record.past_members, *record.configuration.in_sync}))
+        if record.has_lost_state and self.incarnation in record.configuration.list_in_sync_voters():
+            record.has_lost_state = False
+        store.SHARDS.write(self._database, self.group, 0, record)
+
+    def renew_copy_id(self) -> None:
+        self.record.copy_id = self._random.randrange(1, _COPY_ID_LIMIT)
+        self.incarnation = replace(self.incarnation, copy_id=self.record.copy_id)
+        self.save_record()
+
+    def read_entries(
+        self, first_index: int, last_index: int
+    ) -> Iterator[tuple[int, Entry[Submit]]]:
+        for index in range(first_index, last_index + 1):
+            entry = store.LOG.read(self._database, self.group, index)
+            if entry is None:
+                raise CorruptRecordError(f"entry {index} of shard {self.group} is missing")
+            yield index, store.convert_entry(entry)
+
+    def estimate_entry_bytes(self, entry: Entry[Submit]) -> int:
+        return _ENTRY_OVERHEAD_BYTES + (len(entry.command.payload) if entry.command else 0)
+
+    def _write_entry(self, index: int, entry: Entry[Submit]) -> None:
+        store.LOG.write(
+            self._database, self.group, index, store.StoredEntry(entry.term, entry.command)
+        )
+
+    def _delete_entries(self, first_index: int) -> None:
+        store.LOG.delete_from(self._database, self.group, first_index)
