@@ -6,6 +6,7 @@ import trimesh
 from scipy.spatial.distance import cdist
 from skimage.graph import MCP_Geometric
 
+from tilemesh.exploration.voxel_search import AXIS_STEP_COST, UNREACHED, compute_path_forest
 from tilemesh.world.planning.clearance import (
     CLEARANCE_LEVELS,
     advance_sphere,
@@ -14,7 +15,6 @@ from tilemesh.world.planning.clearance import (
 )
 from tilemesh.world.planning.hotspots import apportion_zipf
 from tilemesh.world.planning.tours import find_tour
-from tilemesh.world.planning.voxel_search import AXIS_STEP_COST, UNREACHED, compute_path_forest
 
 
 @pytest.mark.parametrize("seed", range(5))

@@ -1,5 +1,6 @@
 """Creates the node and the initial disk for a node id."""
 
+from tilemesh.nodes.navigation.roles import ExploringReplica, ExploringScout, ExploringTablet
 from tilemesh.nodes.replica.node import Replica
 from tilemesh.nodes.scout.node import Scout
 from tilemesh.nodes.tablet.map_writer import MapWriter
@@ -11,9 +12,12 @@ from tilemesh.replication.storage.store import initialize_disk
 
 def create_node(node_id: int, plan: MissionPlan, platform: Platform, now: float) -> Node:
     role = plan.get_role(node_id)
+    explores = plan.navigation.mode == "explore"
     if role == "tablet":
-        return Tablet(plan, platform, now)
-    return (Replica if role == "replica" else Scout)(node_id, plan, platform, now)
+        return (ExploringTablet if explores else Tablet)(plan, platform, now)
+    if role == "replica":
+        return (ExploringReplica if explores else Replica)(node_id, plan, platform, now)
+    return (ExploringScout if explores else Scout)(node_id, plan, platform, now)
 
 
 def initialize_node_disk(node_id: int, plan: MissionPlan, disk: Disk) -> None:

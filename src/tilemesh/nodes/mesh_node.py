@@ -11,6 +11,7 @@ import msgspec
 from tilemesh.model.scene_model import SceneModel
 from tilemesh.network.mesh import Mesh
 from tilemesh.nodes.feed_messages import FEED_MESSAGE_TYPES
+from tilemesh.nodes.navigation.messages import NAVIGATION_MESSAGE_TYPES
 from tilemesh.nodes.revalidation_messages import REVALIDATION_MESSAGE_TYPES
 from tilemesh.protocol.hardware import Platform, SensorFrame, TrafficClass, Transmission
 from tilemesh.protocol.messages import Message
@@ -20,7 +21,13 @@ from tilemesh.replication.wire import MESSAGE_TYPES, encode_message
 
 _DECODER: Final = msgspec.msgpack.Decoder(
     functools.reduce(
-        operator.or_, (*MESSAGE_TYPES, *FEED_MESSAGE_TYPES, *REVALIDATION_MESSAGE_TYPES)
+        operator.or_,
+        (
+            *MESSAGE_TYPES,
+            *FEED_MESSAGE_TYPES,
+            *REVALIDATION_MESSAGE_TYPES,
+            *NAVIGATION_MESSAGE_TYPES,
+        ),
     )
 )
 
@@ -61,6 +68,15 @@ class MeshNode(ABC):
 
     @abstractmethod
     def _handle_message(self, now: float, source: int, message: Message) -> None: ...
+
+    @abstractmethod
+    def poll(self, now: float) -> None: ...
+
+    @abstractmethod
+    def get_deadline(self) -> float: ...
+
+    @abstractmethod
+    def get_memory_bytes(self) -> int: ...
 
     def handle_radio_frame(self, now: float, frame: bytes, distance_m: float, age_s: float) -> None:
         for source, payload in self._mesh.handle_frame(now, frame, distance_m, age_s):

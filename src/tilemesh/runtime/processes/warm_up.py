@@ -1,5 +1,7 @@
 """Loads compiled kernels and caches before node processes are forked, so that all share them."""
 
+from tilemesh.exploration.deployment import plan_first_claims
+from tilemesh.exploration.warm_up import load_exploration_kernels
 from tilemesh.model.scene_model import SceneModel
 from tilemesh.model.warm_up import load_kernels
 from tilemesh.replication.sharding.placement import plan_shards
@@ -10,6 +12,9 @@ from tilemesh.world.motion.drone import Drone
 def warm_kernels(mission: Mission) -> None:
     world, plan = mission.world, mission.plan
     load_kernels()
+    if plan.navigation.mode == "explore":
+        load_exploration_kernels()
+        plan_first_claims(plan)
     SceneModel(plan.merge_rule)  # Imports the merge rule's entry point.
     plan_shards(plan)
     mission.links.list_candidates(0.0, 0)

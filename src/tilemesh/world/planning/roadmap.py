@@ -7,9 +7,10 @@ import numpy as np
 from scipy.sparse import csr_array
 from scipy.sparse.csgraph import dijkstra
 
+from tilemesh.exploration.voxel_search import compute_path_forest
 from tilemesh.world.arrays import FloatArray, IndexArray
 from tilemesh.world.planning.free_space import FreeSpace
-from tilemesh.world.planning.voxel_search import compute_path_forest, find_bridges
+from tilemesh.world.planning.voxel_paths import find_bridges
 
 _ESTIMATE_STRIDE: Final = 8
 """A voxel path is about as long through every 8th voxel as it is after smoothing."""

@@ -1,0 +1,157 @@
+"""Flies one drone through the space that it has seen, toward a sector or to a better view."""
+
+import math
+import random
+from collections.abc import Callable
+from typing import Final
+
+import numpy as np
+
+from tilemesh.exploration import targets
+from tilemesh.exploration.cost_field import CostField
+from tilemesh.exploration.knowledge import Knowledge
+from tilemesh.exploration.path import Path
+from tilemesh.exploration.reachability import NODE_OPERATIONS, build_tree
+from tilemesh.exploration.sector_summary import summarize_sectors
+from tilemesh.exploration.sectors import SectorGrid, get_sector
+from tilemesh.exploration.voxel_map import MAP_BYTES, MAX_RANGE, VoxelMap
+from tilemesh.model.kernel import ChargeOperations, Floats, Records
+from tilemesh.protocol.geometry import Vector
+from tilemesh.protocol.hardware import SensorFrame
+
+SelectTarget = Callable[[float, Records], int]
+"""(mission time, reachability tree) to the index of the node to fly to."""
+
+_PLAN_INTERVAL_S: Final = 1.9
+_FIELD_INTERVAL_S: Final = 9.0
+_ARRIVAL_DISTANCE: Final = 2.5
+_YAW_STEP_SHARE: Final = 0.94
+"""Of the field of view, so that consecutive turns sample different directions."""
+_WINDOW_SECTORS: Final = 8
+_MIN_TREE_SIZE: Final = 4
+_ENCLOSED_TIMEOUT_S: Final = 4.0
+_RAY_COUNT: Final = 110
+_GOLDEN_ANGLE_RAD: Final = math.pi * (3 - math.sqrt(5))
+_VIEW_RANGE_SHARE: Final = 0.85
+_TRANSIT_WEIGHTS: Final = targets.TransitWeights()
+_VIEW_WEIGHTS: Final = targets.ViewWeights()
+
+
+def estimate_pilot_bytes(grid: SectorGrid) -> int:
+    """Return the size of the voxel map, the cost field and a path."""
+    return MAP_BYTES + 4 * grid.sector_count + 4000
+
+
+class Pilot:
+    def __init__(
+        self,
+        knowledge: Knowledge,
+        generator: random.Random,
+        charge: ChargeOperations,
+        is_mapping: bool,
+    ) -> None:
+        self._knowledge, self._grid = knowledge, knowledge.grid
+        self._random, self._charge, self._is_mapping = generator, charge, is_mapping
+        # Each drone has its own lattice, so a gap that is too narrow in one is open in another.
+        x, y, z = (o - generator.random() * self._grid.voxel_m for o in self._grid.origin_m)
+        self.voxels = VoxelMap((x, y, z), self._grid.voxel_m, charge)
+        self._path: Path | None = None
+        self._plan_s = self._unenclosed_s = self._field_s = -math.inf
+        self._field: CostField | None = None
+        self._view_range = self._view_sine = 0.0
+
+    @property
+    def sector(self) -> int:
+        x, y, z = map(round, self.voxels.point)
+        return get_sector(self._grid, x, y, z)
+
+    @property
+    def has_arrived(self) -> bool:
+        return math.dist(self._target, self.voxels.point) < _ARRIVAL_DISTANCE
+
+    @property
+    def _target(self) -> Vector:
+        return self._path.end if self._path else self.voxels.point
+
+    def steer(
+        self, now: float, frame: SensorFrame, select_target: SelectTarget
+    ) -> tuple[Vector | None, float]:
+        """Return the next waypoint, or None to keep the last one, and the next yaw."""
+        self.voxels.add_frame(frame)
+        (height, width), (fx, fy, _, _) = frame.depth.shape, frame.intrinsics
+        self._view_range = _VIEW_RANGE_SHARE * min(frame.range_m / self._grid.voxel_m, MAX_RANGE)
+        self._view_sine = 0.9 * math.sin(math.atan(height / 2 / fy))
+        waypoint = None
+        if self._path and now < self._plan_s and not self.has_arrived:
+            waypoint = self._path.find_waypoint(self.voxels)
+        waypoint = waypoint or self._plan_path(now, select_target)
+        yaw_rad = math.atan2(frame.rotation[1, 2], frame.rotation[0, 2])
+        yaw_rad += _YAW_STEP_SHARE * 2 * math.atan(width / 2 / fx)
+        return waypoint and self.voxels.convert_to_metres(waypoint), yaw_rad
+
+    def forget_priority_region(self) -> None:
+        """Make a priority region that is near enough to be in the voxel map unknown again."""
+        sectors = np.flatnonzero(self._knowledge.is_priority).astype(np.uint16)
+        if (self._knowledge.measure_distances(self.sector, sectors) < _WINDOW_SECTORS).any():
+            self.voxels.forget_distant_voxels()
+
+    def select_transit_target(self, now: float, tree: Records, goal: int) -> int:
+        """Return the node that leads toward the sector `goal`."""
+        voxels = self.voxels
+        field, sector = self._field, self.sector
+        if field is None or field.source != goal or now >= self._field_s + _FIELD_INTERVAL_S:
+            field = CostField(self._grid, self._knowledge.flags, goal, self._charge)
+            self._field, self._field_s = field, now
+        else:
+            field.refresh_around(sector)
+        self._charge(targets.TRANSIT_NODE_OPERATIONS * len(tree))
+        return targets.select_transit_target(
+            voxels.window,
+            voxels.visit_counts,
+            tree,
+            self._grid,
+            self._knowledge.flags,
+            field.costs,
+            self._target,
+            _TRANSIT_WEIGHTS,
+        )
+
+    def select_viewpoint(self, tree: Records, values: Floats) -> tuple[int, float]:
+        """Return the best viewpoint, and the m3 that it shows per metre, weighted by `values`."""
+        indices = np.arange(_RAY_COUNT)
+        sines = self._view_sine * (2 * (indices + 0.5) / _RAY_COUNT - 1)
+        azimuths = indices * _GOLDEN_ANGLE_RAD + self._random.random()
+        cosines = np.sqrt(1 - sines**2)
+        rays = np.column_stack([cosines * np.cos(azimuths), cosines * np.sin(azimuths), sines])
+        node, utility, operation_count = targets.select_viewpoint(
+            self.voxels.window,
+            self.voxels.visit_counts,
+            tree,
+            self._grid,
+            self._knowledge.flags,
+            values,
+            rays,
+            self._view_range,
+            self._target,
+            self._random.random(),
+            _VIEW_WEIGHTS,
+        )
+        self._charge(operation_count)
+        return node, utility * 4 * math.pi * self._view_sine / _RAY_COUNT * self._grid.voxel_m**2
+
+    def _plan_path(self, now: float, select_target: SelectTarget) -> Vector | None:
+        voxels, grid, flags = self.voxels, self._grid, self._knowledge.flags
+        tree = build_tree(voxels.window, voxels.point, grid.extent)
+        if len(tree) < _MIN_TREE_SIZE and now > self._unenclosed_s + _ENCLOSED_TIMEOUT_S:
+            voxels.assume_free_surroundings()
+            tree = build_tree(voxels.window, voxels.point, grid.extent)
+        if len(tree) < _MIN_TREE_SIZE:
+            return None
+        self._unenclosed_s = now
+        self._charge(
+            NODE_OPERATIONS * len(tree)
+            + summarize_sectors(voxels.window, voxels.point, grid, flags, self._is_mapping)
+        )
+        self._path = Path(tree, select_target(now, tree), self._charge)
+        self._plan_s = now + _PLAN_INTERVAL_S
+        return self._path.find_waypoint(voxels)

@@ -1,0 +1,165 @@
+"""A scout's policy: fly to a goal sector, take the best views around it, and choose another.
+
+The goal is also the scout's claim. A sector belongs to the nearest claim, and is worth less to
+the other scouts until that claim moves or expires.
+"""
+
+import math
+import random
+from typing import Final
+
+import numpy as np
+
+from tilemesh.exploration import goals
+from tilemesh.exploration.cost_field import CostField
+from tilemesh.exploration.deployment import estimate_flight_s, plan_first_goals
+from tilemesh.exploration.knowledge import Knowledge
+from tilemesh.exploration.pilot import Pilot
+from tilemesh.exploration.sectors import ABANDONED, COMPLETE
+from tilemesh.model.kernel import ChargeOperations, Floats, Records
+from tilemesh.protocol.mission import MissionPlan
+
+_FOREIGN_VALUE: Final = 0.2
+_PRIORITY_VALUE: Final = 100.0
+_PRIORITY_SECTORS_PER_SCOUT: Final = 2.0
+_MIN_PRIORITY_SCOUT_COUNT: Final = 6
+_SURVEY_UTILITY_M2: Final = 1.5
+"""A scout stays while a view shows this many unknown m3 per metre of flight."""
+_MIN_UTILITY_M2: Final = 0.03
+_GOAL_FIXED_COST_M: Final = 8.0
+_NEAR_GOAL_M: Final = 7.0
+_NEAR_GOAL_FLIGHT_M: Final = 25.0
+"""The flight near a goal after which a scout gives it up."""
+_TRANSIT_TIMEOUT_FACTOR: Final = 4.0
+_MAX_FAILED_GOAL_COUNT: Final = 64
+
+
+class Survey:
+    def __init__(
+        self,
+        node_id: int,
+        plan: MissionPlan,
+        knowledge: Knowledge,
+        generator: random.Random,
+        charge: ChargeOperations,
+    ) -> None:
+        self._node_id, self._plan, self._knowledge = node_id, plan, knowledge
+        self._grid, self._random, self._charge = knowledge.grid, generator, charge
+        self.goal: int | None = int(knowledge.claimed_sectors[node_id])
+        """None while nothing is left to explore."""
+        self._transit_s = float(
+            estimate_flight_s(plan, plan.entrance, plan_first_goals(plan)[node_id])
+        )
+        self._elapsed_s = self._near_s = self._planned_s = 0.0
+        self._has_reached_goal = False
+        self._failed_goals: list[int] = []
+        self._epoch, self._serves_priority = 0, False
+
+    def has_work(self) -> bool:
+        return self.goal is not None or self._epoch != self._knowledge.epoch
+
+    def select_target(self, pilot: Pilot, now: float, tree: Records) -> int:
+        step_s, self._planned_s = min(now - self._planned_s, 3.0), now
+        self._elapsed_s += step_s
+        if self._epoch != self._knowledge.epoch:
+            self._handle_priority_region(pilot, now)
+        if self.goal is not None and self._is_near_goal(pilot, self.goal):
+            self._has_reached_goal = True
+        if self.goal is not None and self._has_reached_goal:
+            self._knowledge.claim_sector(now, self._node_id, self.goal)
+            values = self._compute_values(now, self.goal)
+            node, utility_m2 = pilot.select_viewpoint(tree, values)
+            if utility_m2 >= _SURVEY_UTILITY_M2:
+                return node
+            self._near_s += step_s
+        for _ in range(3):
+            if self.goal is None:
+                break
+            if (node := self._approach_goal(pilot, now, tree, self.goal)) >= 0:
+                return node
+            self._select_goal(pilot, now)
+        return 0
+
+    def _is_near_goal(self, pilot: Pilot, goal: int) -> bool:
+        (x, y, _), grid = pilot.voxels.point, self._grid
+        distance_m = math.dist((x, y), grid.get_center(goal)[:2]) * grid.voxel_m
+        return distance_m < _NEAR_GOAL_M and grid.get_layer(pilot.sector) == grid.get_layer(goal)
+
+    def _approach_goal(self, pilot: Pilot, now: float, tree: Records, goal: int) -> int:
+        """Return a node that shows more of `goal` or leads to it, or -1 if the goal is finished."""
+        flags, speed_m_s = self._knowledge.flags, self._plan.navigation.speed_m_s
+        if flags[goal] & COMPLETE:
+            return -1
+        timeout_s = _NEAR_GOAL_FLIGHT_M / speed_m_s
+        if (
+            self._near_s > timeout_s
+            or self._elapsed_s > 2 * timeout_s + _TRANSIT_TIMEOUT_FACTOR * self._transit_s
+        ):
+            flags[goal] |= COMPLETE if flags[goal] & ABANDONED else ABANDONED
+            self._failed_goals = [*self._failed_goals[-_MAX_FAILED_GOAL_COUNT:], goal]
+            return -1
+        self._knowledge.claim_sector(now, self._node_id, goal)
+        if self._is_near_goal(pilot, goal):
+            values = np.zeros(len(flags), np.float32)
+            values[goal] = 1
+            node, utility_m2 = pilot.select_viewpoint(tree, values)
+            if utility_m2 >= _MIN_UTILITY_M2:
+                return node
+            if self._contains_node(tree, goal):
+                flags[goal] |= COMPLETE
+                return -1
+        return pilot.select_transit_target(now, tree, goal)
+
+    def _contains_node(self, tree: Records, sector: int) -> bool:
+        grid = self._grid
+        (x, y, _), layer = grid.get_center(sector), grid.get_layer(sector)
+        is_inside = np.maximum(np.abs(tree["x"] - x), np.abs(tree["y"] - y)) < grid.side / 2
+        heights = tree["z"][is_inside]
+        return bool(
+            ((heights >= grid.layer_edges[layer]) & (heights < grid.layer_edges[layer + 1])).any()
+        )
+
+    def _select_goal(self, pilot: Pilot, now: float) -> None:
+        grid, flags, sector = self._grid, self._knowledge.flags, pilot.sector
+        costs = CostField(grid, flags, sector, self._charge).costs
+        self._charge(goals.SECTOR_OPERATIONS * len(costs))
+        values = self._compute_values(now, sector)
+        values[self._failed_goals] = 0
+        fixed_cost, salt = _GOAL_FIXED_COST_M / grid.voxel_m, self._random.getrandbits(20)
+        goal = goals.select_goal(grid, flags, values, costs, fixed_cost, salt)
+        self.goal = goal if goal >= 0 else None
+        self._transit_s = float(costs[goal]) * grid.voxel_m / self._plan.navigation.speed_m_s
+        self._elapsed_s = self._near_s = 0.0
+        self._has_reached_goal = False
+
+    def _compute_values(self, now: float, own_sector: int) -> Floats:
+        knowledge = self._knowledge
+        is_live = knowledge.claim_expiry_s > now
+        is_live[self._node_id] = False
+        claims = knowledge.claimed_sectors[is_live]
+        self._charge(goals.CLAIM_OPERATIONS * len(claims) + 4 * len(knowledge.flags))
+        values = goals.compute_values(
+            self._grid, knowledge.flags, claims, own_sector, _FOREIGN_VALUE
+        )
+        if self._serves_priority:
+            values[knowledge.is_priority & (knowledge.flags < COMPLETE)] *= _PRIORITY_VALUE
+        return values
+
+    def _handle_priority_region(self, pilot: Pilot, now: float) -> None:
+        """Serve a new region if few other scouts have claims that are nearer to it."""
+        knowledge = self._knowledge
+        self._epoch, self._serves_priority = knowledge.epoch, False
+        sectors = np.flatnonzero(knowledge.is_priority).astype(np.uint16)
+        if not len(sectors):
+            return
+        distances = knowledge.measure_distances(pilot.sector, sectors)
+        others = knowledge.claimed_sectors[self._plan.replica_count + 1 :]
+        rank = (
+            knowledge.measure_distances(int(sectors[distances.argmin()]), others) < distances.min()
+        ).sum()
+        self._serves_priority = (
+            rank < _MIN_PRIORITY_SCOUT_COUNT + len(sectors) / _PRIORITY_SECTORS_PER_SCOUT
+        )
+        if self._serves_priority:
+            self._failed_goals = []
+            self._select_goal(pilot, now)

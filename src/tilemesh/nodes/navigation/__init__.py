@@ -1,0 +1,1 @@
+"""Connects exploration to a node's flight controls and mesh."""

@@ -1,0 +1,70 @@
+"""The three roles in an exploring mission: each adds `Navigation` to its plain node."""
+# mypy: disable-error-code="safe-super"
+
+from collections.abc import Sequence
+from functools import cached_property
+from typing import Any
+
+from tilemesh.nodes.mesh_node import MeshNode
+from tilemesh.nodes.navigation.messages import Gossip
+from tilemesh.nodes.navigation.navigation import Navigation
+from tilemesh.nodes.replica.node import Replica
+from tilemesh.nodes.scout.node import Scout
+from tilemesh.nodes.tablet.node import Tablet
+from tilemesh.protocol.hardware import SensorFrame
+from tilemesh.protocol.messages import Message
+
+
+class _NavigationMixin(MeshNode):
+    """Precedes a role's class. The role runs last, so that it enforces the memory limit."""
+
+    @cached_property
+    def _navigation(self) -> Navigation:
+        return Navigation(self._context)
+
+    def _handle_message(self, now: float, source: int, message: Message) -> None:
+        if isinstance(message, Gossip):
+            self._navigation.handle_gossip(now, source, message)
+        else:
+            super()._handle_message(now, source, message)
+
+    def handle_sensor_frame(self, now: float, frame: SensorFrame) -> None:
+        self._navigation.handle_sensor_frame(now, frame)
+        super().handle_sensor_frame(now, frame)
+
+    def poll(self, now: float) -> None:
+        self._navigation.poll(now, self.get_memory_bytes)
+        super().poll(now)
+
+    def get_deadline(self) -> float:
+        return min(super().get_deadline(), self._navigation.deadline_s)
+
+    def get_memory_bytes(self) -> int:
+        return super().get_memory_bytes() + self._navigation.nbytes
+
+    def get_status(self) -> dict[str, Any]:
+        return super().get_status() | self._navigation.get_status()
+
+
+class ExploringScout(_NavigationMixin, Scout):
+    pass
+
+
+class ExploringReplica(_NavigationMixin, Replica):
+    pass
+
+
+class ExploringTablet(_NavigationMixin, Tablet):
+    _marked_tiles: Sequence[int] = ()
+    _announced_tiles = _marked_tiles
+
+    def set_priority_tiles(self, tiles: Sequence[int]) -> None:
+        """Also send scouts to `tiles`, again at each call. Callable from any thread."""
+        super().set_priority_tiles(tiles)
+        self._marked_tiles = list(tiles)
+
+    def poll(self, now: float) -> None:
+        if (tiles := self._marked_tiles) is not self._announced_tiles:
+            self._announced_tiles = tiles
+            self._navigation.set_priority_tiles(now, tiles)
+        super().poll(now)
