@@ -39,4 +39,5 @@ def load_kernels() -> None:
     retraction = TileSamples(retracted_patches=patches)
     model.merge_delta(state, view, model.fit_delta(retraction, view).payload)
     model.measure_gain(view, base)
-    model.extract_surface(grid, 0, view)
+    surface = model.extract_surface(grid, 0, view)
+    surface.sample_colors(np.arange(1), surface.vertices[:1])

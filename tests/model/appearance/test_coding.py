@@ -74,7 +74,7 @@ def test_fullest_tile_fits_a_message_and_the_working_memory():
     random = np.random.default_rng(0)
     state = create_geometry(random, 600)
     features = create_features(random, state, 1)
-    state = set_features(state, features, 1)
+    state = set_features(state, features, 12)
     base = MODEL.build_view(TileState(state.data), Quality.EVIDENCE)
     view = MODEL.build_view(state, Quality.FULL)
     data, payload = (

@@ -36,7 +36,8 @@ BLOCK_DTYPE: Final = np.dtype(
         ("features", "i1", (ENTRY_COUNT, FEATURE_COUNT)),  # In colour levels; luma minus 128.
     ]
 )
-MAX_BLOCKS: Final = 512
+MAX_BLOCKS: Final = 400
+"""Per tile. Further sites keep their own colour."""
 MAX_FEATURE: Final = 127
 MAX_STEP: Final = 15
 """A *step* is the quantizer step of the two coarse levels."""

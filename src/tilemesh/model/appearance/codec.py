@@ -12,6 +12,7 @@ from typing import Final, NamedTuple
 import numpy as np
 
 from tilemesh.model.appearance.blocks import (
+    BLOCK_DTYPE,
     BLOCK_OPERATIONS,
     MAX_STEP,
     NO_APPEARANCE,
@@ -72,7 +73,8 @@ class AppearanceCodec:
 
     def can_encode(self, appearance: Appearance, geometry: SiteCodes) -> bool:
         """Return whether the full view of `appearance` and `geometry` fits a payload."""
-        blocks, context = appearance.copy_blocks(), AppearanceContext(Quality.FULL, geometry)
+        blocks = np.frombuffer(appearance.data, BLOCK_DTYPE)
+        context = AppearanceContext(Quality.FULL, geometry)
         feature_count = int(np.count_nonzero(blocks["features"][:, 1:]))
         plain_bits = _MAX_BLOCK_BITS * (len(blocks) + 1) + _MAX_FEATURE_BITS * feature_count
         return plain_bits <= 8 * context.max_bytes or (

@@ -50,27 +50,24 @@ class AppearanceModel:
 
     def create_delta(self, features: Records, step: int, base: TileView) -> AppearanceDelta:
         """Select and code the trained `features` that improve on the evidence view `base`."""
-        absent = list_blocks(base.codes)
-        blocks = quantize_blocks(align_blocks(features, absent.copy()), step, True)
-        evidence = base.appearance.copy_blocks() if base.appearance else absent.copy()
-        profits = selection.estimate_profits(blocks, evidence, step)
-        self._charge_operations(4 * BLOCK_OPERATIONS * len(blocks) + 8 * SITE_COUNT)
-        (indices,) = np.nonzero(profits > 0)
-        if profits[indices].sum() < selection.WRITE_BITS:
+        blocks = quantize_blocks(align_blocks(features, list_blocks(base.codes)), step, True)
+        profits = selection.estimate_profits(blocks, _load_evidence(base), step)
+        self._charge_operations(6 * BLOCK_OPERATIONS * len(blocks) + 24 * SITE_COUNT)
+        if profits[profits > 0].sum() < selection.WRITE_BITS:
             return AppearanceDelta(b"", blocks[:0].copy(), blocks[:0].copy(), base.appearance)
-        context, count = AppearanceContext(DELTA_KIND, base.codes, base.appearance), len(indices)
+        blocks = blocks[profits > 0]
+        context, count = AppearanceContext(DELTA_KIND, base.codes, base.appearance), len(blocks)
         while True:
-            sent = absent.copy()
-            sent[indices[:count]] = blocks[indices[:count]]
-            section = self._codec.encode(Appearance.from_blocks(step, sent), context)
-            if len(section) <= MAX_DELTA_BYTES:
+            sent = _spread_blocks(step, blocks[:count], base.codes)
+            if len(section := self._codec.encode(sent, context)) <= MAX_DELTA_BYTES:
                 break
             count = max(1, int(0.9 * count * MAX_DELTA_BYTES / len(section)))
-        merge_blocks(evidence, sent)
+        evidence = _load_evidence(base)
+        merge_blocks(evidence, sent.copy_blocks())
         return AppearanceDelta(
             join_sections({Section.APPEARANCE: section}),
-            blocks[indices[:count]],
-            blocks[indices[count:]],
+            blocks[:count],
+            blocks[count:],
             Appearance.from_blocks(0, quantize_blocks(evidence, 0, True)),
         )
 
@@ -114,6 +111,17 @@ class AppearanceModel:
         block_operations = BLOCK_OPERATIONS + hash_table.LOOKUP_OPERATIONS
         self._charge_operations(block_operations * len(blocks) + len(table) + 10 * SITE_COUNT)
         return stored.step, blocks
+
+
+def _load_evidence(base: TileView) -> Records:
+    return base.appearance.copy_blocks() if base.appearance else list_blocks(base.codes)
+
+
+def _spread_blocks(step: int, subset: Records, geometry: SiteCodes) -> Appearance:
+    """Return the blocks of `geometry`, absent except for `subset`."""
+    blocks = list_blocks(geometry)
+    blocks[np.searchsorted(blocks["site"], subset["site"])] = subset
+    return Appearance.from_blocks(step, blocks)
 
 
 def get_view_context(view: TileView, reference: TileView | None) -> AppearanceContext:

@@ -45,6 +45,14 @@ class Surface:
 
     def sample_colors(self, face_indices: NDArray[np.integer], points: Floats) -> Bytes:
         """Return the (n, 3) RGB colours at `points`, each on its face or just outside it."""
+        if self.texture is None:
+            return self._interpolate_colors(face_indices, points)
+        colors = self.texture.sample_colors(face_indices, points)
+        if len(rows := self.texture.find_untextured_faces(face_indices)):
+            colors[rows] = self._interpolate_colors(face_indices[rows], points[rows])
+        return colors
+
+    def _interpolate_colors(self, face_indices: NDArray[np.integer], points: Floats) -> Bytes:
         weights = compute_corner_weights(self.vertices, self.faces, face_indices, points)
         corners = self.colors.take(self.faces.take(face_indices, axis=0), axis=0)
         colors: Floats = np.einsum("nc,nck->nk", weights, corners) + 0.5

@@ -33,12 +33,14 @@ def record_sweep(swarm: OfflineSwarm, until_s: float) -> Sweep:
 
 
 def record_training_sweep(building_index: int) -> Sweep:
+    """Every other building has photographs in place of its generated textures."""
     seed = FIRST_SEED + building_index
     random = np.random.default_rng(seed)
-    world = build_training_world(seed, random)
+    world = build_training_world(seed, random, "building.textures=true")
     swarm = OfflineSwarm(world, SceneModel(weights=Weights.create_untrained()))
-    swarm.paint_frame = PhotoPainter(random).paint_frame
-    if building_index % 4 == 1:
+    if building_index % 2:
+        swarm.paint_frame = PhotoPainter(random).paint_frame
+    if building_index % 3 == 1:
         misalign_swarm(swarm, random)
     return record_sweep(swarm, world.flight_plan.sweep_end_s)
 
