@@ -6,7 +6,12 @@ import trimesh
 
 from tilemesh.evaluation.scoring.holes import HoleProbes
 from tilemesh.evaluation.scoring.lattice import Lattice, count_cubes
-from tilemesh.evaluation.scoring.point_set import PointBatch, PointSet, create_voxel_lattice
+from tilemesh.evaluation.scoring.point_set import (
+    PointBatch,
+    PointSet,
+    create_voxel_lattice,
+    match_points,
+)
 from tilemesh.evaluation.scoring.ray_tracing import RayTracer
 from tilemesh.evaluation.scoring.true_surface import TrueSurface, sample_triangles
 from tilemesh.evaluation.scoring.zones import group_floors
@@ -64,14 +69,20 @@ def test_point_matches_are_exact():
     voxels = random.choice(count_cubes(lattice), 3000, replace=False)
     indices = np.stack(np.unravel_index(voxels, lattice.shape), axis=1)
     positions = lattice.origin + (indices + random.uniform(0.01, 0.99, indices.shape)) * 0.2
-    points.add_points(PointBatch(voxels, positions, np.zeros((3000, 3)), np.zeros(3000)))
+    points.add_points(PointBatch(voxels, positions, np.zeros((3000, 3)), np.zeros(3000), positions))
     vertices, faces = create_mesh(corners)
-    matches = points.match_surface(Surface(vertices, faces, np.uint8(vertices * 60)), 0.15)
+    surface = Surface(vertices, faces, np.uint8(vertices * 60))
+    matches = points.match_surface(surface, 0.15)
     expected = compute_distances(corners, points.positions)
     assert sorted(matches.indices) == np.flatnonzero(expected <= 0.15).tolist()
     np.testing.assert_allclose(matches.distances_m, expected[matches.indices], atol=1e-6)
-    # The colour is linear in position, so it locates the closest point.
-    np.testing.assert_allclose(matches.colors / 60, points.positions[matches.indices], atol=0.17)
+    offsets = matches.closest_points - points.positions[matches.indices]
+    np.testing.assert_allclose(np.linalg.norm(offsets, axis=1), matches.distances_m, atol=1e-5)
+    colors = surface.sample_colors(matches.faces, matches.closest_points)
+    np.testing.assert_allclose(colors / 60, matches.closest_points, atol=0.03)
+    unindexed = match_points(points.positions, surface, 0.15)
+    for values, expected_values in zip(unindexed, matches, strict=True):
+        np.testing.assert_array_equal(values, expected_values[matches.indices.argsort()])
 
 
 def test_triangle_samples_preserve_area_and_centroid():

@@ -112,3 +112,5 @@ def _write_truth(truth: GroundTruth, output_directory: Path) -> None:
     }
     for name, mesh in meshes.items():
         mesh.export(output_directory / name)  # type: ignore[no-untyped-call]
+    targets = [{"points": t.points.tolist(), "bits": t.bits.tolist()} for t in truth.targets]
+    (output_directory / "targets.json").write_bytes(msgspec.json.encode(targets))

@@ -24,7 +24,7 @@ _FLOOR_LIMITS: Final = {
 
 
 def draw_coverage(report: Report, scorer: Scorer) -> Figure:
-    figure, (floors, worst, failing) = _create_panels(report, 3)
+    figure, (floors, worst, failing, detail) = _create_panels(report, 4)
     samples = scorer.samples
     times_s = [sample.t for sample in samples]
     colors = colormaps["viridis"](np.linspace(0, 0.9, len(samples[0].floors)))
@@ -44,8 +44,17 @@ def draw_coverage(report: Report, scorer: Scorer) -> Figure:
     for measure in ("open_hole_share", "free_recall", "false_free_share"):
         values = np.array([getattr(sample.space, measure, None) for sample in samples], dtype=float)
         worst.plot(times_s, values, ":", label=measure.replace("_", " "))
-    _label_panel(worst, "Scores of the worst floor, and of the cells", "share")
+    if report.target_read_share is not None:
+        values = np.array([sample.color.target_read_share for sample in samples], dtype=float)
+        worst.plot(times_s, values, "--", label="target read share")
+    _label_panel(worst, "Scores of the worst floor, and of the whole building", "share")
     _draw_failures(failing, samples)
+    psnr_db, flat_db = np.array([(s.color.psnr_db, s.color.flat_psnr_db) for s in samples], float).T
+    detail.plot(times_s, psnr_db, label="the map")
+    detail.plot(times_s, flat_db + thresholds.MIN_COLOR_GAIN_DB, "k--", label="limit for detailed")
+    detail.plot(times_s, flat_db, "k:", label="one true colour per 0.5 m")
+    _label_panel(detail, "Colour of the mapped surface", "PSNR, dB")
+    detail.autoscale(axis="y")
     return figure
 
 

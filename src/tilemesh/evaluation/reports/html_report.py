@@ -51,6 +51,9 @@ _DEFINITIONS: Final = {
     "Usable": f"On every floor, recall and precision are at least {thresholds.MIN_SURFACE_SCORE}. "
     f"Except for a recording, both are also at least {thresholds.MIN_DETAIL_SCORE} for detail, "
     "holes in the slabs are open, and free space is right and leads to every floor.",
+    "Detailed": f"The map is usable, its colours' PSNR is {thresholds.MIN_COLOR_GAIN_DB} dB above "
+    f"that of one true colour per {thresholds.FLAT_COLOR_CELL_M} m, and "
+    f"{thresholds.MIN_TARGET_READ_SHARE:.0%} of the black and white targets, if any, are legible.",
 }
 
 

@@ -9,6 +9,7 @@ def list_simplifications(scenario: Scenario) -> tuple[str, ...]:
     conditions = {
         "flights planned from the true building": is_rendered and not scenario.swarm.is_exploring,
         "unlimited flight time": is_rendered and scenario.swarm.flight_time_s is None,
+        "no textures": scenario.building.kind == "parking" and not scenario.building.textures,
         "no radio collisions": not radio.shared_channel,
         "no shadowing": not radio.shadowing_m,
         "no attenuation by walls": radio.model == "range",

@@ -19,6 +19,7 @@ def summarize_report(report: Report) -> list[str]:
         *_describe_pose_error(report),
         *_describe_audit(report),
         _describe_map(report),
+        *_describe_colors(report),
         _describe_traffic(report),
         *_describe_faults(report),
         *_describe_simplifications(report),
@@ -135,6 +136,18 @@ def _describe_map(report: Report) -> str:
         if recall is not None:
             sentences.append(f"The tablet holds {recall:.1%} of {surface}.")
     return " ".join(sentences)
+
+
+def _describe_colors(report: Report) -> Iterator[str]:
+    if report.color_psnr_db is None or report.flat_color_psnr_db is None:
+        return
+    time_s, share = report.time_to_detailed_s, report.target_read_share
+    outcome = "not detailed at the end" if time_s is None else f"detailed from {time_s:.0f} s"
+    targets = "" if share is None else f" It shows {share:.0%} of the targets legibly."
+    yield (
+        f"The map was {outcome}: its colours have a PSNR of {report.color_psnr_db:.1f} dB, against "
+        f"{report.flat_color_psnr_db:.1f} dB for the best single colour per 0.5 m.{targets}"
+    )
 
 
 def _describe_traffic(report: Report) -> str:

@@ -6,12 +6,17 @@ import math
 from collections.abc import Sequence
 from dataclasses import replace
 from functools import cached_property
+from itertools import compress
 from typing import Final
 
 import numpy as np
 from numpy.typing import NDArray
 
 from tilemesh.evaluation.scoring import thresholds
+from tilemesh.evaluation.scoring.flat_colors import (
+    measure_mesh_flat_psnr,
+    measure_recorded_flat_psnr,
+)
 from tilemesh.evaluation.scoring.frame_sources import LoggedFrames
 from tilemesh.evaluation.scoring.holes import HoleProbes
 from tilemesh.evaluation.scoring.lattice import select_grid_cells
@@ -24,6 +29,7 @@ from tilemesh.evaluation.scoring.visibility import Outage, SeenTimes, Visibility
 from tilemesh.evaluation.scoring.zones import Zones
 from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.world.raycast import RayCaster
+from tilemesh.world.textures.texture import Target
 from tilemesh.world.world import World, create_grid
 
 _ON_SURFACE_M: Final = 0.01
@@ -65,8 +71,14 @@ class GroundTruth:
         self.holes = HoleProbes(building.holes, is_hole_seen, self.surface, cells)
         self.cell_graph: CellGraph | None = None
         self.reference_coverage: float | None = None
-        if not world.is_recording:
+        self._set_targets(building.targets)
+        if world.is_recording:
+            self.flat_color_psnr_db = measure_recorded_flat_psnr(
+                world.held_out_frames, self.reference, building.bounds[0]
+            )
+        else:
             caster = RayCaster(building)
+            self.flat_color_psnr_db = measure_mesh_flat_psnr(caster, self.reference)
             self.reference_coverage = estimate_reference_coverage(
                 static_world, caster, self.reference
             )
@@ -78,8 +90,13 @@ class GroundTruth:
 
     @cached_property
     def collapse_truths(self) -> list["GroundTruth"]:
-        """The truth from each of `world.collapse_times_s` on."""
-        return [GroundTruth(self.world, t, self.visibility) for t in self.world.collapse_times_s]
+        """The truth from each of `world.collapse_times_s` on, with the targets that remain."""
+        truths = [GroundTruth(self.world, t, self.visibility) for t in self.world.collapse_times_s]
+        for truth in truths if self.targets else ():
+            is_removed = truth.find_removed_points(self.target_points, self)
+            is_intact = (not cells.any() for cells in np.split(is_removed, len(self.targets)))
+            truth._set_targets(tuple(compress(self.targets, is_intact)))
+        return truths
 
     def find_removed_points(
         self, points: NDArray[np.float32], earlier: "GroundTruth"
@@ -121,6 +138,11 @@ class GroundTruth:
             bounds_s.append(_find_quantile(cells_s, thresholds.MIN_FREE_RECALL))
             bounds_s.append(self._find_path_time(seen.cells_s))
         return round(max(bounds_s), 2) if math.isfinite(max(bounds_s)) else None
+
+    def _set_targets(self, targets: tuple[Target, ...]) -> None:
+        self.targets = targets
+        self.target_points = np.array([item.points for item in targets], np.float32).reshape(-1, 3)
+        self.target_bits = np.array([item.bits for item in targets], np.bool_).ravel()
 
     def _create_reference(self) -> PointSet:
         if not self.world.is_recording:

@@ -31,6 +31,8 @@ class PointBatch(NamedTuple):
     positions: NDArray[np.float32]
     colors: NDArray[np.uint8]
     times_s: NDArray[np.float32]
+    viewpoints: NDArray[np.float32]
+    """From where each point was seen."""
 
 
 class Matches(NamedTuple):
@@ -38,8 +40,9 @@ class Matches(NamedTuple):
 
     indices: NDArray[np.int32]
     distances_m: NDArray[np.float32]
-    colors: NDArray[np.float32]
-    """The surface's colour at the closest point."""
+    faces: NDArray[np.int32]
+    closest_points: NDArray[np.float32]
+    """On `faces`."""
 
 
 def create_voxel_lattice(bounds: tuple[Vector, Vector]) -> Lattice:
@@ -55,6 +58,7 @@ class PointSet:
         """Per voxel, the point's index plus one. Untouched zero pages cost no memory."""
         self._count = 0
         self._positions = np.empty((0, 3), dtype=np.float32)
+        self._viewpoints = np.empty((0, 3), dtype=np.float32)
         self._colors = np.empty((0, 3), dtype=np.uint8)
         self._times_s = np.empty(0, dtype=np.float32)
 
@@ -64,6 +68,10 @@ class PointSet:
     @property
     def positions(self) -> NDArray[np.float32]:
         return self._positions[: self._count]
+
+    @property
+    def viewpoints(self) -> NDArray[np.float32]:
+        return self._viewpoints[: self._count]
 
     @property
     def colors(self) -> NDArray[np.uint8]:
@@ -79,6 +87,7 @@ class PointSet:
         start, self._count = self._count, self._count + len(new_voxels)
         if self._count > len(self._times_s):
             self._positions = np.resize(self._positions, (2 * self._count, 3))
+            self._viewpoints = np.resize(self._viewpoints, (2 * self._count, 3))
             self._colors = np.resize(self._colors, (2 * self._count, 3))
             self._times_s = np.resize(self._times_s, 2 * self._count)
         self._slots[new_voxels] = np.arange(start, self._count) + 1
@@ -87,6 +96,7 @@ class PointSet:
         is_earlier = batch.times_s < self._times_s[indices]
         replaced = indices[is_earlier]
         self._positions[replaced] = batch.positions[is_earlier]
+        self._viewpoints[replaced] = batch.viewpoints[is_earlier]
         self._colors[replaced] = batch.colors[is_earlier]
         self._times_s[replaced] = batch.times_s[is_earlier]
         return indices
@@ -111,13 +121,17 @@ class PointSet:
     def match_surface(self, surface: Surface, max_distance_m: float) -> Matches:
         """Return the points within `max_distance_m` of `surface`, by exact distance."""
         vertices, faces = triangles.convert_mesh(surface)
-        colors = np.ascontiguousarray(surface.colors, dtype=np.uint8)
         pairs = _find_closest_faces(
             vertices, faces, max_distance_m, self.voxels, self._slots, self._positions
         )
-        return Matches(
-            pairs[:, 0].copy(), *_measure_matches(pairs, vertices, faces, colors, self._positions)
-        )
+        return Matches(*_measure_matches(pairs, vertices, faces, self._positions))
+
+
+def match_points(points: NDArray[np.float32], surface: Surface, max_distance_m: float) -> Matches:
+    """As `PointSet.match_surface`, for a few points that may share voxels."""
+    vertices, faces = triangles.convert_mesh(surface)
+    pairs = _search_all_faces(vertices, faces, max_distance_m, points)
+    return Matches(*_measure_matches(pairs, vertices, faces, points))
 
 
 @njit(cache=True)
@@ -190,21 +204,41 @@ def _find_closest_faces(
 
 
 @njit(cache=True)
+def _search_all_faces(
+    vertices: NDArray[np.float32],
+    faces: NDArray[np.int32],
+    max_distance_m: float,
+    positions: NDArray[np.float32],
+) -> NDArray[np.int32]:
+    """Return the same rows as `_find_closest_faces`, without an index."""
+    low, high = triangles.compute_point_bounds(vertices)
+    pairs = np.full((len(positions), 2), -1, dtype=np.int32)
+    for point in range(len(positions)):
+        position, closest_m2 = get_row(positions, point), max_distance_m**2
+        if triangles.compute_squared_box_distance(position, low, high) > closest_m2:
+            continue
+        for face in range(len(faces)):
+            a, b, c = triangles.get_corners(vertices, faces, face)
+            distance_m2, _, _ = triangles.find_closest_point(position, a, b, c)
+            if distance_m2 <= closest_m2:
+                closest_m2, pairs[point, 0], pairs[point, 1] = distance_m2, point, face
+    return pairs[pairs[:, 0] >= 0]
+
+
+@njit(cache=True)
 def _measure_matches(
     pairs: NDArray[np.int32],
     vertices: NDArray[np.float32],
     faces: NDArray[np.int32],
-    colors: NDArray[np.uint8],
     positions: NDArray[np.float32],
-) -> tuple[NDArray[np.float32], NDArray[np.float32]]:
-    """Return the distance of each (point, face) pair, and the face's colour at that distance."""
+) -> tuple[NDArray[np.int32], NDArray[np.float32], NDArray[np.int32], NDArray[np.float32]]:
+    """Return the fields of `Matches` for (point, face) pairs."""
     distances_m = np.empty(len(pairs), dtype=np.float32)
-    matched_colors = np.empty((len(pairs), 3), dtype=np.float32)
+    closest_points = np.empty((len(pairs), 3), dtype=np.float32)
     for row in range(len(pairs)):
         position, face = get_row(positions, pairs[row, 0]), pairs[row, 1]
         a, b, c = triangles.get_corners(vertices, faces, face)
         distance_m2, u, v = triangles.find_closest_point(position, a, b, c)
-        a, b, c = triangles.get_corners(colors, faces, face)
         distances_m[row] = np.sqrt(distance_m2)
-        matched_colors[row] = triangles.interpolate_corners(a, b, c, u, v)
-    return distances_m, matched_colors
+        closest_points[row] = triangles.interpolate_corners(a, b, c, u, v)
+    return pairs[:, 0].copy(), distances_m, pairs[:, 1].copy(), closest_points

@@ -63,7 +63,8 @@ class RayTracer:
             )
             colors = frame.color.reshape(-1, 3)[pixels]
             times_s = np.full(len(pixels), t, dtype=np.float32)
-            batches.append((voxels, ends[pixels].astype(np.float32), colors, times_s))
+            viewpoints = np.full((len(pixels), 3), position, dtype=np.float32)
+            batches.append((voxels, ends[pixels].astype(np.float32), colors, times_s, viewpoints))
             cells = _mark_cells(position, ends, self._cells, self._cell_mask, self._cell_buffer)
             cell_batches.append((cells, np.full(len(cells), t, dtype=np.float32)))
             _mark_holes(position, ends, float(frame.range_m), self._holes, float(t), hole_times_s)

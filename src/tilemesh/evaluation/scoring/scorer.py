@@ -14,15 +14,22 @@ import numpy as np
 from numpy.typing import NDArray
 
 from tilemesh.evaluation.parallel import map_in_workers
+from tilemesh.evaluation.scoring.colors import (
+    TileColors,
+    compare_tile_colors,
+    score_colors,
+    select_closest,
+)
 from tilemesh.evaluation.scoring.ground_truth import GroundTruth
 from tilemesh.evaluation.scoring.lattice import get_tile_slices
-from tilemesh.evaluation.scoring.point_set import Matches
 from tilemesh.evaluation.scoring.scores import (
+    ColorScore,
     DelayQuantiles,
     FinalScores,
     FloorScore,
     ScoreSample,
     SpaceScore,
+    find_detailed_time,
     find_usable_time,
     list_failures,
 )
@@ -51,7 +58,7 @@ class _TileScore(NamedTuple):
     update: MapUpdate
     areas_m2: NDArray[np.float64]
     """(3, zone_count): all map surface, that within tolerance, that within the fine tolerance."""
-    matches: Matches
+    matches: TileColors
     blocked_probes: NDArray[np.intp]
 
 
@@ -65,6 +72,8 @@ class Scorer:
         self._grid = world.grid
         self._is_recording = world.is_recording
         self._end_s = math.inf
+        self._color_score: ColorScore | None = None
+        """Cached until a tile changes."""
         self._reset_scores(initial)
         self._states = np.zeros(initial.visibility.cells.shape, dtype=np.uint8)
 
@@ -103,7 +112,9 @@ class Scorer:
         self._select_truth(t)
         floors = self._score_floors()
         space = None if self._is_recording else self._score_space(t)
-        return ScoreSample(t, floors, space, list_failures(floors, space))
+        if self._color_score is None:
+            self._color_score = score_colors(self.truth, [s.matches for s in self._tiles.values()])
+        return ScoreSample(t, floors, space, list_failures(floors, space), self._color_score)
 
     def list_surfaces(self) -> list[Surface]:
         return [score.update.surface for score in self._tiles.values()]
@@ -123,9 +134,9 @@ class Scorer:
         is_mapped = self._find_mapped_points()
         self.sample_until(math.ceil(end_s / SAMPLE_INTERVAL_S) * SAMPLE_INTERVAL_S)
         last = self.samples[-1]
-        f_score, color_psnr_db = self._score_fidelity()
         return FinalScores(
             time_to_usable_s=self.time_to_usable_s,
+            time_to_detailed_s=find_detailed_time(self.samples),
             flight_bound_s=self._truths[0].compute_flight_bound(),
             explored_s=self.truth.compute_explored_time(sensor_end_s, outages),
             reference_coverage=self._truths[0].reference_coverage,
@@ -138,8 +149,10 @@ class Scorer:
             false_free_share=last.space.false_free_share if last.space else None,
             free_recall=last.space.free_recall if last.space else None,
             failures=tuple(map(str, last.failures)),
-            f_score_10cm=f_score,
-            color_psnr_db=color_psnr_db,
+            f_score_10cm=self._compute_f_score(),
+            color_psnr_db=last.color.psnr_db,
+            flat_color_psnr_db=last.color.flat_psnr_db,
+            target_read_share=last.color.target_read_share,
             final_recall=_compute_share(is_mapped[surviving]),
             backlog_recall=_compute_share(is_mapped[backlog]),
             backlog_point_count=int(backlog.sum()),
@@ -159,6 +172,7 @@ class Scorer:
         self.truth = truth
         """The truth at the time of the latest update or sample."""
         self._tiles: dict[int, _TileScore] = {}
+        self._color_score = None
         zone_count, point_count = truth.zones.zone_count, len(truth.reference)
         self._areas_m2 = np.zeros((self._grid.tile_count, 3, zone_count))
         self._reference_counts = np.bincount(truth.reference_zones, minlength=zone_count)
@@ -181,11 +195,11 @@ class Scorer:
     def _replace_tile(self, score: _TileScore) -> None:
         t, tile, _, cells = score.update
         if previous := self._tiles.get(tile):
-            self._match_counts[previous.matches.indices] -= 1
+            self._match_counts[previous.matches.reference.indices] -= 1
             self._block_counts[previous.blocked_probes] -= 1
-        self._tiles[tile] = score
+        self._tiles[tile], self._color_score = score, None
         self._areas_m2[tile] = score.areas_m2
-        matched = score.matches.indices
+        matched = score.matches.reference.indices
         self._match_counts[matched] += 1
         self._delivered_s[matched] = np.minimum(self._delivered_s[matched], t)
         self._block_counts[score.blocked_probes] += 1
@@ -248,25 +262,15 @@ class Scorer:
             is_mapped[indices] = True
         return is_mapped
 
-    def _score_fidelity(self) -> tuple[float, float | None]:
-        """Return the whole building's F-score at the fine tolerance, and the colour PSNR."""
-        reference = self.truth.reference
-        distances_m = np.full(len(reference), np.inf, dtype=np.float32)
-        colors = np.zeros((len(reference), 3), dtype=np.float32)
-        for score in self._tiles.values():
-            is_closer = score.matches.distances_m < distances_m[score.matches.indices]
-            indices = score.matches.indices[is_closer]
-            distances_m[indices] = score.matches.distances_m[is_closer]
-            colors[indices] = score.matches.colors[is_closer]
-        is_matched = np.isfinite(distances_m)
-        if not is_matched.any():
-            return 0.0, None
+    def _compute_f_score(self) -> float:
+        """Return the whole building's F-score at the fine tolerance."""
+        matches = (score.matches.reference for score in self._tiles.values())
+        distances_m, _ = select_closest(len(self.truth.reference), matches)
+        if not np.isfinite(distances_m).any():
+            return 0.0
         area_m2, _, accurate_m2 = self._areas_m2.sum(axis=(0, 2))
         precision, recall = accurate_m2 / area_m2, np.mean(distances_m <= FINE_TOLERANCE_M)
-        f_score = 2 * precision * recall / max(precision + recall, 1e-12)
-        error = np.mean((colors - reference.colors)[is_matched] ** 2, dtype=np.float64)
-        # 1/12 is the squared error of rounding to 8 bits; it bounds the PSNR at 58.9 dB.
-        return float(f_score), 10 * math.log10(255**2 / max(float(error), 1 / 12))
+        return float(2 * precision * recall / max(precision + recall, 1e-12))
 
     def _compute_delays(self, sensor_end_s: float) -> DelayQuantiles:
         seen_s = self.find_first_seen()
@@ -289,7 +293,7 @@ def _score_tile(truth: GroundTruth, update: MapUpdate) -> _TileScore:
     return _TileScore(
         update,
         np.array(zone_areas_m2),
-        truth.reference.match_surface(update.surface, TOLERANCE_M),
+        compare_tile_colors(truth, update.surface),
         truth.holes.find_blocked_probes(update.surface),
     )
 

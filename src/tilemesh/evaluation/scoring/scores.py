@@ -1,9 +1,13 @@
-"""The scorer's results, and the rule that decides whether a map is usable."""
+"""The scorer's results, and the rules that decide whether a map is usable and detailed."""
 
-from collections.abc import Iterator, Sequence
+import math
+from collections.abc import Callable, Iterator, Sequence
+from itertools import takewhile
 from typing import Final
 
 import msgspec
+import numpy as np
+from numpy.typing import NDArray
 
 from tilemesh.evaluation.scoring import thresholds
 
@@ -47,6 +51,23 @@ class SpaceScore(msgspec.Struct, frozen=True):
     free_recall: float | None
 
 
+class ColorScore(msgspec.Struct, frozen=True):
+    psnr_db: float | None = None
+    flat_psnr_db: float | None = None
+    target_read_share: float | None = None
+    """None: the building has no targets."""
+
+    @property
+    def is_detailed(self) -> bool:
+        if self.psnr_db is None or self.flat_psnr_db is None:
+            return False
+        read_share = 1 if self.target_read_share is None else self.target_read_share
+        return (
+            self.psnr_db - self.flat_psnr_db >= thresholds.MIN_COLOR_GAIN_DB
+            and read_share >= thresholds.MIN_TARGET_READ_SHARE
+        )
+
+
 class ScoreSample(msgspec.Struct, frozen=True):
     """The scores of the map at mission time `t`."""
 
@@ -55,10 +76,15 @@ class ScoreSample(msgspec.Struct, frozen=True):
     space: SpaceScore | None
     """None for a recording."""
     failures: tuple[Failure, ...]
+    color: ColorScore = ColorScore()
 
     @property
     def is_usable(self) -> bool:
         return not self.failures
+
+    @property
+    def is_detailed(self) -> bool:
+        return self.is_usable and self.color.is_detailed
 
     def get_minimum(self, measure: str) -> float | None:
         """Return the lowest value of a `FloorScore` field over the floors that have one."""
@@ -77,6 +103,7 @@ class FinalScores(msgspec.Struct, frozen=True, kw_only=True):
     """None means that there was nothing to measure, except for times, where it means never."""
 
     time_to_usable_s: float | None
+    time_to_detailed_s: float | None = None
     flight_bound_s: float | None
     explored_s: float | None = None
     reference_coverage: float | None
@@ -92,6 +119,8 @@ class FinalScores(msgspec.Struct, frozen=True, kw_only=True):
     """Why the final map is not usable."""
     f_score_10cm: float
     color_psnr_db: float | None
+    flat_color_psnr_db: float | None = None
+    target_read_share: float | None = None
     final_recall: float | None
     backlog_recall: float | None
     backlog_point_count: int
@@ -119,14 +148,26 @@ def list_failures(floors: Sequence[FloorScore], space: SpaceScore | None) -> tup
     return tuple(failures)
 
 
+def compute_psnr(squared_errors: NDArray[np.floating]) -> float | None:
+    if len(squared_errors) == 0:
+        return None
+    # 1/12 is the squared error of rounding to 8 bits; it bounds the PSNR at 58.9 dB.
+    return 10 * math.log10(255**2 / max(float(squared_errors.mean(dtype=np.float64)), 1 / 12))
+
+
 def find_usable_time(samples: Sequence[ScoreSample]) -> float | None:
-    """Return the time of the first sample from which all samples are usable."""
-    usable_s = None
-    for sample in reversed(samples):
-        if not sample.is_usable:
-            break
-        usable_s = sample.t
-    return usable_s
+    return _find_stable_time(samples, lambda sample: sample.is_usable)
+
+
+def find_detailed_time(samples: Sequence[ScoreSample]) -> float | None:
+    return _find_stable_time(samples, lambda sample: sample.is_detailed)
+
+
+def _find_stable_time(
+    samples: Sequence[ScoreSample], predicate: Callable[[ScoreSample], bool]
+) -> float | None:
+    """Return the time of the first sample from which all samples satisfy `predicate`."""
+    return min((sample.t for sample in takewhile(predicate, reversed(samples))), default=None)
 
 
 def _check_floors(

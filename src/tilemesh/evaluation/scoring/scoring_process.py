@@ -15,6 +15,7 @@ import numpy as np
 
 from tilemesh.evaluation.parallel import bind_to_parent, count_usable_cores, limit_workers
 from tilemesh.evaluation.run_evaluation import finish_evaluation
+from tilemesh.evaluation.scoring.colors import compare_tile_colors, score_colors
 from tilemesh.evaluation.scoring.ground_truth import GroundTruth, create_run_truth
 from tilemesh.evaluation.scoring.scorer import MapUpdate, Scorer
 from tilemesh.evaluation.scoring.scores import ScoreSample
@@ -127,3 +128,4 @@ def _load_kernels(truth: GroundTruth) -> None:
     Scorer(truth.world, truth).add_update(
         MapUpdate(1.0, 0, surface, np.zeros(TILE_CELLS, np.uint8))
     )
+    score_colors(truth, [compare_tile_colors(truth, surface)])

@@ -1,4 +1,4 @@
-"""The limits that define a usable map. docs/scoring.md explains each one."""
+"""The limits that define a usable and a detailed map. docs/scoring.md explains each one."""
 
 from typing import Final
 
@@ -19,6 +19,11 @@ MIN_OPEN_HOLE_SHARE: Final = 0.90
 CELL_SURFACE_DEPTH_M: Final = 0.1
 MAX_FALSE_FREE_SHARE: Final = 0.01
 MIN_FREE_RECALL: Final = 0.80
+
+FLAT_COLOR_CELL_M: Final = 0.5
+MIN_COLOR_GAIN_DB: Final = 1.5
+MIN_READ_CELL_COUNT: Final = 15
+MIN_TARGET_READ_SHARE: Final = 0.90
 
 MIN_REFERENCE_COVERAGE: Final = 0.90
 MIN_FINAL_RECALL: Final = 0.97

@@ -23,6 +23,8 @@ _TEXEL_M: Final = 0.03
 _NEUTRAL_VALUE: Final = 128
 """The texel that leaves a face's colour unchanged."""
 _MAX_WAVELENGTH_M: Final = 3.0
+_CONTRAST: Final = 0.72
+"""Puts `flat_color_psnr_db` near 21 dB, between that of two photographed buildings."""
 
 _Field = NDArray[np.float32]
 
@@ -52,11 +54,11 @@ def create_texture(
 
 def _paint_concrete(random: np.random.Generator) -> _Field:
     gains = np.exp(
-        0.17 * _sample_noise(random, 1.0) + _sample_noise(random, 1.3) * [0.03, 0, -0.04]
+        -0.06 + 0.11 * _sample_noise(random, 1.0) + _sample_noise(random, 1.3) * [0.015, 0, -0.02]
     )
     spalls = _threshold_noise(_sample_noise(random, 1.4), 1.3)
     gains *= _tint_mask(spalls * (1 + 0.3 * _sample_noise(random, 0.6)), (0.62, 0.57, 0.5))
-    gains *= _tint_mask(_threshold_noise(_sample_noise(random, 1.2), 1.1), 1.3)
+    gains *= _tint_mask(_threshold_noise(_sample_noise(random, 1.2), 1.1), 1.22)
     contours = np.exp(-np.square(_sample_noise(random, 1.9) / 0.07))
     cracks = contours * _threshold_noise(_sample_noise(random, 3.0), 0.6)
     return gains * _tint_mask(cracks, 0.45)
@@ -126,5 +128,5 @@ def _tint_mask(mask: _Field, gain: ArrayLike) -> _Field:
 
 def _convert_to_image(gains: _Field) -> Pixels:
     image = np.full((_IMAGE_SIZE, _IMAGE_SIZE, 4), 255, np.uint8)
-    image[..., :3] = np.rint(_NEUTRAL_VALUE * gains).clip(0, 255)
+    image[..., :3] = np.rint(_NEUTRAL_VALUE * gains.clip(0) ** _CONTRAST).clip(0, 255)
     return image
