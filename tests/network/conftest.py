@@ -7,6 +7,6 @@ RADIOS = {
 }
 
 
-@pytest.fixture(params=list(RADIOS)[:1])
+@pytest.fixture(params=RADIOS)
 def radio(request):
     return RADIOS[request.param]

@@ -17,7 +17,8 @@ from tilemesh.network.link import frames
 from tilemesh.network.link.frames import MalformedFrameError
 from tilemesh.network.link.link import Link
 from tilemesh.network.link.link_table import LinkTable
-from tilemesh.network.mac.contention import Contention
+from tilemesh.network.mac.paced_scheduler import PacedScheduler
+from tilemesh.network.mac.polled_scheduler import PolledScheduler
 from tilemesh.network.mac.scheduler import Scheduler
 from tilemesh.network.packets import MAX_MESSAGE_BYTES, MAX_PRIORITY, NO_NODE, Packet, PacketKind
 from tilemesh.network.routing.attachment import KEEP_ALIVE_INTERVAL_S, Attachment
@@ -91,8 +92,11 @@ class Mesh:
         self._plan = plan
         self._table = LinkTable(node_id, plan, platform.random, now)
         self._context = self._table.context
-        contention = Contention(self._context, platform) if plan.radio.shared_channel else None
-        self._scheduler = Scheduler(self._context, contention)
+        self._scheduler: Scheduler = (
+            PolledScheduler(self._context, platform)
+            if plan.radio.shared_channel
+            else PacedScheduler(self._context)
+        )
         self._buffer = self._context.buffer
         self._neighbours = neighbours = NeighbourTable(plan, self._table)
         self._vector = DistanceVector(node_id, neighbours)
@@ -132,7 +136,7 @@ class Mesh:
     ) -> bool:
         """Queue a message for each of `destinations`. Return whether all were accepted.
 
-        On a single channel, pairs of neighbours share the first transmission of each fragment.
+        Without the shared channel, pairs of neighbours share each first transmission.
         """
         packets = []
         for destination in destinations:
@@ -140,7 +144,7 @@ class Mesh:
             packets.append(Packet(self._node_id, destination, traffic_class, payload, now))
         direct = [packet for packet in packets if self._is_connected(packet.destination)]
         is_long = min(len(payload), self._context.frame_bytes) >= _MIN_MULTICAST_BYTES
-        if is_long and self._context.channel_count == 1:
+        if is_long and not self._context.is_polled:
             self._multicast_count += 1
             for packet in direct[: len(direct) // 2 * 2]:
                 packet.multicast_id = self._multicast_count
@@ -189,6 +193,7 @@ class Mesh:
             packets = None
         if packets is not None:
             self._neighbours.record_signal(now, sender, distance_m)
+            self._scheduler.handle_reception(now, self._table.links[sender], age_s)
         self._reroute_packets(now)
         deliveries = []
         for packet in packets or ():
@@ -220,6 +225,10 @@ class Mesh:
             self._reroute_packets(now)
             transmission = transmission or self._scheduler.pop_transmission(now)
         return transmission
+
+    def is_answer_due(self, now: float) -> bool:
+        """Return whether a frame must leave at once, so that the node should not compute now."""
+        return now <= self._scheduler.answer_by
 
     def get_deadline(self) -> float:
         return min(self._maintenance_at, self._scheduler.wakeup_at, self._advertiser.deadline)

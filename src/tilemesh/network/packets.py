@@ -26,6 +26,7 @@ MAX_DETOUR_COUNT: Final = 6
 MAX_PACKET_BYTES: Final = MAX_MESSAGE_BYTES + 12 + 2 * MAX_DETOUR_COUNT
 CLASS_COUNT: Final = len(TrafficClass)
 URGENT_CLASSES: Final = 1 << TrafficClass.CONTROL | 1 << TrafficClass.REPLICATION
+IDLE_CLASSES: Final = 1 << TrafficClass.APPEARANCE
 LIFETIMES_S: Final = (10.0, 10.0, 30.0, 20.0, 20.0, 30.0, 30.0, 60.0)
 """By traffic class: the age at which a queued packet is dropped."""
 NO_NODE: Final = -1

@@ -23,6 +23,7 @@ class FlowControl:
         "_bytes_per_s",
         "_updated_at",
         "blocked_classes",
+        "idle_class_at",
         "in_flight_limit",
         "is_peer_busy",
         "paced_until",
@@ -32,7 +33,7 @@ class FlowControl:
     def __init__(self, bytes_per_s: float, is_scout: bool) -> None:
         self.blocked_classes = 0
         self.is_peer_busy = False
-        self.paced_until = self._updated_at = -math.inf
+        self.paced_until = self.idle_class_at = self._updated_at = -math.inf
         self._blocked_since = math.inf
         self._bytes_per_s = bytes_per_s
         self._set_share(_INITIAL_SCOUT_SHARE if is_scout else 1.0)
@@ -56,6 +57,11 @@ class FlowControl:
         rate = self.rate_share * self._bytes_per_s
         earliest = now - _BURST_FRAMES * frame_bytes / rate
         self.paced_until = max(self.paced_until, earliest) + air_bytes / rate
+
+    def charge_idle_class(self, now: float, air_bytes: int) -> None:
+        """Pace at the square of the share, so that the idle classes yield first."""
+        share = max(RATE_SHARES[-1], self.rate_share**2)
+        self.idle_class_at = now + air_bytes / self._bytes_per_s * (1 / share - 1)
 
     def get_probe_interval(self) -> float:
         """Return the least time between probes, so that many senders cannot flood the peer."""

@@ -46,6 +46,10 @@ def encode_record(
     return bytes(header) + data[offset:], len(data)
 
 
+def get_record_class(record: bytes) -> int:
+    return record[0] >> 5
+
+
 def decode_records(body: bytes) -> Iterator[tuple[int, int, bytes]]:
     """Yield the flags, the fragment number and the data of each record."""
     offset = 0

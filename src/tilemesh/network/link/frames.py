@@ -1,12 +1,12 @@
 """The layout and authentication of radio frames.
 
-    frame   = prefix (hello | counter [ack] [sequence body]) tag
+    frame   = prefix (hello | counter [ack] [sequence body] [access]) tag
     prefix  = 16 bits: has_ack, has_data, 14-bit sender id; neither flag marks a hello
     hello   = version, 32-bit nonce, 32-bit echoed nonce (0 in a request)
     counter = low 8 bits of the sender's transmission count in this session
-    ack     = echoed counter, poll bit and 7-bit base, busy bit and blocked classes,
+    ack     = echoed counter, request bit and 7-bit base, busy bit and blocked classes,
               5-bit rate code and 3-bit bitmap length, bitmap
-    sequence = poll bit and 7-bit sequence number of `body`
+    sequence = request bit and 7-bit sequence number of `body`
 
 A bundle sends frames to several recipients in one transmission:
 
@@ -40,7 +40,7 @@ MAX_BUNDLE_ENTRY_BYTES: Final = 19
 
 _HAS_ACK: Final = 0x80
 _HAS_DATA: Final = 0x40
-_POLL: Final = 0x80
+_REQUESTS_ACK: Final = 0x80
 _BUNDLE: Final = 0x80
 _HELLO: Final = struct.Struct(">HBII")
 _TAG_CONTEXT: Final = struct.Struct(">HHI")
@@ -72,7 +72,7 @@ class Frame(NamedTuple):
     ack: Ack | None
     sequence: int
     body: bytes
-    is_poll: bool
+    requests_ack: bool
     """The sender requests an immediate acknowledgement."""
 
 
@@ -146,36 +146,36 @@ def get_ack_size(bitmap: int) -> int:
 
 def encode_frame(sender: int, counter: int, frame: Frame) -> bytes:
     """Return a session frame without its tag."""
-    ack, sequence, body, is_poll = frame
-    poll = _POLL if is_poll else 0
+    ack, sequence, body, requests_ack = frame
+    request = _REQUESTS_ACK if requests_ack else 0
     flags = (_HAS_ACK if ack else 0) | (_HAS_DATA if body else 0)
     header = [flags | sender >> 8, sender & 0xFF, counter & 0xFF]
     if ack:
         echo, base, bitmap, blocked_classes, rate_code, is_busy = ack
         length = bitmap.bit_length() + 7 >> 3
-        header += echo & 0xFF, poll | base & SEQUENCE_MASK
+        header += echo & 0xFF, request | base & SEQUENCE_MASK
         header += blocked_classes | is_busy, rate_code << 3 | length
         header += bitmap.to_bytes(length)
     if body:
-        header.append(poll | sequence & SEQUENCE_MASK)
+        header.append(request | sequence & SEQUENCE_MASK)
     return bytes(header) + body
 
 
-def decode_frame(frame: bytes) -> Frame:
+def decode_frame(frame: bytes, has_access: bool) -> Frame:
     """Parse a tagged session frame. Counters and sequence numbers stay truncated."""
-    end = len(frame) - TAG_BYTES
-    offset, ack, is_poll = 3, None, False
+    end = len(frame) - TAG_BYTES - has_access
+    offset, ack, requests_ack = 3, None, False
     if frame[0] & _HAS_ACK:
         echo, base, load, packed = frame[3:7]
         offset = 7 + (packed & 7)
         bitmap = int.from_bytes(frame[7:offset])
         ack = Ack(echo, base & SEQUENCE_MASK, bitmap, load & 0xFE, packed >> 3, bool(load & 1))
-        is_poll = base >= _POLL
+        requests_ack = base >= _REQUESTS_ACK
     if not frame[0] & _HAS_DATA:
         if offset != end:
             raise MalformedFrameError(f"acknowledgement ends at {offset}, expected {end}")
-        return Frame(ack, 0, b"", is_poll)
+        return Frame(ack, 0, b"", requests_ack)
     if offset + 1 >= end:
         raise MalformedFrameError("data frame has no body")
     sequence = frame[offset]
-    return Frame(ack, sequence & SEQUENCE_MASK, frame[offset + 1 : end], sequence >= _POLL)
+    return Frame(ack, sequence & SEQUENCE_MASK, frame[offset + 1 : end], sequence >= _REQUESTS_ACK)

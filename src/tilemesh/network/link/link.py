@@ -10,14 +10,15 @@ from typing import Final
 
 from tilemesh.network.link import frames
 from tilemesh.network.link.flow_control import MAX_IN_FLIGHT, FlowControl
-from tilemesh.network.link.fragments import Reassembler
+from tilemesh.network.link.fragments import Reassembler, get_record_class
 from tilemesh.network.link.frames import Ack, Frame
 from tilemesh.network.link.link_context import LinkContext
 from tilemesh.network.link.retry_timer import ACK_DELAY_S, FADING_SHARE, RetryTimer
 from tilemesh.network.link.send_queue import FrameBody, SendQueue
 from tilemesh.network.link.session import HelloResult, Session
 from tilemesh.network.link.windows import ReceiveWindow, SendWindow
-from tilemesh.network.packets import URGENT_CLASSES, Packet
+from tilemesh.network.mac.access import LinkAccess
+from tilemesh.network.packets import IDLE_CLASSES, URGENT_CLASSES, Packet
 from tilemesh.protocol.mission import FRAME_OVERHEAD_BYTES
 
 _OPEN_TIMEOUT_RETRIES: Final = 43
@@ -43,6 +44,7 @@ class Link:
         "_reassembler",
         "_session",
         "_timer",
+        "access",
         "channel",
         "flow",
         "has_router_peer",
@@ -84,8 +86,9 @@ class Link:
         context.unrouted_packets += dict.fromkeys(self.send_window.pop_all() + self.queue.pop_all())
         self._reassembler.clear()
         self.receive_window = ReceiveWindow()
-        self.flow = FlowControl(context.bytes_per_s, self._is_scout)
-        self._timer = RetryTimer(context.frame_bytes / context.bytes_per_s)
+        self.flow = FlowControl(context.bytes_per_s, self._is_scout and not context.is_polled)
+        self.access = LinkAccess()
+        self._timer = RetryTimer(context.frame_time_s)
         self.is_established = self.is_control_due = self._is_probe_due = False
         self.sendable_classes = self._advertised_classes = 0
         self.wakeup_at = self._held_since = math.inf
@@ -96,7 +99,7 @@ class Link:
         self.is_trunk = self.has_router_peer and not self._is_scout
 
     def add_packet(self, now: float, packet: Packet) -> None:
-        if self._is_scout:
+        if self._is_scout and not self._context.is_polled:
             self.flow.expire_rate(now)
         self.queue.add_packet(packet)
         self.open(now)
@@ -144,6 +147,16 @@ class Link:
         """Return how long the peer has left frames unanswered."""
         return max(0.0, now - self._timer.waiting_since)
 
+    def is_awaiting_answer(self) -> bool:
+        return self._timer.waiting_since < math.inf
+
+    def has_request(self) -> bool:
+        """Return whether data or a probe is due, as opposed to a mere acknowledgement."""
+        return self._is_probe_due or self.sendable_classes != 0
+
+    def count_waiting_bytes(self) -> int:
+        return self.queue.byte_count + sum(len(body.data) for body in self.send_window.lost)
+
     def get_multicast_position(self, traffic_class: int) -> tuple[int, int] | None:
         """Identify the next fragment of `traffic_class`, if it is multicast and may be sent."""
         position = self.queue.get_multicast_position(traffic_class, self.flow.blocked_classes)
@@ -173,21 +186,26 @@ class Link:
         if not session.record_counter(counter):
             context.counters["replayed_frames"] += 1
             return []
-        ack, sequence, body, is_poll = frames.decode_frame(data)
+        ack, sequence, body, requests_ack = frames.decode_frame(data, context.is_polled)
         self.last_heard_at = now
         self.activate()
         if advance > 0:
             air_bytes = min(advance, MAX_IN_FLIGHT) * (len(data) + FRAME_OVERHEAD_BYTES)
             context.rate_controller.record_offered(now, self.peer, self.has_router_peer, air_bytes)
+            if body and 1 << get_record_class(body) & IDLE_CLASSES:
+                context.rate_controller.charge_idle_class(now, air_bytes)
             if ack:
                 self._handle_ack(now, ack)
         window = self.receive_window
-        if is_poll or (body and counter - window.acked_counter >= _ACK_INTERVAL_FRAMES):
+        if requests_ack or (body and counter - window.acked_counter >= _ACK_INTERVAL_FRAMES):
             window.ack_at = now
+        is_new = bool(body) and window.add_sequence(sequence)
+        if context.is_polled and advance > 0:
+            self.access.decode(now, data[-frames.TAG_BYTES - 1], bool(body and window.bitmap))
         if not body:
             return []
         window.ack_at = min(window.ack_at, now + ACK_DELAY_S)
-        if not window.add_sequence(sequence):
+        if not is_new:
             context.counters["duplicate_bodies"] += 1
             return []
         return self._reassembler.add_body(body)
@@ -202,14 +220,19 @@ class Link:
             self.is_control_due = True
         return self.is_control_due or self.sendable_classes != 0 or self.wakeup_at < math.inf
 
-    def pop_frame(self, now: float, traffic_class: int | None) -> tuple[bytes, FrameBody | None]:
-        """Return the next frame and its body, which starts with `traffic_class` if possible."""
+    def pop_frame(
+        self, now: float, traffic_class: int | None, requests_ack: bool | None = None
+    ) -> tuple[bytes, FrameBody | None]:
+        """Return the next frame and its body, which starts with `traffic_class` if possible.
+
+        With `requests_ack` of None, the link decides whether to ask for an immediate answer.
+        """
         if self._session.pending_hello is not None:
             self.wakeup_at, self.last_sent_at = -math.inf, now
             return self._session.pop_hello(), None
         if traffic_class is None:
-            return self._finish_frame(now, self._create_ack(), None), None
-        space = self._context.frame_bytes - frames.DATA_OVERHEAD_BYTES
+            return self._finish_frame(now, self._create_ack(), None, requests_ack), None
+        space = self._context.frame_bytes - frames.DATA_OVERHEAD_BYTES - self._context.is_polled
         shared_space = space - frames.get_ack_size(self.receive_window.bitmap)
         needs_ack = self.receive_window.ack_at < math.inf
         body = self.send_window.pop_lost(traffic_class)
@@ -221,7 +244,7 @@ class Link:
             )
             self._held_since = math.inf
         ack = self._create_ack() if len(body.data) <= shared_space else None
-        return self._finish_frame(now, ack, body), body
+        return self._finish_frame(now, ack, body, requests_ack), body
 
     def pop_multicast_frame(
         self, now: float, traffic_class: int, space: int
@@ -229,7 +252,7 @@ class Link:
         """Return a frame with only the fragment that `get_multicast_position` identifies."""
         body = FrameBody(b"", [], {}, 0)
         self.queue.append_record(now, body, traffic_class, self.flow.blocked_classes, space)
-        return self._finish_frame(now, None, body), body
+        return self._finish_frame(now, None, body, None), body
 
     def _start_session(self, now: float) -> None:
         self._reset_state()
@@ -256,7 +279,7 @@ class Link:
     def _refresh_established(self, now: float) -> None:
         timer, flow = self._timer, self.flow
         if now >= timer.retry_at:
-            if timer.has_expired(now, self.is_fading):
+            if timer.has_expired(now, self.is_fading and self.last_heard_at <= timer.waiting_since):
                 self._fail()
                 return
             timer.retry_at, self._is_probe_due = math.inf, True
@@ -267,7 +290,9 @@ class Link:
             wakeup_at = self._refresh_backpressure(now)
         ack_at = self.receive_window.ack_at
         self.is_control_due = self._is_probe_due or now >= ack_at
-        classes = self._get_ready_classes()
+        classes = self.get_ready_classes(now)
+        if self.queue.byte_count and now < (until := self._get_idle_class_time()):
+            wakeup_at = min(wakeup_at, until)
         if classes and not self.is_control_due and now < (until := self._hold_data(now, classes)):
             classes, wakeup_at = 0, min(wakeup_at, until)
         if classes and now < flow.paced_until:
@@ -301,35 +326,56 @@ class Link:
         self._held_since = min(self._held_since, now)
         return self._held_since + (_URGENT_HOLD_S if classes & URGENT_CLASSES else _BULK_HOLD_S)
 
-    def _get_ready_classes(self) -> int:
+    def _get_idle_class_time(self) -> float:
+        return max(self.flow.idle_class_at, self._context.rate_controller.idle_class_at)
+
+    def get_ready_classes(self, now: float) -> int:
         """Return the classes that backpressure and the window permit, regardless of pacing."""
-        classes = self.send_window.filter_classes(self.queue.get_classes(self.flow.blocked_classes))
+        classes = self.queue.get_classes(self.flow.blocked_classes)
+        if (
+            classes & IDLE_CLASSES
+            and now < self._get_idle_class_time()
+            and not self.access.granted_count
+        ):
+            classes &= ~IDLE_CLASSES
+        classes = self.send_window.filter_classes(classes)
         in_flight_count = len(self.send_window.in_flight)
         if in_flight_count < self.flow.in_flight_limit:
             return classes
         return classes & URGENT_CLASSES if self.is_trunk and in_flight_count < MAX_IN_FLIGHT else 0
 
-    def _finish_frame(self, now: float, ack: Ack | None, body: FrameBody | None) -> bytes:
+    def _finish_frame(
+        self, now: float, ack: Ack | None, body: FrameBody | None, requests_ack: bool | None
+    ) -> bytes:
         self.wakeup_at, self.last_sent_at = -math.inf, now
         flow, counter = self.flow, self._session.sent_counter + 1
-        is_poll, self._is_probe_due = self._is_probe_due, False
         if body:
             self.send_window.record_transmission(body, counter)
-            if not (self.is_trunk and body.class_mask & URGENT_CLASSES):
-                air_bytes = len(body.data) + frames.DATA_OVERHEAD_BYTES + FRAME_OVERHEAD_BYTES
+            air_bytes = len(body.data) + frames.DATA_OVERHEAD_BYTES + FRAME_OVERHEAD_BYTES
+            if body.class_mask == IDLE_CLASSES:
+                flow.charge_idle_class(now, air_bytes)
+                self._context.rate_controller.charge_idle_class(now, air_bytes)
+            elif not (self.is_trunk and body.class_mask & URGENT_CLASSES):
                 flow.charge_frame(now, air_bytes, self._context.frame_bytes)
-            is_poll = is_poll or self._should_poll(body)
-        if body or is_poll:
+        if requests_ack is None:
+            requests_ack = self._is_probe_due or bool(body and self._should_request_ack(now, body))
+        if body or requests_ack:
+            self._is_probe_due = False
             retry_at = now + flow.get_probe_interval()
             if not self.is_trunk:  # A lost body could not be sent again any earlier.
                 retry_at = max(retry_at, flow.paced_until)
-            self._timer.start(now, counter, is_poll, retry_at)
-        frame = Frame(ack, body.sequence if body else 0, body.data if body else b"", is_poll)
-        data = self._session.sign_frame(frame)
+            self._timer.start(now, counter, requests_ack, retry_at)
+        frame = Frame(ack, body.sequence if body else 0, body.data if body else b"", requests_ack)
+        access = b""
+        if self._context.is_polled:
+            access = self.access.encode(
+                self.get_ready_classes(now), self._context.poll_queue_length
+            )
+        data = self._session.sign_frame(frame, access)
         self.sent_bytes += len(data) + FRAME_OVERHEAD_BYTES
         return data
 
-    def _should_poll(self, body: FrameBody) -> bool:
+    def _should_request_ack(self, now: float, body: FrameBody) -> bool:
         """Return whether to request an acknowledgement of `body` without the usual delay."""
         window = self.send_window
         if window.is_near_stall() or len(window.in_flight) >= self.flow.in_flight_limit:
@@ -337,7 +383,7 @@ class Link:
         is_urgent = body.class_mask & URGENT_CLASSES
         if self._is_busy() and not is_urgent:
             return False
-        return not self._get_ready_classes() & (URGENT_CLASSES if is_urgent else -1)
+        return not self.get_ready_classes(now) & (URGENT_CLASSES if is_urgent else -1)
 
     def _create_ack(self) -> Ack:
         controller, window = self._context.rate_controller, self.receive_window
@@ -348,7 +394,7 @@ class Link:
             window.base,
             window.bitmap,
             self._advertised_classes,
-            controller.get_rate_code(self.has_router_peer),
+            0 if self._context.is_polled else controller.get_rate_code(self.has_router_peer),
             controller.is_busy,
         )
 

@@ -22,6 +22,8 @@ class LinkContext:
     bytes_per_s: float
     replica_count: int
     channel_count: int
+    is_polled: bool
+    frame_time_s: float
     random: random.Random
     buffer: PacketBuffer
     rate_controller: RateController
@@ -30,6 +32,7 @@ class LinkContext:
     """The links that have something to send or a timer."""
     unrouted_packets: list[Packet] = field(default_factory=list)
     """Packets handed back by links whose session ended."""
+    poll_queue_length: int = 0
     broadcasts: deque[Transmission] = field(default_factory=deque)
     relaying_scouts: set[int] = field(default_factory=set)
     """Of this node and its neighbours."""

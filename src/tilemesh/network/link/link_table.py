@@ -17,7 +17,7 @@ from tilemesh.protocol.mission import FRAME_OVERHEAD_BYTES, MissionPlan, Role
 LINK_LIMITS: Final = {"scout": 10, "replica": 80, "tablet": 1024}
 """Above this count, the least recently used idle link is evicted, or a scout's hello refused."""
 
-_LINK_BYTES: Final = 1_800
+_LINK_BYTES: Final = 2_000
 _MAX_CHANNEL_COUNT: Final = 16
 """A beacon is sent on every channel in use, so more would cost more than they save."""
 _IDLE_EXPIRY_S: Final = 40.0
@@ -33,14 +33,17 @@ class LinkTable:
         self, node_id: int, plan: MissionPlan, generator: random.Random, now: float
     ) -> None:
         role = plan.get_role(node_id)
+        frame_bytes = min(plan.radio.frame_bytes, frames.MAX_FRAME_BYTES)
         self.links: dict[int, Link] = {}
         self.context = LinkContext(
             node_id=node_id,
             key=hashlib.blake2s(plan.key, person=b"tilemesh").digest(),
-            frame_bytes=min(plan.radio.frame_bytes, frames.MAX_FRAME_BYTES),
+            frame_bytes=frame_bytes,
             bytes_per_s=plan.radio.bytes_per_s,
             replica_count=plan.replica_count,
             channel_count=min(plan.radio.channels, _MAX_CHANNEL_COUNT),
+            is_polled=plan.radio.shared_channel,
+            frame_time_s=frame_bytes / plan.radio.bytes_per_s,
             random=generator,
             buffer=PacketBuffer(role),
             rate_controller=RateController(now, plan.radio.bytes_per_s),

@@ -28,8 +28,8 @@ class RetryTimer:
     __slots__ = (
         "_echo",
         "_frame_time_s",
-        "_poll_counter",
-        "_polled_at",
+        "_request_counter",
+        "_requested_at",
         "_round_trip",
         "attempt_count",
         "retry_at",
@@ -39,9 +39,9 @@ class RetryTimer:
     def __init__(self, frame_time_s: float) -> None:
         self.attempt_count = 0
         """Frames that demanded an answer since the last answer."""
-        self._polled_at = -math.inf
+        self._requested_at = -math.inf
         self.retry_at = self.waiting_since = math.inf
-        self._echo = self._poll_counter = 0
+        self._echo = self._request_counter = 0
         self._frame_time_s = max(frame_time_s, _MIN_FRAME_TIME_S)
         self._round_trip = RoundTripEstimator(2 * frame_time_s)
 
@@ -56,17 +56,17 @@ class RetryTimer:
         """Return the time between frames to a silent peer: 70 ms, or more on a slow radio."""
         return 8 * self._frame_time_s
 
-    def start(self, now: float, counter: int, is_poll: bool, earliest_retry_at: float) -> None:
+    def start(self, now: float, counter: int, requests_ack: bool, earliest_retry_at: float) -> None:
         """Expect an answer to the frame with the transmission `counter`."""
         if now < self.waiting_since:
             self.waiting_since = now
         self.attempt_count += 1
         max_timeout_s = _MAX_ROUND_TRIP_FRAMES * self._frame_time_s
         timeout_s = self._round_trip.get_timeout_s(4 * self._frame_time_s, max_timeout_s)
-        if not is_poll:
+        if not requests_ack:
             timeout_s += ACK_DELAY_S
         else:
-            self._poll_counter, self._polled_at = counter, now
+            self._request_counter, self._requested_at = counter, now
             if now - self.waiting_since > 2 * max_timeout_s:
                 timeout_s = self.get_retry_interval()
         self.retry_at = max(now + timeout_s, earliest_retry_at)
@@ -79,8 +79,8 @@ class RetryTimer:
         if echo <= self._echo:
             return False
         self._echo, self.attempt_count = echo, 0
-        if echo == self._poll_counter:
-            sample_s = min(_MAX_ROUND_TRIP_FRAMES * self._frame_time_s, now - self._polled_at)
+        if echo == self._request_counter:
+            sample_s = min(_MAX_ROUND_TRIP_FRAMES * self._frame_time_s, now - self._requested_at)
             self._round_trip.add_sample(sample_s)
         if is_waiting:
             self.waiting_since = now

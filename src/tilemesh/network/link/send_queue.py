@@ -12,7 +12,7 @@ from typing import Final
 
 from tilemesh.network.link.fragments import MAX_RECORD_HEADER_BYTES, encode_record
 from tilemesh.network.link.link_context import LinkContext
-from tilemesh.network.packets import URGENT_CLASSES, Packet, encode_packet
+from tilemesh.network.packets import IDLE_CLASSES, URGENT_CLASSES, Packet, encode_packet
 
 _RELAY_OFFSET: Final = 8
 """Added to a traffic class for the subqueue of packets that the peer must relay."""
@@ -120,7 +120,7 @@ class SendQueue:
         A multicast fragment only ever starts a body, which keeps its links at the same offset.
         """
         body = FrameBody(b"", [], {}, 0)
-        skipped = 0
+        skipped = IDLE_CLASSES & ~(1 << first_class)
         while space - len(body.data) >= _MIN_SPACE_BYTES and (
             classes := self.get_classes(blocked_classes) & ~skipped
         ):

@@ -93,9 +93,9 @@ class Session:
             self.pending_hello = self._challenge, nonce
         return HelloResult.ANSWERED
 
-    def sign_frame(self, frame: frames.Frame) -> bytes:
+    def sign_frame(self, frame: frames.Frame, trailer: bytes = b"") -> bytes:
         self.sent_counter = counter = self.sent_counter + 1
-        content = frames.encode_frame(self._node_id, counter, frame)
+        content = frames.encode_frame(self._node_id, counter, frame) + trailer
         return content + frames.compute_tag(
             self._key, self._send_salt, self._node_id, self._peer, counter, content
         )

@@ -24,13 +24,20 @@ _ROUTER_WEIGHT: Final = 8
 _MAX_GAIN: Final = 0.4
 _GAIN_PER_SHARE: Final = 5.0
 _LOAD_TIME_CONSTANT_S: Final = 3.0
+_IDLE_CLASS_MAX_LOAD: Final = 0.4
+_MIN_IDLE_CLASS_SHARE: Final = 0.02
+_IDLE_CLASS_BURST_BYTES: Final = 1_000
 
 
 class RateController:
     def __init__(self, now: float, bytes_per_s: float) -> None:
         self.load = 0.0
-        """Smoothed share of the radio in use."""
+        """Smoothed share of the radio in use, except by the idle classes."""
         self.is_busy = False
+        self.idle_class_at = now
+        """When the idle classes may next use this radio."""
+        self._total_load = 0.0
+        self._idle_class_bytes = 0
         self._bytes_per_s = bytes_per_s
         self._interval_s = max(_INTERVAL_S, 7_500 / bytes_per_s)
         self._started_at = now
@@ -58,6 +65,15 @@ class RateController:
             self._idle_s += now - self._idle_since
         self._idle_since = math.inf
 
+    def charge_idle_class(self, now: float, air_bytes: int) -> None:
+        """Keep the idle classes to a share that leaves the others much more than they use."""
+        share = max(_MIN_IDLE_CLASS_SHARE, 1 - self.load / _IDLE_CLASS_MAX_LOAD)
+        earliest = now - _IDLE_CLASS_BURST_BYTES / (share * self._bytes_per_s)
+        self.idle_class_at = max(self.idle_class_at, earliest) + air_bytes / (
+            share * self._bytes_per_s
+        )
+        self._idle_class_bytes += air_bytes
+
     def record_idle(self, now: float) -> None:
         """Note that the radio could accept a frame, and none was ready."""
         if now < self._idle_since:
@@ -75,8 +91,10 @@ class RateController:
             self._idle_since = now
         self._adjust_share(offered, self._get_receive_target(sent, elapsed_s), capacity_bytes)
         weight = 1 - math.exp(-elapsed_s / _LOAD_TIME_CONSTANT_S)
-        self.load += weight * (min(1.0, offered + sent) - self.load)
-        self.is_busy = self.load > _BUSY_LOAD
+        load = offered + sent - self._idle_class_bytes / capacity_bytes
+        self.load += weight * (min(1.0, max(0.0, load)) - self.load)
+        self._total_load += weight * (min(1.0, offered + sent) - self._total_load)
+        self.is_busy, self._idle_class_bytes = self._total_load > _BUSY_LOAD, 0
         self._started_at, self._sent_bytes, self._idle_s = now, 0, 0.0
         self._offered_bytes.clear()
 

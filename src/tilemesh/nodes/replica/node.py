@@ -56,6 +56,8 @@ class Replica(MeshNode):
     def poll(self, now: float) -> None:
         self._polled_s = now
         self._mesh.poll(now)
+        if self._mesh.is_answer_due(now):
+            return
         self._service.poll(now)
         for tile in self._service.pop_changed_tiles():
             self._feed.record_change(now, tile)

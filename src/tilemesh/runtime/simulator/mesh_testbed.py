@@ -50,6 +50,7 @@ class OpenDeckLinks(Links):
         """(sender, receiver) pairs between which no frame passes."""
         self._radio, self._get_position = radio, get_position
         self.node_ids = range(0)
+        self.is_vectorized = False
 
     def list_candidates(self, t: float, sender: int) -> Iterable[int]:
         return self.node_ids
