@@ -86,6 +86,14 @@ because Numba does not recompile a cached kernel when a function in another file
   fall, nearly all there. A margin of 1 m from edges made seed 7 worse (20 to 53 routes): the whole landing became
   costly, so the shortest turn won. A penalty on rough ground took seed 9 from 153 to 0. Seed 7 keeps 23, where a gap
   in the mapped landing leaves little room for the turn.
+- **The slit, second attempt** (seeds 11 to 20, maps with retractions; 225 of 5,691 routes over a fall). The map
+  shows the slit's last 0.5 m as a level saddle, so it is neither rough nor a drop. Graded penalties in rings around
+  drops gave 254, and rings around rough ground about 2,000: both make the saddle the cheapest turn. What worked is
+  directional: the side of a flight is continued along its own line, for 1 m. A flat penalty on that line left 211
+  falls, because a wide body that cannot avoid it takes the shortest turn. A weight that falls along the line left 210,
+  because the ground under a flight made every tread look like a side; with that fixed, one route of 5,692 is left.
+  Single pixels
+  of a landing also had no floor, where a probe line passed between patches; four level neighbours now bridge them.
 - **Stated width.** The largest square at each point does not prove that a body can move between the points. The
   width now comes from a bisection of searches along the route.
 - **Squares with a missing link.** The size recurrence checked three of a square's links, which was enough on cells.

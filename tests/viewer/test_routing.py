@@ -178,3 +178,18 @@ def test_body_avoids_random_obstacles_and_unknown_cells(seed, body):
     for point, (low, high) in product(np.array(route.points), boxes):
         if low[2] < point[2] + above_m and high[2] > point[2] - below_m:
             assert np.abs(point - point.clip(low, high))[:2].sum() >= body.width_m / 2
+
+
+@pytest.mark.parametrize(("crack_pixels", "reason"), [(1, None), (2, "no_connection")])
+def test_only_a_single_pixel_without_surface_is_bridged(crack_pixels, reason):
+    building = BoxMap()
+    building.add_wall(6, door_y=8, door_width_m=1)
+    building.volume.crossings[24, 33 : 33 + crack_pixels, 0] = 0
+    assert building.find_route(BodySize("person", 1.0, 1.5), 0, 10, 3).reason == reason
+
+
+def test_route_turns_onto_stairs_clear_of_the_line_of_their_side():
+    building = BoxMap(openings=[(3, 8, 10.5, 10)])
+    building.add_stairs(3, 8, 10)
+    route = building.find_route(PERSON, 1, 11, 2)
+    assert next(x for x, y, _ in route.points if y > 8) <= 2.75

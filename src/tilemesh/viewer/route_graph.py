@@ -12,7 +12,7 @@ import numpy as np
 from numba import njit
 from numpy.typing import NDArray
 
-from tilemesh.protocol.geometry import CELL_FREE
+from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED
 from tilemesh.viewer.tile_geometry import PIXELS_PER_CELL
 from tilemesh.viewer.volume import find_run_end, probe_ceiling, probe_floor, probe_obstacle
 
@@ -42,6 +42,8 @@ _SURFACE_TOLERANCE_M: Final = 0.75
 """Adjacent pixels whose heights differ by more are on different surfaces."""
 _FLAT_TOLERANCE_M: Final = 0.1
 _FILTER_PASS_COUNT: Final = 2
+_SIDE_HEIGHTS_M: Final = (0.55, 1.4)
+_EDGE_EXTENSION_M: Final = 1.0
 _MAX_OBSTACLE_M: Final = 0.6
 """Surface this far above a pixel's floor is a railing or a wall, and less may be a riser."""
 
@@ -84,6 +86,7 @@ def build_graph(
     spacing_m = cell_m / (PIXELS_PER_CELL if is_walking else 1)
     if is_walking:
         floors, ceilings, obstacles = _find_surfaces(cells, crossings, cell_m)
+        _bridge_cracks(cells, floors, ceilings, cell_m)
         links, is_rough = _link_nodes(floors, True)
         rough_nodes = np.column_stack(np.unravel_index(np.flatnonzero(is_rough), floors.shape))
         for _ in range(_FILTER_PASS_COUNT):
@@ -133,12 +136,41 @@ def _find_surfaces(
             if end_layer > layer:
                 floor, free_layer = probe_floor(column, line, layer, layer - 3)
                 ceiling = probe_ceiling(column, line, end_layer)
+                heights[1, x, y, z] = ceiling * cell_m
+                heights[2, x, y, z] = probe_obstacle(line, layer) * cell_m
                 if free_layer == layer and ceiling - floor >= 1:
-                    heights[0, x, y, z], heights[1, x, y, z] = floor * cell_m, ceiling * cell_m
-                    heights[2, x, y, z] = probe_obstacle(line, layer) * cell_m
+                    heights[0, x, y, z] = floor * cell_m
                 z += 1
             layer = end_layer + 1
     return heights
+
+
+@njit(cache=True, nogil=True)
+def _bridge_cracks(
+    cells: NDArray[np.uint8],
+    floors: NDArray[np.float32],
+    ceilings: NDArray[np.float32],
+    cell_m: float,
+) -> None:
+    """Give a floor to each pixel of an occupied cell that four level neighbours enclose.
+
+    The mesh is not watertight, so a probe line can pass between the patches of a solid floor.
+    """
+    run_count, levels = floors.shape[2], np.empty(PLUS_XY, np.float32)
+    for i, j, z in np.ndindex(floors.shape[0] - 2, floors.shape[1] - 2, run_count):
+        x, y = i + 1, j + 1
+        if not math.isnan(floors[x, y, z]) or math.isnan(ceilings[x, y, z]):
+            continue
+        levels[:] = -np.inf
+        for move, k in np.ndindex(PLUS_XY, run_count):
+            floor = floors[x + _MOVE_OFFSETS[move, 0], y + _MOVE_OFFSETS[move, 1], k]
+            if floor <= ceilings[x, y, z] - cell_m:
+                levels[move] = floor
+        if levels.max() - levels.min() <= _MAX_STEP_M / 2:
+            layer = int(levels.mean() / cell_m)
+            top_m = (find_run_end(cells[x, y], layer + 1) + 1) * cell_m
+            if cells[x, y, layer] == CELL_OCCUPIED and top_m >= ceilings[x, y, z]:
+                floors[x, y, z] = levels.mean()
 
 
 @njit(cache=True, nogil=True)
@@ -267,6 +299,58 @@ def mark_drop_edges(
                 floor, free_layer = probe_floor(column, crossings[i, j], layer, layer - 3)
                 is_edge[x, y, z] |= free_layer < layer and not floor >= layer - 2
     return is_edge
+
+
+@njit(cache=True, nogil=True)
+def weigh_edge_extensions(graph: RouteGraph, side: int) -> NDArray[np.uint16]:
+    """Weigh the anchors whose square covers the line that continues the side of stairs or a ramp.
+
+    The map closes the end of the slit between two flights, where their heights converge. The
+    weight falls along the line, so that a route that has to cross it does so at its far end.
+    """
+    floors, links = graph.floors, graph.links
+    weights = np.zeros(floors.shape, np.uint16)
+    for x, y, z in np.ndindex(floors.shape):
+        for move in range(PLUS_XY if graph.is_rough[x, y, z] else 0):
+            i, j = x + _MOVE_OFFSETS[move, 0], y + _MOVE_OFFSETS[move, 1]
+            drop_m = math.inf  # To the highest adjacent floor that is not overhead.
+            if 0 <= i < floors.shape[0] and 0 <= j < floors.shape[1]:
+                for floor in floors[i, j]:
+                    if floor < floors[x, y, z] + _SIDE_HEIGHTS_M[1]:
+                        drop_m = floors[x, y, z] - floor
+            is_side = _SIDE_HEIGHTS_M[0] < drop_m < _SIDE_HEIGHTS_M[1]
+            for turn in range(1, PLUS_XY * is_side, 2):
+                along, i, j, k = (move + turn) % PLUS_XY, x, y, z
+                for weight in range(round(_EDGE_EXTENSION_M / graph.spacing_m), 0, -1):
+                    if links[i, j, k, along] == NO_LINK:
+                        break
+                    k += links[i, j, k, along]
+                    i, j = i + _MOVE_OFFSETS[along, 0], j + _MOVE_OFFSETS[along, 1]
+                    _raise_anchor_weights(weights, links, i, j, k, side, weight)
+    return weights
+
+
+@njit(cache=True, nogil=True)
+def _raise_anchor_weights(
+    weights: NDArray[np.uint16],
+    links: NDArray[np.int8],
+    x: int,
+    y: int,
+    z: int,
+    side: int,
+    weight: int,
+) -> None:
+    """Raise to `weight` each anchor whose square of `side` covers the node (x, y, z)."""
+    for i in range(x, x - side, -1):
+        k = z
+        for j in range(y, y - side, -1):
+            weights[i, j, k] = max(weights[i, j, k], weight)
+            if links[i, j, k, MINUS_Y] == NO_LINK:
+                break
+            k += links[i, j, k, MINUS_Y]
+        if links[i, y, z, MINUS_X] == NO_LINK:
+            break
+        z += links[i, y, z, MINUS_X]
 
 
 @njit(cache=True, nogil=True)

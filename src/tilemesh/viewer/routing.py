@@ -23,6 +23,7 @@ from tilemesh.viewer.route_graph import (
     mark_drop_edges,
     measure_body,
     measure_squares,
+    weigh_edge_extensions,
 )
 from tilemesh.viewer.route_search import COST_PER_MOVE, search_paths
 from tilemesh.viewer.tile_geometry import CROSSING_CHANNELS, PIXELS_PER_CELL
@@ -36,8 +37,9 @@ _HAZARD_HEIGHT_M: Final = 2.0
 _HAZARD_PENALTY: Final = 8000
 _LEDGE_PENALTY: Final = 100
 _ROUGH_PENALTY: Final = 6
-"""The detour, in moves, that avoids one move near a hazard, along a drop or on rough ground. The
-last makes a route turn on the landing, clear of the slit between two flights of stairs."""
+"""The detour, in moves, that avoids one move near a hazard, along a drop or on rough ground."""
+_MAX_EDGE_WEIGHT: Final = 16
+"""Keeps the penalty of an edge's extension below that of a hazard on a fine grid."""
 _REACH_M: Final = 0.5
 """A body that cannot cover its target may stop with its side this far from it."""
 _START_RADIUS_M: Final = 3.0
@@ -128,7 +130,9 @@ def load_route_kernels() -> None:
     cells = np.full((1, 1, 1), CELL_FREE, np.uint8)
     crossings = np.zeros((PIXELS_PER_CELL, PIXELS_PER_CELL, 1, len(CROSSING_CHANNELS)), np.uint8)
     pixels = refine_cells(cells, crossings)
-    mark_drop_edges(build_graph(pixels, crossings, 1.0, 1.0, is_walking=True), pixels, crossings)
+    graph = build_graph(pixels, crossings, 1.0, 1.0, is_walking=True)
+    mark_drop_edges(graph, pixels, crossings)
+    weigh_edge_extensions(graph, 1)
     graph = build_graph(cells, crossings, 1.0, 1.0, is_walking=False)
     nodes, footprint = np.zeros(1, np.int64), Footprint(1, 0)
     is_open = mark_anchors(graph, footprint, np.ones((1, 1), bool))
@@ -158,6 +162,8 @@ class RoutePlanner:
             flat_sizes = measure_squares((graph.sizes > 0) & ~graph.is_rough, graph.links).ravel()
             self._penalties[flat_sizes < self._footprint.side] = _ROUGH_PENALTY
             self._penalties[self._is_ledge] = _LEDGE_PENALTY
+            weights = weigh_edge_extensions(graph, self._footprint.side).ravel()
+            self._penalties += np.minimum(weights, _MAX_EDGE_WEIGHT) * 3 * _LEDGE_PENALTY
             self._height_offset_m = 0.0
 
     def find_route(
