@@ -54,8 +54,15 @@ class Mission:
         return self.directory.get_database_path(self.names[node_id])
 
     def open_disk(self, node_id: int, use_fsync: bool) -> SqliteDisk | None:
-        """Return None for a scout, which has no disk."""
-        if self.plan.get_role(node_id) == "scout":
-            return None
-        flash_bytes = None if node_id == TABLET_ID else self.plan.flash_bytes
-        return SqliteDisk(self.get_database_path(node_id), flash_bytes, use_fsync)
+        return open_node_disk(self.directory, self.plan, node_id, use_fsync)
+
+
+def open_node_disk(
+    directory: RunDirectory, plan: MissionPlan, node_id: int, use_fsync: bool
+) -> SqliteDisk | None:
+    """Return None for a scout, which has no disk."""
+    if plan.get_role(node_id) == "scout":
+        return None
+    flash_bytes = None if node_id == TABLET_ID else plan.flash_bytes
+    path = directory.get_database_path(plan.get_node_name(node_id))
+    return SqliteDisk(path, flash_bytes, use_fsync)

@@ -123,7 +123,7 @@ def run_config(path: Path, world: World, options: RunOptions = DEFAULT_OPTIONS) 
             "need the same release of Tilemesh, building file and processor family"
         )
     mission = Mission(world, plan, directory.path, replace(options, speed=config.speed))
-    addresses = _resolve_addresses(config)
+    addresses = resolve_addresses(config)
     raise_open_file_limit()
     # Binding comes first: it fails if these nodes are already running.
     sockets = {
@@ -151,7 +151,7 @@ def _compute_flight_checksum(world: World) -> float:
     return float(sum(world.flight_plan.get_positions(t).sum() for t in times))
 
 
-def _resolve_addresses(config: NodeConfig) -> list[Address]:
+def resolve_addresses(config: NodeConfig) -> list[Address]:
     ip_addresses = []
     for host in config.hosts:
         try:
