@@ -93,3 +93,22 @@ A frame costs 2.2 million operations instead of 1.1, and a buffered patch 14 byt
 `pose_drift_m = 0.02`, which is unusable either way, scouts retract each other's surface: 24 deltas a
 tile in 180 s instead of 16. With the radio, `demo` seed 201 is usable at 50 s as before, but sends
 2.1 MB in 180 s instead of 1.5: 1,003 deltas instead of 814, and the conflict queries.
+
+## At scale
+
+These 240 s runs of `pollard` precede the full vote for wide surface.
+
+| Run | Usable | Holes open | Deltas | Sent |
+|---|---|---|---|---|
+| Seed 31, before | 150 s | 97.1% | 17,171 | 43.1 MB |
+| Seeds 31, 32, 33 | 150, 160, 150 s | 100% each | 18,400 to 18,500 | 48.6, 50.0, 50.3 MB |
+| Seed 31, dirty sensor, stopped at 260 s | 150 s | | | |
+
+Two floors with 40 drones and the dirty sensor stayed usable from 110 s to 1,200 s, at a detail
+precision of 0.995. They still wrote three deltas a second at the end.
+
+Large floors unlearn more slowly than `demo`, since a scout sees most points in a few distant frames
+per round. Only 50% of a fallen floor of `pollard` went within 30 s of the third frame through it. With
+the full vote, on the two-floor version, 85% did: 93% from the fifth frame and 96% from the ninth. The
+rest is not explained. Untested suspects are that a confirmed patch needs a fourth frame, and that a
+patch is no longer wide once its neighbours have been retracted.
