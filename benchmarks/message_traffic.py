@@ -10,11 +10,11 @@ from unittest.mock import patch
 from tilemesh import api
 from tilemesh.network.link.link_table import LinkTable
 from tilemesh.network.packets import PacketKind
-from tilemesh.nodes.mesh_node import _DECODER
+from tilemesh.nodes.mesh_node import _BATCH_CODEC, _DECODER
 from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.runtime.run_directory import RunDirectory
 
-COLUMNS = ("messages", "bytes", "hops", "hop_bytes")
+COLUMNS = ("messages", "packets", "bytes", "hops", "hop_bytes")
 
 
 def run_counted_mission(scenario, output_directory):
@@ -25,11 +25,12 @@ def run_counted_mission(scenario, output_directory):
         packets = handle_frame(table, *arguments)
         for packet in packets or ():
             is_data = packet.kind is PacketKind.DATA
-            name = type(_DECODER.decode(packet.payload)).__name__ if is_data else packet.kind.name
+            payloads = _BATCH_CODEC.decode_batch(packet.payload) if is_data else [packet.payload]
+            name = type(_DECODER.decode(payloads[0])).__name__ if is_data else packet.kind.name
             row = totals[name + " (tablet)" * (TABLET_ID in (packet.source, packet.destination))]
             row.update(hops=1, hop_bytes=len(packet.payload))
             if packet.upstream == packet.source:
-                row.update(messages=1, bytes=len(packet.payload))
+                row.update(messages=len(payloads), packets=1, bytes=len(packet.payload))
         return packets
 
     with patch.object(LinkTable, "handle_frame", handle_and_count):

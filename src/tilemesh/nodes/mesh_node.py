@@ -9,7 +9,8 @@ from typing import Any, Final
 import msgspec
 
 from tilemesh.model.scene_model import SceneModel
-from tilemesh.network.mesh import Mesh
+from tilemesh.nodes.batch_codec import BatchCodec
+from tilemesh.nodes.batching_mesh import BatchingMesh
 from tilemesh.nodes.feed_messages import FEED_MESSAGE_TYPES
 from tilemesh.nodes.navigation.messages import NAVIGATION_MESSAGE_TYPES
 from tilemesh.nodes.revalidation_messages import REVALIDATION_MESSAGE_TYPES
@@ -30,6 +31,7 @@ _DECODER: Final = msgspec.msgpack.Decoder(
         ),
     )
 )
+_BATCH_CODEC: Final = BatchCodec(_DECODER.type)
 
 
 class NodeContext:
@@ -41,7 +43,7 @@ class NodeContext:
         self.platform = platform
         self.placement = plan_shards(plan)
         self.model = SceneModel(plan.merge_rule, platform.charge_operations)
-        self.mesh = Mesh(node_id, plan, platform, now)
+        self.mesh = BatchingMesh(node_id, plan, platform, now, _BATCH_CODEC)
 
     def send_message(
         self,

@@ -10,7 +10,7 @@ from tilemesh.nodes.replica.conflicts import answer_conflict_query
 from tilemesh.nodes.replica.feed import Feed
 from tilemesh.nodes.revalidation_messages import ConflictQuery
 from tilemesh.protocol.hardware import Platform, Transmission
-from tilemesh.protocol.messages import Message
+from tilemesh.protocol.messages import Message, ReadRequest
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.replication.service import ReplicationService
 
@@ -52,6 +52,8 @@ class Replica(MeshNode):
             answer_conflict_query(self._context, self._service, now, source, message)
         else:
             self._service.handle_message(now, source, message)
+        if isinstance(message, ReadRequest):  # One frame can hold dozens.
+            self._enforce_memory_limit()
 
     def poll(self, now: float) -> None:
         self._polled_s = now
