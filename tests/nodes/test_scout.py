@@ -1,14 +1,12 @@
 from collections import Counter
-from unittest.mock import Mock
 
 import pytest
 
-from tilemesh.nodes.scout.node import Scout
-from tilemesh.nodes.scout.write_schedule import WriteClass
 from tilemesh.protocol.messages import (
     Outcome,
     OutcomeQuery,
     ReadRequest,
+    Redirect,
     Status,
     Submit,
     Unavailable,
@@ -80,7 +78,9 @@ def test_duplicated_deltas_and_outcomes_change_nothing(start_swarm):
     tiles, counts = swarm.read_tiles(), count_samples(swarm)
     envelopes = swarm.list_deliveries(Submit | OutcomeQuery | Outcome)
     for envelope in envelopes:
-        swarm.inject(envelope.source, envelope.destination, envelope.message)
+        is_request = envelope.source in swarm.scout_ids  # Its shard may have a new leader.
+        for destination in swarm.replica_ids if is_request else [envelope.destination]:
+            swarm.inject(envelope.source, destination, envelope.message)
     swarm.drain()
     suppressed_count = sum(
         swarm.get_node(n).get_status()["duplicates_suppressed"] for n in swarm.replica_ids
@@ -172,43 +172,22 @@ def test_scout_requests_no_base_older_than_its_own_acknowledged_delta(start_swar
     assert all(requests[key].min_version >= acks[key][-2]["version"] for key in rewritten)
 
 
-def test_redundant_writes_await_an_unresolved_backlog_for_180_s(start_swarm, monkeypatch):
-    write_classes, start_write = {True: set(), False: set()}, Scout._start_write
-
-    def record_write_class(scout, now, tile, write_class):
-        write_classes[bool(scout._backlog.tiles)].add(write_class)
-        start_write(scout, now, tile, write_class)
-
-    monkeypatch.setattr(Scout, "_start_write", record_write_class)
-    swarm = start_swarm("duration_s=250", *HOT_TILES, DROPOUT)
-    swarm.run_for(45)
-    scouts = {i: swarm.get_node(i) for i in swarm.scout_ids if not swarm.get_node(i)._is_attached}
-    swarm.accept_delivery = lambda e: (
-        not (
-            e.source in scouts
-            and isinstance(e.message, Submit | OutcomeQuery)
-            and swarm.placement.tile_shards[e.message.tile] == 1
-        )
+def test_silent_shard_gets_one_probe_at_a_time_and_no_repeated_payload(start_swarm):
+    swarm = start_swarm("swarm.drones=4", "radio.loss=0", "duration_s=90")
+    swarm.accept_delivery = lambda e: not isinstance(e.message, Outcome | Redirect)
+    swarm.wait_until(lambda: len(swarm.list_deliveries(Submit)) >= 4)
+    swarm.accept_delivery = lambda envelope: envelope.destination not in swarm.scout_ids
+    swarm.run_for(50)
+    submits = [envelope.message for envelope in swarm.list_deliveries(Submit)]
+    assert len(submits) == len(set(submits))
+    probe_counts = Counter(
+        swarm.placement.tile_shards[envelope.message.tile]
+        for envelope in swarm.list_deliveries(ReadRequest | OutcomeQuery)
+        if envelope.source in swarm.scout_ids and envelope.t > swarm.now - 30
     )
-    swarm.run_for(22)
-    assert [bool(scout._backlog.tiles) for scout in scouts.values()] == [True, True]
-    assert WriteClass.BACKLOG in write_classes[True]
-    assert WriteClass.REDUNDANT in write_classes[False] - write_classes[True]
-
-    swarm.wait_until(lambda: WriteClass.REDUNDANT in write_classes[True] or swarm.now > 245)
-    assert 230 <= swarm.now <= 245
-
-
-def test_returning_scout_resumes_redundant_writes_once_its_backlog_is_resolved(start_swarm):
-    swarm = start_swarm("duration_s=120", *HOT_TILES, DROPOUT)
-    scouts = [swarm.get_node(scout_id) for scout_id in swarm.scout_ids]
-    swarm.wait_until(lambda: any(scout._backlog.tiles for scout in scouts))
-    scout = next(scout for scout in scouts if scout._backlog.tiles)
-    swarm.wait_until(lambda: not scout._backlog.tiles)
-    deadline_s = swarm.now + 10
-    start_write = scout._start_write = Mock(wraps=scout._start_write)
-    swarm.wait_until(lambda: any(WriteClass.REDUNDANT in c.args for c in start_write.mock_calls))
-    assert swarm.now < deadline_s
+    assert 0 < max(probe_counts.values()) <= 30 / 2
+    swarm.accept_delivery = lambda envelope: True
+    swarm.drain()
 
 
 def test_queued_reply_after_a_timeout_lets_the_scout_start_other_writes(start_swarm):

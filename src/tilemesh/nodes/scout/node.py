@@ -1,21 +1,24 @@
 """The scout: senses, decides when each tile is worth a write, and stays within its memory."""
 
 import math
+from collections import defaultdict
 from typing import Any, Final
 
 from tilemesh.model.scene_model import WORKING_MEMORY_BYTES
 from tilemesh.nodes.mesh_node import MeshNode
 from tilemesh.nodes.revalidation_messages import ConflictReply
 from tilemesh.nodes.scout.backlog import Backlog
-from tilemesh.nodes.scout.evidence import MIN_NOVELTY_M2, Evidence, PendingTile
+from tilemesh.nodes.scout.evidence import MIN_NOVELTY_M2, Evidence
 from tilemesh.nodes.scout.revalidation import Revalidator
 from tilemesh.nodes.scout.tile_writer import TileWriter
 from tilemesh.nodes.scout.write_schedule import (
+    REDUNDANT_WAIT_S,
+    Candidate,
     NoveltyForecast,
     WriteClass,
+    compute_due_time,
     compute_flush_threshold,
-    compute_priority,
-    compute_redundant_priority,
+    select_batch,
 )
 from tilemesh.nodes.shard_directory import ShardDirectory
 from tilemesh.protocol.hardware import Platform, SensorFrame
@@ -23,18 +26,14 @@ from tilemesh.protocol.messages import Message
 from tilemesh.protocol.mission import MissionPlan
 
 _TICK_S: Final = 0.5
+_REPLY_TICK_S: Final = 0.05
 _MEMORY_MARGIN_BYTES: Final = 90_000
 """Room for the driver's frame buffers and for what one sensor frame adds."""
 _RETURN_RESERVE_BYTES: Final = 60_000
 """Kept free while out of range, so that the links and writes of the return shed no samples."""
 _DROPOUT_S: Final = 20.0
 """After this long without a gateway, buffered evidence returns as backlog."""
-_BACKLOG_PRECEDENCE_S: Final = 180.0
-"""Redundant writes await a backlog for at most this long, since its shard may be unreachable."""
 _SENSOR_STOPPED_S: Final = 5.0
-_PIGGYBACK_PRIORITY: Final = 0.4
-"""A tile this close to due shares frames with a due tile of the same shard."""
-_MAX_WRITE_COUNT: Final = 32
 
 
 class Scout(MeshNode):
@@ -69,13 +68,15 @@ class Scout(MeshNode):
         if isinstance(message, ConflictReply):
             self._revalidator.handle_reply(message)
             return
-        write_count = len(self._writer)
         self._writer.handle_message(now, source, message)
-        if len(self._writer) < write_count:
-            self._tick_s = now
+        self._tick_s = min(self._tick_s, now + _REPLY_TICK_S)
 
     def poll(self, now: float) -> None:
         self._mesh.poll(now)
+        if self._writer.has_replies:
+            self._writer.process_reply(now)
+            self._enforce_memory_limit()
+            return
         if now < self._tick_s:
             return
         self._tick_s = now + _TICK_S * 1.01  # Sensor frames trigger the ticks while they come.
@@ -87,6 +88,8 @@ class Scout(MeshNode):
             self._enforce_memory_limit()
 
     def get_deadline(self) -> float:
+        if self._writer.has_replies:
+            return -math.inf
         return min(self._mesh.get_deadline(), self._tick_s)
 
     def get_memory_bytes(self) -> int:
@@ -124,49 +127,41 @@ class Scout(MeshNode):
         elif was_attached:
             self._writer.suspend_writes()
 
-    def _rank_tile(self, now: float, tile: int, pending: PendingTile) -> tuple[float, WriteClass]:
-        """Return how urgent the tile is, with 1 meaning due, and its write class."""
-        novelty_m2 = self._forecast.predict_novelty(pending)
-        if tile in self._backlog.tiles:
-            return 1 + novelty_m2, WriteClass.BACKLOG
-        if pending.novelty_m2 < MIN_NOVELTY_M2:
-            return compute_redundant_priority(now, pending), WriteClass.REDUNDANT
-        if now - self._sensed_s > _SENSOR_STOPPED_S:
-            return 1 + novelty_m2, WriteClass.FRESH
-        flush_threshold = compute_flush_threshold(
-            self._context.plan, self._directory.get_tile_route(tile).round_trip_s
-        )
-        return compute_priority(now, pending, novelty_m2, flush_threshold), WriteClass.FRESH
+    def _get_flush_threshold(self, shard: int) -> float:
+        return compute_flush_threshold(self._context.plan, self._writer.get_round_trip_s(shard))
+
+    def _group_candidates(self, now: float) -> dict[tuple[WriteClass, int], list[Candidate]]:
+        """Return the tiles that could be written, by write class and shard."""
+        groups, tile_shards = defaultdict(list), self._context.placement.tile_shards
+        for tile, pending in self._evidence.pending.items():
+            if tile in self._writer or not self._evidence.is_worth_writing(pending):
+                continue
+            shard, novelty_m2 = tile_shards[tile], self._forecast.predict_novelty(pending)
+            write_class, due_s = WriteClass.FRESH, pending.mean_seen_s
+            if tile in self._backlog.tiles:
+                write_class = WriteClass.BACKLOG
+            elif pending.novelty_m2 < MIN_NOVELTY_M2:
+                write_class, novelty_m2, due_s = WriteClass.REDUNDANT, 0.0, due_s + REDUNDANT_WAIT_S
+            elif now - self._sensed_s <= _SENSOR_STOPPED_S:
+                due_s = compute_due_time(pending, novelty_m2, self._get_flush_threshold(shard))
+            groups[write_class, shard].append(Candidate(tile, pending, novelty_m2, due_s))
+        return groups
 
     def _start_writes(self, now: float) -> None:
-        """Fill each write class's window, the most urgent tile first."""
-        writer, pending_tiles = self._writer, self._evidence.pending
-        self._backlog.remove_resolved_tiles()
-        free_counts = {
-            write_class: write_class.window - writer.count_active_writes(write_class)
-            for write_class in WriteClass
-        }
-        if self._backlog.tiles and now - self._backlog.returned_s < _BACKLOG_PRECEDENCE_S:
-            free_counts[WriteClass.REDUNDANT] = 0
-        candidates = []
-        for tile, pending in pending_tiles.items():
-            if self._evidence.is_worth_writing(pending):
-                priority, write_class = self._rank_tile(now, tile, pending)
-                if priority >= _PIGGYBACK_PRIORITY and free_counts[write_class] > 0:
-                    candidates.append((priority, tile, write_class))
-        started_shards = set()
-        for priority, tile, write_class in sorted(candidates, reverse=True):
-            shard = self._context.placement.tile_shards[tile]
-            if (
-                (priority >= 1 or shard in started_shards)
-                and free_counts[write_class] > 0
-                and len(writer) < _MAX_WRITE_COUNT
-                and writer.can_start(now, tile, write_class)
-                and not self._awaits_forecast(tile)
-            ):
-                free_counts[write_class] -= 1
-                started_shards.add(shard)
-                self._start_write(now, tile, write_class)
+        """Start the batches that are due, the one with the most new surface first."""
+        batches = [
+            (batch, write_class, shard)
+            for (write_class, shard), candidates in self._group_candidates(now).items()
+            if (batch := select_batch(now, candidates, self._get_flush_threshold(shard)))
+        ]
+        batches.sort(key=lambda item: (-sum(c.novelty_m2 for c in item[0]), item[0][0].due_s))
+        for batch, write_class, shard in batches:
+            free_count = self._writer.count_free_slots(shard, write_class)
+            selected = batch
+            if free_count and write_class is WriteClass.FRESH:
+                selected = self._forecast.limit_probes(batch)
+            for candidate in selected[:free_count]:
+                self._start_write(now, candidate.tile, write_class)
 
     def _revalidate_tiles(self, now: float) -> None:
         """Read outdated tiles in the room that writes of new surface leave."""
@@ -175,25 +170,12 @@ class Scout(MeshNode):
         writer, write_class = self._writer, WriteClass.FRESH
         if not writer.count_active_writes(write_class):
             self._revalidator.poll(now)
-        for tile in sorted(self._revalidator.outdated_tiles):
-            has_room = writer.count_active_writes(write_class) < write_class.window
-            if (
-                has_room
-                and len(writer) < _MAX_WRITE_COUNT
-                and writer.can_start(now, tile, write_class)
-            ):
+        shard_tiles = defaultdict(list)
+        for tile in sorted(self._revalidator.outdated_tiles.difference(writer.list_tiles())):
+            shard_tiles[self._context.placement.tile_shards[tile]].append(tile)
+        for shard, tiles in shard_tiles.items():
+            for tile in tiles[: writer.count_free_slots(shard, write_class)]:
                 writer.start_read(now, tile, write_class)
-
-    def _awaits_forecast(self, tile: int) -> bool:
-        """Return whether a read in the same shard will soon tell if `tile` is already mapped."""
-        pending_tiles, tile_shards = self._evidence.pending, self._context.placement.tile_shards
-        segment = self._forecast.get_unknown_segment(pending_tiles[tile])
-        return segment is not None and any(
-            other in pending_tiles
-            and tile_shards[other] == tile_shards[tile]
-            and self._forecast.get_unknown_segment(pending_tiles[other]) == segment
-            for other in self._writer.list_tiles()
-        )
 
     def _start_write(self, now: float, tile: int, write_class: WriteClass) -> None:
         """Backlog is fitted on its cached base, which saves the download if it is still valid."""

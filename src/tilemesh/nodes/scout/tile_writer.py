@@ -4,13 +4,18 @@
     SUBMIT  send or offer the frozen delta -> done when its outcome is final
 
 A read asks for a write grant only where writers compete: for a rebase, and with `send_redundant`.
-A delta whose outcome is unknown is never dropped or changed.
+A delta whose outcome is unknown is never dropped or changed. Writes that start together share their
+packets. After a timeout, one of them probes the shard and the others wait for its answer, and a
+payload is repeated only when the leader asks for it: so congestion lowers the load.
 """
 
+import math
+from collections import defaultdict
 from dataclasses import dataclass
 from typing import Final
 
 from tilemesh.model.field.views import TileView
+from tilemesh.network.round_trip import RoundTripEstimator
 from tilemesh.nodes.mesh_node import NodeContext
 from tilemesh.nodes.scout.evidence import MIN_NOVELTY_M2, Delta, Evidence
 from tilemesh.nodes.scout.revalidation import Revalidator
@@ -31,16 +36,20 @@ from tilemesh.protocol.messages import (
     Unavailable,
 )
 
+_MAX_WRITE_COUNT: Final = 80
+_MAX_BATCH_TILE_COUNT: Final = 16
 _WRITE_BYTES: Final = 400
-_TIMEOUT_S: Final = 2.0
+_ESTIMATOR_BYTES: Final = 160
+_MIN_TIMEOUT_S: Final = 2.0
+_MAX_TIMEOUT_S: Final = 12.0
 _TIMEOUT_PER_HOP_S: Final = 0.5
 _SLOW_RADIO_KBIT_S: Final = 50.0
 """Below this bit rate, timeouts grow with the frame time, or retries would fill the radios."""
 _RETRY_DELAY_S: Final = 1.0
 _QUEUED_RETRY_DELAY_S: Final = 7.0
+_MAX_PROMPT_REDIRECT_COUNT: Final = 2
 _MAX_READ_ATTEMPT_COUNT: Final = 6
-_SLOW_ROUND_TRIP_S: Final = 1.5
-_MAX_ROUND_TRIP_S: Final = 5.0
+_INITIAL_ROUND_TRIP_S: Final = 0.5
 _REMAINDER_M2: Final = 1.0
 """If a read explains most samples, a remainder smaller than this waits for more."""
 
@@ -49,15 +58,16 @@ _REMAINDER_M2: Final = 1.0
 class _Write:
     tile: int
     write_class: WriteClass
-    started_s: float
     request: ReadRequest | None = None
     delta: Delta | None = None
     target: int = 0
     deadline_s: float = 0.0
     is_answered: bool = True
-    """The target has replied since the last transmission, so the deadline is not a timeout."""
+    """No reply is awaited, so the deadline is that of the next transmission and not a timeout."""
     timeout_count: int = 0
     is_payload_sent: bool = False
+    first_request: tuple[int, float] | None = None
+    """The target and the time of the first transmission since the last reply."""
 
 
 class TileWriter:
@@ -76,18 +86,35 @@ class TileWriter:
         self._revalidator = revalidator
         self._reader = TileReader(context, directory)
         self._writes: dict[int, _Write] = {}
+        self._replies: dict[int, ReadReply] = {}
+        self._round_trips: dict[int, RoundTripEstimator] = defaultdict(
+            lambda: RoundTripEstimator(_INITIAL_ROUND_TRIP_S)
+        )
         self.backlog_sent_bytes = 0
         """Coded deltas of the backlog, each counted once."""
 
-    def __len__(self) -> int:
-        return len(self._writes)
+    def __contains__(self, tile: int) -> bool:
+        return tile in self._writes
 
     @property
     def nbytes(self) -> int:
-        return self._reader.nbytes + len(self._writes) * _WRITE_BYTES
+        return (
+            self._reader.nbytes
+            + len(self._writes) * _WRITE_BYTES
+            + len(self._round_trips) * _ESTIMATOR_BYTES
+            + sum(_WRITE_BYTES + len(reply.view.data) for reply in self._replies.values())
+        )
+
+    @property
+    def has_replies(self) -> bool:
+        """While this holds, call `process_reply` instead of `poll` and `suspend_writes`."""
+        return bool(self._replies)
+
+    def get_round_trip_s(self, shard: int) -> float:
+        return self._round_trips[shard].smoothed_s
 
     def count_active_writes(self, write_class: WriteClass) -> int:
-        """Count the writes in `write class`, except those stalled on an unreachable shard."""
+        """Count the writes in `write_class`, except those stalled on an unreachable shard."""
         return sum(
             w.write_class is write_class and w.timeout_count < 2 for w in self._writes.values()
         )
@@ -99,20 +126,18 @@ class TileWriter:
         write = self._writes.get(tile)
         return write.delta.nbytes if write and write.delta else 0
 
-    def can_start(self, now: float, tile: int, write_class: WriteClass) -> bool:
-        """A shard gets one request at a time until it answers.
-
-        A slow shard gets one per write class, since more would only lengthen its queues. Backlog is
-        exempt: it is finite, and its grants go first.
-        """
-        route = self._directory.get_tile_route(tile)
-        if tile in self._writes:
-            return False
-        writes = self._list_shard_writes(self._get_shard(tile))
-        if route.timeout_count or route.min_index is None:
-            return not writes
-        is_slow = route.round_trip_s > _SLOW_ROUND_TRIP_S and write_class is not WriteClass.BACKLOG
-        return not (is_slow and any(write.write_class is write_class for write in writes))
+    def count_free_slots(self, shard: int, write_class: WriteClass) -> int:
+        """A shard has one unanswered batch per write class, and one probe while it is silent."""
+        writes = self._list_shard_writes(shard)
+        is_silent = self._directory.get_route(shard).timeout_count > 0
+        if any(is_silent or (w.write_class is write_class and not w.is_answered) for w in writes):
+            return 0
+        free_count = min(
+            1 if is_silent else _MAX_BATCH_TILE_COUNT,
+            write_class.window - self.count_active_writes(write_class),
+            _MAX_WRITE_COUNT - len(self._writes),
+        )
+        return max(0, free_count)
 
     def load_cached_base(self, tile: int) -> tuple[int, TileView] | None:
         return self._reader.load_cached_base(tile)
@@ -130,13 +155,13 @@ class TileWriter:
     ) -> None:
         """Fetch the base of `tile`. A delta follows if the scout's evidence calls for one."""
         request = self._reader.create_request(tile, write_priority)
-        write = self._writes[tile] = _Write(tile, write_class, now, request)
+        write = self._writes[tile] = _Write(tile, write_class, request)
         self._transmit(now, write, sends_payload=False)
 
     def query_outcome(self, now: float, delta: Delta, write_class: WriteClass) -> None:
         """Write a delta that was fitted on a cached base; the payload follows only if needed."""
         write = self._writes[delta.submit.tile] = _Write(
-            delta.submit.tile, write_class, now, delta=delta
+            delta.submit.tile, write_class, delta=delta
         )
         self._evidence.record_submit(delta)
         self._transmit(now, write, sends_payload=False)
@@ -145,21 +170,34 @@ class TileWriter:
         """Cancel reads when the link is lost. Sent deltas are offered once it is back."""
         self._writes = {tile: write for tile, write in self._writes.items() if write.delta}
         for write in self._writes.values():
-            write.is_answered, write.deadline_s = True, 0.0
+            write.is_answered, write.deadline_s, write.first_request = True, -math.inf, None
 
     def poll(self, now: float) -> None:
-        for write in [write for write in self._writes.values() if now >= write.deadline_s]:
-            if write.is_answered:
-                self._transmit(now, write, sends_payload=False)
-            elif self._context.mesh.is_queued(write.target, write.tile):
+        for write in [
+            w for w in self._writes.values() if now >= w.deadline_s and not w.is_answered
+        ]:
+            if self._context.mesh.is_queued(write.target, write.tile):
                 write.deadline_s = now + _RETRY_DELAY_S
             else:
-                self._handle_timeout(now, write)
+                self._handle_timeout(write)
+        for write in [w for w in self._writes.values() if now >= w.deadline_s]:
+            shard = self._get_shard(write.tile)
+            probes = (w for w in self._list_shard_writes(shard) if now < w.deadline_s)
+            probe = next(probes, None) if self._directory.get_route(shard).timeout_count else None
+            if probe is None:
+                self._transmit(now, write, sends_payload=False)
+            else:
+                write.timeout_count = max(write.timeout_count, probe.timeout_count)
+
+    def process_reply(self, now: float) -> None:
+        """Fit at most one delta, so that the radio is served in between."""
+        self._handle_read_reply(now, self._replies.pop(next(iter(self._replies))))
 
     def handle_message(self, now: float, source: int, message: Message) -> None:
         match message:
-            case ReadReply():
-                self._handle_read_reply(now, message)
+            case ReadReply() if write := self._find_read(message.request_id):
+                self._record_answer(now, source, write)
+                self._replies[write.tile] = message
             case Outcome():
                 self._handle_outcome(now, source, message)
             case Unavailable():
@@ -179,6 +217,16 @@ class TileWriter:
             None,
         )
 
+    def _record_answer(self, now: float, source: int, write: _Write) -> None:
+        """A late answer from the first target counts in full, and makes it the target again."""
+        shard, first_request = self._get_shard(write.tile), write.first_request
+        route, write.first_request = self._directory.get_route(shard), None
+        if first_request is not None and first_request[0] == source:
+            self._round_trips[shard].add_sample(min(now - first_request[1], _MAX_TIMEOUT_S))
+            route.candidates.insert(0, source)
+        if route.target == source:
+            self._directory.record_answer(shard)
+
     def _transmit(self, now: float, write: _Write, *, sends_payload: bool) -> None:
         message: ReadRequest | Submit | OutcomeQuery | None = write.request
         if write.delta is not None:
@@ -191,39 +239,51 @@ class TileWriter:
         assert message is not None
         route = self._directory.get_tile_route(write.tile)
         write.target = route.target
+        write.first_request = write.first_request or (write.target, now)
         # Finishing a write frees a grant and memory, so it precedes new reads.
         traffic_class, priority = (
             write.write_class.traffic_class,
             write.write_class.mesh_priority + bool(write.delta),
         )
-        is_queued = self._context.send_message(
+        self._context.send_message(
             now, write.target, message, traffic_class, key=write.tile, priority=priority
         )
-        write.is_answered = not is_queued
-        if is_queued and isinstance(message, Submit) and not write.is_payload_sent:
+        write.is_answered = False
+        if isinstance(message, Submit) and not write.is_payload_sent:
             write.is_payload_sent = True
             if write.write_class is WriteClass.BACKLOG:
                 self.backlog_sent_bytes += len(message.payload)
-        hop_count = min(16.0, self._context.mesh.estimate_cost(write.target))
+        cost = self._context.mesh.estimate_cost(write.target)
+        min_timeout_s = _MIN_TIMEOUT_S + _TIMEOUT_PER_HOP_S * (cost if cost < math.inf else 0)
+        round_trip = self._round_trips[self._get_shard(write.tile)]
         backoff = 1 + 0.5 * min(write.timeout_count, 4) * self._context.platform.random.random()
-        round_trip_s = max(route.round_trip_s, _TIMEOUT_PER_HOP_S * hop_count)
         backoff *= max(1.0, _SLOW_RADIO_KBIT_S / self._context.plan.radio.bitrate_kbit_s)
-        write.deadline_s = now + backoff * (_TIMEOUT_S + round_trip_s)
+        write.deadline_s = now + backoff * round_trip.get_timeout_s(min_timeout_s, _MAX_TIMEOUT_S)
 
-    def _handle_timeout(self, now: float, write: _Write) -> None:
+    def _handle_timeout(self, write: _Write) -> None:
         write.timeout_count += 1
+        write.is_answered = True
         self._directory.record_timeout(self._get_shard(write.tile), write.target)
         if write.request is not None and write.timeout_count >= _MAX_READ_ATTEMPT_COUNT:
             self._reader.record_unavailable(write.tile)
             del self._writes[write.tile]
-        else:
-            self._transmit(now, write, sends_payload=write.timeout_count == 1)
 
     def _handle_redirect(self, now: float, source: int, redirect: Redirect) -> None:
+        """`source` has dropped the requests, so repeating them adds no load."""
         self._directory.handle_redirect(source, redirect)
         for write in self._list_shard_writes(redirect.shard):
-            if write.target == source and not write.is_answered:
+            if write.target != source or write.is_answered:
+                continue
+            route, write.first_request = self._directory.get_route(redirect.shard), None
+            if (
+                route.target == redirect.leader
+                and route.timeout_count <= _MAX_PROMPT_REDIRECT_COUNT
+            ):
+                sends_payload = write.is_payload_sent and not write.timeout_count
+                self._transmit(now, write, sends_payload=sends_payload)
+            else:
                 write.is_answered = True
+                write.timeout_count += redirect.leader is None
                 write.deadline_s = now + (_RETRY_DELAY_S if redirect.leader is None else 0.0)
 
     def _handle_unavailable(self, now: float, source: int, message: Unavailable) -> None:
@@ -232,7 +292,8 @@ class TileWriter:
             return
         write.is_answered = True
         if message.queued:
-            write.timeout_count = self._directory.get_tile_route(write.tile).timeout_count = 0
+            self._record_answer(now, source, write)
+            write.timeout_count = 0
             write.deadline_s = now + _QUEUED_RETRY_DELAY_S
         else:
             self._reader.record_unavailable(write.tile)
@@ -247,9 +308,6 @@ class TileWriter:
             return
         tile, is_granted = write.tile, write.request.write_priority > 0
         write.request, write.timeout_count = None, 0
-        route = self._directory.get_tile_route(tile)
-        round_trip_s = min(now - write.started_s, _MAX_ROUND_TRIP_S)
-        route.round_trip_s += 0.3 * (round_trip_s - route.round_trip_s)
         view = self._reader.accept_reply(reply)
         if view is not None:
             self._revalidator.record_read(tile, coded.version)
@@ -262,17 +320,17 @@ class TileWriter:
         del self._writes[tile]
         if is_granted:
             self._context.send_message(
-                now, write.target, Release(tile), TrafficClass.DELTA, priority=3
+                now, write.target, Release(tile), TrafficClass.DELTA, key=tile, priority=3
             )
 
     def _check_novelty(self, now: float, tile: int, view: TileView) -> bool:
         """Return whether the evidence on `tile` adds enough to `view`, or corrects enough of it."""
         pending_tiles = self._evidence.pending
         pending = pending_tiles.get(tile)
-        before_m2 = pending.novelty_m2 if pending else 0.0
+        before_m2, was_checked = (pending.novelty_m2, pending.is_checked) if pending else (0, True)
         self._evidence.record_view(now, tile, view)
         after_m2 = pending_tiles[tile].novelty_m2 if tile in pending_tiles else 0.0
-        if pending is not None:
+        if pending is not None and not was_checked:
             self._forecast.record_read(pending, before_m2, after_m2)
         return after_m2 >= max(MIN_NOVELTY_M2, min(_REMAINDER_M2, before_m2 / 2))
 
@@ -287,14 +345,16 @@ class TileWriter:
         )
         if write is None or write.delta is None:
             return
+        self._record_answer(now, source, write)
+        shard = self._get_shard(write.tile)
         if outcome.status == Status.BUSY:
-            write.is_answered, write.deadline_s = True, now + 2 * _RETRY_DELAY_S
+            write.is_answered = True
+            write.deadline_s = now + _RETRY_DELAY_S + self.get_round_trip_s(shard)
         elif outcome.status == Status.UNKNOWN:
             if source == write.target and not self._context.mesh.is_queued(source, write.tile):
                 self._transmit(now, write, sends_payload=True)
         else:
             del self._writes[write.tile]
-            self._directory.get_tile_route(write.tile).timeout_count = 0
             self._reader.record_version(write.tile, outcome.version)
             if outcome.status == Status.APPLIED:
                 self._revalidator.record_own_version(write.tile, outcome.version)

@@ -1,38 +1,50 @@
-"""Decides when a tile's buffered samples are worth a write.
+"""Decides which tiles of a shard are written together, and when.
 
-A write costs about eight messages whatever it carries, and waiting costs the tablet the new surface
-for that long. So a tile is written once its new area times its mean age reaches a flush threshold,
-which rises with the round trip to its shard. Every tile is written eventually.
+Each tile of a batch costs air time, and waiting costs the tablet the new surface for that long. So
+a tile is due once its new area times its mean age reaches a flush threshold. A batch costs eight
+packets whatever it carries, so due tiles wait for others by the same rule. Both thresholds rise
+with the round trip to the shard. Every tile is written eventually.
 """
 
+from collections import Counter
+from collections.abc import Iterable
 from enum import Enum
-from typing import Final
+from typing import Final, NamedTuple
 
 from tilemesh.nodes.scout.evidence import PendingTile
 from tilemesh.protocol.hardware import TrafficClass
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.replication.admission.grants import REDUNDANT_PRIORITY
 
-_FLUSH_THRESHOLD_M2_S: Final = 0.6
+_FLUSH_THRESHOLD_M2_S: Final = 1.0
 """Per tile that a replica's radio must serve, at 250 kbit/s: small sites have air time to spare."""
 _MIN_FLUSH_THRESHOLD_M2_S: Final = 2.0
-_IDLE_ROUND_TRIP_S: Final = 0.5
+_BATCH_THRESHOLD_FACTOR: Final = 1.5
+_IDLE_ROUND_TRIP_S: Final = 1.0
 _MAX_THRESHOLD_FACTOR: Final = 8.0
-_SETTLE_S: Final = 5.0
-_SETTLED_DISCOUNT: Final = 3.0
+_SETTLE_S: Final = 1.5
+_SETTLED_DISCOUNT: Final = 5.0
 """Waiting saves no write once the tile has stopped growing."""
-_REDUNDANT_WAIT_S: Final = 5.0
+_PIGGYBACK_SHARE: Final = 0.6
+"""A tile that has waited this share of its time joins a batch that leaves anyway."""
+_MAX_WAIT_SHARE: Final = 2.5
+"""A tile that has waited this multiple of its time needs no others."""
+REDUNDANT_WAIT_S: Final = 2.0
 
 _SEGMENT_S: Final = 8.0
 _SEGMENT_COUNT: Final = 32
 _PRIOR_AREA_M2: Final = 1.0
+_MAPPED_SHARE: Final = 0.15
+"""A segment with less new surface than this share is mapped: the rest is mostly sensor noise."""
+_PROBE_COUNT: Final = 2
+"""Per batch and segment: the unread tiles that are read while they are likely to be mapped."""
 
 
 class WriteClass(Enum):
     """Why a tile is written, which decides its share of the radios and of the write grants."""
 
-    FRESH = (TrafficClass.DELTA, 2, 6, 32)
-    BACKLOG = (TrafficClass.BACKLOG, 2, 6, 16)
+    FRESH = (TrafficClass.DELTA, 2, 32, 32)
+    BACKLOG = (TrafficClass.BACKLOG, 2, 16, 16)
     REDUNDANT = (TrafficClass.BACKLOG, 0, 6, REDUNDANT_PRIORITY)
 
     def __init__(
@@ -45,11 +57,19 @@ class WriteClass(Enum):
         self.write_priority = write_priority
 
 
+class Candidate(NamedTuple):
+    tile: int
+    pending: PendingTile
+    novelty_m2: float
+    """As forecast."""
+    due_s: float
+
+
 class NoveltyForecast:
     """Predicts how much of an unread tile is unmapped, from tiles seen at about the same time.
 
-    Most scouts cross the entrance and the stairwells after others have mapped them. One read per
-    segment of the flight tells such a segment from new ground.
+    Most scouts cross the entrance and the stairwells after others have mapped them. A few reads per
+    segment of the flight tell such a segment from new ground.
     """
 
     nbytes: Final = 200 * _SEGMENT_COUNT
@@ -58,10 +78,19 @@ class NoveltyForecast:
         self._areas_m2: dict[int, tuple[float, float]] = {}
         """Per segment, the novelty of its tiles before and after their first reads."""
 
-    def get_unknown_segment(self, pending: PendingTile) -> int | None:
-        """Return the segment of `pending` if no read has told anything about it."""
-        segment = _get_segment(pending)
-        return None if pending.is_checked or segment in self._areas_m2 else segment
+    def limit_probes(self, candidates: Iterable[Candidate]) -> list[Candidate]:
+        """Omit the unread tiles beyond `_PROBE_COUNT` of each segment that seems to be mapped."""
+        probe_counts: Counter[int] = Counter()
+        selected = []
+        for candidate in candidates:
+            segment = _get_segment(candidate.pending)
+            nearest = min(self._areas_m2, key=lambda other: abs(other - segment), default=None)
+            is_mapped = nearest is None or self._get_new_share(nearest) < _MAPPED_SHARE
+            is_probe = is_mapped and not candidate.pending.is_checked
+            probe_counts[segment] += is_probe
+            if not is_probe or probe_counts[segment] <= _PROBE_COUNT:
+                selected.append(candidate)
+        return selected
 
     def record_read(self, pending: PendingTile, before_m2: float, after_m2: float) -> None:
         segment = _get_segment(pending)
@@ -73,8 +102,12 @@ class NoveltyForecast:
     def predict_novelty(self, pending: PendingTile) -> float:
         if pending.is_checked:
             return pending.novelty_m2
-        before_m2, after_m2 = self._areas_m2.get(_get_segment(pending), (1.0, 1.0))
-        return pending.novelty_m2 * after_m2 / before_m2
+        share = self._get_new_share(_get_segment(pending))
+        return pending.novelty_m2 * share * min(1.0, share / _MAPPED_SHARE)
+
+    def _get_new_share(self, segment: int) -> float:
+        before_m2, after_m2 = self._areas_m2.get(segment, (1.0, 1.0))
+        return after_m2 / before_m2
 
 
 def _get_segment(pending: PendingTile) -> int:
@@ -88,15 +121,24 @@ def compute_flush_threshold(plan: MissionPlan, round_trip_s: float) -> float:
     return max(_MIN_FLUSH_THRESHOLD_M2_S, _FLUSH_THRESHOLD_M2_S * load) * congestion
 
 
-def compute_priority(
-    now: float, pending: PendingTile, novelty_m2: float, flush_threshold: float
-) -> float:
-    """Return the cost of the wait so far over `flush_threshold`; the tile is due at 1."""
-    if now - pending.grown_s >= _SETTLE_S:
-        flush_threshold /= _SETTLED_DISCOUNT
-    return novelty_m2 * (now - pending.mean_seen_s) / flush_threshold
+def compute_due_time(pending: PendingTile, novelty_m2: float, flush_threshold: float) -> float:
+    wait_s = flush_threshold / novelty_m2
+    settled_s = max(pending.grown_s + _SETTLE_S, pending.mean_seen_s + wait_s / _SETTLED_DISCOUNT)
+    return min(pending.mean_seen_s + wait_s, settled_s)
 
 
-def compute_redundant_priority(now: float, pending: PendingTile) -> float:
-    """With `send_redundant`, evidence that adds nothing is written too, the oldest first."""
-    return (now - pending.first_seen_s) / _REDUNDANT_WAIT_S
+def select_batch(
+    now: float, candidates: Iterable[Candidate], flush_threshold: float
+) -> list[Candidate]:
+    """Return those of one shard's `candidates` to write now, the largest first."""
+
+    def has_waited(candidate: Candidate, share: float) -> bool:
+        seen_s = candidate.pending.mean_seen_s
+        return now - seen_s >= share * (candidate.due_s - seen_s)
+
+    batch = [candidate for candidate in candidates if has_waited(candidate, _PIGGYBACK_SHARE)]
+    waiting_cost = sum(c.novelty_m2 * max(0.0, now - c.due_s) for c in batch)
+    is_overdue = any(has_waited(candidate, _MAX_WAIT_SHARE) for candidate in batch)
+    if is_overdue or waiting_cost >= _BATCH_THRESHOLD_FACTOR * flush_threshold:
+        return sorted(batch, key=lambda candidate: (-candidate.novelty_m2, candidate.due_s))
+    return []
