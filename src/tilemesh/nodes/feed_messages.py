@@ -1,10 +1,12 @@
 """Messages of the tablet's feed, which replicas push under a subscription per shard."""
 
+from collections.abc import Iterable
 from typing import Final
 
 import msgspec
 
 from tilemesh.protocol.messages import CodedView, Message, Quality, Unsigned
+from tilemesh.protocol.mission import MissionPlan
 
 
 class StoredVersion(msgspec.Struct, frozen=True, array_like=True):
@@ -32,7 +34,7 @@ class FeedAck(Message, frozen=True, tag=17):
     shard: Unsigned
     epoch: Unsigned
     sequences: tuple[Unsigned, ...]
-    """The batches received. The tablet has stored their views, except as `holdings` says."""
+    """The batches whose views the tablet has stored, except as `stored_versions` says."""
     stored_versions: tuple[StoredVersion, ...]
     accepts_refinements: bool
     """False while new geometry needs most of the tablet's radio."""
@@ -52,7 +54,7 @@ class FeedViews(Message, frozen=True, tag=18):
 class FeedStatus(Message, frozen=True, tag=19):
     shard: Unsigned
     epoch: Unsigned
-    """0 if the sender has no subscription for `shard`."""
+    """0 if the sender has no subscription. With `is_connected`, a leader asks for one."""
     is_connected: bool
     """The sender is caught up and in contact with a majority of the shard."""
     pending_count: Unsigned
@@ -68,7 +70,19 @@ class PositionReport(Message, frozen=True, tag=20):
     """Node id, seconds since the relay heard that node, and x, y, z in `POSITION_UNIT_M`."""
 
 
-VIEW_HEADER_BYTES: Final = 20
+def compute_window_bytes(plan: MissionPlan, shard_count: int) -> float:
+    """Return the bytes of one priority that a shard's feed may have unacknowledged."""
+    return _IN_FLIGHT_S * plan.radio.bytes_per_s / shard_count
+
+
+def count_view_bytes(views: Iterable[CodedView]) -> int:
+    return sum(_VIEW_HEADER_BYTES + len(view.data) for view in views)
+
+
+MAX_ACK_DELAY_S: Final = 4.0
+_IN_FLIGHT_S: Final = 2.0
+"""The windows of all shards add up to this much of the tablet's bit rate."""
+_VIEW_HEADER_BYTES: Final = 12
 """The typical size of a `CodedView` without its data."""
 POSITION_UNIT_M: Final = 0.5
 FEED_MESSAGE_TYPES: Final = (Subscribe, FeedAck, FeedViews, FeedStatus, PositionReport)

@@ -10,12 +10,13 @@ from typing import Any, Final
 
 from tilemesh.model.field.views import TileView
 from tilemesh.nodes.feed_messages import (
-    VIEW_HEADER_BYTES,
     FeedAck,
     FeedStatus,
     FeedViews,
     StoredVersion,
     Subscribe,
+    compute_window_bytes,
+    count_view_bytes,
 )
 from tilemesh.nodes.mesh_node import NodeContext
 from tilemesh.nodes.replica.feed_schedule import (
@@ -26,18 +27,17 @@ from tilemesh.nodes.replica.feed_schedule import (
 )
 from tilemesh.nodes.view_cache import CachedView, ViewCache
 from tilemesh.protocol.hardware import TrafficClass
-from tilemesh.protocol.messages import CodedView, Quality
+from tilemesh.protocol.messages import CodedView, Quality, ViewId
 from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.replication.service import ReplicationService
 
 _TICK_S: Final = 0.25
 _IDLE_TICK_S: Final = 1.0
 _SUBSCRIPTION_TIMEOUT_S: Final = 40.0
-_BATCH_TIMEOUT_S: Final = 15.0
+_ANNOUNCEMENT_INTERVAL_S: Final = 3.0
 _CACHE_BYTES: Final = 160_000
-_BATCH_BYTES: Final = 400
-_IN_FLIGHT_S: Final = 2.0
-"""The windows of all shards add up to this much of the tablet's bit rate."""
+_MIN_BATCH_BYTES: Final = 400
+_MAX_BATCH_BYTES: Final = 800
 
 
 class Feed:
@@ -52,6 +52,7 @@ class Feed:
         self._view_bytes = dict.fromkeys(FeedPriority, 0)
         self._timeout_count = 0
         self._subscription_bytes = 0
+        self._announcement_s = -math.inf
         self.deadline_s = math.inf
 
     @property
@@ -86,7 +87,7 @@ class Feed:
                 min_index=request.min_index,
                 renewed_s=now,
                 tiles=context.placement.get_tiles(request.shard),
-                window_bytes=_IN_FLIGHT_S * context.plan.radio.bytes_per_s / shard_count,
+                window_bytes=compute_window_bytes(context.plan, shard_count),
                 flush_threshold=compute_flush_threshold(context.plan),
                 sequence=context.platform.random.getrandbits(31),
             )
@@ -114,10 +115,13 @@ class Feed:
             self._send_status(now, ack.shard)
 
     def record_change(self, now: float, tile: int) -> None:
-        subscription = self._subscriptions.get(self._context.placement.tile_shards[tile])
+        shard = self._context.placement.tile_shards[tile]
+        subscription = self._subscriptions.get(shard)
         if subscription is not None:
             self._record_version(now, subscription, tile)
             self.deadline_s = min(self.deadline_s, now + _TICK_S)
+        elif now >= self._announcement_s:
+            self._announce_leadership(now, shard)
 
     def poll(self, now: float) -> None:
         self.deadline_s = now + _IDLE_TICK_S if self._subscriptions else math.inf
@@ -175,11 +179,10 @@ class Feed:
                 self._record_version(now, subscription, stored_version.tile)
 
     def _expire_batches(self, now: float, subscription: Subscription) -> None:
-        for sequence, batch in list(subscription.batches.items()):
-            if now - batch.sent_s > _BATCH_TIMEOUT_S + subscription.round_trip_s:
-                self._timeout_count += 1
-                for tile in subscription.pop_batch(now, sequence):
-                    self._record_version(now, subscription, tile)
+        for sequence in subscription.list_expired_batches(now):
+            self._timeout_count += 1
+            for tile in subscription.pop_batch(now, sequence):
+                self._record_version(now, subscription, tile)
 
     def _send_batch(self, now: float, subscription: Subscription) -> bool:
         """Send at most one message, so that the radio is served in between."""
@@ -187,20 +190,22 @@ class Feed:
             subscription.record_gain(now, tile, self._measure_gain(subscription, tile))
         priority, tiles = subscription.select_tiles(now)
         coded_views, entries, message_bytes = [], {}, 0
+        max_bytes = min(max(subscription.window_bytes, _MIN_BATCH_BYTES), _MAX_BATCH_BYTES)
         for tile in tiles:
-            if message_bytes < _BATCH_BYTES and (
+            if message_bytes < max_bytes and (
                 view := self._encode_view(subscription, tile, priority)
             ):
                 coded, entries[tile] = view
                 coded_views.append(coded)
-                message_bytes += len(coded.data) + VIEW_HEADER_BYTES
+                message_bytes = count_view_bytes(coded_views)
         info = self._service.get_shard_info(now, subscription.shard)
         if info is None or not entries:
             return False
         sequence, is_refinement = subscription.sequence + 1, priority == FeedPriority.REFINEMENT
         message = FeedViews(sequence, info.applied_index, is_refinement, tuple(coded_views))
+        traffic_class = TrafficClass.APPEARANCE if is_refinement else TrafficClass.FEED
         if not self._context.send_message(
-            now, TABLET_ID, message, TrafficClass.FEED, priority=priority
+            now, TABLET_ID, message, traffic_class, priority=priority
         ):
             return False
         subscription.record_batch(sequence, SentBatch(now, priority, message_bytes, entries))
@@ -208,21 +213,30 @@ class Feed:
         self._view_bytes[priority] += sum(len(coded.data) for coded in coded_views)
         return True
 
-    def _load_reference(self, subscription: Subscription, tile: int) -> TileView | None:
-        """Return the tablet's view of `tile`, if this replica still has it."""
-        held, entry = (
-            subscription.get_stored_version(tile),
-            self._acknowledged_views.get_entry(tile),
+    def _load_reference(
+        self, subscription: Subscription, tile: int
+    ) -> tuple[ViewId, TileView] | tuple[None, None]:
+        """Return the tablet's view of `tile`, unless it is gone or a later one was rejected."""
+        held, name = subscription.get_stored_version(tile), self._acknowledged_views.get_name(tile)
+        if name is not None and (name.version, name.quality) == (held.version, held.quality):
+            return name, self._acknowledged_views.load_view(tile)
+        is_rejected = name is not None and (name.version, name.quality) > (
+            held.version,
+            held.quality,
         )
-        if entry is None or held != StoredVersion(tile, entry.name.version, entry.name.quality):
-            return None
-        return self._acknowledged_views.load_view(tile)
+        if is_rejected or not held.version:
+            return None, None
+        state = self._service.load_state(tile, held.version)
+        if state is None:
+            return None, None
+        name = ViewId(held.version, state.digest, held.quality)
+        return name, self._context.model.build_view(state, held.quality)
 
     def _measure_gain(self, subscription: Subscription, tile: int) -> float:
         state, model = self._service.load_state(tile), self._context.model
         if state is None:
             return 0.0
-        reference = self._load_reference(subscription, tile)
+        _, reference = self._load_reference(subscription, tile)
         quality = Quality.GEOMETRY if reference is None else reference.quality
         return model.measure_gain(model.build_view(state, quality), reference)
 
@@ -237,16 +251,19 @@ class Feed:
             subscription.get_stored_version(tile).quality,
         )
         model = self._context.model
-        view, reference = model.build_view(state, quality), self._load_reference(subscription, tile)
-        coded = CodedView(
-            tile,
-            self._service.get_tile_version(tile),
-            state.digest,
-            quality,
-            model.encode_view(view, reference),
-            None if reference is None else self._acknowledged_views.get_name(tile),
-        )
+        view, version = model.build_view(state, quality), self._service.get_tile_version(tile)
+        reference_name, reference = self._load_reference(subscription, tile)
+        data = model.encode_view(view, reference)
+        coded = CodedView(tile, version, state.digest, quality, data, reference_name)
         return coded, self._acknowledged_views.create_entry(coded, view)
+
+    def _announce_leadership(self, now: float, shard: int) -> None:
+        """Spare the tablet the search for a new leader that has something to send."""
+        context, info = self._context, self._service.get_shard_info(now, shard)
+        if info is not None and info.leader == context.node_id:
+            self._announcement_s = now + _ANNOUNCEMENT_INTERVAL_S
+            status, key = FeedStatus(shard, 0, True, 0, b""), ("status", shard)
+            context.send_message(now, TABLET_ID, status, TrafficClass.CONTROL, key=key)
 
     def _send_status(self, now: float, shard: int) -> None:
         subscription = self._subscriptions.get(shard)

@@ -17,7 +17,8 @@ from typing import Any, Final, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from tilemesh.nodes.feed_messages import StoredVersion
+from tilemesh.network.round_trip import RoundTripEstimator
+from tilemesh.nodes.feed_messages import MAX_ACK_DELAY_S, StoredVersion
 from tilemesh.nodes.view_cache import CachedView
 from tilemesh.protocol.messages import Quality
 from tilemesh.protocol.mission import MissionPlan
@@ -30,7 +31,9 @@ _FLUSH_THRESHOLD_M2_S: Final = 0.004
 _MIN_FLUSH_THRESHOLD_M2_S: Final = 0.5
 _BATCH_FLUSH_THRESHOLD: Final = 4.0
 """Due tiles wait for others of the shard until their waiting costs add up to this many views."""
-_IDLE_ROUND_TRIP_S: Final = 2.0
+_IDLE_ROUND_TRIP_S: Final = MAX_ACK_DELAY_S + 0.5
+_MIN_TIMEOUT_S: Final = 12.0
+_MAX_TIMEOUT_S: Final = 40.0
 _MAX_THRESHOLD_FACTOR: Final = 16.0
 _FIRST_REFINEMENT_S: Final = 10.0
 _REFINEMENT_INTERVAL_S: Final = 60.0
@@ -41,7 +44,7 @@ _SMALL_GAIN_M2: Final = 1.0
 """A tile with a smaller unsent gain is compared with the held view only once per interval."""
 _MAX_TILES_PER_CALL: Final = 64
 """Bounds the time and the memory that one call takes in a large shard."""
-_FIXED_BYTES: Final = 1000
+_FIXED_BYTES: Final = 1500
 _SENT_VIEW_BYTES: Final = 500
 
 _TILE_ROW: Final = np.dtype(
@@ -93,12 +96,13 @@ class Subscription:
     sequence: int
     """Of the last batch. It starts at random, so that no other subscription's ack matches."""
     accepts_refinements: bool = False
-    round_trip_s: float = 0.0
     batches: dict[int, SentBatch] = field(default_factory=dict)
     _rows: NDArray[Any] = field(init=False)
+    _round_trips: dict[FeedPriority, RoundTripEstimator] = field(init=False)
 
     def __post_init__(self) -> None:
         self._rows = np.zeros(len(self.tiles), _TILE_ROW)
+        self._round_trips = {p: RoundTripEstimator(MAX_ACK_DELAY_S) for p in FeedPriority}
 
     def __contains__(self, tile: int) -> bool:
         index = bisect.bisect_left(self.tiles, tile)
@@ -155,21 +159,29 @@ class Subscription:
             elif not row["refine_after_s"]:
                 row["refine_after_s"] = batch.sent_s + _FIRST_REFINEMENT_S
 
+    def list_expired_batches(self, now: float) -> list[int]:
+        return [
+            sequence
+            for sequence, (sent_s, priority, *_) in self.batches.items()
+            if now - sent_s
+            > self._round_trips[priority].get_timeout_s(_MIN_TIMEOUT_S, _MAX_TIMEOUT_S)
+        ]
+
     def pop_batch(self, now: float, sequence: int) -> dict[int, CachedView]:
         """Remove an acknowledged or expired batch, and return its views."""
         batch = self.batches.pop(sequence, None)
         if batch is None:
             return {}
-        if batch.priority != FeedPriority.REFINEMENT:
-            self.round_trip_s += 0.5 * (now - batch.sent_s - self.round_trip_s)
+        self._round_trips[batch.priority].add_sample(now - batch.sent_s)
         for tile in batch.views:
             self._get_row(tile)["is_in_flight"] = False
         return batch.views
 
     def select_tiles(self, now: float) -> tuple[FeedPriority, list[int]]:
         """Return the most urgent kind of tile that is due and within its window, best first."""
+        round_trip_s = self._round_trips[FeedPriority.GEOMETRY].smoothed_s
         threshold_factor = min(
-            _MAX_THRESHOLD_FACTOR, max(1.0, self.round_trip_s / _IDLE_ROUND_TRIP_S) ** 2
+            _MAX_THRESHOLD_FACTOR, max(1.0, round_trip_s / _IDLE_ROUND_TRIP_S) ** 2
         )
         flush_threshold = self.flush_threshold * threshold_factor
         rows, gains_m2 = self._rows, self._rows["gain_m2"]
@@ -188,9 +200,9 @@ class Subscription:
             return FeedPriority.GEOMETRY, due_tiles if self._has_room(FeedPriority.GEOMETRY) else []
         if not (self.accepts_refinements and self._has_room(FeedPriority.REFINEMENT)):
             return FeedPriority.REFINEMENT, []
-        return FeedPriority.REFINEMENT, due_tiles + self._list_tiles(
-            is_unsent & is_refinable & ~is_due
-        )
+        # A refinement can wait long in the mesh, so it carries no large gain.
+        is_small = is_unsent & ~(gains_m2 >= _SMALL_GAIN_M2)
+        return FeedPriority.REFINEMENT, self._list_tiles(is_small & (is_refinable | is_due))
 
     def _get_row(self, tile: int) -> Any:
         return self._rows[bisect.bisect_left(self.tiles, tile)]

@@ -7,10 +7,10 @@ from typing import Any, Final
 
 from tilemesh.model.scene_model import SceneModel
 from tilemesh.nodes.feed_messages import (
-    VIEW_HEADER_BYTES,
     FeedStatus,
     FeedViews,
     PositionReport,
+    count_view_bytes,
 )
 from tilemesh.nodes.mesh_node import MeshNode
 from tilemesh.nodes.position_reporter import compute_silence_timeout
@@ -137,7 +137,7 @@ class Tablet(MeshNode):
         self._view_s = now
         self._view_bytes += view_bytes
         if not batch.is_refinement:
-            self._recent_geometry_bytes += view_bytes + VIEW_HEADER_BYTES * len(batch.views)
+            self._recent_geometry_bytes += count_view_bytes(batch.views)
         subscription, *others = {self._find_subscription(coded.tile) for coded in batch.views}
         if subscription is not None and not others and subscription.accepts_index(batch.index):
             rejected_tiles = [view.tile for view in batch.views if not self._store_view(now, view)]

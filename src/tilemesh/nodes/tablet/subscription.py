@@ -3,23 +3,32 @@
 import math
 from typing import Final
 
-from tilemesh.nodes.feed_messages import FeedAck, FeedStatus, FeedViews, StoredVersion, Subscribe
+from tilemesh.network.round_trip import RoundTripEstimator
+from tilemesh.nodes.feed_messages import (
+    MAX_ACK_DELAY_S,
+    FeedAck,
+    FeedStatus,
+    FeedViews,
+    StoredVersion,
+    Subscribe,
+    compute_window_bytes,
+    count_view_bytes,
+)
 from tilemesh.nodes.mesh_node import NodeContext
 from tilemesh.nodes.shard_directory import ShardDirectory
 from tilemesh.nodes.view_cache import ViewCache
 from tilemesh.protocol.hardware import TrafficClass
 from tilemesh.protocol.messages import Message, Quality, ReadRequest, Redirect, ViewId
 
-_ACK_DELAY_S: Final = 0.5
-_ACTIVE_POLL_INTERVAL_S: Final = 5.0
-_IDLE_POLL_INTERVAL_S: Final = 10.0
-_MAX_POLL_INTERVAL_S: Final = 14.0
-_POLLS_PER_S: Final = 10.0
-"""Over all shards, unless that exceeds the longest interval."""
-_ACTIVE_S: Final = 20.0
+_POLL_INTERVAL_S: Final = 14.0
+_EARLY_POLL_S: Final = 6.0
+"""An acknowledgement this close to the next poll takes its place."""
+_MAX_UNACKNOWLEDGED_BYTES: Final = 700
 _MISSED_POLL_LIMIT: Final = 2
 _REDIRECT_DELAY_S: Final = 0.5
 """For each earlier redirect or timeout since the last answer."""
+_MAX_REDIRECT_DELAY_S: Final = 5.0
+_MAX_TIMEOUT_S: Final = 10.0
 _MAX_HOLDING_COUNT: Final = 1000
 """Per message; the remainder follows in acknowledgements."""
 _MAX_PRIORITY_TILE_COUNT: Final = 1000
@@ -48,8 +57,9 @@ class ShardSubscription:
         self._unreported_tiles: dict[int, None] = {}
         self._missed_poll_count = 0
         self._ack_s = math.inf
-        self._poll_s = -math.inf
-        self._view_s = -math.inf
+        self._poll_s = self._first_poll_s = -math.inf
+        self._round_trip = RoundTripEstimator(0.5)
+        self._unacknowledged_bytes = 0
         self.request_id = context.platform.random.getrandbits(32)
         """Identifies this boot's request for a confirmed index."""
         self.contact_s: float | None = None
@@ -57,9 +67,10 @@ class ShardSubscription:
         self.outdated_tiles: set[int] = set()
 
     def poll(self, now: float, accepts_refinements: bool) -> None:
-        if now >= self._poll_s:
+        is_ack_due = now >= self._ack_s and self._is_subscribed
+        if now >= self._poll_s - _EARLY_POLL_S * (is_ack_due and not self._missed_poll_count):
             self._send_poll(now, accepts_refinements)
-        elif now >= self._ack_s and self._is_subscribed:
+        elif is_ack_due:
             self._send_ack(now, accepts_refinements, requests_status=False)
 
     def set_priority_tiles(self, now: float, tiles: frozenset[int]) -> None:
@@ -79,14 +90,24 @@ class ShardSubscription:
 
     def record_batch(self, now: float, batch: FeedViews, rejected_tiles: list[int]) -> None:
         """Acknowledge `batch`. For tiles whose view was not stored, report what is held instead."""
-        self._view_s = now
+        self._missed_poll_count = min(self._missed_poll_count, 1)  # The path is only slow.
         self._sequences.append(batch.sequence)
         self._rejected_tiles += rejected_tiles
-        self._ack_s = min(self._ack_s, now + _ACK_DELAY_S)
+        self._unacknowledged_bytes += count_view_bytes(batch.views)
+        window_bytes = compute_window_bytes(
+            self._context.plan, len(self._context.placement.members)
+        )
+        max_bytes = min(window_bytes / 2, _MAX_UNACKNOWLEDGED_BYTES)
+        is_urgent = self._priority_tiles or self._unacknowledged_bytes >= max_bytes
+        self._ack_s = min(self._ack_s, now + (0 if is_urgent else MAX_ACK_DELAY_S))
         self.outdated_tiles -= {view.tile for view in batch.views}.difference(rejected_tiles)
 
     def handle_status(self, now: float, source: int, status: FeedStatus) -> None:
         if source != self._route.target:
+            is_new_leader = status.epoch == 0 and status.is_connected
+            if is_new_leader and 0 < source <= self._context.plan.replica_count:
+                self._route.candidates = list(dict.fromkeys([source, *self._route.candidates]))
+                self._restart(now)
             return
         if status.epoch != self._epoch:
             if self._is_subscribed:
@@ -95,20 +116,19 @@ class ShardSubscription:
         self._is_subscribed = True
         if not status.is_connected:
             return
+        if self._missed_poll_count:
+            self._round_trip.add_sample(min(now - self._first_poll_s, _MAX_TIMEOUT_S))
         self._missed_poll_count = 0
         self._directory.record_answer(self._shard)
         self.contact_s = now
         self.pending_count = status.pending_count
         mask = int.from_bytes(status.outdated_mask, "little")
         self.outdated_tiles = {tile for bit, tile in enumerate(self._tiles) if mask >> bit & 1}
-        is_active = now - self._view_s < _ACTIVE_S
-        interval_s = _ACTIVE_POLL_INTERVAL_S if is_active else _IDLE_POLL_INTERVAL_S
-        shared_interval_s = len(self._context.placement.members) / _POLLS_PER_S
-        self._poll_s = now + min(_MAX_POLL_INTERVAL_S, max(interval_s, shared_interval_s))
+        self._poll_s = now + _POLL_INTERVAL_S
 
     def handle_redirect(self, now: float, source: int, redirect: Redirect) -> None:
         if source == self._route.target:
-            delay_s = min(_REDIRECT_DELAY_S * self._route.timeout_count, _ACTIVE_POLL_INTERVAL_S)
+            delay_s = min(_REDIRECT_DELAY_S * self._route.timeout_count, _MAX_REDIRECT_DELAY_S)
             self._directory.handle_redirect(source, redirect)
             self._restart(now + delay_s)
 
@@ -123,10 +143,13 @@ class ShardSubscription:
         if self._missed_poll_count >= _MISSED_POLL_LIMIT:
             self._directory.record_timeout(self._shard, self._route.target)
             self._restart(now)
+        if not self._missed_poll_count:
+            self._first_poll_s = now
         self._missed_poll_count += 1
         min_index = self._route.min_index
         destination = self._route.target
-        self._poll_s = now + 2.0 + 0.3 * min(20.0, self._context.mesh.estimate_cost(destination))
+        min_timeout_s = 2.0 + 0.3 * min(20.0, self._context.mesh.estimate_cost(destination))
+        self._poll_s = now + self._round_trip.get_timeout_s(min_timeout_s, _MAX_TIMEOUT_S)
         if min_index is None:
             request = ReadRequest(self.request_id, self._tiles[0], Quality.EVIDENCE, 0, None)
             self._send(now, destination, request)
@@ -155,6 +178,7 @@ class ShardSubscription:
             accepts_refinements,
             requests_status,
         )
+        self._unacknowledged_bytes = 0
         self._ack_s = now if self._unreported_tiles else math.inf
         self._send(now, self._route.target, ack)
 
