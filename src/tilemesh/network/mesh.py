@@ -228,7 +228,7 @@ class Mesh:
 
     def is_answer_due(self, now: float) -> bool:
         """Return whether a frame must leave at once, so that the node should not compute now."""
-        return now <= self._scheduler.answer_by
+        return self._scheduler.is_answer_due(now)
 
     def get_deadline(self) -> float:
         return min(self._maintenance_at, self._scheduler.wakeup_at, self._advertiser.deadline)

@@ -95,7 +95,9 @@ class Advertiser:
         self._neighbours.is_landed = self.is_landed and context.is_router(context.node_id)
 
     def poll(self, now: float) -> None:
-        if self._context.is_router(self._context.node_id) or self._farewell_count > 0:
+        if len(self._context.broadcasts) > 2 * self._context.channel_count:
+            self.deadline = now + self._neighbours.compute_beacon_interval()
+        elif self._context.is_router(self._context.node_id) or self._farewell_count > 0:
             self._send_beacon(now)
         else:
             self.deadline = math.inf

@@ -23,6 +23,8 @@ from tilemesh.protocol.mission import FRAME_OVERHEAD_BYTES
 
 _OPEN_TIMEOUT_RETRIES: Final = 43
 """In retry intervals: 3 s on the default radio."""
+_CROWDED_TIMEOUT_FACTOR: Final = 3
+"""A scout keeps trying a relay that does not answer its hellos, but whose beacons arrive."""
 _ACK_INTERVAL_FRAMES: Final = 8
 _BULK_HOLD_S: Final = 0.25
 _URGENT_HOLD_S: Final = 0.05
@@ -39,6 +41,7 @@ class Link:
         "_advertised_classes",
         "_context",
         "_held_since",
+        "_is_peer_crowded",
         "_is_probe_due",
         "_is_scout",
         "_reassembler",
@@ -90,6 +93,7 @@ class Link:
         self.access = LinkAccess()
         self._timer = RetryTimer(context.frame_time_s)
         self.is_established = self.is_control_due = self._is_probe_due = False
+        self._is_peer_crowded = False
         self.sendable_classes = self._advertised_classes = 0
         self.wakeup_at = self._held_since = math.inf
 
@@ -129,6 +133,8 @@ class Link:
             self.send_probe(now)
         elif self.is_down:
             self.open(now)
+        elif self._is_scout and self.is_awaiting_answer():
+            self._is_peer_crowded = True
 
     def postpone_retry(self, delay_s: float) -> None:
         """Allow for the time that the last frame waited for the channel."""
@@ -149,6 +155,9 @@ class Link:
 
     def is_awaiting_answer(self) -> bool:
         return self._timer.waiting_since < math.inf
+
+    def has_hello(self) -> bool:
+        return self._session.pending_hello is not None
 
     def has_request(self) -> bool:
         """Return whether data or a probe is due, as opposed to a mere acknowledgement."""
@@ -267,19 +276,26 @@ class Link:
 
     def _refresh_opening(self, now: float) -> None:
         silence_s, interval_s = self.get_silence_s(now), self._timer.get_retry_interval()
-        scale = FADING_SHARE if self.is_fading else 1
+        scale = (
+            _CROWDED_TIMEOUT_FACTOR
+            if self._is_peer_crowded
+            else FADING_SHARE
+            if self.is_fading
+            else 1
+        )
         if silence_s >= _OPEN_TIMEOUT_RETRIES * interval_s * scale:
             self._fail()
         elif now >= self._timer.retry_at:
             self._session.request_session()
             backoff_s = 0.3 * silence_s if self._is_scout or self.is_down else 0.0
-            self._timer.retry_at = now + interval_s + min(backoff_s, 2.5 * interval_s)
+            self._timer.retry_at = now + interval_s + min(backoff_s, 5 * interval_s)
         self.is_control_due, self.wakeup_at = False, self._timer.retry_at
 
     def _refresh_established(self, now: float) -> None:
         timer, flow = self._timer, self.flow
         if now >= timer.retry_at:
-            if timer.has_expired(now, self.is_fading and self.last_heard_at <= timer.waiting_since):
+            is_unheard = self.last_heard_at <= timer.waiting_since and not flow.is_peer_busy
+            if timer.has_expired(now, self.is_fading and is_unheard):
                 self._fail()
                 return
             timer.retry_at, self._is_probe_due = math.inf, True

@@ -18,7 +18,7 @@ _WAIT_GAIN: Final = 0.2
 # In air times of a full frame.
 _HOME_WINDOWS: Final = (0.25, 0.5, 1, 2, 4, 8, 8, 8, 8)
 _HOME_ATTEMPT_COUNT: Final = 4
-_AWAY_WINDOWS: Final = (0.03, 0.25)
+_AWAY_WINDOWS: Final = (0.03,)
 _MIN_DEFERRAL: Final = 2
 _MAX_DEFERRAL: Final = 8
 
@@ -74,6 +74,7 @@ class Contention:
             wait_s = now - attempt.started_at - len(transmission.frame) / context.bytes_per_s
             wait = min(max(0.0, wait_s) / context.frame_time_s, 1 << len(self._home_backoffs))
             self.mean_wait += _WAIT_GAIN * (wait - self.mean_wait)
+            context.rate_controller.record_contention(self.mean_wait)
             for peer in transmission.recipients:
                 if link := context.active_links.get(peer):
                     link.postpone_retry(wait_s)

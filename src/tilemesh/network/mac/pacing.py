@@ -24,6 +24,7 @@ _ROUTER_WEIGHT: Final = 8
 _MAX_GAIN: Final = 0.4
 _GAIN_PER_SHARE: Final = 5.0
 _LOAD_TIME_CONSTANT_S: Final = 3.0
+_IDLE_CHANNEL_WAIT: Final = 0.3
 _IDLE_CLASS_MAX_LOAD: Final = 0.4
 _MIN_IDLE_CLASS_SHARE: Final = 0.02
 _IDLE_CLASS_BURST_BYTES: Final = 1_000
@@ -36,7 +37,7 @@ class RateController:
         self.is_busy = False
         self.idle_class_at = now
         """When the idle classes may next use this radio."""
-        self._total_load = 0.0
+        self._total_load = self._channel_load = 0.0
         self._idle_class_bytes = 0
         self._bytes_per_s = bytes_per_s
         self._interval_s = max(_INTERVAL_S, 7_500 / bytes_per_s)
@@ -74,6 +75,11 @@ class RateController:
         )
         self._idle_class_bytes += air_bytes
 
+    def record_contention(self, mean_wait: float) -> None:
+        """Count the channel as loaded if frames wait for it; `mean_wait` is in frame times."""
+        excess = max(0.0, mean_wait - _IDLE_CHANNEL_WAIT)
+        self._channel_load = excess / (excess + 1)
+
     def record_idle(self, now: float) -> None:
         """Note that the radio could accept a frame, and none was ready."""
         if now < self._idle_since:
@@ -92,8 +98,10 @@ class RateController:
         self._adjust_share(offered, self._get_receive_target(sent, elapsed_s), capacity_bytes)
         weight = 1 - math.exp(-elapsed_s / _LOAD_TIME_CONSTANT_S)
         load = offered + sent - self._idle_class_bytes / capacity_bytes
-        self.load += weight * (min(1.0, max(0.0, load)) - self.load)
-        self._total_load += weight * (min(1.0, offered + sent) - self._total_load)
+        self.load += weight * (min(1.0, max(self._channel_load, load)) - self.load)
+        self._total_load += weight * (
+            min(1.0, max(self._channel_load, offered + sent)) - self._total_load
+        )
         self.is_busy, self._idle_class_bytes = self._total_load > _BUSY_LOAD, 0
         self._started_at, self._sent_bytes, self._idle_s = now, 0, 0.0
         self._offered_bytes.clear()

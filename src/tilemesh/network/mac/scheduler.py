@@ -30,8 +30,6 @@ class Scheduler(ABC):
     def __init__(self, context: LinkContext) -> None:
         self.wakeup_at = math.inf
         """When a link timer is next due, as of the last `pop_transmission` that returned None."""
-        self.answer_by = -math.inf
-        """When the next frame of a burst must start, if this node has been polled."""
         self._context = context
         self._virtual_time = 0.0
         self._finish_times = [0.0] * CLASS_COUNT
@@ -42,6 +40,9 @@ class Scheduler(ABC):
 
     def handle_reception(self, now: float, link: Link, age_s: float) -> None:  # noqa: B027
         """Note that `link` has received a frame that ended `age_s` ago."""
+
+    def is_answer_due(self, now: float) -> bool:
+        return False
 
     def get_class_bytes(self) -> dict[str, int]:
         """Return the payload bytes transmitted in each class, retransmissions included."""

@@ -284,4 +284,7 @@ class MeshTestbed:
         draw = self.random.random
         for _ in range(1 + (draw() < self.radio.duplicate)):
             delay_s = MAX_REORDER_DELAY_S * draw() if draw() < self.radio.reorder else 0.0
-            self.schedule(at + delay_s, self.inject_frame, host.node_id, frame, distance_m)
+            if at + delay_s > self.now:
+                self.schedule(at + delay_s, self.inject_frame, host.node_id, frame, distance_m)
+            else:  # Before the end of a transmission that this frame aborted.
+                self.inject_frame(host.node_id, frame, distance_m)
