@@ -18,7 +18,11 @@ FAULTS_END_S = 70
 """No disturbance begins after this time. Sensors run a little longer."""
 DURATION_S = 75
 DRAIN_S = 400
-MIXES = (*2 * ("everything", "hot_tiles", "elections", "readers", "replacement"), "slow_applies")
+MIXES = (
+    *2 * ("everything", "hot_tiles", "elections", "readers", "replacement"),
+    "slow_applies",
+    *2 * ("double_loss",),
+)
 """The mix of each seed, as a cycle."""
 
 
@@ -33,6 +37,7 @@ class Layout(NamedTuple):
 ONE_GROUP = Layout(3, 3, 2)
 HOT = Layout(4, 5, 4)
 SPARES = Layout(6, 4, 2, seed=2)
+WITNESSES = Layout(9, 4, 2, seed=4)
 MULTI_HOP = Layout(6, 4, 2, range_m=21, seed=3)
 
 
@@ -96,6 +101,7 @@ class Case:
     restarts_beside_destroyed: bool = False
     """Replicas may restart before a destroyed one is replaced. A shard may then need an operator,
     so if that happens the case checks the promises but not progress."""
+    double_loss_s: float | None = None
 
     def create_world(self):
         template = build_template(self.layout)
@@ -140,6 +146,7 @@ class _CaseBuilder:
             "elections": (ONE_GROUP, ONE_GROUP, ONE_GROUP, HOT),
             "readers": (ONE_GROUP, HOT, MULTI_HOP),
             "replacement": (HOT, SPARES),
+            "double_loss": (SPARES, WITNESSES),
             "slow_applies": (ONE_GROUP, ONE_GROUP, HOT),
         }
         self.case = Case(seed, mix, self.random.choice(layouts[mix]))
@@ -210,8 +217,8 @@ class _CaseBuilder:
         case.merge["send_redundant"] = True
         replica_ids = range(1, case.layout.replica_count + 1)
         start_s = uniform(12, 25)
-        while (end_s := start_s + uniform(10, 22)) < FAULTS_END_S:
-            loss_s, lagging_id = start_s + uniform(1, 4), choose(replica_ids)
+        while (end_s := start_s + uniform(20, 30)) < FAULTS_END_S:
+            loss_s, lagging_id = start_s + uniform(4, 13), choose(replica_ids)
             case.apply_stalls.append(ApplyStall(start_s, end_s))
             case.append_outages += [
                 AppendOutage(n, start_s if n == lagging_id else loss_s, end_s + uniform(0, 2))
@@ -241,8 +248,20 @@ class _CaseBuilder:
         self.add_fault(kind, choose(("replicas", "leaders")), at_s, uniform(60, 110), count=1)
         for _ in range(self.random.randint(0, 5)):
             kind = choose(("crash", "pause", "out_of_range", "wipe", "rollback"))
-            self.add_fault(kind, choose(("replicas", "leaders")), at_s + uniform(55, 90))
+            self.add_fault(kind, choose(("replicas", "leaders")), at_s + uniform(3, 40))
         self.case.restarts_beside_destroyed = self.random.random() < 0.3
+
+    def add_double_loss(self):
+        """Two replicas fail at once, in flight or landed, and others may before and after."""
+        choose, uniform = self.random.choice, self.random.uniform
+        at_s = self.case.double_loss_s = round(uniform(2, 60), 3)
+        destroyed_count = choose((1, 2))
+        self.add_fault("destroy", choose(("replicas", "leaders")), at_s, count=destroyed_count)
+        if destroyed_count == 1:
+            self.add_fault("crash", choose(("replicas", "leaders")), at_s, uniform(0, 5), count=1)
+        self.repeat(1, lambda: self.add_fault("partition"))
+        self.repeat(2, lambda: self.add_fault(choose(("crash", "pause", "rollback")), "replicas"))
+        self.repeat(1, lambda: self.add_fault("wipe", "tablet"))
 
     def repeat(self, max_count, add):
         for _ in range(self.random.randint(0, max_count)):
@@ -264,7 +283,7 @@ class _CaseBuilder:
             "count": count or choose((1, 1, 2, 3)),
         }
         if kind in ("wipe", "rollback", "destroy"):
-            fault["count"] = 1
+            fault["count"] = count or 1
         if kind == "rollback":
             fault["rollback_s"] = choose((1, 5, 15, 100))
         elif kind == "loss":

@@ -68,6 +68,7 @@ class DisturbedSimulator(Simulator):
         self.checker = OnlineChecker(self.mission)
         self.control.injector = self.injector = BoundedInjector(self, case)
         self.counts = Counter()
+        self.nodes = {}
         self._case = case
         self._random = random.Random(f"disturbances/{case.seed}")
         self._sync_faults = list(case.sync_faults)
@@ -136,7 +137,7 @@ class DisturbedSimulator(Simulator):
 
     def _create_node(self, node_id, plan, platform, now):
         def create(local_now):
-            node = create_node(node_id, plan, platform, local_now)
+            node = self.nodes[node_id] = create_node(node_id, plan, platform, local_now)
             self._intercept_messages(node_id, node._mesh)
             self._intercept_fits(node._context.model)
             return node

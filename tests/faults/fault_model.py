@@ -4,11 +4,15 @@ Any number of nodes may crash, pause or be cut off at once. Only these are held 
 
 - A second replica loses its disk before the swarm has healed the first loss.
 - A replica is destroyed while another is recovering, or restarts before the destroyed one is
-  replaced. The shard then waits for an operator, unless the case opts out of the progress check.
+  replaced. The shard may then need an operator, so such a case opts out of the progress check.
 - A replica is destroyed although the mesh or the shards cannot do without it.
+
+A double loss is an exception to the first two. If every shard is healed and has five voters, two
+replicas are destroyed at once, or one is destroyed and one restarted. Progress is then required.
 """
 
 from tests.faults.cases import MULTI_HOP
+from tests.replication.healing import is_healed, survives_two_losses
 from tilemesh.runtime.faults.injector import FaultInjector
 
 DISK_LOSS_KINDS = ("wipe", "rollback", "destroy")
@@ -19,13 +23,17 @@ class BoundedInjector(FaultInjector):
     def __init__(self, simulator, case):
         mission = simulator.mission
         super().__init__(mission, simulator, mission.node_ids, simulator.control.get_leader_loads)
-        self.may_need_operator = False
+        self.may_need_operator = self.has_double_loss = False
         self._simulator, self._case = simulator, case
         self._replica_ids = set(range(1, mission.plan.replica_count + 1))
         self._unhealed_kind = None
 
     def list_candidates(self, fault):
         candidates = super().list_candidates(fault)
+        if fault.at_s == self._case.double_loss_s:
+            if fault.kind == "destroy":
+                self.has_double_loss = self._is_healed(survives_two_losses)
+            return candidates if self.has_double_loss else set()
         if fault.kind == "crash" and not self.allows_restart():
             return candidates - self._replica_ids
         if fault.kind in DISK_LOSS_KINDS and not self._allows_disk_loss(fault.kind):
@@ -37,7 +45,7 @@ class BoundedInjector(FaultInjector):
 
     def record_restart(self, node_id):
         if node_id in self._replica_ids and self._unhealed_kind == "destroy":
-            self.may_need_operator = True
+            self.may_need_operator |= self._simulator.now != self._case.double_loss_s
 
     def crash_node(self, node_id, restart_s):
         self.record_restart(node_id)
@@ -68,21 +76,14 @@ class BoundedInjector(FaultInjector):
             self._unhealed_kind = None
         return self._unhealed_kind
 
-    def _is_healed(self):
-        """Return whether every shard has three running members, none of them recovering."""
-        if any(map(self.is_down, self._replica_ids - self.lost_ids)):
+    def _is_healed(self, predicate=is_healed):
+        surviving_ids = self._replica_ids - self.lost_ids
+        if any(map(self.is_down, surviving_ids)):
             return False
-        statuses = {n: status["shards"] for n, status in self._read_statuses().items()}
-        for shard in range(self._simulator.shard_count):
-            reports = {n: shards[shard] for n, shards in statuses.items() if shard in shards}
-            if not reports:
-                return False
-            members = max(reports.values(), key=lambda report: report["applied_index"])["members"]
-            if len(members) != _MEMBER_COUNT or not all(
-                member in reports
-                and not reports[member]["recovering"]
-                and set(reports[member]["members"]) == set(members)
-                for member in members
-            ):
-                return False
-        return True
+        services = {n: self._simulator.nodes[n]._service for n in surviving_ids}
+        return all(
+            predicate(
+                {n: s._shards[shard].group for n, s in services.items() if shard in s._shards}
+            )
+            for shard in range(self._simulator.shard_count)
+        )

@@ -12,7 +12,13 @@ from tilemesh.evaluation.history import read_history
 from tilemesh.evaluation.parallel import limit_workers
 from tilemesh.evaluation.tablet_views import read_tablet_views
 
-_REPLICA_COUNTERS = ("duplicates_suppressed", "elections", "replacements", "recoveries")
+_REPLICA_COUNTERS = (
+    "duplicates_suppressed",
+    "elections",
+    "replacements",
+    "recoveries",
+    "member_changes",
+)
 
 
 class Verdict(NamedTuple):
@@ -87,6 +93,7 @@ def _count_events(simulator, record, audit):
         refused=audit.refused_count,
         reads=audit.read_count,
         mission_seconds=round(record.end_s),
+        double_losses=int(simulator.injector.has_double_loss),
         progress_unchecked=int(simulator.injector.may_need_operator),
     )
     for name in mission.names[1 : mission.plan.replica_count + 1]:

@@ -9,7 +9,7 @@ from tilemesh.protocol.messages import Outcome, OutcomeQuery, ReadRequest, Statu
 from tilemesh.replication.sharding.placement import plan_shards
 
 MAX_OUTAGE_S = 10
-MAX_REPAIR_S = 120
+MAX_REPAIR_S = 30
 PENDING_WINDOW_S = 5
 """A write request this long before the fault is still pending unless it was acknowledged."""
 

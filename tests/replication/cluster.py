@@ -21,6 +21,7 @@ from tests.replication.fakes import (
     PowerLossError,
     create_plan,
 )
+from tests.replication.healing import is_healed
 from tilemesh.protocol.messages import Outcome, Status
 from tilemesh.replication.service import ReplicationService
 from tilemesh.replication.sharding.placement import plan_shards
@@ -110,6 +111,10 @@ class Cluster:
         for other in [*self.replicas, *self.clients]:
             self.cut_links |= {(node_id, other), (other, node_id)}
 
+    def list_boundary_links(self, side):
+        others = self.replicas.keys() - side
+        return {link for a in side for b in others for link in ((a, b), (b, a))}
+
     def get_status(self, node_id):
         return self.replicas[node_id].service.get_status()
 
@@ -151,23 +156,11 @@ class Cluster:
     def get_configuration(self, shard=0):
         return self.get_group(self.find_leader(shard), shard).log.configuration
 
+    def list_groups(self, shard=0):
+        return {n: group for n in self.replicas if (group := self.get_group(n, shard))}
+
     def is_healed(self, shard=0):
-        """Return whether, in addition, every voter runs, has recovered and knows the others."""
-        if not self.is_healthy(shard):
-            return False
-        configuration = self.get_configuration(shard)
-        groups = {n: group for n in self.replicas if (group := self.get_group(n, shard))}
-        return (
-            not groups[self.find_leader(shard)].leader.is_configuration_pending
-            and not any(group.is_recovering for group in groups.values())
-            and all(groups[m].log.configuration == configuration for m in configuration.members)
-            and all(
-                voter.node_id in groups
-                and groups[voter.node_id].log.incarnation == voter
-                and groups[voter.node_id].log.configuration.version == configuration.version
-                for voter in configuration.voters
-            )
-        )
+        return self.is_healthy(shard) and is_healed(self.list_groups(shard))
 
     def land_replicas(self, positions):
         for replica, position in zip(self.replicas.values(), positions, strict=True):

@@ -88,8 +88,10 @@ HEALING_PLANTS = {
         lambda voters, responders: 2 * sum(v.node_id in responders for v in voters) > len(voters),
     ),
     "empty_disk_counts_as_intact": (quorum, "is_intact", lambda voter, responder: True),
-    "former_voter_keeps_votes": (Group, "forget_votes", lambda self: None),
 }
+
+FORMER_VOTER_PLANT = (Group, "forget_votes", lambda self: None)
+"""It shows only after several rare steps, so `test_recovery.py` scripts them."""
 
 SLOW_APPLY_PLANTS = {
     "inherited_entry_unconfirmed": (

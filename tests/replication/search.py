@@ -13,9 +13,10 @@ from tests.replication.clients import Writer
 from tests.replication.cluster import Cluster
 from tests.replication.copies import stall_applies
 from tests.replication.fakes import create_plan
+from tests.replication.healing import survives_two_losses
 from tilemesh.evaluation.parallel import map_in_workers
 from tilemesh.replication.raft import leader, log, peers
-from tilemesh.replication.raft.messages import MAX_VOTER_COUNT, Append
+from tilemesh.replication.raft.messages import Append
 from tilemesh.replication.sharding import placer
 
 FAULT_DURATION_S = 150
@@ -284,9 +285,10 @@ class SlowApplySearch(FaultSearch):
         cluster, choose = self.cluster, self.random
         if cluster.now < self._stall_end_s or not self._is_healthy():
             return False
-        self._stall_end_s = cluster.now + choose.uniform(5, 25)
-        self._append_outage_end_s[choose.choice(list(cluster.replicas))] = self._stall_end_s
-        cluster.run_for(choose.uniform(1, 4))
+        lag_s = choose.uniform(1, 14)  # An entry commits once the lagging member is out of sync.
+        self._stall_end_s = cluster.now + lag_s + choose.uniform(3, 25)
+        self._append_outage_end_s[choose.choice(cluster.list_followers())] = self._stall_end_s
+        cluster.run_for(lag_s)
         outage_end_s = self._stall_end_s + choose.uniform(-1, 3)
         self._append_outage_end_s = dict.fromkeys(cluster.replicas, outage_end_s)
         return choose.choice([self._wipe, self._roll_back])(node_id)
@@ -306,8 +308,9 @@ class HealingSearch(FaultSearch):
         return super()._get_fault_weights() | {
             self._move: 6,
             self._partition: 6,
-            self._destroy_two: 3,
-            self._destroy_and_restart: 3,
+            self._wait_for_calm: 3,
+            self._destroy_two: 8,
+            self._destroy_and_restart: 8,
         }
 
     def _move(self, node_id):
@@ -325,23 +328,22 @@ class HealingSearch(FaultSearch):
         side = {n for n in cluster.replicas if choose.random() < 0.5}
         if cluster.find_leader(0) and choose.random() < 0.5:
             side = set(self._draw_two_members())
-        others = cluster.replicas.keys() - side
-        cut = {link for a in side for b in others for link in ((a, b), (b, a))}
+        cut = cluster.list_boundary_links(side)
         cluster.cut_links |= cut
         cluster.schedule(choose.uniform(5, 40), cluster.cut_links.difference_update, cut)
+
+    def _wait_for_calm(self, _):
+        """Double losses are promised only from a healed state, which dense faults make rare."""
+        end_s = self.cluster.now + 40
+        while self.cluster.now < end_s and not self._is_calm():
+            self.cluster.run_for(1)
 
     def _draw_two_members(self):
         return self.random.sample(self.cluster.get_configuration().members, 2)
 
     def _survives_two_losses(self):
-        voter_count = min(len(self.cluster.replicas) - len(self.destroyed), MAX_VOTER_COUNT)
-        if voter_count < 5 or self.unrecovered or not self._is_calm():
-            return False
-        groups = [self.cluster.get_group(self.cluster.find_leader(s), s) for s in self.shards]
-        return all(
-            len(group.log.configuration.voters) >= 5 <= sum(map(len, group.reconfigurer.target))
-            for group in groups
-        )
+        shards = map(self.cluster.list_groups, self.shards)
+        return not self.unrecovered and self._is_calm() and all(map(survives_two_losses, shards))
 
     def _destroy_two(self, _):
         if not self._survives_two_losses():
@@ -361,7 +363,60 @@ class HealingSearch(FaultSearch):
         return self._restart_later(restarted)
 
 
-SEARCH_TYPES = (FaultSearch, SlowApplySearch, HealingSearch)
+class ForkSearch(HealingSearch):
+    """Partitions, in which the side without a quorum is offered every chance to form one."""
+
+    replica_counts = (5, 6, 7, 12, 14)
+
+    def _get_fault_weights(self):
+        return {self._switch_sides: 4, self._hide_configurations: 2, self._move: 1, self._crash: 1}
+
+    def _switch_sides(self, _):
+        """Voters of the majority forget the partition's decisions, and join the minority."""
+        cluster, choose = self.cluster, self.random
+        if self.unrecovered or not self._is_calm():
+            return False
+        configuration = cluster.get_configuration()
+        voter_ids = configuration.list_voter_ids()
+        order = [*self._draw_two_members(), *sorted({*voter_ids} - {*configuration.members})]
+        side = set(order[: (len(voter_ids) - choose.choice([0, 1])) // 2])
+        side |= {n for n in cluster.replicas if n not in voter_ids and choose.random() < 0.8}
+        cluster.cut_links = cluster.list_boundary_links(side)
+        cluster.run_for(choose.uniform(7, choose.choice([16, 35])))
+        others = [n for n in choose.sample(voter_ids, len(voter_ids)) if n not in side]
+        if choose.random() < 0.5:
+            others.sort(key=lambda node_id: node_id not in configuration.members)
+        fault = choose.choice(["rollback", "wipe"])
+        for node_id in others[:2]:
+            if self._lose_disk(node_id, fault):
+                image = self.images[node_id][-1] if fault == "rollback" else None
+                cluster.replace_disk(node_id, image)
+                self._restart(node_id)
+                side.add(node_id)
+        return self._finish_partition(side)
+
+    def _hide_configurations(self, _):
+        """Two members exchange entries and configurations that the others never receive."""
+        cluster = self.cluster
+        if not self._is_calm():
+            return False
+        side = set(self._draw_two_members())
+        cluster.filter_message = lambda source, destination, message: (
+            source not in side
+            or destination in side
+            or not (getattr(message, "configuration", None) or getattr(message, "entries", None))
+        )
+        cluster.run_for(self.random.uniform(5, 45))
+        cluster.filter_message = lambda *_: True
+        return self._finish_partition(side)
+
+    def _finish_partition(self, side):
+        self.cluster.cut_links = self.cluster.list_boundary_links(side)
+        self.cluster.run_for(self.random.uniform(5, 25))
+        self.cluster.cut_links.clear()
+
+
+SEARCH_TYPES = (FaultSearch, SlowApplySearch, HealingSearch, ForkSearch)
 
 
 def run_seeds(first_seed, seed_count, search_type=FaultSearch):

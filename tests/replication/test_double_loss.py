@@ -33,8 +33,7 @@ def test_three_copies_serve_again_within_30_s(replica_count, is_distant, pair, i
 def test_two_members_that_were_only_cut_off_acknowledge_nothing_meanwhile(pair):
     cluster = start_cluster(replica_count=5)
     client = Client(cluster)
-    others = cluster.replicas.keys() - pair
-    cluster.cut_links |= {link for a in pair for b in others for link in ((a, b), (b, a))}
+    cluster.cut_links = cluster.list_boundary_links(pair)
     submit = create_submit(client.node_id, 99)
     answers = client.send_request(pair[0], submit, wait_s=30)
     assert Outcome(submit.delta_id, Status.APPLIED, 1) not in answers

@@ -3,6 +3,7 @@ import pytest
 from tests.replication.clients import Client, Writer, create_submit
 from tests.replication.cluster import Cluster, start_cluster
 from tests.replication.fakes import create_plan
+from tests.replication.plants import FORMER_VOTER_PLANT
 from tilemesh.protocol.messages import Redirect, Status
 
 
@@ -129,3 +130,38 @@ def test_two_empty_disks_stop_the_shard(cluster, client):
     (answer,) = client.send_request(leader, create_submit(client.node_id, 5), wait_s=30)
     assert isinstance(answer, Redirect)
     assert cluster.find_leader() is None
+
+
+def roll_back_former_voters():
+    """Two former voters lose their tenure, and meet three that missed its end."""
+    cluster = start_cluster(replica_count=14)
+    images = {}
+
+    def copy_disk_of_invitee(source, *_):
+        if source in cluster.replicas.keys() - images:
+            images[source] = cluster.replicas[source].disk.create_image()
+        return True
+
+    def replace_voters(node_ids):
+        cluster.cut_links |= cluster.list_boundary_links(node_ids)
+        cluster.run_for(40)
+        assert cluster.is_healed()
+
+    cluster.filter_message = copy_disk_of_invitee
+    replace_voters({6, 7})
+    former_voters = set(cluster.get_configuration().list_voter_ids()[-2:])
+    replace_voters({2, 3, 4})
+    replace_voters(former_voters)
+    Client(cluster).write_versions(1)
+    for node_id in former_voters:
+        cluster.replace_disk(node_id, images[node_id])
+        cluster.start_replica(node_id)
+    cluster.cut_links = cluster.list_boundary_links({2, 3, 4, *former_voters})
+    cluster.run_for(40)
+
+
+def test_former_voters_with_old_disks_revive_no_old_configuration(monkeypatch):
+    roll_back_former_voters()
+    monkeypatch.setattr(*FORMER_VOTER_PLANT)
+    with pytest.raises(AssertionError, match="lacks a committed entry"):
+        roll_back_former_voters()

@@ -1,7 +1,7 @@
 import pytest
 
-from tests.replication.plants import PLANTS, SLOW_APPLY_PLANTS
-from tests.replication.search import SlowApplySearch, run_seeds
+from tests.replication.plants import HEALING_PLANTS, PLANTS, SLOW_APPLY_PLANTS
+from tests.replication.search import ForkSearch, HealingSearch, SlowApplySearch, run_seeds
 from tilemesh.replication.raft import log
 from tilemesh.replication.sharding import placer, shard
 from tilemesh.replication.sharding.shard import Shard
@@ -48,4 +48,24 @@ def test_disk_losses_before_the_apply_break_no_promise():
 def test_search_catches_a_planted_acknowledgement_of_one_copy(name, monkeypatch):
     monkeypatch.setattr(*SLOW_APPLY_PLANTS[name])
     with pytest.raises(AssertionError, match="fewer than two copies"):
-        run_seeds(0, 20, SlowApplySearch)
+        run_seeds(0, 100, SlowApplySearch)
+
+
+def test_moves_and_double_losses_break_no_promise_and_heal():
+    counts = run_seeds(0, 16, HealingSearch)
+    assert min(counts["destroy_two"], counts["destroy_and_restart"], counts["transfers"]) > 0
+
+
+def test_no_partition_forks_a_shard():
+    counts = run_seeds(0, 12, ForkSearch)
+    assert min(counts["switch_sides"], counts["hide_configurations"]) > 0
+
+
+@pytest.mark.parametrize("name", HEALING_PLANTS)
+def test_search_catches_a_planted_bug_in_a_change_of_voters(name, monkeypatch):
+    monkeypatch.setattr(*HEALING_PLANTS[name])
+    needs_old_logs = name in ("in_sync_before_catching_up", "restarted_candidate_unchecked")
+    with pytest.raises(
+        AssertionError, match=r"lacks a committed entry|diverged|two copies|backward"
+    ):
+        run_seeds(0, 200, HealingSearch if needs_old_logs else ForkSearch)

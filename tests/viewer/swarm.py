@@ -88,4 +88,11 @@ class SteppedSwarm:
             self.priority_requests[boot] = list(tiles)
 
         host, port = self.endpoint.host, self.endpoint.port
-        return start_live_viewer(directory, set_priority_tiles, get_time, host, port).stop
+        return start_live_viewer(
+            directory,
+            set_priority_tiles,
+            get_time,
+            host,
+            port,
+            approve_recoveries=node.approve_recoveries,
+        ).stop

@@ -74,6 +74,12 @@ class ShardDirectory:
             route.members = (route.target,)
         route.candidates = list(dict.fromkeys((route.target, *route.members)))
 
+    def reset_route(self, shard: int, leader: int) -> None:
+        """Start anew after an override, which may have shortened the log."""
+        route = self.get_route(shard)
+        route.candidates, route.members, route.min_index = [leader], (leader,), None
+        route.timeout_count = 0
+
     def record_timeout(self, shard: int, replica: int) -> None:
         route = self.get_route(shard)
         if route.target == replica:

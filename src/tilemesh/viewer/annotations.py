@@ -1,4 +1,4 @@
-"""The operator's markers and priority region. A write is on disk when its method returns."""
+"""The operator's markers, priority region and recoveries. A write is on disk when it returns."""
 
 import dataclasses
 import sqlite3
@@ -25,6 +25,7 @@ _MIGRATIONS: Final = (
         "ALTER TABLE markers ADD COLUMN revision INTEGER NOT NULL DEFAULT 1",
         "ALTER TABLE markers ADD COLUMN idempotency_key TEXT",
     ),
+    ("CREATE TABLE recoveries (id INTEGER PRIMARY KEY)",),
 )
 """Element N upgrades format version N. Only writes upgrade, so a read-only run stays readable."""
 FORMAT_VERSION: Final = len(_MIGRATIONS)
@@ -118,11 +119,19 @@ class AnnotationStore:
             statement = "INSERT OR REPLACE INTO priority_region VALUES (0, ?)"
             database.execute(statement, (msgspec.json.encode(region),))
 
-    def _read_rows(self, statement: str) -> list[sqlite3.Row]:
+    def read_recovery_ids(self) -> list[int]:
+        return [row[0] for row in self._read_rows("SELECT id FROM recoveries", min_version=3)]
+
+    def add_recovery_id(self, recovery_id: int) -> None:
+        with self._open_transaction() as database:
+            database.execute("INSERT OR IGNORE INTO recoveries VALUES (?)", (recovery_id,))
+
+    def _read_rows(self, statement: str, min_version: int = 1) -> list[sqlite3.Row]:
         if not self._path.exists():
             return []
         with closing(sqlite3.connect(self._path)) as database:
-            return database.execute(statement).fetchall() if self._read_version(database) else []
+            has_table = self._read_version(database) >= min_version
+            return database.execute(statement).fetchall() if has_table else []
 
     @contextmanager
     def _open_transaction(self) -> Iterator[sqlite3.Connection]:

@@ -41,9 +41,11 @@ class LiveViewer:
         get_time: Callable[[], float],
         endpoint: Endpoint,
         run_id: str,
+        approve_recoveries: Callable[[Sequence[int]], None],
     ) -> None:
         self._annotations = AnnotationStore(tablet_directory)
         self._set_priority_tiles = set_priority_tiles
+        self._approve_recoveries = approve_recoveries
         self._get_time = get_time
         self._priority_tiles: list[int] = []
         self._is_stopping = threading.Event()
@@ -73,15 +75,16 @@ class LiveViewer:
     def _run_ticks(self, pipe: IO[bytes]) -> None:
         pipe.write(json.dumps(self._settings).encode() + b"\n")
         while not self._is_stopping.is_set():
-            self._apply_priority_region()
+            self._apply_annotations()
             pipe.write(f"{self._get_time()}\n".encode())
             self._is_stopping.wait(_TICK_S)
 
-    def _apply_priority_region(self) -> None:
+    def _apply_annotations(self) -> None:
         try:
+            self._approve_recoveries(self._annotations.read_recovery_ids())
             region = self._annotations.read_priority_region()
         except sqlite3.Error as error:
-            _logger.warning("cannot read the priority region: %s", error)
+            _logger.warning("cannot read the priority region and the recoveries: %s", error)
             return
         tiles = region.tiles if region else []
         if tiles != self._priority_tiles:
@@ -97,13 +100,19 @@ def start_live_viewer(
     port: int,
     token: str | None = None,
     run_id: str = "",
+    approve_recoveries: Callable[[Sequence[int]], None] = lambda _: None,
 ) -> LiveViewer:
-    """Serve the live map without blocking. Both callbacks are called from a background thread.
+    """Serve the live map without blocking. The callbacks are called from a background thread.
 
     `run_id` extends the mission id, and must be the same after a restart of the tablet.
     """
     return LiveViewer(
-        Path(tablet_directory), set_priority_tiles, get_time, Endpoint(host, port, token), run_id
+        Path(tablet_directory),
+        set_priority_tiles,
+        get_time,
+        Endpoint(host, port, token),
+        run_id,
+        approve_recoveries,
     )
 
 
@@ -117,10 +126,17 @@ def create_viewer_hook(endpoint: Endpoint, run_id: str = "") -> TabletHook:
     def start_viewer(
         node: Node, directory: Path, get_time: Callable[[], float]
     ) -> Callable[[bool], None]:
-        set_priority_tiles = cast(Tablet, node).set_priority_tiles
+        tablet = cast(Tablet, node)
         host, port, token = astuple(endpoint)
         return start_live_viewer(
-            directory, set_priority_tiles, get_time, host, port, token, run_id
+            directory,
+            tablet.set_priority_tiles,
+            get_time,
+            host,
+            port,
+            token,
+            run_id,
+            tablet.approve_recoveries,
         ).stop
 
     return start_viewer

@@ -17,6 +17,7 @@ from tilemesh.nodes.position_reporter import compute_silence_timeout
 from tilemesh.nodes.shard_directory import ShardDirectory
 from tilemesh.nodes.tablet.contacts import ContactTable
 from tilemesh.nodes.tablet.map_writer import MapWriter
+from tilemesh.nodes.tablet.stalls import StallMonitor
 from tilemesh.nodes.tablet.store import MapLayout, SwarmStatus
 from tilemesh.nodes.tablet.subscription import ShardSubscription
 from tilemesh.nodes.view_cache import CachedView, ViewCache, record_read
@@ -24,6 +25,7 @@ from tilemesh.protocol.hardware import Platform
 from tilemesh.protocol.messages import CodedView, Message, ReadReply, Redirect, ViewId
 from tilemesh.protocol.mission import TABLET_ID, MissionPlan
 from tilemesh.replication.sharding.placement import plan_shards
+from tilemesh.replication.wire import CopyReport
 
 _TICK_S: Final = 0.25
 _STATUS_INTERVAL_S: Final = 1.0
@@ -62,6 +64,7 @@ class Tablet(MeshNode):
             for shard in range(len(context.placement.members))
             if len(context.placement.get_tiles(shard))
         }
+        self._stalls = StallMonitor(context, directory, now)
         stored_status = self._store.status
         self._contacts = ContactTable(plan, stored_status)
         for shard, subscription in self._subscriptions.items():
@@ -76,6 +79,10 @@ class Tablet(MeshNode):
         """Request `tiles` first and at full quality. Callable from any thread."""
         self._requested_priority_tiles = frozenset(tiles)
 
+    def approve_recoveries(self, recovery_ids: Sequence[int]) -> None:
+        """Recover the stalled shards that have one of `recovery_ids`. Callable from any thread."""
+        self._stalls.approved_ids = frozenset(recovery_ids)
+
     def _handle_message(self, now: float, source: int, message: Message) -> None:
         match message:
             case FeedViews() if message.views:
@@ -87,6 +94,8 @@ class Tablet(MeshNode):
                 self._subscriptions[message.shard].handle_status(now, source, message)
             case Redirect() if message.shard in self._subscriptions:
                 self._subscriptions[message.shard].handle_redirect(now, source, message)
+            case CopyReport():
+                self._stalls.handle_report(now, source, message)
             case PositionReport():
                 self._contacts.record_report(now, source, message)
 
@@ -142,6 +151,7 @@ class Tablet(MeshNode):
         if subscription is not None and not others and subscription.accepts_index(batch.index):
             rejected_tiles = [view.tile for view in batch.views if not self._store_view(now, view)]
             subscription.record_batch(now, batch, rejected_tiles)
+            self._stalls.record_index(batch.views[0].tile, batch.index)
 
     def _store_view(self, now: float, coded: CodedView) -> bool:
         """Store the view unless it is late or cannot be decoded; return whether it was stored."""
@@ -162,6 +172,7 @@ class Tablet(MeshNode):
         self._status_s = now + _STATUS_INTERVAL_S
         subscriptions, contacts = self._subscriptions, self._contacts
         contacts.mark_revisited_positions(now)
+        stalls = (self._stalls.poll_shard(now, n, s.contact_s) for n, s in subscriptions.items())
         self._store.append_status(
             SwarmStatus(
                 now,
@@ -173,6 +184,7 @@ class Tablet(MeshNode):
                 list(contacts.positions.values()),
                 contacts.floor_contact_s,
                 contacts.joined_s,
+                [stall for stall in stalls if stall],
             )
         )
         self._has_unsynced_writes = True

@@ -67,6 +67,19 @@ class ReportedPosition(msgspec.Struct, frozen=True, array_like=True):
     """A scout has reported from near `position` since this drone fell silent."""
 
 
+class ShardStall(msgspec.Struct, frozen=True):
+    """A shard without a leader. `viewer.api.recovery.StalledRegion` documents the fields."""
+
+    shard: int
+    since_s: float
+    silent_members: list[str]
+    survivor: str
+    entry_count: int
+    is_survivor_current: bool
+    lost_entry_count: int
+    recovery_id: int
+
+
 class SwarmStatus(msgspec.Struct, frozen=True):
     """What the tablet had heard from the swarm by mission time `t`."""
 
@@ -80,6 +93,7 @@ class SwarmStatus(msgspec.Struct, frozen=True):
     """By floor, when a scout was last heard on it."""
     joined_s: float = 0.0
     """When a drone was last added to `positions`."""
+    stalls: list[ShardStall] = []
 
 
 class TabletStore:

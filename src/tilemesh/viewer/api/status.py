@@ -10,6 +10,7 @@ from tilemesh.viewer.api.dependencies import (
     MapDependency,
     SnapshotDependency,
 )
+from tilemesh.viewer.api.recovery import StalledRegion, list_stalled_regions
 from tilemesh.viewer.floor_plan import LEGEND, WALKABLE_SPACES, Space
 
 router = APIRouter(tags=["status"])
@@ -87,6 +88,7 @@ class Status(ApiModel):
     drones: list[DronePosition]
     unheard_drones: list[str]
     """The names of the drones that the tablet has never heard."""
+    stalled_regions: list[StalledRegion]
     markers: list[Marker]
     priority_region: PriorityRegion | None
 
@@ -164,6 +166,7 @@ def get_status(
             for drone in trust.roster.heard_drones
         ],
         unheard_drones=trust.roster.unheard_names,
+        stalled_regions=list_stalled_regions(tablet_map, snapshot),
         markers=tablet_map.annotations.read_markers(),
         priority_region=tablet_map.annotations.read_priority_region(),
     )

@@ -33,6 +33,8 @@ export const state = {
   measurement: [],
   /** {name} of the drone that the roster has highlighted. */
   selectedDrone: null,
+  /** The recovery whose possible loss the operator is reading. */
+  recoveryId: null,
 };
 
 const watchers = [];

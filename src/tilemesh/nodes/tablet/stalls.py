@@ -1,0 +1,108 @@
+"""Finds the shards that have stopped, and sends the recoveries that the operator has approved."""
+
+import math
+import zlib
+from collections.abc import Collection
+from dataclasses import dataclass, field
+from typing import Final
+
+from tilemesh.nodes.mesh_node import NodeContext
+from tilemesh.nodes.shard_directory import ShardDirectory
+from tilemesh.nodes.tablet.store import ShardStall
+from tilemesh.protocol.hardware import TrafficClass
+from tilemesh.replication.wire import CopyQuery, CopyReport, ForceRecovery, encode_message
+
+_SILENCE_S: Final = 30.0
+"""A shard that can heal by itself has done so by then."""
+_SURVEY_INTERVAL_S: Final = 8.0
+_REPORT_LIFETIME_S: Final = 3.5 * _SURVEY_INTERVAL_S
+_MIN_SURVEY_COUNT: Final = 3
+"""The first survey finds the voters, and the second has asked all of them."""
+_SEARCH_COUNT: Final = 3
+_RESEND_INTERVAL_S: Final = 3.0
+
+
+@dataclass
+class _Survey:
+    since_s: float
+    next_s: float = -math.inf
+    count: int = 0
+    reports: dict[int, tuple[float, CopyReport]] = field(default_factory=dict)
+    """By sender, with the time of arrival."""
+    forced_s: float = -math.inf
+
+
+class StallMonitor:
+    def __init__(self, context: NodeContext, directory: ShardDirectory, now: float) -> None:
+        self._context = context
+        self._directory = directory
+        self._start_s = now
+        self._surveys: dict[int, _Survey] = {}
+        self._seen_indices: dict[int, int] = {}
+        self.approved_ids: Collection[int] = ()
+        """The `ShardStall.recovery_id` of each recovery that the operator has approved."""
+
+    def record_index(self, tile: int, index: int) -> None:
+        """Note that the tablet holds `tile` as of log `index`."""
+        shard = self._context.placement.tile_shards[tile]
+        self._seen_indices[shard] = max(index, self._seen_indices.get(shard, 0))
+
+    def handle_report(self, now: float, source: int, report: CopyReport) -> None:
+        if report.shard in self._surveys and report.sender.node_id == source:
+            self._surveys[report.shard].reports[source] = now, report
+
+    def poll_shard(self, now: float, shard: int, contact_s: float | None) -> ShardStall | None:
+        """`contact_s` is when the shard last reported that it can commit."""
+        since_s = max(self._start_s, contact_s or self._start_s)
+        if now - since_s < _SILENCE_S:
+            self._surveys.pop(shard, None)
+            return None
+        survey = self._surveys.setdefault(shard, _Survey(contact_s or since_s))
+        reports = [r for t, r in survey.reports.values() if now - t < _REPORT_LIFETIME_S]
+        if any(report.has_leader for report in reports):
+            return None
+        if now >= survey.next_s:
+            self._send_queries(now, shard, survey, reports)
+        if not reports or survey.count < _MIN_SURVEY_COUNT:
+            return None
+        stall, best = self._describe_stall(shard, survey.since_s, reports)
+        if stall.recovery_id in self.approved_ids and now - survey.forced_s > _RESEND_INTERVAL_S:
+            survey.forced_s, survivor = now, best.sender.node_id
+            self._context.send_message(now, survivor, ForceRecovery(best), TrafficClass.CONTROL)
+            self._directory.reset_route(shard, survivor)
+            self._seen_indices.pop(shard, None)
+        return stall
+
+    def _send_queries(
+        self, now: float, shard: int, survey: _Survey, reports: list[CopyReport]
+    ) -> None:
+        order = self._directory.list_search_order(shard)
+        start = _SEARCH_COUNT * survey.count % len(order)
+        survey.next_s, survey.count = now + _SURVEY_INTERVAL_S, survey.count + 1
+        replicas = {
+            *order[start : start + _SEARCH_COUNT],
+            *self._directory.get_route(shard).members,
+        }
+        for report in reports:
+            replicas.update((report.sender.node_id, *report.configuration.list_voter_ids()))
+        for replica in sorted(replicas.intersection(order)):
+            self._context.send_message(now, replica, CopyQuery(shard), TrafficClass.CONTROL)
+
+    def _describe_stall(
+        self, shard: int, since_s: float, reports: list[CopyReport]
+    ) -> tuple[ShardStall, CopyReport]:
+        configuration = max((r.configuration for r in reports), key=lambda each: each.version)
+        in_sync, get_name = configuration.list_in_sync_voters(), self._context.plan.get_node_name
+        best = max(reports, key=lambda r: (r.sender in in_sync, r.log_end, -r.sender.node_id))
+        silent_ids = set(configuration.members) - {report.sender.node_id for report in reports}
+        stall = ShardStall(
+            shard=shard,
+            since_s=since_s,
+            silent_members=[get_name(node_id) for node_id in sorted(silent_ids)],
+            survivor=get_name(best.sender.node_id),
+            entry_count=best.log_end[1],
+            is_survivor_current=best.sender in in_sync,
+            lost_entry_count=max(0, self._seen_indices.get(shard, 0) - best.log_end[1]),
+            recovery_id=zlib.crc32(encode_message(best)),
+        )
+        return stall, best

@@ -1,0 +1,80 @@
+"""Regions whose shard has stopped, and the operator's recovery of one."""
+
+from typing import Annotated
+
+import msgspec
+import numpy as np
+from fastapi import APIRouter, HTTPException, Path
+
+from tilemesh.protocol.geometry import Vector
+from tilemesh.viewer.api.dependencies import (
+    ApiModel,
+    ClockDependency,
+    MapDependency,
+    SnapshotDependency,
+)
+
+router = APIRouter(tags=["recovery"])
+
+
+class StalledRegion(ApiModel):
+    """The tiles of a shard that takes no writes, although some of its replicas answer."""
+
+    shard: int
+    floors: list[int]
+    minimum: Vector
+    maximum: Vector
+    since_s: float
+    silent_members: list[str]
+    """Destroyed or cut off. If they are only cut off, a recovery loses what they saved since."""
+    survivor: str
+    """The replica from whose `entry_count` log entries a recovery continues."""
+    entry_count: int
+    is_survivor_current: bool
+    """It had every acknowledged delta when the shard stopped. Otherwise some may be lost."""
+    lost_entry_count: int
+    """Log entries that the tablet knows to be missing on the survivor."""
+    recovery_id: int
+    """Names exactly this recovery, and changes with the survivor's state."""
+    is_approved: bool
+
+
+@router.get("/stalled-regions")
+def list_stalled_regions(
+    tablet_map: MapDependency, snapshot: SnapshotDependency
+) -> list[StalledRegion]:
+    """The regions that need the operator, with what a recovery may lose."""
+    grid, regions = tablet_map.grid, []
+    for stall in snapshot.status.stalls if snapshot.status else ():
+        tiles = [t for t, shard in enumerate(tablet_map.layout.tile_shards) if shard == stall.shard]
+        layers = {grid.get_tile_index(tile)[2] for tile in tiles}
+        origins = np.array([grid.get_tile_origin(tile) for tile in tiles])
+        regions.append(
+            StalledRegion(
+                floors=[f.index for f in tablet_map.floors if layers.intersection(f.layers)],
+                minimum=origins.min(axis=0).tolist(),
+                maximum=(origins.max(axis=0) + grid.tile_size_m).tolist(),
+                is_approved=stall.recovery_id in tablet_map.annotations.read_recovery_ids(),
+                **msgspec.structs.asdict(stall),
+            )
+        )
+    return regions
+
+
+@router.put(
+    "/recoveries/{recovery_id}",
+    status_code=202,
+    responses={409: {"description": "The run has finished, or the region's state has changed"}},
+)
+def approve_recovery(
+    tablet_map: MapDependency,
+    clock: ClockDependency,
+    recovery_id: Annotated[int, Path(ge=0, lt=2**32)],
+) -> None:
+    """Accept the possible loss, and restart the region's shard from its survivor."""
+    if clock is None:
+        raise HTTPException(409, "the run has finished; use `tilemesh recover` on its directory")
+    status = tablet_map.archive.read_snapshot().status
+    if status is None or all(stall.recovery_id != recovery_id for stall in status.stalls):
+        raise HTTPException(409, f"no stalled region has recovery_id {recovery_id} any more")
+    tablet_map.annotations.add_recovery_id(recovery_id)
