@@ -111,7 +111,7 @@ class RepairMonitor:
         newest = max(statuses.values(), key=lambda status: status[key])
         required_index = self._previous_indices.get(shard, newest[key])
         self._previous_indices[shard] = newest[key]
-        members = [statuses[member] for member in newest["members"] if member in statuses]
+        members = [statuses[member] for member in newest["in_sync"] if member in statuses]
         return len(members) == 3 and all(
             not status["recovering"] and status[key] >= required_index for status in members
         )

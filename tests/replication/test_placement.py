@@ -20,14 +20,14 @@ def count_floors(node_ids):
 
 
 @pytest.mark.parametrize("seed", range(20))
-def test_tiles_and_initial_members_are_balanced_on_any_grid(seed):
+def test_tiles_and_initial_leaders_are_balanced_on_any_grid(seed):
     choose = random.Random(seed)
     grid = TileGrid((0.0, 0.0, 0.0), tuple(choose.randint(1, 12) for _ in range(3)))
     placement = plan_shards(msgspec.structs.replace(create_plan(choose.randint(3, 60)), grid=grid))
     sizes = list(map(len, placement.shard_tiles))
     assert 0 < min(sizes) >= max(sizes) - 1
     assert sorted(itertools.chain(*placement.shard_tiles)) == list(range(grid.tile_count))
-    assert max(Counter(itertools.chain(*placement.members)).values()) <= 3
+    assert len({members[0] for members in placement.members}) == len(sizes)
     for shard, members in enumerate(placement.members):
         assert len(set(members)) == 3
         assert all(placement.tile_shards[tile] == shard for tile in placement.get_tiles(shard))
@@ -67,5 +67,5 @@ def test_shard_far_from_every_replica_moves_only_once_it_is_written():
     cluster.land_replicas([(200.0 - 19 * n, 0.0, 0.0) for n in range(1, 10)])
     cluster.run_for(30)
     assert cluster.get_configuration().sequence == 1
-    Client(cluster).write_versions(1)
+    Client(cluster).write_versions(12)
     cluster.run_until(lambda: cluster.find_leader() == 9, 15)

@@ -26,7 +26,7 @@ MESSAGE_FACTORIES = {
     "other_sender": lambda log: Probe(0, 1, Incarnation(99, 0, 0)),
     "unknown_tile": lambda log: create_append(log, Entry(log.term, create_submit(9, 1, 2))),
     "tile_of_another_shard": lambda log: create_append(
-        log, Entry(log.term, create_submit(9, 1, 0))
+        log, Entry(log.term, create_submit(9, 1, 1))
     ),
     "member_that_is_no_voter": lambda log: create_append(
         log, configuration=create_state(log, members=(1, 2, 99)).configuration

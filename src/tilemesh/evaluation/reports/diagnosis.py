@@ -6,7 +6,7 @@ from typing import Final
 import msgspec
 import numpy as np
 
-from tilemesh.evaluation.reports.node_series import NodeSeries
+from tilemesh.evaluation.reports.node_series import NodeSeries, find_shard_voters
 from tilemesh.evaluation.scoring.frame_sources import PlannedFrames
 from tilemesh.evaluation.scoring.thresholds import TOLERANCE_M
 from tilemesh.evaluation.scoring.visibility import CRASH_KINDS
@@ -16,8 +16,8 @@ from tilemesh.runtime.records import RunRecord
 from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.world.world import World
 
-_STALL_S: Final = 20.0
-"""A shard that lacks a leader or a second serving member for this long is stalled."""
+_STALL_S: Final = 30.0
+"""A shard that cannot commit for longer than a repair takes is stalled."""
 _FULL_DISK_SHARE: Final = 0.75
 _POSE_SAMPLE_COUNT: Final = 500
 
@@ -60,24 +60,22 @@ def list_stalled_shards(
     run: RunRecord, nodes: Sequence[NodeSeries], full_disks: Sequence[str]
 ) -> Iterator[StalledShard]:
     down_nodes = list_down_nodes(run, nodes)
-    for shard in sorted({shard for node in nodes for shard in node.shard_members}):
-        led_s = max(node.shard_led_s.get(shard, 0.0) for node in nodes)
-        second_served_s = sorted(node.shard_served_s.get(shard, 0.0) for node in nodes)[-2]
-        writable_s = min(led_s, second_served_s)
+    for shard in sorted({shard for node in nodes for shard in node.shard_voters}):
+        writable_s = max(node.shard_writable_s.get(shard, 0.0) for node in nodes)
         if run.end_s - writable_s < _STALL_S:
             continue
-        _, member_ids = max(node.shard_members.get(shard, (-1, [])) for node in nodes)
+        member_ids, voter_ids = find_shard_voters(nodes, shard)
         members = [nodes[node_id].name for node_id in member_ids]
-        down = [name for name in members if name in down_nodes]
+        down = [nodes[node_id].name for node_id in voter_ids if nodes[node_id].name in down_nodes]
         full = [name for name in members if name in full_disks]
-        if len(down) == len(members):
-            cause = f"all its members are down: {', '.join(down)}"
-            remedy = "restart one of them, or fly that region again"
+        if down_nodes.issuperset(members):
+            cause = f"all its members are down: {', '.join(members)}"
+            remedy = "restart one of them, or recover it from the tablet and fly that region again"
         elif full:
             cause, remedy = f"the disks of {', '.join(full)} are full", "raise swarm.flash_bytes"
         elif down:
             cause = f"it has no quorum without {', '.join(down)}"
-            remedy = f"run `tilemesh recover DIR --shard {shard}`"
+            remedy = f"recover it from the tablet, or run `tilemesh recover DIR --shard {shard}`"
         else:
             cause = f"its members {', '.join(members)} are running but have no quorum"
             remedy = "restore the radio path between them, for example with more swarm.replicas"

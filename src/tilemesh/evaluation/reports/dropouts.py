@@ -8,7 +8,7 @@ import msgspec
 import numpy as np
 
 from tilemesh.evaluation.history import History
-from tilemesh.evaluation.reports.node_series import NodeSeries
+from tilemesh.evaluation.reports.node_series import NodeSeries, find_shard_voters
 from tilemesh.evaluation.scoring.scores import FLOOR_MEASURES, ScoreSample
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.replication.sharding.placement import plan_shards
@@ -137,7 +137,7 @@ def _measure_hot_radio_use(
         return 0.0
     ((hot_tile, _),) = Counter(tile for tile, _ in sorted(writers)).most_common(1)
     shard = plan_shards(plan).tile_shards[hot_tile]
-    _, members = max(node.shard_members.get(shard, (-1, [])) for node in nodes)
+    members, _ = find_shard_voters(nodes, shard)
     window_s = (return_s - _RADIO_WINDOW_S, return_s)
     used_bytes = [np.diff(nodes[member].interpolate_radio_bytes(window_s))[0] for member in members]
     return round(float(np.mean(used_bytes or [0])) / (_RADIO_WINDOW_S * plan.radio.bytes_per_s), 3)

@@ -1,6 +1,7 @@
 """Condenses one node's telemetry into time series that continue across its restarts."""
 
 from collections import Counter
+from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Any, Final
 
@@ -24,12 +25,10 @@ class NodeSeries:
     role: Role
     final_records: tuple[Telemetry, ...]
     """The last record of each boot, in order."""
-    shard_led_s: dict[int, float]
-    """Per shard, the last time at which this node led it."""
-    shard_served_s: dict[int, float]
-    """Per shard, the last time at which this node was a member and not recovering."""
-    shard_members: dict[int, tuple[int, list[int]]]
-    """Per shard, the commit index and the members that this node last reported."""
+    shard_writable_s: dict[int, float]
+    """Per shard, the last time at which this node led it and could commit."""
+    shard_voters: dict[int, tuple[list[int], list[int], list[int]]]
+    """Per shard, the version, members and voters of this node's last reported configuration."""
     times_s: NDArray[np.float64]
     sent_bytes: NDArray[np.float64]
     """This and the next three are cumulative, with shape (time_count, len(AIR_CLASSES))."""
@@ -70,18 +69,18 @@ def _read_series(directory: RunDirectory, plan: MissionPlan, node_id: int) -> No
     offset = np.zeros((4, len(AIR_CLASSES)))
     totals = [offset]
     final_records: dict[int, Telemetry] = {}
-    shard_led_s: dict[int, float] = {}
-    shard_served_s, shard_members = {}, {}
+    shard_writable_s, shard_voters = {}, {}
     for record in directory.read_telemetry(name):
         if record.boot not in final_records:
             offset = totals[-1]
         final_records[record.boot] = record
         counters, status = record.counters, record.status
-        shard_led_s |= {int(shard): record.t for shard in status.get("leading", ())}
         for shard, state in status.get("shards", {}).items():
-            shard_members[int(shard)] = state["commit_index"], state["members"]
-            if not state["recovering"]:
-                shard_served_s[int(shard)] = record.t
+            # The defaults are for the telemetry of release 0.1.0.
+            version, members = state.get("configuration", [state["commit_index"]]), state["members"]
+            shard_voters[int(shard)] = version, members, state.get("voters", members)
+            if state["role"] == "leader" and state.get("connected", True):
+                shard_writable_s[int(shard)] = record.t
         queues = status.get("mesh", {}).get("queues", {})
         columns = (
             counters.sent_bytes,
@@ -97,10 +96,15 @@ def _read_series(directory: RunDirectory, plan: MissionPlan, node_id: int) -> No
         name,
         plan.get_role(node_id),
         tuple(final_records.values()),
-        shard_led_s,
-        shard_served_s,
-        shard_members,
+        shard_writable_s,
+        shard_voters,
         np.array(times_s),
         *np.moveaxis(np.array(totals), 1, 0),
         *np.array(gauges, dtype=float).T,
     )
+
+
+def find_shard_voters(nodes: Sequence[NodeSeries], shard: int) -> tuple[list[int], list[int]]:
+    """Return the members and the voters of the newest configuration that any node reported."""
+    _, members, voters = max(node.shard_voters.get(shard, ([], [], [])) for node in nodes)
+    return members, voters

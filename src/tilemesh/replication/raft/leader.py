@@ -20,6 +20,7 @@ from tilemesh.replication.raft.messages import (
     Incarnation,
     TransferLeadership,
 )
+from tilemesh.replication.raft.peers import CONTACT_TIMEOUT_S
 from tilemesh.replication.raft.progress import FollowerProgress, InflightAppend, Role
 
 MEMBER_POLL_INTERVAL_S: Final = 20.0
@@ -148,7 +149,9 @@ class Leader:
 
     def is_late(self, now: float, replica: int) -> bool:
         delay_s = now - self.followers[replica].waiting_s
-        return delay_s > _MAX_COMMIT_DELAY_S or self._host.peers.is_down(now, replica)
+        is_needed = self._confirmations or self._log.commit_index < self._log.last_index
+        timeout_s = _MAX_COMMIT_DELAY_S if is_needed else CONTACT_TIMEOUT_S
+        return delay_s > timeout_s or self._host.peers.is_down(now, replica)
 
     def has_quorum(self, predicate: Callable[[FollowerProgress], bool]) -> bool:
         others = [p.incarnation for p in self.followers.values() if p.incarnation and predicate(p)]
@@ -270,7 +273,9 @@ class Leader:
     def _request_transfer(self) -> None:
         log = self._log
         if self._successor is not None and log.record.applied_index == log.last_index:
-            self._host.send_message(self._successor, TransferLeadership(log.group, log.term))
+            # In the class of the appends, so that it follows the notice of the last commit.
+            message = TransferLeadership(log.group, log.term)
+            self._host.send_message(self._successor, message, TrafficClass.REPLICATION, priority=0)
             self._host.counters["transfers"] += 1
             self._successor = None
 

@@ -20,6 +20,8 @@ _MAX_REPLY_TIMEOUT_S: Final = 6.0
 _MIN_DOWN_ABSENCE_S: Final = 3.0
 _MISSED_BEACONS_S: Final = 4.8
 _GONE_OUTAGE_S: Final = 6.0
+_WITNESS_DELAY_FACTOR: Final = 2.5
+"""A group can spare a witness for longer, and routes among flying relays come and go."""
 _DIRECT_FRAME_AGE_S: Final = 1.0
 _NEIGHBOUR_EXPIRY_S: Final = 20.0
 """By then the mesh has withdrawn the routes to a dead neighbour."""
@@ -72,7 +74,7 @@ class Peers:
     def is_missing(self, now: float, replica: int, *, is_witness: bool = False) -> bool:
         """Return whether `replica` should be asked for a reply, although none is needed."""
         absence_s = self.measure_absence(now, replica)
-        timeout_s = _MISSED_BEACONS_S * (2 if is_witness else 1)
+        timeout_s = _MISSED_BEACONS_S * (_WITNESS_DELAY_FACTOR if is_witness else 1)
         return absence_s > (timeout_s if self._peers[replica].is_neighbour else 0)
 
     def is_down(self, now: float, replica: int) -> bool:
@@ -82,9 +84,10 @@ class Peers:
             and self.measure_absence(now, replica) > _MIN_DOWN_ABSENCE_S
         )
 
-    def is_gone(self, now: float, replica: int) -> bool:
+    def is_gone(self, now: float, replica: int, *, is_witness: bool) -> bool:
         """Return whether `replica` should be replaced."""
-        return replica in self._peers and self._measure_outage(now, replica) > _GONE_OUTAGE_S
+        timeout_s = _GONE_OUTAGE_S * (_WITNESS_DELAY_FACTOR if is_witness else 1)
+        return replica in self._peers and self._measure_outage(now, replica) > timeout_s
 
     def _measure_outage(self, now: float, replica: int) -> float:
         waiting_s = now - self._peers[replica].asked_s

@@ -39,6 +39,7 @@ class Reconfigurer:
         self._host = host
         self._log = log
         self._leader = leader
+        self._stuck_s: dict[int, float] = {}
         self._lost_ids: set[int] = set()
         self._lost_s = self._changed_s = math.inf
         """Since when those voters have been lost, and a change has been due."""
@@ -52,8 +53,15 @@ class Reconfigurer:
         """The target is the committed configuration, and all of its members are in sync."""
         self._assign_roles()
 
-    def is_stuck(self, now: float, replica: int) -> bool:
-        return now - self._leader.followers[replica].waiting_s > _STUCK_TIMEOUT_S
+    def is_lost(self, now: float, replica: int) -> bool:
+        """Return whether `replica` should be replaced, or not be chosen."""
+        progress = self._leader.followers.get(replica)
+        is_witness = progress is not None and progress.role is not Role.MEMBER
+        if self._host.peers.is_gone(now, replica, is_witness=is_witness):
+            return True
+        if progress and now - progress.waiting_s > _STUCK_TIMEOUT_S:
+            self._stuck_s[replica] = now
+        return now - self._stuck_s.get(replica, -math.inf) < _STUCK_TIMEOUT_S
 
     def poll(self, now: float) -> None:
         log, leader, current = self._log, self._leader, self._log.configuration
@@ -96,7 +104,7 @@ class Reconfigurer:
         current, own_id = self._log.configuration, self._host.node_id
         members, in_sync = self._choose_members(now)
         old_ids = [voter.node_id for voter in current.voters if voter.node_id != own_id]
-        lost_ids = {replica for replica in old_ids if self._is_lost(now, replica)}
+        lost_ids = {replica for replica in old_ids if self.is_lost(now, replica)}
         kept_ids = () if self._are_losses_known(now, lost_ids) else old_ids
         witnesses = (r for r in (*self.target.witnesses, *old_ids) if r not in lost_ids)
         voter_ids = _deduplicate((*members, *witnesses, *kept_ids))
@@ -142,9 +150,6 @@ class Reconfigurer:
             self._leader.followers[replica].incarnation in proposal.voters
             for replica in members[1:] + witnesses
         )
-
-    def _is_lost(self, now: float, replica: int) -> bool:
-        return self._host.peers.is_gone(now, replica) or self.is_stuck(now, replica)
 
     def _are_losses_known(self, now: float, lost_ids: set[int]) -> bool:
         """Fewer voters survive fewer losses, so all others must reply before any is dropped."""

@@ -4,12 +4,15 @@ Every tile belongs to one shard for the whole mission. The voters change later, 
 """
 
 import functools
+import math
 from collections.abc import Iterable
 from dataclasses import dataclass
 
 import numpy as np
 from numpy.typing import NDArray
+from scipy.optimize import linear_sum_assignment
 
+from tilemesh.exploration.deployment import plan_first_goals
 from tilemesh.network.mesh import Relay
 from tilemesh.protocol.geometry import Vector
 from tilemesh.protocol.mission import MissionPlan
@@ -43,10 +46,7 @@ class Placement:
 
 @functools.lru_cache(maxsize=4)
 def plan_shards(plan: MissionPlan) -> Placement:
-    """Split the grid into one compact block per replica.
-
-    The replicas that launch first are likely to fly farthest, so they start with the far blocks.
-    """
+    """Split the grid into one compact block per replica, and choose each block's voters."""
     grid, replica_count = plan.grid, plan.replica_count
     if replica_count < MEMBER_COUNT:
         raise ValueError(f"replica_count is {replica_count}; a shard needs {MEMBER_COUNT} replicas")
@@ -59,22 +59,21 @@ def plan_shards(plan: MissionPlan) -> Placement:
         x, y, z = centers[block].mean(axis=0).round(3).tolist()
         return x, y, z
 
-    blocks = sorted(
-        _bisect_tiles(np.arange(len(centers)), radio_centers, shard_count),
-        key=lambda block: -round(plan.compute_radio_distance(plan.entrance, compute_center(block))),
-    )
+    blocks = _bisect_tiles(np.arange(len(centers)), radio_centers, shard_count)
     tile_shards = np.empty(len(centers), dtype=int)
     for shard, block in enumerate(blocks):
         tile_shards[block] = shard
-    offsets = range(min(replica_count, MAX_VOTER_COUNT))
-    voter_ids = [
-        tuple(1 + (shard * replica_count // shard_count + n) % replica_count for n in offsets)
-        for shard in range(shard_count)
+    block_centers = tuple(map(compute_center, blocks))
+    goals = _predict_goals(plan, block_centers)
+    distances_m = [
+        [_round_distance(plan, center, goal) for goal in goals] for center in block_centers
     ]
+    _, leaders = linear_sum_assignment(np.square(distances_m))
+    voter_ids = [_choose_voters(plan, goals, leader) for leader in leaders.tolist()]
     return Placement(
         tuple(tile_shards.tolist()),
         tuple(tuple(sorted(block.tolist())) for block in blocks),
-        tuple(map(compute_center, blocks)),
+        block_centers,
         tuple(node_ids[:MEMBER_COUNT] for node_ids in voter_ids),
         tuple(node_ids[MEMBER_COUNT:] for node_ids in voter_ids),
     )
@@ -93,6 +92,33 @@ def rank_leaders(plan: MissionPlan, center: Vector, relays: Iterable[Relay]) -> 
         ),
         key=lambda relay: (plan.compute_radio_distance(center, relay.position), relay.node_id),
     )
+
+
+def _predict_goals(plan: MissionPlan, block_centers: tuple[Vector, ...]) -> list[Vector]:
+    """Guess where each replica will land. A wrong guess costs one move of its shards."""
+    if plan.navigation:
+        return list(map(tuple, plan_first_goals(plan)[1 : plan.replica_count + 1].tolist()))
+    # An autopilot is likely to send the first replicas farthest.
+    goals = sorted(block_centers, key=lambda center: -round(math.dist(center, plan.entrance)))
+    return [goals[index * len(goals) // plan.replica_count] for index in range(plan.replica_count)]
+
+
+def _choose_voters(plan: MissionPlan, goals: list[Vector], leader: int) -> tuple[int, ...]:
+    """Return the node ids of `goals[leader]` and its neighbours, those of other floors first."""
+    others = sorted(
+        (index % len(goals) for index in range(leader + 1, leader + len(goals))),
+        key=lambda index: _round_distance(plan, goals[leader], goals[index]),
+    )
+    nearest_by_floor: dict[int, int] = {}
+    for index in (leader, *others):
+        nearest_by_floor.setdefault(plan.get_floor(goals[index][2]), index)
+    indices = dict.fromkeys([*nearest_by_floor.values()][:MEMBER_COUNT] + others)
+    return tuple(index + 1 for index in indices)[:MAX_VOTER_COUNT]
+
+
+def _round_distance(plan: MissionPlan, first: Vector, second: Vector) -> int:
+    """Whole metres make every processor agree."""
+    return round(plan.compute_radio_distance(first, second))
 
 
 def _bisect_tiles(

@@ -21,11 +21,11 @@ from tilemesh.replication.storage.shard_log import ShardLog
 _PLAN_INTERVAL_S: Final = 3.0
 _REPAIR_INTERVAL_S: Final = 0.9
 _MOVE_INTERVAL_S: Final = 12.0
-_EXCLUSION_S: Final = 30.0
 _CANDIDATE_COUNT: Final = 24
 _OPERATIONS_PER_RELAY: Final = 400
 
 _FLYING_COST: Final = 1.5
+_FLYING_LEADER_COST: Final = 0.5
 _HOP_COST: Final = 0.5
 _MAX_HOP_COUNT: Final = 8.0
 _FLOOR_COST: Final = 3.0
@@ -39,7 +39,9 @@ _SPREAD_COST: Final = 0.05
 """Breaks ties differently for each shard."""
 
 _LOCAL_DISTANCE: Final = 0.4
-"""A shard that nobody has written to moves only to a replica this near."""
+"""The leadership moves to a replica this near at once."""
+_MOVE_ENTRY_COUNT: Final = 30
+"""It moves to another once the detour has cost as much as a move: this many entries one range."""
 _LEADER_MOVE_RATIO: Final = 1.5
 _LEADER_MOVE_DISTANCE: Final = 0.1
 _OVERLOAD_PERCENT: Final = 85
@@ -61,7 +63,6 @@ class Placer:
         self._reconfigurer = reconfigurer
         self._center = context.placement.centers[log.group]
         self._planned_s = self._moved_s = self._transferred_s = -math.inf
-        self._excluded_until_s: dict[int, float] = {}
         self._successor: int | None = None
         self._is_repairing = False
         self._overload_s = math.inf
@@ -69,7 +70,9 @@ class Placer:
 
     def poll(self, now: float) -> None:
         members, witnesses = self._reconfigurer.target
-        has_loss = any(self._is_lost(now, replica) for replica in members[1:] + witnesses)
+        has_loss = any(
+            self._reconfigurer.is_lost(now, replica) for replica in members[1:] + witnesses
+        )
         if now - self._planned_s >= (_REPAIR_INTERVAL_S if has_loss else _PLAN_INTERVAL_S):
             self._planned_s = now
             self._plan_target(now)
@@ -78,13 +81,6 @@ class Placer:
             if successor is not None and not self.leader.is_configuration_pending:
                 self._transferred_s = now
                 self.leader.start_transfer(now, successor)
-
-    def _is_lost(self, now: float, replica: int) -> bool:
-        if self._context.peers.is_gone(now, replica):
-            return True
-        if replica in self.leader.followers and self._reconfigurer.is_stuck(now, replica):
-            self._excluded_until_s[replica] = now + _EXCLUSION_S
-        return now < self._excluded_until_s.get(replica, -math.inf)
 
     def _plan_target(self, now: float) -> None:
         context, previous = self._context, self._reconfigurer.target
@@ -104,11 +100,13 @@ class Placer:
 
         def compute_member_cost(replica: int) -> float:
             move_cost = _FROZEN_COST if is_frozen else _MEMBER_MOVE_COST
+            is_down = context.peers.is_down(now, replica) and replica not in previous.members
             is_shared = any(floors[member] == floors[replica] for member in chosen)
             incumbents = self._log.configuration.members if is_repairing else previous.members
             return (
                 link_costs[replica]
                 + move_cost * (replica not in incumbents)
+                + _FROZEN_COST * is_down
                 + _MEMBER_MOVE_COST * (is_repairing and replica not in previous.members)
                 + _FLOOR_COST * (is_shared != (context.plan.placement == "same_floor"))
                 + self._compute_copy_cost(replica, is_repairing=is_repairing)
@@ -151,7 +149,8 @@ class Placer:
         return {
             node_id: relay
             for node_id, relay in relays.items()
-            if (relay.cost < math.inf or node_id in followers) and not self._is_lost(now, node_id)
+            if (relay.cost < math.inf or node_id in followers)
+            and not self._reconfigurer.is_lost(now, node_id)
         }
 
     def _compute_link_cost(self, relay: Relay) -> float:
@@ -176,12 +175,16 @@ class Placer:
 
     def _measure_own_distance(self) -> float:
         distance = self._measure_distance(self._context.get_position(), self._center)
-        return distance if self._context.mesh.is_landed() else max(distance, _FLYING_COST)
+        return distance if self._context.mesh.is_landed() else distance + _FLYING_LEADER_COST
 
     def _is_placed(self) -> bool:
         """Return whether this replica is likely to remain the leader."""
         is_useful = self._log.record.outcome_count or self._measure_own_distance() < _LOCAL_DISTANCE
         return self._successor is None and self._context.mesh.is_landed() and bool(is_useful)
+
+    def _is_worth_moving(self, distance: float, gain: float) -> bool:
+        entry_count = self._log.last_index - self.leader.first_index
+        return distance < _LOCAL_DISTANCE or entry_count * gain >= _MOVE_ENTRY_COUNT
 
     def _find_nearer_leader(self, relays: dict[int, Relay]) -> int | None:
         own_distance = self._measure_own_distance()
@@ -192,7 +195,7 @@ class Placer:
             is_busy = progress and (progress.load_percent or 0) > _MAX_SUCCESSOR_LOAD_PERCENT
             if (
                 own_distance > _LEADER_MOVE_RATIO * distance + _LEADER_MOVE_DISTANCE + copy_cost / 3
-                and (self._log.record.outcome_count or distance < _LOCAL_DISTANCE)
+                and self._is_worth_moving(distance, own_distance - distance)
                 and not (is_busy and own_distance < 1)
             ):
                 return relay.node_id
