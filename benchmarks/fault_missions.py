@@ -1,7 +1,8 @@
-"""Measures hot tiles and the loss of one replica. Every run is also independently checked.
+"""Measures hot tiles, the loss of replicas and attrition. Every run is also independently checked.
 
 python -m benchmarks.fault_missions hot-tiles pollard --set duration_s=240
 python -m benchmarks.fault_missions failover demo --at-s 30 --set merge.send_redundant=true
+python -m benchmarks.fault_missions attrition demo --seeds 30
 
 Prints one line for each mission. The exit code is 1 if any misses a criterion.
 """
@@ -10,8 +11,10 @@ import argparse
 import sys
 import tempfile
 from concurrent.futures import ProcessPoolExecutor, as_completed
+from itertools import combinations
 from pathlib import Path
 
+from tests.missions.attrition import measure_attrition
 from tests.missions.failover import measure_failover
 from tests.missions.hot_tiles import HOT_TILE_OVERRIDES, create_resending_options, measure_hot_tiles
 from tilemesh.runtime.processes.launcher import launch
@@ -35,9 +38,9 @@ def run_hot_tiles(arguments, output_directory, max_base_age):
     return measure_hot_tiles(world, output_directory)
 
 
-def run_failover(arguments, output_directory, kind, replica_id):
+def run_failover(arguments, output_directory, kind, *replica_ids):
     fault = f'faults=[{{at_s={arguments.at_s}, kind="{kind}", duration_s=60}}]'
-    return measure_failover(create_world(arguments, [fault]), output_directory, replica_id)
+    return measure_failover(create_world(arguments, [fault]), output_directory, *replica_ids)
 
 
 def list_hot_tile_missions(arguments):
@@ -49,10 +52,24 @@ def list_failover_missions(arguments):
     if replica_ids is None:
         replica_ids = range(1, len(create_world(arguments, []).flight_plan.stations))
     return {
-        f"{kind}-{replica_id}": (run_failover, kind, replica_id)
+        "-".join(map(str, (kind, *lost_ids))): (run_failover, kind, *lost_ids)
         for kind in arguments.kinds
-        for replica_id in replica_ids
+        for lost_ids in combinations(replica_ids, arguments.count)
     }
+
+
+def run_attrition(arguments, output_directory, seed):
+    scenario = load_scenario(arguments.scenario, arguments.set)
+    count, spread_s = round(arguments.share * scenario.swarm.drones), 0.8 * scenario.duration_s
+    fault = f'{{at_s=5, spread_s={spread_s}, kind="destroy", target="drones", count={count}}}'
+    overrides = [*arguments.set, f"faults=[{fault}]"]
+    world = build_world(load_scenario(arguments.scenario, overrides, seed))
+    return measure_attrition(world, output_directory)
+
+
+def list_attrition_missions(arguments):
+    seeds = range(arguments.seed or 1, (arguments.seed or 1) + arguments.seeds)
+    return {f"seed-{seed}": (run_attrition, seed) for seed in seeds}
 
 
 def parse_arguments():
@@ -78,7 +95,13 @@ def parse_arguments():
     failover.add_argument("--replicas", type=int, nargs="+", help="node ids; default: each in turn")
     kinds = ["crash", "destroy"]
     failover.add_argument("--kinds", nargs="+", choices=kinds, default=kinds)
+    failover.add_argument("--count", type=int, choices=[1, 2], default=1, help="lost at once")
     failover.set_defaults(list_missions=list_failover_missions)
+
+    attrition = commands.add_parser("attrition", parents=[common])
+    attrition.add_argument("--seeds", type=int, default=30, help="how many, from --seed on")
+    attrition.add_argument("--share", type=float, default=0.2, help="of the drones destroyed")
+    attrition.set_defaults(list_missions=list_attrition_missions)
     return parser.parse_args()
 
 
@@ -88,8 +111,8 @@ def main():
     with tempfile.TemporaryDirectory() as temporary, ProcessPoolExecutor(arguments.workers) as pool:
         directory = arguments.output or Path(temporary)
         names = {
-            pool.submit(run_fake_mission, arguments, directory / name, *parameters): name
-            for name, (run_fake_mission, *parameters) in arguments.list_missions(arguments).items()
+            pool.submit(run_mission, arguments, directory / name, *parameters): name
+            for name, (run_mission, *parameters) in arguments.list_missions(arguments).items()
         }
         for future in as_completed(names):
             result = future.result()

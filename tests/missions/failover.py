@@ -1,4 +1,4 @@
-"""Measures how the shards of one replica recover from its crash or destruction."""
+"""Measures how the shards of one or two replicas recover from their crash or destruction."""
 
 import math
 from collections import defaultdict
@@ -15,7 +15,7 @@ PENDING_WINDOW_S = 5
 
 
 class FailoverResult(NamedTuple):
-    replica_id: int
+    replica_ids: tuple[int, ...]
     kind: str
     acks_per_s: float
     """On the replica's shards, in the 20 s before the fault."""
@@ -31,7 +31,8 @@ class FailoverResult(NamedTuple):
 
     def list_failures(self):
         failures = list(self.violations)
-        limits_s = {"outages_s": MAX_OUTAGE_S, "repairs_s": MAX_REPAIR_S, "applies_s": MAX_REPAIR_S}
+        outage_s = MAX_OUTAGE_S if len(self.replica_ids) == 1 else MAX_REPAIR_S
+        limits_s = {"outages_s": outage_s, "repairs_s": MAX_REPAIR_S, "applies_s": MAX_REPAIR_S}
         for name, limit_s in limits_s.items():
             if exceeded := {s: t for s, t in getattr(self, name).items() if t > limit_s}:
                 failures.append(f"{name} exceeds {limit_s}: {exceeded}")
@@ -62,11 +63,11 @@ class WriteTap(MessageTap):
             self.acks[self._tile_shards[tile]].append((now, (scout_id, tile), source_id))
         return True
 
-    def measure_outage(self, shard, replica_id, fault_s):
+    def measure_outage(self, shard, replica_ids, fault_s):
         """Return the shard's outage in seconds, or None if no scout asked to write."""
         answered_s, resumed_s = {}, math.inf
         for t, writer, source_id in self.acks[shard]:
-            if t > fault_s and (source_id != replica_id or t > fault_s + MAX_OUTAGE_S):
+            if t > fault_s and (source_id not in replica_ids or t > fault_s + MAX_OUTAGE_S):
                 resumed_s = t
                 break
             answered_s[writer] = t
@@ -81,11 +82,11 @@ class WriteTap(MessageTap):
 class RepairMonitor:
     """Follows the replica's shards through the telemetry of the other replicas."""
 
-    def __init__(self, plan, replica_id, fault_s, index_key):
+    def __init__(self, plan, replica_ids, fault_s, index_key):
         """`index_key` names the index in a shard's status that all members must reach."""
         self._index_key = index_key
         self.repairs_s = {}
-        self._plan, self._replica_id, self._fault_s = plan, replica_id, fault_s
+        self._plan, self._replica_ids, self._fault_s = plan, replica_ids, fault_s
         self._previous_indices = {}
 
     def observe_telemetry(self, t, latest):
@@ -96,7 +97,7 @@ class RepairMonitor:
             record = latest[self._plan.get_node_name(node_id)]
             # A node that raised an exception reports no shards; the checker lists it.
             for shard, status in record.status.get("shards", {}).items():
-                if node_id != self._replica_id:
+                if node_id not in self._replica_ids:
                     statuses[int(shard)][node_id] = status
                 elif t == self._fault_s and node_id in status["members"]:
                     self.repairs_s[int(shard)] = math.inf
@@ -117,23 +118,23 @@ class RepairMonitor:
         )
 
 
-def measure_failover(world, output_directory, replica_id):
-    """Aim the one fault of `world`, whose `at_s` must be a whole second, at `replica_id`."""
+def measure_failover(world, output_directory, *replica_ids):
+    """Aim the one fault of `world`, whose `at_s` must be a whole second, at `replica_ids`."""
     (fault,) = world.scenario.faults
     plan = world.create_mission_plan(bytes(32))
     tap = WriteTap(plan_shards(plan).tile_shards)
-    monitor = RepairMonitor(plan, replica_id, fault.at_s, "commit_index")
-    apply_monitor = RepairMonitor(plan, replica_id, fault.at_s, "applied_index")
+    monitor = RepairMonitor(plan, replica_ids, fault.at_s, "commit_index")
+    apply_monitor = RepairMonitor(plan, replica_ids, fault.at_s, "applied_index")
 
     def observe_telemetry(t, latest):
         return monitor.observe_telemetry(t, latest) or apply_monitor.observe_telemetry(t, latest)
 
-    observations = simulate_fault(world, output_directory, replica_id, tap, observe_telemetry)
+    observations = simulate_fault(world, output_directory, replica_ids, tap, observe_telemetry)
     shards = sorted(monitor.repairs_s)
-    outages_s = {shard: tap.measure_outage(shard, replica_id, fault.at_s) for shard in shards}
+    outages_s = {shard: tap.measure_outage(shard, replica_ids, fault.at_s) for shard in shards}
     ack_times = [t for shard in shards for t, _, _ in tap.acks[shard]]
     return FailoverResult(
-        replica_id=replica_id,
+        replica_ids=replica_ids,
         kind=fault.kind,
         acks_per_s=sum(fault.at_s - 20 <= t < fault.at_s for t in ack_times) / 20,
         outages_s={shard: t for shard, t in outages_s.items() if t is not None},

@@ -49,10 +49,12 @@ def build_small_world(*overrides):
     return build_world(load_scenario(Path(__file__).with_name("small.toml"), overrides))
 
 
-def simulate_fault(world, output_directory, target_id, tap, monitor=None):
-    """Simulate `world` with every fault aimed at `target_id`, and return the observations."""
+def simulate_fault(world, output_directory, target_ids, tap, monitor=None):
+    """Simulate `world` with every fault aimed at `target_ids`, and return the observations."""
     options = RunOptions(node_factory=tap.create_node, monitor=monitor)
-    with mock.patch("tilemesh.runtime.faults.injector.select_targets", return_value=[target_id]):
+    with mock.patch(
+        "tilemesh.runtime.faults.injector.select_targets", return_value=list(target_ids)
+    ):
         simulate(world, output_directory, options)
     return load_observations(output_directory)
 

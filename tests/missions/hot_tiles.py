@@ -16,14 +16,15 @@ from tilemesh.runtime.run_directory import RunDirectory
 HOT_TILE_OVERRIDES = (
     "swarm.hotspot_drones=50",
     "swarm.hotspot_landings=1",
-    "merge.send_redundant=true",
     "radio.loss=0.3",
     "radio.duplicate=0.15",
     "faults=[]",
 )
-MAX_REFUSED_SHARE = 0.05
+MAX_REFUSED_SHARE = 0.02
+MAX_WAIT_S = 15
+"""From the first submission of some evidence to its acknowledgement, rebases included."""
 MAX_ACK_GAP_S = 60
-"""A scout starves if it circles the landing for longer without any acknowledgement."""
+"""With `send_redundant`, a scout starves if it gets no acknowledgement for longer."""
 
 
 class HotTileResult(NamedTuple):
@@ -35,7 +36,9 @@ class HotTileResult(NamedTuple):
     """Submissions that reached a leader which already had the delta."""
     hottest_tile_writers: int
     fewest_scout_acks: int
-    longest_ack_gap_s: float
+    longest_wait_s: float
+    longest_ack_gap_s: float | None
+    """None without `send_redundant`, since a scout then has nothing to write most of the time."""
     replacements: int
     is_drained: bool
     violations: list[str]
@@ -45,7 +48,8 @@ class HotTileResult(NamedTuple):
             "refused_share": self.refused_share < MAX_REFUSED_SHARE,
             "duplicate_frames": self.duplicate_frames > 0,
             "duplicate_deltas": self.duplicate_deltas > 0,
-            "longest_ack_gap_s": self.longest_ack_gap_s <= MAX_ACK_GAP_S,
+            "longest_wait_s": self.longest_ack_gap_s or self.longest_wait_s <= MAX_WAIT_S,
+            "longest_ack_gap_s": (self.longest_ack_gap_s or 0) <= MAX_ACK_GAP_S,
             "replacements": self.replacements == 0,
             "is_drained": self.is_drained,
             "violations": not self.violations,
@@ -99,6 +103,14 @@ def compute_longest_gap(times, start_s, end_s):
     return max(later - earlier for earlier, later in pairwise(bounded))
 
 
+def measure_wait(observations, ack):
+    def find_start_s(delta):
+        submit = observations.submissions[delta]
+        return min([submit["t"], *map(find_start_s, submit["replaces"])])
+
+    return ack["t"] - find_start_s(ack["delta"])
+
+
 def measure_hot_tiles(world, run_directory):
     observations, directory = load_observations(run_directory), RunDirectory(run_directory)
     plan = directory.read_plan()
@@ -123,7 +135,8 @@ def measure_hot_tiles(world, run_directory):
         duplicate_deltas=sum(status["duplicates_suppressed"] for status in statuses),
         hottest_tile_writers=max(writer_counts.values()),
         fewest_scout_acks=min(len(times) for _, times in ack_times),
-        longest_ack_gap_s=round(max(gaps_s), 1),
+        longest_wait_s=round(max(measure_wait(observations, ack) for ack in acks), 1),
+        longest_ack_gap_s=round(max(gaps_s), 1) if plan.send_redundant else None,
         replacements=sum(status["replacements"] for status in statuses),
         is_drained=observations.is_drained,
         violations=list_violations(observations),

@@ -16,6 +16,12 @@ def test_shards_recover_from_the_loss_of_a_replica(tmp_path, kind, replica_id):
     assert bool(result.repairs_s) == (kind == "destroy")
 
 
+@pytest.mark.parametrize("at_s", [3, 30], ids=["in_flight", "landed"])
+def test_shards_recover_from_the_loss_of_two_replicas(tmp_path, at_s):
+    world = build_small_world(f'faults=[{{at_s={at_s}, kind="destroy"}}]', "swarm.replicas=5")
+    assert measure_failover(world, tmp_path, 1, 3).list_failures() == []
+
+
 @pytest.mark.parametrize(
     ("request_times", "acks", "expected_s"),
     [
@@ -30,4 +36,4 @@ def test_outage_starts_at_the_first_unanswered_request(request_times, acks, expe
     tap = WriteTap(tile_shards=[0])
     tap.requests[0] = [(t, "writer") for t in request_times]
     tap.acks[0] = [(t, "writer", source_id) for t, source_id in acks]
-    assert tap.measure_outage(0, replica_id=1, fault_s=30) == expected_s
+    assert tap.measure_outage(0, replica_ids=[1], fault_s=30) == expected_s

@@ -12,11 +12,12 @@ from tests.missions.hot_tiles import (
 from tilemesh.runtime.simulator.simulator import simulate
 
 
-@pytest.mark.parametrize("max_base_age", [16, 4])
-def test_hot_tiles_apply_once_and_starve_no_scout(tmp_path, max_base_age):
+@pytest.mark.parametrize(("max_base_age", "send_redundant"), [(16, "false"), (4, "true")])
+def test_hot_tiles_apply_once_and_starve_no_scout(tmp_path, max_base_age, send_redundant):
     world = build_small_world(
         *HOT_TILE_OVERRIDES,
         f"merge.max_base_age={max_base_age}",
+        f"merge.send_redundant={send_redundant}",
         "swarm.drones=55",
         "duration_s=100",
         "sensor.rate_hz=0.5",
@@ -24,7 +25,7 @@ def test_hot_tiles_apply_once_and_starve_no_scout(tmp_path, max_base_age):
     simulate(world, tmp_path, create_resending_options(0.15))
     result = measure_hot_tiles(world, tmp_path)
     assert result.list_failures() == []
-    assert result.hottest_tile_writers >= 50
+    assert result.hottest_tile_writers >= (50 if send_redundant == "true" else 10)
 
 
 @pytest.mark.parametrize(("times", "expected_s"), [([], 90), ([5, 80], 70), ([20, 30, 150], 70)])

@@ -33,7 +33,7 @@ def run_dropout(output_directory):
     )
     scout_id = min(i for i, flight in world.flight_plan.flights.items() if flight.is_hotspot)
     dropper = AcknowledgementDropper(scout_id)
-    return simulate_fault(world, output_directory, scout_id, dropper), dropper.dropped_versions
+    return simulate_fault(world, output_directory, [scout_id], dropper), dropper.dropped_versions
 
 
 def list_stale_deltas(observations, deltas):

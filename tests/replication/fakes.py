@@ -28,7 +28,7 @@ def create_plan(replica_count=3, tile_count=1, max_base_age=16):
         key=b"",
         grid=TileGrid((0.0, 0.0, 0.0), (tile_count, 1, 1)),
         floor_levels_m=tuple(3.0 * floor for floor in range(12)),
-        entrance=(0.0, 0.0, 0.0),
+        entrance=(0.0, 0.0, 34.0),  # So the lowest ids are expected nearest to the tiles.
         replica_count=replica_count,
         drone_count=replica_count + 100,
         max_base_age=max_base_age,

@@ -6,6 +6,7 @@ The rest also lose several disks at once, where only safety is promised.
 
 import random
 import sys
+import traceback
 from collections import Counter
 from unittest import mock
 
@@ -425,21 +426,19 @@ def run_seeds(first_seed, seed_count, search_type=FaultSearch):
         try:
             counts += search_type(seed).run()
         except Exception as error:
-            error.add_note(f"reproduce with: python -m tests.replication.search {seed} 1")
+            error.add_note(f"reproduce with {search_type.__name__}({seed}).run()")
             raise
     return counts
 
 
 def check_seed(seed):
-    """Return the counts of all searches of `seed`, and print each failure."""
-    counts = Counter()
-    for search_type in SEARCH_TYPES:
-        try:
-            counts += search_type(seed).run()
-        except Exception as error:
-            counts["failures"] += 1
-            print(f"FAILED: seed {seed} of {search_type.__name__}: {error!r}", flush=True)
-    return counts
+    """Run one of the searches, each with its share of unsurvivable seeds, and print a failure."""
+    search_type = SEARCH_TYPES[seed // 4 % len(SEARCH_TYPES)]
+    try:
+        return search_type(seed).run()
+    except Exception:
+        print(f"FAILED: seed {seed} of {search_type.__name__}", traceback.format_exc(), flush=True)
+        return Counter(failures=1)
 
 
 if __name__ == "__main__":

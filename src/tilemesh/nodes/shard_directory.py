@@ -31,8 +31,6 @@ class ShardRoute:
     """The highest log index read in this boot; None until the shard has confirmed one."""
     timeout_count: int = 0
     """Timeouts and redirects since the last answer."""
-    round_trip_s: float = 0.0
-    """A moving average over recent reads."""
 
     @property
     def target(self) -> int:

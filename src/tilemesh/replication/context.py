@@ -13,7 +13,7 @@ from tilemesh.protocol.mission import MissionPlan
 from tilemesh.replication.raft.messages import Append
 from tilemesh.replication.raft.peers import Peers
 from tilemesh.replication.sharding.placement import plan_shards
-from tilemesh.replication.wire import compact_append, encode_message
+from tilemesh.replication.wire import encode_message
 
 _BUSY_LOAD: Final = 0.4
 
@@ -75,7 +75,7 @@ class ReplicaContext:
     def send_append(
         self, destinations: Sequence[int], append: Append[Submit], traffic_class: TrafficClass
     ) -> None:
-        payload = encode_message(compact_append(append))
+        payload = encode_message(append)
         self._outbox.append(_Outgoing(destinations, payload, traffic_class, None, 0))
 
     def flush(self, now: float) -> None:

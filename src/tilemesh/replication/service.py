@@ -25,7 +25,7 @@ from tilemesh.replication.storage import store
 from tilemesh.replication.storage.records import CorruptRecordError
 from tilemesh.replication.storage.tiles import TileStore
 from tilemesh.replication.validation import is_valid_peer_message
-from tilemesh.replication.wire import CopyQuery, ForceRecovery, encode_message, expand_append
+from tilemesh.replication.wire import CopyQuery, ForceRecovery, encode_message
 
 _IDLE_TICK_S: Final = 0.5
 _BUSY_TICK_S: Final = 0.2
@@ -221,9 +221,8 @@ class ReplicationService:
             self._context.counters["invalid_messages"] += 1
             return
         self._context.peers.record_message(now, source)
-        if isinstance(message, Append):
-            can_write = now - self._write_failure_s >= _WRITE_RETRY_DELAY_S
-            message = expand_append(message) if can_write else replace(message, entries=())
+        if isinstance(message, Append) and now - self._write_failure_s < _WRITE_RETRY_DELAY_S:
+            message = replace(message, entries=())
         if shard is None and isinstance(message, Append | VoteRequest):
             shard = self._open_shard(now, message.group)
         if shard:

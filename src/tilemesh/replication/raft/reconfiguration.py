@@ -57,7 +57,9 @@ class Reconfigurer:
         """Return whether `replica` should be replaced, or not be chosen."""
         progress = self._leader.followers.get(replica)
         is_witness = progress is not None and progress.role is not Role.MEMBER
-        if self._host.peers.is_gone(now, replica, is_witness=is_witness):
+        if self._host.peers.is_gone(
+            now, replica, is_witness=is_witness and replica not in self._lost_ids
+        ):
             return True
         if progress and now - progress.waiting_s > _STUCK_TIMEOUT_S:
             self._stuck_s[replica] = now

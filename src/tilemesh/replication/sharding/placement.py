@@ -4,7 +4,6 @@ Every tile belongs to one shard for the whole mission. The voters change later, 
 """
 
 import functools
-import math
 from collections.abc import Iterable
 from dataclasses import dataclass
 
@@ -46,7 +45,10 @@ class Placement:
 
 @functools.lru_cache(maxsize=4)
 def plan_shards(plan: MissionPlan) -> Placement:
-    """Split the grid into one compact block per replica, and choose each block's voters."""
+    """Split the grid into one compact block per replica, and choose each block's voters.
+
+    They are the replicas that are likely to land there. A wrong guess costs one move of the shard.
+    """
     grid, replica_count = plan.grid, plan.replica_count
     if replica_count < MEMBER_COUNT:
         raise ValueError(f"replica_count is {replica_count}; a shard needs {MEMBER_COUNT} replicas")
@@ -64,7 +66,7 @@ def plan_shards(plan: MissionPlan) -> Placement:
     for shard, block in enumerate(blocks):
         tile_shards[block] = shard
     block_centers = tuple(map(compute_center, blocks))
-    goals = _predict_goals(plan, block_centers)
+    goals = list(map(tuple, plan_first_goals(plan)[1 : replica_count + 1].tolist()))
     distances_m = [
         [_round_distance(plan, center, goal) for goal in goals] for center in block_centers
     ]
@@ -92,15 +94,6 @@ def rank_leaders(plan: MissionPlan, center: Vector, relays: Iterable[Relay]) -> 
         ),
         key=lambda relay: (plan.compute_radio_distance(center, relay.position), relay.node_id),
     )
-
-
-def _predict_goals(plan: MissionPlan, block_centers: tuple[Vector, ...]) -> list[Vector]:
-    """Guess where each replica will land. A wrong guess costs one move of its shards."""
-    if plan.navigation:
-        return list(map(tuple, plan_first_goals(plan)[1 : plan.replica_count + 1].tolist()))
-    # An autopilot is likely to send the first replicas farthest.
-    goals = sorted(block_centers, key=lambda center: -round(math.dist(center, plan.entrance)))
-    return [goals[index * len(goals) // plan.replica_count] for index in range(plan.replica_count)]
 
 
 def _choose_voters(plan: MissionPlan, goals: list[Vector], leader: int) -> tuple[int, ...]:

@@ -192,7 +192,8 @@ class Placer:
             distance = self._measure_distance(relay.position, self._center)
             copy_cost = self._compute_copy_cost(relay.node_id, is_repairing=False)
             progress = self.leader.followers.get(relay.node_id)
-            is_busy = progress and (progress.load_percent or 0) > _MAX_SUCCESSOR_LOAD_PERCENT
+            load_percent = progress.load_percent if progress else 0
+            is_busy = load_percent is None or load_percent > _MAX_SUCCESSOR_LOAD_PERCENT
             if (
                 own_distance > _LEADER_MOVE_RATIO * distance + _LEADER_MOVE_DISTANCE + copy_cost / 3
                 and self._is_worth_moving(distance, own_distance - distance)
