@@ -6,7 +6,7 @@ from unittest import mock
 from tests.independent.check import find_violations
 from tests.independent.observations import load_observations
 from tilemesh.nodes.factory import create_node
-from tilemesh.replication.wire import decode_message
+from tilemesh.nodes.mesh_node import _DECODER
 from tilemesh.runtime.options import RunOptions
 from tilemesh.runtime.simulator.simulator import simulate
 from tilemesh.scenario.loader import load_scenario
@@ -32,14 +32,14 @@ class MessageTap:
         send, handle_frame = mesh.send, mesh.handle_frame
 
         def record_and_send(now, destination, payload, *arguments, **keywords):
-            self.record_sent(now, scout_id, decode_message(payload))
+            self.record_sent(now, scout_id, _DECODER.decode(payload))
             return send(now, destination, payload, *arguments, **keywords)
 
         def handle_and_filter(now, *reception):
             return [
                 delivery
                 for delivery in handle_frame(now, *reception)
-                if self.accept_delivery(now, scout_id, delivery[0], decode_message(delivery[1]))
+                if self.accept_delivery(now, scout_id, delivery[0], _DECODER.decode(delivery[1]))
             ]
 
         mesh.send, mesh.handle_frame = record_and_send, handle_and_filter

@@ -8,8 +8,8 @@ from typing import NamedTuple
 from tests.independent.observations import load_observations
 from tests.missions.flights import list_violations
 from tilemesh.nodes.factory import create_node
+from tilemesh.nodes.mesh_node import _DECODER
 from tilemesh.protocol.messages import Submit
-from tilemesh.replication.wire import decode_message
 from tilemesh.runtime.options import RunOptions
 from tilemesh.runtime.run_directory import RunDirectory
 
@@ -79,7 +79,7 @@ def add_resends(send, generator, resend_share):
     def send_with_copy(now, destination, payload, traffic_class, **keywords):
         if copies:
             send(now, *copies.pop())
-        if isinstance(decode_message(payload), Submit) and generator.random() < resend_share:
+        if isinstance(_DECODER.decode(payload), Submit) and generator.random() < resend_share:
             copies.append((destination, payload, traffic_class))
         return send(now, destination, payload, traffic_class, **keywords)
 

@@ -11,7 +11,7 @@ from typing import Final
 
 from tilemesh.nodes.mesh_node import NodeContext
 from tilemesh.protocol.messages import Redirect
-from tilemesh.replication.sharding.placement import rank_leaders
+from tilemesh.replication.sharding.placement import estimate_distance, rank_leaders
 
 _SEARCH_COUNT: Final = 2
 """Other replicas tried after each round of the members."""
@@ -111,7 +111,7 @@ class ShardDirectory:
         return [
             relay.node_id
             for relay in rank_leaders(plan, center, self._mesh.list_relays())
-            if plan.compute_radio_distance(center, relay.position) < plan.radio.range_m
+            if estimate_distance(plan, center, relay.position) < 1
         ]
 
     def _replace_target(self, shard: int, route: ShardRoute, hints: list[int]) -> None:

@@ -4,8 +4,10 @@ Every tile belongs to one shard for the whole mission. The voters change later, 
 """
 
 import functools
+import math
 from collections.abc import Iterable
 from dataclasses import dataclass
+from typing import Final
 
 import numpy as np
 from numpy.typing import NDArray
@@ -21,6 +23,8 @@ from tilemesh.replication.raft.messages import (
     Configuration,
     Incarnation,
 )
+
+_FLOOR_DISTANCE: Final = 0.4
 
 
 @dataclass(frozen=True)
@@ -53,8 +57,8 @@ def plan_shards(plan: MissionPlan) -> Placement:
     if replica_count < MEMBER_COUNT:
         raise ValueError(f"replica_count is {replica_count}; a shard needs {MEMBER_COUNT} replicas")
     centers = np.array([grid.get_tile_center(tile) for tile in range(grid.tile_count)])
-    radio_centers = centers.copy()
-    radio_centers[:, 2] += [plan.radio.slab_penalty_m * plan.get_floor(z) for z in centers[:, 2]]
+    radio_centers = centers / plan.radio.range_m
+    radio_centers[:, 2] += [_FLOOR_DISTANCE * plan.get_floor(z) for z in centers[:, 2]]
     shard_count = min(replica_count, grid.tile_count)
 
     def compute_center(block: NDArray[np.intp]) -> Vector:
@@ -67,10 +71,10 @@ def plan_shards(plan: MissionPlan) -> Placement:
         tile_shards[block] = shard
     block_centers = tuple(map(compute_center, blocks))
     goals = list(map(tuple, plan_first_goals(plan)[1 : replica_count + 1].tolist()))
-    distances_m = [
+    distances = [
         [_round_distance(plan, center, goal) for goal in goals] for center in block_centers
     ]
-    _, leaders = linear_sum_assignment(np.square(distances_m))
+    _, leaders = linear_sum_assignment(np.square(distances))
     voter_ids = [_choose_voters(plan, goals, leader) for leader in leaders.tolist()]
     return Placement(
         tuple(tile_shards.tolist()),
@@ -79,6 +83,12 @@ def plan_shards(plan: MissionPlan) -> Placement:
         tuple(node_ids[:MEMBER_COUNT] for node_ids in voter_ids),
         tuple(node_ids[MEMBER_COUNT:] for node_ids in voter_ids),
     )
+
+
+def estimate_distance(plan: MissionPlan, first: Vector, second: Vector) -> float:
+    """Return a distance in nominal radio ranges. It ranks positions, and says nothing of links."""
+    floor_count = abs(plan.get_floor(first[2]) - plan.get_floor(second[2]))
+    return math.dist(first, second) / plan.radio.range_m + _FLOOR_DISTANCE * floor_count
 
 
 def rank_leaders(plan: MissionPlan, center: Vector, relays: Iterable[Relay]) -> list[Relay]:
@@ -92,7 +102,7 @@ def rank_leaders(plan: MissionPlan, center: Vector, relays: Iterable[Relay]) -> 
             for relay in relays
             if relay.is_landed and relay.cost < np.inf and 0 < relay.node_id <= plan.replica_count
         ),
-        key=lambda relay: (plan.compute_radio_distance(center, relay.position), relay.node_id),
+        key=lambda relay: (estimate_distance(plan, center, relay.position), relay.node_id),
     )
 
 
@@ -110,8 +120,8 @@ def _choose_voters(plan: MissionPlan, goals: list[Vector], leader: int) -> tuple
 
 
 def _round_distance(plan: MissionPlan, first: Vector, second: Vector) -> int:
-    """Whole metres make every processor agree."""
-    return round(plan.compute_radio_distance(first, second))
+    """Integers make every processor agree."""
+    return round(100 * estimate_distance(plan, first, second))
 
 
 def _bisect_tiles(
@@ -120,7 +130,7 @@ def _bisect_tiles(
     """Split `tiles` recursively across their longest extent into blocks of equal size."""
     if block_count == 1:
         return [tiles]
-    axes = np.argsort(np.ptp(centers[tiles], axis=0), kind="stable")
+    axes = np.argsort(np.ptp(centers[tiles], axis=0).round(6), kind="stable")
     tiles = tiles[np.lexsort(centers[tiles][:, axes].T)]
     first_count = block_count // 2
     split = len(tiles) * first_count // block_count

@@ -10,12 +10,11 @@ from collections import Counter
 from typing import Final
 
 from tilemesh.network.mesh import Relay
-from tilemesh.protocol.geometry import Vector
 from tilemesh.replication.context import ReplicaContext
 from tilemesh.replication.raft.leader import STANDBY_LAG_BYTES, Leader
 from tilemesh.replication.raft.messages import MAX_VOTER_COUNT, MEMBER_COUNT
 from tilemesh.replication.raft.reconfiguration import Reconfigurer, Target
-from tilemesh.replication.sharding.placement import rank_leaders
+from tilemesh.replication.sharding.placement import estimate_distance, rank_leaders
 from tilemesh.replication.storage.shard_log import ShardLog
 
 _PLAN_INTERVAL_S: Final = 3.0
@@ -155,7 +154,7 @@ class Placer:
 
     def _compute_link_cost(self, relay: Relay) -> float:
         return (
-            self._measure_distance(self._context.get_position(), relay.position)
+            estimate_distance(self._context.plan, self._context.get_position(), relay.position)
             + _HOP_COST * min(relay.cost, _MAX_HOP_COUNT)
             + _FLYING_COST * (not relay.is_landed)
             + _SPREAD_COST * ((relay.node_id + self._log.group) % MEMBER_COUNT)
@@ -169,12 +168,8 @@ class Placer:
             return _FLOOR_COST * max(0, missing_bytes / STANDBY_LAG_BYTES - 1)
         return min(missing_bytes / _COPY_BYTES_PER_COST, _MAX_COPY_COST)
 
-    def _measure_distance(self, first: Vector, second: Vector) -> float:
-        plan = self._context.plan
-        return plan.compute_radio_distance(first, second) / plan.radio.range_m
-
     def _measure_own_distance(self) -> float:
-        distance = self._measure_distance(self._context.get_position(), self._center)
+        distance = estimate_distance(self._context.plan, self._context.get_position(), self._center)
         return distance if self._context.mesh.is_landed() else distance + _FLYING_LEADER_COST
 
     def _is_placed(self) -> bool:
@@ -189,7 +184,7 @@ class Placer:
     def _find_nearer_leader(self, relays: dict[int, Relay]) -> int | None:
         own_distance = self._measure_own_distance()
         for relay in rank_leaders(self._context.plan, self._center, relays.values())[:1]:
-            distance = self._measure_distance(relay.position, self._center)
+            distance = estimate_distance(self._context.plan, relay.position, self._center)
             copy_cost = self._compute_copy_cost(relay.node_id, is_repairing=False)
             progress = self.leader.followers.get(relay.node_id)
             load_percent = progress.load_percent if progress else 0
