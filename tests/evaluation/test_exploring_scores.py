@@ -61,8 +61,8 @@ def test_swarm_that_stays_at_the_entrance_has_explored_nothing_else(tmp_path):
     assert scores.explored_s is None is not scores.flight_bound_s
     is_crossed = np.isfinite(truth.visibility.crossed_s[truth.seen_free_cells])
     assert 0 < is_crossed.mean() < 0.2
-    assert 0.2 < measure_pose_error(world, truth.visibility.frames, 70).p50 < 1
     nodes = read_node_series(run, run.read_plan())
+    assert 0.2 < measure_pose_error(world, truth.visibility.frames, nodes).p50 < 1
     causes = " ".join(list_flight_causes(world, run, run.read_run(), nodes, scores.explored_s))
     assert "batteries of 3 of 5 scouts" in causes
     assert "1 of 5 scouts were lost, on floors [0]" in causes

@@ -7,6 +7,7 @@ import msgspec
 import pytest
 
 from tests.nodes.swarm import build_small_world
+from tilemesh.localization.warm_up import load_localization_kernels
 from tilemesh.model.scene_model import WORKING_MEMORY_BYTES
 from tilemesh.model.warm_up import load_kernels
 from tilemesh.nodes.feed_messages import FeedViews, StoredVersion
@@ -26,6 +27,7 @@ LARGE_FLOORS = ("building.width_m=64", "building.depth_m=64", "swarm.speed_m_s=4
 @pytest.fixture(autouse=True)
 def stop_tracing():
     load_kernels()
+    load_localization_kernels()
     yield
     tracemalloc.stop()
 

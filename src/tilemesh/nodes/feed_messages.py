@@ -1,7 +1,7 @@
 """Messages of the tablet's feed, which replicas push under a subscription per shard."""
 
 from collections.abc import Iterable
-from typing import Final
+from typing import Annotated, Final
 
 import msgspec
 
@@ -70,6 +70,17 @@ class PositionReport(Message, frozen=True, tag=20):
     """Node id, seconds since the relay heard that node, and x, y, z in `POSITION_UNIT_M`."""
 
 
+class PoseReport(Message, frozen=True, tag=22):
+    sequence: Unsigned
+    is_lost: bool
+    uncertainties: dict[Unsigned, Annotated[int, msgspec.Meta(ge=0, le=255)]]
+    """By written tile, the scout's position uncertainty in `UNCERTAINTY_UNIT_M`."""
+
+
+class PoseAck(Message, frozen=True, tag=23):
+    sequence: Unsigned
+
+
 def compute_window_bytes(plan: MissionPlan, shard_count: int) -> float:
     """Return the bytes of one priority that a shard's feed may have unacknowledged."""
     return _IN_FLIGHT_S * plan.radio.bytes_per_s / shard_count
@@ -85,4 +96,15 @@ _IN_FLIGHT_S: Final = 2.0
 _VIEW_HEADER_BYTES: Final = 12
 """The typical size of a `CodedView` without its data."""
 POSITION_UNIT_M: Final = 0.5
-FEED_MESSAGE_TYPES: Final = (Subscribe, FeedAck, FeedViews, FeedStatus, PositionReport)
+UNCERTAINTY_UNIT_M: Final = 0.05
+BASE_UNCERTAINTY_M: Final = 0.15
+"""The accuracy of a map from exact poses. A smaller uncertainty is not reported."""
+FEED_MESSAGE_TYPES: Final = (
+    Subscribe,
+    FeedAck,
+    FeedViews,
+    FeedStatus,
+    PositionReport,
+    PoseReport,
+    PoseAck,
+)

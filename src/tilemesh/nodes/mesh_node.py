@@ -8,6 +8,7 @@ from typing import Any, Final
 
 import msgspec
 
+from tilemesh.localization.corrected_platform import CorrectedPlatform
 from tilemesh.model.scene_model import SceneModel
 from tilemesh.nodes.batch_codec import BatchCodec
 from tilemesh.nodes.batching_mesh import BatchingMesh
@@ -40,7 +41,8 @@ class NodeContext:
     def __init__(self, node_id: int, plan: MissionPlan, platform: Platform, now: float) -> None:
         self.node_id = node_id
         self.plan = plan
-        self.platform = platform
+        flown_s = max(now - (node_id - 1) * plan.navigation.launch_interval_s, 0)
+        self.platform = platform = CorrectedPlatform(platform, plan, flown_s)
         self.placement = plan_shards(plan)
         self.model = SceneModel(plan.merge_rule, platform.charge_operations)
         self.mesh = BatchingMesh(node_id, plan, platform, now, _BATCH_CODEC)
@@ -89,14 +91,19 @@ class MeshNode(ABC):
             else:
                 self._handle_message(now, source, message)
 
-    def handle_sensor_frame(self, now: float, frame: SensorFrame) -> None:  # noqa: B027
+    def handle_sensor_frame(self, now: float, frame: SensorFrame) -> None:
+        self._handle_corrected_frame(now, self._context.platform.correct_frame(now, frame))
+
+    def _handle_corrected_frame(self, now: float, frame: SensorFrame) -> None:  # noqa: B027
         """Ignore the frame. Every exploring drone gets frames, whatever its role."""
 
     def pop_transmission(self, now: float) -> Transmission | None:
         return self._mesh.pop_transmission(now)
 
     def get_status(self) -> dict[str, Any]:
+        localizer = self._context.platform.localizer
         return {
+            "pose": localizer.get_status() if localizer else {},
             "mesh": self._mesh.get_status(),
             "malformed_messages": self._malformed_message_count,
         }

@@ -1,8 +1,11 @@
 """The tile grid. World coordinates are in metres with z up."""
 
+import math
 from typing import Final
 
 import msgspec
+import numpy as np
+from numpy.typing import NDArray
 
 Vector = tuple[float, float, float]
 
@@ -12,6 +15,11 @@ TILE_CELLS: Final = (8, 8, 6)
 CELL_UNKNOWN: Final = 0
 CELL_FREE: Final = 1
 CELL_OCCUPIED: Final = 2
+
+
+def compute_yaw_rotation(yaw_rad: float) -> NDArray[np.float64]:
+    cosine, sine = math.cos(yaw_rad), math.sin(yaw_rad)
+    return np.array([[cosine, -sine, 0], [sine, cosine, 0], [0, 0, 1]])
 
 
 class TileGrid(msgspec.Struct, frozen=True):

@@ -82,21 +82,29 @@ def list_stalled_shards(
         yield StalledShard(shard, round(writable_s, 1), cause, remedy)
 
 
-def measure_pose_error(world: World, source: PlannedFrames, end_s: float) -> PoseError | None:
-    """Return the position error over an even sample of the frames taken before `end_s`."""
-    frames = [
-        (node_id, index)
-        for node_id, times_s in source.times_s.items()
-        for index in range(np.count_nonzero(times_s < end_s))
-    ]
+def measure_pose_error(
+    world: World, source: PlannedFrames, nodes: Sequence[NodeSeries]
+) -> PoseError | None:
+    """Return the corrected position's error over an even sample of the telemetry records in flight.
+
+    A record holds the node's correction. The odometry and the truth are those of its latest frame.
+    """
+    frames = []
+    for node_id, times_s in source.times_s.items():
+        frame_counts = np.searchsorted(times_s, nodes[node_id].times_s)
+        frames += [
+            (node_id, int(frame_counts[row]) - 1, nodes[node_id].corrections_m[row])
+            for row in np.flatnonzero(np.diff(frame_counts)) + 1
+        ]
     if world.is_recording or not frames:
         return None
     errors_m = [
         np.linalg.norm(
-            source.render_frame(*frame, noisy=True).position
-            - source.render_frame(*frame, noisy=False).position
+            source.render_frame(node_id, index, noisy=True).position
+            + correction_m
+            - source.render_frame(node_id, index, noisy=False).position
         )
-        for frame in frames[:: max(1, len(frames) // _POSE_SAMPLE_COUNT)]
+        for node_id, index, correction_m in frames[:: max(1, len(frames) // _POSE_SAMPLE_COUNT)]
     ]
     return PoseError(*np.quantile(errors_m, (0.5, 0.9)).round(3).tolist())
 

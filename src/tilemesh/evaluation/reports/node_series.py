@@ -30,6 +30,8 @@ class NodeSeries:
     shard_voters: dict[int, tuple[list[int], list[int], list[int]]]
     """Per shard, the version, members and voters of this node's last reported configuration."""
     times_s: NDArray[np.float64]
+    corrections_m: NDArray[np.float64]
+    """(time_count, 3): what the node added to its odometry's position."""
     sent_bytes: NDArray[np.float64]
     """This and the next three are cumulative, with shape (time_count, len(AIR_CLASSES))."""
     received_bytes: NDArray[np.float64]
@@ -66,6 +68,7 @@ def sum_counts(mappings: list[dict[str, Any]]) -> Counter[str]:
 def _read_series(directory: RunDirectory, plan: MissionPlan, node_id: int) -> NodeSeries:
     name = plan.get_node_name(node_id)
     times_s, gauges = [0.0], [(0, 0, 0)]
+    corrections_m = [(0, 0, 0)]
     offset = np.zeros((4, len(AIR_CLASSES)))
     totals = [offset]
     final_records: dict[int, Telemetry] = {}
@@ -89,6 +92,7 @@ def _read_series(directory: RunDirectory, plan: MissionPlan, node_id: int) -> No
             {key: queue["total_wait_s"] for key, queue in queues.items()},
         )
         times_s.append(record.t)
+        corrections_m.append(status.get("pose", {}).get("correction_m", (0, 0, 0)))
         totals.append(offset + [[column.get(key, 0) for key in AIR_CLASSES] for column in columns])
         queued_bytes = sum(q["local_bytes"] + q["relayed_bytes"] for q in queues.values())
         gauges.append((queued_bytes, status.get("outbox_bytes", 0), status.get("backlog_bytes", 0)))
@@ -99,6 +103,7 @@ def _read_series(directory: RunDirectory, plan: MissionPlan, node_id: int) -> No
         shard_writable_s,
         shard_voters,
         np.array(times_s),
+        np.array(corrections_m, dtype=float),
         *np.moveaxis(np.array(totals), 1, 0),
         *np.array(gauges, dtype=float).T,
     )

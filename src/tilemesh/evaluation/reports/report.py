@@ -181,7 +181,7 @@ def build_report(
         last_floors=_list_last_floors(score_samples),
         stalled_shards=tuple(diagnosis.list_stalled_shards(run, nodes, full_disks)),
         full_disks=full_disks,
-        pose_error_m=diagnosis.measure_pose_error(world, truth.visibility.frames, run.end_s),
+        pose_error_m=diagnosis.measure_pose_error(world, truth.visibility.frames, nodes),
         flight_causes=tuple(flight_causes),
     )
 

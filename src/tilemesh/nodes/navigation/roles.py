@@ -28,9 +28,9 @@ class _NavigationMixin(MeshNode):
         else:
             super()._handle_message(now, source, message)
 
-    def handle_sensor_frame(self, now: float, frame: SensorFrame) -> None:
+    def _handle_corrected_frame(self, now: float, frame: SensorFrame) -> None:
         self._navigation.handle_sensor_frame(now, frame)
-        super().handle_sensor_frame(now, frame)
+        super()._handle_corrected_frame(now, frame)
 
     def poll(self, now: float) -> None:
         self._navigation.poll(now, self.get_memory_bytes)

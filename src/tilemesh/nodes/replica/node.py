@@ -36,7 +36,7 @@ class Replica(MeshNode):
     def __init__(self, node_id: int, plan: MissionPlan, platform: Platform, now: float) -> None:
         super().__init__(node_id, plan, platform, now)
         self._service = ReplicationService(
-            node_id, plan, platform, self._context.model, self._mesh, now
+            node_id, plan, self._context.platform, self._context.model, self._mesh, now
         )
         self._feed = Feed(self._context, self._service)
         self._position_reporter = PositionReporter(self._context, now)
@@ -98,6 +98,7 @@ class Replica(MeshNode):
             + self._mesh.get_memory_bytes()
             + self._service.get_memory_bytes()
             + self._feed.nbytes
+            + self._context.platform.nbytes
         )
 
     def get_status(self) -> dict[str, Any]:

@@ -11,13 +11,14 @@ from typing import Final
 from tilemesh.model.field.views import TileView
 from tilemesh.model.sampling.sample_store import SampleStore, TileSamples
 from tilemesh.nodes.mesh_node import NodeContext
+from tilemesh.nodes.pose_reporter import PoseReporter
 from tilemesh.protocol.hardware import SensorFrame
 from tilemesh.protocol.messages import DeltaId, Outcome, Status, Submit
 
 MIN_NOVELTY_M2: Final = 0.15
 """Less than this stays buffered until more is seen."""
 
-_PENDING_TILE_BYTES: Final = 380
+_PENDING_TILE_BYTES: Final = 410
 _DELTA_OVERHEAD_BYTES: Final = 600
 _GROWTH_M2: Final = 0.25
 
@@ -32,6 +33,8 @@ class PendingTile:
     mean_seen_s: float
     """The mean time at which the new surface was seen."""
     novelty_m2: float = 0.0
+    uncertainty_m: float = 0.0
+    """The largest of the poses that its samples were taken from."""
     is_checked: bool = False
     """The novelty accounts for a view of the tile."""
     replaces: list[DeltaId] = field(default_factory=list)
@@ -51,12 +54,11 @@ class Delta:
 
 
 class Evidence:
-    def __init__(self, context: NodeContext) -> None:
+    def __init__(self, context: NodeContext, pose_reporter: PoseReporter) -> None:
         self._context = context
+        self._pose_reporter = pose_reporter
         self._keeps_redundant = context.plan.send_redundant
-        self._store = SampleStore(
-            context.plan.grid, self._keeps_redundant, context.platform.charge_operations
-        )
+        self._store = self._create_store()
         self._sequence = 0
         self._delta_sample_count = 0
         self._sample_counts = {"observed": 0, "applied": 0, "redundant": 0, "shed": 0}
@@ -85,6 +87,7 @@ class Evidence:
         counts = self._store.add_frame(frame)
         self._sample_counts["observed"] += counts.observed
         self._sample_counts["redundant"] += counts.redundant
+        localizer = self._context.platform.localizer
         for tile in counts.tiles:
             pending = self.pending.get(tile)
             if pending is None:
@@ -96,10 +99,17 @@ class Evidence:
             if growth_m2 >= _GROWTH_M2:
                 pending.grown_s = now
             pending.novelty_m2 = novelty_m2
+            if localizer and localizer.uncertainty_m > pending.uncertainty_m:
+                pending.uncertainty_m = localizer.uncertainty_m
         return counts.visible_tiles
 
     def record_view(self, now: float, tile: int, view: TileView) -> None:
         """Drop the buffered samples that `view` makes redundant, and check it against frames."""
+        localizer = self._context.platform.localizer
+        if localizer and localizer.record_view(tile, view):
+            self._sample_counts["shed"] += self._store.sample_count
+            self._store = self._create_store()
+            self.pending.clear()
         self._sample_counts["redundant"] += self._store.record_view(tile, view)
         if tile in self._store:
             pending = self.pending.setdefault(tile, PendingTile(now, now, now))
@@ -128,12 +138,16 @@ class Evidence:
         if origin is None:
             return None
         context = self._context
+        if context.platform.localizer and context.platform.localizer.is_lost:
+            self._sample_counts["shed"] += self._store.shed_samples(tile)
+            return None
         samples = self._store.take_samples(tile)
         fitted = context.model.fit_delta(samples, base, self._keeps_redundant)
         if not fitted.payload:
             self._sample_counts["redundant"] += samples.sample_count
             return None
         self._sequence += 1
+        self._pose_reporter.record_write(tile, origin.uncertainty_m)
         delta_id = DeltaId(context.node_id, context.platform.boot_id, self._sequence)
         submit = Submit(
             delta_id,
@@ -157,6 +171,7 @@ class Evidence:
         if pending is not origin:
             pending.first_seen_s = min(pending.first_seen_s, origin.first_seen_s)
             pending.mean_seen_s = min(pending.mean_seen_s, origin.mean_seen_s)
+            pending.uncertainty_m = max(pending.uncertainty_m, origin.uncertainty_m)
             pending.replaces += origin.replaces
         pending.novelty_m2 = max(
             pending.novelty_m2, origin.novelty_m2, self._store.get_novelty(tile)
@@ -192,6 +207,10 @@ class Evidence:
         self.delta_counts["refused"] += 1
         delta.origin.replaces = [submit.delta_id]
         self._requeue_samples(delta).is_checked = True
+
+    def _create_store(self) -> SampleStore:
+        plan, platform = self._context.plan, self._context.platform
+        return SampleStore(plan.grid, self._keeps_redundant, platform.charge_operations)
 
     def _count_delta(self, delta: Delta, sign: int) -> None:
         self.delta_bytes += sign * delta.nbytes

@@ -5,7 +5,9 @@ from collections import defaultdict
 from typing import Any, Final
 
 from tilemesh.model.scene_model import WORKING_MEMORY_BYTES
+from tilemesh.nodes.feed_messages import PoseAck
 from tilemesh.nodes.mesh_node import MeshNode
+from tilemesh.nodes.pose_reporter import PoseReporter
 from tilemesh.nodes.revalidation_messages import ConflictReply
 from tilemesh.nodes.scout.backlog import Backlog
 from tilemesh.nodes.scout.evidence import MIN_NOVELTY_M2, Evidence
@@ -39,7 +41,8 @@ _SENSOR_STOPPED_S: Final = 5.0
 class Scout(MeshNode):
     def __init__(self, node_id: int, plan: MissionPlan, platform: Platform, now: float) -> None:
         super().__init__(node_id, plan, platform, now)
-        self._evidence = Evidence(self._context)
+        self._pose_reporter = PoseReporter(self._context, now)
+        self._evidence = Evidence(self._context, self._pose_reporter)
         self._directory = ShardDirectory(self._context)
         self._forecast = NoveltyForecast()
         self._revalidator = Revalidator(self._context, self._directory)
@@ -51,7 +54,7 @@ class Scout(MeshNode):
         self._attached_s = math.inf
         self._is_attached = False
 
-    def handle_sensor_frame(self, now: float, frame: SensorFrame) -> None:
+    def _handle_corrected_frame(self, now: float, frame: SensorFrame) -> None:
         self._sensed_s = self._tick_s = now
         self._revalidator.record_seen_tiles(self._evidence.add_frame(now, frame))
         self._enforce_memory_limit()
@@ -68,6 +71,9 @@ class Scout(MeshNode):
         if isinstance(message, ConflictReply):
             self._revalidator.handle_reply(message)
             return
+        if isinstance(message, PoseAck):
+            self._pose_reporter.handle_ack(message)
+            return
         self._writer.handle_message(now, source, message)
         self._tick_s = min(self._tick_s, now + _REPLY_TICK_S)
 
@@ -82,6 +88,7 @@ class Scout(MeshNode):
         self._tick_s = now + _TICK_S * 1.01  # Sensor frames trigger the ticks while they come.
         self._track_attachment(now)
         if self._is_attached:
+            self._pose_reporter.poll(now)
             self._writer.poll(now)
             self._start_writes(now)
             self._revalidate_tiles(now)
@@ -96,6 +103,8 @@ class Scout(MeshNode):
         return (
             WORKING_MEMORY_BYTES
             + self._mesh.get_memory_bytes()
+            + self._context.platform.nbytes
+            + self._pose_reporter.nbytes
             + self._evidence.nbytes
             + self._writer.nbytes
             + self._directory.nbytes
@@ -115,7 +124,7 @@ class Scout(MeshNode):
             "backlog_sent_bytes": self._writer.backlog_sent_bytes,
             "pending_tiles": len(evidence.pending),
             "pending_novelty_m2": round(sum(p.novelty_m2 for p in evidence.pending.values()), 1),
-            "is_drained": not (has_work or evidence.delta_bytes),
+            "is_drained": not (has_work or evidence.delta_bytes) and self._pose_reporter.is_drained,
         }
 
     def _track_attachment(self, now: float) -> None:

@@ -9,6 +9,8 @@ from tilemesh.model.scene_model import SceneModel
 from tilemesh.nodes.feed_messages import (
     FeedStatus,
     FeedViews,
+    PoseAck,
+    PoseReport,
     PositionReport,
     count_view_bytes,
 )
@@ -21,7 +23,7 @@ from tilemesh.nodes.tablet.stalls import StallMonitor
 from tilemesh.nodes.tablet.store import MapLayout, SwarmStatus
 from tilemesh.nodes.tablet.subscription import ShardSubscription
 from tilemesh.nodes.view_cache import CachedView, ViewCache, record_read
-from tilemesh.protocol.hardware import Platform
+from tilemesh.protocol.hardware import Platform, TrafficClass
 from tilemesh.protocol.messages import CodedView, Message, ReadReply, Redirect, ViewId
 from tilemesh.protocol.mission import TABLET_ID, MissionPlan
 from tilemesh.replication.sharding.placement import plan_shards
@@ -70,6 +72,7 @@ class Tablet(MeshNode):
         for shard, subscription in self._subscriptions.items():
             subscription.contact_s = stored_status.shard_contact_s[shard] if stored_status else None
         self._priority_tiles = self._requested_priority_tiles = frozenset[int]()
+        self._pose_acks: dict[int, PoseAck] = {}
         self._has_unsynced_writes = False
         self._tick_s = self._status_s = self._view_s = now
         self._recent_geometry_bytes = 0.0
@@ -96,6 +99,9 @@ class Tablet(MeshNode):
                 self._subscriptions[message.shard].handle_redirect(now, source, message)
             case CopyReport():
                 self._stalls.handle_report(now, source, message)
+            case PoseReport():
+                self._contacts.record_pose_report(now, source, message)
+                self._pose_acks[source] = PoseAck(message.sequence)
             case PositionReport():
                 self._contacts.record_report(now, source, message)
 
@@ -104,11 +110,13 @@ class Tablet(MeshNode):
         if now < self._tick_s:
             return
         self._tick_s = now + _TICK_S
-        if now >= self._status_s:
+        if is_status_due := now >= self._status_s:
             self._store_status(now)
         if self._has_unsynced_writes:
             self._store.sync()
             self._has_unsynced_writes = False
+        while is_status_due and self._pose_acks:
+            self._context.send_message(now, *self._pose_acks.popitem(), TrafficClass.DELTA)
         if (priority_tiles := self._requested_priority_tiles) != self._priority_tiles:
             self._priority_tiles = priority_tiles
             for subscription in self._subscriptions.values():
@@ -185,6 +193,8 @@ class Tablet(MeshNode):
                 contacts.floor_contact_s,
                 contacts.joined_s,
                 [stall for stall in stalls if stall],
+                bytes(contacts.tile_uncertainties),
+                contacts.lost_s,
             )
         )
         self._has_unsynced_writes = True

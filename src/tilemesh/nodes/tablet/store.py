@@ -94,6 +94,10 @@ class SwarmStatus(msgspec.Struct, frozen=True):
     joined_s: float = 0.0
     """When a drone was last added to `positions`."""
     stalls: list[ShardStall] = []
+    tile_uncertainties: bytes = b""
+    """By tile, the largest that a writer has reported, in `UNCERTAINTY_UNIT_M`; empty if none."""
+    lost_s: dict[str, float] = {}
+    """By name, when a scout last reported that it is lost."""
 
 
 class TabletStore:

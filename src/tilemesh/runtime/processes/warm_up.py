@@ -2,6 +2,7 @@
 
 from tilemesh.exploration.deployment import plan_first_claims
 from tilemesh.exploration.warm_up import load_exploration_kernels
+from tilemesh.localization.warm_up import load_localization_kernels
 from tilemesh.model.scene_model import SceneModel
 from tilemesh.model.warm_up import load_kernels
 from tilemesh.replication.sharding.placement import plan_shards
@@ -15,6 +16,7 @@ def warm_kernels(mission: Mission) -> None:
     if plan.navigation.mode == "explore":
         load_exploration_kernels()
         plan_first_claims(plan)
+    load_localization_kernels()
     SceneModel(plan.merge_rule)  # Imports the merge rule's entry point.
     plan_shards(plan)
     mission.links.list_candidates(0.0, 0)

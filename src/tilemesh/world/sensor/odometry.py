@@ -6,6 +6,7 @@ from dataclasses import replace
 import numpy as np
 from numpy.typing import ArrayLike
 
+from tilemesh.protocol.geometry import compute_yaw_rotation
 from tilemesh.protocol.hardware import SensorFrame
 from tilemesh.scenario.schema import SensorSection
 from tilemesh.world.arrays import FloatArray
@@ -52,8 +53,3 @@ def apply_pose_error(
         position=np.add(frame.position, position_error_m),
         rotation=compute_yaw_rotation(yaw_error_rad) @ frame.rotation,
     )
-
-
-def compute_yaw_rotation(yaw_rad: float) -> FloatArray:
-    cosine, sine = math.cos(yaw_rad), math.sin(yaw_rad)
-    return np.array([[cosine, -sine, 0], [sine, cosine, 0], [0, 0, 1]])

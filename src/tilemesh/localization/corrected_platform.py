@@ -1,0 +1,65 @@
+"""A `Platform` in corrected coordinates, so that no other part of a node sees the odometry."""
+
+import math
+
+from tilemesh.localization.localizer import Localizer
+from tilemesh.protocol.geometry import Vector
+from tilemesh.protocol.hardware import Disk, FlightState, Platform, SensorFrame
+from tilemesh.protocol.mission import MissionPlan
+
+
+class CorrectedPlatform:
+    def __init__(self, platform: Platform, plan: MissionPlan, flown_s: float) -> None:
+        """`flown_s` is the time from the launch to this boot."""
+        self._platform, self._plan, self._flown_s = platform, plan, flown_s
+        self._waypoint: tuple[Vector, float] | None = None
+        self.localizer: Localizer | None = None
+        """Exists from the first sensor frame on."""
+        self.random, self.boot_id = platform.random, platform.boot_id
+        self.tune_radio, self.get_send_result = platform.tune_radio, platform.get_send_result
+        self.charge_operations = platform.charge_operations
+        self.record_event = platform.record_event
+
+    @property
+    def disk(self) -> Disk:
+        return self._platform.disk
+
+    @property
+    def nbytes(self) -> int:
+        return self.localizer.nbytes if self.localizer else 0
+
+    def correct_frame(self, now: float, frame: SensorFrame) -> SensorFrame:
+        """Also renews the waypoint, whose odometry coordinates move with the correction."""
+        if self.localizer is None:
+            self.localizer = Localizer(
+                self._plan.grid, self._plan.floor_levels_m, self._flown_s, self.charge_operations
+            )
+        was_correcting = self.localizer.is_correcting
+        frame = self.localizer.correct_frame(now, frame)
+        if self._waypoint and (was_correcting or self.localizer.is_correcting):
+            self.set_waypoint(*self._waypoint)
+        return frame
+
+    def get_position(self) -> Vector:
+        position = self._platform.get_position()
+        if self.localizer and self.localizer.is_correcting:
+            position = tuple((self.localizer.correction_m + position).tolist())
+        return position
+
+    def get_flight_state(self) -> FlightState:
+        state = self._platform.get_flight_state()
+        if self.localizer and self.localizer.is_correcting:
+            yaw_rad = math.remainder(state.yaw_rad + self.localizer.correction_rad, math.tau)
+            state = state._replace(yaw_rad=yaw_rad)
+        return state
+
+    def set_waypoint(self, position: Vector, yaw_rad: float) -> None:
+        self._waypoint = position, yaw_rad
+        if self.localizer and self.localizer.is_correcting:
+            position = tuple((position - self.localizer.correction_m).tolist())
+            yaw_rad -= self.localizer.correction_rad
+        self._platform.set_waypoint(position, yaw_rad)
+
+    def land(self) -> None:
+        self._waypoint = None
+        self._platform.land()

@@ -1,0 +1,59 @@
+"""A scout's report to the tablet: whether it is lost, and how uncertain its writes were.
+
+A scout whose odometry does not drift sends nothing.
+"""
+
+import itertools
+import math
+from typing import Final
+
+from tilemesh.nodes.feed_messages import BASE_UNCERTAINTY_M, UNCERTAINTY_UNIT_M, PoseAck, PoseReport
+from tilemesh.nodes.mesh_node import NodeContext
+from tilemesh.protocol.hardware import TrafficClass
+from tilemesh.protocol.mission import TABLET_ID
+
+_INTERVAL_S: Final = 10.0
+_LOST_INTERVAL_S: Final = 3.0
+_MAX_REPORT_TILE_COUNT: Final = 48
+_ENTRY_BYTES: Final = 100
+
+
+class PoseReporter:
+    """Repeats each fact until the tablet has acknowledged it."""
+
+    def __init__(self, context: NodeContext, now: float) -> None:
+        self._context = context
+        self._uncertainties: dict[int, int] = {}
+        self._report = self._acknowledged_report = PoseReport(0, False, {})
+        self._reported_s = now
+
+    @property
+    def nbytes(self) -> int:
+        return _ENTRY_BYTES * (len(self._uncertainties) + _MAX_REPORT_TILE_COUNT)
+
+    @property
+    def is_drained(self) -> bool:
+        return not self._uncertainties
+
+    def record_write(self, tile: int, uncertainty_m: float) -> None:
+        if uncertainty_m > BASE_UNCERTAINTY_M:
+            code = min(math.ceil(uncertainty_m / UNCERTAINTY_UNIT_M), 255)
+            self._uncertainties[tile] = max(code, self._uncertainties.get(tile, 0))
+
+    def handle_ack(self, ack: PoseAck) -> None:
+        if ack.sequence == self._report.sequence:
+            self._acknowledged_report = self._report
+            for tile, code in self._report.uncertainties.items():
+                if self._uncertainties.get(tile) == code:
+                    del self._uncertainties[tile]
+
+    def poll(self, now: float) -> None:
+        localizer = self._context.platform.localizer
+        is_lost = localizer is not None and localizer.is_lost
+        has_changed = {self._report.is_lost, self._acknowledged_report.is_lost} != {is_lost}
+        interval_s = _LOST_INTERVAL_S if has_changed else _INTERVAL_S
+        if (has_changed or is_lost or self._uncertainties) and now >= self._reported_s + interval_s:
+            entries = dict(itertools.islice(self._uncertainties.items(), _MAX_REPORT_TILE_COUNT))
+            self._report = PoseReport(self._report.sequence + 1, is_lost, entries)
+            self._reported_s = now
+            self._context.send_message(now, TABLET_ID, self._report, TrafficClass.DELTA, key="pose")
