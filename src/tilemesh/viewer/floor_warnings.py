@@ -1,9 +1,11 @@
 """What limits the use of one floor's plan, as sentences for exports."""
 
+from tilemesh.nodes.feed_messages import BASE_UNCERTAINTY_M
 from tilemesh.viewer.archive import Snapshot
 from tilemesh.viewer.floors import Floor, list_layer_tiles
 from tilemesh.viewer.tablet_map import TabletMap
 from tilemesh.viewer.trust import Freshness
+from tilemesh.viewer.uncertainty import compute_floor_uncertainty
 
 
 def list_floor_warnings(tablet_map: TabletMap, snapshot: Snapshot, floor: Floor) -> list[str]:
@@ -20,6 +22,11 @@ def list_floor_warnings(tablet_map: TabletMap, snapshot: Snapshot, floor: Floor)
     drones = [drone for drone in trust.roster.heard_drones if drone.floor == floor.index]
     if silent_count := sum(not drone.is_recent for drone in drones):
         warnings.append(f"Silent drones on this floor: {silent_count} of {len(drones)}.")
+    if lost_count := sum(drone.is_lost for drone in drones):
+        warnings.append(f"Scouts that have lost their position and are not mapping: {lost_count}.")
+    uncertainty_m = compute_floor_uncertainty(tablet_map.grid, snapshot, floor)
+    if uncertainty_m > BASE_UNCERTAINTY_M:
+        warnings.append(f"Poses drifted: positions may be off by up to {uncertainty_m:g} m.")
     states = [trust.states[tile] for tile in list_layer_tiles(tablet_map.grid, floor.layers)]
     if stale_count := states.count(Freshness.STALE) + states.count(Freshness.UNAVAILABLE):
         warnings.append(f"Stale or unavailable tiles: {stale_count} of {len(states)}.")

@@ -1,11 +1,15 @@
 """Which drones are in contact with the tablet, and where the others were last heard."""
 
 from dataclasses import dataclass
+from typing import Final
 
 from tilemesh.nodes.tablet.store import MapLayout
 from tilemesh.protocol.geometry import Vector
 from tilemesh.viewer.archive import Snapshot
 from tilemesh.viewer.floors import find_floor_index
+
+_LOST_TIMEOUT_S: Final = 60.0
+"""A lost scout repeats its report. One that is heard this long without it has restarted."""
 
 
 @dataclass(frozen=True)
@@ -20,6 +24,8 @@ class HeardDrone:
     """The drone is in contact. Otherwise it is silent."""
     is_revisited: bool
     """A scout has reported from near `position` since this drone fell silent."""
+    is_lost: bool
+    """Its frames contradict the map, so it writes nothing."""
 
 
 @dataclass(frozen=True)
@@ -31,6 +37,7 @@ class Roster:
 
 def build_roster(layout: MapLayout, snapshot: Snapshot) -> Roster:
     reports = snapshot.status.positions if snapshot.status else []
+    lost_s = snapshot.status.lost_s if snapshot.status else {}
     heard_drones = [
         HeardDrone(
             report.name,
@@ -40,6 +47,7 @@ def build_roster(layout: MapLayout, snapshot: Snapshot) -> Roster:
             report.t,
             snapshot.t - report.t <= layout.silence_timeout_s,
             report.is_revisited,
+            report.name in lost_s and report.t - lost_s[report.name] < _LOST_TIMEOUT_S,
         )
         for report in reports
     ]

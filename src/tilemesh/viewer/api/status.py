@@ -12,6 +12,7 @@ from tilemesh.viewer.api.dependencies import (
 )
 from tilemesh.viewer.api.recovery import StalledRegion, list_stalled_regions
 from tilemesh.viewer.floor_plan import LEGEND, WALKABLE_SPACES, Space
+from tilemesh.viewer.uncertainty import get_tile_uncertainty
 
 router = APIRouter(tags=["status"])
 
@@ -56,6 +57,8 @@ class DronePosition(ApiModel):
     """Mission time at which the drone was last heard, at `position`."""
     is_recent: bool
     """The drone is in contact. Otherwise it has been silent since `t`."""
+    is_lost: bool
+    """Its frames contradict the map, so it writes nothing, and `position` is unreliable."""
 
 
 class Status(ApiModel):
@@ -77,6 +80,8 @@ class Status(ApiModel):
     """0: no surface; 1: geometry; 2: finest geometry and colour."""
     tile_states: list[int]
     """0: current; 1: stale; 2: unavailable; 3: unmapped; 4: no report yet."""
+    tile_uncertainties_m: list[float]
+    """The distance from its true position that 90% of the surface is within; 0 without a view."""
     cut_off_tiles: list[int]
     """Tiles whose shard, floor or nearest scout is silent."""
     cut_off_floors: list[int]
@@ -157,6 +162,7 @@ def get_status(
         tile_sequences=[view.sequence if view else 0 for view in views],
         tile_qualities=[view.quality if view else 0 for view in views],
         tile_states=list(trust.states),
+        tile_uncertainties_m=[get_tile_uncertainty(snapshot, tile) for tile in range(len(views))],
         cut_off_tiles=sorted(trust.cut_off_tiles),
         cut_off_floors=list(trust.cut_off_floors),
         cut_off_since_s=min(trust.cut_off_floors.values(), default=None),

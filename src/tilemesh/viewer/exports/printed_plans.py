@@ -1,5 +1,6 @@
 """Field sheets: one A4 page for each floor, followed by the list of all markers."""
 
+import math
 from datetime import datetime
 from pathlib import Path
 from typing import Any, Final
@@ -12,6 +13,7 @@ from matplotlib.font_manager import FontProperties
 from matplotlib.patches import Patch, Rectangle
 from matplotlib.transforms import ScaledTranslation
 
+from tilemesh.nodes.feed_messages import BASE_UNCERTAINTY_M
 from tilemesh.viewer.exports.content import ExportContent
 from tilemesh.viewer.exports.printed_notes import NoteList, format_clock
 from tilemesh.viewer.exports.printed_page import (
@@ -29,6 +31,7 @@ from tilemesh.viewer.floor_plan import Space
 from tilemesh.viewer.floor_warnings import list_floor_warnings
 from tilemesh.viewer.floors import Floor, find_floor_index, list_layer_tiles
 from tilemesh.viewer.trust import Freshness
+from tilemesh.viewer.uncertainty import compute_floor_uncertainty, compute_region_uncertainties
 
 _POINTS_PER_METRE: Final = 72 / 0.0254
 _SCALE_STEPS: Final = (1, 1.25, 1.5, 2, 2.5, 3, 4, 5, 6, 7.5, 10)
@@ -37,6 +40,7 @@ _AXIS_PT: Final = 32
 _ARROW_PT: Final = 22
 _LEGEND_PT: Final = 58
 _MIN_NOTE_LINE_COUNT: Final = 3
+_MAX_REGIONS_PER_SIDE: Final = 8
 _STALE_STYLE: Final[dict[str, Any]] = {"fill": False, "color": "#7a1fa2", "linestyle": "--"}
 _SIDES: Final = {"left": (-1, 0), "bottom": (0, -1), "right": (1, 0), "top": (0, 1)}
 _SETTINGS: Final[dict[Any, Any]] = {
@@ -83,9 +87,10 @@ def write_pdf(content: ExportContent, path: Path) -> None:
 def _describe_sheet(content: ExportContent, floor: Floor, scale: float) -> list[str]:
     layout = content.map.layout
     area_m2 = content.map.get_floor_plan(content.snapshot, floor).measure_mapped_area()
+    uncertainty_m = compute_floor_uncertainty(layout.grid, content.snapshot, floor)
     lines = [
         f"Mission time {format_clock(content.snapshot.t)}    Level {floor.level_m:.1f} m    "
-        f"Scale 1:{scale:g} on A4 at 100%    Mapped {area_m2:,.0f} m²",
+        f"Scale 1:{scale:g} on A4 at 100%    Mapped {area_m2:,.0f} m², to ±{uncertainty_m:g} m",
         f"Entrance (arrow): floor {find_floor_index(layout, layout.entrance[2])}, "
         f"{_find_entrance_side(content)} side.    The map shows shape, not strength.",
     ]
@@ -127,10 +132,26 @@ def _draw_plan(page: Page, content: ExportContent, floor: Floor, scale: float) -
     for tile in _list_stale_tiles(content, floor):
         origin = grid.get_tile_origin(tile)[:2]
         axes.add_artist(Rectangle(origin, *grid.tile_size_m[:2], zorder=2, **_STALE_STYLE))
+    _draw_uncertainties(axes, content, floor)
     holes = (np.argwhere(plan.spaces == Space.HOLE) + 0.5) * plan.pixel_m + grid.origin[:2]
     draw_symbols(axes, _list_symbols(content, floor), holes)
     _draw_entrance_arrow(axes, content)
     _draw_scale_bar(axes, _get_size_m(content)[0])
+
+
+def _draw_uncertainties(axes: Axes, content: ExportContent, floor: Floor) -> None:
+    """Outline and label the regions that drift has made uncertain, beneath the holes."""
+    grid = content.map.grid
+    side_tile_count = math.ceil(max(grid.shape[:2]) / _MAX_REGIONS_PER_SIDE)
+    side_m = side_tile_count * grid.tile_size_m[0]
+    regions = compute_region_uncertainties(grid, content.snapshot, floor, side_tile_count)
+    box = {"boxstyle": "square,pad=0.1", "color": "white", "alpha": 0.7}
+    for index, uncertainty_m in regions.items():
+        if uncertainty_m > BASE_UNCERTAINTY_M:
+            x, y = np.multiply(index, side_m) + grid.origin[:2]
+            axes.add_artist(Rectangle((x, y), side_m, side_m, fill=False, ls=":", lw=0.5, zorder=2))
+            corner = x + side_m / 20, y + side_m / 20
+            axes.text(*corner, f"±{uncertainty_m:g} m", size=6, va="bottom", bbox=box, zorder=2)
 
 
 def _list_stale_tiles(content: ExportContent, floor: Floor) -> list[int]:

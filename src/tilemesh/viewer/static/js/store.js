@@ -15,7 +15,7 @@ export const state = {
   /** The time slider's position; null means the newest data. */
   atS: null,
   floor: 0,
-  /** "access", "headroom", "trust" or "scene". */
+  /** "access", "headroom", "trust", "uncertainty" or "scene". */
   view: "access",
   tool: "inspect",
   isIsolated: true,

@@ -8,6 +8,7 @@ const VIEWS = [
   ["access", "Plan"],
   ["headroom", "Headroom"],
   ["trust", "Trust"],
+  ["uncertainty", "Accuracy"],
   ["scene", "3D"],
 ];
 

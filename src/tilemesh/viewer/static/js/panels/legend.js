@@ -6,6 +6,7 @@ import {
   CUT_OFF_TINT,
   HEADROOM_BANDS,
   TRUST_STYLES,
+  UNCERTAINTY_BANDS,
   createHatch,
   getSpace,
 } from "../views/palette.js";
@@ -31,14 +32,12 @@ function createAreaEntry({ name, label, color }) {
 
 function listAreas() {
   const cutOff = { label: "Cut off", color: CUT_OFF_TINT };
+  const backdrop = [{ ...getSpace("blocked"), label: "Blocked or hole" }, getSpace("unknown")];
   return {
     access: [...state.layout.legend, cutOff],
     headroom: [...HEADROOM_BANDS, ...["hole", "blocked", "unknown"].map(getSpace), cutOff],
-    trust: [
-      ...TRUST_STYLES,
-      { ...getSpace("blocked"), label: "Blocked or hole" },
-      getSpace("unknown"),
-    ],
+    trust: [...TRUST_STYLES, ...backdrop],
+    uncertainty: [...UNCERTAINTY_BANDS, ...backdrop],
     scene: [
       { label: "Surface (grey at first)", color: "#b9bcc0" },
       ...["hole", "unknown"].map(getSpace),

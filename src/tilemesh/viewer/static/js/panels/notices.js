@@ -4,6 +4,7 @@ import { createElement, getElement, updateChildren } from "../dom.js";
 import { formatCount, formatDuration, formatFloors } from "../format.js";
 import { TileState, listTileFloors } from "../grid.js";
 import { state, watchState } from "../store.js";
+import { UNCERTAINTY_BANDS } from "../views/palette.js";
 
 function* listNotices() {
   const { status, layout } = state;
@@ -27,6 +28,15 @@ function* listNotices() {
       "cut-off",
       `Cut off: ${floors}. No radio contact for ${duration}. The map there may be out of date.`,
     ];
+  }
+  const uncertainties = status.tile_uncertainties_m;
+  const uncertainTiles = [...uncertainties.keys()].filter(
+    (tile) => uncertainties[tile] > UNCERTAINTY_BANDS[0].maximumM,
+  );
+  if (uncertainTiles.length) {
+    const metres = uncertainties.reduce((a, b) => Math.max(a, b));
+    const floors = formatFloors(listTileFloors(uncertainTiles));
+    yield ["drift", `Positions may be off by up to ${metres} m on ${floors}. See Accuracy.`];
   }
   if (state.rolledBackTileCount) {
     const tiles = formatCount(state.rolledBackTileCount, "tile");

@@ -71,11 +71,13 @@ function createTileCard(tile) {
   const stateName = STATE_NAMES[state.status.tile_states[tile.tile]];
   const [variant, explanation] = describeState(tile, stateName);
   const cells = tile.cells.flat(2);
+  const uncertaintyM = state.status.tile_uncertainties_m[tile.tile];
   const definitions = createDefinitionList({
     Version: tile.version,
     Received: tile.version ? `${formatAge(tile.received_s)} ago` : null,
     Evidence: tile.version ? `${formatArea(tile.evidence_m2)} of surface` : null,
     "Space seen": formatShare(cells.filter(Boolean).length / cells.length),
+    Accuracy: uncertaintyM ? `±${uncertaintyM} m` : null,
     Detail: QUALITY_LABELS[tile.quality] ?? null,
   });
   const title = `Tile ${tile.tile}: ${stateName}`;

@@ -1,4 +1,4 @@
-// Which drones are in contact, and where and when the others were last heard.
+// Which drones are in contact or lost, and where and when the others were last heard.
 
 import { createCard, createElement, createHint, createStack, updateChildren } from "../dom.js";
 import { formatClock } from "../format.js";
@@ -40,15 +40,19 @@ function createGroup(variant, title, drones) {
 
 export function createRosterTool() {
   const label = createElement("span", { id: "roster-summary" }, "Drones");
-  const [silent, unheard, recent] = [createStack(), createStack(), createStack()];
+  const [lost, silent, unheard, recent] = Array.from({ length: 4 }, () => createStack());
   watchState(["tool"], () => updateState({ selectedDrone: null }));
   watchState(["status", "tool"], () => {
     if (!state.status) return;
     const { drones, unheard_drones: names } = state.status;
     const recentDrones = drones.filter((drone) => drone.is_recent);
-    label.textContent = `Drones: ${recentDrones.length} of ${drones.length + names.length}`;
+    const lostDrones = recentDrones.filter((drone) => drone.is_lost);
+    label.textContent =
+      `Drones: ${recentDrones.length} of ${drones.length + names.length}` +
+      (lostDrones.length ? `, ${lostDrones.length} lost` : "");
     if (state.tool !== "roster") return;
     const silentDrones = drones.filter((drone) => !drone.is_recent);
+    updateChildren(lost, createGroup("warning", "Position lost, not mapping", lostDrones));
     updateChildren(silent, createGroup("bad", "Silent", silentDrones));
     updateChildren(
       unheard,
@@ -60,7 +64,7 @@ export function createRosterTool() {
   const hint = createHint("Tap a drone in the list to find it, or on the map to name it.");
   return {
     label,
-    panel: createStack(hint, silent, unheard, recent),
+    panel: createStack(hint, lost, silent, unheard, recent),
     handlePick: selectNearestDrone,
   };
 }

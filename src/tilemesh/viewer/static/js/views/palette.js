@@ -21,6 +21,14 @@ export const TRUST_STYLES = [
   { label: "No report yet", color: "#2b6fe073", severity: 2 },
 ];
 
+/** A column of tiles takes the first band whose maximum it does not exceed. */
+export const UNCERTAINTY_BANDS = [
+  { maximumM: 0.15, label: "Within 0.15 m", color: "#1fb85a59" },
+  { maximumM: 0.3, label: "Within 0.3 m", color: "#ffd84d99" },
+  { maximumM: 0.6, label: "Within 0.6 m", color: "#f5851899" },
+  { maximumM: Infinity, label: "Over 0.6 m", color: "#c4001a99" },
+];
+
 export function getSpace(name) {
   return state.layout.legend.find((entry) => entry.name === name);
 }

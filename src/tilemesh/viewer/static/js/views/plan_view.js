@@ -14,6 +14,7 @@ import {
   CUT_OFF_TINT,
   HEADROOM_BANDS,
   TRUST_STYLES,
+  UNCERTAINTY_BANDS,
   createHatch,
   getSpace,
   parseColor,
@@ -24,16 +25,33 @@ const MARGIN_PX = 12;
 /** Keeps the plan clear of the zoom buttons, on a canvas of at least WIDE_CANVAS_PX. */
 const WIDE_MARGIN_PX = 76;
 const WIDE_CANVAS_PX = 600;
-/** Under the trust colours the plan is grey, so that they look as they do in the legend. */
-const TRUST_BACKDROP = { blocked: "#1b2028", hole: "#1b2028" };
+/** Under the colours of tiles the plan is grey, so that they look as they do in the legend. */
+const TILE_BACKDROP = { blocked: "#1b2028", hole: "#1b2028" };
 const MAX_ZOOM = 24;
 const MIN_LABELLED_TILE_PX = 30;
+
+function getTrustStyle(tiles) {
+  const { tile_states: states, tile_versions: versions } = state.status;
+  const getStyle = (tile) => TRUST_STYLES[states[tile]];
+  const tile = tiles.toSorted((a, b) => getStyle(a).severity - getStyle(b).severity).at(-1);
+  if (tile === undefined) return null;
+  return { color: getStyle(tile).color, text: versions[tile] && `v${versions[tile]}` };
+}
+
+function getUncertaintyStyle(tiles) {
+  const metres = Math.max(0, ...tiles.map((tile) => state.status.tile_uncertainties_m[tile]));
+  const { color } = UNCERTAINTY_BANDS.find((band) => metres <= band.maximumM);
+  return metres ? { color, text: `±${metres}` } : null;
+}
+
+/** By view, the function that returns the {color, text} of a column of tiles, or null. */
+const TILE_STYLES = { trust: getTrustStyle, uncertainty: getUncertaintyStyle };
 
 /** Returns the plan as an image in which unknown space is transparent. */
 function renderPlan(plan, view) {
   const image = new ImageData(plan.width, plan.height);
   const getColor = (entry) =>
-    view === "trust" ? (TRUST_BACKDROP[entry.name] ?? "#ffffff") : entry.color;
+    view in TILE_STYLES ? (TILE_BACKDROP[entry.name] ?? "#ffffff") : entry.color;
   const colors = new Map(
     state.layout.legend.map((entry) => [entry.space, parseColor(getColor(entry))]),
   );
@@ -158,8 +176,8 @@ export class PlanView {
     for (let column = 0; column < getColumnCount(); column++) {
       const tiles = listColumnTiles(column, state.floor);
       const box = this.#projectBox(getTileOrigin(column), state.layout.tile_size_m);
-      if (state.view === "trust") {
-        this.#drawTrust(context, tiles, box);
+      if (state.view in TILE_STYLES) {
+        this.#drawTile(context, TILE_STYLES[state.view](tiles), box);
       } else if (tiles.some((tile) => cutOffTiles.has(tile))) {
         context.fillStyle = CUT_OFF_TINT;
         context.fillRect(...box);
@@ -167,20 +185,13 @@ export class PlanView {
     }
   }
 
-  #drawTrust(context, tiles, [left, top, width, height]) {
-    const { tile_states: states, tile_versions: versions } = state.status;
-    const getStyle = (tile) => TRUST_STYLES[states[tile]];
-    const tile = tiles.toSorted((a, b) => getStyle(a).severity - getStyle(b).severity).at(-1);
-    if (tile === undefined) return;
-    Object.assign(context, {
-      fillStyle: getStyle(tile).color,
-      strokeStyle: "#12161c66",
-      lineWidth: 1,
-    });
+  #drawTile(context, style, [left, top, width, height]) {
+    if (!style) return;
+    Object.assign(context, { fillStyle: style.color, strokeStyle: "#12161c66", lineWidth: 1 });
     context.fillRect(left, top, width, height);
     context.strokeRect(left, top, width, height);
-    if (width < MIN_LABELLED_TILE_PX || !versions[tile]) return;
-    drawText(context, [left + width / 2, top + height / 2], `v${versions[tile]}`, 13);
+    if (width < MIN_LABELLED_TILE_PX || !style.text) return;
+    drawText(context, [left + width / 2, top + height / 2], style.text, 13);
   }
 
   #drawOpenings(context) {
