@@ -25,8 +25,10 @@ class Scan(NamedTuple):
 
 def plan_scan(sensor: SensorSection, speed_m_s: float) -> Scan:
     """Return a scan in which a scout advances by at most the sensor's range during one turn."""
-    advance_m = min(sensor.range_m, _MAX_ADVANCE_PER_TURN_M)
-    rate_hz = sensor.rate_hz * min(1, sensor.fov_deg / 90)  # The steps assume 90 degrees.
+    view_share = min(1, sensor.fov_deg / 90)  # The steps assume 90 degrees.
+    # A narrow, level camera sees the floor and the ceiling only in a thin ring near its range.
+    advance_m = min(sensor.range_m, _MAX_ADVANCE_PER_TURN_M) * view_share**3
+    rate_hz = sensor.rate_hz * view_share
     preferred = min(_PREFERRED_YAW_PER_FRAME_RAD * rate_hz, _PREFERRED_YAW_RATE_RAD_S)
     maximum = min(_MAX_YAW_PER_FRAME_RAD * rate_hz, _MAX_YAW_RATE_RAD_S)
     required = math.tau * speed_m_s / advance_m
