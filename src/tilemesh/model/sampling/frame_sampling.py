@@ -61,6 +61,10 @@ _GRAZING_SINE: Final = 0.25
 _SIDE_MARGIN_CELLS: Final = 0.15
 """A grazing ray crosses a side of a cell only this far beyond its centre. Pose noise moves a ray
 that runs along a wall by less, so that the wall's inside is never crossed."""
+_MIN_ROW_COUNT: Final = 12
+_NARROW_MARGIN_CELLS: Final = 0.25
+"""A sensor with fewer rows often crosses a cell without hitting the slab in it, so its rays must
+pass this far above and below the centre."""
 _DEPTH_MARGIN: Final = 0.03
 """Free space ends this share of the depth, plus `_HIT_MARGIN_CELLS`, before a ray's hit."""
 _HIT_MARGIN_CELLS: Final = 0.2
@@ -163,7 +167,7 @@ def _rotate_vector(rotation: Floats, x: float, y: float, z: float) -> tuple[floa
 
 
 @compile_kernel
-def _classify_normal(normal: tuple[float, float, float]) -> int:
+def classify_normal(normal: tuple[float, float, float]) -> int:
     x, y, z = abs(normal[0]), abs(normal[1]), abs(normal[2])
     axis = 2 if z >= max(x, y) else (0 if x >= y else 1)
     return 2 * axis + (1 if normal[axis] < 0 else 0)
@@ -264,7 +268,7 @@ def extract_samples(
                 position[1] + ray[1] * scale,
                 position[2] + ray[2] * scale,
             )
-            direction = _classify_normal(normal)
+            direction = classify_normal(normal)
             pixels[row, column] = _pack_pixel(depth_m / range_m, direction)
             tiles[sample_count] = _locate_sample(sample, point, direction, shape)
             _set_color(sample, color, row, column)
@@ -296,9 +300,10 @@ def _group_by_tile(samples: Records, tiles: Records) -> tuple[Records, Records, 
 
 
 @compile_kernel
-def _classify_side(offset: float, step: float) -> int:
+def _classify_side(offset: float, step: float, margin: float) -> int:
     """Return the bit of the side at `offset` in a cell, for a ray that advances by `step`."""
-    margin = _SIDE_MARGIN_CELLS if abs(step) < _GRAZING_SINE * _STEP_CELLS else 0.0
+    if abs(step) < _GRAZING_SINE * _STEP_CELLS:
+        margin = max(margin, _SIDE_MARGIN_CELLS)
     return (offset < 0.5 - margin) + 2 * (offset >= 0.5 + margin)
 
 
@@ -319,6 +324,7 @@ def trace_free_space(
     tile_count = step_count = slot = 0
     size_x, size_y, size_z = TILE_CELLS
     stride = max(1, round(fx / 16))
+    z_margin = _NARROW_MARGIN_CELLS if depth.shape[0] < _MIN_ROW_COUNT else 0.0
     for row in range(stride // 2, depth.shape[0], stride):
         for column in range(stride // 2, depth.shape[1], stride):
             if not depth[row, column] > 0:
@@ -353,8 +359,8 @@ def trace_free_space(
                     tile_count = max(tile_count, slot + 1)
                 cell = get_cell_index(x % size_x, y % size_y, z % size_z)
                 sides[slot, cell] |= (
-                    _classify_side(px - x, dx * scale)
-                    | _classify_side(py - y, dy * scale) << 2
-                    | _classify_side(pz - z, dz * scale) << 4
+                    _classify_side(px - x, dx * scale, 0.0)
+                    | _classify_side(py - y, dy * scale, 0.0) << 2
+                    | _classify_side(pz - z, dz * scale, z_margin) << 4
                 )
     return sides[:tile_count], tiles[:tile_count], step_count
