@@ -1,7 +1,8 @@
 """Estimates how fast the odometry drifts, which no node is told.
 
-While a wall or a slab stays in view, its offset by the odometry is a constant plus jitter plus the
-drift's random walk. One scalar Kalman filter per pair of drift and jitter gives their likelihood.
+Anchors are surface points in the odometry's coordinates. When a later frame sees one again, its
+residual has the variance of two frames' jitter plus that of a random walk over its age. This
+assumes nothing about the building, so a sloping floor or a bent wall is not taken for drift.
 """
 
 import math
@@ -9,44 +10,42 @@ from typing import Final
 
 import numpy as np
 
-from tilemesh.localization.planes import Doubles
-from tilemesh.localization.pose_filter import SLAB, STATE_SIZE, WALL
+from tilemesh.localization.planes import Doubles, WindowImage, is_on_plane, transform_vector
 from tilemesh.model.kernel import Record, Records, compile_kernel
 
-OPERATIONS: Final = 6000
+OPERATIONS: Final = 20_000
 _DRIFTS_M: Final = np.array([0.001, 0.005, 0.01, 0.02, 0.04, 0.08])
 """Per root second. The first stands for no drift."""
 _PRIOR: Final = np.array([0.45, 0.1, 0.2, 0.2, 0.04, 0.01])
-_JITTERS_M: Final = np.array([0.007, 0.014, 0.022, 0.033, 0.05, 0.1])
-_SHAPE: Final = (len(_DRIFTS_M), len(_JITTERS_M))
-_TRACK_DTYPE: Final = np.dtype(
+_JITTERS_M: Final = np.array([0.007, 0.013, 0.019, 0.024, 0.03, 0.04, 0.06, 0.1])
+_ANCHOR_DTYPE: Final = np.dtype(
     [
-        ("means", np.float64, _SHAPE),
-        ("variances", np.float64, _SHAPE),
-        ("likelihoods", np.float64, _SHAPE),
-        ("point", np.float64, 3),  # the latest centre, from which `means` are measured
-        ("seen_s", np.float64),
-        ("id", np.int64),
+        ("position", np.float32, 3),
+        ("normal", np.float32, 3),
+        ("seen_s", np.float32),
+        ("due_s", np.float32),
+        ("axis", np.int32),
     ]
 )
-_SLAB_TRACK: Final = 2
-"""Tracks 0 and 1 follow walls at right angles to each other."""
-_MAX_GAP_S: Final = 5.0
-_MAX_STEP_M: Final = 0.5
-_OUTLIER_DENSITY: Final = 0.05
-_MIN_LIKELIHOOD: Final = 1e-12
+_LEVEL_COUNT: Final = 7
+_LEVEL_SIZE: Final = 24
+"""Each level is a ring buffer that gets half as many anchors as the last, and keeps them longer."""
+_MIN_AGE_S: Final = 0.4
+_MAX_RESIDUAL_M: Final = 0.6
+_OUTLIER_DENSITY: Final = 0.2
+_WEIGHT: Final = 0.4
+"""Of one residual's log-likelihood. Those of overlapping intervals share their random walk."""
+_MIN_LOG_LIKELIHOOD: Final = -30.0
 """Relative to the best hypothesis, so that the estimate can follow a change."""
-_SLOPE_LIKELIHOOD: Final = 1e-5
-"""A sloping floor looks like drift, so walls can outvote any evidence from slabs."""
 
 
 class DriftEstimator:
     def __init__(self) -> None:
-        self._tracks = np.zeros(3, _TRACK_DTYPE)
-        self._tracks["likelihoods"] = 1
+        self._anchors = np.zeros(_LEVEL_COUNT * _LEVEL_SIZE, _ANCHOR_DTYPE)
+        self._anchors["due_s"], self._frame_count = np.inf, 0
+        self._log_likelihoods = np.zeros((3, len(_DRIFTS_M), len(_JITTERS_M)))
         self._posterior = _PRIOR.copy()
-        self._position = np.zeros(3)
-        self.nbytes = self._tracks.nbytes
+        self.nbytes = self._anchors.nbytes + self._log_likelihoods.nbytes
 
     @property
     def drift_probability(self) -> float:
@@ -57,73 +56,85 @@ class DriftEstimator:
         """The posterior's RMS, per axis and root second."""
         return math.sqrt(self._posterior @ _DRIFTS_M**2)
 
-    def add_matches(self, now: float, step: Doubles, matches: Records, landmarks: Records) -> None:
-        """`step` is the odometry's displacement with the corrected yaw."""
-        self._position += step
-        _update_tracks(self._tracks, now, self._position, matches, landmarks, self._posterior)
+    def add_frame(self, now: float, position: Doubles, image: WindowImage, planes: Records) -> None:
+        _test_anchors(self._anchors, now, position, image, self._log_likelihoods)
+        _compute_posterior(self._log_likelihoods, self._posterior)
+        self._frame_count += 1
+        level = min((self._frame_count & -self._frame_count).bit_length(), _LEVEL_COUNT)
+        start = (level - 1) * _LEVEL_SIZE + 3 * (self._frame_count >> level) % _LEVEL_SIZE
+        _store_anchors(self._anchors, start, now, position, planes)
 
 
 @compile_kernel
-def _update_track(
-    track: Record, now: float, position: Doubles, match: Record, landmark: Record
+def _store_anchors(
+    anchors: Records, start: int, now: float, position: Doubles, planes: Records
 ) -> None:
-    offset_m = 0.0
-    for axis in range(3):
-        coordinate = position[axis] + match["center"][axis]
-        offset_m += landmark["normal"][axis] * (coordinate - track["point"][axis])
-        track["point"][axis] = coordinate
-    is_new = track["id"] != match["id"] or abs(offset_m) > _MAX_STEP_M
-    means, variances, likelihoods = track["means"], track["variances"], track["likelihoods"]
-    elapsed_s, max_likelihood = now - track["seen_s"], 0.0
-    for i in range(len(_DRIFTS_M)):
-        for j in range(len(_JITTERS_M)):
-            if is_new or elapsed_s > _MAX_GAP_S:
-                means[i, j], variances[i, j] = 0, _JITTERS_M[j] ** 2
-            else:
-                variance = variances[i, j] + _DRIFTS_M[i] ** 2 * elapsed_s
-                total, residual = variance + _JITTERS_M[j] ** 2, offset_m - means[i, j]
-                density = math.exp(-(residual**2) / total / 2) / math.sqrt(math.tau * total)
-                likelihoods[i, j] *= density + _OUTLIER_DENSITY
-                # An outlier may be a step in the surface, so it restarts the filter.
-                gain = 1 - density / (density + _OUTLIER_DENSITY) * (1 - variance / total)
-                means[i, j] += gain * residual - offset_m
-                variances[i, j] = gain * _JITTERS_M[j] ** 2
-            max_likelihood = max(max_likelihood, likelihoods[i, j])
-    for i in range(len(_DRIFTS_M)):
-        for j in range(len(_JITTERS_M)):
-            likelihoods[i, j] = max(likelihoods[i, j] / max_likelihood, _MIN_LIKELIHOOD)
-    track["id"], track["seen_s"] = match["id"], now
+    """Store the centre of the largest plane along each axis at `start` plus that axis."""
+    for plane in planes[::-1]:
+        axis = np.abs(plane["normal"]).argmax()
+        anchor = anchors[start + axis]
+        anchor["seen_s"], anchor["due_s"], anchor["axis"] = now, now + _MIN_AGE_S, axis
+        for index in range(3):
+            anchor["position"][index] = position[index] + plane["center"][index]
+            anchor["normal"][index] = plane["normal"][index]
 
 
 @compile_kernel
-def _update_tracks(
-    tracks: Records,
+def _measure_residual(anchor: Record, position: Doubles, image: WindowImage) -> float:
+    """Return the distance to the parallel surface that `image` has at `anchor`, or inf."""
+    point, normal, windows = anchor["position"], anchor["normal"], image.windows
+    x, y, z = point[0] - position[0], point[1] - position[1], point[2] - position[2]
+    u, v, depth_m = transform_vector(image.projection, (x, y, z))
+    offset_m = normal[0] * x + normal[1] * y + normal[2] * z
+    if depth_m < 0.1 or offset_m >= 0:
+        return np.inf
+    column, row = round(u / depth_m), round(v / depth_m)
+    if not (0 <= row < windows.shape[0] and 0 <= column < windows.shape[1]):
+        return np.inf
+    a, b, c = transform_vector(image.unprojection.T, (normal[0], normal[1], normal[2]))
+    seen_offset_m = (a * column + b * row + c) / windows[row, column, 0]
+    plane = a / seen_offset_m, b / seen_offset_m, c / seen_offset_m
+    is_parallel = is_on_plane(windows, row, column, plane, image.noise)
+    return float(abs(seen_offset_m - offset_m)) if is_parallel else np.inf
+
+
+@compile_kernel
+def _test_anchors(
+    anchors: Records,
     now: float,
     position: Doubles,
-    matches: Records,
-    landmarks: Records,
-    posterior: Doubles,
+    image: WindowImage,
+    log_likelihoods: Doubles,
 ) -> None:
-    """Give each track one match, of its own landmark if possible, and set `posterior`."""
-    for track_index in range(len(tracks)):
-        best = -1
-        for index in range(len(matches)):
-            landmark = landmarks[matches[index]["id"] % STATE_SIZE]
-            is_wall = landmark["kind"] == WALL and landmark["quadrant"] % 2 == track_index
-            is_slab = landmark["kind"] == SLAB and track_index == _SLAB_TRACK
-            if (is_wall or is_slab) and (best < 0 or landmark["id"] == tracks[track_index]["id"]):
-                best = index
-        if best >= 0:
-            landmark = landmarks[matches[best]["id"] % STATE_SIZE]
-            _update_track(tracks[track_index], now, position, matches[best], landmark)
-    total = 0.0
-    for i in range(len(_DRIFTS_M)):
+    """Add the residual of the oldest visible anchor along each axis."""
+    for axis in range(3):
+        best, age_s, residual_m = -1, 0.0, 0.0
+        for index, anchor in enumerate(anchors):
+            if anchor["axis"] == axis and anchor["due_s"] <= now and now - anchor["seen_s"] > age_s:
+                distance_m = _measure_residual(anchor, position, image)
+                if distance_m < _MAX_RESIDUAL_M:
+                    best, age_s, residual_m = index, now - anchor["seen_s"], distance_m
+        if best < 0:
+            continue
+        anchors[best]["due_s"] = now + age_s
+        for i, drift_m in enumerate(_DRIFTS_M):
+            for j, jitter_m in enumerate(_JITTERS_M):
+                variance = 2 * jitter_m**2 + drift_m**2 * age_s
+                density = math.exp(-(residual_m**2) / variance / 2) / math.sqrt(math.tau * variance)
+                log_likelihoods[axis, i, j] += _WEIGHT * math.log(density + _OUTLIER_DENSITY)
+
+
+@compile_kernel
+def _compute_posterior(log_likelihoods: Doubles, posterior: Doubles) -> None:
+    """Normalize `log_likelihoods`, and marginalize each axis's jitter."""
+    for i in range(len(posterior)):
         posterior[i] = _PRIOR[i]
-        for track_index in range(len(tracks)):
-            likelihood = _SLOPE_LIKELIHOOD * (track_index == _SLAB_TRACK)
+    for values in log_likelihoods:
+        maximum = values.max()
+        for i in range(len(posterior)):
+            likelihood = 0.0
             for j in range(len(_JITTERS_M)):
-                likelihood += tracks[track_index]["likelihoods"][i, j]
+                values[i, j] = max(values[i, j] - maximum, _MIN_LOG_LIKELIHOOD)
+                likelihood += math.exp(values[i, j])
             posterior[i] *= likelihood
-        total += posterior[i]
-    for i in range(len(_DRIFTS_M)):
-        posterior[i] /= total
+    posterior /= posterior.sum()

@@ -14,6 +14,7 @@ from tilemesh.localization.pose_filter import FACET, JITTER, STATE_SIZE, YAW, YA
 from tilemesh.model.field.layout import DIRECTION_COUNT
 from tilemesh.model.field.views import TileView
 from tilemesh.model.kernel import ChargeOperations, Records, compile_kernel, ignore_operations
+from tilemesh.model.sampling.frame_sampling import classify_normal
 from tilemesh.protocol.geometry import TileGrid, compute_yaw_rotation
 from tilemesh.protocol.hardware import SensorFrame
 from tilemesh.protocol.messages import Quality
@@ -124,14 +125,14 @@ class Localizer:
         step, drift_m = position - self._position, _DRIFT_MARGIN * self._drift.drift_m
         pose_filter.predict_state(state, covariance, step, float(now - self._frame_s), drift_m)
         self._position, self._frame_s = position, now
-        found = planes.extract_planes(frame)
+        image = planes.fit_windows(frame)
+        found = planes.extract_planes(image)
         matches = pose_filter.observe_planes(
             state, covariance, self._landmarks, self._levels_m, position, found, float(now)
         )
-        rotation = compute_yaw_rotation(state[YAW])
-        self._drift.add_matches(float(now), rotation @ step, matches, self._landmarks)
+        self._drift.add_frame(float(now), position, image, found)
         self._update_correction()
-        camera = position + self.correction_m, rotation
+        camera = position + self.correction_m, compute_yaw_rotation(self.correction_rad)
         self._point_count = _add_points(self._points, self._point_count, found, matches, *camera)
         self._charge_operations(
             planes.PIXEL_OPERATIONS * min(frame.depth.size, planes.MAX_PIXEL_COUNT)
@@ -143,7 +144,9 @@ class Localizer:
         x, y, z, yaw_rad, yaw_rate = self._state[:JITTER].tolist()
         variances = self._covariance.diagonal()[:JITTER].tolist()
         is_turning = yaw_rate**2 > 25 * variances[YAW_RATE] and abs(yaw_rad) > _MIN_CORRECTION_RAD
-        probability = 1.0 if is_turning or self.shift_count else self._drift.drift_probability
+        probability = self._drift.drift_probability
+        if self.shift_count or (is_turning and probability > 0.01):
+            probability = 1.0
         if probability > 0.8 and math.hypot(x, y, z) > _MIN_CORRECTION_M:
             self.is_correcting = True
         elif probability < 0.05:
@@ -206,19 +209,14 @@ def _add_points(
     rotation: Doubles,
 ) -> int:
     """Append the points of the planes `found` to the ring buffer; return the new total `count`."""
-    for index in range(len(found)):
-        normal, direction, max_component = found[index]["normal"], 0, 0.0
-        for axis in range(3):
-            row = rotation[axis]
-            component = row[0] * normal[0] + row[1] * normal[1] + row[2] * normal[2]
-            if abs(component) > max_component:
-                direction, max_component = 2 * axis + (component < 0), abs(component)
-        for offset_index in range(planes.POINT_COUNT):
-            point, offset = points[count % len(points)], found[index]["points"][offset_index]
-            for axis in range(3):
-                row = rotation[axis]
-                component = row[0] * offset[0] + row[1] * offset[1] + row[2] * offset[2]
-                point["position"][axis] = camera[axis] + component
+    for index, plane in enumerate(found):
+        direction = classify_normal(planes.transform_vector(rotation, plane["normal"]))
+        for row in range(planes.POINT_COUNT):
+            point = points[count % len(points)]
+            for axis, offset_m in enumerate(
+                planes.transform_vector(rotation, plane["points"][row])
+            ):
+                point["position"][axis] = camera[axis] + offset_m
             point["id"], point["direction"] = matches[index]["id"], direction
             point["is_structure"] = matches[index]["kind"] != FACET
             count += 1

@@ -6,7 +6,7 @@ along the line in which the plane cuts another surface.
 """
 
 import math
-from typing import Final
+from typing import Final, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 from tilemesh.model.kernel import Floats, Record, Records, compile_kernel
 from tilemesh.model.sampling.depth_filter import filter_depth
 from tilemesh.model.sampling.frame_sampling import estimate_noise, fit_planes
+from tilemesh.protocol.geometry import Vector
 from tilemesh.protocol.hardware import SensorFrame
 
 Doubles = NDArray[np.float64]
@@ -47,14 +48,50 @@ _MAX_SLOPE_ERROR: Final = 1.3
 """These four are in standard deviations of a pixel's noise."""
 
 
-def extract_planes(frame: SensorFrame) -> Records:
-    """Return the largest planes of `frame`, in descending size."""
+class WindowImage(NamedTuple):
+    windows: Floats
+    """See `fit_planes`."""
+    noise: float
+    unprojection: Doubles
+    """Maps (column, row, 1) to the pixel's offset from the camera at unit depth."""
+    projection: Doubles
+
+
+def fit_windows(frame: SensorFrame) -> WindowImage:
     step = math.ceil(math.sqrt(frame.depth.size / MAX_PIXEL_COUNT))
     fx, fy, cx, cy = (value / step for value in frame.intrinsics)
     windows = fit_planes(filter_depth(np.array(frame.depth[::step, ::step], np.float32), fx))
     unprojection = frame.rotation @ [[1 / fx, 0, -cx / fx], [0, 1 / fy, -cy / fy], [0, 0, 1]]
-    planes = _segment_windows(windows, estimate_noise(windows), unprojection)
+    projection = [[fx, 0, cx], [0, fy, cy], [0, 0, 1]] @ frame.rotation.T
+    return WindowImage(windows, estimate_noise(windows), unprojection, projection)
+
+
+def extract_planes(image: WindowImage) -> Records:
+    """Return the largest planes of `image`, in descending size."""
+    planes = _segment_windows(image.windows, image.noise, image.unprojection)
     return planes.take(np.argsort(-planes["pixel_count"], kind="stable")[:_MAX_PLANE_COUNT])
+
+
+@compile_kernel
+def transform_vector(matrix: Doubles, vector: Vector | Doubles) -> Vector:
+    x, y, z = vector[0], vector[1], vector[2]
+    return (
+        matrix[0, 0] * x + matrix[0, 1] * y + matrix[0, 2] * z,
+        matrix[1, 0] * x + matrix[1, 1] * y + matrix[1, 2] * z,
+        matrix[2, 0] * x + matrix[2, 1] * y + matrix[2, 2] * z,
+    )
+
+
+@compile_kernel
+def is_on_plane(windows: Floats, row: int, column: int, plane: Vector, noise: float) -> bool:
+    """Compare a window with `plane`, which is a result of `_solve_plane`."""
+    expected = plane[0] * column + plane[1] * row + plane[2]
+    return bool(
+        (abs(windows[row, column, 0] - expected) < _MAX_VALUE_ERROR * noise * expected)
+        & (abs(windows[row, column, 1] - plane[0]) < _MAX_SLOPE_ERROR * noise * expected)
+        & (abs(windows[row, column, 2] - plane[1]) < _MAX_SLOPE_ERROR * noise * expected)
+        & (windows[row, column, 3] < _MAX_RESIDUAL * noise)
+    )
 
 
 @compile_kernel
@@ -99,27 +136,19 @@ def _grow_region(
     sums[:] = 0
     _add_window(sums, windows, queue[0, 0], queue[0, 1])
     is_open[queue[0, 0], queue[0, 1]] = False
-    column_slope, row_slope, constant = _solve_plane(sums)
-    head, count = 0, 1
+    plane, head, count = _solve_plane(sums), 0, 1
     while head < count:
         for row_step, column_step in ((0, 1), (1, 0), (0, -1), (-1, 0)):
             row, column = queue[head, 0] + row_step, queue[head, 1] + column_step
-            if not is_open[row, column]:
-                continue
-            expected = column_slope * column + row_slope * row + constant
-            sigma = noise * expected * (1 + 0.5 / count)
-            if (
-                abs(windows[row, column, 0] - expected) < _MAX_VALUE_ERROR * sigma
-                and abs(windows[row, column, 1] - column_slope) < _MAX_SLOPE_ERROR * sigma
-                and abs(windows[row, column, 2] - row_slope) < _MAX_SLOPE_ERROR * sigma
-            ):
+            tolerance = noise * (1 + 0.5 / count)
+            if is_open[row, column] and is_on_plane(windows, row, column, plane, tolerance):
                 is_open[row, column] = False
                 queue[count, 0], queue[count, 1] = row, column
                 count += 1
                 _add_window(sums, windows, row, column)
         head += 1
         if head < 16 or head % 16 == 0:
-            column_slope, row_slope, constant = _solve_plane(sums)
+            plane = _solve_plane(sums)
     return count
 
 
@@ -168,7 +197,6 @@ def _describe_region(
 
 @compile_kernel
 def _segment_windows(windows: Floats, noise: float, unprojection: Doubles) -> Records:
-    """`unprojection` maps (column, row, 1) to the pixel's offset from the camera at unit depth."""
     height, width = windows.shape[:2]
     is_open = windows[:, :, 3] < _MAX_RESIDUAL * noise  # False along the image's border.
     planes, plane_count = np.empty(_MAX_REGION_COUNT, PLANE_DTYPE), 0

@@ -36,8 +36,8 @@ LANDMARK_DTYPE: Final = np.dtype(
         ("id", np.int32),  # equals the index modulo STATE_SIZE, and changes when it is reused
     ]
 )
-MATCH_DTYPE: Final = np.dtype([("center", np.float64, 3), ("id", np.int32), ("kind", np.int32)])
-"""A plane's offset from the camera with the corrected yaw, and its landmark, or id 0."""
+MATCH_DTYPE: Final = np.dtype([("id", np.int32), ("kind", np.int32)])
+"""A plane's landmark, or id 0, and the kind that its shape suggests."""
 
 _RIGHT_ANGLE: Final = math.pi / 2
 _JITTER_M: Final = 0.025
@@ -364,8 +364,6 @@ def observe_planes(
             state, covariance, landmarks, levels_m, position, plane, (kind, heading, quadrant), now
         )
         match["id"] = landmarks[index]["id"]
-        for axis, coordinate in enumerate(_rotate_offset(center, state[YAW])):
-            match["center"][axis] = coordinate
     return matches
 
 

@@ -73,8 +73,8 @@ class PositionReport(Message, frozen=True, tag=20):
 class PoseReport(Message, frozen=True, tag=22):
     sequence: Unsigned
     is_lost: bool
-    uncertainties: dict[Unsigned, Annotated[int, msgspec.Meta(ge=0, le=255)]]
-    """By written tile, the scout's position uncertainty in `UNCERTAINTY_UNIT_M`."""
+    uncertainties: tuple[tuple[Unsigned, Annotated[int, msgspec.Meta(ge=0, le=255)]], ...]
+    """Each written tile, and the scout's position uncertainty in `UNCERTAINTY_UNIT_M`."""
 
 
 class PoseAck(Message, frozen=True, tag=23):

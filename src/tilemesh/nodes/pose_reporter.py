@@ -24,7 +24,7 @@ class PoseReporter:
     def __init__(self, context: NodeContext, now: float) -> None:
         self._context = context
         self._uncertainties: dict[int, int] = {}
-        self._report = self._acknowledged_report = PoseReport(0, False, {})
+        self._report = self._acknowledged_report = PoseReport(0, False, ())
         self._reported_s = now
 
     @property
@@ -43,7 +43,7 @@ class PoseReporter:
     def handle_ack(self, ack: PoseAck) -> None:
         if ack.sequence == self._report.sequence:
             self._acknowledged_report = self._report
-            for tile, code in self._report.uncertainties.items():
+            for tile, code in self._report.uncertainties:
                 if self._uncertainties.get(tile) == code:
                     del self._uncertainties[tile]
 
@@ -53,7 +53,7 @@ class PoseReporter:
         has_changed = {self._report.is_lost, self._acknowledged_report.is_lost} != {is_lost}
         interval_s = _LOST_INTERVAL_S if has_changed else _INTERVAL_S
         if (has_changed or is_lost or self._uncertainties) and now >= self._reported_s + interval_s:
-            entries = dict(itertools.islice(self._uncertainties.items(), _MAX_REPORT_TILE_COUNT))
+            entries = tuple(itertools.islice(self._uncertainties.items(), _MAX_REPORT_TILE_COUNT))
             self._report = PoseReport(self._report.sequence + 1, is_lost, entries)
             self._reported_s = now
             self._context.send_message(now, TABLET_ID, self._report, TrafficClass.DELTA, key="pose")

@@ -32,7 +32,7 @@ class ContactTable:
         if report.is_lost:
             self.lost_s[name] = now
         codes = self.tile_uncertainties = self.tile_uncertainties or bytearray(tile_count)
-        for tile, code in report.uncertainties.items():
+        for tile, code in report.uncertainties:
             if tile < tile_count:
                 codes[tile] = max(codes[tile], code)
 
