@@ -3,6 +3,9 @@
 Anchors are surface points in the odometry's coordinates. When a later frame sees one again, its
 residual has the variance of two frames' jitter plus that of a random walk over its age. This
 assumes nothing about the building, so a sloping floor or a bent wall is not taken for drift.
+
+A drone in transit soon loses sight of an anchor, so the height of a slab in view is tracked too.
+That decides within seconds but assumes a level slab, so the anchors can outvote it.
 """
 
 import math
@@ -11,7 +14,9 @@ from typing import Final
 import numpy as np
 
 from tilemesh.localization.planes import Doubles, WindowImage, is_on_plane, transform_vector
+from tilemesh.localization.pose_filter import SLAB
 from tilemesh.model.kernel import Record, Records, compile_kernel
+from tilemesh.model.sampling.frame_sampling import classify_normal
 
 OPERATIONS: Final = 20_000
 _DRIFTS_M: Final = np.array([0.001, 0.005, 0.01, 0.02, 0.04, 0.08])
@@ -37,15 +42,22 @@ _WEIGHT: Final = 0.4
 """Of one residual's log-likelihood. Those of overlapping intervals share their random walk."""
 _MIN_LOG_LIKELIHOOD: Final = -30.0
 """Relative to the best hypothesis, so that the estimate can follow a change."""
+_SLAB_CHANNEL: Final = 3
+"""Of the log-likelihoods; the others are the anchors' axes."""
+_SLOPE_LIKELIHOOD: Final = 0.01
 
 
 class DriftEstimator:
     def __init__(self) -> None:
         self._anchors = np.zeros(_LEVEL_COUNT * _LEVEL_SIZE, _ANCHOR_DTYPE)
         self._anchors["due_s"], self._frame_count = np.inf, 0
-        self._log_likelihoods = np.zeros((3, len(_DRIFTS_M), len(_JITTERS_M)))
+        self._log_likelihoods = np.zeros((4, len(_DRIFTS_M), len(_JITTERS_M)))
+        self._slab_filters = np.zeros((2, len(_DRIFTS_M), len(_JITTERS_M)))
+        self._slab_id, self._slab_z, self._slab_s = 0, math.inf, 0.0
         self._posterior = _PRIOR.copy()
-        self.nbytes = self._anchors.nbytes + self._log_likelihoods.nbytes
+        self.nbytes = (
+            self._anchors.nbytes + self._log_likelihoods.nbytes + self._slab_filters.nbytes
+        )
 
     @property
     def drift_probability(self) -> float:
@@ -56,13 +68,52 @@ class DriftEstimator:
         """The posterior's RMS, per axis and root second."""
         return math.sqrt(self._posterior @ _DRIFTS_M**2)
 
-    def add_frame(self, now: float, position: Doubles, image: WindowImage, planes: Records) -> None:
+    def add_frame(
+        self, now: float, position: Doubles, image: WindowImage, planes: Records, matches: Records
+    ) -> None:
+        self._track_slab(now, position[2], planes, matches)
         _test_anchors(self._anchors, now, position, image, self._log_likelihoods)
         _compute_posterior(self._log_likelihoods, self._posterior)
+        self._posterior /= self._posterior.sum()
         self._frame_count += 1
         level = min((self._frame_count & -self._frame_count).bit_length(), _LEVEL_COUNT)
         start = (level - 1) * _LEVEL_SIZE + 3 * (self._frame_count >> level) % _LEVEL_SIZE
         _store_anchors(self._anchors, start, now, position, planes)
+
+    def _track_slab(self, now: float, camera_z: float, planes: Records, matches: Records) -> None:
+        slabs = [
+            (landmark_id != self._slab_id, index, landmark_id)
+            for index, (landmark_id, kind) in enumerate(matches.tolist())
+            if kind == SLAB and landmark_id
+        ]
+        if slabs:
+            is_new, index, self._slab_id = min(slabs)
+            z = camera_z + planes["center"][index, 2]
+            step_m = _MAX_RESIDUAL_M if is_new else z - self._slab_z
+            _add_slab_step(self._slab_filters, self._log_likelihoods, step_m, now - self._slab_s)
+            self._slab_z, self._slab_s = z, now
+
+
+@compile_kernel
+def _compute_density(residual_m: float, variance: float) -> float:
+    return math.exp(-(residual_m**2) / variance / 2) / math.sqrt(math.tau * variance)
+
+
+@compile_kernel
+def _add_slab_step(
+    filters: Doubles, log_likelihoods: Doubles, step_m: float, elapsed_s: float
+) -> None:
+    """Update each hypothesis's Kalman filter: the slab's height above its latest measurement."""
+    for i in range(len(_DRIFTS_M)):
+        for j in range(len(_JITTERS_M)):
+            variance = filters[1, i, j] + _DRIFTS_M[i] ** 2 * elapsed_s + _JITTERS_M[j] ** 2
+            residual_m, gain = step_m - filters[0, i, j], 1.0
+            if abs(step_m) < _MAX_RESIDUAL_M:
+                density = _compute_density(residual_m, variance)
+                log_likelihoods[_SLAB_CHANNEL, i, j] += math.log(density + _OUTLIER_DENSITY)
+                # An outlier may be a step in the slab, so it restarts the filter.
+                gain -= density / (density + _OUTLIER_DENSITY) * _JITTERS_M[j] ** 2 / variance
+            filters[0, i, j], filters[1, i, j] = (gain - 1) * residual_m, gain * _JITTERS_M[j] ** 2
 
 
 @compile_kernel
@@ -70,8 +121,9 @@ def _store_anchors(
     anchors: Records, start: int, now: float, position: Doubles, planes: Records
 ) -> None:
     """Store the centre of the largest plane along each axis at `start` plus that axis."""
-    for plane in planes[::-1]:
-        axis = np.abs(plane["normal"]).argmax()
+    for plane_index in range(len(planes) - 1, -1, -1):
+        plane = planes[plane_index]
+        axis = classify_normal((plane["normal"][0], plane["normal"][1], plane["normal"][2])) >> 1
         anchor = anchors[start + axis]
         anchor["seen_s"], anchor["due_s"], anchor["axis"] = now, now + _MIN_AGE_S, axis
         for index in range(3):
@@ -119,8 +171,7 @@ def _test_anchors(
         anchors[best]["due_s"] = now + age_s
         for i, drift_m in enumerate(_DRIFTS_M):
             for j, jitter_m in enumerate(_JITTERS_M):
-                variance = 2 * jitter_m**2 + drift_m**2 * age_s
-                density = math.exp(-(residual_m**2) / variance / 2) / math.sqrt(math.tau * variance)
+                density = _compute_density(residual_m, 2 * jitter_m**2 + drift_m**2 * age_s)
                 log_likelihoods[axis, i, j] += _WEIGHT * math.log(density + _OUTLIER_DENSITY)
 
 
@@ -129,12 +180,13 @@ def _compute_posterior(log_likelihoods: Doubles, posterior: Doubles) -> None:
     """Normalize `log_likelihoods`, and marginalize each axis's jitter."""
     for i in range(len(posterior)):
         posterior[i] = _PRIOR[i]
-    for values in log_likelihoods:
-        maximum = values.max()
+    for channel, values in enumerate(log_likelihoods):
+        maximum = -np.inf
+        for value in values.flat:
+            maximum = max(maximum, value)
         for i in range(len(posterior)):
-            likelihood = 0.0
+            likelihood = _SLOPE_LIKELIHOOD * (channel == _SLAB_CHANNEL)
             for j in range(len(_JITTERS_M)):
                 values[i, j] = max(values[i, j] - maximum, _MIN_LOG_LIKELIHOOD)
                 likelihood += math.exp(values[i, j])
             posterior[i] *= likelihood
-    posterior /= posterior.sum()

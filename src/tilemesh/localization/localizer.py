@@ -25,7 +25,7 @@ _YAW_RATE_SIGMA_RAD_S: Final = math.radians(2) / 60
 _RESTART_DRIFT_M_S: Final = 0.004
 """The position error assumed per second of flight before a restart."""
 _DRIFT_MARGIN: Final = 1.1
-_RADIUS_FACTOR: Final = 1.6
+_RADIUS_FACTOR: Final = 1.9
 """The 90% radius over the RMS error."""
 _MIN_CORRECTION_M: Final = 0.05
 _MIN_CORRECTION_RAD: Final = math.radians(0.3)
@@ -130,7 +130,7 @@ class Localizer:
         matches = pose_filter.observe_planes(
             state, covariance, self._landmarks, self._levels_m, position, found, float(now)
         )
-        self._drift.add_frame(float(now), position, image, found)
+        self._drift.add_frame(float(now), position, image, found, matches)
         self._update_correction()
         camera = position + self.correction_m, compute_yaw_rotation(self.correction_rad)
         self._point_count = _add_points(self._points, self._point_count, found, matches, *camera)
@@ -143,9 +143,9 @@ class Localizer:
     def _update_correction(self) -> None:
         x, y, z, yaw_rad, yaw_rate = self._state[:JITTER].tolist()
         variances = self._covariance.diagonal()[:JITTER].tolist()
-        is_turning = yaw_rate**2 > 25 * variances[YAW_RATE] and abs(yaw_rad) > _MIN_CORRECTION_RAD
+        is_turning = yaw_rate**2 > 16 * variances[YAW_RATE] and abs(yaw_rad) > _MIN_CORRECTION_RAD
         probability = self._drift.drift_probability
-        if self.shift_count or (is_turning and probability > 0.01):
+        if self.shift_count or (is_turning and probability > 1e-4):
             probability = 1.0
         if probability > 0.8 and math.hypot(x, y, z) > _MIN_CORRECTION_M:
             self.is_correcting = True

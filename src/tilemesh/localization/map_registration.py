@@ -89,12 +89,14 @@ def search_shift(
                 grid.cell_m,
                 view.codes.to_dense(),
                 int(view.quality),
+                view.codes.site_count,
             )
             for tile, view in views.items()
         ]
     )
     pivot, rise_m = walls["position"].mean(axis=0, dtype=float), _search_rise(points, patches)
-    scores = _score_shifts(walls, patches, pivot, rise_m)
+    # By the roots, a long wall cannot outvote the column that fixes the position along it.
+    scores = np.add(*np.sqrt(_count_votes(walls, patches, pivot, rise_m)))
     yaw, x, y = map(int, np.unravel_index(scores.argmax(), scores.shape))
     best_score = scores[yaw, x, y]
     if best_score < _MIN_SCORE:
@@ -165,9 +167,11 @@ def _compare_points(
 
 
 @compile_kernel
-def _list_patches(origin: Doubles, cell_m: float, codes: Codes, kind: int) -> Floats:
+def _list_patches(
+    origin: Doubles, cell_m: float, codes: Codes, kind: int, site_count: int
+) -> Floats:
     """Return (site, 4): the mean position of each site's patches, and its direction."""
-    rows, row_count = np.zeros((np.count_nonzero(codes[:, MASK]), 4), np.float32), 0
+    rows, row_count = np.zeros((site_count, 4), np.float32), 0
     for site in range(SITE_COUNT):
         direction, cell = divmod(site, CELL_COUNT)
         count = 0
@@ -200,23 +204,18 @@ def _search_rise(points: Records, patches: Floats) -> float:
 
 
 @compile_kernel
-def _score_shifts(walls: Records, patches: Floats, pivot: Doubles, rise_m: float) -> Floats:
-    """Return the score of each (yaw, x, y) bin by Hough voting.
-
-    It adds the root of the aligned points along x to that along y, so that one long wall cannot
-    outvote the column that fixes the position along it.
-    """
+def _count_votes(walls: Records, patches: Floats, pivot: Doubles, rise_m: float) -> Bytes:
+    """Return (axis, yaw, x, y): the points along each axis that each shift aligns."""
     size = 2 * _HALF_BIN_COUNT + 1
-    scores = np.zeros((2 * _HALF_YAW_COUNT + 1, size, size), np.float32)
-    votes = np.zeros((2, *scores.shape), np.uint8)
-    voters = np.full(scores.shape, -1, np.int8)
+    votes = np.zeros((2, 2 * _HALF_YAW_COUNT + 1, size, size), np.uint8)
+    voters = np.zeros(votes.shape[1:], np.uint8)
     for index in range(len(walls)):
         position, direction = walls[index]["position"], walls[index]["direction"]
         x, y = position[0] - pivot[0], position[1] - pivot[1]
         for patch in patches:
             if patch[3] != direction or abs(patch[2] - position[2] - rise_m) > _BIN_M:
                 continue
-            for yaw in range(len(scores)):
+            for yaw in range(len(voters)):
                 angle = (yaw - _HALF_YAW_COUNT) * _YAW_STEP_RAD
                 dx = patch[0] - pivot[0] - x * math.cos(angle) + y * math.sin(angle)
                 dy = patch[1] - pivot[1] - x * math.sin(angle) - y * math.cos(angle)
@@ -224,8 +223,6 @@ def _score_shifts(walls: Records, patches: Floats, pivot: Doubles, rise_m: float
                 first_j = math.floor(dy / _BIN_M) + _HALF_BIN_COUNT
                 for i in range(max(first_i, 0), min(first_i + 2, size)):
                     for j in range(max(first_j, 0), min(first_j + 2, size)):
-                        votes[direction >> 1, yaw, i, j] += voters[yaw, i, j] != index
-                        voters[yaw, i, j] = index
-    for yaw, i, j in np.ndindex(scores.shape):
-        scores[yaw, i, j] = math.sqrt(votes[0, yaw, i, j]) + math.sqrt(votes[1, yaw, i, j])
-    return scores
+                        votes[direction >> 1, yaw, i, j] += voters[yaw, i, j] != index + 1
+                        voters[yaw, i, j] = index + 1
+    return votes

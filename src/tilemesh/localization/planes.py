@@ -62,13 +62,14 @@ def fit_windows(frame: SensorFrame) -> WindowImage:
     fx, fy, cx, cy = (value / step for value in frame.intrinsics)
     windows = fit_planes(filter_depth(np.array(frame.depth[::step, ::step], np.float32), fx))
     unprojection = frame.rotation @ [[1 / fx, 0, -cx / fx], [0, 1 / fy, -cy / fy], [0, 0, 1]]
-    projection = [[fx, 0, cx], [0, fy, cy], [0, 0, 1]] @ frame.rotation.T
+    projection = np.array([[fx, 0, cx], [0, fy, cy], [0, 0, 1]]) @ frame.rotation.T
     return WindowImage(windows, estimate_noise(windows), unprojection, projection)
 
 
 def extract_planes(image: WindowImage) -> Records:
     """Return the largest planes of `image`, in descending size."""
-    planes = _segment_windows(image.windows, image.noise, image.unprojection)
+    is_open = image.windows[:, :, 3] < _MAX_RESIDUAL * image.noise  # False along the border.
+    planes = _segment_windows(image.windows, image.noise, image.unprojection, is_open)
     return planes.take(np.argsort(-planes["pixel_count"], kind="stable")[:_MAX_PLANE_COUNT])
 
 
@@ -196,9 +197,10 @@ def _describe_region(
 
 
 @compile_kernel
-def _segment_windows(windows: Floats, noise: float, unprojection: Doubles) -> Records:
+def _segment_windows(
+    windows: Floats, noise: float, unprojection: Doubles, is_open: NDArray[np.bool_]
+) -> Records:
     height, width = windows.shape[:2]
-    is_open = windows[:, :, 3] < _MAX_RESIDUAL * noise  # False along the image's border.
     planes, plane_count = np.empty(_MAX_REGION_COUNT, PLANE_DTYPE), 0
     queue, sums = np.empty((height * width, 2), np.int64), np.empty(9)
     for seed_residual in _SEED_RESIDUALS:
