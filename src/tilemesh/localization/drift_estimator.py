@@ -88,7 +88,8 @@ class DriftEstimator:
         ]
         if slabs:
             is_new, index, self._slab_id = min(slabs)
-            z = camera_z + planes["center"][index, 2]
+            normal = planes["normal"][index]  # The distance along it is free of attitude noise.
+            z = camera_z + normal @ planes["center"][index] / normal[2]
             step_m = _MAX_RESIDUAL_M if is_new else z - self._slab_z
             _add_slab_step(self._slab_filters, self._log_likelihoods, step_m, now - self._slab_s)
             self._slab_z, self._slab_s = z, now

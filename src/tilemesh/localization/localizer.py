@@ -145,7 +145,7 @@ class Localizer:
         variances = self._covariance.diagonal()[:JITTER].tolist()
         is_turning = yaw_rate**2 > 16 * variances[YAW_RATE] and abs(yaw_rad) > _MIN_CORRECTION_RAD
         probability = self._drift.drift_probability
-        if self.shift_count or (is_turning and probability > 1e-4):
+        if self.shift_count or (is_turning and probability > 1e-3):
             probability = 1.0
         if probability > 0.8 and math.hypot(x, y, z) > _MIN_CORRECTION_M:
             self.is_correcting = True
