@@ -4,7 +4,8 @@ import numpy as np
 import pytest
 
 from tests.viewer.box_maps import DRONE, PERSON, BoxMap
-from tilemesh.viewer.routing import BodySize
+from tilemesh.viewer.route_graph import weigh_edge_extensions
+from tilemesh.viewer.routing import BodySize, RoutePlanner
 
 
 def test_route_passes_the_door_and_marks_it_as_the_tightest_spot():
@@ -188,8 +189,9 @@ def test_only_a_single_pixel_without_surface_is_bridged(crack_pixels, reason):
     assert building.find_route(BodySize("person", 1.0, 1.5), 0, 10, 3).reason == reason
 
 
-def test_route_turns_onto_stairs_clear_of_the_line_of_their_side():
+def test_side_of_stairs_is_extended_with_a_falling_weight():
     building = BoxMap(openings=[(3, 8, 10.5, 10)])
     building.add_stairs(3, 8, 10)
-    route = building.find_route(PERSON, 1, 11, 2)
-    assert next(x for x, y, _ in route.points if y > 8) <= 2.75
+    weights = weigh_edge_extensions(RoutePlanner(building.volume, PERSON)._graph, 1)[..., 0]
+    assert weights[12:17, 32].tolist() == [0, 1, 2, 3, 4]
+    assert not weights[:, 33:39].any()
