@@ -30,13 +30,14 @@ class Follower:
         """The log is known to equal the leader's up to this index."""
         self.is_reply_due = False
         self.nbytes = 0
-        self._round = 0
+        self._round = self._committed_sequence = 0
         self._early_appends: dict[int, Append[Any]] = {}
         """By previous index: the mesh may reorder messages."""
 
     def handle_append(self, now: float, append: Append[Any]) -> None:
         self.contact_s, self.asked_s, self.has_waiting_client = now, math.inf, False
         self._round = max(self._round, append.round)
+        self._committed_sequence = max(self._committed_sequence, append.committed_sequence)
         self.is_reply_due |= append.round > 0
         if not self._store_entries(append):
             self._buffer_append(append)
@@ -72,13 +73,14 @@ class Follower:
         log, configuration = self._log, self._log.configuration
         self.is_reply_due = False
         sequence = configuration.sequence if configuration.term == log.term else 0
+        is_current = sequence >= max(1, self._committed_sequence)
         reply = AppendReply(
             log.group,
             log.term,
             self._round,
             self.match_index,
             sequence,
-            None if sequence and log.incarnation in configuration.voters else log.incarnation,
+            None if is_current and log.incarnation in configuration.voters else log.incarnation,
             None if log.has_backlog else round(100 * self._host.mesh.get_load()),
         )
         self._host.send_message(

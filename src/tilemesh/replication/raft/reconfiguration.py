@@ -107,7 +107,8 @@ class Reconfigurer:
         members, in_sync = self._choose_members(now)
         old_ids = [voter.node_id for voter in current.voters if voter.node_id != own_id]
         lost_ids = {replica for replica in old_ids if self.is_lost(now, replica)}
-        kept_ids = () if self._are_losses_known(now, lost_ids) else old_ids
+        may_shrink = self._are_losses_known(now, lost_ids) and lost_ids.isdisjoint(members)
+        kept_ids = () if may_shrink else old_ids
         witnesses = (r for r in (*self.target.witnesses, *old_ids) if r not in lost_ids)
         voter_ids = _deduplicate((*members, *witnesses, *kept_ids))
         known = [voter for r in voter_ids if (voter := self._choose_incarnation(r, in_sync))]
