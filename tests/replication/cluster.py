@@ -41,7 +41,7 @@ class Replica:
         self.clock_offset_s = 0.0
         self.timer_s = math.inf
         self.paused_until_s = 0.0
-        self.position, self.is_landed = (0.0, 0.0, 0.0), False
+        self.position, self.is_landed = (0.0, 0.0, 0.0), True
 
 
 class Cluster:

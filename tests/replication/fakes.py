@@ -118,12 +118,12 @@ class FakeMesh:
     def is_landed(self):
         return self._cluster.replicas[self._node_id].is_landed
 
+    def get_relay(self, node_id):
+        replica = self._cluster.replicas[node_id]
+        return Relay(node_id, replica.position, replica.is_landed, self.estimate_cost(node_id))
+
     def list_relays(self):
-        return [
-            Relay(node_id, replica.position, replica.is_landed, self.estimate_cost(node_id))
-            for node_id, replica in self._cluster.replicas.items()
-            if node_id != self._node_id
-        ]
+        return [self.get_relay(n) for n in self._cluster.replicas if n != self._node_id]
 
     def is_queued(self, destination, key):
         return False

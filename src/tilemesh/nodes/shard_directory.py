@@ -89,7 +89,8 @@ class ShardDirectory:
             return
         hints = [] if redirect.leader is None else [redirect.leader]
         is_valid = all(0 < n <= self._plan.replica_count for n in (*hints, *redirect.members))
-        if is_valid and redirect.sequence > route.sequence:
+        is_news = redirect.sequence > route.sequence or redirect.members != route.members
+        if is_valid and is_news and redirect.sequence >= max(1, route.sequence):
             route.sequence, route.members = redirect.sequence, redirect.members
             route.candidates = [source, *(n for n in route.members if n != source)]
         elif not is_valid or redirect.sequence < route.sequence or source not in redirect.members:

@@ -22,6 +22,8 @@ _MISSED_BEACONS_S: Final = 4.8
 _GONE_OUTAGE_S: Final = 6.0
 _WITNESS_DELAY_FACTOR: Final = 2.5
 """A group can spare a witness for longer, and routes among flying relays come and go."""
+_REROUTE_S: Final = 5.0
+"""Added to the timeouts of a neighbour that may only have flown out of range."""
 _DIRECT_FRAME_AGE_S: Final = 1.0
 _NEIGHBOUR_EXPIRY_S: Final = 20.0
 """By then the mesh has withdrawn the routes to a dead neighbour."""
@@ -75,19 +77,31 @@ class Peers:
         """Return whether `replica` should be asked for a reply, although none is needed."""
         absence_s = self.measure_absence(now, replica)
         timeout_s = _MISSED_BEACONS_S * (_WITNESS_DELAY_FACTOR if is_witness else 1)
-        return absence_s > (timeout_s if self._peers[replica].is_neighbour else 0)
+        if not self._peers[replica].is_neighbour:
+            return absence_s > 0
+        return self._exceeds_timeout(replica, absence_s, timeout_s)
 
     def is_down(self, now: float, replica: int) -> bool:
         """Return whether a group should go on without `replica`."""
         return (
-            self._measure_outage(now, replica) > self.get_reply_timeout_s(replica)
+            self._exceeds_timeout(
+                replica, self._measure_outage(now, replica), self.get_reply_timeout_s(replica)
+            )
             and self.measure_absence(now, replica) > _MIN_DOWN_ABSENCE_S
         )
 
     def is_gone(self, now: float, replica: int, *, is_witness: bool) -> bool:
         """Return whether `replica` should be replaced."""
         timeout_s = _GONE_OUTAGE_S * (_WITNESS_DELAY_FACTOR if is_witness else 1)
-        return replica in self._peers and self._measure_outage(now, replica) > timeout_s
+        return replica in self._peers and self._exceeds_timeout(
+            replica, self._measure_outage(now, replica), timeout_s
+        )
+
+    def _exceeds_timeout(self, replica: int, duration_s: float, timeout_s: float) -> bool:
+        if timeout_s < duration_s < timeout_s + _REROUTE_S and self._peers[replica].is_neighbour:
+            relay = self._mesh.get_relay(replica)
+            return self._mesh.is_landed() and relay is not None and relay.is_landed
+        return duration_s > timeout_s
 
     def _measure_outage(self, now: float, replica: int) -> float:
         waiting_s = now - self._peers[replica].asked_s
