@@ -17,10 +17,13 @@ WRITE_BITS: Final = 800
 
 _BIT_PRICE: Final = 0.1 * TEXEL_COUNT
 """Times the squared quantizer step."""
-_HALF_ERROR_WEIGHT: Final = 5.0
-_SITE_COLOR_ERROR: Final = 20.0
+_HALF_ERROR_WEIGHT: Final = 8.0
+_SITE_COLOR_ERROR: Final = 60.0
 """The squared error per texel by which a site's own colour is worse than a block's mean."""
-_MIN_VARIANCE: Final = 16.0
+_FLAT_VARIANCE: Final = 1.0
+_FLAT_SHARE: Final = 0.2
+"""Where more of the blocks are flat, the others mostly show the edges of the geometry."""
+_MARKING_VARIANCE: Final = 4000.0
 _MIN_EVIDENCE_RATIO: Final = 2
 _BLOCK_BITS: Final = 8
 _FEATURE_BITS: Final = 4.5
@@ -30,7 +33,9 @@ def find_promising_blocks(
     variances: Floats, weights: Bytes, map_weights: Bytes
 ) -> NDArray[np.bool_]:
     """Return which blocks of texels are worth training: not flat, and seen better than before."""
-    return (variances >= _MIN_VARIANCE) & (weights / _MIN_EVIDENCE_RATIO > map_weights)
+    is_textured = weights[variances < _FLAT_VARIANCE].sum() < _FLAT_SHARE * weights.sum()
+    has_detail = is_textured | (variances >= _MARKING_VARIANCE)
+    return has_detail & (weights / _MIN_EVIDENCE_RATIO > map_weights)
 
 
 @compile_kernel

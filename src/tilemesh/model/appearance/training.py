@@ -50,9 +50,11 @@ TARGET_DTYPE: Final = np.dtype(
 
 _PRIOR_WEIGHTS: Final = np.array([0, 4, 6, 16], np.float32)[ENTRY_LEVELS]
 """The prior pulls a feature toward zero as samples of this weight would."""
-_STEP_COUNTS: Final = np.array([0, 1, 4, 2])
+_STEP_COUNTS: Final = np.array([0, 3, 4, 2])
 """By the finest level that takes part."""
 _LEARNING_RATE: Final = 0.8
+_MAX_TEXEL_WEIGHT: Final = 20
+"""Samples of one texel share their errors. Even weights also make the descent converge faster."""
 _MOMENTUM: Final = 0.4
 _ROUNDING_OFFSET: Final = 0.38
 _MIN_ENTRY_GAIN: Final = 0.5
@@ -70,7 +72,8 @@ def build_targets(texels: Records) -> Records:
         values, weights = targets[index].values, targets[index].weights
         for texel in range(TEXEL_COUNT):
             values[FIRST_TEXEL_NODE + texel] = block.luma[texel] - 128.0
-            weights[FIRST_TEXEL_NODE + texel] = block.weights[texel]
+            weight = block.weights[texel]
+            weights[FIRST_TEXEL_NODE + texel] = weight / (1 + weight / _MAX_TEXEL_WEIGHT)
         for node in range(2 * PATCH_COUNT):
             channel, patch = divmod(node, PATCH_COUNT)
             values[FIRST_CHROMA_NODE + node] = block.chroma[channel, patch] / CHROMA_SCALE
@@ -79,7 +82,7 @@ def build_targets(texels: Records) -> Records:
             for child in range(4):
                 values[entry] += weights[CHILDREN[entry, child]] * values[CHILDREN[entry, child]]
                 weights[entry] += weights[CHILDREN[entry, child]]
-            values[entry] /= max(weights[entry], 1)
+            values[entry] /= max(weights[entry], 1e-3)
     return targets
 
 
