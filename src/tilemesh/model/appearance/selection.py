@@ -34,7 +34,7 @@ def find_promising_blocks(
 ) -> NDArray[np.bool_]:
     """Return which blocks of texels are worth training: not flat, and seen better than before."""
     is_textured = weights[variances < _FLAT_VARIANCE].sum() < _FLAT_SHARE * weights.sum()
-    has_detail = is_textured | (variances >= _MARKING_VARIANCE)
+    has_detail: NDArray[np.bool_] = is_textured | (variances >= _MARKING_VARIANCE)
     return has_detail & (weights / _MIN_EVIDENCE_RATIO > map_weights)
 
 

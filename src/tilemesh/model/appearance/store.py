@@ -6,6 +6,7 @@ All of it can be seen again, and is dropped when memory runs short, the least va
 
 import zlib
 from collections import OrderedDict
+from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Final, NamedTuple
 
@@ -76,6 +77,10 @@ class AppearanceStore:
     def has_texels(self) -> bool:
         return bool(self._buffers or self._batches)
 
+    @property
+    def is_nearly_full(self) -> bool:
+        return self._feature_bytes > 0.8 * MAX_FEATURE_BYTES
+
     def add_samples(
         self, now: float, tile: int, samples: Records, camera: Vector, focal_length: float
     ) -> None:
@@ -95,10 +100,15 @@ class AppearanceStore:
         while self._texel_bytes > MAX_TEXEL_BYTES:
             self._drop_texels()
 
-    def train_batch(self, now: float, urgent_tiles: frozenset[int] = frozenset()) -> bool:
+    def has_due_texels(self, now: float, is_urgent: Callable[[int], bool]) -> bool:
+        return bool(self._batches) or self._find_due_tile(now, is_urgent) is not None
+
+    def train_batch(
+        self, now: float, is_urgent: Callable[[int], bool] = lambda tile: False
+    ) -> bool:
         """Train one batch of the texels that are due, and return whether there was one."""
         while not self._batches:
-            tile = self._find_due_tile(now, urgent_tiles)
+            tile = self._find_due_tile(now, is_urgent)
             if tile is None:
                 return False
             self._queue_batches(tile)
@@ -158,13 +168,13 @@ class AppearanceStore:
             drop()
         return has_data
 
-    def _find_due_tile(self, now: float, urgent_tiles: frozenset[int]) -> int | None:
+    def _find_due_tile(self, now: float, is_urgent: Callable[[int], bool]) -> int | None:
         for tile, buffer in self._buffers.items():
             if (
                 self._texel_bytes > _TRAINING_TEXEL_BYTES
                 or now - buffer.last_seen_s >= _UNSEEN_S
                 or now - buffer.first_seen_s
-                >= (_URGENT_TEXEL_AGE_S if tile in urgent_tiles else _MAX_TEXEL_AGE_S)
+                >= (_URGENT_TEXEL_AGE_S if is_urgent(tile) else _MAX_TEXEL_AGE_S)
             ):
                 return tile
         return None

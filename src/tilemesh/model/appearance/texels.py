@@ -131,7 +131,7 @@ def accumulate_samples(
                     if (is_own and layer == 0) or abs(block.height - point[axis]) < limit:
                         index = other
             if index == NO_BLOCK:
-                if not is_own or block_count == len(blocks) + _MAX_NEW_BLOCKS:
+                if not (is_own and sample.weight) or block_count == len(blocks) + _MAX_NEW_BLOCKS:
                     continue
                 block = new_blocks[block_count - len(blocks)]
                 block.site, block.height = site, point[axis]

@@ -37,6 +37,7 @@ _MAX_TIMEOUT_S: Final = 40.0
 _MAX_THRESHOLD_FACTOR: Final = 16.0
 _FIRST_REFINEMENT_S: Final = 10.0
 _REFINEMENT_INTERVAL_S: Final = 60.0
+_REGION_INTERVAL_S: Final = 2.0
 _QUIET_S: Final = 20.0
 """A tile that has not changed for this long is refined regardless of the interval."""
 _REMEASURE_INTERVAL_S: Final = 4.0
@@ -155,7 +156,8 @@ class Subscription:
             row = self._get_row(tile)
             row["is_in_flight"], row["gain_m2"] = True, 0.0
             if view.name.quality == Quality.FULL:
-                row["refine_after_s"] = batch.sent_s + _REFINEMENT_INTERVAL_S
+                interval_s = _REGION_INTERVAL_S if row["is_priority"] else _REFINEMENT_INTERVAL_S
+                row["refine_after_s"] = batch.sent_s + interval_s
             elif not row["refine_after_s"]:
                 row["refine_after_s"] = batch.sent_s + _FIRST_REFINEMENT_S
 

@@ -1,11 +1,11 @@
 """The tiles that a scout has buffered while out of range, until each of them is resolved."""
 
 from tilemesh.nodes.scout.evidence import Evidence
-from tilemesh.nodes.scout.tile_writer import TileWriter
+from tilemesh.nodes.scout.geometry_writer import GeometryWriter
 
 
 class Backlog:
-    def __init__(self, evidence: Evidence, writer: TileWriter) -> None:
+    def __init__(self, evidence: Evidence, writer: GeometryWriter) -> None:
         self._evidence = evidence
         self._writer = writer
         self.returned_s = 0.0

@@ -9,17 +9,17 @@ from dataclasses import dataclass, field
 from typing import Final
 
 from tilemesh.model.field.views import TileView
-from tilemesh.model.sampling.sample_store import SampleStore, TileSamples
+from tilemesh.model.sampling.sample_store import SampleObserver, SampleStore, TileSamples
 from tilemesh.nodes.mesh_node import NodeContext
 from tilemesh.nodes.pose_reporter import PoseReporter
+from tilemesh.nodes.scout.delta_ledger import DeltaLedger, FrozenDelta
 from tilemesh.protocol.hardware import SensorFrame
-from tilemesh.protocol.messages import DeltaId, Outcome, Status, Submit
+from tilemesh.protocol.messages import DeltaId, Outcome, Status
 
 MIN_NOVELTY_M2: Final = 0.15
 """Less than this stays buffered until more is seen."""
 
 _PENDING_TILE_BYTES: Final = 410
-_DELTA_OVERHEAD_BYTES: Final = 600
 _GROWTH_M2: Final = 0.25
 
 
@@ -42,15 +42,9 @@ class PendingTile:
 
 
 @dataclass(slots=True)
-class Delta:
-    submit: Submit
+class Delta(FrozenDelta):
     samples: TileSamples
     origin: PendingTile
-    base_digest: int
-
-    @property
-    def nbytes(self) -> int:
-        return len(self.submit.payload) + self.samples.nbytes + _DELTA_OVERHEAD_BYTES
 
 
 class Evidence:
@@ -59,10 +53,9 @@ class Evidence:
         self._pose_reporter = pose_reporter
         self._keeps_redundant = context.plan.send_redundant
         self._store = self._create_store()
-        self._sequence = 0
         self._delta_sample_count = 0
         self._sample_counts = {"observed": 0, "applied": 0, "redundant": 0, "shed": 0}
-        self.delta_counts = {"acknowledged": 0, "refused": 0}
+        self.ledger = DeltaLedger(context)
         self.delta_bytes = 0
         self.pending: dict[int, PendingTile] = {}
 
@@ -82,9 +75,11 @@ class Evidence:
     def is_worth_writing(self, pending: PendingTile) -> bool:
         return self._keeps_redundant or pending.novelty_m2 >= MIN_NOVELTY_M2
 
-    def add_frame(self, now: float, frame: SensorFrame) -> Sequence[int]:
+    def add_frame(
+        self, now: float, frame: SensorFrame, observer: SampleObserver | None = None
+    ) -> Sequence[int]:
         """Buffer `frame`, and return the tiles that it sees."""
-        counts = self._store.add_frame(frame)
+        counts = self._store.add_frame(frame, observer)
         self._sample_counts["observed"] += counts.observed
         self._sample_counts["redundant"] += counts.redundant
         localizer = self._context.platform.localizer
@@ -146,19 +141,11 @@ class Evidence:
         if not fitted.payload:
             self._sample_counts["redundant"] += samples.sample_count
             return None
-        self._sequence += 1
         self._pose_reporter.record_write(tile, origin.uncertainty_m)
-        delta_id = DeltaId(context.node_id, context.platform.boot_id, self._sequence)
-        submit = Submit(
-            delta_id,
-            tile,
-            base_version,
-            base.quality,
-            fitted.sample_count,
-            context.model.model_hash,
-            fitted.payload,
+        submit = self.ledger.create_submit(
+            tile, base_version, base, fitted.sample_count, fitted.payload
         )
-        delta = Delta(submit, samples, origin, base.digest)
+        delta = Delta(submit, base.digest, samples.nbytes, samples, origin)
         self._count_delta(delta, 1)
         return delta
 
@@ -179,32 +166,17 @@ class Evidence:
         return pending
 
     def record_submit(self, delta: Delta) -> None:
-        submit = delta.submit
-        self._context.platform.record_event(
-            "submit",
-            submit.tile,
-            delta=str(submit.delta_id),
-            base_version=submit.base_version,
-            base_quality=int(submit.base_quality),
-            base_digest=f"{delta.base_digest:08x}",
-            sample_count=submit.sample_count,
-            replaces=[str(delta_id) for delta_id in delta.origin.replaces],
-            first_seen_s=round(delta.origin.first_seen_s, 2),
-        )
+        self.ledger.record_submit(delta, delta.origin.replaces, round(delta.origin.first_seen_s, 2))
 
     def resolve_delta(self, delta: Delta, outcome: Outcome) -> None:
         """Apply a final `outcome`. A stale delta's samples return to the buffer for a rebase."""
-        submit, record_event = delta.submit, self._context.platform.record_event
-        fields = {"delta": str(submit.delta_id), "version": outcome.version}
+        submit = delta.submit
+        self.ledger.record_outcome(submit, outcome)
         if outcome.status == Status.APPLIED:
-            record_event("ack", submit.tile, **fields)
-            self.delta_counts["acknowledged"] += 1
             self._sample_counts["applied"] += submit.sample_count
             self._sample_counts["redundant"] += delta.samples.sample_count - submit.sample_count
             self._count_delta(delta, -1)
             return
-        record_event("refuse", submit.tile, reason=outcome.status.name.lower(), **fields)
-        self.delta_counts["refused"] += 1
         delta.origin.replaces = [submit.delta_id]
         self._requeue_samples(delta).is_checked = True
 

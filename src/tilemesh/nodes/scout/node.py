@@ -2,17 +2,20 @@
 
 import math
 from collections import defaultdict
+from functools import partial
 from typing import Any, Final
 
 from tilemesh.model.scene_model import WORKING_MEMORY_BYTES
 from tilemesh.nodes.feed_messages import PoseAck
 from tilemesh.nodes.mesh_node import MeshNode
 from tilemesh.nodes.pose_reporter import PoseReporter
+from tilemesh.nodes.priority_region import PriorityRegion
 from tilemesh.nodes.revalidation_messages import ConflictReply
+from tilemesh.nodes.scout.appearance_writer import AppearanceWriter
 from tilemesh.nodes.scout.backlog import Backlog
 from tilemesh.nodes.scout.evidence import MIN_NOVELTY_M2, Evidence
+from tilemesh.nodes.scout.geometry_writer import GeometryWriter
 from tilemesh.nodes.scout.revalidation import Revalidator
-from tilemesh.nodes.scout.tile_writer import TileWriter
 from tilemesh.nodes.scout.write_schedule import (
     REDUNDANT_WAIT_S,
     Candidate,
@@ -46,8 +49,11 @@ class Scout(MeshNode):
         self._directory = ShardDirectory(self._context)
         self._forecast = NoveltyForecast()
         self._revalidator = Revalidator(self._context, self._directory)
-        self._writer = TileWriter(
+        self._writer = GeometryWriter(
             self._context, self._evidence, self._directory, self._forecast, self._revalidator
+        )
+        self._appearance = AppearanceWriter(
+            self._context, self._evidence, self._writer, self._directory
         )
         self._backlog = Backlog(self._evidence, self._writer)
         self._tick_s = self._sensed_s = now
@@ -56,7 +62,8 @@ class Scout(MeshNode):
 
     def _handle_corrected_frame(self, now: float, frame: SensorFrame) -> None:
         self._sensed_s = self._tick_s = now
-        self._revalidator.record_seen_tiles(self._evidence.add_frame(now, frame))
+        observer = partial(self._appearance.add_samples, now)
+        self._revalidator.record_seen_tiles(self._evidence.add_frame(now, frame, observer))
         self._enforce_memory_limit()
 
     def _enforce_memory_limit(self) -> None:
@@ -64,7 +71,11 @@ class Scout(MeshNode):
         if not self._is_attached:
             limit_bytes -= _RETURN_RESERVE_BYTES
         while self.get_memory_bytes() > limit_bytes:
-            if not (self._evidence.evict_cache_entry() or self._evidence.shed_least_novel_tile()):
+            if not (
+                self._appearance.store.release_memory()
+                or self._evidence.evict_cache_entry()
+                or self._evidence.shed_least_novel_tile()
+            ):
                 break
 
     def _handle_message(self, now: float, source: int, message: Message) -> None:
@@ -74,30 +85,38 @@ class Scout(MeshNode):
         if isinstance(message, PoseAck):
             self._pose_reporter.handle_ack(message)
             return
+        if isinstance(message, PriorityRegion):
+            self._appearance.record_region(now, message)
         self._writer.handle_message(now, source, message)
+        self._appearance.handle_message(now, source, message)
         self._tick_s = min(self._tick_s, now + _REPLY_TICK_S)
 
     def poll(self, now: float) -> None:
         self._mesh.poll(now)
-        if self._writer.has_replies:
-            self._writer.process_reply(now)
-            self._enforce_memory_limit()
-            return
+        for writer in (self._writer, self._appearance):
+            if writer.has_replies:
+                writer.process_reply(now)
+                self._enforce_memory_limit()
+                return
+        if now >= self._appearance.training_s and now < self._tick_s:
+            self._appearance.train_batch(now)
         if now < self._tick_s:
             return
         self._tick_s = now + _TICK_S * 1.01  # Sensor frames trigger the ticks while they come.
         self._track_attachment(now)
+        self._appearance.schedule_training(now, now - self._sensed_s <= _SENSOR_STOPPED_S)
         if self._is_attached:
             self._pose_reporter.poll(now)
             self._writer.poll(now)
             self._start_writes(now)
             self._revalidate_tiles(now)
+            self._appearance.poll(now)
             self._enforce_memory_limit()
 
     def get_deadline(self) -> float:
-        if self._writer.has_replies:
+        if self._writer.has_replies or self._appearance.has_replies:
             return -math.inf
-        return min(self._mesh.get_deadline(), self._tick_s)
+        return min(self._mesh.get_deadline(), self._tick_s, self._appearance.training_s)
 
     def get_memory_bytes(self) -> int:
         return (
@@ -107,6 +126,7 @@ class Scout(MeshNode):
             + self._pose_reporter.nbytes
             + self._evidence.nbytes
             + self._writer.nbytes
+            + self._appearance.nbytes
             + self._directory.nbytes
             + self._forecast.nbytes
             + self._revalidator.nbytes
@@ -115,10 +135,11 @@ class Scout(MeshNode):
     def get_status(self) -> dict[str, Any]:
         evidence = self._evidence
         has_work = any(map(evidence.is_worth_writing, evidence.pending.values()))
+        has_work = has_work or not self._appearance.is_drained
         return {
             **super().get_status(),
             "samples": evidence.get_sample_counts(),
-            "deltas": dict(evidence.delta_counts),
+            "deltas": dict(evidence.ledger.counts),
             "outbox_bytes": evidence.delta_bytes,
             "backlog_bytes": self._backlog.count_bytes(),
             "backlog_sent_bytes": self._writer.backlog_sent_bytes,
@@ -135,6 +156,7 @@ class Scout(MeshNode):
             self._attached_s = now
         elif was_attached:
             self._writer.suspend_writes()
+            self._appearance.suspend_writes()
 
     def _get_flush_threshold(self, shard: int) -> float:
         return compute_flush_threshold(self._context.plan, self._writer.get_round_trip_s(shard))

@@ -8,16 +8,24 @@ from tilemesh.nodes.shard_directory import ShardDirectory
 from tilemesh.nodes.view_cache import ViewCache, record_read
 from tilemesh.protocol.messages import Quality, ReadReply, ReadRequest
 
-_BASE_CACHE_BYTES: Final = 48_000
 _VERSION_ENTRY_BYTES: Final = 70
 
 
 class TileReader:
-    def __init__(self, context: NodeContext, directory: ShardDirectory) -> None:
+    def __init__(
+        self,
+        context: NodeContext,
+        directory: ShardDirectory,
+        versions: dict[int, int],
+        quality: Quality,
+        cache_bytes: int,
+    ) -> None:
+        """All readers of a scout share `versions`."""
         self._context = context
         self._directory = directory
-        self._bases = ViewCache(context.model, _BASE_CACHE_BYTES, decoded_capacity_bytes=0)
-        self._versions: dict[int, int] = {}
+        self._bases = ViewCache(context.model, cache_bytes, decoded_capacity_bytes=0)
+        self._versions = versions
+        self._quality = quality
         self._request_id = context.platform.random.getrandbits(31)
 
     @property
@@ -33,7 +41,7 @@ class TileReader:
         return ReadRequest(
             self._request_id,
             tile,
-            Quality.GEOMETRY if self._context.plan.base == "fetched" else Quality.EVIDENCE,
+            self._quality,
             self._versions.get(tile, 0),
             self._directory.get_tile_route(tile).min_index,
             self._bases.get_name(tile),

@@ -10,17 +10,17 @@ payload is repeated only when the leader asks for it: so congestion lowers the l
 """
 
 import math
+from abc import ABC, abstractmethod
 from collections import defaultdict
 from dataclasses import dataclass
-from typing import Final
+from typing import Final, Generic, TypeVar
 
 from tilemesh.model.field.views import TileView
 from tilemesh.network.round_trip import RoundTripEstimator
 from tilemesh.nodes.mesh_node import NodeContext
-from tilemesh.nodes.scout.evidence import MIN_NOVELTY_M2, Delta, Evidence
-from tilemesh.nodes.scout.revalidation import Revalidator
+from tilemesh.nodes.scout.delta_ledger import FrozenDelta
 from tilemesh.nodes.scout.tile_reader import TileReader
-from tilemesh.nodes.scout.write_schedule import NoveltyForecast, WriteClass
+from tilemesh.nodes.scout.write_schedule import WriteClass
 from tilemesh.nodes.shard_directory import ShardDirectory
 from tilemesh.protocol.hardware import TrafficClass
 from tilemesh.protocol.messages import (
@@ -50,16 +50,16 @@ _QUEUED_RETRY_DELAY_S: Final = 7.0
 _MAX_PROMPT_REDIRECT_COUNT: Final = 2
 _MAX_READ_ATTEMPT_COUNT: Final = 6
 _INITIAL_ROUND_TRIP_S: Final = 0.5
-_REMAINDER_M2: Final = 1.0
-"""If a read explains most samples, a remainder smaller than this waits for more."""
+
+_Delta = TypeVar("_Delta", bound=FrozenDelta)
 
 
 @dataclass(slots=True)
-class _Write:
+class _Write(Generic[_Delta]):
     tile: int
     write_class: WriteClass
     request: ReadRequest | None = None
-    delta: Delta | None = None
+    delta: _Delta | None = None
     target: int = 0
     deadline_s: float = 0.0
     is_answered: bool = True
@@ -70,22 +70,12 @@ class _Write:
     """The target and the time of the first transmission since the last reply."""
 
 
-class TileWriter:
-    def __init__(
-        self,
-        context: NodeContext,
-        evidence: Evidence,
-        directory: ShardDirectory,
-        forecast: NoveltyForecast,
-        revalidator: Revalidator,
-    ) -> None:
+class TileWriter(ABC, Generic[_Delta]):
+    def __init__(self, context: NodeContext, directory: ShardDirectory, reader: TileReader) -> None:
         self._context = context
-        self._evidence = evidence
         self._directory = directory
-        self._forecast = forecast
-        self._revalidator = revalidator
-        self._reader = TileReader(context, directory)
-        self._writes: dict[int, _Write] = {}
+        self._reader = reader
+        self._writes: dict[int, _Write[_Delta]] = {}
         self._replies: dict[int, ReadReply] = {}
         self._round_trips: dict[int, RoundTripEstimator] = defaultdict(
             lambda: RoundTripEstimator(_INITIAL_ROUND_TRIP_S)
@@ -139,17 +129,6 @@ class TileWriter:
         )
         return max(0, free_count)
 
-    def load_cached_base(self, tile: int) -> tuple[int, TileView] | None:
-        return self._reader.load_cached_base(tile)
-
-    def start_write(self, now: float, tile: int, write_class: WriteClass) -> None:
-        pending = self._evidence.pending[tile]
-        requests_grant = self._context.plan.send_redundant or bool(pending.replaces)
-        priority = write_class.write_priority + min(
-            90, int(2 * self._forecast.predict_novelty(pending))
-        )
-        self.start_read(now, tile, write_class, priority if requests_grant else 0)
-
     def start_read(
         self, now: float, tile: int, write_class: WriteClass, write_priority: int = 0
     ) -> None:
@@ -158,12 +137,11 @@ class TileWriter:
         write = self._writes[tile] = _Write(tile, write_class, request)
         self._transmit(now, write, sends_payload=False)
 
-    def query_outcome(self, now: float, delta: Delta, write_class: WriteClass) -> None:
+    def query_outcome(self, now: float, delta: _Delta, write_class: WriteClass) -> None:
         """Write a delta that was fitted on a cached base; the payload follows only if needed."""
         write = self._writes[delta.submit.tile] = _Write(
             delta.submit.tile, write_class, delta=delta
         )
-        self._evidence.record_submit(delta)
         self._transmit(now, write, sends_payload=False)
 
     def suspend_writes(self) -> None:
@@ -208,16 +186,16 @@ class TileWriter:
     def _get_shard(self, tile: int) -> int:
         return self._context.placement.tile_shards[tile]
 
-    def _list_shard_writes(self, shard: int) -> list[_Write]:
+    def _list_shard_writes(self, shard: int) -> list[_Write[_Delta]]:
         return [write for write in self._writes.values() if self._get_shard(write.tile) == shard]
 
-    def _find_read(self, request_id: int) -> _Write | None:
+    def _find_read(self, request_id: int) -> _Write[_Delta] | None:
         return next(
             (w for w in self._writes.values() if w.request and w.request.request_id == request_id),
             None,
         )
 
-    def _record_answer(self, now: float, source: int, write: _Write) -> None:
+    def _record_answer(self, now: float, source: int, write: _Write[_Delta]) -> None:
         """A late answer from the first target counts in full, and makes it the target again."""
         shard, first_request = self._get_shard(write.tile), write.first_request
         route, write.first_request = self._directory.get_route(shard), None
@@ -227,7 +205,7 @@ class TileWriter:
         if route.target == source:
             self._directory.record_answer(shard)
 
-    def _transmit(self, now: float, write: _Write, *, sends_payload: bool) -> None:
+    def _transmit(self, now: float, write: _Write[_Delta], *, sends_payload: bool) -> None:
         message: ReadRequest | Submit | OutcomeQuery | None = write.request
         if write.delta is not None:
             submit = write.delta.submit
@@ -260,7 +238,7 @@ class TileWriter:
         backoff *= max(1.0, _SLOW_RADIO_KBIT_S / self._context.plan.radio.bitrate_kbit_s)
         write.deadline_s = now + backoff * round_trip.get_timeout_s(min_timeout_s, _MAX_TIMEOUT_S)
 
-    def _handle_timeout(self, write: _Write) -> None:
+    def _handle_timeout(self, write: _Write[_Delta]) -> None:
         write.timeout_count += 1
         write.is_answered = True
         self._directory.record_timeout(self._get_shard(write.tile), write.target)
@@ -310,11 +288,8 @@ class TileWriter:
         write.request, write.timeout_count = None, 0
         view = self._reader.accept_reply(reply)
         if view is not None:
-            self._revalidator.record_read(tile, coded.version)
-            if self._check_novelty(now, tile, view) or self._context.plan.send_redundant:
-                write.delta = self._evidence.fit_delta(tile, coded.version, view)
+            write.delta = self._fit_delta(now, tile, coded.version, view)
         if write.delta is not None:
-            self._evidence.record_submit(write.delta)
             self._transmit(now, write, sends_payload=True)
             return
         del self._writes[tile]
@@ -323,16 +298,12 @@ class TileWriter:
                 now, write.target, Release(tile), TrafficClass.DELTA, key=tile, priority=3
             )
 
-    def _check_novelty(self, now: float, tile: int, view: TileView) -> bool:
-        """Return whether the evidence on `tile` adds enough to `view`, or corrects enough of it."""
-        pending_tiles = self._evidence.pending
-        pending = pending_tiles.get(tile)
-        before_m2, was_checked = (pending.novelty_m2, pending.is_checked) if pending else (0, True)
-        self._evidence.record_view(now, tile, view)
-        after_m2 = pending_tiles[tile].novelty_m2 if tile in pending_tiles else 0.0
-        if pending is not None and not was_checked:
-            self._forecast.record_read(pending, before_m2, after_m2)
-        return after_m2 >= max(MIN_NOVELTY_M2, min(_REMAINDER_M2, before_m2 / 2))
+    @abstractmethod
+    def _fit_delta(self, now: float, tile: int, version: int, base: TileView) -> _Delta | None:
+        """Return a delta whose submission is recorded, or None if nothing is worth one."""
+
+    @abstractmethod
+    def _resolve_delta(self, delta: _Delta, outcome: Outcome) -> None: ...
 
     def _handle_outcome(self, now: float, source: int, outcome: Outcome) -> None:
         write = next(
@@ -356,6 +327,4 @@ class TileWriter:
         else:
             del self._writes[write.tile]
             self._reader.record_version(write.tile, outcome.version)
-            if outcome.status == Status.APPLIED:
-                self._revalidator.record_own_version(write.tile, outcome.version)
-            self._evidence.resolve_delta(write.delta, outcome)
+            self._resolve_delta(write.delta, outcome)

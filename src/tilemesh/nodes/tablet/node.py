@@ -16,6 +16,7 @@ from tilemesh.nodes.feed_messages import (
 )
 from tilemesh.nodes.mesh_node import MeshNode
 from tilemesh.nodes.position_reporter import compute_silence_timeout
+from tilemesh.nodes.priority_region import ANNOUNCEMENT_INTERVAL_S, enclose_tiles, select_relays
 from tilemesh.nodes.shard_directory import ShardDirectory
 from tilemesh.nodes.tablet.contacts import ContactTable
 from tilemesh.nodes.tablet.map_writer import MapWriter
@@ -74,7 +75,7 @@ class Tablet(MeshNode):
         self._priority_tiles = self._requested_priority_tiles = frozenset[int]()
         self._pose_acks: dict[int, PoseAck] = {}
         self._has_unsynced_writes = False
-        self._tick_s = self._status_s = self._view_s = now
+        self._tick_s = self._status_s = self._view_s = self._announcement_s = now
         self._recent_geometry_bytes = 0.0
         self._view_bytes = 0
 
@@ -121,6 +122,9 @@ class Tablet(MeshNode):
             self._priority_tiles = priority_tiles
             for subscription in self._subscriptions.values():
                 subscription.set_priority_tiles(now, priority_tiles)
+            self._announcement_s = now
+        if priority_tiles and now >= self._announcement_s:
+            self._announce_region(now)
         self._recent_geometry_bytes *= 1 - _TICK_S / _GEOMETRY_RATE_WINDOW_S
         geometry_rate = self._recent_geometry_bytes / _GEOMETRY_RATE_WINDOW_S
         accepts_refinements = (
@@ -144,6 +148,12 @@ class Tablet(MeshNode):
             "view_bytes": self._view_bytes,
             "is_drained": is_current and self._tick_s - self._view_s > _DRAINED_AFTER_S,
         }
+
+    def _announce_region(self, now: float) -> None:
+        self._announcement_s, plan = now + ANNOUNCEMENT_INTERVAL_S, self._context.plan
+        region = enclose_tiles(plan.grid, self._priority_tiles)
+        for relay in select_relays(plan, self._mesh.list_relays(), region):
+            self._context.send_message(now, relay, region, TrafficClass.CONTROL, key="region")
 
     def _find_subscription(self, tile: int) -> ShardSubscription | None:
         tile_shards = self._context.placement.tile_shards

@@ -1,0 +1,87 @@
+"""Writes a scout's surface, free space and retractions."""
+
+import math
+from typing import Final
+
+from tilemesh.model.field.views import TileView
+from tilemesh.nodes.mesh_node import NodeContext
+from tilemesh.nodes.scout.evidence import MIN_NOVELTY_M2, Delta, Evidence
+from tilemesh.nodes.scout.revalidation import Revalidator
+from tilemesh.nodes.scout.tile_reader import TileReader
+from tilemesh.nodes.scout.tile_writer import TileWriter
+from tilemesh.nodes.scout.write_schedule import NoveltyForecast, WriteClass
+from tilemesh.nodes.shard_directory import ShardDirectory
+from tilemesh.protocol.messages import Outcome, Quality, Status
+
+_BASE_CACHE_BYTES: Final = 48_000
+_NEW_SURFACE_M2: Final = 2.0
+_REMAINDER_M2: Final = 1.0
+"""If a read explains most samples, a remainder smaller than this waits for more."""
+
+
+class GeometryWriter(TileWriter[Delta]):
+    def __init__(
+        self,
+        context: NodeContext,
+        evidence: Evidence,
+        directory: ShardDirectory,
+        forecast: NoveltyForecast,
+        revalidator: Revalidator,
+    ) -> None:
+        self.versions: dict[int, int] = {}
+        quality = Quality.GEOMETRY if context.plan.base == "fetched" else Quality.EVIDENCE
+        reader = TileReader(context, directory, self.versions, quality, _BASE_CACHE_BYTES)
+        super().__init__(context, directory, reader)
+        self._evidence = evidence
+        self._forecast = forecast
+        self._revalidator = revalidator
+        self.new_surface_s = -math.inf
+        """When a base last lacked much of what the scout had seen."""
+
+    def estimate_unwritten_area(self, tile: int) -> float:
+        """Return the m2 of `tile` that the map may lack; infinite while a delta is unresolved."""
+        if self.get_delta_bytes(tile) and not self._context.plan.send_redundant:
+            return math.inf
+        pending = self._evidence.pending.get(tile)
+        return self._forecast.predict_novelty(pending) if pending else 0.0
+
+    def load_cached_base(self, tile: int) -> tuple[int, TileView] | None:
+        return self._reader.load_cached_base(tile)
+
+    def start_write(self, now: float, tile: int, write_class: WriteClass) -> None:
+        pending = self._evidence.pending[tile]
+        requests_grant = self._context.plan.send_redundant or bool(pending.replaces)
+        priority = write_class.write_priority + min(
+            90, int(2 * self._forecast.predict_novelty(pending))
+        )
+        self.start_read(now, tile, write_class, priority if requests_grant else 0)
+
+    def query_outcome(self, now: float, delta: Delta, write_class: WriteClass) -> None:
+        self._evidence.record_submit(delta)
+        super().query_outcome(now, delta, write_class)
+
+    def _fit_delta(self, now: float, tile: int, version: int, base: TileView) -> Delta | None:
+        self._revalidator.record_read(tile, version)
+        if not (self._check_novelty(now, tile, base) or self._context.plan.send_redundant):
+            return None
+        if delta := self._evidence.fit_delta(tile, version, base):
+            self._evidence.record_submit(delta)
+        return delta
+
+    def _resolve_delta(self, delta: Delta, outcome: Outcome) -> None:
+        if outcome.status == Status.APPLIED:
+            self._revalidator.record_own_version(delta.submit.tile, outcome.version)
+        self._evidence.resolve_delta(delta, outcome)
+
+    def _check_novelty(self, now: float, tile: int, view: TileView) -> bool:
+        """Return whether the evidence on `tile` adds enough to `view`, or corrects enough of it."""
+        pending_tiles = self._evidence.pending
+        pending = pending_tiles.get(tile)
+        before_m2, was_checked = (pending.novelty_m2, pending.is_checked) if pending else (0, True)
+        self._evidence.record_view(now, tile, view)
+        after_m2 = pending_tiles[tile].novelty_m2 if tile in pending_tiles else 0.0
+        if pending is not None and not was_checked:
+            self._forecast.record_read(pending, before_m2, after_m2)
+        if after_m2 >= _NEW_SURFACE_M2:
+            self.new_surface_s = now
+        return after_m2 >= max(MIN_NOVELTY_M2, min(_REMAINDER_M2, before_m2 / 2))

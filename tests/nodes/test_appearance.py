@@ -1,0 +1,82 @@
+import numpy as np
+
+from tilemesh.evaluation.audit.replay import TileReplay
+from tilemesh.model.appearance.hash_table import read_table
+from tilemesh.nodes.priority_region import PriorityRegion
+from tilemesh.protocol.messages import OutcomeQuery, Quality, Submit
+from tilemesh.protocol.mission import TABLET_ID
+
+TEXTURED = ("building.textures=true", "sensor.width=48", "sensor.height=36")
+
+
+def is_appearance_delta(message):
+    return isinstance(message, Submit) and message.base_quality == Quality.EVIDENCE
+
+
+def measure_textured_share(swarm, tiles=None):
+    """Return the share of the tablet's sites that have trained features."""
+    stored = {view.tile: view for view in swarm.read_tablet_views()}
+    views = [swarm.model.decode_view(stored[t].data, stored[t].quality) for t in tiles or stored]
+    counts = [np.count_nonzero(view.appearance.copy_blocks()["weights"][:, 0]) for view in views]
+    return sum(counts) / sum(view.codes.site_count for view in views)
+
+
+def test_appearance_reaches_the_tablet_through_a_dropout_and_a_crash(start_swarm):
+    dropout = '{at_s=10, kind="out_of_range", target="scouts", count=2, duration_s=40}'
+    crash = '{at_s=48, kind="crash", target="leaders", count=1, duration_s=8}'
+    swarm = start_swarm(*TEXTURED, "duration_s=55", f"faults=[{dropout}, {crash}]")
+    swarm.drain()
+    assert measure_textured_share(swarm) > 0.7
+    assert len(swarm.read_history("ack")) == sum(v for v, _ in swarm.read_tiles().values())
+
+
+def test_rebased_appearance_counts_once(start_swarm):
+    """One delta and its queries are withheld until other scouts have outdated its base."""
+    swarm, withheld = start_swarm(*TEXTURED, "merge.max_base_age=1"), []
+
+    def withhold_delta(envelope):
+        message = envelope.message
+        if not withheld and is_appearance_delta(message):
+            withheld.append(message)
+        is_write = withheld and isinstance(message, Submit | OutcomeQuery)
+        return not (is_write and message.delta_id == withheld[0].delta_id)
+
+    swarm.accept_delivery = withhold_delta
+    swarm.wait_until(lambda: withheld)
+    tile, stale_id = withheld[0].tile, str(withheld[0].delta_id)
+    swarm.wait_until(lambda: swarm.read_tiles()[tile][0] > withheld[0].base_version + 1)
+    swarm.accept_delivery = lambda envelope: True
+    swarm.drain()
+    assert stale_id in [record["delta"] for record in swarm.read_history("refuse")]
+    assert sum(stale_id in record["replaces"] for record in swarm.read_history("submit")) == 1
+    submits = {str(e.message.delta_id): e.message for e in swarm.list_deliveries(Submit)}
+    acks = sorted(
+        (r["version"], r["delta"]) for r in swarm.read_history("ack") if r["tile"] == tile
+    )
+    assert stale_id not in dict(acks).values()
+    state = TileReplay(swarm.model, 1, [submits[delta] for _, delta in acks]).states[-1]
+    assert read_table(state.appearance)
+    assert swarm.read_tiles()[tile] == (len(acks), state.digest)
+
+
+def test_priority_region_is_textured_before_the_rest(start_swarm):
+    shares = []
+    for is_announced in (False, True):
+        swarm = start_swarm(*TEXTURED, "duration_s=90")
+        if not is_announced:
+            swarm.accept_delivery = lambda e: not isinstance(e.message, PriorityRegion)
+        swarm.run_for(12)
+        sizes = {view.tile: len(view.data) for view in swarm.read_tablet_views()}
+        tiles = [max(sizes, key=sizes.get)]
+        swarm.get_node(TABLET_ID).set_priority_tiles(tiles)
+        swarm.run_for(12)
+        shares.append(measure_textured_share(swarm, tiles))
+    assert shares[0] < 0.1
+    assert shares[1] > 0.6
+
+
+def test_untextured_building_costs_next_to_no_appearance(start_swarm):
+    swarm = start_swarm(*TEXTURED[1:])
+    swarm.drain()
+    submits = {envelope.message for envelope in swarm.list_deliveries(Submit)}
+    assert sum(map(is_appearance_delta, submits)) <= 0.05 * len(submits)
