@@ -14,6 +14,7 @@ from tilemesh.protocol.hardware import FlightPhase
 from tilemesh.runtime.flight_log import read_legs
 from tilemesh.runtime.records import RunRecord
 from tilemesh.runtime.run_directory import RunDirectory
+from tilemesh.world.arrays import FloatArray
 from tilemesh.world.world import World
 
 _STALL_S: Final = 30.0
@@ -82,6 +83,13 @@ def list_stalled_shards(
         yield StalledShard(shard, round(writable_s, 1), cause, remedy)
 
 
+def measure_frame_error(
+    source: PlannedFrames, node_id: int, index: int, correction_m: FloatArray
+) -> float:
+    estimate, truth = (source.render_frame(node_id, index, noisy) for noisy in (True, False))
+    return float(np.linalg.norm(estimate.position + correction_m - truth.position))
+
+
 def measure_pose_error(
     world: World, source: PlannedFrames, nodes: Sequence[NodeSeries]
 ) -> PoseError | None:
@@ -98,14 +106,8 @@ def measure_pose_error(
         ]
     if world.is_recording or not frames:
         return None
-    errors_m = [
-        np.linalg.norm(
-            source.render_frame(node_id, index, noisy=True).position
-            + correction_m
-            - source.render_frame(node_id, index, noisy=False).position
-        )
-        for node_id, index, correction_m in frames[:: max(1, len(frames) // _POSE_SAMPLE_COUNT)]
-    ]
+    step = max(1, len(frames) // _POSE_SAMPLE_COUNT)
+    errors_m = [measure_frame_error(source, *frame) for frame in frames[::step]]
     return PoseError(*np.quantile(errors_m, (0.5, 0.9)).round(3).tolist())
 
 
