@@ -13,8 +13,14 @@ from typing import Final
 
 import numpy as np
 
-from tilemesh.localization.planes import Doubles, WindowImage, is_on_plane, transform_vector
-from tilemesh.localization.pose_filter import SLAB
+from tilemesh.localization.landmarks import SLAB
+from tilemesh.localization.planes import (
+    Doubles,
+    WindowImage,
+    is_on_plane,
+    locate_pixel,
+    transform_vector,
+)
 from tilemesh.model.kernel import Record, Records, compile_kernel
 from tilemesh.model.sampling.frame_sampling import classify_normal
 
@@ -137,12 +143,9 @@ def _measure_residual(anchor: Record, position: Doubles, image: WindowImage) -> 
     """Return the distance to the parallel surface that `image` has at `anchor`, or inf."""
     point, normal, windows = anchor["position"], anchor["normal"], image.windows
     x, y, z = point[0] - position[0], point[1] - position[1], point[2] - position[2]
-    u, v, depth_m = transform_vector(image.projection, (x, y, z))
+    row, column, _ = locate_pixel(image, (x, y, z))
     offset_m = normal[0] * x + normal[1] * y + normal[2] * z
-    if depth_m < 0.1 or offset_m >= 0:
-        return np.inf
-    column, row = round(u / depth_m), round(v / depth_m)
-    if not (0 <= row < windows.shape[0] and 0 <= column < windows.shape[1]):
+    if row == 0 or offset_m >= 0:
         return np.inf
     a, b, c = transform_vector(image.unprojection.T, (normal[0], normal[1], normal[2]))
     seen_offset_m = (a * column + b * row + c) / windows[row, column, 0]

@@ -7,14 +7,19 @@ from typing import Any, Final
 
 import numpy as np
 
-from tilemesh.localization import drift_estimator, map_registration, planes, pose_filter
-from tilemesh.localization.map_registration import POINT_DTYPE, PoseShift
+from tilemesh.localization import (
+    consistency,
+    drift_estimator,
+    landmarks,
+    planes,
+    pose_filter,
+    relocalization,
+)
 from tilemesh.localization.planes import Doubles
-from tilemesh.localization.pose_filter import FACET, JITTER, STATE_SIZE, YAW, YAW_RATE
+from tilemesh.localization.pose_filter import JITTER, STATE_SIZE, YAW, YAW_RATE
 from tilemesh.model.field.layout import DIRECTION_COUNT
 from tilemesh.model.field.views import TileView
-from tilemesh.model.kernel import ChargeOperations, Records, compile_kernel, ignore_operations
-from tilemesh.model.sampling.frame_sampling import classify_normal
+from tilemesh.model.kernel import ChargeOperations, Records, ignore_operations
 from tilemesh.protocol.geometry import TileGrid, compute_yaw_rotation
 from tilemesh.protocol.hardware import SensorFrame
 from tilemesh.protocol.messages import Quality
@@ -30,10 +35,13 @@ _RADIUS_FACTOR: Final = 1.9
 _MIN_CORRECTION_M: Final = 0.05
 _MIN_CORRECTION_RAD: Final = math.radians(0.3)
 _MONITOR_INTERVAL_S: Final = 1.9
-"""Odometry that shows no drift is checked only this often."""
+"""Odometry that shows no drift is checked only this often, except after a conflict."""
+_RECENT_S: Final = 10.0
 _LOST_SCORE: Final = 2
-_MIN_SCORE: Final = -1
-_MIN_CONFLICT_COUNT: Final = 3
+_LOST_TIMEOUT_S: Final = 30.0
+"""A lost scout that has contradicted nothing for this long has no map to spoil, and resumes."""
+_UNVERIFIED_SIGMA_M: Final = 1.0
+_MIN_CONFLICT_COUNT: Final = 2
 _MAX_VIEW_BYTES: Final = 40_000
 _FOUND_SIGMA_M: Final = 0.2
 _FOUND_SIGMA_RAD: Final = math.radians(1.5)
@@ -53,16 +61,18 @@ class Localizer:
         self._grid, self._levels_m = grid, np.array(floor_levels_m, float)
         self._charge_operations = charge_operations
         self._state, self._covariance = np.zeros(STATE_SIZE), np.zeros((STATE_SIZE, STATE_SIZE))
-        self._landmarks = np.zeros(STATE_SIZE, pose_filter.LANDMARK_DTYPE)
+        self._landmarks = np.zeros(STATE_SIZE, landmarks.LANDMARK_DTYPE)
         self._drift = drift_estimator.DriftEstimator()
-        self._points, self._point_count = np.zeros(_POINT_CAPACITY, POINT_DTYPE), 0
+        self._points, self._point_count = np.zeros(_POINT_CAPACITY, consistency.POINT_DTYPE), 0
         self._is_tile_used = np.zeros(grid.tile_count, bool)
-        self._conflict_scores = np.zeros(DIRECTION_COUNT, int)
+        self._conflict_scores = [0] * DIRECTION_COUNT
+        self._conflict_s = self._timeout_s = math.inf
         self._views: dict[int, TileView] = {}
         self._position: Doubles | None = None
-        self._frame_s = 0.0
+        self._frame_s = self._alert_s = 0.0
         self.is_correcting = self.is_lost = False
         self.shift_count = 0
+        """How often the drone has found itself elsewhere, which invalidates its earlier samples."""
         self.correction_m, self.correction_rad = np.zeros(3), 0.0
         """What to add to the odometry's position and yaw."""
         self.uncertainty_m = 0.0
@@ -82,10 +92,12 @@ class Localizer:
 
     def correct_frame(self, now: float, frame: SensorFrame) -> SensorFrame:
         """Register `frame`, and return it with the corrected pose."""
-        is_exact = not (self.is_correcting or self.is_lost) and self._drift.drift_probability < 0.3
-        if is_exact and now < self._frame_s + _MONITOR_INTERVAL_S:
+        is_exact = not self.is_correcting and self._drift.drift_probability < 0.3
+        if is_exact and self._alert_s < now < self._frame_s + _MONITOR_INTERVAL_S:
             return frame
-        self._register_frame(now, frame)
+        self._register_frame(float(now), frame)
+        if self.is_lost:
+            self._search_pose()
         if not self.is_correcting:
             return frame
         return replace(
@@ -94,50 +106,51 @@ class Localizer:
             rotation=compute_yaw_rotation(self.correction_rad) @ frame.rotation,
         )
 
-    def record_view(self, tile: int, view: TileView) -> bool:
-        """Compare the recent frames with a view of the shared map.
-
-        Returns whether the drone has found itself elsewhere, which invalidates its samples.
-        """
+    def record_view(self, tile: int, view: TileView) -> None:
+        """Compare the recent frames with a view of the shared map."""
         was_used, self._is_tile_used[tile] = self._is_tile_used[tile], True
         if view.quality == Quality.EVIDENCE or not view.codes.site_count:
-            return False
-        self._charge_operations(map_registration.COMPARE_OPERATIONS)
-        results = map_registration.compare_view(self._grid, tile, view, self._points)
-        self._score_conflicts(results)
-        if self.is_lost or self._conflict_scores.max() > 0:
+            return
+        self._charge_operations(consistency.COMPARE_OPERATIONS)
+        since_s = self._conflict_s if self._conflict_s < math.inf else self._frame_s - _RECENT_S
+        results = consistency.compare_view(self._grid, tile, view, self._points, since_s)
+        self._score_conflicts(results, -math.inf, since_s)
+        if self._conflict_s < math.inf:
             self._store_view(tile, view)
-        if self.is_lost:
-            self._charge_operations(map_registration.SEARCH_OPERATIONS * len(self._views))
-            if shift := map_registration.search_shift(self._grid, self._views, self._points):
-                return self._apply_shift(shift)
         elif not was_used:  # A later view holds this scout's own surface.
-            count = pose_filter.observe_map_points(
+            count = landmarks.observe_map_points(
                 self._state, self._covariance, self._landmarks, self._levels_m, results
             )
             self._charge_operations(pose_filter.UPDATE_OPERATIONS * count)
-        return False
 
     def _register_frame(self, now: float, frame: SensorFrame) -> None:
         state, covariance, position = self._state, self._covariance, np.array(frame.position, float)
         if self._position is None:
             self._position, self._frame_s = position, now
         step, drift_m = position - self._position, _DRIFT_MARGIN * self._drift.drift_m
-        pose_filter.predict_state(state, covariance, step, float(now - self._frame_s), drift_m)
+        pose_filter.predict_state(state, covariance, step, now - self._frame_s, drift_m)
         self._position, self._frame_s = position, now
         image = planes.fit_windows(frame)
         found = planes.extract_planes(image)
-        matches = pose_filter.observe_planes(
-            state, covariance, self._landmarks, self._levels_m, position, found, float(now)
+        matches = landmarks.observe_planes(
+            state, covariance, self._landmarks, self._levels_m, position, found, now
         )
-        self._drift.add_frame(float(now), position, image, found, matches)
+        self._drift.add_frame(now, position, image, found, matches)
         self._update_correction()
-        camera = position + self.correction_m, compute_yaw_rotation(self.correction_rad)
-        self._point_count = _add_points(self._points, self._point_count, found, matches, *camera)
+        camera, rotation = position + self.correction_m, compute_yaw_rotation(self.correction_rad)
+        pose = camera, rotation.T, image
+        results = consistency.compare_frame(self._points, self._conflict_s, *pose)
+        if trusted_s := max(results["conflict_s"].tolist()):  # Later points may share the error.
+            results = consistency.compare_frame(self._points, trusted_s, *pose)
+        self._score_conflicts(results, trusted_s, now - 0.01)
+        self._point_count = consistency.add_points(
+            self._points, self._point_count, found, matches, camera, rotation, now
+        )
         self._charge_operations(
             planes.PIXEL_OPERATIONS * min(frame.depth.size, planes.MAX_PIXEL_COUNT)
             + pose_filter.UPDATE_OPERATIONS * (1 + 2 * len(found))
             + drift_estimator.OPERATIONS
+            + consistency.COMPARE_OPERATIONS
         )
 
     def _update_correction(self) -> None:
@@ -156,16 +169,35 @@ class Localizer:
         may_drift = self.is_correcting or probability > 0.5
         self.uncertainty_m = _RADIUS_FACTOR * math.sqrt(sum(variances[:3])) * may_drift
 
-    def _score_conflicts(self, results: Records) -> None:
-        """Count, per direction, the views that contradict the frames minus those that agree."""
-        conflict_counts, agreement_counts = results["conflict_count"], results["agreement_count"]
-        is_conflict = conflict_counts >= _MIN_CONFLICT_COUNT + 3 * agreement_counts
-        scores = self._conflict_scores + is_conflict - (agreement_counts > conflict_counts)
-        self._conflict_scores = scores.clip(_MIN_SCORE, _LOST_SCORE)
-        *walls, floor, ceiling = self._conflict_scores.tolist()
+    def _score_conflicts(self, results: Records, trusted_s: float, since_s: float) -> None:
+        """Count, per direction, the comparisons that conflict minus those that agree.
+
+        A first conflict puts the points from `since_s` in doubt, and trusts those to `trusted_s`.
+        """
+        scores, agreements = self._conflict_scores, results["agreement_count"].tolist()
         # A fallen slab changes a floor or a ceiling, and a wrong height changes both.
-        score = max(sum(max(wall, 0) for wall in walls) - 1, *walls, min(floor, ceiling))
-        self.is_lost |= score >= _LOST_SCORE
+        agreements[4:] = [sum(agreements[4:])] * 2
+        conflicts = results["conflict_count"].tolist()
+        for direction, conflict_count in enumerate(conflicts):
+            if conflict_count >= _MIN_CONFLICT_COUNT + 2 * agreements[direction]:
+                scores[direction] += 1
+                if self._conflict_s == math.inf:
+                    self._conflict_s, times_s = since_s, self._points["seen_s"]
+                    self._points["is_structure"] &= (times_s <= trusted_s) | (times_s >= since_s)
+                self._timeout_s = self._frame_s + _LOST_TIMEOUT_S
+            elif agreements[direction] > conflict_count:
+                scores[direction] = max(scores[direction] - 1, 0)
+        if any(conflicts) or any(scores) or self.is_lost:
+            self._alert_s = self._frame_s + _RECENT_S
+        self.is_lost |= sum(scores) >= _LOST_SCORE
+        if not self.is_lost and (not any(scores) or self._frame_s > self._timeout_s):
+            self._clear_conflicts()
+
+    def _clear_conflicts(self) -> None:
+        self.is_lost, self._conflict_s = False, math.inf
+        self._conflict_scores = [0] * DIRECTION_COUNT
+        self.nbytes -= sum(view.nbytes for view in self._views.values())
+        self._views.clear()
 
     def _store_view(self, tile: int, view: TileView) -> None:
         views = self._views
@@ -176,48 +208,32 @@ class Localizer:
             del views[next(iter(views))]
         self.nbytes += view_bytes
 
-    def _apply_shift(self, shift: PoseShift) -> bool:
+    def _search_pose(self) -> None:
         assert self._position is not None
-        self.is_lost, self._conflict_scores[:] = False, _MIN_SCORE
-        if has_moved := bool(shift.yaw_rad or shift.translation.any()):
+        self._charge_operations(relocalization.SEARCH_OPERATIONS * (1 + len(self._views)))
+        shift = relocalization.search_shift(self._grid, self._views, self._points, self._conflict_s)
+        if shift is None:
+            if self._frame_s < self._timeout_s:
+                return
+            self._shift_pose(np.zeros(3), 0.0, _UNVERIFIED_SIGMA_M)
+        elif shift.yaw_rad or shift.translation.any():
             lever = self._position + self.correction_m - shift.pivot
             turn_m = compute_yaw_rotation(shift.yaw_rad) @ lever - lever
-            self._state[:3] = self.correction_m + turn_m + shift.translation
-            self._state[YAW] = self.correction_rad + shift.yaw_rad
-            self._reset_filter(_FOUND_SIGMA_M, _FOUND_SIGMA_RAD)
-            self.is_correcting = True
-            self.shift_count += 1
-            self._update_correction()
-        return has_moved
+            self._shift_pose(turn_m + shift.translation, shift.yaw_rad, _FOUND_SIGMA_M)
+        self._clear_conflicts()
+
+    def _shift_pose(self, translation: Doubles, yaw_rad: float, sigma_m: float) -> None:
+        self._state[:3] = self.correction_m + translation
+        self._state[YAW] = self.correction_rad + yaw_rad
+        self._reset_filter(sigma_m, _FOUND_SIGMA_RAD)
+        self.is_correcting = True
+        self.shift_count += 1
+        self._update_correction()
 
     def _reset_filter(self, sigma_m: float, sigma_rad: float) -> None:
         """Discard all landmarks and points."""
         self._covariance[:] = 0
         sigmas = sigma_m, sigma_m, sigma_m, sigma_rad, _YAW_RATE_SIGMA_RAD_S
         self._covariance[:JITTER, :JITTER] = np.diag(np.square(sigmas))
-        self._landmarks["kind"], self._points["direction"] = pose_filter.UNUSED, -1
+        self._landmarks["kind"], self._points["direction"] = landmarks.UNUSED, -1
         self._is_tile_used[:] = False
-
-
-@compile_kernel
-def _add_points(
-    points: Records,
-    count: int,
-    found: Records,
-    matches: Records,
-    camera: Doubles,
-    rotation: Doubles,
-) -> int:
-    """Append the points of the planes `found` to the ring buffer; return the new total `count`."""
-    for index, plane in enumerate(found):
-        direction = classify_normal(planes.transform_vector(rotation, plane["normal"]))
-        for row in range(planes.POINT_COUNT):
-            point = points[count % len(points)]
-            for axis, offset_m in enumerate(
-                planes.transform_vector(rotation, plane["points"][row])
-            ):
-                point["position"][axis] = camera[axis] + offset_m
-            point["id"], point["direction"] = matches[index]["id"], direction
-            point["is_structure"] = matches[index]["kind"] != FACET
-            count += 1
-    return count

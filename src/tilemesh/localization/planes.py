@@ -49,6 +49,8 @@ _MAX_SLOPE_ERROR: Final = 1.3
 
 
 class WindowImage(NamedTuple):
+    depth: Floats
+    range_m: float
     windows: Floats
     """See `fit_planes`."""
     noise: float
@@ -60,10 +62,12 @@ class WindowImage(NamedTuple):
 def fit_windows(frame: SensorFrame) -> WindowImage:
     step = math.ceil(math.sqrt(frame.depth.size / MAX_PIXEL_COUNT))
     fx, fy, cx, cy = (value / step for value in frame.intrinsics)
-    windows = fit_planes(filter_depth(np.array(frame.depth[::step, ::step], np.float32), fx))
+    depth = np.array(frame.depth[::step, ::step], np.float32, order="C")
+    windows = fit_planes(filter_depth(depth, fx))
     unprojection = frame.rotation @ [[1 / fx, 0, -cx / fx], [0, 1 / fy, -cy / fy], [0, 0, 1]]
     projection = np.array([[fx, 0, cx], [0, fy, cy], [0, 0, 1]]) @ frame.rotation.T
-    return WindowImage(windows, estimate_noise(windows), unprojection, projection)
+    noise = estimate_noise(windows)
+    return WindowImage(depth, float(frame.range_m), windows, noise, unprojection, projection)
 
 
 def extract_planes(image: WindowImage) -> Records:
@@ -81,6 +85,16 @@ def transform_vector(matrix: Doubles, vector: Vector | Doubles) -> Vector:
         matrix[1, 0] * x + matrix[1, 1] * y + matrix[1, 2] * z,
         matrix[2, 0] * x + matrix[2, 1] * y + matrix[2, 2] * z,
     )
+
+
+@compile_kernel
+def locate_pixel(image: WindowImage, offset: Vector) -> tuple[int, int, float]:
+    """Return the row, column and depth of a point, or row 0 if it is in no window's centre."""
+    u, v, depth_m = transform_vector(image.projection, offset)
+    height, width = image.depth.shape
+    if depth_m > 0 and 0.5 < v / depth_m < height - 1.5 and 0.5 < u / depth_m < width - 1.5:
+        return round(v / depth_m), round(u / depth_m), depth_m
+    return 0, 0, depth_m
 
 
 @compile_kernel

@@ -2,7 +2,9 @@
 
 import numpy as np
 
+from tilemesh.localization.consistency import POINT_DTYPE
 from tilemesh.localization.localizer import Localizer
+from tilemesh.localization.relocalization import search_shift
 from tilemesh.model.sampling.sample_store import SampleStore
 from tilemesh.model.scene_model import SceneModel
 from tilemesh.protocol.geometry import TileGrid
@@ -22,6 +24,6 @@ def load_localization_kernels() -> None:
     state = model.merge_delta(state, base, model.fit_delta(store.take_samples(0), base).payload)
     localizer = Localizer(grid, (0,))
     localizer.correct_frame(0, frame)
-    for is_lost in (False, True):
-        localizer.is_lost = is_lost
-        localizer.record_view(0, model.build_view(state, Quality.GEOMETRY))
+    view = model.build_view(state, Quality.GEOMETRY)
+    localizer.record_view(0, view)
+    search_shift(grid, {0: view}, np.zeros(1, POINT_DTYPE), 0)

@@ -53,6 +53,7 @@ class Evidence:
         self._pose_reporter = pose_reporter
         self._keeps_redundant = context.plan.send_redundant
         self._store = self._create_store()
+        self._shift_count = 0
         self._delta_sample_count = 0
         self._sample_counts = {"observed": 0, "applied": 0, "redundant": 0, "shed": 0}
         self.ledger = DeltaLedger(context)
@@ -79,10 +80,14 @@ class Evidence:
         self, now: float, frame: SensorFrame, observer: SampleObserver | None = None
     ) -> Sequence[int]:
         """Buffer `frame`, and return the tiles that it sees."""
+        localizer = self._context.platform.localizer
+        if localizer and localizer.shift_count > self._shift_count:
+            self._sample_counts["shed"] += self._store.sample_count
+            self._store, self._shift_count = self._create_store(), localizer.shift_count
+            self.pending.clear()
         counts = self._store.add_frame(frame, observer)
         self._sample_counts["observed"] += counts.observed
         self._sample_counts["redundant"] += counts.redundant
-        localizer = self._context.platform.localizer
         for tile in counts.tiles:
             pending = self.pending.get(tile)
             if pending is None:
@@ -100,11 +105,8 @@ class Evidence:
 
     def record_view(self, now: float, tile: int, view: TileView) -> None:
         """Drop the buffered samples that `view` makes redundant, and check it against frames."""
-        localizer = self._context.platform.localizer
-        if localizer and localizer.record_view(tile, view):
-            self._sample_counts["shed"] += self._store.sample_count
-            self._store = self._create_store()
-            self.pending.clear()
+        if localizer := self._context.platform.localizer:
+            localizer.record_view(tile, view)
         self._sample_counts["redundant"] += self._store.record_view(tile, view)
         if tile in self._store:
             pending = self.pending.setdefault(tile, PendingTile(now, now, now))
