@@ -109,11 +109,11 @@ def test_live_scoring_starts_again_after_the_tablet_loses_views(run_copy):
 
 def test_report_notes_whether_the_backlogs_reached_backlog_bytes(mission, run_copy):
     report, nodes = mission.report, read_node_series(run_copy, run_copy.read_plan())
-    assert any("3 of 3 scouts reached backlog_bytes = 40000" in note for note in report.notes)
+    assert any("1 of 1 scouts reached backlog_bytes = 40000" in note for note in report.notes)
     scenario = run_copy.read_scenario()
     faults = replace(scenario.faults[0], backlog_bytes=2_000_000), *scenario.faults[1:]
     (note,) = list_backlog_notes(replace(scenario, faults=faults), report.faults, nodes)
-    assert "0 of 3 scouts" in note
+    assert "0 of 1 scouts" in note
 
 
 def test_replay_and_audit_commands(mission, run_copy):

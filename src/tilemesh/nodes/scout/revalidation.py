@@ -25,6 +25,8 @@ class Revalidator:
         self._context = context
         self._directory = directory
         self._seen_tiles: set[int] = set()
+        self._read_tiles: set[int] = set()
+        """Read since the last query, so left out of the next."""
         self._versions: dict[int, int] = {}
         """Per tile, the version up to which nothing conflicts with the scout's view."""
         self._query_s = 0.0
@@ -32,7 +34,8 @@ class Revalidator:
 
     @property
     def nbytes(self) -> int:
-        return _ENTRY_BYTES * sum(map(len, (self._seen_tiles, self._versions, self.outdated_tiles)))
+        tables = self._seen_tiles, self._read_tiles, self._versions, self.outdated_tiles
+        return _ENTRY_BYTES * sum(map(len, tables))
 
     def record_seen_tiles(self, tiles: Iterable[int]) -> None:
         if len(self._seen_tiles) > _MAX_SEEN_TILES:
@@ -41,6 +44,8 @@ class Revalidator:
 
     def record_read(self, tile: int, version: int) -> None:
         self.outdated_tiles.discard(tile)
+        if len(self._read_tiles) < _MAX_SEEN_TILES:
+            self._read_tiles.add(tile)
         self._versions.pop(tile, None)
         self._versions[tile] = version
         if len(self._versions) > _MAX_VERSION_COUNT:
@@ -61,10 +66,10 @@ class Revalidator:
         if now < self._query_s:
             return
         shard_versions = defaultdict(list)
-        for tile in sorted(self._seen_tiles & self._versions.keys()):
+        for tile in sorted((self._seen_tiles - self._read_tiles) & self._versions.keys()):
             shard = self._context.placement.tile_shards[tile]
             shard_versions[shard].append((tile, self._versions[tile]))
-        self._seen_tiles.clear()
+        self._seen_tiles, self._read_tiles = set(), set()
         for shard, versions in shard_versions.items():
             route = self._directory.get_route(shard)
             for start in range(0, len(versions), MAX_QUERY_TILES):

@@ -25,10 +25,14 @@ _MAX_THRESHOLD_FACTOR: Final = 8.0
 _SETTLE_S: Final = 1.5
 _SETTLED_DISCOUNT: Final = 5.0
 """Waiting saves no write once the tile has stopped growing."""
+_SHORT_WAIT_S: Final = 15.0
+"""Longer waits are stretched. Such small areas are 40% of all reads and 4% of the surface."""
+_MAX_WAIT_S: Final = 240.0
 _PIGGYBACK_SHARE: Final = 0.6
 """A tile that has waited this share of its time joins a batch that leaves anyway."""
 _MAX_WAIT_SHARE: Final = 2.5
-"""A tile that has waited this multiple of its time needs no others."""
+_MAX_BATCH_DELAY_S: Final = 10.0
+"""A tile needs no others after that multiple of its time, or this long after it is due."""
 REDUNDANT_WAIT_S: Final = 2.0
 
 _SEGMENT_S: Final = 8.0
@@ -36,7 +40,7 @@ _SEGMENT_COUNT: Final = 32
 _PRIOR_AREA_M2: Final = 1.0
 _MAPPED_SHARE: Final = 0.15
 """A segment with less new surface than this share is mapped: the rest is mostly sensor noise."""
-_PROBE_COUNT: Final = 2
+_PROBE_COUNT: Final = 1
 """Per batch and segment: the unread tiles that are read while they are likely to be mapped."""
 
 
@@ -126,8 +130,11 @@ def compute_flush_threshold(plan: MissionPlan, round_trip_s: float) -> float:
 
 def compute_due_time(pending: PendingTile, novelty_m2: float, flush_threshold: float) -> float:
     wait_s = flush_threshold / novelty_m2
-    settled_s = max(pending.grown_s + _SETTLE_S, pending.mean_seen_s + wait_s / _SETTLED_DISCOUNT)
-    return min(pending.mean_seen_s + wait_s, settled_s)
+    settled_wait_s = max(
+        pending.grown_s + _SETTLE_S - pending.mean_seen_s, wait_s / _SETTLED_DISCOUNT
+    )
+    wait_s = min(wait_s, settled_wait_s)
+    return pending.mean_seen_s + min(wait_s * max(1.0, wait_s / _SHORT_WAIT_S) ** 2, _MAX_WAIT_S)
 
 
 def select_batch(
@@ -141,7 +148,9 @@ def select_batch(
 
     batch = [candidate for candidate in candidates if has_waited(candidate, _PIGGYBACK_SHARE)]
     waiting_cost = sum(c.novelty_m2 * max(0.0, now - c.due_s) for c in batch)
-    is_overdue = any(has_waited(candidate, _MAX_WAIT_SHARE) for candidate in batch)
+    is_overdue = any(
+        has_waited(c, _MAX_WAIT_SHARE) or now >= c.due_s + _MAX_BATCH_DELAY_S for c in batch
+    )
     if is_overdue or waiting_cost >= _BATCH_THRESHOLD_FACTOR * flush_threshold:
         return sorted(batch, key=lambda candidate: (-candidate.novelty_m2, candidate.due_s))
     return []
