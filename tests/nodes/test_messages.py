@@ -32,12 +32,14 @@ def list_leaves(type_info, field_name=None):
             yield field_name, type_info
 
 
-def test_only_coded_deltas_coded_views_and_a_tile_mask_are_opaque():
+def test_only_coded_deltas_coded_views_and_tables_of_flags_are_opaque():
     leaves = list(list_leaves(inspect.type_info(_DECODER.type)))
     plain_types = (inspect.IntType, inspect.BoolType, inspect.EnumType, inspect.NoneType)
     opaque = {name: leaf for name, leaf in leaves if not isinstance(leaf, plain_types)}
     assert {name.split(".")[0] for name, _ in leaves} >= {t.__name__ for t in MESSAGE_TYPES}
-    assert set(opaque) == {"Submit.payload", "CodedView.data", "FeedStatus.outdated_mask"}
+    sector_tables = {f"Update.{name}" for name in ("pages", "claims", "complete_pages", "priority")}
+    tables = {"FeedStatus.outdated_mask", "Digest.versions", *sector_tables}
+    assert set(opaque) == {"Submit.payload", "CodedView.data", *tables}
     assert opaque["Submit.payload"].max_length == MAX_PAYLOAD_BYTES
     assert opaque["CodedView.data"].max_length == MAX_PAYLOAD_BYTES
 

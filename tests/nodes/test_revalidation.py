@@ -1,11 +1,9 @@
 from dataclasses import replace
-from unittest.mock import patch
 
 import numpy as np
 import pytest
 
 from tilemesh.nodes.revalidation_messages import ConflictReply
-from tilemesh.nodes.scout.node import Scout
 from tilemesh.protocol.geometry import CELL_OCCUPIED
 from tilemesh.protocol.messages import Quality
 
@@ -19,6 +17,14 @@ def find_occupied_cells(swarm):
     return is_occupied
 
 
+def suppress_unread_tiles(evidence):
+    """Sensor noise would otherwise cause a write, and so a read, of any tile now and then."""
+    is_worth_writing = evidence.is_worth_writing
+    evidence.is_worth_writing = lambda pending: pending.is_checked and is_worth_writing(pending)
+    for pending in evidence.pending.values():
+        pending.is_checked = False
+
+
 @pytest.mark.parametrize("delivers_replies", [True, False])
 def test_scouts_remove_the_phantom_of_a_lost_scout(start_swarm, delivers_replies):
     """The others read the tiles before the phantom appeared, and have nothing new to write."""
@@ -26,9 +32,9 @@ def test_scouts_remove_the_phantom_of_a_lost_scout(start_swarm, delivers_replies
         "duration_s=200", "building.floors=1", "sensor.width=32", "sensor.height=24"
     )
     swarm.accept_delivery = lambda e: delivers_replies or not isinstance(e.message, ConflictReply)
-    swarm.run_for(110)
-    with patch.object(Scout, "handle_sensor_frame"):  # Scouts without frames write all they hold.
-        swarm.run_for(10)
+    swarm.run_for(120)
+    for scout in map(swarm.get_node, swarm.scout_ids[1:]):
+        suppress_unread_tiles(scout._evidence)
     was_occupied, scout_id = find_occupied_cells(swarm), swarm.scout_ids[0]
     frame = swarm.world.render_frame(scout_id, 0)
     frame = replace(frame, position=np.array([8.1, 7.1, 2.0]), depth=np.full_like(frame.depth, 0.8))
