@@ -12,13 +12,17 @@ from pathlib import Path
 from typing import Literal
 
 import numpy as np
-from numpy.typing import NDArray
+from numpy.typing import ArrayLike, NDArray
+from scipy.spatial import KDTree
 
 from tilemesh.evaluation.extensions import check_extensions
+from tilemesh.evaluation.pictures import aim_camera, join_surfaces
 from tilemesh.evaluation.progress import Progress, ProgressMonitor
 from tilemesh.evaluation.reports.report import Report
 from tilemesh.evaluation.run_evaluation import evaluate_run, read_report
+from tilemesh.evaluation.scoring.point_set import match_points
 from tilemesh.evaluation.scoring.scoring_process import ScoringProcess
+from tilemesh.evaluation.scoring.thresholds import TOLERANCE_M
 from tilemesh.evaluation.tablet_views import check_model, group_views_by_tile, read_tablet_views
 from tilemesh.model.scene_model import SceneModel
 from tilemesh.model.surface.extraction import Surface
@@ -60,7 +64,7 @@ class Tile:
     cells: NDArray[np.uint8]
     """(8, 8, 6), indexed [x, y, z]: 0 unknown, 1 free, 2 occupied."""
     surface: Surface
-    """`vertices` in world metres, `faces`, and RGB `colors` per vertex."""
+    """`vertices` in world metres, `faces`, coarse RGB `colors` per vertex, and `sample_colors`."""
 
 
 class Mission:
@@ -91,6 +95,45 @@ class Mission:
         view = self._model.decode_view(row.data, row.quality)
         surface = self._model.extract_surface(self.grid, tile_id, view)
         return Tile(tile_id, row.version, row.quality, row.t, view.cells, surface)
+
+    def sample_colors(self, points: ArrayLike, at_s: float = math.inf) -> NDArray[np.float32]:
+        """Return the RGB, 0 to 255, of the surface closest to each of the (n, 3) `points`.
+
+        A point with no mapped surface within 0.15 m gets NaN.
+        """
+        points = np.array(points, np.float32)
+        if points.shape[1:] != (3,):
+            raise ValueError(f"points has the shape {points.shape}; expected (n, 3)")
+        colors, distances_m = np.full_like(points, np.nan), np.full(len(points), np.inf)
+        finite_rows = np.flatnonzero(np.isfinite(points).all(axis=1))
+        tree, half_size_m = KDTree(points[finite_rows]), np.divide(self.grid.tile_size_m, 2)
+        radius_m = half_size_m.max() + self.grid.cell_m + TOLERANCE_M
+        for tile_id in self.list_tiles(at_s):
+            center = self.grid.get_tile_origin(tile_id) + half_size_m
+            rows = finite_rows[tree.query_ball_point(center, radius_m, p=np.inf)]
+            if len(rows) and (tile := self.read_tile(tile_id, at_s)):
+                matches = match_points(points[rows], tile.surface, TOLERANCE_M)
+                is_closer = matches.distances_m < distances_m[rows[matches.indices]]
+                indices, closest_m, faces, closest_points = (item[is_closer] for item in matches)
+                distances_m[rows[indices]] = closest_m
+                colors[rows[indices]] = tile.surface.sample_colors(faces, closest_points)
+        return colors
+
+    def render_picture(
+        self,
+        position: ArrayLike,
+        look_at: ArrayLike,
+        *,
+        fov_deg: float = 80,
+        width: int = 960,
+        height: int = 720,
+        at_s: float = math.inf,
+    ) -> NDArray[np.uint8]:
+        """Return the (height, width, 3) RGB picture that `tilemesh render` would write."""
+        camera = aim_camera(position, look_at, fov_deg, width, height)
+        tile_ids = camera.select_tiles(self.grid, self.list_tiles(at_s))
+        tiles = (self.read_tile(tile_id, at_s) for tile_id in tile_ids)
+        return join_surfaces(tile.surface for tile in tiles if tile).render_picture(camera)
 
     @cached_property
     def _views(self) -> dict[int, list[StoredView]]:

@@ -14,7 +14,7 @@ from tilemesh.cli.recover import recover_shards
 from tilemesh.cli.run import create_flight_command
 from tilemesh.cli.sweep import sweep_parameters
 from tilemesh.cli.train import train_model
-from tilemesh.cli.view import export_run, view_run
+from tilemesh.cli.view import export_run, render_picture, view_run
 from tilemesh.scenario.errors import ScenarioError
 
 app = typer.Typer(
@@ -32,6 +32,7 @@ app.command("node")(run_planned_nodes)
 app.command("collect")(collect_hosts)
 app.command("inspect")(inspect_scenario)
 app.command("export")(export_run)
+app.command("render")(render_picture)
 app.command("view")(view_run)
 app.command("recover")(recover_shards)
 app.command("replay")(replay_logs)

@@ -1,4 +1,4 @@
-"""`tilemesh export` and `tilemesh view`."""
+"""`tilemesh export`, `tilemesh render` and `tilemesh view`."""
 
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
@@ -9,6 +9,10 @@ import typer
 
 from tilemesh.cli.arguments import RunPath, ViewerHost, ViewerPort
 from tilemesh.scenario.errors import ScenarioError
+
+_MissionTime = Annotated[
+    float | None, typer.Option(help="Mission time in seconds; by default the end.")
+]
 
 
 def export_run(
@@ -21,18 +25,47 @@ def export_run(
             help="The extension selects the format: .ply, .glb, .las, .pdf, or .pgm (with .yaml).",
         ),
     ],
-    at_s: Annotated[
-        float | None, typer.Option(help="Mission time in seconds; by default the end.")
-    ] = None,
+    at_s: _MissionTime = None,
     floor: Annotated[int | None, typer.Option(help="Export this floor only.")] = None,
+    spacing_m: Annotated[
+        float | None,
+        typer.Option(help="Divide triangles to this edge length, so vertex colours hold detail."),
+    ] = None,
 ) -> None:
     """Write the map that the tablet held, in metres."""
     from tilemesh.cli.compilation import report_compilation
     from tilemesh.viewer.exports import export_map
 
     with _report_bad_input(), report_compilation():
-        for path in export_map(run_directory, output_path, at_s, floor):
+        for path in export_map(run_directory, output_path, at_s, floor, spacing_m):
             typer.echo(path)
+
+
+def render_picture(
+    run_directory: RunPath,
+    output_path: Annotated[Path, typer.Option("--output", metavar="FILE", help=".png or .jpg.")],
+    position: Annotated[
+        tuple[float, float, float],
+        typer.Option(metavar="X Y Z", help="The camera's position in metres, with z up."),
+    ],
+    look_at: Annotated[
+        tuple[float, float, float],
+        typer.Option(metavar="X Y Z", help="The point at the centre of the picture."),
+    ],
+    fov_deg: Annotated[float, typer.Option(help="Horizontal field of view.")] = 80,
+    width: Annotated[int, typer.Option(help="In pixels.")] = 960,
+    height: Annotated[int, typer.Option(help="In pixels.")] = 720,
+    at_s: _MissionTime = None,
+) -> None:
+    """Write a picture of the tablet's map from any position."""
+    from tilemesh.cli.compilation import report_compilation
+    from tilemesh.evaluation.pictures import aim_camera
+    from tilemesh.viewer.exports import export_picture
+
+    with _report_bad_input(), report_compilation():
+        camera = aim_camera(position, look_at, fov_deg, width, height)
+        export_picture(run_directory, output_path, camera, at_s)
+    typer.echo(output_path)
 
 
 def view_run(run_directory: RunPath, host: ViewerHost = "127.0.0.1", port: ViewerPort = 0) -> None:

@@ -17,7 +17,7 @@ from fastapi.staticfiles import StaticFiles
 
 from tilemesh.viewer.access import AccessMiddleware
 from tilemesh.viewer.annotations import RevisionConflictError
-from tilemesh.viewer.api import annotations, downloads, navigation, recovery, status, tiles
+from tilemesh.viewer.api import annotations, downloads, navigation, pictures, recovery, status, tiles
 from tilemesh.viewer.archive import find_tablet_directory
 from tilemesh.viewer.batching import BatchingMiddleware
 from tilemesh.viewer.clock import LiveClock
@@ -38,7 +38,7 @@ def create_app(tablet_map: TabletMap, endpoint: Endpoint, clock: LiveClock | Non
         redoc_url=None,
     )
     app.state.tablet_map, app.state.clock = tablet_map, clock
-    for module in (status, tiles, navigation, annotations, recovery, downloads):
+    for module in (status, tiles, navigation, pictures, annotations, recovery, downloads):
         app.include_router(module.router, prefix="/api")
     app.mount("/", StaticFiles(directory=Path(__file__).with_name("static"), html=True))
     app.add_middleware(BatchingMiddleware)

@@ -6,6 +6,7 @@ from collections.abc import Mapping
 from pathlib import Path
 from typing import Final
 
+from tilemesh.evaluation.pictures import Camera, join_surfaces
 from tilemesh.protocol.geometry import Vector
 from tilemesh.viewer.annotations import AnnotationStore
 from tilemesh.viewer.archive import MapArchive, Snapshot
@@ -23,6 +24,7 @@ from tilemesh.viewer.routing import (
 from tilemesh.viewer.tile_geometry import decode_tile
 from tilemesh.viewer.trust import Trust, assess_tiles
 from tilemesh.viewer.volume import Volume
+from tilemesh.world.textures.texture import Pixels
 
 _CACHED_VIEWS_PER_TILE: Final = 3
 _CACHED_PLANNER_COUNT: Final = 3
@@ -129,6 +131,11 @@ class TabletMap:
             resolve_end(volume, self.get_floor_plan(snapshot, floor), tap, other_tap)
             for floor, tap, other_tap in zip(floors, taps, taps[::-1], strict=True)
         ]
+
+    def render_picture(self, snapshot: Snapshot, camera: Camera) -> Pixels:
+        tiles = camera.select_tiles(self.grid, list(snapshot.views))
+        mesh = join_surfaces(self.get_geometry(snapshot.views[tile]).surface for tile in tiles)
+        return mesh.render_picture(camera)
 
     def warm_entrance_floor(self) -> None:
         """Compute the plan that the page opens with."""

@@ -47,5 +47,7 @@ class Building:
     """Added to any of these coordinates, it gives those of a georeferenced input."""
     texture: Texture | None = None
     decals: Decals | None = None
+    figures: tuple[Vector, ...] = ()
+    """The centres of the painted human figures."""
     targets: tuple[Target, ...] = ()
     """As at the launch: a collapse can remove or bury the surface of some."""

@@ -1,4 +1,4 @@
-"""First-hit ray queries against a building, on Embree."""
+"""First-hit ray queries against a mesh or a building, on Embree."""
 
 from typing import Final
 
@@ -12,17 +12,17 @@ from tilemesh.world.building import Building
 _MAX_DISTANCE_M: Final = 1e30
 
 
-class RayCaster:
+class MeshRayCaster:
     """Hits both sides of every face. A forked child may use a caster that its parent built."""
 
-    def __init__(self, building: Building) -> None:
-        self.building = building
+    def __init__(self, vertices: NDArray[np.float32], faces: NDArray[np.int32]) -> None:
         self._scene = EmbreeScene()
-        TriangleMesh(
-            scene=self._scene,
-            vertices=np.ascontiguousarray(building.vertices, dtype=np.float32),
-            indices=np.ascontiguousarray(building.faces, dtype=np.int32),
-        )
+        if len(faces):
+            TriangleMesh(
+                scene=self._scene,
+                vertices=np.ascontiguousarray(vertices, dtype=np.float32),
+                indices=np.ascontiguousarray(faces, dtype=np.int32),
+            )
         # The first query builds the hierarchy on worker threads, which a fork does not copy.
         self.cast((0, 0, 0), (0, 0, 1))
 
@@ -44,3 +44,9 @@ class RayCaster:
         distances, face_indices = result["tfar"], result["primID"]
         distances[face_indices < 0] = np.inf
         return distances, face_indices
+
+
+class RayCaster(MeshRayCaster):
+    def __init__(self, building: Building) -> None:
+        super().__init__(building.vertices, building.faces)
+        self.building = building

@@ -1,7 +1,6 @@
 """Draws floors of the map beside the truth, as oblique cutaways that Embree ray-casts."""
 
 from collections.abc import Sequence
-from dataclasses import replace
 from typing import Any, Final
 
 import numpy as np
@@ -10,6 +9,12 @@ from matplotlib.figure import Figure
 from numpy.typing import NDArray
 from scipy.ndimage import maximum_filter
 
+from tilemesh.evaluation.pictures import (
+    LIGHT_DIRECTION,
+    ColoredMesh,
+    create_true_mesh,
+    join_surfaces,
+)
 from tilemesh.evaluation.scoring.point_set import THINNING_M
 from tilemesh.evaluation.scoring.scorer import Scorer
 from tilemesh.evaluation.scoring.scores import FloorScore
@@ -17,12 +22,10 @@ from tilemesh.evaluation.scoring.thresholds import TOLERANCE_M
 from tilemesh.model.surface.extraction import Surface
 from tilemesh.protocol.geometry import Vector
 from tilemesh.world.building import Building
-from tilemesh.world.raycast import RayCaster
 
 _MAX_FLOOR_COUNT: Final = 4
 _IMAGE_SIDE_PX: Final = 560
 _VIEW_DIRECTION: Final = np.array([0.3, 0.55, -1.0])
-_LIGHT_DIRECTION: Final = np.array([0.2, 0.55, 0.81])
 _CUT_HEIGHT_M: Final = 2.3
 _BELOW_LEVEL_M: Final = 0.4
 _BACKGROUND: Final = (0.1, 0.11, 0.14)
@@ -47,23 +50,15 @@ class _Cutaway:
     def create_background(self) -> NDArray[np.float64]:
         return np.tile(_BACKGROUND, (len(self._origins), 1))
 
-    def render_mesh(self, mesh: Building) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
+    def render_mesh(self, mesh: ColoredMesh) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
         """Return the shaded pixels, and the points that they show."""
         pixels = self.create_background()
-        if len(mesh.faces) == 0:
-            return pixels, np.empty((0, 3))
-        depths_m, faces = RayCaster(mesh).cast(
-            self._origins, _VIEW_DIRECTION, self._top_m - self._bottom_m
-        )
-        is_hit = faces >= 0
-        a, b, c = np.moveaxis(mesh.vertices[mesh.faces[faces[is_hit]]], 1, 0)
-        normals = np.cross(b - a, c - a)
-        facing = np.abs(normals @ _LIGHT_DIRECTION) / (np.linalg.norm(normals, axis=1) + 1e-12)
+        hits = mesh.cast_rays(self._origins, _VIEW_DIRECTION, self._top_m - self._bottom_m)
         # Higher surface is brighter, which separates objects from a floor of the same colour.
-        height = 1 - depths_m[is_hit] / (self._top_m - self._bottom_m)
-        brightness = (0.45 + 0.65 * facing) * (0.8 + 0.8 * height)
-        pixels[is_hit] = mesh.face_colors[faces[is_hit]] / 255 * brightness[:, None]
-        return pixels, self._origins[is_hit] + depths_m[is_hit, None] * _VIEW_DIRECTION
+        height = (hits.points[:, 2] - self._bottom_m) / (self._top_m - self._bottom_m)
+        brightness = (0.45 + 0.65 * np.abs(hits.normals @ LIGHT_DIRECTION)) * (0.8 + 0.8 * height)
+        pixels[hits.is_hit] = hits.colors / 255 * brightness[:, None]
+        return pixels, hits.points.astype(np.float64)
 
     def paint_points(
         self, pixels: NDArray[np.float64], points: NDArray[Any], color: Vector, size_m: float = 0
@@ -92,10 +87,11 @@ def draw_comparison(scorer: Scorer) -> Figure:
     for floor, panels in zip(floors, figure.subplots(len(floors), 3, squeeze=False), strict=True):
         bottom_m, top_m = _find_cut_heights(scorer, floor)
         cutaway = _Cutaway(building, bottom_m, top_m)
-        true_pixels, _ = cutaway.render_mesh(building)
+        true_pixels, _ = cutaway.render_mesh(create_true_mesh(building))
         if truth.world.is_recording:
             cutaway.paint_points(true_pixels, building.vertices, (0.8, 0.8, 0.8))
-        mesh = _join_surfaces(building, scorer.list_surfaces(), bottom_m, top_m)
+        surfaces = scorer.get_surfaces().values()
+        mesh = join_surfaces(item for item in surfaces if _overlaps_heights(item, bottom_m, top_m))
         map_pixels, points = cutaway.render_mesh(mesh)
         errors = np.repeat(0.45 + 0.55 * true_pixels.mean(axis=1, keepdims=True), 3, axis=1)
         is_false = truth.surface.measure_distances(points, TOLERANCE_M) > TOLERANCE_M
@@ -128,15 +124,6 @@ def _find_cut_heights(scorer: Scorer, score: FloorScore) -> tuple[float, float]:
     )
 
 
-def _join_surfaces(
-    building: Building, surfaces: Sequence[Surface], bottom_m: float, top_m: float
-) -> Building:
-    corners, colors = [np.empty((0, 3, 3), np.float32)], [np.empty((0, 3), np.uint8)]
-    for surface in surfaces:
-        heights_m = surface.vertices[:, 2]
-        if len(surface.faces) and heights_m.min() <= top_m and heights_m.max() >= bottom_m:
-            corners.append(surface.vertices[surface.faces])
-            colors.append(surface.colors[surface.faces].mean(axis=1).astype(np.uint8))
-    vertices = np.concatenate(corners).reshape(-1, 3)
-    faces = np.arange(len(vertices), dtype=np.int32).reshape(-1, 3)
-    return replace(building, vertices=vertices, faces=faces, face_colors=np.concatenate(colors))
+def _overlaps_heights(surface: Surface, bottom_m: float, top_m: float) -> bool:
+    heights_m = surface.vertices[:, 2]
+    return bool((heights_m <= top_m).any() and (heights_m >= bottom_m).any())

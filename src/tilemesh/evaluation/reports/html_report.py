@@ -1,4 +1,4 @@
-"""Writes `report.html`, which needs no other file, and its two main figures as PNG files."""
+"""Writes `report.html`, which needs no other file, and its main figures as PNG files."""
 
 import base64
 import html
@@ -12,6 +12,7 @@ import numpy as np
 from matplotlib.figure import Figure
 
 from tilemesh.evaluation.reports import charts
+from tilemesh.evaluation.reports.close_ups import draw_close_ups
 from tilemesh.evaluation.reports.comparison import draw_comparison
 from tilemesh.evaluation.reports.report import Report
 from tilemesh.evaluation.reports.summary import summarize_report
@@ -62,6 +63,8 @@ def write_html_report(
 ) -> None:
     coverage = _render_png(charts.draw_coverage(report, scorer))
     comparison = _render_png(draw_comparison(scorer))
+    close_ups = _render_png(draw_close_ups(scorer))
+    (output_directory / "close-ups.png").write_bytes(close_ups)
     (output_directory / "coverage.png").write_bytes(coverage)
     (output_directory / "map.png").write_bytes(comparison)
     title = f"Tilemesh: {report.scenario}, seed {report.seed}"
@@ -76,6 +79,7 @@ def write_html_report(
         _format_section(f"The map beside the {target}", comparison),
         _format_floors(scorer),
         _format_definitions(),
+        _format_section("Close-ups", close_ups),
         _format_section("Coverage over time", coverage),
         _format_section("Traffic", _render_png(charts.draw_traffic(report, timeline))),
         *_format_traffic(report, timeline, scenario.radio.bitrate_kbit_s),

@@ -116,8 +116,8 @@ class Scorer:
             self._color_score = score_colors(self.truth, [s.matches for s in self._tiles.values()])
         return ScoreSample(t, floors, space, list_failures(floors, space), self._color_score)
 
-    def list_surfaces(self) -> list[Surface]:
-        return [score.update.surface for score in self._tiles.values()]
+    def get_surfaces(self) -> dict[int, Surface]:
+        return {tile: score.update.surface for tile, score in self._tiles.items()}
 
     def list_missed_points(self) -> NDArray[np.float32]:
         """Return the reference points that have no map surface within the tolerance."""
@@ -252,7 +252,7 @@ class Scorer:
 
     def _find_mapped_points(self) -> NDArray[np.bool_]:
         """Return, per point that any frame saw, whether the map has surface near it."""
-        points, surfaces = self.truth.visibility.points, self.list_surfaces()
+        points, surfaces = self.truth.visibility.points, list(self.get_surfaces().values())
         is_mapped = np.zeros(len(points), dtype=np.bool_)
         for indices in map_in_workers(
             lambda index: points.match_surface(surfaces[index], TOLERANCE_M).indices,

@@ -10,7 +10,7 @@ from typing import Final, Literal
 from fastapi import APIRouter, Response
 
 from tilemesh.viewer.api.dependencies import MapDependency, SnapshotDependency
-from tilemesh.viewer.exports import SURFACE_EXTENSIONS, write_export
+from tilemesh.viewer.exports import SURFACE_EXTENSIONS, check_spacing_applies, write_export
 from tilemesh.viewer.exports.content import ExportContent
 
 _MEDIA_TYPES: Final = {
@@ -36,9 +36,11 @@ def download_export(
     snapshot: SnapshotDependency,
     extension: Literal["ply", "glb", "las", "pdf", "zip"],
     floor: int | None = None,
+    spacing_m: float | None = None,
 ) -> Response:
     """The map, or one `floor` of it. `zip` holds the ROS occupancy maps (`.pgm` with `.yaml`)."""
-    content = ExportContent(tablet_map, snapshot, floor)
+    check_spacing_applies(f".{extension}", spacing_m)
+    content = ExportContent(tablet_map, snapshot, floor, spacing_m)
     if f".{extension}" in SURFACE_EXTENSIONS:
         content.check_surface()
     stem = f"map-{snapshot.t:.0f}s" + ("" if floor is None else f"-floor{floor}")

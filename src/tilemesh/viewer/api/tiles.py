@@ -1,18 +1,23 @@
 """Tile content. Every response names its version, and none is below the requested minimum."""
 
 import struct
-from typing import Annotated, Final
+from collections.abc import Callable
+from typing import Annotated, Any, Final
 
 import numpy as np
 from fastapi import APIRouter, HTTPException, Query, Response
+from numpy.typing import NDArray
 
+from tilemesh.evaluation.pictures import ColoredMesh
+from tilemesh.model.surface.extraction import Surface
 from tilemesh.protocol.geometry import TILE_CELLS
 from tilemesh.viewer.api.dependencies import ApiModel, MapDependency, SnapshotDependency
-from tilemesh.viewer.archive import Snapshot
+from tilemesh.viewer.atlas import TexturedMesh, bake_atlas
+from tilemesh.viewer.floor_photo import render_tile_photo
 from tilemesh.viewer.tablet_map import TabletMap
+from tilemesh.world.textures.texture import Pixels
 
 MAX_BATCH_TILE_COUNT: Final = 64
-_RECORD_HEADER: Final = struct.Struct("<5I")
 _BINARY: Final = "application/octet-stream"
 
 router = APIRouter(tags=["tiles"])
@@ -74,15 +79,43 @@ def get_tile(
     )
 
 
+class _TileBatch:
+    """The tiles of one request. Each record of the response starts with three uint32."""
+
+    def __init__(
+        self,
+        tablet_map: MapDependency,
+        snapshot: SnapshotDependency,
+        tile: Annotated[list[int], Query(max_length=MAX_BATCH_TILE_COUNT)],
+        min_version: Annotated[
+            list[int] | None, Query(description="One for each `tile`. Default: 0.")
+        ] = None,
+    ) -> None:
+        self._map, self._snapshot, self._tiles = tablet_map, snapshot, tile
+        self._min_versions = min_version or [0] * len(tile)
+        if (count := len(self._min_versions)) != len(tile):
+            raise ValueError(f"got {count} min_version values for {len(tile)} tiles")
+
+    def create_response(
+        self, encode_body: Callable[[int, Surface], bytes], count_fields: int
+    ) -> Response:
+        """The body of a tile that has no surface, or is unavailable, is `count_fields` zeros."""
+        parts = []
+        for tile, min_version in zip(self._tiles, self._min_versions, strict=True):
+            _check_tile(self._map, tile)
+            version, body = self._snapshot.get_version(tile), bytes(4 * count_fields)
+            if version >= max(min_version, 1):
+                surface = self._map.get_geometry(self._snapshot.views[tile]).surface
+                body = encode_body(tile, surface) if len(surface.faces) else body
+            parts += [struct.pack("<3I", tile, version, version >= min_version), body]
+        return Response(b"".join(parts), media_type=_BINARY)
+
+
+_BatchDependency = Annotated[_TileBatch, Depends()]
+
+
 @router.get("/surfaces", response_class=Response, responses={200: {"content": {_BINARY: {}}}})
-def get_surfaces(
-    tablet_map: MapDependency,
-    snapshot: SnapshotDependency,
-    tile: Annotated[list[int], Query(max_length=MAX_BATCH_TILE_COUNT)],
-    min_version: Annotated[
-        list[int] | None, Query(description="One for each `tile`. Default: 0.")
-    ] = None,
-) -> Response:
+def get_surfaces(batch: _BatchDependency) -> Response:
     """The coloured triangles of several tiles, as one little-endian record for each.
 
     A record is five uint32 (tile, version, is_available, vertex_count, face_count),
@@ -90,33 +123,57 @@ def get_surfaces(
     Faces ascend by their lowest z. A tile below its `min_version` has is_available 0 and no
     geometry.
     """
-    min_versions = min_version or [0] * len(tile)
-    if len(min_versions) != len(tile):
-        raise ValueError(f"got {len(min_versions)} min_version values for {len(tile)} tiles")
-    records = (
-        _encode_record(tablet_map, snapshot, *pair) for pair in zip(tile, min_versions, strict=True)
+    return batch.create_response(
+        lambda _, surface: _encode_mesh(surface, _add_alpha(surface.colors)), count_fields=2
     )
-    return Response(b"".join(records), media_type=_BINARY)
 
 
-def _encode_record(tablet_map: TabletMap, snapshot: Snapshot, tile: int, min_version: int) -> bytes:
-    _check_tile(tablet_map, tile)
-    version = snapshot.get_version(tile)
-    fields = (tile, version, version >= min_version)
-    if version < max(min_version, 1):
-        return _RECORD_HEADER.pack(*fields, 0, 0)
-    surface = tablet_map.get_geometry(snapshot.views[tile]).surface
-    faces = surface.faces[np.argsort(surface.vertices[surface.faces, 2].min(axis=1))]
-    colors = np.full((len(surface.colors), 4), 255, np.uint8)
-    colors[:, :3] = surface.colors
-    return b"".join(
-        (
-            _RECORD_HEADER.pack(*fields, len(surface.vertices), len(surface.faces)),
-            surface.vertices.astype("<f4").tobytes(),
-            colors.tobytes(),
-            faces.astype("<u4").tobytes(),
-        )
+@router.get("/textures", response_class=Response, responses={200: {"content": {_BINARY: {}}}})
+def get_textures(tablet_map: MapDependency, batch: _BatchDependency) -> Response:
+    """The textured triangles of several tiles.
+
+    A record is as for `/surfaces`, with u and v as two uint16 (0 to 65535) in place of each
+    colour. Two uint32 (width, height) and the image's RGBA rows follow, from v = 0.
+    """
+
+    def encode_body(_: int, surface: Surface) -> bytes:
+        source = ColoredMesh(surface.vertices, surface.faces, surface.sample_colors)
+        mesh = bake_atlas(source, tablet_map.grid)
+        uvs = np.rint(mesh.uvs * 0xFFFF).astype("<u2")
+        return _encode_mesh(mesh, uvs) + _encode_image(_add_alpha(mesh.image))
+
+    return batch.create_response(encode_body, count_fields=4)
+
+
+@router.get(
+    "/floors/{floor}/photos", response_class=Response, responses={200: {"content": {_BINARY: {}}}}
+)
+def get_photos(tablet_map: MapDependency, batch: _BatchDependency, floor: int) -> Response:
+    """Each tile's part of a floor's photograph from above.
+
+    A record is five little-endian uint32 (tile, version, is_available, width, height), then RGBA
+    rows by ascending y. A pixel without surface is transparent. Draw higher tiles over lower ones.
+    """
+    grid, selected_floor = tablet_map.grid, tablet_map.get_floor(floor)
+    return batch.create_response(
+        lambda tile, surface: _encode_image(render_tile_photo(grid, tile, surface, selected_floor)),
+        count_fields=2,
     )
+
+
+def _encode_mesh(mesh: Surface | TexturedMesh, attributes: NDArray[Any]) -> bytes:
+    faces = mesh.faces[np.argsort(mesh.vertices[mesh.faces, 2].min(axis=1))]
+    arrays = mesh.vertices.astype("<f4"), attributes, faces.astype("<u4")
+    header = struct.pack("<2I", len(mesh.vertices), len(faces))
+    return b"".join([header, *(array.tobytes() for array in arrays)])
+
+
+def _encode_image(pixels: Pixels) -> bytes:
+    return struct.pack("<2I", pixels.shape[1], pixels.shape[0]) + pixels.tobytes()
+
+
+def _add_alpha(colors: Pixels) -> Pixels:
+    return np.insert(colors, 3, 255, axis=-1)
 
 
 def _check_tile(tablet_map: TabletMap, tile: int) -> None:

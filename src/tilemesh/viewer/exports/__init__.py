@@ -4,11 +4,17 @@ import importlib
 import logging
 import math
 import tempfile
+from collections.abc import Callable
 from contextlib import closing
+from functools import partial
 from pathlib import Path
 from typing import Final
 
-from tilemesh.viewer.archive import find_tablet_directory
+import numpy as np
+from PIL import Image
+
+from tilemesh.evaluation.pictures import BACKGROUND_COLOR, Camera
+from tilemesh.viewer.archive import Snapshot, find_tablet_directory
 from tilemesh.viewer.exports.content import ExportContent
 from tilemesh.viewer.tablet_map import TabletMap
 
@@ -23,6 +29,7 @@ _WRITERS: Final = {
 """Module and function by extension. Each is imported on use, since their libraries load slowly."""
 SURFACE_EXTENSIONS: Final = (".ply", ".las")
 """Formats whose writers accept a map with no surface, and then write an empty file."""
+_PICTURE_EXTENSIONS: Final = (".png", ".jpg", ".jpeg")
 _logger = logging.getLogger(__name__)
 
 
@@ -31,36 +38,55 @@ def export_map(
     output_path: Path | str,
     at_s: float | None = None,
     floor: int | None = None,
+    spacing_m: float | None = None,
 ) -> list[Path]:
     """Write the map that the tablet held at mission time `at_s` (default: the end).
 
-    `floor` restricts the export to one floor. Returns the paths written. Raises ValueError for
-    bad input, and then leaves existing files unchanged.
+    `floor` restricts the export to one floor. `spacing_m` divides triangles until no edge is
+    longer. Returns the paths written. Raises ValueError for bad input, and then
+    leaves existing files unchanged.
     """
     output_path = Path(output_path)
     if output_path.suffix.lower() not in _WRITERS:
         raise ValueError(
             f"output {output_path.name!r} must have one of the extensions {', '.join(_WRITERS)}"
         )
-    if at_s is not None and not at_s >= 0:
-        raise ValueError(f"at_s must be 0 or greater, got {at_s}")
-    tablet_map = TabletMap(find_tablet_directory(Path(run_directory)))
-    with closing(tablet_map.archive) as archive:
-        content = ExportContent(
-            tablet_map, archive.read_snapshot(math.inf if at_s is None else at_s), floor
-        )
+    check_spacing_applies(output_path.suffix.lower(), spacing_m)
+    content = ExportContent(*_read_map(Path(run_directory), at_s), floor, spacing_m)
     if output_path.suffix.lower() in SURFACE_EXTENSIONS:
         try:
             content.check_surface()
         except ValueError as error:
             _logger.warning("%s is empty: %s", output_path, error)
-    try:
-        output_path.parent.mkdir(parents=True, exist_ok=True)
-        with tempfile.TemporaryDirectory(dir=output_path.parent, prefix=".export-") as staging:
-            paths = write_export(content, Path(staging) / output_path.name)
-            return [path.replace(output_path.with_name(path.name)) for path in paths]
-    except OSError as error:
-        raise ValueError(f"cannot write {output_path}: {error.strerror}") from error
+    return _replace_files(output_path, partial(write_export, content))
+
+
+def export_picture(
+    run_directory: Path, output_path: Path, camera: Camera, at_s: float | None = None
+) -> None:
+    """Write what `camera` sees of the map at mission time `at_s`; raises as `export_map` does."""
+    if output_path.suffix.lower() not in _PICTURE_EXTENSIONS:
+        raise ValueError(
+            f"output {output_path.name!r} must end in one of {', '.join(_PICTURE_EXTENSIONS)}"
+        )
+    tablet_map, snapshot = _read_map(run_directory, at_s)
+    pixels = tablet_map.render_picture(snapshot, camera)
+    if (pixels == BACKGROUND_COLOR).all():
+        grid = tablet_map.grid
+        corner = np.add(grid.origin, np.multiply(grid.shape, grid.tile_size_m))
+        bounds = np.round([grid.origin, corner], 1).tolist()
+        _logger.warning("%s shows no surface; the map's bounds are %s", output_path, bounds)
+
+    def write_picture(path: Path) -> list[Path]:
+        Image.fromarray(pixels).save(path, quality=90)
+        return [path]
+
+    _replace_files(output_path, write_picture)
+
+
+def check_spacing_applies(extension: str, spacing_m: float | None) -> None:
+    if spacing_m is not None and extension not in (".glb", *SURFACE_EXTENSIONS):
+        raise ValueError(f"spacing_m applies to .ply, .glb and .las, not to {extension}")
 
 
 def write_export(content: ExportContent, path: Path) -> list[Path]:
@@ -68,3 +94,22 @@ def write_export(content: ExportContent, path: Path) -> list[Path]:
     module, function = _WRITERS[path.suffix.lower()]
     getattr(importlib.import_module(f"{__name__}.{module}"), function)(content, path)
     return sorted(path.parent.iterdir())
+
+
+def _read_map(run_directory: Path, at_s: float | None) -> tuple[TabletMap, Snapshot]:
+    if at_s is not None and not at_s >= 0:
+        raise ValueError(f"at_s must be 0 or greater, got {at_s}")
+    tablet_map = TabletMap(find_tablet_directory(run_directory))
+    with closing(tablet_map.archive) as archive:
+        return tablet_map, archive.read_snapshot(math.inf if at_s is None else at_s)
+
+
+def _replace_files(output_path: Path, write_files: Callable[[Path], list[Path]]) -> list[Path]:
+    """Write into a staging directory, and move only complete files beside `output_path`."""
+    try:
+        output_path.parent.mkdir(parents=True, exist_ok=True)
+        with tempfile.TemporaryDirectory(dir=output_path.parent, prefix=".export-") as staging:
+            paths = write_files(Path(staging) / output_path.name)
+            return [path.replace(output_path.with_name(path.name)) for path in paths]
+    except OSError as error:
+        raise ValueError(f"cannot write {output_path}: {error.strerror}") from error

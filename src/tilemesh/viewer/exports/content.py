@@ -1,15 +1,22 @@
 """The part of the map that one export holds."""
 
 import dataclasses
-from typing import Any, NamedTuple
+import math
+from functools import cached_property
+from typing import Any, Final, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
+from trimesh.remesh import subdivide_to_size
 
+from tilemesh.model.surface.extraction import Surface
 from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.viewer.archive import Snapshot
 from tilemesh.viewer.floors import list_layer_tiles
 from tilemesh.viewer.tablet_map import TabletMap
+
+MIN_SPACING_M: Final = 0.01
+MAX_FACE_COUNT: Final = 64_000_000
 
 
 class MergedSurface(NamedTuple):
@@ -21,7 +28,18 @@ class MergedSurface(NamedTuple):
 
 
 class ExportContent:
-    def __init__(self, tablet_map: TabletMap, snapshot: Snapshot, floor: int | None) -> None:
+    def __init__(
+        self,
+        tablet_map: TabletMap,
+        snapshot: Snapshot,
+        floor: int | None,
+        spacing_m: float | None = None,
+    ) -> None:
+        if spacing_m is not None and not MIN_SPACING_M <= spacing_m < math.inf:
+            raise ValueError(
+                f"spacing_m must be finite and at least {MIN_SPACING_M}, got {spacing_m:g}"
+            )
+        self.spacing_m = spacing_m
         self.map = tablet_map
         self.snapshot = snapshot
         self.floors = tablet_map.floors if floor is None else [tablet_map.get_floor(floor)]
@@ -32,6 +50,8 @@ class ExportContent:
         ]
         layers = range(tablet_map.grid.shape[2]) if floor is None else self.floors[0].layers
         self._tiles = list_layer_tiles(tablet_map.grid, layers)
+        if spacing_m:
+            self._check_face_count(spacing_m)
 
     def read_site_name(self) -> str:
         """Return the scenario's name, or the directory's if only the tablet's files were copied."""
@@ -39,10 +59,16 @@ class ExportContent:
         has_scenario = (directory.path / "scenario.json").exists()
         return directory.read_scenario().name if has_scenario else directory.path.name
 
+    @cached_property
+    def surfaces(self) -> dict[int, Surface]:
+        """By tile, for those that have any."""
+        views = filter(None, map(self.snapshot.views.get, self._tiles))
+        surfaces = ((view.tile, self.map.get_geometry(view).surface) for view in views)
+        return {tile: surface for tile, surface in surfaces if len(surface.faces)}
+
     def check_surface(self) -> None:
         """Raises ValueError if a mesh or a point cloud of this content would be empty."""
-        views = filter(None, map(self.snapshot.views.get, self._tiles))
-        if not any(len(self.map.get_geometry(view).surface.faces) for view in views):
+        if not self.surfaces:
             scope = f" of floor {self.floors[0].index}" if len(self.floors) == 1 else ""
             raise ValueError(f"the tablet held no surface{scope} at {self.snapshot.t:.0f} s")
 
@@ -56,13 +82,11 @@ class ExportContent:
             )
         ]
         vertex_count = 0
-        for tile in self._tiles:
-            if view := self.snapshot.views.get(tile):
-                surface = self.map.get_geometry(view).surface
-                tiles = np.full(len(surface.vertices), tile, np.uint32)
-                faces = surface.faces + np.int32(vertex_count)
-                parts.append(MergedSurface(surface.vertices, faces, surface.colors, tiles))
-                vertex_count += len(surface.vertices)
+        for tile, surface in self.surfaces.items():
+            vertices, faces, colors = _divide_surface(surface, self.spacing_m)
+            tiles = np.full(len(vertices), tile, np.uint32)
+            parts.append(MergedSurface(vertices, faces + np.int32(vertex_count), colors, tiles))
+            vertex_count += len(vertices)
         return MergedSurface(*(np.concatenate(arrays) for arrays in zip(*parts, strict=True)))
 
     def create_metadata(
@@ -84,3 +108,32 @@ class ExportContent:
                 if floor in (None, marker.floor)
             ],
         }
+
+    def _check_face_count(self, spacing_m: float) -> None:
+        """Estimate the count from the longest edges: each halving makes four triangles of one."""
+        face_count = 0
+        for view in filter(None, map(self.snapshot.views.get, self._tiles)):
+            surface = self.map.get_geometry(view).surface
+            corners = surface.vertices[surface.faces]
+            longest_m = np.linalg.norm(corners - np.roll(corners, 1, axis=1), axis=2).max(axis=1)
+            face_count += int((4 ** np.ceil(np.log2(np.maximum(longest_m / spacing_m, 1)))).sum())
+            if face_count > MAX_FACE_COUNT:
+                raise ValueError(
+                    f"spacing_m = {spacing_m:g} needs more than the limit of {MAX_FACE_COUNT:,} "
+                    "triangles; raise it, or export one floor or a textured .glb"
+                )
+
+
+def _divide_surface(
+    surface: Surface, spacing_m: float | None
+) -> tuple[NDArray[np.float32], NDArray[np.int32], NDArray[np.uint8]]:
+    """Return the vertices, faces and vertex colours, with no edge above `spacing_m` if given."""
+    if spacing_m is None:
+        return surface.vertices, surface.faces, surface.colors
+    # The margin covers the rounding to single precision.
+    vertices, faces, parents = subdivide_to_size(  # type: ignore[no-untyped-call]
+        surface.vertices, surface.faces, spacing_m - 1e-4, return_index=True
+    )
+    vertices, vertex_parents = vertices.astype(np.float32), np.zeros(len(vertices), np.int32)
+    vertex_parents[faces] = parents[:, None]
+    return vertices, faces.astype(np.int32), surface.sample_colors(vertex_parents, vertices)

@@ -5,10 +5,18 @@ from typing import Any, Final
 
 import numpy as np
 import trimesh
+from PIL import Image
+from trimesh.visual import TextureVisuals
+from trimesh.visual.color import srgb_to_linear
+from trimesh.visual.material import PBRMaterial
 
+from tilemesh.evaluation.pictures import join_surfaces
+from tilemesh.viewer.atlas import bake_atlas
 from tilemesh.viewer.exports.content import ExportContent
 
 _Z_UP_TO_Y_UP: Final = np.array([[1, 0, 0, 0], [0, 0, 1, 0], [0, -1, 0, 0], [0, 0, 0, 1]], float)
+_TILES_PER_ATLAS: Final = 128
+_GL_LINEAR: Final = 9729
 
 
 def write_ply(content: ExportContent, path: Path) -> None:
@@ -23,20 +31,42 @@ def write_ply(content: ExportContent, path: Path) -> None:
 
 
 def write_glb(content: ExportContent, path: Path) -> None:
-    """Vertices are z up; the node's transform turns them to glTF's y up."""
+    """Vertices are z up; the nodes' transform turns them to glTF's y up."""
     content.check_surface()
-    surface = content.merge_surfaces()
-    srgb = np.arange(256) / 255
-    linear = np.where(srgb <= 0.04045, srgb / 12.92, ((srgb + 0.055) / 1.055) ** 2.4)
-    colors = np.round(linear * 255).astype(np.uint8)[surface.colors]  # glTF's COLOR_0 is linear.
-    mesh = trimesh.Trimesh(surface.vertices, surface.faces, vertex_colors=colors, process=False)
     scene = trimesh.Scene(metadata=content.create_metadata())
-    scene.add_geometry(mesh, node_name="map", geom_name="map", transform=_Z_UP_TO_Y_UP)
-    scene.export(path, "glb", tree_postprocessor=_add_material)  # type: ignore[no-untyped-call]
+    meshes = [_create_divided_mesh(content)] if content.spacing_m else _bake_meshes(content)
+    for index, mesh in enumerate(meshes):
+        name = f"map_{index}" if index else "map"
+        scene.add_geometry(mesh, node_name=name, geom_name=name, transform=_Z_UP_TO_Y_UP)
+    scene.export(path, "glb", tree_postprocessor=_set_materials)  # type: ignore[no-untyped-call]
 
 
-def _add_material(document: dict[str, Any]) -> None:
-    """Replace glTF's default material, which is metallic and one-sided."""
-    matte = {"metallicFactor": 0, "roughnessFactor": 1}
-    document["materials"] = [{"pbrMetallicRoughness": matte, "doubleSided": True}]
-    document["meshes"][0]["primitives"][0]["material"] = 0
+def _create_divided_mesh(content: ExportContent) -> trimesh.Trimesh:
+    surface = content.merge_surfaces()
+    linear = np.round(255 * srgb_to_linear(np.arange(256) / 255)).astype(np.uint8)
+    colors = linear[surface.colors]  # glTF's COLOR_0 is linear.
+    return trimesh.Trimesh(surface.vertices, surface.faces, vertex_colors=colors, process=False)
+
+
+def _bake_meshes(content: ExportContent) -> list[trimesh.Trimesh]:
+    surfaces, meshes = list(content.surfaces.values()), []
+    for start in range(0, len(surfaces), _TILES_PER_ATLAS):
+        source = join_surfaces(surfaces[start : start + _TILES_PER_ATLAS])
+        vertices, faces, uvs, pixels = bake_atlas(source, content.map.grid)
+        material = PBRMaterial(baseColorTexture=Image.fromarray(pixels))  # type: ignore[no-untyped-call]
+        uvs[:, 1] = 1 - uvs[:, 1]  # trimesh's v points up.
+        visual = TextureVisuals(uvs, material)  # type: ignore[no-untyped-call]
+        meshes.append(trimesh.Trimesh(vertices, faces, visual=visual, process=False))
+    return meshes
+
+
+def _set_materials(document: dict[str, Any]) -> None:
+    """Override glTF's defaults: metallic, one-sided, and mipmaps, which would mix the charts."""
+    document["materials"] = document.get("materials") or [{"pbrMetallicRoughness": {}}]
+    for material in document["materials"]:
+        material["pbrMetallicRoughness"] |= {"metallicFactor": 0, "roughnessFactor": 1}
+        material["doubleSided"] = True
+    document["meshes"][0]["primitives"][0].setdefault("material", 0)
+    for texture in document.get("textures", ()):
+        document["samplers"] = [{"magFilter": _GL_LINEAR, "minFilter": _GL_LINEAR}]
+        texture["sampler"] = 0

@@ -14,7 +14,7 @@ import numpy as np
 from scipy.spatial import KDTree
 
 from tilemesh.scenario.schema import Scenario, SensorSection
-from tilemesh.world.arrays import FloatArray, compute_area_vectors
+from tilemesh.world.arrays import FloatArray, compute_area_vectors, convert_to_vector
 from tilemesh.world.building import Building
 from tilemesh.world.motion.flight import Flight
 from tilemesh.world.parking import decal_images
@@ -52,7 +52,7 @@ def add_decals(
     section, random = scenario.building, np.random.default_rng([scenario.seed, _DECAL_STREAM])
     builder, sampler = _DecalBuilder(building), _PlacementSampler(building, scenario.sensor, sweep)
     area_share = section.width_m * section.depth_m / FLOOR_AREA_PER_TARGET_M2
-    target_count, targets = max(MIN_TARGETS_PER_FLOOR, round(area_share)), []
+    target_count, targets, figures = max(MIN_TARGETS_PER_FLOOR, round(area_share)), [], []
 
     def sample_placements(
         floor: int, materials: list[Material], size_m: tuple[float, float], count: int
@@ -71,6 +71,7 @@ def add_decals(
         for placement in sample_placements(
             floor, [Material.SLAB], decal_images.FIGURE_SIZE_M, _FIGURES_PER_FLOOR
         ):
+            figures.append(convert_to_vector(placement.center))
             builder.add_decal(placement, decal_images.draw_figure(random))
     _add_bay_numbers(builder, plan_layout(section))
     warnings = building.warnings
@@ -79,7 +80,11 @@ def add_decals(
             f"the first sweep sees flat faces for only {len(targets)} of {expected_count} targets",
         )
     return replace(
-        building, decals=builder.build_decals(), targets=tuple(targets), warnings=warnings
+        building,
+        decals=builder.build_decals(),
+        figures=tuple(figures),
+        targets=tuple(targets),
+        warnings=warnings,
     )
 
 

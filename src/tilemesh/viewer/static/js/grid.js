@@ -36,6 +36,15 @@ export function listColumnTiles(column, floor) {
   return state.layout.floors[floor].layers.map((layer) => column + layer * getColumnCount());
 }
 
+/** Returns the tiles that overlap the heights from `bottomM` to `topM`, the highest first. */
+export function listTilesBetween(bottomM, topM) {
+  const { origin, tile_size_m: size, tile_shape: shape } = state.layout;
+  const [low, high] = [bottomM, topM].map((z) => Math.floor((z - origin[2]) / size[2]));
+  const first = Math.max(low, 0) * getColumnCount();
+  const stop = Math.min(high + 1, shape[2]) * getColumnCount();
+  return Array.from({ length: Math.max(stop - first, 0) }, (_, index) => stop - 1 - index);
+}
+
 export function findFloor(z) {
   const isBelow = (floor) => floor.level_m <= z + LEVEL_TOLERANCE_M;
   return Math.max(0, state.layout.floors.findLastIndex(isBelow));

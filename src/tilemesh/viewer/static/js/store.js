@@ -11,11 +11,12 @@ export const state = {
   /** Tiles for which the tablet holds an older version than this browser has seen. */
   rolledBackTileCount: 0,
   pendingSurfaceCount: 0,
+  pendingTextureCount: 0,
   error: null,
   /** The time slider's position; null means the newest data. */
   atS: null,
   floor: 0,
-  /** "access", "headroom", "trust", "uncertainty" or "scene". */
+  /** "access", "headroom", "trust", "uncertainty", "photo" or "scene". */
   view: "access",
   tool: "inspect",
   isIsolated: true,
@@ -31,6 +32,8 @@ export const state = {
   routeTarget: null,
   route: null,
   measurement: [],
+  /** The picture's {floor, position}, and its `lookAt` after the second tap. */
+  camera: null,
   /** {name} of the drone that the roster has highlighted. */
   selectedDrone: null,
   /** The recovery whose possible loss the operator is reading. */

@@ -9,6 +9,7 @@ const VIEWS = [
   ["headroom", "Headroom"],
   ["trust", "Trust"],
   ["uncertainty", "Accuracy"],
+  ["photo", "Photo"],
   ["scene", "3D"],
 ];
 

@@ -38,6 +38,7 @@ function listAreas() {
     headroom: [...HEADROOM_BANDS, ...["hole", "blocked", "unknown"].map(getSpace), cutOff],
     trust: [...TRUST_STYLES, ...backdrop],
     uncertainty: [...UNCERTAINTY_BANDS, ...backdrop],
+    photo: [...["hole", "blocked", "unknown"].map(getSpace), cutOff],
     scene: [
       { label: "Surface (grey at first)", color: "#b9bcc0" },
       ...["hole", "unknown"].map(getSpace),

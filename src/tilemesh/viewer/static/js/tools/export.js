@@ -9,7 +9,7 @@ const OBJECT_URL_LIFETIME_MS = 60_000;
 const FORMATS = [
   ["pdf", "Printable plans", "PDF with scale, markers and legend"],
   ["ply", "3D mesh", "PLY, coloured"],
-  ["glb", "3D model", "GLB, coloured, with markers"],
+  ["glb", "3D model", "GLB, textured, with markers"],
   ["las", "Point cloud", "LAS with tile versions"],
   ["zip", "Robot maps", "ROS PGM and YAML, zipped"],
 ];

@@ -6,6 +6,7 @@ import { createExportTool } from "./export.js";
 import { createInspectTool } from "./inspect.js";
 import { MarkerTool } from "./marker.js";
 import { createMeasureTool } from "./measure.js";
+import { PictureTool } from "./picture.js";
 import { createPriorityTool } from "./priority.js";
 import { createRosterTool } from "./roster.js";
 import { createRouteTool } from "./route.js";
@@ -17,6 +18,7 @@ export function startToolbox() {
     route: createRouteTool(),
     marker: new MarkerTool(),
     measure: createMeasureTool(),
+    picture: new PictureTool(),
     priority: createPriorityTool(),
     export: createExportTool(),
     roster: createRosterTool(),

@@ -8,6 +8,10 @@ function dotVectors(a, b) {
   return a[0] * b[0] + a[1] * b[1] + a[2] * b[2];
 }
 
+export function getFocalPixels(height) {
+  return (FOCAL_LENGTH * height) / 2;
+}
+
 export class Camera {
   target = [0, 0, 0];
   distance = 1;
@@ -44,13 +48,26 @@ export class Camera {
     return [0, 1, 2, 3].flatMap((column) => rows.map((row) => row[column]));
   }
 
+  /** Returns a function from a sphere to its distance, or to Infinity if it is out of view. */
+  createSphereTest(aspect) {
+    const { right, up, forward, eye } = this.getFrame();
+    return (center, radiusM) => {
+      const offset = center.map((value, axis) => value - eye[axis]);
+      const depth = dotVectors(offset, forward);
+      const isInside = (axis, slope) =>
+        Math.abs(dotVectors(offset, axis)) - slope * depth < radiusM * Math.hypot(1, slope);
+      const isInView = isInside(right, aspect / FOCAL_LENGTH) && isInside(up, 1 / FOCAL_LENGTH);
+      return isInView ? Math.hypot(...offset) : Infinity;
+    };
+  }
+
   /** Returns the pixel of `position` in a viewport of that size, or null behind the camera. */
   projectPoint(position, width, height) {
     const { right, up, forward, eye } = this.getFrame();
     const offset = position.map((value, axis) => value - eye[axis]);
     const depth = dotVectors(offset, forward);
     if (depth <= 0) return null;
-    const scale = (FOCAL_LENGTH * height) / 2 / depth;
+    const scale = getFocalPixels(height) / depth;
     return [
       width / 2 + dotVectors(offset, right) * scale,
       height / 2 - dotVectors(offset, up) * scale,

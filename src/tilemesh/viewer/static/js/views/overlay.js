@@ -50,6 +50,7 @@ export class Overlay {
     if (state.routeStart) this.#drawSymbol(drawDot, state.routeStart, COLORS.route, "Start");
     if (state.routeTarget) this.#drawRouteSymbols(state.route, state.routeTarget);
     this.#drawMeasurement(state.measurement);
+    if (state.tool === "picture" && state.camera) this.#drawCamera(state.camera);
     for (const marker of status.markers) {
       const { label, color } = MARKER_KINDS[marker.kind];
       this.#drawSymbol(drawDot, marker, color, `${label} ${marker.id}`);
@@ -146,6 +147,13 @@ export class Overlay {
     }
     if (route?.message) this.#drawSymbol(drawDot, target, COLORS.failure, "No route");
     else this.#drawSymbol(drawDot, target, COLORS.route, "Target");
+  }
+
+  #drawCamera(camera) {
+    if (camera.lookAt && this.#view.isFloorShown(camera.floor)) {
+      this.#drawPath([camera.position, camera.lookAt], COLORS.tool, 3, [4, 6]);
+    }
+    this.#drawSymbol(drawDot, camera, COLORS.tool, "Camera");
   }
 
   #drawMeasurement(ends) {

@@ -9,7 +9,9 @@ import {
 } from "../grid.js";
 import { readPixel } from "../plan_data.js";
 import { state } from "../store.js";
+import { createFrameTask } from "../tasks.js";
 import { beginDrawing } from "./canvas.js";
+import { FloorPhoto } from "./floor_photo.js";
 import {
   CUT_OFF_TINT,
   HEADROOM_BANDS,
@@ -27,6 +29,8 @@ const WIDE_MARGIN_PX = 76;
 const WIDE_CANVAS_PX = 600;
 /** Under the colours of tiles the plan is grey, so that they look as they do in the legend. */
 const TILE_BACKDROP = { blocked: "#1b2028", hole: "#1b2028" };
+/** Over the photograph only holes are drawn, with this alpha. */
+const PHOTO_HOLE_ALPHA = 150;
 const MAX_ZOOM = 24;
 const MIN_LABELLED_TILE_PX = 30;
 
@@ -56,13 +60,13 @@ function renderPlan(plan, view) {
     state.layout.legend.map((entry) => [entry.space, parseColor(getColor(entry))]),
   );
   const bands = HEADROOM_BANDS.map((band) => ({ ...band, color: parseColor(band.color) }));
-  const unknown = getSpace("unknown").space;
+  const [unknown, hole] = ["unknown", "hole"].map((name) => getSpace(name).space);
   plan.spaces.forEach((space, index) => {
-    if (space === unknown) return;
+    if (space === unknown || (view === "photo" && space !== hole)) return;
     const band =
       view === "headroom" && bands.find((entry) => plan.headroom_dm[index] >= entry.minimumDm);
     image.data.set(band ? band.color : colors.get(space), 4 * index);
-    image.data[4 * index + 3] = 255;
+    image.data[4 * index + 3] = view === "photo" ? PHOTO_HOLE_ALPHA : 255;
   });
   const canvas = new OffscreenCanvas(plan.width, plan.height);
   canvas.getContext("2d").putImageData(image, 0, 0);
@@ -73,6 +77,7 @@ export class PlanView {
   #center;
   #zoom;
   #rendered = {};
+  #photo = new FloorPhoto(createFrameTask(() => state.view === "photo" && this.drawView()));
 
   constructor(canvas) {
     this.canvas = canvas;
@@ -147,9 +152,13 @@ export class PlanView {
     context.fillRect(left, top, width, height);
     if (state.plan) {
       context.save();
-      context.imageSmoothingEnabled = false;
       context.transform(1, 0, 0, -1, left, top + height);
-      context.drawImage(this.#getImage(), 0, 0, width, height);
+      const photo = this.#photo.getImage();
+      const backdrop = state.view === "photo" ? [this.#getImage("access"), photo] : [];
+      for (const image of [...backdrop, this.#getImage(state.view)].filter(Boolean)) {
+        context.imageSmoothingEnabled = image === photo;
+        context.drawImage(image, 0, 0, width, height);
+      }
       context.restore();
     }
     if (state.status) this.#drawTiles(context);
@@ -157,12 +166,9 @@ export class PlanView {
     this.#drawScale(context);
   }
 
-  #getImage() {
-    const { plan, view } = state;
-    if (this.#rendered.plan !== plan || this.#rendered.view !== view) {
-      this.#rendered = { plan, view, image: renderPlan(plan, view) };
-    }
-    return this.#rendered.image;
+  #getImage(view) {
+    if (this.#rendered.plan !== state.plan) this.#rendered = { plan: state.plan };
+    return (this.#rendered[view] ??= renderPlan(state.plan, view));
   }
 
   #projectBox([x, y], [width, depth]) {

@@ -35,6 +35,15 @@ function createPixelFramebuffer(gl) {
   return framebuffer;
 }
 
+function createTexture(gl, { data, width, height }, filter) {
+  const texture = gl.createTexture();
+  gl.bindTexture(gl.TEXTURE_2D, texture);
+  gl.texParameteri(gl.TEXTURE_2D, gl.TEXTURE_MIN_FILTER, filter);
+  gl.texParameteri(gl.TEXTURE_2D, gl.TEXTURE_MAG_FILTER, filter);
+  gl.texImage2D(gl.TEXTURE_2D, 0, gl.RGBA, width, height, 0, gl.RGBA, gl.UNSIGNED_BYTE, data);
+  return texture;
+}
+
 /** Returns what `countFacesBelow` needs to skip the faces that the cutaway hides. */
 function measureFaces(positions, indices) {
   const faceBottoms = new Float32Array(indices.length / 3);
@@ -63,7 +72,7 @@ function createQuad([x, y, width, depth], z) {
   const [right, top] = [x + width, y + depth];
   return {
     positions: new Float32Array([x, y, z, right, y, z, right, top, z, x, top, z]),
-    colors: new Uint8Array(16),
+    attributes: new Uint8Array(16),
     indices: new Uint32Array([0, 1, 2, 0, 2, 3]),
   };
 }
@@ -72,6 +81,7 @@ export class Renderer {
   #gl;
   #program;
   #pickFramebuffer;
+  #mask = null;
 
   constructor(canvas) {
     // Multisampling is slow without a GPU (journal/viewer-architecture.md).
@@ -83,18 +93,16 @@ export class Renderer {
     gl.useProgram(this.#program);
     gl.enable(gl.DEPTH_TEST);
     gl.disable(gl.DITHER);
-    gl.bindTexture(gl.TEXTURE_2D, gl.createTexture());
-    gl.texParameteri(gl.TEXTURE_2D, gl.TEXTURE_MIN_FILTER, gl.NEAREST);
-    gl.texParameteri(gl.TEXTURE_2D, gl.TEXTURE_MAG_FILTER, gl.NEAREST);
     this.setMask(new Uint8Array(4), 1, 1);
   }
 
-  /** Uploads a mesh: float32 `positions`, RGBA `colors` and uint32 `indices`, lowest face first. */
-  createMesh({ positions, colors, indices }) {
+  /** Uploads a mesh: its `attributes` are RGBA, or with an `image` texture coordinates. */
+  createMesh({ positions, attributes, indices }, image = null) {
     const gl = this.#gl;
     const mesh = {
       vertexArray: gl.createVertexArray(),
       buffers: [],
+      texture: image && createTexture(gl, image, gl.LINEAR),
       ...measureFaces(positions, indices),
     };
     const uploadBuffer = (target, data) => {
@@ -106,21 +114,23 @@ export class Renderer {
     uploadBuffer(gl.ARRAY_BUFFER, positions);
     gl.enableVertexAttribArray(0);
     gl.vertexAttribPointer(0, 3, gl.FLOAT, false, 0, 0);
-    uploadBuffer(gl.ARRAY_BUFFER, colors);
+    uploadBuffer(gl.ARRAY_BUFFER, attributes);
     gl.enableVertexAttribArray(1);
-    gl.vertexAttribPointer(1, 4, gl.UNSIGNED_BYTE, true, 0, 0);
+    if (image) gl.vertexAttribPointer(1, 2, gl.UNSIGNED_SHORT, true, 0, 0);
+    else gl.vertexAttribPointer(1, 4, gl.UNSIGNED_BYTE, true, 0, 0);
     uploadBuffer(gl.ELEMENT_ARRAY_BUFFER, indices);
     return mesh;
   }
 
   deleteMesh(mesh) {
     this.#gl.deleteVertexArray(mesh.vertexArray);
+    this.#gl.deleteTexture(mesh.texture);
     for (const buffer of mesh.buffers) this.#gl.deleteBuffer(buffer);
   }
 
-  setMask(pixels, width, height) {
-    const gl = this.#gl;
-    gl.texImage2D(gl.TEXTURE_2D, 0, gl.RGBA, width, height, 0, gl.RGBA, gl.UNSIGNED_BYTE, pixels);
+  setMask(data, width, height) {
+    this.#gl.deleteTexture(this.#mask);
+    this.#mask = createTexture(this.#gl, { data, width, height }, this.#gl.NEAREST);
   }
 
   /** `frame` holds the shader's uniforms, `meshes`, `staleMeshes`, and the mask's height `maskZ`. */
@@ -134,10 +144,13 @@ export class Renderer {
   #drawMeshes(frame, isPicking) {
     const gl = this.#gl;
     const getUniform = (name) => gl.getUniformLocation(this.#program, name);
+    const isTextured = getUniform("isTextured");
     const drawMesh = (mesh) => {
       const first = countFacesBelow(mesh, frame.clipMinimum[2] - mesh.maxFaceHeight);
       const stop = countFacesBelow(mesh, frame.clipMaximumZ);
       if (first === stop) return;
+      gl.uniform1i(isTextured, Boolean(mesh.texture));
+      gl.bindTexture(gl.TEXTURE_2D, mesh.texture ?? this.#mask);
       gl.bindVertexArray(mesh.vertexArray);
       gl.drawElements(gl.TRIANGLES, 3 * (stop - first), gl.UNSIGNED_INT, 12 * first);
     };

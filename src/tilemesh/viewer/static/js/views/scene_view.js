@@ -1,14 +1,21 @@
 // The coloured surface in 3D, cut open above the selected floor.
 
-import { TileState, findColumn, findFloor, getColumnCount, getGridSize } from "../grid.js";
-import { state, watchState } from "../store.js";
+import {
+  TileState,
+  findColumn,
+  findFloor,
+  getGridSize,
+  getTileOrigin,
+  listTilesBetween,
+} from "../grid.js";
+import { state, updateState, watchState } from "../store.js";
 import { createFrameTask, createTask } from "../tasks.js";
-import { Camera } from "./camera.js";
+import { Camera, getFocalPixels } from "./camera.js";
 import { resizeCanvas } from "./canvas.js";
 import { CUT_OFF_TINT, getSpace, parseColor } from "./palette.js";
 import { Renderer } from "./renderer.js";
 import { MaskPattern } from "./shaders.js";
-import { SurfaceCache } from "./surface_cache.js";
+import { BATCH_TILE_COUNT, TileCache } from "./tile_cache.js";
 
 /** An isolated floor is shown from this far below its level, as in its plan. */
 const DESCENT_M = 1.5;
@@ -17,6 +24,13 @@ const MAX_PIXEL_RATIO = 2;
 const STALE_TINT = [...parseColor(CUT_OFF_TINT).map((value) => value / 255), 0.4];
 /** A zoom toward the horizon aims at most this many camera distances away. */
 const MAX_ANCHOR_RANGE = 2;
+/** The nearest tiles get textures, of about 100 kB each. The others keep their vertex colours. */
+const MAX_TEXTURED_TILE_COUNT = 600;
+const MAX_CACHED_TEXTURE_COUNT = 900;
+/** A metre below the selected floor counts as this many metres of distance. */
+const DEPTH_COST = 5;
+/** On a smaller tile, a texel covers less than half a pixel. */
+const MIN_TEXTURED_TILE_PX = 28;
 
 function getClipRange() {
   const levelM = state.layout.floors[state.floor].level_m;
@@ -24,13 +38,8 @@ function getClipRange() {
   return [bottomM, levelM + state.cutHeightM];
 }
 
-/** Returns the tiles within the clip range, the highest first. */
 function listShownTiles() {
-  const { origin, tile_size_m: size, tile_shape: shape } = state.layout;
-  const [low, high] = getClipRange().map((z) => Math.floor((z - origin[2]) / size[2]));
-  const first = Math.max(low, 0) * getColumnCount();
-  const stop = Math.min(high + 1, shape[2]) * getColumnCount();
-  return Array.from({ length: Math.max(stop - first, 0) }, (_, index) => stop - 1 - index);
+  return listTilesBetween(...getClipRange());
 }
 
 function isTileStale(tile) {
@@ -60,6 +69,8 @@ export class SceneView {
   #camera = new Camera();
   #renderer;
   #surfaces;
+  #textures;
+  #loadTiles;
   #maskPlan = null;
   #drawnKey = null;
   /** The middle of the heights shown, which the camera follows from floor to floor. */
@@ -73,27 +84,65 @@ export class SceneView {
       this.#drawnKey = null;
       if (state.view === "scene") this.drawView();
     });
-    const loadSurfaces = createTask(async () => {
-      while (
-        state.view === "scene" &&
-        state.status &&
-        (await this.#surfaces.loadBatch(listShownTiles()))
-      ) {
-        redraw();
-      }
+    this.#loadTiles = createTask(async () => {
+      while (state.view === "scene" && state.status && (await this.#loadBatches())) redraw();
     });
-    watchState(["status", "view", "floor", "isIsolated", "cutHeightM"], loadSurfaces);
+    watchState(["status", "view", "floor", "isIsolated", "cutHeightM"], this.#loadTiles);
     canvas.addEventListener("webglcontextlost", (event) => event.preventDefault());
     canvas.addEventListener("webglcontextrestored", () => {
       this.#createResources();
-      loadSurfaces();
+      this.#loadTiles();
     });
   }
 
   #createResources() {
     this.#renderer = new Renderer(this.canvas);
-    this.#surfaces = new SurfaceCache(this.#renderer);
+    const renderer = this.#renderer;
+    const deleteMesh = (mesh) => renderer.deleteMesh(mesh);
+    const readColored = (reader) => renderer.createMesh(reader.readMesh());
+    const readTextured = (reader) => renderer.createMesh(reader.readMesh(), reader.readImage());
+    this.#surfaces = new TileCache("surfaces", readColored, deleteMesh);
+    this.#textures = new TileCache("textures", readTextured, deleteMesh);
     this.#maskPlan = null;
+  }
+
+  /** Loads some outdated tiles, geometry first, and returns whether there were any. */
+  async #loadBatches() {
+    const nearTiles = this.#listNearTiles(this.#listVisibleTiles());
+    const surfaces = this.#surfaces.listOutdated(listShownTiles());
+    const textures = this.#textures.listOutdated(nearTiles);
+    updateState({ pendingSurfaceCount: surfaces.length, pendingTextureCount: textures.length });
+    await this.#surfaces.loadBatch(surfaces);
+    if (surfaces.length <= BATCH_TILE_COUNT) await this.#textures.loadBatch(textures);
+    this.#textures.evictEntries(nearTiles, MAX_CACHED_TEXTURE_COUNT);
+    return surfaces.length + textures.length > 0;
+  }
+
+  /** Returns {tile, distanceM} for the shown tiles in the field of view. */
+  #listVisibleTiles() {
+    const size = state.layout.tile_size_m;
+    const radiusM = 0.6 * Math.hypot(...size);
+    const measureSphere = this.#camera.createSphereTest(this.canvas.width / this.canvas.height);
+    return listShownTiles()
+      .map((tile) => {
+        const center = getTileOrigin(tile).map((value, axis) => value + size[axis] / 2);
+        return { tile, distanceM: measureSphere(center, radiusM) };
+      })
+      .filter(({ distanceM }) => distanceM < Infinity);
+  }
+
+  /** Returns the tiles to texture. Floors under the selected one are mostly hidden, and come last. */
+  #listNearTiles(visibleTiles) {
+    const tileM = state.layout.tile_size_m[0];
+    const maxDistanceM = (tileM * getFocalPixels(this.canvas.height)) / MIN_TEXTURED_TILE_PX;
+    const levelM = state.layout.floors[state.floor].level_m;
+    const getDepthM = (tile) => Math.max(levelM - getTileOrigin(tile)[2], 0);
+    return visibleTiles
+      .filter(({ tile, distanceM }) => distanceM < maxDistanceM && state.status?.tile_versions[tile])
+      .map(({ tile, distanceM }) => ({ tile, cost: distanceM + DEPTH_COST * getDepthM(tile) }))
+      .sort((a, b) => a.cost - b.cost)
+      .slice(0, MAX_TEXTURED_TILE_COUNT)
+      .map(({ tile }) => tile);
   }
 
   fitView() {
@@ -177,6 +226,7 @@ export class SceneView {
     }
     [this.#drawnKey, this.#maskPlan] = [key, plan];
     this.#renderer.drawFrame(frame);
+    this.#loadTiles();
   }
 
   #createFrame() {
@@ -184,8 +234,16 @@ export class SceneView {
     const size = getGridSize();
     const [bottomM, topM] = getClipRange();
     const levelM = floors[state.floor].level_m;
-    const tiles = listShownTiles();
     this.#followFloor();
+    const visibleTiles = this.#listVisibleTiles();
+    const nearTiles = new Set(this.#listNearTiles(visibleTiles));
+    const tiles = visibleTiles.map(({ tile }) => tile).filter((tile) => this.#surfaces.getEntry(tile));
+    const getMesh = (tile) => {
+      const [colored, textured] = [this.#surfaces.getEntry(tile), this.#textures.getEntry(tile)];
+      // With equal versions, a tile cannot go back when it changes between the two meshes.
+      const isTextured = nearTiles.has(tile) && textured?.version === colored.version;
+      return (isTextured ? textured : colored).content;
+    };
     const farM = 2 * (this.#camera.distance + Math.hypot(...size));
     return {
       worldToClip: this.#camera.getMatrix(this.canvas.width / this.canvas.height, farM),
@@ -195,8 +253,8 @@ export class SceneView {
       maskBox: [origin[0], origin[1], size[0], size[1]],
       maskZ: levelM + MASK_HEIGHT_M,
       isHoleClosed: false,
-      meshes: this.#surfaces.listMeshes(tiles.filter((tile) => !isTileStale(tile))),
-      staleMeshes: this.#surfaces.listMeshes(tiles.filter(isTileStale)),
+      meshes: tiles.filter((tile) => !isTileStale(tile)).map(getMesh),
+      staleMeshes: tiles.filter(isTileStale).map(getMesh),
       staleTint: STALE_TINT,
     };
   }

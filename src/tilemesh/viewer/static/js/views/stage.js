@@ -42,7 +42,7 @@ function describeLoading() {
     return `${isConnected ? "Loading… " : ""}This plan is from ${formatClock(plan.t)}.`;
   }
   if (isConnected && state.status.atS !== state.atS) return "Loading…";
-  const count = state.view === "scene" ? state.pendingSurfaceCount : 0;
+  const count = ["scene", "photo"].includes(state.view) ? state.pendingSurfaceCount : 0;
   if (count && (!isConnected || (state.layout.is_live && state.status.has_ended))) {
     return `${formatCount(count, "tile")} not loaded.`;
   }
