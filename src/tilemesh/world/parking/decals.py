@@ -31,7 +31,7 @@ _DECAL_STREAM: Final = 5
 _CELL_M: Final = 0.5
 _ATTEMPTS_PER_DECAL: Final = 200
 _PROBE_M: Final = 0.1
-_ON_SURFACE_M: Final = 1e-3
+_RAY_TOLERANCE: Final = 1e-3
 
 
 class _Placement(NamedTuple):
@@ -157,11 +157,13 @@ class _PlacementSampler:
             yield _Placement(center, np.diag(size_m) @ rotation @ tangents)
 
     def is_flat(self, placement: _Placement) -> bool:
+        """Return whether all of the rectangle is on surface, and nothing stands on it."""
         normal = np.cross(*placement.sides)
         normal /= np.linalg.norm(normal)
         points = placement._replace(sides=1.15 * placement.sides).list_cell_centers(9)
-        distances_m, _ = self._caster.cast(points + _PROBE_M * normal, -normal)
-        return bool((np.abs(distances_m - _PROBE_M) < _ON_SURFACE_M).all())
+        origin = placement.center + _PROBE_M * normal
+        distances, _ = self._caster.cast(origin, points - origin)
+        return bool((np.abs(distances - 1) < _RAY_TOLERANCE).all())
 
     def is_seen(self, placement: _Placement) -> bool:
         """Return whether each part of the rectangle's front is in some frame of the sweep."""
@@ -183,7 +185,7 @@ class _PlacementSampler:
         return False
 
     def _test_sight(self, origins: FloatArray, points: FloatArray) -> np.ndarray:
-        return self._caster.cast(origins, points - origins)[0] > 1 - _ON_SURFACE_M
+        return self._caster.cast(origins, points - origins)[0] > 1 - _RAY_TOLERANCE
 
 
 def _add_bay_numbers(builder: _DecalBuilder, layout: Layout) -> None:
