@@ -104,7 +104,7 @@ def test_live_scoring_starts_again_after_the_tablet_loses_views(run_copy):
         database.execute("DELETE FROM views WHERE sequence > 3")
     tablet.follow_run()
     assert tablet.scorer.time_to_usable_s is None
-    assert 1 <= len(tablet.scorer.list_surfaces()) <= 3
+    assert 1 <= len(tablet.scorer.get_surfaces()) <= 3
 
 
 def test_report_notes_whether_the_backlogs_reached_backlog_bytes(mission, run_copy):

@@ -18,7 +18,8 @@ MAX_BODY_BYTES: Final = 16_384
 _COOKIE_LIFETIME_S: Final = 7 * 24 * 3600
 _RESPONSE_HEADERS: Final = {
     "Content-Security-Policy": (
-        "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
+        "default-src 'self'; img-src 'self' data:; base-uri 'none'; form-action 'none'; "
+        "frame-ancestors 'none'"
     ),
     "Cross-Origin-Resource-Policy": "same-origin",
     "X-Content-Type-Options": "nosniff",

@@ -15,6 +15,7 @@ from scipy.sparse import coo_array
 from scipy.sparse.csgraph import connected_components
 
 from tilemesh.evaluation.pictures import ColoredMesh
+from tilemesh.model.field.layout import DIRECTION_COUNT
 from tilemesh.protocol.geometry import TileGrid
 from tilemesh.world import triangles
 from tilemesh.world.arrays import FloatArray, IndexArray, compute_area_vectors
@@ -24,7 +25,8 @@ TEXELS_PER_CELL: Final = 8
 
 _BORDER_TEXELS: Final = 1.5
 """Bilinear filtering reads up to this far outside a face."""
-_DIRECTION_COUNT: Final = 6
+_CHART_AXES: Final = np.array([[1, 2, 0], [2, 0, 1], [0, 1, 2]])
+"""By the axis of projection: those of u, v and the depth."""
 
 
 class TexturedMesh(NamedTuple):
@@ -44,14 +46,14 @@ def bake_atlas(mesh: ColoredMesh, grid: TileGrid) -> TexturedMesh:
     labels = np.hstack([normals, -normals]).argmax(axis=1)
     for layer in count(1):
         sources, axes, faces, charts = _split_charts(mesh, labels)
-        local = np.take_along_axis(positions[sources], (axes[:, None] + [1, 2, 0]) % 3, axis=1)
+        local = np.take_along_axis(positions[sources], _CHART_AXES[axes], axis=1)
         width, height = _pack_charts(local, charts)
         vertices = mesh.vertices[sources]
         owners, points, is_hidden = _rasterize_faces(local, vertices, faces, width, height)
         if not is_hidden.any():
             break
         # A surface that overlaps itself, as a spiral does, continues in another chart.
-        labels[is_hidden] = labels[is_hidden] % _DIRECTION_COUNT + layer * _DIRECTION_COUNT
+        labels[is_hidden] = labels[is_hidden] % DIRECTION_COUNT + layer * DIRECTION_COUNT
     texels = np.flatnonzero(owners >= 0)
     image = np.full((height * width, 3), 128, np.uint8)
     image[texels] = mesh.sample_colors(owners[texels], points.take(texels, axis=0))

@@ -29,8 +29,8 @@ const WIDE_MARGIN_PX = 76;
 const WIDE_CANVAS_PX = 600;
 /** Under the colours of tiles the plan is grey, so that they look as they do in the legend. */
 const TILE_BACKDROP = { blocked: "#1b2028", hole: "#1b2028" };
-/** Over the photograph only holes are drawn, with this alpha. */
-const PHOTO_HOLE_ALPHA = 150;
+/** The alpha of the spaces that are drawn under the photograph, and over it. */
+const PHOTO_ALPHAS = { underPhoto: { blocked: 255, hole: 255 }, photo: { hole: 130 } };
 const MAX_ZOOM = 24;
 const MIN_LABELLED_TILE_PX = 30;
 
@@ -60,13 +60,15 @@ function renderPlan(plan, view) {
     state.layout.legend.map((entry) => [entry.space, parseColor(getColor(entry))]),
   );
   const bands = HEADROOM_BANDS.map((band) => ({ ...band, color: parseColor(band.color) }));
-  const [unknown, hole] = ["unknown", "hole"].map((name) => getSpace(name).space);
+  const getAlpha = (name) => (PHOTO_ALPHAS[view] ? (PHOTO_ALPHAS[view][name] ?? 0) : 255);
+  const alphas = new Map(state.layout.legend.map(({ space, name }) => [space, getAlpha(name)]));
+  const unknown = getSpace("unknown").space;
   plan.spaces.forEach((space, index) => {
-    if (space === unknown || (view === "photo" && space !== hole)) return;
+    if (space === unknown) return;
     const band =
       view === "headroom" && bands.find((entry) => plan.headroom_dm[index] >= entry.minimumDm);
     image.data.set(band ? band.color : colors.get(space), 4 * index);
-    image.data[4 * index + 3] = view === "photo" ? PHOTO_HOLE_ALPHA : 255;
+    image.data[4 * index + 3] = alphas.get(space);
   });
   const canvas = new OffscreenCanvas(plan.width, plan.height);
   canvas.getContext("2d").putImageData(image, 0, 0);
@@ -154,7 +156,7 @@ export class PlanView {
       context.save();
       context.transform(1, 0, 0, -1, left, top + height);
       const photo = this.#photo.getImage();
-      const backdrop = state.view === "photo" ? [this.#getImage("access"), photo] : [];
+      const backdrop = state.view === "photo" ? [this.#getImage("underPhoto"), photo] : [];
       for (const image of [...backdrop, this.#getImage(state.view)].filter(Boolean)) {
         context.imageSmoothingEnabled = image === photo;
         context.drawImage(image, 0, 0, width, height);
