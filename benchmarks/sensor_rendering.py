@@ -42,12 +42,14 @@ def print_row(building: Building) -> None:
             lambda position, rotation: caster.cast(position, rays @ rotation.T, section.range_m),
         )
     ]
-    print(f"| {len(building.faces):,} |", *(f"{value:.2f} ms |" for value in times_ms))
+    suffix = ", textured" if building.texture else ""
+    print(f"| {len(building.faces):,}{suffix} |", *(f"{value:.2f} ms |" for value in times_ms))
 
 
 def main() -> None:
     building = generate_parking(BuildingSection(), seed=1)
     print("| Faces | Sensor | Sensor with noise | Ray casting alone |\n|---|---|---|---|")
+    print_row(generate_parking(BuildingSection(textures=True), seed=1))
     print_row(building)
     for _ in range(3):
         vertices, faces = trimesh.remesh.subdivide(building.vertices, building.faces)

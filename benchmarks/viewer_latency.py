@@ -35,6 +35,14 @@ WAIT_FOR_FRAME = """async (condition) => {
     await new Promise((resolve) => requestAnimationFrame(() => setTimeout(resolve)));
     return state.route?.reason ?? "found";
 }"""
+TIME_FRAMES = """Array.from({ length: 10 }, () => {
+    const [startMs, gl] = [performance.now(), view.canvas.getContext("webgl2")];
+    view.dragView([2, 0], false);
+    view.drawView();
+    const scriptMs = performance.now() - startMs;
+    gl.readPixels(0, 0, 1, 1, gl.RGBA, gl.UNSIGNED_BYTE, new Uint8Array(4));
+    return [scriptMs, performance.now() - startMs];
+})"""
 
 
 def print_times(name, times_s):
@@ -88,6 +96,34 @@ def time_tiles(tablet, database, views, is_3d):
     print_times(f"stored tile to screen, {'3D' if is_3d else 'plan'}", times_s)
 
 
+def time_loading(tablet, button):
+    """Press `button`, and wait for all tiles and textures that it requests."""
+    is_loading = "state.pendingSurfaceCount + state.pendingTextureCount > 0"
+    start_s = time.perf_counter()
+    tablet.press_button(button)
+    tablet.wait_for_state(f"!({is_loading})")
+    print(f"{button}, completely loaded: {time.perf_counter() - start_s:.2f} s")
+    if tablet.read_state("state.view") == "scene":
+        script_ms, frame_ms = np.median(tablet.read_state(TIME_FRAMES), axis=0)
+        print(f"{button}, median frame: {frame_ms:.0f} ms, of which {script_ms:.0f} ms in script")
+
+
+def time_pictures(tablet, layout):
+    tablet.press_button("Picture")
+    center = layout.grid.origin + np.multiply(layout.grid.shape, layout.grid.tile_size_m) / 2
+    tablet.tap_position(center)
+    tablet.tap_position(center + 4)
+    picture, times_s = tablet.page.locator("#picture"), []
+    picture.wait_for()
+    for _ in range(REPEAT_COUNT):
+        start_s = time.perf_counter()
+        with tablet.page.expect_request_finished(lambda request: "api/picture" in request.url):
+            tablet.press_button("Left")
+        times_s.append(time.perf_counter() - start_s)
+    print_times("picture", times_s)
+    tablet.press_button("Inspect")
+
+
 def append_view(database, view):
     TabletStore(database).append_view(*view[1:])
     database.commit()
@@ -131,11 +167,12 @@ def run_benchmark(browser, directory, database, browser_count):
         for traveler in ("Person", "Drone"):
             time_routes(tablet, layout, traveler)
         time_tiles(tablet, database, views[:REPEAT_COUNT], is_3d=False)
-        tablet.press_button("3D")
-        tablet.wait_for_state("state.pendingSurfaceCount")
-        tablet.wait_for_state("!state.pendingSurfaceCount")
+        time_pictures(tablet, layout)
+        time_loading(tablet, "Photo")
+        time_loading(tablet, "3D")
         tablet.capture_map()
         time_tiles(tablet, database, views[REPEAT_COUNT:], is_3d=True)
+        time_loading(tablet, "With floors below")
     finally:
         viewer.stop()
 

@@ -17,7 +17,15 @@ from fastapi.staticfiles import StaticFiles
 
 from tilemesh.viewer.access import AccessMiddleware
 from tilemesh.viewer.annotations import RevisionConflictError
-from tilemesh.viewer.api import annotations, downloads, navigation, pictures, recovery, status, tiles
+from tilemesh.viewer.api import (
+    annotations,
+    downloads,
+    navigation,
+    pictures,
+    recovery,
+    status,
+    tiles,
+)
 from tilemesh.viewer.archive import find_tablet_directory
 from tilemesh.viewer.batching import BatchingMiddleware
 from tilemesh.viewer.clock import LiveClock

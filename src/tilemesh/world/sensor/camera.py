@@ -3,6 +3,7 @@
 import math
 
 import numpy as np
+from numba import njit
 from numpy.typing import ArrayLike, NDArray
 from scipy.spatial.transform import Rotation
 
@@ -12,6 +13,7 @@ from tilemesh.world.arrays import FloatArray, IndexArray
 from tilemesh.world.building import Building
 from tilemesh.world.sensor.raster import Rasterizer
 from tilemesh.world.textures.sampling import sample_true_colors
+from tilemesh.world.vectors import dot, get_row
 
 Intrinsics = tuple[float, float, float, float]
 
@@ -77,7 +79,6 @@ class Sensor:
         self._min_inverse_depth = (ray_lengths / section.range_m).astype(np.float32)
         self._building = building
         self._rays = compute_pixel_rays(section.width, section.height, self._intrinsics)
-        self._face_indices = self.rasterizer.face_indices.astype(np.int32)
         # Index -1, a miss, selects the black last row.
         colors = building.face_colors[self.rasterizer.face_indices]
         self._colors = np.concatenate([colors, np.zeros((1, 3), np.uint8)])
@@ -117,15 +118,18 @@ class Sensor:
         """Return the true colour at each pixel's centre; black for a miss."""
         if self._building.texture is None:
             return self._colors.take(hits, axis=0)
-        is_hit = hits.ravel() >= 0
-        pixels = np.flatnonzero(is_hit)
-        offsets = rotation.astype(np.float32) @ (self._rays.take(pixels, axis=0).T)
-        points = (offsets * depth.take(pixels) + position[:, None].astype(np.float32)).T
-        faces = self._face_indices.take(hits.take(pixels))
-        colors = np.zeros((len(pixels) + 1, 3), np.uint8)
-        colors[1:] = sample_true_colors(self._building, faces, points)
-        rows: IndexArray = is_hit.cumsum() * is_hit
-        return colors.take(rows.reshape(hits.shape), axis=0)
+        pixels, faces, points = _list_hits(
+            hits.ravel(),
+            depth.ravel(),
+            self._rays,
+            position,
+            rotation,
+            self.rasterizer.face_indices,
+        )
+        colors = np.zeros((*hits.shape, 3), np.uint8)
+        # As 3-byte items, the pixels are copied whole.
+        colors.view("V3").put(pixels, sample_true_colors(self._building, faces, points).view("V3"))
+        return colors
 
     def _corrupt_pixels(self, depth: NDArray[np.float32], random: np.random.Generator) -> None:
         """Write outliers, uniform within the range, and dropouts to disjoint sets of pixels."""
@@ -134,3 +138,22 @@ class Sensor:
         is_outlier = draws < self.section.outliers
         range_shares = 1 - random.random(np.count_nonzero(is_outlier))
         depth[is_outlier] = range_shares / self._min_inverse_depth[is_outlier]
+
+
+@njit(cache=True)
+def _list_hits(
+    hits: NDArray[np.int32],
+    depth: NDArray[np.float32],
+    rays: NDArray[np.float32],
+    position: FloatArray,
+    rotation: FloatArray,
+    face_indices: IndexArray,
+) -> tuple[IndexArray, NDArray[np.int32], NDArray[np.float32]]:
+    """Return the pixels that hit the building, with their faces and world points."""
+    pixels = np.flatnonzero(hits >= 0)
+    faces, points = np.empty(len(pixels), np.int32), np.empty((len(pixels), 3), np.float32)
+    for row, pixel in enumerate(pixels):
+        faces[row], ray = face_indices[hits[pixel]], get_row(rays, int(pixel))
+        for axis in range(3):
+            points[row, axis] = position[axis] + depth[pixel] * dot(get_row(rotation, axis), ray)
+    return pixels, faces, points
