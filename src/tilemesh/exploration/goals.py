@@ -25,7 +25,12 @@ _ABANDONED_VALUE: Final = 0.2
 
 @compile_kernel
 def compute_values(
-    grid: SectorGrid, flags: Flags, claims: Flags, own_sector: int, foreign_value: float
+    grid: SectorGrid,
+    flags: Flags,
+    claims: Flags,
+    own_sector: int,
+    foreign_value: float,
+    min_value: float,
 ) -> Floats:
     """Return 1 per sector, or less if it is done or nearer to a claim than to `own_sector`."""
     width, depth, _ = grid.shape
@@ -40,9 +45,10 @@ def compute_values(
                 squared = (x - claim_x) ** 2 + (y - claim_y) ** 2
                 own_squared = (x - own_x) ** 2 + (y - own_y) ** 2 + 9 * (layer - own_layer) ** 2
                 if squared < min(own_squared, _CLAIM_RADIUS**2):
-                    values[x + width * (y + depth * layer)] = foreign_value
+                    values[x + width * (y + depth * layer)] *= foreign_value
     for sector in range(len(flags)):
-        if flags[sector] & COMPLETE:
+        values[sector] = max(values[sector], min_value)
+        if flags[sector] & (COMPLETE | ABANDONED) == COMPLETE:
             values[sector] *= _COMPLETE_VALUE
     return values
 

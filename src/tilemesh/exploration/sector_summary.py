@@ -13,7 +13,16 @@ from tilemesh.exploration.blocks import (
     shift_up,
 )
 from tilemesh.exploration.kernel import Flags, Index, compile_kernel
-from tilemesh.exploration.sectors import CLOSED, COMPLETE, OPEN, SectorGrid, get_sector
+from tilemesh.exploration.sectors import (
+    ABANDONED,
+    CLOSED,
+    COMPLETE,
+    MIN_SEEN_OCTANT_COUNT,
+    OPEN,
+    SEEN_OCTANTS,
+    SectorGrid,
+    get_sector,
+)
 from tilemesh.model.kernel import Integers
 from tilemesh.protocol.geometry import Vector
 
@@ -37,7 +46,7 @@ def _is_in_window(point: Vector, start: Index, stop: Index) -> bool:
 
 @compile_kernel
 def _measure_box(window: Integers, start: Index, stop: Index) -> tuple[float, int]:
-    """Return the known share of a box, or 0 if it holds a frontier, and the blocks read."""
+    """Return the known share of a box, or -1 if it holds a frontier, and the blocks read."""
     known_count = frontier_count = block_count = 0
     for x in range(start[0] >> 2, stop[0] + 3 >> 2):
         for y in range(start[1] >> 2, stop[1] + 3 >> 2):
@@ -47,7 +56,7 @@ def _measure_box(window: Integers, start: Index, stop: Index) -> tuple[float, in
                 frontier_count += count_bits(find_frontier_voxels(window, x, y, z) & box)
                 block_count += 1
                 if frontier_count > _MAX_FRONTIER_VOXELS:
-                    return 0.0, block_count
+                    return -1.0, block_count
     volume = max(stop[0] - start[0], 0) * max(stop[1] - start[1], 0) * (stop[2] - start[2])
     return known_count / volume if volume else 1.0, block_count
 
@@ -143,17 +152,27 @@ def _summarize_faces(
 def _summarize_octants(
     window: Integers, point: Vector, grid: SectorGrid, index: Index, value: int
 ) -> tuple[int, int]:
-    has_frontier, block_count = False, 0
+    has_frontier = is_touched = is_hidden = False
+    block_count = 0
     for octant in range(8):
         if value >> octant & 1:
             continue
         x, y = 2 * index[0] + (octant & 1), 2 * index[1] + (octant >> 1 & 1)
         z = 2 * index[2] + (octant >> 2)
         start, stop = _get_corner(grid, x, y, z), _get_corner(grid, x + 1, y + 1, z + 1)
-        known_share = 0.0
+        known_share = -1.0
         if _is_in_window(point, start, stop):
             known_share, count = _measure_box(window, start, stop)
             block_count += count
-        has_frontier |= known_share == 0
+        has_frontier |= known_share < 0
+        is_touched |= known_share > 0
+        is_hidden |= known_share == 0
         value |= (known_share >= _MIN_KNOWN_SHARE) << octant
-    return value if has_frontier else value | COMPLETE, block_count
+    if (
+        not (has_frontier or is_hidden)
+        and count_bits(value & SEEN_OCTANTS) >= MIN_SEEN_OCTANT_COUNT
+    ):
+        value |= COMPLETE
+    elif is_touched and not (has_frontier or value & COMPLETE):
+        value |= ABANDONED
+    return value, block_count

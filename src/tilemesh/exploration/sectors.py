@@ -24,9 +24,11 @@ OPEN: Final = 1 << 8
 CLOSED: Final = 1 << 11
 """Shifted by the axis: a drone has seen a barrier there. `OPEN` overrides it."""
 ABANDONED: Final = 1 << 14
-"""A scout has failed to reach the sector."""
+"""A scout has found no way into the unseen part of the sector."""
 COMPLETE: Final = 1 << 15
 """Nothing that a scout could see is left."""
+MIN_SEEN_OCTANT_COUNT: Final = 6
+"""With fewer, the rest of a sector may be a room that another scout can enter."""
 
 _MIN_VOXEL_M: Final = 0.2
 _CLEARANCE_MARGIN_M: Final = 0.05

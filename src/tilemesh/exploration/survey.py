@@ -15,7 +15,7 @@ from tilemesh.exploration.cost_field import CostField
 from tilemesh.exploration.deployment import estimate_flight_s, plan_first_goals
 from tilemesh.exploration.knowledge import Knowledge
 from tilemesh.exploration.pilot import Pilot
-from tilemesh.exploration.sectors import ABANDONED, COMPLETE
+from tilemesh.exploration.sectors import ABANDONED, COMPLETE, MIN_SEEN_OCTANT_COUNT, SEEN_OCTANTS
 from tilemesh.model.kernel import ChargeOperations, Floats, Records
 from tilemesh.protocol.mission import MissionPlan
 
@@ -23,14 +23,18 @@ _FOREIGN_VALUE: Final = 0.2
 _PRIORITY_VALUE: Final = 100.0
 _PRIORITY_SECTORS_PER_SCOUT: Final = 2.0
 _MIN_PRIORITY_SCOUT_COUNT: Final = 6
-_SURVEY_UTILITY_M2: Final = 1.5
-"""A scout stays while a view shows this many unknown m3 per metre of flight."""
+_STAY_SHARE: Final = 0.5
+"""A scout prefers a view to its goal if it has this share of the utility of its recent flight."""
+_UTILITY_MEMORY_S: Final = 20.0
+_MIN_STAY_UTILITY_M2: Final = 0.15
+_MAX_STAY_UTILITY_M2: Final = 2.5
 _MIN_UTILITY_M2: Final = 0.03
 _GOAL_FIXED_COST_M: Final = 8.0
 _NEAR_GOAL_M: Final = 7.0
 _NEAR_GOAL_FLIGHT_M: Final = 25.0
 """The flight near a goal after which a scout gives it up."""
 _TRANSIT_TIMEOUT_FACTOR: Final = 4.0
+_MAX_GOALS_PER_PLAN: Final = 2
 _MAX_FAILED_GOAL_COUNT: Final = 64
 
 
@@ -51,34 +55,45 @@ class Survey:
             estimate_flight_s(plan, plan.entrance, plan_first_goals(plan)[node_id])
         )
         self._elapsed_s = self._near_s = self._planned_s = 0.0
-        self._has_reached_goal = False
+        self._is_deployed = self._has_views = False
+        self._mean_utility_m2 = 0.0
         self._failed_goals: list[int] = []
         self._epoch, self._serves_priority = 0, False
 
     def has_work(self) -> bool:
-        return self.goal is not None or self._epoch != self._knowledge.epoch
+        return self.goal is not None or self._has_views or self._epoch != self._knowledge.epoch
 
     def select_target(self, pilot: Pilot, now: float, tree: Records) -> int:
         step_s, self._planned_s = min(now - self._planned_s, 3.0), now
-        self._elapsed_s += step_s
         if self._epoch != self._knowledge.epoch:
             self._handle_priority_region(pilot, now)
-        if self.goal is not None and self._is_near_goal(pilot, self.goal):
-            self._has_reached_goal = True
-        if self.goal is not None and self._has_reached_goal:
+        self._mean_utility_m2 *= math.exp(-step_s / _UTILITY_MEMORY_S)
+        is_near_goal = self.goal is not None and self._is_near_goal(pilot, self.goal)
+        self._is_deployed |= is_near_goal
+        view, utility_m2 = -1, 0.0
+        if self._is_deployed:
+            values = self._compute_values(
+                now, pilot.sector if self.goal is None else self.goal, _FOREIGN_VALUE
+            )
+            view, utility_m2 = pilot.select_viewpoint(tree, values)
+        self._has_views = utility_m2 >= _MIN_UTILITY_M2
+        if self.goal is not None:
             self._knowledge.claim_sector(now, self._node_id, self.goal)
-            values = self._compute_values(now, self.goal)
-            node, utility_m2 = pilot.select_viewpoint(tree, values)
-            if utility_m2 >= _SURVEY_UTILITY_M2:
-                return node
-            self._near_s += step_s
-        for _ in range(3):
+        threshold_m2 = min(
+            max(_STAY_SHARE * self._mean_utility_m2, _MIN_STAY_UTILITY_M2), _MAX_STAY_UTILITY_M2
+        )
+        if utility_m2 >= threshold_m2:
+            self._mean_utility_m2 += utility_m2 * step_s / _UTILITY_MEMORY_S
+            return view
+        self._elapsed_s += step_s
+        self._near_s += step_s * (is_near_goal or self._near_s > 0)
+        for _ in range(_MAX_GOALS_PER_PLAN):
             if self.goal is None:
                 break
             if (node := self._approach_goal(pilot, now, tree, self.goal)) >= 0:
                 return node
             self._select_goal(pilot, now)
-        return 0
+        return view if self._has_views else 0
 
     def _is_near_goal(self, pilot: Pilot, goal: int) -> bool:
         (x, y, _), grid = pilot.voxels.point, self._grid
@@ -95,10 +110,8 @@ class Survey:
             self._near_s > timeout_s
             or self._elapsed_s > 2 * timeout_s + _TRANSIT_TIMEOUT_FACTOR * self._transit_s
         ):
-            flags[goal] |= COMPLETE if flags[goal] & ABANDONED else ABANDONED
-            self._failed_goals = [*self._failed_goals[-_MAX_FAILED_GOAL_COUNT:], goal]
+            self._abandon_goal(goal)
             return -1
-        self._knowledge.claim_sector(now, self._node_id, goal)
         if self._is_near_goal(pilot, goal):
             values = np.zeros(len(flags), np.float32)
             values[goal] = 1
@@ -106,9 +119,17 @@ class Survey:
             if utility_m2 >= _MIN_UTILITY_M2:
                 return node
             if self._contains_node(tree, goal):
-                flags[goal] |= COMPLETE
+                if int(flags[goal] & SEEN_OCTANTS).bit_count() >= MIN_SEEN_OCTANT_COUNT:
+                    flags[goal] |= COMPLETE
+                else:
+                    self._abandon_goal(goal)
                 return -1
         return pilot.select_transit_target(now, tree, goal)
+
+    def _abandon_goal(self, goal: int) -> None:
+        flags = self._knowledge.flags
+        flags[goal] |= COMPLETE if flags[goal] & ABANDONED else ABANDONED
+        self._failed_goals = [*self._failed_goals[-_MAX_FAILED_GOAL_COUNT:], goal]
 
     def _contains_node(self, tree: Records, sector: int) -> bool:
         grid = self._grid
@@ -123,23 +144,23 @@ class Survey:
         grid, flags, sector = self._grid, self._knowledge.flags, pilot.sector
         costs = CostField(grid, flags, sector, self._charge).costs
         self._charge(goals.SECTOR_OPERATIONS * len(costs))
-        values = self._compute_values(now, sector)
+        values = self._compute_values(now, sector, _FOREIGN_VALUE**3)
         values[self._failed_goals] = 0
         fixed_cost, salt = _GOAL_FIXED_COST_M / grid.voxel_m, self._random.getrandbits(20)
         goal = goals.select_goal(grid, flags, values, costs, fixed_cost, salt)
         self.goal = goal if goal >= 0 else None
         self._transit_s = float(costs[goal]) * grid.voxel_m / self._plan.navigation.speed_m_s
         self._elapsed_s = self._near_s = 0.0
-        self._has_reached_goal = False
+        self._is_deployed = True
 
-    def _compute_values(self, now: float, own_sector: int) -> Floats:
+    def _compute_values(self, now: float, own_sector: int, min_value: float) -> Floats:
         knowledge = self._knowledge
         is_live = knowledge.claim_expiry_s > now
         is_live[self._node_id] = False
         claims = knowledge.claimed_sectors[is_live]
         self._charge(goals.CLAIM_OPERATIONS * len(claims) + 4 * len(knowledge.flags))
         values = goals.compute_values(
-            self._grid, knowledge.flags, claims, own_sector, _FOREIGN_VALUE
+            self._grid, knowledge.flags, claims, own_sector, _FOREIGN_VALUE, min_value
         )
         if self._serves_priority:
             values[knowledge.is_priority & (knowledge.flags < COMPLETE)] *= _PRIORITY_VALUE

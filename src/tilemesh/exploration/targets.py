@@ -6,7 +6,7 @@ from typing import Final, NamedTuple
 import numpy as np
 
 from tilemesh.exploration.blocks import FREE, OCCUPIED, count_bits, get_bit, get_slot, has_state
-from tilemesh.exploration.kernel import Doubles, Flags, compile_kernel
+from tilemesh.exploration.kernel import Doubles, Flags, Index, compile_kernel
 from tilemesh.exploration.sectors import OPEN, SectorGrid, get_sector, split_sector
 from tilemesh.model.kernel import Bytes, Floats, Integers, Record, Records
 from tilemesh.protocol.geometry import Vector
@@ -25,7 +25,7 @@ class TransitWeights(NamedTuple):
     """How far below the view height a drone cruises, to see up through openings."""
     climb: float = 1.0
     """The reward for height toward a cheaper layer that is known to be open."""
-    interior: float = 25.0
+    interior: float = 50.0
     """For a node that borders no unknown space, and so can only lead to other nodes."""
     visit: float = 4.0
     reversal: float = 0.2
@@ -43,6 +43,8 @@ class ViewWeights(NamedTuple):
     height: float = 0.5
     seen_weight: float = 0.0
     candidate_count: int = 40
+    unseen_density: float = 5.0
+    """How much more densely candidates are sampled in octants that are not yet seen."""
 
 
 @compile_kernel
@@ -118,6 +120,16 @@ def select_transit_target(
 
 
 @compile_kernel
+def _find_octant(
+    shape: Index, scale: float, x: int, y: int, layer: int, is_upper: bool
+) -> tuple[int, int]:
+    """Return a sector and its octant. `scale` is the inverse of an octant's width."""
+    column, row = int(x * scale), int(y * scale)
+    sector = (column >> 1) + shape[0] * ((row >> 1) + shape[1] * layer)
+    return sector, column & 1 | (row & 1) << 1 | is_upper << 2
+
+
+@compile_kernel
 def _measure_gain(
     window: Integers,
     node: Record,
@@ -157,10 +169,8 @@ def _measure_gain(
                 break
             step = 1.0
             if unknown_count >= 3:  # A thinner unknown layer covers most surfaces.
-                column, row = int(x * scale), int(y * scale)
-                sector = (column >> 1) + grid.shape[0] * ((row >> 1) + grid.shape[1] * layer)
-                octant = (
-                    column & 1 | (row & 1) << 1 | (2 * z >= edges[layer] + edges[layer + 1]) << 2
+                sector, octant = _find_octant(
+                    grid.shape, scale, x, y, layer, 2 * z >= edges[layer] + edges[layer + 1]
                 )
                 step = 3.0
                 length = step + weights.frontier_depth * (unknown_count == 3)
@@ -196,6 +206,12 @@ def select_viewpoint(
             layer = grid.layers_by_z[min(max(node.z, 0), grid.extent[2] - 1)]
             offset = (node.z - grid.view_heights[layer]) / 3
             densities[index] = 1 / ((1 + offset**2) * (1 + node.is_narrow) * (20 + node.cost) ** 2)
+            x, y = min(node.x, grid.extent[0] - 1), min(node.y, grid.extent[1] - 1)
+            is_upper = 2 * node.z >= grid.layer_edges[layer] + grid.layer_edges[layer + 1]
+            sector, octant = _find_octant(
+                grid.shape, 2 / grid.side, max(x, 0), max(y, 0), layer, is_upper
+            )
+            densities[index] *= 1.0 if flags[sector] >> octant & 1 else weights.unseen_density
             total += densities[index]
             if _measure_distance(node, previous) < least:
                 retained, least = index, _measure_distance(node, previous)

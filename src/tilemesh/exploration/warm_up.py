@@ -29,7 +29,7 @@ def load_exploration_kernels() -> None:
     pilot = Pilot(knowledge, random.Random(0), ignore_operations, is_mapping=True)
 
     def select_target(now: float, tree: Records) -> int:
-        values = goals.compute_values(grid, flags, knowledge.claimed_sectors, 0, 1.0)
+        values = goals.compute_values(grid, flags, knowledge.claimed_sectors, 0, 1.0, 1.0)
         goals.select_goal(grid, flags, values, values[:-1], 1.0, 0)
         pilot.select_viewpoint(tree, values)
         pilot.select_transit_target(now, tree, 0)
