@@ -2,6 +2,7 @@
 
 import dataclasses
 import sqlite3
+import uuid
 from collections.abc import Iterator
 from contextlib import closing, contextmanager
 from dataclasses import dataclass
@@ -111,13 +112,19 @@ class AnnotationStore:
                 database.execute("DELETE FROM markers WHERE id = ?", (marker_id,))
 
     def read_priority_region(self) -> PriorityRegion | None:
+        record = self.read_priority_record()
+        return msgspec.convert(record, PriorityRegion) if record else None
+
+    def read_priority_record(self) -> dict[str, Any] | None:
+        """Return the region's fields, and a `write_id` that differs if it was marked again."""
         rows = self._read_rows("SELECT value FROM priority_region")
-        return msgspec.json.decode(rows[0][0], type=PriorityRegion | None) if rows else None
+        return msgspec.json.decode(rows[0][0]) if rows else None
 
     def write_priority_region(self, region: PriorityRegion | None) -> None:
         with self._open_transaction() as database:
             statement = "INSERT OR REPLACE INTO priority_region VALUES (0, ?)"
-            database.execute(statement, (msgspec.json.encode(region),))
+            record = region and dataclasses.asdict(region) | {"write_id": uuid.uuid4()}
+            database.execute(statement, (msgspec.json.encode(record),))
 
     def read_recovery_ids(self) -> list[int]:
         return [row[0] for row in self._read_rows("SELECT id FROM recoveries", min_version=3)]

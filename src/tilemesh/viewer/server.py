@@ -47,7 +47,7 @@ class LiveViewer:
         self._set_priority_tiles = set_priority_tiles
         self._approve_recoveries = approve_recoveries
         self._get_time = get_time
-        self._priority_tiles: list[int] = []
+        self._priority_record: object = None
         self._is_stopping = threading.Event()
         self._has_mission_ended = False
         self._settings = [str(tablet_directory), run_id, *astuple(endpoint)]
@@ -82,14 +82,13 @@ class LiveViewer:
     def _apply_annotations(self) -> None:
         try:
             self._approve_recoveries(self._annotations.read_recovery_ids())
-            region = self._annotations.read_priority_region()
+            record = self._annotations.read_priority_record()
         except sqlite3.Error as error:
             _logger.warning("cannot read the priority region and the recoveries: %s", error)
             return
-        tiles = region.tiles if region else []
-        if tiles != self._priority_tiles:
-            self._priority_tiles = tiles
-            self._set_priority_tiles(tiles)
+        if record != self._priority_record:
+            self._priority_record = record
+            self._set_priority_tiles(record["tiles"] if record else [])
 
 
 def start_live_viewer(
