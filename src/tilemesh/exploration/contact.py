@@ -17,6 +17,8 @@ _RELAY_DELAY_S: Final = (12.0, 45.0)
 """The ranges of the delay before a search. A relay that leaves may cut off others, so it waits."""
 _DETACHED_DELAY_S: Final = 20.0
 """The further delay for a scout that hears nobody, and so can connect nobody else."""
+_LINK_TIMEOUT_S: Final = 20.0
+"""The mesh lists no destroyed neighbour for longer."""
 _RETRY_FACTOR: Final = 4.0
 _SEARCH_FLIGHT_M: Final = 50.0
 _ARRIVAL_DISTANCE_M: Final = 4.0
@@ -56,7 +58,7 @@ class ContactSearch:
         self.contact_position = plan.entrance
         self._contact_s, self._was_landed = now, False
         self._retry_s = self._timeout_s = self._approach_end_s = now
-        self._delay_share = generator.random()
+        self._delay_share, self._is_at_gap = generator.random(), True
 
     def update(
         self, now: float, position: Vector, links: Links, *, is_relay: bool, is_urgent: bool
@@ -66,7 +68,8 @@ class ContactSearch:
             return self._handle_contact(now, position, links, links.uplink, is_relay)
         self._approach_end_s = now + _APPROACH_S
         if any(neighbour.node_id == self._uplink_id for neighbour in links.neighbours):
-            self.waypoints, self._contact_s = [], now
+            self.waypoints = []
+            self._is_at_gap &= now < self._contact_s + _LINK_TIMEOUT_S
         elif self.waypoints:
             if self._has_reached(position, self.waypoints[0]):
                 del self.waypoints[0]
@@ -90,6 +93,8 @@ class ContactSearch:
     def _is_search_due(self, now: float, links: Links, is_relay: bool) -> bool:
         if self._uplink_id == TABLET_ID and self._was_landed:
             return False  # Neither end has moved, so the tablet is off.
+        if links.neighbours and not self._is_at_gap:
+            return False
         low_s, high_s = _RELAY_DELAY_S if is_relay else _SCOUT_DELAY_S
         delay_s = low_s + self._delay_share * (high_s - low_s)
         delay_s += 0 if links.neighbours else _DETACHED_DELAY_S
@@ -101,6 +106,7 @@ class ContactSearch:
         self._uplink_id, self._uplink_position = uplink.node_id, uplink.position
         self.contact_position, self._was_landed = position, is_relay
         self._contact_s = self._retry_s = now
+        self._is_at_gap = True
         range_m = self._plan.radio.range_m
         is_strong = uplink.distance_m < _STRONG_LINK_SHARE * range_m
         if not self.waypoints or not (is_strong or now > self._approach_end_s):

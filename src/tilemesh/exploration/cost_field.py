@@ -16,8 +16,10 @@ from tilemesh.exploration.sectors import CLOSED, OPEN, SectorGrid, split_sector
 from tilemesh.model.kernel import ChargeOperations, Floats
 
 _UNKNOWN_FACTOR: Final = 1.1
-_CLOSED_WALL_COST: Final = 150.0
-_CLOSED_SLAB_COST: Final = 600.0
+_LIKELY_WALL_COST: Final = 200.0
+"""For an unknown face above a closed one, since walls continue upward."""
+_CLOSED_WALL_COST: Final = 800.0
+_CLOSED_SLAB_COST: Final = 1600.0
 _MAX_DIAGONAL_COST: Final = 140.0
 """A dearer step is a detour, during which the drone does not advance on the other axes."""
 _HOLE_SEARCH_COST: Final = 11.0
@@ -98,7 +100,8 @@ def _march(
     area, (i, j, k) = width * depth, split_sector(shape, center)
     edge_costs = np.empty((len(costs), 3), np.uint16)
     is_pending, queue = np.zeros(len(costs), np.bool_), [source]
-    for z in range(max(k - reach[2] - 1, 0), min(k + reach[2] + 2, height)):
+    low_z = max(k - reach[2] - 1, 0)
+    for z in range(low_z, min(k + reach[2] + 2, height)):
         climb_cost = steps.climb_factor * (grid.layer_edges[z + 1] - grid.layer_edges[z])
         below, above = _find_next_slab(grid, z, -1), _find_next_slab(grid, z, 1)
         for y in range(max(j - reach[1] - 1, 0), min(j + reach[1] + 2, depth)):
@@ -106,9 +109,11 @@ def _march(
                 sector = x + width * y + area * z
                 value = flags[sector]
                 for axis in range(2):
-                    cost = (
-                        _CLOSED_WALL_COST if value & CLOSED << axis else grid.side * _UNKNOWN_FACTOR
+                    is_likely_wall = (
+                        z > low_z and edge_costs[sector - area, axis] >= _LIKELY_WALL_COST
                     )
+                    cost = _LIKELY_WALL_COST if is_likely_wall else grid.side * _UNKNOWN_FACTOR
+                    cost = _CLOSED_WALL_COST if value & CLOSED << axis else cost
                     edge_costs[sector, axis] = grid.side if value & OPEN << axis else cost
                 cost = steps.hole_search if grid.has_slab[z] else 2.0
                 if (flags[sector + area * below] | flags[sector + area * above]) & OPEN << 2:

@@ -19,7 +19,6 @@ from tilemesh.model.kernel import Floats
 SECTOR_OPERATIONS: Final = 40
 CLAIM_OPERATIONS: Final = 400
 _CLAIM_RADIUS: Final = 3
-_COMPLETE_VALUE: Final = 0.2
 _ABANDONED_VALUE: Final = 0.2
 
 
@@ -49,7 +48,7 @@ def compute_values(
     for sector in range(len(flags)):
         values[sector] = max(values[sector], min_value)
         if flags[sector] & (COMPLETE | ABANDONED) == COMPLETE:
-            values[sector] *= _COMPLETE_VALUE
+            values[sector] = 0
     return values
 
 

@@ -13,7 +13,7 @@ from tilemesh.exploration.knowledge import Knowledge
 from tilemesh.exploration.path import Path
 from tilemesh.exploration.reachability import NODE_OPERATIONS, build_tree
 from tilemesh.exploration.sector_summary import summarize_sectors
-from tilemesh.exploration.sectors import SectorGrid, get_sector
+from tilemesh.exploration.sectors import SEEN_OCTANTS, SectorGrid, get_sector
 from tilemesh.exploration.voxel_map import MAP_BYTES, MAX_RANGE, VoxelMap
 from tilemesh.model.kernel import ChargeOperations, Floats, Records
 from tilemesh.protocol.geometry import Vector
@@ -39,7 +39,7 @@ _VIEW_WEIGHTS: Final = targets.ViewWeights()
 
 def estimate_pilot_bytes(grid: SectorGrid) -> int:
     """Return the size of the voxel map, the cost field and a path."""
-    return MAP_BYTES + 4 * grid.sector_count + 4000
+    return MAP_BYTES + 4 * grid.sector_count + 20_000
 
 
 class Pilot:
@@ -59,6 +59,8 @@ class Pilot:
         self._plan_s = self._unenclosed_s = self._field_s = -math.inf
         self._field: CostField | None = None
         self._view_range = self._view_sine = 0.0
+        self.has_seen_more = False
+        """Whether the frames before the latest plan have finished an octant."""
 
     @property
     def sector(self) -> int:
@@ -148,10 +150,14 @@ class Pilot:
         if len(tree) < _MIN_TREE_SIZE:
             return None
         self._unenclosed_s = now
+        seen_octants = flags & SEEN_OCTANTS
         self._charge(
-            NODE_OPERATIONS * len(tree)
+            len(flags)
+            + NODE_OPERATIONS * len(tree)
             + summarize_sectors(voxels.window, voxels.point, grid, flags, self._is_mapping)
         )
+        self.has_seen_more = not np.array_equal(seen_octants, flags & SEEN_OCTANTS)
+        del seen_octants
         self._path = Path(tree, select_target(now, tree), self._charge)
         self._plan_s = now + _PLAN_INTERVAL_S
         return self._path.find_waypoint(voxels)

@@ -26,6 +26,9 @@ _MIN_PRIORITY_SCOUT_COUNT: Final = 6
 _STAY_SHARE: Final = 0.5
 """A scout prefers a view to its goal if it has this share of the utility of its recent flight."""
 _UTILITY_MEMORY_S: Final = 20.0
+_FUTILITY_HALF_LIFE_M: Final = 4.0
+"""Each such flight to views that finish no octant halves the utility of further views."""
+_FUTILITY_MEMORY_S: Final = 60.0
 _MIN_STAY_UTILITY_M2: Final = 0.15
 _MAX_STAY_UTILITY_M2: Final = 2.5
 _MIN_UTILITY_M2: Final = 0.03
@@ -56,7 +59,7 @@ class Survey:
         )
         self._elapsed_s = self._near_s = self._planned_s = 0.0
         self._is_deployed = self._has_views = False
-        self._mean_utility_m2 = 0.0
+        self._mean_utility_m2 = self._futile_s = 0.0
         self._failed_goals: list[int] = []
         self._epoch, self._serves_priority = 0, False
 
@@ -76,14 +79,20 @@ class Survey:
                 now, pilot.sector if self.goal is None else self.goal, _FOREIGN_VALUE
             )
             view, utility_m2 = pilot.select_viewpoint(tree, values)
+        # An estimate can promise space that no frame will show, such as the inside of a heap.
+        self._futile_s *= 0 if pilot.has_seen_more else math.exp(-step_s / _FUTILITY_MEMORY_S)
+        utility_m2 *= 0.5 ** (
+            self._futile_s * self._plan.navigation.speed_m_s / _FUTILITY_HALF_LIFE_M
+        )
         self._has_views = utility_m2 >= _MIN_UTILITY_M2
         if self.goal is not None:
             self._knowledge.claim_sector(now, self._node_id, self.goal)
         threshold_m2 = min(
             max(_STAY_SHARE * self._mean_utility_m2, _MIN_STAY_UTILITY_M2), _MAX_STAY_UTILITY_M2
         )
-        if utility_m2 >= threshold_m2:
+        if utility_m2 >= threshold_m2 or (self.goal is None and self._has_views):
             self._mean_utility_m2 += utility_m2 * step_s / _UTILITY_MEMORY_S
+            self._futile_s += step_s
             return view
         self._elapsed_s += step_s
         self._near_s += step_s * (is_near_goal or self._near_s > 0)
@@ -149,7 +158,11 @@ class Survey:
         fixed_cost, salt = _GOAL_FIXED_COST_M / grid.voxel_m, self._random.getrandbits(20)
         goal = goals.select_goal(grid, flags, values, costs, fixed_cost, salt)
         self.goal = goal if goal >= 0 else None
-        self._transit_s = float(costs[goal]) * grid.voxel_m / self._plan.navigation.speed_m_s
+        self._transit_s = (
+            min(float(costs[goal]), max(grid.extent))
+            * grid.voxel_m
+            / self._plan.navigation.speed_m_s
+        )
         self._elapsed_s = self._near_s = 0.0
         self._is_deployed = True
 

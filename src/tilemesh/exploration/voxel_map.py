@@ -26,6 +26,8 @@ from tilemesh.protocol.hardware import SensorFrame
 MAP_BYTES: Final = 17 * BLOCK_COUNT
 MAX_RANGE: Final = 44.0
 _CLEARING_RANGE: Final = 14.0
+_BORDER_MARGIN: Final = 0.35
+"""A free voxel is this far inside the top and bottom of the view, where a surface may graze it."""
 _DEPTH_MARGIN: Final = 0.015
 """A free voxel lies this share of its depth, and half a voxel, in front of the readings."""
 _SUPPORT_PIXELS: Final = 2.5
@@ -190,6 +192,7 @@ def _mark_free(
     )
     half, squared_range = np.float32(0.5), np.float32((max_range - 0.5) ** 2)
     last_row, last_column = np.float32(height - 0.51), np.float32(width - 0.51)
+    margin = np.float32(_BORDER_MARGIN * fy)
     reach = int(max_range) // 4 + 1
     reach_z = min(reach, WINDOW_SHAPE[2] // 2 - 1)
     center = math.floor(point[0]) >> 2, math.floor(point[1]) >> 2, math.floor(point[2]) >> 2
@@ -216,7 +219,7 @@ def _mark_free(
                     )
                     row, column = cy + fy * v / w, cx + fx * u / w
                     is_visible = (w > half) & (u * u + v * v + w * w < squared_range)
-                    is_visible &= (-half <= row) & (row <= last_row)
+                    is_visible &= (margin / w - half <= row) & (row <= last_row - margin / w)
                     is_visible &= (-half <= column) & (column <= last_column)
                     depths[bit] = w if is_visible else np.float32(np.inf)
                     rows[bit], columns[bit] = (row, column) if is_visible else (half, half)

@@ -1,0 +1,98 @@
+"""Gossip converges in small messages, and the first goals cover the box."""
+
+import random
+
+import msgspec
+import numpy as np
+import pytest
+
+from tests.exploration.swarm import create_plan
+from tilemesh.exploration.deployment import plan_first_goals
+from tilemesh.exploration.knowledge import Digest, Knowledge, Update
+from tilemesh.exploration.sectors import COMPLETE, SEEN_OCTANTS
+from tilemesh.model.kernel import ignore_operations
+
+
+def create_nodes(count, *plan_arguments):
+    return [Knowledge(create_plan(*plan_arguments), ignore_operations) for _ in range(count)]
+
+
+def pull_update(node, peer, focus=0, now=0):
+    update = peer.answer_digest(now, node.create_digest(focus, 20))
+    node.merge_update(now, update)
+    return update
+
+
+def test_reports_and_answers_carry_flags_between_scouts():
+    first, relay, second = create_nodes(3)
+    expected = np.random.default_rng(1).integers(0, COMPLETE, len(first.flags) - 1)
+    first.flags[:-1], second.flags[:-1] = expected & 0x5555, expected & 0xAAAA
+    for scout in (first, second) * 3:
+        relay.merge_update(0, scout.create_report(0, 5))
+    for scout in (first, second) * 3:
+        pull_update(scout, relay)
+    for node in (first, relay, second):
+        assert np.array_equal(node.flags[:-1], expected)
+    assert first.create_report(0, 5).pages == pull_update(first, relay).pages == b""
+
+
+@pytest.mark.parametrize(("shape", "drone_count"), [((16, 16, 12), 240), ((64, 64, 16), 4000)])
+def test_messages_and_memory_are_bounded(shape, drone_count):
+    scout, relay = create_nodes(2, shape, drone_count, drone_count // 5)
+    relay.flags[:] = 0xFFFF
+    for node_id in range(drone_count):
+        relay.claim_sector(0, node_id, node_id)
+    assert len(msgspec.msgpack.encode(pull_update(scout, relay))) < 330
+    assert (scout.flags >= COMPLETE).all()
+    assert scout.nbytes < 100_000
+
+
+def test_new_priority_region_is_unexplored_despite_late_reports():
+    tablet, relay, scout = nodes = create_nodes(3)
+    for node in nodes:
+        node.flags[:] = COMPLETE | SEEN_OCTANTS
+    tablet.set_priority_region(7, [1, 9, 70])
+    pull_update(relay, tablet)
+    relay.merge_update(0, scout.create_report(0, 5))
+    pull_update(relay, scout)
+    pull_update(scout, relay)
+    for node in nodes:
+        assert np.flatnonzero(node.flags < COMPLETE).tolist() == [1, 9, 70]
+        assert np.flatnonzero(node.is_priority).tolist() == [1, 9, 70]
+
+
+def test_newest_claim_wins():
+    scout, relay, other = create_nodes(3)
+    reports = []
+    for now, sector in ((100, 3), (104, 8)):
+        scout.claim_sector(now, 5, sector)
+        reports.append(scout.create_report(now, 5))
+    for report in reversed(reports):
+        relay.merge_update(105, report)
+    pull_update(other, relay, now=106)
+    assert other.claimed_sectors[5] == 8
+    assert pull_update(other, relay, now=200).claims == b""
+
+
+def test_arbitrary_messages_raise_nothing():
+    (node,), generator = create_nodes(1), random.Random(1)
+    for epoch in range(300):
+        fields = [
+            bytes(generator.choices([0, 0, 3, 255], k=generator.randrange(80))) for _ in range(4)
+        ]
+        node.merge_update(0, Update(epoch, *fields))
+        node.answer_digest(0, Digest(epoch, generator.randrange(2**16), fields[0], 0))
+    assert node.claimed_sectors.max() < node.grid.sector_count
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_first_goals_are_in_the_box_with_a_station_on_the_nearest_floors(seed):
+    generator = random.Random(seed)
+    shape = tuple(generator.choice([1, 2, 7, 20]) for _ in range(3))
+    replica_count = generator.choice([3, 10, 48])
+    plan = create_plan(shape, replica_count + generator.choice([1, 5, 200]), replica_count)
+    goals = plan_first_goals(plan)
+    assert goals.shape == (plan.drone_count + 1, 3)
+    assert ((goals > 0) & (goals < np.multiply(shape, (4, 4, 3)))).all()
+    floors = {plan.get_floor(z) for z in goals[1 : replica_count + 1, 2]}
+    assert floors == set(range(min(replica_count, shape[2])))

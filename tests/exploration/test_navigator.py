@@ -1,0 +1,127 @@
+"""What swarms do, flown by their own noisy frames. Every step asserts that nobody collides."""
+
+import math
+import random
+import tracemalloc
+
+import numpy as np
+import pytest
+import trimesh
+
+from tests.exploration.swarm import Swarm, create_plan, create_scenario, create_world
+from tilemesh.exploration.knowledge import Knowledge
+from tilemesh.exploration.navigator import Navigator
+from tilemesh.exploration.pilot import estimate_pilot_bytes
+from tilemesh.exploration.sectors import SEEN_OCTANTS
+from tilemesh.exploration.warm_up import load_exploration_kernels
+from tilemesh.model.kernel import ignore_operations
+from tilemesh.model.scene_model import WORKING_MEMORY_BYTES
+from tilemesh.protocol.hardware import SensorFrame
+from tilemesh.world.building import Building
+from tilemesh.world.sensor.camera import compute_rotation
+from tilemesh.world.world import plan_world
+
+TOWER = ("building.floors=6", "building.collapse=0")
+
+
+def measure_seen_shares(swarm):
+    """Return each layer's share of seen octants."""
+    counts = np.bitwise_count(swarm.knowledge.flags[:-1] & SEEN_OCTANTS)
+    return counts.reshape(swarm.knowledge.grid.shape[2], -1).mean(axis=1) / 8
+
+
+def create_two_rooms(door_x):
+    """Return closed rooms on both sides of a wall at y = 4 with a door of 0.8 x 2 m."""
+    boxes = [
+        ((0.1, 0.1, 0.1), (7.9, 7.9, 2.9)),
+        ((0, 4, 0), (door_x, 4.1, 3)),
+        ((door_x + 0.8, 4, 0), (8, 4.1, 3)),
+        ((door_x, 4, 2.1), (door_x + 0.8, 4.1, 3)),
+    ]
+    mesh = trimesh.util.concatenate([trimesh.creation.box(bounds=box) for box in boxes])
+    return Building(
+        mesh.vertices.astype(np.float32),
+        mesh.faces.astype(np.int32),
+        np.zeros((len(mesh.faces), 3), np.uint8),
+        bounds=((0, 0, 0), (8, 8, 3)),
+        floor_levels_m=(0,),
+        entrance=(1, 1, 1.25),
+    )
+
+
+@pytest.mark.parametrize("door_x", [2.0, 4.07, 6.13])
+def test_one_scout_finds_and_passes_a_door(door_x):
+    swarm = Swarm(plan_world(create_scenario("swarm.drones=4"), create_two_rooms(door_x)))
+    swarm.run_until(lambda: swarm.get_position(4)[1] > 4.3, timeout_s=60)
+
+
+def test_survivor_explores_the_lost_scouts_floors_without_the_tablet_and_lands():
+    swarm = Swarm(create_world("building.collapse=0"))
+    swarm.run_until(lambda: swarm.t >= 5, timeout_s=5)
+    del swarm.navigators[4], swarm.navigators[5]
+    swarm.has_tablet = False
+    swarm.run_until(swarm.is_at_rest, timeout_s=400)
+    assert measure_seen_shares(swarm).min() > 0.85
+
+
+def test_scouts_become_relays_where_replicas_are_too_few():
+    swarm = Swarm(create_world(*TOWER, "swarm.drones=9"))
+
+    def has_top_floor_uplink():
+        return any(
+            links.uplink and swarm.get_position(n)[2] > 15 for n, links in swarm.links.items()
+        )
+
+    swarm.run_until(has_top_floor_uplink, timeout_s=200)
+
+
+def test_survivors_bridge_two_lost_floors():
+    swarm = Swarm(create_world(*TOWER, "swarm.drones=14", "swarm.replicas=6"))
+    swarm.run_until(lambda: not swarm.navigators[1].is_flying, timeout_s=150)
+    for node_id in [n for n in swarm.navigators if 6 < swarm.get_position(n)[2] < 12]:
+        del swarm.navigators[node_id]
+    swarm.run_until(lambda: swarm.links[1].uplink is None, timeout_s=1)
+    swarm.run_until(lambda: all(swarm.links[n].uplink for n in swarm.navigators), timeout_s=90)
+
+
+def test_scout_out_of_range_returns_before_its_battery_is_empty():
+    swarm = Swarm(
+        create_world(*TOWER, "swarm.drones=5", "swarm.flight_time_s=110", "radio.slab_penalty_m=30")
+    )
+    swarm.run_until(lambda: not swarm.links[4].neighbours, timeout_s=80)
+    swarm.run_until(swarm.is_at_rest, timeout_s=200)
+    assert swarm.links[4].neighbours
+
+
+def test_region_is_visited_again_each_time_it_is_marked():
+    swarm = Swarm(create_world("building.floors=2"))
+    position = (14, 6, 4.8)
+    for epoch in (1, 2):
+        swarm.run_until(swarm.is_at_rest, timeout_s=200)
+        sector = swarm.knowledge.grid.find_sector(position)
+        swarm.knowledge.set_priority_region(epoch, [sector])
+        swarm.run_until(lambda: not swarm.is_at_rest(), timeout_s=1)
+        swarm.run_until(swarm.is_at_rest, timeout_s=60)
+        assert int(swarm.knowledge.flags[sector] & SEEN_OCTANTS).bit_count() >= 6
+
+
+def test_memory_is_within_its_account_in_the_largest_box():
+    load_exploration_kernels()
+    plan = create_plan((32, 32, 12), 1000, 200)
+    Knowledge(plan, ignore_operations)  # The first goals are computed before the launch.
+    images = np.full((48, 64), np.inf, np.float32), np.zeros((48, 64, 3), np.uint8)
+    tracemalloc.start()
+    knowledge = Knowledge(plan, ignore_operations)
+    navigator = Navigator(
+        1000, plan, knowledge, random.Random(1), ignore_operations, 0, plan.entrance, False
+    )
+    for index in range(60):
+        pose = (
+            np.array([2 + index / 3, 2 + index / 3, 1 + index / 9]),
+            compute_rotation(index * math.pi / 2),
+        )
+        navigator.handle_frame(index / 2, SensorFrame(*images, *pose, (32, 32, 31.5, 23.5), 6))
+    held_bytes, peak_bytes = tracemalloc.get_traced_memory()
+    tracemalloc.stop()
+    assert 0.9 < held_bytes / (knowledge.nbytes + estimate_pilot_bytes(knowledge.grid)) <= 1
+    assert peak_bytes - held_bytes <= WORKING_MEMORY_BYTES
