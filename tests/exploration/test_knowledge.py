@@ -78,7 +78,7 @@ def test_arbitrary_messages_raise_nothing():
     (node,), generator = create_nodes(1), random.Random(1)
     for epoch in range(300):
         fields = [
-            bytes(generator.choices([0, 0, 3, 255], k=generator.randrange(80))) for _ in range(4)
+            bytes(generator.choices([0, 0, 3, 255], k=generator.randrange(80))) for _ in range(5)
         ]
         node.merge_update(0, Update(epoch, *fields))
         node.answer_digest(0, Digest(epoch, generator.randrange(2**16), fields[0], 0))

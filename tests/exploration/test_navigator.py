@@ -56,7 +56,7 @@ def test_one_scout_finds_and_passes_a_door(door_x):
 
 
 def test_survivor_explores_the_lost_scouts_floors_without_the_tablet_and_lands():
-    swarm = Swarm(create_world("building.collapse=0"))
+    swarm = Swarm(create_world("building.collapse=0", "building.floors=2"))
     swarm.run_until(lambda: swarm.t >= 5, timeout_s=5)
     del swarm.navigators[4], swarm.navigators[5]
     swarm.has_tablet = False

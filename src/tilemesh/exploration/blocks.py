@@ -9,8 +9,8 @@ from typing import Final
 
 import numpy as np
 
-from tilemesh.exploration.kernel import Index, compile_kernel
-from tilemesh.model.kernel import Integers
+from tilemesh.exploration.arrays import Index
+from tilemesh.model.kernel import Integers, compile_kernel
 
 FREE: Final = 0
 OCCUPIED: Final = 1

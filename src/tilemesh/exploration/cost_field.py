@@ -11,9 +11,9 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from tilemesh.exploration.kernel import Flags, Index, compile_kernel
-from tilemesh.exploration.sectors import CLOSED, OPEN, SectorGrid, split_sector
-from tilemesh.model.kernel import ChargeOperations, Floats
+from tilemesh.exploration.arrays import Flags, Index, Mask
+from tilemesh.exploration.sectors import CLOSED, OPEN, SectorGrid, hash_region, split_sector
+from tilemesh.model.kernel import ChargeOperations, Floats, compile_kernel
 
 _UNKNOWN_FACTOR: Final = 1.1
 _LIKELY_WALL_COST: Final = 200.0
@@ -35,6 +35,8 @@ _CLIMB_FACTOR: Final = 2.2
 
 class _StepCosts(NamedTuple):
     climb_factor: float
+    salt: int
+    """Varies `hole_search` by region, so that drones search in different places."""
     hole_search: float
     shaft_search: float
     """For an unknown slab above or below an opening, since stairs and shafts continue."""
@@ -42,12 +44,13 @@ class _StepCosts(NamedTuple):
 
 class CostField:
     def __init__(
-        self, grid: SectorGrid, flags: Flags, source: int, charge: ChargeOperations
+        self, grid: SectorGrid, flags: Flags, source: int, salt: int, charge: ChargeOperations
     ) -> None:
         self._grid, self._flags, self._charge, self.source = grid, flags, charge, source
         search_cost = _HOLE_SEARCH_COST / _measure_open_share(grid, flags) ** 1.3
         self._step_costs = _StepCosts(
             _CLIMB_FACTOR,
+            salt,
             min(search_cost, _MAX_HOLE_SEARCH_COST),
             min(_SHAFT_SHARE * search_cost, _MAX_SHAFT_COST),
         )
@@ -115,7 +118,11 @@ def _march(
                     cost = _LIKELY_WALL_COST if is_likely_wall else grid.side * _UNKNOWN_FACTOR
                     cost = _CLOSED_WALL_COST if value & CLOSED << axis else cost
                     edge_costs[sector, axis] = grid.side if value & OPEN << axis else cost
-                cost = steps.hole_search if grid.has_slab[z] else 2.0
+                cost = (
+                    steps.hole_search * (0.7 + 0.6 * hash_region(x, y, z, steps.salt))
+                    if grid.has_slab[z]
+                    else 2.0
+                )
                 if (flags[sector + area * below] | flags[sector + area * above]) & OPEN << 2:
                     cost = min(cost, steps.shaft_search)
                 cost = _CLOSED_SLAB_COST if value & CLOSED << 2 else cost
@@ -130,7 +137,7 @@ def _march(
 
 @compile_kernel
 def _expand_front(
-    shape: Index, edge_costs: Flags, is_pending: np.ndarray, queue: list[int], costs: Floats
+    shape: Index, edge_costs: Flags, is_pending: Mask, queue: list[int], costs: Floats
 ) -> int:
     strides = (1, shape[0], shape[0] * shape[1])
     is_final, final_count = np.zeros(len(costs), np.bool_), 0

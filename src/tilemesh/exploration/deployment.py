@@ -9,7 +9,7 @@ from typing import Final
 
 import numpy as np
 
-from tilemesh.exploration.kernel import Doubles, Flags
+from tilemesh.exploration.arrays import Doubles, Flags
 from tilemesh.exploration.sectors import create_sector_grid
 from tilemesh.protocol.geometry import Vector
 from tilemesh.protocol.mission import MissionPlan

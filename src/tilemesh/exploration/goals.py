@@ -5,16 +5,17 @@ from typing import Final
 
 import numpy as np
 
+from tilemesh.exploration.arrays import Flags
 from tilemesh.exploration.blocks import count_bits
-from tilemesh.exploration.kernel import Flags, compile_kernel
 from tilemesh.exploration.sectors import (
     ABANDONED,
     COMPLETE,
     SEEN_OCTANTS,
     SectorGrid,
+    hash_region,
     split_sector,
 )
-from tilemesh.model.kernel import Floats
+from tilemesh.model.kernel import Floats, compile_kernel
 
 SECTOR_OPERATIONS: Final = 40
 CLAIM_OPERATIONS: Final = 400
@@ -79,8 +80,7 @@ def select_goal(
             for x in range(max(column - 1, 0), min(column + 2, width)):
                 other = x + width * (y + depth * layer)
                 work += values[other] * _measure_work(flags[other] + 0)
-        region = (column // 3 + 61 * (row // 3) + 3721 * layer + 1) * salt
-        noise = ((region ^ region >> 15) * 0x2C1B3C6D >> 16 & 255) / 255
+        noise = hash_region(column, row, layer, salt)
         score = math.sqrt(work * own_work) * (1 + 0.5 * noise) / (costs[sector] + fixed_cost)
         if score > best_score:
             best, best_score = sector, score

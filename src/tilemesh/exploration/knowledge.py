@@ -13,8 +13,8 @@ from typing import Annotated, Final
 import msgspec
 import numpy as np
 
+from tilemesh.exploration.arrays import Doubles, Flags, Mask
 from tilemesh.exploration.deployment import estimate_flight_s, plan_first_claims, plan_first_goals
-from tilemesh.exploration.kernel import Doubles, Flags
 from tilemesh.exploration.sectors import COMPLETE, OPEN, create_sector_grid
 from tilemesh.model.kernel import Bytes, ChargeOperations, Integers
 from tilemesh.protocol.messages import Payload
@@ -28,6 +28,8 @@ _LAYER_DISTANCE: Final = 3.0
 """In sector widths, for the relevance of another layer."""
 _MAX_PAGE_COUNT: Final = 4
 _MAX_CLAIM_COUNT: Final = 6
+_MAX_OPENING_COUNT: Final = 32
+_RARE_OPENING_SHARE: Final = 0.12
 _MIN_VERSION_GAIN: Final = 3
 _PAGE_OPERATIONS: Final = 100
 
@@ -53,6 +55,8 @@ class Update(msgspec.Struct, frozen=True, array_like=True):
     """The scout, its sector, and the mission time at which the claim expires."""
     complete_pages: Payload = b""
     """A bit set."""
+    openings: Payload = b""
+    """A sector with a way to the layer above, where such ways are rare."""
     priority: Payload | None = None
     """The page, and a bit set of its sectors in the priority region of `epoch`."""
 
@@ -143,6 +147,7 @@ class Knowledge:
             self._encode_pages(pages),
             self._encode_claims(_select_largest(-distances, is_announced, _MAX_CLAIM_COUNT)),
             np.packbits(is_complete).tobytes() if has_news else b"",
+            self._encode_openings(digest.focus) if digest.versions else b"",
         )
 
     def merge_update(self, now: float, update: Update) -> None:
@@ -161,6 +166,7 @@ class Knowledge:
             pages = np.flatnonzero(np.unpackbits(bits, count=self._page_count))
             self.flags[self._page_sectors[pages]] |= COMPLETE
             self._shared_versions[pages] = _compute_versions(self.flags[self._page_sectors[pages]])
+        self.flags[_decode_rows(update.openings, 1, self.grid.sector_count)] |= OPEN << 2
         if update.epoch < self.epoch:
             self.flags[self.is_priority] = priority_flags
         for scout, sector, expiry_s in _decode_rows(update.claims, 3, len(self.claimed_sectors)):
@@ -188,6 +194,14 @@ class Knowledge:
     def _encode_pages(self, pages: Integers) -> bytes:
         return _encode_rows(pages, self.flags[self._page_sectors[pages]])
 
+    def _encode_openings(self, focus: int) -> bytes:
+        """Encode the ways out of the layer of `focus`, however far they are from it."""
+        area, layer = self.grid.shape[0] * self.grid.shape[1], self.grid.get_layer(focus)
+        start = max(layer - 1, 0) * area
+        sectors = start + np.flatnonzero(self.flags[start : (layer + 1) * area] & OPEN << 2)
+        is_rare = len(sectors) <= min(_MAX_OPENING_COUNT, _RARE_OPENING_SHARE * area)
+        return _encode_rows(sectors) if is_rare else b""
+
     def _encode_claims(self, scouts: Integers) -> bytes:
         return _encode_rows(scouts, self.claimed_sectors[scouts], self.claim_expiry_s[scouts])
 
@@ -198,7 +212,7 @@ def _compute_versions(page_flags: Flags) -> Bytes:
     return np.asarray(np.minimum(counts.sum(axis=1), 255), np.uint8)
 
 
-def _select_largest(scores: Doubles | Integers, is_eligible: np.ndarray, count: int) -> Integers:
+def _select_largest(scores: Doubles | Integers, is_eligible: Mask, count: int) -> Integers:
     indices = np.flatnonzero(is_eligible)
     return indices[np.argsort(-scores[indices], kind="stable")[:count]]
 

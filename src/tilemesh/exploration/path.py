@@ -5,6 +5,7 @@ from typing import Final
 
 import numpy as np
 
+from tilemesh.exploration.arrays import Doubles
 from tilemesh.exploration.blocks import (
     FREE,
     OCCUPIED,
@@ -13,11 +14,10 @@ from tilemesh.exploration.blocks import (
     get_box_mask,
     get_slot,
 )
-from tilemesh.exploration.kernel import Doubles, compile_kernel
 from tilemesh.exploration.reachability import find_nearest_vertex
 from tilemesh.exploration.voxel_map import VoxelMap
 from tilemesh.exploration.voxel_search import UNREACHED, compute_path_forest
-from tilemesh.model.kernel import Bytes, ChargeOperations, Integers, Records
+from tilemesh.model.kernel import Bytes, ChargeOperations, Integers, Records, compile_kernel
 from tilemesh.protocol.geometry import Vector
 
 _MIN_CLEARANCE: Final = 0.9

@@ -55,6 +55,7 @@ class Pilot:
         # Each drone has its own lattice, so a gap that is too narrow in one is open in another.
         x, y, z = (o - generator.random() * self._grid.voxel_m for o in self._grid.origin_m)
         self.voxels = VoxelMap((x, y, z), self._grid.voxel_m, charge)
+        self._salt = generator.getrandbits(20)
         self._path: Path | None = None
         self._plan_s = self._unenclosed_s = self._field_s = -math.inf
         self._field: CostField | None = None
@@ -102,7 +103,7 @@ class Pilot:
         voxels = self.voxels
         field, sector = self._field, self.sector
         if field is None or field.source != goal or now >= self._field_s + _FIELD_INTERVAL_S:
-            field = CostField(self._grid, self._knowledge.flags, goal, self._charge)
+            field = CostField(self._grid, self._knowledge.flags, goal, self._salt, self._charge)
             self._field, self._field_s = field, now
         else:
             field.refresh_around(sector)

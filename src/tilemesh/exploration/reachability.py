@@ -10,6 +10,7 @@ from typing import Final
 
 import numpy as np
 
+from tilemesh.exploration.arrays import Index
 from tilemesh.exploration.blocks import (
     BLOCK_COUNT,
     FREE,
@@ -20,8 +21,7 @@ from tilemesh.exploration.blocks import (
     shift_down,
     shift_up,
 )
-from tilemesh.exploration.kernel import Index, compile_kernel
-from tilemesh.model.kernel import Integers, Record, Records
+from tilemesh.model.kernel import Integers, Record, Records, compile_kernel
 from tilemesh.protocol.geometry import Vector
 
 NODE_OPERATIONS: Final = 700

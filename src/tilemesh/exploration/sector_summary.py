@@ -2,6 +2,7 @@
 
 from typing import Final
 
+from tilemesh.exploration.arrays import Flags, Index
 from tilemesh.exploration.blocks import (
     FREE,
     OCCUPIED,
@@ -12,7 +13,6 @@ from tilemesh.exploration.blocks import (
     shift_down,
     shift_up,
 )
-from tilemesh.exploration.kernel import Flags, Index, compile_kernel
 from tilemesh.exploration.sectors import (
     ABANDONED,
     CLOSED,
@@ -23,7 +23,7 @@ from tilemesh.exploration.sectors import (
     SectorGrid,
     get_sector,
 )
-from tilemesh.model.kernel import Integers
+from tilemesh.model.kernel import Integers, compile_kernel
 from tilemesh.protocol.geometry import Vector
 
 _REACH: Final = (56, 56, 27)

@@ -12,8 +12,8 @@ from typing import Final, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from tilemesh.exploration.kernel import Index, compile_kernel
-from tilemesh.model.kernel import Integers
+from tilemesh.exploration.arrays import Index
+from tilemesh.model.kernel import Integers, compile_kernel
 from tilemesh.protocol.geometry import Vector
 from tilemesh.protocol.mission import MissionPlan
 
@@ -124,3 +124,10 @@ def get_sector(grid: SectorGrid, x: int, y: int, z: int) -> int:
 def split_sector(shape: Index, sector: int) -> Index:
     """Return the column, the row and the layer of `sector`."""
     return sector % shape[0], sector // shape[0] % shape[1], sector // (shape[0] * shape[1])
+
+
+@compile_kernel
+def hash_region(column: int, row: int, layer: int, salt: int) -> float:
+    """Return a pseudo-random number from 0 to 1 that is equal for 3 x 3 sectors."""
+    region = (column // 3 + 61 * (row // 3) + 3721 * layer + 1) * salt
+    return ((region ^ region >> 15) * 0x2C1B3C6D >> 16 & 255) / 255

@@ -151,7 +151,7 @@ class Survey:
 
     def _select_goal(self, pilot: Pilot, now: float) -> None:
         grid, flags, sector = self._grid, self._knowledge.flags, pilot.sector
-        costs = CostField(grid, flags, sector, self._charge).costs
+        costs = CostField(grid, flags, sector, 0, self._charge).costs
         self._charge(goals.SECTOR_OPERATIONS * len(costs))
         values = self._compute_values(now, sector, _FOREIGN_VALUE**3)
         values[self._failed_goals] = 0

@@ -9,6 +9,7 @@ from typing import Final
 
 import numpy as np
 
+from tilemesh.exploration.arrays import Doubles
 from tilemesh.exploration.blocks import (
     BLOCK_COUNT,
     FREE,
@@ -18,21 +19,20 @@ from tilemesh.exploration.blocks import (
     get_bit,
     get_slot,
 )
-from tilemesh.exploration.kernel import Doubles, compile_kernel
-from tilemesh.model.kernel import Bytes, ChargeOperations, Floats, Integers
+from tilemesh.model.kernel import Bytes, ChargeOperations, Floats, Integers, compile_kernel
 from tilemesh.protocol.geometry import Vector
 from tilemesh.protocol.hardware import SensorFrame
 
 MAP_BYTES: Final = 17 * BLOCK_COUNT
 MAX_RANGE: Final = 44.0
-_CLEARING_RANGE: Final = 14.0
+_NEAR_RANGE: Final = 14.0
 _BORDER_MARGIN: Final = 0.35
 """A free voxel is this far inside the top and bottom of the view, where a surface may graze it."""
 _DEPTH_MARGIN: Final = 0.015
 """A free voxel lies this share of its depth, and half a voxel, in front of the readings."""
 _SUPPORT_PIXELS: Final = 2.5
 """Two adjacent readings agree if they differ by at most this many pixel widths."""
-_PIXEL_OPERATIONS: Final = 60
+_PIXEL_OPERATIONS: Final = 110
 _BLOCK_OPERATIONS: Final = 25
 _VOXEL_OPERATIONS: Final = 22
 
@@ -59,9 +59,13 @@ class VoxelMap:
         raw_depth = frame.depth / np.float32(self._voxel_m)
         depth = _filter_depth(raw_depth, _SUPPORT_PIXELS / frame.intrinsics[0])
         camera = np.ascontiguousarray(frame.rotation), np.array(frame.intrinsics, np.float32)
+        eroded_depth = _erode_depth(depth)
+        free_depths = (
+            np.array([eroded_depth, _erode_depth(eroded_depth)]) * (1 - _DEPTH_MARGIN) - 0.5
+        )
         max_range = min(frame.range_m / self._voxel_m, MAX_RANGE)
         operation_count = _mark_free(
-            self.window, raw_depth, _compute_free_depths(depth), self.point, *camera, max_range
+            self.window, raw_depth, free_depths, self.point, *camera, max_range
         )
         _mark_occupied(self.window, depth, self.point, *camera)
         _count_visit(self.visit_counts, self.point)
@@ -126,8 +130,8 @@ def _filter_depth(depth: Floats, tolerance: float) -> Floats:
 
 
 @compile_kernel
-def _compute_free_depths(depth: Floats) -> Floats:
-    """Return the depth up to which voxels are free, from the 3 x 3 readings around each pixel."""
+def _erode_depth(depth: Floats) -> Floats:
+    """Return the least of the 3 x 3 readings around each pixel, or 0 if there is none."""
     padded, limits = _pad_image(depth), np.zeros(depth.shape, np.float32)
     for row in range(depth.shape[0]):
         for column in range(depth.shape[1]):
@@ -136,7 +140,7 @@ def _compute_free_depths(depth: Floats) -> Floats:
                 for j in range(3):
                     value = padded[row + i, column + j]
                     least, largest = min(least, value if value else least), max(largest, value)
-            limits[row, column] = min(least, largest) * (1 - _DEPTH_MARGIN) - 0.5
+            limits[row, column] = min(least, largest)
     return limits
 
 
@@ -175,8 +179,9 @@ def _mark_free(
 ) -> int:
     """Project the blocks that are not yet free into the image; return the operation count.
 
-    An unknown voxel becomes free if its centre is visible. An occupied one must be near, and wholly
-    in front of the unfiltered `depth`, since a thin object falls between distant pixels.
+    An unknown voxel becomes free if its centre is in front of `free_depths`, whose second image has
+    a wider margin in pixels, for near voxels. An occupied one must be near, and wholly in front of
+    the unfiltered `depth`, since a thin object falls between distant pixels.
     """
     height, width = depth.shape
     fx, fy, cx, cy = intrinsics[0], intrinsics[1], intrinsics[2], intrinsics[3]
@@ -225,9 +230,13 @@ def _mark_free(
                     rows[bit], columns[bit] = (row, column) if is_visible else (half, half)
                 visible, occupied = 0, window[slot, OCCUPIED]
                 for bit in range(64):
-                    pixel = np.uint32(rows[bit] + half), np.uint32(columns[bit] + half)
+                    pixel = (
+                        np.uint32(depths[bit] < _NEAR_RANGE),
+                        np.uint32(rows[bit] + half),
+                        np.uint32(columns[bit] + half),
+                    )
                     visible |= int(depths[bit] < free_depths[pixel]) << bit
-                doubtful = visible & occupied if forward < _CLEARING_RANGE else 0
+                doubtful = visible & occupied if forward < _NEAR_RANGE else 0
                 while doubtful:
                     bit = count_bits((doubtful & -doubtful) - 1)
                     doubtful &= doubtful - 1
