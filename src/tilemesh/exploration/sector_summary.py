@@ -132,11 +132,10 @@ def _summarize_faces(
     window: Integers, point: Vector, grid: SectorGrid, index: Index, value: int
 ) -> tuple[int, int]:
     """Test the space from the sector's middle to each next one's, where any wall between lies."""
-    block_count = 10
-    start = _get_corner(grid, 2 * index[0], 2 * index[1], 2 * index[2] + 2)
-    x, y, z = _get_corner(grid, 2 * index[0] + 2, 2 * index[1] + 2, 2 * index[2] + 2)
-    if _is_in_window(point, start, (x, y, z + 1)):  # Stairs cross this plane, but block all lines.
-        value |= (_classify_face(window, start, (x, y, z + 1), len(index) - 1) & OPEN) << 2
+    x, y, z = _get_corner(grid, 2 * index[0], 2 * index[1], 2 * index[2] + 2)
+    start, stop, block_count = (x, y, z - 1), (x + grid.side, y + grid.side, z + 2), 20
+    if _is_in_window(point, start, stop):  # Stairs cross the level, but block the longer lines.
+        value |= (_classify_face(window, start, stop, len(index) - 1) & OPEN) << 2
     for axis in range(3):
         if value & (OPEN | CLOSED) << axis or index[axis] + 1 == grid.shape[axis]:
             continue

@@ -60,9 +60,9 @@ class VoxelMap:
         depth = _filter_depth(raw_depth, _SUPPORT_PIXELS / frame.intrinsics[0])
         camera = np.ascontiguousarray(frame.rotation), np.array(frame.intrinsics, np.float32)
         eroded_depth = _erode_depth(depth)
-        free_depths = (
-            np.array([eroded_depth, _erode_depth(eroded_depth)]) * (1 - _DEPTH_MARGIN) - 0.5
-        )
+        free_depths = np.array([eroded_depth, _erode_depth(eroded_depth)])
+        free_depths *= 1 - _DEPTH_MARGIN
+        free_depths -= 0.5
         max_range = min(frame.range_m / self._voxel_m, MAX_RANGE)
         operation_count = _mark_free(
             self.window, raw_depth, free_depths, self.point, *camera, max_range
