@@ -59,11 +59,9 @@ def test_frame_as_a_payload_is_neither_applied_nor_stored(start_swarm):
     delta_id = replace(submit.message.delta_id, sequence=10**6)
     view = replace(feed.message.views[0], version=10**6, data=pixels, reference=None)
     swarm.inject(feed.source, TABLET_ID, replace(feed.message, views=(view,)))
-    swarm.inject(
-        submit.source,
-        submit.destination,
-        replace(submit.message, delta_id=delta_id, payload=pixels),
-    )
+    forged = replace(submit.message, delta_id=delta_id, payload=pixels)
+    for replica_id in swarm.replica_ids:  # The shard may have a new leader.
+        swarm.inject(submit.source, replica_id, forged)
     swarm.drain()
     outcomes = [e.message for e in swarm.list_deliveries(Outcome)]
     assert {o.status for o in outcomes if o.delta_id == delta_id} == {Status.MALFORMED}
