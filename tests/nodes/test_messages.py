@@ -1,10 +1,12 @@
 import random
 import typing
+from unittest.mock import patch
 
 import msgspec
 import pytest
 from msgspec import inspect
 
+from tilemesh.nodes.batching_mesh import BatchingMesh
 from tilemesh.nodes.feed_messages import FeedViews
 from tilemesh.nodes.mesh_node import _DECODER
 from tilemesh.protocol.messages import MAX_PAYLOAD_BYTES, Outcome, Status, Submit
@@ -60,10 +62,14 @@ def test_frame_as_a_payload_is_neither_applied_nor_stored(start_swarm):
     view = replace(feed.message.views[0], version=10**6, data=pixels, reference=None)
     swarm.inject(feed.source, TABLET_ID, replace(feed.message, views=(view,)))
     forged = replace(submit.message, delta_id=delta_id, payload=pixels)
-    for replica_id in swarm.replica_ids:  # The shard may have a new leader.
-        swarm.inject(submit.source, replica_id, forged)
+    # The shard may have a new leader, which has no route to the scout.
+    with patch.object(BatchingMesh, "send", autospec=True, side_effect=BatchingMesh.send) as send:
+        for replica_id in swarm.replica_ids:
+            swarm.inject(submit.source, replica_id, forged)
+        swarm.run_for(5)
     swarm.drain()
-    outcomes = [e.message for e in swarm.list_deliveries(Outcome)]
+    messages = (_DECODER.decode(call.args[3]) for call in send.mock_calls)
+    outcomes = [message for message in messages if isinstance(message, Outcome)]
     assert {o.status for o in outcomes if o.delta_id == delta_id} == {Status.MALFORMED}
     assert (swarm.read_tiles(), swarm.read_tablet_views()) == (tiles, stored)
 
