@@ -16,7 +16,7 @@ from tilemesh.protocol.hardware import TrafficClass
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.replication.admission.grants import REDUNDANT_PRIORITY
 
-_FLUSH_THRESHOLD_M2_S: Final = 1.0
+_FLUSH_THRESHOLD_M2_S: Final = 0.5
 """Per tile that a replica's radio must serve, at 250 kbit/s: small sites have air time to spare."""
 _MIN_FLUSH_THRESHOLD_M2_S: Final = 2.0
 _BATCH_THRESHOLD_FACTOR: Final = 1.5
@@ -25,8 +25,8 @@ _MAX_THRESHOLD_FACTOR: Final = 8.0
 _SETTLE_S: Final = 1.5
 _SETTLED_DISCOUNT: Final = 5.0
 """Waiting saves no write once the tile has stopped growing."""
-_SHORT_WAIT_S: Final = 15.0
-"""Longer waits are stretched. Such small areas are 40% of all reads and 4% of the surface."""
+_SHORT_WAIT_S: Final = 10.0
+"""Longer waits are stretched: areas that small cause many reads and add little surface."""
 _MAX_WAIT_S: Final = 240.0
 _PIGGYBACK_SHARE: Final = 0.6
 """A tile that has waited this share of its time joins a batch that leaves anyway."""
