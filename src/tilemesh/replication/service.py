@@ -163,7 +163,8 @@ class ReplicationService:
         if shard := self._shards.get(shard_id):
             return shard.create_redirect(self._now)
         members = self._context.placement.members[shard_id]
-        return Redirect(shard_id, members[0], members)
+        is_reachable = self._context.mesh.estimate_cost(members[0]) < math.inf
+        return Redirect(shard_id, members[0] if is_reachable else None, members)
 
     def get_tile_version(self, tile: int) -> int:
         return self._tiles.versions[tile]

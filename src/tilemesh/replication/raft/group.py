@@ -103,6 +103,11 @@ class Group:
         if self.follower and self.is_member:
             self.follower.has_waiting_client = True
             self._watch_leader(now, self.follower)
+        elif self.follower:
+            if self._host.peers.is_missing(now, self.follower.leader, is_witness=True):
+                self._clear_role(now, 0)
+        elif not self.leader and now >= self._probe_s:
+            self._search_leader(now)  # A former voter's redirects lead nowhere otherwise.
 
     def handle_message(self, now: float, source: int, message: GroupMessage) -> None:
         is_pre_vote = isinstance(message, VoteRequest | Vote) and message.is_pre_vote
@@ -128,6 +133,11 @@ class Group:
                 self._store_configuration(now, message.configuration)
                 if is_current:
                     self._drop_leader(now, source)
+                if (
+                    message.configuration.version < self.log.configuration.version
+                    and not self.leader
+                ):
+                    self._send_state(source)  # It may not know that it is the member to elect.
             case TransferLeadership() if is_current and self.is_connected(now):
                 if not self.log.has_backlog:
                     self._start_election(now, is_pre_vote=False)

@@ -280,11 +280,13 @@ class Leader:
             self._successor = None
 
     def _release_batch(self, now: float) -> float:
-        """Frames cost more than entries do, so a busier radio collects a batch for longer."""
+        """Frames are dear, so a busy radio or an uncommitted batch delays the next."""
         needed_round = self._confirmations[-1].round if self._confirmations else 0
         if self._released_index == self._log.last_index and self._released_round >= needed_round:
             return math.inf
-        release_s = self._released_s + _MAX_BATCH_INTERVAL_S * self._host.mesh.get_load()
+        is_waiting = self._log.commit_index < self._released_index
+        share = 1.0 if is_waiting else self._host.mesh.get_load()
+        release_s = self._released_s + _MAX_BATCH_INTERVAL_S * share
         if now < release_s:
             return release_s
         self._released_index, self._released_round = self._log.last_index, needed_round
