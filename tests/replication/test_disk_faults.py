@@ -5,7 +5,7 @@ from unittest import mock
 import pytest
 
 from tests.replication.clients import Client, Writer, create_read, create_submit
-from tests.replication.cluster import start_cluster
+from tests.replication.cluster import Cluster, start_cluster
 from tests.replication.fakes import FakeDisk, FakeState, create_plan, flip_bit
 from tilemesh.evaluation.audit.replica_logs import read_replica_logs
 from tilemesh.protocol.messages import Outcome, ReadReply, Status
@@ -207,3 +207,20 @@ def test_database_in_wal_mode_is_erased_at_any_page_size(tmp_path, page_bytes):
         store.erase_database(database)
         assert not store.is_initialized(database)
         assert store.is_structure_intact(database)
+
+
+@pytest.mark.parametrize("term", [0, 1], ids=["unused", "used"])
+def test_released_disk_is_upgraded_before_launch_and_left_alone_afterwards(term):
+    cluster = Cluster(create_plan())
+    for replica in cluster.replicas.values():
+        store.SHARDS.write(replica.disk.database, 0, 0, (term, False, 0, 0, 0))
+        replica.disk.database.execute("PRAGMA user_version = 2")
+        replica.disk.database.execute("PRAGMA application_id = 0")
+        replica.disk.sync()
+    image = cluster.replicas[1].disk.create_image()
+    if term:
+        with pytest.raises(ValueError, match="finish this mission with the release that began it"):
+            cluster.start_replica(1)
+        assert cluster.replicas[1].disk.create_image() == image
+    else:
+        cluster.start_all().run_until(cluster.is_healed, 2)

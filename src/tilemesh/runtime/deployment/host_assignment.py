@@ -2,9 +2,14 @@
 
 from collections import Counter
 from collections.abc import Sequence
+from itertools import permutations
+from typing import Final
 
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.replication.sharding.placement import plan_shards
+
+_MEMBER_WEIGHT: Final = 1000
+"""Separating two members outranks separating any number of witnesses."""
 
 
 def assign_hosts(plan: MissionPlan, host_count: int) -> list[int]:
@@ -29,17 +34,20 @@ def list_colocated_shards(plan: MissionPlan, node_hosts: Sequence[int]) -> list[
 
 def _color_replicas(plan: MissionPlan, host_count: int) -> dict[int, int]:
     """Colour the graph of replicas that share a shard, the most constrained replica first."""
-    peers: dict[int, set[int]] = {replica: set() for replica in range(1, plan.replica_count + 1)}
-    for members in plan_shards(plan).members:
-        for member in members:
-            peers[member] |= set(members) - {member}
+    placement = plan_shards(plan)
+    peers: dict[int, Counter[int]] = {r: Counter() for r in range(1, plan.replica_count + 1)}
+    for members, witnesses in zip(placement.members, placement.witnesses, strict=True):
+        for first, second in permutations(members + witnesses, 2):
+            peers[first][second] += _MEMBER_WEIGHT if {first, second} <= set(members) else 1
     hosts: dict[int, int] = {}
     while len(hosts) < len(peers):
         replica = max(
             peers.keys() - hosts.keys(),
-            key=lambda r: (len({hosts[p] for p in peers[r] if p in hosts}), len(peers[r]), -r),
+            key=lambda r: (sum(peers[r][peer] for peer in peers[r].keys() & hosts.keys()), -r),
         )
-        conflict_counts = Counter(hosts[peer] for peer in peers[replica] if peer in hosts)
+        conflict_counts: Counter[int] = Counter()
+        for peer, host in hosts.items():
+            conflict_counts[host] += peers[replica][peer]
         loads = Counter([0, *hosts.values()])
         hosts[replica] = min(range(host_count), key=lambda h: (conflict_counts[h], loads[h]))
     return dict(sorted(hosts.items()))
