@@ -23,6 +23,8 @@ from tilemesh.replication.raft.progress import Role
 
 _STUCK_TIMEOUT_S: Final = 45.0
 """A replica that shows signs of life is replaced if it makes no progress for this long."""
+_STANDBY_DELAY_S: Final = 15.0
+"""The next standby's copy waits for this repair, and for others that the same loss caused."""
 _COALESCING_S: Final = 3.0
 """A change that blocks no commit waits this long for the rest of the target to be ready."""
 
@@ -39,6 +41,8 @@ class Reconfigurer:
         self._host = host
         self._log = log
         self._leader = leader
+        self._repaired_s = -math.inf
+        self._allows_standby = False
         self._stuck_s: dict[int, float] = {}
         self._lost_ids: set[int] = set()
         self._lost_s = self._changed_s = math.inf
@@ -69,6 +73,9 @@ class Reconfigurer:
         log, leader, current = self._log, self._leader, self._log.configuration
         if leader.is_configuration_pending:
             return
+        if len(current.in_sync) < MEMBER_COUNT and set(self.target.members) - set(current.members):
+            self._repaired_s = now
+        self._allows_standby = now - self._repaired_s > _STANDBY_DELAY_S
         self._assign_roles()
         unchanged = replace(current, term=log.term, sequence=current.sequence + 1)
         if current.previous_voters:  # It may be uncommitted, so its old voters must agree first.
@@ -95,7 +102,7 @@ class Reconfigurer:
         configuration, followers = self._log.configuration, self._leader.followers
         witnesses = self.target.witnesses
         roles = dict.fromkeys((*configuration.list_voter_ids(), *witnesses), Role.WITNESS)
-        if witnesses:
+        if witnesses and self._allows_standby:
             standby = max(witnesses, key=lambda w: w in followers and followers[w].match_index)
             roles[standby] = Role.STANDBY
         roles |= dict.fromkeys(configuration.members + self.target.members, Role.MEMBER)
