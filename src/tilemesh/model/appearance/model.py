@@ -10,6 +10,7 @@ from tilemesh.model.appearance.blocks import (
     NO_APPEARANCE,
     Appearance,
     align_blocks,
+    create_blocks,
     list_blocks,
     merge_blocks,
     quantize_blocks,
@@ -104,6 +105,15 @@ class AppearanceModel:
     def decode_view(self, section: bytes, view: TileView, reference: TileView | None) -> Appearance:
         """`view` holds the geometry that came with `section`."""
         return self._codec.decode(section, get_view_context(view, reference))
+
+    def measure_gain(self, view: TileView, reference: TileView | None) -> float:
+        """Return the error that a full view removes per byte: about 1 if it is worth a message."""
+        if not view.appearance.step:
+            return 0.0
+        blocks, held = view.appearance.copy_blocks(), get_view_context(view, reference).reference
+        self._charge_operations(2 * BLOCK_OPERATIONS * len(blocks))
+        held_blocks = align_blocks(held.copy_blocks(), create_blocks(blocks["site"]))
+        return selection.measure_view_gain(blocks, held_blocks, view.appearance.step)
 
     def _read_blocks(self, table: bytes, geometry: SiteCodes) -> tuple[int, Records]:
         stored = hash_table.read_table(table)

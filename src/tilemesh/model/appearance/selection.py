@@ -25,6 +25,7 @@ _FLAT_SHARE: Final = 0.2
 """Where more of the blocks are flat, the others mostly show the edges of the geometry."""
 _MARKING_VARIANCE: Final = 4000.0
 _MIN_EVIDENCE_RATIO: Final = 2
+_VIEW_BITS: Final = 300
 _BLOCK_BITS: Final = 8
 _FEATURE_BITS: Final = 4.5
 
@@ -63,3 +64,17 @@ def estimate_profits(blocks: Records, map_blocks: Records, step: int) -> Floats:
         gain += _SITE_COLOR_ERROR * TEXEL_COUNT * (map_weight == 0)
         profits[index] = gain / (_BIT_PRICE * step**2) - bit_count
     return profits
+
+
+@compile_kernel
+def measure_view_gain(blocks: Records, held_blocks: Records, step: int) -> float:
+    """Return the squared quantizer steps between two views, per feature that must be sent."""
+    energy, feature_count = 0, _VIEW_BITS / _FEATURE_BITS
+    for index, block in enumerate(blocks):
+        for entry in range(1, ENTRY_COUNT):
+            for feature in range(FEATURE_COUNT):
+                held = as_int(held_blocks[index].features[entry, feature])
+                change = block.features[entry, feature] - held
+                energy += ENTRY_AREAS[entry] * change * change
+                feature_count += change != 0
+    return energy / (TEXEL_COUNT * step**2 * feature_count)

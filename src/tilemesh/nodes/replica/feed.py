@@ -187,7 +187,7 @@ class Feed:
     def _send_batch(self, now: float, subscription: Subscription) -> bool:
         """Send at most one message, so that the radio is served in between."""
         for tile in subscription.list_unmeasured_tiles(now):
-            subscription.record_gain(now, tile, self._measure_gain(subscription, tile))
+            subscription.record_gain(now, tile, *self._measure_gains(subscription, tile))
         priority, tiles = subscription.select_tiles(now)
         coded_views, entries, message_bytes = [], {}, 0
         max_bytes = min(max(subscription.window_bytes, _MIN_BATCH_BYTES), _MAX_BATCH_BYTES)
@@ -232,13 +232,18 @@ class Feed:
         name = ViewId(held.version, state.digest, held.quality)
         return name, self._context.model.build_view(state, held.quality)
 
-    def _measure_gain(self, subscription: Subscription, tile: int) -> float:
+    def _measure_gains(self, subscription: Subscription, tile: int) -> tuple[float, float]:
+        """Return what a view would gain in geometry and in appearance."""
         state, model = self._service.load_state(tile), self._context.model
         if state is None:
-            return 0.0
+            return 0.0, 0.0
         _, reference = self._load_reference(subscription, tile)
         quality = Quality.GEOMETRY if reference is None else reference.quality
-        return model.measure_gain(model.build_view(state, quality), reference)
+        view = model.build_view(state, quality)
+        gain_m2 = model.measure_gain(view, reference)
+        if state.appearance and quality != Quality.FULL:
+            view = model.build_view(state, Quality.FULL)
+        return gain_m2, model.appearance.measure_gain(view, reference)
 
     def _encode_view(
         self, subscription: Subscription, tile: int, priority: FeedPriority

@@ -40,6 +40,8 @@ _REFINEMENT_INTERVAL_S: Final = 60.0
 _REGION_INTERVAL_S: Final = 2.0
 _QUIET_S: Final = 20.0
 """A tile that has not changed for this long is refined regardless of the interval."""
+_LARGE_COLOR_GAIN: Final = 0.9
+"""So is a tile whose appearance has gained this much."""
 _REMEASURE_INTERVAL_S: Final = 4.0
 _SMALL_GAIN_M2: Final = 1.0
 """A tile with a smaller unsent gain is compared with the held view only once per interval."""
@@ -57,6 +59,7 @@ _TILE_ROW: Final = np.dtype(
         ("is_in_flight", np.bool_),
         ("changed_s", np.float32),  # When the oldest unsent gain was applied.
         ("gain_m2", np.float32),  # NaN until the latest version is compared with the held view.
+        ("color_gain", np.float32),  # See `AppearanceModel.measure_gain`.
         ("measure_after_s", np.float32),
         ("refine_after_s", np.float32),  # 0 until a view has been sent.
     ]
@@ -137,9 +140,9 @@ class Subscription:
         for tile in filter(self.__contains__, tiles):
             self._get_row(tile)["is_priority"] = True
 
-    def record_gain(self, now: float, tile: int, gain_m2: float) -> None:
+    def record_gain(self, now: float, tile: int, gain_m2: float, color_gain: float) -> None:
         row = self._get_row(tile)
-        row["gain_m2"] = gain_m2
+        row["gain_m2"], row["color_gain"] = gain_m2, color_gain
         row["measure_after_s"] = now + (_REMEASURE_INTERVAL_S if gain_m2 < _SMALL_GAIN_M2 else 0)
 
     def record_version(self, now: float, tile: int, version: int) -> None:
@@ -154,7 +157,7 @@ class Subscription:
         self.batches[sequence] = batch
         for tile, view in batch.views.items():
             row = self._get_row(tile)
-            row["is_in_flight"], row["gain_m2"] = True, 0.0
+            row["is_in_flight"], row["gain_m2"], row["color_gain"] = True, 0.0, 0.0
             if view.name.quality == Quality.FULL:
                 interval_s = _REGION_INTERVAL_S if row["is_priority"] else _REFINEMENT_INTERVAL_S
                 row["refine_after_s"] = batch.sent_s + interval_s
@@ -190,6 +193,7 @@ class Subscription:
         is_unsent = rows["is_pending"] & ~rows["is_in_flight"]
         is_new = gains_m2 >= MIN_GAIN_M2
         is_refinable = np.minimum(rows["refine_after_s"], rows["changed_s"] + _QUIET_S) <= now
+        is_refinable |= rows["color_gain"] >= _LARGE_COLOR_GAIN
         lacks_color = rows["held_quality"] < int(Quality.FULL)
         is_priority = is_unsent & rows["is_priority"] & (is_new | is_refinable | lacks_color)
         if is_priority.any() and self._has_room(FeedPriority.PRIORITY_REGION):
@@ -204,7 +208,8 @@ class Subscription:
             return FeedPriority.REFINEMENT, []
         # A refinement can wait long in the mesh, so it carries no large gain.
         is_small = is_unsent & ~(gains_m2 >= _SMALL_GAIN_M2)
-        return FeedPriority.REFINEMENT, self._list_tiles(is_small & (is_refinable | is_due))
+        tiles = self._list_tiles(is_small & (is_refinable | is_due), -rows["color_gain"])
+        return FeedPriority.REFINEMENT, tiles
 
     def _get_row(self, tile: int) -> Any:
         return self._rows[bisect.bisect_left(self.tiles, tile)]

@@ -31,8 +31,6 @@ _REPLICA_AIR_TIME_S: Final = 1.03
 """What all views may take at the raw bit rate, in total and per replica. The second is small
 because each byte of a view costs many in deltas, their copies, hops and retransmissions."""
 _MIN_STEP: Final = 2
-_GEOMETRY_PAUSE_S: Final = 12.0
-"""A scout that has not written new surface for this long has finished its area."""
 _MAX_WAIT_S: Final = 150.0
 _TRAINING_PAUSE_S: Final = 0.03
 """Before each batch, so that the radio is served."""
@@ -144,7 +142,7 @@ class AppearanceWriter(TileWriter[_AppearanceDelta]):
         tiles = [tile for tile in self.store.list_writable_tiles() if tile not in self]
         self._wait_start_s = min(self._wait_start_s, now) if tiles else math.inf
         is_overdue = self.store.is_nearly_full or now - self._wait_start_s >= _MAX_WAIT_S
-        is_due = is_overdue or now - self._geometry.new_surface_s > _GEOMETRY_PAUSE_S
+        is_due = is_overdue or now > self._geometry.discovery_end_s
         is_due = is_due and not self._geometry.count_active_writes(WriteClass.BACKLOG)
         free_counts: dict[tuple[int, WriteClass], int] = {}
         for tile in tiles if is_due else filter(self._is_urgent, tiles):

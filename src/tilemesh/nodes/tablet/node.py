@@ -34,7 +34,7 @@ _TICK_S: Final = 0.25
 _STATUS_INTERVAL_S: Final = 1.0
 _DRAINED_AFTER_S: Final = 15.0
 _GEOMETRY_RATE_WINDOW_S: Final = 8.0
-_REFINEMENT_LOAD_LIMIT: Final = 0.03
+_REFINEMENT_LOAD_LIMIT: Final = 0.06
 """Refinements pause while geometry views take more than this share of the bit rate."""
 
 
