@@ -32,7 +32,11 @@ class CorrectedPlatform:
         """Also renews the waypoint, whose odometry coordinates move with the correction."""
         if self.localizer is None:
             self.localizer = Localizer(
-                self._plan.grid, self._plan.floor_levels_m, self._flown_s, self.charge_operations
+                self._plan.grid,
+                self._plan.floor_levels_m,
+                self._plan.navigation.speed_m_s,
+                self._flown_s,
+                self.charge_operations,
             )
         was_correcting = self.localizer.is_correcting
         frame = self.localizer.correct_frame(now, frame)

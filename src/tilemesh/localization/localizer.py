@@ -15,6 +15,7 @@ from tilemesh.localization import (
     pose_filter,
     relocalization,
 )
+from tilemesh.localization.jump_detector import JumpDetector
 from tilemesh.localization.planes import Doubles
 from tilemesh.localization.pose_filter import JITTER, STATE_SIZE, YAW, YAW_RATE
 from tilemesh.model.field.layout import DIRECTION_COUNT
@@ -24,6 +25,8 @@ from tilemesh.protocol.geometry import TileGrid, compute_yaw_rotation
 from tilemesh.protocol.hardware import SensorFrame
 from tilemesh.protocol.messages import Quality
 
+EXACT_PROBABILITY: Final = 0.05
+"""Below this probability of drift, the odometry counts as exact."""
 _POINT_CAPACITY: Final = 1024
 _OBJECT_BYTES: Final = 3000
 _YAW_RATE_SIGMA_RAD_S: Final = math.radians(2) / 60
@@ -37,12 +40,15 @@ _MIN_CORRECTION_RAD: Final = math.radians(0.3)
 _MONITOR_INTERVAL_S: Final = 1.9
 """Odometry that shows no drift is checked only this often, except after a conflict."""
 _RECENT_S: Final = 10.0
+_EPSILON_S: Final = 0.01
 _LOST_SCORE: Final = 2
 _LOST_TIMEOUT_S: Final = 30.0
 """A lost scout that has contradicted nothing for this long has no map to spoil, and resumes."""
 _UNVERIFIED_SIGMA_M: Final = 1.0
 _MIN_CONFLICT_COUNT: Final = 2
 _MAX_VIEW_BYTES: Final = 40_000
+_JUMP_SIGMA_M: Final = 0.25
+"""The error of assuming that the drone kept its velocity while the odometry jumped."""
 _FOUND_SIGMA_M: Final = 0.2
 _FOUND_SIGMA_RAD: Final = math.radians(1.5)
 
@@ -54,6 +60,7 @@ class Localizer:
         self,
         grid: TileGrid,
         floor_levels_m: Sequence[float],
+        speed_m_s: float = math.inf,
         flown_s: float = 0.0,
         charge_operations: ChargeOperations = ignore_operations,
     ) -> None:
@@ -63,6 +70,7 @@ class Localizer:
         self._state, self._covariance = np.zeros(STATE_SIZE), np.zeros((STATE_SIZE, STATE_SIZE))
         self._landmarks = np.zeros(STATE_SIZE, landmarks.LANDMARK_DTYPE)
         self._drift = drift_estimator.DriftEstimator()
+        self._jump_detector = JumpDetector(speed_m_s)
         self._points, self._point_count = np.zeros(_POINT_CAPACITY, consistency.POINT_DTYPE), 0
         self._is_tile_used = np.zeros(grid.tile_count, bool)
         self._conflict_scores = [0] * DIRECTION_COUNT
@@ -70,11 +78,12 @@ class Localizer:
         self._views: dict[int, TileView] = {}
         self._position: Doubles | None = None
         self._frame_s = self._alert_s = 0.0
-        self.is_correcting = self.is_lost = False
+        self.is_correcting = self.is_lost = self._has_jumped = False
         self.shift_count = 0
         """How often the drone has found itself elsewhere, which invalidates its earlier samples."""
         self.correction_m, self.correction_rad = np.zeros(3), 0.0
         """What to add to the odometry's position and yaw."""
+        self.drift_probability = self._drift.drift_probability
         self.uncertainty_m = 0.0
         """The radius that holds the true position with a probability of 90%; 0 without drift."""
         arrays = self._state, self._covariance, self._landmarks, self._points, self._is_tile_used
@@ -92,6 +101,10 @@ class Localizer:
 
     def correct_frame(self, now: float, frame: SensorFrame) -> SensorFrame:
         """Register `frame`, and return it with the corrected pose."""
+        if (jump := self._jump_detector.measure_jump(now, frame.position)) is not None:
+            self._state[:3] -= jump
+            self._covariance[:3, :3] += _JUMP_SIGMA_M**2 * np.eye(3)
+            self._has_jumped = self.is_correcting = True
         is_exact = not self.is_correcting and self._drift.drift_probability < 0.3
         if is_exact and self._alert_s < now < self._frame_s + _MONITOR_INTERVAL_S:
             return frame
@@ -142,7 +155,7 @@ class Localizer:
         results = consistency.compare_frame(self._points, self._conflict_s, *pose)
         if trusted_s := max(results["conflict_s"].tolist()):  # Later points may share the error.
             results = consistency.compare_frame(self._points, trusted_s, *pose)
-        self._score_conflicts(results, trusted_s, now - 0.01)
+        self._score_conflicts(results, trusted_s, now - _EPSILON_S)
         self._point_count = consistency.add_points(
             self._points, self._point_count, found, matches, camera, rotation, now
         )
@@ -158,16 +171,19 @@ class Localizer:
         variances = self._covariance.diagonal()[:JITTER].tolist()
         is_turning = yaw_rate**2 > 16 * variances[YAW_RATE] and abs(yaw_rad) > _MIN_CORRECTION_RAD
         probability = self._drift.drift_probability
-        if self.shift_count or (is_turning and probability > 1e-3):
+        if self._has_jumped or (is_turning and probability > 1e-3):
             probability = 1.0
+        self.drift_probability = probability
         if probability > 0.8 and math.hypot(x, y, z) > _MIN_CORRECTION_M:
             self.is_correcting = True
-        elif probability < 0.05:
+        elif probability < EXACT_PROBABILITY:
             self.is_correcting = False
         self.correction_m = self._state[:3] * self.is_correcting
         self.correction_rad = yaw_rad * self.is_correcting
         may_drift = self.is_correcting or probability > 0.5
-        self.uncertainty_m = _RADIUS_FACTOR * math.sqrt(sum(variances[:3])) * may_drift
+        unapplied_m = 0 if self.is_correcting else math.hypot(x, y, z)
+        radius_m = math.hypot(_RADIUS_FACTOR * math.sqrt(sum(variances[:3])), unapplied_m)
+        self.uncertainty_m = radius_m * may_drift
 
     def _score_conflicts(self, results: Records, trusted_s: float, since_s: float) -> None:
         """Count, per direction, the comparisons that conflict minus those that agree.
@@ -226,7 +242,7 @@ class Localizer:
         self._state[:3] = self.correction_m + translation
         self._state[YAW] = self.correction_rad + yaw_rad
         self._reset_filter(sigma_m, _FOUND_SIGMA_RAD)
-        self.is_correcting = True
+        self._has_jumped = self.is_correcting = True
         self.shift_count += 1
         self._update_correction()
 

@@ -12,6 +12,7 @@ from dataclasses import replace
 from functools import partial
 from typing import Final
 
+import msgspec
 import numpy as np
 from numpy.typing import ArrayLike
 
@@ -36,6 +37,8 @@ from tilemesh.world.triangle_tree import TriangleTree
 _NOISE_STREAM: Final = 1
 _DRIFT_STREAM: Final = 2
 _DEPTH_ONLY_GREY: Final = 128
+_RECORDING_SPEED_M_S: Final = 1e6
+"""Consecutive frames of a recording may be any distance apart."""
 _GOLDEN_RATIO: Final = (1 + math.sqrt(5)) / 2
 
 
@@ -106,6 +109,9 @@ class World:
         replica_count = len(self.flight_plan.stations) - 1
         if scenario.swarm.is_exploring:  # The planner adds replicas from its knowledge of the site.
             replica_count = scenario.swarm.requested_replica_count
+        navigation = scenario.swarm.create_navigation_spec()
+        if self.is_recording:
+            navigation = msgspec.structs.replace(navigation, speed_m_s=_RECORDING_SPEED_M_S)
         return MissionPlan(
             key=key,
             grid=self.grid,
@@ -116,7 +122,7 @@ class World:
             drone_count=len(self.flight_plan.flights),
             hotspots=self._list_planned_hotspots(),
             radio=scenario.radio.create_spec(),
-            navigation=scenario.swarm.create_navigation_spec(),
+            navigation=navigation,
             memory_bytes=scenario.swarm.memory_bytes,
             flash_bytes=scenario.swarm.flash_bytes,
             compute_mflop_s=scenario.swarm.compute_mflop_s,

@@ -1,0 +1,34 @@
+"""Finds steps of the odometry that the drone cannot have flown."""
+
+import math
+from collections import deque
+from typing import Final
+
+import numpy as np
+
+from tilemesh.localization.planes import Doubles
+
+_WINDOW_FRAME_COUNT: Final = 16
+_MARGIN_M: Final = 0.2
+_NOISE_FACTOR: Final = 3
+
+
+class JumpDetector:
+    def __init__(self, speed_m_s: float) -> None:
+        self._speed_m_s = speed_m_s
+        self._position = self._step = np.zeros(3)
+        self._frame_s, self._interval_s = -math.inf, math.inf
+        self._excesses_m: deque[float] = deque([math.inf], _WINDOW_FRAME_COUNT)
+
+    def measure_jump(self, now: float, position: Doubles) -> Doubles | None:
+        """Return the unexpected part of a step that is far above the speed limit and the noise."""
+        interval_s, step = now - self._frame_s, position - self._position
+        # A frame that was delivered late shortens the next interval.
+        reach_m = self._speed_m_s * max(interval_s, self._interval_s)
+        excess_m = max(0.0, math.hypot(*step.tolist()) - reach_m)
+        is_jump = excess_m > _MARGIN_M + _NOISE_FACTOR * max(self._excesses_m)
+        jump = step - self._step if is_jump else None
+        self._excesses_m.append(excess_m)
+        self._position, self._step = position.copy(), step
+        self._frame_s, self._interval_s = now, interval_s
+        return jump
