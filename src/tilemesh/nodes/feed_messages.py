@@ -1,6 +1,7 @@
 """Messages of the tablet's feed, which replicas push under a subscription per shard."""
 
 from collections.abc import Iterable
+from enum import IntEnum
 from typing import Annotated, Final
 
 import msgspec
@@ -70,9 +71,16 @@ class PositionReport(Message, frozen=True, tag=20):
     """Node id, seconds since the relay heard that node, and x, y, z in `POSITION_UNIT_M`."""
 
 
+class PoseState(IntEnum):
+    EXACT = 0
+    """Withdraws the uncertainties that the scout has reported."""
+    DRIFTING = 1
+    LOST = 2
+
+
 class PoseReport(Message, frozen=True, tag=22):
     sequence: Unsigned
-    is_lost: bool
+    state: PoseState
     uncertainties: tuple[tuple[Unsigned, Annotated[int, msgspec.Meta(ge=0, le=255)]], ...]
     """Each written tile, and the scout's position uncertainty in `UNCERTAINTY_UNIT_M`."""
 

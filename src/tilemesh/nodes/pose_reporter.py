@@ -7,13 +7,22 @@ import itertools
 import math
 from typing import Final
 
-from tilemesh.nodes.feed_messages import BASE_UNCERTAINTY_M, UNCERTAINTY_UNIT_M, PoseAck, PoseReport
+from tilemesh.localization.localizer import EXACT_PROBABILITY
+from tilemesh.nodes.feed_messages import (
+    BASE_UNCERTAINTY_M,
+    UNCERTAINTY_UNIT_M,
+    PoseAck,
+    PoseReport,
+    PoseState,
+)
 from tilemesh.nodes.mesh_node import NodeContext
 from tilemesh.protocol.hardware import TrafficClass
 from tilemesh.protocol.mission import TABLET_ID
 
 _INTERVAL_S: Final = 10.0
-_LOST_INTERVAL_S: Final = 3.0
+_CHANGE_INTERVAL_S: Final = 4.0
+_DRIFTING_PROBABILITY: Final = 0.9
+_MAX_HELD_UNCERTAINTY_M: Final = 0.4
 _MAX_REPORT_TILE_COUNT: Final = 48
 _ENTRY_BYTES: Final = 100
 
@@ -24,7 +33,8 @@ class PoseReporter:
     def __init__(self, context: NodeContext, now: float) -> None:
         self._context = context
         self._uncertainties: dict[int, int] = {}
-        self._report = self._acknowledged_report = PoseReport(0, False, ())
+        self._state = PoseState.EXACT
+        self._report = self._acknowledged_report = PoseReport(0, self._state, ())
         self._reported_s = now
 
     @property
@@ -33,7 +43,7 @@ class PoseReporter:
 
     @property
     def is_drained(self) -> bool:
-        return not self._uncertainties
+        return self._state is PoseState.EXACT or not self._uncertainties
 
     def record_write(self, tile: int, uncertainty_m: float) -> None:
         if uncertainty_m > BASE_UNCERTAINTY_M:
@@ -48,12 +58,29 @@ class PoseReporter:
                     del self._uncertainties[tile]
 
     def poll(self, now: float) -> None:
-        localizer = self._context.platform.localizer
-        is_lost = localizer is not None and localizer.is_lost
-        has_changed = {self._report.is_lost, self._acknowledged_report.is_lost} != {is_lost}
-        interval_s = _LOST_INTERVAL_S if has_changed else _INTERVAL_S
-        if (has_changed or is_lost or self._uncertainties) and now >= self._reported_s + interval_s:
+        self._update_state()
+        has_changed = {self._report.state, self._acknowledged_report.state} != {self._state}
+        has_news = has_changed or self._state is PoseState.LOST or not self.is_drained
+        interval_s = _CHANGE_INTERVAL_S if has_changed else _INTERVAL_S
+        if has_news and now >= self._reported_s + interval_s:
             entries = tuple(itertools.islice(self._uncertainties.items(), _MAX_REPORT_TILE_COUNT))
-            self._report = PoseReport(self._report.sequence + 1, is_lost, entries)
+            self._report = PoseReport(self._report.sequence + 1, self._state, entries)
             self._reported_s = now
             self._context.send_message(now, TABLET_ID, self._report, TrafficClass.DELTA, key="pose")
+
+    def _update_state(self) -> None:
+        """A small uncertainty is held back until drift has been shown or ruled out."""
+        if (localizer := self._context.platform.localizer) is None:
+            return
+        probability = localizer.drift_probability
+        if localizer.is_lost:
+            self._state = PoseState.LOST
+        elif probability < EXACT_PROBABILITY:
+            self._state = PoseState.EXACT
+            self._uncertainties.clear()
+        elif (
+            probability > _DRIFTING_PROBABILITY
+            or localizer.uncertainty_m > _MAX_HELD_UNCERTAINTY_M
+            or self._state is PoseState.LOST
+        ):
+            self._state = PoseState.DRIFTING

@@ -5,7 +5,7 @@ from typing import Final
 
 from msgspec.structs import replace
 
-from tilemesh.nodes.feed_messages import POSITION_UNIT_M, PoseReport, PositionReport
+from tilemesh.nodes.feed_messages import POSITION_UNIT_M, PositionReport
 from tilemesh.nodes.position_reporter import compute_silence_timeout
 from tilemesh.nodes.tablet.store import ReportedPosition, SwarmStatus
 from tilemesh.protocol.mission import MissionPlan
@@ -23,18 +23,6 @@ class ContactTable:
         self.positions = {report.name: report for report in status.positions}
         self.floor_contact_s = dict(status.floor_contact_s)
         self.joined_s = status.joined_s
-        self.tile_uncertainties = bytearray(status.tile_uncertainties)
-        self.lost_s = dict(status.lost_s)
-
-    def record_pose_report(self, now: float, source: int, report: PoseReport) -> None:
-        name, tile_count = self._plan.get_node_name(source), self._plan.grid.tile_count
-        self.lost_s.pop(name, None)
-        if report.is_lost:
-            self.lost_s[name] = now
-        codes = self.tile_uncertainties = self.tile_uncertainties or bytearray(tile_count)
-        for tile, code in report.uncertainties:
-            if tile < tile_count:
-                codes[tile] = max(codes[tile], code)
 
     def record_report(self, now: float, source: int, report: PositionReport) -> None:
         for node_id, age_s, x, y, z in report.positions:

@@ -20,6 +20,7 @@ from tilemesh.nodes.priority_region import ANNOUNCEMENT_INTERVAL_S, enclose_tile
 from tilemesh.nodes.shard_directory import ShardDirectory
 from tilemesh.nodes.tablet.contacts import ContactTable
 from tilemesh.nodes.tablet.map_writer import MapWriter
+from tilemesh.nodes.tablet.pose_table import PoseTable
 from tilemesh.nodes.tablet.stalls import StallMonitor
 from tilemesh.nodes.tablet.store import MapLayout, SwarmStatus
 from tilemesh.nodes.tablet.subscription import ShardSubscription
@@ -73,6 +74,7 @@ class Tablet(MeshNode):
         for shard, subscription in self._subscriptions.items():
             subscription.contact_s = stored_status.shard_contact_s[shard] if stored_status else None
         self._priority_tiles = self._requested_priority_tiles = frozenset[int]()
+        self._poses = PoseTable(plan, stored_status)
         self._pose_acks: dict[int, PoseAck] = {}
         self._has_unsynced_writes = False
         self._tick_s = self._status_s = self._view_s = self._announcement_s = now
@@ -101,7 +103,7 @@ class Tablet(MeshNode):
             case CopyReport():
                 self._stalls.handle_report(now, source, message)
             case PoseReport():
-                self._contacts.record_pose_report(now, source, message)
+                self._poses.record_report(now, source, message)
                 self._pose_acks[source] = PoseAck(message.sequence)
             case PositionReport():
                 self._contacts.record_report(now, source, message)
@@ -203,8 +205,8 @@ class Tablet(MeshNode):
                 contacts.floor_contact_s,
                 contacts.joined_s,
                 [stall for stall in stalls if stall],
-                bytes(contacts.tile_uncertainties),
-                contacts.lost_s,
+                self._poses.encode_uncertainties(),
+                self._poses.lost_s,
             )
         )
         self._has_unsynced_writes = True

@@ -1,0 +1,74 @@
+"""Lost scouts and position uncertainty, with real nodes."""
+
+import pytest
+
+from tests.localization.flights import FULL_SENSOR, displace_scout
+from tilemesh.nodes.feed_messages import PoseAck, PoseReport, PoseState
+from tilemesh.protocol.mission import TABLET_ID
+
+
+def get_pose_status(swarm, node_id):
+    return swarm.get_node(node_id).get_status()["pose"]
+
+
+def list_write_times(swarm, node_id):
+    name, records = swarm.plan.get_node_name(node_id), swarm.read_history("submit")
+    return [r["t"] for r in records if r["node"] == name and r["sample_count"]]
+
+
+def test_lost_scout_writes_nothing_until_it_has_found_itself(start_swarm):
+    swarm = start_swarm(*FULL_SENSOR, "duration_s=90")
+    scout, lost_s = swarm.scout_ids[0], swarm.get_node(TABLET_ID)._poses.lost_s
+    displace_scout(swarm.world, scout, 30, 60, yaw_rad=0.7)
+    swarm.wait_until(lambda: lost_s)
+    assert list(lost_s) == [swarm.plan.get_node_name(scout)]
+    start_s = swarm.now
+    assert 30 < start_s < 45
+    swarm.wait_until(lambda: not lost_s)
+    assert 60 < swarm.now < 80
+    assert not [t for t in list_write_times(swarm, scout) if start_s <= t < 60]
+    assert swarm.get_node(scout).get_status()["samples"]["shed"] > 0
+
+
+def test_scout_that_starts_with_a_wrong_origin_finds_itself_in_the_shared_map(start_swarm):
+    swarm = start_swarm(*FULL_SENSOR, "swarm.launch_interval_s=12", "duration_s=110")
+    scout = swarm.scout_ids[-1]
+    displace_scout(swarm.world, scout, 0, offset_m=(1.2, 0.8, 0))
+    swarm.run_for(100)
+    status = get_pose_status(swarm, scout)
+    assert status["correction_m"] == pytest.approx((-1.2, -0.8, 0), abs=0.2)
+    assert not status["is_lost"]
+
+
+def test_collapse_moves_no_scout_and_reaches_the_map(start_swarm):
+    fault = 'faults=[{at_s = 30, kind = "collapse", floors = [1]}]'
+    swarm = start_swarm(*FULL_SENSOR, "building.width_m=20", "duration_s=70", fault)
+    swarm.run_for(69)
+    assert swarm.world.get_building(31) is not swarm.world.building
+    for scout in swarm.scout_ids:
+        status = get_pose_status(swarm, scout)
+        assert (status["shift_count"], status["is_lost"]) == (0, False)
+    assert sum(t > 30 for scout in swarm.scout_ids for t in list_write_times(swarm, scout)) > 10
+
+
+def test_uncertainty_is_repeated_until_stored_and_survives_a_restart(start_swarm):
+    swarm = start_swarm("sensor.pose_drift_m=0.05")
+    swarm.accept_delivery = lambda envelope: not isinstance(envelope.message, PoseReport)
+    swarm.run_for(45)
+    assert not swarm.get_node(TABLET_ID)._poses.encode_uncertainties()
+    swarm.accept_delivery = lambda envelope: True
+    swarm.drain()
+    assert {e.destination for e in swarm.list_deliveries(PoseAck)} == set(swarm.scout_ids)
+    swarm.restart_node(TABLET_ID)
+    assert all(swarm.get_node(TABLET_ID)._poses.encode_uncertainties())
+
+
+def test_scout_that_proves_exact_withdraws_only_its_own_uncertainty(start_swarm):
+    swarm = start_swarm()
+    first, second, *_ = swarm.scout_ids
+    swarm.inject(first, TABLET_ID, PoseReport(1, PoseState.DRIFTING, ((0, 9), (10**6, 9))))
+    swarm.inject(second, TABLET_ID, PoseReport(1, PoseState.DRIFTING, ((0, 5), (1, 4))))
+    poses = swarm.get_node(TABLET_ID)._poses
+    assert list(poses.encode_uncertainties()[:3]) == [9, 4, 0]
+    swarm.inject(first, TABLET_ID, PoseReport(2, PoseState.EXACT, ()))
+    assert list(poses.encode_uncertainties()[:3]) == [5, 4, 0]
