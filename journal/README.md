@@ -27,6 +27,7 @@ and the bugs. An entry's figures describe the commit that was measured. The curr
 | | [write-grants](write-grants.md) | Admit the writers of a hot tile by advisory grants, on shared bases |
 | | [apply-cost](apply-cost.md) | Store, merge and code only what a delta changes |
 | Nodes | [write-schedule](write-schedule.md) | Write a tile when its new area times its age reaches a price, usually without a grant |
+| | [air-time](air-time.md) | Write the tiles of a shard in compressed batches, and acknowledge the feed lazily |
 | | [tablet-feed](tablet-feed.md) | Push differences from each shard's nearest member, within one window for all shards |
 | | [dropouts](dropouts.md) | Coalesce a backlog per tile and offer it by id; overlap a hot replica's computing with its sending |
 | | [scale](scale.md) | What broke at 1,000 drones and on real machines, and what stops 10,000 |

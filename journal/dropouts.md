@@ -157,3 +157,35 @@ per tile. One message for a scout's whole backlog in a shard was not tried.
 
 With a 16 x 12 sensor and `send_redundant`, the final flush of `pollard` takes over 200 s. In one run, on an
 overloaded host, it took 239 s, and for 150 s of that the swarm completed about 20 writes a second, with two replicas near the hot landing at 95% of their radios.
+
+## The held backlog was removed
+
+The design above told a scout when its outage would end, which no drone can know, and its 1.5 MB of
+separate deltas were coalesced before anything was sent. A scout is now told nothing. Its buffer
+counts as backlog after 20 s, and the report gives `backlog_sent_bytes`. The rule that held back
+redundant writes behind a backlog served only `send_redundant`, and went too; `pollard-dropout` was
+not measured again. Out of range, a scout keeps 60 kB free, so that the links and writes of a return
+with full memory shed no samples.
+
+The worst case is now a radio benchmark, `benchmarks/backlog_drain.py`: ten load generators return
+to `pollard` after 300 s, each with 1.5 MB of coded deltas. One simulated run, seed 1, with the
+sensors reduced to 32 x 24 at 1 Hz to save host time:
+
+| Measure | Result | Target |
+|---|---|---|
+| Outcomes | One for each of 212,267 deltas: `stale_base`, on bases at least 92 versions old | One each |
+| Drain | 112 to 222 s, median 134 s | |
+| One radio's 73 s for the payloads, over the slowest drain; the median drain | **33%**; 55% | 60% |
+| Connected scouts' p99, before and during | 1.35 s, 2.85 s: **2.1 times** | 2 times |
+| The same for writers of the loaded tiles | 0.80 s, 2.57 s | |
+
+Both speed targets are missed. The 73 s count no header, acknowledgement or relay. The generators'
+fixed window of 6 kB trades one target for the other. With 24 drones and five clients of 400 kB:
+
+| Window, kB | Share of the limit | Scouts' p99 during the drain, s (1.56 before) |
+|---|---|---|
+| 2.5 | 47% | 1.88 |
+| 6 | 60% | 2.92 |
+| 15 | 57% | 4.41 |
+
+A window that follows the round trip was not tried.
