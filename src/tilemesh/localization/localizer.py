@@ -28,7 +28,7 @@ from tilemesh.protocol.messages import Quality
 EXACT_PROBABILITY: Final = 0.05
 """Below this probability of drift, the odometry counts as exact."""
 _POINT_CAPACITY: Final = 1024
-_OBJECT_BYTES: Final = 3000
+_OBJECT_BYTES: Final = 22_000
 _YAW_RATE_SIGMA_RAD_S: Final = math.radians(2) / 60
 _RESTART_DRIFT_M_S: Final = 0.004
 """The position error assumed per second of flight before a restart."""
@@ -46,7 +46,7 @@ _LOST_TIMEOUT_S: Final = 30.0
 """A lost scout that has contradicted nothing for this long has no map to spoil, and resumes."""
 _UNVERIFIED_SIGMA_M: Final = 1.0
 _MIN_CONFLICT_COUNT: Final = 2
-_MAX_VIEW_BYTES: Final = 40_000
+_MAX_VIEW_BYTES: Final = 28_000
 _JUMP_SIGMA_M: Final = 0.25
 """The error of assuming that the drone kept its velocity while the odometry jumped."""
 _FOUND_SIGMA_M: Final = 0.2

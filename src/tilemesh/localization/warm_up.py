@@ -1,5 +1,7 @@
 """Loads every localization kernel, so that forked processes share the compiled code."""
 
+from dataclasses import replace
+
 import numpy as np
 
 from tilemesh.localization.consistency import POINT_DTYPE
@@ -13,17 +15,18 @@ from tilemesh.protocol.messages import Quality
 
 
 def load_localization_kernels() -> None:
-    """Register one frame of a wall against its own map, and then search for it as if lost."""
+    """Register a wall and a floor, compare them with a view, and search it as if lost."""
     grid, model = TileGrid((0, 0, 0), (1, 1, 1)), SceneModel()
     depth, color = np.full((8, 8), 2, np.float32), np.zeros((8, 8, 3), np.uint8)
     rotation = np.array([[0.0, 0, 1], [-1, 0, 0], [0, -1, 0]])
-    frame = SensorFrame(depth, color, np.array([1, 2, 1.5]), rotation, (8, 8, 3.5, 3.5), 6)
+    frame = SensorFrame(depth, color, np.array([1, 2, 1.5]), rotation, (4, 4, 3.5, 3.5), 6)
     store, state = SampleStore(grid), model.create_state()
     store.add_frame(frame)
     base = model.build_view(state, Quality.GEOMETRY)
     state = model.merge_delta(state, base, model.fit_delta(store.take_samples(0), base).payload)
     localizer = Localizer(grid, (0,))
     localizer.correct_frame(0, frame)
+    localizer.correct_frame(1, replace(frame, rotation=np.diag([1.0, -1, -1])))
     view = model.build_view(state, Quality.GEOMETRY)
     localizer.record_view(0, view)
     search_shift(grid, {0: view}, np.zeros(1, POINT_DTYPE), 0)

@@ -93,12 +93,16 @@ def _describe_damage(report: Report) -> Iterator[str]:
 
 def _describe_loss(report: Report) -> str:
     failures = "; ".join(report.no_loss_failures)
+    count = report.samples.shed
+    shed = f" Scouts shed {count:,} samples for lack of memory or of a position." if count else ""
     if report.stalled_shards or report.full_disks:
         cause = " The replicas could not store it."
-    elif report.samples.shed:
-        cause = f" Scouts shed {report.samples.shed:,} samples for lack of memory."
     elif is_pose_error_large(report.pose_error_m):
-        return f"POSE ERROR put surface that the scouts saw in the wrong position: {failures}."
+        return (
+            f"POSE ERROR put surface that the scouts saw in the wrong position: {failures}.{shed}"
+        )
+    elif shed:
+        cause = shed
     elif report.end_reason != "drained":
         cause = " Some may have been in transit, since the run ended before its queues drained."
     else:
