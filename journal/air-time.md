@@ -59,6 +59,7 @@ flight bound of 143.4 s. The mesh and the placement were replaced meanwhile:
 | Learned, planned | Changes 1 to 3, threshold 64 | 25.4 | 150.6 | 6.8, 13.6 |
 | Learned, moving | The same | 37.3 | 151.5 | 7.9, 16.9 |
 | Learned, moving | Changes 1 to 4, threshold 64 | 34.7 | 151.0 | 7.9, 16.8 |
+| Learned, moving | **Changes 1 to 4, threshold 32** | 35.5 | 150.9 | 6.6, 15.6 |
 
 Moving shards cost as much as the batching saved. An append took 1.75 hops instead of 1.02, members
 that moved copied their logs, and scouts got 3,100 redirects instead of 480.
