@@ -37,6 +37,8 @@ _NEAR_GOAL_M: Final = 7.0
 _NEAR_GOAL_FLIGHT_M: Final = 25.0
 """The flight near a goal after which a scout gives it up."""
 _TRANSIT_TIMEOUT_FACTOR: Final = 4.0
+_MAX_STEP_S: Final = 3.0
+"""A longer time between two plans was spent on another task."""
 _MAX_GOALS_PER_PLAN: Final = 2
 _MAX_FAILED_GOAL_COUNT: Final = 64
 
@@ -58,7 +60,8 @@ class Survey:
             estimate_flight_s(plan, plan.entrance, plan_first_goals(plan)[node_id])
         )
         self._elapsed_s = self._near_s = self._planned_s = 0.0
-        self._is_deployed = self._has_views = False
+        self._has_views = self._takes_views = False
+        """Views do not distract a scout on the way to its first goal or to a priority region."""
         self._mean_utility_m2 = self._futile_s = 0.0
         self._failed_goals: list[int] = []
         self._epoch, self._serves_priority = 0, False
@@ -67,23 +70,13 @@ class Survey:
         return self.goal is not None or self._has_views or self._epoch != self._knowledge.epoch
 
     def select_target(self, pilot: Pilot, now: float, tree: Records) -> int:
-        step_s, self._planned_s = min(now - self._planned_s, 3.0), now
-        if self._epoch != self._knowledge.epoch:
-            self._handle_priority_region(pilot, now)
-        self._mean_utility_m2 *= math.exp(-step_s / _UTILITY_MEMORY_S)
+        step_s, self._planned_s = min(now - self._planned_s, _MAX_STEP_S), now
+        self._serve_priority_region(pilot, now)
         is_near_goal = self.goal is not None and self._is_near_goal(pilot, self.goal)
-        self._is_deployed |= is_near_goal
-        view, utility_m2 = -1, 0.0
-        if self._is_deployed:
-            values = self._compute_values(
-                now, pilot.sector if self.goal is None else self.goal, _FOREIGN_VALUE
-            )
-            view, utility_m2 = pilot.select_viewpoint(tree, values)
-        # An estimate can promise space that no frame will show, such as the inside of a heap.
+        self._takes_views |= is_near_goal
+        self._mean_utility_m2 *= math.exp(-step_s / _UTILITY_MEMORY_S)
         self._futile_s *= 0 if pilot.has_seen_more else math.exp(-step_s / _FUTILITY_MEMORY_S)
-        utility_m2 *= 0.5 ** (
-            self._futile_s * self._plan.navigation.speed_m_s / _FUTILITY_HALF_LIFE_M
-        )
+        view, utility_m2 = self._select_view(pilot, now, tree) if self._takes_views else (0, 0.0)
         self._has_views = utility_m2 >= _MIN_UTILITY_M2
         if self.goal is not None:
             self._knowledge.claim_sector(now, self._node_id, self.goal)
@@ -103,6 +96,14 @@ class Survey:
                 return node
             self._select_goal(pilot, now)
         return view if self._has_views else 0
+
+    def _select_view(self, pilot: Pilot, now: float, tree: Records) -> tuple[int, float]:
+        """Discount the utility, which can promise what no frame shows, such as a heap's inside."""
+        own_sector = pilot.sector if self.goal is None else self.goal
+        values = self._compute_values(now, own_sector, _FOREIGN_VALUE)
+        view, utility_m2 = pilot.select_viewpoint(tree, values)
+        futile_m = self._futile_s * self._plan.navigation.speed_m_s
+        return view, utility_m2 * 0.5 ** (futile_m / _FUTILITY_HALF_LIFE_M)
 
     def _is_near_goal(self, pilot: Pilot, goal: int) -> bool:
         (x, y, _), grid = pilot.voxels.point, self._grid
@@ -164,7 +165,7 @@ class Survey:
             / self._plan.navigation.speed_m_s
         )
         self._elapsed_s = self._near_s = 0.0
-        self._is_deployed = True
+        self._takes_views = not self._knowledge.is_priority[goal]
 
     def _compute_values(self, now: float, own_sector: int, min_value: float) -> Floats:
         knowledge = self._knowledge
@@ -179,21 +180,20 @@ class Survey:
             values[knowledge.is_priority & (knowledge.flags < COMPLETE)] *= _PRIORITY_VALUE
         return values
 
-    def _handle_priority_region(self, pilot: Pilot, now: float) -> None:
-        """Serve a new region if few other scouts have claims that are nearer to it."""
+    def _serve_priority_region(self, pilot: Pilot, now: float) -> None:
+        """Turn to the priority region if few other scouts have claims that are nearer to it."""
         knowledge = self._knowledge
-        self._epoch, self._serves_priority = knowledge.epoch, False
+        if self._epoch != knowledge.epoch:
+            self._epoch, self._serves_priority = knowledge.epoch, False
         sectors = np.flatnonzero(knowledge.is_priority).astype(np.uint16)
-        if not len(sectors):
+        sectors = sectors[knowledge.flags[sectors] < ABANDONED]
+        if self._serves_priority or not len(sectors):
             return
-        distances = knowledge.measure_distances(pilot.sector, sectors)
-        others = knowledge.claimed_sectors[self._plan.replica_count + 1 :]
-        rank = (
-            knowledge.measure_distances(int(sectors[distances.argmin()]), others) < distances.min()
-        ).sum()
-        self._serves_priority = (
-            rank < _MIN_PRIORITY_SCOUT_COUNT + len(sectors) / _PRIORITY_SECTORS_PER_SCOUT
-        )
-        if self._serves_priority:
-            self._failed_goals = []
+        nearest = int(sectors[knowledge.measure_distances(pilot.sector, sectors).argmin()])
+        claims = np.append(knowledge.claimed_sectors, np.uint16(pilot.sector))
+        distances = knowledge.measure_distances(nearest, claims)
+        own_distance = min(distances[self._node_id], distances[-1])
+        rank = np.count_nonzero(distances[self._plan.replica_count + 1 :] < own_distance)
+        if rank < _MIN_PRIORITY_SCOUT_COUNT + len(sectors) / _PRIORITY_SECTORS_PER_SCOUT:
+            self._serves_priority, self._failed_goals = True, []
             self._select_goal(pilot, now)

@@ -26,6 +26,8 @@ from tilemesh.protocol.hardware import SensorFrame
 MAP_BYTES: Final = 17 * BLOCK_COUNT
 MAX_RANGE: Final = 44.0
 _NEAR_RANGE: Final = 14.0
+_STEEP_SLOPE: Final = 0.4
+"""A voxel seen at a steeper angle may leave the view before the drone comes nearer."""
 _BORDER_MARGIN: Final = 0.35
 """A free voxel is this far inside the top and bottom of the view, where a surface may graze it."""
 _DEPTH_MARGIN: Final = 0.015
@@ -180,8 +182,8 @@ def _mark_free(
     """Project the blocks that are not yet free into the image; return the operation count.
 
     An unknown voxel becomes free if its centre is in front of `free_depths`, whose second image has
-    a wider margin in pixels, for near voxels. An occupied one must be near, and wholly in front of
-    the unfiltered `depth`, since a thin object falls between distant pixels.
+    a wider margin in pixels, for near and steep voxels. An occupied one must be near, and wholly in
+    front of the unfiltered `depth`, since a thin object falls between distant pixels.
     """
     height, width = depth.shape
     fx, fy, cx, cy = intrinsics[0], intrinsics[1], intrinsics[2], intrinsics[3]
@@ -230,8 +232,9 @@ def _mark_free(
                     rows[bit], columns[bit] = (row, column) if is_visible else (half, half)
                 visible, occupied = 0, window[slot, OCCUPIED]
                 for bit in range(64):
+                    is_steep = abs(rows[bit] - cy) > _STEEP_SLOPE * fy
                     pixel = (
-                        np.uint32(depths[bit] < _NEAR_RANGE),
+                        np.uint32((depths[bit] < _NEAR_RANGE) | is_steep),
                         np.uint32(rows[bit] + half),
                         np.uint32(columns[bit] + half),
                     )

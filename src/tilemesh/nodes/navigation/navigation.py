@@ -46,7 +46,9 @@ class Navigation:
 
     def get_status(self) -> dict[str, Any]:
         navigator = self._navigator
-        return {"activity": navigator.get_activity(), "goal": navigator.goal} if navigator else {}
+        if navigator is None:
+            return {"priority_sector_count": int(self._knowledge.is_priority.sum())}
+        return {"activity": navigator.get_activity(), "goal": navigator.goal}
 
     def handle_sensor_frame(self, now: float, frame: SensorFrame) -> None:
         if navigator := self._start_navigator(now):

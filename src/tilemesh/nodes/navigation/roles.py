@@ -2,17 +2,22 @@
 # mypy: disable-error-code="safe-super"
 
 from collections.abc import Sequence
+from contextlib import suppress
 from functools import cached_property
 from typing import Any
 
+from tilemesh.model.errors import MalformedDataError
+from tilemesh.model.field.views import TileView
 from tilemesh.nodes.mesh_node import MeshNode
+from tilemesh.nodes.navigation.map_gaps import MapGaps
 from tilemesh.nodes.navigation.messages import Gossip
 from tilemesh.nodes.navigation.navigation import Navigation
 from tilemesh.nodes.replica.node import Replica
 from tilemesh.nodes.scout.node import Scout
 from tilemesh.nodes.tablet.node import Tablet
-from tilemesh.protocol.hardware import SensorFrame
+from tilemesh.protocol.hardware import Platform, SensorFrame
 from tilemesh.protocol.messages import Message
+from tilemesh.protocol.mission import MissionPlan
 
 
 class _NavigationMixin(MeshNode):
@@ -55,8 +60,13 @@ class ExploringReplica(_NavigationMixin, Replica):
 
 
 class ExploringTablet(_NavigationMixin, Tablet):
-    _marked_tiles: Sequence[int] = ()
-    _announced_tiles = _marked_tiles
+    def __init__(self, plan: MissionPlan, platform: Platform, now: float) -> None:
+        super().__init__(plan, platform, now)
+        self._marked_tiles = self._announced_tiles = list[int]()
+        self._gaps = MapGaps(plan)
+        for row in self._store.newest_views.values():
+            with suppress(MalformedDataError):
+                self._record_view(row.tile, self._context.model.decode_view(row.data, row.quality))
 
     def set_priority_tiles(self, tiles: Sequence[int]) -> None:
         """Also send scouts to `tiles`, again at each call. Callable from any thread."""
@@ -67,4 +77,10 @@ class ExploringTablet(_NavigationMixin, Tablet):
         if (tiles := self._marked_tiles) is not self._announced_tiles:
             self._announced_tiles = tiles
             self._navigation.set_priority_tiles(now, tiles)
+            self._gaps.postpone_round(now)
+        elif tiles := self._gaps.pop_due_tiles(now):
+            self._navigation.set_priority_tiles(now, tiles)
         super().poll(now)
+
+    def _record_view(self, tile: int, view: TileView) -> None:
+        self._gaps.record_cells(tile, view.cells)

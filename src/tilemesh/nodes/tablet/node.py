@@ -5,6 +5,7 @@ import math
 from collections.abc import Sequence
 from typing import Any, Final
 
+from tilemesh.model.field.views import TileView
 from tilemesh.model.scene_model import SceneModel
 from tilemesh.nodes.feed_messages import (
     FeedStatus,
@@ -186,7 +187,11 @@ class Tablet(MeshNode):
         self._store.append_view(now, coded.tile, entry.name, entry.data)
         self._has_unsynced_writes = True
         record_read(self._context.platform, coded, view)
+        self._record_view(coded.tile, view)
         return True
+
+    def _record_view(self, tile: int, view: TileView) -> None:
+        """Let a subclass follow the stored views."""
 
     def _store_status(self, now: float) -> None:
         self._status_s = now + _STATUS_INTERVAL_S

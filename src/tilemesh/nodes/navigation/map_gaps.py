@@ -1,0 +1,72 @@
+"""Finds what the tablet's map lacks once it has stopped growing.
+
+Scouts announce what they have seen before it is saved. If one is then destroyed, or sheds samples,
+the swarm believes in coverage that the map does not have. Only the tablet can tell.
+"""
+
+from collections import deque
+from typing import Final
+
+import numpy as np
+from scipy import ndimage
+
+from tilemesh.exploration.arrays import Mask
+from tilemesh.exploration.deployment import estimate_flight_s, plan_first_goals
+from tilemesh.model.kernel import Bytes
+from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED, CELL_UNKNOWN, TILE_CELLS
+from tilemesh.protocol.mission import MissionPlan
+
+_CHECK_INTERVAL_S: Final = 5.0
+_QUIET_CHECK_COUNT: Final = 4
+_QUIET_GROWTH: Final = 1.004
+_ROUND_FLIGHT_M: Final = 60.0
+_MAX_ROUND_COUNT: Final = 2
+"""Per tile, since some frontiers cannot be resolved."""
+_MIN_FRONTIER_CELLS: Final = 6
+_MAX_GAP_SHARE: Final = 0.3
+"""With more, the map has stopped growing because of an outage."""
+
+
+class MapGaps:
+    def __init__(self, plan: MissionPlan) -> None:
+        self._grid, self._round_s = plan.grid, _ROUND_FLIGHT_M / plan.navigation.speed_m_s
+        (width, depth, height), (x, y, z) = plan.grid.shape, TILE_CELLS
+        self._cells = np.zeros((width, x, depth, y, height, z), np.uint8)
+        self._round_counts = np.zeros(plan.grid.shape, np.uint8)
+        self._known_counts = deque([0], _QUIET_CHECK_COUNT)
+        self._check_s = float(estimate_flight_s(plan, plan.entrance, plan_first_goals(plan)).max())
+
+    def record_cells(self, tile: int, cells: Bytes) -> None:
+        x, y, z = self._grid.get_tile_index(tile)
+        self._cells[x, :, y, :, z, :] = cells
+
+    def postpone_round(self, now: float) -> None:
+        self._check_s = max(self._check_s, now + self._round_s)
+        self._known_counts = deque([0], _QUIET_CHECK_COUNT)
+
+    def pop_due_tiles(self, now: float) -> list[int]:
+        """Return the tiles to explore again now."""
+        if now < self._check_s:
+            return []
+        self._check_s = now + _CHECK_INTERVAL_S
+        self._known_counts.append(int(np.count_nonzero(self._cells)))
+        if self._known_counts[-1] >= _QUIET_GROWTH * self._known_counts[0]:
+            return []
+        self.postpone_round(now)
+        is_gap = self._find_gaps() & (self._round_counts < _MAX_ROUND_COUNT)
+        if is_gap.mean() > _MAX_GAP_SHARE:
+            return []
+        self._round_counts += is_gap
+        return list(map(int, np.flatnonzero(is_gap.T)))
+
+    def _find_gaps(self) -> Mask:
+        """Return the tiles where free space opens into a large unknown one, and those behind."""
+        tiled, tile_axes = self._cells, (1, 3, 5)
+        cells = tiled.reshape(np.multiply(self._grid.shape, TILE_CELLS))
+        is_open = (cells == CELL_UNKNOWN) & ~ndimage.binary_dilation(cells == CELL_OCCUPIED)
+        has_surface = (tiled == CELL_OCCUPIED).any(axis=tile_axes, keepdims=True)
+        is_free = ((tiled == CELL_FREE) & has_surface).reshape(cells.shape)
+        frontier = is_open & ndimage.binary_dilation(is_free)
+        is_gap = frontier.reshape(tiled.shape).sum(axis=tile_axes) >= _MIN_FRONTIER_CELLS
+        is_unknown = (tiled == CELL_UNKNOWN).mean(axis=tile_axes) > 0.5
+        return np.asarray(ndimage.binary_dilation(is_gap, np.ones((3, 3, 1)), 2, is_unknown))

@@ -1,0 +1,26 @@
+"""The tablet asks for what its map lacks, and for nothing else."""
+
+import numpy as np
+
+from tests.exploration.swarm import create_plan
+from tilemesh.nodes.navigation.map_gaps import MapGaps
+from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED, TILE_CELLS
+
+
+def list_rounds(missing_tiles, sealed_tiles=()):
+    gaps = MapGaps(create_plan((8, 8, 2)))
+    for tile in set(range(128)) - set(missing_tiles):
+        cells = np.full(TILE_CELLS, CELL_OCCUPIED, np.uint8)
+        rim = int(tile in sealed_tiles)
+        cells[rim : 8 - rim, rim : 8 - rim, 1:-1] = CELL_FREE
+        gaps.record_cells(tile, cells)
+    return [tiles for now in range(600) if (tiles := gaps.pop_due_tiles(now))]
+
+
+def test_missing_area_is_requested_at_most_twice():
+    missing_tiles = [64 + x + 8 * y for y in range(1, 4) for x in range(2, 6)]
+    assert list_rounds(missing_tiles) == [missing_tiles] * 2
+
+
+def test_sealed_room_is_not_requested():
+    assert list_rounds([0], sealed_tiles=[1, 8]) == []
