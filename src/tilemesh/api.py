@@ -17,6 +17,7 @@ from scipy.spatial import KDTree
 
 from tilemesh.evaluation.extensions import check_extensions
 from tilemesh.evaluation.pictures import aim_camera, join_surfaces
+from tilemesh.evaluation.precompilation import precompile_kernels
 from tilemesh.evaluation.progress import Progress, ProgressMonitor
 from tilemesh.evaluation.reports.report import Report
 from tilemesh.evaluation.run_evaluation import evaluate_run, read_report
@@ -168,6 +169,7 @@ def run_mission(
     directory.check_unused()
     endpoint = create_endpoint(viewer_host, viewer_port) if viewer else None
     world = build_world(scenario)
+    precompile_kernels()
     with ScoringProcess(world, directory) as scoring:
         monitor = ProgressMonitor(
             scenario=scenario,

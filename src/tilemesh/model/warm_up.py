@@ -14,6 +14,12 @@ from tilemesh.protocol.hardware import SensorFrame
 from tilemesh.protocol.messages import Quality
 
 
+def load_coding_kernels() -> None:
+    """Code an empty tile, which needs the largest kernels and none of the sampling kernels."""
+    model = SceneModel()
+    model.encode_view(model.build_view(model.create_state(), Quality.GEOMETRY))
+
+
 def load_kernels() -> None:
     """Map one small frame from end to end. This compiles the kernels if Numba's cache is cold."""
     grid, model = TileGrid((0, 0, 0), (1, 1, 1)), SceneModel()

@@ -107,7 +107,8 @@ class ScoringProcess:
         bind_to_parent()
         self._connection.close()
         tablet = TabletScorer(create_run_truth(self._world, self._directory), self._directory)
-        _load_kernels(tablet.scorer.truth)
+        load_kernels()
+        load_scoring_kernels(tablet.scorer.truth)
         connection.send(None)
         os.nice(_NICENESS)
         with limit_workers(max(1, count_usable_cores() // _CORES_PER_LIVE_WORKER)):
@@ -120,9 +121,8 @@ class ScoringProcess:
         connection.send(None)
 
 
-def _load_kernels(truth: GroundTruth) -> None:
+def load_scoring_kernels(truth: GroundTruth) -> None:
     """Score one triangle, so that Numba compiles before launch and not beside the nodes."""
-    load_kernels()
     corners, faces = np.eye(3, dtype=np.float32), np.array([[0, 1, 2]], dtype=np.int32)
     surface = Surface(corners, faces, np.zeros((3, 3), dtype=np.uint8))
     Scorer(truth.world, truth).add_update(
