@@ -50,6 +50,8 @@ AGREEMENT_DTYPE: Final = np.dtype(
 COMPARE_OPERATIONS: Final = 60_000
 MAX_GAP_M: Final = 0.4
 """A point farther than this from a surface is not on it."""
+_MAX_HIDDEN_DEPTH_M: Final = 1.2
+"""A point farther behind a mapped surface may be an unmapped wall, or the floor beside a car."""
 _MIN_INCIDENCE_SINE: Final = 0.3
 
 
@@ -168,8 +170,8 @@ def _compare_points(
         has_vote = point["is_structure"] and point["seen_s"] >= since_s
         if abs(gap_m) > MAX_GAP_M:
             # The surface may be in the next tile, where this view says nothing.
-            is_interior = 0 < local[axis] - sign * MAX_GAP_M / cell_m < TILE_CELLS[axis]
-            is_conflict = (is_free and is_interior) or 0 < sign * gap_m < np.inf
+            is_interior = min(local[axis], TILE_CELLS[axis] - local[axis]) * cell_m > MAX_GAP_M
+            is_conflict = is_interior and (is_free or 0 < sign * gap_m < _MAX_HIDDEN_DEPTH_M)
             result["conflict_count"] += is_conflict and has_vote
             continue
         result["agreement_count"] += has_vote

@@ -87,6 +87,8 @@ def search_shift(
     if best_score < max(_MIN_SCORE, min_score) or np.abs(peak[:, 1:] - (x, y)).max() > 2:
         return None
     yaw_bins, x_bins, y_bins = peak.mean(axis=0) - np.array(scores.shape) // 2
+    if max(abs(yaw_bins), abs(x_bins), abs(y_bins)) <= 1:  # Within the search's resolution.
+        yaw_bins = x_bins = y_bins = 0.0
     translation = np.array([x_bins * _BIN_M, y_bins * _BIN_M, rise_m])
     return PoseShift(pivot, yaw_bins * _YAW_STEP_RAD, translation)
 
