@@ -6,7 +6,7 @@ INSTALLED := $(VENV)/.installed
 .PHONY: run test test-lowest lock
 
 run: $(INSTALLED)
-	$(BIN)/tilemesh run demo --output runs/demo-$$(date +%Y%m%d-%H%M%S)
+	$(BIN)/tilemesh run field-demo --output runs/field-demo-$$(date +%Y%m%d-%H%M%S)
 
 test: $(INSTALLED)
 	$(BIN)/ruff check .

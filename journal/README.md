@@ -17,6 +17,7 @@ and the bugs. An entry's figures describe the commit that was measured. The curr
 | | [decoder](decoder.md) | Run the MLP only where a surface is extracted, to undo quantization and noise |
 | | [codecs](codecs.md) | Code views and deltas with a range coder and a learned context network |
 | | [merge-rule](merge-rule.md) | Train on a fetched base, and merge with that base as a prior |
+| Exploration | [exploration](exploration.md) | Fly only through voxels seen to be free, choose views by ray casting, and share 16 bits per sector |
 | Network | [mesh-link-layer](mesh-link-layer.md) | Use selective repeat on each hop instead of erasure coding |
 | | [mesh-congestion](mesh-congestion.md) | Let the receiver advertise a rate, since loss says nothing about congestion |
 | | [mesh-routing](mesh-routing.md) | Route on the planned graph, and carry failed links in the packet |

@@ -41,7 +41,6 @@ class ViewWeights(NamedTuple):
     persistence: float = 1.25
     """The factor for the previous target."""
     height: float = 0.5
-    seen_weight: float = 0.0
     candidate_count: int = 40
     unseen_density: float = 5.0
     """How much more densely candidates are sampled in octants that are not yet seen."""
@@ -174,8 +173,8 @@ def _measure_gain(
                 )
                 step = 3.0
                 length = step + weights.frontier_depth * (unknown_count == 3)
-                share = weights.seen_weight if flags[sector] >> octant & 1 else 1.0
-                gain += share * values[sector] * length * distance * distance
+                if not flags[sector] >> octant & 1:
+                    gain += values[sector] * length * distance * distance
             distance += step
     return gain, step_count
 
