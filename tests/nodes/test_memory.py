@@ -96,6 +96,18 @@ def test_scout_without_a_link_sheds_samples_to_stay_within_its_memory(world, sen
     scout.reconnect()
 
 
+def test_scout_accounts_for_its_texels_and_their_training():
+    sensor = ("sensor.width=64", "sensor.height=48", "building.textures=true")
+    world = build_small_world(*LARGE_FLOORS, *sensor, "swarm.drones=5", "duration_s=900")
+    scout = TracedScout(world, 200)
+    scout.sense_frames()
+    assert scout.node._appearance.store.nbytes > 200_000
+    for _ in range(300):
+        scout.now += 0.1
+        scout.check_call(scout.node.poll)
+    assert len(scout.node._appearance.store.trained_tiles) > 10
+
+
 def test_feed_state_of_a_large_shard_is_small_and_accounted_for():
     """All of a third of 12,288 tiles are held, changed again, and in the priority region."""
     tiles = tuple(range(8192, 12_288))

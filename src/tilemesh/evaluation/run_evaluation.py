@@ -59,9 +59,9 @@ def finish_evaluation(tablet: TabletScorer, directory: RunDirectory) -> Report:
     scorer = tablet.scorer
     scores = scorer.finish(run.end_s, sensor_end_s, list_outages(plan, run))
     history, nodes = read_history(directory), read_node_series(directory, plan)
-    violations = audit_history(directory, history).violations
+    audit = audit_history(directory, history)
     report = build_report(
-        scorer.truth, directory, plan, run, scores, scorer.samples, history, nodes, violations
+        scorer.truth, directory, plan, run, scores, scorer.samples, history, nodes, audit
     )
     (directory.path / SCORES_NAME).write_bytes(msgspec.json.Encoder().encode_lines(scorer.samples))
     _write_truth(scorer.truth, directory.path)

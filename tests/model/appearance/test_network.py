@@ -1,10 +1,18 @@
 import numpy as np
 import pytest
 
+from tests.model.appearance.patterns import CLOSE_POSITIONS, FLOOR, WALL, render_pattern
+from tests.model.scenes import GRID
 from tilemesh.model.appearance.blocks import create_blocks
 from tilemesh.model.appearance.layout import FIRST_TEXEL_NODE, NODE_COUNT, find_adjacent_blocks
 from tilemesh.model.appearance.network import ACTIVATION_DTYPE, run_backward, run_forward
+from tilemesh.model.appearance.training import build_targets, train_blocks
+from tilemesh.model.sampling.sample_store import SampleStore
 from tilemesh.model.weights import load_weights
+from tilemesh.training.adam import Adam
+from tilemesh.training.appearance.examples import list_planes
+from tilemesh.training.appearance.network import _add_example_gradients, train_layers
+from tilemesh.training.swarm import Observation
 
 
 def test_backward_pass_matches_finite_differences():
@@ -31,3 +39,18 @@ def test_backward_pass_matches_finite_differences():
         slope = (compute_loss(features + step) - compute_loss(features - step)) / 0.02
         errors.append(abs(slope - activations["feature_gradients"][index]))
     assert np.quantile(errors, 0.9) == pytest.approx(0, abs=0.02)
+
+
+def test_pretraining_descends_on_the_error_of_quantized_features():
+    observations, store = [], SampleStore(GRID)
+    for frame in render_pattern([FLOOR, WALL], CLOSE_POSITIONS):
+        store.add_frame(frame, lambda *fields: observations.append(Observation(0, 1, *fields)))
+    planes = list(list_planes(observations))
+    (layers, _), texels, errors = train_layers(planes, 3), planes[0][0], []
+    blocks, _ = train_blocks(layers, texels, 8)
+    optimizer = Adam(layers.view(np.float32), 0.004, 100)
+    for _ in range(100):
+        gradients = np.zeros_like(layers)
+        errors.append(_add_example_gradients(layers, blocks, build_targets(texels), gradients))
+        optimizer.take_step(gradients.view(np.float32))
+    assert errors[-1] < 0.9 * errors[0]

@@ -30,6 +30,8 @@ class AuditResult:
     refused_count: int
     read_count: int
     replica_count: int
+    parameter_bytes: int = 0
+    """The parameters in use in the last version of every tile."""
 
 
 def audit_run(path: str | Path) -> AuditResult:
@@ -41,16 +43,19 @@ def audit_run(path: str | Path) -> AuditResult:
 def audit_history(directory: RunDirectory, history: History) -> AuditResult:
     auditor = _Auditor(directory, history)
     violations = auditor.read_errors + _check_delta_ids(history)
-    for tile_violations in map_in_workers(
+    parameter_bytes = 0
+    for tile_violations, tile_bytes in map_in_workers(
         auditor.audit_tile, auditor.list_tiles(), chunk_size=TILES_PER_TASK
     ):
         violations += tile_violations
+        parameter_bytes += tile_bytes
     return AuditResult(
         [f"promise {promise}: {text}" for promise, text in sorted(violations, key=itemgetter(0))],
         len(history.acks),
         len(history.refusals),
         sum(isinstance(e, ReadEvent) for events in history.tile_events.values() for e in events),
         auditor.logs.replica_count,
+        parameter_bytes,
     )
 
 
@@ -76,9 +81,10 @@ class _Auditor:
     def list_tiles(self) -> list[int]:
         return sorted({*self.logs.tiles, *self._history.tile_events, *self._tablet_views})
 
-    def audit_tile(self, tile: int) -> list[Violation]:
+    def audit_tile(self, tile: int) -> tuple[list[Violation], int]:
+        """Return the violations on `tile`, and the bytes of its parameters."""
         if not 0 <= tile < self._plan.grid.tile_count:
-            return [(5, f"a record names tile {tile}, which is outside the grid")]
+            return [(5, f"a record names tile {tile}, which is outside the grid")], 0
         events: list[HistoryEvent] = list(self._history.tile_events.get(tile, ()))
         events += map(self._convert_stored_view, self._tablet_views.get(tile, ()))
         audit = TileAudit(
@@ -88,7 +94,7 @@ class _Auditor:
             self._plan.max_base_age,
             lambda t: self._list_lost_disks(tile, t),
         )
-        return list(audit.find_violations())
+        return list(audit.find_violations()), audit.count_parameter_bytes()
 
     def _convert_stored_view(self, row: StoredView) -> ReadEvent:
         """The operator reads the tablet's database, so each stored view is checked as a read."""

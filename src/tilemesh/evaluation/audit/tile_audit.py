@@ -54,6 +54,9 @@ class TileAudit:
             elif isinstance(event, SubmitEvent):
                 yield from self._check_base(event)
 
+    def count_parameter_bytes(self) -> int:
+        return self._replay.states[self._version].count_parameter_bytes()
+
     def _select_replay(self, empty_replay: TileReplay) -> tuple[TileReplay, int]:
         """Return the replay that clients' records are compared with, and its last version.
 

@@ -8,6 +8,7 @@ from typing import Any, Final, Literal
 import msgspec
 import numpy as np
 
+from tilemesh.evaluation.audit.run_audit import AuditResult
 from tilemesh.evaluation.history import History
 from tilemesh.evaluation.reports import diagnosis, dropouts
 from tilemesh.evaluation.reports.node_series import AIR_CLASSES, NodeSeries, sum_counts
@@ -93,6 +94,8 @@ class Report(FinalScores, frozen=True, kw_only=True):
     frames_collided: int = 0
     drone_collision_count: int = 0
     simplifications: tuple[str, ...] = ()
+    parameter_bytes: int | None = None
+    """The parameters of geometry and appearance that are in use at the end."""
     is_recording: bool = False
     """The scores compare the map with the recording's own frames, not with a true building."""
     usable_intervals_s: tuple[tuple[float, float], ...] = ()
@@ -122,7 +125,7 @@ def build_report(
     score_samples: Sequence[ScoreSample],
     history: History,
     nodes: Sequence[NodeSeries],
-    audit_violations: Sequence[str],
+    audit: AuditResult,
 ) -> Report:
     world, scenario = truth.world, truth.world.scenario
     records = [record for node in nodes for record in node.final_records]
@@ -142,7 +145,7 @@ def build_report(
         seed=scenario.seed,
         valid=run.valid and not invalid_reasons,
         invalid_reasons=invalid_reasons,
-        violations=(*run.violations, *audit_violations),
+        violations=(*run.violations, *audit.violations),
         notes=(
             *world.building.notes,
             *world.building.warnings,
@@ -156,6 +159,7 @@ def build_report(
         process_count=run.process_count,
         tile_count=plan.grid.tile_count,
         model_bytes=plan.grid.tile_count * MODEL_BYTES_PER_TILE,
+        parameter_bytes=audit.parameter_bytes,
         deltas=_count_deltas(history, statuses),
         samples=_count_samples(run, nodes),
         ack_latency_s=_compute_ack_latency(history),

@@ -35,6 +35,8 @@ _IDLE_ROUND_TRIP_S: Final = MAX_ACK_DELAY_S + 0.5
 _MIN_TIMEOUT_S: Final = 12.0
 _MAX_TIMEOUT_S: Final = 40.0
 _MAX_THRESHOLD_FACTOR: Final = 16.0
+_MAX_REFINEMENT_WINDOW_BYTES: Final = 2500
+"""Idle air time can be scarce. More would wait in the mesh, time out and be sent again."""
 _FIRST_REFINEMENT_S: Final = 10.0
 _REFINEMENT_INTERVAL_S: Final = 60.0
 _REGION_INTERVAL_S: Final = 2.0
@@ -168,8 +170,7 @@ class Subscription:
         return [
             sequence
             for sequence, (sent_s, priority, *_) in self.batches.items()
-            if now - sent_s
-            > self._round_trips[priority].get_timeout_s(_MIN_TIMEOUT_S, _MAX_TIMEOUT_S)
+            if now - sent_s > self._get_timeout_s(priority)
         ]
 
     def pop_batch(self, now: float, sequence: int) -> dict[int, CachedView]:
@@ -208,8 +209,15 @@ class Subscription:
             return FeedPriority.REFINEMENT, []
         # A refinement can wait long in the mesh, so it carries no large gain.
         is_small = is_unsent & ~(gains_m2 >= _SMALL_GAIN_M2)
-        tiles = self._list_tiles(is_small & (is_refinable | is_due), -rows["color_gain"])
+        gains = rows["color_gain"] + _LARGE_COLOR_GAIN * lacks_color
+        if self.window_bytes < _MAX_REFINEMENT_WINDOW_BYTES:  # Many shards compete for the tablet.
+            is_refinable &= (gains >= _LARGE_COLOR_GAIN) | (rows["refine_after_s"] <= now)
+        tiles = self._list_tiles(is_small & (is_refinable | is_due), -gains)
         return FeedPriority.REFINEMENT, tiles
+
+    def _get_timeout_s(self, priority: FeedPriority) -> float:
+        min_timeout_s = _MIN_TIMEOUT_S * (2 if priority == FeedPriority.REFINEMENT else 1)
+        return self._round_trips[priority].get_timeout_s(min_timeout_s, _MAX_TIMEOUT_S)
 
     def _get_row(self, tile: int) -> Any:
         return self._rows[bisect.bisect_left(self.tiles, tile)]
@@ -225,6 +233,9 @@ class Subscription:
     def _has_room(self, priority: FeedPriority) -> bool:
         """A priority region covers few shards, so each of them gets a larger window."""
         limit_bytes = self.window_bytes * (8 if priority == FeedPriority.PRIORITY_REGION else 1)
+        if priority == FeedPriority.REFINEMENT:
+            is_slow = self._round_trips[priority].smoothed_s > _IDLE_ROUND_TRIP_S
+            limit_bytes = 1 if is_slow else min(limit_bytes, _MAX_REFINEMENT_WINDOW_BYTES)
         return (
             sum(b.message_bytes for b in self.batches.values() if b.priority == priority)
             < limit_bytes

@@ -36,6 +36,8 @@ _TICK_S: Final = 0.25
 _STATUS_INTERVAL_S: Final = 1.0
 _DRAINED_AFTER_S: Final = 15.0
 _GEOMETRY_RATE_WINDOW_S: Final = 8.0
+_MAX_GEOMETRY_VIEW_BYTES: Final = 60
+"""The rest of a longer view is appearance that travels with a change of geometry."""
 _REFINEMENT_LOAD_LIMIT: Final = 0.06
 """Refinements pause while geometry views take more than this share of the bit rate."""
 
@@ -167,7 +169,8 @@ class Tablet(MeshNode):
         self._view_s = now
         self._view_bytes += view_bytes
         if not batch.is_refinement:
-            self._recent_geometry_bytes += count_view_bytes(batch.views)
+            max_bytes = _MAX_GEOMETRY_VIEW_BYTES * len(batch.views)
+            self._recent_geometry_bytes += min(count_view_bytes(batch.views), max_bytes)
         subscription, *others = {self._find_subscription(coded.tile) for coded in batch.views}
         if subscription is not None and not others and subscription.accepts_index(batch.index):
             rejected_tiles = [view.tile for view in batch.views if not self._store_view(now, view)]
