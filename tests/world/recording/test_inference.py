@@ -182,6 +182,14 @@ def test_stray_readings_move_neither_the_floor_nor_the_bounds(tmp_path, side_px)
     assert (actual.bounds, actual.floor_levels_m) == (expected.bounds, expected.floor_levels_m)
 
 
+def test_held_out_frames_keep_their_isolated_readings(tmp_path):
+    depths_m = LAP.depths_m.copy()
+    depths_m[4, 10, 10] = 0.3
+    world = open_world(write_tum(tmp_path, replace(LAP, depths_m=depths_m)))
+    assert world.held_out_frames[0].depth[10, 10] == pytest.approx(0.3)
+    assert world.recording.frames.load_preview(4).depth[10, 10] == 0
+
+
 def test_reflections_in_every_frame_are_not_a_floor(tmp_path):
     depths_m = LAP.depths_m.copy()
     depths_m[:, -6:, 30:50] *= 1.5

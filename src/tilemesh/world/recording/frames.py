@@ -9,7 +9,7 @@ import pickle
 import tempfile
 import weakref
 from collections import deque
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass, replace
 from typing import Any, Final, Self, overload
@@ -22,7 +22,12 @@ from tilemesh.protocol.hardware import SensorFrame
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.scenario.schema import SensorSection
 from tilemesh.world.arrays import FloatArray, IndexArray
-from tilemesh.world.recording.images import RgbdImage, resize_image, subsample_depth
+from tilemesh.world.recording.images import (
+    RgbdImage,
+    remove_speckles,
+    resize_image,
+    subsample_depth,
+)
 from tilemesh.world.recording.source import FrameSource, track_progress
 from tilemesh.world.sensor.camera import compute_ray_lengths
 
@@ -71,7 +76,7 @@ class ImageCache:
 
 @dataclass(frozen=True)
 class RecordedFrames(Sequence[SensorFrame]):
-    """Frames in order of source and image. Iteration decodes them again at full resolution."""
+    """Frames in order of source and image. Iteration decodes them again, whole and unfiltered."""
 
     records: NDArray[Any]
     sources: Sequence[FrameSource]
@@ -149,9 +154,8 @@ def read_frames(sources: Sequence[FrameSource], sensor: SensorSection) -> Record
         records["source_index"], records["image_index"] = source_index, indices
         records["time_s"], records["position"] = source.times_s[indices], source.poses[indices, :3]
         records["rotation"] = Rotation.from_quat(source.poses[indices, 3:]).as_matrix()
-        for index, image in enumerate(
-            track_progress(_decode_images(source, indices), "Reading frames", len(indices))
-        ):
+        images = _decode_images(source, indices, remove_speckles)
+        for index, image in enumerate(track_progress(images, "Reading frames", len(indices))):
             preview = subsample_depth(image, _PREVIEW_SIDE_PX)
             scout_image = resize_image(image, sensor.width, sensor.height)
             records["preview_key"][index] = cache.add_image(preview)
@@ -169,12 +173,16 @@ def sample_indices(length: int, max_count: int) -> IndexArray:
     return np.linspace(0, length - 1, min(length, max_count)).round().astype(np.int64)
 
 
-def _decode_images(source: FrameSource, indices: IndexArray) -> Iterator[RgbdImage]:
+def _decode_images(
+    source: FrameSource,
+    indices: IndexArray,
+    transform: Callable[[RgbdImage], RgbdImage] = lambda image: image,
+) -> Iterator[RgbdImage]:
     """Decode in parallel, with a bounded number of images in memory."""
     pending: deque[Future[RgbdImage]] = deque()
     with ThreadPoolExecutor(_DECODER_THREAD_COUNT) as executor:
         for decoder in source.read_images(indices):
-            pending.append(executor.submit(decoder))
+            pending.append(executor.submit(lambda decode: transform(decode()), decoder))
             if len(pending) > _DECODER_THREAD_COUNT:
                 yield pending.popleft().result()
     yield from (future.result() for future in pending)

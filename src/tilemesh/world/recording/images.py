@@ -66,7 +66,6 @@ def create_rgbd_image(
     # Some drivers write the largest 16-bit value for no reading. NaN fails both comparisons.
     limit = np.iinfo(np.uint16).max if raw_depth.dtype.itemsize == 2 else np.inf
     depth = np.where((raw_depth > 0) & (raw_depth < limit), raw_depth, 0).astype(np.float32)
-    _remove_speckles(depth, max(_MIN_NEIGHBOR_TOLERANCE, _MAX_SURFACE_SLOPE / intrinsics[0]))
     if color is not None and color_camera:
         points = compute_pixel_rays(width, height, intrinsics) * depth.reshape(-1, 1)
         points = (points - color_camera.position) @ color_camera.rotation
@@ -128,8 +127,10 @@ def _resample_nearest(pixels: NDArray[Any], width: int, height: int) -> NDArray[
     return np.asarray(pixels[np.ix_(rows, columns)])
 
 
-def _remove_speckles(depth: NDArray[np.float32], tolerance: float) -> None:
-    """Clear each reading with fewer than 2 of 8 neighbours within the relative `tolerance`."""
+def remove_speckles(image: RgbdImage) -> RgbdImage:
+    """Clear each reading with fewer than 2 of 8 neighbours at a similar depth."""
+    depth = image.depth.copy()
+    tolerance = max(_MIN_NEIGHBOR_TOLERANCE, _MAX_SURFACE_SLOPE / image.intrinsics[0])
     height, width = depth.shape
     padded, low, high = np.pad(depth, 1), depth * (1 - tolerance), depth * (1 + tolerance)
     match_counts = np.zeros(depth.shape, np.uint8)
@@ -137,3 +138,4 @@ def _remove_speckles(depth: NDArray[np.float32], tolerance: float) -> None:
         shifted = padded[row : row + height, column : column + width]
         match_counts += (shifted >= low) & (shifted <= high)
     depth[match_counts < 3] = 0
+    return image._replace(depth=depth)
