@@ -109,6 +109,29 @@ precision of 0.995. They still wrote three deltas a second at the end.
 
 Large floors unlearn more slowly than `demo`, since a scout sees most points in a few distant frames
 per round. Only 50% of a fallen floor of `pollard` went within 30 s of the third frame through it. With
-the full vote, on the two-floor version, 85% did: 93% from the fifth frame and 96% from the ninth. The
-rest is not explained. Untested suspects are that a confirmed patch needs a fourth frame, and that a
-patch is no longer wide once its neighbours have been retracted.
+the full vote, on the two-floor version, 85% did: 93% from the fifth frame and 96% from the ninth.
+
+## The remains of fallen surface
+
+The first guess for the rest was late reads. But for over 90% of the late points on two floors, the
+scout that saw through them read and wrote their tile within 30 s. The votes were too cautious: the
+remains of a slab look like a thin post, the top of a fallen car at camera height like a sheet seen
+edge-on, and a confirmed patch needed a fourth frame. These three were not measured apart.
+
+In a trial, a tile counted as changed for 64 frames once 12 patches were seen through or missing from
+a newer view. There, two frames decided, with no protection for thin or edge-on surface.
+
+One run each, seed 5, with floor 1 collapsing: three floors of 24 m with 24 drones, at 60 of 150 s; and
+two of 64 m with 40 drones, at 130 of 260 s.
+
+| Small, large | Gone in 30 s | Never gone | Delay p90 | Sent | Usable again |
+|---|---|---|---|---|---|
+| Before | 85.9, 81.5% | 0.19, 2.60% | 37, 54 s | 1.49, 5.02 MB | 75, 190 s |
+| Changed tiles | 98.5, 94.8% | 0.28, 0.33% | 14, 16 s | 1.47, 4.91 MB | 75, 170 s |
+| Also written sooner | 98.8, 95.2% | 0.33, 0.40% | 13, 11 s | 1.50, 5.06 MB | 70, 165 s |
+
+Neither was kept: the grazing-ray test, whose scene never changes, lost 3.6 m² of true thin surface,
+and 15% of a post with the dirty sensor. Untried: keep the edge-on protection, and require more patches.
+
+Keeping more than 32 frames for late reads was not built. Views have no timestamps, so an old frame
+would as readily erase a slab that has fallen since, and mark its cells free.
