@@ -13,6 +13,7 @@ and the bugs. An entry's figures describe the commit that was measured. The curr
 | | [shared-channel](shared-channel.md) | Model transceivers as discrete events, in a process that drives the nodes' time |
 | Model | [scene-model](scene-model.md) | Keep one distance per facing direction, since a single signed field loses thin surfaces |
 | | [pose-correction](pose-correction.md) | Correct drift with a Kalman filter over unbounded walls and slabs, once drift is shown |
+| | [appearance](appearance.md) | Train as many features as texels, and send only blocks that pay for their bits |
 | | [unlearning](unlearning.md) | Count rays against surface on the scout, and send only the retractions |
 | | [decoder](decoder.md) | Run the MLP only where a surface is extracted, to undo quantization and noise |
 | | [codecs](codecs.md) | Code views and deltas with a range coder and a learned context network |
