@@ -150,14 +150,16 @@ class DisturbedSimulator(Simulator):
         return SkewedNode(create, now, uniform(-max_offset_s, max_offset_s), uniform(0.98, 1.02))
 
     def _intercept_fits(self, model):
-        fit_delta = model.fit_delta
+        def wrap_fit(fit, base_index):
+            def fit_and_record(*arguments, **keywords):
+                fitted = fit(*arguments, **keywords)
+                self.checker.record_fit(fitted.payload, arguments[base_index])
+                return fitted
 
-        def fit_and_note(samples, base, *arguments, **keywords):
-            fitted = fit_delta(samples, base, *arguments, **keywords)
-            self.checker.record_fit(fitted.payload, base)
-            return fitted
+            return fit_and_record
 
-        model.fit_delta = fit_and_note
+        model.fit_delta = wrap_fit(model.fit_delta, 1)
+        model.appearance.create_delta = wrap_fit(model.appearance.create_delta, 2)
 
     def _intercept_messages(self, node_id, mesh):
         send, handle_frame = mesh.send, mesh.handle_frame
