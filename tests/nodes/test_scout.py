@@ -68,6 +68,7 @@ def test_scout_returns_with_full_memory_and_delivers_all_that_it_kept(start_swar
     assert after["applied"] - before["applied"] > 0.8 * before["buffered"]
     assert kept_tiles <= swarm.read_tablet_map().keys()
     assert status["backlog_bytes"] == 0
+    assert not scout._backlog.tiles  # Later evidence of these tiles is not backlog.
     submits = {e.message for e in swarm.list_deliveries(Submit) if e.t > 89}
     assert 0 < status["backlog_sent_bytes"] <= sum(len(submit.payload) for submit in submits)
 

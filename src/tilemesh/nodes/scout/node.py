@@ -180,6 +180,7 @@ class Scout(MeshNode):
 
     def _start_writes(self, now: float) -> None:
         """Start the batches that are due, the one with the most new surface first."""
+        self._backlog.remove_resolved_tiles()
         batches = [
             (batch, write_class, shard)
             for (write_class, shard), candidates in self._group_candidates(now).items()
