@@ -1,6 +1,7 @@
 """Writes `trajectories/NAME.csv`: each drone's true pose at every keyframe and second of flight."""
 
 import math
+from bisect import bisect_right
 from collections.abc import Iterator, Sequence
 
 import numpy as np
@@ -10,6 +11,7 @@ from tilemesh.protocol.mission import MissionPlan
 from tilemesh.runtime.flight_log import read_legs
 from tilemesh.runtime.records import RunRecord
 from tilemesh.runtime.run_directory import RunDirectory
+from tilemesh.world.arrays import FloatArray
 from tilemesh.world.motion.flight import TIME, Flight
 from tilemesh.world.motion.steering import Leg
 from tilemesh.world.world import World
@@ -36,6 +38,20 @@ def write_trajectories(
         (output_directory / f"{name}.csv").write_text("t,x,y,z,yaw_deg\n" + "".join(rows.values()))
 
     list(map_in_workers(write_trajectory, range(1, plan.drone_count + 1), chunk_size=32))
+
+
+def read_positions(
+    world: World, plan: MissionPlan, directory: RunDirectory, times_s: Sequence[float]
+) -> FloatArray:
+    """Return the true positions, with shape (len(times_s), node_count, 3)."""
+    positions = np.full((len(times_s), plan.drone_count + 1, 3), plan.entrance, dtype=np.float64)
+    for node_id, flight in world.flight_plan.flights.items():
+        legs = read_legs(world, directory, node_id, plan.get_node_name(node_id))
+        starts_s = [leg.start_s for leg in legs[1:]]
+        for index, t in enumerate(times_s):
+            motion = legs[bisect_right(starts_s, t)] if legs else flight
+            positions[index, node_id] = motion.get_position(t)
+    return positions
 
 
 def _sample_legs(legs: Sequence[Leg], end_s: float) -> Iterator[tuple[float, Leg | Flight]]:

@@ -15,6 +15,7 @@ from tilemesh.evaluation.reports import charts
 from tilemesh.evaluation.reports.close_ups import draw_close_ups
 from tilemesh.evaluation.reports.comparison import draw_comparison
 from tilemesh.evaluation.reports.report import Report
+from tilemesh.evaluation.reports.roofline import Roofline
 from tilemesh.evaluation.reports.summary import summarize_report
 from tilemesh.evaluation.reports.timeline import STAGES, Timeline
 from tilemesh.evaluation.scoring import thresholds
@@ -41,6 +42,14 @@ dt { font-weight: 600 }
   th, td { padding: 0.15rem 0.2rem }
 }
 """
+_RESOURCE_LABELS: Final = {
+    "flight": "the flight, until the drones had seen enough",
+    "channel": "the air time of all channels around one relay",
+    "tablet_radio": "the tablet's radio",
+    "drone_radio": "the busiest drone's radio",
+    "chip": "the busiest drone's chip",
+    "flash": "the fullest replica's flash",
+}
 _DEFINITIONS: Final = {
     "Reference": "The surface that the first planned sweep sees without noise or faults; for a "
     "recording, that of its held-out frames.",
@@ -81,6 +90,7 @@ def write_html_report(
         _format_definitions(),
         _format_section("Close-ups", close_ups),
         _format_section("Coverage over time", coverage),
+        _format_roofline(report.roofline) if report.roofline else "",
         _format_section("Traffic", _render_png(charts.draw_traffic(report, timeline))),
         *_format_traffic(report, timeline, scenario.radio.bitrate_kbit_s),
         _format_section("Latency", _render_png(charts.draw_delays(report, timeline))),
@@ -139,6 +149,17 @@ def _format_settings(scenario: Scenario) -> list[str]:
         _format_table(name, ("key", "value"), (row for row in table.items() if row[1] is not None))
         for name, table in {"scenario": values, **sections, **faults}.items()
     ]
+
+
+def _format_roofline(roofline: Roofline) -> str:
+    uses = sorted(roofline.resources.items(), key=lambda item: -item[1].utilization)
+    rows = ((_RESOURCE_LABELS[key], use.node or "-", f"{use.utilization:.0%}") for key, use in uses)
+    caption = f"Utilization in the first {roofline.until_s:.0f} s"
+    return (
+        _format_element("h2", "Limits")
+        + _format_element("p", f"The binding limit was {_RESOURCE_LABELS[roofline.binding]}.")
+        + _format_table(caption, ("resource", "node", "used"), rows)
+    )
 
 
 def _format_traffic(report: Report, timeline: Timeline, bitrate_kbit_s: float) -> list[str]:

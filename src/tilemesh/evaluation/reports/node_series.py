@@ -40,6 +40,9 @@ class NodeSeries:
     queued_bytes: NDArray[np.float64]
     outbox_bytes: NDArray[np.float64]
     backlog_bytes: NDArray[np.float64]
+    flash_bytes: NDArray[np.float64]
+    operation_counts: NDArray[np.float64]
+    """Cumulative."""
 
     def interpolate_radio_bytes(self, times_s: ArrayLike) -> NDArray[np.float64]:
         """Return the cumulative air bytes, sent and received, at `times_s`."""
@@ -67,7 +70,7 @@ def sum_counts(mappings: list[dict[str, Any]]) -> Counter[str]:
 
 def _read_series(directory: RunDirectory, plan: MissionPlan, node_id: int) -> NodeSeries:
     name = plan.get_node_name(node_id)
-    times_s, gauges = [0.0], [(0, 0, 0)]
+    times_s, gauges = [0.0], [(0, 0, 0, 0, 0)]
     corrections_m = [(0, 0, 0)]
     offset = np.zeros((4, len(AIR_CLASSES)))
     totals = [offset]
@@ -95,7 +98,9 @@ def _read_series(directory: RunDirectory, plan: MissionPlan, node_id: int) -> No
         corrections_m.append(status.get("pose", {}).get("correction_m", (0, 0, 0)))
         totals.append(offset + [[column.get(key, 0) for key in AIR_CLASSES] for column in columns])
         queued_bytes = sum(q["local_bytes"] + q["relayed_bytes"] for q in queues.values())
-        gauges.append((queued_bytes, status.get("outbox_bytes", 0), status.get("backlog_bytes", 0)))
+        buffer_bytes = queued_bytes, status.get("outbox_bytes", 0), status.get("backlog_bytes", 0)
+        operation_count = sum(item.counters.operations for item in final_records.values())
+        gauges.append((*buffer_bytes, counters.flash_bytes, operation_count))
     return NodeSeries(
         name,
         plan.get_role(node_id),

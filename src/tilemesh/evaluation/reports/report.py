@@ -12,6 +12,7 @@ from tilemesh.evaluation.audit.run_audit import AuditResult
 from tilemesh.evaluation.history import History
 from tilemesh.evaluation.reports import diagnosis, dropouts
 from tilemesh.evaluation.reports.node_series import AIR_CLASSES, NodeSeries, sum_counts
+from tilemesh.evaluation.reports.roofline import Roofline, compute_roofline
 from tilemesh.evaluation.reports.simplifications import list_simplifications
 from tilemesh.evaluation.scoring.ground_truth import GroundTruth
 from tilemesh.evaluation.scoring.scores import FinalScores, ScoreSample
@@ -106,6 +107,7 @@ class Report(FinalScores, frozen=True, kw_only=True):
     pose_error_m: diagnosis.PoseError | None = None
     flight_causes: tuple[str, ...] = ()
     """Why the scouts saw too little, if the final map is not usable."""
+    roofline: Roofline | None = None
 
     def __post_init__(self) -> None:
         msgspec.structs.force_setattr(self, "no_loss_failures", _list_no_loss_failures(self))
@@ -187,6 +189,7 @@ def build_report(
         full_disks=full_disks,
         pose_error_m=diagnosis.measure_pose_error(world, truth.visibility.frames, nodes),
         flight_causes=tuple(flight_causes),
+        roofline=compute_roofline(world, directory, plan, nodes, scores, run.end_s),
     )
 
 
