@@ -43,6 +43,10 @@ p90 in metres, for about 19 scouts on cached frames with no shared map, 180 to 2
   Gossiping the landmarks could average all scouts' errors, and was not built, since it costs air time
   and the targets were met.
 
+In the first five `field-demo` runs, seed 4 lapsed for 10 s on `open_hole_share`, and seed 2 was never
+usable because its faults destroyed two members of every shard. Both were usable throughout when flown
+again after the fix under [Lost scouts](#lost-scouts) and changes to replication.
+
 ## Telling drift from none
 
 With exact poses the filter's own error is 0.07 to 0.12 m at p90, against 0.05 m of jitter, so it must
