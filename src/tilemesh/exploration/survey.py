@@ -37,6 +37,7 @@ _NEAR_GOAL_M: Final = 7.0
 _NEAR_GOAL_FLIGHT_M: Final = 25.0
 """The flight near a goal after which a scout gives it up."""
 _TRANSIT_TIMEOUT_FACTOR: Final = 4.0
+_YIELD_INTERVAL_S: Final = 10.0
 _MAX_STEP_S: Final = 3.0
 """A longer time between two plans was spent on another task."""
 _MAX_GOALS_PER_PLAN: Final = 2
@@ -63,6 +64,7 @@ class Survey:
         self._has_views = self._takes_views = False
         """Views do not distract a scout on the way to its first goal or to a priority region."""
         self._mean_utility_m2 = self._futile_s = 0.0
+        self._yield_s = math.inf
         self._failed_goals: list[int] = []
         self._epoch, self._serves_priority = 0, False
 
@@ -113,7 +115,7 @@ class Survey:
     def _approach_goal(self, pilot: Pilot, now: float, tree: Records, goal: int) -> int:
         """Return a node that shows more of `goal` or leads to it, or -1 if the goal is finished."""
         flags, speed_m_s = self._knowledge.flags, self._plan.navigation.speed_m_s
-        if flags[goal] & COMPLETE:
+        if flags[goal] & COMPLETE or self._yields_goal(now, goal):
             return -1
         timeout_s = _NEAR_GOAL_FLIGHT_M / speed_m_s
         if (
@@ -135,6 +137,15 @@ class Survey:
                     self._abandon_goal(goal)
                 return -1
         return pilot.select_transit_target(now, tree, goal)
+
+    def _yields_goal(self, now: float, goal: int) -> bool:
+        """Return, at intervals, whether a scout with a lower id has claimed the same spot."""
+        knowledge = self._knowledge
+        if now < self._yield_s:
+            return False
+        self._yield_s = now + _YIELD_INTERVAL_S
+        distances = knowledge.measure_distances(goal, knowledge.claimed_sectors[: self._node_id])
+        return bool((distances[knowledge.claim_expiry_s[: self._node_id] > now] < 2).any())
 
     def _abandon_goal(self, goal: int) -> None:
         flags = self._knowledge.flags
@@ -158,6 +169,9 @@ class Survey:
         values[self._failed_goals] = 0
         fixed_cost, salt = _GOAL_FIXED_COST_M / grid.voxel_m, self._random.getrandbits(20)
         goal = goals.select_goal(grid, flags, values, costs, fixed_cost, salt)
+        self._yield_s = now + _YIELD_INTERVAL_S
+        if goal == self.goal:
+            return
         self.goal = goal if goal >= 0 else None
         self._transit_s = (
             min(float(costs[goal]), max(grid.extent))
