@@ -33,6 +33,9 @@ The planned flight needs 128 and 130 s.
 
 The final policy needs 159, 179 and 173 s on the new seeds 3 to 5.
 
+On seeds 4 and 5, twice the gossip with a third of the delay gave 161 and 176 s, and 28 scouts for the
+top floor 167 s and over 180 s. Neither was kept.
+
 Most floors finish at 120 to 135 s. The top floor is first reached at about 120 s, so the climb binds.
 The camera sees at most 37 degrees up, which limits a climb to about 0.5 m/s, and drones reach 0.35 to
 0.4 m/s. Each of these was tried alone, on the mean arrival of the 28 farthest scouts:
@@ -84,8 +87,11 @@ utility of views for each 4 m that finish nothing let 23 of 24 scouts land on tw
 
 With `collapse = 0` the time rose from 316 to 379 s when openings were first detected in one plane of
 voxels. Noise made four false openings in one slab, and each drew dozens of drones. Requiring three
-planes, and gossiping rare openings across the whole floor, gave 294 s. Scouts still crowd to the
-same last sectors at the end.
+planes, and gossiping rare openings across the whole floor, gave 294 s.
+
+At the end, scouts crowded to the same last sectors. Yielding a goal to a lower id raised a tower's
+recall at 300 s from 0.950 to 0.983, and cut the duplex to 74 and 63 s. It changed neither `field`'s
+time nor the recall of 30 narrow floors, 0.951 at 420 s.
 
 ## Whole missions
 
@@ -96,4 +102,5 @@ These are `tilemesh simulate` runs, the first two without the shared channel.
 | 8 floors of 32 x 32 m with 3 replicas | Scouts became relays; usable at 150 s |
 | The same with 10 replicas, and floors 3 and 4 destroyed at 60 s | The gap was bridged after 27 s. Floors 5 to 7 stayed unmapped, since their shards had lost two or three members |
 | 4 floors, 9 of 30 drones destroyed | Usable at 80 s, recall 0.989 |
+| 4 floors, 6 of 15 scouts without a radio for 90 s | Usable at 135 s. They stopped working after 30 s, because full caches counted as low memory; now only unsaved evidence counts |
 | A 12 x 12 m region marked at 20 s, with 7 scouts on 3 floors | 90% mapped at 50 s, and not by 200 s without the mark |

@@ -79,8 +79,14 @@ class ContactSearch:
             self.waypoints = [self.contact_position, self._uplink_position, self._plan.entrance]
         elif self._is_search_due(now, links, is_relay):
             self.waypoints = [self._uplink_position, self._plan.entrance]
-            flight_m = math.dist(position, self.contact_position) + _SEARCH_FLIGHT_M
-            self._timeout_s = now + flight_m / self._plan.navigation.speed_m_s
+            speed_m_s = self._plan.navigation.speed_m_s
+            # A drone that hears nobody may have a dead radio, so its first search is short.
+            search_s = (
+                _SEARCH_FLIGHT_M / speed_m_s if links.neighbours else (now - self._contact_s) / 3
+            )
+            self._timeout_s = (
+                now + search_s + math.dist(position, self.contact_position) / speed_m_s
+            )
         return False
 
     def _has_reached(self, position: Vector, waypoint: Vector) -> bool:

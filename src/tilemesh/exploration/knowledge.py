@@ -115,6 +115,7 @@ class Knowledge:
 
     def create_report(self, now: float, node_id: int) -> Update:
         """Return the node's own claim, and the pages with the most flags that it has not shared."""
+        self._charge(_PAGE_OPERATIONS * self._page_count)
         versions = _compute_versions(self.flags[self._page_sectors])
         gains = versions.astype(np.int64) - self._shared_versions
         pages = _select_largest(gains, gains > 0, _MAX_PAGE_COUNT)

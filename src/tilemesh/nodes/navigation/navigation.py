@@ -22,7 +22,8 @@ _NOMINAL_BITRATE_KBIT_S: Final = 250
 _SINGLE_CHANNEL_FACTOR: Final = 3.0
 _PRIORITY_FANOUT: Final = 5
 _TICK_S: Final = 1.0
-_LOW_MEMORY_SHARE: Final = 0.9
+_MAX_UNSAVED_SHARE: Final = 0.45
+"""Of the memory. Fixed needs take nearly as much, and caches fill whatever is left."""
 
 
 class Navigation:
@@ -81,7 +82,7 @@ class Navigation:
         knowledge.set_priority_region(max(knowledge.epoch + 1, math.ceil(now)), sectors)
         self._push_priority_region(now)
 
-    def poll(self, now: float, get_memory_bytes: Callable[[], int]) -> None:
+    def poll(self, now: float, count_unsaved_bytes: Callable[[], int]) -> None:
         if now < self._tick_s:
             return
         self._tick_s, self.deadline_s = now + 0.9 * _TICK_S, now + 1.5 * _TICK_S
@@ -91,7 +92,8 @@ class Navigation:
             links = Links(
                 mesh.list_neighbours(), mesh.get_uplink(), len(mesh.list_attached_drones())
             )
-            is_memory_low = get_memory_bytes() > _LOW_MEMORY_SHARE * self._plan.memory_bytes
+            limit_bytes = _MAX_UNSAVED_SHARE * self._plan.memory_bytes
+            is_memory_low = not links.neighbours and count_unsaved_bytes() > limit_bytes
             position = platform.get_position()
             self._execute_command(navigator.update(now, position, state, links, is_memory_low))
             self.nbytes = self._count_bytes()

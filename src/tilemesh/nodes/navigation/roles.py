@@ -38,7 +38,7 @@ class _NavigationMixin(MeshNode):
         super()._handle_corrected_frame(now, frame)
 
     def poll(self, now: float) -> None:
-        self._navigation.poll(now, self.get_memory_bytes)
+        self._navigation.poll(now, self._count_unsaved_bytes)
         super().poll(now)
 
     def get_deadline(self) -> float:
@@ -50,9 +50,14 @@ class _NavigationMixin(MeshNode):
     def get_status(self) -> dict[str, Any]:
         return super().get_status() | self._navigation.get_status()
 
+    def _count_unsaved_bytes(self) -> int:
+        return 0
+
 
 class ExploringScout(_NavigationMixin, Scout):
-    pass
+    def _count_unsaved_bytes(self) -> int:
+        evidence = self._evidence
+        return evidence.delta_bytes + sum(map(evidence.get_buffered_bytes, evidence.pending))
 
 
 class ExploringReplica(_NavigationMixin, Replica):
