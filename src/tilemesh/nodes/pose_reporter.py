@@ -43,7 +43,9 @@ class PoseReporter:
 
     @property
     def is_drained(self) -> bool:
-        return self._state is PoseState.EXACT or not self._uncertainties
+        """Nothing can be reported without a path to the tablet, which may be gone for good."""
+        has_news = self._state is not PoseState.EXACT and self._uncertainties
+        return not has_news or self._context.mesh.get_uplink() is None
 
     def record_write(self, tile: int, uncertainty_m: float) -> None:
         if uncertainty_m > BASE_UNCERTAINTY_M:
