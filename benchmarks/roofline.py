@@ -43,14 +43,9 @@ def describe_run(directory: RunDirectory) -> dict[str, float]:
         raise SystemExit(f"{directory.path} has no usable map")
     nodes = read_node_series(directory, plan)
     radio_s = [float(n.interpolate_radio_bytes(usable_s)) / plan.radio.bytes_per_s for n in nodes]
-    entrance = plan.stations[TABLET_ID].position
     replica_ids = range(1, plan.replica_count + 1)
-    relay_ids = [
-        node_id
-        for node_id in replica_ids
-        if plan.compute_radio_distance(entrance, plan.stations[node_id].position)
-        <= plan.radio.range_m
-    ]
+    senders = nodes[TABLET_ID].final_records[-1].counters.busiest_senders
+    relay_ids = sorted(senders, key=senders.__getitem__)[-4:]
     figures = {
         "time to usable, s": usable_s,
         "flight bound, s": report.flight_bound_s,

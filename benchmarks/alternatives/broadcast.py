@@ -2,6 +2,7 @@
 
 Relays cache all chunks and form a binary tree, so no chunk crosses a link twice. Each node pulls
 the chunks that it lacks; a request for a chunk that does not exist yet waits at its recipient.
+The tree is planned from the true stations, which favours this alternative.
 """
 
 import math
@@ -13,7 +14,9 @@ from typing import Final
 from benchmarks.alternatives.transport import Kind
 from tilemesh.network.mesh import Mesh
 from tilemesh.protocol.hardware import TrafficClass
-from tilemesh.protocol.mission import TABLET_ID, MissionPlan
+from tilemesh.protocol.mission import TABLET_ID
+from tilemesh.world.radio.site import RadioSite
+from tilemesh.world.world import World
 
 _HEADER: Final = struct.Struct(">BI")
 _REQUEST_TIMEOUT_S: Final = 20.0
@@ -21,18 +24,19 @@ _WINDOW_CHUNKS: Final = 3
 _MAX_CHILD_COUNT: Final = 2
 
 
-def plan_parents(plan: MissionPlan) -> dict[int, int]:
+def plan_parents(world: World) -> dict[int, int]:
     """Return each relay's parent. The tree takes short links, and more children only if forced."""
-    positions = [station.position for station in plan.stations]
+    site = RadioSite(world)
+    positions = [station.position for station in world.flight_plan.stations]
     parents: dict[int, int] = {}
     child_counts = {TABLET_ID: 0}
     while len(child_counts) < len(positions):
         *_, parent, child = min(
-            (distance_m > plan.radio.range_m, count >= _MAX_CHILD_COUNT, distance_m, parent, child)
+            (distance_m > site.radio.range_m, count >= _MAX_CHILD_COUNT, distance_m, parent, child)
             for parent, count in child_counts.items()
             for child in range(len(positions))
             if child not in child_counts
-            for distance_m in [plan.compute_radio_distance(positions[parent], positions[child])]
+            for distance_m in [site.compute_nominal_distance(positions[parent], positions[child])]
         )
         parents[child], child_counts[child] = parent, 0
         child_counts[parent] += 1

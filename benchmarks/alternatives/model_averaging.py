@@ -23,12 +23,12 @@ from tilemesh.model.sampling.sample_store import SampleStore
 from tilemesh.model.scene_model import WORKING_MEMORY_BYTES, SceneModel
 from tilemesh.protocol.hardware import Node, Platform, SensorFrame, TrafficClass
 from tilemesh.protocol.messages import Quality
-from tilemesh.protocol.mission import MissionPlan
+from tilemesh.protocol.mission import TABLET_ID, MissionPlan
 from tilemesh.world.world import World
 
 _CHUNK_BYTES: Final = 2000
 _BASE_QUALITY: Final = Quality.GEOMETRY
-_SOURCE_RANGE_SHARE: Final = 0.85
+_MAX_SOURCE_COST: Final = 2.25
 
 
 class AveragingSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -93,13 +93,12 @@ class AveragingScout(MeshEndpoint):
         return {**super().get_status(), "is_drained": False}  # Rounds continue until the timeout.
 
     def _select_source(self, now: float) -> int | None:
-        plan, position = self._plan, self._platform.get_position()
         relays = [
-            relay
-            for relay, station in enumerate(plan.stations[1:], 1)
-            if station.landing_s <= now
-            and plan.compute_radio_distance(position, station.position)
-            <= _SOURCE_RANGE_SHARE * plan.radio.range_m
+            neighbour.node_id
+            for neighbour in self._mesh.list_neighbours()
+            if neighbour.is_landed
+            and neighbour.cost <= _MAX_SOURCE_COST
+            and neighbour.node_id != TABLET_ID
         ]
         return self._platform.random.choice(relays) if relays else None
 
@@ -236,7 +235,7 @@ class ModelAveraging:
     def __init__(self, world: World, settings: AveragingSettings) -> None:
         self._world, self._settings = world, settings
         self._model = SceneModel(world.scenario.merge.rule)
-        self._parents = plan_parents(world.create_mission_plan(key=b""))
+        self._parents = plan_parents(world)
         scouts = [flight for flight in world.flight_plan.flights.values() if flight.role == "scout"]
         self._first_round_s = settings.first_round_share * max(f.sweep_end_s for f in scouts)
 

@@ -7,14 +7,13 @@ import time
 import numpy as np
 
 from tilemesh.protocol.hardware import TrafficClass, Transmission
-from tilemesh.protocol.mission import Station
 from tilemesh.runtime.deployment.hosts_file import Host
 from tilemesh.runtime.options import RunOptions
 from tilemesh.runtime.processes.launcher import launch
 from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.runtime.simulator.simulator import simulate
 from tilemesh.scenario.loader import parse_scenario
-from tilemesh.world.motion.flight import Flight, FlightPlan
+from tilemesh.world.motion.flight import Flight, FlightPlan, Station
 from tilemesh.world.parking.generator import generate_parking
 from tilemesh.world.world import World
 

@@ -9,6 +9,7 @@ from scipy.spatial import KDTree
 
 from tilemesh.scenario.loader import load_scenario
 from tilemesh.world.planning.flight_plan import plan_flights
+from tilemesh.world.radio.site import RadioSite
 from tilemesh.world.raycast import RayCaster
 from tilemesh.world.sensor.camera import compute_ray_directions
 from tilemesh.world.world import build_world
@@ -85,15 +86,15 @@ def measure_coverage(world):
     return np.bincount(floors, is_seen) / np.bincount(floors)
 
 
-def list_reachable_stations(mission, failed_node):
+def list_reachable_stations(site, stations, failed_node):
     reached = [0]
     for node in reached:
         reached += [
             other
-            for other, station in enumerate(mission.stations)
+            for other, station in enumerate(stations)
             if other not in (failed_node, *reached)
-            and mission.compute_radio_distance(mission.stations[node].position, station.position)
-            <= mission.radio.range_m
+            and site.compute_nominal_distance(stations[node].position, station.position)
+            <= site.radio.range_m
         ]
     return reached
 
@@ -142,18 +143,18 @@ def test_replicas_land_on_a_surface_and_stay(world):
 
 
 def test_mesh_survives_any_one_loss_and_reaches_every_sweep(world):
-    mission = world.create_mission_plan(b"key")
+    site, stations = RadioSite(world), world.flight_plan.stations
     assert world.flight_plan.warnings == ()
-    for failed_node in range(1, len(mission.stations)):
-        assert len(list_reachable_stations(mission, failed_node)) == mission.replica_count
+    for failed_node in range(1, len(stations)):
+        assert len(list_reachable_stations(site, stations, failed_node)) == len(stations) - 1
     for flight in list_sweepers(world.flight_plan):
         for t in np.arange(flight.arrival_s, flight.sweep_end_s, 2):
             position = flight.get_position(t)
             distances_m = [
-                mission.compute_radio_distance(position, station.position)
-                for station in mission.stations[1:]
+                site.compute_nominal_distance(position, station.position)
+                for station in stations[1:]
             ]
-            assert min(distances_m) < 0.95 * mission.radio.range_m
+            assert min(distances_m) < 0.95 * site.radio.range_m
 
 
 def test_replicas_are_added_only_if_the_scenario_gives_no_count():

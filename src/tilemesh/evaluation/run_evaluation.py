@@ -79,13 +79,16 @@ def read_report(directory: RunDirectory) -> Report:
 def _check_world(world: World, plan: MissionPlan, directory: RunDirectory) -> None:
     """Refuse to score a run against a building or a flight plan other than the one it flew."""
     rebuilt, flown = (
-        [*item.grid.shape, *item.grid.origin, *(x for s in item.stations for x in s.position)]
+        [*item.grid.shape, *item.grid.origin, *item.entrance, *item.floor_levels_m]
         for item in (world.create_mission_plan(plan.key), plan)
     )
+    if (checksum_m := directory.read_run().station_checksum_m) is not None:
+        rebuilt.append(world.compute_station_checksum())
+        flown.append(checksum_m)
     if len(rebuilt) != len(flown) or not np.allclose(rebuilt, flown, atol=0.01):
         raise ScenarioError(
-            f"the scenario of {directory.path} no longer gives the tile grid and the stations in "
-            "its plan.json; the building's file or the release has changed since the run"
+            f"the scenario of {directory.path} no longer gives the tile grid and the stations of "
+            "its run; the building's file or the release has changed since the run"
         )
 
 

@@ -247,7 +247,7 @@ class Mesh:
         )
 
     def is_landed(self) -> bool:
-        """Return whether this node has stopped moving. Waiting for the launch does not count."""
+        """Return whether this node has landed. Waiting for the launch does not count."""
         return self._advertiser.is_landed
 
     def get_gateway(self) -> int | None:
@@ -441,7 +441,7 @@ class Mesh:
             link.queue.drop_expired(now)
             link.wakeup_at = -math.inf
         self._table.remove_idle_links(now)
-        self._advertiser.track_motion(now)
+        self._advertiser.update_position()
         self._neighbours.run_maintenance(now)
         if is_router:
             is_changed, is_urgent = self._vector.update_routes(now)

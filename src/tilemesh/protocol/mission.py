@@ -18,20 +18,6 @@ FRAME_OVERHEAD_BYTES: Final = 16
 Role = Literal["tablet", "replica", "scout"]
 
 
-class Station(msgspec.Struct, frozen=True, array_like=True):
-    """The planned position and landing time of the tablet or of one replica."""
-
-    position: Vector
-    landing_s: float
-
-
-class PlannedHotspot(msgspec.Struct, frozen=True, array_like=True):
-    """A position that `scout_count` scouts circle for the whole mission."""
-
-    position: Vector
-    scout_count: int
-
-
 class RadioSpec(msgspec.Struct, frozen=True):
     """The radio's data sheet. Loss rates and actual links are learned from frames only."""
 
@@ -69,10 +55,6 @@ class MissionPlan(msgspec.Struct, frozen=True, kw_only=True):
     """Where the tablet stands and the drones launch."""
     drone_count: int
     replica_count: int
-    stations: tuple[Station, ...] = ()
-    """Indexed by node id: the tablet, then the replicas."""
-    hotspots: tuple[PlannedHotspot, ...] = ()
-    """The busiest first."""
     site_offset: Vector = (0.0, 0.0, 0.0)
     """Added to a position, it gives the coordinates of a georeferenced site."""
     radio: RadioSpec = RadioSpec()

@@ -78,6 +78,7 @@ class MissionControl:
             process_count=process_count,
             end_s=round(end_s, 3),
             end_reason=end_reason,
+            station_checksum_m=self._mission.world.compute_station_checksum(),
             faults=(*begun, *unreached),
             collisions=tuple(self.injector.collisions),
         )

@@ -101,6 +101,8 @@ class RunRecord(msgspec.Struct, frozen=True, kw_only=True):
     mean_stall_share: float = 0
     """The share of mission time that node processes lost to the host, averaged over nodes."""
     worst_stall_share: float = 0
+    station_checksum_m: float | None = None
+    """Shows whether the scenario still gives the flight plan of this run."""
 
     def get_end_time(self, name: str) -> float:
         """Return when the node was destroyed, or else `end_s`."""

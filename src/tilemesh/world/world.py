@@ -6,10 +6,8 @@ A World is a pure function of its Scenario, so every process and every host buil
 import copy
 import math
 from bisect import bisect_right
-from collections import Counter
 from collections.abc import Sequence
 from dataclasses import replace
-from functools import partial
 from typing import Final
 
 import msgspec
@@ -18,7 +16,7 @@ from numpy.typing import ArrayLike
 
 from tilemesh.protocol.geometry import TILE_CELLS, TileGrid, Vector
 from tilemesh.protocol.hardware import SensorFrame
-from tilemesh.protocol.mission import MissionPlan, PlannedHotspot
+from tilemesh.protocol.mission import MissionPlan
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.scenario.schema import MAX_TILE_COUNT, Scenario
 from tilemesh.world.arrays import FloatArray, convert_to_vector
@@ -118,9 +116,7 @@ class World:
             floor_levels_m=self.building.floor_levels_m,
             entrance=self.flight_plan.stations[0].position,
             replica_count=replica_count,
-            stations=self.flight_plan.stations[: replica_count + 1],
             drone_count=len(self.flight_plan.flights),
-            hotspots=self._list_planned_hotspots(),
             radio=scenario.radio.create_spec(),
             navigation=navigation,
             memory_bytes=scenario.swarm.memory_bytes,
@@ -134,14 +130,8 @@ class World:
             site_offset=self.building.site_offset,
         )
 
-    def _list_planned_hotspots(self) -> tuple[PlannedHotspot, ...]:
-        landings = self.flight_plan.hotspots
-        scout_counts = Counter(
-            min(landings, key=partial(math.dist, flight.get_position(flight.arrival_s)))
-            for flight in self.flight_plan.flights.values()
-            if flight.is_hotspot and landings
-        )
-        return tuple(PlannedHotspot(*item) for item in scout_counts.most_common())
+    def compute_station_checksum(self) -> float:
+        return sum(sum(station.position) for station in self.flight_plan.stations)
 
     def get_frame_times(self, node_id: int, until_s: float | None = None) -> FloatArray:
         """Return the mission times of a node's planned frames; only scouts have any.

@@ -15,8 +15,8 @@ from tilemesh.network.discovery.directory import RelayDirectory
 from tilemesh.network.discovery.neighbours import NeighbourTable
 from tilemesh.network.link.link_context import LinkContext
 from tilemesh.network.routing.distance_vector import DistanceVector
-from tilemesh.protocol.hardware import BROADCAST, Platform, Transmission
-from tilemesh.protocol.mission import TABLET_ID, MissionPlan
+from tilemesh.protocol.hardware import BROADCAST, FlightPhase, Platform, Transmission
+from tilemesh.protocol.mission import MissionPlan
 
 _MAX_ROUTE_BYTES: Final = 112
 _IDLE_RECORD_COUNT: Final = 3
@@ -30,10 +30,7 @@ _EARLY_BURST_COUNT: Final = 6
 _EARLY_RATE: Final = 0.15
 """Early beacons per regular one, in the long run."""
 _JITTER: Final = 0.25
-_LANDING_S: Final = 2.0
-_LAUNCH_WAIT_S: Final = 30.0
-_LAUNCH_WAIT_PER_DRONE_S: Final = 0.5
-_STILL_RADIUS_M: Final = 0.3
+_ENTRANCE_RADIUS_M: Final = 1.0
 _RECENT_TAG_COUNT: Final = 8
 
 
@@ -49,10 +46,10 @@ class Advertiser:
     ) -> None:
         self.directory = RelayDirectory()
         self.is_relay = plan.get_role(context.node_id) == "replica"
-        self.is_landed = context.node_id == TABLET_ID
+        self.is_landed = False
         self._plan, self._platform, self._context = plan, platform, context
         self._neighbours, self._vector = neighbours, vector
-        self._anchor, self._anchored_at = platform.get_position(), now
+        self.update_position()
         self._counter = platform.random.getrandbits(8)
         self._message_count = self._unchanged_count = self._farewell_count = 0
         self._request_count = _REPEAT_COUNT
@@ -62,7 +59,9 @@ class Advertiser:
         self._recent_tags: deque[bytes] = deque(maxlen=_RECENT_TAG_COUNT)
         self._sent_at = -math.inf
         # A drone that starts at the entrance may be starting with all the others.
-        is_crowded = self._is_at_entrance() and not self.is_landed
+        is_crowded = (
+            math.dist(self._position, plan.entrance) < _ENTRANCE_RADIUS_M and not self.is_landed
+        )
         interval_s = neighbours.compute_beacon_interval(is_crowded * plan.replica_count)
         self.start_at = now + platform.random.random() * interval_s * (is_crowded or _EARLY_SHARE)
         self.deadline = self.start_at if context.is_router(context.node_id) else math.inf
@@ -83,14 +82,11 @@ class Advertiser:
             self._urgent_count = _REPEAT_COUNT - 1
             self._schedule_early_beacon()
 
-    def track_motion(self, now: float) -> None:
-        position = self._platform.get_position()
-        if math.dist(position, self._anchor) > _STILL_RADIUS_M:
-            self._anchor, self._anchored_at, self.is_landed = position, now, False
-        elif not self.is_landed:
-            launch_wait_s = _LAUNCH_WAIT_S + _LAUNCH_WAIT_PER_DRONE_S * self._context.node_id
-            if now - self._anchored_at >= (launch_wait_s if self._is_at_entrance() else _LANDING_S):
-                self._anchor, self.is_landed = position, True
+    def update_position(self) -> None:
+        """A landed node keeps its position, so that noise in its estimate is not news."""
+        is_landed = self._platform.get_flight_state().phase >= FlightPhase.LANDED
+        if not (is_landed and self.is_landed):
+            self._position, self.is_landed = self._platform.get_position(), is_landed
         context = self._context
         self._neighbours.is_landed = self.is_landed and context.is_router(context.node_id)
 
@@ -144,9 +140,6 @@ class Advertiser:
             if destination == self._context.node_id and advance < beacons.MAX_SEQUENCE_ADVANCE:
                 self._counter += advance
 
-    def _is_at_entrance(self) -> bool:
-        return math.dist(self._anchor, self._plan.entrance) <= _STILL_RADIUS_M
-
     def _schedule_early_beacon(self) -> None:
         gap_s = _EARLY_SHARE * self._neighbours.compute_beacon_interval()
         # The first beacon is never early: in a crowd, every node would send it at once.
@@ -163,7 +156,7 @@ class Advertiser:
         flags |= (self._request_count > 0) * beacons.REQUESTS_ROUTES
         flags |= self._version & beacons.VERSION_MASK
         routes = self._vector.encode_tablet_route() if self.is_relay else b""
-        position = beacons.encode_position(self._anchor, self._plan.entrance)
+        position = beacons.encode_position(self._position, self._plan.entrance)
         beacon = Beacon(position, False, [], routes)
         frames = [self._sign(flags, self._counter, beacons.encode_beacon(now, beacon))]
         frames *= context.channel_count

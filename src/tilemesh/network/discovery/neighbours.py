@@ -11,6 +11,7 @@ from typing import Final
 from tilemesh.network.discovery import beacons
 from tilemesh.network.discovery.beacons import HOP_COST, UNREACHABLE, Beacon
 from tilemesh.network.link.frames import MalformedFrameError
+from tilemesh.network.link.link import MOVING_TIMEOUT_SHARE
 from tilemesh.network.link.link_table import LinkTable
 from tilemesh.protocol.mission import MissionPlan
 
@@ -29,6 +30,7 @@ _FADE_START: Final = 0.7
 """Share of the radio's nominal range from which a moving link may break at any moment."""
 _FADE_HOPS: Final = 8.0
 _WEAK_SHARE: Final = 0.8
+_FADING_TIMEOUT_SHARE: Final = 0.3
 _EXPIRY_SHARE: Final = 1.25
 _GOOD_DELIVERY_RATE: Final = 0.55
 _MAX_LOSS_HOPS: Final = 3.0
@@ -161,7 +163,8 @@ class NeighbourTable:
         if radio.shared_channel:
             hops += _CONTENTION_HOPS * share**2 / math.sqrt(radio.channels)
         if link:
-            link.is_fading = is_moving and share > _WEAK_SHARE
+            timeout_share = _FADING_TIMEOUT_SHARE if share > _WEAK_SHARE else MOVING_TIMEOUT_SHARE
+            link.timeout_share = timeout_share if is_moving else 1
             excess = _GOOD_DELIVERY_RATE / (1.01 - link.send_window.loss_rate) - 1
             hops += min(_MAX_LOSS_HOPS, max(0.0, excess))
         entry.link_cost = round(HOP_COST * hops)

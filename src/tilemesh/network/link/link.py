@@ -13,7 +13,7 @@ from tilemesh.network.link.flow_control import MAX_IN_FLIGHT, FlowControl
 from tilemesh.network.link.fragments import Reassembler, get_record_class
 from tilemesh.network.link.frames import Ack, Frame
 from tilemesh.network.link.link_context import LinkContext
-from tilemesh.network.link.retry_timer import ACK_DELAY_S, FADING_SHARE, RetryTimer
+from tilemesh.network.link.retry_timer import ACK_DELAY_S, RetryTimer
 from tilemesh.network.link.send_queue import FrameBody, SendQueue
 from tilemesh.network.link.session import HelloResult, Session
 from tilemesh.network.link.windows import ReceiveWindow, SendWindow
@@ -21,10 +21,9 @@ from tilemesh.network.mac.access import LinkAccess
 from tilemesh.network.packets import IDLE_CLASSES, URGENT_CLASSES, Packet
 from tilemesh.protocol.mission import FRAME_OVERHEAD_BYTES
 
-_OPEN_TIMEOUT_RETRIES: Final = 43
-"""In retry intervals: 3 s on the default radio."""
-_CROWDED_TIMEOUT_FACTOR: Final = 3
-"""A scout keeps trying a relay that does not answer its hellos, but whose beacons arrive."""
+MOVING_TIMEOUT_SHARE: Final = 0.5
+
+_BUSY_TIMEOUT_FACTOR: Final = 1.6
 _ACK_INTERVAL_FRAMES: Final = 8
 _BULK_HOLD_S: Final = 0.25
 _URGENT_HOLD_S: Final = 0.05
@@ -39,9 +38,9 @@ _MAX_SPECULATIVE_ATTEMPTS: Final = 6
 class Link:
     __slots__ = (
         "_advertised_classes",
+        "_beacon_at",
         "_context",
         "_held_since",
-        "_is_peer_crowded",
         "_is_probe_due",
         "_is_scout",
         "_reassembler",
@@ -54,7 +53,6 @@ class Link:
         "is_control_due",
         "is_down",
         "is_established",
-        "is_fading",
         "is_trunk",
         "last_heard_at",
         "last_sent_at",
@@ -64,6 +62,7 @@ class Link:
         "send_window",
         "sendable_classes",
         "sent_bytes",
+        "timeout_share",
         "wakeup_at",
     )
 
@@ -74,9 +73,9 @@ class Link:
         self.send_window = SendWindow(context.buffer)
         self.is_down = False
         """The last attempt to use this link failed, and no handshake has succeeded since."""
-        self.is_fading = False
-        """An end is moving and the signal is weak, so a short silence fails the link."""
-        self.last_heard_at = self.last_sent_at = -math.inf
+        self.timeout_share = 1.0
+        """Below 1 while an end moves, so that a shorter silence fails the link."""
+        self.last_heard_at = self.last_sent_at = self._beacon_at = -math.inf
         self.sent_bytes = 0
         self._context = context
         self.update_roles()
@@ -93,7 +92,6 @@ class Link:
         self.access = LinkAccess()
         self._timer = RetryTimer(context.frame_time_s)
         self.is_established = self.is_control_due = self._is_probe_due = False
-        self._is_peer_crowded = False
         self.sendable_classes = self._advertised_classes = 0
         self.wakeup_at = self._held_since = math.inf
 
@@ -127,14 +125,13 @@ class Link:
             self.open(now)
 
     def handle_beacon(self, now: float) -> None:
+        self._beacon_at = now
         if self.is_established:
             self.last_heard_at = now
         elif self.is_down and self._is_scout:
             self.send_probe(now)
         elif self.is_down:
             self.open(now)
-        elif self._is_scout and self.is_awaiting_answer():
-            self._is_peer_crowded = True
 
     def postpone_retry(self, delay_s: float) -> None:
         """Allow for the time that the last frame waited for the channel."""
@@ -171,16 +168,18 @@ class Link:
         position = self.queue.get_multicast_position(traffic_class, self.flow.blocked_classes)
         return position if position and self.send_window.has_room(traffic_class) else None
 
-    def handle_hello(self, now: float, nonce: int, echo: int) -> None:
+    def handle_hello(self, now: float, nonce: int, echo: int) -> bool:
+        """Return False if the hello is a replay."""
         result = self._session.handle_hello(nonce, echo)
         if result is HelloResult.REPLAYED:
             self._context.counters["replayed_frames"] += 1
-            return
+            return False
         if result is HelloResult.ESTABLISHED:
             self._start_session(now)
         if result is not HelloResult.ANSWERED:
             self._is_probe_due = True  # Repeats until the peer has joined the session.
         self.activate()
+        return True
 
     def handle_frame(self, now: float, data: bytes) -> list[tuple[int, bytes]] | None:
         """Return the packets that a session frame completes, or None if its tag is invalid."""
@@ -238,6 +237,7 @@ class Link:
         """
         if self._session.pending_hello is not None:
             self.wakeup_at, self.last_sent_at = -math.inf, now
+            self._timer.attempt_count += 1
             return self._session.pop_hello(), None
         if traffic_class is None:
             return self._finish_frame(now, self._create_ack(), None, requests_ack), None
@@ -274,16 +274,18 @@ class Link:
         self.is_down = True
         self.close()
 
+    def _has_timed_out(self, now: float) -> bool:
+        """A peer that is heard, or that is busy, is given longer than one that may have left."""
+        if max(self.last_heard_at, self._beacon_at) > self._timer.waiting_since:
+            return self._timer.has_expired(now, 1)
+        share = self.timeout_share if self.has_router_peer else MOVING_TIMEOUT_SHARE
+        if self.flow.is_peer_busy:
+            share = min(1, _BUSY_TIMEOUT_FACTOR * share)
+        return self._timer.has_expired(now, share)
+
     def _refresh_opening(self, now: float) -> None:
         silence_s, interval_s = self.get_silence_s(now), self._timer.get_retry_interval()
-        scale = (
-            _CROWDED_TIMEOUT_FACTOR
-            if self._is_peer_crowded
-            else FADING_SHARE
-            if self.is_fading
-            else 1
-        )
-        if silence_s >= _OPEN_TIMEOUT_RETRIES * interval_s * scale:
+        if self._has_timed_out(now):
             self._fail()
         elif now >= self._timer.retry_at:
             self._session.request_session()
@@ -294,8 +296,7 @@ class Link:
     def _refresh_established(self, now: float) -> None:
         timer, flow = self._timer, self.flow
         if now >= timer.retry_at:
-            is_unheard = self.last_heard_at <= timer.waiting_since and not flow.is_peer_busy
-            if timer.has_expired(now, self.is_fading and is_unheard):
+            if self._has_timed_out(now):
                 self._fail()
                 return
             timer.retry_at, self._is_probe_due = math.inf, True

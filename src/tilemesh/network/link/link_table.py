@@ -94,10 +94,9 @@ class LinkTable:
     def handle_frame(
         self, now: float, sender: int, frame: bytes, is_hello: bool
     ) -> list[Packet] | None:
-        """Return the packets that `frame` completes, or None if it is not part of a session."""
+        """Return the packets that `frame` completes, or None if no link accepts it."""
         if is_hello:
-            self._handle_hello(now, sender, frame)
-            return None
+            return [] if self._handle_hello(now, sender, frame) else None
         link = self.links.get(sender)
         completed = link.handle_frame(now, frame) if link else None
         if completed is None:
@@ -124,7 +123,7 @@ class LinkTable:
             ],
         }
 
-    def _handle_hello(self, now: float, sender: int, frame: bytes) -> None:
+    def _handle_hello(self, now: float, sender: int, frame: bytes) -> bool:
         context = self.context
         nonce, echo = frames.decode_hello(frame)
         if not frames.verify_tag(context.key, frames.HELLO_SALT, sender, context.node_id, 0, frame):
@@ -138,7 +137,8 @@ class LinkTable:
             context.rate_controller.record_offered(
                 now, sender, context.is_router(sender), air_bytes
             )
-            self.get_link(sender).handle_hello(now, nonce, echo)
+            return self.get_link(sender).handle_hello(now, nonce, echo)
+        return False
 
     def _make_room(self, peer: int) -> bool:
         """Return whether `peer` may open a link. A crowd of scouts waits at the link limit."""

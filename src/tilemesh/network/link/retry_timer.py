@@ -12,14 +12,12 @@ from tilemesh.network.round_trip import RoundTripEstimator
 LINK_TIMEOUT_S: Final = 3.0
 ACK_DELAY_S: Final = 0.2
 """The longest that a receiver waits for a frame on which to piggyback an acknowledgement."""
-FADING_SHARE: Final = 0.35
-"""A fading link fails after this share of the usual time and attempts."""
 
 _MIN_FRAME_TIME_S: Final = 0.00875
 """Timers scale with the air time of a frame, but not below this, which covers compute delays."""
 _MIN_ATTEMPT_COUNT: Final = 32
 """At 50% loss, a working link leaves this many probes unanswered once in 10,000 times."""
-_MAX_SILENCE_RETRIES: Final = 170
+_MAX_SILENCE_RETRIES: Final = 280
 _MAX_ROUND_TRIP_FRAMES: Final = 30
 """Limit on a round trip sample, in frame times: both radios' backlogs and some slack."""
 
@@ -45,12 +43,12 @@ class RetryTimer:
         self._frame_time_s = max(frame_time_s, _MIN_FRAME_TIME_S)
         self._round_trip = RoundTripEstimator(2 * frame_time_s)
 
-    def has_expired(self, now: float, is_fading: bool) -> bool:
-        scale = FADING_SHARE if is_fading else 1
-        silence_s = (now - self.waiting_since) / scale
-        if self.attempt_count >= _MIN_ATTEMPT_COUNT * scale:
-            return silence_s >= LINK_TIMEOUT_S
-        return silence_s >= _MAX_SILENCE_RETRIES * self.get_retry_interval()
+    def has_expired(self, now: float, share: float) -> bool:
+        """Return whether `share` of the usual time and attempts has passed without an answer."""
+        silence_s = now - self.waiting_since
+        if self.attempt_count >= _MIN_ATTEMPT_COUNT * share:
+            return silence_s >= LINK_TIMEOUT_S * share
+        return silence_s >= _MAX_SILENCE_RETRIES * share * self.get_retry_interval()
 
     def get_retry_interval(self) -> float:
         """Return the time between frames to a silent peer: 70 ms, or more on a slow radio."""

@@ -16,7 +16,7 @@ _DELAY_S: Final = 1.5 * TURNAROUND_S
 _WAIT_GAIN: Final = 0.2
 
 # In air times of a full frame.
-_HOME_WINDOWS: Final = (0.25, 0.5, 1, 2, 4, 8, 8, 8, 8)
+_HOME_WINDOWS: Final = (0.25, 0.5, 1, 2, 4, 8, 16, 24, 32, 32)
 _HOME_ATTEMPT_COUNT: Final = 4
 _AWAY_WINDOWS: Final = (0.03,)
 _MIN_DEFERRAL: Final = 2
@@ -55,10 +55,7 @@ class Contention:
         recipients, frame, class_bytes, channel, _ = transmission
         if channel is None:
             channel = self._context.get_channel(recipients[0])
-        backoff = self._away_backoff
-        if channel == self._home_channel:
-            index = min(int(self.mean_wait).bit_length(), len(self._home_backoffs) - 1)
-            backoff = self._home_backoffs[index]
+        backoff = self._get_backoff(channel, self.mean_wait)
         transmission = Transmission(recipients, frame, class_bytes, channel, backoff)
         self._pending = Attempt(transmission, now)
         return transmission
@@ -92,8 +89,15 @@ class Contention:
         for channel, attempt in self.deferred.items():
             if now >= attempt.retry_at:
                 self._pending = self.deferred.pop(channel)
-                return attempt.transmission
+                wait = max(self.mean_wait, (now - attempt.started_at) / self._context.frame_time_s)
+                return attempt.transmission._replace(backoff=self._get_backoff(channel, wait))
         return None
+
+    def _get_backoff(self, channel: int | None, wait: float) -> Backoff:
+        """A long `wait` means many contenders, which longer windows keep from colliding."""
+        if channel != self._home_channel:
+            return self._away_backoff
+        return self._home_backoffs[min(int(wait).bit_length(), len(self._home_backoffs) - 1)]
 
     def _create_backoff(self, windows: tuple[float, ...]) -> Backoff:
         windows_s = tuple(window * self._context.frame_time_s for window in windows)

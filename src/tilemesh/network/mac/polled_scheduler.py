@@ -60,10 +60,8 @@ class PolledScheduler(Scheduler):
             link = self._context.active_links.get(sent.recipients[0])
             if polled_link := self._first_polls.pop(sent.channel, None):
                 self._exchanges.start_polling(now, polled_link, polled_link.channel)
-            elif (
-                link
-                and link.is_established
-                and (link.is_awaiting_answer() or (link.has_router_peer and not link.is_trunk))
+            elif link and (
+                link.is_awaiting_answer() or (link.has_router_peer and not link.is_trunk)
             ):
                 self._exchanges.expect_answer(link)
         return self._exchanges.pop_transmission(now) or self._choose_transmission(now)

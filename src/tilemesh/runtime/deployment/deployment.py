@@ -29,6 +29,7 @@ from tilemesh.runtime.processes.supervisor import HostSetup
 from tilemesh.runtime.records import FORMAT_VERSION, RunRecord
 from tilemesh.runtime.run_directory import RunDirectory, sync_path
 from tilemesh.scenario.errors import ScenarioError
+from tilemesh.world.radio.site import RadioSite
 from tilemesh.world.world import World
 
 _FLIGHT_TOLERANCE_M: Final = 0.01
@@ -181,10 +182,10 @@ def _estimate_leader_loads(world: World, plan: MissionPlan) -> LeaderLoads:
 
     No host sees the other hosts' telemetry, and all of them must draw the same fault targets.
     """
-    hotspot = (*world.flight_plan.hotspots, plan.stations[0].position)[0]
-    placement = plan_shards(plan)
+    hotspot = (*world.flight_plan.hotspots, plan.entrance)[0]
+    placement, site = plan_shards(plan), RadioSite(world)
     tiles = sorted(
         range(plan.grid.tile_count),
-        key=lambda tile: -plan.compute_radio_distance(plan.grid.get_tile_center(tile), hotspot),
+        key=lambda tile: -site.compute_nominal_distance(plan.grid.get_tile_center(tile), hotspot),
     )
     return {placement.members[placement.tile_shards[t]][0]: rank for rank, t in enumerate(tiles)}

@@ -11,7 +11,14 @@ from typing import Any, Final
 
 from tilemesh.network.mesh import Mesh
 from tilemesh.protocol.geometry import TileGrid, Vector
-from tilemesh.protocol.hardware import BROADCAST, SendResult, TrafficClass, Transmission
+from tilemesh.protocol.hardware import (
+    BROADCAST,
+    FlightPhase,
+    FlightState,
+    SendResult,
+    TrafficClass,
+    Transmission,
+)
 from tilemesh.protocol.mission import FRAME_OVERHEAD_BYTES, MissionPlan
 from tilemesh.runtime.host import MAX_REORDER_DELAY_S, SIGNAL_NOISE_M
 from tilemesh.runtime.node_platform import NodePlatform
@@ -66,12 +73,20 @@ class OpenDeckLinks(Links):
 
 
 class _PathPlatform(NodePlatform):
-    def __init__(self, seed: str, get_position: Callable[[float], Vector]) -> None:
+    def __init__(
+        self, seed: str, get_position: Callable[[float], Vector], launch_position: Vector | None
+    ) -> None:
         super().__init__("", seed, None, get_position(0), 0)
-        self._get_position = get_position
+        self._get_position, self._launch_position = get_position, launch_position
 
     def get_position(self) -> Vector:
         return self._get_position(self.now)
+
+    def get_flight_state(self) -> FlightState:
+        is_still = self.get_position() == self._get_position(self.now + 1) != self._launch_position
+        return FlightState(
+            FlightPhase.LANDED if is_still else FlightPhase.FLYING, 0, math.inf, True
+        )
 
 
 class MeshHost:
@@ -81,7 +96,7 @@ class MeshHost:
         self.node_id = node_id
         self.clock_offset_s = 1000 * testbed.random.random()
         seed, get_position = str(testbed.random.random()), partial(testbed.get_position, node_id)
-        self.platform = _PathPlatform(seed, get_position)
+        self.platform = _PathPlatform(seed, get_position, plan.entrance if node_id else None)
         self.mesh = Mesh(node_id, plan, self.platform, self.read_clock(testbed.now))
         self.budget = RadioBudget(plan.radio)
         self.losses = LossProcess(testbed.radio.burst_frames, testbed.random)

@@ -9,6 +9,7 @@ from tilemesh.nodes.replica.node import estimate_min_memory_bytes
 from tilemesh.world.building import Building
 from tilemesh.world.inspection.description import count_hops
 from tilemesh.world.motion.flight import Z
+from tilemesh.world.radio.site import RadioSite
 from tilemesh.world.world import World
 
 _MAX_PLAUSIBLE_SIZE_M: Final = 500
@@ -86,11 +87,11 @@ def _list_visited_floors(world: World) -> set[int]:
 
 
 def _measure_out_of_range_share(world: World) -> float:
-    plan = world.create_mission_plan(b"")
+    site = RadioSite(world)
     is_in_range = [
         any(
-            plan.compute_radio_distance(position, station.position) <= plan.radio.range_m
-            for station in plan.stations[1:]
+            site.compute_nominal_distance(position, station.position) <= site.radio.range_m
+            for station in world.flight_plan.stations[1:]
         )
         for scout in world.flight_plan.scout_flights
         for position in map(scout.get_position, np.linspace(scout.arrival_s, scout.sweep_end_s, 8))

@@ -7,6 +7,7 @@ from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.world.arrays import FloatArray
 from tilemesh.world.building import Building
 from tilemesh.world.motion.flight import FlightPlan
+from tilemesh.world.radio.site import RadioSite
 from tilemesh.world.world import World
 
 Row = tuple[str, str]
@@ -83,12 +84,12 @@ def _describe_floor(plan: FlightPlan, floor: int) -> Row:
 
 def count_hops(world: World) -> FloatArray:
     """Return the fewest hops from the tablet to each station, or inf."""
-    plan = world.create_mission_plan(b"")
-    positions = [station.position for station in plan.stations]
+    site = RadioSite(world)
+    positions = [station.position for station in world.flight_plan.stations]
     distances = np.array(
-        [[plan.compute_radio_distance(a, b) for b in positions] for a in positions]
+        [[site.compute_nominal_distance(a, b) for b in positions] for a in positions]
     )
-    return np.asarray(shortest_path(distances <= plan.radio.range_m, indices=TABLET_ID))
+    return np.asarray(shortest_path(distances <= site.radio.range_m, indices=TABLET_ID))
 
 
 def _format_point(point: tuple[float, ...]) -> str:

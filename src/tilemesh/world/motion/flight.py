@@ -9,7 +9,7 @@ import math
 from array import array
 from bisect import bisect_right
 from collections.abc import Mapping, Sequence
-from typing import Final
+from typing import Final, NamedTuple
 
 import numpy as np
 from numba import njit
@@ -17,12 +17,19 @@ from numpy.typing import NDArray
 
 from tilemesh.protocol.geometry import Vector
 from tilemesh.protocol.hardware import FlightPhase
-from tilemesh.protocol.mission import Role, Station
+from tilemesh.protocol.mission import Role
 from tilemesh.world.arrays import FloatArray
 from tilemesh.world.sensor.camera import compute_rotation
 
 TIME, X, Y, Z = range(4)
 KEYFRAME_COLUMNS: Final = 4
+
+
+class Station(NamedTuple):
+    """The planned position and landing time of the tablet or of one replica."""
+
+    position: Vector
+    landing_s: float
 
 
 class Flight:

@@ -10,11 +10,10 @@ from typing import Final
 
 import numpy as np
 
-from tilemesh.protocol.mission import Station
 from tilemesh.scenario.schema import Scenario, SwarmSection
 from tilemesh.world.arrays import FloatArray, convert_to_vector
 from tilemesh.world.building import Building
-from tilemesh.world.motion.flight import TIME, Flight, FlightPlan
+from tilemesh.world.motion.flight import TIME, Flight, FlightPlan, Station
 from tilemesh.world.planning.areas import assign_areas
 from tilemesh.world.planning.free_space import FreeSpace
 from tilemesh.world.planning.hotspots import Hotspot, plan_hotspots

@@ -124,7 +124,7 @@ class _StationPlanner:
         return float(is_uncovered.mean()), _count_separable_nodes(links)
 
     def _compute_radio_distances(self, first: FloatArray, second: FloatArray) -> FloatArray:
-        """Return `MissionPlan.compute_radio_distance` for all pairs."""
+        """Return the distance plus slab penalties for all pairs."""
         slabs = np.abs(self._space.get_floors(first)[:, None] - self._space.get_floors(second))
         distances_m: FloatArray = cdist(first, second) + self._radio.slab_penalty_m * slabs
         return distances_m

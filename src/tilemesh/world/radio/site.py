@@ -46,6 +46,11 @@ class RadioSite:
         arguments = (*first, *second, *self._parameters)
         return _compute_distance(*arguments)
 
+    def compute_nominal_distance(self, first: Vector, second: Vector) -> float:
+        """Return the radio distance without shadowing, which the flight planner assumes."""
+        slab_count = abs(self.get_floor(first[2]) - self.get_floor(second[2]))
+        return math.dist(first, second) + self.radio.slab_penalty_m * slab_count
+
     def compute_radio_distances(self, positions: FloatArray, index: int) -> FloatArray:
         """Return the radio distance from `positions[index]` to each of `positions`."""
         return _compute_distances(positions, index, *self._parameters)

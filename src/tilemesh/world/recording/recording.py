@@ -9,12 +9,11 @@ from typing import Final
 import numpy as np
 
 from tilemesh.protocol.hardware import SensorFrame
-from tilemesh.protocol.mission import Station
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.scenario.schema import Scenario
 from tilemesh.world.arrays import convert_to_vector
 from tilemesh.world.building import Building
-from tilemesh.world.motion.flight import Flight, FlightPlan
+from tilemesh.world.motion.flight import Flight, FlightPlan, Station
 from tilemesh.world.recording.frames import RecordedFrames
 from tilemesh.world.recording.loader import load_recordings
 
