@@ -32,7 +32,7 @@ def list_payloads(testbed, node_id):
 )
 def test_a_link_delivers_every_message_exactly_once(frame_bytes, faults, radio):
     testbed = create_pair(frame_bytes, **faults, **radio)
-    idle_bytes = testbed.get_mesh(1).get_memory_bytes()
+    idle_bytes = testbed.get_mesh(1)._buffer.memory_bytes
     generator = random.Random(frame_bytes)
     expected = {0: [], 1: []}
     for _ in range(150):
@@ -46,7 +46,7 @@ def test_a_link_delivers_every_message_exactly_once(frame_bytes, faults, radio):
     for node_id in 0, 1:
         assert sorted(list_payloads(testbed, node_id)) == sorted(expected[node_id])
     assert testbed.sum_counter("retransmissions") > 0
-    assert testbed.get_mesh(1).get_memory_bytes() == idle_bytes
+    assert testbed.get_mesh(1)._buffer.memory_bytes == idle_bytes
     assert sum(testbed.get_mesh(1)._buffer.local_bytes) == 0
 
 
@@ -75,11 +75,12 @@ def test_invalid_arguments_are_refused(destination, size, priority, message):
 
 def test_small_messages_share_frames():
     testbed = create_pair(loss=0)
+    frame_count = testbed.sum_counter("data_frames")
     for _ in range(100):
         testbed.send(1, 0, bytes(20), TrafficClass.CONTROL)
     testbed.run_for(1)
     assert len(testbed.deliveries[0]) == 100
-    assert testbed.sum_counter("data_frames") == 1 + 10
+    assert testbed.sum_counter("data_frames") == frame_count + 10
 
 
 def test_a_keyed_message_replaces_its_queued_predecessor():

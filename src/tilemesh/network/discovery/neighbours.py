@@ -50,6 +50,7 @@ class NeighbourEntry:
     is_relay: bool = False
     is_landed: bool = False
     link_cost: int = HOP_COST
+    beacon_at: float = 0.0
     version: int = -1
     is_outdated: bool = False
     """Its routes have changed since those that were received."""
@@ -99,7 +100,7 @@ class NeighbourTable:
         entry = self.entries.get(sender) or self._add_entry(now, sender, distance_m)
         if entry.is_relay and not is_relay:
             entry.costs = bytearray((UNREACHABLE,)) * self.destination_count
-        entry.position, entry.is_relay = beacon.position, is_relay
+        entry.position, entry.is_relay, entry.beacon_at = beacon.position, is_relay, now
         entry.is_landed = bool(flags & beacons.IS_LANDED)
         costs, sequences = entry.costs, entry.sequences
         for destination, sequence, cost in beacons.decode_routes(beacon.routes):
@@ -119,6 +120,9 @@ class NeighbourTable:
         for node_id, entry in list(self.entries.items()):
             share = self._update_cost(now, entry)
             missed_count = (now - entry.heard_at) / interval_s
+            if node_id > self._plan.replica_count and now - entry.beacon_at > 2 * _EXPIRY_INTERVAL_COUNT * interval_s:
+                self._remove_entry(node_id)  # A scout that no longer relays still answers probes.
+                continue
             if missed_count < _PROBE_INTERVAL_COUNT:
                 continue
             link = self._table.links.get(node_id)

@@ -206,7 +206,7 @@ class Link:
                 self._handle_ack(now, ack)
         window = self.receive_window
         if requests_ack or (body and counter - window.acked_counter >= _ACK_INTERVAL_FRAMES):
-            window.ack_at = now
+            window.ack_at = min(window.ack_at, now)
         is_new = bool(body) and window.add_sequence(sequence)
         if context.is_polled and advance > 0:
             self.access.decode(now, data[-frames.TAG_BYTES - 1], bool(body and window.bitmap))

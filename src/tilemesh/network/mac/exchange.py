@@ -88,7 +88,8 @@ class Exchanges:
     def await_poll(self, now: float, link: Link) -> None:
         """Stay silent for about one round of a peer that knows of this node's demand."""
         frame_count = _MIN_POLL_WAIT_FRAMES + EXCHANGE_FRAME_COUNT * link.access.peer_queue_length
-        if link.access.demand == Demand.IDLE or frame_count > MAX_POLL_WAIT_FRAMES:
+        is_throttled = link.access.demand == Demand.IDLE and link.access.peer_queue_length
+        if is_throttled or frame_count > MAX_POLL_WAIT_FRAMES:
             frame_count = MAX_POLL_WAIT_FRAMES
         link.access.send_at = now + frame_count * self._context.frame_time_s
 

@@ -38,7 +38,7 @@ class RateController:
         self.idle_class_at = now
         """When the idle classes may next use this radio."""
         self._total_load = self._channel_load = 0.0
-        self._idle_class_bytes = 0
+        self._idle_class_bytes, self._idle_class_share = 0, 1.0
         self._bytes_per_s = bytes_per_s
         self._interval_s = max(_INTERVAL_S, 7_500 / bytes_per_s)
         self._started_at = now
@@ -68,7 +68,7 @@ class RateController:
 
     def charge_idle_class(self, now: float, air_bytes: int) -> None:
         """Keep the idle classes to a share that leaves the others much more than they use."""
-        share = max(_MIN_IDLE_CLASS_SHARE, 1 - self.load / _IDLE_CLASS_MAX_LOAD)
+        share = self._idle_class_share
         earliest = now - _IDLE_CLASS_BURST_BYTES / (share * self._bytes_per_s)
         self.idle_class_at = max(self.idle_class_at, earliest) + air_bytes / (
             share * self._bytes_per_s
@@ -105,6 +105,10 @@ class RateController:
         self.is_busy, self._idle_class_bytes = self._total_load > _BUSY_LOAD, 0
         self._started_at, self._sent_bytes, self._idle_s = now, 0, 0.0
         self._offered_bytes.clear()
+        debt_s = max(0.0, self.idle_class_at - now) * self._idle_class_share
+        self._idle_class_share = max(_MIN_IDLE_CLASS_SHARE, 1 - self.load / _IDLE_CLASS_MAX_LOAD)
+        if debt_s:
+            self.idle_class_at = now + debt_s / self._idle_class_share
 
     def _get_receive_target(self, sent: float, elapsed_s: float) -> float:
         is_backlogged = self._idle_s < 0.1 * elapsed_s
