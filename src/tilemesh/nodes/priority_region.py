@@ -11,6 +11,7 @@ from tilemesh.network.mesh import Relay
 from tilemesh.protocol.geometry import TileGrid
 from tilemesh.protocol.messages import Message, Unsigned
 from tilemesh.protocol.mission import MissionPlan
+from tilemesh.replication.sharding.placement import estimate_distance
 
 ANNOUNCEMENT_INTERVAL_S: Final = 3.0
 REGION_LIFETIME_S: Final = 20.0
@@ -37,5 +38,5 @@ def select_relays(plan: MissionPlan, relays: Iterable[Relay], region: PriorityRe
     first, last = map(plan.grid.get_tile_center, (region.first_tile, region.last_tile))
     x, y, z = ((low + high) / 2 for low, high in zip(first, last, strict=True))
     reachable = [relay for relay in relays if relay.cost < math.inf]
-    reachable.sort(key=lambda relay: plan.compute_radio_distance(relay.position, (x, y, z)))
+    reachable.sort(key=lambda relay: estimate_distance(plan, relay.position, (x, y, z)))
     return [relay.node_id for relay in reachable[:_RELAY_COUNT]]

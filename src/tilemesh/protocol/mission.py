@@ -4,7 +4,6 @@ Node ids are dense: 0 is the tablet, 1 to `replica_count` are replicas, and the 
 """
 
 import bisect
-import math
 from typing import Final, Literal
 
 import msgspec
@@ -24,7 +23,7 @@ class RadioSpec(msgspec.Struct, frozen=True):
     bitrate_kbit_s: float = 250
     frame_bytes: int = 250
     range_m: float = 40
-    slab_penalty_m: float = 15
+    """Nominal: the weakest signal that the radio is specified to receive."""
     shared_channel: bool = False
     channels: int = 1
 
@@ -79,8 +78,3 @@ class MissionPlan(msgspec.Struct, frozen=True, kw_only=True):
 
     def get_floor(self, z: float) -> int:
         return max(0, bisect.bisect_right(self.floor_levels_m, z) - 1)
-
-    def compute_radio_distance(self, first: Vector, second: Vector) -> float:
-        """Return the distance plus slab penalties, which `radio.range_m` bounds for a link."""
-        slab_count = abs(self.get_floor(first[2]) - self.get_floor(second[2]))
-        return math.dist(first, second) + self.radio.slab_penalty_m * slab_count

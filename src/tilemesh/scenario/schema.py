@@ -188,7 +188,6 @@ class RadioSection(Section, frozen=True):
             bitrate_kbit_s=self.bitrate_kbit_s,
             frame_bytes=self.frame_bytes,
             range_m=self.range_m,
-            slab_penalty_m=self.slab_penalty_m,
             shared_channel=self.shared_channel,
             channels=self.channels if self.shared_channel else 1,
         )

@@ -29,6 +29,8 @@ _EARLY_SHARE: Final = 0.25
 _EARLY_BURST_COUNT: Final = 6
 _EARLY_RATE: Final = 0.15
 """Early beacons per regular one, in the long run."""
+_MOVING_SHARE: Final = 0.35
+"""Share of the interval while links are about to break."""
 _JITTER: Final = 0.25
 _ENTRANCE_RADIUS_M: Final = 1.0
 _RECENT_TAG_COUNT: Final = 8
@@ -172,10 +174,12 @@ class Advertiser:
         self._farewell_count -= 1
         self._urgent_count -= 1
         self._early_credit = min(_EARLY_BURST_COUNT, self._early_credit + _EARLY_RATE)
-        jitter = context.random.uniform(1 - _JITTER, 1 + _JITTER)
+        share = context.random.uniform(1 - _JITTER, 1 + _JITTER)
+        if self._neighbours.has_fading_link():
+            share *= _MOVING_SHARE
         self._sent_at, self.deadline = (
             now,
-            now + jitter * self._neighbours.compute_beacon_interval(),
+            now + share * self._neighbours.compute_beacon_interval(),
         )
         if self._urgent_count > 0:
             self._schedule_early_beacon()

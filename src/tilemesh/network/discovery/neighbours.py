@@ -22,15 +22,15 @@ _MEMORY_LIMIT_BYTES: Final = 150_000
 _ENTRY_BYTES: Final = 450
 _PROBE_INTERVAL_COUNT: Final = 3.3
 _EXPIRY_INTERVAL_COUNT: Final = 6
-_DRIFT_M_S: Final = 1.0
+_DRIFT_M_S: Final = 2.5
 """How fast the signal of a moving link is assumed to weaken while it is not heard."""
 _SIGNAL_GAIN: Final = 0.2
 _SIGNAL_MEMORY_S: Final = 6.0
 _FADE_START: Final = 0.7
 """Share of the radio's nominal range from which a moving link may break at any moment."""
-_FADE_HOPS: Final = 8.0
+_FADE_HOPS: Final = 5.0
 _WEAK_SHARE: Final = 0.8
-_FADING_TIMEOUT_SHARE: Final = 0.3
+_FADING_TIMEOUT_SHARE: Final = 0.25
 _EXPIRY_SHARE: Final = 1.25
 _GOOD_DELIVERY_RATE: Final = 0.55
 _MAX_LOSS_HOPS: Final = 3.0
@@ -72,6 +72,13 @@ class NeighbourTable:
         """Return the interval that keeps beacons to a fixed share of a listener's air time."""
         budget_bytes = _BEACON_BUDGET_BYTES * max(min_neighbour_count, len(self.entries))
         return max(_MIN_BEACON_INTERVAL_S, budget_bytes / self._plan.radio.bytes_per_s)
+
+    def has_fading_link(self) -> bool:
+        limit_m = _FADE_START * self._plan.radio.range_m
+        return any(
+            entry.distance_m > limit_m and not (self.is_landed and entry.is_landed)
+            for entry in self.entries.values()
+        )
 
     def list_usable(self) -> list[NeighbourEntry]:
         links = self._table.links
@@ -120,7 +127,10 @@ class NeighbourTable:
         for node_id, entry in list(self.entries.items()):
             share = self._update_cost(now, entry)
             missed_count = (now - entry.heard_at) / interval_s
-            if node_id > self._plan.replica_count and now - entry.beacon_at > 2 * _EXPIRY_INTERVAL_COUNT * interval_s:
+            if (
+                node_id > self._plan.replica_count
+                and now - entry.beacon_at > 2 * _EXPIRY_INTERVAL_COUNT * interval_s
+            ):
                 self._remove_entry(node_id)  # A scout that no longer relays still answers probes.
                 continue
             if missed_count < _PROBE_INTERVAL_COUNT:

@@ -21,9 +21,9 @@ from tilemesh.network.mac.access import LinkAccess
 from tilemesh.network.packets import IDLE_CLASSES, URGENT_CLASSES, Packet
 from tilemesh.protocol.mission import FRAME_OVERHEAD_BYTES
 
-MOVING_TIMEOUT_SHARE: Final = 0.5
+MOVING_TIMEOUT_SHARE: Final = 0.4
 
-_BUSY_TIMEOUT_FACTOR: Final = 1.6
+_BUSY_TIMEOUT_FACTOR: Final = 2
 _ACK_INTERVAL_FRAMES: Final = 8
 _BULK_HOLD_S: Final = 0.25
 _URGENT_HOLD_S: Final = 0.05

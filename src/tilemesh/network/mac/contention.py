@@ -71,7 +71,8 @@ class Contention:
             wait_s = now - attempt.started_at - len(transmission.frame) / context.bytes_per_s
             wait = min(max(0.0, wait_s) / context.frame_time_s, 1 << len(self._home_backoffs))
             self.mean_wait += _WAIT_GAIN * (wait - self.mean_wait)
-            context.rate_controller.record_contention(self.mean_wait)
+            if context.channel_count == 1:
+                context.rate_controller.record_contention(self.mean_wait)
             for peer in transmission.recipients:
                 if link := context.active_links.get(peer):
                     link.postpone_retry(wait_s)

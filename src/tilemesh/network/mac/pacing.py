@@ -37,7 +37,7 @@ class RateController:
         self.is_busy = False
         self.idle_class_at = now
         """When the idle classes may next use this radio."""
-        self._total_load = self._channel_load = 0.0
+        self.total_load = self._channel_load = 0.0
         self._idle_class_bytes, self._idle_class_share = 0, 1.0
         self._bytes_per_s = bytes_per_s
         self._interval_s = max(_INTERVAL_S, 7_500 / bytes_per_s)
@@ -99,10 +99,10 @@ class RateController:
         weight = 1 - math.exp(-elapsed_s / _LOAD_TIME_CONSTANT_S)
         load = offered + sent - self._idle_class_bytes / capacity_bytes
         self.load += weight * (min(1.0, max(self._channel_load, load)) - self.load)
-        self._total_load += weight * (
-            min(1.0, max(self._channel_load, offered + sent)) - self._total_load
+        self.total_load += weight * (
+            min(1.0, max(self._channel_load, offered + sent)) - self.total_load
         )
-        self.is_busy, self._idle_class_bytes = self._total_load > _BUSY_LOAD, 0
+        self.is_busy, self._idle_class_bytes = self.total_load > _BUSY_LOAD, 0
         self._started_at, self._sent_bytes, self._idle_s = now, 0, 0.0
         self._offered_bytes.clear()
         debt_s = max(0.0, self.idle_class_at - now) * self._idle_class_share

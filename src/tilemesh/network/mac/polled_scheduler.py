@@ -9,15 +9,17 @@ is not listening. To an idle receiver, a first full frame contends too. No clock
 import math
 from typing import Final
 
+from tilemesh.network.link.frames import DATA_OVERHEAD_BYTES
 from tilemesh.network.link.link import Link
 from tilemesh.network.link.link_context import LinkContext
 from tilemesh.network.mac.access import Demand, get_demand
 from tilemesh.network.mac.contention import Contention
 from tilemesh.network.mac.exchange import ANSWER_SLACK_S, MAX_POLL_WAIT_FRAMES, Exchanges
 from tilemesh.network.mac.scheduler import Scheduler
-from tilemesh.protocol.hardware import Platform, Transmission
+from tilemesh.protocol.hardware import Backoff, Platform, Transmission
 
-_SHORT_DATA_BYTES: Final = 100
+_RECEPTION_WAIT: Final = Backoff((0.0,) * 2, aborts_on_receive=True)
+_MIN_SENSING_LOAD: Final = 0.08
 _UNPOLLED_FRAME_COUNT: Final = 2
 _SHORT_QUEUE_LENGTH: Final = 3
 _ROUTER_WAIT_WEIGHT: Final = 6
@@ -39,6 +41,7 @@ class PolledScheduler(Scheduler):
         self._first_polls: dict[int | None, Link] = {}
         """By channel: the link whose poll contends there."""
         self._heard_link: Link | None = None
+        self._is_idle = True
         self._heard_until = -math.inf
         """Until then, the peer of `_heard_link` waits for an answer."""
 
@@ -64,7 +67,18 @@ class PolledScheduler(Scheduler):
                 link.is_awaiting_answer() or (link.has_router_peer and not link.is_trunk)
             ):
                 self._exchanges.expect_answer(link)
-        return self._exchanges.pop_transmission(now) or self._choose_transmission(now)
+        transmission = self._exchanges.pop_transmission(now) or self._choose_transmission(now)
+        self._is_idle = transmission is None
+        return transmission
+
+    def _may_be_receiving(self) -> bool:
+        """Return whether leaving this node's channel now is likely to cut a frame short."""
+        context = self._context
+        return (
+            self._is_idle
+            and context.channel_count > 1
+            and context.rate_controller.total_load > _MIN_SENSING_LOAD
+        )
 
     def _send_frame(
         self, now: float, link: Link, classes: int, requests_ack: bool | None = False
@@ -82,6 +96,11 @@ class PolledScheduler(Scheduler):
         polled_link = self._choose_poll(now, waiting_links, heard_link)
         if heard_link and (heard_link is polled_link or heard_link in due_links):
             return self._answer_frame(now, heard_link, heard_link is polled_link)
+        is_leaving = (
+            due_links or polled_link or context.broadcasts or now >= contention.get_deadline()
+        )
+        if is_leaving and self._may_be_receiving():
+            return Transmission((), b"", backoff=_RECEPTION_WAIT)
         if contention.deferred and (retry := contention.pop_retry(now)):
             return retry
         if due_links:
@@ -171,7 +190,7 @@ class PolledScheduler(Scheduler):
         return best
 
     def _send_unpolled(self, now: float, link: Link) -> Transmission:
-        """Send data if it is short or likely to be heard, and otherwise only announce it."""
+        """Send data if it fits one frame or is likely to be heard, and otherwise only announce it."""
         context, access, demand = self._context, link.access, get_demand(link.sendable_classes)
         is_hopping = context.channel_count > 1
         is_busy = (link.flow.is_peer_busy and is_hopping) or access.peer_queue_length > 1
@@ -179,7 +198,7 @@ class PolledScheduler(Scheduler):
         sends_data = (
             access.granted_count
             or (is_quiet and demand > Demand.IDLE)
-            or link.count_waiting_bytes() <= _SHORT_DATA_BYTES
+            or link.count_waiting_bytes() < context.frame_bytes - DATA_OVERHEAD_BYTES
         )
         requests_ack = True if demand and (is_hopping or not sends_data) else None
         access.granted_count = 0
