@@ -119,7 +119,11 @@ class RepairMonitor:
 
 
 def measure_failover(world, output_directory, *replica_ids):
-    """Aim the one fault of `world`, whose `at_s` must be a whole second, at `replica_ids`."""
+    """Aim the one fault of `world`, whose `at_s` must be a whole second, at `replica_ids`.
+
+    A replica that is then no member of any shard is replaced by the next one that is.
+    """
+    replica_ids = list(replica_ids)
     (fault,) = world.scenario.faults
     plan = world.create_mission_plan(bytes(32))
     tap = WriteTap(plan_shards(plan).tile_shards)
@@ -127,6 +131,12 @@ def measure_failover(world, output_directory, *replica_ids):
     apply_monitor = RepairMonitor(plan, replica_ids, fault.at_s, "applied_index")
 
     def observe_telemetry(t, latest):
+        if t == fault.at_s - 1:
+            all_ids = range(1, plan.replica_count + 1)
+            member_ids = [n for n in all_ids if latest[plan.get_node_name(n)].status["shards"]]
+            for index, first_id in enumerate(replica_ids):
+                replica_ids[index] = next((n for n in member_ids if n >= first_id), member_ids[0])
+                member_ids.remove(replica_ids[index])
         return monitor.observe_telemetry(t, latest) or apply_monitor.observe_telemetry(t, latest)
 
     observations = simulate_fault(world, output_directory, replica_ids, tap, observe_telemetry)
@@ -134,7 +144,7 @@ def measure_failover(world, output_directory, *replica_ids):
     outages_s = {shard: tap.measure_outage(shard, replica_ids, fault.at_s) for shard in shards}
     ack_times = [t for shard in shards for t, _, _ in tap.acks[shard]]
     return FailoverResult(
-        replica_ids=replica_ids,
+        replica_ids=tuple(replica_ids),
         kind=fault.kind,
         acks_per_s=sum(fault.at_s - 20 <= t < fault.at_s for t in ack_times) / 20,
         outages_s={shard: t for shard, t in outages_s.items() if t is not None},

@@ -53,7 +53,7 @@ def simulate_fault(world, output_directory, target_ids, tap, monitor=None):
     """Simulate `world` with every fault aimed at `target_ids`, and return the observations."""
     options = RunOptions(node_factory=tap.create_node, monitor=monitor)
     with mock.patch(
-        "tilemesh.runtime.faults.injector.select_targets", return_value=list(target_ids)
+        "tilemesh.runtime.faults.injector.select_targets", return_value=target_ids
     ):
         simulate(world, output_directory, options)
     return load_observations(output_directory)

@@ -16,6 +16,7 @@ from tilemesh.replication.sharding.placement import estimate_distance, rank_lead
 _SEARCH_COUNT: Final = 2
 """Other replicas tried after each round of the members."""
 _MAX_CANDIDATE_COUNT: Final = 8
+_MAX_GUESS_DISTANCE: Final = 2.0
 _ROUTE_BYTES: Final = 450
 
 
@@ -93,8 +94,10 @@ class ShardDirectory:
         if is_valid and is_news and redirect.sequence >= max(1, route.sequence):
             route.sequence, route.members = redirect.sequence, redirect.members
             route.candidates = [source, *(n for n in route.members if n != source)]
-        elif not is_valid or redirect.sequence < route.sequence or source not in redirect.members:
-            hints = []  # Only a current member watches the leader.
+        elif not is_valid or redirect.sequence < route.sequence:
+            hints = []
+        elif source not in redirect.members and route.timeout_count:
+            hints = []  # Only a member watches the leader, so other hints could form a cycle.
         if hints and source in route.members and route.timeout_count < _MAX_CANDIDATE_COUNT:
             hints.append(source)  # If that leader is silent, this member is the best guess.
         self._replace_target(redirect.shard, route, hints)
@@ -112,7 +115,7 @@ class ShardDirectory:
         return [
             relay.node_id
             for relay in rank_leaders(plan, center, self._mesh.list_relays())
-            if estimate_distance(plan, center, relay.position) < 1
+            if estimate_distance(plan, center, relay.position) < _MAX_GUESS_DISTANCE
         ]
 
     def _replace_target(self, shard: int, route: ShardRoute, hints: list[int]) -> None:

@@ -20,6 +20,7 @@ from tilemesh.protocol.mission import TABLET_ID, MissionPlan
 from tilemesh.replication.context import ReplicaContext
 from tilemesh.replication.raft.log import DivergedLogError
 from tilemesh.replication.raft.messages import Append, GroupMessage, TransferLeadership, VoteRequest
+from tilemesh.replication.sharding.placement import LOCAL_DISTANCE, estimate_distance, rank_leaders
 from tilemesh.replication.sharding.shard import ClientMessage, Shard
 from tilemesh.replication.storage import store
 from tilemesh.replication.storage.records import CorruptRecordError
@@ -162,9 +163,15 @@ class ReplicationService:
     def create_redirect(self, shard_id: int) -> Redirect:
         if shard := self._shards.get(shard_id):
             return shard.create_redirect(self._now)
-        members = self._context.placement.members[shard_id]
-        is_reachable = self._context.mesh.estimate_cost(members[0]) < math.inf
-        return Redirect(shard_id, members[0] if is_reachable else None, members)
+        context = self._context
+        members, center = context.placement.members[shard_id], context.placement.centers[shard_id]
+        guesses = [
+            relay.node_id
+            for relay in rank_leaders(context.plan, center, context.mesh.list_relays())[:1]
+            if estimate_distance(context.plan, center, relay.position) < LOCAL_DISTANCE
+        ]
+        reachable = (n for n in (*guesses, members[0]) if context.mesh.estimate_cost(n) < math.inf)
+        return Redirect(shard_id, next(reachable, None), members)
 
     def get_tile_version(self, tile: int) -> int:
         return self._tiles.versions[tile]

@@ -17,6 +17,7 @@ CONTACT_TIMEOUT_S: Final = 12.0
 
 _MIN_REPLY_TIMEOUT_S: Final = 1.5
 _MAX_REPLY_TIMEOUT_S: Final = 6.0
+_REPLY_TIMEOUT_PER_HOP_S: Final = 1.2
 _MIN_DOWN_ABSENCE_S: Final = 3.0
 _MISSED_BEACONS_S: Final = 4.8
 _GONE_OUTAGE_S: Final = 6.0
@@ -62,7 +63,10 @@ class Peers:
 
     def get_reply_timeout_s(self, replica: int) -> float:
         round_trip = self._peers[replica].round_trip
-        return round_trip.get_timeout_s(_MIN_REPLY_TIMEOUT_S, _MAX_REPLY_TIMEOUT_S)
+        cost = self._mesh.estimate_cost(replica)
+        is_relayed = cost < math.inf and not self._peers[replica].is_neighbour
+        min_s = max(_MIN_REPLY_TIMEOUT_S, _REPLY_TIMEOUT_PER_HOP_S * cost if is_relayed else 0)
+        return round_trip.get_timeout_s(min_s, _MAX_REPLY_TIMEOUT_S)
 
     def measure_absence(self, now: float, replica: int) -> float:
         """Return the seconds since the last sign of life."""

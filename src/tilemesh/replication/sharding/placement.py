@@ -24,6 +24,9 @@ from tilemesh.replication.raft.messages import (
     Incarnation,
 )
 
+LOCAL_DISTANCE: Final = 0.4
+"""The leadership moves at once to a replica this near to the shard's centre."""
+
 _FLOOR_DISTANCE: Final = 0.4
 
 

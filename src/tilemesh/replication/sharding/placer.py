@@ -14,7 +14,7 @@ from tilemesh.replication.context import ReplicaContext
 from tilemesh.replication.raft.leader import STANDBY_LAG_BYTES, Leader
 from tilemesh.replication.raft.messages import MAX_VOTER_COUNT, MEMBER_COUNT
 from tilemesh.replication.raft.reconfiguration import Reconfigurer, Target
-from tilemesh.replication.sharding.placement import estimate_distance, rank_leaders
+from tilemesh.replication.sharding.placement import LOCAL_DISTANCE, estimate_distance, rank_leaders
 from tilemesh.replication.storage.shard_log import ShardLog
 
 _PLAN_INTERVAL_S: Final = 3.0
@@ -37,10 +37,8 @@ _FROZEN_COST: Final = 1000.0
 _SPREAD_COST: Final = 0.05
 """Breaks ties differently for each shard."""
 
-_LOCAL_DISTANCE: Final = 0.4
-"""The leadership moves to a replica this near at once."""
 _MOVE_ENTRY_COUNT: Final = 30
-"""It moves to another once the detour has cost as much as a move: this many entries one range."""
+"""A move of the leadership costs as much as a detour of one range for this many entries."""
 _LEADER_MOVE_RATIO: Final = 1.5
 _LEADER_MOVE_DISTANCE: Final = 0.1
 _OVERLOAD_PERCENT: Final = 85
@@ -174,12 +172,12 @@ class Placer:
 
     def _is_placed(self) -> bool:
         """Return whether this replica is likely to remain the leader."""
-        is_useful = self._log.record.outcome_count or self._measure_own_distance() < _LOCAL_DISTANCE
+        is_useful = self._log.record.outcome_count or self._measure_own_distance() < LOCAL_DISTANCE
         return self._successor is None and self._context.mesh.is_landed() and bool(is_useful)
 
     def _is_worth_moving(self, distance: float, gain: float) -> bool:
         entry_count = self._log.last_index - self.leader.first_index
-        return distance < _LOCAL_DISTANCE or entry_count * gain >= _MOVE_ENTRY_COUNT
+        return distance < LOCAL_DISTANCE or entry_count * gain >= _MOVE_ENTRY_COUNT
 
     def _find_nearer_leader(self, relays: dict[int, Relay]) -> int | None:
         own_distance = self._measure_own_distance()
