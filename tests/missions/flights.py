@@ -52,9 +52,7 @@ def build_small_world(*overrides):
 def simulate_fault(world, output_directory, target_ids, tap, monitor=None):
     """Simulate `world` with every fault aimed at `target_ids`, and return the observations."""
     options = RunOptions(node_factory=tap.create_node, monitor=monitor)
-    with mock.patch(
-        "tilemesh.runtime.faults.injector.select_targets", return_value=target_ids
-    ):
+    with mock.patch("tilemesh.runtime.faults.injector.select_targets", return_value=target_ids):
         simulate(world, output_directory, options)
     return load_observations(output_directory)
 

@@ -190,7 +190,8 @@ class PolledScheduler(Scheduler):
         return best
 
     def _send_unpolled(self, now: float, link: Link) -> Transmission:
-        """Send data if it fits one frame or is likely to be heard, and otherwise only announce it."""
+        """Send data if it fits one frame or is likely to be heard, and otherwise only announce
+        it."""
         context, access, demand = self._context, link.access, get_demand(link.sendable_classes)
         is_hopping = context.channel_count > 1
         is_busy = (link.flow.is_peer_busy and is_hopping) or access.peer_queue_length > 1
