@@ -38,8 +38,8 @@ def test_scouts_remove_the_phantom_of_a_lost_scout(start_swarm, delivers_replies
     was_occupied, scout_id = find_occupied_cells(swarm), swarm.scout_ids[0]
     frame = swarm.world.render_frame(scout_id, 0)
     frame = replace(frame, position=np.array([8.1, 7.1, 2.0]), depth=np.full_like(frame.depth, 0.8))
-    for _ in range(6):
-        swarm.get_node(scout_id).handle_sensor_frame(swarm.now, frame)
+    for _ in range(6):  # The frame is far from the flight path, so it bypasses the localizer.
+        swarm.get_node(scout_id)._handle_corrected_frame(swarm.now, frame)
     swarm.get_node(scout_id).handle_sensor_frame = lambda now, frame: None
 
     def count_phantom_cells():
