@@ -14,9 +14,13 @@ from concurrent.futures import ProcessPoolExecutor, as_completed
 from itertools import combinations
 from pathlib import Path
 
-from tests.missions.attrition import measure_attrition
-from tests.missions.failover import measure_failover
-from tests.missions.hot_tiles import HOT_TILE_OVERRIDES, create_resending_options, measure_hot_tiles
+from testbed.missions.attrition import measure_attrition
+from testbed.missions.failover import measure_failover
+from testbed.missions.hot_tiles import (
+    HOT_TILE_OVERRIDES,
+    create_resending_options,
+    measure_hot_tiles,
+)
 from tilemesh.runtime.processes.launcher import launch
 from tilemesh.runtime.simulator.simulator import simulate
 from tilemesh.scenario.loader import load_scenario

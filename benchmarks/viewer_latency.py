@@ -17,7 +17,7 @@ from pathlib import Path
 
 import numpy as np
 
-from tests.viewer.browser import TabletPage, launch_browser
+from testbed.browser import TabletPage, launch_browser
 from tilemesh.nodes.tablet.store import TabletStore
 from tilemesh.runtime.run_directory import DATABASE_NAME, RunDirectory
 from tilemesh.viewer.endpoint import create_endpoint

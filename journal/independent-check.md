@@ -3,7 +3,7 @@
 ## Problem
 
 The audit imports the model and the log reader, and was written with the implementation in view. A
-wrong assumption that both share would pass. The checker in `tests/independent/` was written from the
+wrong assumption that both share would pass. The checker in `testbed/independent/` was written from the
 docs and from run directories alone. It has 32 checks, and 48 planted record defects show that each
 can fail. The missions in `tests/missions/` came later and do use the simulator's internals.
 
@@ -122,7 +122,7 @@ These histories hold one `unavailable` read in all, so they say little about tha
 
 ### Hot tiles again
 
-Simulated, with `duration_s=200`. The small building is `tests/missions/small.toml` with 55 drones.
+Simulated, with `duration_s=200`. The small building is `testbed/missions/small.toml` with 55 drones.
 
 | Building, seed | `max_base_age` | Acknowledged | Refused | Duplicate deltas at leaders | Longest gap of a hotspot scout |
 |---|---|---|---|---|---|

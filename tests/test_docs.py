@@ -4,7 +4,16 @@ import re
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[1]
-DIRECTORY_NAMES = ("benchmarks", "docs", "examples", "experiments", "journal", "src", "tests")
+DIRECTORY_NAMES = (
+    "benchmarks",
+    "docs",
+    "examples",
+    "experiments",
+    "journal",
+    "src",
+    "testbed",
+    "tests",
+)
 TEXT_SUFFIXES = {".css", ".html", ".js", ".md", ".py", ".toml"}
 
 CODE_BLOCK = re.compile(r"^```.*?^```", re.MULTILINE | re.DOTALL)

@@ -10,22 +10,10 @@ import sys
 from collections import Counter
 from pathlib import Path
 
-from tests.independent import fault_checks, progress_checks, read_checks, write_checks
-from tests.independent.observations import load_observations
+from testbed.independent.observations import load_observations
+from testbed.independent.violations import CHECKS, find_violations
 
 PRINTED_VIOLATIONS_PER_CHECK = 5
-CHECKS = {
-    name: function
-    for module in (write_checks, read_checks, progress_checks, fault_checks)
-    for name, function in vars(module).items()
-    if name.startswith("check_")
-}
-
-
-def find_violations(observations):
-    """Return the messages of each check that fails, by its name."""
-    results = {name: list(check(observations)) for name, check in CHECKS.items()}
-    return {name: messages for name, messages in results.items() if messages}
 
 
 def count_records(observations):

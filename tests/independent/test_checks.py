@@ -1,13 +1,15 @@
 """Each check passes on a correct record and fails on a record with the matching defect."""
 
 import ast
+import inspect
 import sys
 from pathlib import Path
 
 import pytest
 
-from tests.independent.check import CHECKS, find_violations, main
-from tests.independent.observations import Observations
+from testbed.independent.observations import Observations
+from testbed.independent.violations import CHECKS, find_violations
+from tests.independent.check import main
 
 TILE = 7
 REPLICAS = ("replica-001", "replica-002", "replica-003")
@@ -197,13 +199,12 @@ def test_missing_run_directory_is_bad_input(tmp_path, capsys):
 
 def test_checker_imports_only_the_standard_library():
     modules = set()
-    for path in Path(__file__).parent.glob("*.py"):
-        if not path.name.startswith("test_"):
-            for node in ast.walk(ast.parse(path.read_text())):
-                if isinstance(node, ast.Import):
-                    modules.update(alias.name for alias in node.names)
-                elif isinstance(node, ast.ImportFrom):
-                    modules.add(node.module)
-    external = {module for module in modules if not module.startswith("tests.independent")}
+    for path in Path(inspect.getfile(find_violations)).parent.glob("*.py"):
+        for node in ast.walk(ast.parse(path.read_text())):
+            if isinstance(node, ast.Import):
+                modules.update(alias.name for alias in node.names)
+            elif isinstance(node, ast.ImportFrom):
+                modules.add(node.module)
+    external = {module for module in modules if not module.startswith("testbed.independent")}
     assert external
     assert external <= sys.stdlib_module_names

@@ -4,8 +4,9 @@ import json
 import subprocess
 from pathlib import Path
 
-from tests.independent.check import count_records, find_violations, main
-from tests.independent.observations import TILEMESH_EXECUTABLE, load_observations
+from testbed.independent.observations import TILEMESH_EXECUTABLE, load_observations
+from testbed.independent.violations import find_violations
+from tests.independent.check import count_records, main
 
 SCENARIO_PATH = Path(__file__).with_name("faults.toml")
 

@@ -2,8 +2,8 @@
 
 import pytest
 
-from tests.missions.failover import WriteTap, measure_failover
-from tests.missions.flights import build_small_world
+from testbed.missions.failover import WriteTap, measure_failover
+from testbed.missions.flights import build_small_world
 
 
 @pytest.mark.parametrize(

@@ -2,8 +2,8 @@
 
 import pytest
 
-from tests.missions.flights import build_small_world
-from tests.missions.hot_tiles import (
+from testbed.missions.flights import build_small_world
+from testbed.missions.hot_tiles import (
     HOT_TILE_OVERRIDES,
     compute_longest_gap,
     create_resending_options,

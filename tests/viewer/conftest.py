@@ -3,7 +3,7 @@ import shutil
 import pytest
 from playwright.sync_api import expect
 
-from tests.viewer.browser import (
+from testbed.browser import (
     CHROMIUM_PATH,
     TIMEOUT_S,
     TabletPage,

@@ -8,7 +8,7 @@ from contextlib import contextmanager
 import httpx
 import pytest
 
-from tests.viewer.browser import (
+from testbed.browser import (
     LANDSCAPE,
     PORTRAIT,
     TILEMESH,

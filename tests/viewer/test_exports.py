@@ -21,7 +21,7 @@ from PIL import Image
 from scipy import ndimage
 from scipy.spatial import distance
 
-from tests.viewer.browser import TILEMESH
+from testbed.browser import TILEMESH
 from tilemesh.nodes.tablet.store import TabletStore
 from tilemesh.protocol.geometry import TileGrid
 from tilemesh.viewer.annotations import AnnotationStore

@@ -3,7 +3,7 @@
 import pytest
 from playwright.sync_api import expect
 
-from tests.viewer.browser import (
+from testbed.browser import (
     PHONE_LANDSCAPE,
     PHONE_PORTRAIT,
     serve_finished_run,

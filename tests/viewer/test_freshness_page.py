@@ -5,7 +5,7 @@ import subprocess
 import pytest
 from playwright.sync_api import expect
 
-from tests.viewer.browser import TIMEOUT_S, wait_until
+from testbed.browser import TIMEOUT_S, wait_until
 from tests.viewer.swarm import SteppedSwarm, build_small_world
 from tilemesh.viewer.trust import Freshness
 

@@ -10,7 +10,7 @@ import numpy as np
 import pytest
 from playwright.sync_api import expect
 
-from tests.viewer.browser import wait_until
+from testbed.browser import wait_until
 from tests.viewer.swarm import SteppedSwarm, build_small_world
 from tilemesh.viewer.floor_plan import LEGEND, Space
 

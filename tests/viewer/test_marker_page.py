@@ -3,7 +3,7 @@
 import pytest
 from playwright.sync_api import expect
 
-from tests.viewer.browser import wait_until
+from testbed.browser import wait_until
 
 
 @pytest.fixture

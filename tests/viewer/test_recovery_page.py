@@ -2,7 +2,7 @@
 
 from playwright.sync_api import expect
 
-from tests.viewer.browser import wait_until
+from testbed.browser import wait_until
 from tests.viewer.swarm import SteppedSwarm, build_small_world
 
 FAULTS = """

@@ -1,7 +1,7 @@
 import dataclasses
 import subprocess
 
-from tests.viewer.browser import TIMEOUT_S, is_serving, wait_until
+from testbed.browser import TIMEOUT_S, is_serving, wait_until
 from tilemesh.viewer import server
 from tilemesh.viewer.archive import find_tablet_directory
 from tilemesh.viewer.endpoint import create_endpoint

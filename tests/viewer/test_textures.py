@@ -16,7 +16,7 @@ from PIL import Image
 from playwright.sync_api import expect
 from typer.testing import CliRunner
 
-from tests.viewer.browser import wait_until
+from testbed.browser import wait_until
 from tilemesh import api
 from tilemesh.cli.main import app
 from tilemesh.evaluation.pictures import BACKGROUND_COLOR, ColoredMesh, aim_camera, join_surfaces

@@ -1,6 +1,6 @@
 """The faults in run.json took effect. Without that, a clean run would prove nothing."""
 
-from tests.independent.write_checks import CLOCK_TOLERANCE_S, OUTAGE_KINDS
+from testbed.independent.write_checks import CLOCK_TOLERANCE_S, OUTAGE_KINDS
 
 
 def check_outage_blocks_answers(observations):

@@ -4,7 +4,7 @@ import math
 from collections import defaultdict
 from typing import NamedTuple
 
-from tests.missions.flights import MessageTap, list_violations, simulate_fault
+from testbed.missions.flights import MessageTap, list_violations, simulate_fault
 from tilemesh.protocol.messages import Outcome, OutcomeQuery, ReadRequest, Status, Submit
 from tilemesh.replication.sharding.placement import plan_shards
 

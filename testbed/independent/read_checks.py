@@ -1,6 +1,6 @@
 """Promises 3 and 5. Each check yields one message per violation; promises.md lists them."""
 
-from tests.independent.write_checks import CLOCK_TOLERANCE_S
+from testbed.independent.write_checks import CLOCK_TOLERANCE_S
 
 
 def iterate_versioned_reads(observations):

@@ -1,4 +1,4 @@
-"""Drives the page in Chromium as a touch tablet. The benchmarks use this too."""
+"""Drives the page in Chromium as a touch tablet."""
 
 import io
 import shutil

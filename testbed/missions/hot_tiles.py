@@ -5,8 +5,8 @@ from collections import Counter, defaultdict
 from itertools import pairwise
 from typing import NamedTuple
 
-from tests.independent.observations import load_observations
-from tests.missions.flights import list_violations
+from testbed.independent.observations import load_observations
+from testbed.missions.flights import list_violations
 from tilemesh.nodes.factory import create_node
 from tilemesh.nodes.mesh_node import _DECODER
 from tilemesh.protocol.messages import Submit

@@ -3,8 +3,8 @@
 from pathlib import Path
 from unittest import mock
 
-from tests.independent.check import find_violations
-from tests.independent.observations import load_observations
+from testbed.independent.observations import load_observations
+from testbed.independent.violations import find_violations
 from tilemesh.nodes.factory import create_node
 from tilemesh.nodes.mesh_node import _DECODER
 from tilemesh.runtime.options import RunOptions

@@ -2,8 +2,8 @@
 
 from typing import NamedTuple
 
-from tests.independent.observations import load_observations
-from tests.missions.flights import list_violations
+from testbed.independent.observations import load_observations
+from testbed.missions.flights import list_violations
 from tilemesh.evaluation.reports.diagnosis import list_stalled_shards
 from tilemesh.evaluation.reports.node_series import read_node_series
 from tilemesh.runtime.run_directory import RunDirectory

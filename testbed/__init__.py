@@ -1,0 +1,1 @@
+"""Checkers, fault missions and the browser driver that tests/ and benchmarks/ share."""
