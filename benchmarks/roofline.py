@@ -26,11 +26,6 @@ def measure_one_pass_s(directory: RunDirectory, usable_s: float) -> float:
     return air_bytes / directory.read_plan().radio.bytes_per_s
 
 
-def count_operations(directory: RunDirectory, node: NodeSeries, until_s: float) -> int:
-    records = [record for record in directory.read_telemetry(node.name) if record.t <= until_s]
-    return sum({record.boot: record.counters.operations for record in records}.values())
-
-
 def count_control_bytes(node: NodeSeries, until_s: float) -> float:
     column = node.sent_bytes[:, AIR_CLASSES.index("control")]
     return float(np.interp(until_s, node.times_s, column))
@@ -41,6 +36,9 @@ def describe_run(directory: RunDirectory) -> dict[str, float]:
     usable_s = report.time_to_usable_s
     if usable_s is None:
         raise SystemExit(f"{directory.path} has no usable map")
+    if report.roofline is None:
+        raise SystemExit(f"report.json has no roofline; run `tilemesh report {directory.path}`")
+    uses = report.roofline.resources
     nodes = read_node_series(directory, plan)
     radio_s = [float(n.interpolate_radio_bytes(usable_s)) / plan.radio.bytes_per_s for n in nodes]
     replica_ids = range(1, plan.replica_count + 1)
@@ -50,19 +48,17 @@ def describe_run(directory: RunDirectory) -> dict[str, float]:
         "time to usable, s": usable_s,
         "flight bound, s": report.flight_bound_s,
         "tablet radio, one pass of views, s": measure_one_pass_s(directory, usable_s),
-        "tablet radio, as flown, s": radio_s[TABLET_ID],
+        **{f"{key}, s": use.utilization * usable_s for key, use in uses.items() if key != "flash"},
+        "flash, %": 100 * uses["flash"].utilization,
         "relays next to the tablet, mean, s": np.mean([radio_s[r] for r in relay_ids]),
         "replica radio, mean, s": np.mean([radio_s[r] for r in replica_ids]),
-        "replica radio, busiest, s": max(radio_s[r] for r in replica_ids),
         "acknowledgement p50, s": report.ack_latency_s.p50,
         "acknowledgement p99, s": report.ack_latency_s.p99,
     }
     for role in ("replica", "scout"):
         members = [node for node in nodes if node.role == role]
-        operation_count = max(count_operations(directory, node, usable_s) for node in members)
         peaks = [max(r.counters.peak_memory_bytes for r in n.final_records) for n in members]
         control_bytes = np.mean([count_control_bytes(node, usable_s) for node in members])
-        figures[f"{role} compute, busiest, s"] = operation_count / plan.compute_mflop_s / 1e6
         figures[f"{role} peak memory, mean, kB"] = np.mean(peaks) / 1000
         figures[f"{role} peak memory, largest, kB"] = max(peaks) / 1000
         figures[f"{role} control traffic, mean, B/s"] = control_bytes / usable_s
@@ -73,8 +69,8 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
     parser.add_argument("run_directories", nargs="+", type=RunDirectory)
     runs = [describe_run(directory) for directory in parser.parse_args().run_directories]
-    for name in runs[0]:
-        print(f"{name:40}", *(f"{figures[name]:10.2f}" for figures in runs))
+    for name in max(runs, key=len):
+        print(f"{name:40}", *(f"{figures.get(name, np.nan):10.2f}" for figures in runs))
 
 
 if __name__ == "__main__":
