@@ -21,7 +21,8 @@ All figures are single runs. Bytes are per m² of surface.
 
 ## Training
 
-On a building painted with photographs, at step 4, each change by itself:
+On a building painted with photographs, at step 4. From the third row on, each differs from the
+second in one thing:
 
 | Change | PSNR, dB | View bytes |
 |---|---|---|
@@ -82,3 +83,12 @@ trains only high-contrast markings, which leaves 0.5 bytes.
   began, two floors were complete and the eight upper ones had about 25 tiles each, with the
   tablet's radio half idle. Without a shared channel, refinements now travel in the feed's class,
   below geometry.
+
+| Seconds until usable, detailed | Untextured | Idle class | Feed's class |
+|---|---|---|---|
+| `demo`, seed 1 | 60 | 65, 195 | 60, 105 |
+| `demo`, seed 2 | 50 | 50, 240 | 55, 125 |
+| `pollard` cut to 8 floors of 32 x 32 m and 48 drones | 125 | 125, 210 | 130, 180 |
+
+The full `pollard` was not flown again after these changes. The cut one uses 2.1 MB of parameters
+for 512 tiles.
