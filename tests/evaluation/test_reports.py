@@ -93,7 +93,7 @@ def test_evaluation_from_files_equals_live_scoring_and_escapes_text(mission, run
     page = (run_copy.path / "report.html").read_text()
     assert "<script" not in page
     assert "&lt;script&gt;" in page
-    assert re.findall(r'(?:src|href)="(\w+):', page) == ["data"] * 5
+    assert re.findall(r'(?:src|href)="(\w+):', page) == ["data"] * 6
 
 
 def test_live_scoring_starts_again_after_the_tablet_loses_views(run_copy):
@@ -199,12 +199,13 @@ def test_progress_shows_no_radio_use_for_a_node_that_is_down():
 
 
 def test_run_of_another_model_or_world_is_refused(run_copy):
-    scenario, plan = run_copy.read_scenario(), run_copy.read_plan()
+    scenario = run_copy.read_scenario()
+    plan = json.loads((run_copy.path / "plan.json").read_text())
     building = replace(scenario.building, width_m=16)
     write_json(run_copy.path / "scenario.json", replace(scenario, building=building))
     with pytest.raises(api.ScenarioError, match="no longer gives the tile grid"):
         api.evaluate_mission(run_copy.path)
-    write_json(run_copy.path / "plan.json", replace(plan, merge_rule="mean"))
+    write_json(run_copy.path / "plan.json", plan | {"merge_rule": "mean"})
     for command in ("replay", "audit", "report"):
         with pytest.raises(api.ScenarioError, match="was flown with model"):
             CliRunner().invoke(app, [command, str(run_copy.path)], catch_exceptions=False)

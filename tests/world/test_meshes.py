@@ -121,7 +121,7 @@ def test_texture_is_found_in_a_sibling_directory_or_reported(tmp_path):
     path = tmp_path / "meshes" / "slab.obj"
     path.write_text(
         "mtllib slab.mtl\nusemtl paint\nv 0 0 0\nv 9 0 0\nv 0 9 0\nv 9 9 0\n"
-        "vt 0.1 0.9\nvt 0.9 0.1\nf 1/1 2/1 3/1\nf 2/2 4/2 3/2\n"
+        "vt 0.25 0.75\nvt 0.75 0.25\nf 1/1 2/1 3/1\nf 2/2 4/2 3/2\n"
     )
     path.with_suffix(".mtl").write_text("newmtl paint\nKd 0 1 0\nmap_Kd C:\\maps\\Paint.PNG\n")
     untextured = files.read_mesh_file(path)
