@@ -102,5 +102,8 @@ These are `tilemesh simulate` runs, the first two without the shared channel.
 | 8 floors of 32 x 32 m with 3 replicas | Scouts became relays; usable at 150 s |
 | The same with 10 replicas, and floors 3 and 4 destroyed at 60 s | The gap was bridged after 27 s. Floors 5 to 7 stayed unmapped, since their shards had lost two or three members |
 | 4 floors, 9 of 30 drones destroyed | Usable at 80 s, recall 0.989 |
-| 4 floors, 6 of 15 scouts without a radio for 90 s | Usable at 135 s. They stopped working after 30 s, because full caches counted as low memory; now only unsaved evidence counts |
+| 4 floors, 6 of 15 scouts without a radio for 90 s | Usable at 135 s. They stopped working after 30 s, because full caches counted as low memory; counting only unsaved evidence, with a shorter first search, gave 115 s |
 | A 12 x 12 m region marked at 20 s, with 7 scouts on 3 floors | 90% mapped at 50 s, and not by 200 s without the mark |
+
+`field-demo` was first usable at 4d5278a, after 135 s. At 7fe4806, seeds 7 to 11 were usable after 70,
+55, 90, 55 and 45 s, and explored after 36 to 42 s.
