@@ -102,3 +102,24 @@ def test_relay_delay_counts_only_the_traffic_of_writes(traffic_class, is_counted
     assert (max(delays_s) > 0) == is_counted
     testbed.run_for(2)
     assert testbed.get_mesh(1).estimate_relay_delay_s() == 0
+
+
+@pytest.mark.parametrize("channels", [1, 16])
+@pytest.mark.parametrize("radius_m", [5, 30], ids=["in_range", "hidden"])
+def test_fifty_senders_at_three_times_the_capacity_keep_the_goodput(channels, radius_m):
+    options = {"shared_channel": True, "channels": channels}
+    saturated, overloaded = (
+        create_hotspot(radius_m, load, **options).measure(15)["goodput_B_s"] for load in (0.5, 1.5)
+    )
+    assert overloaded > max(6_000, 0.8 * saturated)
+
+
+def test_appearance_fills_an_idle_link_and_yields_to_geometry(radio):
+    workload = Workload(MeshTestbed([(0.0, 0.0, 0.0), (9.0, 0.0, 0.0), (0.0, 9.0, 0.0)], **radio))
+    workload.add_flow(1, [0], TrafficClass.APPEARANCE, window=10)
+    assert workload.measure(10)["goodput_B_s"] > 6_000
+    workload.add_flow(2, [0], TrafficClass.FEED, window=20)
+    workload.testbed.run_for(5)
+    workload.delivered_bytes.clear()
+    workload.testbed.run_for(10)
+    assert workload.delivered_bytes[2] > max(100_000, 10 * workload.delivered_bytes[1])

@@ -103,7 +103,8 @@ class Mesh:
         self._advertiser = Advertiser(plan, platform, self._context, neighbours, self._vector, now)
         self._router = Router(plan, self._table, neighbours, self._vector, now)
         self._attachment = Attachment(plan, platform, self._table, neighbours, self._send_notice)
-        self._table_bytes = _FIXED_BYTES
+        self._buffer.memory_bytes += _FIXED_BYTES
+        self._table_bytes = 0
         self._multicast_count = 0
         self._maintenance_at = now
         self._attached_drones: dict[int, AttachedDrone] = {}
@@ -188,12 +189,14 @@ class Mesh:
                 payload = self._advertiser.handle_broadcast(now, sender, frame, distance_m)
                 return [] if payload is None else [Delivery(sender, payload)]
             packets = self._table.handle_frame(now, sender, frame, is_hello)
+            link = self._table.links.get(sender)
+            if link and (packets is not None or not link.is_established):
+                self._scheduler.handle_reception(now, link, age_s)
         except MalformedFrameError:
             self._context.counters["malformed_frames"] += 1
             packets = None
         if packets is not None:
             self._neighbours.record_signal(now, sender, distance_m)
-            self._scheduler.handle_reception(now, self._table.links[sender], age_s)
         self._reroute_packets(now)
         deliveries = []
         for packet in packets or ():
@@ -462,5 +465,5 @@ class Mesh:
             if now - drone.heard_s < _POSITION_EXPIRY_S
         }
         tables = self._router, self._neighbours, self._vector, self._advertiser.directory
-        self._table_bytes = _FIXED_BYTES + sum(table.get_memory_bytes() for table in tables)
+        self._table_bytes = sum(table.get_memory_bytes() for table in tables)
         self._table_bytes += _POSITION_BYTES * len(self._attached_drones)

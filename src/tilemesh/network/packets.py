@@ -27,7 +27,7 @@ MAX_PACKET_BYTES: Final = MAX_MESSAGE_BYTES + 12 + 2 * MAX_DETOUR_COUNT
 CLASS_COUNT: Final = len(TrafficClass)
 URGENT_CLASSES: Final = 1 << TrafficClass.CONTROL | 1 << TrafficClass.REPLICATION
 IDLE_CLASSES: Final = 1 << TrafficClass.APPEARANCE
-LIFETIMES_S: Final = (10.0, 10.0, 30.0, 20.0, 20.0, 30.0, 30.0, 60.0)
+LIFETIMES_S: Final = (10.0, 10.0, 30.0, 20.0, 20.0, 30.0, 30.0, 30.0)
 """By traffic class: the age at which a queued packet is dropped."""
 NO_NODE: Final = -1
 
@@ -96,7 +96,7 @@ def encode_packet(packet: Packet, now: float, sender: int, recipient: int) -> by
     if packet.destination != recipient:
         flags |= _HAS_DESTINATION
         header += _encode_address(packet.destination, packet.destination_gateway, recipient)
-        age = min(255, int(max(0.0, now - packet.created_at) / _get_age_unit(packet) + 1e-6) + 1)
+        age = min(255, int(max(0.0, now - packet.created_at) / _AGE_UNIT_S + 1e-6) + 1)
         header += bytes((age, packet.next_bound))
         if packet.detours:
             flags |= _HAS_DETOURS
@@ -122,10 +122,6 @@ def decode_packet(
     packet.payload = data[offset:]
     packet.upstream = sender
     return packet
-
-
-def _get_age_unit(packet: Packet) -> float:
-    return _AGE_UNIT_S * (2 if packet.traffic_class == TrafficClass.APPEARANCE else 1)
 
 
 def _encode_address(node_id: int, gateway: int, implied_gateway: int) -> bytes:
@@ -156,7 +152,7 @@ def _decode_route(packet: Packet, data: bytes, plan: MissionPlan) -> int:
     if flags & _HAS_DESTINATION:
         address = _decode_address(data, offset, packet.destination, plan)
         packet.destination, packet.destination_gateway, offset = address
-        packet.created_at -= data[offset] * _get_age_unit(packet)
+        packet.created_at -= data[offset] * _AGE_UNIT_S
         packet.bound = data[offset + 1]
         offset += 2
     if packet.source == packet.destination:

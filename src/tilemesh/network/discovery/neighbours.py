@@ -32,7 +32,7 @@ _FADE_HOPS: Final = 5.0
 _WEAK_SHARE: Final = 0.8
 _FADING_TIMEOUT_SHARE: Final = 0.25
 _EXPIRY_SHARE: Final = 1.25
-_GOOD_DELIVERY_RATE: Final = 0.55
+_GOOD_DELIVERY_RATE: Final = 0.4
 _MAX_LOSS_HOPS: Final = 3.0
 _CONTENTION_HOPS: Final = 1.0
 """Added to a link at full range on one channel: it has more hidden senders than a short one."""

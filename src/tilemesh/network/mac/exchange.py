@@ -66,7 +66,9 @@ class Exchanges:
 
     def start_polling(self, now: float, link: Link, channel: int) -> None:
         """Note that the last transmission was a first poll on `channel`."""
-        is_peer_waiting = now - link.last_heard_at < self._context.frame_time_s / 2
+        is_peer_waiting = (
+            now - link.last_heard_at < _MIN_POLL_WAIT_FRAMES * self._context.frame_time_s
+        )
         self._polling = _Polling(link, channel, now, is_peer_waiting * _QUICK_POLL_COUNT)
         self._visit_channel(channel)
 

@@ -24,12 +24,12 @@ _UNPOLLED_FRAME_COUNT: Final = 2
 _SHORT_QUEUE_LENGTH: Final = 3
 _ROUTER_WAIT_WEIGHT: Final = 6
 """A relay forwards for many nodes, so its wait counts this many times that of a scout."""
-_BUSY_SPACING_FACTOR: Final = 1.5
+_BUSY_SPACING_FACTOR: Final = 2
 
 # In air times of a full frame.
 _PRECEDENCES: Final = (0, -math.inf, 0, 120)
 """By demand: what is added to a sender's wait for a poll."""
-_MAX_RETRY_SPACING: Final = 12
+_MAX_RETRY_SPACING: Final = 7
 _ACK_WAIT: Final = 12
 
 
@@ -211,7 +211,7 @@ class PolledScheduler(Scheduler):
             spacing *= max(1.0, self._contention.mean_wait)
             if is_busy:
                 # On one channel, a hidden scout's retry destroys a frame of a burst.
-                weight = 1 / 8 if is_hopping or link.is_trunk else 1 / 2
+                weight = 1 / 5 if is_hopping or link.is_trunk else 1
                 spacing *= _BUSY_SPACING_FACTOR + weight * access.peer_queue_length
             spacing = min(spacing, MAX_POLL_WAIT_FRAMES) * context.random.uniform(0.6, 1)
             access.send_at = now + spacing * context.frame_time_s
