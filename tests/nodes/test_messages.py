@@ -9,6 +9,7 @@ from msgspec import inspect
 from tilemesh.nodes.batching_mesh import BatchingMesh
 from tilemesh.nodes.feed_messages import FeedViews
 from tilemesh.nodes.mesh_node import _DECODER
+from tilemesh.nodes.navigation.messages import Gossip
 from tilemesh.protocol.messages import MAX_PAYLOAD_BYTES, Outcome, Status, Submit
 from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.replication.raft.messages import GroupMessage
@@ -123,3 +124,11 @@ def test_mutated_messages_raise_on_no_role(start_swarm, seed, spared_types):
         swarm.run_for(1)
     for node_id in swarm.mission.node_ids:
         assert swarm.get_node(node_id).get_status()["malformed_messages"] > 0
+
+
+def test_gossip_is_too_small_to_carry_a_sensor_frame(start_swarm):
+    """Its tables are opaque. A depth image of the default sensor has 3,072 pixels."""
+    swarm = start_swarm("swarm.navigation=explore", "swarm.hotspot_drones=0")
+    swarm.run_for(15)
+    sizes = [len(encode_message(envelope.message)) for envelope in swarm.list_deliveries(Gossip)]
+    assert max(sizes) <= 400
