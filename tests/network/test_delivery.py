@@ -35,10 +35,11 @@ def test_a_link_delivers_every_message_exactly_once(frame_bytes, faults, radio):
     idle_bytes = testbed.get_mesh(1)._buffer.memory_bytes
     generator = random.Random(frame_bytes)
     expected = {0: [], 1: []}
+    classes = list(TrafficClass)[: TrafficClass.APPEARANCE]  # That one expires on a full radio.
     for _ in range(150):
         source = generator.randrange(2)
         payload = generator.randbytes(generator.randrange(4 * frame_bytes))
-        if testbed.send(source, 1 - source, payload, generator.choice(list(TrafficClass))):
+        if testbed.send(source, 1 - source, payload, generator.choice(classes)):
             expected[1 - source].append(payload)
         testbed.run_for(generator.choice([0, 0, frame_bytes / 1000]))
     testbed.run_for(20)

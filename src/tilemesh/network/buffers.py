@@ -8,7 +8,7 @@ from collections import Counter
 from collections.abc import Hashable
 from typing import Any, Final
 
-from tilemesh.network.packets import CLASS_COUNT, NO_NODE, URGENT_CLASSES, Packet
+from tilemesh.network.packets import CLASS_COUNT, IDLE_CLASSES, NO_NODE, URGENT_CLASSES, Packet
 from tilemesh.protocol.hardware import TrafficClass
 from tilemesh.protocol.mission import Role
 
@@ -35,6 +35,7 @@ class PacketBuffer:
     def __init__(self, role: Role) -> None:
         self.memory_bytes = 0
         self.relayed_write_bytes = 0
+        self.blocks_idle_classes = False
         self.local_bytes = [0] * CLASS_COUNT
         self.drops: Counter[str] = Counter()
         self.set_role(role)
@@ -96,7 +97,7 @@ class PacketBuffer:
     def get_blocked_classes(self, neighbour: int) -> int:
         """Return the mask of classes in which `neighbour` must start no packet for relaying."""
         is_full = self.memory_bytes > self._memory_limit_bytes * _BACKPRESSURE_SHARE
-        mask = _ALL_BULK_CLASSES if is_full else 0
+        mask = _ALL_BULK_CLASSES if is_full else IDLE_CLASSES * self.blocks_idle_classes
         counts = self._relayed_bytes.get(neighbour)
         if counts and max(counts) > RELAY_QUOTA_BYTES:
             mask |= sum(

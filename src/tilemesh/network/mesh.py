@@ -437,6 +437,8 @@ class Mesh:
         interval_s = _ROUTER_MAINTENANCE_INTERVAL_S if is_router else _SCOUT_MAINTENANCE_INTERVAL_S
         self._maintenance_at = now + interval_s * self._context.random.uniform(0.8, 1)
         self._context.rate_controller.update_rate(now)
+        is_in_debt = self._context.rate_controller.idle_class_at > self._maintenance_at
+        self._buffer.blocks_idle_classes = is_in_debt and not self._context.is_polled
         if was_paused:
             for link in list(self._table.links.values()):
                 self._table.remove_link(link)

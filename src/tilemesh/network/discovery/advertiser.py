@@ -70,7 +70,7 @@ class Advertiser:
 
     def set_relaying(self, now: float, is_relay: bool) -> None:
         self.is_relay = is_relay
-        self._request_count = self._farewell_count = _REPEAT_COUNT
+        self._request_count, self._farewell_count = _REPEAT_COUNT, 2 * _REPEAT_COUNT
         self._send_beacon(now)
         self.announce_change(is_urgent=True)
 

@@ -29,6 +29,7 @@ _SIGNAL_MEMORY_S: Final = 6.0
 _FADE_START: Final = 0.7
 """Share of the radio's nominal range from which a moving link may break at any moment."""
 _FADE_HOPS: Final = 5.0
+_STRONG_SHARE: Final = 0.35
 _WEAK_SHARE: Final = 0.8
 _FADING_TIMEOUT_SHARE: Final = 0.25
 _EXPIRY_SHARE: Final = 1.25
@@ -178,7 +179,8 @@ class NeighbourTable:
             hops += _CONTENTION_HOPS * share**2 / math.sqrt(radio.channels)
         if link:
             timeout_share = _FADING_TIMEOUT_SHARE if share > _WEAK_SHARE else MOVING_TIMEOUT_SHARE
-            link.timeout_share = timeout_share if is_moving else 1
+            may_break = is_moving and entry.distance_m > _STRONG_SHARE * radio.range_m
+            link.timeout_share = timeout_share if may_break else 1
             excess = _GOOD_DELIVERY_RATE / (1.01 - link.send_window.loss_rate) - 1
             hops += min(_MAX_LOSS_HOPS, max(0.0, excess))
         entry.link_cost = round(HOP_COST * hops)

@@ -295,10 +295,10 @@ class Link:
 
     def _refresh_established(self, now: float) -> None:
         timer, flow = self._timer, self.flow
+        if timer.attempt_count and self._has_timed_out(now):
+            self._fail()
+            return
         if now >= timer.retry_at:
-            if self._has_timed_out(now):
-                self._fail()
-                return
             timer.retry_at, self._is_probe_due = math.inf, True
             if timer.attempt_count < _MAX_SPECULATIVE_ATTEMPTS:
                 self.send_window.mark_short_body_lost()

@@ -2,7 +2,8 @@
 
 Within a traffic class, packets leave by priority and then oldest first. The age includes the
 time spent at earlier hops, so a congested link is shared without regard to hop count. Packets
-for the peer itself are queued apart, since backpressure applies only to those it must relay.
+for the peer itself are queued apart, since backpressure applies only to those it must relay,
+and to the idle classes.
 """
 
 import bisect
@@ -62,7 +63,8 @@ class SendQueue:
     def get_classes(self, blocked_classes: int = 0) -> int:
         """Return the mask of the classes that have a fragment to send."""
         relayed = self._subqueue_mask >> _RELAY_OFFSET & ~blocked_classes
-        return self._started_mask | self._subqueue_mask & 0xFF | relayed
+        classes = self._started_mask | self._subqueue_mask & 0xFF | relayed
+        return classes & ~(blocked_classes & IDLE_CLASSES)
 
     def add_packet(self, packet: Packet) -> None:
         packet.next_hop, packet.is_started = self._peer, False

@@ -29,6 +29,7 @@ _AWAY_BURST_WAIT: Final = Backoff((0.0,) * 10, _BURST_GAP_S)
 _HOME_BURST_WAIT: Final = Backoff((0.0,) * 5, _BURST_GAP_S, aborts_on_receive=True)
 _ANSWER_WAIT: Final = Backoff((0.0,) * 4, 5 * TURNAROUND_S, aborts_on_receive=True)
 
+_MAX_POLL_WAIT_S: Final = 2.0
 _MIN_POLL_WAIT_FRAMES: Final = 4
 _GRANT_CODE: Final = GRANT_FRAME_COUNTS.index(8)
 _IDLE_GRANT_CODE: Final = GRANT_FRAME_COUNTS.index(6)
@@ -93,7 +94,7 @@ class Exchanges:
         is_throttled = link.access.demand == Demand.IDLE and link.access.peer_queue_length
         if is_throttled or frame_count > MAX_POLL_WAIT_FRAMES:
             frame_count = MAX_POLL_WAIT_FRAMES
-        link.access.send_at = now + frame_count * self._context.frame_time_s
+        link.access.send_at = now + min(_MAX_POLL_WAIT_S, frame_count * self._context.frame_time_s)
 
     def pop_transmission(self, now: float) -> Transmission | None:
         """Return the next step of the current exchange, if there is one."""
