@@ -21,7 +21,9 @@ and the bugs. An entry's figures describe the commit that was measured. The curr
 | Exploration | [exploration](exploration.md) | Fly only through voxels seen to be free, choose views by ray casting, and share 16 bits per sector |
 | Network | [mesh-link-layer](mesh-link-layer.md) | Use selective repeat on each hop instead of erasure coding |
 | | [mesh-congestion](mesh-congestion.md) | Let the receiver advertise a rate, since loss says nothing about congestion |
-| | [mesh-routing](mesh-routing.md) | Route on the planned graph, and carry failed links in the packet |
+| | [mesh-routing](mesh-routing.md) | Route on the planned graph, and carry failed links in the packet (replaced) |
+| | [mesh-discovery](mesh-discovery.md) | Learn a loop-free distance vector from beacons, and let packets take detours |
+| | [medium-access](medium-access.md) | Let short frames contend, and receivers poll for the rest |
 | Replication | [own-replication](own-replication.md) | Implement Raft here, since it must tolerate an empty or old disk |
 | | [tile-ownership](tile-ownership.md) | Give each block of tiles one Raft group, with its members across floors, and a hotspot to three |
 | | [replica-recovery](replica-recovery.md) | Treat every start as a possible loss of the disk, except at the launch point |
