@@ -10,6 +10,7 @@ from tilemesh.evaluation.pictures import Camera, join_surfaces
 from tilemesh.protocol.geometry import Vector
 from tilemesh.viewer.annotations import AnnotationStore
 from tilemesh.viewer.archive import MapArchive, Snapshot
+from tilemesh.viewer.atlas import load_atlas_kernels
 from tilemesh.viewer.floor_plan import FloorPlan, compute_floor_plan, list_source_tiles
 from tilemesh.viewer.floors import Floor, find_floor_index, list_floors
 from tilemesh.viewer.measurement import MeasurementEnd, resolve_end
@@ -148,6 +149,7 @@ class TabletMap:
         for floor in self.floors:
             self.get_floor_plan(snapshot, floor)
         load_route_kernels()
+        load_atlas_kernels(self.grid)
 
     def _get_planner(self, snapshot: Snapshot, body: BodySize) -> RoutePlanner:
         key = body, tuple(view.sequence for view in snapshot.views.values())

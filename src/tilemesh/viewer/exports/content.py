@@ -7,16 +7,16 @@ from typing import Any, Final, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
-from trimesh.remesh import subdivide_to_size
 
 from tilemesh.model.surface.extraction import Surface
 from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.viewer.archive import Snapshot
+from tilemesh.viewer.exports.subdivision import count_divisions, divide_surface
 from tilemesh.viewer.floors import list_layer_tiles
 from tilemesh.viewer.tablet_map import TabletMap
 
 MIN_SPACING_M: Final = 0.01
-MAX_FACE_COUNT: Final = 64_000_000
+MAX_FACE_COUNT: Final = 100_000_000
 
 
 class MergedSurface(NamedTuple):
@@ -83,10 +83,11 @@ class ExportContent:
         ]
         vertex_count = 0
         for tile, surface in self.surfaces.items():
-            vertices, faces, colors = _divide_surface(surface, self.spacing_m)
-            tiles = np.full(len(vertices), tile, np.uint32)
-            parts.append(MergedSurface(vertices, faces + np.int32(vertex_count), colors, tiles))
-            vertex_count += len(vertices)
+            part = divide_surface(surface, self.spacing_m) if self.spacing_m else surface
+            tiles = np.full(len(part.vertices), tile, np.uint32)
+            faces = part.faces + np.int32(vertex_count)
+            parts.append(MergedSurface(part.vertices, faces, part.colors, tiles))
+            vertex_count += len(part.vertices)
         return MergedSurface(*(np.concatenate(arrays) for arrays in zip(*parts, strict=True)))
 
     def create_metadata(
@@ -110,30 +111,12 @@ class ExportContent:
         }
 
     def _check_face_count(self, spacing_m: float) -> None:
-        """Estimate the count from the longest edges: each halving makes four triangles of one."""
         face_count = 0
         for view in filter(None, map(self.snapshot.views.get, self._tiles)):
             surface = self.map.get_geometry(view).surface
-            corners = surface.vertices[surface.faces]
-            longest_m = np.linalg.norm(corners - np.roll(corners, 1, axis=1), axis=2).max(axis=1)
-            face_count += int((4 ** np.ceil(np.log2(np.maximum(longest_m / spacing_m, 1)))).sum())
+            face_count += int(np.square(count_divisions(surface, spacing_m)).sum())
             if face_count > MAX_FACE_COUNT:
                 raise ValueError(
                     f"spacing_m = {spacing_m:g} needs more than the limit of {MAX_FACE_COUNT:,} "
                     "triangles; raise it, or export one floor or a textured .glb"
                 )
-
-
-def _divide_surface(
-    surface: Surface, spacing_m: float | None
-) -> tuple[NDArray[np.float32], NDArray[np.int32], NDArray[np.uint8]]:
-    """Return the vertices, faces and vertex colours, with no edge above `spacing_m` if given."""
-    if spacing_m is None:
-        return surface.vertices, surface.faces, surface.colors
-    # The margin covers the rounding to single precision.
-    vertices, faces, parents = subdivide_to_size(  # type: ignore[no-untyped-call]
-        surface.vertices, surface.faces, spacing_m - 1e-4, return_index=True
-    )
-    vertices, vertex_parents = vertices.astype(np.float32), np.zeros(len(vertices), np.int32)
-    vertex_parents[faces] = parents[:, None]
-    return vertices, faces.astype(np.int32), surface.sample_colors(vertex_parents, vertices)

@@ -17,17 +17,37 @@ from tilemesh.viewer.exports.content import ExportContent
 _Z_UP_TO_Y_UP: Final = np.array([[1, 0, 0, 0], [0, 0, 1, 0], [0, -1, 0, 0], [0, 0, 0, 1]], float)
 _TILES_PER_ATLAS: Final = 128
 _GL_LINEAR: Final = 9729
+_CHUNK_ROWS: Final = 2**14
+_PLY_HEADER: Final = """ply
+format binary_little_endian 1.0
+{}element vertex {}
+property float x
+property float y
+property float z
+property uchar red
+property uchar green
+property uchar blue
+property uchar alpha
+element face {}
+property list uchar int vertex_indices
+end_header
+"""
 
 
 def write_ply(content: ExportContent, path: Path) -> None:
-    surface = content.merge_surfaces()
-    mesh = trimesh.Trimesh(
-        surface.vertices, surface.faces, vertex_colors=surface.colors, process=False
-    )
-    data = trimesh.exchange.ply.export_ply(mesh)
-    if any(offset := content.map.layout.site_offset):
-        data = data.replace(b"\nelement", b"\ncomment site_offset_m %r %r %r\nelement" % offset, 1)
-    path.write_bytes(data)
+    """Write in chunks, since trimesh's exporter needs seven times the file's size in memory."""
+    surface, offset = content.merge_surfaces(), content.map.layout.site_offset
+    comment = "comment site_offset_m {!r} {!r} {!r}\n".format(*offset) if any(offset) else ""
+    with path.open("wb") as file:
+        file.write(_PLY_HEADER.format(comment, len(surface.vertices), len(surface.faces)).encode())
+        for start in range(0, len(surface.vertices), _CHUNK_ROWS):
+            rows = slice(start, start + _CHUNK_ROWS)
+            positions = surface.vertices[rows].astype("<f4").view(np.uint8)
+            colors = np.insert(surface.colors[rows], 3, 255, axis=1)
+            file.write(np.hstack([positions, colors]).tobytes())
+        for start in range(0, len(surface.faces), _CHUNK_ROWS):
+            indices = surface.faces[start : start + _CHUNK_ROWS].astype("<i4").view(np.uint8)
+            file.write(np.insert(indices, 0, 3, axis=1).tobytes())
 
 
 def write_glb(content: ExportContent, path: Path) -> None:

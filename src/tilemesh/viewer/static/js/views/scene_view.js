@@ -4,7 +4,9 @@ import {
   TileState,
   findColumn,
   findFloor,
+  getColumnCount,
   getGridSize,
+  getTileIndex,
   getTileOrigin,
   listTilesBetween,
 } from "../grid.js";
@@ -31,6 +33,9 @@ const MAX_CACHED_TEXTURE_COUNT = 900;
 const DEPTH_COST = 5;
 /** On a smaller tile, a texel covers less than half a pixel. */
 const MIN_TEXTURED_TILE_PX = 28;
+/** With more tiles in view, a moving camera shows only the outer ones. */
+const MAX_MOVING_TILE_COUNT = 1024;
+const SETTLE_DELAY_MS = 400;
 
 function getClipRange() {
   const levelM = state.layout.floors[state.floor].level_m;
@@ -60,6 +65,20 @@ function renderMask({ spaces, width }) {
   return pixels;
 }
 
+/** Returns `tiles` without those that have others above them and on both sides toward `eye`. */
+function selectOuterTiles(tiles, eye) {
+  const cutY = state.layout.origin[1] + state.cutDepthM;
+  const covering = new Set(tiles.filter((tile) => getTileOrigin(tile)[1] >= cutY));
+  const [columns, rows] = state.layout.tile_shape;
+  return tiles.filter((tile) => {
+    const [[i, j], [x, y]] = [getTileIndex(tile), getTileOrigin(tile)];
+    const [di, dj] = [eye[0] > x ? 1 : -1, eye[1] > y ? 1 : -1];
+    const isAtBorder = [-1, columns].includes(i + di) || [-1, rows].includes(j + dj);
+    const steps = [di, dj * columns, 2 * getColumnCount()];
+    return isAtBorder || !steps.every((step) => covering.has(tile + step));
+  });
+}
+
 function getShownHeights() {
   const [bottomM, topM] = getClipRange();
   return [Math.max(bottomM, state.layout.origin[2]), topM];
@@ -71,6 +90,9 @@ export class SceneView {
   #surfaces;
   #textures;
   #loadTiles;
+  #redraw;
+  /** Runs while the camera counts as moving; otherwise null. */
+  #settleTimer = null;
   #maskPlan = null;
   #drawnKey = null;
   /** The middle of the heights shown, which the camera follows from floor to floor. */
@@ -80,12 +102,12 @@ export class SceneView {
     this.canvas = canvas;
     this.#createResources();
     this.fitView();
-    const redraw = createFrameTask(() => {
+    this.#redraw = createFrameTask(() => {
       this.#drawnKey = null;
       if (state.view === "scene") this.drawView();
     });
     this.#loadTiles = createTask(async () => {
-      while (state.view === "scene" && state.status && (await this.#loadBatches())) redraw();
+      while (state.view === "scene" && state.status && (await this.#loadBatches())) this.#redraw();
     });
     watchState(["status", "view", "floor", "isIsolated", "cutHeightM"], this.#loadTiles);
     canvas.addEventListener("webglcontextlost", (event) => event.preventDefault());
@@ -165,13 +187,23 @@ export class SceneView {
     this.#centerZ = centerZ;
   }
 
+  #recordMotion() {
+    clearTimeout(this.#settleTimer);
+    this.#settleTimer = setTimeout(() => {
+      this.#settleTimer = null;
+      this.#redraw();
+    }, SETTLE_DELAY_MS);
+  }
+
   dragView(offset, isSecondary) {
+    this.#recordMotion();
     if (isSecondary) this.#camera.panTarget(offset, this.canvas.clientHeight);
     else this.#camera.orbitTarget(offset);
   }
 
   /** Zooms toward the point of the selected floor's plane that lies under `point`. */
   zoomView(factor, point) {
+    this.#recordMotion();
     const camera = this.#camera;
     const unprojectRange = (rangeM) =>
       camera.unprojectPoint(point, this.canvas.clientWidth, this.canvas.clientHeight, rangeM);
@@ -237,7 +269,12 @@ export class SceneView {
     this.#followFloor();
     const visibleTiles = this.#listVisibleTiles();
     const nearTiles = new Set(this.#listNearTiles(visibleTiles));
-    const tiles = visibleTiles.map(({ tile }) => tile).filter((tile) => this.#surfaces.getEntry(tile));
+    const { eye } = this.#camera.getFrame();
+    const hasFaces = (tile) => this.#surfaces.getEntry(tile)?.content.faceBottoms.length;
+    let tiles = visibleTiles.map(({ tile }) => tile).filter(hasFaces);
+    if (this.#settleTimer && tiles.length > MAX_MOVING_TILE_COUNT) {
+      tiles = selectOuterTiles(tiles, eye);
+    }
     const getMesh = (tile) => {
       const [colored, textured] = [this.#surfaces.getEntry(tile), this.#textures.getEntry(tile)];
       // With equal versions, a tile cannot go back when it changes between the two meshes.
@@ -247,7 +284,7 @@ export class SceneView {
     const farM = 2 * (this.#camera.distance + Math.hypot(...size));
     return {
       worldToClip: this.#camera.getMatrix(this.canvas.width / this.canvas.height, farM),
-      eye: this.#camera.getFrame().eye,
+      eye,
       clipMinimum: [origin[0] - 1, origin[1] + (state.cutDepthM || -1), bottomM],
       clipMaximumZ: topM,
       maskBox: [origin[0], origin[1], size[0], size[1]],
