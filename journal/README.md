@@ -43,6 +43,7 @@ and the bugs. An entry's figures describe the commit that was measured. The curr
 | | [real-sites](real-sites.md) | Tell rooms from earth, solids and stray faces, and check that readers drop nothing |
 | | [recordings-and-input](recordings-and-input.md) | Play a recording once through the unchanged swarm, and detect wrong settings by reprojection |
 | | [recording-checks](recording-checks.md) | Infer units and conventions from parallax, and skip frames that others see through |
+| | [textures](textures.md) | One sampler for all true colours, and a flat colour from dense samples |
 | | [sensor-rendering](sensor-rendering.md) | Rasterize sensor frames instead of casting rays |
 | | [collapse-and-sensor-errors](collapse-and-sensor-errors.md) | Fit a collapse to the planned flights, and keep one ground truth per state of the building |
 | Runtime | [drivers](drivers.md) | Enforce all limits in one class that reads no clock, for processes and the simulator |
@@ -55,4 +56,5 @@ and the bugs. An entry's figures describe the commit that was measured. The curr
 | | [floor-completeness](floor-completeness.md) | Count unknown space only where explored space opens into it, inside the finished sides |
 | | [viewer-field-use](viewer-field-use.md) | Keep drafts in the browser, print holes above labels, and batch identical reads |
 | | [viewer-floor-plans](viewer-floor-plans.md) | Derive plans from cells and surface together, and widen holes by one pixel |
+| | [textured-views](textured-views.md) | Bake atlases for the nearest tiles, and ray-cast pictures on the server |
 | | [viewer-routes](viewer-routes.md) | People walk on pixels of surface and drones fly in cells, with one search |
