@@ -24,7 +24,7 @@ def test_summary_names_only_the_simplifications_in_force(mission, tmp_path):
     assert "no radio collisions, no shadowing" in "".join(summarize_report(mission.report))
     settings = ("radio.shared_channel=true", "radio.shadowing_m=5", "duration_s=10", "drain_s=0")
     report, summary = run_tiny_mission(tmp_path, *settings)
-    assert "unlimited flight time, no attenuation by walls, no attitude noise" in summary
+    assert "flight time, no textures, no attenuation by walls, no attitude noise" in summary
     assert report.frames_collided > 0 == mission.report.frames_collided
 
 
