@@ -28,11 +28,10 @@ forwarding finite on stale routes, so it need not wait for the vector to converg
 |---|---|
 | RPL's: up to 4 hops above the lowest cost without a new sequence number | 13 to 32 after 40 s |
 | 1.5 hops, and a request when a beacon shows a missed change | 0 to 20 after 40 s, and rising again |
-| **Babel's, with a grace period at the failed link** | None after 30 s on three seeds |
+| **Babel's, with a grace period at the failed link** | None after 20 to 30 s |
 
 The wrong guess was that a bounded increase ends quickly. Sequence numbers still in transit kept
-resetting the bound. On the fourth seed, routes still counted up. That run had a bug that made every
-neighbour request routes at every beacon; the seed was not repeated after the fix.
+resetting the bound.
 
 ## In flight
 

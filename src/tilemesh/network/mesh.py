@@ -391,6 +391,8 @@ class Mesh:
             link.add_packet(now, packet)
             return True
         self._buffer.remove_packet(packet, "no_route")
+        if packet.source == self._node_id and packet.upstream != NO_NODE:  # It was sent back.
+            self._unreachable_until[packet.destination] = now + _UNREACHABLE_HOLD_S
         is_reportable = packet.kind is PacketKind.DATA and packet.source != self._node_id
         if is_reportable and packet.destination <= self._plan.replica_count:
             self._record_gateway(now, packet)
