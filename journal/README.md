@@ -28,6 +28,8 @@ and the bugs. An entry's figures describe the commit that was measured. The curr
 | | [tile-ownership](tile-ownership.md) | Give each block of tiles one Raft group, with its members across floors, and a hotspot to three |
 | | [replica-recovery](replica-recovery.md) | Treat every start as a possible loss of the disk, except at the launch point |
 | | [two-copies](two-copies.md) | Acknowledge what a quorum has confirmed to this leader, not what is merely committed |
+| | [in-sync-witnesses](in-sync-witnesses.md) | Commit on an in-sync set, let witnesses vote on its changes, and treat a restart as a new voter |
+| | [standby-repair](standby-repair.md) | Repair from a lagging standby, since a snapshot is larger than the log |
 | | [replica-damage](replica-damage.md) | Checksum the format version, quarantine unknown files, and shrink the feed's cache under pressure |
 | | [write-grants](write-grants.md) | Admit the writers of a hot tile by advisory grants, on shared bases |
 | | [apply-cost](apply-cost.md) | Store, merge and code only what a delta changes |

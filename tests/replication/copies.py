@@ -4,7 +4,7 @@ from collections import defaultdict
 from unittest import mock
 
 from tilemesh.protocol.messages import OutcomeQuery, Submit
-from tilemesh.replication.raft.messages import Probe
+from tilemesh.replication.raft.messages import AppendReply, Probe
 from tilemesh.replication.sharding.placement import plan_shards
 from tilemesh.replication.sharding.shard import Shard
 
@@ -23,6 +23,7 @@ class CopyCounter:
         self._requests = defaultdict(set)
         """Delta ids, by (receiver, shard)."""
         self._announcements = set()
+        self._last_replies = {}
         self._lost_copies = defaultdict(set)
         """Delta ids, by (leader, shard, former holder)."""
 
@@ -32,10 +33,19 @@ class CopyCounter:
             shard = self._shards[message.delta_id] = tile_shards[message.tile]
             self._requests[destination, shard].add(message.delta_id)
         elif isinstance(message, Probe) and message.restarted:
+            self._record_announcement(destination, message.group, message.restarted)
+        elif isinstance(message, AppendReply):
             key = (destination, message.group, source)
-            if (key, message.restarted) not in self._announcements:
-                self._announcements.add((key, message.restarted))
-                self._lost_copies.pop(key, None)
+            is_newest = (message.term, message.round) > self._last_replies.get(key, (0, 0))
+            if is_newest:
+                self._last_replies[key] = message.term, message.round
+            if is_newest and message.sender:
+                self._record_announcement(destination, message.group, message.sender)
+
+    def _record_announcement(self, leader, shard, incarnation):
+        if (leader, shard, incarnation) not in self._announcements:
+            self._announcements.add((leader, shard, incarnation))
+            self._lost_copies.pop((leader, shard, incarnation.node_id), None)
 
     def record_disk_loss(self, holder, statuses):
         """Call this before the loss. `statuses` has the status of each running replica, by id."""
