@@ -19,7 +19,6 @@ _RELAY_GOSSIP_INTERVAL_S: Final = 2.0
 _RELAY_DIGEST_PAGE_COUNT: Final = 48
 _IDLE_GOSSIP_INTERVAL_S: Final = 10.0
 _NOMINAL_BITRATE_KBIT_S: Final = 250
-_SINGLE_CHANNEL_FACTOR: Final = 3.0
 _PRIORITY_FANOUT: Final = 5
 _TICK_S: Final = 1.0
 _MAX_UNSAVED_SHARE: Final = 0.45
@@ -37,8 +36,7 @@ class Navigation:
         self._navigator: Navigator | None = None
         self._is_relay = plan.get_role(node_id) != "scout"
         self._gossip_factor = max(1, _NOMINAL_BITRATE_KBIT_S / plan.radio.bitrate_kbit_s)
-        if plan.radio.shared_channel:
-            self._gossip_factor *= max(1, _SINGLE_CHANNEL_FACTOR / plan.radio.channels)
+        self._gossip_factor *= plan.contention_factor
         self._tick_s = self._gossip_s = self._news_s = 0.0
         self._gossip_count = 0
         self.deadline_s = 0.0

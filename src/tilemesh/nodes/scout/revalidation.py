@@ -76,4 +76,4 @@ class Revalidator:
                 query = ConflictQuery(tuple(versions[start : start + MAX_QUERY_TILES]))
                 key = "conflicts", shard, start
                 self._context.send_message(now, route.target, query, TrafficClass.BACKLOG, key=key)
-        self._query_s = now + _QUERY_INTERVAL_S
+        self._query_s = now + _QUERY_INTERVAL_S * self._context.plan.contention_factor

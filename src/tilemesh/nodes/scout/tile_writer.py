@@ -233,6 +233,7 @@ class TileWriter(ABC, Generic[_Delta]):
                 self.backlog_sent_bytes += len(message.payload)
         cost = self._context.mesh.estimate_cost(write.target)
         min_timeout_s = _MIN_TIMEOUT_S + _TIMEOUT_PER_HOP_S * (cost if cost < math.inf else 0)
+        min_timeout_s = min(_MAX_TIMEOUT_S, min_timeout_s * self._context.plan.contention_factor)
         round_trip = self._round_trips[self._get_shard(write.tile)]
         backoff = 1 + 0.5 * min(write.timeout_count, 4) * self._context.platform.random.random()
         backoff *= max(1.0, _SLOW_RADIO_KBIT_S / self._context.plan.radio.bitrate_kbit_s)

@@ -124,6 +124,7 @@ def _get_segment(pending: PendingTile) -> int:
 def compute_flush_threshold(plan: MissionPlan, round_trip_s: float) -> float:
     """Return the waiting cost, in m2 times seconds, that one write is worth."""
     load = plan.grid.tile_count / plan.replica_count * 250 / plan.radio.bitrate_kbit_s
+    load *= plan.contention_factor
     congestion = min(_MAX_THRESHOLD_FACTOR, max(1.0, round_trip_s / _IDLE_ROUND_TRIP_S))
     return max(_MIN_FLUSH_THRESHOLD_M2_S, _FLUSH_THRESHOLD_M2_S * load) * congestion
 
