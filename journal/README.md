@@ -60,3 +60,4 @@ and the bugs. An entry's figures describe the commit that was measured. The curr
 | | [viewer-floor-plans](viewer-floor-plans.md) | Derive plans from cells and surface together, and widen holes by one pixel |
 | | [textured-views](textured-views.md) | Bake atlases for the nearest tiles, and ray-cast pictures on the server |
 | | [viewer-routes](viewer-routes.md) | People walk on pixels of surface and drones fly in cells, with one search |
+| | [field-contention](field-contention.md) | Gossip and write less often on crowded channels; deaf relays remain the limit |

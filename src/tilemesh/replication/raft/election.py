@@ -62,16 +62,16 @@ class Election:
     def has_committed_entries(self) -> bool:
         """After a restart the disk may be old. Of two in-sync disks, at most one is.
 
-        An empty disk counts as that one only if no other in-sync member is left to ask.
+        An empty disk counts as that one only if no other in-sync member is left to ask. A member
+        that never stored its configuration looks empty too, so its log must not be ahead.
         """
         log = self._log
         in_sync = log.configuration.list_in_sync_voters()
         if not in_sync or log.incarnation in log.configuration.voters:
             return True
-        votes = {voter: vote for voter in in_sync if (vote := self.votes.get(voter.node_id))}
-        covered_count = sum(
-            quorum.is_intact(voter, vote.sender) and vote.log_end <= log.end
-            for voter, vote in votes.items()
-        )
-        lost_count = sum(not quorum.is_intact(voter, vote.sender) for voter, vote in votes.items())
-        return covered_count >= 2 or covered_count + lost_count == len(in_sync) <= 2
+        are_intact = [
+            quorum.is_intact(voter, vote.sender)
+            for voter in in_sync
+            if (vote := self.votes.get(voter.node_id)) and vote.log_end <= log.end
+        ]
+        return sum(are_intact) >= 2 or len(are_intact) == len(in_sync) <= 2
