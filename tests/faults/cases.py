@@ -67,6 +67,8 @@ class ApplyStall(NamedTuple):
 
     start_s: float
     end_s: float
+    lagging_id: int
+    """This replica receives no entries meanwhile, so losing its disk would destroy no new copy."""
 
 
 class AppendOutage(NamedTuple):
@@ -212,20 +214,26 @@ class _CaseBuilder:
         self.repeat(3, self.add_sync_fault)
 
     def add_slow_applies(self):
-        """A disk is lost between an entry's commit and its apply, while no copy can be made."""
+        """A disk is lost between an entry's commit and its apply, while no copy can be made.
+
+        The loss waits until the lagging member is out of sync, so that entries commit with two
+        copies. The stall ends soon after it, since the append outage eventually deposes a leader.
+        """
         case, choose, uniform = self.case, self.random.choice, self.random.uniform
         case.merge["send_redundant"] = True
         replica_ids = range(1, case.layout.replica_count + 1)
-        start_s = uniform(12, 25)
-        while (end_s := start_s + uniform(20, 30)) < FAULTS_END_S:
-            loss_s, lagging_id = start_s + uniform(4, 13), choose(replica_ids)
-            case.apply_stalls.append(ApplyStall(start_s, end_s))
+        start_s = uniform(10, 18)
+        while (loss_s := start_s + uniform(8, 14)) < FAULTS_END_S - 12:
+            end_s, lagging_id = loss_s + uniform(4, 12), choose(replica_ids)
+            case.apply_stalls.append(ApplyStall(start_s, end_s, lagging_id))
             case.append_outages += [
                 AppendOutage(n, start_s if n == lagging_id else loss_s, end_s + uniform(0, 2))
                 for n in replica_ids
             ]
             kind, target = choose(("wipe", "rollback")), choose(("hottest_leader", "replicas"))
             self.add_fault(kind, target, loss_s, uniform(0, 2))
+            if kind == "rollback":
+                case.faults[-1]["rollback_s"] = round(loss_s - start_s, 3)
             start_s = end_s + uniform(8, 15)
         self.repeat(2, self.add_sync_fault)
 

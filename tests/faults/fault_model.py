@@ -38,7 +38,8 @@ class BoundedInjector(FaultInjector):
             return candidates - self._replica_ids
         if fault.kind in DISK_LOSS_KINDS and not self._allows_disk_loss(fault.kind):
             return candidates - self._replica_ids
-        return candidates
+        stalls = self._case.apply_stalls
+        return candidates - {s.lagging_id for s in stalls if s.start_s <= fault.at_s < s.end_s}
 
     def allows_restart(self):
         return self._get_unhealed_kind() != "destroy" or self._case.restarts_beside_destroyed

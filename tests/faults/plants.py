@@ -25,6 +25,15 @@ def check_age_before_duplicate(patch):
 
 
 def acknowledge_one_copy(patch):
+    """Neither the commit nor the acknowledgement waits for a follower's copy."""
+    advance_commit = Leader.advance_commit
+
+    def commit_last_index(self, now):
+        advance_commit(self, now)
+        if self.may_commit:
+            self._log.advance_commit(self._log.last_index)
+
+    patch.setattr(Leader, "advance_commit", commit_last_index)
     patch.setattr(Leader, "is_stored", lambda self, index, min_round=0: True)
     advance_commit = Leader.advance_commit
 
