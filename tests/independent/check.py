@@ -21,6 +21,8 @@ def count_records(observations):
     counts = Counter(record["event"] for record in observations.history)
     counts["unavailable"] = counts["read"] - len(observations.successful_reads)
     counts["rebased"] = sum(len(submit["replaces"]) for submit in observations.submissions.values())
+    resolved = {record["delta"] for record in observations.select_events("ack", "refuse")}
+    counts["unresolved"] = len(observations.submissions.keys() - resolved)
     counts["log_entries"] = len(observations.log)
     return dict(counts)
 

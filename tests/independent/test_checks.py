@@ -172,15 +172,32 @@ def test_only_a_later_crash_excuses_a_missing_outcome(crashed_s, is_violation):
     assert ("check_every_delta_resolved" in run.find_violations()) == is_violation
 
 
+def test_double_loss_excuses_no_lost_delta():
+    run = Example()
+    run.add_fault("destroy", REPLICAS[1:], 75, None)
+    run.keep_copies("c", 1)
+    assert run.find_violations() == {}
+    run.keep_copies("c", 0)
+    assert "check_acknowledged_survives" in run.find_violations()
+
+
+def test_standby_or_former_member_may_hold_only_a_prefix():
+    run = Example()
+    run.log.append(create_entry("replica-004", 1, "a"))
+    assert run.find_violations() == {}
+    run.log[-1] = create_entry("replica-004", 2, "c")
+    assert "check_versions_consecutive" in run.find_violations()
+
+
 def test_restarted_reader_may_lag_a_later_acknowledgement():
     run = Example()
     run.restart_reader("scout-005", 65, read_version=1)
     assert run.find_violations() == {}
 
 
-def test_shared_base_may_lag_another_scouts_acknowledgement():
+def test_read_may_lag_another_scouts_acknowledgement():
     run = Example()
-    run.history["shared_base"] = create_read(75, 1, node="scout-005")
+    run.history["stale_read"] = create_read(75, 1, node="scout-005")
     assert run.find_violations() == {}
 
 
@@ -199,7 +216,8 @@ def test_missing_run_directory_is_bad_input(tmp_path, capsys):
 
 def test_checker_imports_only_the_standard_library():
     modules = set()
-    for path in Path(inspect.getfile(find_violations)).parent.glob("*.py"):
+    package_directory = Path(inspect.getfile(find_violations)).parent
+    for path in [Path(inspect.getfile(main)), *package_directory.glob("*.py")]:
         for node in ast.walk(ast.parse(path.read_text())):
             if isinstance(node, ast.Import):
                 modules.update(alias.name for alias in node.names)
