@@ -41,3 +41,21 @@ stalls all applies, drops the appends to one member, loses a disk, and then drop
 | Consensus search, earlier mix, exact counter | 0 of 100 | 0 of 100 | 0 of 600 |
 | Consensus search, new mix | 44 of 100 | 22 of 100 | 0 of 600 |
 | Fault search, new mix | 12 of 20 | 6 of 20 | 0 of 40 |
+
+## After commits began to wait for every in-sync member
+
+The fault search then missed three plants. No check had to change.
+
+- **One copy.** The commit index is now the minimum of the members' match indices, so a true `is_stored`
+  alone committed nothing early. The plant now also commits the leader's last index: 6 of 6 seeds fail.
+- **Inherited entry** and **ignored restart** still create their bugs, but the mix no longer left an
+  entry with one copy. Each row below includes the rows above it.
+
+| Change of the mix | Inherited entry | Ignored restart |
+|---|---|---|
+| The loss waits until the lagging member is out of sync, and a rollback reaches back to the stall's start | 3 of 15 | 0 of 15 |
+| The lagging replica is never the one that loses its disk | 11 of 15 | 1 of 15 |
+| Most stalls end within the contact timeout. With one follower lagging and the other restarted, a leader of three then steps down, and its own entries become inherited ones | 7 of 15 | 2 of 15 |
+| Healing is checked before each stall, since a lagging replica held back most later losses. Stalls are more frequent, and lose any other replica's disk, nearer to their end | 5 of 15 | 12 of 22 |
+
+From the third row on, the counter also treats an append reply from a new incarnation as notice of a restart.

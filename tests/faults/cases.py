@@ -11,6 +11,7 @@ from typing import NamedTuple
 
 import msgspec
 
+from tilemesh.replication.raft.peers import CONTACT_TIMEOUT_S
 from tilemesh.scenario.loader import parse_scenario
 from tilemesh.world.world import World, build_world
 
@@ -217,24 +218,26 @@ class _CaseBuilder:
         """A disk is lost between an entry's commit and its apply, while no copy can be made.
 
         The loss waits until the lagging member is out of sync, so that entries commit with two
-        copies. The stall ends soon after it, since the append outage eventually deposes a leader.
+        copies. A short stall ends before the leader steps down for lack of a quorum, so that it
+        applies its own entries. After a long one, its successor applies inherited entries.
         """
         case, choose, uniform = self.case, self.random.choice, self.random.uniform
         case.merge["send_redundant"] = True
         replica_ids = range(1, case.layout.replica_count + 1)
         start_s = uniform(10, 18)
-        while (loss_s := start_s + uniform(8, 14)) < FAULTS_END_S - 12:
-            end_s, lagging_id = loss_s + uniform(4, 12), choose(replica_ids)
+        while (end_s := start_s + CONTACT_TIMEOUT_S * choose((1, 1, 1, 1.7))) < FAULTS_END_S:
+            loss_s = start_s + (end_s - start_s) * uniform(0.7, 0.9)
+            lagging_id = choose(replica_ids)
             case.apply_stalls.append(ApplyStall(start_s, end_s, lagging_id))
             case.append_outages += [
                 AppendOutage(n, start_s if n == lagging_id else loss_s, end_s + uniform(0, 2))
                 for n in replica_ids
             ]
-            kind, target = choose(("wipe", "rollback")), choose(("hottest_leader", "replicas"))
-            self.add_fault(kind, target, loss_s, uniform(0, 2))
+            kind = choose(("wipe", "rollback"))
+            self.add_fault(kind, "replicas", loss_s, uniform(0, 0.5))
             if kind == "rollback":
                 case.faults[-1]["rollback_s"] = round(loss_s - start_s, 3)
-            start_s = end_s + uniform(8, 15)
+            start_s = end_s + uniform(6, 10)
         self.repeat(2, self.add_sync_fault)
 
     def add_readers(self):

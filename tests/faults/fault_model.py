@@ -27,6 +27,8 @@ class BoundedInjector(FaultInjector):
         self._simulator, self._case = simulator, case
         self._replica_ids = set(range(1, mission.plan.replica_count + 1))
         self._unhealed_kind = None
+        for stall in case.apply_stalls:  # During a stall, its lagging replica hides the healing.
+            self._schedule(stall.start_s, self._get_unhealed_kind)
 
     def list_candidates(self, fault):
         candidates = super().list_candidates(fault)

@@ -35,13 +35,6 @@ def acknowledge_one_copy(patch):
 
     patch.setattr(Leader, "advance_commit", commit_last_index)
     patch.setattr(Leader, "is_stored", lambda self, index, min_round=0: True)
-    advance_commit = Leader.advance_commit
-
-    def commit_own_log(self, now):
-        advance_commit(self, now)
-        self._log.advance_commit(self._log.last_index)
-
-    patch.setattr(Leader, "advance_commit", commit_own_log)
 
 
 def acknowledge_inherited_entry(patch):
