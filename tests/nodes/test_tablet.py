@@ -1,7 +1,7 @@
 import pytest
 from msgspec.structs import replace
 
-from tilemesh.nodes.feed_messages import FeedAck, FeedViews
+from tilemesh.nodes.feed_messages import FeedAck, FeedStatus, FeedViews, Subscribe
 from tilemesh.protocol.messages import CodedView, Quality, ReadReply, ViewId
 from tilemesh.protocol.mission import TABLET_ID
 
@@ -79,6 +79,19 @@ def test_wiped_tablet_accepts_no_view_from_before_a_confirmed_index(source):
 
     source.send_view(source.encode_view(3, Quality.FULL))
     assert source.list_stored() == [(3, Quality.FULL)]
+
+
+def test_leader_announcements_do_not_postpone_the_first_subscription(start_swarm):
+    swarm = start_swarm()
+    swarm.run_for(10)
+    swarm.restart_node(TABLET_ID)
+    swarm.deliveries.clear()
+    subscription = swarm.get_node(TABLET_ID)._subscriptions[0]
+    announcement = FeedStatus(0, epoch=0, is_connected=True, pending_count=0, outdated_mask=b"")
+    for _ in range(4):
+        swarm.inject(subscription._route.target, TABLET_ID, announcement)
+        swarm.run_for(3)
+    assert 0 in {envelope.message.shard for envelope in swarm.list_deliveries(Subscribe)}
 
 
 def test_refinements_pause_while_geometry_fills_the_radio(source):

@@ -109,7 +109,8 @@ class ShardSubscription:
                 self._route.candidates = list(dict.fromkeys([source, *self._route.candidates]))
                 self._restart(now)
             return
-        if status.epoch != self._epoch:
+        # Epoch 0 means that `source` has no subscription, and is also the initial `_epoch`.
+        if status.epoch == 0 or status.epoch != self._epoch:
             if self._is_subscribed:
                 self._restart(now)
             return
