@@ -50,6 +50,7 @@ replica's check and the tablet's; the failures that were inspected came from the
 | Acknowledged deltas are lost | 3 of 600 | A replica took an unused disk and a clock before its landing time as proof of a first start, and skipped recovery. A rollback to the pre-launch disk with a clock that restarts from zero looks the same |
 | A shard stops for good after one wipe | 2 of 700 | A member was wiped while a learner replaced another that had only crashed. The learner's empty start counted as a second lost disk, so neither finished recovery, although all three held the whole log |
 | A tile reaches the tablet after 8 minutes | 3 of 600 | The feed batches tiles until their gains times their waits reach a price. A shard's last tile, with a gain of 0.165 m2, needed 485 s to reach it alone |
+| A restarted tablet does not subscribe to a shard | 1 of 3,200 | Its first read got no reply. The leader's announcements have epoch 0, as the tablet had until that reply, so each counted as an answer and postponed the retry by 14 s |
 
 The loss of deltas was suspected from reading the code, but 925 seeds with clock offsets of up to 20 s
 had not produced it. It appeared once clocks could restart from zero. Suppressing the false first

@@ -50,6 +50,24 @@ two fifths of `max_base_age`. The hot radios rose from 77 to 79% to 79 to 83%. T
 carefully: a quarter measured the same as two fifths, and three fifths gave 63 writes a second instead
 of 58 in one run, but leaves less room for other writers.
 
+## Appearance needs grants too
+
+Appearance deltas first had no grants, not even for a rebase. When the sensors stopped, 17 scouts read
+one tile together, five were applied, and the others were refused and repeated that together. During the
+mission, one scout was refused 15 times on one tile. The table has the refused share in
+`test_hot_tiles.py` with `max_base_age = 4` and `send_redundant`, whose limit is 2%.
+
+| An appearance write requests a grant | The test's seed | Seed 7 |
+|---|---|---|
+| Never | 2.86% | 2.43% |
+| For a rebase | 1.22% | 1.11% |
+| For a rebase, which travels as backlog | 1.18% | 0.93% |
+| **For a rebase and with `send_redundant`, as geometry does** | 0.32% | 0.13% |
+| The same, and a rebase travels as backlog | 0.32% | 0.13% |
+
+The risk is a grant whose delta waits for idle air time, since it can block its tile until it expires.
+No grant expired in these runs, so the traffic class is unchanged.
+
 ## Bugs
 
 - **Grants starved behind plain reads.** The leader granted only while under 2.5 kB of bases were

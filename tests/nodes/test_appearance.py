@@ -3,7 +3,7 @@ import numpy as np
 from tilemesh.evaluation.audit.replay import TileReplay
 from tilemesh.model.appearance.hash_table import read_table
 from tilemesh.nodes.priority_region import PriorityRegion
-from tilemesh.protocol.messages import OutcomeQuery, Quality, Submit
+from tilemesh.protocol.messages import OutcomeQuery, Quality, ReadRequest, Submit
 from tilemesh.protocol.mission import TABLET_ID
 
 TEXTURED = ("building.textures=true", "sensor.width=48", "sensor.height=36")
@@ -49,6 +49,11 @@ def test_rebased_appearance_counts_once(start_swarm):
     swarm.drain()
     assert stale_id in [record["delta"] for record in swarm.read_history("refuse")]
     assert sum(stale_id in record["replaces"] for record in swarm.read_history("submit")) == 1
+    assert any(
+        e.message.tile == tile and e.message.quality == Quality.EVIDENCE
+        for e in swarm.list_deliveries(ReadRequest)
+        if e.message.write_priority
+    )
     submits = {str(e.message.delta_id): e.message for e in swarm.list_deliveries(Submit)}
     acks = sorted(
         (r["version"], r["delta"]) for r in swarm.read_history("ack") if r["tile"] == tile

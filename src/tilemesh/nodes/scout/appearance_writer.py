@@ -157,7 +157,9 @@ class AppearanceWriter(TileWriter[_AppearanceDelta]):
                 and self._geometry.estimate_unwritten_area(tile) <= _MAX_UNWRITTEN_M2
             ):
                 free_counts[key] -= 1
-                self.start_read(now, tile, write_class)
+                priority = write_class.write_priority
+                needs_grant = self._needs_grant(is_rebase=tile in self._refused_ids)
+                self.start_read(now, tile, write_class, priority if needs_grant else 0)
 
     def _fit_delta(
         self, now: float, tile: int, version: int, base: TileView

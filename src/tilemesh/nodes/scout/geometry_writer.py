@@ -51,11 +51,11 @@ class GeometryWriter(TileWriter[Delta]):
 
     def start_write(self, now: float, tile: int, write_class: WriteClass) -> None:
         pending = self._evidence.pending[tile]
-        requests_grant = self._context.plan.send_redundant or bool(pending.replaces)
+        needs_grant = self._needs_grant(is_rebase=bool(pending.replaces))
         priority = write_class.write_priority + min(
             90, int(2 * self._forecast.predict_novelty(pending))
         )
-        self.start_read(now, tile, write_class, priority if requests_grant else 0)
+        self.start_read(now, tile, write_class, priority if needs_grant else 0)
 
     def query_outcome(self, now: float, delta: Delta, write_class: WriteClass) -> None:
         self._evidence.record_submit(delta)

@@ -183,6 +183,9 @@ class TileWriter(ABC, Generic[_Delta]):
             case Redirect():
                 self._handle_redirect(now, source, message)
 
+    def _needs_grant(self, *, is_rebase: bool) -> bool:
+        return is_rebase or self._context.plan.send_redundant
+
     def _get_shard(self, tile: int) -> int:
         return self._context.placement.tile_shards[tile]
 

@@ -50,8 +50,8 @@ class WriteClass(Enum):
     FRESH = (TrafficClass.DELTA, 2, 32, 32)
     BACKLOG = (TrafficClass.BACKLOG, 2, 16, 16)
     REDUNDANT = (TrafficClass.BACKLOG, 0, 6, REDUNDANT_PRIORITY)
-    APPEARANCE = (TrafficClass.APPEARANCE, 0, 2, 0)
-    REGION = (TrafficClass.DELTA, 0, 4, 0)
+    APPEARANCE = (TrafficClass.APPEARANCE, 0, 2, REDUNDANT_PRIORITY)
+    REGION = (TrafficClass.DELTA, 0, 4, 8)
     """Appearance in the operator's priority region."""
 
     def __init__(

@@ -13,7 +13,7 @@ from typing import Final
 from tilemesh.protocol.messages import ReadRequest
 
 REDUNDANT_PRIORITY: Final = 1
-"""The `write_priority` of evidence that adds nothing to the map."""
+"""The `write_priority` of evidence that adds no surface to the map."""
 
 _GRANT_TIMEOUT_S: Final = 10.0
 _MAX_GRANT_AGE_S: Final = 25.0
