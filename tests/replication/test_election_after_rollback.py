@@ -1,9 +1,12 @@
-from tests.replication.clients import Client
+import pytest
+
+from tests.replication.clients import Client, create_read
 from tests.replication.cluster import start_cluster
 from tilemesh.replication.raft.messages import Append
 
 
-def test_rolled_back_leader_is_not_elected_over_a_new_member_that_missed_its_configuration():
+def crash_new_member_and_replace_leader_disk(is_wiped, renews_copy_id=False):
+    """Return the cluster 60 s after both restart, and the former leader's id."""
     cluster = start_cluster(replica_count=10, seed=1)
     client, leader = Client(cluster), cluster.find_leader()
     client.write_versions(1)
@@ -14,14 +17,13 @@ def test_rolled_back_leader_is_not_elected_over_a_new_member_that_missed_its_con
     old_voters, new_members = old_configuration.list_voter_ids(), []
 
     def crash_new_member(source, destination, message):
-        """Crash it when it has the log, but not yet the configuration that names it."""
+        """Crash it when it has the log, but not yet the configuration that puts it in sync."""
         configuration = getattr(message, "configuration", None)
         if (
             not new_members
             and configuration
             and set(configuration.in_sync) == {leader, destination}
             and destination not in old_voters
-            and not cluster.get_group(destination)._is_voter()
         ):
             new_members.append(destination)
             cluster.schedule(0, cluster.crash_replica, destination)
@@ -38,8 +40,23 @@ def test_rolled_back_leader_is_not_elected_over_a_new_member_that_missed_its_con
         0.05,
     )
     cluster.filter_message = lambda *_: True
-    cluster.replace_disk(leader, old_image)
+    cluster.replace_disk(leader, None if is_wiped else old_image)
     for node_id in (leader, *new_members):
         cluster.start_replica(node_id)
+    if renews_copy_id:
+        cluster.get_group(new_members[0]).forget_votes()
     cluster.run_for(60)
+    return cluster, leader
+
+
+@pytest.mark.parametrize("is_wiped", [False, True], ids=["rollback", "wipe"])
+def test_new_member_that_missed_its_configuration_restores_the_shard(is_wiped):
+    cluster, _ = crash_new_member_and_replace_leader_disk(is_wiped)
+    assert cluster.is_healthy()
+    (reply,) = Client(cluster).send_request(cluster.find_leader(), create_read(min_index=None))
+    assert reply.view.version == 2
+
+
+def test_rolled_back_leader_is_not_elected_over_a_longer_log_with_a_new_copy_id():
+    cluster, leader = crash_new_member_and_replace_leader_disk(is_wiped=False, renews_copy_id=True)
     assert cluster.get_group(leader).leader is None

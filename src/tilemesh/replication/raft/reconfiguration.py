@@ -98,6 +98,12 @@ class Reconfigurer:
         min_index = self._leader.max_commit_index if self._log.configuration.in_sync else 0
         return progress.incarnation is not None and progress.match_index >= min_index
 
+    def _is_confirmed_voter(self, replica: int) -> bool:
+        """A replica that restarts before it has stored that it is a voter renews its copy id."""
+        configuration, progress = self._log.configuration, self._leader.followers[replica]
+        is_named = configuration.get_voter(replica) is not None
+        return is_named and progress.sequence == configuration.sequence
+
     def _assign_roles(self) -> None:
         configuration, followers = self._log.configuration, self._leader.followers
         witnesses = self.target.witnesses
@@ -116,7 +122,8 @@ class Reconfigurer:
         lost_ids = {replica for replica in old_ids if self.is_lost(now, replica)}
         may_shrink = self._are_losses_known(now, lost_ids) and lost_ids.isdisjoint(members)
         kept_ids = () if may_shrink else old_ids
-        witnesses = (r for r in (*self.target.witnesses, *old_ids) if r not in lost_ids)
+        candidates = (*self.target.members, *self.target.witnesses, *old_ids)
+        witnesses = (r for r in candidates if r not in lost_ids)
         voter_ids = _deduplicate((*members, *witnesses, *kept_ids))
         known = [voter for r in voter_ids if (voter := self._choose_incarnation(r, in_sync))]
         voters = tuple(sorted(known[:MAX_VOTER_COUNT], key=lambda voter: voter.node_id))
@@ -142,8 +149,10 @@ class Reconfigurer:
     def _is_in_sync(self, now: float, replica: int) -> bool:
         configuration, progress = self._log.configuration, self._leader.followers[replica]
         is_unchanged = progress.incarnation in (None, configuration.get_voter(replica))
+        is_voter = not configuration.in_sync or self._is_confirmed_voter(replica)
+        may_join = is_voter and self.has_caught_up(replica)
         return not self._leader.is_late(now, replica) and (
-            (is_unchanged and replica in configuration.in_sync) or self.has_caught_up(replica)
+            (is_unchanged and replica in configuration.in_sync) or may_join
         )
 
     def _choose_incarnation(self, replica: int, in_sync: tuple[int, ...]) -> Incarnation | None:
