@@ -1,12 +1,15 @@
 """What a finished run shows from outside: client histories, replayed logs and the fault schedule.
 
-This package uses the standard library only and reaches Tilemesh through its command line.
+This package uses the standard library only and reaches Tilemesh through its command line and its
+documented file formats.
 """
 
 import json
+import sqlite3
 import subprocess
 import sys
 from collections import defaultdict
+from contextlib import closing
 from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
@@ -25,6 +28,7 @@ class Observations:
     max_base_age: int
     replica_count: int
     run: dict
+    database_paths: dict[str, Path]
 
     def select_events(self, *events):
         return [record for record in self.history if record["event"] in events]
@@ -55,6 +59,16 @@ class Observations:
             holders[entry["delta"]].add(entry["replica"])
         return dict(holders)
 
+    def find_stored_copies(self, delta):
+        """Return the replicas that store the log record from which some replica applied `delta`."""
+        query = "SELECT shard, log_index, record FROM log WHERE instr(record, ?)"
+        rows = {}
+        for replica, path in self.database_paths.items():
+            with closing(sqlite3.connect(f"{path.resolve().as_uri()}?mode=ro", uri=True)) as log:
+                rows[replica] = log.execute(query, (encode_delta_id(delta),)).fetchall()
+        applied_rows = {min(rows[r]) for r in self.holders.get(delta, ()) if rows.get(r)}
+        return {replica for replica in rows if applied_rows.intersection(rows[replica])}
+
     def get_acknowledged_versions(self, before_s=float("inf")):
         """Return each tile's highest version that was acknowledged before `before_s`."""
         versions = {}
@@ -77,6 +91,16 @@ class Observations:
             for node in fault["nodes"]
             if node.startswith("replica")
         ]
+
+
+def encode_delta_id(delta):
+    """Return the MessagePack array of the node id, the boot id and the sequence number."""
+    data = b"\x93"
+    for value in map(int, delta.split("-"), (10, 16, 10)):
+        size_exponent = (value >= 2**8) + (value >= 2**16)
+        prefix = bytes([0xCC + size_exponent]) if value >= 2**7 else b""
+        data += prefix + value.to_bytes(2**size_exponent)
+    return data
 
 
 def parse_json_lines(text):
@@ -104,4 +128,7 @@ def load_observations(run_directory):
         max_base_age=scenario["merge"]["max_base_age"],
         replica_count=len(list(run_directory.glob("telemetry/replica-*.jsonl"))),
         run=run,
+        database_paths={
+            path.parent.name: path for path in run_directory.glob("nodes/replica-*/node.sqlite")
+        },
     )

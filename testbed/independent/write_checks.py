@@ -40,6 +40,8 @@ def check_two_live_copies(observations):
             if start_s + CLOCK_TOLERANCE_S < submit["t"] and ack["t"] < end_s - CLOCK_TOLERANCE_S
         }
         live = list_possible_holders(observations, submit, disk_losses) - down
+        if len(live) < 2:  # A follower applies an entry only once it has learned of the commit.
+            live |= observations.find_stored_copies(ack["delta"]) - down
         if len(live) < 2:
             yield f"delta {ack['delta']} was acknowledged at {ack['t']} s by only {sorted(live)}"
 

@@ -2,12 +2,15 @@
 
 import ast
 import inspect
+import sqlite3
 import sys
+from contextlib import closing
 from pathlib import Path
 
+import msgspec
 import pytest
 
-from testbed.independent.observations import Observations
+from testbed.independent.observations import Observations, encode_delta_id
 from testbed.independent.violations import CHECKS, find_violations
 from tests.independent.check import main
 
@@ -84,7 +87,8 @@ class Example:
 
     def find_violations(self):
         history = list(self.history.values())
-        return find_violations(Observations(history, self.log, self.replay_error, 0, 3, self.run))
+        observations = Observations(history, self.log, self.replay_error, 0, 3, self.run, {})
+        return find_violations(observations)
 
 
 DEFECTS = [
@@ -170,6 +174,28 @@ def test_only_a_later_crash_excuses_a_missing_outcome(crashed_s, is_violation):
     del run.history["ack_c"]
     run.add_fault("crash", ["scout-004"], crashed_s, crashed_s + 1)
     assert ("check_every_delta_resolved" in run.find_violations()) == is_violation
+
+
+@pytest.mark.parametrize("value", [0, 127, 128, 255, 256, 65535, 65536, 2**32 - 1])
+def test_delta_id_is_encoded_as_messagepack(value):
+    assert encode_delta_id(f"{value}-{value:08x}-{value}") == msgspec.msgpack.encode([value] * 3)
+
+
+@pytest.mark.parametrize("defect", [None, "other_index", "other_record", "paused"])
+def test_unapplied_copy_counts_only_if_identical_and_live(tmp_path, defect):
+    delta = "4-0000abcd-1"
+    rows = [(0, 5, encode_delta_id(delta))]
+    rows.append((0, 5 + (defect == "other_index"), rows[0][2] + b"x" * (defect == "other_record")))
+    paths = {replica: tmp_path / replica for replica in REPLICAS[:2]}
+    for path, row in zip(paths.values(), rows, strict=True):
+        with closing(sqlite3.connect(path)) as database, database:
+            database.execute("CREATE TABLE log (shard, log_index, record)")
+            database.execute("INSERT INTO log VALUES (?, ?, ?)", row)
+    history = [create_submit(20, delta, 0), create_record(30, "ack", delta=delta, version=1)]
+    run = {"faults": [create_fault("pause", REPLICAS[1:], 10, 40)] * (defect == "paused")}
+    log = [create_entry(REPLICAS[0], 1, delta)]
+    messages = CHECKS["check_two_live_copies"](Observations(history, log, None, 0, 3, run, paths))
+    assert any(messages) == (defect is not None)
 
 
 def test_double_loss_excuses_no_lost_delta():
