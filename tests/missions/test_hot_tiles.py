@@ -12,7 +12,9 @@ from testbed.missions.hot_tiles import (
 from tilemesh.runtime.simulator.simulator import simulate
 
 
-@pytest.mark.parametrize(("max_base_age", "send_redundant"), [(16, "false"), (4, "true")])
+@pytest.mark.parametrize(
+    ("max_base_age", "send_redundant"), [(16, "false"), (16, "true"), (4, "true")]
+)
 def test_hot_tiles_apply_once_and_starve_no_scout(tmp_path, max_base_age, send_redundant):
     world = build_small_world(
         *HOT_TILE_OVERRIDES,
