@@ -39,6 +39,18 @@ The last rule first counted from launch, and flagged all of `pollard` from 19 s 
 at 35 s. It now starts with the first drone heard. So a floor partitioned at 1 s shows "No contact"
 throughout, but "Cut off" only after 36 to 41 s: without a fault, its first report would come at 16 to 20 s.
 
+## The first keep-alive
+
+With the self-organizing mesh, that delay fell to 26 s. But a browser test sometimes found a scout still
+silent 10 s after its outage. Tracing showed that scouts chose a gateway within about 2 s, and that it heard
+their position only 5 s later. The first position was queued before the handshake, and a link discards
+queued positions when its session starts. A scout now opens the link first and reports once it is established.
+
+| | Before | After |
+|---|---|---|
+| The last scout is heard after a 30 s outage | 7 to 12 s; over 10 s in 5 of 10 seeds | 2 to 8 s in 8 seeds, three of those five among them |
+| All 24 drones of `demo` are heard, seed 1 | 13 s | 8 s |
+
 ## Ages
 
 A paused node stops sending its time to the server, which then extrapolates at the measured speed. A

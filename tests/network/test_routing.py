@@ -250,6 +250,8 @@ def test_a_scout_out_of_range_is_silent_and_reattaches(radio):
     testbed.links.cut_pairs.clear()
     testbed.run_for(4)
     assert testbed.call_mesh(8, Mesh.is_attached)
+    testbed.run_for(1)
+    assert any(testbed.get_mesh(node_id).list_attached_drones() for node_id in range(8))
 
 
 def test_an_idle_scout_only_reports_its_position(radio):

@@ -47,8 +47,10 @@ class Attachment:
         self.gateway = best.node_id if best else NO_NODE
         if best is None:
             return
-        is_due = now - self._reported_at >= KEEP_ALIVE_INTERVAL_S - _REPORT_MARGIN_S
-        if is_due or not self._table.get_link(self.gateway).is_established:
+        link = self._table.get_link(self.gateway)
+        if not link.is_established:
+            link.open(now)  # A position queued now would be discarded when the session starts.
+        elif now - self._reported_at >= KEEP_ALIVE_INTERVAL_S - _REPORT_MARGIN_S:
             self._reported_at = now
             payload = encode_position(self._platform.get_position(), self._plan.entrance)
             self._send_notice(now, self.gateway, PacketKind.POSITION, payload)
