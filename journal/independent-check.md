@@ -203,3 +203,83 @@ and the tablet is crashed, paused, wiped, rolled back and cut off. The runs at `
 - **A refusal need not lead to a rebase.** Without `send_redundant`, none of 39 refused deltas in two
   `pollard` runs was replaced. In the run that was inspected, each scout read the tile again and submitted
   nothing. That is correct if the new base explains the samples, which a history does not show.
+
+## The check of in-sync replication
+
+### A lost delta, found by reading
+
+At `af47f62`, a partition, one crash and one rollback broke promise 1. No search or run had found it.
+
+1. Both followers of leader A are cut off. A catches up B, which is no voter, and the witnesses commit
+   the in-sync set (A, B).
+2. B crashes before it stores that configuration. A non-voter renews its copy id at every start, so B
+   looks wiped, although its log is whole.
+3. A is rolled back. The election takes B for the one lost disk, so it trusts A's. In a scripted run,
+   version 2 was acknowledged, and a confirmed read then returned version 1.
+
+Random fault times rarely hit a window of one message. So the consensus search was aimed at it: crash the
+recipient of a configuration that puts it in sync, and wipe, roll back or crash the leader within 2 s.
+That variant is not in the repository; `test_election_after_rollback.py` scripts its cases.
+
+| Of 375 survivable seeds | Lost a committed entry | Never healed |
+|---|---|---|
+| Before | 4 | 21 |
+| No election over an in-sync member whose log is ahead | 0 | 26 |
+| Also: a member is in sync only once it has stored that it is a voter | 0 | 0 |
+
+### Real processes
+
+One run per row, at `af47f62`. The first ten have 15 to 22 drones, `send_redundant`, 30% loss, 20%
+duplication and 20% reordering. In each of them, scouts are also crashed, paused and cut off, and the
+tablet is wiped and rolled back. Most ran on an overloaded host, so they are no measurements of time.
+
+| Faults of replicas | Replicas | Acknowledged | Result |
+|---|---|---|---|
+| 23 crashes and pauses | 7 | 1,573 | Drained |
+| Four leaders wiped or rolled back, two of them while all others crash | 7 | 1,795 | Drained |
+| Six partitions, three one-way | 8 | 1,742 | Drained |
+| The hottest leader and another replica destroyed at once | 7 | 2,181 | Drained |
+| The same | 5 | 2,132 | Drained |
+| Twice, a leader destroyed and the next restarted; then a wipe | 7 | 2,109 | Drained |
+| Five leaders destroyed, 30 s apart | 8 | 2,026 | Drained |
+| Three partitions, each with a wipe or rollback and three or four crashes | 12 | 1,830 | Drained |
+| Three destroyed at once; then two, with a crash | 12 | 2,323 | Drained |
+| Leaders paused for 35 s and cut off | 12 | 2,175 | Drained |
+| A leader destroyed and the next restarted, 24 drones | | 979 | Drained |
+| One floor's replicas destroyed; the same later, with a wipe of the tablet | | 959; 963 | Drained |
+| Two destroyed at 1 s | | 991 | Drained |
+| Attrition of 48 drones | | 2,343 | Drained |
+| Two floors' replicas destroyed, 48 drones | 11 | 2,056 | **Two shards stalled** |
+| `field-demo`; the same with nodes that stalled for 32% of the time | | 1,400; 231 | Timed out |
+| `field-demo` with a rollback, a partition, a pause and two leaders destroyed | 8 | 1,381 | Timed out |
+| The same without the shared channel | 8 | 1,654 | Drained |
+
+No run broke a promise. After both fixes, the double loss among five replicas and the first two
+schedules with twelve ran on new seeds, drained and passed all checks, with 2,136, 1,832 and 2,402 acknowledgements.
+
+### The fault tests, read against the last release
+
+Both searches became stricter: a lost copy is excused only if the leader could not know, and the
+consensus search checks that every leader holds the committed entries. These tests became weaker:
+
+| Test | Change | The old case today |
+|---|---|---|
+| Hot tiles at `max_base_age` 16 | No `send_redundant`, and 10 writers instead of 50 | Passes |
+| A message arrives if a path exists | Four seeds instead of six | Passes |
+| A redundant write is granted within 1.4 s once the relay is idle | Deleted | **Fails** |
+| A link returns to its idle memory | Counts the buffer, not the whole mesh | Not run |
+| A crash causes no copy | 10 s instead of 60 s, since repair starts sooner | Not run |
+
+### Also found
+
+- **`two_live_copies` raised false alarms** for 52 and 4 deltas in two runs that timed out. Followers now
+  learn of a commit seconds later, and `replay` lists applied entries only. Each delta was in two or
+  three `log` tables. The check now counts an identical record at the same index.
+- **Two floors can hold a majority.** Four of a shard's seven voters were destroyed with them. Three
+  acknowledged deltas were then stored on the survivor but never applied, so three checks fail on that
+  run, although nothing was lost.
+- **`run.json` has a fault's scheduled time.** On the overloaded host, one destroy came 1.5 s late, and
+  `outage_blocks_answers` reported it.
+- **One stall is open.** With crashes at any configuration, 1 of 450 further seeds never healed: the
+  second fix exempts a shard that has had no in-sync members yet, and so has no data to lose. Without
+  the exemption, that seed and 299 others heal; missions have not been measured that way.
