@@ -50,7 +50,7 @@ def test_messages_held_for_a_failed_relay_are_rerouted_within_four_seconds(fault
     assert testbed.get_mesh(3).get_status()["down_links"] == [relay]
 
 
-@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("seed", range(6))
 def test_a_message_arrives_exactly_if_a_path_exists(seed):
     generator = random.Random(seed)
     testbed = MeshTestbed(list_building_positions(floor_count=7), seed=seed)
