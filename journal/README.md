@@ -61,3 +61,4 @@ and the bugs. An entry's figures describe the commit that was measured. The curr
 | | [textured-views](textured-views.md) | Bake atlases for the nearest tiles, and ray-cast pictures on the server |
 | | [viewer-routes](viewer-routes.md) | People walk on pixels of surface and drones fly in cells, with one search |
 | | [field-contention](field-contention.md) | Gossip and write less often on crowded channels; deaf relays remain the limit |
+| | [release-figures](release-figures.md) | The measurements of release 0.1.0, as a reference |

@@ -90,7 +90,7 @@ builds on the one above. "Writes" are the deltas that the hot shards apply in a 
 | One shard per poll * | 82% | 57 | 126 |
 | A grant or an apply per poll, not both * | 82% | 58 | 120 |
 | Windows of 6 for backlog and redundant writes (seeds 12, 13) | 83%, 81% | 59, 60 | 105, 106 |
-| Compute while a frame is on the air (seeds 13, 14, on a faster host) | 87%, 86% | 63, 62 | See [performance](../docs/performance.md#pollard-dropout) |
+| Compute while a frame is on the air (seeds 13, 14, on a faster host) | 87%, 86% | 63, 62 | See [performance](release-figures.md#pollard-dropout) |
 
 \* A short variant on seed 11: no crash, no held backlog, and a return at 190 s. Radio use is the mean of
 the 40 s before the return. In the last two rows it is the mean of 220 to 400 s; the 10 s windows that

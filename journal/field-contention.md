@@ -46,6 +46,9 @@ one point are within noise; runs without a later figure were stopped.
 | The same on 8 channels | 4 | 12 | 25 |
 | g, l, w, a, f, r, t, s on 4 channels | 1 | 5 | 9 |
 
+Eight combinations on 16 channels ran on, all with g or G, l, w and a. They were usable at 225 to 250 s, in no
+order that the other changes explain. Of three on 8 channels one was usable at 285 s, and the others not by 280 s.
+
 Fewer channels, which need fewer beacons, were clearly worse. That was a wrong guess. Only gossip gained much by
 itself: 908 acknowledged deltas at 90 s against 627.
 
@@ -57,3 +60,21 @@ points, and they set how fast the swarm recovers from a fault.
 
 No constant closes the gap. The next step is structural: schedule when a relay is on its own channel, so that a sender
 need not guess, and land some relays early, so that shards do not follow a flying pack.
+
+## Result
+
+`field` was first seen usable with its defaults at the commit "Gossip, write and retry less often where many relays
+share the channels" (11e4f13), which is the one to measure against.
+Of ten new simulated seeds, six were usable at 220, 230, 250, 250, 265 and 280 s. Four were stopped at 250 to 310 s
+before they were; on seed 510, floors 7 and 8 lagged at 85% while all others had 97%. The five finished runs had an
+acknowledgement p99 of 145 to 177 s. That is worse than the combinations above, though on other seeds, so leaving
+out l and a may have been wrong. They are the first thing to try.
+
+On eight machines, an exploring mission of 48 drones with a budget per radio went through a power cut at 77 s, a
+partition of one machine from 102 to 132 s, and the loss of another with its disks at 122 s. It was usable from 75 s
+and its audit was clean. The independent check at first counted one copy for six deltas of the last 4 s: followers had
+stored but not yet applied them. All 3,337 acknowledged deltas were in at least three logs. The run counts as invalid
+for timing, since the lost replica's telemetry was never synced.
+
+Compiling a first `field-demo` took 120 s of processor time, in 361 kernels of which none took over 2.3 s. Six forked
+processes now fill the cache: a cold 30 s mission went from 144 to 82 s, one run each on a loaded host.

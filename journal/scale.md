@@ -22,7 +22,7 @@ The estimate of 510 s for one pass of views assumed 750 B a view. One pass takes
 
 ## Why some per-node figures are not within 25%
 
-[The table](../docs/performance.md#scale) has the figures.
+[The table](release-figures.md#scale) has the figures.
 
 - **Scout memory** grows by 30% from 60 to 1,000 drones (14% from 240). The flight in is longer, so a
   scout holds more transit tiles, and remembers more of what is mapped. Both are bounded: the second

@@ -135,3 +135,10 @@ and 15% of a post with the dirty sensor. Untried: keep the edge-on protection, a
 
 Keeping more than 32 frames for late reads was not built. Views have no timestamps, so an old frame
 would as readily erase a slab that has fallen since, and mark its cells free.
+
+## Free space under a level camera
+
+The grazing margin cost a recorded room of 48 m² some free space: 40.3 m² are shown free, and 43.6 m² before. Free
+space is traced along the same image rows in every frame, so a level camera leaves 80 cells just below its own height
+unknown. Staggering the rows from frame to frame gave 45.2 m². That was tried on this room alone, and is not adopted
+until its false free share has been measured.
