@@ -8,7 +8,6 @@ from typing import Final
 
 import msgspec
 
-from tilemesh.model.warm_up import load_kernels
 from tilemesh.nodes.factory import create_node
 from tilemesh.protocol.geometry import Vector
 from tilemesh.protocol.hardware import (
@@ -26,6 +25,7 @@ from tilemesh.runtime.host import RECEIVE_BUFFER_FRAMES, TELEMETRY_INTERVAL_S
 from tilemesh.runtime.line_files import LineWriter
 from tilemesh.runtime.mission import open_node_disk
 from tilemesh.runtime.node_platform import NodePlatform
+from tilemesh.runtime.processes.warm_up import load_node_kernels
 from tilemesh.runtime.records import Counters, Telemetry
 from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.scenario.errors import ScenarioError
@@ -121,7 +121,7 @@ def run_node(directory: str | Path, name: str, hardware: Hardware) -> None:
     names = [plan.get_node_name(node_id) for node_id in range(plan.drone_count + 1)]
     if name not in names:
         raise ScenarioError(f"name is {name!r}; expected tablet, or {names[1]} to {names[-1]}")
-    load_kernels()
+    load_node_kernels(plan)
     history = LineWriter(files.get_history_path(name), use_fsync=True)
     telemetry = LineWriter(files.get_telemetry_path(name))
     with ExitStack() as stack:
