@@ -11,6 +11,7 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
+from tilemesh.kernels import compile_kernel
 from tilemesh.model.codec.range_coder import (
     CODER_DTYPE,
     code_bit,
@@ -18,7 +19,7 @@ from tilemesh.model.codec.range_coder import (
     finish_coding,
     start_coding,
 )
-from tilemesh.model.kernel import Bytes, Codes, Integers, Record, compile_kernel
+from tilemesh.model.kernel import Bytes, Codes, Integers, Record
 from tilemesh.protocol.geometry import TILE_CELLS
 
 OPTIONAL: Final = 1

@@ -10,7 +10,8 @@ from typing import Final
 import numpy as np
 
 from benchmarks.alternatives.voxel_codec import Occupancy, find_occupied_cells
-from tilemesh.model.kernel import Bytes, Floats, Integers, compile_kernel
+from tilemesh.kernels import compile_kernel
+from tilemesh.model.kernel import Bytes, Floats, Integers
 from tilemesh.model.surface.extraction import Surface
 from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED, TILE_CELLS, TileGrid
 

@@ -8,6 +8,7 @@ import numpy as np
 from benchmarks.alternatives import voxel_rays
 from benchmarks.alternatives.voxel_codec import OPTIONAL, REQUIRED, Occupancy
 from benchmarks.alternatives.voxel_settings import VoxelSettings
+from tilemesh.kernels import compile_kernel
 from tilemesh.model.kernel import (
     Bytes,
     ChargeOperations,
@@ -15,7 +16,6 @@ from tilemesh.model.kernel import (
     Integers,
     Records,
     Shorts,
-    compile_kernel,
 )
 from tilemesh.protocol.geometry import TILE_CELLS, TileGrid
 from tilemesh.protocol.hardware import SensorFrame

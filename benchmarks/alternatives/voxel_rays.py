@@ -4,7 +4,8 @@ from typing import Final
 
 import numpy as np
 
-from tilemesh.model.kernel import Floats, Integers, Shorts, compile_kernel
+from tilemesh.kernels import compile_kernel
+from tilemesh.model.kernel import Floats, Integers, Shorts
 
 _MAX_CURVATURE: Final = 0.07
 """Relative second difference of inverse depth up to which a pixel is smoothed."""

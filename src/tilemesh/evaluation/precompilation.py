@@ -9,8 +9,8 @@ from tilemesh.evaluation.parallel import bind_to_parent, count_usable_cores, lim
 from tilemesh.evaluation.scoring.ground_truth import GroundTruth
 from tilemesh.evaluation.scoring.scoring_process import load_scoring_kernels
 from tilemesh.exploration.warm_up import load_exploration_kernels
+from tilemesh.kernels.cache import mark_kernels_compiled
 from tilemesh.localization.warm_up import load_localization_kernels
-from tilemesh.model.kernel import compile_kernel
 from tilemesh.model.warm_up import load_coding_kernels, load_kernels
 from tilemesh.scenario.schema import BuildingSection, Scenario, SwarmSection
 from tilemesh.world.sensor.camera import Sensor
@@ -24,11 +24,8 @@ _SCENARIO = Scenario(
 
 def precompile_kernels() -> None:
     """Compile a mission's kernels in forked processes, unless they are cached."""
-    _probe_cache()
-    misses = _probe_cache.stats.cache_misses  # type: ignore[attr-defined]
-    if not misses or count_usable_cores() == 1:
+    if count_usable_cores() == 1 or mark_kernels_compiled():
         return
-    misses.clear()
     tasks = (
         load_coding_kernels,
         load_kernels,
@@ -42,11 +39,6 @@ def precompile_kernels() -> None:
     with limit_workers(1), ProcessPoolExecutor(worker_count, context, bind_to_parent) as executor:
         for future in [executor.submit(task) for task in tasks]:
             future.result()
-
-
-@compile_kernel
-def _probe_cache() -> None:
-    """This kernel's cache entry expires with any change of the modules that this one imports."""
 
 
 def _load_world_kernels() -> None:

@@ -10,7 +10,8 @@ from typing import Final
 import numpy as np
 
 from tilemesh.exploration.arrays import Index
-from tilemesh.model.kernel import Integers, compile_kernel
+from tilemesh.kernels import compile_kernel
+from tilemesh.model.kernel import Integers
 
 FREE: Final = 0
 OCCUPIED: Final = 1

@@ -13,7 +13,8 @@ import numpy as np
 
 from tilemesh.exploration.arrays import Flags, Index, Mask
 from tilemesh.exploration.sectors import CLOSED, OPEN, SectorGrid, hash_region, split_sector
-from tilemesh.model.kernel import ChargeOperations, Floats, compile_kernel
+from tilemesh.kernels import compile_kernel
+from tilemesh.model.kernel import ChargeOperations, Floats
 
 _UNKNOWN_FACTOR: Final = 1.1
 _LIKELY_WALL_COST: Final = 200.0

@@ -15,7 +15,8 @@ from tilemesh.exploration.sectors import (
     hash_region,
     split_sector,
 )
-from tilemesh.model.kernel import Floats, compile_kernel
+from tilemesh.kernels import compile_kernel
+from tilemesh.model.kernel import Floats
 
 SECTOR_OPERATIONS: Final = 40
 CLAIM_OPERATIONS: Final = 400

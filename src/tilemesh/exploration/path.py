@@ -17,7 +17,8 @@ from tilemesh.exploration.blocks import (
 from tilemesh.exploration.reachability import find_nearest_vertex
 from tilemesh.exploration.voxel_map import VoxelMap
 from tilemesh.exploration.voxel_search import UNREACHED, compute_path_forest
-from tilemesh.model.kernel import Bytes, ChargeOperations, Integers, Records, compile_kernel
+from tilemesh.kernels import compile_kernel
+from tilemesh.model.kernel import Bytes, ChargeOperations, Integers, Records
 from tilemesh.protocol.geometry import Vector
 
 _MIN_CLEARANCE: Final = 0.9

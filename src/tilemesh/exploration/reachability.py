@@ -21,7 +21,8 @@ from tilemesh.exploration.blocks import (
     shift_down,
     shift_up,
 )
-from tilemesh.model.kernel import Integers, Record, Records, compile_kernel
+from tilemesh.kernels import compile_kernel
+from tilemesh.model.kernel import Integers, Record, Records
 from tilemesh.protocol.geometry import Vector
 
 NODE_OPERATIONS: Final = 700

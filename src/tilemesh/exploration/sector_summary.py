@@ -23,7 +23,8 @@ from tilemesh.exploration.sectors import (
     SectorGrid,
     get_sector,
 )
-from tilemesh.model.kernel import Integers, compile_kernel
+from tilemesh.kernels import compile_kernel
+from tilemesh.model.kernel import Integers
 from tilemesh.protocol.geometry import Vector
 
 _REACH: Final = (56, 56, 27)

@@ -13,7 +13,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from tilemesh.exploration.arrays import Index
-from tilemesh.model.kernel import Integers, compile_kernel
+from tilemesh.kernels import compile_kernel
+from tilemesh.model.kernel import Integers
 from tilemesh.protocol.geometry import Vector
 from tilemesh.protocol.mission import MissionPlan
 

@@ -8,7 +8,8 @@ import numpy as np
 from tilemesh.exploration.arrays import Doubles, Flags, Index
 from tilemesh.exploration.blocks import FREE, OCCUPIED, count_bits, get_bit, get_slot, has_state
 from tilemesh.exploration.sectors import OPEN, SectorGrid, get_sector, split_sector
-from tilemesh.model.kernel import Bytes, Floats, Integers, Record, Records, compile_kernel
+from tilemesh.kernels import compile_kernel
+from tilemesh.model.kernel import Bytes, Floats, Integers, Record, Records
 from tilemesh.protocol.geometry import Vector
 
 TRANSIT_NODE_OPERATIONS: Final = 80

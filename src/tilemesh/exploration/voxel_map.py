@@ -19,7 +19,8 @@ from tilemesh.exploration.blocks import (
     get_bit,
     get_slot,
 )
-from tilemesh.model.kernel import Bytes, ChargeOperations, Floats, Integers, compile_kernel
+from tilemesh.kernels import compile_kernel
+from tilemesh.model.kernel import Bytes, ChargeOperations, Floats, Integers
 from tilemesh.protocol.geometry import Vector
 from tilemesh.protocol.hardware import SensorFrame
 

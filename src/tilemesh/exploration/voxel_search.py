@@ -8,9 +8,9 @@ import itertools
 from typing import Final, NamedTuple
 
 import numpy as np
-from numba import njit
 from numpy.typing import NDArray
 
+from tilemesh.kernels import compile_kernel
 from tilemesh.model.kernel import Integers
 
 UNREACHED: Final = np.iinfo(np.int32).max
@@ -54,7 +54,7 @@ def compute_path_forest(
     return forest
 
 
-@njit(cache=True)
+@compile_kernel
 def _expand_sources(
     cost_grid: NDArray[np.uint8],
     sources: Integers,
@@ -91,7 +91,7 @@ def _expand_sources(
         cost += 1
 
 
-@njit(cache=True)
+@compile_kernel
 def _trace_path(parent_steps: NDArray[np.uint8], step_offsets: Integers, voxel: int) -> Integers:
     path = [voxel]
     while parent_steps[voxel] != _NO_PARENT:

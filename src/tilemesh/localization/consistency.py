@@ -5,6 +5,7 @@ from typing import Final
 
 import numpy as np
 
+from tilemesh.kernels import compile_kernel
 from tilemesh.localization.landmarks import FACET
 from tilemesh.localization.planes import (
     POINT_COUNT,
@@ -24,7 +25,7 @@ from tilemesh.model.field.layout import (
 )
 from tilemesh.model.field.site_codes import MASK, dequantize_patch
 from tilemesh.model.field.views import TileView
-from tilemesh.model.kernel import Bytes, Codes, Records, as_int, compile_kernel
+from tilemesh.model.kernel import Bytes, Codes, Records, as_int
 from tilemesh.model.sampling.frame_sampling import classify_normal
 from tilemesh.protocol.geometry import CELL_FREE, TILE_CELLS, TileGrid
 

@@ -13,6 +13,7 @@ from typing import Final
 
 import numpy as np
 
+from tilemesh.kernels import compile_kernel
 from tilemesh.localization.landmarks import SLAB
 from tilemesh.localization.planes import (
     Doubles,
@@ -21,7 +22,7 @@ from tilemesh.localization.planes import (
     locate_pixel,
     transform_vector,
 )
-from tilemesh.model.kernel import Record, Records, compile_kernel
+from tilemesh.model.kernel import Record, Records
 from tilemesh.model.sampling.frame_sampling import classify_normal
 
 OPERATIONS: Final = 20_000

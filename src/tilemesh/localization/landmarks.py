@@ -14,6 +14,7 @@ from typing import Final
 
 import numpy as np
 
+from tilemesh.kernels import compile_kernel
 from tilemesh.localization.planes import Doubles
 from tilemesh.localization.pose_filter import (
     ATTITUDE_JITTER_RAD,
@@ -27,7 +28,7 @@ from tilemesh.localization.pose_filter import (
     rotate_offset,
     update_state,
 )
-from tilemesh.model.kernel import Record, Records, as_int, compile_kernel
+from tilemesh.model.kernel import Record, Records, as_int
 
 UNUSED, FACET, WALL, SLAB, HEADING = range(5)
 LANDMARK_DTYPE: Final = np.dtype(

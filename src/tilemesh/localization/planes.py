@@ -11,7 +11,8 @@ from typing import Final, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from tilemesh.model.kernel import Floats, Record, Records, compile_kernel
+from tilemesh.kernels import compile_kernel
+from tilemesh.model.kernel import Floats, Record, Records
 from tilemesh.model.sampling.depth_filter import filter_depth
 from tilemesh.model.sampling.frame_sampling import estimate_noise, fit_planes
 from tilemesh.protocol.geometry import Vector

@@ -5,8 +5,8 @@ from typing import Final
 
 import numpy as np
 
+from tilemesh.kernels import compile_kernel
 from tilemesh.localization.planes import Doubles
-from tilemesh.model.kernel import compile_kernel
 
 YAW, YAW_RATE, JITTER, YAW_JITTER, FIRST_LANDMARK = 3, 4, 5, 8, 9
 """State indices after the position's correction. Jitter is the pose noise of the latest frame."""

@@ -6,6 +6,7 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
+from tilemesh.kernels import compile_kernel
 from tilemesh.localization.consistency import MAX_GAP_M, locate_patch
 from tilemesh.localization.planes import (
     Doubles,
@@ -18,7 +19,7 @@ from tilemesh.model.field.layout import (
 )
 from tilemesh.model.field.site_codes import MASK
 from tilemesh.model.field.views import TileView
-from tilemesh.model.kernel import Bytes, Codes, Floats, Records, compile_kernel
+from tilemesh.model.kernel import Bytes, Codes, Floats, Records
 from tilemesh.protocol.geometry import TileGrid
 
 SEARCH_OPERATIONS: Final = 1_500_000

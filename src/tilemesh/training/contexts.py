@@ -6,6 +6,7 @@ from typing import Final
 
 import numpy as np
 
+from tilemesh.kernels import compile_kernel
 from tilemesh.model.codec.range_coder import (
     CONTEXT_COUNT,
     CONTEXT_VALUES,
@@ -16,7 +17,7 @@ from tilemesh.model.codec.range_coder import (
     WEIGHT_SCALE,
 )
 from tilemesh.model.codec.tile_codec import Codec, Content
-from tilemesh.model.kernel import Floats, Integers, Records, compile_kernel, ignore_operations
+from tilemesh.model.kernel import Floats, Integers, Records, ignore_operations
 from tilemesh.model.weights import Weights
 
 _MAX_DECISION_COUNT: Final = 30_000_000

@@ -9,12 +9,12 @@ from itertools import count
 from typing import Final, NamedTuple
 
 import numpy as np
-from numba import njit
 from numpy.typing import NDArray
 from scipy.sparse import coo_array
 from scipy.sparse.csgraph import connected_components
 
 from tilemesh.evaluation.pictures import ColoredMesh, join_surfaces
+from tilemesh.kernels import compile_kernel
 from tilemesh.model.field.layout import DIRECTION_COUNT
 from tilemesh.model.surface.extraction import Surface
 from tilemesh.protocol.geometry import TileGrid
@@ -81,7 +81,7 @@ def _split_charts(
     return sources, vertex_labels % 3, faces, connected_components(graph, directed=False)[1]
 
 
-@njit(cache=True, nogil=True)
+@compile_kernel(nogil=True)
 def _pack_charts(local: FloatArray, charts: NDArray[np.int32]) -> tuple[int, int]:
     """Move the charts onto shelves by whole texels, and return the atlas's width and height."""
     low, high = np.full((charts.max() + 1, 2), 2**40), np.full((charts.max() + 1, 2), -(2**40))
@@ -105,7 +105,7 @@ def _pack_charts(local: FloatArray, charts: NDArray[np.int32]) -> tuple[int, int
     return width, height
 
 
-@njit(cache=True, nogil=True)
+@compile_kernel(nogil=True)
 def _rasterize_faces(
     local: FloatArray,
     vertices: NDArray[np.float32],

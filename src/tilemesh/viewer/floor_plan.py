@@ -10,10 +10,10 @@ from enum import IntEnum
 from typing import Final
 
 import numpy as np
-from numba import njit
 from numpy.typing import NDArray
 from scipy import ndimage
 
+from tilemesh.kernels import compile_kernel
 from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED, TileGrid
 from tilemesh.viewer.floors import Floor, find_tile_range, list_layer_tiles
 from tilemesh.viewer.tile_geometry import PIXELS_PER_CELL
@@ -135,7 +135,7 @@ def _widen_holes(spaces: NDArray[np.uint8], elevation: NDArray[np.float32]) -> N
     spaces[is_rim & is_floor] = Space.HOLE
 
 
-@njit(cache=True, nogil=True)
+@compile_kernel(nogil=True)
 def _probe_pixels(
     cells: NDArray[np.uint8], crossings: NDArray[np.uint8], level: float, top: float, cell_m: float
 ) -> tuple[NDArray[np.uint8], NDArray[np.float32], NDArray[np.float32]]:
@@ -151,7 +151,7 @@ def _probe_pixels(
     return spaces, elevation, headroom
 
 
-@njit(cache=True, nogil=True)
+@compile_kernel(nogil=True)
 def _probe_pixel(
     column: NDArray[np.uint8], line: NDArray[np.uint8], level: float, top: float, cell_m: float
 ) -> tuple[int, float, float]:
@@ -170,7 +170,7 @@ def _probe_pixel(
     return result
 
 
-@njit(cache=True, nogil=True)
+@compile_kernel(nogil=True)
 def _probe_run(
     column: NDArray[np.uint8],
     line: NDArray[np.uint8],
@@ -205,7 +205,7 @@ def _probe_run(
     return space, elevation_m, headroom_m
 
 
-@njit(cache=True, nogil=True)
+@compile_kernel(nogil=True)
 def _select_run(column: NDArray[np.uint8], first: int, stop: int, sufficient_length: float) -> int:
     """Return the first layer of a run of free cells in [first, stop), or -1 if there is none.
 

@@ -9,9 +9,9 @@ import math
 from typing import Final, NamedTuple
 
 import numpy as np
-from numba import njit
 from numpy.typing import NDArray
 
+from tilemesh.kernels import compile_kernel
 from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED
 from tilemesh.viewer.tile_geometry import PIXELS_PER_CELL
 from tilemesh.viewer.volume import find_run_end, probe_ceiling, probe_floor, probe_obstacle
@@ -101,7 +101,7 @@ def build_graph(
     return RouteGraph(floors, headrooms, links, sizes, is_rough, spacing_m, is_walking)
 
 
-@njit(cache=True, nogil=True)
+@compile_kernel(nogil=True)
 def _find_free_cells(cells: NDArray[np.uint8], cell_m: float, height: int) -> NDArray[np.float32]:
     """Return the bottom of each cell that starts `height` free cells, and both ends of its run."""
     heights = np.full((3, *cells.shape), np.nan, np.float32)
@@ -116,7 +116,7 @@ def _find_free_cells(cells: NDArray[np.uint8], cell_m: float, height: int) -> ND
     return heights
 
 
-@njit(cache=True, nogil=True)
+@compile_kernel(nogil=True)
 def _find_surfaces(
     cells: NDArray[np.uint8], crossings: NDArray[np.uint8], cell_m: float
 ) -> NDArray[np.float32]:
@@ -145,7 +145,7 @@ def _find_surfaces(
     return heights
 
 
-@njit(cache=True, nogil=True)
+@compile_kernel(nogil=True)
 def _bridge_cracks(
     cells: NDArray[np.uint8],
     floors: NDArray[np.float32],
@@ -173,7 +173,7 @@ def _bridge_cracks(
                 floors[x, y, z] = levels.mean()
 
 
-@njit(cache=True, nogil=True)
+@compile_kernel(nogil=True)
 def _link_nodes(
     floors: NDArray[np.float32], is_walking: bool
 ) -> tuple[NDArray[np.int8], NDArray[np.bool_]]:
@@ -202,7 +202,7 @@ def _link_nodes(
     return links, is_rough
 
 
-@njit(cache=True, nogil=True)
+@compile_kernel(nogil=True)
 def _filter_floors(
     floors: NDArray[np.float32], links: NDArray[np.int8], nodes: NDArray[np.int64]
 ) -> NDArray[np.float32]:
@@ -227,7 +227,7 @@ def _filter_floors(
     return filtered
 
 
-@njit(cache=True, nogil=True)
+@compile_kernel(nogil=True)
 def _unlink_steep_runs(
     floors: NDArray[np.float32], links: NDArray[np.int8], nodes: NDArray[np.int64], spacing_m: float
 ) -> None:
@@ -255,7 +255,7 @@ def _unlink_steep_runs(
                     first, run_m = (first[0] - dx, first[1] - dy, first[2] + dz), run_m + step_m
 
 
-@njit(cache=True, nogil=True)
+@compile_kernel(nogil=True)
 def _unlink_low_openings(
     bottoms: NDArray[np.float32],
     ceilings: NDArray[np.float32],
@@ -279,7 +279,7 @@ def _unlink_low_openings(
     return headrooms
 
 
-@njit(cache=True, nogil=True)
+@compile_kernel(nogil=True)
 def mark_drop_edges(
     graph: RouteGraph, cells: NDArray[np.uint8], crossings: NDArray[np.uint8]
 ) -> NDArray[np.bool_]:
@@ -301,7 +301,7 @@ def mark_drop_edges(
     return is_edge
 
 
-@njit(cache=True, nogil=True)
+@compile_kernel(nogil=True)
 def weigh_edge_extensions(graph: RouteGraph, side: int) -> NDArray[np.uint16]:
     """Weigh the anchors whose square covers the line that continues the side of stairs or a ramp.
 
@@ -330,7 +330,7 @@ def weigh_edge_extensions(graph: RouteGraph, side: int) -> NDArray[np.uint16]:
     return weights
 
 
-@njit(cache=True, nogil=True)
+@compile_kernel(nogil=True)
 def _raise_anchor_weights(
     weights: NDArray[np.uint16],
     links: NDArray[np.int8],
@@ -353,7 +353,7 @@ def _raise_anchor_weights(
         z += links[i, y, z, MINUS_X]
 
 
-@njit(cache=True, nogil=True)
+@compile_kernel(nogil=True)
 def measure_squares(is_node: NDArray[np.bool_], links: NDArray[np.int8]) -> NDArray[np.uint8]:
     sizes = np.zeros(is_node.shape, np.uint8)
     for i, j, z in np.ndindex(is_node.shape):
@@ -373,7 +373,7 @@ def measure_squares(is_node: NDArray[np.bool_], links: NDArray[np.int8]) -> NDAr
     return sizes
 
 
-@njit(cache=True, nogil=True)
+@compile_kernel(nogil=True)
 def mark_anchors(
     graph: RouteGraph, footprint: Footprint, is_allowed: NDArray[np.bool_]
 ) -> NDArray[np.bool_]:
@@ -393,7 +393,7 @@ def mark_anchors(
     return is_anchor.ravel()
 
 
-@njit(cache=True, nogil=True)
+@compile_kernel(nogil=True)
 def measure_body(
     graph: RouteGraph, x: int, y: int, z: int, footprint: Footprint
 ) -> tuple[float, float]:

@@ -4,9 +4,9 @@ import math
 from typing import Final
 
 import numpy as np
-from numba import njit
 from numpy.typing import NDArray
 
+from tilemesh.kernels import compile_kernel
 from tilemesh.viewer.route_graph import (
     DOWN,
     MINUS_XY,
@@ -28,7 +28,7 @@ _BUCKET_COUNT: Final = 1 << 14
 """The queue is circular: no move or source may cost this many times COST_PER_MOVE."""
 
 
-@njit(cache=True, nogil=True)
+@compile_kernel(nogil=True)
 def search_paths(
     graph: RouteGraph,
     footprint: Footprint,

@@ -5,9 +5,9 @@ from dataclasses import dataclass
 from typing import Final
 
 import numpy as np
-from numba import njit
 from numpy.typing import NDArray
 
+from tilemesh.kernels import compile_kernel
 from tilemesh.model.scene_model import SceneModel
 from tilemesh.model.surface.extraction import Surface
 from tilemesh.nodes.tablet.store import StoredView
@@ -55,7 +55,7 @@ def decode_tile(grid: TileGrid, stored: StoredView) -> TileGeometry:
     return TileGeometry(view.cells, crossings, surface, evidence_m2)
 
 
-@njit(cache=True, nogil=True)
+@compile_kernel(nogil=True)
 def rasterize_crossings(
     vertices: NDArray[np.float64], faces: NDArray[np.int32], crossings: NDArray[np.uint8]
 ) -> None:
@@ -78,7 +78,7 @@ def rasterize_crossings(
     _record_extents(vertices, faces, crossings)
 
 
-@njit(cache=True, nogil=True)
+@compile_kernel(nogil=True)
 def _record_extents(
     vertices: NDArray[np.float64], faces: NDArray[np.int32], crossings: NDArray[np.uint8]
 ) -> None:
@@ -100,21 +100,21 @@ def _record_extents(
                 codes[CEILING] = min(codes[CEILING] or bottom, bottom)
 
 
-@njit(cache=True, nogil=True)
+@compile_kernel(nogil=True)
 def _find_pixel(position: float, shift: float, pixel_count: int) -> int:
     """Return the pixel nearest to `position + shift` within the cell of `position`."""
     first = min(max(int(position) * PIXELS_PER_CELL, 0), pixel_count - PIXELS_PER_CELL)
     return min(max(int((position + shift) * PIXELS_PER_CELL), first), first + PIXELS_PER_CELL - 1)
 
 
-@njit(cache=True, nogil=True)
+@compile_kernel(nogil=True)
 def _list_lines(a: float, b: float, c: float, line_count: int) -> range:
     first = int(np.ceil(min(a, b, c) * PIXELS_PER_CELL - 0.501))
     last = int(np.floor(max(a, b, c) * PIXELS_PER_CELL - 0.499))
     return range(max(first, 0), min(last + 1, line_count))
 
 
-@njit(cache=True, nogil=True)
+@compile_kernel(nogil=True)
 def _record_crossing(line: NDArray[np.uint8], z: float, is_underside: bool) -> None:
     layer = min(max(int(z), 0), len(line) - 1)
     code = _encode_height(z - layer)
@@ -123,6 +123,6 @@ def _record_crossing(line: NDArray[np.uint8], z: float, is_underside: bool) -> N
         line[layer, FLOOR], line[layer, IS_UNDERSIDE] = code, is_underside
 
 
-@njit(cache=True, nogil=True)
+@compile_kernel(nogil=True)
 def _encode_height(height_in_cell: float) -> int:
     return 1 + round(min(max(height_in_cell, 0.0), 1.0) * CROSSING_STEPS)

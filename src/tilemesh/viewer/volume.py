@@ -10,10 +10,10 @@ from collections.abc import Callable, Iterable
 from typing import Final
 
 import numpy as np
-from numba import njit
 from numpy.typing import NDArray
 
 from tilemesh.evaluation.scoring.lattice import get_tile_slices
+from tilemesh.kernels import compile_kernel
 from tilemesh.nodes.tablet.store import StoredView
 from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED, CELL_UNKNOWN, TILE_CELLS, TileGrid
 from tilemesh.viewer.archive import Snapshot
@@ -66,7 +66,7 @@ class Volume:
             self._sequences[tile] = snapshot.get_sequence(tile)
 
 
-@njit(cache=True, nogil=True)
+@compile_kernel(nogil=True)
 def refine_cells(cells: NDArray[np.uint8], crossings: NDArray[np.uint8]) -> NDArray[np.uint8]:
     """Return a column of CELL_* values for each pixel.
 
@@ -89,7 +89,7 @@ def refine_cells(cells: NDArray[np.uint8], crossings: NDArray[np.uint8]) -> NDAr
     return refined
 
 
-@njit(cache=True, nogil=True)
+@compile_kernel(nogil=True)
 def find_run_end(column: NDArray[np.uint8], layer: int) -> int:
     """Return the first layer at or above `layer` that is not free."""
     while layer < len(column) and column[layer] == CELL_FREE:
@@ -97,7 +97,7 @@ def find_run_end(column: NDArray[np.uint8], layer: int) -> int:
     return layer
 
 
-@njit(cache=True, nogil=True)
+@compile_kernel(nogil=True)
 def probe_floor(
     column: NDArray[np.uint8], line: NDArray[np.uint8], layer: int, lowest_layer: int
 ) -> tuple[float, int]:
@@ -117,7 +117,7 @@ def probe_floor(
     return math.nan, free_layer
 
 
-@njit(cache=True, nogil=True)
+@compile_kernel(nogil=True)
 def probe_ceiling(column: NDArray[np.uint8], line: NDArray[np.uint8], end_layer: int) -> float:
     """Return the height up to which a run of free cells that stops at `end_layer` is open."""
     if end_layer < len(column) and column[end_layer] == CELL_OCCUPIED and line[end_layer, CEILING]:
@@ -125,7 +125,7 @@ def probe_ceiling(column: NDArray[np.uint8], line: NDArray[np.uint8], end_layer:
     return float(end_layer)
 
 
-@njit(cache=True, nogil=True)
+@compile_kernel(nogil=True)
 def probe_obstacle(line: NDArray[np.uint8], layer: int) -> float:
     """Return the height of the pixel's highest surface below `layer`, or 0 if there is none."""
     for current in range(layer - 1, -1, -1):

@@ -3,9 +3,9 @@
 from typing import Final
 
 import numpy as np
-from numba import njit
 from numpy.typing import NDArray
 
+from tilemesh.kernels import compile_kernel
 from tilemesh.protocol.geometry import Vector
 from tilemesh.world.building import Building
 
@@ -50,7 +50,7 @@ def _merge_boxes(point_sets: Float32Array, count: int) -> Float32Array:
     return np.stack([minimum, np.maximum.reduceat(point_sets.max(axis=1), starts)], axis=1)
 
 
-@njit(cache=True, inline="always")
+@compile_kernel(inline=True)
 def _overlaps_box(boxes: Float32Array, index: int, low: Vector, high: Vector) -> bool:
     overlaps = True
     for axis in range(3):
@@ -58,7 +58,7 @@ def _overlaps_box(boxes: Float32Array, index: int, low: Vector, high: Vector) ->
     return overlaps
 
 
-@njit(cache=True)
+@compile_kernel
 def _select_triangles(
     triangles: Float32Array,
     leaf_boxes: Float32Array,

@@ -8,9 +8,9 @@ import math
 from typing import Any, Final
 
 import numpy as np
-from numba import njit
 from numpy.typing import NDArray
 
+from tilemesh.kernels import compile_kernel
 from tilemesh.model.surface.extraction import Surface
 from tilemesh.protocol.geometry import Vector
 from tilemesh.world.building import Building
@@ -28,7 +28,7 @@ def convert_mesh(mesh: Surface | Building) -> tuple[NDArray[np.float32], NDArray
     )
 
 
-@njit(cache=True, inline="always")
+@compile_kernel(inline=True)
 def get_corners(
     vertices: NDArray[Any], faces: NDArray[Any], face: int
 ) -> tuple[Vector, Vector, Vector]:
@@ -39,7 +39,7 @@ def get_corners(
     )
 
 
-@njit(cache=True, inline="always")
+@compile_kernel(inline=True)
 def interpolate_corners(a: Vector, b: Vector, c: Vector, u: float, v: float) -> Vector:
     """Return `a + u * (b - a) + v * (c - a)`."""
     w = 1.0 - u - v
@@ -50,7 +50,7 @@ def interpolate_corners(a: Vector, b: Vector, c: Vector, u: float, v: float) -> 
     )
 
 
-@njit(cache=True, inline="always")
+@compile_kernel(inline=True)
 def compute_bounds(a: Vector, b: Vector, c: Vector) -> tuple[Vector, Vector]:
     return (
         (min(a[0], b[0], c[0]), min(a[1], b[1], c[1]), min(a[2], b[2], c[2])),
@@ -58,7 +58,7 @@ def compute_bounds(a: Vector, b: Vector, c: Vector) -> tuple[Vector, Vector]:
     )
 
 
-@njit(cache=True)
+@compile_kernel
 def compute_point_bounds(points: NDArray[Any]) -> tuple[Vector, Vector]:
     """Return the minimum and maximum corner; (inf, -inf) if `points` is empty."""
     low, high = (math.inf, math.inf, math.inf), (-math.inf, -math.inf, -math.inf)
@@ -68,7 +68,7 @@ def compute_point_bounds(points: NDArray[Any]) -> tuple[Vector, Vector]:
     return low, high
 
 
-@njit(cache=True, inline="always")
+@compile_kernel(inline=True)
 def compute_squared_box_distance(point: Vector, low: Vector, high: Vector) -> float:
     offset = (
         max(low[0] - point[0], point[0] - high[0], 0.0),
@@ -78,12 +78,12 @@ def compute_squared_box_distance(point: Vector, low: Vector, high: Vector) -> fl
     return dot(offset, offset)
 
 
-@njit(cache=True, inline="always")
+@compile_kernel(inline=True)
 def _project_on_edge(projection: float, squared_length: float) -> float:
     return min(1.0, max(0.0, projection / squared_length)) if squared_length > 0.0 else 0.0
 
 
-@njit(cache=True)
+@compile_kernel
 def find_closest_point(
     point: Vector, a: Vector, b: Vector, c: Vector
 ) -> tuple[float, float, float]:
@@ -111,14 +111,14 @@ def find_closest_point(
     return best
 
 
-@njit(cache=True, inline="always")
+@compile_kernel(inline=True)
 def _is_separating(axis: Vector, a: Vector, b: Vector, c: Vector, half_size: float) -> bool:
     radius = half_size * (abs(axis[0]) + abs(axis[1]) + abs(axis[2]))
     first, second, third = dot(axis, a), dot(axis, b), dot(axis, c)
     return min(first, second, third) > radius or max(first, second, third) < -radius
 
 
-@njit(cache=True)
+@compile_kernel
 def intersects_cube(center: Vector, half_size: float, a: Vector, b: Vector, c: Vector) -> bool:
     """Test a triangle against an axis-aligned cube with the separating axis theorem."""
     a, b, c = subtract(a, center), subtract(b, center), subtract(c, center)
@@ -134,7 +134,7 @@ def intersects_cube(center: Vector, half_size: float, a: Vector, b: Vector, c: V
     return True
 
 
-@njit(cache=True)
+@compile_kernel
 def intersects_vertical_segment(
     bottom: Vector, length: float, a: Vector, b: Vector, c: Vector
 ) -> bool:

@@ -4,13 +4,13 @@ from collections.abc import Collection, Iterable
 from typing import Final, NamedTuple
 
 import numpy as np
-from numba import njit
 from numpy.typing import NDArray
 
 from tilemesh.evaluation.scoring.ground_truth import GroundTruth
 from tilemesh.evaluation.scoring.point_set import Matches, match_points
 from tilemesh.evaluation.scoring.scores import ColorScore, compute_psnr
 from tilemesh.evaluation.scoring.thresholds import MIN_READ_CELL_COUNT, TOLERANCE_M
+from tilemesh.kernels import compile_kernel
 from tilemesh.model.surface.extraction import Surface
 
 _LUMA_THOUSANDTHS: Final = np.array([299, 587, 114])
@@ -69,7 +69,7 @@ def select_closest(point_count: int, parts: Iterable[PointValues]) -> NDArray[np
     return closest.T
 
 
-@njit(cache=True)
+@compile_kernel
 def _keep_closer(
     indices: NDArray[np.int32],
     distances_m: NDArray[np.float32],

@@ -5,12 +5,12 @@ from collections.abc import Sequence
 from typing import Final
 
 import numpy as np
-from numba import njit
 from numpy.typing import NDArray
 
 from tilemesh.evaluation.scoring.lattice import Lattice, find_cube
 from tilemesh.evaluation.scoring.thresholds import MIN_HOLE_SIZE_M, TOLERANCE_M
 from tilemesh.evaluation.scoring.true_surface import TrueSurface
+from tilemesh.kernels import compile_kernel
 from tilemesh.model.surface.extraction import Surface
 from tilemesh.protocol.geometry import CELL_UNKNOWN, Vector
 from tilemesh.world import triangles
@@ -79,7 +79,7 @@ def _create_probes(hole: SlabHole, true_surface: TrueSurface) -> NDArray[np.floa
     return np.asarray(points[:: len(heights)][(distances_m > TOLERANCE_M).all(axis=1)])
 
 
-@njit(cache=True, inline="always")
+@compile_kernel(inline=True)
 def _overlaps_box(bottom: Vector, low: Vector, high: Vector, margin_m: float) -> bool:
     """Test the probe that starts at `bottom` against a box extended by `margin_m`."""
     return (
@@ -89,7 +89,7 @@ def _overlaps_box(bottom: Vector, low: Vector, high: Vector, margin_m: float) ->
     )
 
 
-@njit(cache=True)
+@compile_kernel
 def _find_blocked_probes(
     bottoms: NDArray[np.float64], vertices: NDArray[np.float32], faces: NDArray[np.int32]
 ) -> NDArray[np.intp]:

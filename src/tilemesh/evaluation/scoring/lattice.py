@@ -5,9 +5,9 @@ from collections.abc import Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
-from numba import njit
 from numpy.typing import NDArray
 
+from tilemesh.kernels import compile_kernel
 from tilemesh.protocol.geometry import TILE_CELLS, TileGrid, Vector
 
 
@@ -57,17 +57,17 @@ def compute_centers(lattice: Lattice, cubes: NDArray[Any]) -> NDArray[np.float64
     return np.asarray(lattice.origin + (indices + 0.5) * lattice.spacing_m, dtype=np.float64)
 
 
-@njit(cache=True, inline="always")
+@compile_kernel(inline=True)
 def flatten_index(lattice: Lattice, x: int, y: int, z: int) -> int:
     return (x * lattice.shape[1] + y) * lattice.shape[2] + z
 
 
-@njit(cache=True, inline="always")
+@compile_kernel(inline=True)
 def _get_index(lattice: Lattice, axis: int, coordinate: float) -> int:
     return math.floor((coordinate - lattice.origin[axis]) / lattice.spacing_m)
 
 
-@njit(cache=True, inline="always")
+@compile_kernel(inline=True)
 def find_cube(lattice: Lattice, point: Vector) -> int:
     """Return the flat index of the cube that contains `point`, or -1."""
     x = _get_index(lattice, 0, point[0])
@@ -78,7 +78,7 @@ def find_cube(lattice: Lattice, point: Vector) -> int:
     return -1
 
 
-@njit(cache=True, inline="always")
+@compile_kernel(inline=True)
 def get_index_range(
     lattice: Lattice, axis: int, a: Vector, b: Vector, c: Vector, margin_m: float
 ) -> range:

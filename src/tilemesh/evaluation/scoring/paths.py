@@ -7,11 +7,11 @@ cross true surface or leave the building's own grid.
 import itertools
 
 import numpy as np
-from numba import njit
 from numpy.typing import NDArray
 
 from tilemesh.evaluation.scoring.lattice import Lattice, compute_centers, count_cubes, find_cube
 from tilemesh.evaluation.scoring.zones import Zones
+from tilemesh.kernels import compile_kernel
 from tilemesh.world.building import Building
 from tilemesh.world.raycast import RayCaster
 
@@ -62,7 +62,7 @@ class CellGraph:
         return np.asarray(cells[distances_m > lengths_m])
 
 
-@njit(cache=True)
+@compile_kernel
 def _flood_fill(
     start_cells: NDArray[np.intp],
     is_free: NDArray[np.bool_],

@@ -3,7 +3,6 @@
 from typing import Any, Final, NamedTuple
 
 import numpy as np
-from numba import njit
 from numpy.typing import NDArray
 
 from tilemesh.evaluation.scoring.lattice import (
@@ -14,6 +13,7 @@ from tilemesh.evaluation.scoring.lattice import (
     flatten_index,
     get_index_range,
 )
+from tilemesh.kernels import compile_kernel
 from tilemesh.model.surface.extraction import Surface
 from tilemesh.protocol.geometry import Vector
 from tilemesh.world import triangles
@@ -134,7 +134,7 @@ def match_points(points: NDArray[np.float32], surface: Surface, max_distance_m: 
     return Matches(*_measure_matches(pairs, vertices, faces, points))
 
 
-@njit(cache=True)
+@compile_kernel
 def _find_first_seen(
     queries: NDArray[Any],
     radius_m: float,
@@ -160,7 +160,7 @@ def _find_first_seen(
     return result
 
 
-@njit(cache=True)
+@compile_kernel
 def _find_closest_faces(
     vertices: NDArray[np.float32],
     faces: NDArray[np.int32],
@@ -203,7 +203,7 @@ def _find_closest_faces(
     return pairs[pairs[:, 0] >= 0]
 
 
-@njit(cache=True)
+@compile_kernel
 def _search_all_faces(
     vertices: NDArray[np.float32],
     faces: NDArray[np.int32],
@@ -225,7 +225,7 @@ def _search_all_faces(
     return pairs[pairs[:, 0] >= 0]
 
 
-@njit(cache=True)
+@compile_kernel
 def _measure_matches(
     pairs: NDArray[np.int32],
     vertices: NDArray[np.float32],

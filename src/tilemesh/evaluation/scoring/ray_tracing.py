@@ -5,11 +5,11 @@ from collections.abc import Iterable, Sequence
 from typing import Final, NamedTuple
 
 import numpy as np
-from numba import njit
 from numpy.typing import NDArray
 
 from tilemesh.evaluation.scoring.lattice import Lattice, count_cubes, find_cube, flatten_index
 from tilemesh.evaluation.scoring.point_set import PointBatch, create_voxel_lattice
+from tilemesh.kernels import compile_kernel
 from tilemesh.protocol.geometry import Vector
 from tilemesh.protocol.hardware import SensorFrame
 from tilemesh.world.building import SlabHole
@@ -75,7 +75,7 @@ class RayTracer:
         return Trace(points, cells, cell_times_s, hole_times_s)
 
 
-@njit(cache=True)
+@compile_kernel
 def _compute_ray_ends(
     depth: NDArray[np.float32],
     position: NDArray[np.float64],
@@ -99,7 +99,7 @@ def _compute_ray_ends(
     return ends
 
 
-@njit(cache=True)
+@compile_kernel
 def _mark_voxels(
     ends: NDArray[np.float64],
     depth: NDArray[np.float32],
@@ -122,7 +122,7 @@ def _mark_voxels(
     return pixels[:count], marked[:count].copy()
 
 
-@njit(cache=True, inline="always")
+@compile_kernel(inline=True)
 def _start_traversal(start: float, offset: float) -> tuple[int, int, float, float]:
     """Return the index, its step, the ray parameter at the next face, and that parameter's step."""
     index = math.floor(start)
@@ -133,13 +133,13 @@ def _start_traversal(start: float, offset: float) -> tuple[int, int, float, floa
     return index, -1, (index - start) / offset, -1.0 / offset
 
 
-@njit(cache=True, inline="always")
+@compile_kernel(inline=True)
 def _is_in_range(index: int, size: int) -> bool:
     """Return `0 <= index < size`, with one unsigned comparison."""
     return bool(np.uint64(index) < np.uint64(size))
 
 
-@njit(cache=True, error_model="numpy")
+@compile_kernel
 def _mark_cells(
     position: NDArray[np.float64],
     ends: NDArray[np.float64],
@@ -177,7 +177,7 @@ def _mark_cells(
     return marked[:count].copy()
 
 
-@njit(cache=True)
+@compile_kernel
 def _mark_holes(
     position: NDArray[np.float64],
     ends: NDArray[np.float64],

@@ -4,7 +4,6 @@ import math
 from typing import Any, Final
 
 import numpy as np
-from numba import njit
 from numpy.typing import NDArray
 
 from tilemesh.evaluation.scoring.lattice import (
@@ -15,6 +14,7 @@ from tilemesh.evaluation.scoring.lattice import (
     flatten_index,
     get_index_range,
 )
+from tilemesh.kernels import compile_kernel
 from tilemesh.world import triangles
 from tilemesh.world.building import Building
 from tilemesh.world.vectors import cross, dot, get_row, subtract
@@ -61,7 +61,7 @@ class TrueSurface:
         return occupied
 
 
-@njit(cache=True)
+@compile_kernel
 def sample_triangles(
     vertices: NDArray[np.float32], faces: NDArray[np.int32]
 ) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
@@ -90,7 +90,7 @@ def sample_triangles(
     return points, areas
 
 
-@njit(cache=True)
+@compile_kernel
 def _list_intersections(
     lattice: Lattice, margin_m: float, vertices: NDArray[np.float32], faces: NDArray[np.int32]
 ) -> tuple[NDArray[np.int32], NDArray[np.int32]]:
@@ -113,7 +113,7 @@ def _list_intersections(
     return np.array(cubes), np.array(hits)
 
 
-@njit(cache=True)
+@compile_kernel
 def _measure_distances(
     points: NDArray[Any],
     sufficient_m: float,

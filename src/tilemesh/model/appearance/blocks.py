@@ -9,6 +9,7 @@ from typing import Final
 
 import numpy as np
 
+from tilemesh.kernels import compile_kernel
 from tilemesh.model.appearance.layout import (
     ENTRY_COUNT,
     ENTRY_LEVELS,
@@ -27,7 +28,7 @@ from tilemesh.model.field.layout import (
     divide_rounded,
 )
 from tilemesh.model.field.site_codes import MASK, SiteCodes
-from tilemesh.model.kernel import Records, as_int, compile_kernel
+from tilemesh.model.kernel import Records, as_int
 
 BLOCK_DTYPE: Final = np.dtype(
     [

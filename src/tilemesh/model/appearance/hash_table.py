@@ -10,6 +10,7 @@ from typing import Final
 
 import numpy as np
 
+from tilemesh.kernels import compile_kernel
 from tilemesh.model.appearance.blocks import (
     BLOCK_DTYPE,
     MAX_BLOCKS,
@@ -20,7 +21,7 @@ from tilemesh.model.appearance.blocks import (
 from tilemesh.model.appearance.layout import ENTRY_COUNT, FEATURE_COUNT
 from tilemesh.model.errors import MalformedDataError
 from tilemesh.model.field.layout import SITE_COUNT
-from tilemesh.model.kernel import Record, Records, as_int, compile_kernel
+from tilemesh.model.kernel import Record, Records, as_int
 
 _HEADER: Final = struct.Struct("<BB")
 """The base-2 logarithm of the slot count, and the quantizer step."""

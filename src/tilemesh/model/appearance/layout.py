@@ -10,6 +10,7 @@ from typing import Final
 
 import numpy as np
 
+from tilemesh.kernels import compile_kernel
 from tilemesh.model.field.layout import (
     AXIS_DOWN,
     AXIS_UP,
@@ -20,7 +21,7 @@ from tilemesh.model.field.layout import (
     V_DOWN,
     V_UP,
 )
-from tilemesh.model.kernel import Records, Shorts, as_int, compile_kernel
+from tilemesh.model.kernel import Records, Shorts, as_int
 
 BLOCK_TEXELS: Final = 8
 """Texels along one side of a block."""

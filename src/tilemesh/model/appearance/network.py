@@ -9,6 +9,7 @@ from typing import Final
 
 import numpy as np
 
+from tilemesh.kernels import compile_kernel
 from tilemesh.model.appearance.layout import (
     ADJACENT_ENTRIES,
     ADJACENT_SIDES,
@@ -23,7 +24,7 @@ from tilemesh.model.appearance.layout import (
     NODE_COUNT,
     SIDE_COUNT,
 )
-from tilemesh.model.kernel import Floats, Records, Shorts, compile_kernel
+from tilemesh.model.kernel import Floats, Records, Shorts
 
 _FEATURE_SIDE_COUNT: Final = 4
 """The neighbours that share an edge also contribute their first two features."""

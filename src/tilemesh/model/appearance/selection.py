@@ -9,8 +9,9 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
+from tilemesh.kernels import compile_kernel
 from tilemesh.model.appearance.layout import ENTRY_AREAS, ENTRY_COUNT, FEATURE_COUNT, TEXEL_COUNT
-from tilemesh.model.kernel import Bytes, Floats, Records, as_int, compile_kernel
+from tilemesh.model.kernel import Bytes, Floats, Records, as_int
 
 WRITE_BITS: Final = 800
 """What a write costs beside its payload."""

@@ -9,6 +9,7 @@ from typing import Final
 
 import numpy as np
 
+from tilemesh.kernels import compile_kernel
 from tilemesh.model.appearance.blocks import (
     CONFIDENCE_WEIGHTS,
     CONFIDENCES,
@@ -41,7 +42,7 @@ from tilemesh.model.codec.range_coder import (
 )
 from tilemesh.model.field.layout import CELL_COUNT, clamp, divide_rounded
 from tilemesh.model.field.site_codes import COLOR_STEPS
-from tilemesh.model.kernel import Codes, Record, Records, Shorts, as_int, compile_kernel
+from tilemesh.model.kernel import Codes, Record, Records, Shorts, as_int
 from tilemesh.protocol.messages import Quality
 
 _FULL_KIND: Final = int(Quality.FULL)

@@ -5,6 +5,7 @@ from typing import Final
 
 import numpy as np
 
+from tilemesh.kernels import compile_kernel
 from tilemesh.model.appearance.blocks import CONFIDENCES
 from tilemesh.model.appearance.layout import (
     BLOCK_TEXELS,
@@ -28,7 +29,7 @@ from tilemesh.model.field.layout import (
     divide_rounded,
     get_direction_sign,
 )
-from tilemesh.model.kernel import Floats, Integers, Record, Records, as_int, compile_kernel
+from tilemesh.model.kernel import Floats, Integers, Record, Records, as_int
 
 TEXELS_DTYPE: Final = np.dtype(
     [

@@ -5,6 +5,7 @@ from typing import Final, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from tilemesh.kernels import compile_kernel
 from tilemesh.model.appearance.layout import (
     BLOCK_TEXELS,
     FIRST_CHROMA_NODE,
@@ -25,7 +26,7 @@ from tilemesh.model.field.layout import (
 )
 from tilemesh.model.field.site_codes import COLOR, COLOR_STEPS
 from tilemesh.model.field.views import TileView
-from tilemesh.model.kernel import Bytes, Floats, Integers, Records, Shorts, compile_kernel
+from tilemesh.model.kernel import Bytes, Floats, Integers, Records, Shorts
 from tilemesh.protocol.geometry import TileGrid
 
 RGB_FROM_YCOCG: Final = np.array([[1, 1, 1], [1, 0, -1], [-1, 1, -1]], np.float32)

@@ -9,6 +9,7 @@ from typing import Final
 
 import numpy as np
 
+from tilemesh.kernels import compile_kernel
 from tilemesh.model.appearance.blocks import (
     BLOCK_DTYPE,
     CONFIDENCE_WEIGHTS,
@@ -38,7 +39,7 @@ from tilemesh.model.appearance.network import (
 )
 from tilemesh.model.appearance.texels import CHROMA_SCALE, MEASURE_OPERATIONS, measure_blocks
 from tilemesh.model.field.layout import PATCH_COUNT, clamp
-from tilemesh.model.kernel import Record, Records, Shorts, compile_kernel
+from tilemesh.model.kernel import Record, Records, Shorts
 
 TARGET_DTYPE: Final = np.dtype(
     [

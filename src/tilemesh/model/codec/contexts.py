@@ -8,6 +8,7 @@ from typing import Final
 
 import numpy as np
 
+from tilemesh.kernels import compile_kernel
 from tilemesh.model.field.layout import (
     AXIS_DOWN,
     AXIS_UP,
@@ -37,7 +38,7 @@ from tilemesh.model.field.site_codes import (
     QUANTIZER_STEPS,
     dequantize_patch,
 )
-from tilemesh.model.kernel import Record, as_int, compile_kernel
+from tilemesh.model.kernel import Record, as_int
 from tilemesh.protocol.geometry import TILE_CELLS
 
 _Y: Final = TILE_CELLS[2] + 3

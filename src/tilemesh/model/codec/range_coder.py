@@ -8,7 +8,8 @@ from typing import Final
 
 import numpy as np
 
-from tilemesh.model.kernel import Record, as_int, compile_kernel
+from tilemesh.kernels import compile_kernel
+from tilemesh.model.kernel import Record, as_int
 from tilemesh.protocol.messages import MAX_PAYLOAD_BYTES
 
 HIDDEN_COUNT: Final = 16

@@ -11,6 +11,7 @@ from typing import Final
 
 import numpy as np
 
+from tilemesh.kernels import compile_kernel
 from tilemesh.model.codec.contexts import LOG_CLASSES, OUTSIDE, PADDED_CELLS, STRIDES
 from tilemesh.model.field.layout import (
     AXIS_DOWN,
@@ -23,7 +24,7 @@ from tilemesh.model.field.layout import (
     get_direction_sign,
 )
 from tilemesh.model.field.site_codes import COLUMN_COUNT, DELTA_KIND, FULL_MASK, MASK
-from tilemesh.model.kernel import Record, as_int, compile_kernel
+from tilemesh.model.kernel import Record, as_int
 from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED, CELL_UNKNOWN, TILE_CELLS
 
 CELL_ROW_CONTEXTS: Final = 6

@@ -9,6 +9,7 @@ from typing import Final
 
 import numpy as np
 
+from tilemesh.kernels import compile_kernel
 from tilemesh.model.codec import contexts, regions
 from tilemesh.model.codec.contexts import CELL_CHANGED, PADDED_CELLS, SITE_CHANGED, VALUE_COLUMNS
 from tilemesh.model.codec.range_coder import code_bits, code_decision, select_contexts
@@ -31,7 +32,7 @@ from tilemesh.model.field.site_codes import (
     QUANTIZER_STEPS,
     SiteCodes,
 )
-from tilemesh.model.kernel import Record, Records, as_int, compile_kernel
+from tilemesh.model.kernel import Record, Records, as_int
 from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED, CELL_UNKNOWN, TILE_CELLS
 
 _CELL_ROW, _SITE_LAYER, _SITE_ROW, _CELL, _SITE, _DETAIL, _FIRST_VALUE = range(7)

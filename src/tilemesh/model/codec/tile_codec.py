@@ -10,6 +10,7 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
+from tilemesh.kernels import compile_kernel
 from tilemesh.model.codec.contexts import (
     CONTENT_DTYPE,
     HISTORY_DTYPE,
@@ -28,7 +29,7 @@ from tilemesh.model.field.site_codes import (
     gather_rows,
     scatter_rows,
 )
-from tilemesh.model.kernel import Bytes, ChargeOperations, Record, Records, compile_kernel
+from tilemesh.model.kernel import Bytes, ChargeOperations, Record, Records
 from tilemesh.protocol.geometry import CELL_UNKNOWN
 from tilemesh.protocol.messages import MAX_PAYLOAD_BYTES, Quality
 

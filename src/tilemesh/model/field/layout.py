@@ -10,7 +10,7 @@ from typing import Final
 
 import numpy as np
 
-from tilemesh.model.kernel import compile_kernel
+from tilemesh.kernels import compile_kernel
 from tilemesh.protocol.geometry import TILE_CELLS
 
 CELL_COUNT: Final = TILE_CELLS[0] * TILE_CELLS[1] * TILE_CELLS[2]

@@ -7,6 +7,7 @@ from typing import Final
 
 import numpy as np
 
+from tilemesh.kernels import compile_kernel
 from tilemesh.model.field.layout import (
     BIT_COUNTS,
     MAX_DISTANCE,
@@ -37,7 +38,7 @@ from tilemesh.model.field.tile_state import (
     select_victim,
 )
 from tilemesh.model.field.views import TileView
-from tilemesh.model.kernel import Bytes, Codes, Integers, Shorts, as_int, compile_kernel
+from tilemesh.model.kernel import Bytes, Codes, Integers, Shorts, as_int
 from tilemesh.model.merge_rules import Entries, MergeRule
 from tilemesh.protocol.geometry import CELL_FREE
 

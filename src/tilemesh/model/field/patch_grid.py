@@ -9,6 +9,7 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
+from tilemesh.kernels import compile_kernel
 from tilemesh.model.field.layout import (
     AXIS_DOWN,
     AXIS_UP,
@@ -37,7 +38,7 @@ from tilemesh.model.field.site_codes import (
     MASK,
     QUANTIZER_STEPS,
 )
-from tilemesh.model.kernel import Bytes, Codes, Shorts, as_int, compile_kernel
+from tilemesh.model.kernel import Bytes, Codes, Shorts, as_int
 
 _MAX_LAYER_DISTANCE: Final = 176
 """A patch may belong to any layer whose origin is within this distance."""

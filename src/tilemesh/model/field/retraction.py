@@ -9,6 +9,7 @@ from typing import Final
 
 import numpy as np
 
+from tilemesh.kernels import compile_kernel
 from tilemesh.model.field.layout import (
     AXIS_DOWN,
     AXIS_UP,
@@ -40,7 +41,7 @@ from tilemesh.model.field.tile_state import (
     probe_slot,
 )
 from tilemesh.model.field.views import TileView
-from tilemesh.model.kernel import Bytes, Codes, Integers, Shorts, as_int, compile_kernel
+from tilemesh.model.kernel import Bytes, Codes, Integers, Shorts, as_int
 from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED, CELL_UNKNOWN
 
 FIRST_CELL_KEY: Final = SITE_COUNT * PATCH_COUNT

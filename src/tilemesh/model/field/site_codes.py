@@ -9,8 +9,9 @@ from typing import Final
 
 import numpy as np
 
+from tilemesh.kernels import compile_kernel
 from tilemesh.model.field.layout import CELL_COUNT, ROW_COUNT, SITE_COUNT
-from tilemesh.model.kernel import Bytes, Codes, Integers, as_int, compile_kernel
+from tilemesh.model.kernel import Bytes, Codes, Integers, as_int
 
 MASK: Final = 0
 """Column: bit `patch` is set for each observed patch."""

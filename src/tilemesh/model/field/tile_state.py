@@ -13,11 +13,12 @@ from typing import Final
 
 import numpy as np
 
+from tilemesh.kernels import compile_kernel
 from tilemesh.model.appearance import hash_table
 from tilemesh.model.errors import MalformedDataError
 from tilemesh.model.field.layout import CELL_COUNT, MAX_DISTANCE, MAX_SITES, PATCH_COUNT, SITE_COUNT
 from tilemesh.model.field.patch_grid import sum_weights
-from tilemesh.model.kernel import Bytes, Records, Shorts, compile_kernel
+from tilemesh.model.kernel import Bytes, Records, Shorts
 
 FORMAT_VERSION: Final = 1
 SLOT_COUNT: Final = MAX_SITES

@@ -9,6 +9,7 @@ from typing import Final
 
 import numpy as np
 
+from tilemesh.kernels import compile_kernel
 from tilemesh.model.field import patch_grid
 from tilemesh.model.field.layout import (
     BIT_COUNTS,
@@ -31,7 +32,7 @@ from tilemesh.model.field.site_codes import (
     MASK,
     dequantize_patch,
 )
-from tilemesh.model.kernel import Bytes, Codes, Records, Shorts, as_int, compile_kernel
+from tilemesh.model.kernel import Bytes, Codes, Records, Shorts, as_int
 from tilemesh.protocol.geometry import CELL_OCCUPIED
 
 _CONFIDENCE_THRESHOLDS: Final = (3, 12)

@@ -5,6 +5,7 @@ from typing import Final
 
 import numpy as np
 
+from tilemesh.kernels import compile_kernel
 from tilemesh.model.appearance.blocks import NO_APPEARANCE, Appearance
 from tilemesh.model.field import patch_grid
 from tilemesh.model.field.layout import (
@@ -32,7 +33,7 @@ from tilemesh.model.field.site_codes import (
     dequantize_patch,
 )
 from tilemesh.model.field.tile_state import FINE_KEY_OFFSET, SLOT_COUNT, TileState, compute_digest
-from tilemesh.model.kernel import Bytes, Codes, Shorts, as_int, compile_kernel
+from tilemesh.model.kernel import Bytes, Codes, Shorts, as_int
 from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED, CELL_UNKNOWN, TILE_CELLS
 from tilemesh.protocol.messages import Quality
 

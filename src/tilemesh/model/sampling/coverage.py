@@ -11,6 +11,7 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
+from tilemesh.kernels import compile_kernel
 from tilemesh.model.field.layout import (
     AXIS_DOWN,
     AXIS_UP,
@@ -28,7 +29,7 @@ from tilemesh.model.field.layout import (
     get_adjacent_patch,
     get_direction_sign,
 )
-from tilemesh.model.kernel import Bytes, Record, Records, Shorts, as_int, compile_kernel
+from tilemesh.model.kernel import Bytes, Record, Records, Shorts, as_int
 from tilemesh.model.sampling.mapped_tile import ABSENT, UNKNOWN_DISTANCE, scatter_patches
 from tilemesh.model.sampling.ray_votes import RETRACTION_SCORE
 

@@ -4,7 +4,8 @@ from typing import Final
 
 import numpy as np
 
-from tilemesh.model.kernel import Floats, compile_kernel
+from tilemesh.kernels import compile_kernel
+from tilemesh.model.kernel import Floats
 
 _MIN_TOLERANCE: Final = 0.06
 _TOLERANCE_PIXELS: Final = 2

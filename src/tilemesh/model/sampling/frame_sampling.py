@@ -9,6 +9,7 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
+from tilemesh.kernels import compile_kernel
 from tilemesh.model.field.layout import (
     CELL_COUNT,
     CELL_UNITS,
@@ -20,7 +21,7 @@ from tilemesh.model.field.layout import (
     get_cell_index,
     get_direction_sign,
 )
-from tilemesh.model.kernel import Bytes, Floats, Integers, Record, Records, as_int, compile_kernel
+from tilemesh.model.kernel import Bytes, Floats, Integers, Record, Records, as_int
 from tilemesh.model.sampling.depth_filter import filter_depth
 from tilemesh.protocol.geometry import TILE_CELLS
 

@@ -5,6 +5,7 @@ from typing import Final
 
 import numpy as np
 
+from tilemesh.kernels import compile_kernel
 from tilemesh.model.field.layout import (
     AXIS_DOWN,
     AXIS_UP,
@@ -20,7 +21,7 @@ from tilemesh.model.field.layout import (
     clamp,
 )
 from tilemesh.model.field.site_codes import DISTANCE_STEPS, MASK, dequantize_patch
-from tilemesh.model.kernel import Bytes, Codes, Records, Shorts, as_int, compile_kernel
+from tilemesh.model.kernel import Bytes, Codes, Records, Shorts, as_int
 
 PATCH_DTYPE: Final = np.dtype(
     [("key", np.uint16), ("distance", np.int16), ("miss_score", np.int8), ("drop_score", np.int8)]

@@ -17,6 +17,7 @@ from typing import Final
 
 import numpy as np
 
+from tilemesh.kernels import compile_kernel
 from tilemesh.model.field.layout import (
     CELL_COUNT,
     CELL_POSITIONS,
@@ -29,7 +30,7 @@ from tilemesh.model.field.layout import (
     SURFACE_BIAS,
     get_direction_sign,
 )
-from tilemesh.model.kernel import Floats, Records, Shorts, as_int, compile_kernel
+from tilemesh.model.kernel import Floats, Records, Shorts, as_int
 from tilemesh.model.sampling.frame_sampling import (
     DIRECTION_BITS,
     MAX_DEPTH_CODE,

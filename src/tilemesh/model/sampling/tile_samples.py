@@ -6,6 +6,7 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
+from tilemesh.kernels import compile_kernel
 from tilemesh.model.field.layout import (
     CELL_COUNT,
     MAX_WEIGHT,
@@ -13,7 +14,7 @@ from tilemesh.model.field.layout import (
     SITE_COUNT,
     divide_rounded,
 )
-from tilemesh.model.kernel import Bytes, Record, Records, Shorts, as_int, compile_kernel
+from tilemesh.model.kernel import Bytes, Record, Records, Shorts, as_int
 from tilemesh.model.sampling.frame_sampling import SAMPLE_DTYPE
 from tilemesh.model.sampling.mapped_tile import NO_PATCHES
 

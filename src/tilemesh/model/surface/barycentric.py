@@ -3,7 +3,8 @@
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from tilemesh.model.kernel import Floats, compile_kernel
+from tilemesh.kernels import compile_kernel
+from tilemesh.model.kernel import Floats
 
 
 def compute_corner_weights(

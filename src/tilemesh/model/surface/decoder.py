@@ -9,6 +9,7 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
+from tilemesh.kernels import compile_kernel
 from tilemesh.model.field.layout import (
     AXIS_DOWN,
     AXIS_UP,
@@ -25,7 +26,7 @@ from tilemesh.model.field.layout import (
     get_direction_sign,
 )
 from tilemesh.model.field.site_codes import COLOR, COLOR_STEPS, DETAIL, MASK, dequantize_patch
-from tilemesh.model.kernel import Bytes, Codes, Floats, Integers, as_int, compile_kernel
+from tilemesh.model.kernel import Bytes, Codes, Floats, Integers, as_int
 from tilemesh.protocol.geometry import CELL_FREE, TILE_CELLS
 from tilemesh.protocol.messages import Quality
 

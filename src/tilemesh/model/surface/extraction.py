@@ -10,11 +10,12 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
+from tilemesh.kernels import compile_kernel
 from tilemesh.model.appearance.texture import RGB_FROM_YCOCG, Texture, create_texture
 from tilemesh.model.field.layout import CELL_COUNT, DIRECTION_COUNT, PATCH_COUNT, get_direction_sign
 from tilemesh.model.field.site_codes import BLANK_CODES
 from tilemesh.model.field.views import TileView
-from tilemesh.model.kernel import Bytes, Floats, Integers, as_int, compile_kernel
+from tilemesh.model.kernel import Bytes, Floats, Integers, as_int
 from tilemesh.model.surface import decoder
 from tilemesh.model.surface.barycentric import compute_corner_weights
 from tilemesh.model.surface.decoder import COLORS, OFFSET, SLOPE_U, SLOPE_V, TRIMS, Patches

@@ -9,6 +9,7 @@ from typing import Final
 
 import numpy as np
 
+from tilemesh.kernels import compile_kernel
 from tilemesh.model.appearance.layout import (
     ENTRY_COUNT,
     ENTRY_LEVELS,
@@ -31,7 +32,7 @@ from tilemesh.model.appearance.network import (
     select_layer,
 )
 from tilemesh.model.appearance.training import build_targets, train_blocks
-from tilemesh.model.kernel import Records, Shorts, compile_kernel
+from tilemesh.model.kernel import Records, Shorts
 from tilemesh.training.adam import Adam
 
 _BATCH_BLOCKS: Final = 300

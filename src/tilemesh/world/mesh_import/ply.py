@@ -4,9 +4,9 @@ import re
 from typing import Final
 
 import numpy as np
-from numba import njit
 from numpy.typing import NDArray
 
+from tilemesh.kernels import compile_kernel
 from tilemesh.world.arrays import IndexArray
 from tilemesh.world.mesh_import.text import convert_to_utf8, replace_decimal_commas
 
@@ -67,7 +67,7 @@ def _get_type_size(name: str) -> int:
     return _TYPE_BYTES[name.removeprefix("u")] if name else 0
 
 
-@njit(cache=True)
+@compile_kernel
 def _locate_values(
     body: NDArray[np.uint8], row_count: int, sizes: IndexArray, is_big_endian: bool
 ) -> tuple[IndexArray, IndexArray, int]:

@@ -3,8 +3,7 @@
 import math
 from typing import Final
 
-from numba import njit
-
+from tilemesh.kernels import compile_kernel
 from tilemesh.protocol.geometry import Vector
 from tilemesh.world.triangle_tree import Float32Array, TriangleTree
 from tilemesh.world.triangles import find_closest_point, interpolate_corners
@@ -24,7 +23,7 @@ def find_contact(tree: TriangleTree, start: Vector, end: Vector, radius_m: float
     return _find_contact(tree.select_triangles(low, high), start, end, float(radius_m))
 
 
-@njit(cache=True)
+@compile_kernel
 def _find_contact(triangles: Float32Array, start: Vector, end: Vector, radius_m: float) -> float:
     """The distance to a triangle is convex along a line, so Newton's method never overshoots."""
     backward, first_fraction = subtract(start, end), math.inf

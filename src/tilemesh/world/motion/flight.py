@@ -12,9 +12,9 @@ from collections.abc import Mapping, Sequence
 from typing import Final, NamedTuple
 
 import numpy as np
-from numba import njit
 from numpy.typing import NDArray
 
+from tilemesh.kernels import compile_kernel
 from tilemesh.protocol.geometry import Vector
 from tilemesh.protocol.hardware import FlightPhase
 from tilemesh.protocol.mission import Role
@@ -159,7 +159,7 @@ class FlightPlan:
         )
 
 
-@njit(cache=True)
+@compile_kernel
 def interpolate_positions(
     keyframes: FloatArray,
     first_rows: NDArray[np.int64],

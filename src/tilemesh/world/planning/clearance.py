@@ -4,9 +4,9 @@ import math
 from typing import Final
 
 import numpy as np
-from numba import njit
 from numpy.typing import NDArray
 
+from tilemesh.kernels import compile_kernel
 from tilemesh.protocol.geometry import Vector
 from tilemesh.world.arrays import FloatArray
 from tilemesh.world.triangles import find_closest_point
@@ -20,12 +20,12 @@ _ROUNDING_LEVELS: Final = 1e-9
 _MAX_ADVANCE_STEPS: Final = 24
 
 
-@njit(cache=True)
+@compile_kernel
 def _get_corners(triangle: FloatArray) -> tuple[Vector, Vector, Vector]:
     return get_row(triangle, 0), get_row(triangle, 1), get_row(triangle, 2)
 
 
-@njit(cache=True)
+@compile_kernel
 def _compute_normal(a: Vector, b: Vector, c: Vector) -> Vector:
     """Return the unit normal, or a zero vector for a degenerate triangle."""
     x, y, z = cross(subtract(b, a), subtract(c, a))
@@ -33,7 +33,7 @@ def _compute_normal(a: Vector, b: Vector, c: Vector) -> Vector:
     return (x / length, y / length, z / length) if length > 1e-12 else (0.0, 0.0, 0.0)
 
 
-@njit(cache=True)
+@compile_kernel
 def rasterize_clearance(triangles: FloatArray, truncation: float, grid: NDArray[np.uint8]) -> None:
     """Lower each voxel of `grid` to its distance from `triangles`.
 
@@ -62,7 +62,7 @@ def rasterize_clearance(triangles: FloatArray, truncation: float, grid: NDArray[
                             grid[x, y, z] = int(level)
 
 
-@njit(cache=True)
+@compile_kernel
 def measure_clearance(triangles: FloatArray, position: FloatArray) -> float:
     """Return the distance from `position` to the nearest of `triangles`."""
     point = (position[0], position[1], position[2])

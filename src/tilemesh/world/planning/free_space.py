@@ -11,11 +11,11 @@ import math
 from typing import Final
 
 import numpy as np
-from numba import njit
 from numpy.typing import NDArray
 from scipy import ndimage
 
 from tilemesh.exploration.voxel_search import AXIS_STEP_COST
+from tilemesh.kernels import compile_kernel
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.world.arrays import FloatArray, IndexArray
 from tilemesh.world.building import Building
@@ -176,7 +176,7 @@ def _choose_voxel_size(volume_m3: float, generated: bool) -> float:
     return float(max(voxel_m, (volume_m3 / _MAX_VOXEL_COUNT) ** (1 / 3)))
 
 
-@njit(cache=True)
+@compile_kernel
 def _sample_blocks(
     clearances: NDArray[np.uint8], mask: NDArray[np.bool_], block_size: int
 ) -> IndexArray:

@@ -1,8 +1,8 @@
 """Short open tours through all points of a distance matrix."""
 
 import numpy as np
-from numba import njit
 
+from tilemesh.kernels import compile_kernel
 from tilemesh.world.arrays import FloatArray, IndexArray
 
 
@@ -28,13 +28,13 @@ def _build_nearest_neighbour_tour(distances: FloatArray) -> IndexArray:
     return np.array(tour)
 
 
-@njit(cache=True)
+@compile_kernel
 def _reverse_range(tour: IndexArray, first: int, last: int) -> None:
     for offset in range((last - first + 1) // 2):
         tour[first + offset], tour[last - offset] = tour[last - offset], tour[first + offset]
 
 
-@njit(cache=True)
+@compile_kernel
 def _reverse_sections(distances: FloatArray, tour: IndexArray) -> bool:
     """Make one pass of 2-opt, and return whether it shortened `tour`."""
     improved = False
@@ -47,7 +47,7 @@ def _reverse_sections(distances: FloatArray, tour: IndexArray) -> bool:
     return improved
 
 
-@njit(cache=True)
+@compile_kernel
 def _move_sections(distances: FloatArray, tour: IndexArray) -> bool:
     """Make one pass of Or-opt on sections of up to 3 points, which it reinserts reversed."""
     improved = False

@@ -3,14 +3,14 @@
 import math
 
 import numpy as np
-from numba import njit
 from numpy.typing import NDArray
 
 from tilemesh.exploration.voxel_search import AXIS_STEP_COST
+from tilemesh.kernels import compile_kernel
 from tilemesh.world.arrays import FloatArray, IndexArray
 
 
-@njit(cache=True)
+@compile_kernel
 def find_bridges(
     costs: NDArray[np.int32], owners: NDArray[np.int32], axis_offsets: IndexArray
 ) -> IndexArray:
@@ -37,7 +37,7 @@ def find_bridges(
     return rows
 
 
-@njit(cache=True)
+@compile_kernel
 def is_segment_clear(
     clearances: NDArray[np.uint8], level: float, radius: float, start: FloatArray, end: FloatArray
 ) -> bool:
@@ -63,7 +63,7 @@ def is_segment_clear(
     return True
 
 
-@njit(cache=True)
+@compile_kernel
 def select_corners(
     clearances: NDArray[np.uint8], level: float, radius: float, path: FloatArray
 ) -> IndexArray:

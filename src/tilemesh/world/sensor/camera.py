@@ -3,10 +3,10 @@
 import math
 
 import numpy as np
-from numba import njit
 from numpy.typing import ArrayLike, NDArray
 from scipy.spatial.transform import Rotation
 
+from tilemesh.kernels import compile_kernel
 from tilemesh.protocol.hardware import SensorFrame
 from tilemesh.scenario.schema import SensorSection
 from tilemesh.world.arrays import FloatArray, IndexArray
@@ -140,7 +140,7 @@ class Sensor:
         depth[is_outlier] = range_shares / self._min_inverse_depth[is_outlier]
 
 
-@njit(cache=True)
+@compile_kernel
 def _list_hits(
     hits: NDArray[np.int32],
     depth: NDArray[np.float32],

@@ -10,9 +10,9 @@ import math
 from typing import Final
 
 import numpy as np
-from numba import njit
 from numpy.typing import NDArray
 
+from tilemesh.kernels import compile_kernel
 from tilemesh.protocol.geometry import Vector
 from tilemesh.world.arrays import FloatArray
 from tilemesh.world.triangle_tree import GROUP_LEAVES, LEAF_TRIANGLES, Float32Array, TriangleTree
@@ -47,7 +47,7 @@ class Rasterizer(TriangleTree):
         )
 
 
-@njit(cache=True)
+@compile_kernel
 def _rasterize(
     triangles: Float32Array,
     leaf_boxes: Float32Array,
@@ -89,7 +89,7 @@ def _rasterize(
     return hits
 
 
-@njit(cache=True, inline="always")
+@compile_kernel(inline=True)
 def _is_box_visible(
     boxes: Float32Array, index: int, position: FloatArray, normals: FloatArray, range_m: float
 ) -> bool:
@@ -107,7 +107,7 @@ def _is_box_visible(
     return is_visible
 
 
-@njit(cache=True, inline="always")
+@compile_kernel(inline=True)
 def _is_triangle_visible(
     a: Vector, b: Vector, c: Vector, width: int, height: int, range_m: float
 ) -> bool:
@@ -121,7 +121,7 @@ def _is_triangle_visible(
     )
 
 
-@njit(cache=True, inline="always")
+@compile_kernel(inline=True)
 def _project_corner(
     triangles: Float32Array, index: int, corner: int, position: FloatArray, projection: FloatArray
 ) -> Vector:
@@ -135,7 +135,7 @@ def _project_corner(
     )
 
 
-@njit(cache=True, inline="always", error_model="numpy")
+@compile_kernel(inline=True)
 def _clip_span(edge: Vector, row: int, first: float, last: float) -> tuple[float, float]:
     """Restrict the columns to those where edge . (column, row, 1) >= 0."""
     offset = edge[1] * row + edge[2]
@@ -146,7 +146,7 @@ def _clip_span(edge: Vector, row: int, first: float, last: float) -> tuple[float
     return first, last if offset >= 0 else -1.0
 
 
-@njit(cache=True, error_model="numpy")
+@compile_kernel
 def _draw_triangle(
     a: Vector,
     b: Vector,

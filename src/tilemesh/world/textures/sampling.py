@@ -4,9 +4,9 @@ import math
 from typing import Final
 
 import numpy as np
-from numba import njit
 from numpy.typing import ArrayLike, NDArray
 
+from tilemesh.kernels import compile_kernel
 from tilemesh.model.surface.barycentric import compute_corner_weights
 from tilemesh.world.arrays import IndexArray
 from tilemesh.world.building import Building
@@ -29,7 +29,7 @@ def sample_true_colors(
     return colors
 
 
-@njit(cache=True, fastmath=True, error_model="numpy")
+@compile_kernel(fastmath=True)
 def sample_texture(
     texture: Texture, face_indices: NDArray[np.int32], weights: NDArray[np.float32]
 ) -> Pixels:
@@ -51,7 +51,7 @@ def sample_texture(
     return colors
 
 
-@njit(cache=True, fastmath=True, error_model="numpy")
+@compile_kernel(fastmath=True)
 def _blend_decals(decals: Decals, points: NDArray[np.float32], colors: Pixels) -> None:
     (texels, layouts), image_indices, transforms, cells, cell_m = decals
     local = np.empty(3)
@@ -74,7 +74,7 @@ def _blend_decals(decals: Decals, points: NDArray[np.float32], colors: Pixels) -
                 colors[index, channel] = int(value + 0.5)
 
 
-@njit(cache=True, inline="always")
+@compile_kernel(inline=True)
 def _sample_image(
     texels: Pixels, layouts: IndexArray, image: int, u: float, v: float
 ) -> tuple[np.uint8, np.uint8, np.uint8, np.uint8]:
@@ -95,7 +95,7 @@ def _sample_image(
     return mix_channel(0), mix_channel(1), mix_channel(2), mix_channel(3)
 
 
-@njit(cache=True, inline="always")
+@compile_kernel(inline=True)
 def _find_texels(coordinate: float, size: int) -> tuple[int, int, int]:
     """Return the texels on both sides of `coordinate`, and the second's weight out of 256."""
     position = int((coordinate - math.floor(coordinate)) * 256 * size) + 128

@@ -1,0 +1,5 @@
+"""Compiles numeric kernels with Numba. Every other package may import this one."""
+
+from tilemesh.kernels.compiler import compile_kernel
+
+__all__ = ["compile_kernel"]
