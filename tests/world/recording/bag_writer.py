@@ -84,16 +84,20 @@ class BagWriter:
     def remove_topic(self, topic):
         self.messages = [entry for entry in self.messages if entry[1] != topic]
 
-    def write_bag(self, directory, name="recording", selection=slice(None)):
+    def write_bag(self, directory, name="recording", selection=slice(None), compression=None):
         """Return the path of the ROS 1 file or the ROS 2 directory."""
         if self.is_ros1:
             path = directory / f"{name}.bag"
             writer = rosbag1.Writer(path)
-            writer.set_compression(rosbag1.Writer.CompressionFormat.LZ4)
+            if compression != "NONE":
+                writer.set_compression(rosbag1.Writer.CompressionFormat[compression or "LZ4"])
         else:
             path = directory / name
             plugin = rosbag2.StoragePlugin["MCAP" if self.suffix == ".mcap" else "SQLITE3"]
             writer = rosbag2.Writer(path, version=9, storage_plugin=plugin)
+            if compression:
+                mode = rosbag2.CompressionMode[compression]
+                writer.set_compression(mode, rosbag2.CompressionFormat.ZSTD)
         serialize = self.store.serialize_ros1 if self.is_ros1 else self.store.serialize_cdr
         connections = {}
         with writer:

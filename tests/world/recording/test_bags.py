@@ -142,15 +142,6 @@ def test_missing_topic_is_named(tmp_path, topic, message):
         open_bag(writer, tmp_path)
 
 
-@pytest.mark.parametrize("suffix", [".bag", ".db3", ".mcap"])
-def test_truncated_bag_is_refused(tmp_path, suffix):
-    BagWriter(suffix).add_robot(LAP).write_bag(tmp_path)
-    path = next(tmp_path.rglob(f"*{suffix}"))
-    path.write_bytes(path.read_bytes()[:200_000])
-    with pytest.raises(ScenarioError, match="cannot read the bag"):
-        open_world({"path": str(path)})
-
-
 def test_swarm_maps_a_bag_and_a_directory_together(tmp_path):
     building = write_tum(tmp_path / "tum", LAP.select_frames(slice(20)))
     bag_path = BagWriter(".db3").add_robot(LAP.select_frames(slice(20, None))).write_bag(tmp_path)

@@ -29,12 +29,17 @@ MIN_FRAME_COUNT: Final = 5
 def load_recordings(scenario: Scenario) -> tuple[RecordedFrames, Building]:
     """Return the tracked frames, with z up, and their points as a building without faces."""
     section = scenario.building
-    sources = [source for path in section.paths for source in _open_sources(Path(path), section)]
+    notes: list[str] = []
+    warnings: list[str] = []
+    sources = [
+        source
+        for path in section.paths
+        for source in _open_sources(Path(path), section, notes, warnings)
+    ]
     if sum(len(source.times_s) for source in sources) > MAX_FRAME_COUNT:
         raise ScenarioError(f"building.path exceeds the limit of {MAX_FRAME_COUNT:,} depth images")
     parts = read_frames(sources, scenario.sensor).split_sources()
     frames = concatenate_frames([_verify_frames(part, section) for part in parts])
-    notes, warnings = [], []
     for source in sources:
         prefix = f"{source.name}: " if len(sources) > 1 else ""
         notes += [prefix + note for note in source.notes]
@@ -51,23 +56,29 @@ def load_recordings(scenario: Scenario) -> tuple[RecordedFrames, Building]:
     return frames, replace(building, notes=tuple(notes), warnings=tuple(warnings))
 
 
-def _open_sources(path: Path, section: BuildingSection) -> Sequence[FrameSource]:
+def _open_sources(
+    path: Path, section: BuildingSection, notes: list[str], warnings: list[str]
+) -> Sequence[FrameSource]:
     if any((path / name).exists() for name in INDEX_NAMES):
         return [TumSource(path, section)]
-    files = sorted(path.glob("[!.]*")) if path.is_dir() else [path]
-    parts = [file for file in files if file.suffix in BAG_SUFFIXES]
-    if (path / "metadata.yaml").exists():
-        parts = [path]
-    if not parts:
-        raise ScenarioError(
-            f"building.path: {path} is neither a TUM directory with {', '.join(INDEX_NAMES)}, nor "
-            f"a ROS bag ({', '.join(BAG_SUFFIXES)}) or the directory of one"
-        )
     # Imported here, since no other kind of building needs rosbags.
     from tilemesh.world.recording.ros.bag import Bag
+    from tilemesh.world.recording.ros.parts import find_parts
     from tilemesh.world.recording.ros.source import open_bag_sources
 
-    return open_bag_sources(Bag(path, parts), section)
+    bag_warnings: list[str] = []
+    if not (files := find_parts(path, notes, bag_warnings)):
+        problem = (
+            f"building.path: {path} is neither a TUM directory with {', '.join(INDEX_NAMES)}, nor "
+            f"a ROS bag ({', '.join(BAG_SUFFIXES)}) or the directory of one."
+        )
+        raise ScenarioError(" ".join([problem, *bag_warnings]))
+    bag = Bag(path, files, bag_warnings)
+    warnings += bag_warnings
+    try:
+        return open_bag_sources(bag, section)
+    except ScenarioError as error:  # What is missing may have been in a damaged part.
+        raise ScenarioError("\n".join([str(error), *bag_warnings])) from error
 
 
 def _verify_frames(frames: RecordedFrames, section: BuildingSection) -> RecordedFrames:

@@ -1,32 +1,49 @@
-"""Opens bags through `rosbags`, and selects their topics."""
+"""Reads the messages of a bag's files in order, and selects its topics."""
 
+from collections import Counter
 from collections.abc import Collection, Iterator, Sequence
-from contextlib import contextmanager
+from functools import cache
 from itertools import pairwise
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
-from rosbags.highlevel import AnyReader
-from rosbags.typesys import Stores, get_typestore
+from rosbags.typesys import Stores, get_types_from_msg, get_typestore
+from rosbags.typesys.store import Typestore
 
 from tilemesh.scenario.errors import ScenarioError
+from tilemesh.world.recording.ros.storage import Record, StorageFile
+
+
+class _Part(NamedTuple):
+    file: StorageFile
+    start_ns: int
+    end_ns: int
+    first_records: dict[str, Record]
+    """By topic."""
 
 
 class Bag:
     """One bag, which may be split into several files."""
 
-    def __init__(self, path: Path, parts: Sequence[Path]) -> None:
+    def __init__(self, path: Path, files: Sequence[Path], warnings: list[str]) -> None:
         self.path = path
-        self._parts = parts
-        with self._open_reader() as reader:
-            self._topics = {name: info for name, info in reader.topics.items() if info.msgcount}
-            self._spans = [
-                (part.start_time, part.end_time, {*part.topics}) for part in reader.readers
-            ]
+        self._message_counts: Counter[str] = Counter()
+        parts = [self._scan_file(file, warnings) for file in files]
+        self._parts = sorted(filter(None, parts), key=lambda part: part.start_ns)
+        if not self._parts:
+            raise ScenarioError(
+                " ".join([f"building.path: cannot read the bag {path}: no messages.", *warnings])
+            )
+        self._topics = {
+            topic: part.first_records[topic]
+            for topic in sorted(self._message_counts)
+            for part in reversed(self._parts)
+            if topic in part.first_records
+        }
 
     def check_parts_are_consecutive(self, topic: str) -> None:
         """Refuse simultaneous recordings of `topic`, whose frames and poses would interleave."""
-        spans = sorted((start, end) for start, end, topics in self._spans if topic in topics)
+        spans = [(start, end) for _, start, end, topics in self._parts if topic in topics]
         if any(
             next_start < (start + end) // 2 for (start, end), (next_start, _) in pairwise(spans)
         ):
@@ -39,24 +56,26 @@ class Bag:
         """Return the topics that have messages of one of `type_names`, such as `Image`."""
         return [
             name
-            for name, info in self._topics.items()
-            if str(info.msgtype).rpartition("/")[2] in type_names
+            for name, (channel, _, _) in self._topics.items()
+            if channel.type_name.rpartition("/")[2] in type_names
+            and channel.encoding in ("ros1", "cdr")
+            and channel.type_name in _get_typestore(channel.encoding).types
         ]
 
     def count_messages(self, topics: Collection[str]) -> int:
-        return sum(self._topics[topic].msgcount for topic in topics)
+        return sum(self._message_counts[topic] for topic in topics)
 
     def read_first_messages(self, *type_names: str) -> dict[str, Any]:
-        with self._open_reader() as reader:
-            return {
-                topic: next(_deserialize_messages(reader, [topic]))[2]
-                for topic in self.list_topics(*type_names)
-            }
+        topics = self.list_topics(*type_names)
+        return {topic: self._deserialize_record(self._topics[topic]) for topic in topics}
 
     def read_messages(self, topics: Collection[str]) -> Iterator[tuple[str, float, Any]]:
         """Yield each message with its topic and its log time in seconds."""
-        with self._open_reader() as reader:
-            yield from _deserialize_messages(reader, topics)
+        for part in self._parts:
+            if not part.first_records.keys().isdisjoint(topics):
+                for record in part.file.read_records():
+                    if (topic := record.channel.topic) in topics:
+                        yield topic, record.log_time_ns / 1e9, self._deserialize_record(record)
 
     def select_topic(
         self, candidates: Collection[str], key: str, requested: str | None, sibling: str = ""
@@ -83,17 +102,38 @@ class Bag:
             f"{self.path} {problem}; set building.{key} to one of: {', '.join(candidates)}"
         )
 
-    @contextmanager
-    def _open_reader(self) -> Iterator[AnyReader]:
+    def _scan_file(self, path: Path, warnings: list[str]) -> _Part | None:
+        """Return None for a file without messages."""
+        first_records: dict[str, Record] = {}
+        start_ns, end_ns, message_count = 2**64, 0, 0
         try:
-            # Before ROS 2 Iron, SQLite bags store no message definitions.
-            typestore = get_typestore(Stores.ROS2_HUMBLE)
-            with AnyReader(self._parts, default_typestore=typestore) as reader:
-                yield reader
-        except Exception as error:  # Each storage and compression library has its own error types.
+            file = StorageFile(path)
+            for record in file.read_records():
+                if (topic := record.channel.topic) not in first_records:
+                    first_records[topic] = record._replace(data=bytes(record.data))
+                self._message_counts[topic] += 1
+                message_count += 1
+                start_ns = min(start_ns, record.log_time_ns)
+                end_ns = max(end_ns, record.log_time_ns)
+        except OSError as error:
+            raise ScenarioError(f"building.path: cannot read the bag {path}: {error}") from error
+        if file.damage:
+            warnings.append(
+                f"{path.name} is cut short or damaged ({file.damage}). Its {message_count:,} "
+                f"intact messages are used, which span {max(0, end_ns - start_ns) / 1e9:.1f} s."
+            )
+        return _Part(file, start_ns, end_ns, first_records) if message_count else None
+
+    def _deserialize_record(self, record: Record) -> Any:
+        topic, type_name, encoding = record.channel
+        try:
+            store = _get_typestore(encoding)
+            deserialize = store.deserialize_ros1 if encoding == "ros1" else store.deserialize_cdr
+            return deserialize(record.get_payload(), type_name)
+        except Exception as error:  # The generated deserializers have no common error type.
             raise ScenarioError(
-                f"building.path: cannot read the bag {self.path}: {error} If its recorder was "
-                "interrupted, run `rosbag reindex`, `ros2 bag reindex` or `mcap recover`."
+                f"building.path: cannot read the bag {self.path}: the message on {topic} at "
+                f"{record.log_time_ns / 1e9:.3f} s is no valid {type_name}: {error}"
             ) from error
 
 
@@ -114,9 +154,12 @@ def get_frame_id(message: Any) -> str:
     return str(message.header.frame_id).strip("/")
 
 
-def _deserialize_messages(
-    reader: AnyReader, topics: Collection[str]
-) -> Iterator[tuple[str, float, Any]]:
-    connections = [connection for connection in reader.connections if connection.topic in topics]
-    for connection, log_time_ns, data in reader.messages(connections):
-        yield connection.topic, log_time_ns / 1e9, reader.deserialize(data, connection.msgtype)
+@cache
+def _get_typestore(encoding: str) -> Typestore:
+    """Only standard types are read, whose layout is the same in every ROS distribution."""
+    if encoding == "cdr":
+        return get_typestore(Stores.ROS2_HUMBLE)
+    store = get_typestore(Stores.ROS1_NOETIC)
+    for name in "tf/msg/tfMessage", "tf2_msgs/msg/TFMessage":
+        store.register(get_types_from_msg("geometry_msgs/TransformStamped[] transforms", name))
+    return store
