@@ -18,7 +18,9 @@ def test_any_batch_of_real_messages_round_trips_and_its_mutations_are_contained(
     swarm.run_for(30)
     messages = [envelope.message for envelope in swarm.deliveries]
     assert len(set(map(type, messages))) >= 10
-    extreme = PositionReport(((2**32 - 1, 0, -(2**31), 2**31, -1), (0, 2**32 - 1, 2**31, -1, 0)))
+    extreme = PositionReport(
+        ((2**32 - 1, 0, -(2**31), 2**31, -1, 0), (0, 2**32 - 1, 2**31, -1, 0, 255))
+    )
     payloads = [encode_message(message) for message in messages + 20 * [extreme]]
     for _ in range(300):
         batch = generator.choices(payloads, k=generator.randint(1, MAX_BATCH_MESSAGE_COUNT))

@@ -16,12 +16,18 @@ def create_report(t, floor, x=0, **flags):
 
 
 def assess_at_100_s(
-    reports, shard_contact_s=(95,) * 3, held_tiles=range(12), outdated_tiles=(), names=(), **fields
+    reports,
+    shard_contact_s=(95,) * 3,
+    held_tiles=range(12),
+    outdated_tiles=(),
+    names=(),
+    written_s=(),
+    **fields,
 ):
     layout = MapLayout(GRID, (0, 3, 6), (1, 1, 1), TILE_SHARDS, 0, "", names, 18)
     views = {tile: StoredView(1, 0, tile, 1, 0, Quality.GEOMETRY, b"") for tile in held_tiles}
     status = SwarmStatus(99, shard_contact_s, outdated_tiles, reports, **fields)
-    return assess_tiles(layout, Snapshot(100, views, status))
+    return assess_tiles(layout, Snapshot(100, views, status, dict(written_s)))
 
 
 def test_states_distinguish_a_silent_shard_from_one_that_has_not_reported():
@@ -59,6 +65,18 @@ def test_tiles_nearest_to_a_silent_scout_are_cut_off_until_revisited(is_revisite
     reports = [create_report(95, floor, x=15) for floor in range(3)]
     trust = assess_at_100_s([*reports, create_report(30, 0, x=1, is_revisited=is_revisited)])
     assert (trust.cut_off_tiles, trust.cut_off_floors) == (expected, {})
+
+
+def test_tile_that_another_scout_has_written_since_a_loss_is_current():
+    reports = [*(create_report(95, floor, x=15) for floor in range(3)), create_report(30, 0, x=1)]
+    assert assess_at_100_s(reports, written_s={0: 60, 1: 40}).cut_off_tiles == {1: 30}
+
+
+def test_floor_stays_cut_off_after_its_silent_scouts_are_heard_on_another():
+    reports = [create_report(95, floor) for floor in range(2)]
+    trust = assess_at_100_s(reports, floor_contact_s={2: 68}, floor_silence_s={2: 68})
+    assert trust.cut_off_floors == {2: 68}
+    assert trust.states[8:] == [Freshness.STALE] * 4
 
 
 @pytest.mark.parametrize(

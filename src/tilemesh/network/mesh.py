@@ -32,6 +32,7 @@ _FIXED_BYTES: Final = 14_000
 _ROUTER_MAINTENANCE_INTERVAL_S: Final = 0.5
 _SCOUT_MAINTENANCE_INTERVAL_S: Final = 1.0
 _POSITION_BYTES: Final = 250
+_KEEP_ALIVE_BYTES: Final = beacons.POSITION_BYTES + 1
 _POSITION_EXPIRY_S: Final = 1.5 * KEEP_ALIVE_INTERVAL_S
 _PAUSE_TIMEOUT_S: Final = 8.0
 """A node whose timer is this late was paused: its sessions end, so buffered frames are void."""
@@ -53,6 +54,8 @@ class AttachedDrone(NamedTuple):
     node_id: int
     heard_s: float
     position: Vector
+    flight_code: int
+    """See `protocol.flight_report`."""
 
 
 class Relay(NamedTuple):
@@ -249,6 +252,9 @@ class Mesh:
             for peer, link in links.items()
         )
 
+    def is_relaying(self) -> bool:
+        return self._advertiser.is_relay
+
     def is_landed(self) -> bool:
         """Return whether this node has landed. Waiting for the launch does not count."""
         return self._advertiser.is_landed
@@ -426,10 +432,12 @@ class Mesh:
             self._unreachable_until[int.from_bytes(packet.payload)] = now + _UNREACHABLE_HOLD_S
         elif packet.kind is PacketKind.ROUTE_REQUEST:
             self._advertiser.repeat_routes(is_urgent=True)
-        elif packet.kind is PacketKind.POSITION and len(packet.payload) == beacons.POSITION_BYTES:
-            position = decode_position(packet.payload, self._plan.entrance)
+        elif packet.kind is PacketKind.POSITION and len(packet.payload) == _KEEP_ALIVE_BYTES:
+            position = decode_position(packet.payload[:-1], self._plan.entrance)
             if is_from_scout and packet.upstream == packet.source:
-                self._attached_drones[packet.source] = AttachedDrone(packet.source, now, position)
+                self._attached_drones[packet.source] = AttachedDrone(
+                    packet.source, now, position, packet.payload[-1]
+                )
         else:
             self._context.counters["malformed_frames"] += 1
 

@@ -67,8 +67,9 @@ class FeedStatus(Message, frozen=True, tag=19):
 class PositionReport(Message, frozen=True, tag=20):
     """The positions of a relay and of the drones that it has heard since its last report."""
 
-    positions: tuple[tuple[Unsigned, Unsigned, int, int, int], ...]
-    """Node id, seconds since the relay heard that node, and x, y, z in `POSITION_UNIT_M`."""
+    positions: tuple[tuple[Unsigned, Unsigned, int, int, int, Unsigned], ...]
+    """Node id, seconds since the relay heard that node, x, y, z in `POSITION_UNIT_M`, and the
+    code of its `FlightReport`."""
 
 
 class PoseState(IntEnum):

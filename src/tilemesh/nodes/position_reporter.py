@@ -3,16 +3,17 @@
 import math
 from typing import Final
 
+from tilemesh.network.mesh import AttachedDrone
 from tilemesh.network.packets import MAX_PRIORITY
 from tilemesh.nodes.feed_messages import POSITION_UNIT_M, PositionReport
 from tilemesh.nodes.mesh_node import NodeContext
-from tilemesh.protocol.geometry import Vector
+from tilemesh.protocol.flight_report import encode_flight_report
 from tilemesh.protocol.hardware import TrafficClass
 from tilemesh.protocol.mission import TABLET_ID, MissionPlan
 
 _TICK_S: Final = 1.0
 _MIN_REPORT_INTERVAL_S: Final = 5.0
-_BYTES_PER_DRONE: Final = 9
+_BYTES_PER_DRONE: Final = 10
 _RADIO_SHARE: Final = 0.03
 """The reports of all relays together take at most this share of the tablet's bit rate."""
 _TIMEOUT_MARGIN_S: Final = 8.0
@@ -49,23 +50,21 @@ class PositionReporter:
         has_regained_drones = bool(drones) and not self._had_drones
         if not (is_due or has_regained_drones) or not context.mesh.is_attached(now):
             return
-        entries = [self._encode_entry(context.node_id, 0, context.platform.get_position())]
-        entries += (
-            self._encode_entry(drone.node_id, now - drone.heard_s, drone.position)
-            for drone in drones
-            if drone.heard_s > self._reported_s
-        )
-        report = PositionReport(tuple(entries))
+        flight_code = encode_flight_report(context.platform.get_flight_state())
+        relay = AttachedDrone(context.node_id, now, context.platform.get_position(), flight_code)
+        updates = (drone for drone in (relay, *drones) if drone.heard_s > self._reported_s)
+        report = PositionReport(tuple(self._encode_entry(now, drone) for drone in updates))
         if context.send_message(
             now, TABLET_ID, report, TrafficClass.CONTROL, key="positions", priority=MAX_PRIORITY
         ):
             self._reported_s, self._had_drones = now, bool(drones)
 
     def _encode_entry(
-        self, node_id: int, age_s: float, position: Vector
-    ) -> tuple[int, int, int, int, int]:
+        self, now: float, drone: AttachedDrone
+    ) -> tuple[int, int, int, int, int, int]:
+        node_id, heard_s, position, flight_code = drone
         x, y, z = (round(coordinate / POSITION_UNIT_M) for coordinate in position)
         # Rounding must not move a drone to another floor.
         get_floor = self._context.plan.get_floor
         z += get_floor(position[2]) - get_floor(z * POSITION_UNIT_M)
-        return node_id, round(age_s), x, y, z
+        return node_id, round(now - heard_s), x, y, z, flight_code

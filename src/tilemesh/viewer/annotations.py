@@ -59,6 +59,8 @@ class PriorityRegion:
     minimum: tuple[float, float]
     maximum: tuple[float, float]
     tiles: list[int]
+    t: float = 0.0
+    """The mission time at which it was marked."""
 
 
 class AnnotationStore:

@@ -8,7 +8,7 @@ import math
 import sqlite3
 import threading
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 from tilemesh.evaluation.tablet_views import TABLET_NAME, check_model
@@ -25,6 +25,8 @@ class Snapshot:
     views: dict[int, StoredView]
     """The newest view of each mapped tile."""
     status: SwarmStatus | None
+    written_s: dict[int, float] = field(default_factory=dict)
+    """By tile, when its version first arrived. A later view of it only has more detail."""
 
     def get_version(self, tile: int) -> int:
         view = self.views.get(tile)
@@ -54,6 +56,7 @@ class MapArchive:
         self._views: list[StoredView] = []
         self._newest_views: dict[int, StoredView] = {}
         """By tile, among the first `_applied_count` of `_views`. Replaced, never modified."""
+        self._written_s: dict[int, float] = {}
         self._applied_count = 0
         try:
             self._open_database()
@@ -75,7 +78,7 @@ class MapArchive:
             )
             status = last_status if at_s >= end_s else self._store.read_status(at_s)
             self._apply_views(bisect.bisect_right(self._views, at_s, key=lambda view: view.t))
-            return Snapshot(min(at_s, end_s), self._newest_views, status)
+            return Snapshot(min(at_s, end_s), self._newest_views, status, self._written_s)
 
     def close(self) -> None:
         self._database.close()
@@ -89,7 +92,12 @@ class MapArchive:
 
     def _apply_views(self, view_count: int) -> None:
         if view_count < self._applied_count:
-            self._newest_views, self._applied_count = {}, 0
+            self._newest_views, self._written_s, self._applied_count = {}, {}, 0
         if added := self._views[self._applied_count : view_count]:
-            self._newest_views = self._newest_views | {v.tile: v for v in added if v.version > 0}
+            views, written_s = dict(self._newest_views), dict(self._written_s)
+            for view in filter(lambda view: view.version > 0, added):
+                if view.tile not in views or view.version > views[view.tile].version:
+                    written_s[view.tile] = view.t
+                views[view.tile] = view
+            self._newest_views, self._written_s = views, written_s
             self._applied_count = view_count

@@ -1,9 +1,11 @@
 """Which drones are in contact with the tablet, and where the others were last heard."""
 
+import math
 from dataclasses import dataclass
 from typing import Final
 
 from tilemesh.nodes.tablet.store import MapLayout
+from tilemesh.protocol.flight_report import decode_flight_report
 from tilemesh.protocol.geometry import Vector
 from tilemesh.viewer.archive import Snapshot
 from tilemesh.viewer.floors import find_floor_index
@@ -26,6 +28,9 @@ class HeardDrone:
     """A scout has reported from near `position` since this drone fell silent."""
     is_lost: bool
     """Its frames contradict the map, so it writes nothing."""
+    is_replica: bool
+    flight_s: float | None
+    """The flight time that it has left, rounded down to 10 s. None if long or not reported."""
 
 
 @dataclass(frozen=True)
@@ -33,6 +38,11 @@ class Roster:
     heard_drones: list[HeardDrone]
     unheard_names: list[str]
     """The drones that the tablet has never heard."""
+
+
+def _get_flight_time(flight_code: int | None) -> float | None:
+    remaining_s = math.inf if flight_code is None else decode_flight_report(flight_code).remaining_s
+    return remaining_s if remaining_s < math.inf else None
 
 
 def build_roster(layout: MapLayout, snapshot: Snapshot) -> Roster:
@@ -48,6 +58,8 @@ def build_roster(layout: MapLayout, snapshot: Snapshot) -> Roster:
             snapshot.t - report.t <= layout.silence_timeout_s,
             report.is_revisited,
             report.name in lost_s and report.t - lost_s[report.name] < _LOST_TIMEOUT_S,
+            report.name.startswith("replica"),
+            _get_flight_time(report.flight_code),
         )
         for report in reports
     ]

@@ -67,13 +67,18 @@ def assess_tiles(layout: MapLayout, snapshot: Snapshot) -> Trust:
         if floor.index in heard_floors:
             scouted_s = status.floor_contact_s.get(floor.index, -math.inf)
             cut_off_s = _find_silence_start(drones, scouted_s - layout.silence_timeout_s)
+            if (silence_s := status.floor_silence_s.get(floor.index)) is not None:
+                cut_off_s = silence_s if cut_off_s is None else min(cut_off_s, silence_s)
         else:
             unheard_tiles.update(tiles)
             cut_off_s = _find_missing_drone_time(layout, snapshot.t, status, roster, floor)
             cut_off_s = trust.cut_off_floors.get(floor.index - 1, cut_off_s)
         contact_times = [silent_shard_tiles[tile] for tile in silent_shard_tiles.keys() & tiles]
         if cut_off_s is None:
-            trust.cut_off_tiles.update(_find_silent_scout_tiles(layout.grid, floor, drones))
+            for tile, heard_s in _find_silent_scout_tiles(layout.grid, floor, drones).items():
+                # A version that arrives a timeout later is the work of a scout that is in contact.
+                if snapshot.written_s.get(tile, -math.inf) - heard_s <= layout.silence_timeout_s:
+                    trust.cut_off_tiles[tile] = heard_s
         else:
             trust.cut_off_tiles.update(dict.fromkeys(tiles, cut_off_s))
             contact_times.append(cut_off_s)

@@ -8,6 +8,7 @@ from tilemesh.network.discovery.beacons import HOP_COST, UNREACHABLE, encode_pos
 from tilemesh.network.discovery.neighbours import NeighbourEntry, NeighbourTable
 from tilemesh.network.link.link_table import LinkTable
 from tilemesh.network.packets import NO_NODE, PacketKind
+from tilemesh.protocol.flight_report import encode_flight_report
 from tilemesh.protocol.hardware import Platform
 from tilemesh.protocol.mission import TABLET_ID, MissionPlan
 
@@ -53,6 +54,7 @@ class Attachment:
         elif now - self._reported_at >= KEEP_ALIVE_INTERVAL_S - _REPORT_MARGIN_S:
             self._reported_at = now
             payload = encode_position(self._platform.get_position(), self._plan.entrance)
+            payload += encode_flight_report(self._platform.get_flight_state()).to_bytes()
             self._send_notice(now, self.gateway, PacketKind.POSITION, payload)
 
     def _rank_gateway(self, now: float, entry: NeighbourEntry) -> float:

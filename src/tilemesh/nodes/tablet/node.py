@@ -53,6 +53,7 @@ def create_map_layout(plan: MissionPlan) -> MapLayout:
         tuple(plan.get_node_name(node_id) for node_id in range(1, plan.drone_count + 1)),
         compute_silence_timeout(plan),
         plan.site_offset,
+        plan.navigation.mode == "explore",
     )
 
 
@@ -125,6 +126,7 @@ class Tablet(MeshNode):
             self._context.send_message(now, *self._pose_acks.popitem(), TrafficClass.DELTA)
         if (priority_tiles := self._requested_priority_tiles) != self._priority_tiles:
             self._priority_tiles = priority_tiles
+            self._contacts.set_priority_tiles(priority_tiles)
             for subscription in self._subscriptions.values():
                 subscription.set_priority_tiles(now, priority_tiles)
             self._announcement_s = now
@@ -199,7 +201,7 @@ class Tablet(MeshNode):
     def _store_status(self, now: float) -> None:
         self._status_s = now + _STATUS_INTERVAL_S
         subscriptions, contacts = self._subscriptions, self._contacts
-        contacts.mark_revisited_positions(now)
+        contacts.record_silences(now)
         stalls = (self._stalls.poll_shard(now, n, s.contact_s) for n, s in subscriptions.items())
         self._store.append_status(
             SwarmStatus(
@@ -215,6 +217,8 @@ class Tablet(MeshNode):
                 [stall for stall in stalls if stall],
                 self._poses.encode_uncertainties(),
                 self._poses.lost_s,
+                contacts.floor_silence_s,
+                contacts.priority_visit_s,
             )
         )
         self._has_unsynced_writes = True

@@ -42,6 +42,8 @@ class MapLayout(msgspec.Struct, frozen=True):
     """A drone unheard for longer is silent. The default fits databases that lack this field."""
     site_offset: Vector = (0.0, 0.0, 0.0)
     """Added to a position, it gives the coordinates of a georeferenced site."""
+    is_exploring: bool = False
+    """The drones steer themselves, so a priority region draws scouts."""
 
 
 class StoredView(NamedTuple):
@@ -65,6 +67,8 @@ class ReportedPosition(msgspec.Struct, frozen=True, array_like=True):
     """None in databases that lack this field."""
     is_revisited: bool = False
     """A scout has reported from near `position` since this drone fell silent."""
+    flight_code: int | None = None
+    """See `protocol.flight_report`. None in databases that lack this field."""
 
 
 class ShardStall(msgspec.Struct, frozen=True):
@@ -98,6 +102,10 @@ class SwarmStatus(msgspec.Struct, frozen=True):
     """By tile, the largest that a writer has reported, in `UNCERTAINTY_UNIT_M`; empty if none."""
     lost_s: dict[str, float] = {}
     """By name, when a scout last reported that it is lost."""
+    floor_silence_s: dict[int, float] = {}
+    """The last contact of each floor on which drones fell silent and none was heard since."""
+    priority_visit_s: float | None = None
+    """When a flying scout was last heard at the priority region."""
 
 
 class TabletStore:

@@ -116,7 +116,7 @@ def get_priority_region(tablet_map: MapDependency) -> PriorityRegion | None:
 
 @router.put("/priority-region", responses={409: {"description": "The run has finished"}})
 def set_priority_region(
-    tablet_map: MapDependency, clock: ClockDependency, region: Region
+    tablet_map: MapDependency, snapshot: SnapshotDependency, clock: ClockDependency, region: Region
 ) -> PriorityRegion:
     """Request the region's tiles first and at full quality. Replaces the previous region."""
     if clock is None:
@@ -126,7 +126,7 @@ def set_priority_region(
     tiles = list_region_tiles(tablet_map.grid, tablet_map.get_floor(region.floor), minimum, maximum)
     if not tiles:
         raise ValueError(f"the region from {minimum} to {maximum} is outside the map")
-    stored = PriorityRegion(region.floor, minimum, maximum, tiles)
+    stored = PriorityRegion(region.floor, minimum, maximum, tiles, snapshot.t)
     tablet_map.annotations.write_priority_region(stored)
     return stored
 

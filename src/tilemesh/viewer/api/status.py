@@ -46,6 +46,8 @@ class Layout(ApiModel):
     legend: list[LegendEntry]
     silence_timeout_s: float
     """A drone that has not been heard for longer is silent."""
+    is_exploring: bool
+    """The drones steer themselves, so a priority region draws scouts."""
 
 
 class DronePosition(ApiModel):
@@ -59,6 +61,10 @@ class DronePosition(ApiModel):
     """The drone is in contact. Otherwise it has been silent since `t`."""
     is_lost: bool
     """Its frames contradict the map, so it writes nothing, and `position` is unreliable."""
+    is_replica: bool
+    """It stores tiles. Saving needs two of them."""
+    flight_s: float | None
+    """The flight time left, rounded down to 10 s: 0 for a spent battery, null over 10 minutes."""
 
 
 class Status(ApiModel):
@@ -96,6 +102,8 @@ class Status(ApiModel):
     stalled_regions: list[StalledRegion]
     markers: list[Marker]
     priority_region: PriorityRegion | None
+    priority_visit_s: float | None
+    """When a flying scout was last heard at a priority region; compare it with the region's `t`."""
 
 
 class UnexploredOpening(ApiModel):
@@ -142,6 +150,7 @@ def get_layout(tablet_map: MapDependency, clock: ClockDependency) -> Layout:
             for space, (label, color) in LEGEND.items()
         ],
         silence_timeout_s=tablet_map.layout.silence_timeout_s,
+        is_exploring=tablet_map.layout.is_exploring,
     )
 
 
@@ -175,6 +184,7 @@ def get_status(
         stalled_regions=list_stalled_regions(tablet_map, snapshot),
         markers=tablet_map.annotations.read_markers(),
         priority_region=tablet_map.annotations.read_priority_region(),
+        priority_visit_s=snapshot.status.priority_visit_s if snapshot.status else None,
     )
 
 

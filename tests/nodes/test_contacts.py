@@ -1,0 +1,74 @@
+"""What the tablet concludes from position reports."""
+
+import math
+
+import pytest
+
+from tilemesh.nodes.feed_messages import POSITION_UNIT_M, PositionReport
+from tilemesh.nodes.tablet.contacts import ContactTable
+from tilemesh.nodes.tablet.store import SwarmStatus
+from tilemesh.protocol.flight_report import decode_flight_report, encode_flight_report
+from tilemesh.protocol.geometry import TileGrid
+from tilemesh.protocol.hardware import FlightPhase, FlightState
+from tilemesh.protocol.mission import MissionPlan
+
+PLAN = MissionPlan(
+    key=b"",
+    grid=TileGrid((0, 0, 0), (6, 6, 3)),
+    floor_levels_m=(0, 3, 6),
+    entrance=(1, 1, 1),
+    drone_count=8,
+    replica_count=3,
+)
+RELAY, SCOUT = 1, 5
+
+
+def record_position(contacts, t, node_id, position, phase=FlightPhase.FLYING):
+    code = encode_flight_report(FlightState(phase, 0, math.inf, False))
+    entry = (node_id, 0, *(round(value / POSITION_UNIT_M) for value in position), code)
+    contacts.record_report(t, RELAY, PositionReport((entry,)))
+    contacts.record_silences(t)
+
+
+@pytest.mark.parametrize(
+    ("remaining_s", "expected_s"), [(0, 0), (9.9, 0), (425, 420), (630, math.inf), (math.inf,) * 2]
+)
+def test_flight_time_is_never_overstated_below_its_limit(remaining_s, expected_s):
+    code = encode_flight_report(FlightState(FlightPhase.FLYING, 0, remaining_s, False))
+    assert code < 128
+    assert decode_flight_report(code) == (True, expected_s)
+
+
+def test_floor_stays_silent_after_its_drones_have_left_until_one_is_heard_there():
+    contacts = ContactTable(PLAN, None)
+    record_position(contacts, 70, SCOUT, (4, 4, 7))
+    contacts.record_silences(89)
+    record_position(contacts, 94, SCOUT, (4, 4, 4))
+    record_position(contacts, 99, SCOUT, (4, 4, 6))  # At the level, it may be under the slab.
+    assert contacts.floor_silence_s == {2: 70}
+    positions = list(contacts.positions.values())
+    contacts = ContactTable(PLAN, SwarmStatus(99, [], [], positions, floor_silence_s={2: 70}))
+    record_position(contacts, 104, SCOUT, (4, 4, 4))
+    assert contacts.floor_silence_s == {2: 70}
+    record_position(contacts, 109, RELAY, (4, 4, 6), FlightPhase.LANDED)
+    assert contacts.floor_silence_s == {}
+
+
+def test_floor_that_its_drones_leave_in_contact_is_not_silent():
+    contacts = ContactTable(PLAN, None)
+    record_position(contacts, 20, SCOUT + 1, (20, 20, 7))
+    for t in range(20, 120, 5):
+        record_position(contacts, t, SCOUT, (4, 4, 7 if t < 60 else 4))
+    assert contacts.floor_silence_s == {}
+
+
+def test_only_a_flying_scout_on_its_floor_visits_the_priority_region():
+    contacts = ContactTable(PLAN, None)
+    contacts.set_priority_tiles([PLAN.grid.get_tile_id(1, 1, 1)])
+    record_position(contacts, 1, SCOUT, (6, 6, 1.5))
+    record_position(contacts, 2, SCOUT, (16, 6, 4))
+    record_position(contacts, 3, SCOUT, (6, 6, 3), FlightPhase.EXHAUSTED)
+    record_position(contacts, 4, RELAY, (6, 6, 4))
+    assert contacts.priority_visit_s is None
+    record_position(contacts, 5, SCOUT, (8, 6, 4))
+    assert contacts.priority_visit_s == 5
