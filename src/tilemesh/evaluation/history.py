@@ -26,6 +26,11 @@ class SubmitEvent(Event, frozen=True, kw_only=True, tag="submit"):
     """The digest of the view that the delta was fitted on."""
     first_seen_s: float | None = None
 
+    @property
+    def is_geometry(self) -> bool:
+        """A delta without depth samples carries only appearance."""
+        return self.sample_count > 0
+
 
 class AckEvent(Event, frozen=True, kw_only=True, tag="ack"):
     delta: str
@@ -62,6 +67,10 @@ class History:
 
     def list_acknowledged(self) -> list[tuple[SubmitEvent, AckEvent]]:
         return [(self.submits[d], ack) for d, ack in self.acks.items() if d in self.submits]
+
+    def list_unanswered(self) -> list[SubmitEvent]:
+        answered = self.acks.keys() | self.refusals.keys()
+        return [submit for delta, submit in self.submits.items() if delta not in answered]
 
 
 def read_history(directory: RunDirectory) -> History:

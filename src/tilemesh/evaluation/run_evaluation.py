@@ -11,6 +11,7 @@ import trimesh
 from tilemesh.evaluation.audit.run_audit import audit_history
 from tilemesh.evaluation.history import read_history
 from tilemesh.evaluation.reports.html_report import write_html_report
+from tilemesh.evaluation.reports.latencies import list_stage_times
 from tilemesh.evaluation.reports.node_series import read_node_series
 from tilemesh.evaluation.reports.report import REPORT_FORMAT_VERSION, Report, build_report
 from tilemesh.evaluation.reports.timeline import Timeline
@@ -60,14 +61,15 @@ def finish_evaluation(tablet: TabletScorer, directory: RunDirectory) -> Report:
     scores = scorer.finish(run.end_s, sensor_end_s, list_outages(plan, run))
     history, nodes = read_history(directory), read_node_series(directory, plan)
     audit = audit_history(directory, history)
+    delta_times_s = list_stage_times(history, read_tablet_views(directory).views)
+    timeline = Timeline(plan, run.end_s, nodes, delta_times_s)
     report = build_report(
-        scorer.truth, directory, plan, run, scores, scorer.samples, history, nodes, audit
+        scorer.truth, directory, plan, run, scores, scorer.samples, history, timeline, audit
     )
     (directory.path / SCORES_NAME).write_bytes(msgspec.json.Encoder().encode_lines(scorer.samples))
     _write_truth(scorer.truth, directory.path)
     write_trajectories(scorer.truth.world, plan, run, directory)
     write_json(directory.path / REPORT_NAME, report)
-    timeline = Timeline(plan, run.end_s, nodes, history, read_tablet_views(directory).views)
     write_html_report(directory.path, report, scorer, timeline)
     return report
 

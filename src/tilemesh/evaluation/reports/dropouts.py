@@ -7,7 +7,8 @@ from typing import Final
 import msgspec
 import numpy as np
 
-from tilemesh.evaluation.history import History
+from tilemesh.evaluation.history import History, SubmitEvent
+from tilemesh.evaluation.reports.latencies import summarize_latencies
 from tilemesh.evaluation.reports.node_series import NodeSeries, find_shard_voters
 from tilemesh.evaluation.scoring.scores import FLOOR_MEASURES, ScoreSample
 from tilemesh.protocol.mission import MissionPlan
@@ -46,6 +47,7 @@ def summarize_dropout(
     plan: MissionPlan,
     faults: Sequence[FaultRecord],
     history: History,
+    ack_latencies: Sequence[tuple[SubmitEvent, float]],
     nodes: Sequence[NodeSeries],
     samples: Sequence[ScoreSample],
 ) -> DropoutSummary | None:
@@ -65,12 +67,11 @@ def summarize_dropout(
     ]
 
     def compute_connected_p99(start_s: float, end_s: float) -> float | None:
-        latencies_s = [
-            ack.t - submit.t
-            for submit, ack in history.list_acknowledged()
+        return summarize_latencies(
+            latency_s
+            for submit, latency_s in ack_latencies
             if submit.node not in absent and start_s <= submit.t < end_s
-        ]
-        return round(float(np.quantile(latencies_s, 0.99)), 3) if latencies_s else None
+        ).p99
 
     return DropoutSummary(
         scout_count=len(absent),

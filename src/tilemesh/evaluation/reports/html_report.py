@@ -195,4 +195,6 @@ def _format_stages(timeline: Timeline) -> str:
         quantiles_s = np.quantile(durations_s, (0.5, 0.9, 0.99), axis=0, method="inverted_cdf")
         for stage, values in zip(STAGES, quantiles_s.T, strict=True):
             rows.append([stage, *(f"{v:.1f}" if np.isfinite(v) else "never" for v in values)])
-    return _format_table("Seconds per acknowledged delta", ("stage", "p50", "p90", "p99"), rows)
+    return _format_table(
+        "Seconds per acknowledged geometry delta", ("stage", "p50", "p90", "p99"), rows
+    )

@@ -11,9 +11,15 @@ import numpy as np
 from tilemesh.evaluation.audit.run_audit import AuditResult
 from tilemesh.evaluation.history import History
 from tilemesh.evaluation.reports import diagnosis, dropouts
+from tilemesh.evaluation.reports.latencies import (
+    LatencyQuantiles,
+    list_ack_latencies,
+    summarize_latencies,
+)
 from tilemesh.evaluation.reports.node_series import AIR_CLASSES, NodeSeries, sum_counts
 from tilemesh.evaluation.reports.roofline import Roofline, compute_roofline
 from tilemesh.evaluation.reports.simplifications import list_simplifications
+from tilemesh.evaluation.reports.timeline import Timeline
 from tilemesh.evaluation.scoring.ground_truth import GroundTruth
 from tilemesh.evaluation.scoring.scores import FinalScores, ScoreSample
 from tilemesh.evaluation.scoring.thresholds import (
@@ -45,11 +51,6 @@ class SampleCounts(msgspec.Struct, frozen=True):
     buffered: int = 0
     shed: int = 0
     lost_in_crash: int = 0
-
-
-class LatencyQuantiles(msgspec.Struct, frozen=True):
-    p50: float | None
-    p99: float | None
 
 
 class HotTile(msgspec.Struct, frozen=True):
@@ -108,6 +109,7 @@ class Report(FinalScores, frozen=True, kw_only=True):
     flight_causes: tuple[str, ...] = ()
     """Why the scouts saw too little, if the final map is not usable."""
     roofline: Roofline | None = None
+    geometry_ack_latency_s: LatencyQuantiles = LatencyQuantiles(None, None)
 
     def __post_init__(self) -> None:
         msgspec.structs.force_setattr(self, "no_loss_failures", _list_no_loss_failures(self))
@@ -126,13 +128,17 @@ def build_report(
     scores: FinalScores,
     score_samples: Sequence[ScoreSample],
     history: History,
-    nodes: Sequence[NodeSeries],
+    timeline: Timeline,
     audit: AuditResult,
 ) -> Report:
     world, scenario = truth.world, truth.world.scenario
+    nodes = timeline.nodes
     records = [record for node in nodes for record in node.final_records]
     statuses = [record.status for record in records]
-    dropout = dropouts.summarize_dropout(plan, run.faults, history, nodes, score_samples)
+    down_nodes = diagnosis.list_down_nodes(run, nodes)
+    final_boots = {r.node: r.boot for r in records if r.node not in down_nodes}
+    latencies = list_ack_latencies(history, run.end_s, final_boots)
+    dropout = dropouts.summarize_dropout(plan, run.faults, history, latencies, nodes, score_samples)
     invalid_reasons = (*run.invalid_reasons, *_check_reference(scenario, scores))
     air_bytes = np.sum([node.sent_bytes[-1] for node in nodes], axis=0)
     full_disks = diagnosis.list_full_disks(nodes, plan.flash_bytes)
@@ -164,7 +170,10 @@ def build_report(
         parameter_bytes=audit.parameter_bytes,
         deltas=_count_deltas(history, statuses),
         samples=_count_samples(run, nodes),
-        ack_latency_s=_compute_ack_latency(history),
+        ack_latency_s=summarize_latencies(latency_s for _, latency_s in latencies),
+        geometry_ack_latency_s=summarize_latencies(
+            latency_s for submit, latency_s in latencies if submit.is_geometry
+        ),
         hot_tile=_summarize_hot_tile(statuses),
         election_count=sum(status.get("elections", 0) for status in statuses),
         replacement_count=sum(status.get("replacements", 0) for status in statuses),
@@ -228,7 +237,7 @@ def _count_deltas(history: History, statuses: Sequence[dict[str, Any]]) -> Delta
         len(history.acks),
         len(history.refusals),
         sum(status.get("duplicates_suppressed", 0) for status in statuses),
-        len(history.submits.keys() - history.acks.keys() - history.refusals.keys()),
+        len(history.list_unanswered()),
     )
 
 
@@ -261,10 +270,3 @@ def _count_samples(run: RunRecord, nodes: Sequence[NodeSeries]) -> SampleCounts:
                 counts["lost_in_crash"] = counts.pop("buffered", 0)
             boots.append(counts)
     return msgspec.convert(dict(sum_counts(boots)), SampleCounts)
-
-
-def _compute_ack_latency(history: History) -> LatencyQuantiles:
-    latencies_s = [ack.t - submit.t for submit, ack in history.list_acknowledged()]
-    if not latencies_s:
-        return LatencyQuantiles(None, None)
-    return LatencyQuantiles(*np.quantile(latencies_s, (0.5, 0.99)).round(3).tolist())

@@ -156,10 +156,11 @@ def _describe_colors(report: Report) -> Iterator[str]:
 
 def _describe_traffic(report: Report) -> str:
     latency_s = report.ack_latency_s.p99
-    latency = "" if latency_s is None else f" (99% within {latency_s:.1f} s)"
+    latency = "" if latency_s is None else f", and 99% had waited at most {latency_s:.1f} s"
     return (
-        f"{report.deltas.acknowledged:,} deltas were acknowledged{latency} and "
-        f"{report.deltas.refused:,} refused. The radios sent "
+        f"{report.deltas.acknowledged:,} deltas were acknowledged, "
+        f"{report.deltas.refused:,} refused and {report.deltas.unresolved:,} unanswered{latency}. "
+        f"The radios sent "
         f"{sum(report.air_bytes.values()) / 1e6:.1f} MB, and the tablet's received "
         f"{report.tablet_bytes / 1e6:.2f} MB. The fullest drone used "
         f"{report.peak_memory_bytes / 2**20:.2f} MiB of memory."

@@ -1,6 +1,5 @@
 """A run's traffic, queue sizes and delta latencies, binned over mission time."""
 
-import bisect
 from collections import Counter
 from collections.abc import Sequence
 from typing import Final
@@ -8,10 +7,7 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
-from tilemesh.evaluation.history import History
 from tilemesh.evaluation.reports.node_series import AIR_CLASSES, NodeSeries
-from tilemesh.evaluation.tablet_views import group_views_by_tile
-from tilemesh.nodes.tablet.store import StoredView
 from tilemesh.protocol.mission import MissionPlan
 
 STAGES: Final = (
@@ -31,8 +27,7 @@ class Timeline:
         plan: MissionPlan,
         end_s: float,
         nodes: Sequence[NodeSeries],
-        history: History,
-        tablet_views: Sequence[StoredView],
+        delta_times_s: NDArray[np.float64],
     ) -> None:
         self.nodes = nodes
         self._plan = plan
@@ -42,8 +37,8 @@ class Timeline:
         radio_bytes = np.array([node.interpolate_radio_bytes(self.edges_s) for node in nodes])
         self.radio_use = np.diff(radio_bytes) / np.diff(self.edges_s) / plan.radio.bytes_per_s
         """(node_count, bin_count) shares of each radio's budget."""
-        self.delta_times_s = _list_delta_times(history, tablet_views)
-        """(delta_count, 4): first seen, submitted, acknowledged, on the tablet (inf if never)."""
+        self.delta_times_s = delta_times_s
+        """As `latencies.list_stage_times` returns them."""
 
     def compute_class_rates(self, name: str, role: str | None = None) -> NDArray[np.float64]:
         """Return a cumulative `NodeSeries` field per second, as (class_count, bin_count)."""
@@ -76,15 +71,3 @@ class Timeline:
                 for sender, byte_count in record.counters.busiest_senders.items():
                     link_bytes[self._plan.get_node_name(sender), node.name] += byte_count
         return [(*link, byte_count) for link, byte_count in link_bytes.most_common(count)]
-
-
-def _list_delta_times(history: History, views: Sequence[StoredView]) -> NDArray[np.float64]:
-    tile_views = group_views_by_tile(views)
-    rows = []
-    for submit, ack in history.list_acknowledged():
-        candidates = tile_views.get(ack.tile, [])
-        index = bisect.bisect_left(candidates, ack.version, key=lambda view: view.version)
-        shown_s = candidates[index].t if index < len(candidates) else np.inf
-        seen_s = submit.t if submit.first_seen_s is None else submit.first_seen_s
-        rows.append((seen_s, submit.t, ack.t, shown_s))
-    return np.array(rows, dtype=np.float64).reshape(-1, 4)
