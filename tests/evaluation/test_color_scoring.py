@@ -82,6 +82,7 @@ def test_map_is_detailed_from_when_it_stays_so(textured_truth):
     assert [sample.color.target_read_share for sample in samples] == [0, 1, 5 / 6, 1, 1]
     assert [sample.is_detailed for sample in samples] == [False, True, False, False, True]
     assert (final.time_to_usable_s, final.time_to_detailed_s) == (200, 220)
+    assert final.time_to_legible_s == 215
     assert final.color_psnr_db > 35
     assert scorer.samples[0].color.target_read_share == 0
 

@@ -148,6 +148,8 @@ def _describe_colors(report: Report) -> Iterator[str]:
     time_s, share = report.time_to_detailed_s, report.target_read_share
     outcome = "not detailed at the end" if time_s is None else f"detailed from {time_s:.0f} s"
     targets = "" if share is None else f" It shows {share:.0%} of the targets legibly."
+    if report.time_to_legible_s is not None:
+        targets += f" It was legible from {report.time_to_legible_s:.0f} s."
     yield (
         f"The map was {outcome}: its colours have a PSNR of {report.color_psnr_db:.1f} dB, against "
         f"{report.flat_color_psnr_db:.1f} dB for the best single colour per 0.5 m.{targets}"

@@ -30,6 +30,7 @@ from tilemesh.evaluation.scoring.scores import (
     ScoreSample,
     SpaceScore,
     find_detailed_time,
+    find_legible_time,
     find_usable_time,
     list_failures,
 )
@@ -136,6 +137,7 @@ class Scorer:
         last = self.samples[-1]
         return FinalScores(
             time_to_usable_s=self.time_to_usable_s,
+            time_to_legible_s=find_legible_time(self.samples),
             time_to_detailed_s=find_detailed_time(self.samples),
             flight_bound_s=self._truths[0].compute_flight_bound(),
             explored_s=self.truth.compute_explored_time(sensor_end_s, outages),

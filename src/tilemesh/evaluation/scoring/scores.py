@@ -58,14 +58,16 @@ class ColorScore(msgspec.Struct, frozen=True):
     """None: the building has no targets."""
 
     @property
+    def is_legible(self) -> bool:
+        share = self.target_read_share
+        return share is not None and share >= thresholds.MIN_TARGET_READ_SHARE
+
+    @property
     def is_detailed(self) -> bool:
         if self.psnr_db is None or self.flat_psnr_db is None:
             return False
-        read_share = 1 if self.target_read_share is None else self.target_read_share
-        return (
-            self.psnr_db - self.flat_psnr_db >= thresholds.MIN_COLOR_GAIN_DB
-            and read_share >= thresholds.MIN_TARGET_READ_SHARE
-        )
+        has_gain = self.psnr_db - self.flat_psnr_db >= thresholds.MIN_COLOR_GAIN_DB
+        return has_gain and (self.is_legible or self.target_read_share is None)
 
 
 class ScoreSample(msgspec.Struct, frozen=True):
@@ -103,6 +105,7 @@ class FinalScores(msgspec.Struct, frozen=True, kw_only=True):
     """None means that there was nothing to measure, except for times, where it means never."""
 
     time_to_usable_s: float | None
+    time_to_legible_s: float | None = None
     time_to_detailed_s: float | None = None
     flight_bound_s: float | None
     explored_s: float | None = None
@@ -157,6 +160,10 @@ def compute_psnr(squared_errors: NDArray[np.floating]) -> float | None:
 
 def find_usable_time(samples: Sequence[ScoreSample]) -> float | None:
     return _find_stable_time(samples, lambda sample: sample.is_usable)
+
+
+def find_legible_time(samples: Sequence[ScoreSample]) -> float | None:
+    return _find_stable_time(samples, lambda sample: sample.is_usable and sample.color.is_legible)
 
 
 def find_detailed_time(samples: Sequence[ScoreSample]) -> float | None:
