@@ -59,6 +59,11 @@ def test_report_has_every_key_and_consistent_figures(mission):
     assert 0 < report.backlog_drain_s < report.end_s - 55
     assert report.dropout.oldest_base_age > 2
     assert 0 < report.tablet_bytes_at_usable < report.tablet_bytes < sum(report.air_bytes.values())
+    early_bytes = dict(report.air_bytes_at_usable)
+    assert report.tablet_bytes_at_usable < early_bytes.pop("total") == sum(early_bytes.values())
+    assert 0 < early_bytes["delta"] < report.air_bytes["delta"]
+    assert 0 < report.view_delay_s.p90 < report.end_s
+    assert 0 < report.geometry_ack_latency_s.p50 < report.geometry_ack_latency_s.p99
 
 
 def test_scores_match_an_independent_computation_from_the_files(mission):

@@ -21,7 +21,12 @@ from tilemesh.evaluation.reports.roofline import Roofline, compute_roofline
 from tilemesh.evaluation.reports.simplifications import list_simplifications
 from tilemesh.evaluation.reports.timeline import Timeline
 from tilemesh.evaluation.scoring.ground_truth import GroundTruth
-from tilemesh.evaluation.scoring.scores import FinalScores, ScoreSample
+from tilemesh.evaluation.scoring.scores import (
+    DelayQuantiles,
+    FinalScores,
+    ScoreSample,
+    summarize_delays,
+)
 from tilemesh.evaluation.scoring.thresholds import (
     MIN_BACKLOG_RECALL,
     MIN_FINAL_RECALL,
@@ -110,6 +115,9 @@ class Report(FinalScores, frozen=True, kw_only=True):
     """Why the scouts saw too little, if the final map is not usable."""
     roofline: Roofline | None = None
     geometry_ack_latency_s: LatencyQuantiles = LatencyQuantiles(None, None)
+    view_delay_s: DelayQuantiles = DelayQuantiles(None, None)
+    air_bytes_at_usable: dict[str, int] | None = None
+    """By traffic class, and their `total`."""
 
     def __post_init__(self) -> None:
         msgspec.structs.force_setattr(self, "no_loss_failures", _list_no_loss_failures(self))
@@ -174,6 +182,7 @@ def build_report(
         geometry_ack_latency_s=summarize_latencies(
             latency_s for submit, latency_s in latencies if submit.is_geometry
         ),
+        view_delay_s=summarize_delays(timeline.compute_stage_durations()[:, -1]),
         hot_tile=_summarize_hot_tile(statuses),
         election_count=sum(status.get("elections", 0) for status in statuses),
         replacement_count=sum(status.get("replacements", 0) for status in statuses),
@@ -185,6 +194,7 @@ def build_report(
         peak_radio_kbit_s=max((r.counters.peak_radio_kbit_s for r in records), default=0.0),
         peak_pss_bytes=run.peak_pss_bytes,
         air_bytes=dict(zip(AIR_CLASSES, map(int, air_bytes), strict=True)),
+        air_bytes_at_usable=_count_sent_bytes(nodes, scores.time_to_usable_s),
         tablet_bytes=int(nodes[TABLET_ID].received_bytes[-1].sum()),
         tablet_bytes_at_usable=_count_received_bytes(nodes[TABLET_ID], scores.time_to_usable_s),
         faults=run.faults,
@@ -251,6 +261,16 @@ def _summarize_hot_tile(statuses: Sequence[dict[str, Any]]) -> HotTile:
 def _find_peak_drone_memory(nodes: Sequence[NodeSeries]) -> int:
     records = [record for node in nodes if node.role != "tablet" for record in node.final_records]
     return max((record.counters.peak_memory_bytes for record in records), default=0)
+
+
+def _count_sent_bytes(nodes: Sequence[NodeSeries], until_s: float | None) -> dict[str, int] | None:
+    if until_s is None:
+        return None
+    counts = {
+        name: int(sum(np.interp(until_s, n.times_s, n.sent_bytes[:, index]) for n in nodes))
+        for index, name in enumerate(AIR_CLASSES)
+    }
+    return counts | {"total": sum(counts.values())}
 
 
 def _count_received_bytes(node: NodeSeries, until_s: float | None) -> int | None:

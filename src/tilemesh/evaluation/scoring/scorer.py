@@ -33,6 +33,7 @@ from tilemesh.evaluation.scoring.scores import (
     find_legible_time,
     find_usable_time,
     list_failures,
+    summarize_delays,
 )
 from tilemesh.evaluation.scoring.thresholds import FINE_TOLERANCE_M, SAMPLE_INTERVAL_S, TOLERANCE_M
 from tilemesh.evaluation.scoring.true_surface import sample_triangles
@@ -277,11 +278,7 @@ class Scorer:
     def _compute_delays(self, sensor_end_s: float) -> DelayQuantiles:
         seen_s = self.find_first_seen()
         is_seen = seen_s <= sensor_end_s
-        if not is_seen.any():
-            return DelayQuantiles(None, None)
-        delays_s = np.maximum(self._delivered_s[is_seen] - seen_s[is_seen], 0)
-        quantiles = np.quantile(delays_s, (0.5, 0.9), method="inverted_cdf").tolist()
-        return DelayQuantiles(*(round(q, 2) if math.isfinite(q) else None for q in quantiles))
+        return summarize_delays(np.maximum(self._delivered_s[is_seen] - seen_s[is_seen], 0))
 
 
 def _score_tile(truth: GroundTruth, update: MapUpdate) -> _TileScore:

@@ -95,7 +95,7 @@ class ScoreSample(msgspec.Struct, frozen=True):
 
 
 class DelayQuantiles(msgspec.Struct, frozen=True):
-    """None: infinite, since that share of the surface never reached the tablet."""
+    """None: infinite, since that share never reached the tablet."""
 
     p50: float | None
     p90: float | None
@@ -149,6 +149,13 @@ def list_failures(floors: Sequence[FloorScore], space: SpaceScore | None) -> tup
         4, "free_recall", None, space.free_recall, thresholds.MIN_FREE_RECALL
     )
     return tuple(failures)
+
+
+def summarize_delays(delays_s: NDArray[np.floating]) -> DelayQuantiles:
+    if len(delays_s) == 0:
+        return DelayQuantiles(None, None)
+    quantiles = np.quantile(delays_s, (0.5, 0.9), method="inverted_cdf").tolist()
+    return DelayQuantiles(*(round(q, 2) if math.isfinite(q) else None for q in quantiles))
 
 
 def compute_psnr(squared_errors: NDArray[np.floating]) -> float | None:
