@@ -32,8 +32,8 @@ class Navigation:
         node_id, plan, platform = context.node_id, context.plan, context.platform
         self._node_id, self._plan, self._platform = node_id, plan, platform
         self._mesh, self._send_message = context.mesh, context.send_message
-        self._knowledge = Knowledge(plan, platform.charge_operations)
-        self._navigator: Navigator | None = None
+        self.knowledge = Knowledge(plan, platform.charge_operations)
+        self.navigator: Navigator | None = None
         self._is_relay = plan.get_role(node_id) != "scout"
         self._gossip_factor = max(1, _NOMINAL_BITRATE_KBIT_S / plan.radio.bitrate_kbit_s)
         self._gossip_factor *= plan.contention_factor
@@ -44,17 +44,17 @@ class Navigation:
         self.nbytes = self._count_bytes()
 
     def get_status(self) -> dict[str, Any]:
-        navigator = self._navigator
+        navigator = self.navigator
         if navigator is None:
-            return {"priority_sector_count": int(self._knowledge.is_priority.sum())}
+            return {"priority_sector_count": int(self.knowledge.is_priority.sum())}
         return {"activity": navigator.get_activity(), "goal": navigator.goal}
 
     def handle_sensor_frame(self, now: float, frame: SensorFrame) -> None:
         if navigator := self._start_navigator(now):
             self._execute_command(navigator.handle_frame(now, frame))
 
-    def handle_gossip(self, now: float, source: int, gossip: Gossip) -> None:
-        knowledge = self._knowledge
+    def handle_message(self, now: float, source: int, gossip: Gossip) -> None:
+        knowledge = self.knowledge
         epoch = knowledge.epoch
         knowledge.merge_update(now, gossip.update)
         if gossip.update.pages:
@@ -68,7 +68,7 @@ class Navigation:
 
     def set_priority_tiles(self, now: float, tiles: Iterable[int]) -> None:
         """Have `tiles` explored first, and again if they already were."""
-        knowledge, tile_grid = self._knowledge, self._plan.grid
+        knowledge, tile_grid = self.knowledge, self._plan.grid
         sectors = {
             sector
             for tile in tiles
@@ -104,27 +104,27 @@ class Navigation:
     def _count_bytes(self) -> int:
         """A replica on the ground leaves the memory of its voxel map to its caches."""
         is_replica = self._plan.get_role(self._node_id) == "replica"
-        is_released = is_replica and self._navigator and not self._navigator.is_flying
-        return self._knowledge.nbytes + (
-            0 if is_released else estimate_pilot_bytes(self._knowledge.grid)
+        is_released = is_replica and self.navigator and not self.navigator.is_flying
+        return self.knowledge.nbytes + (
+            0 if is_released else estimate_pilot_bytes(self.knowledge.grid)
         )
 
     def _start_navigator(self, now: float) -> Navigator | None:
         """Return the navigator, which exists from the launch on unless an autopilot steers."""
-        if self._navigator is None:
+        if self.navigator is None:
             platform, state = self._platform, self._platform.get_flight_state()
             if not state.has_autopilot and state.phase is not FlightPhase.WAITING:
-                self._navigator = Navigator(
+                self.navigator = Navigator(
                     self._node_id,
                     self._plan,
-                    self._knowledge,
+                    self.knowledge,
                     platform.random,
                     platform.charge_operations,
                     now,
                     platform.get_position(),
                     is_landed=state.phase is not FlightPhase.FLYING,
                 )
-        return self._navigator
+        return self.navigator
 
     def _execute_command(self, command: Command | None) -> None:
         if command is None:
@@ -136,7 +136,7 @@ class Navigation:
 
     def _start_gossip(self, now: float) -> None:
         """A scout reports to its gateway and asks it; a relay asks a random neighbour."""
-        knowledge, navigator, generator = self._knowledge, self._navigator, self._platform.random
+        knowledge, navigator, generator = self.knowledge, self.navigator, self._platform.random
         focus = knowledge.grid.find_sector(self._platform.get_position())
         self._gossip_count += 1
         if self._is_relay:
@@ -158,7 +158,7 @@ class Navigation:
             self._send_gossip(now, peer, report, knowledge.create_digest(focus, page_count))
 
     def _push_priority_region(self, now: float) -> None:
-        neighbours, update = self._mesh.list_neighbours(), self._knowledge.create_priority_update()
+        neighbours, update = self._mesh.list_neighbours(), self.knowledge.create_priority_update()
         neighbours = sorted(neighbours, key=lambda neighbour: -neighbour.tablet_cost)
         for neighbour in neighbours[:_PRIORITY_FANOUT]:
             self._send_gossip(now, neighbour.node_id, update)

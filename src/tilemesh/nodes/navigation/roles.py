@@ -30,7 +30,7 @@ class _NavigationMixin(MeshNode):
 
     def _handle_message(self, now: float, source: int, message: Message) -> None:
         if isinstance(message, Gossip):
-            self._navigation.handle_gossip(now, source, message)
+            self._navigation.handle_message(now, source, message)
         else:
             super()._handle_message(now, source, message)
 

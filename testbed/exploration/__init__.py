@@ -1,0 +1,1 @@
+"""A swarm without a radio, and buildings to explore with it."""

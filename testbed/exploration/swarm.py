@@ -1,0 +1,182 @@
+"""Each node's real `Navigation`, airframe and sensor, on an ideal mesh and without mapping.
+
+A link exists wherever the scenario's radio is in range. It loses nothing, and nodes notice it
+at the next beacon. Of the faults, only `destroy` applies.
+"""
+
+import math
+import random
+from types import SimpleNamespace
+
+import numpy as np
+from scipy.sparse.csgraph import shortest_path
+
+from tilemesh.network.mesh import Neighbour
+from tilemesh.nodes.navigation.navigation import Navigation
+from tilemesh.protocol.hardware import FlightPhase, FlightState
+from tilemesh.replication.wire import encode_message
+from tilemesh.protocol.mission import TABLET_ID
+from tilemesh.world.motion.drone import Capture, Drone
+from tilemesh.world.radio.site import RadioSite
+
+_BEACON_INTERVAL_S = 2.0
+_TABLET_STATE = FlightState(FlightPhase.LANDED, 0.0, 0.0, has_autopilot=True)
+
+
+class Node:
+    """The platform and the mesh of one `Navigation`."""
+
+    def __init__(self, swarm, node_id):
+        self.swarm, self.node_id, self.t = swarm, node_id, 0.0
+        self.random = random.Random(swarm.random.random())
+        self.drone = Drone(swarm.world, node_id, emit=self._record) if node_id else None
+        self.is_relay = swarm.plan.get_role(node_id) != "scout"
+        self.neighbours, self.attached_ids, self.captures = [], [], []
+        self.navigation = Navigation(
+            SimpleNamespace(
+                node_id=node_id,
+                plan=swarm.plan,
+                platform=self,
+                mesh=self,
+                send_message=self.send_message,
+            )
+        )
+
+    def _record(self, record):
+        if isinstance(record, Capture):
+            self.captures.append(record)
+
+    def run_step(self, t):
+        if self.drone and (frame_s := self.drone.next_frame_s) <= t:
+            self.t = max(self.t, frame_s)
+            self.navigation.handle_sensor_frame(self.t, self.drone.pop_frame(self.t))
+        self.t = t
+        self.navigation.poll(t, lambda: 0)
+
+    def get_activity(self):
+        return self.navigation.get_status().get("activity")
+
+    def charge_operations(self, operation_count):
+        self.swarm.operation_count += operation_count
+
+    def get_position(self):
+        return self.drone.estimate_position(self.t) if self.drone else self.swarm.plan.entrance
+
+    def get_flight_state(self):
+        return self.drone.get_flight_state(self.t) if self.drone else _TABLET_STATE
+
+    def set_waypoint(self, position, yaw_rad):
+        self.drone.set_waypoint(self.t, position, yaw_rad)
+
+    def land(self):
+        self.drone.land(self.t)
+
+    def list_neighbours(self):
+        return self.neighbours
+
+    def list_attached_drones(self):
+        return self.attached_ids
+
+    def get_uplink(self):
+        connected = [item for item in self.neighbours if item.tablet_cost < math.inf]
+        return min(connected, key=lambda item: (item.tablet_cost, item.distance_m), default=None)
+
+    def get_gateway(self):
+        nearest = min(self.neighbours, key=lambda item: item.distance_m, default=None)
+        return nearest.node_id if nearest and not self.is_relay else None
+
+    def get_load(self):
+        return 0.0
+
+    def set_relaying(self, now, is_relay):
+        self.is_relay = is_relay
+
+    def send_message(self, now, destination, message, traffic_class, key=None):
+        self.swarm.messages.append((self.node_id, destination, message))
+        self.swarm.message_sizes.append(len(encode_message(message)))
+        return True
+
+
+class Swarm:
+    """Deleting an entry of `nodes` destroys that drone, or turns the tablet off."""
+
+    def __init__(self, world, seed=0):
+        self.world, self.plan, self.t = world, world.create_mission_plan(b""), 0.0
+        self.random = random.Random(f"{world.scenario.seed}/{seed}")
+        self.operation_count, self.messages, self.message_sizes = 0, [], []
+        self.collision_times_s = {}
+        self.launched_nodes = [Node(self, index) for index in range(self.plan.drone_count + 1)]
+        self.nodes = dict(enumerate(self.launched_nodes))
+        self._site, self._beacon_s = RadioSite(world), 0.0
+        drone_ids = range(1, self.plan.drone_count + 1)
+        self._destruction_times_s = {
+            node_id: fault.at_s + self.random.uniform(0, fault.spread_s)
+            for fault in world.scenario.faults
+            if fault.kind == "destroy"
+            for node_id in self.random.sample(drone_ids, min(fault.count, len(drone_ids)))
+        }
+
+    def list_drones(self):
+        return [node for node in self.nodes.values() if node.drone]
+
+    def is_at_rest(self):
+        """Autopilots never rest, and do not count."""
+        states = (node.get_flight_state() for node in self.list_drones())
+        return all(state.phase > FlightPhase.FLYING or state.has_autopilot for state in states)
+
+    def run_until(self, condition, timeout_s):
+        """Return whether `condition()` became true within `timeout_s`."""
+        end_s = self.t + timeout_s
+        while self.t < end_s:
+            self._run_step()
+            if condition():
+                return True
+        return False
+
+    def _run_step(self):
+        self.t = t = self.t + 1 / self.world.scenario.sensor.rate_hz
+        if t >= self._beacon_s:
+            self._beacon_s = t + _BEACON_INTERVAL_S
+            self._update_links()
+        messages, self.messages = self.messages, []
+        for source, destination, message in messages:
+            if destination in self.nodes:
+                self.nodes[destination].navigation.handle_message(t, source, message)
+        for node_id, node in list(self.nodes.items()):
+            node.run_step(t)
+            if node.drone and node.drone.collision_s <= t:
+                self.collision_times_s[node_id] = node.drone.collision_s
+            if node_id in self.collision_times_s or t >= self._destruction_times_s.get(
+                node_id, math.inf
+            ):
+                del self.nodes[node_id]
+
+    def _update_links(self):
+        nodes, radio = self.launched_nodes, self.world.scenario.radio
+        positions = [node.get_position() for node in nodes]
+        phases = [node.get_flight_state().phase for node in nodes]
+        distances_m = np.full((len(nodes), len(nodes)), np.inf)
+        for relay in (node_id for node_id, node in self.nodes.items() if node.is_relay):
+            row = self._site.compute_radio_distances(np.array(positions), relay)
+            for other in np.flatnonzero(row <= radio.range_m) if radio.model == "walls" else ():
+                wall_count = self._site.count_walls(positions[relay], positions[other])
+                row[other] += radio.wall_penalty_m * wall_count
+            distances_m[relay], distances_m[relay, relay] = row, np.inf
+        is_heard = distances_m <= radio.range_m
+        costs = shortest_path(is_heard, indices=TABLET_ID, unweighted=True)
+        for node_id, node in self.nodes.items():
+            node.attached_ids, node.neighbours = [], [
+                Neighbour(
+                    node_id=relay,
+                    position=positions[relay],
+                    is_landed=phases[relay] > FlightPhase.FLYING,
+                    distance_m=distances_m[relay, node_id],
+                    cost=1.0,
+                    heard_s=self.t,
+                    tablet_cost=costs[relay],
+                )
+                for relay in np.flatnonzero(is_heard[:, node_id]).tolist()
+            ]
+        for node_id, node in self.nodes.items():
+            if (gateway := node.get_gateway()) is not None:
+                self.nodes[gateway].attached_ids.append(node_id)
