@@ -85,7 +85,7 @@ class Site:
         """Two flights a storey, in a stairwell that extends from (x, y) in `direction` along y."""
         width_m, depth_m = _STAIRWELL_M
         first_y, landing_y, last_y = (y + direction * offset for offset in (1.4, 3.64, depth_m))
-        for low_m, high_m in pairwise(levels_m):
+        for high_m in levels_m[1:]:
             self.cut_box((x + 0.06, x + width_m - 0.06), (first_y, last_y), (high_m - 0.3, high_m))
         for level_m in levels_m[:-1]:
             for step in range(8):
@@ -140,7 +140,9 @@ def create_office(seed):
                     site.cut_box(door, (y - 0.1, y + 0.1), (level_m, level_m + _DOOR_HEIGHT_M))
                 if not is_stairwell:
                     desk_y = rooms[0] + generator.uniform(1.2, 3)
-                    site.add_box((x + 2, x + 3.6), (desk_y, desk_y + 0.8), (level_m, level_m + 0.75))
+                    site.add_box(
+                        (x + 2, x + 3.6), (desk_y, desk_y + 0.8), (level_m, level_m + 0.75)
+                    )
     site.add_stairs(4 * stair_bay, corridor[1], 1, levels_m)
     site.cut_box((-0.3, 0), (5.2, 6.7), (0, 2.2))
     return site
@@ -193,7 +195,9 @@ def create_rebar(seed):
     generator, site = random.Random(f"rebar/{seed}"), _create_hall()
     for _ in range(generator.choice((6, 20, 60))):
         x, y = generator.uniform(4, 19), generator.uniform(1, 11)
-        lean_x, lean_y = generator.choice((0, 1)) * np.array([generator.gauss(0, 0.6) for _ in "xy"])
+        lean_x, lean_y = generator.choice((0, 1)) * np.array(
+            [generator.gauss(0, 0.6) for _ in "xy"]
+        )
         site.add_rod((x, y, 0), (x + lean_x, y + lean_y, generator.uniform(1.6, 2.7)))
     return site
 

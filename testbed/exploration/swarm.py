@@ -14,8 +14,8 @@ from scipy.sparse.csgraph import shortest_path
 from tilemesh.network.mesh import Neighbour
 from tilemesh.nodes.navigation.navigation import Navigation
 from tilemesh.protocol.hardware import FlightPhase, FlightState
-from tilemesh.replication.wire import encode_message
 from tilemesh.protocol.mission import TABLET_ID
+from tilemesh.replication.wire import encode_message
 from tilemesh.world.motion.drone import Capture, Drone
 from tilemesh.world.radio.site import RadioSite
 
@@ -165,18 +165,21 @@ class Swarm:
         is_heard = distances_m <= radio.range_m
         costs = shortest_path(is_heard, indices=TABLET_ID, unweighted=True)
         for node_id, node in self.nodes.items():
-            node.attached_ids, node.neighbours = [], [
-                Neighbour(
-                    node_id=relay,
-                    position=positions[relay],
-                    is_landed=phases[relay] > FlightPhase.FLYING,
-                    distance_m=distances_m[relay, node_id],
-                    cost=1.0,
-                    heard_s=self.t,
-                    tablet_cost=costs[relay],
-                )
-                for relay in np.flatnonzero(is_heard[:, node_id]).tolist()
-            ]
+            node.attached_ids, node.neighbours = (
+                [],
+                [
+                    Neighbour(
+                        node_id=relay,
+                        position=positions[relay],
+                        is_landed=phases[relay] > FlightPhase.FLYING,
+                        distance_m=distances_m[relay, node_id],
+                        cost=1.0,
+                        heard_s=self.t,
+                        tablet_cost=costs[relay],
+                    )
+                    for relay in np.flatnonzero(is_heard[:, node_id]).tolist()
+                ],
+            )
         for node_id, node in self.nodes.items():
             if (gateway := node.get_gateway()) is not None:
                 self.nodes[gateway].attached_ids.append(node_id)

@@ -8,7 +8,9 @@ import numpy as np
 import pytest
 import trimesh
 
-from tests.exploration.swarm import Swarm, create_plan, create_scenario, create_world
+from testbed.exploration.buildings import SITES
+from testbed.exploration.swarm import Swarm
+from tests.exploration.swarm import create_plan, create_scenario, create_world
 from tilemesh.exploration.knowledge import Knowledge
 from tilemesh.exploration.navigator import Navigator
 from tilemesh.exploration.pilot import estimate_pilot_bytes
@@ -19,15 +21,21 @@ from tilemesh.model.scene_model import WORKING_MEMORY_BYTES
 from tilemesh.protocol.hardware import SensorFrame
 from tilemesh.world.building import Building
 from tilemesh.world.sensor.camera import compute_rotation
-from tilemesh.world.world import plan_world
+from tilemesh.world.world import build_world, plan_world
 
 TOWER = ("building.floors=6", "building.collapse=0")
 
 
-def measure_seen_shares(swarm):
-    """Return each layer's share of seen octants."""
-    counts = np.bitwise_count(swarm.knowledge.flags[:-1] & SEEN_OCTANTS)
-    return counts.reshape(swarm.knowledge.grid.shape[2], -1).mean(axis=1) / 8
+def fly_until(swarm, condition, timeout_s):
+    is_reached = swarm.run_until(condition, timeout_s)
+    assert not swarm.collision_times_s
+    assert is_reached, {node_id: node.get_activity() for node_id, node in swarm.nodes.items()}
+
+
+def get_flags(swarm):
+    """Return the union of the drones' sector flags."""
+    tables = [node.navigation.knowledge.flags[:-1] for node in swarm.list_drones()]
+    return np.bitwise_or.reduce(tables)
 
 
 def create_two_rooms(door_x):
@@ -52,57 +60,63 @@ def create_two_rooms(door_x):
 @pytest.mark.parametrize("door_x", [2.0, 4.07, 6.13])
 def test_one_scout_finds_and_passes_a_door(door_x):
     swarm = Swarm(plan_world(create_scenario("swarm.drones=4"), create_two_rooms(door_x)))
-    swarm.run_until(lambda: swarm.get_position(4)[1] > 4.3, timeout_s=60)
+    fly_until(swarm, lambda: swarm.nodes[4].get_position()[1] > 4.3, timeout_s=60)
+
+
+@pytest.mark.parametrize(("name", "seed"), [("railing", 101), ("rebar", 101), ("cables", 101)])
+def test_scouts_cross_a_hall_without_hitting_its_thin_obstacles(tmp_path, name, seed):
+    swarm = Swarm(build_world(SITES[name](seed).load_scenario(tmp_path)))
+    fly_until(swarm, lambda: swarm.t >= 40, timeout_s=40)
+    assert max(c.position[0] for node in swarm.list_drones() for c in node.captures) > 15
 
 
 def test_survivor_explores_the_lost_scouts_floors_without_the_tablet_and_lands():
     swarm = Swarm(create_world("building.collapse=0", "building.floors=2"))
-    swarm.run_until(lambda: swarm.t >= 5, timeout_s=5)
-    del swarm.navigators[4], swarm.navigators[5]
-    swarm.has_tablet = False
-    swarm.run_until(swarm.is_at_rest, timeout_s=400)
-    assert measure_seen_shares(swarm).min() > 0.85
+    fly_until(swarm, lambda: swarm.t >= 5, timeout_s=5)
+    del swarm.nodes[0], swarm.nodes[4], swarm.nodes[5]
+    fly_until(swarm, swarm.is_at_rest, timeout_s=400)
+    seen_counts = np.bitwise_count(get_flags(swarm) & SEEN_OCTANTS).reshape(2, -1)
+    assert seen_counts.mean(axis=1).min() > 0.85 * 8
 
 
 def test_scouts_become_relays_where_replicas_are_too_few():
     swarm = Swarm(create_world(*TOWER, "swarm.drones=9"))
 
     def has_top_floor_uplink():
-        return any(
-            links.uplink and swarm.get_position(n)[2] > 15 for n, links in swarm.links.items()
-        )
+        return any(n.get_uplink() and n.get_position()[2] > 15 for n in swarm.list_drones())
 
-    swarm.run_until(has_top_floor_uplink, timeout_s=200)
+    fly_until(swarm, has_top_floor_uplink, timeout_s=200)
 
 
 def test_survivors_bridge_two_lost_floors():
     swarm = Swarm(create_world(*TOWER, "swarm.drones=14", "swarm.replicas=6"))
-    swarm.run_until(lambda: not swarm.navigators[1].is_flying, timeout_s=150)
-    for node_id in [n for n in swarm.navigators if 6 < swarm.get_position(n)[2] < 12]:
-        del swarm.navigators[node_id]
-    swarm.run_until(lambda: swarm.links[1].uplink is None, timeout_s=1)
-    swarm.run_until(lambda: all(swarm.links[n].uplink for n in swarm.navigators), timeout_s=90)
+    fly_until(swarm, lambda: swarm.nodes[1].get_activity() == "relaying", timeout_s=150)
+    for node in swarm.list_drones():
+        if 6 < node.get_position()[2] < 12:
+            del swarm.nodes[node.node_id]
+    fly_until(swarm, lambda: swarm.nodes[1].get_uplink() is None, timeout_s=2)
+    fly_until(swarm, lambda: all(n.get_uplink() for n in swarm.list_drones()), timeout_s=90)
 
 
 def test_scout_out_of_range_returns_before_its_battery_is_empty():
     swarm = Swarm(
         create_world(*TOWER, "swarm.drones=5", "swarm.flight_time_s=110", "radio.slab_penalty_m=30")
     )
-    swarm.run_until(lambda: not swarm.links[4].neighbours, timeout_s=80)
-    swarm.run_until(swarm.is_at_rest, timeout_s=200)
-    assert swarm.links[4].neighbours
+    fly_until(swarm, lambda: not swarm.nodes[4].neighbours, timeout_s=80)
+    fly_until(swarm, swarm.is_at_rest, timeout_s=200)
+    assert swarm.nodes[4].neighbours
 
 
 def test_region_is_visited_again_each_time_it_is_marked():
     swarm = Swarm(create_world("building.floors=2"))
-    position = (14, 6, 4.8)
-    for epoch in (1, 2):
-        swarm.run_until(swarm.is_at_rest, timeout_s=200)
-        sector = swarm.knowledge.grid.find_sector(position)
-        swarm.knowledge.set_priority_region(epoch, [sector])
-        swarm.run_until(lambda: not swarm.is_at_rest(), timeout_s=1)
-        swarm.run_until(swarm.is_at_rest, timeout_s=60)
-        assert int(swarm.knowledge.flags[sector] & SEEN_OCTANTS).bit_count() >= 6
+    tablet, tile = swarm.nodes[0].navigation, swarm.plan.grid.get_tile_id(3, 1, 1)
+    sector = tablet.knowledge.grid.find_sector((14, 6, 4.8))
+    for _ in range(2):
+        fly_until(swarm, swarm.is_at_rest, timeout_s=200)
+        tablet.set_priority_tiles(swarm.t, [tile])
+        fly_until(swarm, lambda: not swarm.is_at_rest(), timeout_s=15)
+        fly_until(swarm, swarm.is_at_rest, timeout_s=60)
+        assert int(get_flags(swarm)[sector] & SEEN_OCTANTS).bit_count() >= 6
 
 
 def test_memory_is_within_its_account_in_the_largest_box():

@@ -27,6 +27,12 @@ _FIELD_INTERVAL_S: Final = 9.0
 _ARRIVAL_DISTANCE: Final = 2.5
 _YAW_STEP_SHARE: Final = 0.94
 """Of the field of view, so that consecutive turns sample different directions."""
+_CAUTION_S: Final = 40.0
+"""For this long after it has seen a thin object, a drone flies only where its camera points."""
+_GLANCE_SHARE: Final = 0.2
+"""Of the field of view: how far a cautious drone looks to either side of its heading."""
+_AHEAD_SHARE: Final = 0.33
+"""Of the field of view: the largest angle between a cautious drone's yaw and its heading."""
 _WINDOW_SECTORS: Final = 8
 _MIN_TREE_SIZE: Final = 4
 _ENCLOSED_TIMEOUT_S: Final = 4.0
@@ -57,7 +63,7 @@ class Pilot:
         self.voxels = VoxelMap((x, y, z), self._grid.voxel_m, charge)
         self._salt = generator.getrandbits(20)
         self._path: Path | None = None
-        self._plan_s = self._unenclosed_s = self._field_s = -math.inf
+        self._caution_s = self._plan_s = self._unenclosed_s = self._field_s = -math.inf
         self._field: CostField | None = None
         self._view_range = self._view_sine = 0.0
         self.has_seen_more = False
@@ -89,8 +95,26 @@ class Pilot:
             waypoint = self._path.find_waypoint(self.voxels)
         waypoint = waypoint or self._plan_path(now, select_target)
         yaw_rad = math.atan2(frame.rotation[1, 2], frame.rotation[0, 2])
-        yaw_rad += _YAW_STEP_SHARE * 2 * math.atan(width / 2 / fx)
-        return waypoint and self.voxels.convert_to_metres(waypoint), yaw_rad
+        view_rad = 2 * math.atan(width / 2 / fx)
+        if self.voxels.has_seen_thin_object:
+            self._caution_s = now + _CAUTION_S
+        turn_rad = _YAW_STEP_SHARE * view_rad
+        if waypoint and now < self._caution_s:
+            waypoint, turn_rad = self._look_ahead(waypoint, yaw_rad, view_rad)
+        return waypoint and self.voxels.convert_to_metres(waypoint), yaw_rad + turn_rad
+
+    def _look_ahead(
+        self, waypoint: Vector, yaw_rad: float, view_rad: float
+    ) -> tuple[Vector, float]:
+        """Return the waypoint, or the position while it is out of view, and the turn toward it."""
+        point = self.voxels.point
+        dx, dy = waypoint[0] - point[0], waypoint[1] - point[1]
+        if math.hypot(dx, dy) < 0.5:
+            return waypoint, _YAW_STEP_SHARE * view_rad
+        turn_rad = math.remainder(math.atan2(dy, dx) - yaw_rad, math.tau)
+        if abs(turn_rad) > _AHEAD_SHARE * view_rad:
+            return point, turn_rad
+        return waypoint, turn_rad + math.copysign(_GLANCE_SHARE * view_rad, turn_rad)
 
     def forget_priority_region(self) -> None:
         """Make a priority region that is near enough to be in the voxel map unknown again."""

@@ -9,7 +9,7 @@ from typing import Final
 
 import numpy as np
 
-from tilemesh.exploration.arrays import Doubles
+from tilemesh.exploration.arrays import Doubles, Mask
 from tilemesh.exploration.blocks import (
     BLOCK_COUNT,
     FREE,
@@ -19,12 +19,13 @@ from tilemesh.exploration.blocks import (
     get_bit,
     get_slot,
 )
+from tilemesh.exploration.thin_returns import count_thin_support
 from tilemesh.kernels import compile_kernel
 from tilemesh.model.kernel import Bytes, ChargeOperations, Floats, Integers
 from tilemesh.protocol.geometry import Vector
 from tilemesh.protocol.hardware import SensorFrame
 
-MAP_BYTES: Final = 17 * BLOCK_COUNT
+MAP_BYTES: Final = 18 * BLOCK_COUNT
 MAX_RANGE: Final = 44.0
 _NEAR_RANGE: Final = 14.0
 _STEEP_SLOPE: Final = 0.4
@@ -35,7 +36,13 @@ _DEPTH_MARGIN: Final = 0.015
 """A free voxel lies this share of its depth, and half a voxel, in front of the readings."""
 _SUPPORT_PIXELS: Final = 2.5
 """Two adjacent readings agree if they differ by at most this many pixel widths."""
-_PIXEL_OPERATIONS: Final = 110
+_MIN_THIN_SUPPORT: Final = 3
+"""With this many other returns of the same object, a thin return is no coincidence."""
+_MAX_THIN_WIDTH: Final = 0.55
+"""A wider pixel does not tell a bar from the edge of a wall or a slab."""
+_THIN_CLEARING_RANGE: Final = 2.5
+"""From farther away, a bar can fall between two pixels."""
+_PIXEL_OPERATIONS: Final = 120
 _BLOCK_OPERATIONS: Final = 25
 _VOXEL_OPERATIONS: Final = 22
 
@@ -45,6 +52,10 @@ class VoxelMap:
         self.window = np.zeros((BLOCK_COUNT, 2), np.int64)
         self.visit_counts = np.zeros(BLOCK_COUNT, np.uint8)
         """Per block, the frames that were taken in it or in an adjacent block."""
+        self._is_thin = np.zeros(BLOCK_COUNT, np.bool_)
+        """Per block, whether it holds an object that a frame can miss."""
+        self.has_seen_thin_object = False
+        """Whether the latest frame did."""
         self.point: Vector = (0.0, 0.0, 0.0)
         """The position of the latest frame."""
         self._origin_m, self._voxel_m, self._charge = origin_m, voxel_m, charge
@@ -61,6 +72,10 @@ class VoxelMap:
         self._scroll_window(self.convert_to_voxels(frame.position.tolist()))
         raw_depth = frame.depth / np.float32(self._voxel_m)
         depth = _filter_depth(raw_depth, _SUPPORT_PIXELS / frame.intrinsics[0])
+        support = count_thin_support(raw_depth, frame.intrinsics[0])
+        np.copyto(depth, raw_depth, where=support > 0)
+        is_thin = (support >= _MIN_THIN_SUPPORT) & (depth < _MAX_THIN_WIDTH * frame.intrinsics[0])
+        self.has_seen_thin_object = bool(is_thin.any())
         camera = np.ascontiguousarray(frame.rotation), np.array(frame.intrinsics, np.float32)
         eroded_depth = _erode_depth(depth)
         free_depths = np.array([eroded_depth, _erode_depth(eroded_depth)])
@@ -68,9 +83,9 @@ class VoxelMap:
         free_depths -= 0.5
         max_range = min(frame.range_m / self._voxel_m, MAX_RANGE)
         operation_count = _mark_free(
-            self.window, raw_depth, free_depths, self.point, *camera, max_range
+            self.window, self._is_thin, raw_depth, free_depths, self.point, *camera, max_range
         )
-        _mark_occupied(self.window, depth, self.point, *camera)
+        _mark_occupied(self.window, self._is_thin, depth, is_thin, self.point, *camera)
         _count_visit(self.visit_counts, self.point)
         self._charge(operation_count + _PIXEL_OPERATIONS * depth.size)
 
@@ -96,7 +111,8 @@ class VoxelMap:
             for block in range(new, old, 1 if old > new else -1)[:size]:
                 layer = (block + size // 2) % size
                 self.window.reshape(*WINDOW_SHAPE, 2).swapaxes(0, axis)[layer] = 0
-                self.visit_counts.reshape(WINDOW_SHAPE).swapaxes(0, axis)[layer] = 0
+                for blocks in (self.visit_counts, self._is_thin):
+                    blocks.reshape(WINDOW_SHAPE).swapaxes(0, axis)[layer] = 0
         self.point = point
 
 
@@ -173,6 +189,7 @@ def _rotate_to_camera(
 @compile_kernel
 def _mark_free(
     window: Integers,
+    is_thin_block: Mask,
     depth: Floats,
     free_depths: Floats,
     point: Vector,
@@ -240,7 +257,8 @@ def _mark_free(
                         np.uint32(columns[bit] + half),
                     )
                     visible |= int(depths[bit] < free_depths[pixel]) << bit
-                doubtful = visible & occupied if forward < _NEAR_RANGE else 0
+                clearing_range = _THIN_CLEARING_RANGE if is_thin_block[slot] else _NEAR_RANGE
+                doubtful = visible & occupied if forward < clearing_range else 0
                 while doubtful:
                     bit = count_bits((doubtful & -doubtful) - 1)
                     doubtful &= doubtful - 1
@@ -254,7 +272,13 @@ def _mark_free(
 
 @compile_kernel
 def _mark_occupied(
-    window: Integers, depth: Floats, point: Vector, rotation: Doubles, intrinsics: Floats
+    window: Integers,
+    is_thin_block: Mask,
+    depth: Floats,
+    is_thin: Mask,
+    point: Vector,
+    rotation: Doubles,
+    intrinsics: Floats,
 ) -> None:
     for row in range(depth.shape[0]):
         v = (row - intrinsics[3]) / intrinsics[1]
@@ -275,3 +299,4 @@ def _mark_occupied(
                 slot, bit = get_slot(x >> 2, y >> 2, z >> 2), get_bit(x, y, z)
                 window[slot, OCCUPIED] |= bit
                 window[slot, FREE] &= ~bit
+                is_thin_block[slot] |= is_thin[row, column]
