@@ -52,6 +52,7 @@ class Feed:
         self._view_bytes = dict.fromkeys(FeedPriority, 0)
         self._timeout_count = 0
         self._subscription_bytes = 0
+        self._is_memory_low = False
         self._announcement_s = -math.inf
         self.deadline_s = math.inf
 
@@ -60,7 +61,11 @@ class Feed:
         return self._acknowledged_views.nbytes + self._subscription_bytes
 
     def release_memory(self, byte_count: int) -> None:
-        """A tile whose reference is evicted travels whole the next time."""
+        """A tile whose reference is evicted travels whole the next time.
+
+        If that frees too little, the next poll adds no views to those in flight.
+        """
+        self._is_memory_low = byte_count > self._acknowledged_views.nbytes
         self._acknowledged_views.release_memory(byte_count)
 
     def get_status(self) -> dict[str, Any]:
@@ -126,6 +131,7 @@ class Feed:
     def poll(self, now: float) -> None:
         self.deadline_s = now + _IDLE_TICK_S if self._subscriptions else math.inf
         self._subscription_bytes = 0
+        is_memory_low, self._is_memory_low = self._is_memory_low, False
         for shard, subscription in list(self._subscriptions.items()):
             # After a disk error, every tile reads as version 0 until the shard is open again.
             if self._redirect_if_led_elsewhere(now, shard):
@@ -135,8 +141,10 @@ class Feed:
                 continue
             self._expire_batches(now, subscription)
             if subscription.count_pending_tiles():
-                has_sent = self._can_serve(now, subscription) and self._send_batch(
-                    now, subscription
+                has_sent = (
+                    not (is_memory_low and subscription.batches)
+                    and self._can_serve(now, subscription)
+                    and self._send_batch(now, subscription)
                 )
                 self.deadline_s = min(self.deadline_s, now + (0.02 if has_sent else 2 * _TICK_S))
             self._subscription_bytes += subscription.count_bytes()
