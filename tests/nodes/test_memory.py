@@ -19,6 +19,7 @@ from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.replication.sharding.placement import plan_shards
 from tilemesh.runtime.node_platform import NodePlatform
 
+BACKLOG_BYTES = 1_500_000
 UNACCOUNTED_BYTES = 30_000
 """Fixed objects and the libraries' free lists, which the working memory's slack covers."""
 LARGE_FLOORS = ("building.width_m=64", "building.depth_m=64", "swarm.speed_m_s=4")
@@ -86,12 +87,25 @@ class TracedScout:
 
 
 @pytest.mark.parametrize("send_redundant", [False, True])
-def test_scout_without_a_link_sheds_samples_to_stay_within_its_memory(world, send_redundant):
+def test_scout_accounts_for_a_full_outbox_and_its_return(world, send_redundant):
+    """The flight's samples fit into the memory only if they are packed."""
     scout = TracedScout(world, 700, send_redundant=send_redundant)
+    scout.sense_frames()
+    assert scout.node._evidence._store._packed_buffers
+    assert scout.node.get_memory_bytes() > 0.9 * scout.plan.memory_bytes
+    assert scout.peak_bytes > BACKLOG_BYTES
+    scout.reconnect()
+    assert scout.count_samples()["shed"] == 0
+
+
+@pytest.mark.parametrize("send_redundant", [False, True])
+def test_scout_without_a_link_sheds_samples_to_stay_within_its_memory(world, send_redundant):
+    scout = TracedScout(world, 300, send_redundant=send_redundant, memory_bytes=850_000)
     scout.sense_frames()
     counts = scout.count_samples()
     assert counts["shed"] > 0
     assert counts["buffered"] > 0
+    assert scout.node._appearance.store.nbytes == 0
     assert scout.peak_bytes > 0.7 * scout.plan.memory_bytes
     scout.reconnect()
 

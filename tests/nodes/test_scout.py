@@ -2,6 +2,8 @@ from collections import Counter
 
 import pytest
 
+from tilemesh.nodes.scout.node import Scout
+from tilemesh.nodes.scout.write_schedule import WriteClass
 from tilemesh.protocol.messages import (
     Outcome,
     OutcomeQuery,
@@ -68,7 +70,7 @@ def test_scout_returns_with_full_memory_and_delivers_all_that_it_kept(start_swar
     assert after["applied"] - before["applied"] > 0.8 * before["buffered"]
     assert kept_tiles <= swarm.read_tablet_map().keys()
     assert status["backlog_bytes"] == 0
-    assert not scout._backlog.tiles  # Later evidence of these tiles is not backlog.
+    assert not any(pending.is_backlog for pending in tiles.values())
     submits = {e.message for e in swarm.list_deliveries(Submit) if e.t > 89}
     assert 0 < status["backlog_sent_bytes"] <= sum(len(submit.payload) for submit in submits)
 
@@ -189,6 +191,44 @@ def test_silent_shard_gets_one_probe_at_a_time_and_no_repeated_payload(start_swa
     assert 0 < max(probe_counts.values()) <= 30 / 2
     swarm.accept_delivery = lambda envelope: True
     swarm.drain()
+
+
+def test_redundant_writes_await_an_unresolved_backlog_for_180_s(start_swarm, monkeypatch):
+    classes, start_write = {True: set(), False: set()}, Scout._start_write
+
+    def record_class(scout, now, tile, write_class):
+        classes[bool(scout._backlog.list_tiles())].add(write_class)
+        start_write(scout, now, tile, write_class)
+
+    monkeypatch.setattr(Scout, "_start_write", record_class)
+    swarm = start_swarm("duration_s=250", *HOT_TILES, DROPOUT)
+    swarm.run_for(45)
+    scouts = {i: swarm.get_node(i) for i in swarm.scout_ids if not swarm.get_node(i)._is_attached}
+    swarm.accept_delivery = lambda e: (
+        not (
+            e.source in scouts
+            and isinstance(e.message, Submit | OutcomeQuery)
+            and swarm.placement.tile_shards[e.message.tile] == 1
+        )
+    )
+    swarm.run_for(22)
+    assert [bool(scout._backlog.list_tiles()) for scout in scouts.values()] == [True, True]
+    assert WriteClass.BACKLOG in classes[True]
+    assert WriteClass.REDUNDANT in classes[False] - classes[True]
+
+    swarm.wait_until(lambda: WriteClass.REDUNDANT in classes[True] or swarm.now > 245)
+    assert 230 <= swarm.now <= 245
+
+
+def test_returning_scout_resumes_redundant_writes_once_its_backlog_is_resolved(start_swarm):
+    swarm = start_swarm("duration_s=120", *HOT_TILES, DROPOUT)
+    scouts = [swarm.get_node(scout_id) for scout_id in swarm.scout_ids]
+    swarm.wait_until(lambda: any(scout._backlog.list_tiles() for scout in scouts))
+    scout = next(scout for scout in scouts if scout._backlog.list_tiles())
+    swarm.wait_until(lambda: not scout._backlog.list_tiles())
+    deadline_s = swarm.now + 10
+    swarm.wait_until(lambda: scout._writer.count_active_writes(WriteClass.REDUNDANT))
+    assert swarm.now < deadline_s
 
 
 def test_queued_reply_after_a_timeout_lets_the_scout_start_other_writes(start_swarm):

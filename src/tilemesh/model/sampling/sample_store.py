@@ -32,6 +32,7 @@ from tilemesh.model.kernel import (
 )
 from tilemesh.model.sampling import coverage, frame_sampling, mapped_tile, tile_samples
 from tilemesh.model.sampling.mapped_tile import ALL_SIDES, IS_KNOWN, MappedTile
+from tilemesh.model.sampling.packed_samples import PackedSamples, pack_samples, unpack_samples
 from tilemesh.model.sampling.ray_votes import MAX_SCORE, RETRACTION_SCORE
 from tilemesh.model.sampling.recent_frames import RecentFrames
 from tilemesh.model.sampling.tile_samples import FRAME_WEIGHT_LIMIT, RECORD_OPERATIONS, TileSamples
@@ -76,23 +77,26 @@ class SampleStore:
         self._keep_redundant = keep_redundant
         self._charge_operations = charge_operations
         self._buffers: dict[int, TileSamples] = {}
+        """The least recently used first."""
+        self._packed_buffers: dict[int, PackedSamples] = {}
         self._mapped_tiles: OrderedDict[int, MappedTile] = OrderedDict()
         self._recent_frames = RecentFrames(grid, charge_operations)
         self._buffer_bytes = self._cache_bytes = 0
         self.sample_count = 0
 
     def __contains__(self, tile: int) -> bool:
-        return tile in self._buffers
+        return tile in self._buffers or tile in self._packed_buffers
 
     @property
     def nbytes(self) -> int:
         return self._buffer_bytes + self._cache_bytes + self._recent_frames.nbytes
 
     def list_tiles(self) -> list[int]:
-        return list(self._buffers)
+        return [*self._buffers, *self._packed_buffers]
 
     def get_tile_nbytes(self, tile: int) -> int:
-        return self._buffers[tile].nbytes if tile in self._buffers else 0
+        buffer = self._buffers.get(tile) or self._packed_buffers.get(tile)
+        return buffer.nbytes if buffer else 0
 
     def add_frame(self, frame: SensorFrame, observer: SampleObserver | None = None) -> FrameCounts:
         """Buffer a frame. A large one is split into interleaved images to bound the memory."""
@@ -131,18 +135,17 @@ class SampleStore:
                 if self._add_samples(tile, samples[start:end]):
                     changed_tiles[tile] = None
         for tile in visible_tiles:
-            if tile in self._buffers:
-                self._recent_frames.add_latest_votes(tile, self._buffers[tile].patches)
+            if tile in self:
+                self._recent_frames.add_latest_votes(tile, self._open_buffer(tile).patches)
                 changed_tiles[tile] = None
         redundant_count = observed_count - (self.sample_count - count_before)
         return FrameCounts(observed_count, redundant_count, list(changed_tiles), visible_tiles)
 
     def get_novelty(self, tile: int) -> float:
         """Return the buffered area, in nominal m2, that adds to the known map or contradicts it."""
-        buffer = self._buffers.get(tile)
-        if buffer is None:
+        if tile not in self:
             return 0.0
-        entry = self._mapped_tiles.get(tile, _UNMAPPED)
+        buffer, entry = self._open_buffer(tile), self._mapped_tiles.get(tile, _UNMAPPED)
         mapped, is_contradicted = self._build_coverage(entry)
         classes = self._classify_patches(buffer.patches, mapped)
         patch_count = float(coverage.NOVELTY_SHARES.take(classes).sum())
@@ -216,6 +219,15 @@ class SampleStore:
         self._cache_bytes -= self._mapped_tiles.popitem(last=False)[1].nbytes
         return True
 
+    def pack_buffer(self, open_count: int = 0) -> bool:
+        """Pack the least recently used buffer; return False if at most `open_count` are open."""
+        if len(self._buffers) <= open_count:
+            return False
+        buffer = self._buffers.pop(tile := next(iter(self._buffers)))
+        packed = self._packed_buffers[tile] = pack_samples(buffer, self._charge_operations)
+        self._buffer_bytes += packed.nbytes - buffer.nbytes
+        return True
+
     def shed_samples(self, tile: int) -> int:
         """Drop the buffer of `tile` and return its sample count. Later frames can refill it."""
         samples = self._close_buffer(tile)
@@ -285,10 +297,12 @@ class SampleStore:
         entry.patches = patches
 
     def _open_buffer(self, tile: int) -> TileSamples:
-        buffer = self._buffers.get(tile)
+        buffer = self._buffers.pop(tile, None)
         if buffer is None:
-            buffer = self._buffers[tile] = TileSamples()
-            self._buffer_bytes += buffer.nbytes
+            packed = self._packed_buffers.pop(tile, None)
+            buffer = unpack_samples(packed, self._charge_operations) if packed else TileSamples()
+            self._buffer_bytes += buffer.nbytes - (packed.nbytes if packed else 0)
+        self._buffers[tile] = buffer
         return buffer
 
     def _close_buffer(self, tile: int) -> TileSamples:

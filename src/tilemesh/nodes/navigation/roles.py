@@ -66,8 +66,7 @@ class ExploringScout(_NavigationMixin, Scout):
         super().poll(now)
 
     def _count_unsaved_bytes(self) -> int:
-        evidence = self._evidence
-        return evidence.delta_bytes + sum(map(evidence.get_buffered_bytes, evidence.pending))
+        return self._evidence.count_unsaved_bytes()
 
 
 class ExploringReplica(_NavigationMixin, Replica):

@@ -1,35 +1,41 @@
-"""The tiles that a scout has buffered while out of range, until each of them is resolved."""
+"""The evidence that a scout has gathered until the end of an outage, while it is unresolved."""
+
+import math
+from typing import Final
 
 from tilemesh.nodes.scout.evidence import Evidence
 from tilemesh.nodes.scout.geometry_writer import GeometryWriter
+
+_MAX_PRECEDENCE_S: Final = 180.0
+"""Redundant writes await a backlog for at most this long, since its shard may be unreachable."""
 
 
 class Backlog:
     def __init__(self, evidence: Evidence, writer: GeometryWriter) -> None:
         self._evidence = evidence
         self._writer = writer
-        self.returned_s = 0.0
-        self.tiles: set[int] = set()
-        """Tiles with unresolved evidence from before `returned_s`."""
+        self._returned_s = -math.inf
+
+    def list_tiles(self) -> set[int]:
+        evidence, deltas = self._evidence, self._writer.list_deltas()
+        return {delta.submit.tile for delta in deltas if delta.origin.is_backlog} | {
+            tile
+            for tile, pending in evidence.pending.items()
+            if pending.is_backlog and evidence.is_worth_writing(pending)
+        }
 
     def count_bytes(self) -> int:
         return sum(
             self._evidence.get_buffered_bytes(tile) + self._writer.get_delta_bytes(tile)
-            for tile in self.tiles
+            for tile in self.list_tiles()
         )
+
+    def has_precedence(self, now: float) -> bool:
+        return now - self._returned_s < _MAX_PRECEDENCE_S and bool(self.list_tiles())
 
     def record_outage(self, now: float) -> None:
         """Mark everything that was gathered until `now` as backlog."""
-        self.returned_s = now
-        self.tiles = {*self._evidence.pending, *self._writer.list_tiles()}
-
-    def remove_resolved_tiles(self) -> None:
-        self.tiles = set(filter(self._is_unresolved, self.tiles))
-
-    def _is_unresolved(self, tile: int) -> bool:
-        pending = self._evidence.pending.get(tile)
-        return self._writer.get_delta_bytes(tile) > 0 or (
-            pending is not None
-            and pending.first_seen_s <= self.returned_s
-            and self._evidence.is_worth_writing(pending)
-        )
+        self._returned_s = now
+        origins = (delta.origin for delta in self._writer.list_deltas())
+        for pending in (*self._evidence.pending.values(), *origins):
+            pending.is_backlog = pending.novelty_m2 > 0 or self._evidence.is_worth_writing(pending)

@@ -9,7 +9,8 @@ from dataclasses import dataclass, field
 from typing import Final
 
 from tilemesh.model.field.views import TileView
-from tilemesh.model.sampling.sample_store import SampleObserver, SampleStore, TileSamples
+from tilemesh.model.sampling.packed_samples import PackedSamples, pack_samples, unpack_samples
+from tilemesh.model.sampling.sample_store import SampleObserver, SampleStore
 from tilemesh.nodes.mesh_node import NodeContext
 from tilemesh.nodes.pose_reporter import PoseReporter
 from tilemesh.nodes.scout.delta_ledger import DeltaLedger, FrozenDelta
@@ -19,6 +20,8 @@ from tilemesh.protocol.messages import DeltaId, Outcome, Status
 MIN_NOVELTY_M2: Final = 0.15
 """Less than this stays buffered until more is seen."""
 
+_MIN_BACKLOG_NOVELTY_M2: Final = 0.01
+"""Any new patch. No more will be seen, since the scout left the tile long ago."""
 _PENDING_TILE_BYTES: Final = 410
 _GROWTH_M2: Final = 0.25
 
@@ -37,13 +40,19 @@ class PendingTile:
     """The largest of the poses that its samples were taken from."""
     is_checked: bool = False
     """The novelty accounts for a view of the tile."""
+    is_backlog: bool = False
+    """It has evidence from before the end of an outage."""
     replaces: list[DeltaId] = field(default_factory=list)
     """Refused deltas whose samples are back in the buffer."""
+
+    @property
+    def min_novelty_m2(self) -> float:
+        return _MIN_BACKLOG_NOVELTY_M2 if self.is_backlog else MIN_NOVELTY_M2
 
 
 @dataclass(slots=True)
 class Delta(FrozenDelta):
-    samples: TileSamples
+    samples: PackedSamples
     origin: PendingTile
 
 
@@ -73,8 +82,11 @@ class Evidence:
     def get_buffered_bytes(self, tile: int) -> int:
         return self._store.get_tile_nbytes(tile)
 
+    def count_unsaved_bytes(self) -> int:
+        return self.delta_bytes + sum(map(self.get_buffered_bytes, self.pending))
+
     def is_worth_writing(self, pending: PendingTile) -> bool:
-        return self._keeps_redundant or pending.novelty_m2 >= MIN_NOVELTY_M2
+        return self._keeps_redundant or pending.novelty_m2 >= pending.min_novelty_m2
 
     def add_frame(
         self, now: float, frame: SensorFrame, observer: SampleObserver | None = None
@@ -114,6 +126,9 @@ class Evidence:
         else:
             self.pending.pop(tile, None)
 
+    def pack_buffer(self, open_count: int = 0) -> bool:
+        return self._store.pack_buffer(open_count)
+
     def evict_cache_entry(self) -> bool:
         return self._store.evict_cache_entry()
 
@@ -147,7 +162,8 @@ class Evidence:
         submit = self.ledger.create_submit(
             tile, base_version, base, fitted.sample_count, fitted.payload
         )
-        delta = Delta(submit, base.digest, samples.nbytes, samples, origin)
+        packed = pack_samples(samples, context.platform.charge_operations)
+        delta = Delta(submit, base.digest, packed.nbytes, packed, origin)
         self._count_delta(delta, 1)
         return delta
 
@@ -155,12 +171,14 @@ class Evidence:
         """Coalesce the samples of a refused delta with the tile's buffer."""
         tile, origin = delta.submit.tile, delta.origin
         self._count_delta(delta, -1)
-        self._store.restore_samples(tile, delta.samples)
+        samples = unpack_samples(delta.samples, self._context.platform.charge_operations)
+        self._store.restore_samples(tile, samples)
         pending = self.pending.setdefault(tile, origin)
         if pending is not origin:
             pending.first_seen_s = min(pending.first_seen_s, origin.first_seen_s)
             pending.mean_seen_s = min(pending.mean_seen_s, origin.mean_seen_s)
             pending.uncertainty_m = max(pending.uncertainty_m, origin.uncertainty_m)
+            pending.is_backlog |= origin.is_backlog
             pending.replaces += origin.replaces
         pending.novelty_m2 = max(
             pending.novelty_m2, origin.novelty_m2, self._store.get_novelty(tile)

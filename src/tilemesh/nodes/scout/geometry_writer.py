@@ -5,7 +5,7 @@ from typing import Final
 
 from tilemesh.model.field.views import TileView
 from tilemesh.nodes.mesh_node import NodeContext
-from tilemesh.nodes.scout.evidence import MIN_NOVELTY_M2, Delta, Evidence
+from tilemesh.nodes.scout.evidence import Delta, Evidence
 from tilemesh.nodes.scout.revalidation import Revalidator
 from tilemesh.nodes.scout.tile_reader import TileReader
 from tilemesh.nodes.scout.tile_writer import TileWriter
@@ -87,4 +87,9 @@ class GeometryWriter(TileWriter[Delta]):
             max(self.discovery_end_s, now - _MAX_DISCOVERY_PAUSE_S / 4) + after_m2 / _DISCOVERY_M2_S
         )
         self.discovery_end_s = min(end_s, now + _MAX_DISCOVERY_PAUSE_S)
-        return after_m2 >= max(MIN_NOVELTY_M2, min(_REMAINDER_M2, before_m2 / 2))
+        if (pending := pending_tiles.get(tile)) is None:
+            return False
+        if pending.is_backlog:
+            pending.is_backlog = self._evidence.is_worth_writing(pending)
+            return pending.is_backlog
+        return after_m2 >= max(pending.min_novelty_m2, min(_REMAINDER_M2, before_m2 / 2))

@@ -39,6 +39,10 @@ _RETURN_RESERVE_BYTES: Final = 60_000
 _DROPOUT_S: Final = 20.0
 """After this long without a gateway, buffered evidence returns as backlog."""
 _SENSOR_STOPPED_S: Final = 5.0
+_OPEN_BUFFER_COUNT: Final = 32
+"""About the tiles around the scout, which are packed only as the last resort before shedding."""
+_LOW_MEMORY_S: Final = 5.0
+"""For this long after samples have displaced most of the caches, no write waits."""
 
 
 class Scout(MeshNode):
@@ -58,23 +62,30 @@ class Scout(MeshNode):
         self._backlog = Backlog(self._evidence, self._writer)
         self._tick_s = self._sensed_s = now
         self._attached_s = math.inf
+        self._low_memory_s = -math.inf
         self._is_attached = False
 
     def _handle_corrected_frame(self, now: float, frame: SensorFrame) -> None:
         self._sensed_s = self._tick_s = now
         observer = partial(self._appearance.add_samples, now)
         self._revalidator.record_seen_tiles(self._evidence.add_frame(now, frame, observer))
-        self._enforce_memory_limit()
+        self._enforce_memory_limit(now)
 
-    def _enforce_memory_limit(self) -> None:
+    def _enforce_memory_limit(self, now: float) -> None:
+        """Free memory in the order of what it costs the map. Geometry is shed last."""
         limit_bytes = self._context.plan.memory_bytes - _MEMORY_MARGIN_BYTES
         if not self._is_attached:
             limit_bytes -= _RETURN_RESERVE_BYTES
+        evidence = self._evidence
         while self.get_memory_bytes() > limit_bytes:
+            if evidence.pack_buffer(_OPEN_BUFFER_COUNT) or self._appearance.store.release_memory():
+                continue
+            if 2 * evidence.count_unsaved_bytes() > evidence.nbytes:
+                self._low_memory_s = now
             if not (
-                self._appearance.store.release_memory()
-                or self._evidence.evict_cache_entry()
-                or self._evidence.shed_least_novel_tile()
+                evidence.evict_cache_entry()
+                or evidence.pack_buffer()
+                or evidence.shed_least_novel_tile()
             ):
                 break
 
@@ -96,7 +107,7 @@ class Scout(MeshNode):
         for writer in (self._writer, self._appearance):
             if writer.has_replies:
                 writer.process_reply(now)
-                self._enforce_memory_limit()
+                self._enforce_memory_limit(now)
                 return
         if now >= self._appearance.training_s and now < self._tick_s:
             self._appearance.train_batch(now)
@@ -111,7 +122,7 @@ class Scout(MeshNode):
             self._start_writes(now)
             self._revalidate_tiles(now)
             self._appearance.poll(now)
-            self._enforce_memory_limit()
+            self._enforce_memory_limit(now)
 
     def get_deadline(self) -> float:
         if self._writer.has_replies or self._appearance.has_replies:
@@ -164,27 +175,30 @@ class Scout(MeshNode):
     def _group_candidates(self, now: float) -> dict[tuple[WriteClass, int], list[Candidate]]:
         """Return the tiles that could be written, by write class and shard."""
         groups, tile_shards = defaultdict(list), self._context.placement.tile_shards
+        is_sensing = now - self._sensed_s <= _SENSOR_STOPPED_S
+        may_wait = is_sensing and now - self._low_memory_s > _LOW_MEMORY_S
         for tile, pending in self._evidence.pending.items():
             if tile in self._writer or not self._evidence.is_worth_writing(pending):
                 continue
             shard, novelty_m2 = tile_shards[tile], self._forecast.predict_novelty(pending)
             write_class, due_s = WriteClass.FRESH, pending.mean_seen_s
-            if tile in self._backlog.tiles:
+            if pending.is_backlog:
                 write_class = WriteClass.BACKLOG
             elif pending.novelty_m2 < MIN_NOVELTY_M2:
                 write_class, novelty_m2, due_s = WriteClass.REDUNDANT, 0.0, due_s + REDUNDANT_WAIT_S
-            elif now - self._sensed_s <= _SENSOR_STOPPED_S:
+            elif may_wait:
                 due_s = compute_due_time(pending, novelty_m2, self._get_flush_threshold(shard))
             groups[write_class, shard].append(Candidate(tile, pending, novelty_m2, due_s))
         return groups
 
     def _start_writes(self, now: float) -> None:
         """Start the batches that are due, the one with the most new surface first."""
-        self._backlog.remove_resolved_tiles()
+        defers_redundant = self._backlog.has_precedence(now)
         batches = [
             (batch, write_class, shard)
             for (write_class, shard), candidates in self._group_candidates(now).items()
-            if (batch := select_batch(now, candidates, self._get_flush_threshold(shard)))
+            if not (defers_redundant and write_class is WriteClass.REDUNDANT)
+            and (batch := select_batch(now, candidates, self._get_flush_threshold(shard)))
         ]
         batches.sort(key=lambda item: (-sum(c.novelty_m2 for c in item[0]), item[0][0].due_s))
         for batch, write_class, shard in batches:

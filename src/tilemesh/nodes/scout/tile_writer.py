@@ -112,6 +112,9 @@ class TileWriter(ABC, Generic[_Delta]):
     def list_tiles(self) -> list[int]:
         return list(self._writes)
 
+    def list_deltas(self) -> list[_Delta]:
+        return [write.delta for write in self._writes.values() if write.delta]
+
     def get_delta_bytes(self, tile: int) -> int:
         write = self._writes.get(tile)
         return write.delta.nbytes if write and write.delta else 0
