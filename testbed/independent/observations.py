@@ -5,6 +5,7 @@ documented file formats.
 """
 
 import json
+import math
 import sqlite3
 import subprocess
 import sys
@@ -16,6 +17,8 @@ from pathlib import Path
 
 TILEMESH_EXECUTABLE = Path(sys.executable).with_name("tilemesh")
 RESTART_KINDS = {"crash", "wipe", "rollback"}
+PROGRESS_TIMEOUT_S = 120
+"""Work that has waited this long, with no fault in that time, counts as stalled."""
 
 
 @dataclass
@@ -36,6 +39,15 @@ class Observations:
     @property
     def is_drained(self):
         return self.run["end_reason"] == "drained"
+
+    @property
+    def settled_s(self):
+        """Whatever began before this time must be complete at the end of the run."""
+        if self.is_drained:
+            return math.inf
+        settled_s = self.run["end_s"] - PROGRESS_TIMEOUT_S
+        fault_ends_s = (fault["end_s"] or fault["at_s"] for fault in self.run["faults"])
+        return settled_s if max(fault_ends_s, default=0) <= settled_s else -math.inf
 
     @cached_property
     def successful_reads(self):
@@ -110,6 +122,10 @@ def parse_json_lines(text):
 def load_observations(run_directory):
     """Read `run_directory` and replay its logs. Raise ValueError if it cannot be replayed."""
     run = json.loads((run_directory / "run.json").read_text())
+    run["faults"] += [
+        {"kind": "destroy", "nodes": [collision["node"]], "at_s": collision["t"], "end_s": None}
+        for collision in run.get("collisions", ())
+    ]
     scenario = json.loads((run_directory / "scenario.json").read_text())
     history = [
         record

@@ -41,8 +41,8 @@ def main(arguments=None):
         for message in messages[:PRINTED_VIOLATIONS_PER_CHECK]:
             print(f"  {message}")
     print(f"Records: {count_records(observations)}")
-    if not observations.is_drained:
-        print(f"Progress was not checked: end_reason is {observations.run['end_reason']!r}")
+    if observations.settled_s <= 0:
+        print("Progress was not checked: the run did not drain, and ended soon after a fault")
     print(f"{len(violations)} of {len(CHECKS)} checks failed")
     return 1 if violations else 0
 

@@ -85,12 +85,29 @@ class Example:
         self.add_fault("wipe", [node], restart_s - 3, restart_s)
         self.history["restarted_read"] = create_read(79, read_version, node=node, boot=2)
 
+    def time_out(self, end_s=300):
+        self.run |= {"end_reason": "timeout", "end_s": end_s}
+
     def find_violations(self):
         history = list(self.history.values())
         observations = Observations(history, self.log, self.replay_error, 0, 3, self.run, {})
         return find_violations(observations)
 
 
+def create_unavailable_read(t):
+    return create_record(t, "read", node="scout-005", status="unavailable", version=0)
+
+
+def stall_reads(run):
+    run.history.update(early=create_unavailable_read(90), late=create_unavailable_read(290))
+
+
+STALLS = [
+    ("every_delta_resolved", lambda run: run.history.pop("ack_c")),
+    ("reads_resume", stall_reads),
+    ("three_copies", lambda run: run.keep_copies("c", 2)),
+    ("tablet_current", lambda run: run.add_fault("wipe", ["tablet"], 85, 90)),
+]
 DEFECTS = [
     ("acknowledged_survives", lambda run: run.keep_copies("c", 0)),
     ("two_live_copies", lambda run: run.keep_copies("c", 1)),
@@ -137,6 +154,8 @@ DEFECTS = [
     ("every_delta_resolved", lambda run: run.history.pop("ack_c")),
     ("three_copies", lambda run: run.keep_copies("c", 2)),
     ("tablet_current", lambda run: run.history.pop("tablet_last")),
+    ("tablet_current", lambda run: run.add_fault("wipe", ["tablet"], 85, 90)),
+    ("reads_resume", lambda run: (stall_reads(run), run.time_out())),
     ("outage_blocks_answers", lambda run: run.add_fault("out_of_range", ["scout-004"], 65, 75)),
     ("outage_blocks_answers", lambda run: run.add_fault("destroy", ["tablet"], 75, None)),
     ("restart_changes_boot", lambda run: run.add_fault("crash", ["tablet"], 60, 65)),
@@ -152,6 +171,17 @@ def test_check_detects_defect(name, plant_defect):
     run = Example()
     plant_defect(run)
     assert f"check_{name}" in run.find_violations()
+
+
+@pytest.mark.parametrize(("name", "plant_stall"), STALLS, ids=[name for name, _ in STALLS])
+def test_stall_shows_in_a_run_that_never_drains_unless_a_fault_is_recent(name, plant_stall):
+    run = Example()
+    run.time_out()
+    assert run.find_violations() == {}
+    plant_stall(run)
+    assert set(run.find_violations()) == {f"check_{name}"}
+    run.add_fault("pause", REPLICAS[:1], 190, 200)
+    assert run.find_violations() == {}
 
 
 def test_every_check_has_a_defect_and_a_promise():
