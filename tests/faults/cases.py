@@ -34,6 +34,26 @@ class Layout(NamedTuple):
     range_m: float = 40
     seed: int = 1
 
+    @functools.cache  # noqa: B019
+    def build_template(self):
+        swarm = {
+            "drones": self.replica_count + self.scout_count,
+            "replicas": self.replica_count,
+            "hotspot_drones": self.hotspot_count,
+            "hotspot_landings": 1,
+            "speed_m_s": 2,
+        }
+        document = {
+            "seed": self.seed,
+            "duration_s": DURATION_S,
+            "drain_s": DRAIN_S,
+            "building": {"floors": 2, "width_m": 12, "depth_m": 12, "stairwells": 1},
+            "swarm": swarm,
+            "sensor": {"width": 8, "height": 6, "rate_hz": 1},
+            "radio": {"range_m": self.range_m},
+        }
+        return build_world(parse_scenario(document))
+
 
 ONE_GROUP = Layout(3, 3, 2)
 HOT = Layout(4, 5, 4)
@@ -105,41 +125,22 @@ class Case:
     """Replicas may restart before a destroyed one is replaced. A shard may then need an operator,
     so if that happens the case checks the promises but not progress."""
     double_loss_s: float | None = None
+    is_field: bool = False
+    """No fault is held back, and the independent checker judges the run as well."""
 
     def create_world(self):
-        template = build_template(self.layout)
+        template = self.layout.build_template()
         document = msgspec.to_builtins(template.scenario)
         document["radio"] |= self.radio
         document |= {"seed": self.seed, "merge": self.merge, "faults": self.faults}
         return World(parse_scenario(document), template.building, template.flight_plan)
 
 
-@functools.cache
-def build_template(layout):
-    swarm = {
-        "drones": layout.replica_count + layout.scout_count,
-        "replicas": layout.replica_count,
-        "hotspot_drones": layout.hotspot_count,
-        "hotspot_landings": 1,
-        "speed_m_s": 2,
-    }
-    document = {
-        "seed": layout.seed,
-        "duration_s": DURATION_S,
-        "drain_s": DRAIN_S,
-        "building": {"floors": 2, "width_m": 12, "depth_m": 12, "stairwells": 1},
-        "swarm": swarm,
-        "sensor": {"width": 8, "height": 6, "rate_hz": 1},
-        "radio": {"range_m": layout.range_m},
-    }
-    return build_world(parse_scenario(document))
-
-
 def create_case(seed):
-    return _CaseBuilder(seed).build_case()
+    return CaseBuilder(seed).build_case()
 
 
-class _CaseBuilder:
+class CaseBuilder:
     def __init__(self, seed):
         self.random = random.Random(seed)
         mix = MIXES[seed % len(MIXES)]

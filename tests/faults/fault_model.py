@@ -19,13 +19,30 @@ DISK_LOSS_KINDS = ("wipe", "rollback", "destroy")
 _MEMBER_COUNT = 3
 
 
-class BoundedInjector(FaultInjector):
+class RecordingInjector(FaultInjector):
+    """Applies every fault, and tells the online checks of each lost disk."""
+
     def __init__(self, simulator, case):
         mission = simulator.mission
         super().__init__(mission, simulator, mission.node_ids, simulator.control.get_leader_loads)
         self.may_need_operator = self.has_double_loss = False
         self._simulator, self._case = simulator, case
         self._replica_ids = set(range(1, mission.plan.replica_count + 1))
+
+    def _kill_nodes(self, index, nodes, end_s):
+        if self._case.faults[index]["kind"] in DISK_LOSS_KINDS:
+            for node_id in self._replica_ids.intersection(nodes):
+                self._simulator.checker.record_disk_loss(node_id, self._read_statuses())
+        super()._kill_nodes(index, nodes, end_s)
+
+    def _read_statuses(self):
+        running_ids = (n for n in self._replica_ids - self.lost_ids if not self.is_down(n))
+        return {n: self._simulator.hosts[n].node.get_status() for n in running_ids}
+
+
+class BoundedInjector(RecordingInjector):
+    def __init__(self, simulator, case):
+        super().__init__(simulator, case)
         self._unhealed_kind = None
         for stall in case.apply_stalls:  # During a stall, its lagging replica hides the healing.
             self._schedule(stall.start_s, self._get_unhealed_kind)
@@ -56,16 +73,9 @@ class BoundedInjector(FaultInjector):
 
     def _kill_nodes(self, index, nodes, end_s):
         kind = self._case.faults[index]["kind"]
-        if kind in DISK_LOSS_KINDS:
-            for node_id in self._replica_ids.intersection(nodes):
-                self._simulator.checker.record_disk_loss(node_id, self._read_statuses())
         super()._kill_nodes(index, nodes, end_s)
         if kind in DISK_LOSS_KINDS and self._replica_ids.intersection(nodes):
             self._unhealed_kind = kind
-
-    def _read_statuses(self):
-        running_ids = (n for n in self._replica_ids - self.lost_ids if not self.is_down(n))
-        return {n: self._simulator.hosts[n].node.get_status() for n in running_ids}
 
     def _allows_disk_loss(self, kind):
         if self._get_unhealed_kind() is not None:

@@ -2,6 +2,7 @@
 
 python -m tests.faults.search --seeds 0:10000 --workers 16
 python -m tests.faults.search --seeds 4711 --output runs/seed-4711
+python -m tests.faults.search --field --seeds 0:700
 """
 
 import argparse
@@ -16,8 +17,9 @@ from collections import Counter
 import pytest
 
 from tests.faults.cases import create_case
+from tests.faults.field_cases import create_field_case
 from tests.faults.plants import PLANTS
-from tests.faults.verdict import Verdict, check_seed
+from tests.faults.verdict import Verdict, check_case
 from tilemesh.evaluation.parallel import map_in_workers
 
 _SEED_TIMEOUT_S = 300
@@ -34,14 +36,14 @@ def raise_timeout(*_):
     raise TimeoutError(f"the seed has used {_SEED_TIMEOUT_S} s of processor time")
 
 
-def run_seed(seed, output_directory):
+def run_case(case, output_directory):
     """A hang or an exception outside the nodes fails its seed, and the search continues."""
     signal.signal(signal.SIGVTALRM, raise_timeout)
     signal.setitimer(signal.ITIMER_VIRTUAL, _SEED_TIMEOUT_S)
     try:
-        return check_seed(seed, output_directory)
+        return check_case(case, output_directory)
     except Exception:
-        return Verdict(seed, [traceback.format_exc()], Counter())
+        return Verdict(case.seed, [traceback.format_exc()], Counter())
     finally:
         signal.setitimer(signal.ITIMER_VIRTUAL, 0)
 
@@ -49,6 +51,7 @@ def run_seed(seed, output_directory):
 def parse_arguments():
     parser = argparse.ArgumentParser(description="Search for faults that break a promise.")
     parser.add_argument("--seeds", type=parse_seeds, required=True, help=parse_seeds.__doc__)
+    parser.add_argument("--field", action="store_true", help="Fly under field conditions.")
     parser.add_argument("--workers", type=int, default=os.cpu_count())
     parser.add_argument("--output", help="Keep the run directory of a single seed here.")
     parser.add_argument("--plant", choices=PLANTS, help="Plant a bug, to see how often it shows.")
@@ -61,19 +64,22 @@ def parse_arguments():
 def main():
     arguments = parse_arguments()
     seeds = arguments.seeds
+    create, option = (create_field_case, " --field") if arguments.field else (create_case, "")
     if arguments.plant:
         PLANTS[arguments.plant](pytest.MonkeyPatch())
     if len(seeds) == 1:
-        pprint.pp(create_case(seeds[0]), width=100)
+        pprint.pp(create(seeds[0]), width=100)
     start_s, counts, failed_seeds = time.monotonic(), Counter(), []
     verdicts = map_in_workers(
-        lambda seed: run_seed(seed, arguments.output), seeds, worker_limit=arguments.workers
+        lambda seed: run_case(create(seed), arguments.output), seeds, worker_limit=arguments.workers
     )
     for done_count, (seed, violations, seed_counts) in enumerate(verdicts, 1):
         counts += seed_counts
         if violations:
             failed_seeds.append(seed)
-            print(f"FAILED: python -m tests.faults.search --seeds {seed}")
+            print(
+                f"FAILED {create(seed).mix}: python -m tests.faults.search{option} --seeds {seed}"
+            )
             for violation in violations[: None if len(seeds) == 1 else _SHOWN_VIOLATION_COUNT]:
                 print(f"    {violation}", flush=True)
         if done_count % 100 == 0:

@@ -3,13 +3,13 @@
 import pytest
 
 from tests.faults import plants
-from tests.faults.cases import MIXES
-from tests.faults.verdict import check_seed
+from tests.faults.cases import MIXES, create_case
+from tests.faults.verdict import check_case
 
 
 @pytest.mark.parametrize("seed", range(len(MIXES)))
 def test_promises_and_progress_hold(seed):
-    verdict = check_seed(seed)
+    verdict = check_case(create_case(seed))
     assert verdict.violations == [], f"python -m tests.faults.search --seeds {seed}"
     assert verdict.counts["acknowledged"] > 0
 
@@ -17,7 +17,7 @@ def test_promises_and_progress_hold(seed):
 def test_seed_reproduces_its_run(tmp_path):
     histories = []
     for directory in (tmp_path / "first", tmp_path / "second"):
-        check_seed(2, directory)
+        check_case(create_case(2), directory)
         histories.append({path.name: path.read_bytes() for path in directory.glob("history/*")})
     assert histories[0] == histories[1] != {}
 
@@ -39,5 +39,7 @@ def test_seed_reproduces_its_run(tmp_path):
 def test_planted_bug_is_caught(monkeypatch, plant, mix, promise):
     plant(monkeypatch)
     seeds = (seed for seed in range(200) if MIXES[seed % len(MIXES)] == mix)
-    violations = (violation for seed in seeds for violation in check_seed(seed).violations)
+    violations = (
+        violation for seed in seeds for violation in check_case(create_case(seed)).violations
+    )
     assert any(violation.startswith(f"promise {promise}:") for violation in violations)

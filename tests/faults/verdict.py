@@ -5,7 +5,8 @@ from collections import Counter
 from contextlib import closing
 from typing import NamedTuple
 
-from tests.faults.cases import create_case
+from testbed.independent.observations import load_observations
+from testbed.missions.flights import list_violations
 from tests.faults.disturbed_simulator import DisturbedSimulator
 from tilemesh.evaluation.audit.run_audit import audit_history
 from tilemesh.evaluation.history import read_history
@@ -28,10 +29,10 @@ class Verdict(NamedTuple):
     """What happened, which shows that the search reaches the paths that it is meant to test."""
 
 
-def check_seed(seed, output_directory=None):
+def check_case(case, output_directory=None):
     """Keep the run directory only if `output_directory` is given."""
     with tempfile.TemporaryDirectory(prefix="tilemesh-search-") as temporary_directory:
-        simulator = DisturbedSimulator(create_case(seed), output_directory or temporary_directory)
+        simulator = DisturbedSimulator(case, output_directory or temporary_directory)
         with closing(simulator.checker):
             record = simulator.run()
         if record.end_reason == "interrupted":
@@ -45,7 +46,9 @@ def check_seed(seed, output_directory=None):
         violations += _check_samples(simulator)
         if not simulator.injector.may_need_operator:
             violations += [f"progress: {t}" for t in _check_progress(simulator, record, history)]
-        return Verdict(seed, violations, _count_events(simulator, record, audit))
+        if case.is_field:
+            violations += list_violations(load_observations(directory.path))
+        return Verdict(case.seed, violations, _count_events(simulator, record, audit))
 
 
 def _list_survivors(simulator, role):
@@ -92,6 +95,7 @@ def _count_events(simulator, record, audit):
         acknowledged=audit.acknowledged_count,
         refused=audit.refused_count,
         reads=audit.read_count,
+        collisions=len(record.collisions),
         mission_seconds=round(record.end_s),
         double_losses=int(simulator.injector.has_double_loss),
         progress_unchecked=int(simulator.injector.may_need_operator),
