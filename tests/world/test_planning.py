@@ -6,7 +6,6 @@ import trimesh
 from scipy.spatial.distance import cdist
 from skimage.graph import MCP_Geometric
 
-from tilemesh.exploration.voxel_search import AXIS_STEP_COST, UNREACHED, compute_path_forest
 from tilemesh.world.planning.clearance import (
     CLEARANCE_LEVELS,
     advance_sphere,
@@ -14,6 +13,7 @@ from tilemesh.world.planning.clearance import (
     rasterize_clearance,
 )
 from tilemesh.world.planning.hotspots import apportion_zipf
+from tilemesh.world.planning.path_forest import AXIS_STEP_COST, UNREACHED, compute_path_forest
 from tilemesh.world.planning.tours import find_tour
 
 

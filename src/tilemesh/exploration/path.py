@@ -16,7 +16,7 @@ from tilemesh.exploration.blocks import (
 )
 from tilemesh.exploration.reachability import find_nearest_vertex
 from tilemesh.exploration.voxel_map import VoxelMap
-from tilemesh.exploration.voxel_search import UNREACHED, compute_path_forest
+from tilemesh.exploration.voxel_search import find_voxel_path
 from tilemesh.kernels import compile_kernel
 from tilemesh.model.kernel import Bytes, ChargeOperations, Integers, Records
 from tilemesh.protocol.geometry import Vector
@@ -73,10 +73,8 @@ class Path:
         costs = np.zeros(4 * blocks.max(axis=0) + 5 - origin, np.uint8)
         _fill_costs(voxels.window, blocks, origin, costs)
         source, target = (np.array([start, corridor[-1]]) - origin) @ costs.strides
-        forest = compute_path_forest(costs, np.array([source]), has_diagonals=False)
-        if forest.costs[target] == UNREACHED:
-            return np.empty((0, 3))
-        vertices = np.stack(np.unravel_index(forest.trace_path(target), costs.shape), axis=1)
+        path = find_voxel_path(costs, source, target)
+        vertices = np.stack(np.unravel_index(path, costs.shape), axis=1)
         return np.asarray(vertices + origin, np.float64)
 
 

@@ -7,13 +7,13 @@ import numpy as np
 from numpy.typing import NDArray
 from scipy import ndimage
 
-from tilemesh.exploration.voxel_search import AXIS_STEP_COST, compute_path_forest
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.world.arrays import FloatArray, IndexArray, compute_area_vectors
 from tilemesh.world.building import Building
 from tilemesh.world.planning.clearance import CLEARANCE_LEVELS
 from tilemesh.world.planning.free_space import VoxelGrid
 from tilemesh.world.planning.interior import classify_enclosure, count_walls, find_outline
+from tilemesh.world.planning.path_forest import AXIS_STEP_COST, compute_path_forest
 from tilemesh.world.raycast import RayCaster
 
 _ENTRANCE_HEIGHT_M: Final = 1.25

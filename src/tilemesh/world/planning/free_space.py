@@ -14,13 +14,13 @@ import numpy as np
 from numpy.typing import NDArray
 from scipy import ndimage
 
-from tilemesh.exploration.voxel_search import AXIS_STEP_COST
 from tilemesh.kernels import compile_kernel
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.world.arrays import FloatArray, IndexArray
 from tilemesh.world.building import Building
 from tilemesh.world.planning.clearance import CLEARANCE_LEVELS, advance_sphere, rasterize_clearance
 from tilemesh.world.planning.interior import classify_enclosure
+from tilemesh.world.planning.path_forest import AXIS_STEP_COST
 from tilemesh.world.planning.voxel_paths import is_segment_clear, select_corners
 
 _GENERATED_VOXEL_M: Final = 0.25

@@ -7,9 +7,9 @@ import numpy as np
 from scipy.sparse import csr_array
 from scipy.sparse.csgraph import dijkstra
 
-from tilemesh.exploration.voxel_search import compute_path_forest
 from tilemesh.world.arrays import FloatArray, IndexArray
 from tilemesh.world.planning.free_space import FreeSpace
+from tilemesh.world.planning.path_forest import compute_path_forest
 from tilemesh.world.planning.voxel_paths import find_bridges
 
 _ESTIMATE_STRIDE: Final = 8

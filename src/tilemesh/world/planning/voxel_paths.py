@@ -1,13 +1,13 @@
-"""Joins and shortens the paths that `exploration.voxel_search` finds in the true free space."""
+"""Joins and shortens the paths that `world.planning.path_forest` finds in the true free space."""
 
 import math
 
 import numpy as np
 from numpy.typing import NDArray
 
-from tilemesh.exploration.voxel_search import AXIS_STEP_COST
 from tilemesh.kernels import compile_kernel
 from tilemesh.world.arrays import FloatArray, IndexArray
+from tilemesh.world.planning.path_forest import AXIS_STEP_COST
 
 
 @compile_kernel
