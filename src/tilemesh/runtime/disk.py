@@ -1,5 +1,6 @@
 """A node's disk: one SQLite database in WAL mode, with one transaction open until `sync`."""
 
+import os
 import sqlite3
 from contextlib import closing, suppress
 from itertools import count
@@ -36,9 +37,13 @@ class SqliteDisk:
         self.close()
         names = (f"{self._path}.damaged{f'.{index}' if index else ''}" for index in count())
         name = next(name for name in names if not Path(name).exists())
-        for suffix in ("-shm", "-wal", ""):
+        # Without its WAL, the database would open as an earlier state after a crash. A WAL without
+        # its database is harmless, since SQLite deletes it.
+        for suffix in ("", "-wal", "-shm"):
             with suppress(FileNotFoundError):
                 Path(f"{self._path}{suffix}").rename(name + suffix)
+            if self._use_fsync:
+                sync_path(self._path.parent)
         self._open_database()
 
     def _open_database(self) -> None:
@@ -72,6 +77,15 @@ class SqliteDisk:
     def measure_size(self) -> int:
         paths = (self._path, Path(f"{self._path}-wal"))
         return self._quarantined_bytes + sum(path.stat().st_size for path in paths if path.exists())
+
+
+def sync_path(path: Path) -> None:
+    """Make the content of a file, or the entries of a directory, durable."""
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
 
 
 def connect_read_only(path: Path) -> sqlite3.Connection:

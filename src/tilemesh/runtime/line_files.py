@@ -6,8 +6,9 @@ from pathlib import Path
 
 import msgspec
 
+from tilemesh.runtime.disk import sync_path
 from tilemesh.runtime.records import Telemetry
-from tilemesh.runtime.run_directory import RunDirectory, read_complete_lines, sync_path
+from tilemesh.runtime.run_directory import RunDirectory, read_complete_lines
 
 
 class LineWriter:

@@ -4,7 +4,6 @@ A directory that holds a run is never overwritten. Readers of the line files ign
 incomplete last line, so they are safe during a run and after a crash.
 """
 
-import os
 import sqlite3
 from collections.abc import Iterator
 from pathlib import Path
@@ -132,15 +131,6 @@ class RunDirectory:
 def _upgrade_plan(path: Path) -> dict[str, Any]:
     (entrance, _), *replicas = read_json(path, _PlanVersion1).stations
     return read_json(path, dict[str, Any]) | {"entrance": entrance, "replica_count": len(replicas)}
-
-
-def sync_path(path: Path) -> None:
-    """Make the content of a file, or the entries of a directory, durable."""
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
 
 
 def read_complete_lines(path: Path, offset: int = 0) -> list[bytes]:

@@ -17,6 +17,7 @@ from tilemesh.protocol.mission import MissionPlan
 from tilemesh.replication.sharding.placement import plan_shards
 from tilemesh.runtime.deployment.host_assignment import assign_hosts
 from tilemesh.runtime.deployment.hosts_file import Host
+from tilemesh.runtime.disk import sync_path
 from tilemesh.runtime.faults.targets import LeaderLoads
 from tilemesh.runtime.flight_log import restore_position
 from tilemesh.runtime.json_files import read_versioned_json, write_json
@@ -27,7 +28,7 @@ from tilemesh.runtime.processes.launcher import bind_socket, run_nodes
 from tilemesh.runtime.processes.process_tools import raise_open_file_limit
 from tilemesh.runtime.processes.supervisor import HostSetup
 from tilemesh.runtime.records import FORMAT_VERSION, RunRecord
-from tilemesh.runtime.run_directory import RunDirectory, sync_path
+from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.world.radio.site import RadioSite
 from tilemesh.world.world import World
