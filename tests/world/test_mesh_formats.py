@@ -120,12 +120,13 @@ def encode_collada(points=TRIANGLE, **fields):
     return COLLADA_TEXT.format(**defaults | fields | counts)
 
 
-def encode_glb(factor=None, texel=None, vertex_color=None, **fields):
+def encode_glb(factor=None, texel=None, vertex_color=None, uv_sets=((0, 0),), image=None, **fields):
     """Return TRIANGLE as a GLB file; `fields` replace entries of its JSON document."""
-    arrays = {"POSITION": np.float32(TRIANGLE), "TEXCOORD_0": np.zeros((3, 2), np.float32)}
+    arrays = {"POSITION": np.float32(TRIANGLE)}
+    arrays |= {f"TEXCOORD_{index}": np.float32([uv] * 3) for index, uv in enumerate(uv_sets)}
     if vertex_color is not None:
         arrays["COLOR_0"] = np.tile(vertex_color, (3, 1))
-    blobs = [array.tobytes() for array in arrays.values()] + [encode_png(texel or GREY)]
+    blobs = [array.tobytes() for array in arrays.values()] + [image or encode_png(texel or GREY)]
     offsets = np.cumsum([0, *map(len, blobs)]).tolist()
     material = {"baseColorFactor": [*factor, 1]} if factor else {}
     material |= {"baseColorTexture": {"index": 0}} if texel else {}
@@ -182,6 +183,50 @@ def test_gltf_color_is_the_linear_product_of_factor_texture_and_vertex_color(
 ):
     colors = read_content(tmp_path / "site.glb", encode_glb(**options)).colors
     np.testing.assert_allclose(colors, [expected], atol=1)
+
+
+def create_transform(**properties):
+    return {"extensions": {"KHR_texture_transform": properties}}
+
+
+@pytest.mark.parametrize(
+    ("uv_sets", "info", "sampler", "expected_texel"),
+    [
+        ([(0.125, 0.375)], {}, {}, (0, 1)),
+        ([(1.125, -0.375)], {}, {}, (0, 2)),
+        ([(1.125, -0.375)], {}, {"wrapS": 33071, "wrapT": 33071}, (3, 0)),
+        ([(1, 0)], {}, {"wrapS": 33071, "wrapT": 33071}, (3, 0)),
+        ([(3.125, -0.375)], {}, {"wrapS": 33648, "wrapT": 33648}, (3, 1)),
+        ([(-2.875, 5.375)], {}, {"wrapT": 33071}, (0, 3)),
+        ([(0, 0), (0.625, 0.375)], {"texCoord": 1}, {}, (2, 1)),
+        ([(0, 0), (0.625, 0.375)], create_transform(texCoord=1), {}, (2, 1)),
+        ([(0.125, 0.25)], create_transform(offset=[0.25, 0.5], scale=[3, 0.5]), {}, (2, 2)),
+        # The example of the extension, which shows the image's lower left quadrant.
+        (
+            [(0.25, 0.75)],
+            create_transform(offset=[0, 1], rotation=np.pi / 2, scale=[0.5, 0.5]),
+            {"wrapS": 33071, "wrapT": 33071},
+            (1, 3),
+        ),
+    ],
+)
+def test_gltf_texture_is_mapped_as_its_material_says(
+    tmp_path, uv_sets, info, sampler, expected_texel
+):
+    """A texel's red and green are 80 times its column and its row."""
+    rows, columns = np.indices((4, 4), np.uint8) * 80
+    image = io.BytesIO()
+    Image.fromarray(np.dstack([columns, rows, rows * 0])).save(image, "png")
+    content = encode_glb(
+        texel=GREY,
+        uv_sets=uv_sets,
+        image=image.getvalue(),
+        materials=[{"pbrMetallicRoughness": {"baseColorTexture": {"index": 0, **info}}}],
+        textures=[{"source": 0, "sampler": 0}],
+        samplers=[sampler],
+    )
+    (color,) = read_content(tmp_path / "site.glb", content).colors
+    assert color[:2] == pytest.approx(np.multiply(expected_texel, 80), abs=1)
 
 
 def test_gltf_node_transforms_compose(tmp_path):

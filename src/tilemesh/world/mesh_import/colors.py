@@ -14,8 +14,9 @@ from trimesh.visual.color import linear_to_srgb, srgb_to_linear, to_rgba
 from trimesh.visual.material import PBRMaterial
 
 from tilemesh.world.arrays import IndexArray
+from tilemesh.world.mesh_import.gltf import TextureMapping, get_texture_mapping
 from tilemesh.world.textures.sampling import sample_texture
-from tilemesh.world.textures.texture import Pixels, Texture, create_image_set
+from tilemesh.world.textures.texture import Pixels, Texture, WrapMode, create_image_set
 
 MAX_TEXEL_COUNT: Final = 2**26
 """Of all images together. Above it, all are reduced by the same factor."""
@@ -35,8 +36,8 @@ _FACE_SAMPLE_WEIGHTS: Final = (
 class TextureBuilder:
     def __init__(self, is_gltf: bool) -> None:
         self._is_gltf = is_gltf
-        self._images: dict[int, tuple[int, Image]] = {}
-        """By `id`: the index and the image."""
+        self._images: dict[tuple[int, int, int], tuple[int, Image]] = {}
+        """By `id` and wrap modes: the index and the image."""
         self._parts = [
             (np.empty(0, np.int32), np.empty((0, 3, 2), np.float32), np.empty((0, 3, 3), np.uint8))
         ]
@@ -48,10 +49,16 @@ class TextureBuilder:
         sources = [_get_attribute_colors(mesh, faces), material_color]
         image_index, uvs = -1, np.zeros((len(faces), 3, 2), np.float32)
         if image is not None and mesh.visual.uv is not None:
-            image_index, _ = self._images.setdefault(id(image), (len(self._images), image))
-            corner_uvs = np.nan_to_num(mesh.visual.uv[faces, :2])
-            corner_uvs = corner_uvs.clip(-_MAX_REPEAT_COUNT, _MAX_REPEAT_COUNT)
-            uvs[:] = corner_uvs - np.floor(corner_uvs[:, :1])
+            mapping = (
+                get_texture_mapping(mesh.visual.material) if self._is_gltf else TextureMapping()
+            )
+            key = id(image), *mapping.wrap_modes
+            image_index, _ = self._images.setdefault(key, (len(self._images), image))
+            corner_uvs = mesh.visual.uv[faces, :2].clip(-_MAX_REPEAT_COUNT, _MAX_REPEAT_COUNT)
+            corner_uvs = mapping.transform_uvs(np.nan_to_num(corner_uvs))
+            # Whole periods are removed, since single precision is too coarse far from 0.
+            is_periodic = np.not_equal(mapping.wrap_modes, WrapMode.CLAMP)
+            uvs[:] = corner_uvs - is_periodic * 2 * np.floor(corner_uvs[:, :1] / 2)
             sources.insert(0, 255)
         terms = [item for item in sources if item is not None]
         if self._is_gltf and terms:
@@ -73,7 +80,8 @@ class TextureBuilder:
         pixels = [np.asarray(item.convert("RGB").reduce(factor).convert("RGBA")) for item in images]
         linear = srgb_to_linear(np.arange(256) / 255)
         products = np.rint(255 * linear_to_srgb(np.outer(linear, linear))).astype(np.uint8)
-        texture = Texture(create_image_set(pixels), face_images, uvs, colors, products)
+        image_set = create_image_set(pixels, [key[1:] for key in self._images])
+        texture = Texture(image_set, face_images, uvs, colors, products)
         return _compute_face_colors(texture), texture
 
 

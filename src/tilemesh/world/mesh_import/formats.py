@@ -5,17 +5,15 @@ a ValueError names the feature, so that no geometry is silently lost. journal/me
 the cases.
 """
 
-import json
 import re
-from typing import Any, Final
+from typing import Final
 
+from tilemesh.world.mesh_import.gltf import normalize_glb, normalize_gltf
 from tilemesh.world.mesh_import.ply import normalize_ply
 from tilemesh.world.mesh_import.text import convert_to_utf8, replace_decimal_commas
 
 GLTF_SUFFIXES: Final = (".glb", ".gltf")
 
-_GLTF_MESHOPT_EXTENSIONS: Final = {"EXT_meshopt_compression", "KHR_meshopt_compression"}
-_GLTF_PLACEMENT_EXTENSIONS: Final = {"EXT_mesh_gpu_instancing", "CESIUM_RTC"}
 _STL_HEADER_BYTES: Final = 84
 _STL_FACE_BYTES: Final = 50
 
@@ -33,35 +31,12 @@ def count_declared_faces(data: bytes, suffix: str) -> int:
 def normalize_file(data: bytes, suffix: str) -> bytes:
     """Return the bytes to give to trimesh; raises ValueError if it would misread them."""
     return {
-        ".glb": _normalize_glb,
-        ".gltf": lambda text: _normalize_gltf(convert_to_utf8(text)),
+        ".glb": normalize_glb,
+        ".gltf": lambda text: normalize_gltf(convert_to_utf8(text)),
         ".obj": _normalize_obj,
         ".ply": normalize_ply,
         ".stl": _normalize_stl,
     }[suffix](data)
-
-
-def _normalize_glb(data: bytes) -> bytes:
-    if not data.startswith(b"glTF"):
-        raise ValueError("it does not start with 'glTF'")
-    end = 20 + int.from_bytes(data[12:16], "little")
-    return data[:20] + _normalize_gltf(data[20:end]) + data[end:]
-
-
-def _normalize_gltf(text: bytes) -> bytes:
-    """Return JSON of the same length without cameras, since trimesh skips a camera's node."""
-    document: dict[str, Any] = json.loads(text)
-    # Optional compression comes with uncompressed data; optional placement has no equivalent.
-    unsupported = _GLTF_MESHOPT_EXTENSIONS & set(document.get("extensionsRequired", ()))
-    unsupported |= _GLTF_PLACEMENT_EXTENSIONS & set(document.get("extensionsUsed", ()))
-    if unsupported:
-        raise ValueError(f"the extension {min(unsupported)} is not supported; export without it")
-    for mesh in document.get("meshes", ()):
-        for primitive in mesh["primitives"]:
-            for index in primitive["attributes"].get("POSITION"), primitive.get("indices"):
-                if index is not None and "sparse" in document["accessors"][index]:
-                    raise ValueError("sparse accessors are not supported; export without them")
-    return re.sub(rb'"camera"(?=\s*:)', b'"unused"', text)
 
 
 def _normalize_obj(data: bytes) -> bytes:

@@ -10,7 +10,7 @@ from tilemesh.kernels import compile_kernel
 from tilemesh.model.surface.barycentric import compute_corner_weights
 from tilemesh.world.arrays import IndexArray
 from tilemesh.world.building import Building
-from tilemesh.world.textures.texture import Decals, Pixels, Texture
+from tilemesh.world.textures.texture import Decals, Pixels, Texture, WrapMode
 
 _DECAL_THICKNESS_M: Final = 0.002
 
@@ -78,10 +78,10 @@ def _blend_decals(decals: Decals, points: NDArray[np.float32], colors: Pixels) -
 def _sample_image(
     texels: Pixels, layouts: IndexArray, image: int, u: float, v: float
 ) -> tuple[np.uint8, np.uint8, np.uint8, np.uint8]:
-    """Return the bilinear RGBA sample of a repeating image."""
+    """Return the bilinear RGBA sample of an image."""
     start, height, width = layouts[image, 0], layouts[image, 1], layouts[image, 2]
-    left, right, x = _find_texels(u, width)
-    top, bottom, y = _find_texels(-v, height)
+    left, right, x = _find_texels(u, width, layouts[image, 3])
+    top, bottom, y = _find_texels(1 - v, height, layouts[image, 4])
     top, bottom = start + top * width, start + bottom * width
     # Unsigned indices avoid the check for a negative index.
     a, b = np.uint64(top + left), np.uint64(top + right)
@@ -96,8 +96,14 @@ def _sample_image(
 
 
 @compile_kernel(inline=True)
-def _find_texels(coordinate: float, size: int) -> tuple[int, int, int]:
+def _find_texels(coordinate: float, size: int, wrap_mode: int) -> tuple[int, int, int]:
     """Return the texels on both sides of `coordinate`, and the second's weight out of 256."""
+    if wrap_mode != WrapMode.REPEAT:
+        if wrap_mode == WrapMode.MIRROR:
+            coordinate = 1 - abs(coordinate % 2 - 1)
+        position = int(max(0.0, min(1.0, coordinate)) * 256 * size) + 128
+        second = position >> 8
+        return max(0, second - 1), min(second, size - 1), position & 255
     position = int((coordinate - math.floor(coordinate)) * 256 * size) + 128
     second = position >> 8
     return (second or size) - 1, second if second < size else 0, position & 255

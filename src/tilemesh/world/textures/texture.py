@@ -1,6 +1,7 @@
 """Textures and decals as flat arrays, which compiled code can read."""
 
 from collections.abc import Sequence
+from enum import IntEnum
 from typing import NamedTuple
 
 import numpy as np
@@ -11,11 +12,17 @@ from tilemesh.world.arrays import FloatArray, IndexArray
 Pixels = NDArray[np.uint8]
 
 
+class WrapMode(IntEnum):
+    REPEAT = 0
+    CLAMP = 1
+    MIRROR = 2
+
+
 class ImageSet(NamedTuple):
     texels: Pixels
     """(texel_count, 4) RGBA of all images, each from its top row down."""
     layouts: IndexArray
-    """(image_count, 3): the first texel, the height and the width."""
+    """(image_count, 5): the first texel, the height, the width, and the `WrapMode` of u and v."""
 
 
 class Texture(NamedTuple):
@@ -25,7 +32,7 @@ class Texture(NamedTuple):
     face_images: NDArray[np.int32]
     """(face_count,) indices into `images`; -1 for a face that has only corner colours."""
     corner_uvs: NDArray[np.float32]
-    """(face_count, 3, 2). Images repeat, and v points up."""
+    """(face_count, 3, 2). v points up."""
     corner_colors: Pixels
     """(face_count, 3, 3) RGB."""
     products: Pixels
@@ -53,9 +60,12 @@ class Target(NamedTuple):
     """(16,): 1 for white."""
 
 
-def create_image_set(images: Sequence[Pixels]) -> ImageSet:
-    """Join (height, width, 4) RGBA images."""
+def create_image_set(
+    images: Sequence[Pixels], wrap_modes: Sequence[tuple[int, int]] = ()
+) -> ImageSet:
+    """Join (height, width, 4) RGBA images, which repeat unless `wrap_modes` are given."""
     texels = np.concatenate([np.empty((0, 4), np.uint8), *(item.reshape(-1, 4) for item in images)])
     shapes = np.array([image.shape[:2] for image in images], np.int64).reshape(-1, 2)
     sizes = shapes.prod(axis=1)
-    return ImageSet(texels, np.column_stack([sizes.cumsum() - sizes, shapes]))
+    modes = np.array(wrap_modes or np.full_like(shapes, WrapMode.REPEAT), np.int64)
+    return ImageSet(texels, np.column_stack([sizes.cumsum() - sizes, shapes, modes]))
