@@ -26,6 +26,7 @@ PositiveSeconds = Annotated[float, Meta(gt=0, le=MAX_DURATION_S)]
 Probability = Annotated[float, Meta(ge=0, le=1)]
 Coordinate = Annotated[float, Meta(ge=-1e7, le=1e7)]
 Point = tuple[Coordinate, Coordinate, Coordinate]
+Angle = Annotated[float, Meta(ge=-360, le=360)]
 PositiveNumber = Annotated[float, Meta(gt=0, le=1e9)]
 CameraIntrinsics = tuple[PositiveNumber, PositiveNumber, Coordinate, Coordinate]
 DroneCount = Annotated[int, Meta(ge=0, le=MAX_DRONE_COUNT)]
@@ -75,6 +76,8 @@ class BuildingSection(Section, frozen=True):
     color_intrinsics: CameraIntrinsics | None = None
     depth_scale: PositiveNumber | None = None
     time_unit: Literal["s", "ms", "us", "ns"] | None = None
+    camera_mount: tuple[Coordinate, Coordinate, Coordinate, Angle, Angle, Angle] | None = None
+    time_offset_s: Annotated[float, Meta(ge=-1e10, le=1e10)] | None = None
     depth_topic: str | tuple[str, ...] | None = None
     color_topic: str | None = None
     camera_info_topic: str | None = None

@@ -8,13 +8,14 @@ from tilemesh.scenario.schema import BuildingSection, Fault, Scenario, SwarmSect
 
 _FILE_KEYS: Final = ("path", "scale", "up_axis", "floor_levels_m", "bounds")
 _CAMERA_KEYS: Final = ("intrinsics", "color_intrinsics", "depth_scale", "time_unit")
+_POSE_KEYS: Final = ("camera_mount", "time_offset_s")
 _BAG_KEYS: Final = ("depth_topic", "color_topic", "camera_info_topic", "pose_topic", "world_frame")
 # The generator's keys are ignored for other kinds, so that --set can replace the building of a
 # packaged scenario. The keys below are refused, since they indicate a missing or wrong `kind`.
 _KEYS_BY_KIND: Final[dict[str, set[str]]] = {
     "parking": {"search_bounds"},
     "mesh": {*_FILE_KEYS, "entrance", "search_bounds"},
-    "recording": {*_FILE_KEYS, *_CAMERA_KEYS, *_BAG_KEYS},
+    "recording": {*_FILE_KEYS, *_CAMERA_KEYS, *_POSE_KEYS, *_BAG_KEYS},
 }
 
 

@@ -43,6 +43,8 @@ class Building:
     """What the loader inferred or could not find, as sentences for the user."""
     warnings: tuple[str, ...] = ()
     """What the loader left out or may have got wrong, as sentences for the user."""
+    frame_conflict_share: float = 0.0
+    """Of a recording: the share of surface on which views of the same place conflict."""
     site_offset: Vector = (0.0, 0.0, 0.0)
     """Added to any of these coordinates, it gives those of a georeferenced input."""
     texture: Texture | None = None

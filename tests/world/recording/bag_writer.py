@@ -81,6 +81,9 @@ class BagWriter:
             message = create("nav_msgs/Odometry", header, child, pose, twist)
         self.messages.append((time_s, topic, message))
 
+    def list_messages(self, topic):
+        return [message for _, name, message in self.messages if name == topic]
+
     def remove_topic(self, topic):
         self.messages = [entry for entry in self.messages if entry[1] != topic]
 

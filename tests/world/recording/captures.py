@@ -40,9 +40,11 @@ def compute_surface_colors(points):
     return np.rint(128 + 100 * np.sin(2 * points)).astype(np.uint8)
 
 
-def render_capture(positions, rotations, room=ROOM, intrinsics=INTRINSICS):
+def render_capture(positions, rotations, room=ROOM, intrinsics=INTRINSICS, camera_rays=None):
     width, height = (round(2 * centre + 1) for centre in intrinsics[2:])
-    rays = compute_pixel_rays(width, height, intrinsics) @ rotations.as_matrix().transpose(0, 2, 1)
+    if camera_rays is None:
+        camera_rays = compute_pixel_rays(width, height, intrinsics)
+    rays = camera_rays @ rotations.as_matrix().transpose(0, 2, 1)
     depths_m = ((np.where(rays > 0, room[1], room[0]) - positions[:, None]) / rays).min(axis=2)
     colors = compute_surface_colors(positions[:, None] + rays * depths_m[..., None])
     times_s = 1_700_000_000 + np.arange(len(positions)) / 5

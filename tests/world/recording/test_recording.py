@@ -38,11 +38,12 @@ def list_scout_frames(world):
 
 def summarize_index(directory):
     source = TumSource(directory, load_scenario(directory / "scenario.toml").building)
-    indices = np.flatnonzero(np.isfinite(source.poses[:, 0]))
+    poses = source.compute_body_poses(source.times_s)
+    indices = np.flatnonzero(np.isfinite(poses[:, 0]))
     images = [decode() for decode in source.read_images(indices)]
     return [
         (hash(image.depth.tobytes()), hash(image.color.tobytes()), pose.tolist())
-        for image, pose in zip(images, source.poses[indices], strict=True)
+        for image, pose in zip(images, poses[indices], strict=True)
     ]
 
 

@@ -73,6 +73,7 @@ class Scorer:
         self.samples: list[ScoreSample] = []
         self._grid = world.grid
         self._is_recording = world.is_recording
+        self._frame_conflict_share = world.building.frame_conflict_share
         self._end_s = math.inf
         self._color_score: ColorScore | None = None
         """Cached until a tile changes."""
@@ -116,7 +117,8 @@ class Scorer:
         space = None if self._is_recording else self._score_space(t)
         if self._color_score is None:
             self._color_score = score_colors(self.truth, [s.matches for s in self._tiles.values()])
-        return ScoreSample(t, floors, space, list_failures(floors, space), self._color_score)
+        failures = list_failures(floors, space, self._frame_conflict_share)
+        return ScoreSample(t, floors, space, failures, self._color_score)
 
     def get_surfaces(self) -> dict[int, Surface]:
         return {tile: score.update.surface for tile, score in self._tiles.items()}

@@ -10,6 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from tilemesh.evaluation.scoring import thresholds
+from tilemesh.world.recording.tracking import MAX_CONFLICT_SHARE
 
 FLOOR_MEASURES: Final = ("recall", "precision", "detail_recall", "detail_precision")
 
@@ -131,9 +132,16 @@ class FinalScores(msgspec.Struct, frozen=True, kw_only=True):
     surface_delay_s: DelayQuantiles
 
 
-def list_failures(floors: Sequence[FloorScore], space: SpaceScore | None) -> tuple[Failure, ...]:
+def list_failures(
+    floors: Sequence[FloorScore], space: SpaceScore | None, frame_conflict_share: float = 0.0
+) -> tuple[Failure, ...]:
     """Return every limit that the scores miss. Without `space`, only condition 1 applies."""
     failures = list(_check_floors(floors, 1, ("precision", "recall"), thresholds.MIN_SURFACE_SCORE))
+    if frame_conflict_share > MAX_CONFLICT_SHARE:
+        # Precision and recall are then measured against frames that are wrong themselves.
+        failures.append(
+            Failure(1, "frame_conflict_share", None, frame_conflict_share, MAX_CONFLICT_SHARE)
+        )
     if space is None:
         return tuple(failures)
     failures += _check_floors(

@@ -39,10 +39,10 @@ _CAMERA_AXES: Final = {
 }
 
 
-class _PoseConvention(NamedTuple):
-    is_scalar_first: bool
-    is_inverted: bool
-    camera_axes: str
+class PoseConvention(NamedTuple):
+    is_scalar_first: bool = False
+    is_inverted: bool = False
+    camera_axes: str = ""
 
     def describe_differences(self) -> str:
         differences = [
@@ -52,26 +52,33 @@ class _PoseConvention(NamedTuple):
         ]
         return " and ".join(filter(None, differences))
 
-    def convert_poses(self, frames: RecordedFrames) -> RecordedFrames:
-        positions, rotations = frames.positions, frames.rotations
+    def get_axes_rotation(self) -> FloatArray:
+        return _CAMERA_AXES[self.camera_axes]
+
+    def convert_frames(self, frames: RecordedFrames) -> RecordedFrames:
+        positions, rotations = self.convert_poses(frames.positions, frames.rotations)
+        return frames.replace_fields(position=positions, rotation=rotations)
+
+    def convert_poses(
+        self, positions: FloatArray, rotations: FloatArray
+    ) -> tuple[FloatArray, FloatArray]:
         if self.is_scalar_first:
             quaternions = Rotation.from_matrix(rotations).as_quat()
             rotations = Rotation.from_quat(quaternions, scalar_first=True).as_matrix()
         if self.is_inverted:
             rotations = rotations.transpose(0, 2, 1)
             positions = -np.einsum("nij,nj->ni", rotations, positions)
-        rotations = rotations @ _CAMERA_AXES[self.camera_axes]
-        return frames.replace_fields(position=positions, rotation=rotations)
+        return positions, rotations @ self.get_axes_rotation()
 
 
 _CONVENTIONS: Final = [
-    _PoseConvention(*values)
+    PoseConvention(*values)
     for values in itertools.product((False, True), (False, True), _CAMERA_AXES)
 ]
 """In order of preference, starting with the documented convention."""
 
 
-class _FramePair(NamedTuple):
+class FramePair(NamedTuple):
     source_index: int
     target_index: int
     source_points: NDArray[np.float32]
@@ -79,26 +86,43 @@ class _FramePair(NamedTuple):
     target_image: RgbdImage
 
 
+def guess_convention(
+    frames: RecordedFrames, depth_scale: float | None
+) -> tuple[PoseConvention, float]:
+    """Return the preferred convention and depth scale that no other is clearly better than."""
+    pairs = select_pairs(frames, is_contiguous=False)
+    scales, _ = _list_scales(frames, pairs, depth_scale)
+    errors = [_measure_errors(item.convert_frames(frames), pairs, scales) for item in _CONVENTIONS]
+    index, scale_index = divmod(_find_consistent(np.concatenate(errors)).argmax(), len(scales))
+    return _CONVENTIONS[index], float(scales[scale_index])
+
+
+def _list_scales(
+    frames: RecordedFrames, pairs: list[FramePair], depth_scale: float | None
+) -> tuple[FloatArray, FloatArray]:
+    """Return the plausible known scales followed by `depth_scale` or a guess, and their range."""
+    if not pairs:
+        raise ScenarioError(f"{frames.source.name}: the depth images have no readings")
+    median_depth = np.median(np.concatenate([pair.source_points[:, 2] for pair in pairs]))
+    max_scale, min_scale = median_depth / np.array(_PLAUSIBLE_MEDIAN_DEPTH_M)
+    scales = frames.source.declared_depth_scale, *_COMMON_DEPTH_SCALES, *_OTHER_DEPTH_SCALES
+    known_scales = [scale for scale in scales if scale and min_scale <= scale <= max_scale]
+    return np.array([*known_scales, depth_scale or median_depth / 2]), np.array(
+        [min_scale, max_scale]
+    )
+
+
 def calibrate_frames(frames: RecordedFrames, depth_scale: float | None) -> RecordedFrames:
     """Return one source's frames with camera-to-world poses and a verified depth scale."""
     source = frames.source
-    pairs = _select_pairs(frames, is_contiguous=False)
-    if not pairs:
-        raise ScenarioError(f"{source.name}: the depth images have no readings")
-    median_depth = np.median(np.concatenate([pair.source_points[:, 2] for pair in pairs]))
-    max_scale, min_scale = median_depth / np.array(_PLAUSIBLE_MEDIAN_DEPTH_M)
-    known_scales = [
-        scale
-        for scale in (source.declared_depth_scale, *_COMMON_DEPTH_SCALES, *_OTHER_DEPTH_SCALES)
-        if scale and min_scale <= scale <= max_scale
-    ]
-    scales = np.array([*known_scales, depth_scale or median_depth / 2])
-    errors = [_measure_errors(item.convert_poses(frames), pairs, scales) for item in _CONVENTIONS]
-    convention = _CONVENTIONS[_find_consistent(np.concatenate(errors)).argmax() // len(scales)]
-    frames = convention.convert_poses(frames)
+    pairs = select_pairs(frames, is_contiguous=False)
+    scales, (min_scale, max_scale) = _list_scales(frames, pairs, depth_scale)
+    known_scales = scales[:-1].tolist()
+    convention, _ = guess_convention(frames, depth_scale)
+    frames = convention.convert_frames(frames)
     # The range extends to the scales that poses in millimetres would suggest.
     scales = np.append(np.geomspace(min_scale / 1000, max_scale, 140), scales)
-    near_pairs = _select_pairs(frames, is_contiguous=True)
+    near_pairs = select_pairs(frames, is_contiguous=True)
     consistent_scales = _find_consistent_scales(frames, [pairs, near_pairs], scales)
     _check_agreement(frames, near_pairs, consistent_scales)
     depth_scale = _select_depth_scale(frames, depth_scale, known_scales, consistent_scales)
@@ -108,7 +132,7 @@ def calibrate_frames(frames: RecordedFrames, depth_scale: float | None) -> Recor
 
 
 def _find_consistent_scales(
-    frames: RecordedFrames, pair_sets: list[list[_FramePair]], scales: FloatArray
+    frames: RecordedFrames, pair_sets: list[list[FramePair]], scales: FloatArray
 ) -> FloatArray:
     """Use the first of `pair_sets` whose parallax exceeds its noise and drift; else reject none."""
     for pairs in pair_sets:
@@ -157,11 +181,11 @@ def _select_depth_scale(
     return best
 
 
-def _check_agreement(frames: RecordedFrames, pairs: list[_FramePair], scales: FloatArray) -> None:
+def _check_agreement(frames: RecordedFrames, pairs: list[FramePair], scales: FloatArray) -> None:
     """Refuse, or warn of, neighbouring frames that disagree at every one of `scales`."""
     errors = _measure_errors(frames, pairs, scales)
     quantiles = [np.nanquantile(row, [0.5, 0.75]) for row in errors if np.isfinite(row).any()]
-    advice = "Check building.intrinsics, and that the poses belong to this camera and its clock."
+    advice = "Check building.intrinsics, building.camera_mount and building.time_offset_s."
     if not quantiles:
         frames.source.warnings.append(f"Consecutive frames do not overlap. {advice}")
         return
@@ -173,7 +197,7 @@ def _check_agreement(frames: RecordedFrames, pairs: list[_FramePair], scales: Fl
         frames.source.warnings.append(message)
 
 
-def _select_pairs(frames: RecordedFrames, is_contiguous: bool) -> list[_FramePair]:
+def select_pairs(frames: RecordedFrames, is_contiguous: bool) -> list[FramePair]:
     """Pair frames with later ones of a similar orientation, if possible some distance away.
 
     With `is_contiguous`, the search ends where the camera first turns away, which excludes drift.
@@ -190,12 +214,12 @@ def _select_pairs(frames: RecordedFrames, is_contiguous: bool) -> list[_FramePai
         depth, _, intrinsics = subsample_depth(frames.load_preview_image(index), min_side=20)
         rays = compute_pixel_rays(depth.shape[1], depth.shape[0], intrinsics)
         if len(points := (rays * depth.reshape(-1, 1))[depth.ravel() > 0]):
-            pairs.append(_FramePair(index, target, points, frames.load_preview_image(target)))
+            pairs.append(FramePair(index, target, points, frames.load_preview_image(target)))
     return pairs
 
 
 def _measure_errors(
-    frames: RecordedFrames, pairs: list[_FramePair], scales: FloatArray
+    frames: RecordedFrames, pairs: list[FramePair], scales: FloatArray
 ) -> NDArray[np.float32]:
     """Return (scale_count, point_count) relative depth errors; NaN where there is no overlap."""
     errors = []

@@ -16,7 +16,6 @@ from typing import Any, Final, Self, overload
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
-from scipy.spatial.transform import Rotation
 
 from tilemesh.protocol.hardware import SensorFrame
 from tilemesh.scenario.errors import ScenarioError
@@ -28,7 +27,7 @@ from tilemesh.world.recording.images import (
     resize_image,
     subsample_depth,
 )
-from tilemesh.world.recording.source import FrameSource, track_progress
+from tilemesh.world.recording.source import FrameSource, list_candidate_images, track_progress
 from tilemesh.world.sensor.camera import compute_ray_lengths
 
 _PREVIEW_SIDE_PX: Final = 128
@@ -41,6 +40,7 @@ _RECORD_TYPE: Final = np.dtype(
         ("position", np.float64, 3),
         ("rotation", np.float64, (3, 3)),
         ("depth_scale", np.float64),
+        ("max_depth", np.float64),
         ("preview_key", np.int64),
         ("scout_key", np.int64),
     ]
@@ -140,26 +140,32 @@ class RecordedFrames(Sequence[SensorFrame]):
     def _create_frame(self, index: int, image: RgbdImage) -> SensorFrame:
         height, width = image.depth.shape
         depth = (image.depth / self.records["depth_scale"][index]).astype(np.float32)
+        range_m = self.range_m
+        if np.isinf(depth).any():
+            # The camera's own range is unknown, but no less than its farthest reading.
+            record = self.records[index]
+            range_m = min(range_m, float(record["max_depth"] / record["depth_scale"]))
         depth[depth * compute_ray_lengths(width, height, image.intrinsics) > self.range_m] = np.inf
         pose = self.positions[index].copy(), self.rotations[index].copy()
-        return SensorFrame(depth, image.get_color(), *pose, image.intrinsics, self.range_m)
+        return SensorFrame(depth, image.get_color(), *pose, image.intrinsics, range_m)
 
 
 def read_frames(sources: Sequence[FrameSource], sensor: SensorSection) -> RecordedFrames:
-    """Decode and cache the images that have a pose. The depth scale is left at 1."""
+    """Decode and cache the images that may have a pose. Poses and the depth scale are not set."""
     cache, tables = ImageCache(), []
     for source_index, source in enumerate(sources):
-        indices = np.flatnonzero(np.isfinite(source.poses[:, 0]))
+        indices = list_candidate_images(source)
         records = np.ones(len(indices), _RECORD_TYPE)
         records["source_index"], records["image_index"] = source_index, indices
-        records["time_s"], records["position"] = source.times_s[indices], source.poses[indices, :3]
-        records["rotation"] = Rotation.from_quat(source.poses[indices, 3:]).as_matrix()
+        records["time_s"] = source.times_s[indices]
         images = _decode_images(source, indices, remove_speckles)
         for index, image in enumerate(track_progress(images, "Reading frames", len(indices))):
             preview = subsample_depth(image, _PREVIEW_SIDE_PX)
             scout_image = resize_image(image, sensor.width, sensor.height)
             records["preview_key"][index] = cache.add_image(preview)
             records["scout_key"][index] = cache.add_image(scout_image)
+            records["max_depth"][index] = image.depth.max(where=np.isfinite(image.depth), initial=0)
+        records["max_depth"] = records["max_depth"].max()
         tables.append(records)
     return RecordedFrames(np.concatenate(tables), sources, cache, sensor.range_m)
 

@@ -11,7 +11,7 @@ from tilemesh.scenario.errors import ScenarioError
 from tilemesh.world.arrays import FloatArray, IndexArray
 from tilemesh.world.sensor.camera import Intrinsics, compute_pixel_rays
 
-_GREY: Final = 128
+GREY: Final = 128
 _MIN_NEIGHBOR_TOLERANCE: Final = 0.03
 _MAX_SURFACE_SLOPE: Final = 3
 
@@ -28,14 +28,14 @@ class ColorCamera(NamedTuple):
 
 class RgbdImage(NamedTuple):
     depth: NDArray[np.float32]
-    """(height, width) in the recording's depth units; 0 is no reading."""
+    """(height, width) in the recording's depth units; 0 is no reading, and inf nothing in range."""
     color: NDArray[np.uint8] | None
     """(height, width, 3) RGB, registered to `depth`."""
     intrinsics: Intrinsics
 
     def get_color(self) -> NDArray[np.uint8]:
         if self.color is None:
-            return np.full((*self.depth.shape, 3), _GREY, np.uint8)
+            return np.full((*self.depth.shape, 3), GREY, np.uint8)
         return self.color
 
 
@@ -63,14 +63,16 @@ def create_rgbd_image(
             f"building.intrinsics: cx = {intrinsics[2]:g}, cy = {intrinsics[3]:g} is outside the "
             f"{width} x {height} pixels of {name}; the order is [fx, fy, cx, cy]"
         )
-    # Some drivers write the largest 16-bit value for no reading. NaN fails both comparisons.
-    limit = np.iinfo(np.uint16).max if raw_depth.dtype.itemsize == 2 else np.inf
-    depth = np.where((raw_depth > 0) & (raw_depth < limit), raw_depth, 0).astype(np.float32)
+    # By REP 117, NaN is no reading, -inf too near to measure, and +inf nothing in range.
+    depth = np.where(raw_depth > 0, raw_depth, 0).astype(np.float32)
+    if raw_depth.dtype.itemsize == 2:
+        depth[depth == np.iinfo(np.uint16).max] = 0  # Some drivers write it for no reading.
     if color is not None and color_camera:
-        points = compute_pixel_rays(width, height, intrinsics) * depth.reshape(-1, 1)
+        finite_depth = np.nan_to_num(depth, posinf=0).reshape(-1, 1)
+        points = compute_pixel_rays(width, height, intrinsics) * finite_depth
         points = (points - color_camera.position) @ color_camera.rotation
         rows, columns, is_inside = project_points(points, color_camera.intrinsics, color.shape)
-        color = np.where(is_inside[:, None], color[rows, columns], _GREY).reshape(height, width, 3)
+        color = np.where(is_inside[:, None], color[rows, columns], GREY).reshape(height, width, 3)
     elif color is not None and color.shape[:2] != depth.shape:
         color = _resample_nearest(color, width, height)
     return RgbdImage(depth, color, intrinsics)
@@ -93,9 +95,12 @@ def scale_intrinsics(
 
 
 def project_points(
-    points: NDArray[np.floating], intrinsics: Intrinsics, shape: tuple[int, ...]
+    points: NDArray[np.floating], intrinsics: tuple[Any, ...], shape: tuple[Any, ...]
 ) -> tuple[IndexArray, IndexArray, NDArray[np.bool_]]:
-    """Return the row and column of (..., 3) camera-frame points, and whether each is in view."""
+    """Return the row and column of (..., 3) camera-frame points, and whether each is in view.
+
+    The entries of `intrinsics` and `shape` are numbers, or arrays with a value for each point.
+    """
     fx, fy, cx, cy = intrinsics
     depth = np.maximum(points[..., 2], 1e-6)
     rows = np.rint(points[..., 1] / depth * fy + cy)
@@ -103,6 +108,21 @@ def project_points(
     is_inside = (rows >= 0) & (rows < shape[0]) & (columns >= 0) & (columns < shape[1])
     is_inside &= points[..., 2] > 0
     return (rows * is_inside).astype(np.int64), (columns * is_inside).astype(np.int64), is_inside
+
+
+def compute_points_and_normals(
+    depth: NDArray[np.float32], intrinsics: Intrinsics
+) -> tuple[FloatArray, FloatArray]:
+    """Return each pixel's camera-frame point, and its unit normal on the camera's side, or NaN."""
+    height, width = depth.shape
+    rays = compute_pixel_rays(width, height, intrinsics).reshape(height, width, 3)
+    depth = np.where((depth > 0) & np.isfinite(depth), depth, np.nan)
+    points = rays.astype(np.float64) * depth[..., None]
+    normals = np.full(points.shape, np.nan)
+    normals[1:-1, 1:-1] = np.cross(
+        points[2:, 1:-1] - points[:-2, 1:-1], points[1:-1, 2:] - points[1:-1, :-2]
+    )
+    return points, normals / np.linalg.norm(normals, axis=2, keepdims=True).clip(min=1e-30)
 
 
 def resize_image(image: RgbdImage, width: int, height: int) -> RgbdImage:
@@ -115,10 +135,12 @@ def resize_image(image: RgbdImage, width: int, height: int) -> RgbdImage:
 
 
 def subsample_depth(image: RgbdImage, min_side: int) -> RgbdImage:
-    """Keep every nth row and column, so that the longer side has at least `min_side` pixels."""
+    """Keep the finite depth of every nth row and column, for at least `min_side` of either."""
     stride = max(1, max(image.depth.shape) // min_side)
     fx, fy, cx, cy = (value / stride for value in image.intrinsics)
-    return RgbdImage(image.depth[::stride, ::stride].copy(), None, (fx, fy, cx, cy))
+    return RgbdImage(
+        np.nan_to_num(image.depth[::stride, ::stride], posinf=0), None, (fx, fy, cx, cy)
+    )
 
 
 def _resample_nearest(pixels: NDArray[Any], width: int, height: int) -> NDArray[Any]:

@@ -17,6 +17,7 @@ from tilemesh.world.arrays import FloatArray, convert_to_vector
 from tilemesh.world.building import Building
 from tilemesh.world.coordinates import describe_site_offset, find_site_offset
 from tilemesh.world.recording import survey, tracking
+from tilemesh.world.recording.alignment import align_frames
 from tilemesh.world.recording.calibration import calibrate_frames
 from tilemesh.world.recording.frames import RecordedFrames, concatenate_frames, read_frames
 from tilemesh.world.recording.orientation import find_rotation_to_z_up
@@ -51,9 +52,11 @@ def load_recordings(scenario: Scenario) -> tuple[RecordedFrames, Building]:
         position=positions - offset, rotation=rotation @ frames.rotations
     )
     notes += describe_site_offset(offset)
-    warnings += tracking.check_revisits(frames)
+    conflict_share = tracking.measure_revisit_conflict(frames, warnings)
     building = _create_building(frames, section, offset, notes)
-    return frames, replace(building, notes=tuple(notes), warnings=tuple(warnings))
+    return frames, replace(
+        building, notes=tuple(notes), warnings=tuple(warnings), frame_conflict_share=conflict_share
+    )
 
 
 def _open_sources(
@@ -83,8 +86,8 @@ def _open_sources(
 
 def _verify_frames(frames: RecordedFrames, section: BuildingSection) -> RecordedFrames:
     """Return one source's frames in metres, without those from lost tracking."""
-    source, posed_count = frames.source, len(frames)
-    frames = frames.replace_fields(position=frames.positions * (section.scale or 1))
+    source, frames = frames.source, align_frames(frames, section)
+    posed_count = len(frames)
     frames = tracking.remove_frozen_frames(frames)
     moving_count = len(frames)
     if moving_count >= MIN_FRAME_COUNT:

@@ -9,11 +9,15 @@ import numpy as np
 from rich.console import Console
 from rich.progress import track
 
+from tilemesh.scenario.errors import ScenarioError
 from tilemesh.world.arrays import FloatArray, IndexArray
 from tilemesh.world.recording.images import RgbdImage
+from tilemesh.world.recording.mount import Mount
 from tilemesh.world.recording.trajectory import match_times
 
 MAX_FRAME_COUNT: Final = 100_000
+MAX_LAG_S: Final = 1.0
+"""How far from each of `clock_offsets_s` the true offset is searched."""
 _MAX_COLOR_DELAY_S: Final = 0.11
 
 ImageDecoder = Callable[[], RgbdImage]
@@ -25,19 +29,45 @@ class FrameSource(Protocol):
 
     name: str
     times_s: FloatArray
-    poses: FloatArray
-    """(image_count, 7), as in `trajectory`. NaN for an image without a pose."""
+    pose_span_s: tuple[float, float]
+    clock_offsets_s: list[float]
+    """What may have to be added to `times_s` to reach the poses' clock, the declared one first."""
+    mount: Mount
+    missing_mount: str
+    """Names the transform that `mount` lacks, if any."""
     declared_depth_scale: float | None
     """The depth units per metre that the format specifies."""
     declares_z_up: bool
     notes: list[str]
     warnings: list[str]
 
+    def compute_body_poses(self, times_s: FloatArray) -> FloatArray:
+        """Return the poses, as in `trajectory`, of the body that carries the camera."""
+
+    def describe_missing_poses(self) -> str:
+        """Return the error message for the case that no image has a pose."""
+
     def read_images(self, indices: IndexArray) -> Iterator[ImageDecoder]:
         """Yield a thread-safe decoder for each of the ascending `indices`.
 
         No file stays open between calls, so a forked process may call this too.
         """
+
+
+def list_clock_offsets(requested_s: float | None, estimate_s: float) -> list[float]:
+    if requested_s is not None:
+        return [requested_s]
+    return [0.0, estimate_s] if abs(estimate_s) > MAX_LAG_S / 2 else [0.0]
+
+
+def list_candidate_images(source: FrameSource) -> IndexArray:
+    """Return the indices of the images that are within the poses' span on a possible clock."""
+    start_s, end_s = source.pose_span_s
+    times_s = np.add.outer(source.times_s, source.clock_offsets_s)
+    is_within = (times_s >= start_s - MAX_LAG_S) & (times_s <= end_s + MAX_LAG_S)
+    if not is_within.any():
+        raise ScenarioError(source.describe_missing_poses())
+    return np.flatnonzero(is_within.any(axis=1))
 
 
 def match_color_times(

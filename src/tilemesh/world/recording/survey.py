@@ -10,8 +10,9 @@ from scipy.spatial import KDTree
 
 from tilemesh.world.arrays import FloatArray, IndexArray
 from tilemesh.world.recording.frames import RecordedFrames, sample_indices
+from tilemesh.world.recording.images import compute_points_and_normals
 from tilemesh.world.recording.source import track_progress
-from tilemesh.world.sensor.camera import compute_pixel_rays, unproject_frame
+from tilemesh.world.sensor.camera import unproject_frame
 
 MARGIN_M: Final = 0.1
 """Around the points, and below each floor's surface, so that noise stays on the right side."""
@@ -64,17 +65,10 @@ def sample_surface(frames: RecordedFrames) -> tuple[FloatArray, FloatArray, Floa
     all_points, all_normals, origins = [], [], []
     for index in sample_indices(len(frames), 300):
         frame = frames.load_preview(index, min_side=32)
-        height, width = frame.depth.shape
-        depth = np.where((frame.depth > 0) & np.isfinite(frame.depth), frame.depth, np.nan)
-        rays = compute_pixel_rays(width, height, frame.intrinsics) @ frame.rotation.T
-        points = rays.reshape(height, width, 3) * depth[..., None]
-        normals = np.cross(
-            points[2:, 1:-1] - points[:-2, 1:-1], points[1:-1, 2:] - points[1:-1, :-2]
-        )
-        lengths = np.linalg.norm(normals, axis=2)
-        is_valid = lengths * depth[1:-1, 1:-1] > 0
-        all_points.append(points[1:-1, 1:-1][is_valid] + frame.position)
-        all_normals.append(normals[is_valid] / lengths[is_valid, None])
+        points, normals = compute_points_and_normals(frame.depth, frame.intrinsics)
+        is_valid = np.isfinite(points + normals).all(axis=2)
+        all_points.append(points[is_valid] @ frame.rotation.T + frame.position)
+        all_normals.append(normals[is_valid] @ frame.rotation.T)
         origins.append(np.broadcast_to(frame.position, all_points[-1].shape))
     return np.concatenate(all_points), np.concatenate(all_normals), np.concatenate(origins)
 

@@ -23,7 +23,7 @@ _TOLERANCE_M: Final = 0.1
 _RELATIVE_TOLERANCE: Final = 0.05
 _MIN_COMPARED_POINTS: Final = 60
 _LOST_CONFLICT_SHARE: Final = 0.15
-_DRIFT_CONFLICT_SHARE: Final = 0.06
+MAX_CONFLICT_SHARE: Final = 0.06
 """Upper quartile over pairs of frames. A Kinect with motion-capture poses gives 0.03."""
 _MIN_JUMP_M: Final = 0.5
 _MIN_JUMP_SPEED_M_S: Final = 3.0
@@ -88,8 +88,8 @@ def remove_misplaced_frames(frames: RecordedFrames) -> RecordedFrames:
     return frames[is_kept]
 
 
-def check_revisits(frames: RecordedFrames) -> list[str]:
-    """Return a warning for each source, or pair of sources, whose views of one place conflict."""
+def measure_revisit_conflict(frames: RecordedFrames, warnings: list[str]) -> float:
+    """Return the worst share of conflicting surface within a source or between two sources."""
     source_indices = frames.records["source_index"]
     conflicts: dict[tuple[int, int], list[float]] = defaultdict(list)
     groups = [np.flatnonzero(source_indices == index) for index in range(len(frames.sources))]
@@ -100,20 +100,26 @@ def check_revisits(frames: RecordedFrames) -> list[str]:
                 viewers = _find_viewers(frames, probe, others[others != index])
                 viewers = viewers[sample_indices(len(viewers), 4)]
                 conflicts[first, second] += _list_conflicts(frames, probe, viewers)
-    warnings = []
-    for (first, second), shares in conflicts.items():
-        if shares and (share := np.quantile(shares, 0.75)) > _DRIFT_CONFLICT_SHARE:
+    quartiles = {
+        key: float(np.quantile(shares, 0.75)) for key, shares in conflicts.items() if shares
+    }
+    for (first, second), share in quartiles.items():
+        if share > MAX_CONFLICT_SHARE:
             first_name, second_name = frames.sources[first].name, frames.sources[second].name
             cause, advice = (
-                (f"The poses of {first_name} drift", "Use poses after loop closure")
+                (
+                    f"The poses of {first_name} drift",
+                    "Use poses after loop closure, and check building.intrinsics, "
+                    "building.camera_mount and building.time_offset_s",
+                )
                 if first == second
                 else (f"{first_name} and {second_name} are not in one world frame", "Align them")
             )
             warnings.append(
                 f"{cause}: views of the same place contradict each other on {share:.0%} of their "
-                f"surface, so the map will have doubled walls. {advice}."
+                f"surface, so the map will have doubled walls and is not usable. {advice}."
             )
-    return warnings
+    return max(quartiles.values(), default=0.0)
 
 
 def _is_consistent(

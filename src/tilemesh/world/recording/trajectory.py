@@ -3,6 +3,7 @@
 from typing import Final
 
 import numpy as np
+from numpy.typing import NDArray
 from scipy.spatial.transform import Rotation
 
 from tilemesh.world.arrays import FloatArray, IndexArray
@@ -11,6 +12,7 @@ IDENTITY_POSE: Final = np.array([0.0, 0, 0, 0, 0, 0, 1])
 MAX_QUATERNION_NORM_ERROR: Final = 0.05
 _MAX_TIME_DIFFERENCE_S: Final = 0.02
 """The default of the TUM benchmark's own association tool."""
+_TIME_RESOLUTION_S: Final = 1e-6
 _MAX_GAP_RANGE_S: Final = (0.25, 1.1)
 _MAX_SPEED_M_S: Final = 20
 _SMALL_STEP_M: Final = 0.1
@@ -43,20 +45,47 @@ def interpolate_poses(samples: FloatArray, times_s: FloatArray) -> FloatArray:
     if len(indices) == 0:
         return result
     starts, intervals_s = starts[indices], np.diff(sample_times_s)
-    gaps_s, steps = intervals_s[starts], poses[starts + 1, :3] - poses[starts, :3]
-    rotations = Rotation.from_quat(poses[starts, 3:])
-    turns = (rotations.inv() * Rotation.from_quat(poses[starts + 1, 3:])).as_rotvec()
-    steps_m = np.linalg.norm(steps, axis=1)
-    is_continuous = gaps_s <= np.clip(1.5 * np.median(intervals_s), *_MAX_GAP_RANGE_S)
+    gaps_s = intervals_s[starts]
+    steps_m, turns_rad = _measure_steps(poses[starts], poses[starts + 1])
+    is_continuous = gaps_s <= np.clip(1.5 * np.quantile(intervals_s, 0.9), *_MAX_GAP_RANGE_S)
     is_continuous &= steps_m <= _SMALL_STEP_M + _MAX_SPEED_M_S * gaps_s
-    # A localizer may publish its small corrections only every few seconds.
-    is_small = (steps_m < _SMALL_STEP_M) & (np.linalg.norm(turns, axis=1) < _SMALL_TURN_RAD)
+    # A tracker at rest may publish less often.
+    is_small = (steps_m < _SMALL_STEP_M) & (turns_rad < _SMALL_TURN_RAD)
     is_continuous |= is_small & (gaps_s < 10 * np.median(intervals_s))
-    fractions = ((times_s[indices] - sample_times_s[starts]) / gaps_s)[:, None]
-    quaternions = (rotations * Rotation.from_rotvec(fractions * turns)).as_quat()
-    interpolated = np.hstack([poses[starts, :3] + fractions * steps, quaternions])
+    fractions = (times_s[indices] - sample_times_s[starts]) / gaps_s
+    interpolated = _blend_poses(poses[starts], poses[starts + 1], fractions)
     result[indices[is_continuous]] = interpolated[is_continuous]
     return result
+
+
+def extend_poses(samples: FloatArray, times_s: FloatArray, is_stepwise: bool) -> FloatArray:
+    """Return the poses of a transform that cannot lose tracking, such as a joint or a correction.
+
+    It is known across any gap and beyond both ends. If `is_stepwise`, nothing is interpolated.
+    """
+    samples = samples[_find_valid_poses(samples[:, 1:])]
+    if len(samples) == 0:
+        return np.full((len(times_s), 7), np.nan)
+    sample_times_s, first_indices = np.unique(samples[:, 0], return_index=True)
+    poses = samples[first_indices, 1:]
+    positions = np.interp(times_s + _TIME_RESOLUTION_S, sample_times_s, np.arange(len(poses)))
+    starts = positions.astype(np.int64)
+    if is_stepwise:
+        return poses[starts]
+    return _blend_poses(poses[starts], poses[np.ceil(positions).astype(np.int64)], positions % 1)
+
+
+def measure_roughness(poses: FloatArray) -> float:
+    """Return the sum of the squared steps between the known poses, with a radian as a metre."""
+    poses = poses[np.isfinite(poses[:, 0])]
+    return float(np.square(_measure_steps(poses[:-1], poses[1:])).sum())
+
+
+def measure_travel(samples: FloatArray) -> float:
+    """Return the path's length in steps of a second, in which jitter and jumps count little."""
+    samples = samples[_find_valid_poses(samples[:, 1:])]
+    _, indices = np.unique(samples[:, 0].round(), return_index=True)
+    return float(np.linalg.norm(np.diff(samples[indices, 1:4], axis=0), axis=1).clip(max=0.5).sum())
 
 
 def compose_poses(outer: FloatArray, inner: FloatArray) -> FloatArray:
@@ -70,13 +99,35 @@ def compose_poses(outer: FloatArray, inner: FloatArray) -> FloatArray:
     return result
 
 
+def _blend_poses(first: FloatArray, second: FloatArray, fractions: FloatArray) -> FloatArray:
+    rotations = Rotation.from_quat(first[:, 3:])
+    turns = (rotations.inv() * Rotation.from_quat(second[:, 3:])).as_rotvec()
+    quaternions = (rotations * Rotation.from_rotvec(fractions[:, None] * turns)).as_quat()
+    return np.hstack([(first + fractions[:, None] * (second - first))[:, :3], quaternions])
+
+
+def _measure_steps(first: FloatArray, second: FloatArray) -> tuple[FloatArray, FloatArray]:
+    """Return the distances and the angles between the rows of `first` and `second`."""
+    norms = np.linalg.norm(first[:, 3:], axis=1) * np.linalg.norm(second[:, 3:], axis=1)
+    cosines = np.abs((first[:, 3:] * second[:, 3:]).sum(axis=1)) / norms
+    return np.linalg.norm(second[:, :3] - first[:, :3], axis=1), 2 * np.arccos(cosines.clip(max=1))
+
+
+def _find_valid_poses(poses: FloatArray) -> NDArray[np.bool_]:
+    norm_errors = np.abs(np.linalg.norm(poses[:, 3:], axis=1) - 1)
+    return np.asarray(np.isfinite(poses).all(axis=1) & (norm_errors <= MAX_QUATERNION_NORM_ERROR))
+
+
 def _mark_lost_poses(poses: FloatArray) -> FloatArray:
     """Replace with NaN what trackers write while they are lost.
 
-    That is a value that is not finite, a zero quaternion, or the identity after any other pose.
+    That is a value that is not finite, a zero quaternion, or the identity after a jump to it.
     """
+    poses = np.where(_find_valid_poses(poses)[:, None], poses, np.nan)
     is_identity = (poses == IDENTITY_POSE).all(axis=1)
-    is_tracked = ~is_identity | np.logical_and.accumulate(is_identity)
-    is_tracked &= np.isfinite(poses).all(axis=1)
-    is_tracked &= np.abs(np.linalg.norm(poses[:, 3:], axis=1) - 1) <= MAX_QUATERNION_NORM_ERROR
-    return np.where(is_tracked[:, None], poses, np.nan)
+    steps = np.column_stack(_measure_steps(poses[:-1], poses[1:]))
+    limits = (_SMALL_STEP_M, _SMALL_TURN_RAD) + 2 * np.vstack([(0, 0), steps])[:-1]
+    for first, end in np.flatnonzero(np.diff(np.pad(is_identity, 1))).reshape(-1, 2):
+        if first and not (steps[first - 1] <= limits[first - 1]).all():
+            poses[first:end] = np.nan
+    return poses

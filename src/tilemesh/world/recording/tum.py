@@ -25,7 +25,13 @@ from tilemesh.world.recording.images import (
     is_principal_point_central,
     scale_intrinsics,
 )
-from tilemesh.world.recording.source import MAX_FRAME_COUNT, ImageDecoder, match_color_times
+from tilemesh.world.recording.mount import Mount
+from tilemesh.world.recording.source import (
+    MAX_FRAME_COUNT,
+    ImageDecoder,
+    list_clock_offsets,
+    match_color_times,
+)
 from tilemesh.world.recording.trajectory import MAX_QUATERNION_NORM_ERROR, interpolate_poses
 
 INDEX_NAMES: Final = ("depth.txt", "rgb.txt", "groundtruth.txt")
@@ -40,6 +46,8 @@ class TumSource:
     """A `FrameSource`."""
 
     declares_z_up = False
+    mount = Mount()
+    missing_mount = ""
 
     def __init__(self, directory: Path, section: BuildingSection) -> None:
         if section.intrinsics is None:
@@ -59,12 +67,29 @@ class TumSource:
         self.times_s = timestamps / _UNITS_PER_SECOND[self._time_unit]
         if self._time_unit != (section.time_unit or "s"):
             self.notes.append(f"the timestamps are in {self._time_unit} (building.time_unit)")
-        self.poses = self._match_poses(pose_index)
+        self._pose_path, self._samples = pose_index, _read_poses(pose_index)
+        pose_times_s = self._samples[:, 0] = self._convert_to_seconds(self._samples[:, 0])
+        self.pose_span_s = float(pose_times_s.min()), float(pose_times_s.max())
+        self.clock_offsets_s = list_clock_offsets(
+            section.time_offset_s, float(pose_times_s.min() - self.times_s[0])
+        )
         self._color_paths = self._match_colors(color_index)
         depth = decode_image(self._depth_paths[0], self._depth_paths[0])
         self.declared_depth_scale = 1.0 if depth.dtype.kind == "f" else None
         if (color_path := next(filter(None, self._color_paths), None)) and not self._color_camera:
             self._check_image_sizes(depth.shape, decode_image(color_path, color_path).shape)
+
+    def compute_body_poses(self, times_s: FloatArray) -> FloatArray:
+        return interpolate_poses(self._samples, times_s)
+
+    def describe_missing_poses(self) -> str:
+        return (
+            f"{self._pose_path}: no depth image has a tracked pose. The images span "
+            f"{self.times_s[0]:.3f} to {self.times_s[-1]:.3f} s and the poses "
+            f"{self.pose_span_s[0]:.3f} to {self.pose_span_s[1]:.3f} s; both must use one clock, "
+            "or building.time_offset_s must give the difference. If the unit is not "
+            f'"{self._time_unit}", set building.time_unit'
+        )
 
     def read_images(self, indices: IndexArray) -> Iterator[ImageDecoder]:
         return (partial(self._read_image, index) for index in indices)
@@ -74,19 +99,6 @@ class TumSource:
         depth = decode_image(depth_path, depth_path)
         color = decode_image(color_path, color_path, "RGB") if color_path else None
         return create_rgbd_image(depth, color, self._intrinsics, self._color_camera, depth_path)
-
-    def _match_poses(self, path: Path) -> FloatArray:
-        samples = _read_poses(path)
-        samples[:, 0] = self._convert_to_seconds(samples[:, 0])
-        poses = interpolate_poses(samples, self.times_s)
-        if np.isnan(poses).all():
-            raise ScenarioError(
-                f"{path}: no depth image has a tracked pose. The images span "
-                f"{self.times_s[0]:.3f} to {self.times_s[-1]:.3f} s and the poses "
-                f"{samples[:, 0].min():.3f} to {samples[:, 0].max():.3f} s; both must use one "
-                f'clock. If the unit is not "{self._time_unit}", set building.time_unit'
-            )
-        return poses
 
     def _match_colors(self, path: Path) -> list[Path | None]:
         timestamps, paths = _read_image_list(path) if path.exists() else (np.empty(0), [])

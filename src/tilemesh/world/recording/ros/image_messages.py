@@ -1,4 +1,4 @@
-"""Decodes `sensor_msgs/Image`, `CompressedImage` and `CameraInfo`."""
+"""Decodes `sensor_msgs/Image` and `CompressedImage`."""
 
 import io
 import struct
@@ -8,8 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from tilemesh.scenario.errors import ScenarioError
-from tilemesh.world.recording.images import decode_image, scale_intrinsics
-from tilemesh.world.sensor.camera import Intrinsics
+from tilemesh.world.recording.images import decode_image
 
 _DEPTH_TYPES: Final = {"16uc1": "u2", "mono16": "u2", "32fc1": "f4", "64fc1": "f8"}
 _COLOR_CHANNELS: Final = {
@@ -72,17 +71,6 @@ def decode_color(message: Any, topic: str) -> NDArray[np.uint8]:
         return decode_image(io.BytesIO(message.data), topic, "RGB")
     channel_count, rgb_indices = _COLOR_CHANNELS[message.encoding.lower()]
     return _view_pixels(message, topic, "u1", channel_count).take(rgb_indices, axis=2)
-
-
-def get_intrinsics(info: Any, image_topic: str, shape: tuple[int, ...]) -> Intrinsics | None:
-    """Return the intrinsics for images of `shape`, or None if the camera is not calibrated."""
-    k, p = (info.K, info.P) if hasattr(info, "K") else (info.k, info.p)
-    is_rectified = p[0] > 0 and ("rect" in image_topic or k[0] == 0)
-    fx, fy, cx, cy = map(float, p[[0, 5, 2, 6]] if is_rectified else k[[0, 4, 2, 5]])
-    if not (fx > 0 and fy > 0):
-        return None
-    calibrated_shape = info.height or shape[0], info.width or shape[1]
-    return scale_intrinsics((fx, fy, cx, cy), calibrated_shape, shape)
 
 
 def _view_pixels(message: Any, topic: str, type_code: str, channel_count: int) -> NDArray[Any]:

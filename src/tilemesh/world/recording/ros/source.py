@@ -1,5 +1,6 @@
 """The depth cameras of a bag as frame sources."""
 
+from bisect import bisect_right
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from functools import partial
@@ -10,28 +11,65 @@ from scipy.spatial.transform import Rotation
 
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.scenario.schema import BuildingSection, convert_to_tuple
-from tilemesh.world.arrays import IndexArray
+from tilemesh.world.arrays import FloatArray, IndexArray
 from tilemesh.world.recording.images import (
+    GREY,
     ColorCamera,
     RgbdImage,
     create_rgbd_image,
     scale_intrinsics,
 )
+from tilemesh.world.recording.lens import Lens
+from tilemesh.world.recording.mount import Mount
 from tilemesh.world.recording.ros import image_messages
 from tilemesh.world.recording.ros.bag import Bag, get_frame_id, get_stamp, is_same_name
+from tilemesh.world.recording.ros.camera_info import CameraInfo, parse_camera_info
 from tilemesh.world.recording.ros.transforms import (
     POSE_TYPES,
     TF_TYPES,
+    PoseChain,
     TransformTree,
-    compute_chain_poses,
 )
 from tilemesh.world.recording.source import (
     MAX_FRAME_COUNT,
     ImageDecoder,
+    list_clock_offsets,
     match_color_times,
     track_progress,
 )
 from tilemesh.world.sensor.camera import Intrinsics
+
+
+class BagIndex:
+    """What one pass over a bag collects: everything but the pixels."""
+
+    def __init__(self, bag: Bag, image_topics: set[str], section: BuildingSection) -> None:
+        self.tree = TransformTree(bag, section)
+        self.times_s: dict[str, list[tuple[float, float]]] = defaultdict(list)
+        """By image topic: each image's timestamp and log time."""
+        self.infos: dict[str, list[tuple[float, CameraInfo]]] = defaultdict(list)
+        """By topic: each change of the calibration, with its timestamp."""
+        info_topics = bag.list_topics("CameraInfo")
+        topics = {*image_topics, *info_topics, *bag.list_topics(*TF_TYPES, *POSE_TYPES)}
+        for topic, log_time_s, message in track_progress(
+            bag.read_messages(topics), "Indexing the bag", bag.count_messages(topics)
+        ):
+            if topic in image_topics:
+                self.times_s[topic].append((get_stamp(message, log_time_s), log_time_s))
+            elif topic in info_topics:
+                info, changes = parse_camera_info(message), self.infos[topic]
+                if not changes or changes[-1][1] != info:
+                    changes.append((get_stamp(message, log_time_s), info))
+            else:
+                self.tree.add_message(topic, log_time_s, message)
+
+    def find_lens(
+        self, info_topic: str, image_topic: str, time_s: float, shape: tuple[int, ...]
+    ) -> Lens | None:
+        """Use the last calibration up to `time_s`, or the first one."""
+        changes = self.infos[info_topic]
+        index = bisect_right(changes, time_s, key=lambda change: change[0])
+        return changes[max(0, index - 1)][1].create_lens(image_topic, shape)
 
 
 class BagCamera:
@@ -47,20 +85,24 @@ class BagCamera:
         self.first_depth = image_messages.decode_depth(first_images[depth_topic], depth_topic)
         self._infos = bag.read_first_messages("CameraInfo")
         self.color_topic = self._select_color_topic(section.color_topic)
-        intrinsics = section.intrinsics or self.find_intrinsics(
-            depth_topic, self.first_depth.shape, section.camera_info_topic
-        )
-        if intrinsics is None:
-            raise ScenarioError(
-                f"{bag.path} has no calibrated camera_info that belongs to {depth_topic}; set "
-                "building.intrinsics = [fx, fy, cx, cy], or building.camera_info_topic to one of: "
-                f"{', '.join(self._infos) or 'none'}"
+        self.depth_info_topic = self.color_info_topic = None
+        if not section.intrinsics:
+            self.depth_info_topic = self._select_info_topic(
+                depth_topic, self.first_depth.shape, section.camera_info_topic
             )
-        self.intrinsics = intrinsics
+            if self.depth_info_topic is None:
+                raise ScenarioError(
+                    f"{bag.path} has no calibrated camera_info that belongs to {depth_topic}; set "
+                    "building.intrinsics = [fx, fy, cx, cy], or building.camera_info_topic to one "
+                    f"of: {', '.join(self._infos) or 'none'}"
+                )
+        if (topic := self.color_topic) and not section.color_intrinsics:
+            shape = image_messages.decode_color(first_images[topic], topic).shape
+            self.color_info_topic = self._select_info_topic(topic, shape, None)
 
-    def find_intrinsics(
-        self, image_topic: str, shape: tuple[int, ...], info_topic: str | None = None
-    ) -> Intrinsics | None:
+    def _select_info_topic(
+        self, image_topic: str, shape: tuple[int, ...], info_topic: str | None
+    ) -> str | None:
         """Use `info_topic`, else the info beside the image topic, else the one of its frame."""
         namespace = _remove_transport(image_topic).rpartition("/")[0]
         frame = get_frame_id(self.first_images[image_topic])
@@ -70,10 +112,10 @@ class BagCamera:
         if info_topic:
             topics = {self.bag.select_topic(self._infos, "camera_info_topic", info_topic)}
         candidates = {
-            image_messages.get_intrinsics(self._infos[topic], image_topic, shape)
-            for topic in topics
+            parse_camera_info(self._infos[topic]).create_lens(image_topic, shape): topic
+            for topic in sorted(topics)
         }
-        return candidates.pop() if len(candidates) == 1 else None
+        return candidates.popitem()[1] if len(candidates) == 1 and None not in candidates else None
 
     def _select_color_topic(self, requested: str | None) -> str | None:
         topics = [
@@ -91,47 +133,55 @@ class BagCamera:
 class BagSource:
     """A `FrameSource`. REP 118 specifies its depth units, and REP 103 that z is up."""
 
-    def __init__(
-        self,
-        camera: BagCamera,
-        stamps_s: dict[str, list[float]],
-        tree: TransformTree,
-        section: BuildingSection,
-    ) -> None:
-        self._camera = camera
+    def __init__(self, camera: BagCamera, index: BagIndex, section: BuildingSection) -> None:
+        self._camera, self._index, self._section = camera, index, section
         self.name = f"{camera.bag.path} ({camera.depth_topic})"
         self.warnings: list[str] = []
-        self.times_s = np.array(stamps_s[camera.depth_topic])
+        self.times_s, log_times_s = np.array(index.times_s[camera.depth_topic]).T
         depth_scale = 1.0 if camera.first_depth.dtype.kind == "f" else 1000.0
         self.declared_depth_scale: float | None = depth_scale
         frame = get_frame_id(camera.first_images[camera.depth_topic])
-        chain = tree.find_world_chain(frame, camera.depth_topic, self.warnings)
-        self.declares_z_up = not chain[-1].parent.lower().endswith(("ned", "frd"))
+        mount, transforms, self.missing_mount = index.tree.find_camera_chain(
+            frame, camera.depth_topic
+        )
+        if not np.isfinite(mount).all():
+            raise ScenarioError(f"{self.name}: a static transform above {frame} is not finite")
+        self.mount = Mount(mount[:3], Rotation.from_quat(mount[3:]).as_matrix())
+        self.declares_z_up = not transforms[-1].parent.lower().endswith(("ned", "frd"))
         self.notes = [
             f"using depth {camera.depth_topic}, colour {camera.color_topic or 'none'}, and the "
-            f"poses of {frame} in {chain[-1].parent}"
+            f"poses of {transforms[0].child or frame} in {transforms[-1].parent}"
         ]
-        self.poses = compute_chain_poses(chain, self.times_s)
-        if np.isnan(self.poses).all():
-            spans = "".join(
-                f", {parent} > {child} {samples[:, 0].min():.3f} to {samples[:, 0].max():.3f} s"
-                for parent, child, samples in (item for item in chain if not item.is_constant)
-            )
-            raise ScenarioError(
-                f"{self.name}: no depth image has a tracked pose. The images span "
-                f"{self.times_s.min():.3f} to {self.times_s.max():.3f} s{spans}; all must use one "
-                "clock. building.pose_topic and building.world_frame select other poses"
-            )
-        color_times_s = np.array(stamps_s[camera.color_topic] if camera.color_topic else [])
+        self._chain = PoseChain(transforms, self.times_s)
+        tracker = self._chain.tracker
+        self.pose_span_s = float(tracker.samples[:, 0].min()), float(tracker.samples[:, 0].max())
+        if tracker.is_constant:
+            self.pose_span_s = -np.inf, np.inf
+        # The recorder's clock relates those of the camera and the tracker.
+        offset_s = np.median(log_times_s - self.times_s) - np.median(tracker.latencies_s)
+        self.clock_offsets_s = list_clock_offsets(section.time_offset_s, float(offset_s))
+        color_times_s = np.array([item[0] for item in index.times_s[camera.color_topic or ""]])
         self._color_indices = match_color_times(self.times_s, color_times_s, self.notes)
-        self._color_camera = self._find_color_camera(
-            tree, section.color_intrinsics, section.depth_scale or depth_scale
+        self._color_pose = self._find_color_pose(section.depth_scale or depth_scale)
+
+    def compute_body_poses(self, times_s: FloatArray) -> FloatArray:
+        return self._chain.compute_poses(times_s)
+
+    def describe_missing_poses(self) -> str:
+        tracker, (start_s, end_s) = self._chain.tracker, self.pose_span_s
+        return (
+            f"{self.name}: no depth image has a tracked pose. The images span "
+            f"{self.times_s.min():.3f} to {self.times_s.max():.3f} s, and {tracker.parent} > "
+            f"{tracker.child} {start_s:.3f} to {end_s:.3f} s. Set building.time_offset_s to what "
+            "must be added to the images' times, or select other poses with building.pose_topic "
+            "and building.world_frame"
         )
 
     def read_images(self, indices: IndexArray) -> Iterator[ImageDecoder]:
         depths = self._read_messages(self._camera.depth_topic, indices)
         colors = self._read_messages(self._camera.color_topic or "", self._color_indices[indices])
-        return (partial(self._decode_images, *pair) for pair in zip(depths, colors, strict=True))
+        for arguments in zip(self.times_s[indices], depths, colors, strict=True):
+            yield partial(self._decode_images, *arguments)
 
     def _read_messages(self, topic: str, indices: IndexArray) -> Iterator[Any]:
         """Yield the message of each index, or None for -1, in one pass over `topic`."""
@@ -146,33 +196,50 @@ class BagSource:
             use_counts[index] -= 1
             yield pending[index] if use_counts[index] else pending.pop(index)
 
-    def _decode_images(self, depth_message: Any, color_message: Any) -> RgbdImage:
-        camera = self._camera
-        depth = image_messages.decode_depth(depth_message, camera.depth_topic)
-        color = color_message and image_messages.decode_color(
-            color_message, f"{camera.color_topic}"
-        )
-        return create_rgbd_image(depth, color, camera.intrinsics, self._color_camera, self.name)
+    def _decode_images(self, time_s: float, depth_message: Any, color_message: Any) -> RgbdImage:
+        camera, section = self._camera, self._section
 
-    def _find_color_camera(
-        self, tree: TransformTree, intrinsics: Intrinsics | None, depth_scale: float
-    ) -> ColorCamera | None:
-        """Return None if there is no colour, or if it has the depth camera's view."""
+        def find_lens(
+            requested: Intrinsics | None, info_topic: str | None, topic: str, shape: tuple[int, ...]
+        ) -> Lens | None:
+            if info_topic:
+                return self._index.find_lens(info_topic, topic, time_s, shape)
+            return requested and Lens(requested)
+
+        depth = image_messages.decode_depth(depth_message, camera.depth_topic)
+        lens = find_lens(
+            section.intrinsics, camera.depth_info_topic, camera.depth_topic, depth.shape
+        )
+        if lens is None:
+            raise ScenarioError(
+                f"{camera.depth_info_topic} is not calibrated at {time_s:.3f} s; "
+                "set building.intrinsics"
+            )
+        color = color_camera = None
+        if color_message and (topic := camera.color_topic):
+            color = image_messages.decode_color(color_message, topic)
+            same_view = scale_intrinsics(lens.intrinsics, depth.shape, color.shape)
+            color_lens = find_lens(
+                section.color_intrinsics, camera.color_info_topic, topic, color.shape
+            )
+            color_lens = color_lens or lens._replace(intrinsics=same_view)
+            color = color_lens.undistort_image(color, GREY)
+            if self._color_pose or not np.allclose(color_lens.intrinsics, same_view):
+                color_camera = ColorCamera(color_lens.intrinsics, *self._color_pose or ())
+        depth = lens.undistort_image(depth, 0)
+        return create_rgbd_image(depth, color, lens.intrinsics, color_camera, self.name)
+
+    def _find_color_pose(self, depth_scale: float) -> tuple[FloatArray, FloatArray] | None:
+        """Return the rotation and position of `ColorCamera`, if tf sets the two cameras apart."""
         camera = self._camera
-        if (topic := camera.color_topic) is None:
-            return None
-        shape = image_messages.decode_color(camera.first_images[topic], topic).shape
-        same_view = scale_intrinsics(camera.intrinsics, camera.first_depth.shape, shape)
-        intrinsics = intrinsics or camera.find_intrinsics(topic, shape) or same_view
         (depth_root, depth_pose), (color_root, color_pose) = (
-            tree.find_mount(get_frame_id(camera.first_images[name]))
-            for name in (camera.depth_topic, topic)
+            self._index.tree.find_mount(get_frame_id(camera.first_images[name]))
+            for name in (camera.depth_topic, camera.color_topic or camera.depth_topic)
         )
         if depth_root != color_root or np.allclose(depth_pose, color_pose):
-            return None if np.allclose(intrinsics, same_view) else ColorCamera(intrinsics)
+            return None
         root_to_depth = Rotation.from_quat(depth_pose[3:]).inv()
-        return ColorCamera(
-            intrinsics,
+        return (
             (root_to_depth * Rotation.from_quat(color_pose[3:])).as_matrix(),
             root_to_depth.apply(color_pose[:3] - depth_pose[:3]) * depth_scale,
         )
@@ -186,16 +253,8 @@ def open_bag_sources(bag: Bag, section: BuildingSection) -> list[BagSource]:
         raise ScenarioError(f"{bag.path} exceeds the limit of {MAX_FRAME_COUNT:,} depth images")
     cameras = [BagCamera(bag, topic, first_images, section) for topic in depth_topics]
     image_topics = {*depth_topics, *filter(None, (camera.color_topic for camera in cameras))}
-    topics = {*image_topics, *bag.list_topics(*TF_TYPES, *POSE_TYPES)}
-    tree, stamps_s = TransformTree(bag, section), defaultdict(list)
-    for topic, log_time_s, message in track_progress(
-        bag.read_messages(topics), "Indexing the bag", bag.count_messages(topics)
-    ):
-        if topic in image_topics:
-            stamps_s[topic].append(get_stamp(message, log_time_s))
-        else:
-            tree.add_message(topic, log_time_s, message)
-    return [BagSource(camera, stamps_s, tree, section) for camera in cameras]
+    index = BagIndex(bag, image_topics, section)
+    return [BagSource(camera, index, section) for camera in cameras]
 
 
 def _select_depth_topics(

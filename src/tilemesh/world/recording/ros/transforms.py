@@ -11,7 +11,14 @@ from tilemesh.scenario.errors import ScenarioError
 from tilemesh.scenario.schema import BuildingSection
 from tilemesh.world.arrays import FloatArray
 from tilemesh.world.recording.ros.bag import Bag, get_frame_id, get_stamp
-from tilemesh.world.recording.trajectory import IDENTITY_POSE, compose_poses, interpolate_poses
+from tilemesh.world.recording.trajectory import (
+    IDENTITY_POSE,
+    compose_poses,
+    extend_poses,
+    interpolate_poses,
+    measure_roughness,
+    measure_travel,
+)
 
 TF_TYPES: Final = ("TFMessage", "tfMessage")
 POSE_TYPES: Final = ("Odometry", "PoseStamped", "PoseWithCovarianceStamped", "TransformStamped")
@@ -25,11 +32,51 @@ class Transform(NamedTuple):
     """Empty for message types that do not name it."""
     samples: FloatArray
     """Rows of a timestamp and a pose."""
+    latencies_s: FloatArray
+    """Of each sample: its log time minus its timestamp."""
 
     @property
     def is_constant(self) -> bool:
         poses = self.samples[:, 1:]
         return bool((poses == poses[0]).all() and poses[0, 3:].any())
+
+
+class PoseChain:
+    """The transforms from the body that carries a camera up to the world frame.
+
+    The one that travels farthest is the tracker's. The others are joints and corrections.
+    """
+
+    def __init__(self, transforms: list[Transform], times_s: FloatArray) -> None:
+        self._transforms = transforms
+        self.tracker = max(transforms, key=_rank_tracker)
+        # A correction may follow gradual drift, or cancel a jump of the transform below it.
+        self._is_stepwise = min(
+            (False, True),
+            key=lambda is_stepwise: measure_roughness(
+                self._compose_poses(np.sort(times_s), is_stepwise)
+            ),
+        )
+
+    def compute_poses(self, times_s: FloatArray) -> FloatArray:
+        return self._compose_poses(times_s, self._is_stepwise)
+
+    def _compose_poses(self, times_s: FloatArray, is_stepwise: bool) -> FloatArray:
+        poses = np.tile(IDENTITY_POSE, (len(times_s), 1))
+        for transform in self._transforms:
+            if transform is self.tracker and not transform.is_constant:
+                poses = compose_poses(interpolate_poses(transform.samples, times_s), poses)
+            else:
+                poses = compose_poses(extend_poses(transform.samples, times_s, is_stepwise), poses)
+        return poses
+
+
+class CameraChain(NamedTuple):
+    mount: FloatArray
+    """The camera's pose on the body."""
+    transforms: list[Transform]
+    """From the body up to the world frame."""
+    missing_mount: str
 
 
 class TransformTree:
@@ -46,29 +93,35 @@ class TransformTree:
             samples = self._samples["" if is_tf else topic, get_frame_id(item), child]
             if topic.endswith("tf_static"):
                 del samples[:]  # The last static transform holds at all times.
-            samples.extend((get_stamp(item, log_time_s), *_get_pose(item)))
+            samples.extend((get_stamp(item, log_time_s), *_get_pose(item), log_time_s))
 
     def find_mount(self, frame: str) -> tuple[str, FloatArray]:
         """Return the highest ancestor to which `frame` is rigidly attached, and its pose there."""
         chain = _list_rigid_transforms(self._list_ancestors(frame))
-        return chain[-1].parent if chain else frame, compute_chain_poses(chain, np.zeros(1))[0]
+        return chain[-1].parent if chain else frame, _compose_rigid_transforms(chain)
 
-    def find_world_chain(
-        self, camera_frame: str, depth_topic: str, warnings: list[str]
-    ) -> list[Transform]:
-        """Return the transforms from `camera_frame` up to the world frame."""
+    def find_camera_chain(self, camera_frame: str, depth_topic: str) -> CameraChain:
         chain = self._list_ancestors(camera_frame)
         frames = [camera_frame, *(transform.parent for transform in chain)]
+        rigid_count, missing_mount = len(_list_rigid_transforms(chain)), ""
         if odometry := self._select_odometry(chain, frames, depth_topic):
-            rigid_count = len(_list_rigid_transforms(chain))
             body = odometry.child or ("base_link" if "base_link" in frames else frames[rigid_count])
-            if body not in frames:
-                warnings.append(
+            if body in frames:
+                chain = chain[: frames.index(body)]
+            else:
+                chain = chain[:rigid_count]
+                missing_mount = (
                     f"No transform leads from the poses' frame {body} to the camera's frame "
-                    f"{frames[rigid_count]}, so they are assumed to coincide. Record /tf_static."
+                    f"{frames[rigid_count]}"
                 )
-            mount = chain[: frames.index(body) if body in frames else rigid_count]
-            chain = [*mount, odometry, *self._list_ancestors(odometry.parent)]
+            rigid_count = min(rigid_count, len(chain))
+            chain += [odometry, *self._list_ancestors(odometry.parent)]
+        chain = self._cut_at_world_frame(chain, camera_frame)
+        rigid_count = min(rigid_count, len(chain) - 1)
+        mount = _compose_rigid_transforms(chain[:rigid_count])
+        return CameraChain(mount, chain[rigid_count:], missing_mount)
+
+    def _cut_at_world_frame(self, chain: list[Transform], camera_frame: str) -> list[Transform]:
         parents = [transform.parent for transform in chain]
         if (world_frame := self._section.world_frame) is None:
             return chain
@@ -82,7 +135,7 @@ class TransformTree:
     def _select_odometry(
         self, chain: list[Transform], frames: list[str], depth_topic: str
     ) -> Transform | None:
-        """Return the transform of a pose topic, or None if tf alone gives the camera's motion."""
+        """Return the body's transform, or None if the tf `chain` gives the camera's motion."""
         topics = self._bag.list_topics(*POSE_TYPES)
         by_topic = {topic: self._list_transforms(topic)[-1] for topic in topics}
         if not self._section.pose_topic:
@@ -91,13 +144,28 @@ class TransformTree:
             elif not all(transform.is_constant for transform in chain):
                 return None
             elif not topics:
-                raise ScenarioError(
-                    f"{self._bag.path} has no poses for {depth_topic}: there is no odometry or "
-                    f"pose topic, and tf has no moving transform above {' < '.join(frames)}. For "
-                    "a split bag, set building.path to the directory that holds all parts"
-                )
+                return self._find_tracked_body(frames, depth_topic)
         requested = self._section.pose_topic
         return by_topic[self._bag.select_topic(topics, "pose_topic", requested, depth_topic)]
+
+    def _find_tracked_body(self, frames: list[str], depth_topic: str) -> Transform:
+        """Return the one tf transform that travels, for a camera that tf does not attach to it."""
+        bodies = [item for item in self._list_transforms("") if _rank_tracker(item) > (True, 0)]
+        bodies = [item for item in bodies if "base" in item.child] or bodies
+        if len(bodies) == 1:
+            return bodies[0]
+        problem = (
+            f"{self._bag.path} has no poses for {depth_topic}: there is no odometry or pose topic"
+        )
+        if names := ", ".join(item.child for item in bodies):
+            raise ScenarioError(
+                f"{problem}, and no transform says which of {names} "
+                f"carries {frames[-1]}. Add a bag with /tf_static to the directory of this one"
+            )
+        raise ScenarioError(
+            f"{problem}, and tf has no moving transform above {' < '.join(frames)}. For a split "
+            "bag, set building.path to the directory that holds all parts"
+        )
 
     def _list_ancestors(self, frame: str) -> list[Transform]:
         """Return the tf transforms from `frame` up to its root."""
@@ -111,22 +179,26 @@ class TransformTree:
     def _list_transforms(self, topic: str) -> list[Transform]:
         """Return them by ascending sample count, so that a frame's usual parent is the last."""
         transforms = [
-            Transform(parent, child, np.frombuffer(samples).reshape(-1, 8))
+            Transform(parent, child, rows[:, :8], rows[:, 8] - rows[:, 0])
             for (sample_topic, parent, child), samples in self._samples.items()
             if sample_topic == topic
+            for rows in [np.frombuffer(samples).reshape(-1, 9)]
         ]
         return sorted(transforms, key=lambda transform: len(transform.samples))
 
 
-def compute_chain_poses(chain: list[Transform], times_s: FloatArray) -> FloatArray:
-    """Return the poses of the first child of `chain` in its last parent."""
-    poses = np.tile(IDENTITY_POSE, (len(times_s), 1))
+def _rank_tracker(transform: Transform) -> tuple[bool, float]:
+    """By REP 105, the transform to `odom` is a localizer's correction."""
+    is_candidate = not transform.is_constant and not transform.child.endswith("odom")
+    return is_candidate, measure_travel(transform.samples)
+
+
+def _compose_rigid_transforms(chain: list[Transform]) -> FloatArray:
+    """Return the pose of the first child of `chain` in its last parent."""
+    pose = IDENTITY_POSE[None]
     for transform in chain:
-        if transform.is_constant:
-            poses = compose_poses(np.broadcast_to(transform.samples[0, 1:], poses.shape), poses)
-        else:
-            poses = compose_poses(interpolate_poses(transform.samples, times_s), poses)
-    return poses
+        pose = compose_poses(transform.samples[:1, 1:], pose)
+    return np.asarray(pose[0])
 
 
 def _list_rigid_transforms(chain: list[Transform]) -> list[Transform]:

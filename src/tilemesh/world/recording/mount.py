@@ -1,0 +1,28 @@
+"""The camera's pose on the tracked body, and its form in `building.camera_mount`."""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+from scipy.spatial.transform import Rotation
+
+from tilemesh.world.arrays import FloatArray
+from tilemesh.world.sensor.camera import compute_rotation
+
+
+class Mount(NamedTuple):
+    position: FloatArray = np.zeros(3)
+    """In metres."""
+    rotation: FloatArray = np.eye(3)
+    """From the camera's optical axes to the body's."""
+
+    def format_key(self) -> str:
+        rotation = Rotation.from_matrix(self.rotation @ compute_rotation(0).T)
+        values = [*self.position.round(3), *rotation.as_euler("xyz", degrees=True).round(1)]
+        return f"[{', '.join(f'{value + 0:g}' for value in values)}]"
+
+
+def create_mount(key: Sequence[float]) -> Mount:
+    """`key` is x, y, z, roll, pitch and yaw, as in REP 103 but in degrees."""
+    rotation = Rotation.from_euler("xyz", key[3:], degrees=True).as_matrix()
+    return Mount(np.array(key[:3], np.float64), rotation @ compute_rotation(0))
