@@ -7,7 +7,7 @@ import numpy as np
 from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED, CELL_UNKNOWN, TileGrid
 from tilemesh.viewer.floor_plan import Space, compute_floor_plan
 from tilemesh.viewer.floors import Floor
-from tilemesh.viewer.routing import BodySize, RoutePlanner
+from tilemesh.viewer.routing import BodySize, Hazard, RoutePlanner
 from tilemesh.viewer.tile_geometry import OBSTACLE, rasterize_crossings
 from tilemesh.viewer.volume import Volume
 
@@ -64,9 +64,14 @@ class BoxMap:
     def get_space(self, floor, x, y):
         return Space(self.compute_plan(floor).spaces[int(4 * x), int(4 * y)])
 
-    def find_route(self, body, floor, x, y, hazards=()):
+    def find_route(self, body, floor, x, y, hazards=(), z=None):
+        """`hazards` maps ids to a Hazard, or to a position on the floor of its height."""
+        hazards = {
+            key: value if isinstance(value, Hazard) else Hazard(value, FLOORS[int(value[2] // 3)])
+            for key, value in dict(hazards).items()
+        }
         planner = RoutePlanner(self.volume, body)
-        return planner.find_route(ENTRANCE, self.compute_plan(floor), x, y, dict(hazards))
+        return planner.find_route(ENTRANCE, self.compute_plan(floor), x, y, hazards, z)
 
     def list_reachable_floors(self):
         return RoutePlanner(self.volume, PERSON).list_reachable_floors(ENTRANCE, FLOORS)

@@ -39,7 +39,7 @@ def test_open_space_above_a_low_roof_does_not_hide_the_room():
 
 def test_hole_is_widened_by_one_pixel():
     plan = BoxMap(openings=[(8, 8, 10, 10)]).compute_plan(1)
-    assert plan.measure_area(Space.HOLE) == 2.5**2
+    assert (plan.spaces == Space.HOLE).sum() * plan.pixel_m**2 == 2.5**2
 
 
 def test_stairs_are_a_slope_on_both_floors():

@@ -1,6 +1,7 @@
 import pytest
 
 from tests.viewer.box_maps import ENTRANCE, BoxMap
+from tilemesh.protocol.geometry import CELL_FREE
 from tilemesh.viewer.readiness import assess_readiness
 
 
@@ -42,6 +43,16 @@ def test_open_ground_outside_a_door_is_no_opening():
     box_map.erase_box((9, 0, 0), (12, 12, 6))
     readiness = assess_ground_floor(box_map)
     assert (readiness.explored_share, readiness.openings) == (1, [])
+
+
+def test_areas_omit_the_ground_outside_and_the_air_around_an_upper_floor():
+    box_map = BoxMap(openings=[(4.5, 0, 12, 12), (1, 5, 3, 7)])
+    box_map.add_wall(4, door_y=5, door_width_m=2)
+    box_map.volume.cells[9:, :, -1] = CELL_FREE  # No roof outside.
+    box_map.volume.crossings[18:, :, -1] = 0
+    assert assess_ground_floor(box_map).areas == (54, 49, 0)
+    upper = assess_readiness(box_map.volume, box_map.compute_plan(1), ENTRANCE).areas
+    assert (upper.mapped_m2, upper.hole_m2) == (54, 2.5**2 + 12 / 4)
 
 
 def test_space_behind_a_low_obstacle_is_unexplored():

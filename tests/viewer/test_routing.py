@@ -3,9 +3,10 @@ from itertools import pairwise, product
 import numpy as np
 import pytest
 
-from tests.viewer.box_maps import DRONE, PERSON, BoxMap
+from tests.viewer.box_maps import DRONE, FLOORS, PERSON, BoxMap
+from tilemesh.protocol.geometry import CELL_FREE
 from tilemesh.viewer.route_graph import weigh_edge_extensions
-from tilemesh.viewer.routing import BodySize, RoutePlanner
+from tilemesh.viewer.routing import BodySize, Hazard, RoutePlanner
 
 
 def test_route_passes_the_door_and_marks_it_as_the_tightest_spot():
@@ -60,17 +61,66 @@ def test_upper_floor_is_reachable_only_with_stairs():
     assert building.list_reachable_floors() == []
 
 
-@pytest.mark.parametrize("width_m", [0, 0.25, 0.5, 1])
-def test_bridge_between_two_holes_is_closed_flagged_or_open(width_m):
+def test_person_does_not_cross_a_gap_or_a_narrow_ledge():
+    building = BoxMap(openings=[(2, 8, 9.5, 10), (0, 4, 5, 5), (6, 4, 12, 5)])
+    building.add_stairs(2, 8, 10)
+    route = building.find_route(PERSON, 1, 10, 2)
+    assert route.reason == "no_connection"
+    assert route.closest_point == pytest.approx((10, 5.75, 3.15), abs=0.3)
+
+
+@pytest.mark.parametrize("width_m", [0, 0.25, 0.5, 0.75, 1, 1.25, 2])
+def test_bridge_between_two_holes_is_closed_up_to_one_metre(width_m):
     building = BoxMap(openings=[(2, 8, 9.5, 10), (0, 4, 12, 5)])
     building.add_stairs(2, 8, 10)
     if width_m:
         building.add_box((5, 4, 2.85), (5 + width_m, 5, 3.15))
     route = building.find_route(PERSON, 1, 10, 2)
-    assert route.reason == ("no_connection" if width_m < 0.5 else None)
-    assert (route.ledge is not None) == (width_m == 0.5)
-    if route.reason:
-        assert route.closest_point == pytest.approx((10, 5.75, 3.15), abs=0.3)
+    assert (route.reason, route.ledge) == ("no_connection" if width_m <= 1 else None, None)
+
+
+def test_ledge_along_a_wall_and_narrow_open_stairs_are_flagged():
+    building = BoxMap(openings=[(2, 8, 9.5, 10), (0.5, 4, 12, 5)])
+    building.add_stairs(2, 8, 10)
+    assert building.find_route(PERSON, 1, 10, 2).ledge[0] == 0.25
+    building = BoxMap(openings=[(2, 7, 9, 11)])
+    building.add_stairs(2, 8.5, 9.5)
+    assert 8.5 < building.find_route(PERSON, 1, 10, 2).ledge[1] < 9.5
+
+
+def build_gallery():
+    """Return stairs to a platform at 1.95 m, with room under it, which floor 0's plan shows."""
+    building = BoxMap(openings=[(0, 0, 12, 12)])
+    for step in range(9):
+        building.add_box((2 + step / 2, 8, 0), (2.5 + step / 2, 10, 0.35 + 0.2 * step))
+    building.add_box((6.5, 8, 1.85), (10, 10, 1.95))
+    return building
+
+
+@pytest.mark.parametrize(
+    ("body", "z", "expected_z"),
+    [(PERSON, None, 0.15), (PERSON, 1.95, 1.95), (PERSON, 1, 0.15), (DRONE, 1.95, 2.95)],
+)
+def test_height_of_a_target_selects_one_of_two_stacked_surfaces(body, z, expected_z):
+    route = build_gallery().find_route(body, 0, 8.5, 9, z=z)
+    assert route.points[-1][2] == pytest.approx(expected_z, abs=0.3)
+
+
+def test_target_far_above_every_surface_has_no_route():
+    assert build_gallery().find_route(PERSON, 0, 4, 3, z=2.9).reason is not None
+
+
+def test_hazard_covers_every_surface_of_its_floor():
+    building = BoxMap(openings=[(2, 8, 9.5, 10)])
+    building.add_stairs(2, 8, 10)
+    hazards = {7: Hazard((8, 9, 0.15), FLOORS[0]), 8: Hazard((3, 9, 3.15), FLOORS[1])}
+    assert building.find_route(PERSON, 1, 10, 2, hazards).hazards == [7]
+
+
+@pytest.mark.parametrize(("distance_m", "expected"), [(0.5, [7]), (1.2, [7]), (1.5, [])])
+def test_hazard_at_the_target_is_named_although_the_route_stops_short(distance_m, expected):
+    hazards = {7: (8 + distance_m, 1.25, 0.15)}
+    assert BoxMap().find_route(PERSON, 0, 8, 1.25, hazards).hazards == expected
 
 
 def test_wide_person_climbs_stairs_with_an_open_side_and_noisy_treads():
@@ -179,6 +229,12 @@ def test_body_avoids_random_obstacles_and_unknown_cells(seed, body):
     for point, (low, high) in product(np.array(route.points), boxes):
         if low[2] < point[2] + above_m and high[2] > point[2] - below_m:
             assert np.abs(point - point.clip(low, high))[:2].sum() >= body.width_m / 2
+    for point in route.points:
+        low = np.subtract(point, (body.width_m / 2, body.width_m / 2, below_m)) / 0.5
+        high = np.add(point, (body.width_m / 2, body.width_m / 2, above_m)) / 0.5
+        cells = building.volume.cells[tuple(map(slice, low.astype(int), np.ceil(high).astype(int)))]
+        assert cells.size
+        assert (cells == CELL_FREE).all()
 
 
 @pytest.mark.parametrize(("crack_pixels", "reason"), [(1, None), (2, "no_connection")])

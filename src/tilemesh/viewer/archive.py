@@ -80,6 +80,13 @@ class MapArchive:
             self._apply_views(bisect.bisect_right(self._views, at_s, key=lambda view: view.t))
             return Snapshot(min(at_s, end_s), self._newest_views, status, self._written_s)
 
+    def list_views(self, after_sequence: int) -> list[StoredView]:
+        """Return the views that `read_snapshot` has read, from after a sequence and in order."""
+        with self._lock:
+            return self._views[
+                bisect.bisect(self._views, after_sequence, key=lambda v: v.sequence) :
+            ]
+
     def close(self) -> None:
         self._database.close()
 

@@ -66,12 +66,6 @@ class FloorPlan:
     headroom_m: NDArray[np.float32]
     """Confirmed open height above the walkable surface; 0 where there is none."""
 
-    def measure_area(self, *spaces: Space) -> float:
-        return float(np.isin(self.spaces, spaces).sum() * self.pixel_m**2)
-
-    def measure_mapped_area(self) -> float:
-        return float(np.count_nonzero(self.spaces) * self.pixel_m**2)
-
 
 def list_source_tiles(grid: TileGrid, floor: Floor) -> range:
     """Return the tiles that the plan of `floor` depends on."""

@@ -1,5 +1,7 @@
 """What limits the use of one floor's plan, as sentences for exports."""
 
+from typing import Final
+
 from tilemesh.nodes.feed_messages import BASE_UNCERTAINTY_M
 from tilemesh.viewer.archive import Snapshot
 from tilemesh.viewer.floors import Floor, list_layer_tiles
@@ -7,10 +9,13 @@ from tilemesh.viewer.tablet_map import TabletMap
 from tilemesh.viewer.trust import Freshness
 from tilemesh.viewer.uncertainty import compute_floor_uncertainty
 
+_MAX_CHANGE_COUNT: Final = 3
+
 
 def list_floor_warnings(tablet_map: TabletMap, snapshot: Snapshot, floor: Floor) -> list[str]:
     """Return the most severe warning first."""
     trust, readiness = tablet_map.get_trust(snapshot), tablet_map.get_readiness(snapshot, floor)
+    changes = [c for c in tablet_map.changes.list_changes(snapshot) if c.floor == floor.index]
     warnings = []
     if floor.index in trust.cut_off_floors:
         duration_s = snapshot.t - trust.cut_off_floors[floor.index]
@@ -19,6 +24,14 @@ def list_floor_warnings(tablet_map: TabletMap, snapshot: Snapshot, floor: Floor)
         )
     if floor.index in trust.unheard_floors:
         warnings.append("No drone has been heard from this floor.")
+    warnings += (
+        f"Changed at {change.t:.0f} s: {change.area_m2:.0f} m² of mapped surface are gone at "
+        f"x {change.minimum[0]:.0f} to {change.maximum[0]:.0f} m, "
+        f"y {change.minimum[1]:.0f} to {change.maximum[1]:.0f} m."
+        for change in changes[:_MAX_CHANGE_COUNT]
+    )
+    if changes[_MAX_CHANGE_COUNT:]:
+        warnings.append(f"Earlier changes: {len(changes) - _MAX_CHANGE_COUNT}.")
     drones = [drone for drone in trust.roster.heard_drones if drone.floor == floor.index]
     if silent_count := sum(not drone.is_recent for drone in drones):
         warnings.append(f"Silent drones on this floor: {silent_count} of {len(drones)}.")

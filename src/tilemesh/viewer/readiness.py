@@ -33,6 +33,7 @@ _OPENING_DEPTH_M: Final = 4.0
 """Unknown space this near to an opening counts even behind a finished side."""
 _MIN_OPENING_AREA_M2: Final = 2.0
 """Less unknown space behind an opening lowers the explored share, but is not marked."""
+_MAX_DOOR_WIDTH_M: Final = 2.0
 _OUTLINE_SPACING_CELLS: Final = 2
 _NEIGHBOURS: Final = np.ones((3, 3), bool)
 
@@ -49,11 +50,20 @@ class Opening:
     """Unordered points along the boundary."""
 
 
+class FloorAreas(NamedTuple):
+    """The ground around the building, and the air around an upper floor, do not count."""
+
+    mapped_m2: float
+    walkable_m2: float
+    hole_m2: float
+
+
 @dataclass(frozen=True)
 class Readiness:
     explored_share: float
     unexplored_area_m2: float
     openings: list[Opening]
+    areas: FloorAreas
 
     @property
     def is_complete(self) -> bool:
@@ -75,10 +85,11 @@ def assess_readiness(volume: Volume, plan: FloorPlan, entrance: Vector) -> Readi
     cell_m = volume.grid.cell_m
     columns = _probe_columns(volume, plan)
     is_unknown = columns.unknown_shares > 0.5
-    unmapped = Readiness(0.0, is_unknown.size * cell_m**2, [])
     is_structure = columns.is_roofed | columns.is_blocked
     if plan.floor.level_m > entrance[2] + UPRIGHT_HEADROOM_M:
         is_structure |= _measure_pixel_shares(plan, *WALKABLE_SPACES) > 0
+    areas = _measure_areas(plan, is_structure & columns.is_mapped, cell_m)
+    unmapped = Readiness(0.0, is_unknown.size * cell_m**2, [], areas)
     if not is_structure.any():
         return unmapped
     hull = _compute_hull(is_structure)
@@ -110,6 +121,22 @@ def assess_readiness(volume: Volume, plan: FloorPlan, entrance: Vector) -> Readi
         float(1 - unexplored_count / max(1, np.count_nonzero(is_unexplored | is_explored))),
         float(unexplored_count * cell_m**2),
         _list_openings(volume.grid, plan.floor.level_m, is_frontier, is_unexplored),
+        areas,
+    )
+
+
+def _measure_areas(plan: FloorPlan, is_structure: Mask, cell_m: float) -> FloorAreas:
+    """Count what `is_structure` encloses once its doors are closed, which includes holes."""
+    radius = max(1, round(_MAX_DOOR_WIDTH_M / 2 / cell_m))
+    is_grown = ndimage.maximum_filter(np.pad(is_structure, radius), 2 * radius + 1)
+    is_inside = ndimage.minimum_filter(ndimage.binary_fill_holes(is_grown), 2 * radius + 1)
+    column_m2 = is_inside[radius:-radius, radius:-radius] * cell_m**2
+    mapped_spaces = [space for space in Space if space != Space.UNKNOWN]
+    return FloorAreas(
+        *(
+            float((_measure_pixel_shares(plan, *spaces) * column_m2).sum())
+            for spaces in (mapped_spaces, WALKABLE_SPACES, [Space.HOLE])
+        )
     )
 
 

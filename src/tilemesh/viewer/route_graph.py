@@ -44,6 +44,10 @@ _FLAT_TOLERANCE_M: Final = 0.1
 _FILTER_PASS_COUNT: Final = 2
 _SIDE_HEIGHTS_M: Final = (0.55, 1.4)
 _EDGE_EXTENSION_M: Final = 1.0
+_MAX_BRIDGE_WIDTH_M: Final = 1.0
+"""The mapped surface overhangs each edge by up to a pixel, so the true width may be half this."""
+_TORSO_M: Final = (0.75, 0.3)
+"""The part of a person from this far above the feet to this far below the top of the head."""
 _MAX_OBSTACLE_M: Final = 0.6
 """Surface this far above a pixel's floor is a railing or a wall, and less may be a riser."""
 
@@ -282,10 +286,10 @@ def _unlink_low_openings(
 @compile_kernel(nogil=True)
 def mark_drop_edges(
     graph: RouteGraph, cells: NDArray[np.uint8], crossings: NDArray[np.uint8]
-) -> NDArray[np.bool_]:
-    """Mark a person's nodes next to a pixel whose probe line passes the floor into free space."""
+) -> NDArray[np.uint8]:
+    """Set bit m of a person's node if the probe line at move m passes the floor into free space."""
     floors, links, cell_m = graph.floors, graph.links, graph.spacing_m * PIXELS_PER_CELL
-    is_edge = np.zeros(floors.shape, np.bool_)
+    edges = np.zeros(floors.shape, np.uint8)
     for x, y, z in np.ndindex(floors.shape):
         if math.isnan(floors[x, y, z]):
             continue
@@ -297,8 +301,57 @@ def mark_drop_edges(
                 column = cells[i, j]
                 layer = min(int(floors[x, y, z] / cell_m) + 1, len(column) - 1)
                 floor, free_layer = probe_floor(column, crossings[i, j], layer, layer - 3)
-                is_edge[x, y, z] |= free_layer < layer and not floor >= layer - 2
-    return is_edge
+                if free_layer < layer and not floor >= layer - 2:
+                    edges[x, y, z] |= 1 << move
+    return edges
+
+
+@compile_kernel(nogil=True)
+def mark_bridges(graph: RouteGraph, edges: NDArray[np.uint8]) -> NDArray[np.bool_]:
+    """Mark the nodes on a line of at most _MAX_BRIDGE_WIDTH_M that has a drop at both ends."""
+    is_bridge = np.zeros(edges.shape, np.bool_)
+    for x, y, z in np.ndindex(edges.shape):
+        for move in range(UP if edges[x, y, z] else 0):
+            if not edges[x, y, z] >> (move ^ 2) & 1:
+                continue
+            dx, dy = _MOVE_OFFSETS[move, 0], _MOVE_OFFSETS[move, 1]
+            line = [(x, y, z)]
+            for _ in range(round(_MAX_BRIDGE_WIDTH_M / math.hypot(dx, dy) / graph.spacing_m)):
+                i, j, k = line[-1]
+                if graph.links[i, j, k, move] == NO_LINK:
+                    for node in line[: len(line) * (edges[i, j, k] >> move & 1)]:
+                        is_bridge[node] = True
+                    break
+                line.append((i + dx, j + dy, k + graph.links[i, j, k, move]))
+    return is_bridge
+
+
+@compile_kernel(nogil=True)
+def mark_squeezes(
+    graph: RouteGraph, cells: NDArray[np.uint8], footprint: Footprint, height_m: float
+) -> NDArray[np.bool_]:
+    """Mark the anchors at which the box around a person's torso is not wholly in free `cells`.
+
+    The body fits there only by its round shape, or by the free part of an occupied cell.
+    """
+    is_squeeze, cell_m = np.zeros(graph.sizes.shape, np.bool_), graph.spacing_m * PIXELS_PER_CELL
+    before, after = footprint.rounding, footprint.side + footprint.rounding - 1
+    for x, y, z in np.ndindex(graph.sizes.shape):
+        if graph.sizes[x, y, z] < footprint.side:
+            continue
+        first = int((graph.floors[x, y, z] + _TORSO_M[0]) / cell_m)
+        stop = math.ceil((graph.floors[x, y, z] + height_m - _TORSO_M[1]) / cell_m)
+        for i in _list_cells(x - before, x + after, cells.shape[0]):
+            for j in _list_cells(y - before, y + after, cells.shape[1]):
+                for k in range(first, min(stop, cells.shape[2])):
+                    is_squeeze[x, y, z] |= cells[i, j, k] != CELL_FREE
+    return is_squeeze
+
+
+@compile_kernel(nogil=True)
+def _list_cells(first_pixel: int, last_pixel: int, cell_count: int) -> range:
+    stop = min(last_pixel // PIXELS_PER_CELL + 1, cell_count)
+    return range(max(first_pixel, 0) // PIXELS_PER_CELL, stop)
 
 
 @compile_kernel(nogil=True)

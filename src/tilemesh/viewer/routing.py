@@ -20,7 +20,9 @@ from tilemesh.viewer.route_graph import (
     Footprint,
     build_graph,
     mark_anchors,
+    mark_bridges,
     mark_drop_edges,
+    mark_squeezes,
     measure_body,
     measure_squares,
     weigh_edge_extensions,
@@ -36,8 +38,9 @@ HAZARD_RADIUS_M: Final = 1.0
 _HAZARD_HEIGHT_M: Final = 2.0
 _HAZARD_PENALTY: Final = 8000
 _LEDGE_PENALTY: Final = 100
+_SQUEEZE_PENALTY: Final = 20
 _ROUGH_PENALTY: Final = 6
-"""The detour, in moves, that avoids one move near a hazard, along a drop or on rough ground."""
+"""The detour, in moves, that avoids one move by a hazard, a drop or a wall, or on rough ground."""
 _MAX_EDGE_WEIGHT: Final = 16
 """Keeps the penalty of an edge's extension below that of a hazard on a fine grid."""
 _REACH_M: Final = 0.5
@@ -49,6 +52,8 @@ _START_SPREAD_M: Final = 0.5
 _START_COST: Final = 10.0
 """Cost per length between the start and the first node of a route."""
 _FOOT_TOLERANCE_M: Final = 0.6
+_MAX_TAP_HEIGHT_M: Final = 2.0
+"""A target on a wall or an object belongs to the surface this far below it."""
 _HOVER_HEIGHT_M: Final = 1.0
 _VERTICAL_WEIGHT: Final = 10.0
 """Makes the closest reachable point prefer the target's floor to the point directly below it."""
@@ -88,6 +93,14 @@ DEFAULT_PERSON: Final = BodySize("person", 0.5, 1.5)
 
 
 @dataclass(frozen=True)
+class Hazard:
+    """A plan cannot tell stacked surfaces apart, so a hazard covers the whole height of `floor`."""
+
+    position: Vector
+    floor: Floor
+
+
+@dataclass(frozen=True)
 class Passage:
     """The confirmed free space at one point of a route."""
 
@@ -111,7 +124,7 @@ class Route:
     tiles: list[int] = field(default_factory=list)
     """The tiles that the route crosses."""
     hazards: list[int] = field(default_factory=list)
-    """The ids of the hazard markers that the route cannot avoid."""
+    """The ids of the hazard markers that the route cannot avoid, or that are at its target."""
     ledge: Vector | None = None
     """The first point at which a person's centre has to pass within 0.5 m of a drop."""
 
@@ -122,6 +135,8 @@ class _Query:
     plan: FloorPlan
     target_m: NDArray[np.float64]
     """A person's feet or a drone's centre."""
+    is_on_plan: bool
+    """The target is on the surface that `plan` shows, and not on another one above or below."""
     penalties: NDArray[np.uint16]
 
 
@@ -131,7 +146,8 @@ def load_route_kernels() -> None:
     crossings = np.zeros((PIXELS_PER_CELL, PIXELS_PER_CELL, 1, len(CROSSING_CHANNELS)), np.uint8)
     pixels = refine_cells(cells, crossings)
     graph = build_graph(pixels, crossings, 1.0, 1.0, is_walking=True)
-    mark_drop_edges(graph, pixels, crossings)
+    mark_bridges(graph, mark_drop_edges(graph, pixels, crossings))
+    mark_squeezes(graph, cells, Footprint(1, 0), 1.0)
     weigh_edge_extensions(graph, 1)
     graph = build_graph(cells, crossings, 1.0, 1.0, is_walking=False)
     nodes, footprint = np.zeros(1, np.int64), Footprint(1, 0)
@@ -152,19 +168,31 @@ class RoutePlanner:
         self._footprint = self._create_footprint(
             max(1, math.ceil(body.width_m / graph.spacing_m - 1e-6))
         )
-        self._is_open = mark_anchors(graph, self._footprint, np.ones(graph.sizes.shape[:2], bool))
+        self._hazard_radius_m = HAZARD_RADIUS_M + self._footprint.span * graph.spacing_m / 2
         self._is_ledge = np.zeros(graph.sizes.size, bool)
         self._penalties = np.zeros(graph.sizes.size, np.uint16)
         self._height_offset_m = math.ceil(body.height_m / cell_m - 1e-6) * cell_m / 2
         if is_walking:
-            is_inner = (graph.sizes > 0) & ~mark_drop_edges(graph, cells, volume.crossings)
-            self._is_ledge = measure_squares(is_inner, graph.links).ravel() < self._footprint.side
-            flat_sizes = measure_squares((graph.sizes > 0) & ~graph.is_rough, graph.links).ravel()
-            self._penalties[flat_sizes < self._footprint.side] = _ROUGH_PENALTY
-            self._penalties[self._is_ledge] = _LEDGE_PENALTY
-            weights = weigh_edge_extensions(graph, self._footprint.side).ravel()
-            self._penalties += np.minimum(weights, _MAX_EDGE_WEIGHT) * 3 * _LEDGE_PENALTY
+            self._weigh_ground(mark_drop_edges(graph, cells, volume.crossings))
             self._height_offset_m = 0.0
+        is_allowed = np.ones(graph.sizes.shape[:2], bool)
+        self._is_open = mark_anchors(self._graph, self._footprint, is_allowed)
+
+    def _weigh_ground(self, edges: NDArray[np.uint8]) -> None:
+        """Close each level bridge between two drops, and set `_is_ledge` and `_penalties`."""
+        graph, side = self._graph, self._footprint.side
+        is_bridge = mark_bridges(graph, edges)
+        is_node = (graph.sizes > 0) & (graph.is_rough | ~is_bridge)
+        self._graph = graph = graph._replace(sizes=measure_squares(is_node, graph.links))
+        is_inner = is_node & ~is_bridge & (edges == 0)
+        self._is_ledge = measure_squares(is_inner, graph.links).ravel() < side
+        flat_sizes = measure_squares(is_node & ~graph.is_rough, graph.links).ravel()
+        self._penalties[flat_sizes < side] = _ROUGH_PENALTY
+        is_squeeze = mark_squeezes(graph, self._cells, self._footprint, self._body.height_m)
+        self._penalties[is_squeeze.ravel()] = _SQUEEZE_PENALTY
+        self._penalties[self._is_ledge] = _LEDGE_PENALTY
+        weights = weigh_edge_extensions(graph, side).ravel()
+        self._penalties += np.minimum(weights, _MAX_EDGE_WEIGHT) * 3 * _LEDGE_PENALTY
 
     def find_route(
         self,
@@ -172,19 +200,22 @@ class RoutePlanner:
         plan: FloorPlan,
         x_m: float,
         y_m: float,
-        hazards: Mapping[int, Vector],
+        hazards: Mapping[int, Hazard],
+        z_m: float | None = None,
     ) -> Route:
-        """Return the route to (x_m, y_m), which lies within the grid, on the floor of `plan`."""
-        graph = self._graph
-        pixel = self._get_pixels(plan, np.array([x_m, y_m]))
-        z_m = plan.floor.level_m + (
-            plan.elevation_m[pixel] if graph.is_walking else _HOVER_HEIGHT_M
-        )
-        hazard_nodes = {key: self._list_hazard_nodes(point) for key, point in hazards.items()}
+        """Return the route to (x_m, y_m), which lies within the grid, on the floor of `plan`.
+
+        `z_m` selects one of several surfaces there. The default is the one that `plan` shows.
+        """
+        target_m, is_on_plan = self._locate_target(plan, x_m, y_m, z_m)
         penalties = self._penalties.copy()
-        for nodes in hazard_nodes.values():
-            penalties[nodes] = _HAZARD_PENALTY
-        query = _Query(start_m, plan, np.array([x_m, y_m, z_m]), penalties)
+        for hazard in hazards.values():
+            nodes = self._list_nodes(
+                np.array(hazard.position), self._hazard_radius_m, self._footprint
+            )
+            positions = self._get_positions(nodes, self._footprint)
+            penalties[nodes[self._is_near_hazard(positions, hazard)]] = _HAZARD_PENALTY
+        query = _Query(start_m, plan, target_m, is_on_plan, penalties)
         reason, goal, parents = self._search_target(query, self._footprint, self._is_open)
         if reason:
             return Route(reason, closest_point=self._find_closest(parents, query.target_m))
@@ -194,16 +225,14 @@ class RoutePlanner:
         path.reverse()
         passages = [self._measure_passage(node) for node in path]
         points = [passage.position for passage in passages]
-        path_nodes = set(path)
+        exposed_m = np.vstack([self._get_positions(np.array(path), self._footprint), target_m])
         return Route(
             points=points,
             length_m=sum(itertools.starmap(math.dist, itertools.pairwise(points))),
             tightest=self._find_tightest(query, passages),
             min_headroom_m=min(passage.headroom_m for passage in passages),
             tiles=self._list_tiles(points),
-            hazards=[
-                key for key, nodes in hazard_nodes.items() if path_nodes & set(nodes.tolist())
-            ],
+            hazards=[key for key in hazards if self._is_near_hazard(exposed_m, hazards[key]).any()],
             ledge=next(itertools.compress(points, self._is_ledge[path]), None),
         )
 
@@ -221,6 +250,22 @@ class RoutePlanner:
             for floor in floors
             if (np.abs(z_m - floor.level_m) <= _FOOT_TOLERANCE_M / 2).any()
         ]
+
+    def _locate_target(
+        self, plan: FloorPlan, x_m: float, y_m: float, z_m: float | None
+    ) -> tuple[NDArray[np.float64], bool]:
+        """Return `target_m` and `is_on_plan` of the query."""
+        pixel = self._get_pixels(plan, np.array([x_m, y_m]))
+        surface_m = plan_m = plan.floor.level_m + float(plan.elevation_m[pixel])
+        if not self._graph.is_walking:
+            base_m = plan.floor.level_m if z_m is None else z_m
+            return np.array([x_m, y_m, base_m + _HOVER_HEIGHT_M]), z_m is None
+        if z_m is not None and abs(z_m - plan_m) > _FOOT_TOLERANCE_M / 2:
+            floors_m = self._graph.floors[pixel] + self._grid.origin[2]
+            is_below = (floors_m <= z_m + _FOOT_TOLERANCE_M) & (floors_m >= z_m - _MAX_TAP_HEIGHT_M)
+            is_plan_below = 0 <= z_m - plan_m <= _MAX_TAP_HEIGHT_M
+            surface_m = float(max(floors_m[is_below], default=plan_m if is_plan_below else z_m))
+        return np.array([x_m, y_m, surface_m]), abs(surface_m - plan_m) <= _FOOT_TOLERANCE_M / 2
 
     def _create_footprint(self, span: int) -> Footprint:
         """A person covers the pixels whose centres lie in a circle, and a drone a square."""
@@ -276,8 +321,15 @@ class RoutePlanner:
         offsets = self._get_positions(nodes, footprint) - target_m
         if self._graph.is_walking:
             samples = target_m + np.linspace(0, 1, 16)[:, None, None] * offsets
-            is_goal = np.isin(plan.spaces[self._get_pixels(plan, samples)], WALKABLE_SPACES).all(0)
-            is_goal &= np.abs(offsets[:, 2]) <= _FOOT_TOLERANCE_M
+            pixels = self._get_pixels(plan, samples)
+            if query.is_on_plan:
+                is_walkable = np.isin(plan.spaces[pixels], WALKABLE_SPACES)
+            else:
+                rises_m = self._graph.floors[pixels] + self._grid.origin[2] - target_m[2]
+                is_walkable = (np.abs(rises_m) <= _FOOT_TOLERANCE_M).any(axis=-1)
+            is_goal = is_walkable.all(axis=0) & (np.abs(offsets[:, 2]) <= _FOOT_TOLERANCE_M)
+        elif not query.is_on_plan:
+            is_goal = np.abs(offsets[:, 2]) <= _HOVER_HEIGHT_M
         else:
             z_m = target_m[2] + offsets[:, 2]
             is_goal = z_m - self._height_offset_m >= plan.floor.level_m
@@ -307,13 +359,13 @@ class RoutePlanner:
         costs = distances_m[is_source] / self._graph.spacing_m * _START_COST * COST_PER_MOVE
         return nodes[is_source], costs.astype(np.int64)
 
-    def _list_hazard_nodes(self, hazard_m: Vector) -> NDArray[np.int64]:
-        radius_m = HAZARD_RADIUS_M + self._footprint.span * self._graph.spacing_m / 2
-        nodes = self._list_nodes(np.array(hazard_m), radius_m, self._footprint)
-        dx, dy, dz = (self._get_positions(nodes, self._footprint) - hazard_m).T
-        dz -= self._height_offset_m
+    def _is_near_hazard(self, positions: NDArray[np.float64], hazard: Hazard) -> NDArray[np.bool_]:
+        dx, dy, dz = (positions - hazard.position).T
+        dz = dz - self._height_offset_m
         is_level = (dz > -self._body.height_m) & (dz <= _HAZARD_HEIGHT_M)
-        return np.asarray(nodes[is_level & (np.hypot(dx, dy) < radius_m)])
+        z_m = positions[:, 2] + _FOOT_TOLERANCE_M / 2 * self._graph.is_walking
+        is_level |= (z_m >= hazard.floor.level_m) & (z_m < hazard.floor.top_m)
+        return np.asarray(is_level & (np.hypot(dx, dy) < self._hazard_radius_m))
 
     def _list_nodes(
         self, position: NDArray[np.float64], distance_m: float, footprint: Footprint

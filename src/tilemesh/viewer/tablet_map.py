@@ -11,6 +11,7 @@ from tilemesh.protocol.geometry import Vector
 from tilemesh.viewer.annotations import AnnotationStore
 from tilemesh.viewer.archive import MapArchive, Snapshot
 from tilemesh.viewer.atlas import load_atlas_kernels
+from tilemesh.viewer.changes import ChangeLog
 from tilemesh.viewer.floor_plan import FloorPlan, compute_floor_plan, list_source_tiles
 from tilemesh.viewer.floors import Floor, find_floor_index, list_floors
 from tilemesh.viewer.measurement import MeasurementEnd, resolve_end
@@ -18,6 +19,7 @@ from tilemesh.viewer.readiness import Readiness, assess_readiness
 from tilemesh.viewer.routing import (
     DEFAULT_PERSON,
     BodySize,
+    Hazard,
     Route,
     RoutePlanner,
     load_route_kernels,
@@ -44,6 +46,7 @@ class TabletMap:
         self.floors = list_floors(self.layout)
         cache = functools.lru_cache(_CACHED_VIEWS_PER_TILE * self.grid.tile_count)
         self.get_geometry = cache(functools.partial(decode_tile, self.grid))
+        self.changes = ChangeLog(self.archive)
         self._volume = Volume(self.grid, self.get_geometry)
         self._volume_lock = threading.Lock()
         self._plans: dict[int, tuple[list[int], FloorPlan]] = {}
@@ -103,13 +106,14 @@ class TabletMap:
         x_m: float,
         y_m: float,
         start: Vector | None = None,
-        hazards: Mapping[int, Vector] | None = None,
+        hazards: Mapping[int, Hazard] | None = None,
+        z_m: float | None = None,
     ) -> Route:
         """`start` is a point in open space; by default the entrance. `hazards` is by marker id."""
         self.check_position(x_m, y_m)
         plan = self.get_floor_plan(snapshot, floor)
         planner = self._get_planner(snapshot, body)
-        return planner.find_route(start or self.layout.entrance, plan, x_m, y_m, hazards or {})
+        return planner.find_route(start or self.layout.entrance, plan, x_m, y_m, hazards or {}, z_m)
 
     def list_reachable_floors(self, snapshot: Snapshot) -> list[int]:
         """Return the floors that a route for DEFAULT_PERSON reaches from the entrance."""

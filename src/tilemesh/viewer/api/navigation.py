@@ -16,11 +16,12 @@ from tilemesh.viewer.routing import (
     MAX_WIDTH_M,
     REASON_MESSAGES,
     BodySize,
+    Hazard,
     Passage,
     Reason,
     Traveler,
 )
-from tilemesh.viewer.trust import Freshness, assess_tiles
+from tilemesh.viewer.trust import Freshness
 
 router = APIRouter(tags=["navigation"])
 Position = Annotated[list[Coordinate], Query(min_length=3, max_length=3, description="x, y and z.")]
@@ -64,7 +65,7 @@ class RouteAnswer(ApiModel):
     """The version of each of `tiles`."""
     stale_tile_count: int
     hazards: list[int]
-    """The ids of the hazard markers from which no route stays 1 m away."""
+    """The ids of the hazard markers within 1 m of the target, or of every route to it."""
     ledge: Vector | None
     """The first point at which a person's centre has to pass within 0.5 m of a drop."""
 
@@ -106,6 +107,10 @@ def get_route(
     floor: int,
     x: float,
     y: float,
+    z: Annotated[
+        Coordinate | None,
+        Query(description="Selects one of stacked surfaces. Default: the one on the floor's plan."),
+    ] = None,
     traveler: Traveler = "person",
     width_m: Annotated[
         float,
@@ -123,11 +128,15 @@ def get_route(
     body = BodySize(traveler, width_m, height_m or (1.5 if traveler == "person" else 0.5))
     start_m = (start[0], start[1], start[2]) if start else None
     markers = tablet_map.annotations.read_markers()
-    hazards = {marker.id: marker.position for marker in markers if marker.kind == "hazard"}
+    hazards = {
+        marker.id: Hazard(marker.position, tablet_map.get_floor(marker.floor))
+        for marker in markers
+        if marker.kind == "hazard"
+    }
     route = tablet_map.find_route(
-        snapshot, body, tablet_map.get_floor(floor), x, y, start_m, hazards
+        snapshot, body, tablet_map.get_floor(floor), x, y, start_m, hazards, z
     )
-    states = assess_tiles(tablet_map.layout, snapshot).states
+    states = tablet_map.get_trust(snapshot).states
     return RouteAnswer(
         **vars(route),
         message=REASON_MESSAGES[route.reason] if route.reason else None,

@@ -11,7 +11,8 @@ from tilemesh.viewer.api.dependencies import (
     SnapshotDependency,
 )
 from tilemesh.viewer.api.recovery import StalledRegion, list_stalled_regions
-from tilemesh.viewer.floor_plan import LEGEND, WALKABLE_SPACES, Space
+from tilemesh.viewer.changes import Change
+from tilemesh.viewer.floor_plan import LEGEND
 from tilemesh.viewer.uncertainty import get_tile_uncertainty
 
 router = APIRouter(tags=["status"])
@@ -116,7 +117,7 @@ class UnexploredOpening(ApiModel):
 
 class FloorProgress(ApiModel):
     mapped_area_m2: float
-    """Area that is not unknown."""
+    """Area that is not unknown. Like the next two, it omits what lies outside the building."""
     walkable_area_m2: float
     hole_area_m2: float
     total_area_m2: float
@@ -188,6 +189,12 @@ def get_status(
     )
 
 
+@router.get("/changes")
+def list_changes(tablet_map: MapDependency, snapshot: SnapshotDependency) -> list[Change]:
+    """Where mapped surface has disappeared since, as after a collapse. The latest comes first."""
+    return tablet_map.changes.list_changes(snapshot)
+
+
 @router.get("/progress")
 def get_progress(tablet_map: MapDependency, snapshot: SnapshotDependency) -> list[FloorProgress]:
     """How much of each floor is mapped and explored, and whether a person's route reaches it."""
@@ -198,9 +205,9 @@ def get_progress(tablet_map: MapDependency, snapshot: SnapshotDependency) -> lis
         readiness = tablet_map.get_readiness(snapshot, floor)
         progress.append(
             FloorProgress(
-                mapped_area_m2=plan.measure_mapped_area(),
-                walkable_area_m2=plan.measure_area(*WALKABLE_SPACES),
-                hole_area_m2=plan.measure_area(Space.HOLE),
+                mapped_area_m2=readiness.areas.mapped_m2,
+                walkable_area_m2=readiness.areas.walkable_m2,
+                hole_area_m2=readiness.areas.hole_m2,
                 total_area_m2=plan.spaces.size * plan.pixel_m**2,
                 explored_share=readiness.explored_share,
                 unexplored_area_m2=readiness.unexplored_area_m2,

@@ -86,7 +86,7 @@ def write_pdf(content: ExportContent, path: Path) -> None:
 
 def _describe_sheet(content: ExportContent, floor: Floor, scale: float) -> list[str]:
     layout = content.map.layout
-    area_m2 = content.map.get_floor_plan(content.snapshot, floor).measure_mapped_area()
+    area_m2 = content.map.get_readiness(content.snapshot, floor).areas.mapped_m2
     uncertainty_m = compute_floor_uncertainty(layout.grid, content.snapshot, floor)
     lines = [
         f"Mission time {format_clock(content.snapshot.t)}    Level {floor.level_m:.1f} m    "
