@@ -11,6 +11,7 @@ import functools
 import math
 from collections import Counter, defaultdict
 from concurrent.futures import ProcessPoolExecutor
+from dataclasses import replace
 from pathlib import Path
 
 import numpy as np
@@ -127,6 +128,11 @@ def check_run(run_directory, times_s, target_count):
             for floor, x, y in targets[body]:
                 route = tablet_map.find_route(snapshot, body, floor, x, y)
                 counts[route.reason or "found"] += 1
+                counts["flagged as beside a drop"] += route.ledge is not None
+                if route.reason == "no_connection" and body.traveler == "person":
+                    other = replace(body, crosses_bridges=True)
+                    reason = tablet_map.find_route(snapshot, other, floor, x, y).reason
+                    counts["of those, found over a bridge"] += reason is None
                 is_found[floor.index].append(route.reason is None)
                 if route.reason is None:
                     counts.update(list_route_defects(route, body, caster))

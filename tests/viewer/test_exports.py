@@ -14,6 +14,7 @@ import laspy
 import msgspec
 import numpy as np
 import pytest
+import trimesh
 import yaml
 from matplotlib.figure import Figure
 from matplotlib.transforms import Bbox
@@ -108,6 +109,37 @@ def test_glb_carries_the_notes_and_a_matte_material(run_directory, tmp_path):
     assert list_notes(document["scenes"][0]["extras"]) == NOTES
     material = document["materials"][document["meshes"][0]["primitives"][0]["material"]]
     assert material["pbrMetallicRoughness"]["metallicFactor"] == 0
+
+
+def test_glb_of_one_floor_is_open_from_above_and_shows_its_markers(run_directory, tmp_path):
+    (path,) = export_map(run_directory, tmp_path / "map.glb", floor=0)
+    meshes = trimesh.load_scene(path, process=False).geometry
+    markers = AnnotationStore(find_tablet_directory(run_directory)).read_markers()
+    tips = {f"{m.kind.capitalize()} {m.id}": m.position for m in markers if m.floor == 0}
+    assert tips
+    assert set(meshes) == {"map", *tips}
+    for name, tip in tips.items():
+        assert meshes[name].vertices[meshes[name].vertices[:, 2].argmin()] == pytest.approx(tip)
+    is_high = meshes["map"].triangles_center[:, 2] > 2.5
+    areas_m2 = meshes["map"].area_faces * np.abs(meshes["map"].face_normals[:, 2])
+    assert areas_m2[is_high].sum() < 0.02 * areas_m2.sum()
+    assert is_high.any(), "the walls must keep their height"
+
+
+def test_glb_vertex_colours_keep_every_tone(run_directory, tmp_path):
+    (ply_path,) = export_map(run_directory, tmp_path / "map.ply", spacing_m=0.3)
+    data = export_map(run_directory, tmp_path / "map.glb", spacing_m=0.3)[0].read_bytes()
+    json_end = 20 + struct.unpack_from("<I", data, 12)[0]
+    document = json.loads(data[20:json_end])
+    accessor = document["accessors"][
+        document["meshes"][0]["primitives"][0]["attributes"]["COLOR_0"]
+    ]
+    assert (accessor["componentType"], accessor["normalized"]) == (5123, True)
+    offset = json_end + 8 + document["bufferViews"][accessor["bufferView"]]["byteOffset"]
+    linear = np.frombuffer(data, "<u2", 4 * accessor["count"], offset).reshape(-1, 4) / 65535
+    srgb = np.where(linear <= 0.0031308, 12.92 * linear, 1.055 * linear ** (1 / 2.4) - 0.055)
+    expected = trimesh.load_mesh(ply_path, process=False).visual.vertex_colors
+    assert (np.round(255 * srgb) == expected).all()
 
 
 def test_las_holds_points_versions_and_notes(run_directory, tablet_map, tmp_path):

@@ -1,5 +1,6 @@
 """The page on a phone, without a connection, at the end of a mission, and in a replay."""
 
+import numpy as np
 import pytest
 from playwright.sync_api import expect
 
@@ -10,6 +11,52 @@ from testbed.browser import (
     serve_live_map,
     wait_until,
 )
+
+DOUBLE_TAP_MS = 500
+
+
+@pytest.mark.parametrize(("width", "height"), [(1024, 690), (844, 390), (568, 320), (320, 568)])
+def test_each_of_twelve_floors_can_be_selected_beside_a_usable_map(
+    open_page, live_url, width, height
+):
+    tablet = open_page(live_url, {"width": width, "height": height})
+    layout, progress = tablet.fetch_json("layout"), tablet.fetch_json("progress")
+    layout["floors"] *= 6
+    tablet.page.route("**/api/layout?*", lambda route: route.fulfill(json=layout))
+    tablet.page.route("**/api/progress?*", lambda route: route.fulfill(json=6 * progress))
+    tablet.load_page()
+    for floor in (11, 0, 4):
+        tablet.page.tap(f"#floor-{floor}")
+        assert tablet.read_state("state.floor") == floor
+        expect(tablet.page.locator(f"#floor-{floor}")).to_be_in_viewport(ratio=0.9)
+        tablet.page.wait_for_timeout(DOUBLE_TAP_MS)
+    tablet.select_floor(0)
+    tablet.press_button("Route")
+    tablet.tap_position((10, 3, 0))
+    expect(tablet.page.locator("#tool-panel h2")).to_be_in_viewport(ratio=0.99)
+    assert tablet.page.locator("#stage").bounding_box()["height"] >= 200
+    if min(width, height) < 600:
+        tablet.press_button("Map")
+        box = tablet.page.locator("#stage").bounding_box()
+        assert box["width"] * box["height"] > 0.55 * width * height
+
+
+def test_photo_of_each_loaded_floor_stays_available_offline(open_page, live_url):
+    tablet = open_page(live_url)
+    tablet.press_button("Photo")
+
+    def capture_photo(floor):
+        tablet.select_floor(floor)
+        x, y = map(int, tablet.get_screen_point((10, 8, 0)))
+        return tablet.capture_map()[y - 100 : y + 100, x - 100 : x + 100]
+
+    def count_colors(floor):
+        return len(np.unique(capture_photo(floor).reshape(-1, 3), axis=0))
+
+    wait_until(lambda: count_colors(0) > 300 and count_colors(1) > 300)
+    tablet.context.set_offline(True)
+    tablet.wait_for_state("!state.isConnected")
+    wait_until(lambda: count_colors(0) > 300)
 
 
 @pytest.mark.parametrize("viewport", [PHONE_PORTRAIT, PHONE_LANDSCAPE], ids=str)

@@ -1,5 +1,8 @@
 """Nothing that the operator enters on the page is lost."""
 
+import copy
+import time
+
 import pytest
 from playwright.sync_api import expect
 
@@ -113,6 +116,99 @@ def test_concurrent_edit_and_deletion_keep_both_texts(open_page, tablet):
     expect(tablet.page.locator(".problem")).to_contain_text("deleted")
     save_note(tablet)
     assert list_texts(tablet) == ["still here"]
+
+
+def test_second_tap_of_a_double_tap_presses_no_button_that_has_just_appeared(tablet):
+    type_note(tablet, "trapped", (4, 4, 0))
+    save_note(tablet)
+    box = tablet.page.locator(".row").bounding_box()
+    session = tablet.context.new_cdp_session(tablet.page)
+    point = {"x": box["x"] + box["width"] / 2, "y": box["y"] + 20}
+    start_s = time.time() + 1  # Explicit times keep the taps together on a slow host.
+    for index, (kind, points) in enumerate(2 * [("touchStart", [point]), ("touchEnd", [])]):
+        event = {"type": kind, "touchPoints": points, "timestamp": start_s + 0.06 * index}
+        session.send("Input.dispatchTouchEvent", event)
+        if index == 1:
+            expect(tablet.page.locator("textarea")).to_have_value("trapped")
+    assert tablet.page.evaluate("p => document.elementFromPoint(p.x, p.y).innerText", point) == (
+        "Hazard"
+    )
+    save_note(tablet)
+    assert tablet.fetch_json("markers")[0]["kind"] == "victim"
+
+
+def test_tap_after_a_note_saves_it_and_starts_the_next_marker(tablet):
+    tablet.tap_position((2, 2, 0))
+    type_note(tablet, "first", (4, 4, 0))
+    type_note(tablet, "second", (12, 4, 0))
+    expect(tablet.page.locator(".row:not(.draft)")).to_contain_text("first")
+    save_note(tablet)
+    markers = tablet.fetch_json("markers")
+    assert [(m["text"], round(m["position"][0])) for m in markers] == [("first", 4), ("second", 12)]
+
+
+@pytest.mark.parametrize("is_suspended", [False, True])
+def test_draft_in_two_tabs_is_saved_once_with_all_its_text(tablet, is_suspended):
+    type_note(tablet, "two people", (4, 4, 0))
+    other = copy.copy(tablet)
+    other.page = tablet.context.new_page()
+    if is_suspended:
+        other.page.add_init_script("addEventListener('storage', e => e.stopImmediatePropagation())")
+    other.load_page()
+    other.press_button("Markers")
+    other.page.locator(".draft").tap()
+    save_note(tablet)
+    if not is_suspended:
+        expect(other.page.locator("#unsaved")).to_be_empty()
+        other.page.locator(".row:not(.draft)").tap(position={"x": 20, "y": 20})  # No double tap.
+    type_note(other, "two people, one conscious")
+    if is_suspended:
+        other.press_button("Save")
+        expect(other.page.locator(".problem")).to_contain_text("save again")
+    save_note(other)
+    assert list_texts(tablet) == ["two people, one conscious"]
+    expect(tablet.page.locator("#unsaved")).to_be_empty()
+
+
+def test_conflict_names_the_position_and_the_kind_that_a_save_would_replace(tablet):
+    type_note(tablet, "trapped", (4, 4, 0))
+    save_note(tablet)
+    tablet.page.locator(".row").tap()
+    tablet.press_button("Note", group="floor 0")
+    tablet.press_button("Move")
+    tablet.tap_position((12, 4, 0))
+    (marker,) = tablet.fetch_json("markers")
+    change = {"floor": 1, "position": [7, 8, 3], "kind": "hazard"}
+    tablet.context.request.put(f"{tablet.url}api/markers/{marker['id']}", data=change)
+    tablet.press_button("Save")
+    for text in ("floor 1, x 7.0, y 8.0 m, which Save replaces", "a hazard, which Save replaces"):
+        expect(tablet.page.locator(".problem")).to_contain_text(text)
+    assert tablet.fetch_json("markers")[0]["position"] == [7, 8, 3]
+
+
+def test_merge_keeps_both_edits_and_the_shared_text_once(tablet):
+    cases = [
+        ("two men", "two men, one child", "two men, calm", "two men, calm\n, one child"),
+        ("two men here", "Urgent: two men here", "two men left", "Urgent: two men left"),
+        ("room 12 east", "room 13 east", "room 14 east", "room 14\n13 east"),
+        ("not breathing", "not breathing", "breathing", "breathing"),
+        (None, "two people", "two people, calm", "two people, calm"),
+    ]
+    script = "async (texts) => (await import('/js/text_merge.js')).mergeTexts(...texts)"
+    for *texts, expected in cases:
+        assert tablet.page.evaluate(script, texts) == expected
+
+
+def test_row_brings_its_marker_into_view(tablet):
+    type_note(tablet, "corner", (1, 1, 0))
+    save_note(tablet)
+    for _ in range(3):
+        tablet.press_button("Zoom in")
+    box = tablet.page.locator("#stage").bounding_box()
+    assert tablet.get_screen_point((1, 1, 0))[0] < box["x"]
+    tablet.page.locator(".row").tap()
+    center = box["x"] + box["width"] / 2, box["y"] + box["height"] / 2
+    assert tablet.get_screen_point((1, 1, 0)) == pytest.approx(center, abs=10)
 
 
 def test_pasted_text_is_neither_truncated_nor_refused_for_a_line_break(tablet):

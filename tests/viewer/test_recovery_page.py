@@ -20,9 +20,11 @@ def test_page_names_the_stalled_region_and_its_loss_before_it_recovers(open_page
         swarm.advance_to(80)
         tablet = open_page(swarm.endpoint.url)
         regions = tablet.fetch_json("stalled-regions")
+        expect(tablet.page.locator("#stall-banner")).to_contain_text("Stalled: 5 regions on floor")
+        tablet.press_button("Review…")
         banners = tablet.page.locator("#stalls > div")
         expect(banners).to_have_count(5)
-        expect(banners.first).to_contain_text(f"Stalled: floor {regions[0]['floors'][0]}, x ")
+        expect(banners.first).to_contain_text(f": floor {regions[0]['floors'][0]}, x ")
         unknown_url = f"{tablet.url}api/recoveries/{regions[0]['recovery_id'] ^ 1}"
         assert tablet.context.request.put(unknown_url).status == 409
 
@@ -40,7 +42,8 @@ def test_page_names_the_stalled_region_and_its_loss_before_it_recovers(open_page
             return len(tablet.fetch_json("stalled-regions")) < 5
 
         wait_until(has_recovered)
-        expect(banners).to_have_count(4)
+        expect(tablet.page.locator("#stall-banner")).to_contain_text("Stalled: 4 regions")
+        expect(banners.first).to_contain_text("No longer stalled")
         assert regions[0]["shard"] not in [r["shard"] for r in tablet.fetch_json("stalled-regions")]
     finally:
         swarm.stop()

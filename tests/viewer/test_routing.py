@@ -1,3 +1,4 @@
+from dataclasses import replace
 from itertools import pairwise, product
 
 import numpy as np
@@ -69,14 +70,17 @@ def test_person_does_not_cross_a_gap_or_a_narrow_ledge():
     assert route.closest_point == pytest.approx((10, 5.75, 3.15), abs=0.3)
 
 
-@pytest.mark.parametrize("width_m", [0, 0.25, 0.5, 0.75, 1, 1.25, 2])
-def test_bridge_between_two_holes_is_closed_up_to_one_metre(width_m):
+@pytest.mark.parametrize("width_m", [0, 0.25, 0.5, 0.75, 1, 1.25, 1.5, 2])
+def test_bridge_between_two_holes_is_closed_or_flagged_unless_it_is_wide(width_m):
     building = BoxMap(openings=[(2, 8, 9.5, 10), (0, 4, 12, 5)])
     building.add_stairs(2, 8, 10)
     if width_m:
         building.add_box((5, 4, 2.85), (5 + width_m, 5, 3.15))
     route = building.find_route(PERSON, 1, 10, 2)
-    assert (route.reason, route.ledge) == ("no_connection" if width_m <= 1 else None, None)
+    assert route.reason == ("no_connection" if width_m <= 1 else None)
+    route = building.find_route(replace(PERSON, crosses_bridges=True), 1, 10, 2)
+    assert route.reason == ("no_connection" if width_m < 0.5 else None)
+    assert (route.ledge is not None) == (0.5 <= width_m <= 1.5)
 
 
 def test_ledge_along_a_wall_and_narrow_open_stairs_are_flagged():

@@ -22,6 +22,8 @@ def list_floor_warnings(tablet_map: TabletMap, snapshot: Snapshot, floor: Floor)
         warnings.append(
             f"Cut off: no radio contact for {duration_s:.0f} s. The map may be out of date."
         )
+    if not trust.can_save:
+        warnings.append("Fewer than two replicas are in contact, so nothing new can be saved.")
     if floor.index in trust.unheard_floors:
         warnings.append("No drone has been heard from this floor.")
     warnings += (

@@ -44,8 +44,6 @@ _FLAT_TOLERANCE_M: Final = 0.1
 _FILTER_PASS_COUNT: Final = 2
 _SIDE_HEIGHTS_M: Final = (0.55, 1.4)
 _EDGE_EXTENSION_M: Final = 1.0
-_MAX_BRIDGE_WIDTH_M: Final = 1.0
-"""The mapped surface overhangs each edge by up to a pixel, so the true width may be half this."""
 _TORSO_M: Final = (0.75, 0.3)
 """The part of a person from this far above the feet to this far below the top of the head."""
 _MAX_OBSTACLE_M: Final = 0.6
@@ -307,8 +305,8 @@ def mark_drop_edges(
 
 
 @compile_kernel(nogil=True)
-def mark_bridges(graph: RouteGraph, edges: NDArray[np.uint8]) -> NDArray[np.bool_]:
-    """Mark the nodes on a line of at most _MAX_BRIDGE_WIDTH_M that has a drop at both ends."""
+def mark_bridges(graph: RouteGraph, edges: NDArray[np.uint8], width_m: float) -> NDArray[np.bool_]:
+    """Mark the nodes on a line of at most `width_m` that has a drop at both ends."""
     is_bridge = np.zeros(edges.shape, np.bool_)
     for x, y, z in np.ndindex(edges.shape):
         for move in range(UP if edges[x, y, z] else 0):
@@ -316,7 +314,7 @@ def mark_bridges(graph: RouteGraph, edges: NDArray[np.uint8]) -> NDArray[np.bool
                 continue
             dx, dy = _MOVE_OFFSETS[move, 0], _MOVE_OFFSETS[move, 1]
             line = [(x, y, z)]
-            for _ in range(round(_MAX_BRIDGE_WIDTH_M / math.hypot(dx, dy) / graph.spacing_m)):
+            for _ in range(round(width_m / math.hypot(dx, dy) / graph.spacing_m)):
                 i, j, k = line[-1]
                 if graph.links[i, j, k, move] == NO_LINK:
                     for node in line[: len(line) * (edges[i, j, k] >> move & 1)]:

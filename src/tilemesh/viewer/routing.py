@@ -43,6 +43,9 @@ _ROUGH_PENALTY: Final = 6
 """The detour, in moves, that avoids one move by a hazard, a drop or a wall, or on rough ground."""
 _MAX_EDGE_WEIGHT: Final = 16
 """Keeps the penalty of an edge's extension below that of a hazard on a fine grid."""
+_CLOSED_BRIDGE_M: Final = 1.0
+_FLAGGED_BRIDGE_M: Final = 1.5
+"""Mapped widths between two drops. The mapped surface overhangs each edge by up to 0.25 m."""
 _REACH_M: Final = 0.5
 """A body that cannot cover its target may stop with its side this far from it."""
 _START_RADIUS_M: Final = 3.0
@@ -87,6 +90,8 @@ class BodySize:
     traveler: Traveler
     width_m: float
     height_m: float
+    crosses_bridges: bool = False
+    """A person may cross level ground of 1 m or less between two drops."""
 
 
 DEFAULT_PERSON: Final = BodySize("person", 0.5, 1.5)
@@ -126,7 +131,7 @@ class Route:
     hazards: list[int] = field(default_factory=list)
     """The ids of the hazard markers that the route cannot avoid, or that are at its target."""
     ledge: Vector | None = None
-    """The first point at which a person's centre has to pass within 0.5 m of a drop."""
+    """The first point at which a person's centre may be within 0.5 m of a drop."""
 
 
 @dataclass(frozen=True)
@@ -146,7 +151,7 @@ def load_route_kernels() -> None:
     crossings = np.zeros((PIXELS_PER_CELL, PIXELS_PER_CELL, 1, len(CROSSING_CHANNELS)), np.uint8)
     pixels = refine_cells(cells, crossings)
     graph = build_graph(pixels, crossings, 1.0, 1.0, is_walking=True)
-    mark_bridges(graph, mark_drop_edges(graph, pixels, crossings))
+    mark_bridges(graph, mark_drop_edges(graph, pixels, crossings), 1.0)
     mark_squeezes(graph, cells, Footprint(1, 0), 1.0)
     weigh_edge_extensions(graph, 1)
     graph = build_graph(cells, crossings, 1.0, 1.0, is_walking=False)
@@ -179,12 +184,13 @@ class RoutePlanner:
         self._is_open = mark_anchors(self._graph, self._footprint, is_allowed)
 
     def _weigh_ground(self, edges: NDArray[np.uint8]) -> None:
-        """Close each level bridge between two drops, and set `_is_ledge` and `_penalties`."""
+        """Close each narrow bridge between two drops, and set `_is_ledge` and `_penalties`."""
         graph, side = self._graph, self._footprint.side
-        is_bridge = mark_bridges(graph, edges)
-        is_node = (graph.sizes > 0) & (graph.is_rough | ~is_bridge)
-        self._graph = graph = graph._replace(sizes=measure_squares(is_node, graph.links))
-        is_inner = is_node & ~is_bridge & (edges == 0)
+        is_node = graph.sizes > 0
+        if not self._body.crosses_bridges:
+            is_node &= graph.is_rough | ~mark_bridges(graph, edges, _CLOSED_BRIDGE_M)
+            self._graph = graph = graph._replace(sizes=measure_squares(is_node, graph.links))
+        is_inner = is_node & ~mark_bridges(graph, edges, _FLAGGED_BRIDGE_M) & (edges == 0)
         self._is_ledge = measure_squares(is_inner, graph.links).ravel() < side
         flat_sizes = measure_squares(is_node & ~graph.is_rough, graph.links).ravel()
         self._penalties[flat_sizes < side] = _ROUGH_PENALTY

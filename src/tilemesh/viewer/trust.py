@@ -50,6 +50,12 @@ class Trust:
     """The floors from which no drone has ever been heard."""
     roster: Roster
 
+    @property
+    def can_save(self) -> bool:
+        """False if all replicas but one have fallen silent, since a write needs two copies."""
+        replicas = [drone for drone in self.roster.heard_drones if drone.is_replica]
+        return sum(drone.is_recent for drone in replicas) >= min(len(replicas), 2)
+
 
 def assess_tiles(layout: MapLayout, snapshot: Snapshot) -> Trust:
     status = snapshot.status or SwarmStatus(0, [], [], [])
@@ -85,9 +91,10 @@ def assess_tiles(layout: MapLayout, snapshot: Snapshot) -> Trust:
         if contact_times:
             trust.cut_off_floors[floor.index] = min(contact_times)
     outdated_tiles = {*status.outdated_tiles, *trust.cut_off_tiles}
+    can_save = trust.can_save
     for tile, shard in enumerate(layout.tile_shards):
         if tile in snapshot.views:
-            is_current = shard in shard_contact_s and tile not in outdated_tiles
+            is_current = can_save and shard in shard_contact_s and tile not in outdated_tiles
             trust.states.append(Freshness.CURRENT if is_current else Freshness.STALE)
         elif tile in outdated_tiles:
             trust.states.append(Freshness.UNAVAILABLE)

@@ -67,7 +67,7 @@ class RouteAnswer(ApiModel):
     hazards: list[int]
     """The ids of the hazard markers within 1 m of the target, or of every route to it."""
     ledge: Vector | None
-    """The first point at which a person's centre has to pass within 0.5 m of a drop."""
+    """The first point at which a person's centre may be within 0.5 m of a drop."""
 
 
 class Measurement(ApiModel):
@@ -123,9 +123,13 @@ def get_route(
         list[Coordinate] | None,
         Query(min_length=3, max_length=3, description="x, y and z. Default: the entrance."),
     ] = None,
+    crosses_bridges: Annotated[
+        bool, Query(description="Let a person cross ground of 1 m or less between two drops.")
+    ] = False,
 ) -> RouteAnswer:
     """A route through known free space, or the reason why there is none."""
-    body = BodySize(traveler, width_m, height_m or (1.5 if traveler == "person" else 0.5))
+    height_m = height_m or (1.5 if traveler == "person" else 0.5)
+    body = BodySize(traveler, width_m, height_m, crosses_bridges)
     start_m = (start[0], start[1], start[2]) if start else None
     markers = tablet_map.annotations.read_markers()
     hazards = {

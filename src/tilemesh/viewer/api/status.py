@@ -97,6 +97,8 @@ class Status(ApiModel):
     """The earliest last contact among `cut_off_floors`."""
     unheard_floors: list[int]
     """Floors from which no drone has ever been heard."""
+    can_save: bool
+    """False while fewer than two replicas are in contact. No tile is current then."""
     drones: list[DronePosition]
     unheard_drones: list[str]
     """The names of the drones that the tablet has never heard."""
@@ -177,6 +179,7 @@ def get_status(
         cut_off_floors=list(trust.cut_off_floors),
         cut_off_since_s=min(trust.cut_off_floors.values(), default=None),
         unheard_floors=trust.unheard_floors,
+        can_save=trust.can_save,
         drones=[
             DronePosition.model_validate(drone, from_attributes=True)
             for drone in trust.roster.heard_drones

@@ -42,6 +42,7 @@ class ExportContent:
         self.spacing_m = spacing_m
         self.map = tablet_map
         self.snapshot = snapshot
+        self.is_single_floor = floor is not None
         self.floors = tablet_map.floors if floor is None else [tablet_map.get_floor(floor)]
         self.markers = [
             marker

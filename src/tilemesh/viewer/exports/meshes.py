@@ -5,17 +5,26 @@ from typing import Any, Final
 
 import numpy as np
 import trimesh
+from numpy.typing import NDArray
 from PIL import Image
 from trimesh.visual import TextureVisuals
 from trimesh.visual.color import srgb_to_linear
 from trimesh.visual.material import PBRMaterial
 
 from tilemesh.evaluation.pictures import join_surfaces
+from tilemesh.viewer.annotations import Marker
 from tilemesh.viewer.atlas import bake_atlas
 from tilemesh.viewer.exports.content import ExportContent
 
 _Z_UP_TO_Y_UP: Final = np.array([[1, 0, 0, 0], [0, 0, 1, 0], [0, -1, 0, 0], [0, 0, 0, 1]], float)
 _TILES_PER_ATLAS: Final = 128
+_COLOR_ATTRIBUTE: Final = "_COLOR_0"
+"""trimesh writes COLOR_0 in 8 bits only, so this attribute is renamed afterwards."""
+_MIN_CEILING_M: Final = 2.0
+_MAX_WALL_SLANT: Final = 0.5
+"""The z component of a face's normal."""
+_PIN_HEIGHT_M: Final = 1.5
+_PIN_COLORS: Final = {"victim": (194, 0, 122), "hazard": (184, 83, 0), "note": (11, 87, 208)}
 _GL_LINEAR: Final = 9729
 _CHUNK_ROWS: Final = 2**14
 _PLY_HEADER: Final = """ply
@@ -51,21 +60,44 @@ def write_ply(content: ExportContent, path: Path) -> None:
 
 
 def write_glb(content: ExportContent, path: Path) -> None:
-    """Vertices are z up; the nodes' transform turns them to glTF's y up."""
+    """Vertices are z up; the nodes' transform turns them to glTF's y up.
+
+    A single floor is open from above, and has a pin for each marker.
+    """
     content.check_surface()
     scene = trimesh.Scene(metadata=content.create_metadata())
-    meshes = [_create_divided_mesh(content)] if content.spacing_m else _bake_meshes(content)
-    for index, mesh in enumerate(meshes):
-        name = f"map_{index}" if index else "map"
+    parts = [_create_divided_mesh(content)] if content.spacing_m else _bake_meshes(content)
+    meshes = {f"map_{index}" if index else "map": mesh for index, mesh in enumerate(parts)}
+    if content.is_single_floor:
+        for mesh in parts:
+            is_overhead = mesh.triangles_center[:, 2] > content.floors[0].level_m + _MIN_CEILING_M
+            mesh.update_faces(~is_overhead | (np.abs(mesh.face_normals[:, 2]) < _MAX_WALL_SLANT))
+        meshes |= {f"{m.kind.capitalize()} {m.id}": _create_pin(m) for m in content.markers}
+    for name, mesh in meshes.items():
         scene.add_geometry(mesh, node_name=name, geom_name=name, transform=_Z_UP_TO_Y_UP)
     scene.export(path, "glb", tree_postprocessor=_set_materials)  # type: ignore[no-untyped-call]
 
 
+def _create_pin(marker: Marker) -> trimesh.Trimesh:
+    """Return a cone that stands on its tip."""
+    cone = trimesh.creation.cone(_PIN_HEIGHT_M / 5, _PIN_HEIGHT_M, sections=12)
+    vertices = (cone.vertices - (0, 0, _PIN_HEIGHT_M)) * (1, -1, -1) + marker.position
+    colors = np.tile(_PIN_COLORS[marker.kind], (len(vertices), 1))
+    return _create_colored_mesh(vertices, cone.faces, colors)
+
+
 def _create_divided_mesh(content: ExportContent) -> trimesh.Trimesh:
     surface = content.merge_surfaces()
-    linear = np.round(255 * srgb_to_linear(np.arange(256) / 255)).astype(np.uint8)
-    colors = linear[surface.colors]  # glTF's COLOR_0 is linear.
-    return trimesh.Trimesh(surface.vertices, surface.faces, vertex_colors=colors, process=False)
+    return _create_colored_mesh(surface.vertices, surface.faces, surface.colors)
+
+
+def _create_colored_mesh(
+    vertices: NDArray[Any], faces: NDArray[Any], colors: NDArray[Any]
+) -> trimesh.Trimesh:
+    """glTF's COLOR_0 is linear, and needs 16 bits to keep the dark tones of sRGB `colors` apart."""
+    linear = np.round(65535 * srgb_to_linear(np.arange(256) / 255)).astype(np.uint16)
+    attributes = {_COLOR_ATTRIBUTE: linear[np.insert(colors, 3, 255, axis=1)]}
+    return trimesh.Trimesh(vertices, faces, vertex_attributes=attributes, process=False)
 
 
 def _bake_meshes(content: ExportContent) -> list[trimesh.Trimesh]:
@@ -82,11 +114,16 @@ def _bake_meshes(content: ExportContent) -> list[trimesh.Trimesh]:
 
 def _set_materials(document: dict[str, Any]) -> None:
     """Override glTF's defaults: metallic, one-sided, and mipmaps, which would mix the charts."""
-    document["materials"] = document.get("materials") or [{"pbrMetallicRoughness": {}}]
-    for material in document["materials"]:
+    materials = document.setdefault("materials", [])
+    for mesh in document["meshes"]:
+        (primitive,) = mesh["primitives"]
+        if (accessor := primitive["attributes"].pop(_COLOR_ATTRIBUTE, None)) is not None:
+            primitive["attributes"]["COLOR_0"], primitive["material"] = accessor, len(materials)
+            document["accessors"][accessor]["normalized"] = True
+            materials.append({"pbrMetallicRoughness": {}})
+    for material in materials:
         material["pbrMetallicRoughness"] |= {"metallicFactor": 0, "roughnessFactor": 1}
         material["doubleSided"] = True
-    document["meshes"][0]["primitives"][0].setdefault("material", 0)
     for texture in document.get("textures", ()):
         document["samplers"] = [{"magFilter": _GL_LINEAR, "minFilter": _GL_LINEAR}]
         texture["sampler"] = 0

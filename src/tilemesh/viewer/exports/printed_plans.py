@@ -12,6 +12,7 @@ from matplotlib.backends.backend_pdf import PdfPages
 from matplotlib.font_manager import FontProperties
 from matplotlib.patches import Patch, Rectangle
 from matplotlib.transforms import ScaledTranslation
+from scipy import ndimage
 
 from tilemesh.nodes.feed_messages import BASE_UNCERTAINTY_M
 from tilemesh.viewer.exports.content import ExportContent
@@ -24,10 +25,10 @@ from tilemesh.viewer.exports.printed_page import (
     TITLE_PT,
     Page,
 )
-from tilemesh.viewer.exports.printed_spaces import draw_spaces, list_space_handles
+from tilemesh.viewer.exports.printed_spaces import HOLE_ZORDER, draw_spaces, list_space_handles
 from tilemesh.viewer.exports.printed_symbols import Symbol, draw_symbols, list_symbol_handles
 from tilemesh.viewer.exports.printed_text import use_fonts, wrap_paragraph
-from tilemesh.viewer.floor_plan import Space
+from tilemesh.viewer.floor_plan import FloorPlan, Space
 from tilemesh.viewer.floor_warnings import list_floor_warnings
 from tilemesh.viewer.floors import Floor, find_floor_index, list_layer_tiles
 from tilemesh.viewer.trust import Freshness
@@ -42,6 +43,7 @@ _LEGEND_PT: Final = 58
 _MIN_NOTE_LINE_COUNT: Final = 3
 _MAX_REGIONS_PER_SIDE: Final = 8
 _STALE_STYLE: Final[dict[str, Any]] = {"fill": False, "color": "#7a1fa2", "linestyle": "--"}
+_CHANGE_STYLE: Final[dict[str, Any]] = {"fill": False, "lw": 2, "zorder": HOLE_ZORDER + 1}
 _SIDES: Final = {"left": (-1, 0), "bottom": (0, -1), "right": (1, 0), "top": (0, 1)}
 _SETTINGS: Final[dict[Any, Any]] = {
     "pdf.fonttype": 42,
@@ -132,26 +134,36 @@ def _draw_plan(page: Page, content: ExportContent, floor: Floor, scale: float) -
     for tile in _list_stale_tiles(content, floor):
         origin = grid.get_tile_origin(tile)[:2]
         axes.add_artist(Rectangle(origin, *grid.tile_size_m[:2], zorder=2, **_STALE_STYLE))
-    _draw_uncertainties(axes, content, floor)
+    for change in content.map.changes.list_changes(content.snapshot):
+        if change.floor == floor.index:
+            size_m = np.subtract(change.maximum, change.minimum)
+            axes.add_artist(Rectangle(change.minimum, *size_m, **_CHANGE_STYLE))
+    _draw_uncertainties(axes, content, plan)
     holes = (np.argwhere(plan.spaces == Space.HOLE) + 0.5) * plan.pixel_m + grid.origin[:2]
     draw_symbols(axes, _list_symbols(content, floor), holes)
     _draw_entrance_arrow(axes, content)
     _draw_scale_bar(axes, _get_size_m(content)[0])
 
 
-def _draw_uncertainties(axes: Axes, content: ExportContent, floor: Floor) -> None:
-    """Outline and label the regions that drift has made uncertain, beneath the holes."""
+def _draw_uncertainties(axes: Axes, content: ExportContent, plan: FloorPlan) -> None:
+    """Outline the regions that drift has made uncertain, and label each away from its holes."""
     grid = content.map.grid
     side_tile_count = math.ceil(max(grid.shape[:2]) / _MAX_REGIONS_PER_SIDE)
     side_m = side_tile_count * grid.tile_size_m[0]
-    regions = compute_region_uncertainties(grid, content.snapshot, floor, side_tile_count)
-    box = {"boxstyle": "square,pad=0.1", "color": "white", "alpha": 0.7}
-    for index, uncertainty_m in regions.items():
+    side = round(side_m / plan.pixel_m)
+    regions = compute_region_uncertainties(grid, content.snapshot, plan.floor, side_tile_count)
+    style: dict[str, Any] = {"size": 6, "ha": "center", "va": "center", "zorder": HOLE_ZORDER + 1}
+    box = {"boxstyle": "square,pad=0.1", "color": "white"}
+    for (i, j), uncertainty_m in regions.items():
         if uncertainty_m > BASE_UNCERTAINTY_M:
-            x, y = np.multiply(index, side_m) + grid.origin[:2]
+            x, y = corner = np.multiply((i, j), side_m) + grid.origin[:2]
             axes.add_artist(Rectangle((x, y), side_m, side_m, fill=False, ls=":", lw=0.5, zorder=2))
-            corner = x + side_m / 20, y + side_m / 20
-            axes.text(*corner, f"±{uncertainty_m:g} m", size=6, va="bottom", bbox=box, zorder=2)
+            is_clear = plan.spaces[i * side :, j * side :][:side, :side] != Space.HOLE
+            clearances = ndimage.distance_transform_edt(np.pad(is_clear, 1), sampling=(1, 3))
+            pixel = np.unravel_index(clearances.argmax(), clearances.shape)
+            offset = np.subtract(pixel, 0.5) if is_clear.any() else np.divide(is_clear.shape, 2)
+            x, y = corner + offset * plan.pixel_m
+            axes.text(x, y, f"±{uncertainty_m:g} m", bbox=box, **style)
 
 
 def _list_stale_tiles(content: ExportContent, floor: Floor) -> list[int]:
@@ -197,12 +209,13 @@ def _draw_scale_bar(axes: Axes, width_m: float) -> None:
 
 
 def _draw_legend(page: Page) -> None:
-    stale_handle = Patch(label="Stale or unavailable tile", **_STALE_STYLE)
+    stale_handle = Patch(label="Stale or missing", **_STALE_STYLE)
+    change_handle = Patch(label="Changed", **_CHANGE_STYLE)
     page.figure.legend(
-        handles=[*list_space_handles(), stale_handle, *list_symbol_handles()],
+        handles=[*list_space_handles(), stale_handle, change_handle, *list_symbol_handles()],
         loc="upper center",
         bbox_to_anchor=page.convert_point(page.size_pt[0] / 2, page.cursor_pt),
-        ncols=4,
+        ncols=5,
         fontsize=8,
         handleheight=1.4,
         markerscale=0.65,

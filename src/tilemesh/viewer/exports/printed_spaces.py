@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 from tilemesh.viewer.floor_plan import LEGEND, FloorPlan, Space
 
 HOLE_ZORDER: Final = 5
-"""Only the outlines of symbols are drawn above holes."""
+"""What is drawn above holes is an outline, or is positioned beside them."""
 _HATCHES: Final = {
     Space.UNKNOWN: "////",
     Space.SLOPE: "-----",

@@ -1,6 +1,6 @@
 """The labelled symbols on a printed plan. The figure has one pixel per typographic point.
 
-Symbols are outlines and labels keep clear of holes, so that neither hides a hazard.
+Labels keep clear of holes, and a symbol is an outline unless the hole under it is larger.
 """
 
 from collections.abc import Sequence
@@ -14,6 +14,7 @@ from matplotlib.patheffects import withStroke
 from matplotlib.textpath import text_to_path
 from numpy.typing import NDArray
 from scipy import ndimage
+from scipy.spatial import KDTree
 
 from tilemesh.viewer.exports.printed_spaces import HOLE_ZORDER
 
@@ -44,16 +45,30 @@ def draw_symbols(axes: Axes, symbols: Sequence[Symbol], holes: NDArray[np.float6
     layout.reserve_positions(holes, _CELL_PT)
     layout.reserve_positions(np.reshape([s.position for s in symbols], (-1, 2)), 3 * _CELL_PT)
     halo = [withStroke(linewidth=2.4, foreground="white")]
+    hole_tree = KDTree(axes.transData.transform(holes))
     for position, kind, label in symbols:
         style = _get_style(kind)
+        line_style: dict[str, Any] = {"color": style["color"], "lw": 0.8, "zorder": 3}
+        if _is_amid_hole(hole_tree, axes.transData.transform(position), style["ms"]):
+            style |= {"mfc": "white", "mew": 2}
+            line_style |= {"zorder": HOLE_ZORDER + 0.5, "path_effects": halo}
         axes.plot(*position, clip_on=False, zorder=HOLE_ZORDER + 1, path_effects=halo, **style)
         if not label:
             continue
         text_pt = text_to_path.get_text_width_height_descent(label, font, False)[0]
         x, y = layout.position_label(position, text_pt + 2 * _LABEL_PADDING_PT)
-        axes.plot((position[0], x), (position[1], y), color=style["color"], lw=0.8, zorder=3)
+        axes.plot((position[0], x), (position[1], y), **line_style)
         box = {"boxstyle": "round,pad=0.2", "facecolor": "white", "edgecolor": style["color"]}
-        axes.text(x, y, label, ha="center", va="center", font=font, bbox=box, zorder=4)
+        axes.text(
+            x, y, label, ha="center", va="center", font=font, bbox=box, zorder=HOLE_ZORDER + 2
+        )
+
+
+def _is_amid_hole(hole_tree: KDTree, center_pt: NDArray[np.float64], size_pt: float) -> bool:
+    """Return whether a hole extends past a symbol, so that filling the symbol cannot hide it."""
+    corners_pt = center_pt + size_pt * np.array([(0, 0), (-1, 0), (1, 0), (0, -1), (0, 1)])
+    is_hole = hole_tree.query(corners_pt)[0] < size_pt / 3
+    return bool(is_hole[0] and is_hole[1:].any())
 
 
 def list_symbol_handles() -> list[Line2D]:

@@ -1,5 +1,25 @@
 // Element construction. Strings become text nodes and are never parsed as HTML.
 
+const DOUBLE_TAP_MS = 500;
+const DOUBLE_TAP_PX = 24;
+
+/** Drops the second tap of a double tap if another button has appeared under the finger. */
+export function ignoreRepeatedTaps() {
+  let previous = null;
+  const checkTap = (event) => {
+    if (!event.detail) return; // From the keyboard or a script.
+    const { timeStamp, clientX: x, clientY: y } = event;
+    const label = event.target.closest("button")?.textContent;
+    const isRepeated =
+      previous &&
+      timeStamp - previous.timeStamp < DOUBLE_TAP_MS &&
+      Math.hypot(x - previous.x, y - previous.y) < DOUBLE_TAP_PX;
+    if (isRepeated && label && label !== previous.label) event.stopPropagation();
+    else previous = { timeStamp, x, y, label };
+  };
+  document.addEventListener("click", checkTap, { capture: true });
+}
+
 export function getElement(id) {
   return document.getElementById(id);
 }

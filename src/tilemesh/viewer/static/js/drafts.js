@@ -8,6 +8,7 @@
 
 import { fetchJson, sendRequest } from "./api.js";
 import { state } from "./store.js";
+import { mergeTexts } from "./text_merge.js";
 
 const STORAGE_PREFIX = "tilemesh.draft.1.";
 const SAVE_TIMEOUT_MS = 15_000;
@@ -49,13 +50,24 @@ export function removeDraft(draft) {
 }
 
 /** A draft of another mission keeps its text, but its position and its base do not apply. */
+function decodeDraft(value) {
+  const { missionId, draft } = JSON.parse(value);
+  if (missionId === state.layout.mission_id) return draft;
+  const problem = "This note is from an earlier mission or replay. Tap its position on the map.";
+  return { ...draft, floor: null, position: null, base: null, attempts: [], problem };
+}
+
 export function loadDrafts() {
   const keys = Object.keys(localStorage).filter((key) => key.startsWith(STORAGE_PREFIX));
-  return keys.map((key) => {
-    const { missionId, draft } = JSON.parse(localStorage.getItem(key));
-    if (missionId === state.layout.mission_id) return draft;
-    const problem = "This note is from an earlier mission or replay. Tap its position on the map.";
-    return { ...draft, floor: null, position: null, base: null, attempts: [], problem };
+  return keys.map((key) => decodeDraft(localStorage.getItem(key)));
+}
+
+/** Calls `callback(key, draft)` when another tab stores a draft, or with null if it removes one. */
+export function watchOtherTabs(callback) {
+  addEventListener("storage", ({ key }) => {
+    if (!key?.startsWith(STORAGE_PREFIX)) return;
+    const value = localStorage.getItem(key); // The event's value may be older.
+    callback(key, value && decodeDraft(value));
   });
 }
 
@@ -78,19 +90,24 @@ async function sendContent({ key, base }, content) {
   }
 }
 
-function mergeTexts(base, local, remote) {
-  if (local === base || local === remote) return remote;
-  if (remote === base) return local;
-  return `${remote}\n${local}`;
-}
-
-/** Applies the draft's changes to `marker`. If both have changed the text, both texts are kept. */
+/** Applies the draft's changes to `marker`, and returns sentences on what else differs. */
 function rebaseDraft(draft, marker) {
-  const base = draft.base ? getContent(draft.base) : JSON.parse(draft.attempts[0]);
-  const { floor, position, kind, text } = getContent(marker);
-  if (String(draft.position) === String(base.position)) Object.assign(draft, { floor, position });
-  if (draft.kind === base.kind) draft.kind = kind;
-  Object.assign(draft, { text: mergeTexts(base.text, draft.text, text), base: marker });
+  const [base, remote] = [draft.base && getContent(draft.base), getContent(marker)];
+  const differences = [];
+  const mergeFields = (names, description) => {
+    const [before, theirs, ours] = [base, remote, draft].map((content) =>
+      String(names.map((name) => content?.[name])),
+    );
+    if (theirs === before || theirs === ours) return;
+    if (ours === before) for (const name of names) draft[name] = remote[name];
+    differences.push(`${description}${ours === before ? "" : ", which Save replaces with yours"}.`);
+  };
+  const [x, y] = remote.position.map((value) => value.toFixed(1));
+  mergeFields(["floor", "position"], `They moved it to floor ${remote.floor}, x ${x}, y ${y} m`);
+  mergeFields(["kind"], `They made it a ${remote.kind}`);
+  draft.text = mergeTexts(base?.text ?? null, getContent(draft).text, remote.text);
+  Object.assign(draft, { base: marker, attempts: [] });
+  return differences;
 }
 
 /** Stores the draft's content on the tablet. Throws after a conflict, with the draft updated. */
@@ -109,8 +126,9 @@ export async function submitDraft(draft) {
     throw new Error("someone else has deleted it. Save again to keep your text as a new marker");
   }
   if (encodeContent(marker) !== encoded) {
-    rebaseDraft(draft, marker);
-    throw new Error("someone else has changed it. Check the combined note and save again");
+    const sentences = ["someone else has changed it.", ...rebaseDraft(draft, marker)];
+    if (!hasChanges(draft)) return;
+    throw new Error([...sentences, "Check the combined note and save again"].join(" "));
   }
   Object.assign(draft, { base: marker, attempts: [] });
 }

@@ -1,8 +1,10 @@
 // Loads the mission's layout and starts every part of the page.
 
 import { fetchJson } from "./api.js";
+import { ignoreRepeatedTaps } from "./dom.js";
 import { findFloor } from "./grid.js";
 import { startOutageClock } from "./outage.js";
+import { startChanges } from "./panels/changes.js";
 import { startFloorList } from "./panels/floor_list.js";
 import { startHeader } from "./panels/header.js";
 import { startLegend } from "./panels/legend.js";
@@ -23,12 +25,14 @@ updateState({ layout });
 updateState({ floor: findFloor(layout.entrance[2]) });
 restoreSession();
 await refreshStatus();
+ignoreRepeatedTaps();
 startSync();
 startOutageClock();
 startHeader();
 startFloorList();
 startNotices();
 startStalls();
+startChanges();
 startLegend();
 startSliders();
 startStage(startToolbox());

@@ -2,10 +2,23 @@
 
 import { state, updateState, watchState } from "./store.js";
 
-const KEYS = ["floor", "view", "tool", "atS", "draftKey"];
+const KEYS = [
+  "floor",
+  "view",
+  "tool",
+  "atS",
+  "draftKey",
+  "routeBody",
+  "routeStart",
+  "routeTarget",
+  "dismissedChanges",
+];
 
 export function restoreSession() {
   const storageKey = `tilemesh.session.1.${state.layout.mission_id}`;
   updateState(JSON.parse(sessionStorage.getItem(storageKey)) ?? {});
-  watchState(KEYS, () => sessionStorage.setItem(storageKey, JSON.stringify(state, KEYS)));
+  watchState(KEYS, () => {
+    const entries = KEYS.map((key) => [key, state[key]]);
+    sessionStorage.setItem(storageKey, JSON.stringify(Object.fromEntries(entries)));
+  });
 }

@@ -5,6 +5,9 @@ export const state = {
   /** The last response of `api/status`, and the `atS` of its request. */
   status: null,
   progress: null,
+  /** The last response of `api/changes`, and those that the operator has dismissed. */
+  changes: [],
+  dismissedChanges: [],
   /** The last decoded plan of `floor`, or null until one has loaded. */
   plan: null,
   isConnected: true,
@@ -26,6 +29,11 @@ export const state = {
   selection: null,
   /** The key of the draft in the marker editor. */
   draftKey: null,
+  /** The unsaved markers, for the map. */
+  drafts: [],
+  /** The panels are hidden, to enlarge the map. */
+  isExpanded: false,
+  routeBody: { traveler: "person", width_m: 0.5, height_m: 1.5 },
   /** Null means the entrance. */
   routeStart: null,
   isMovingStart: false,

@@ -70,15 +70,17 @@ function loadFinalPlans() {
   }
 }
 
-let progressKey = null;
-
-async function refreshProgress() {
-  if (!state.plan || (state.progress && progressKey === getContentKey())) return;
-  const [key, atS] = [getContentKey(), state.status.atS];
-  const progress = await fetchJson("progress");
-  if (atS !== state.atS) return;
-  progressKey = key;
-  updateState({ progress });
+/** Returns a function that copies `api/{name}` into the state, if the map has changed. */
+function createRefresh(name) {
+  let loadedKey = null;
+  return async () => {
+    if (!state.plan || (state[name] && loadedKey === getContentKey())) return;
+    const [key, atS] = [getContentKey(), state.status.atS];
+    const response = await fetchJson(name);
+    if (atS !== state.atS) return;
+    loadedKey = key;
+    updateState({ [name]: response });
+  };
 }
 
 export function selectFloor(floor) {
@@ -91,5 +93,7 @@ export function startSync() {
   watchState(["atS"], refreshStatus);
   watchState(["status", "floor"], createTask(refreshPlan));
   if (isLive) watchState(["status"], loadFinalPlans);
-  watchState(["status", "plan"], createTask(refreshProgress, isLive ? PROGRESS_INTERVAL_MS : 0));
+  for (const refresh of ["progress", "changes"].map(createRefresh)) {
+    watchState(["status", "plan"], createTask(refresh, isLive ? PROGRESS_INTERVAL_MS : 0));
+  }
 }

@@ -4,6 +4,7 @@ import { createElement, getElement } from "../dom.js";
 import { formatCount, formatShare } from "../format.js";
 import { state, watchState } from "../store.js";
 import { selectFloor } from "../sync.js";
+import { listNewChanges } from "./changes.js";
 
 function createRow(floor) {
   const row = {
@@ -18,6 +19,7 @@ function createRow(floor) {
     createElement("span", {}, row.shareText, row.statusText),
     row.bar,
   );
+  row.button.style.setProperty("--floor", floor);
   return row;
 }
 
@@ -26,6 +28,7 @@ function describeFloor(floor) {
   const progress = state.progress?.[floor];
   if (status?.cut_off_floors.includes(floor)) return "CUT OFF";
   if (status?.unheard_floors.includes(floor)) return "No contact";
+  if (listNewChanges().some((change) => change.floor === floor)) return "CHANGED";
   const markerCount = status?.markers.filter((marker) => marker.floor === floor).length;
   if (markerCount) return formatCount(markerCount, "marker");
   if (!progress) return "";
@@ -46,5 +49,7 @@ function updateRow(row, floor) {
 export function startFloorList() {
   const rows = state.layout.floors.map((_, floor) => createRow(floor));
   getElement("floors").append(...rows.map((row) => row.button));
-  watchState(["floor", "status", "progress"], () => rows.forEach(updateRow));
+  const keys = ["floor", "status", "progress", "changes", "dismissedChanges"];
+  watchState(keys, () => rows.forEach(updateRow));
+  watchState(["floor"], () => rows[state.floor].button.scrollIntoView({ block: "nearest" }));
 }

@@ -29,6 +29,18 @@ function* listNotices() {
       `Cut off: ${floors}. No radio contact for ${duration}. The map there may be out of date.`,
     ];
   }
+  if (!status.can_save) {
+    const count = status.drones.filter((drone) => drone.is_replica && drone.is_recent).length;
+    yield [
+      "error",
+      `${count ? "Only one" : "No"} replica is in contact. ` +
+        "An update needs two copies, so nothing new can be saved.",
+    ];
+  }
+  const scouts = status.drones.filter((drone) => !drone.is_replica && drone.is_recent);
+  if (scouts.length && scouts.every((drone) => drone.flight_s === 0)) {
+    yield ["battery", "The scouts' batteries are spent. Later changes will not be mapped."];
+  }
   const uncertainties = status.tile_uncertainties_m;
   const uncertainTiles = [...uncertainties.keys()].filter(
     (tile) => uncertainties[tile] > UNCERTAINTY_BANDS[0].maximumM,
@@ -54,6 +66,7 @@ function* listNotices() {
 }
 
 export function startNotices() {
+  getElement("notices").onclick = () => getElement("notices").classList.toggle("unfolded");
   watchState(["status", "isConnected", "error"], () => {
     const banners = [...listNotices()].map(([className, text]) =>
       createElement("p", { className }, text),

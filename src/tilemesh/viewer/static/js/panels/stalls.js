@@ -1,14 +1,13 @@
-// A banner for each region that has stopped saving, and the operator's recovery of it.
+// One banner for the regions that have stopped saving, and a dialog in which to recover each.
 
-import { runAction, sendRequest } from "../api.js";
+import { describeError, sendRequest } from "../api.js";
 import { createButton, createElement, getElement, updateChildren } from "../dom.js";
 import { formatCount, formatDuration, formatFloors } from "../format.js";
 import { state, updateState, watchState } from "../store.js";
 
-function describeRegion({ floors, minimum, maximum, since_s }) {
+function describeRegion({ shard, floors, minimum, maximum }) {
   const [x, y] = [0, 1].map((axis) => `${minimum[axis].toFixed(0)} to ${maximum[axis].toFixed(0)}`);
-  const duration = formatDuration(state.status.t - since_s);
-  return `Stalled: ${formatFloors(floors)}, x ${x} m, y ${y} m. Nothing saved there for ${duration}.`;
+  return `Region ${shard}: ${formatFloors(floors)}, x ${x} m, y ${y} m.`;
 }
 
 function* describeLoss(region) {
@@ -20,36 +19,67 @@ function* describeLoss(region) {
   const others = silentMembers.length ? silentMembers.join(" and ") : "other drones";
   yield `If ${others} are only out of range, whatever they have saved since will be lost too.`;
   yield "The tablet keeps what it shows now.";
+  if (!state.status.can_save) yield "One replica cannot store two copies, so saving will not resume.";
 }
 
+async function approveRecovery(id) {
+  const problem = getElement("stall-problem");
+  problem.textContent = "";
+  await sendRequest(`recoveries/${id}`, { method: "PUT" }).catch((error) => {
+    problem.textContent = `Cannot recover: ${describeError(error)}.`;
+  });
+}
+
+/** `region` is undefined once it is no longer stalled. */
 function createActions(region) {
+  if (!region) return [createElement("span", {}, "No longer stalled.")];
   const { recovery_id: id } = region;
   if (!state.layout.is_live || state.status.has_ended) return [];
   if (region.is_approved) return [createElement("span", {}, "Recovering…")];
   if (state.recoveryId !== id) {
     return [createButton("Recover…", () => updateState({ recoveryId: id }))];
   }
-  const approve = () =>
-    runAction("Cannot recover", () => sendRequest(`recoveries/${id}`, { method: "PUT" }));
   return [
     createElement("span", {}, [...describeLoss(region)].join(" ")),
-    createButton("Accept the loss and recover", approve),
+    createButton("Accept the loss and recover", () => approveRecovery(id)),
     createButton("Cancel", () => updateState({ recoveryId: null })),
   ];
 }
 
+/** While the dialog is open, rows are only appended, so that no button moves under a finger. */
+function renderRows(rows) {
+  const regions = new Map(state.status.stalled_regions.map((region) => [region.shard, region]));
+  for (const [shard, region] of regions) {
+    if (rows.has(shard)) continue;
+    rows.set(shard, createElement("div"));
+    const title = createElement("p", {}, describeRegion(region));
+    getElement("stalls").append(createElement("div", {}, title, rows.get(shard)));
+  }
+  for (const [shard, row] of rows) {
+    const region = regions.get(shard);
+    const id = `recovery-${shard}-${region?.recovery_id}`; // Equal buttons differ in their handlers.
+    updateChildren(row, createElement("div", { id }, ...createActions(region)));
+  }
+}
+
 export function startStalls() {
-  const container = getElement("stalls");
+  const [dialog, rows] = [getElement("stall-dialog"), new Map()];
+  getElement("stall-review").onclick = () => {
+    rows.clear();
+    getElement("stalls").replaceChildren();
+    renderRows(rows);
+    dialog.showModal();
+  };
+  getElement("stall-close").onclick = () => dialog.close();
   watchState(["status", "recoveryId"], () => {
     const regions = state.status?.stalled_regions ?? [];
-    while (container.children.length > regions.length) container.lastChild.remove();
-    regions.forEach((region, index) => {
-      const banner =
-        container.children[index] ??
-        container.appendChild(createElement("div", {}, createElement("p"), createElement("div")));
-      banner.firstChild.textContent = describeRegion(region);
-      const id = `recovery-${region.recovery_id}`; // Equal buttons may differ in their handlers.
-      updateChildren(banner.lastChild, createElement("div", { id }, ...createActions(region)));
-    });
+    if (dialog.open) renderRows(rows);
+    getElement("stall-banner").hidden = !regions.length;
+    if (!regions.length) return;
+    const floors = [...new Set(regions.flatMap((region) => region.floors))].sort((a, b) => a - b);
+    const sinceS = Math.min(...regions.map((region) => region.since_s));
+    getElement("stall-text").textContent =
+      `Stalled: ${formatCount(regions.length, "region")} on ${formatFloors(floors)}. ` +
+      `Nothing saved there for ${formatDuration(state.status.t - sinceS)}.`;
   });
 }

@@ -9,10 +9,12 @@ import {
   removeDraft,
   storeDraft,
   submitDraft,
+  watchOtherTabs,
 } from "../drafts.js";
 import { formatClock, formatCount } from "../format.js";
 import { state, updateState, watchState } from "../store.js";
-import { refreshStatus, selectFloor } from "../sync.js";
+import { refreshStatus } from "../sync.js";
+import { showPoint } from "../views/stage.js";
 import { MARKER_KINDS } from "../views/symbols.js";
 import { createEditor, describeDraft } from "./marker_editor.js";
 
@@ -37,17 +39,26 @@ export class MarkerTool {
     this.#renderEditor();
     watchState(["tool"], () => this.#selectPoint());
     watchState(["status", "tool"], () => this.#renderList());
+    watchOtherTabs((key, stored) => this.#adoptDraft(key, stored));
   }
 
-  /** A tap positions a new marker until its first Save. After that it starts the next marker. */
+  #adoptDraft(key, stored) {
+    const draft = [...this.#drafts].find((candidate) => candidate.key === key);
+    if (stored) this.#drafts.add(Object.assign(draft ?? {}, stored));
+    else if (draft && !this.#savingDrafts.has(draft)) this.#discardDraft(draft);
+    if (draft && draft === this.#openedDraft) this.#renderEditor();
+    this.#renderList();
+  }
+
+  /** A tap positions a new marker until it has a note. After that it saves it, and starts the next. */
   handlePick({ floor, position }) {
     const draft = this.#openedDraft;
-    if (draft && (this.#isMoving || (!draft.base && !draft.attempts.length))) {
+    if (draft && (this.#isMoving || !draft.position || !(draft.base || hasChanges(draft)))) {
       storeDraft(Object.assign(draft, { floor, position, problem: null }));
-      this.#openDraft(draft);
-    } else {
-      this.#openDraft(createDraft(null, { floor, position }));
+      return this.#openDraft(draft);
     }
+    this.#openDraft(createDraft(null, { floor, position }));
+    if (draft && !draft.base && !draft.attempts.length) this.#saveDraft(draft);
   }
 
   /** Closes the editor if `draft` is null. The previous draft is kept if it has changes. */
@@ -55,7 +66,7 @@ export class MarkerTool {
     if (this.#openedDraft && !hasChanges(this.#openedDraft)) this.#drafts.delete(this.#openedDraft);
     [this.#openedDraft, this.#isMoving] = [draft, false];
     if (draft) this.#drafts.add(draft);
-    if (draft?.position) selectFloor(draft.floor);
+    if (draft?.position) showPoint(draft);
     updateState({ draftKey: draft?.key ?? null });
     this.#renderEditor();
     this.#renderList();
@@ -147,7 +158,9 @@ export class MarkerTool {
       return createRow(marker, title, { className: "row", onclick: () => this.#openMarker(id) });
     });
     updateChildren(this.#list, ...draftRows, ...markerRows.reverse());
-    const count = [...this.#drafts].filter(hasChanges).length;
+    const unsaved = [...this.#drafts].filter(hasChanges);
+    updateState({ drafts: unsaved.filter((draft) => draft.position) });
+    const count = unsaved.length;
     getElement("unsaved").textContent = count ? `${formatCount(count, "marker")} not saved` : "";
   }
 }

@@ -52,7 +52,7 @@ export function createEditor(draft, { isSaving, isMoving }, actions) {
       { className: "choice" },
       saveButton,
       createButton("Cancel", actions.cancelDraft),
-      draft.base && moveButton,
+      moveButton,
       draft.base && createButton("Delete", actions.deleteMarker, "danger"),
     ),
   );

@@ -57,6 +57,7 @@ export class PictureTool {
     );
     this.panel = createStack(this.#image, this.#hint, this.#controls);
     const loadPicture = createTask(() => this.#loadPicture());
+    watchState(["floor"], () => state.camera?.lookAt && updateState({ camera: null }));
     watchState(["camera", "tool"], loadPicture);
     watchState(["status"], createTask(loadPicture, state.layout.is_live ? REFRESH_INTERVAL_MS : 0));
   }

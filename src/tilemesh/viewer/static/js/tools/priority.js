@@ -10,6 +10,7 @@ import {
   createStack,
   updateChildren,
 } from "../dom.js";
+import { formatClock } from "../format.js";
 import { state, updateState, watchState } from "../store.js";
 import { refreshStatus } from "../sync.js";
 
@@ -29,13 +30,28 @@ async function writeRegion(region) {
   return isWritten;
 }
 
+/** Returns the card's variant, and whether a scout has looked at the region since it was marked. */
+function describeVisit(region) {
+  const { drones, priority_visit_s: visitS } = state.status;
+  if (visitS > region.t) return ["good", `A scout was there at ${formatClock(visitS)}.`];
+  const scouts = drones.filter((drone) => drone.is_recent && !drone.is_relay && !drone.is_lost);
+  if (!scouts.length) return ["bad", "Nobody can go: no scout is in contact."];
+  if (scouts.every((drone) => drone.flight_s === 0)) {
+    return ["bad", "Nobody can go: the scouts' batteries are spent."];
+  }
+  const prospect = state.layout.is_exploring ? "" : " Planned flights are not redirected.";
+  return ["warning", `No scout has been there since ${formatClock(region.t)}.${prospect}`];
+}
+
 function createRegionCard(region) {
+  const [variant, visit] = describeVisit(region);
   const { tile_versions: versions, tile_qualities: qualities } = state.status;
   const countTiles = (predicate) =>
     `${region.tiles.filter(predicate).length} of ${region.tiles.length}`;
   return createCard(
-    "good",
+    variant,
     `Priority on floor ${region.floor}`,
+    createHint(visit),
     createDefinitionList({
       "Tiles received": countTiles((tile) => versions[tile] > 0),
       "At finest detail": countTiles((tile) => qualities[tile] === FULL_QUALITY),
@@ -47,7 +63,8 @@ function describeNextStep() {
   if (state.status?.has_ended)
     return "This run has finished. An area can be prioritized only during a mission.";
   if (state.selection) return "Tap the opposite corner.";
-  return "Tap one corner of an area. Its tiles will come first over the radio, at the finest detail.";
+  const visit = state.layout.is_exploring ? "Scouts will look at it again. " : "";
+  return `Tap one corner of an area. ${visit}Its tiles will come first, at the finest detail.`;
 }
 
 export function createPriorityTool() {
@@ -81,5 +98,5 @@ export function createPriorityTool() {
     updateState({ selection: isArea ? null : point });
     if (isArea) replaceRegion({ floor: point.floor, minimum, maximum });
   };
-  return { label: "Priority", panel: createStack(hint, summary, buttons), handlePick };
+  return { label: "Priority", panel: createStack(summary, hint, buttons), handlePick };
 }

@@ -3,14 +3,13 @@
 import { createCard, createElement, createHint, createStack, updateChildren } from "../dom.js";
 import { formatClock } from "../format.js";
 import { state, updateState, watchState } from "../store.js";
-import { selectFloor } from "../sync.js";
-import { getActiveView } from "../views/stage.js";
+import { showPoint } from "../views/stage.js";
 
 const PICK_RADIUS_M = 3;
+const LOW_BATTERY_S = 60;
 
 function showDrone(name) {
-  selectFloor(state.status.drones.find((drone) => drone.name === name).floor);
-  getActiveView()?.fitView();
+  showPoint(state.status.drones.find((drone) => drone.name === name));
   updateState({ selectedDrone: { name } });
 }
 
@@ -23,8 +22,9 @@ function selectNearestDrone({ floor, position: [x, y] }) {
 }
 
 /** The text holds no age or moving position, since a row that changes loses a tap in progress. */
-function createRow({ name, floor, position: [x, y], t, is_recent: isRecent }) {
-  const details = isRecent ? "" : `, x ${x}, y ${y} m. Silent since ${formatClock(t)}`;
+function createRow({ name, floor, position: [x, y], t, is_recent: isRecent, flight_s: flightS }) {
+  const battery = flightS && flightS < LOW_BATTERY_S ? ". Under a minute of flight left" : "";
+  const details = isRecent ? battery : `, x ${x}, y ${y} m. Silent since ${formatClock(t)}`;
   return createElement(
     "button",
     { className: "row", onclick: () => showDrone(name) },
@@ -40,16 +40,18 @@ function createGroup(variant, title, drones) {
 
 export function createRosterTool() {
   const label = createElement("span", { id: "roster-summary" }, "Drones");
-  const [lost, silent, unheard, recent] = Array.from({ length: 4 }, () => createStack());
+  const [lost, silent, unheard, spent, recent] = Array.from({ length: 5 }, () => createStack());
   watchState(["tool"], () => updateState({ selectedDrone: null }));
   watchState(["status", "tool"], () => {
     if (!state.status) return;
     const { drones, unheard_drones: names } = state.status;
     const recentDrones = drones.filter((drone) => drone.is_recent);
     const lostDrones = recentDrones.filter((drone) => drone.is_lost);
+    const spentDrones = recentDrones.filter((drone) => drone.flight_s === 0);
     label.textContent =
       `Drones: ${recentDrones.length} of ${drones.length + names.length}` +
-      (lostDrones.length ? `, ${lostDrones.length} lost` : "");
+      (lostDrones.length ? `, ${lostDrones.length} lost` : "") +
+      (spentDrones.length ? `, ${spentDrones.length} spent` : "");
     if (state.tool !== "roster") return;
     const silentDrones = drones.filter((drone) => !drone.is_recent);
     updateChildren(lost, createGroup("warning", "Position lost, not mapping", lostDrones));
@@ -59,12 +61,14 @@ export function createRosterTool() {
       names.length &&
         createCard("warning", `Never heard: ${names.length}`, createHint(names.join(", "))),
     );
-    updateChildren(recent, createGroup("good", "In contact", recentDrones));
+    updateChildren(spent, createGroup("warning", "Battery spent, radio on", spentDrones));
+    const ableDrones = recentDrones.filter((drone) => drone.flight_s !== 0);
+    updateChildren(recent, createGroup("good", "In contact", ableDrones));
   });
   const hint = createHint("Tap a drone in the list to find it, or on the map to name it.");
   return {
     label,
-    panel: createStack(hint, lost, silent, unheard, recent),
+    panel: createStack(hint, lost, silent, unheard, spent, recent),
     handlePick: selectNearestDrone,
   };
 }

@@ -31,7 +31,8 @@ const TRAVELERS = [
 const WIDTHS = [0.5, 1, 1.5, 2].map((value) => [value, formatLength(value)]);
 const HEIGHTS = [0.5, 1, 1.5, 1.8].map((value) => [value, formatLength(value)]);
 const DEFAULT_HEIGHTS_M = { person: 1.5, drone: 0.5 };
-const DEFAULT_BODY = { traveler: "person", width_m: 0.5, height_m: DEFAULT_HEIGHTS_M.person };
+const MIN_REPORTED_END_DROP_M = 0.6;
+const NEARBY_RADIUS_M = 3;
 
 /** Returns the point of open space from which a route to `target` is requested. */
 function getStart({ start }) {
@@ -40,11 +41,12 @@ function getStart({ start }) {
 }
 
 async function fetchRoute(target) {
-  const { floor, position, body } = target;
+  const { floor, position, body, hasHeight } = target;
+  const [x, y, z] = position;
   const minimumVersions = readMinimumVersions();
   try {
     const route = await fetchJson("route", {
-      query: { floor, x: position[0], y: position[1], start: getStart(target), ...body },
+      query: { floor, x, y, z: hasHeight ? z : null, start: getStart(target), ...body },
     });
     if (listRolledBackTiles(route.tiles, route.versions, minimumVersions).length) {
       return { error: "The tablet restarted and is fetching tiles along the route again." };
@@ -63,32 +65,72 @@ function createFloorButton(label, position) {
   );
 }
 
+function measureDistance([x, y], [otherX, otherY]) {
+  return Math.hypot(x - otherX, y - otherY);
+}
+
+/** Yields a sentence for each reason to distrust the route, other than an unavoidable hazard. */
+function* listWarnings(route, target) {
+  for (const { id, kind, floor, position } of state.status.markers) {
+    const distanceM = measureDistance(position, target.position);
+    if (kind === "hazard" && floor === target.floor && distanceM <= NEARBY_RADIUS_M) {
+      yield `Hazard ${id} is ${formatLength(distanceM)} from the target.`;
+    }
+  }
+  if (route.ledge) yield "Passes within 0.5 m of a drop. Check the edge on site.";
+  const dropM = target.position[2] - route.points.at(-1)[2];
+  if (target.body.traveler === "person" && dropM >= MIN_REPORTED_END_DROP_M) {
+    yield `Ends ${formatLength(dropM)} below the target.`;
+  }
+  // Surface that is gone has fallen onto the floor below.
+  const isNearChange = (point, { floor, minimum, maximum }) =>
+    [floor, floor - 1].includes(findFloor(point[2])) &&
+    minimum.every(
+      (low, axis) =>
+        low - NEARBY_RADIUS_M <= point[axis] && point[axis] <= maximum[axis] + NEARBY_RADIUS_M,
+    );
+  if (state.changes.some((change) => route.points.some((point) => isNearChange(point, change)))) {
+    yield "Passes beside or under a place where the building has changed.";
+  }
+  const staleCount = route.tiles.filter(
+    (tile) => state.status.tile_states[tile] !== TileState.CURRENT,
+  ).length;
+  if (staleCount) yield `Crosses ${formatCount(staleCount, "stale tile")}.`;
+}
+
+/** Applies to the current target only. */
+function allowBridges() {
+  const body = { ...state.routeTarget.body, crosses_bridges: true };
+  updateState({ routeTarget: { ...state.routeTarget, body }, route: null });
+}
+
 function createRouteCard(route) {
   if (!route) return createCard("", "Finding a route…");
   if (route.error) return createCard("warning", "The route request failed", createHint(route.error));
   if (route.message) {
+    const { body } = state.routeTarget;
     const button = route.closest_point && createFloorButton("Closest", route.closest_point);
-    return createCard("bad", "No route", createHint(route.message), button);
+    const hasBridgeOption =
+      route.reason === "no_connection" && body.traveler === "person" && !body.crosses_bridges;
+    const bridgeButton = hasBridgeOption && createButton("Try bridges of 1 m or less", allowBridges);
+    return createCard("bad", "No route", createHint(route.message), button, bridgeButton);
   }
   const { width_m: widthM, headroom_m: headroomM, position } = route.tightest;
   const floors = [...new Set(route.points.map((point) => findFloor(point[2])))].sort(
     (a, b) => a - b,
   );
-  const staleCount = route.tiles.filter(
-    (tile) => state.status.tile_states[tile] !== TileState.CURRENT,
-  ).length;
+  const warnings = [...listWarnings(route, state.routeTarget)];
   const [start, first] = [getStart(state.routeTarget), route.points[0]];
   const isClimbing =
     state.routeTarget.body.traveler === "person" &&
     route.points.some((point) => Math.abs(point[2] - first[2]) > MIN_REPORTED_CLIMB_M);
-  const gapM = Math.hypot(first[0] - start[0], first[1] - start[1]);
-  const [last, target] = [route.points.at(-1), state.routeTarget.position];
-  const endGapM = Math.hypot(last[0] - target[0], last[1] - target[1]);
+  const gapM = measureDistance(first, start);
+  const endGapM = measureDistance(route.points.at(-1), state.routeTarget.position);
   return createCard(
-    route.hazards.length ? "bad" : staleCount || route.ledge ? "warning" : "good",
+    route.hazards.length ? "bad" : warnings.length ? "warning" : "good",
     `Route: ${formatLength(route.length_m)}`,
     route.hazards.length && createHint(`No route avoids hazard ${route.hazards.join(", ")}.`),
-    route.ledge && createHint("Passes within 0.5 m of a drop. Check the edge on site."),
+    ...warnings.map(createHint),
     createDefinitionList({
       Via: formatFloors(floors),
       "Tightest spot": `${formatClearance(widthM)}${widthM >= MAX_MEASURED_WIDTH_M ? "+" : ""} wide`,
@@ -100,7 +142,6 @@ function createRouteCard(route) {
     endGapM >= MIN_REPORTED_END_GAP_M &&
       createHint(`Ends ${formatLength(endGapM)} from the target.`),
     isClimbing && createHint("Check slopes on site: they may be rubble or fallen slabs."),
-    staleCount && createHint(`Crosses ${formatCount(staleCount, "stale tile")}.`),
     createFloorButton("Tightest", position),
   );
 }
@@ -110,7 +151,7 @@ function startRouteSync() {
   let lastRequest = {};
   const refreshRoute = createTask(async () => {
     const target = state.routeTarget;
-    if (!target) return;
+    if (!target || !state.status) return;
     const hazards = state.status.markers.filter((marker) => marker.kind === "hazard");
     const key = JSON.stringify([getContentKey(), hazards]);
     const isAnswered = state.route && !state.route.error;
@@ -137,10 +178,10 @@ function createBodyFields(onChange) {
     onChange({ traveler, height_m: DEFAULT_HEIGHTS_M[traveler] });
     renderHeightField(DEFAULT_HEIGHTS_M[traveler]);
   };
-  renderHeightField(DEFAULT_BODY.height_m);
+  renderHeightField(state.routeBody.height_m);
   return createStack(
-    createChoiceField("Route for a", TRAVELERS, DEFAULT_BODY.traveler, selectTraveler),
-    createChoiceField("Width needed", WIDTHS, DEFAULT_BODY.width_m, (value) =>
+    createChoiceField("Route for a", TRAVELERS, state.routeBody.traveler, selectTraveler),
+    createChoiceField("Width needed", WIDTHS, state.routeBody.width_m, (value) =>
       onChange({ width_m: value }),
     ),
     heightField,
@@ -148,12 +189,14 @@ function createBodyFields(onChange) {
 }
 
 export function createRouteTool() {
-  let body = DEFAULT_BODY;
   const result = createStack();
   const setTarget = (point) =>
-    updateState({ routeTarget: point && { ...point, body, start: state.routeStart }, route: null });
+    updateState({
+      routeTarget: point && { ...point, body: state.routeBody, start: state.routeStart },
+      route: null,
+    });
   const bodyFields = createBodyFields((changes) => {
-    body = { ...body, ...changes };
+    updateState({ routeBody: { ...state.routeBody, ...changes } });
     setTarget(state.routeTarget);
   });
   startRouteSync();
@@ -161,7 +204,8 @@ export function createRouteTool() {
     updateState({ routeStart, isMovingStart: false });
     setTarget(state.routeTarget);
   };
-  watchState(["routeTarget", "routeStart", "isMovingStart", "route", "floor", "status"], () => {
+  const keys = ["routeTarget", "routeStart", "isMovingStart", "route", "floor", "status", "changes"];
+  watchState(keys, () => {
     const { routeTarget, routeStart, isMovingStart } = state;
     const hint = createHint(`Tap the ${isMovingStart ? "start" : "target"} on the map.`);
     const startButton =
@@ -176,5 +220,5 @@ export function createRouteTool() {
     );
   });
   const handlePick = (point) => (state.isMovingStart ? setStart : setTarget)(point);
-  return { label: "Route", panel: createStack(bodyFields, result), handlePick };
+  return { label: "Route", panel: createStack(result, bodyFields), handlePick };
 }

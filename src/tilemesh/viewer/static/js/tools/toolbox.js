@@ -11,6 +11,9 @@ import { createPriorityTool } from "./priority.js";
 import { createRosterTool } from "./roster.js";
 import { createRouteTool } from "./route.js";
 
+/** The tools that answer a tap at the top of their panel. */
+const PANEL_TOOLS = ["inspect", "route", "marker"];
+
 /** Returns the handler for taps on the map. */
 export function startToolbox() {
   const tools = {
@@ -25,12 +28,17 @@ export function startToolbox() {
   };
   const options = Object.entries(tools).map(([name, tool]) => [name, tool.label]);
   fillChoice(getElement("tool-choice"), options, state.tool, (tool) =>
-    updateState({ tool, selection: null }),
+    updateState({ tool, selection: null, isExpanded: false }),
   );
   // An error describes an action in one context, and ends with it.
   watchState(["tool", "view", "floor", "atS", "isConnected"], () => {
     if (state.isConnected) updateState({ error: null });
   });
   watchState(["tool"], () => getElement("tool-panel").replaceChildren(tools[state.tool].panel));
-  return (point) => tools[state.tool].handlePick?.(point);
+  return (point) => {
+    tools[state.tool].handlePick?.(point);
+    if (!PANEL_TOOLS.includes(state.tool)) return;
+    updateState({ isExpanded: false });
+    getElement("tool-panel").scrollTop = 0;
+  };
 }

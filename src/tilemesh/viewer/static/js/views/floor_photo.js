@@ -20,7 +20,8 @@ function readCanvas(reader) {
 
 export class FloorPhoto {
   #floor = null;
-  #cache;
+  /** By floor, so that each stays available without a connection. */
+  #caches = [];
   #canvas;
 
   constructor(onChange) {
@@ -30,17 +31,17 @@ export class FloorPhoto {
     const loadPhotos = createTask(async () => {
       while (state.view === "photo" && state.status) {
         const floor = state.floor;
-        if (floor !== this.#floor) this.#cache = new TileCache(`floors/${floor}/photos`, readCanvas);
+        const cache = (this.#caches[floor] ??= new TileCache(`floors/${floor}/photos`, readCanvas));
         const levelM = state.layout.floors[floor].level_m;
         const tiles = listTilesBetween(levelM - BELOW_LEVEL_M, levelM + ABOVE_LEVEL_M);
-        const outdated = this.#cache.listOutdated(tiles);
+        const outdated = cache.listOutdated(tiles);
         updateState({ pendingSurfaceCount: outdated.length });
         if (floor === this.#floor) {
           if (!outdated.length) return;
-          await this.#cache.loadBatch(outdated);
+          await cache.loadBatch(outdated);
         }
         this.#floor = floor;
-        this.#composeTiles(tiles.toReversed(), side);
+        this.#composeTiles(cache, tiles.toReversed(), side);
         onChange();
       }
     });
@@ -52,11 +53,11 @@ export class FloorPhoto {
     return this.#floor === state.floor ? this.#canvas : null;
   }
 
-  #composeTiles(tiles, side) {
+  #composeTiles(cache, tiles, side) {
     const context = this.#canvas.getContext("2d", { willReadFrequently: true });
     context.clearRect(0, 0, this.#canvas.width, this.#canvas.height);
     for (const tile of tiles) {
-      const [image, [i, j]] = [this.#cache.getEntry(tile)?.content, getTileIndex(tile)];
+      const [image, [i, j]] = [cache.getEntry(tile)?.content, getTileIndex(tile)];
       if (image) context.drawImage(image, i * side, j * side, side, side);
     }
   }

@@ -2,8 +2,8 @@
 
 import { drawLine } from "./symbols.js";
 
-const HEIGHT_PX = 24;
-const PADDING_PX = 8;
+/** A narrower canvas has small labels. */
+const SMALL_CANVAS_PX = 500;
 const GAPS_PX = [16, 42, 68];
 const DIRECTIONS = [
   [0, -1],
@@ -27,9 +27,11 @@ export class LabelLayer {
   #context;
   #labels = [];
   #occupied = [];
+  #fontPx;
 
   constructor(context) {
     this.#context = context;
+    this.#fontPx = context.canvas.clientWidth < SMALL_CANVAS_PX ? 11 : 15;
   }
 
   /** Keeps labels off `point`. */
@@ -47,12 +49,12 @@ export class LabelLayer {
   drawLabels() {
     const context = this.#context;
     Object.assign(context, {
-      font: "bold 15px system-ui, sans-serif",
+      font: `bold ${this.#fontPx}px system-ui, sans-serif`,
       textAlign: "center",
       textBaseline: "middle",
     });
     const boxes = this.#labels.map(({ point, text }) =>
-      this.#positionBox(point, context.measureText(text).width + 2 * PADDING_PX),
+      this.#positionBox(point, context.measureText(text).width + this.#fontPx),
     );
     this.#labels.forEach(({ point, color }, index) => {
       const { x, y } = boxes[index];
@@ -81,17 +83,18 @@ export class LabelLayer {
 
   #positionBox(point, width) {
     const { clientWidth, clientHeight } = this.#context.canvas;
+    const height = 1.6 * this.#fontPx;
     const candidates = GAPS_PX.flatMap((gap) =>
       DIRECTIONS.map(([dx, dy]) => ({
         x: point[0] + dx * (gap + width / 2),
-        y: point[1] + dy * (gap + HEIGHT_PX / 2),
+        y: point[1] + dy * (gap + height / 2),
         width,
-        height: HEIGHT_PX,
+        height,
       })),
     );
     const isClear = (box) =>
       Math.abs(2 * box.x - clientWidth) <= clientWidth - width &&
-      Math.abs(2 * box.y - clientHeight) <= clientHeight - HEIGHT_PX &&
+      Math.abs(2 * box.y - clientHeight) <= clientHeight - height &&
       !this.#occupied.some((other) => overlapsBox(box, other));
     this.#occupied.push(candidates.find(isClear) ?? candidates[0]);
     return this.#occupied.at(-1);

@@ -3,7 +3,7 @@
 // A view provides `projectPoint(position)`, which returns CSS pixels or null, and
 // `isFloorShown(floor)`.
 
-import { formatClearance, formatLength } from "../format.js";
+import { formatClearance, formatClock, formatLength } from "../format.js";
 import { findFloor } from "../grid.js";
 import { state } from "../store.js";
 import { LabelLayer } from "./labels.js";
@@ -44,7 +44,14 @@ export class Overlay {
   drawOverlay() {
     const { status, layout, selection } = state;
     this.#drawSwarm();
-    if (status.priority_region) this.#drawPriorityRegion(status.priority_region);
+    for (const region of status.stalled_regions) {
+      if (!region.floors.includes(state.floor)) continue;
+      this.#drawRegion({ ...region, floor: state.floor }, COLORS.failure, `Stalled ${region.shard}`);
+    }
+    for (const change of state.changes) {
+      this.#drawRegion(change, TEXT_COLOR, `Changed ${formatClock(change.t)}`);
+    }
+    if (status.priority_region) this.#drawRegion(status.priority_region, COLORS.tool, "Priority");
     if (state.route?.points) this.#drawSegments(splitSegments(state.route.points));
     this.#drawSymbol(drawDot, { position: layout.entrance }, TEXT_COLOR, "Entrance");
     if (state.routeStart) this.#drawSymbol(drawDot, state.routeStart, COLORS.route, "Start");
@@ -54,6 +61,9 @@ export class Overlay {
     for (const marker of status.markers) {
       const { label, color } = MARKER_KINDS[marker.kind];
       this.#drawSymbol(drawDot, marker, color, `${label} ${marker.id}`);
+    }
+    for (const draft of state.drafts) {
+      this.#drawSymbol(drawRing, draft, MARKER_KINDS[draft.kind].color, "Not saved");
     }
     if (selection) this.#drawSymbol(drawRing, selection, COLORS.tool);
     this.#labels.drawLabels();
@@ -87,22 +97,12 @@ export class Overlay {
     }
   }
 
-  #drawPriorityRegion({ floor, minimum: [x0, y0], maximum: [x1, y1] }) {
+  #drawRegion({ floor, minimum: [x0, y0], maximum: [x1, y1] }, color, label) {
     if (!this.#view.isFloorShown(floor)) return;
     const z = state.layout.floors[floor].level_m;
-    this.#drawPath(
-      [
-        [x0, y0, z],
-        [x1, y0, z],
-        [x1, y1, z],
-        [x0, y1, z],
-        [x0, y0, z],
-      ],
-      COLORS.tool,
-      4,
-      [14, 6],
-    );
-    this.#drawSymbol(null, { floor, position: [(x0 + x1) / 2, y1, z] }, COLORS.tool, "Priority");
+    const corners = [x0, x1, x1, x0, x0].map((x, index) => [x, index & 2 ? y1 : y0, z]);
+    this.#drawPath(corners, color, 4, [14, 6]);
+    this.#drawSymbol(null, { floor, position: [(x0 + x1) / 2, y1, z] }, color, label);
   }
 
   /** The selected floor's segments are solid; other visible or adjacent ones are dotted. */
@@ -159,11 +159,14 @@ export class Overlay {
   #drawMeasurement(ends) {
     if (!ends.some((end) => this.#view.isFloorShown(end.floor))) return;
     const [first, second] = ends.map((end) => end.position);
-    if (second) {
-      this.#drawPath([first, second], COLORS.tool, 3);
+    if (second) this.#drawPath([first, second], COLORS.tool, 3);
+    // Only an end that the tablet has resolved has a kind.
+    if (ends[1]?.kind) {
       const position = first.map((value, axis) => (value + second[axis]) / 2);
       const length = Math.hypot(...first.map((value, axis) => value - second[axis]));
-      this.#drawSymbol(null, { floor: state.floor, position }, COLORS.tool, formatLength(length));
+      const bound = ends.some((end) => end.kind === "unmapped_bottom") ? "At least " : "";
+      const label = bound + formatLength(length);
+      this.#drawSymbol(null, { floor: state.floor, position }, COLORS.tool, label);
     }
     for (const end of ends) this.#drawSymbol(drawDot, end, COLORS.tool);
   }

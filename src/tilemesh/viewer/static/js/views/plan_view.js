@@ -101,6 +101,10 @@ export class PlanView {
     this.#zoom = 1;
   }
 
+  centerView([x, y]) {
+    this.#center = [x, y];
+  }
+
   dragView([dx, dy]) {
     const moved = [
       this.#center[0] - dx / this.#pixelsPerMetre,

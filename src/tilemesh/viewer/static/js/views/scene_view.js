@@ -179,6 +179,10 @@ export class SceneView {
     this.#camera.fitPositions(corners, this.canvas.clientWidth / this.canvas.clientHeight);
   }
 
+  centerView([x, y]) {
+    this.#camera.target = [x, y, this.#centerZ];
+  }
+
   #followFloor() {
     const { floors } = state.layout;
     const bottom = floors[state.isIsolated ? state.floor : 0];
@@ -237,7 +241,7 @@ export class SceneView {
       rangeM,
     );
     return rangeM && findColumn(position) !== null
-      ? { floor: findFloor(position[2]), position }
+      ? { floor: findFloor(position[2]), position, hasHeight: true }
       : null;
   }
 

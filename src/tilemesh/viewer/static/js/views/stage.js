@@ -3,7 +3,7 @@
 import { getElement } from "../dom.js";
 import { formatClock, formatCount } from "../format.js";
 import { state, updateState, watchState } from "../store.js";
-import { isPlanCurrent } from "../sync.js";
+import { isPlanCurrent, selectFloor } from "../sync.js";
 import { createFrameTask } from "../tasks.js";
 import { beginDrawing } from "./canvas.js";
 import { listenForGestures } from "./gestures.js";
@@ -15,6 +15,7 @@ const BUTTON_ZOOM_FACTOR = 1.6;
 const MIN_REPORTED_SURFACE_COUNT = 32;
 
 const views = {};
+const redraw = createFrameTask(drawStage);
 
 /** Returns the view on screen, or null if it cannot start. */
 export function getActiveView() {
@@ -27,7 +28,17 @@ export function getActiveView() {
   return views[name] ?? null;
 }
 
+/** Selects the point's floor, and moves the view to it unless it is already in sight. */
+export function showPoint({ floor, position }) {
+  selectFloor(floor);
+  const [view, { clientWidth, clientHeight }] = [getActiveView(), getElement("overlay")];
+  const [x, y] = view?.projectPoint(position) ?? [-1, -1];
+  if (x < 0 || x > clientWidth || y < 0 || y > clientHeight) view?.centerView(position);
+  redraw();
+}
+
 function drawStage() {
+  if (!getElement("overlay").clientHeight) return;
   const context = beginDrawing(getElement("overlay"));
   const view = getActiveView();
   if (!view) return;
@@ -51,7 +62,6 @@ function describeLoading() {
 
 /** `onPick` receives {floor, position} for each tap on the map. */
 export function startStage(onPick) {
-  const redraw = createFrameTask(drawStage);
   const overlay = getElement("overlay");
   const callView = (method, ...parameters) => {
     redraw();
@@ -70,6 +80,11 @@ export function startStage(onPick) {
   getElement("zoom-in").onclick = () => zoomAtCenter(BUTTON_ZOOM_FACTOR);
   getElement("zoom-out").onclick = () => zoomAtCenter(1 / BUTTON_ZOOM_FACTOR);
   getElement("zoom-fit").onclick = () => callView("fitView");
+  getElement("expand").onclick = () => updateState({ isExpanded: !state.isExpanded });
+  watchState(["isExpanded"], () => {
+    getElement("expand").ariaPressed = state.isExpanded;
+    document.body.classList.toggle("expanded", state.isExpanded);
+  });
 
   watchState(["view"], () => {
     getElement("scene").hidden = state.view !== "scene";

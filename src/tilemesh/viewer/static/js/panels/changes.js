@@ -1,0 +1,42 @@
+// A banner for mapped surface that has disappeared, which stays until the operator dismisses it.
+
+import { getElement } from "../dom.js";
+import { formatArea, formatClock, formatFloors } from "../format.js";
+import { state, updateState, watchState } from "../store.js";
+import { showPoint } from "../views/stage.js";
+
+/** A dismissed change is announced again once its area has grown by this factor. */
+const GROWTH_FACTOR = 2;
+
+function isDismissed({ floor, minimum, maximum, area_m2: areaM2 }) {
+  return state.dismissedChanges.some(
+    (other) =>
+      other.floor === floor &&
+      areaM2 < GROWTH_FACTOR * other.area_m2 &&
+      [0, 1].every((i) => minimum[i] < other.maximum[i] && other.minimum[i] < maximum[i]),
+  );
+}
+
+export function listNewChanges() {
+  return state.changes.filter((change) => !isDismissed(change));
+}
+
+export function startChanges() {
+  getElement("change-show").onclick = () => {
+    const [{ floor, minimum, maximum }] = listNewChanges();
+    const center = minimum.map((value, axis) => (value + maximum[axis]) / 2);
+    showPoint({ floor, position: [...center, state.layout.floors[floor].level_m] });
+  };
+  getElement("change-dismiss").onclick = () =>
+    updateState({ dismissedChanges: [...state.dismissedChanges, ...listNewChanges()] });
+  watchState(["changes", "dismissedChanges"], () => {
+    const changes = listNewChanges();
+    getElement("change-banner").hidden = !changes.length;
+    if (!changes.length) return;
+    const floors = [...new Set(changes.map(({ floor }) => floor))].sort((a, b) => a - b);
+    const area = formatArea(changes.reduce((sum, change) => sum + change.area_m2, 0));
+    getElement("change-text").textContent =
+      `Changed: ${formatFloors(floors)}. ${area} of mapped surface are gone ` +
+      `(${formatClock(changes[0].t)}).`;
+  });
+}

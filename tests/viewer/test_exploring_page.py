@@ -1,0 +1,129 @@
+"""The page in Chromium against one exploring swarm, in the order of mission time."""
+
+import subprocess
+
+import pytest
+from playwright.sync_api import expect
+
+from tests.viewer.swarm import SteppedSwarm
+from tilemesh.scenario.loader import load_scenario
+from tilemesh.viewer.trust import Freshness
+from tilemesh.world.world import build_world
+
+SCENARIO = """
+duration_s = 400
+drain_s = 0
+[building]
+floors = 2
+width_m = 20
+depth_m = 16
+stairwells = 1
+collapse = 0.1
+[swarm]
+drones = 12
+replicas = 4
+navigation = "explore"
+flight_time_s = 200
+[sensor]
+width = 48
+height = 36
+attitude_noise_deg = 0.5
+dropout = 0.05
+outliers = 0.005
+[radio]
+shared_channel = true
+channels = 16
+[[faults]]
+at_s = 45
+kind = "partition"
+floors = [1]
+duration_s = 50
+[[faults]]
+at_s = 125
+kind = "collapse"
+floors = [1]
+[[faults]]
+at_s = 300
+kind = "destroy"
+target = "replicas"
+count = 3
+"""
+
+
+@pytest.fixture(scope="module")
+def swarm(browser, tmp_path_factory):
+    directory = tmp_path_factory.mktemp("exploring")
+    (directory / "scenario.toml").write_text(SCENARIO)
+    swarm = SteppedSwarm(build_world(load_scenario(directory / "scenario.toml")), directory / "run")
+    yield swarm
+    swarm.stop()
+
+
+@pytest.fixture
+def tablet(open_page, swarm):
+    return open_page(swarm.endpoint.url)
+
+
+def advance_mission(swarm, tablet, t):
+    swarm.advance_to(t)
+    tablet.wait_for_state(f"state.status.t === {t}")
+
+
+def mark_floor(tablet, floor):
+    tablet.select_floor(floor)
+    tablet.press_button("Priority")
+    tablet.tap_position((1, 1, 0))
+    tablet.tap_position((19, 15, 0))
+    tablet.wait_for_state("state.status.priority_region?.t === state.status.t")
+    return tablet.page.locator("#tool-panel .card")
+
+
+def test_partitioned_floor_is_cut_off_within_20_s_and_until_it_heals(swarm, tablet):
+    advance_mission(swarm, tablet, 115)
+    statuses = {t: tablet.fetch_json(f"status?at_s={t}") for t in (44, *range(65, 96), 115)}
+    assert statuses.pop(44)["cut_off_floors"] == statuses.pop(115)["cut_off_floors"] == []
+    for status in statuses.values():
+        assert 1 in status["cut_off_floors"]
+        assert status["cut_off_since_s"] < 47
+        assert Freshness.CURRENT not in status["tile_states"][20:]
+
+
+def test_collapse_is_announced_until_it_is_dismissed(swarm, tablet):
+    advance_mission(swarm, tablet, 126)
+    assert tablet.fetch_json("changes") == []
+    card = mark_floor(tablet, 1)
+    expect(card).to_have_class("card stack warning")
+    advance_mission(swarm, tablet, 180)
+    expect(card).to_contain_text("A scout was there")
+    expect(tablet.page.locator("#change-banner")).to_contain_text("Changed: floor 1.")
+    expect(tablet.page.locator("#floor-1")).to_contain_text("CHANGED")
+    assert all(125 < change["t"] <= 180 for change in tablet.fetch_json("changes"))
+    assert tablet.fetch_json("changes?at_s=125") == []
+    pdf = tablet.context.request.get(f"{tablet.url}api/exports/map.pdf?floor=1").body()
+    text = subprocess.run(["pdftotext", "-", "-"], input=pdf, capture_output=True, check=True)
+    assert b"Changed at 1" in text.stdout
+    tablet.press_button("Dismiss")
+    tablet.load_page()
+    tablet.wait_for_state("state.changes.length")
+    expect(tablet.page.locator("#change-banner")).to_be_hidden()
+
+
+def test_spent_batteries_show_and_a_mark_says_that_nobody_can_go(swarm, tablet):
+    # Time on the ground is free, so marks keep the scouts in the air.
+    for t in range(max(int(swarm.t), 180), 300, 20):
+        advance_mission(swarm, tablet, t)
+        card = mark_floor(tablet, t // 20 % 2)
+    advance_mission(swarm, tablet, 299)
+    expect(card).to_contain_text("Nobody can go: the scouts' batteries are spent.")
+    expect(tablet.page.locator("#notices")).to_contain_text("batteries are spent")
+    drones = tablet.fetch_json("status")["drones"]
+    count = sum(drone["is_recent"] and drone["flight_s"] == 0 for drone in drones)
+    expect(tablet.page.locator("#roster-summary")).to_contain_text(f"{count} spent")
+    tablet.page.tap("#roster-summary")
+    expect(tablet.page.locator("#tool-panel")).to_contain_text(f"Battery spent, radio on: {count}")
+
+
+def test_last_replica_cannot_save(swarm, tablet):
+    advance_mission(swarm, tablet, 320)
+    expect(tablet.page.locator("#notices")).to_contain_text("nothing new can be saved")
+    assert Freshness.CURRENT not in tablet.fetch_json("status")["tile_states"]
