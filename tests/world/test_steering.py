@@ -1,5 +1,7 @@
 """The motion of a drone that its node steers, without a driver."""
 
+import copy
+import dataclasses
 import math
 from functools import cache
 
@@ -12,6 +14,7 @@ from tilemesh.scenario.loader import load_scenario
 from tilemesh.world.motion.collisions import find_contact
 from tilemesh.world.motion.drone import Drone
 from tilemesh.world.motion.steering import Leg
+from tilemesh.world.triangle_tree import TriangleTree
 from tilemesh.world.world import build_world
 
 DRIFT = ("sensor.pose_drift_m=0.05", "sensor.yaw_drift_deg_min=30", "sensor.pose_noise_m=0")
@@ -61,6 +64,24 @@ def test_time_on_the_ground_is_free_and_an_empty_battery_stops_the_drone():
     expected = offset_entrance(world, 0, 2 * descent_m - 4, 0)
     assert drone.estimate_position(120) == pytest.approx(expected)
     assert drone.get_flight_state(120).phase is FlightPhase.EXHAUSTED
+
+
+@pytest.mark.parametrize(("gap_m", "expected_z_m"), [(0.03, 3.159), (0.29, 3.048), (0.31, 0.16)])
+def test_landing_passes_only_an_opening_wider_than_the_drone(gap_m, expected_z_m):
+    boxes = [((0, 0, 2.8), (2 - gap_m / 2, 4, 3)), ((2 + gap_m / 2, 0, 2.8), (4, 4, 3))]
+    mesh = trimesh.util.concatenate([trimesh.creation.box(bounds=box) for box in boxes])
+    world = copy.copy(create_world())
+    building = dataclasses.replace(
+        world.building,
+        vertices=np.float32(mesh.vertices),
+        faces=np.int32(mesh.faces),
+        bounds=((0, 0, 0), (4, 4, 6)),
+    )
+    world.building, world.get_triangle_tree = building, lambda t: TriangleTree(building)
+    hover = Leg(((0.0, 2.0, 2.0, 4.5),) * 3, 0, 0, 420, FlightPhase.EXHAUSTED, 0, 0)
+    drone = Drone(world, 1, 0, [hover])
+    drone.land(0)
+    assert drone.motion.get_position(10) == pytest.approx((2, 2, expected_z_m), abs=0.001)
 
 
 def test_first_contact_agrees_with_an_independent_distance():

@@ -19,7 +19,7 @@ from tilemesh.world.world import World
 
 LEG_KEYFRAME_COUNT: Final = 3
 _GROUND_GAP_M: Final = 0.01
-"""Between a landed drone's sphere and the surface below its centre."""
+"""A landing ends this far above the first contact of the drone's sphere."""
 _UNLIMITED_S: Final = 3.0 * MAX_DURATION_S
 """Longer than any mission with its drain. JSON has no infinity."""
 
@@ -122,10 +122,10 @@ class Kinematics:
     def _find_touchdown(self, t: float, start: Vector) -> Vector:
         """The bottom of the building's bounds stands in for the ground where a mesh has none."""
         x, y, z = start
-        height_m = max(z - self._world.building.bounds[0][2], 0.0)
-        tree = self._world.get_triangle_tree(t)
-        fraction = min(find_contact(tree, start, (x, y, z - height_m), _GROUND_GAP_M), 1.0)
-        return x, y, z - max(fraction * height_m - self._swarm.radius_m, 0.0)
+        radius_m, tree = self._swarm.radius_m, self._world.get_triangle_tree(t)
+        height_m = max(z - radius_m - self._world.building.bounds[0][2], 0.0)
+        fraction = min(find_contact(tree, start, (x, y, z - height_m), radius_m), 1.0)
+        return x, y, z - max(fraction * height_m - _GROUND_GAP_M, 0.0)
 
     def _find_take_off_end(self, t: float, start: Vector, z_m: float, hover_z_m: float) -> Vector:
         """Climb to `z_m`, and further if the drone is still beside an obstacle there."""
