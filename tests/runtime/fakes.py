@@ -32,7 +32,7 @@ def create_world(duration_s=10, drain_s=0, radio=(), swarm=(), faults=(), seed=1
             "drain_s": drain_s,
             "building": {"floors": 3, "width_m": 12, "depth_m": 12, "stairwells": 1},
             "swarm": {"drones": len(positions) - 1, "replicas": 3, **dict(swarm)},
-            "sensor": {"width": 8, "height": 6},
+            "sensor": {"width": 8, "height": 6, "pose_noise_m": 0},
             "radio": {"loss": 0, **dict(radio)},
             "faults": list(faults),
         }

@@ -17,6 +17,7 @@ from tilemesh.world.motion.steering import Leg
 from tilemesh.world.triangle_tree import TriangleTree
 from tilemesh.world.world import build_world
 
+EXACT = ("sensor.pose_noise_m=0", "sensor.attitude_noise_deg=0")
 DRIFT = ("sensor.pose_drift_m=0.05", "sensor.yaw_drift_deg_min=30", "sensor.pose_noise_m=0")
 
 
@@ -38,7 +39,7 @@ def measure_distance(building, point):
 
 
 def test_drone_waits_for_its_launch_and_keeps_its_speed_and_yaw_rate():
-    world = create_world()
+    world = create_world(*EXACT)
     drone = Drone(world, 9)
     drone.set_waypoint(0, offset_entrance(world, 0, 1, 0), 1.5 * math.pi)
     assert drone.get_flight_state(1.9) == (FlightPhase.WAITING, 0, 420, False)
@@ -49,7 +50,7 @@ def test_drone_waits_for_its_launch_and_keeps_its_speed_and_yaw_rate():
 
 
 def test_time_on_the_ground_is_free_and_an_empty_battery_stops_the_drone():
-    world = create_world("swarm.flight_time_s=4")
+    world = create_world("swarm.flight_time_s=4", *EXACT)
     drone = Drone(world, 1)
     drone.land(0)
     drone.pop_frame(50)
@@ -121,6 +122,35 @@ def test_waypoints_are_in_the_estimated_pose_and_drift_survives_a_restart():
     assert math.dist(drone.motion.get_position(60), waypoint) > 0.5
     restarted = Drone(world, 1, 70, [record for record in records if isinstance(record, Leg)])
     assert restarted.estimate_position(80) == drone.estimate_position(80)
+
+
+@pytest.mark.parametrize("navigation", ["explore", "planned"])
+def test_node_gets_the_noisy_pose_of_its_latest_frame(navigation):
+    world = create_world(f"swarm.navigation={navigation}")
+    drone, position_errors_m, yaw_errors_rad = Drone(world, 20), [], []
+    while (t := drone.next_frame_s) < 100:
+        frame, yaw_rad = drone.pop_frame(t), drone.get_flight_state(t).yaw_rad
+        assert drone.estimate_position(t) == pytest.approx(frame.position)
+        if navigation == "explore":
+            frame_yaw_rad = math.atan2(frame.rotation[1, 2], frame.rotation[0, 2])
+            assert yaw_rad == pytest.approx(frame_yaw_rad, abs=1e-3)
+        position = drone.motion.get_position(t + 0.25)
+        position_errors_m.append(np.subtract(drone.estimate_position(t + 0.25), position))
+        yaw_errors_rad.append(math.remainder(yaw_rad - drone.motion.get_yaw(t), math.tau))
+    assert np.std(position_errors_m) == pytest.approx(0.02, rel=0.15)
+    assert np.std(yaw_errors_rad) == pytest.approx(math.radians(0.5), rel=0.15)
+
+
+def test_waypoint_is_missed_by_the_pose_error_and_a_landed_estimate_is_constant():
+    world = create_world()
+    drone, waypoint = Drone(world, 1), offset_entrance(world, 0, -1, 0)
+    error_m = np.subtract(drone.estimate_position(5), drone.motion.get_position(5))
+    drone.set_waypoint(5, waypoint, 0)
+    assert drone.motion.get_position(10) == pytest.approx(waypoint - error_m)
+    drone.land(10)
+    assert (
+        drone.estimate_position(20) == drone.estimate_position(30) != drone.motion.get_position(30)
+    )
 
 
 def test_autopilot_ignores_commands_and_reports_the_estimated_position():

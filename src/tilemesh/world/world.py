@@ -183,11 +183,23 @@ class World:
         if isinstance(source, Recording):
             frame = source.load_scout_frame(node_id, frame_index)
         else:
-            seed = [self.scenario.seed, _NOISE_STREAM, node_id, frame_index]
-            frame = source.render_frame(*pose, np.random.default_rng(seed) if noisy else None)
+            random = self._create_noise_generator(node_id, frame_index) if noisy else None
+            frame = source.render_frame(*pose, random)
         if noisy and not self.scenario.sensor.color:
             return replace(frame, color=np.full_like(frame.color, _DEPTH_ONLY_GREY))
         return frame
+
+    def draw_pose_noise(self, node_id: int, frame_index: int) -> tuple[FloatArray, float]:
+        """Return the errors of position and yaw that a frame has in addition to any drift."""
+        source = self._sources[0]
+        if isinstance(source, Recording):
+            return np.zeros(3), 0.0
+        random = self._create_noise_generator(node_id, frame_index)
+        _, position_error_m, rotation_error_rad = source.draw_noise(random)
+        return position_error_m, -float(rotation_error_rad[1])  # The camera's y axis points down.
+
+    def _create_noise_generator(self, node_id: int, frame_index: int) -> np.random.Generator:
+        return np.random.default_rng([self.scenario.seed, _NOISE_STREAM, node_id, frame_index])
 
     def create_odometry(self, node_id: int) -> Odometry:
         random = np.random.default_rng([self.scenario.seed, _DRIFT_STREAM, node_id])

@@ -55,6 +55,8 @@ class Drone:
         self._odometry = world.create_odometry(node_id)
         self._waypoint: tuple[Vector, float] | None = None
         self._frame_index, self._frame_s = 0, world.get_frame_time(node_id, 0)
+        self._flown_index = 0
+        self._pose_error: tuple[Vector, float] | None = None
         self._capture: Capture | None = None
         self._sensor_start_s, self._sensor_end_s = boot_s, world.scenario.duration_s
         self.shed_frame_count = 0
@@ -92,29 +94,27 @@ class Drone:
         return capture.render_frame(self._world, self._node_id)
 
     def estimate_position(self, t: float) -> Vector:
-        if not self._has_drift:
-            return self.motion.get_position(t)
-        self._advance_sensors(t)
-        return convert_to_vector(self._odometry.position_error_m + self.motion.get_position(t))
+        x, y, z = self.motion.get_position(t)
+        (error_x, error_y, error_z), _ = self._get_pose_error(t)
+        return x + error_x, y + error_y, z + error_z
 
     def get_flight_state(self, t: float) -> FlightState:
-        self._advance_sensors(t)
         motion, flight_time_s = self.motion, self._world.scenario.swarm.flight_time_s or math.inf
         return FlightState(
             phase=motion.get_phase(t),
-            yaw_rad=math.remainder(motion.get_yaw(t) + self._odometry.yaw_error_rad, math.tau),
+            yaw_rad=math.remainder(motion.get_yaw(t) + self._get_pose_error(t)[1], math.tau),
             remaining_s=max(flight_time_s - motion.get_flown_time(t), 0.0),
             has_autopilot=isinstance(motion, Flight),
         )
 
     def set_waypoint(self, t: float, position: Vector, yaw_rad: float) -> None:
-        self._advance_sensors(t)
+        """The drone moves by the estimated offset, so it misses `position` by the pose error."""
         self._waypoint = position, yaw_rad
-        target, yaw_error_rad = np.array(position, dtype=np.float64), self._odometry.yaw_error_rad
+        offset = np.subtract(position, self.estimate_position(t))
         if self._has_drift:
-            offset = compute_yaw_rotation(-yaw_error_rad) @ (target - self.estimate_position(t))
-            target = offset + self.motion.get_position(t)
-        self._start_leg(t, convert_to_vector(target), yaw_rad - yaw_error_rad)
+            offset = compute_yaw_rotation(-self._odometry.yaw_error_rad) @ offset
+        target = convert_to_vector(offset + self.motion.get_position(t))
+        self._start_leg(t, target, yaw_rad - self._get_pose_error(t)[1])
 
     def land(self, t: float) -> None:
         self._advance_sensors(t)
@@ -130,10 +130,20 @@ class Drone:
             )
             self._emit(self.motion)
 
+    def _get_pose_error(self, t: float) -> tuple[Vector, float]:
+        """Return the errors of position and yaw in the latest frame period in flight."""
+        self._advance_sensors(t)
+        if self._pose_error is None:
+            noise_m, noise_rad = self._world.draw_pose_noise(self._node_id, self._flown_index)
+            error_m = convert_to_vector(noise_m + self._odometry.position_error_m)
+            self._pose_error = error_m, noise_rad + self._odometry.yaw_error_rad
+        return self._pose_error
+
     def _advance_sensors(self, t: float) -> None:
         """Step the odometry and the camera through the frame periods in flight up to `t`."""
         while self._frame_s <= t:
             if self.motion.get_phase(self._frame_s) is FlightPhase.FLYING:
+                self._flown_index, self._pose_error = self._frame_index, None
                 if self._has_drift:
                     self._odometry.advance_to(self.motion.get_position(self._frame_s))
                 if self._sensor_start_s <= self._frame_s < self._sensor_end_s:

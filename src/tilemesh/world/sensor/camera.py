@@ -98,15 +98,25 @@ class Sensor:
         color = self._shade_pixels(hits, depth, position, rotation)
         depth[hits < 0] = np.inf
         if random is not None:
-            noise = random.standard_normal(depth.shape, dtype=np.float32)
+            noise, position_error_m, error_rad = self.draw_noise(random)
             depth *= np.maximum(1 + section.depth_noise * noise, 0.01)
-            position += random.normal(0, section.pose_noise_m, 3)
+            position += position_error_m
             if section.attitude_noise_deg:
-                error_rad = random.normal(0, math.radians(section.attitude_noise_deg), 3)
                 rotation @= Rotation.from_rotvec(error_rad).as_matrix()
             if section.dropout or section.outliers:
                 self._corrupt_pixels(depth, random)
         return SensorFrame(depth, color, position, rotation, self._intrinsics, section.range_m)
+
+    def draw_noise(
+        self, random: np.random.Generator
+    ) -> tuple[NDArray[np.float32], FloatArray, FloatArray]:
+        """Return a frame's unit depth noise, position error and rotation error in camera axes."""
+        section = self.section
+        depth_noise = random.standard_normal((section.height, section.width), dtype=np.float32)
+        position_error_m = random.normal(0, section.pose_noise_m, 3)
+        sigma_rad = math.radians(section.attitude_noise_deg)
+        error_rad = random.normal(0, sigma_rad, 3) if sigma_rad else np.zeros(3)
+        return depth_noise, position_error_m, error_rad
 
     def _shade_pixels(
         self,
