@@ -87,6 +87,19 @@ def test_map_is_detailed_from_when_it_stays_so(textured_truth):
     assert scorer.samples[0].color.target_read_share == 0
 
 
+def test_omitted_surface_scores_as_grey_surface(textured_truth):
+    updates = create_painted_map(textured_truth, 5)
+    grey_updates = create_painted_map(
+        textured_truth, 5, lambda _, colors: np.full_like(colors, 128)
+    )
+    psnrs_db = []
+    for tile_updates in (updates, updates[::2], updates[::2] + grey_updates[1::2]):
+        scorer = Scorer(textured_truth.world, textured_truth)
+        scorer.add_updates(tile_updates)
+        psnrs_db.append(scorer.finish(5).color_psnr_db)
+    assert psnrs_db[0] - 10 > psnrs_db[1] == pytest.approx(psnrs_db[2], abs=1)
+
+
 def test_flat_psnr_matches_the_means_of_dense_samples(textured_truth):
     truth, random = textured_truth, np.random.default_rng(0)
     reference = truth.reference

@@ -56,7 +56,12 @@ def score_colors(truth: GroundTruth, tiles: Collection[TileColors]) -> ColorScor
     if truth.targets:
         right_counts = is_right.reshape(len(truth.targets), -1).sum(axis=1)
         read_share = float(np.mean(right_counts >= MIN_READ_CELL_COUNT))
-    psnr_db = compute_psnr(errors[np.isfinite(distances_m)])
+    is_mapped = np.isfinite(distances_m)
+    # A point without surface scores as one without colour, so omitting surface gains nothing.
+    errors[~is_mapped] = np.square(truth.reference.colors[~is_mapped] - np.float32(_MID_GREY)).mean(
+        1
+    )
+    psnr_db = compute_psnr(errors) if is_mapped.any() else None
     return ColorScore(psnr_db, truth.flat_color_psnr_db, read_share)
 
 
