@@ -52,6 +52,17 @@ def test_steering_along_the_plan_explores_the_building_live_and_from_files(tmp_p
     assert explored_s == create_run_truth(world, mission.directory).compute_explored_time(70, ())
 
 
+def test_frames_of_replicas_explore_nothing(tmp_path):
+    world = create_world()
+    mission = Mission(world, world.create_mission_plan(b""), tmp_path, DEFAULT_OPTIONS)
+    mission.directory.create(world.scenario, mission.plan)
+    resume_drone(mission, 1, 0, False).get_flight_state(5)
+    visibility = create_run_truth(world, mission.directory).visibility
+    seen = visibility.find_seen_times(5, ())
+    assert np.isfinite(visibility.crossed_s).any()
+    assert np.isinf(seen.cells_s).all()
+
+
 def test_swarm_that_stays_at_the_entrance_has_explored_nothing_else(tmp_path):
     world = create_world("swarm.flight_time_s=20", "sensor.pose_drift_m=0.1")
     x, y, _ = world.building.entrance

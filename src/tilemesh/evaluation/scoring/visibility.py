@@ -112,7 +112,7 @@ class Visibility:
         return SeenTimes(holes_s, self.crossed_s, self.points.first_seen_s)
 
     def find_seen_times(self, end_s: float, outages: Sequence[Outage]) -> SeenTimes:
-        """Return the times of the frames that running drones took up to `end_s`."""
+        """Return the times of the frames that running scouts took up to `end_s`."""
         self.trace_until(end_s)
         seen_s = np.full(self._point_offset + len(self.points), np.inf, dtype=np.float32)
         for _, _, (indices, times_s) in self._select_chunks(end_s, outages):
@@ -131,10 +131,7 @@ class Visibility:
         self.trace_until(end_s)
         surviving, remote = np.zeros((2, len(self.points)), dtype=np.bool_)
         connected_s = np.full(len(self.points), np.inf, dtype=np.float32)
-        get_role = self._world.create_mission_plan(b"").get_role
         for node_id, start_s, (indices, times_s) in self._select_chunks(end_s, outages):
-            if get_role(node_id) != "scout":
-                continue
             pending = [o for o in outages if o.node_id == node_id and start_s < o.end_s]
             is_point = indices >= self._point_offset
             indices, times_s = indices[is_point] - self._point_offset, times_s[is_point]
@@ -150,8 +147,14 @@ class Visibility:
     def _select_chunks(
         self, end_s: float, outages: Sequence[Outage]
     ) -> Iterator[tuple[int, float, _Chunk]]:
-        """Yield (node id, start of the epoch, items) of the frames that reached a running node."""
+        """Yield (node id, start of the epoch, items) of the frames that reached a running scout.
+
+        A replica steers by its frames, and never maps them.
+        """
+        get_role = self._world.create_mission_plan(b"").get_role
         for (node_id, epoch), chunks in self._chunks.items():
+            if get_role(node_id) != "scout":
+                continue
             start_s = self._epoch_starts_s[epoch]
             last_s = np.float32(min(end_s, self.frames.times_s[node_id].max(initial=-math.inf)))
             down_times_s = [
