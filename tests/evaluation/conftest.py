@@ -32,6 +32,7 @@ TINY_MISSION = [
     "sensor.width=24",
     "sensor.height=18",
 ]
+EXPLORING = ["swarm.navigation=explore", "swarm.hotspot_drones=0", "radio.shared_channel=true"]
 DROPOUT = [
     "merge.max_base_age=2",
     "merge.send_redundant=true",

@@ -1,8 +1,9 @@
 """The summary of a failed mission opens with the failure and names its cause."""
 
+import pytest
 from msgspec.structs import replace
 
-from tests.evaluation.conftest import TINY_MISSION
+from tests.evaluation.conftest import EXPLORING, TINY_MISSION
 from tilemesh import api
 from tilemesh.evaluation.reports.summary import summarize_report
 
@@ -47,6 +48,34 @@ def test_stalled_shards_are_named_with_their_remedy(tmp_path):
     assert "in transit" not in summary
 
 
+@pytest.mark.parametrize(
+    ("fault", "remedy"),
+    [
+        ("kind='crash', target='replicas', count=2", "restart replica-00"),
+        ("kind='out_of_range', target='replicas', count=2", "it needs no recovery"),
+    ],
+)
+def test_stall_that_can_heal_is_not_sent_to_the_lossy_recovery(tmp_path, fault, remedy):
+    report, summary = run_tiny_mission(tmp_path, f"faults=[{{at_s=15, duration_s=99, {fault}}}]")
+    assert report.stalled_shards
+    assert all(remedy in stall.remedy for stall in report.stalled_shards)
+    assert "tilemesh recover" not in summary
+
+
+def test_drones_behind_destroyed_relays_are_named(tmp_path):
+    fault = "faults=[{at_s=20, kind='destroy', target='replicas', floors=[0, 1], count=9}]"
+    settings = (
+        "building.floors=4",
+        "swarm.drones=14",
+        "swarm.replicas=8",
+        "swarm.hotspot_drones=0",
+    )
+    report, summary = run_tiny_mission(tmp_path, *settings, "radio.slab_penalty_m=22", fault)
+    assert report.cut_off_nodes
+    assert not set(report.cut_off_nodes) & set(report.faults[0].nodes)
+    assert f"CUT OFF: at the end, no relays joined {report.cut_off_nodes[0]}" in summary
+
+
 def test_full_disks_are_named(tmp_path):
     report, summary = run_tiny_mission(tmp_path, "swarm.flash_bytes=80000")
     assert f"DISKS ARE FULL on {report.full_disks[0]}" in summary
@@ -55,6 +84,13 @@ def test_full_disks_are_named(tmp_path):
 
 def test_empty_batteries_are_named(tmp_path):
     assert "batteries" in run_tiny_mission(tmp_path, "swarm.flight_time_s=5")[1]
+
+
+def test_exploring_scouts_that_land_on_their_reserve_blame_the_batteries(tmp_path):
+    settings = ("swarm.flight_time_s=15", "building.width_m=30", "building.depth_m=30")
+    report, summary = run_tiny_mission(tmp_path, *EXPLORING, *settings)
+    assert report.flight_causes[0].startswith("The batteries of 5 of 5 scouts ran out")
+    assert "sensors stopped" not in summary
 
 
 def test_pose_error_is_not_reported_as_lost_data(tmp_path):

@@ -7,7 +7,8 @@ import pytest
 
 from tests.evaluation.conftest import TINY_MISSION
 from tests.runtime.fakes import create_pilot, run_fake_mission
-from tilemesh.evaluation.reports.diagnosis import list_flight_causes, measure_pose_error
+from tilemesh.evaluation.reports.diagnosis import measure_pose_error
+from tilemesh.evaluation.reports.flight_causes import list_flight_causes
 from tilemesh.evaluation.reports.node_series import read_node_series
 from tilemesh.evaluation.scoring import GroundTruth, Scorer
 from tilemesh.evaluation.scoring.ground_truth import create_run_truth

@@ -1,11 +1,16 @@
-"""The report names the resource that a scenario makes scarce."""
+"""The report names the resource that a scenario makes scarce, or the other cause that it sets."""
+
+import html
 
 import pytest
+from msgspec.structs import replace
 
-from tests.evaluation.conftest import TINY_MISSION
+from tests.evaluation.conftest import EXPLORING, TINY_MISSION
 from tilemesh import api
+from tilemesh.evaluation.reports.bottleneck import find_bottleneck
 from tilemesh.evaluation.reports.node_series import read_node_series
 from tilemesh.evaluation.run_evaluation import read_report
+from tilemesh.evaluation.scoring.scores import Failure, ScoreSample
 from tilemesh.runtime.run_directory import RunDirectory
 
 
@@ -24,18 +29,57 @@ def test_flight_binds_a_mission_with_spare_capacity(mission):
 
 
 @pytest.mark.parametrize(
-    ("override", "expected", "label"),
+    ("overrides", "expected", "text"),
     [
-        ("radio.bitrate_kbit_s=5", "drone_radio", "radio"),
-        ("swarm.compute_mflop_s=0.2", "chip", "chip"),
-        ("swarm.flash_bytes=80000", "flash", "flash"),
+        (["radio.bitrate_kbit_s=5"], "drone_radio", "the busiest drone's radio"),
+        (["swarm.compute_mflop_s=0.2"], "chip", "the busiest drone's chip"),
+        (["swarm.flash_bytes=80000"], "flash", "the fullest replica's flash"),
+        ([*EXPLORING, "swarm.compute_mflop_s=1"], "chip", "the busiest drone's chip"),
+        ([*EXPLORING, "radio.bitrate_kbit_s=5"], "channel", "the air time of all channels"),
     ],
 )
-def test_scarce_resource_binds(tmp_path, override, expected, label):
-    roofline = run_mission(tmp_path, override).roofline
+def test_scarce_resource_binds(tmp_path, overrides, expected, text):
+    roofline = run_mission(tmp_path, *overrides).roofline
     assert roofline.binding == expected
     assert roofline.resources[expected].utilization > 0.5
-    assert f"s {label}.</p><table>" in (tmp_path / "report.html").read_text()
+    page = html.unescape((tmp_path / "report.html").read_text())
+    assert f"The binding limit was {text}" in page
+    assert "POSE ERROR" not in page
+
+
+@pytest.mark.parametrize(
+    ("overrides", "expected", "text"),
+    [
+        (
+            ["faults=[{at_s=5, kind='crash', target='tablet', duration_s=60}]", "drain_s=40"],
+            "outage",
+            "an outage of the tablet (crash) for 60 s, from 5 to 65 s.",
+        ),
+        (
+            [*EXPLORING, "faults=[{at_s=8, kind='destroy', target='replicas', count=3}]"],
+            "replicas",
+            "the replicas: 3 of 3 were unavailable (destroy) from 8 s on.",
+        ),
+        (["radio.loss=0.92"], "mesh", "Of the hardware limits, none was reached."),
+        (["sensor.pose_drift_m=0.3"], None, "none was reached. The map was inaccurate"),
+    ],
+)
+def test_cause_other_than_a_resource_is_named(tmp_path, overrides, expected, text):
+    roofline = run_mission(tmp_path, *overrides).roofline
+    assert roofline.binding == expected
+    assert text in (tmp_path / "report.html").read_text()
+
+
+@pytest.mark.parametrize(("kind", "end_s"), [("crash", 190), ("out_of_range", 400)])
+def test_fault_that_the_swarm_survived_does_not_excuse_the_mesh(mission, kind, end_s):
+    """A leader's crash heals by itself, and the map was usable before the scout returned."""
+    node = "replica-001" if kind == "crash" else "scout-008"
+    fault = replace(mission.report.faults[0], kind=kind, at_s=100, end_s=end_s, nodes=(node,))
+    report = replace(mission.report, explored_s=100, time_to_usable_s=200, faults=(fault,))
+    samples = [ScoreSample(195, (), None, (Failure(1, "recall", 0, 0.5, 0.9),))]
+    plan = RunDirectory(mission.directory).read_plan()
+    bottleneck = find_bottleneck(report, replace(report.roofline, until_s=200), plan, samples)
+    assert "the mesh: the map was usable 100 s after the scouts" in bottleneck.explanation
 
 
 def test_channel_carries_every_frame_if_all_nodes_are_in_range(tmp_path):

@@ -7,9 +7,11 @@ from typing import Final
 import msgspec
 import numpy as np
 import trimesh
+from msgspec.structs import replace
 
 from tilemesh.evaluation.audit.run_audit import audit_history
 from tilemesh.evaluation.history import read_history
+from tilemesh.evaluation.reports.bottleneck import find_bottleneck
 from tilemesh.evaluation.reports.html_report import write_html_report
 from tilemesh.evaluation.reports.latencies import list_stage_times
 from tilemesh.evaluation.reports.node_series import read_node_series
@@ -66,6 +68,9 @@ def finish_evaluation(tablet: TabletScorer, directory: RunDirectory) -> Report:
     report = build_report(
         scorer.truth, directory, plan, run, scores, scorer.samples, history, timeline, audit
     )
+    if report.roofline:
+        bottleneck = find_bottleneck(report, report.roofline, plan, scorer.samples)
+        report = replace(report, roofline=replace(report.roofline, **bottleneck._asdict()))
     (directory.path / SCORES_NAME).write_bytes(msgspec.json.Encoder().encode_lines(scorer.samples))
     _write_truth(scorer.truth, directory.path)
     write_trajectories(scorer.truth.world, plan, run, directory)

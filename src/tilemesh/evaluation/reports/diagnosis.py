@@ -1,4 +1,4 @@
-"""Finds why a mission failed: stalled shards, full disks, batteries, pose error, lost scouts."""
+"""Finds why a mission failed: stalled shards, full disks, cut-off drones and pose error."""
 
 from collections.abc import Iterator, Sequence
 from typing import Final
@@ -10,16 +10,18 @@ from tilemesh.evaluation.reports.node_series import NodeSeries, find_shard_voter
 from tilemesh.evaluation.scoring.frame_sources import PlannedFrames
 from tilemesh.evaluation.scoring.thresholds import TOLERANCE_M
 from tilemesh.evaluation.scoring.visibility import CRASH_KINDS
-from tilemesh.protocol.hardware import FlightPhase
-from tilemesh.runtime.flight_log import read_legs
+from tilemesh.evaluation.trajectories import read_positions
+from tilemesh.protocol.mission import TABLET_ID
+from tilemesh.runtime.radio_models import Link, RadioSite, load_radio_model
 from tilemesh.runtime.records import RunRecord
 from tilemesh.runtime.run_directory import RunDirectory
-from tilemesh.world.arrays import FloatArray
+from tilemesh.world.arrays import FloatArray, convert_to_vector
 from tilemesh.world.world import World
 
 _STALL_S: Final = 30.0
 """A shard that cannot commit for longer than a repair takes is stalled."""
 _FULL_DISK_SHARE: Final = 0.75
+_MIN_CUT_OFF_SHARE: Final = 0.1
 _POSE_SAMPLE_COUNT: Final = 500
 
 
@@ -28,6 +30,8 @@ class StalledShard(msgspec.Struct, frozen=True):
     since_s: float
     cause: str
     remedy: str
+    lacks_replicas: bool = False
+    """Too many replicas are lost or down for it to heal by itself."""
 
 
 class PoseError(msgspec.Struct, frozen=True):
@@ -61,26 +65,64 @@ def list_stalled_shards(
     run: RunRecord, nodes: Sequence[NodeSeries], full_disks: Sequence[str]
 ) -> Iterator[StalledShard]:
     down_nodes = list_down_nodes(run, nodes)
+    faults = run.list_faults_and_collisions()
+    lost_nodes = down_nodes.intersection(
+        name for fault in faults if fault.kind in ("destroy", "wipe") for name in fault.nodes
+    )
+    running_count = sum(node.role == "replica" and node.name not in down_nodes for node in nodes)
     for shard in sorted({shard for node in nodes for shard in node.shard_voters}):
         writable_s = max(node.shard_writable_s.get(shard, 0.0) for node in nodes)
         if run.end_s - writable_s < _STALL_S:
             continue
-        member_ids, voter_ids = find_shard_voters(nodes, shard)
-        members = [nodes[node_id].name for node_id in member_ids]
-        down = [nodes[node_id].name for node_id in voter_ids if nodes[node_id].name in down_nodes]
-        full = [name for name in members if name in full_disks]
-        if down_nodes.issuperset(members):
-            cause = f"all its members are down: {', '.join(members)}"
-            remedy = "restart one of them, or recover it from the tablet and fly that region again"
-        elif full:
+        members, voters = ([nodes[n].name for n in ids] for ids in find_shard_voters(nodes, shard))
+        down = [name for name in voters if name in down_nodes]
+        lost = [name for name in down if name in lost_nodes]
+        max_down_count = (len(voters) - 1) // 2
+        if full := [name for name in members if name in full_disks]:
             cause, remedy = f"the disks of {', '.join(full)} are full", "raise swarm.flash_bytes"
-        elif down:
-            cause = f"it has no quorum without {', '.join(down)}"
+        elif lost_nodes.issuperset(members):
+            cause = f"all its members are lost: {', '.join(members)}"
+            remedy = "recover it from the tablet, and fly that region again"
+        elif len(lost) > max_down_count:
+            cause = f"it has no quorum without {', '.join(lost)}"
             remedy = f"recover it from the tablet, or run `tilemesh recover DIR --shard {shard}`"
+        elif len(down) > max_down_count or down_nodes.issuperset(members):
+            cause = f"it has no quorum while {', '.join(down)} are down"
+            remedy = f"restart {', '.join(name for name in down if name not in lost_nodes)}"
+        elif running_count < 2:
+            cause = "only one replica is running, and a delta needs two copies"
+            remedy = "restart a replica, or launch with more swarm.replicas"
         else:
-            cause = f"its members {', '.join(members)} are running but have no quorum"
-            remedy = "restore the radio path between them, for example with more swarm.replicas"
-        yield StalledShard(shard, round(writable_s, 1), cause, remedy)
+            cause = "a quorum of its voters is running, but is still repairing or out of contact"
+            remedy = "wait, or restore the radio path between them; it needs no recovery"
+            yield StalledShard(shard, round(writable_s, 1), cause, remedy)
+            continue
+        yield StalledShard(shard, round(writable_s, 1), cause, remedy, lacks_replicas=not full)
+
+
+def list_cut_off_nodes(
+    world: World, directory: RunDirectory, run: RunRecord, nodes: Sequence[NodeSeries]
+) -> tuple[str, ...]:
+    """Return the running drones that no chain of relays joins to the tablet at the end.
+
+    Any drone of an exploring swarm can relay, and link faults are ignored. A few scouts are often
+    out of range, so the result is empty unless it has `_MIN_CUT_OFF_SHARE` of the nodes.
+    """
+    site, down_nodes = RadioSite(world), list_down_nodes(run, nodes)
+    get_link = load_radio_model(world.scenario.radio.model)(world.scenario, site)
+    (rows,) = read_positions(world, directory.read_plan(), directory, [run.end_s])
+    positions = list(map(convert_to_vector, rows))
+    unreached = [n for n in range(TABLET_ID + 1, len(nodes)) if nodes[n].name not in down_nodes]
+    relay_ids = [TABLET_ID]
+    for relay_id in relay_ids:
+        for node_id in list(unreached):
+            link = get_link(positions[node_id], positions[relay_id])
+            if (link.loss if isinstance(link, Link) else link) is not None:
+                unreached.remove(node_id)
+                if nodes[node_id].role == "replica" or world.scenario.swarm.is_exploring:
+                    relay_ids.append(node_id)
+    is_significant = len(unreached) >= _MIN_CUT_OFF_SHARE * len(nodes)
+    return tuple(nodes[node_id].name for node_id in unreached if is_significant)
 
 
 def measure_frame_error(
@@ -113,62 +155,3 @@ def measure_pose_error(
 
 def is_pose_error_large(pose_error: PoseError | None) -> bool:
     return pose_error is not None and pose_error.p90 > TOLERANCE_M
-
-
-def list_flight_causes(
-    world: World,
-    directory: RunDirectory,
-    run: RunRecord,
-    nodes: Sequence[NodeSeries],
-    explored_s: float | None,
-) -> Iterator[str]:
-    """Yield a sentence for each reason why the scouts did not see the whole building."""
-    if not world.scenario.swarm.is_exploring:
-        yield from _list_sweep_causes(world, run, nodes)
-        return
-    plan, down_nodes = directory.read_plan(), list_down_nodes(run, nodes)
-    scouts = {node_id: node.name for node_id, node in enumerate(nodes) if node.role == "scout"}
-    sensor_end_s = min(run.end_s, world.scenario.duration_s)
-    exhausted_count, lost_floors = 0, []
-    for node_id, name in scouts.items():
-        end_s = run.get_end_time(name)
-        *_, motion = world.flight_plan.flights[node_id], *read_legs(world, directory, node_id, name)
-        exhausted_count += motion.get_phase(min(end_s, sensor_end_s)) is FlightPhase.EXHAUSTED
-        if name in down_nodes:
-            lost_floors.append(plan.get_floor(motion.get_position(end_s)[2]))
-    if explored_s is None:
-        yield f"The swarm had not seen enough when the sensors stopped at {sensor_end_s:.0f} s."
-        if exhausted_count:
-            yield (
-                f"The batteries of {exhausted_count} of {len(scouts)} scouts ran out: "
-                f"swarm.flight_time_s is {world.scenario.swarm.flight_time_s:g}."
-            )
-    yield from _describe_lost_scouts(lost_floors, len(scouts))
-
-
-def _describe_lost_scouts(floors: Sequence[int], scout_count: int) -> Iterator[str]:
-    if floors:
-        yield f"{len(floors)} of {scout_count} scouts were lost, on floors {sorted(set(floors))}."
-
-
-def _list_sweep_causes(world: World, run: RunRecord, nodes: Sequence[NodeSeries]) -> Iterator[str]:
-    scouts = {
-        nodes[node_id].name: flight
-        for node_id, flight in world.flight_plan.flights.items()
-        if flight.role == "scout"
-    }
-    sweeps_s = [flight.sweep_end_s - flight.launch_s for flight in scouts.values()]
-    if (limit_s := world.scenario.swarm.flight_time_s) and max(sweeps_s) > limit_s:
-        yield (
-            f"The batteries of {sum(sweep_s > limit_s for sweep_s in sweeps_s)} of {len(scouts)} "
-            f"scouts ran out before they had swept their areas: swarm.flight_time_s is "
-            f"{limit_s:g}, and the longest sweep takes {max(sweeps_s):.0f} s."
-        )
-    lost_scouts = list_down_nodes(run, nodes) & scouts.keys()
-    yield from _describe_lost_scouts([scouts[name].floor for name in lost_scouts], len(scouts))
-    sensor_end_s = min(run.end_s, world.scenario.duration_s)
-    if sensor_end_s < world.flight_plan.sweep_end_s:
-        yield (
-            f"The sensors stopped at {sensor_end_s:.0f} s, and the first sweep ends at "
-            f"{world.flight_plan.sweep_end_s:.0f} s. Raise duration_s or swarm.drones."
-        )

@@ -15,7 +15,7 @@ from tilemesh.evaluation.reports import charts
 from tilemesh.evaluation.reports.close_ups import draw_close_ups
 from tilemesh.evaluation.reports.comparison import draw_comparison
 from tilemesh.evaluation.reports.report import Report
-from tilemesh.evaluation.reports.roofline import Roofline
+from tilemesh.evaluation.reports.roofline import RESOURCE_LABELS, Roofline
 from tilemesh.evaluation.reports.summary import summarize_report
 from tilemesh.evaluation.reports.timeline import STAGES, Timeline
 from tilemesh.evaluation.scoring import thresholds
@@ -42,14 +42,6 @@ dt { font-weight: 600 }
   th, td { padding: 0.15rem 0.2rem }
 }
 """
-_RESOURCE_LABELS: Final = {
-    "flight": "the flight, until the drones had seen enough",
-    "channel": "the air time of all channels around one relay",
-    "tablet_radio": "the tablet's radio",
-    "drone_radio": "the busiest drone's radio",
-    "chip": "the busiest drone's chip",
-    "flash": "the fullest replica's flash",
-}
 _DEFINITIONS: Final = {
     "Reference": "The surface that the first planned sweep sees without noise or faults; for a "
     "recording, that of its held-out frames.",
@@ -153,11 +145,11 @@ def _format_settings(scenario: Scenario) -> list[str]:
 
 def _format_roofline(roofline: Roofline) -> str:
     uses = sorted(roofline.resources.items(), key=lambda item: -item[1].utilization)
-    rows = ((_RESOURCE_LABELS[key], use.node or "-", f"{use.utilization:.0%}") for key, use in uses)
+    rows = ((RESOURCE_LABELS[key], use.node or "-", f"{use.utilization:.0%}") for key, use in uses)
     caption = f"Utilization in the first {roofline.until_s:.0f} s"
     return (
         _format_element("h2", "Limits")
-        + _format_element("p", f"The binding limit was {_RESOURCE_LABELS[roofline.binding]}.")
+        + _format_element("p", roofline.explanation)
         + _format_table(caption, ("resource", "node", "used"), rows)
     )
 

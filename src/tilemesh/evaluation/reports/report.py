@@ -11,6 +11,7 @@ import numpy as np
 from tilemesh.evaluation.audit.run_audit import AuditResult
 from tilemesh.evaluation.history import History
 from tilemesh.evaluation.reports import diagnosis, dropouts
+from tilemesh.evaluation.reports.flight_causes import list_flight_causes
 from tilemesh.evaluation.reports.latencies import (
     LatencyQuantiles,
     list_ack_latencies,
@@ -118,6 +119,7 @@ class Report(FinalScores, frozen=True, kw_only=True):
     view_delay_s: DelayQuantiles = DelayQuantiles(None, None)
     air_bytes_at_usable: dict[str, int] | None = None
     """By traffic class, and their `total`."""
+    cut_off_nodes: tuple[str, ...] = ()
 
     def __post_init__(self) -> None:
         msgspec.structs.force_setattr(self, "no_loss_failures", _list_no_loss_failures(self))
@@ -150,8 +152,13 @@ def build_report(
     invalid_reasons = (*run.invalid_reasons, *_check_reference(scenario, scores))
     air_bytes = np.sum([node.sent_bytes[-1] for node in nodes], axis=0)
     full_disks = diagnosis.list_full_disks(nodes, plan.flash_bytes)
+    cut_off_nodes = (
+        diagnosis.list_cut_off_nodes(world, directory, run, nodes)
+        if scores.failures or _list_no_loss_failures(scores)
+        else ()
+    )
     flight_causes = (
-        diagnosis.list_flight_causes(world, directory, run, nodes, scores.explored_s)
+        list_flight_causes(world, directory, run, nodes, scores.explored_s)
         if scores.failures
         else ()
     )
@@ -206,6 +213,7 @@ def build_report(
         last_floors=_list_last_floors(score_samples),
         stalled_shards=tuple(diagnosis.list_stalled_shards(run, nodes, full_disks)),
         full_disks=full_disks,
+        cut_off_nodes=cut_off_nodes,
         pose_error_m=diagnosis.measure_pose_error(world, truth.visibility.frames, nodes),
         flight_causes=tuple(flight_causes),
         roofline=compute_roofline(world, directory, plan, nodes, scores, run.end_s),

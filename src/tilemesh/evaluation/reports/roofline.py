@@ -15,7 +15,16 @@ from tilemesh.world.radio.site import RadioSite
 from tilemesh.world.world import World
 
 Resource = Literal["flight", "channel", "tablet_radio", "drone_radio", "chip", "flash"]
+Binding = Literal[Resource, "mesh", "outage", "replicas", "range"]
 
+RESOURCE_LABELS: Final = {
+    "flight": "the flight, until the drones had seen enough",
+    "channel": "the air time of all channels around one relay",
+    "tablet_radio": "the tablet's radio",
+    "drone_radio": "the busiest drone's radio",
+    "chip": "the busiest drone's chip",
+    "flash": "the fullest replica's flash",
+}
 _CHANNEL_INTERVAL_COUNT: Final = 30
 
 
@@ -29,8 +38,9 @@ class ResourceUse(msgspec.Struct, frozen=True):
 class Roofline(msgspec.Struct, frozen=True):
     until_s: float
     resources: dict[Resource, ResourceUse]
-    binding: Resource
-    """The resource with the highest utilization."""
+    binding: Binding | None = None
+    """What kept the map from being usable sooner; None if it was inaccurate, and not late."""
+    explanation: str = ""
 
 
 def compute_roofline(
@@ -68,7 +78,7 @@ def compute_roofline(
     if plan.radio.shared_channel:
         loads = _measure_channel_loads(world, directory, plan, nodes, until_s)
         resources["channel"] = _find_busiest_node(loads, capacity=1)
-    return Roofline(until_s, resources, max(resources, key=lambda r: resources[r].utilization))
+    return Roofline(until_s, resources)
 
 
 def _find_busiest_node(amounts: Mapping[str, float], capacity: float) -> ResourceUse:

@@ -12,6 +12,8 @@ _MAX_LISTED_COUNT: Final = 4
 def summarize_report(report: Report) -> list[str]:
     """Return short paragraphs, opening with the worst thing that happened."""
     outcome, damage = [_describe_outcome(report)], list(_describe_damage(report))
+    if report.roofline and report.roofline.explanation:
+        outcome.append(report.roofline.explanation)
     return [
         *_describe_violations(report),
         *(outcome + damage if report.time_to_usable_s is None else damage + outcome),
@@ -72,7 +74,7 @@ def _describe_outcome(report: Report) -> str:
     ]:
         sentences.append(f"It had been usable {_list_items(intervals)}, and then degraded.")
     if report.explored_s not in (None, report.flight_bound_s):
-        sentences.append(f"The drones had seen enough at {report.explored_s:.0f} s.")
+        sentences.append(f"The scouts had seen enough at {report.explored_s:.0f} s.")
     if report.flight_bound_s is not None:
         sentences.append(f"The planned flight needs {report.flight_bound_s:.0f} s to see enough.")
     return " ".join(sentences)
@@ -87,6 +89,11 @@ def _describe_damage(report: Report) -> Iterator[str]:
         for stall in report.stalled_shards
     ]:
         yield f"STALLED SHARDS ({len(stalls)}): {_list_items(stalls, '; ')}."
+    if report.cut_off_nodes:
+        yield (
+            f"CUT OFF: at the end, no relays joined {_list_items(report.cut_off_nodes)} to the "
+            "tablet. Raise swarm.replicas or radio.range_m."
+        )
     if report.no_loss_failures:
         yield _describe_loss(report)
 
@@ -97,6 +104,10 @@ def _describe_loss(report: Report) -> str:
     shed = f" Scouts shed {count:,} samples for lack of memory or of a position." if count else ""
     if report.stalled_shards or report.full_disks:
         cause = " The replicas could not store it."
+    elif report.cut_off_nodes:
+        cause = " Drones that held it were cut off."
+    elif report.failures and _has_delivery_limit(report):
+        cause = shed
     elif is_pose_error_large(report.pose_error_m):
         return (
             f"POSE ERROR put surface that the scouts saw in the wrong position: {failures}.{shed}"
@@ -109,6 +120,10 @@ def _describe_loss(report: Report) -> str:
         cause = ""
     effect = "The tablet lacks surface that the scouts saw."
     return f"The NO-LOSS check FAILED: {failures}. {effect}{cause}"
+
+
+def _has_delivery_limit(report: Report) -> bool:
+    return report.roofline is not None and report.roofline.binding not in (None, "flight")
 
 
 def _describe_pose_error(report: Report) -> Iterator[str]:

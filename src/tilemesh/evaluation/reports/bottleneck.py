@@ -1,0 +1,130 @@
+"""Decides what kept a map from being usable sooner.
+
+A high utilization alone proves nothing: a resource binds only if it was saturated while the
+tablet's map was behind what the scouts had seen.
+"""
+
+import math
+from collections.abc import Iterator, Sequence
+from typing import Final, NamedTuple
+
+from tilemesh.evaluation.reports.diagnosis import is_pose_error_large
+from tilemesh.evaluation.reports.report import Report
+from tilemesh.evaluation.reports.roofline import RESOURCE_LABELS, Binding, Resource, Roofline
+from tilemesh.evaluation.scoring.scores import ScoreSample
+from tilemesh.evaluation.tablet_views import TABLET_NAME
+from tilemesh.protocol.mission import MissionPlan
+
+_MAX_LAG_S: Final = 20.0
+"""A map that follows the scouts within this time waits only for their flight."""
+_SATURATION: Final[dict[Resource, float]] = {
+    "chip": 0.9,
+    "tablet_radio": 0.6,
+    "drone_radio": 0.6,
+    "channel": 0.6,
+}
+"""Backoff and turnaround keep a saturated radio idle for part of the time."""
+_NO_LIMIT: Final = "Of the hardware limits, none was reached."
+
+
+class Bottleneck(NamedTuple):
+    binding: Binding | None
+    explanation: str
+
+
+def find_bottleneck(
+    report: Report, roofline: Roofline, plan: MissionPlan, samples: Sequence[ScoreSample]
+) -> Bottleneck:
+    """Return the first cause that has direct evidence, from the most specific to the least."""
+    uses = roofline.resources
+    saturated = [
+        r for r, limit in _SATURATION.items() if r in uses and uses[r].utilization >= limit
+    ]
+    is_late = _is_map_late(report, roofline.until_s)
+    if is_late and report.full_disks:
+        return _describe_resource("flash", roofline)
+    if "chip" in saturated and (is_late or report.explored_s != report.flight_bound_s):
+        return _describe_resource("chip", roofline)  # It also slows a drone that steers itself.
+    if not is_late:
+        seen = "had not" if report.explored_s is None else "had"
+        return Bottleneck(
+            "flight",
+            f"The binding limit was the flight: the scouts {seen} seen enough at "
+            f"{report.explored_s or roofline.until_s:.0f} s.{'' if saturated else f' {_NO_LIMIT}'}",
+        )
+    if fault := next(_list_fault_causes(report, roofline.until_s, plan), None):
+        return fault
+    if saturated:
+        return _describe_resource(max(saturated, key=lambda r: uses[r].utilization), roofline)
+    if not _is_surface_missing(samples) or is_pose_error_large(report.pose_error_m):
+        return Bottleneck(None, f"{_NO_LIMIT} The map was inaccurate, not late.")
+    return Bottleneck(
+        "mesh", f"The binding limit was the mesh: {_describe_delays(report)}. {_NO_LIMIT}"
+    )
+
+
+def _is_map_late(report: Report, until_s: float) -> bool:
+    """Return whether more than the flight kept the map from being usable until `until_s`."""
+    if report.explored_s is not None:
+        return until_s - report.explored_s > _MAX_LAG_S
+    median_s = report.surface_delay_s.p50
+    is_slow = median_s is None or median_s > _MAX_LAG_S
+    is_blocked = bool(report.stalled_shards or report.cut_off_nodes or report.full_disks)
+    return until_s > 2 * _MAX_LAG_S and (is_slow or (is_blocked and bool(report.no_loss_failures)))
+
+
+def _is_surface_missing(samples: Sequence[ScoreSample]) -> bool:
+    """Return whether the last map that was not usable lacked data, rather than being wrong."""
+    failures = next((sample.failures for sample in reversed(samples) if sample.failures), ())
+    return any(f.measure in ("recall", "detail_recall", "free_recall", "path") for f in failures)
+
+
+def _list_fault_causes(report: Report, until_s: float, plan: MissionPlan) -> Iterator[Bottleneck]:
+    """Yield the faults that block delivery whatever the swarm does, if they explain the delay."""
+    replicas = set(map(plan.get_node_name, range(1, plan.replica_count + 1)))
+    for fault in report.faults:
+        end_s = math.inf if fault.end_s is None else fault.end_s
+        if report.time_to_usable_s is None:
+            explains_delay = fault.at_s < until_s - _MAX_LAG_S < end_s
+        else:
+            # A fault that outlasted the wait did not block what the map needed.
+            start_s = report.explored_s or 0.0
+            overlap_s = end_s - max(fault.at_s, start_s)
+            explains_delay = end_s <= until_s and overlap_s >= (until_s - start_s) / 2
+        if not explains_delay or fault.kind in ("loss", "collapse"):
+            continue
+        period = f"from {fault.at_s:.0f} s on"
+        if end_s <= report.end_s:
+            period = f"for {end_s - fault.at_s:.0f} s, from {fault.at_s:.0f} to {end_s:.0f} s"
+        cause = f"({fault.kind}) {period}."
+        if TABLET_NAME in fault.nodes:
+            yield Bottleneck("outage", f"The binding limit was an outage of the tablet {cause}")
+        elif 2 * (count := len(replicas.intersection(fault.nodes))) > len(replicas):
+            subject = f"{count} of {len(replicas)} were unavailable"
+            yield Bottleneck("replicas", f"The binding limit was the replicas: {subject} {cause}")
+        elif fault.kind in ("partition", "out_of_range", "pause") and {*fault.nodes} - replicas:
+            subject = f"{len(fault.nodes)} of {plan.drone_count} drones"
+            yield Bottleneck("outage", f"The binding limit was an outage of {subject} {cause}")
+    if report.time_to_usable_s is None:
+        if count := sum(stall.lacks_replicas for stall in report.stalled_shards):
+            cause = f"their loss stalled {count} of the shards"
+            yield Bottleneck("replicas", f"The binding limit was the replicas: {cause}.")
+        if count := len(report.cut_off_nodes):
+            cause = f"{count} of the drones had no radio path to the tablet"
+            yield Bottleneck("range", f"The binding limit was the radio's range: {cause}.")
+
+
+def _describe_resource(resource: Resource, roofline: Roofline) -> Bottleneck:
+    use = roofline.resources[resource]
+    return Bottleneck(
+        resource,
+        f"The binding limit was {RESOURCE_LABELS[resource]}: {use.utilization:.0%} used on "
+        f"{use.node}.",
+    )
+
+
+def _describe_delays(report: Report) -> str:
+    if report.time_to_usable_s is not None and report.explored_s is not None:
+        lag_s = report.time_to_usable_s - report.explored_s
+        return f"the map was usable {lag_s:.0f} s after the scouts had seen enough"
+    return "surface that the scouts had seen was late or missing on the tablet"

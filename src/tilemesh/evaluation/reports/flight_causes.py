@@ -1,0 +1,96 @@
+"""Finds why the scouts saw too little: batteries, lost scouts, or the end of the sensors."""
+
+from collections.abc import Iterator, Sequence
+from typing import Final
+
+from tilemesh.evaluation.reports.diagnosis import list_down_nodes
+from tilemesh.evaluation.reports.node_series import NodeSeries
+from tilemesh.protocol.hardware import FlightPhase
+from tilemesh.runtime.flight_log import read_legs
+from tilemesh.runtime.records import RunRecord
+from tilemesh.runtime.run_directory import RunDirectory
+from tilemesh.world.world import World
+
+_RESERVE_SHARE: Final = 0.2
+_MIN_RESERVE_S: Final = 10.0
+"""A scout returns to the mesh and lands before its battery is empty."""
+
+
+def list_flight_causes(
+    world: World,
+    directory: RunDirectory,
+    run: RunRecord,
+    nodes: Sequence[NodeSeries],
+    explored_s: float | None,
+) -> Iterator[str]:
+    """Yield a sentence for each reason why the scouts did not see the whole building."""
+    if not world.scenario.swarm.is_exploring:
+        yield from _list_sweep_causes(world, run, nodes)
+        return
+    plan, down_nodes = directory.read_plan(), list_down_nodes(run, nodes)
+    scouts = {node_id: node.name for node_id, node in enumerate(nodes) if node.role == "scout"}
+    sensor_end_s = min(run.end_s, world.scenario.duration_s)
+    limit_s = world.scenario.swarm.flight_time_s
+    reserve_s = max(_RESERVE_SHARE * (limit_s or 0), _MIN_RESERVE_S)
+    spent_count, flying_count, idle_count, lost_floors = 0, 0, 0, []
+    for node_id, name in scouts.items():
+        end_s = min(run.get_end_time(name), sensor_end_s)
+        legs = [leg for leg in read_legs(world, directory, node_id, name) if leg.start_s <= end_s]
+        *_, motion = world.flight_plan.flights[node_id], *legs
+        if name in down_nodes:
+            lost_floors.append(plan.get_floor(motion.get_position(end_s)[2]))
+        elif motion.get_phase(end_s) <= FlightPhase.FLYING:
+            flying_count += 1
+        elif limit_s and limit_s - motion.get_flown_time(end_s) <= reserve_s:
+            spent_count += 1
+        else:
+            idle_count += 1
+    if explored_s is None:
+        causes = [
+            (
+                spent_count,
+                f"The batteries of {spent_count} of {len(scouts)} scouts ran out before the swarm "
+                f"had seen enough: swarm.flight_time_s is {limit_s or 0:g}.",
+            ),
+            (
+                flying_count,
+                f"{flying_count} of {len(scouts)} scouts were still flying when the sensors "
+                f"stopped at {sensor_end_s:.0f} s, before the swarm had seen enough.",
+            ),
+            (
+                idle_count,
+                f"{idle_count} of {len(scouts)} scouts landed with flight time left, although the "
+                "swarm had not seen enough.",
+            ),
+        ]
+        yield from (sentence for count, sentence in sorted(causes, reverse=True) if count)
+    yield from _describe_lost_scouts(lost_floors, len(scouts))
+
+
+def _describe_lost_scouts(floors: Sequence[int], scout_count: int) -> Iterator[str]:
+    if floors:
+        yield f"{len(floors)} of {scout_count} scouts were lost, on floors {sorted(set(floors))}."
+
+
+def _list_sweep_causes(world: World, run: RunRecord, nodes: Sequence[NodeSeries]) -> Iterator[str]:
+    scouts = {
+        nodes[node_id].name: flight
+        for node_id, flight in world.flight_plan.flights.items()
+        if flight.role == "scout"
+    }
+    sweeps_s = [flight.sweep_end_s - flight.launch_s for flight in scouts.values()]
+    if (limit_s := world.scenario.swarm.flight_time_s) and max(sweeps_s) > limit_s:
+        yield (
+            f"The batteries of {sum(sweep_s > limit_s for sweep_s in sweeps_s)} of {len(scouts)} "
+            f"scouts ran out before they had swept their areas: swarm.flight_time_s is "
+            f"{limit_s:g}, and the longest sweep takes {max(sweeps_s):.0f} s."
+        )
+    lost_scouts = list_down_nodes(run, nodes) & scouts.keys()
+    yield from _describe_lost_scouts([scouts[name].floor for name in lost_scouts], len(scouts))
+    sensor_end_s = min(run.end_s, world.scenario.duration_s)
+    stops_s = (min(f.sweep_end_s, f.stop_s) for f in scouts.values())
+    if sensor_end_s < max(stops_s):
+        yield (
+            f"The sensors stopped at {sensor_end_s:.0f} s, and the first sweep ends at "
+            f"{world.flight_plan.sweep_end_s:.0f} s. Raise duration_s or swarm.drones."
+        )
