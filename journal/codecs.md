@@ -58,6 +58,5 @@ still computed its contexts with 16. Encoder and decoder shared the error, so ev
 passed; a fresh installation coded FULL views differently under the same model hash. On `demo` with
 70 s of flight the tablet received 124,006 bytes with the stale kernel and 114,303 with a fresh one.
 
-`compile_kernel` now puts a digest of the model's sources into each cache file's name, and
-`tests/model/test_kernel_cache.py` fails without it. Kernels in `world` and `evaluation` still use
-Numba's own rule: after editing `vectors.py`, `triangles.py` or `lattice.py`, delete the `*.nbi` files.
+`compile_kernel` then put a digest of the model's sources into each cache file's name. It has since
+been [replaced](kernel-cache.md), for all kernels.
