@@ -1,6 +1,11 @@
 """Worlds with a full-size sensor, and scouts whose odometry jumps."""
 
+import math
+
+import numpy as np
+
 from tests.nodes.swarm import build_small_world
+from tilemesh.localization.localizer import Localizer
 from tilemesh.world.sensor.odometry import apply_pose_error
 
 FULL_SENSOR = ("sensor.width=64", "sensor.height=48")
@@ -10,6 +15,21 @@ DRIFT = ("sensor.pose_drift_m=0.02", "sensor.yaw_drift_deg_min=1")
 
 def build_flight_world(*overrides):
     return build_small_world(*FULL_SENSOR, *LARGE_FLOORS, "duration_s=150", *overrides)
+
+
+def fly_scouts(world):
+    """Return a record for each frame of the last four scouts, which share no map."""
+    rows = []
+    for node_id in list(world.flight_plan.flights)[-4:]:
+        localizer = Localizer(world.grid, world.building.floor_levels_m, speed_m_s=1)
+        for index, t in enumerate(world.get_frame_times(node_id)):
+            frame = world.render_frame(node_id, index)
+            truth = world.flight_plan.flights[node_id].get_position(t)
+            errors_m = [
+                math.dist(f.position, truth) for f in (frame, localizer.correct_frame(t, frame))
+            ]
+            rows.append((node_id, t, *errors_m, localizer.uncertainty_m, localizer.is_lost))
+    return np.rec.fromrecords(rows, names="node_id,t,raw_error_m,error_m,uncertainty_m,is_lost")
 
 
 def displace_scout(world, node_id, start_s, end_s=float("inf"), offset_m=0, yaw_rad=0):

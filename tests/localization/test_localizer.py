@@ -6,7 +6,7 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from tests.localization.flights import DRIFT, build_flight_world, displace_scout
+from tests.localization.flights import DRIFT, build_flight_world, displace_scout, fly_scouts
 from tilemesh.localization.corrected_platform import CorrectedPlatform
 from tilemesh.localization.localizer import Localizer
 from tilemesh.nodes.feed_messages import BASE_UNCERTAINTY_M
@@ -14,21 +14,6 @@ from tilemesh.runtime.node_platform import NodePlatform
 from tilemesh.world.motion.drone import Drone
 
 SCOUT_IDS = range(4, 8)
-
-
-def fly_scouts(world):
-    """Return a record for each frame of each scout."""
-    rows = []
-    for node_id in SCOUT_IDS:
-        localizer = Localizer(world.grid, world.building.floor_levels_m, speed_m_s=1)
-        for index, t in enumerate(world.get_frame_times(node_id)):
-            frame = world.render_frame(node_id, index)
-            truth = world.flight_plan.flights[node_id].get_position(t)
-            errors_m = [
-                math.dist(f.position, truth) for f in (frame, localizer.correct_frame(t, frame))
-            ]
-            rows.append((t, *errors_m, localizer.uncertainty_m, localizer.is_lost))
-    return np.rec.fromrecords(rows, names="t,raw_error_m,error_m,uncertainty_m,is_lost")
 
 
 @pytest.mark.parametrize("seed", [1, 2])
@@ -88,3 +73,16 @@ def test_drone_holds_its_true_position_while_its_odometry_drifts():
     assert math.dist(drone.motion.get_position(driver.now), waypoint) < 0.25
     assert math.dist(platform.get_position(), waypoint) < 0.15
     assert math.dist(driver.get_position(), waypoint) > 0.5
+
+
+@pytest.mark.parametrize(("yaw_deg", "slide_m_s"), [(20, 0), (-60, 0), (0, 0.4)])
+def test_scout_with_a_wrong_pose_is_lost_within_five_seconds(yaw_deg, slide_m_s):
+    """The slide is slower than the speed limit, so only the depth images show it."""
+    world = build_flight_world("duration_s=50", "sensor.attitude_noise_deg=0.5")
+    for node_id in SCOUT_IDS:
+        displace_scout(world, node_id, 40, yaw_rad=math.radians(yaw_deg))
+        for step in range(10 if slide_m_s else 0):
+            displace_scout(world, node_id, 39.5 + step / 2, offset_m=(slide_m_s / 2, 0, 0))
+    frames = fly_scouts(world)
+    for node_id in SCOUT_IDS:
+        assert 40 <= frames.t[(frames.node_id == node_id) & frames.is_lost].min() < 45

@@ -33,6 +33,7 @@ POINT_DTYPE: Final = np.dtype(
     [
         ("position", np.float32, 3),
         ("seen_s", np.float32),
+        ("uncertainty_m", np.float32),  # of the pose from which it was seen
         ("id", np.int32),  # its landmark, or 0
         ("direction", np.int8),  # -1 in an unused record
         ("is_structure", np.bool_),  # on a tall wall or a level slab, which rubble is not
@@ -74,6 +75,7 @@ def add_points(
     matches: Records,
     camera: Doubles,
     rotation: Doubles,
+    uncertainty_m: float,
     now: float,
 ) -> int:
     """Append the points of the planes `found` to the ring buffer; return the new total `count`."""
@@ -85,18 +87,24 @@ def add_points(
                 point["position"][axis] = camera[axis] + offset_m
             point["id"], point["direction"] = matches[index]["id"], direction
             point["is_structure"] = matches[index]["kind"] != FACET
-            point["seen_s"] = now
+            point["seen_s"], point["uncertainty_m"] = now, uncertainty_m
             count += 1
     return count
 
 
 @compile_kernel
 def compare_frame(
-    points: Records, until_s: float, camera: Doubles, to_odometry: Doubles, image: WindowImage
+    points: Records,
+    until_s: float,
+    camera: Doubles,
+    to_odometry: Doubles,
+    uncertainty_m: float,
+    image: WindowImage,
 ) -> Records:
     """Return an `AGREEMENT_DTYPE` record for each direction, of the points up to `until_s`.
 
-    A point conflicts with the frame if all nine pixels around it see through it.
+    A point conflicts with the frame if all nine pixels around it see through it, by more than
+    the uncertainty of either pose explains.
     """
     results = np.zeros(DIRECTION_COUNT, AGREEMENT_DTYPE)
     for point in points:
@@ -118,7 +126,8 @@ def compare_frame(
                     min_gap_m, is_hit = min(min_gap_m, gap_m), is_hit or abs(gap_m) < MAX_GAP_M / 2
         result = results[direction]
         result["agreement_count"] += is_hit
-        if image.depth[row, column] > 0 and min_gap_m > MAX_GAP_M:
+        max_gap_m = math.hypot(MAX_GAP_M, max(uncertainty_m, point["uncertainty_m"]))
+        if image.depth[row, column] > 0 and min_gap_m > max_gap_m:
             result["conflict_count"] += 1
             result["conflict_s"] = max(result["conflict_s"], point["seen_s"])
     return results

@@ -25,15 +25,19 @@ from tilemesh.localization.planes import (
 from tilemesh.model.kernel import Record, Records
 from tilemesh.model.sampling.frame_sampling import classify_normal
 
-OPERATIONS: Final = 20_000
+OPERATIONS: Final = 50_000
 _DRIFTS_M: Final = np.array([0.001, 0.005, 0.01, 0.02, 0.04, 0.08])
 """Per root second. The first stands for no drift."""
 _PRIOR: Final = np.array([0.45, 0.1, 0.2, 0.2, 0.04, 0.01])
-_JITTERS_M: Final = np.array([0.007, 0.013, 0.019, 0.024, 0.03, 0.04, 0.06, 0.1])
+_JITTERS_M: Final = np.tile([0.007, 0.013, 0.019, 0.024, 0.03, 0.04, 0.06, 0.1], 3)
+_TILTS_RAD: Final = np.repeat(np.radians([0, 0.5, 1]), len(_JITTERS_M) // 3)
+"""The noise of the position and of the attitude in each hypothesis. An old anchor was seen from
+farther away, so attitude noise would otherwise pass for drift."""
 _ANCHOR_DTYPE: Final = np.dtype(
     [
         ("position", np.float32, 3),
         ("normal", np.float32, 3),
+        ("square_lever_m2", np.float32),
         ("seen_s", np.float32),
         ("due_s", np.float32),
         ("axis", np.int32),
@@ -51,7 +55,7 @@ _MIN_LOG_LIKELIHOOD: Final = -30.0
 """Relative to the best hypothesis, so that the estimate can follow a change."""
 _SLAB_CHANNEL: Final = 3
 """Of the log-likelihoods; the others are the anchors' axes."""
-_SLOPE_LIKELIHOOD: Final = 0.01
+_SLOPE_LIKELIHOOD: Final = 0.03
 
 
 class DriftEstimator:
@@ -125,6 +129,16 @@ def _add_slab_step(
 
 
 @compile_kernel
+def _measure_square_lever(offset: Doubles, normal: Doubles) -> float:
+    """Return the squared distance by which a radian of attitude error moves a point's plane."""
+    square_range, distance_m = 0.0, 0.0
+    for axis in range(3):
+        square_range += offset[axis] ** 2
+        distance_m += offset[axis] * normal[axis]
+    return square_range - distance_m**2
+
+
+@compile_kernel
 def _store_anchors(
     anchors: Records, start: int, now: float, position: Doubles, planes: Records
 ) -> None:
@@ -134,6 +148,7 @@ def _store_anchors(
         axis = classify_normal((plane["normal"][0], plane["normal"][1], plane["normal"][2])) >> 1
         anchor = anchors[start + axis]
         anchor["seen_s"], anchor["due_s"], anchor["axis"] = now, now + _MIN_AGE_S, axis
+        anchor["square_lever_m2"] = _measure_square_lever(plane["center"], plane["normal"])
         for index in range(3):
             anchor["position"][index] = position[index] + plane["center"][index]
             anchor["normal"][index] = plane["normal"][index]
@@ -173,10 +188,16 @@ def _test_anchors(
                     best, age_s, residual_m = index, now - anchor["seen_s"], distance_m
         if best < 0:
             continue
-        anchors[best]["due_s"] = now + age_s
+        anchor = anchors[best]
+        anchor["due_s"] = now + age_s
+        square_lever_m2 = _measure_square_lever(anchor["position"] - position, anchor["normal"])
+        square_lever_m2 += anchor["square_lever_m2"]
         for i, drift_m in enumerate(_DRIFTS_M):
             for j, jitter_m in enumerate(_JITTERS_M):
-                density = _compute_density(residual_m, 2 * jitter_m**2 + drift_m**2 * age_s)
+                variance = (
+                    2 * jitter_m**2 + _TILTS_RAD[j] ** 2 * square_lever_m2 + drift_m**2 * age_s
+                )
+                density = _compute_density(residual_m, variance)
                 log_likelihoods[axis, i, j] += _WEIGHT * math.log(density + _OUTLIER_DENSITY)
 
 

@@ -16,6 +16,7 @@ from tilemesh.localization import (
     relocalization,
 )
 from tilemesh.localization.jump_detector import JumpDetector
+from tilemesh.localization.motion_check import MotionCheck
 from tilemesh.localization.planes import Doubles
 from tilemesh.localization.pose_filter import JITTER, STATE_SIZE, YAW, YAW_RATE
 from tilemesh.model.field.layout import DIRECTION_COUNT
@@ -27,6 +28,9 @@ from tilemesh.protocol.messages import Quality
 
 EXACT_PROBABILITY: Final = 0.05
 """Below this probability of drift, the odometry counts as exact."""
+DRIFTING_PROBABILITY: Final = 0.95
+"""Above this probability, drift counts as shown."""
+_LIKELY_PROBABILITY: Final = 0.6
 _POINT_CAPACITY: Final = 1024
 _OBJECT_BYTES: Final = 22_000
 _YAW_RATE_SIGMA_RAD_S: Final = math.radians(2) / 60
@@ -44,6 +48,8 @@ _EPSILON_S: Final = 0.01
 _LOST_SCORE: Final = 2
 _LOST_TIMEOUT_S: Final = 30.0
 """A lost scout that has contradicted nothing for this long has no map to spoil, and resumes."""
+_SEARCH_DELAY_S: Final = 3.0
+"""The frames of a shorter time look in too few directions to fix a pose."""
 _UNVERIFIED_SIGMA_M: Final = 1.0
 _MIN_CONFLICT_COUNT: Final = 2
 _MAX_VIEW_BYTES: Final = 28_000
@@ -69,15 +75,17 @@ class Localizer:
         self._charge_operations = charge_operations
         self._state, self._covariance = np.zeros(STATE_SIZE), np.zeros((STATE_SIZE, STATE_SIZE))
         self._landmarks = np.zeros(STATE_SIZE, landmarks.LANDMARK_DTYPE)
+        self._slopes = np.zeros((2, 3))
         self._drift = drift_estimator.DriftEstimator()
         self._jump_detector = JumpDetector(speed_m_s)
+        self._motion_check = MotionCheck(charge_operations)
         self._points, self._point_count = np.zeros(_POINT_CAPACITY, consistency.POINT_DTYPE), 0
         self._is_tile_used = np.zeros(grid.tile_count, bool)
         self._conflict_scores = [0] * DIRECTION_COUNT
         self._conflict_s = self._timeout_s = math.inf
         self._views: dict[int, TileView] = {}
         self._position: Doubles | None = None
-        self._frame_s = self._alert_s = 0.0
+        self._frame_s = self._alert_s = self._search_s = 0.0
         self.is_correcting = self.is_lost = self._has_jumped = False
         self.shift_count = 0
         """How often the drone has found itself elsewhere, which invalidates its earlier samples."""
@@ -85,9 +93,11 @@ class Localizer:
         """What to add to the odometry's position and yaw."""
         self.drift_probability = self._drift.drift_probability
         self.uncertainty_m = 0.0
-        """The radius that holds the true position with a probability of 90%; 0 without drift."""
+        """The radius that holds the true position with a probability of 90%, if the odometry
+        drifts; 0 once drift has been ruled out."""
         arrays = self._state, self._covariance, self._landmarks, self._points, self._is_tile_used
-        self.nbytes = sum(array.nbytes for array in arrays) + self._drift.nbytes + _OBJECT_BYTES
+        self.nbytes = sum(array.nbytes for array in arrays) + _OBJECT_BYTES
+        self.nbytes += self._drift.nbytes + self._motion_check.nbytes
         self._reset_filter(_RESTART_DRIFT_M_S * flown_s, 0.0)
         pose_filter.predict_state(self._state, self._covariance, np.zeros(3), float(flown_s), 0.0)
 
@@ -105,11 +115,13 @@ class Localizer:
             self._state[:3] -= jump
             self._covariance[:3, :3] += _JUMP_SIGMA_M**2 * np.eye(3)
             self._has_jumped = self.is_correcting = True
-        is_exact = not self.is_correcting and self._drift.drift_probability < 0.3
+        if (trusted_s := self._motion_check.check_frame(now, frame, jump)) is not None:
+            self._handle_wrong_motion(now, trusted_s)
+        is_exact = not (self.is_correcting or self.is_lost) and self._drift.drift_probability < 0.3
         if is_exact and self._alert_s < now < self._frame_s + _MONITOR_INTERVAL_S:
             return frame
         self._register_frame(float(now), frame)
-        if self.is_lost:
+        if self.is_lost and now >= self._search_s:
             self._search_pose()
         if not self.is_correcting:
             return frame
@@ -136,6 +148,12 @@ class Localizer:
             )
             self._charge_operations(pose_filter.UPDATE_OPERATIONS * count)
 
+    def _handle_wrong_motion(self, now: float, trusted_s: float) -> None:
+        """Become lost, and discard the doubtful points, whose error differs from the next ones'."""
+        self.is_lost, self._conflict_s = True, min(self._conflict_s, trusted_s + _EPSILON_S)
+        self._points["direction"][self._points["seen_s"] >= self._conflict_s] = -1
+        self._search_s, self._timeout_s = now + _SEARCH_DELAY_S, now + _LOST_TIMEOUT_S
+
     def _register_frame(self, now: float, frame: SensorFrame) -> None:
         state, covariance, position = self._state, self._covariance, np.array(frame.position, float)
         if self._position is None:
@@ -146,18 +164,25 @@ class Localizer:
         image = planes.fit_windows(frame)
         found = planes.extract_planes(image)
         matches = landmarks.observe_planes(
-            state, covariance, self._landmarks, self._levels_m, position, found, now
+            state, covariance, self._landmarks, self._levels_m, position, found, self._slopes, now
         )
         self._drift.add_frame(now, position, image, found, matches)
         self._update_correction()
         camera, rotation = position + self.correction_m, compute_yaw_rotation(self.correction_rad)
-        pose = camera, rotation.T, image
+        pose = camera, rotation.T, self.uncertainty_m, image
         results = consistency.compare_frame(self._points, self._conflict_s, *pose)
         if trusted_s := max(results["conflict_s"].tolist()):  # Later points may share the error.
             results = consistency.compare_frame(self._points, trusted_s, *pose)
         self._score_conflicts(results, trusted_s, now - _EPSILON_S)
         self._point_count = consistency.add_points(
-            self._points, self._point_count, found, matches, camera, rotation, now
+            self._points,
+            self._point_count,
+            found,
+            matches,
+            camera,
+            rotation,
+            self.uncertainty_m,
+            now,
         )
         self._charge_operations(
             planes.PIXEL_OPERATIONS * min(frame.depth.size, planes.MAX_PIXEL_COUNT)
@@ -174,15 +199,20 @@ class Localizer:
         if self._has_jumped or (is_turning and probability > 1e-3):
             probability = 1.0
         self.drift_probability = probability
-        if probability > 0.8 and math.hypot(x, y, z) > _MIN_CORRECTION_M:
+        radius_m = _RADIUS_FACTOR * math.sqrt(sum(variances[:3]))
+        # A correction beyond its own 90% radius is evidence of drift too.
+        min_probability = (
+            _LIKELY_PROBABILITY if math.hypot(x, y, z) > radius_m else DRIFTING_PROBABILITY
+        )
+        if probability > min_probability and math.hypot(x, y, z) > _MIN_CORRECTION_M:
             self.is_correcting = True
         elif probability < EXACT_PROBABILITY:
             self.is_correcting = False
         self.correction_m = self._state[:3] * self.is_correcting
         self.correction_rad = yaw_rad * self.is_correcting
-        may_drift = self.is_correcting or probability > 0.5
+        may_drift = self.is_correcting or probability >= EXACT_PROBABILITY
         unapplied_m = 0 if self.is_correcting else math.hypot(x, y, z)
-        radius_m = math.hypot(_RADIUS_FACTOR * math.sqrt(sum(variances[:3])), unapplied_m)
+        radius_m = math.hypot(radius_m, unapplied_m)
         self.uncertainty_m = radius_m * may_drift
 
     def _score_conflicts(self, results: Records, trusted_s: float, since_s: float) -> None:
@@ -205,7 +235,8 @@ class Localizer:
                 scores[direction] = max(scores[direction] - 1, 0)
         if any(conflicts) or any(scores) or self.is_lost:
             self._alert_s = self._frame_s + _RECENT_S
-        self.is_lost |= sum(scores) >= _LOST_SCORE
+        if not self.is_lost and sum(scores) >= _LOST_SCORE:
+            self.is_lost, self._search_s = True, self._conflict_s + _SEARCH_DELAY_S
         if not self.is_lost and (not any(scores) or self._frame_s > self._timeout_s):
             self._clear_conflicts()
 

@@ -60,15 +60,19 @@ class WindowImage(NamedTuple):
     projection: Doubles
 
 
+def compute_projections(frame: SensorFrame, step: int = 1) -> tuple[Doubles, Doubles]:
+    """Return the `unprojection` and `projection` of every `step`-th row and column of `frame`."""
+    fx, fy, cx, cy = (value / step for value in frame.intrinsics)
+    unprojection = frame.rotation @ [[1 / fx, 0, -cx / fx], [0, 1 / fy, -cy / fy], [0, 0, 1]]
+    return unprojection, np.array([[fx, 0, cx], [0, fy, cy], [0, 0, 1]]) @ frame.rotation.T
+
+
 def fit_windows(frame: SensorFrame) -> WindowImage:
     step = math.ceil(math.sqrt(frame.depth.size / MAX_PIXEL_COUNT))
-    fx, fy, cx, cy = (value / step for value in frame.intrinsics)
     depth = np.array(frame.depth[::step, ::step], np.float32, order="C")
-    windows = fit_planes(filter_depth(depth, fx))
-    unprojection = frame.rotation @ [[1 / fx, 0, -cx / fx], [0, 1 / fy, -cy / fy], [0, 0, 1]]
-    projection = np.array([[fx, 0, cx], [0, fy, cy], [0, 0, 1]]) @ frame.rotation.T
-    noise = estimate_noise(windows)
-    return WindowImage(depth, float(frame.range_m), windows, noise, unprojection, projection)
+    windows = fit_planes(filter_depth(depth, frame.intrinsics[0] / step))
+    noise, projections = estimate_noise(windows), compute_projections(frame, step)
+    return WindowImage(depth, float(frame.range_m), windows, noise, *projections)
 
 
 def extract_planes(image: WindowImage) -> Records:

@@ -4,6 +4,7 @@ import math
 from typing import Final
 
 import numpy as np
+from numpy.typing import NDArray
 
 from tilemesh.kernels import compile_kernel
 from tilemesh.localization.planes import Doubles
@@ -76,15 +77,24 @@ def project_covariance(covariance: Doubles, jacobian: Doubles, gain: Doubles) ->
 
 @compile_kernel
 def update_state(
-    state: Doubles, covariance: Doubles, jacobian: Doubles, residual: float, noise_variance: float
+    state: Doubles,
+    covariance: Doubles,
+    jacobian: Doubles,
+    residual: float,
+    noise_variance: float,
+    is_updated: NDArray[np.bool_],
 ) -> None:
-    """Apply the measurement that `residual`, a function of the state, is zero."""
+    """Apply the measurement that `residual`, a function of the state, is zero.
+
+    Only the states in the mask `is_updated` change, as in a Schmidt-Kalman filter.
+    """
     gain = np.empty(STATE_SIZE)
     scale = 1 / math.sqrt(project_covariance(covariance, jacobian, gain) + noise_variance)
     for row in range(STATE_SIZE):
         gain[row] *= scale
+    masked_gain = gain * is_updated
     for row in range(STATE_SIZE):
-        factor = gain[row]
-        state[row] -= factor * scale * residual
+        state[row] -= masked_gain[row] * scale * residual
+        factor, other_gain = gain[row], gain if is_updated[row] else masked_gain
         for column in range(STATE_SIZE):
-            covariance[row, column] -= factor * gain[column]
+            covariance[row, column] -= factor * other_gain[column]

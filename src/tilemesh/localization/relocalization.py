@@ -33,7 +33,9 @@ _HALF_YAW_COUNT: Final = 8
 _MAX_SEARCH_POINT_COUNT: Final = 127
 _MIN_SCORE: Final = 6.0
 _MIN_STAY_SCORE: Final = 4.0
-_MIN_ALIGNED_SHARE: Final = 0.35
+_MIN_STAY_ALIGNED_SHARE: Final = 0.35
+_MIN_ALIGNED_SHARE: Final = 0.6
+"""Of the wall points. Some pose aligns fewer by chance, if the true one is out of range."""
 _WALL_REACH_M: Final = 1.2
 """How far up and down the point of a tall wall stands for that wall."""
 _MAX_RIVAL_SHARE: Final = 0.9
@@ -80,12 +82,14 @@ def search_shift(
     scores = np.add(*np.sqrt(_count_votes(walls, patches, pivot, rise_m)))
     yaw, x, y = map(int, np.unravel_index(scores.argmax(), scores.shape))
     best_score = scores[yaw, x, y]
-    min_score = np.sqrt(_MIN_ALIGNED_SHARE * np.bincount(walls["direction"] >> 1)).sum()
+    max_score = np.sqrt(np.bincount(walls["direction"] >> 1)).sum()
     stay_score = scores[_HALF_YAW_COUNT, _HALF_BIN_COUNT, _HALF_BIN_COUNT]
-    if stay_score >= max(_MIN_STAY_SHARE * best_score, _MIN_STAY_SCORE, min_score):
+    min_score = max(_MIN_STAY_SCORE, math.sqrt(_MIN_STAY_ALIGNED_SHARE) * max_score)
+    if stay_score >= max(_MIN_STAY_SHARE * best_score, min_score):
         return PoseShift(pivot, 0.0, np.array([0, 0, rise_m]))
     peak = np.argwhere(scores > _MAX_RIVAL_SHARE * best_score)
-    if best_score < max(_MIN_SCORE, min_score) or np.abs(peak[:, 1:] - (x, y)).max() > 2:
+    min_score = max(_MIN_SCORE, math.sqrt(_MIN_ALIGNED_SHARE) * max_score)
+    if best_score < min_score or np.abs(peak[:, 1:] - (x, y)).max() > 2:
         return None
     yaw_bins, x_bins, y_bins = peak.mean(axis=0) - np.array(scores.shape) // 2
     if max(abs(yaw_bins), abs(x_bins), abs(y_bins)) <= 1:  # Within the search's resolution.

@@ -7,7 +7,7 @@ import itertools
 import math
 from typing import Final
 
-from tilemesh.localization.localizer import EXACT_PROBABILITY
+from tilemesh.localization.localizer import DRIFTING_PROBABILITY, EXACT_PROBABILITY
 from tilemesh.nodes.feed_messages import (
     BASE_UNCERTAINTY_M,
     UNCERTAINTY_UNIT_M,
@@ -21,8 +21,8 @@ from tilemesh.protocol.mission import TABLET_ID
 
 _INTERVAL_S: Final = 10.0
 _CHANGE_INTERVAL_S: Final = 4.0
-_DRIFTING_PROBABILITY: Final = 0.9
-_MAX_HELD_UNCERTAINTY_M: Final = 0.4
+_DECISION_TIMEOUT_S: Final = 180.0
+"""A sensor that has not made drift unlikely by then sees too little, so drift is assumed."""
 _MAX_REPORT_TILE_COUNT: Final = 48
 _ENTRY_BYTES: Final = 100
 
@@ -33,7 +33,8 @@ class PoseReporter:
     def __init__(self, context: NodeContext, now: float) -> None:
         self._context = context
         self._uncertainties: dict[int, int] = {}
-        self._state = PoseState.EXACT
+        self._state, self._is_drifting = PoseState.EXACT, False
+        self._decision_s = math.inf
         self._report = self._acknowledged_report = PoseReport(0, self._state, ())
         self._reported_s = now
 
@@ -44,7 +45,7 @@ class PoseReporter:
     @property
     def is_drained(self) -> bool:
         """Nothing can be reported without a path to the tablet, which may be gone for good."""
-        has_news = self._state is not PoseState.EXACT and self._uncertainties
+        has_news = self._is_drifting and self._uncertainties
         return not has_news or self._context.mesh.get_uplink() is None
 
     def record_write(self, tile: int, uncertainty_m: float) -> None:
@@ -60,29 +61,28 @@ class PoseReporter:
                     del self._uncertainties[tile]
 
     def poll(self, now: float) -> None:
-        self._update_state()
+        self._update_state(now)
         has_changed = {self._report.state, self._acknowledged_report.state} != {self._state}
         has_news = has_changed or self._state is PoseState.LOST or not self.is_drained
         interval_s = _CHANGE_INTERVAL_S if has_changed else _INTERVAL_S
         if has_news and now >= self._reported_s + interval_s:
-            entries = tuple(itertools.islice(self._uncertainties.items(), _MAX_REPORT_TILE_COUNT))
+            entry_count = _MAX_REPORT_TILE_COUNT if self._is_drifting else 0
+            entries = tuple(itertools.islice(self._uncertainties.items(), entry_count))
             self._report = PoseReport(self._report.sequence + 1, self._state, entries)
             self._reported_s = now
             self._context.send_message(now, TABLET_ID, self._report, TrafficClass.DELTA, key="pose")
 
-    def _update_state(self) -> None:
-        """A small uncertainty is held back until drift has been shown or ruled out."""
+    def _update_state(self, now: float) -> None:
+        """Uncertainties are held back until drift is shown, and dropped if it is ruled out."""
         if (localizer := self._context.platform.localizer) is None:
             return
+        self._decision_s = min(self._decision_s, now + _DECISION_TIMEOUT_S)
         probability = localizer.drift_probability
-        if localizer.is_lost:
-            self._state = PoseState.LOST
+        min_probability = DRIFTING_PROBABILITY if now < self._decision_s else 0.5
+        if probability > min_probability:
+            self._is_drifting = True
         elif probability < EXACT_PROBABILITY:
-            self._state = PoseState.EXACT
+            self._is_drifting = False
             self._uncertainties.clear()
-        elif (
-            probability > _DRIFTING_PROBABILITY
-            or localizer.uncertainty_m > _MAX_HELD_UNCERTAINTY_M
-            or self._state is PoseState.LOST
-        ):
-            self._state = PoseState.DRIFTING
+        state = PoseState.DRIFTING if self._is_drifting else PoseState.EXACT
+        self._state = PoseState.LOST if localizer.is_lost else state

@@ -1,0 +1,138 @@
+"""Checks the odometry against the depth images of the last few seconds.
+
+If a frame sees through many earlier surface points, and one turn or one translation would make it
+fit, the pose is wrong. No such motion explains a change of the building. One frame seldom
+determines the motion, so it is not applied.
+"""
+
+import itertools
+import math
+import statistics
+from collections import deque
+from typing import Final, NamedTuple
+
+import numpy as np
+
+from tilemesh.kernels import compile_kernel
+from tilemesh.localization.planes import Doubles, compute_projections, transform_vector
+from tilemesh.localization.pose_filter import rotate_offset
+from tilemesh.model.kernel import ChargeOperations, Floats, Integers
+from tilemesh.protocol.hardware import SensorFrame
+
+_WINDOW_FRAME_COUNT: Final = 16
+_NOISE_FACTOR: Final = 3
+_GRID_SIZE: Final = 12
+_HISTORY_FRAME_COUNT: Final = 10
+"""A scanning scout turns once in fewer frames."""
+_COMPARE_OPERATIONS: Final = 30 * _HISTORY_FRAME_COUNT * _GRID_SIZE**2
+_TOLERANCE_M: Final = 0.1
+_TOLERANCE_SHARE: Final = 0.02
+"""Of the depth, on top of `_TOLERANCE_M`."""
+_RANGE_MARGIN_M: Final = 0.5
+_MIN_CONFLICT_COUNT: Final = 8
+_MIN_GAIN_COUNT: Final = 16
+_STEPS_M: Final = np.linspace(-0.75, 0.75, 11)
+_CANDIDATES: Final = np.array(
+    [(0, 0, 0, yaw_rad) for yaw_rad in np.radians(np.arange(-180, 180, 2))]
+    + [(x, y, 0, 0) for x, y in itertools.product(_STEPS_M, repeat=2)]
+    + [(0, 0, z, 0) for z in _STEPS_M]
+)
+"""Errors of the pose in x, y, z and yaw."""
+_IS_JITTER: Final = np.linalg.norm(_CANDIDATES / (0.25, 0.25, 0.25, math.radians(3)), axis=1) < 1
+
+
+class _Image(NamedTuple):
+    depth: Floats
+    range_m: float
+    focal_length: float
+    unprojection: Doubles
+    projection: Doubles
+
+
+class MotionCheck:
+    def __init__(self, charge_operations: ChargeOperations) -> None:
+        self._charge_operations, self._position = charge_operations, np.zeros(3)
+        self._conflict_counts: deque[float] = deque([math.inf], _WINDOW_FRAME_COUNT)
+        self._offsets = np.full((_HISTORY_FRAME_COUNT, _GRID_SIZE**2, 3), np.nan, np.float32)
+        """Each frame's surface points, oldest first, from the latest camera."""
+        self._times_s = deque([0.0] * _HISTORY_FRAME_COUNT, _HISTORY_FRAME_COUNT)
+        self.nbytes = self._offsets.nbytes
+
+    def check_frame(self, now: float, frame: SensorFrame, jump: Doubles | None) -> float | None:
+        """If the pose is wrong, return the time of the latest frame that contradicts it.
+
+        `jump` is the part of the odometry's step that has been undone.
+        """
+        self._offsets -= frame.position - self._position - (0 if jump is None else jump)
+        self._position = np.array(frame.position, float)
+        depth, focal_length = np.ascontiguousarray(frame.depth, np.float32), frame.intrinsics[0]
+        image = _Image(
+            depth, float(frame.range_m), float(focal_length), *compute_projections(frame)
+        )
+        index = self._find_contradicting_frame(image)
+        trusted_s = None if index is None else self._times_s[index]
+        self._offsets[:-1] = self._offsets[1:] if index is None else np.nan
+        _sample_offsets(image, self._offsets[-1])
+        self._times_s.append(now)
+        return trusted_s
+
+    def _find_contradicting_frame(self, image: _Image) -> int | None:
+        self._charge_operations(_COMPARE_OPERATIONS)
+        counts = _compare_offsets(self._offsets, np.zeros(4), image)
+        conflicts, usual_count = counts[:, 1], statistics.median(self._conflict_counts)
+        self._conflict_counts.append(int(conflicts.sum()))
+        if self._conflict_counts[-1] <= _MIN_CONFLICT_COUNT + _NOISE_FACTOR * usual_count:
+            return None
+        self._charge_operations(_COMPARE_OPERATIONS * len(_CANDIDATES))
+        # The frames after the last one with many conflicts may share the error.
+        index = int(np.flatnonzero(_NOISE_FACTOR * conflicts >= conflicts.max())[-1])
+        agreement_count, conflict_count = counts[: index + 1].sum(axis=0)
+        offsets = self._offsets[: index + 1]
+        counts = np.array([_compare_offsets(offsets, error, image).sum(0) for error in _CANDIDATES])
+        is_resolved = counts[:, 1] < conflict_count / 4
+        is_explained = is_resolved & (counts[:, 0] > agreement_count + _MIN_GAIN_COUNT)
+        return index if is_explained.any() and not is_resolved[_IS_JITTER].any() else None
+
+
+@compile_kernel
+def _sample_offsets(image: _Image, offsets: Floats) -> None:
+    """Set `offsets` to the points of a grid of pixels, or to NaN where a pixel is invalid."""
+    height, width = image.depth.shape
+    for index in range(_GRID_SIZE**2):
+        row = int((index // _GRID_SIZE + 0.5) * height / _GRID_SIZE)
+        column = int((index % _GRID_SIZE + 0.5) * width / _GRID_SIZE)
+        depth_m = image.depth[row, column] if 0 < image.depth[row, column] < np.inf else np.nan
+        ray = transform_vector(image.unprojection, (float(column), float(row), 1.0))
+        for axis in range(3):
+            offsets[index, axis] = ray[axis] * depth_m
+
+
+@compile_kernel
+def _compare_offsets(offsets: Floats, error: Doubles, image: _Image) -> Integers:
+    """Count each frame's points that `image` sees, and that it sees through, if it has `error`."""
+    height, width = image.depth.shape
+    counts = np.zeros((len(offsets), 2), np.int64)
+    projection, point = np.empty((3, 3)), np.empty(3)
+    for axis in range(3):
+        projection[axis] = rotate_offset(image.projection[axis], -error[3])
+    for index, offset in enumerate(offsets.reshape(-1, 3)):
+        for axis in range(3):
+            point[axis] = offset[axis] + error[axis]
+        u, v, depth_m = transform_vector(projection, point)
+        range_m = math.sqrt(point[0] ** 2 + point[1] ** 2 + point[2] ** 2)
+        if not (depth_m > 0 and range_m < image.range_m - _RANGE_MARGIN_M):
+            continue
+        # The jitter of the pose moves a point across the ray too, which matters at a grazing angle.
+        radius = 1 + int(image.focal_length * _TOLERANCE_M / depth_m + 0.5)
+        u, v = u / depth_m + 0.5, v / depth_m + 0.5
+        if not (radius <= u < width - radius and radius <= v < height - radius):
+            continue
+        row, column = int(v), int(u)
+        tolerance_m, seen_m = _TOLERANCE_M + _TOLERANCE_SHARE * depth_m, image.depth[row, column]
+        is_conflict = True
+        for i in range(row - radius, row + radius + 1, radius):
+            for j in range(column - radius, column + radius + 1, radius):
+                is_conflict &= image.depth[i, j] > depth_m + tolerance_m
+        counts[index // _GRID_SIZE**2, 0] += abs(seen_m - depth_m) < tolerance_m
+        counts[index // _GRID_SIZE**2, 1] += is_conflict
+    return counts
