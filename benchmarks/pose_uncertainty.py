@@ -39,14 +39,19 @@ def measure_delta_errors(directory):
     return errors_m
 
 
+def measure_coverage(path):
+    """Return the radius that each tile shows, and whether it covers each of the tile's deltas."""
+    errors_m = measure_delta_errors(RunDirectory(path))
+    snapshot = TabletMap(find_tablet_directory(path)).archive.read_snapshot()
+    shown_m = {t: get_tile_uncertainty(snapshot, t) for t in errors_m.keys() & snapshot.views}
+    return list(shown_m.values()), [np.array(errors_m[t]) <= shown_m[t] for t in shown_m]
+
+
 def main():
     for path in map(Path, sys.argv[1:]):
-        errors_m = measure_delta_errors(RunDirectory(path))
-        snapshot = TabletMap(find_tablet_directory(path)).archive.read_snapshot()
-        shown_m = {t: get_tile_uncertainty(snapshot, t) for t in errors_m.keys() & snapshot.views}
-        is_covered = [np.array(errors_m[tile]) <= radius_m for tile, radius_m in shown_m.items()]
+        shown_m, is_covered = measure_coverage(path)
         print(
-            f"{path.name}: shown p50, max {np.quantile(list(shown_m.values()), (0.5, 1))} m; "
+            f"{path.name}: shown p50, max {np.quantile(shown_m, (0.5, 1))} m; "
             f"covers {np.concatenate(is_covered).mean():.1%} of the deltas, and every delta of "
             f"{np.mean(list(map(all, is_covered))):.1%} of the tiles"
         )

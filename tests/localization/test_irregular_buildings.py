@@ -3,20 +3,28 @@
 import numpy as np
 import pytest
 
+from benchmarks.pose_uncertainty import measure_coverage
 from tests.localization.buildings import BUILDINGS, HELD_OUT_BUILDINGS, write_scenario
 from tests.localization.flights import DRIFT, fly_scouts
 from tilemesh.nodes.feed_messages import BASE_UNCERTAINTY_M
+from tilemesh.runtime.simulator.simulator import simulate
 from tilemesh.scenario.loader import load_scenario
 from tilemesh.world.world import build_world
 
 
-def fly_building(directory, name, *overrides, seed=21):
-    return fly_scouts(build_world(load_scenario(write_scenario(directory, name), overrides, seed)))
+def create_world(directory, name, *overrides, seed=21):
+    return build_world(load_scenario(write_scenario(directory, name), overrides, seed))
+
+
+def explore_building(directory, name, *overrides):
+    settings = "swarm.navigation=explore", "duration_s=100", "drain_s=20", *overrides
+    simulate(create_world(directory, name, *settings), directory / "run")
+    return measure_coverage(directory / "run")
 
 
 @pytest.mark.parametrize("name", BUILDINGS | HELD_OUT_BUILDINGS)
 def test_exact_poses_stay_exact(tmp_path, name):
-    frames = fly_building(tmp_path, name, "duration_s=100")
+    frames = fly_scouts(create_world(tmp_path, name, "duration_s=100"))
     assert np.quantile(frames.error_m, 0.9) < np.quantile(frames.raw_error_m, 0.9) + 0.01
     assert not frames.is_lost.any()
 
@@ -25,7 +33,19 @@ def test_exact_poses_stay_exact(tmp_path, name):
     "name", ["bend_40_m", "bend_150_m", "slope_1_percent", "s_bend", "helix", "tightly_bent_hall"]
 )
 def test_correction_of_drift_beats_none_and_the_uncertainty_covers_the_rest(tmp_path, name):
-    frames = np.concatenate([fly_building(tmp_path, name, *DRIFT, seed=s) for s in (21, 22)])
+    worlds = [create_world(tmp_path, name, *DRIFT, seed=seed) for seed in (21, 22)]
+    frames = np.concatenate([fly_scouts(world) for world in worlds])
     assert np.quantile(frames["error_m"], 0.9) < np.quantile(frames["raw_error_m"], 0.9)
     # A tile shows the largest radius of its writers, which covers more than each one's does.
     assert np.mean(frames["error_m"] <= frames["uncertainty_m"].clip(BASE_UNCERTAINTY_M)) > 0.8
+
+
+def test_tablet_shows_no_uncertainty_after_a_mission_without_drift(tmp_path):
+    shown_m, _ = explore_building(tmp_path, "helix")
+    assert max(shown_m) == BASE_UNCERTAINTY_M
+
+
+def test_uncertainty_on_the_tablet_covers_the_error_in_a_bend(tmp_path):
+    shown_m, is_covered = explore_building(tmp_path, "bend_40_m", *DRIFT)
+    assert np.concatenate(is_covered).mean() > 0.9
+    assert np.median(shown_m) < 0.8

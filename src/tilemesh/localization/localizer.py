@@ -32,7 +32,7 @@ DRIFTING_PROBABILITY: Final = 0.95
 """Above this probability, drift counts as shown."""
 _LIKELY_PROBABILITY: Final = 0.6
 _POINT_CAPACITY: Final = 1024
-_OBJECT_BYTES: Final = 22_000
+_OBJECT_BYTES: Final = 26_000
 _YAW_RATE_SIGMA_RAD_S: Final = math.radians(2) / 60
 _RESTART_DRIFT_M_S: Final = 0.004
 """The position error assumed per second of flight before a restart."""
