@@ -9,7 +9,7 @@ import itertools
 import math
 import statistics
 from collections import deque
-from typing import Final, NamedTuple
+from typing import Final
 
 import numpy as np
 
@@ -40,13 +40,8 @@ _CANDIDATES: Final = np.array(
 """Errors of the pose in x, y, z and yaw."""
 _IS_JITTER: Final = np.linalg.norm(_CANDIDATES / (0.25, 0.25, 0.25, math.radians(3)), axis=1) < 1
 
-
-class _Image(NamedTuple):
-    depth: Floats
-    range_m: float
-    focal_length: float
-    unprojection: Doubles
-    projection: Doubles
+_Image = tuple[Floats, Doubles, float, float]
+"""The depth image, its projection, the sensor's range in metres and its focal length."""
 
 
 class MotionCheck:
@@ -65,14 +60,13 @@ class MotionCheck:
         """
         self._offsets -= frame.position - self._position - (0 if jump is None else jump)
         self._position = np.array(frame.position, float)
-        depth, focal_length = np.ascontiguousarray(frame.depth, np.float32), frame.intrinsics[0]
-        image = _Image(
-            depth, float(frame.range_m), float(focal_length), *compute_projections(frame)
-        )
+        depth = np.ascontiguousarray(frame.depth, np.float32)
+        unprojection, projection = compute_projections(frame)
+        image = depth, projection, float(frame.range_m), float(frame.intrinsics[0])
         index = self._find_contradicting_frame(image)
         trusted_s = None if index is None else self._times_s[index]
         self._offsets[:-1] = self._offsets[1:] if index is None else np.nan
-        _sample_offsets(image, self._offsets[-1])
+        _sample_offsets(depth, unprojection, self._offsets[-1])
         self._times_s.append(now)
         return trusted_s
 
@@ -95,14 +89,14 @@ class MotionCheck:
 
 
 @compile_kernel
-def _sample_offsets(image: _Image, offsets: Floats) -> None:
+def _sample_offsets(depth: Floats, unprojection: Doubles, offsets: Floats) -> None:
     """Set `offsets` to the points of a grid of pixels, or to NaN where a pixel is invalid."""
-    height, width = image.depth.shape
+    height, width = depth.shape
     for index in range(_GRID_SIZE**2):
         row = int((index // _GRID_SIZE + 0.5) * height / _GRID_SIZE)
         column = int((index % _GRID_SIZE + 0.5) * width / _GRID_SIZE)
-        depth_m = image.depth[row, column] if 0 < image.depth[row, column] < np.inf else np.nan
-        ray = transform_vector(image.unprojection, (float(column), float(row), 1.0))
+        depth_m = depth[row, column] if 0 < depth[row, column] < np.inf else np.nan
+        ray = transform_vector(unprojection, (float(column), float(row), 1.0))
         for axis in range(3):
             offsets[index, axis] = ray[axis] * depth_m
 
@@ -110,29 +104,30 @@ def _sample_offsets(image: _Image, offsets: Floats) -> None:
 @compile_kernel
 def _compare_offsets(offsets: Floats, error: Doubles, image: _Image) -> Integers:
     """Count each frame's points that `image` sees, and that it sees through, if it has `error`."""
-    height, width = image.depth.shape
+    depth, image_projection, max_range_m, focal_length = image
+    height, width = depth.shape
     counts = np.zeros((len(offsets), 2), np.int64)
     projection, point = np.empty((3, 3)), np.empty(3)
     for axis in range(3):
-        projection[axis] = rotate_offset(image.projection[axis], -error[3])
+        projection[axis] = rotate_offset(image_projection[axis], -error[3])
     for index, offset in enumerate(offsets.reshape(-1, 3)):
         for axis in range(3):
             point[axis] = offset[axis] + error[axis]
         u, v, depth_m = transform_vector(projection, point)
         range_m = math.sqrt(point[0] ** 2 + point[1] ** 2 + point[2] ** 2)
-        if not (depth_m > 0 and range_m < image.range_m - _RANGE_MARGIN_M):
+        if not (depth_m > 0 and range_m < max_range_m - _RANGE_MARGIN_M):
             continue
         # The jitter of the pose moves a point across the ray too, which matters at a grazing angle.
-        radius = 1 + int(image.focal_length * _TOLERANCE_M / depth_m + 0.5)
+        radius = 1 + int(focal_length * _TOLERANCE_M / depth_m + 0.5)
         u, v = u / depth_m + 0.5, v / depth_m + 0.5
         if not (radius <= u < width - radius and radius <= v < height - radius):
             continue
         row, column = int(v), int(u)
-        tolerance_m, seen_m = _TOLERANCE_M + _TOLERANCE_SHARE * depth_m, image.depth[row, column]
+        tolerance_m, seen_m = _TOLERANCE_M + _TOLERANCE_SHARE * depth_m, depth[row, column]
         is_conflict = True
         for i in range(row - radius, row + radius + 1, radius):
             for j in range(column - radius, column + radius + 1, radius):
-                is_conflict &= image.depth[i, j] > depth_m + tolerance_m
+                is_conflict &= depth[i, j] > depth_m + tolerance_m
         counts[index // _GRID_SIZE**2, 0] += abs(seen_m - depth_m) < tolerance_m
         counts[index // _GRID_SIZE**2, 1] += is_conflict
     return counts
