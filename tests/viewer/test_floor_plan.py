@@ -6,6 +6,7 @@ from tilemesh.nodes.tablet.store import MapLayout
 from tilemesh.protocol.geometry import CELL_UNKNOWN, TileGrid
 from tilemesh.viewer.floor_plan import Space, compute_floor_plan
 from tilemesh.viewer.floors import Floor, list_floors, list_region_tiles
+from tilemesh.viewer.tile_geometry import OBSTACLE
 
 
 @pytest.mark.parametrize("origin_z", [0.0, -1.2])
@@ -83,3 +84,24 @@ def test_floors_that_do_not_align_with_tiles_span_several_layers():
     assert [list(floor.layers) for floor in floors] == [[0, 1], [1, 2]]
     assert list_region_tiles(grid, floors[1], (-9, 1), (1, 2)) == [6, 7, 12, 13]
     assert list_region_tiles(grid, floors[1], (-9, 1), (-5, 2)) == []
+
+
+@pytest.mark.parametrize(
+    ("pixels", "expected_space"),
+    [
+        (np.s_[20:22, 20:22], Space.HOLE),
+        (np.s_[20:22, 20], Space.HOLE),
+        (np.s_[20:22, :2], Space.HOLE),
+        (np.s_[20, 20], Space.UNKNOWN),
+        (np.s_[20:26, 0], Space.UNKNOWN),
+        (np.s_[:2, :2], Space.UNKNOWN),
+    ],
+    ids=["small hole", "overhung hole", "hole at a wall", "pixel", "strip", "corner"],
+)
+def test_gap_in_the_floor_is_a_hole_only_amid_mapped_floor(pixels, expected_space):
+    building = BoxMap()
+    building.volume.crossings[pixels][..., 5:7, :] = 0
+    building.volume.crossings[pixels][..., 5:7, OBSTACLE] = 1
+    plan = building.compute_plan(1)
+    assert np.all(plan.spaces[pixels] == expected_space)
+    assert (plan.spaces == Space.HOLE).any() == (expected_space == Space.HOLE)

@@ -31,6 +31,8 @@ MAX_ROOM_HEIGHT_M: Final = 3.0
 """Space further above the floor's level, such as a roof or a gallery, does not decide a pixel."""
 _MAX_RISER_M: Final = 0.4
 """The largest step between neighbouring pixels of one walkable surface."""
+_RIM_PIXELS: Final = 2
+"""A hole's edge is this far at most from the cells that rays have passed through."""
 
 
 class Space(IntEnum):
@@ -86,14 +88,11 @@ def compute_floor_plan(volume: Volume, floor: Floor) -> FloorPlan:
         (z - grid.origin[2]) / cell_m - window.start for z in (floor.level_m, floor.top_m)
     )
     crossings = np.ascontiguousarray(volume.crossings[:, :, window])
-    spaces, elevation, headroom = _probe_pixels(
-        refine_cells(np.ascontiguousarray(volume.cells[:, :, window]), crossings),
-        crossings,
-        level,
-        top,
-        cell_m,
-    )
+    cells = refine_cells(np.ascontiguousarray(volume.cells[:, :, window]), crossings)
+    spaces, elevation, headroom = _probe_pixels(cells, crossings, level, top, cell_m)
     _classify_off_level_surfaces(spaces, elevation)
+    slab_cells = cells[:, :, max(round(level) - 1, 0) : round(level) + 1]
+    _classify_unseen_gaps(spaces, elevation, (slab_cells == CELL_FREE).all(axis=2))
     _widen_holes(spaces, elevation)
     is_walkable = np.isin(spaces, WALKABLE_SPACES)
     return FloorPlan(
@@ -119,6 +118,30 @@ def _classify_off_level_surfaces(spaces: NDArray[np.uint8], elevation: NDArray[n
     spaces[is_off_level & is_connected & (spaces == Space.FREE)] = Space.SLOPE
     spaces[is_off_level & ~is_connected & (elevation > 0)] = Space.BLOCKED
     spaces[is_off_level & ~is_connected & (elevation < 0)] = Space.HOLE
+
+
+def _classify_unseen_gaps(
+    spaces: NDArray[np.uint8], elevation: NDArray[np.float32], is_seen_through: NDArray[np.bool_]
+) -> None:
+    """Mark as unknown the gaps in the floor that are more likely unseen than open.
+
+    No ray gets through a small hole, so it shows only as a gap amid mapped floor. Rays also miss
+    single pixels, strips along walls, and corners.
+    """
+    is_drop, window = (spaces == Space.HOLE) | (elevation < -_SLAB_M), np.ones((3, 3), bool)
+    is_open = is_drop & (is_seen_through | np.isfinite(elevation))
+    is_gap = is_drop & ~ndimage.binary_dilation(is_open, window, _RIM_PIXELS, mask=is_drop)
+    gaps, gap_count = ndimage.label(is_gap, window)
+
+    def count_pixels(is_counted: NDArray[np.bool_]) -> NDArray[np.intp]:
+        return np.bincount(gaps[is_counted], minlength=gap_count + 1)
+
+    is_floor = np.isin(spaces, WALKABLE_SPACES) | is_drop
+    wall_counts = count_pixels(~ndimage.binary_erosion(is_floor))
+    is_wide = count_pixels(ndimage.binary_erosion(is_gap, window[1:, 1:])) > 0
+    is_enclosed = np.where(is_wide, 2 * wall_counts <= count_pixels(is_gap), wall_counts == 0)
+    is_hole = is_enclosed & (count_pixels(is_gap) > 1)
+    spaces[is_gap & ~is_hole[gaps]] = Space.UNKNOWN
 
 
 def _widen_holes(spaces: NDArray[np.uint8], elevation: NDArray[np.float32]) -> None:
