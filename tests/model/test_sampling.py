@@ -8,8 +8,7 @@ import pytest
 from tests.model.scenes import GRID, collect_samples, create_floor, create_wall, render_frames
 from tilemesh.model.field.layout import CELL_COUNT, CELL_POSITIONS, CELL_UNITS, SURFACE_BIAS
 from tilemesh.model.sampling.frame_sampling import fit_planes
-from tilemesh.model.sampling.recent_frames import MAX_FRAME_COUNT
-from tilemesh.model.sampling.sample_store import MAX_CACHE_BYTES, SampleStore
+from tilemesh.model.sampling.sample_store import SampleStore
 from tilemesh.model.scene_model import WORKING_MEMORY_BYTES, SceneModel
 from tilemesh.model.warm_up import load_kernels
 from tilemesh.protocol.geometry import TileGrid
@@ -133,7 +132,7 @@ def test_store_accounts_for_its_memory_and_forgets_old_tiles():
     traced_bytes = tracemalloc.get_traced_memory()[0]
     tracemalloc.stop()
     assert full_traced_bytes <= full_bytes < 1.2 * full_traced_bytes
-    assert traced_bytes < 1.05 * store.nbytes < 1.1 * (MAX_CACHE_BYTES + 7000 * MAX_FRAME_COUNT)
+    assert traced_bytes < 1.05 * store.nbytes < 420_000
 
 
 def test_calls_stay_within_the_working_memory():

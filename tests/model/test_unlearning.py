@@ -15,7 +15,7 @@ from tilemesh.model.field.layout import CELL_COUNT
 from tilemesh.model.sampling.sample_store import SampleStore
 from tilemesh.model.scene_model import SceneModel
 from tilemesh.model.surface.extraction import list_patches
-from tilemesh.protocol.geometry import CELL_FREE
+from tilemesh.protocol.geometry import CELL_FREE, TileGrid
 from tilemesh.protocol.messages import Quality
 
 MODEL = SceneModel()
@@ -166,3 +166,37 @@ def test_rays_along_an_unseen_wall_do_not_free_its_cells():
     cells = get_cells(merge_frames(MODEL.create_state(), frames))
     assert (cells[3] == CELL_FREE).any()
     assert not (cells[4, 1:] == CELL_FREE).any()  # The camera itself is at y = 0.
+
+
+@each_sensor
+def test_three_distant_frames_remove_a_fallen_deck(sensor):
+    state = map_scene([create_floor(1.15)], None, [(x, y, 2.6) for x, y, _ in CORNERS], **sensor)
+    store, base = SampleStore(GRID), MODEL.build_view(state, Quality.GEOMETRY)
+    store.record_view(0, base)
+    for scene in (create_floor(1.15), create_floor(-5)):
+        frames = render_frames(
+            [scene], [(-1.4, 2, 2.3)] * 3, frame_count=32, pitches=(0,), **sensor
+        )
+        for index in range(3):
+            store.add_frame(max(frames[32 * index :][:32], key=lambda frame: frame.rotation[0, 2]))
+    payload = MODEL.fit_delta(store.take_samples(0), base).payload
+    box = (0.5, 1, 1), (3.5, 3, 1.3)
+    assert measure_area(MODEL.merge_delta(state, base, payload), *box) < 0.05 * 6
+    assert measure_area(state, *box) > 5.5
+
+
+def test_noise_adds_no_copy_of_a_ceiling_to_the_tile_below():
+    """The ceiling is at the border of two tiles, and belongs to the upper one."""
+    store = SampleStore(TileGrid((0, 0, 0), (1, 1, 2)))
+    states = [MODEL.create_state()] * 2
+    for seed in range(20):
+        options = {"seed": seed, "frame_count": 16, "pitches": (0,), **DIRTY}
+        for frame in render_frames([create_floor(3)], [(-1, 2, 1.8), (5, 2, 1.8)], **options):
+            store.add_frame(frame)
+        for tile in range(2):
+            base = MODEL.build_view(states[tile], Quality.GEOMETRY)
+            store.record_view(tile, base)
+            if payload := MODEL.fit_delta(store.take_samples(tile), base).payload:
+                states[tile] = MODEL.merge_delta(states[tile], base, payload)
+    assert MODEL.build_view(states[1], Quality.GEOMETRY).evidence > 15
+    assert np.mean(get_cells(states[0])[:, :, 5] == CELL_FREE) > 0.85

@@ -7,14 +7,15 @@ import numpy as np
 
 from tilemesh.model.appearance.blocks import Appearance
 from tilemesh.model.appearance.model import AppearanceModel
-from tilemesh.model.codec import retraction_codec
+from tilemesh.model.codec import retraction_codec, time_codec
 from tilemesh.model.codec.sections import MAX_FRAMING_BYTES, Section, join_sections, split_sections
 from tilemesh.model.codec.tile_codec import NO_REFERENCE, Codec, Content
-from tilemesh.model.field import retraction, training, views
+from tilemesh.model.field import observation_times, retraction, training, views
 from tilemesh.model.field.layout import SITE_COUNT
 from tilemesh.model.field.merge import merge_codes
+from tilemesh.model.field.observation_times import DeltaTimes
 from tilemesh.model.field.site_codes import BLANK_CODES, DELTA_KIND, SiteCodes
-from tilemesh.model.field.tile_state import TileState, compute_digest
+from tilemesh.model.field.tile_state import FORMAT_VERSION, TileState, compute_digest
 from tilemesh.model.field.views import TileView
 from tilemesh.model.kernel import ChargeOperations, Integers, ignore_operations
 from tilemesh.model.merge_rules import load_merge_rule
@@ -23,7 +24,7 @@ from tilemesh.model.sampling.tile_samples import TileSamples
 from tilemesh.model.surface import extraction
 from tilemesh.model.surface.extraction import Surface
 from tilemesh.model.weights import Weights, load_weights
-from tilemesh.protocol.geometry import CELL_UNKNOWN, TileGrid
+from tilemesh.protocol.geometry import CELL_FREE, CELL_UNKNOWN, TileGrid
 from tilemesh.protocol.messages import MAX_PAYLOAD_BYTES, Quality
 
 WORKING_MEMORY_BYTES: Final = 250_000
@@ -33,6 +34,8 @@ _MERGE_SETUP_OPERATIONS: Final = 70 * SITE_COUNT
 """Calibrated by instruction count against the dense merge; see journal/apply-cost.md."""
 _RETRACTION_CODING_OPERATIONS: Final = 80 * SITE_COUNT
 _RETRACTION_MERGE_OPERATIONS: Final = 60 * SITE_COUNT
+_GAP_REMOVAL_OPERATIONS: Final = 160 * SITE_COUNT
+_MAX_GEOMETRY_BYTES: Final = MAX_PAYLOAD_BYTES - MAX_FRAMING_BYTES - time_codec.MAX_SECTION_BYTES
 _VIEW_SECTIONS: Final = (Section.GEOMETRY, Section.APPEARANCE)
 _BLANK_VIEW: Final = TileView(Quality.EVIDENCE, BLANK_CODES)
 
@@ -50,6 +53,7 @@ class DecodedDelta(NamedTuple):
     """The base without the retracted patches, on which `codes` were fitted."""
     codes: SiteCodes
     appearance: Appearance
+    times: DeltaTimes | None
 
 
 class SceneModel:
@@ -67,9 +71,11 @@ class SceneModel:
         self._charge_operations = charge_operations
         self.appearance = AppearanceModel(self._weights, charge_operations)
         name = f"{self._weights.digest} {merge_rule}"
-        self.model_hash = compute_digest(f"{name} {self._weights.appearance_digest}".encode())
-        self.accepted_hashes = self.model_hash, compute_digest(name.encode())
-        """Also that of the same model without appearance, as release 0.1.0 flew it."""
+        textured_name = f"{name} {self._weights.appearance_digest}"
+        names = f"{textured_name} {FORMAT_VERSION}", textured_name, name
+        self.accepted_hashes = tuple(compute_digest(item.encode()) for item in names)
+        """Also those of the releases whose deltas had no observation times, or no appearance."""
+        self.model_hash = self.accepted_hashes[0]
 
     def create_state(self) -> TileState:
         return TileState.create_blank()
@@ -80,24 +86,34 @@ class SceneModel:
         """Train on `samples`. Only with `keep_redundant` are patches of `base` sent again."""
         keys = retraction.select_held_keys(base, samples.retracted_patches["key"])
         remaining_base = retraction.retract_from_view(base, keys)
-        codes, blocked_keys, kept_count = self._fit_codes(samples, remaining_base, keep_redundant)
+        codes, blocked_keys, kept = self._fit_codes(samples, remaining_base, keep_redundant)
         sections = {Section.GEOMETRY: b""}
         if codes != BLANK_CODES:
             content = Content(DELTA_KIND, codes)
-            sections[Section.GEOMETRY] = self._codec.encode(content, _get_content(remaining_base))
+            sections[Section.GEOMETRY] = self._codec.encode(
+                content, _get_content(remaining_base), _MAX_GEOMETRY_BYTES
+            )
         if len(keys) or len(blocked_keys):
             self._charge_operations(_RETRACTION_CODING_OPERATIONS)
             sections[Section.RETRACTION] = retraction_codec.encode_retraction(
                 np.concatenate([keys, blocked_keys]), retraction.list_keys(base)
             )
+        times = DeltaTimes(
+            observation_times.find_site_ticks(kept.patches, codes.sites),
+            samples.free_cells[codes.cells == CELL_FREE].astype(np.int64),
+            samples.retraction_tick,
+        )
+        sections[Section.TIMES] = time_codec.encode_times(times, Section.RETRACTION in sections)
         payload = join_sections(sections)
         if len(payload) > MAX_PAYLOAD_BYTES:
             if len(keys):  # The scout finds the other half again after its next read.
                 half = samples.retracted_patches[: len(samples.retracted_patches) // 2]
                 samples = replace(samples, retracted_patches=half)
                 return self.fit_delta(samples, base, keep_redundant)
-            payload = sections[Section.GEOMETRY]
-        return FittedDelta(payload, kept_count, samples.sample_count - kept_count)
+            sections[Section.RETRACTION] = b""
+            sections[Section.TIMES] = time_codec.encode_times(times, has_retraction=False)
+            payload = join_sections(sections)
+        return FittedDelta(payload, kept.sample_count, samples.sample_count - kept.sample_count)
 
     def decode_delta(self, payload: bytes, base: TileView) -> DecodedDelta:
         sections = split_sections(payload, Section)
@@ -110,12 +126,21 @@ class SceneModel:
         if Section.GEOMETRY in sections:
             codes = self._codec.decode(sections[Section.GEOMETRY], DELTA_KIND, _get_content(base))
         appearance = self.appearance.decode_delta(sections.get(Section.APPEARANCE, b""), base)
-        return DecodedDelta(keys, base, codes, appearance)
+        times = None
+        if Section.TIMES in sections:
+            times = time_codec.decode_times(sections[Section.TIMES], codes, len(keys) > 0)
+        return DecodedDelta(keys, base, codes, appearance, times)
 
     def merge_delta(self, state: TileState, base: TileView, payload: bytes) -> TileState:
         """Return the next version of `state`. `base` is the view that `payload` was fitted on."""
-        keys, remaining_base, codes, appearance = self.decode_delta(payload, base)
-        table = state.appearance
+        keys, remaining_base, codes, appearance, times = self.decode_delta(payload, base)
+        table, data = state.appearance, state.data
+        if times is not None:
+            self._charge_operations(observation_times.ORDERING_OPERATIONS)
+            state, keys, codes = observation_times.order_delta(state, base, keys, codes, times)
+        has_removals = len(keys) > 0 or state.data != data
+        if state.data != data:
+            self._charge_operations(_GAP_REMOVAL_OPERATIONS)
         if len(keys):
             self._charge_operations(150 * len(keys) + _RETRACTION_MERGE_OPERATIONS)
             state = retraction.retract_from_state(state, base, keys)
@@ -123,10 +148,10 @@ class SceneModel:
             site_operations = 600 * codes.site_count + 20 * base.codes.site_count
             self._charge_operations(site_operations + _MERGE_SETUP_OPERATIONS)
             state = merge_codes(state, remaining_base, codes, self._rule)
-        if appearance or (table and len(keys)):
+        if appearance or (table and has_removals):
             geometry = self._build_geometry(state, Quality.EVIDENCE)
             table = self.appearance.merge_delta(table, geometry, appearance)
-        return TileState(state.data, table)
+        return replace(state, appearance=table)
 
     def build_view(self, state: TileState, quality: Quality) -> TileView:
         codes = self._build_geometry(state, quality)
@@ -163,20 +188,22 @@ class SceneModel:
 
     def _fit_codes(
         self, samples: TileSamples, base: TileView, keep_redundant: bool
-    ) -> tuple[SiteCodes, Integers, int]:
-        """Return the geometry, the keys of the free cells that it blocks, and its sample count."""
+    ) -> tuple[SiteCodes, Integers, TileSamples]:
+        """Return the geometry, the keys of the free cells that it blocks, and its samples."""
         base_codes, base_kind = base.codes.to_dense(), int(base.quality)
         mapped, _ = coverage.build_coverage(mapped_tile.list_view_patches(base_codes, base_kind))
         classes = coverage.classify_patches(samples.patches, mapped)
         is_kept = classes != coverage.EXPLAINED if keep_redundant else classes <= coverage.SUPPORTED
         kept = samples.select_patches(is_kept)
-        free_cells = samples.free_cells * (base.codes.cells == CELL_UNKNOWN)
+        free_cells = ((samples.free_cells > 0) & (base.codes.cells == CELL_UNKNOWN)).view(np.uint8)
         codes, cells = training.fit_codes(
             kept.patches, free_cells, base_codes, base_kind, self._rule.uses_prior
         )
         blocked_keys = retraction.find_blocked_cells(codes, cells, base.codes.cells)
-        self._charge_operations(400 * len(samples.patches) + 76 * SITE_COUNT)
-        return SiteCodes.from_dense(codes, cells), blocked_keys, kept.sample_count
+        self._charge_operations(
+            (250 + coverage.CLASSIFY_OPERATIONS) * len(samples.patches) + 82 * SITE_COUNT
+        )
+        return SiteCodes.from_dense(codes, cells), blocked_keys, kept
 
 
 def _get_content(view: TileView | None) -> Content:

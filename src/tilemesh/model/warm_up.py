@@ -5,9 +5,12 @@ from functools import partial
 
 import numpy as np
 
+from tilemesh.model.field.layout import CELL_COUNT
 from tilemesh.model.field.tile_state import TileState
+from tilemesh.model.sampling.changed_cells import spread_contradictions
 from tilemesh.model.sampling.mapped_tile import list_view_patches
 from tilemesh.model.sampling.sample_store import SampleStore, TileSamples
+from tilemesh.model.sampling.tile_borders import mark_duplicates
 from tilemesh.model.scene_model import SceneModel
 from tilemesh.protocol.geometry import TileGrid
 from tilemesh.protocol.hardware import SensorFrame
@@ -30,7 +33,7 @@ def load_kernels() -> None:
     base = model.build_view(state, Quality.GEOMETRY)
     store = SampleStore(grid)
     appearance_store = model.appearance.create_store(1)
-    store.add_frame(frame, partial(appearance_store.add_samples, 0.0))
+    store.add_frame(frame, partial(appearance_store.add_samples, 0.0), 0.0)
     store.record_view(0, base)
     store.restore_samples(0, store.take_samples(0))
     store.get_novelty(0)
@@ -44,6 +47,8 @@ def load_kernels() -> None:
     patches = list_view_patches(view.codes.to_dense(), int(view.quality))
     retraction = TileSamples(retracted_patches=patches)
     model.merge_delta(state, view, model.fit_delta(retraction, view).payload)
+    spread_contradictions(patches, np.zeros(CELL_COUNT, np.uint8))
+    mark_duplicates(TileSamples().patches, patches, TileSamples().patches, 0)
     model.measure_gain(view, base)
     surface = model.extract_surface(grid, 0, view)
     surface.sample_colors(np.arange(1), surface.vertices[:1])

@@ -81,7 +81,7 @@ class OfflineSwarm:
                 ideal_frame = world.render_frame(node_id, index, noisy=False)
                 frame = replace(frame, color=self.paint_frame(ideal_frame))
             observer = partial(self._record_observation, t, node_id)
-            for tile in store.add_frame(self.transform_frame(frame), observer).tiles:
+            for tile in store.add_frame(self.transform_frame(frame), observer, t).tiles:
                 pending.setdefault(tile, t)
             for tile, seen_s in list(pending.items()):
                 if index % _WRITE_CHECK_PERIOD_FRAMES == 0 and self._is_due(

@@ -27,6 +27,7 @@ class Section(IntEnum):
     GEOMETRY = 0
     RETRACTION = 1
     APPEARANCE = 2
+    TIMES = 3
 
 
 def join_sections(sections: Mapping[Section, bytes]) -> bytes:

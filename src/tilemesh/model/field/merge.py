@@ -3,6 +3,7 @@
 An entry for which the delta has no evidence keeps its value and its weight.
 """
 
+from dataclasses import replace
 from typing import Final
 
 import numpy as np
@@ -61,7 +62,7 @@ def merge_codes(state: TileState, base: TileView, delta: SiteCodes, rule: MergeR
         if values.shape != entries[0].shape or values.dtype != np.int64:
             raise TypeError(f"merge_entries must return int64 values of shape {entries[0].shape}")
         _scatter_entries(*table, batch, codes, values, previous)
-    return TileState(merged.tobytes())
+    return replace(state, data=merged.tobytes())
 
 
 @compile_kernel

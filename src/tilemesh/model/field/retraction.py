@@ -5,6 +5,7 @@ free cell's is `FIRST_CELL_KEY + cell`. A delta's retraction is applied before i
 is fitted and coded on what remains of the base.
 """
 
+from dataclasses import replace
 from typing import Final
 
 import numpy as np
@@ -77,7 +78,7 @@ def retract_from_state(state: TileState, base: TileView, keys: Integers) -> Tile
     _copy_observed_entries(*table, new["keys"], new["features"], new["weights"])
     new["free_cells"] = old["free_cells"]
     new["free_cells"][keys[keys >= FIRST_CELL_KEY] - FIRST_CELL_KEY] = 0
-    return TileState(new.tobytes())
+    return replace(state, data=new.tobytes())
 
 
 @compile_kernel

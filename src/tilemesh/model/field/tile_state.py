@@ -20,7 +20,10 @@ from tilemesh.model.field.layout import CELL_COUNT, MAX_DISTANCE, MAX_SITES, PAT
 from tilemesh.model.field.patch_grid import sum_weights
 from tilemesh.model.kernel import Bytes, Records, Shorts
 
-FORMAT_VERSION: Final = 1
+FORMAT_VERSION: Final = 2
+"""Of a state that has observation times. One without them, such as a blank one, has version 1."""
+_UNTIMED_VERSION: Final = 1
+_VERSION_BYTES: Final = 2
 SLOT_COUNT: Final = MAX_SITES
 FEATURE_COUNT: Final = 4
 PARAMETER_COUNT: Final = SLOT_COUNT * FEATURE_COUNT
@@ -38,6 +41,7 @@ STATE_DTYPE: Final = np.dtype(
         ("free_cells", "u1", CELL_COUNT),  # 1 where some scout saw through the cell.
     ]
 )
+_TICK_BYTES: Final = 2 * 5 * CELL_COUNT
 _OBJECT_BYTES: Final = 400
 
 
@@ -45,17 +49,23 @@ def compute_digest(data: bytes) -> int:
     return int.from_bytes(hashlib.blake2b(data, digest_size=4).digest())
 
 
+def _set_version(data: bytes, version: int) -> bytes:
+    return version.to_bytes(_VERSION_BYTES, "little") + data[_VERSION_BYTES:]
+
+
 @dataclass(frozen=True)
 class TileState:
     data: bytes
     """One `STATE_DTYPE` record."""
     appearance: bytes = b""
-    """See `appearance.hash_table`. In the stored form it follows `data`."""
+    """See `appearance.hash_table`. In the stored form it comes last."""
+    ticks: bytes = b""
+    """See `observation_times`."""
 
     @staticmethod
     def create_blank() -> "TileState":
         table = np.zeros((), STATE_DTYPE)
-        table["format_version"], table["keys"] = FORMAT_VERSION, EMPTY_KEY
+        table["format_version"], table["keys"] = _UNTIMED_VERSION, EMPTY_KEY
         return TileState(table.tobytes())
 
     @staticmethod
@@ -64,19 +74,23 @@ class TileState:
             raise MalformedDataError(
                 f"a tile state has at least {STATE_DTYPE.itemsize} bytes, not {len(data)}"
             )
+        version = int.from_bytes(data[:_VERSION_BYTES], "little")
+        if version not in (_UNTIMED_VERSION, FORMAT_VERSION):
+            raise MalformedDataError(f"tile state has format {version}, not {FORMAT_VERSION}")
+        tick_bytes, rest = _TICK_BYTES * (version == FORMAT_VERSION), data[STATE_DTYPE.itemsize :]
         state = TileState(
-            bytes(data[: STATE_DTYPE.itemsize]),
-            hash_table.parse_table(bytes(data[STATE_DTYPE.itemsize :])),
+            _set_version(data[: STATE_DTYPE.itemsize], _UNTIMED_VERSION),
+            hash_table.parse_table(bytes(rest[tick_bytes:])),
+            bytes(rest[:tick_bytes]).ljust(tick_bytes, b"\0"),
         )
         table = state.table
-        if (version := table["format_version"]) != FORMAT_VERSION:
-            raise MalformedDataError(f"tile state has format {version}, not {FORMAT_VERSION}")
         if not _are_entries_valid(table["keys"], table["features"]):
             raise MalformedDataError("tile state has a key or a feature out of range")
         return state
 
     def to_bytes(self) -> bytes:
-        return self.data + self.appearance
+        data = _set_version(self.data, FORMAT_VERSION) if self.ticks else self.data
+        return data + self.ticks + self.appearance
 
     def matches(self, data: bytes) -> bool:
         """Return whether `data` is a stored form of this state. Final zeros carry no meaning."""
@@ -87,13 +101,18 @@ class TileState:
         """A read-only view of `data`."""
         return np.frombuffer(self.data, STATE_DTYPE).reshape(())
 
+    @property
+    def tick_table(self) -> Records:
+        """A read-only (kind of evidence, cell) view of `ticks`."""
+        return np.frombuffer(self.ticks or bytes(_TICK_BYTES), "<u2").reshape(-1, CELL_COUNT)
+
     @cached_property
     def digest(self) -> int:
         return compute_digest(self.to_bytes())
 
     @property
     def nbytes(self) -> int:
-        return len(self.data) + len(self.appearance) + _OBJECT_BYTES
+        return len(self.data) + len(self.ticks) + len(self.appearance) + _OBJECT_BYTES
 
     def count_parameter_bytes(self) -> int:
         """Count the bytes of the features in use, without their keys and evidence."""

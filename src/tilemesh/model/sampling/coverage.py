@@ -23,6 +23,7 @@ from tilemesh.model.field.layout import (
     NO_SITE,
     PATCH_COUNT,
     PATCH_UNITS,
+    SITE_COUNT,
     SURFACE_BIAS,
     U_DOWN,
     V_UP,
@@ -45,8 +46,9 @@ MAPPED: Final = 4
 NOVELTY_SHARES: Final = np.array([1, 0.4, 0, 0, 0])
 """The share of a patch's area that counts as new surface, by class."""
 
-CLASSIFY_OPERATIONS: Final = 150
-"""Per patch."""
+CLASSIFY_OPERATIONS: Final = 400
+"""Per patch, at three instructions an operation; see journal/unlearning.md."""
+CLASSIFY_SETUP_OPERATIONS: Final = 10 * SITE_COUNT
 
 _UNKNOWN_DISTANCE_TOLERANCE: Final = 64
 _EDGE_MARGIN: Final = 36

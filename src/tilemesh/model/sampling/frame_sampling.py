@@ -30,6 +30,7 @@ SAMPLE_DTYPE: Final = np.dtype(
         ("key", np.uint16),  # site * PATCH_COUNT + patch
         ("sample_count", np.uint16),
         ("distance", np.int16),
+        ("tick", np.uint16),  # of the latest sample; see `observation_times`
         ("weight", np.uint8),  # 0 for a single sample without a fitted normal
         ("u", np.uint8),  # lateral position in the patch, 0 to 127
         ("v", np.uint8),

@@ -20,6 +20,7 @@ from tilemesh.model.field.layout import (
     SITE_COUNT,
     clamp,
 )
+from tilemesh.model.field.observation_times import UNTIMED
 from tilemesh.model.field.site_codes import DISTANCE_STEPS, MASK, dequantize_patch
 from tilemesh.model.kernel import Bytes, Codes, Records, Shorts, as_int
 
@@ -34,6 +35,8 @@ ALL_SIDES: Final = 0x3F
 """A cell is free once rays have crossed all six of its sides, which no wall through it allows."""
 IS_KNOWN: Final = 0x40
 """The view has the cell as free or occupied."""
+IS_CHANGED: Final = 0x80
+"""See `changed_cells`."""
 _OBJECT_BYTES: Final = 560
 
 
@@ -41,7 +44,9 @@ _OBJECT_BYTES: Final = 560
 class MappedTile:
     patches: Records = field(default_factory=lambda: NO_PATCHES)
     cell_flags: Bytes = field(default_factory=lambda: np.zeros(CELL_COUNT, np.uint8))
-    """The sides of each cell that the scout's rays have crossed, and `IS_KNOWN`."""
+    """The sides of each cell that the scout's rays have crossed, and the two flags."""
+    retraction_tick: int = UNTIMED
+    """Of the latest frame that voted against a contradicted patch."""
 
     @property
     def nbytes(self) -> int:
@@ -54,7 +59,7 @@ def accumulate_sides(cell_flags: Bytes, sides: Bytes, new_free_cells: Bytes) -> 
     new_count = 0
     for cell in range(CELL_COUNT):
         flags = cell_flags[cell] | sides[cell]
-        new_free_cells[cell] = flags == ALL_SIDES != cell_flags[cell]
+        new_free_cells[cell] = flags & ~IS_CHANGED == ALL_SIDES != cell_flags[cell] & ~IS_CHANGED
         new_count += new_free_cells[cell]
         cell_flags[cell] = flags
     return new_count

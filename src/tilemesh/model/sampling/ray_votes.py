@@ -30,14 +30,14 @@ from tilemesh.model.field.layout import (
     SURFACE_BIAS,
     get_direction_sign,
 )
-from tilemesh.model.kernel import Floats, Records, Shorts, as_int
+from tilemesh.model.kernel import Bytes, Floats, Records, Shorts, as_int
 from tilemesh.model.sampling.frame_sampling import (
     DIRECTION_BITS,
     MAX_DEPTH_CODE,
     NO_RETURN,
     Pixels,
 )
-from tilemesh.model.sampling.mapped_tile import measure_gap, scatter_patches
+from tilemesh.model.sampling.mapped_tile import IS_CHANGED, measure_gap, scatter_patches
 from tilemesh.protocol.geometry import TILE_CELLS
 
 RETRACTION_SCORE: Final = 24
@@ -216,9 +216,19 @@ def _add_votes(score: int, votes: int) -> int:
 
 @compile_kernel
 def vote_on_patches(
-    patches: Records, is_mapped: bool, pixels: Pixels, camera: Floats, x: int, y: int, z: int
+    patches: Records,
+    cell_flags: Bytes,
+    is_mapped: bool,
+    pixels: Pixels,
+    camera: Floats,
+    x: int,
+    y: int,
+    z: int,
 ) -> tuple[int, int]:
-    """Vote on the patches of tile (`x`, `y`, `z`). Return the highest score and the operations."""
+    """Vote on the patches of tile (`x`, `y`, `z`).
+
+    Return the highest score that a vote has raised, and the operations.
+    """
     origin = (
         x * TILE_CELLS[0] - camera[3, 0],
         y * TILE_CELLS[1] - camera[3, 1],
@@ -257,10 +267,12 @@ def vote_on_patches(
                     coverage = scatter_patches(patches)
                     ray_count += (2 * SITE_COUNT + 6 * len(patches)) // _RAY_OPERATIONS
                 is_edge_on, is_wide = _measure_sheet(coverage, site, patch, center)
-                if is_edge_on:
+                is_changed = cell_flags[cell] & IS_CHANGED != 0
+                if is_edge_on and not (is_changed and is_open and axis == _Z_AXIS):
                     miss_votes = 0
-                elif is_open and is_wide and is_mapped:  # No sheet hides between rays.
-                    miss_votes = _MAX_FRAME_SCORE
+                elif is_open and is_mapped and (is_wide or is_changed):
+                    miss_votes = _MAX_FRAME_SCORE  # No sheet hides between rays.
+                    record["miss_score"] = max(record["miss_score"], 0)
                 ray_count += 3
         elif not is_behind and -overshoot > LAYER_TOLERANCE / CELL_UNITS:
             # New surface within the patch's own site, such as a fallen slab, replaces the patch.
@@ -272,6 +284,6 @@ def vote_on_patches(
             ray_count += 2 * is_in_site
         record["miss_score"] = miss_score = _add_votes(as_int(record["miss_score"]), miss_votes)
         record["drop_score"] = drop_score = _add_votes(as_int(record["drop_score"]), drop_votes)
-        max_score = max(max_score, miss_score, drop_score)
+        max_score = max(max_score, miss_score * (miss_votes > 0), drop_score * (drop_votes > 0))
         ray_count += 1
     return max_score, _PATCH_OPERATIONS * len(patches) + _RAY_OPERATIONS * ray_count

@@ -6,9 +6,11 @@ from typing import Final, NamedTuple
 import numpy as np
 
 from tilemesh.model.field.layout import SITE_COUNT
-from tilemesh.model.kernel import ChargeOperations, Floats, Records
+from tilemesh.model.kernel import Bytes, ChargeOperations, Floats, Records
 from tilemesh.model.sampling import mapped_tile, ray_votes
+from tilemesh.model.sampling.changed_cells import MIN_MISS_SCORE, spread_contradictions
 from tilemesh.model.sampling.frame_sampling import Pixels
+from tilemesh.model.sampling.ray_votes import RETRACTION_SCORE
 from tilemesh.protocol.geometry import TileGrid, Vector
 
 MAX_FRAME_COUNT: Final = 32
@@ -24,6 +26,7 @@ class _Frame(NamedTuple):
     camera: Floats
     tiles: tuple[int, ...]
     """Those that its rays reach."""
+    tick: int
 
 
 class RecentFrames:
@@ -34,13 +37,13 @@ class RecentFrames:
         self.nbytes = 0
 
     def add_frame(
-        self, pixels: Pixels, camera: Camera, range_m: float, tiles: tuple[int, ...]
+        self, pixels: Pixels, camera: Camera, range_m: float, tiles: tuple[int, ...], tick: int
     ) -> None:
         if len(self._frames) == MAX_FRAME_COUNT:
             self.evict_frame()
         position, rotation, (fx, fy, cx, cy) = camera
         rows = [*rotation.tolist(), position, (fx, fy, range_m / self._grid.cell_m), (cx, cy, 0)]
-        self._frames.append(_Frame(pixels, np.array(rows, np.float32), tiles))
+        self._frames.append(_Frame(pixels, np.array(rows, np.float32), tiles, tick))
         self.nbytes += pixels.nbytes + _OBJECT_BYTES
 
     def evict_frame(self) -> bool:
@@ -50,26 +53,45 @@ class RecentFrames:
         self.nbytes -= self._frames.popleft().pixels.nbytes + _OBJECT_BYTES
         return True
 
-    def add_latest_votes(self, tile: int, patches: Records) -> int:
-        """Add the votes of the latest frame, and return the highest score that it touches."""
-        return self._add_votes(self._frames[-1], tile, patches)
+    def add_latest_votes(self, tile: int, patches: Records, cell_flags: Bytes) -> int:
+        """Add the votes of the latest frame, and return the highest score that it raises."""
+        return self._add_votes(self._frames[-1], tile, patches, cell_flags)
 
-    def replay_votes(self, tile: int, patches: Records, previous: Records) -> None:
-        """Score `patches` by all frames, and by their scores in `previous`, which may be them."""
+    def replay_votes(
+        self, tile: int, patches: Records, previous: Records, cell_flags: Bytes
+    ) -> int:
+        """Score `patches` by all frames, and by their scores in `previous`, which may be them.
+
+        Return the tick of the latest frame that contradicts one, or 0.
+        """
+        tick = 0
         previous = mapped_tile.append_patches(mapped_tile.NO_PATCHES, previous)
         patches["miss_score"] = patches["drop_score"] = 0
         for frame in self._frames:
-            if tile in frame.tiles:
-                self._add_votes(frame, tile, patches)
+            if (
+                tile in frame.tiles
+                and self._add_votes(frame, tile, patches, cell_flags) >= RETRACTION_SCORE
+            ):
+                tick = frame.tick
         mapped_tile.inherit_scores(patches, previous)
         self._charge_operations(2 * SITE_COUNT + 16 * (len(patches) + len(previous)))
+        return tick
 
-    def _add_votes(self, frame: _Frame, tile: int, patches: Records) -> int:
+    def _add_votes(self, frame: _Frame, tile: int, patches: Records, cell_flags: Bytes) -> int:
         if len(patches) == 0:
             return 0
         is_mapped = patches.dtype == mapped_tile.PATCH_DTYPE
         max_score, operation_count = ray_votes.vote_on_patches(
-            patches, is_mapped, frame.pixels, frame.camera, *self._grid.get_tile_index(tile)
+            patches,
+            cell_flags,
+            is_mapped,
+            frame.pixels,
+            frame.camera,
+            *self._grid.get_tile_index(tile),
         )
         self._charge_operations(operation_count)
+        if is_mapped and max_score >= MIN_MISS_SCORE:
+            spread_count, operation_count = spread_contradictions(patches, cell_flags)
+            self._charge_operations(operation_count)
+            max_score = max(max_score, RETRACTION_SCORE * (spread_count > 0))
         return max_score

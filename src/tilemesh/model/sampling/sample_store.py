@@ -6,7 +6,6 @@ Every observed sample is counted exactly once: as redundant, as buffered, or in 
 
 import itertools
 import math
-from collections import OrderedDict
 from collections.abc import Callable, Iterable, Sequence
 from typing import Final, NamedTuple
 
@@ -21,6 +20,7 @@ from tilemesh.model.field.layout import (
     PATCH_COUNT,
     SITE_COUNT,
 )
+from tilemesh.model.field.observation_times import UNTIMED, convert_to_tick
 from tilemesh.model.field.views import TileView
 from tilemesh.model.kernel import (
     Bytes,
@@ -30,11 +30,18 @@ from tilemesh.model.kernel import (
     Shorts,
     ignore_operations,
 )
-from tilemesh.model.sampling import coverage, frame_sampling, mapped_tile, tile_samples
-from tilemesh.model.sampling.mapped_tile import ALL_SIDES, IS_KNOWN, MappedTile
+from tilemesh.model.sampling import (
+    coverage,
+    frame_sampling,
+    mapped_tile,
+    tile_borders,
+    tile_samples,
+)
+from tilemesh.model.sampling.mapped_tile import ALL_SIDES, IS_CHANGED, IS_KNOWN, MappedTile
 from tilemesh.model.sampling.packed_samples import PackedSamples, pack_samples, unpack_samples
 from tilemesh.model.sampling.ray_votes import MAX_SCORE, RETRACTION_SCORE
 from tilemesh.model.sampling.recent_frames import RecentFrames
+from tilemesh.model.sampling.tile_cache import MappedTileCache
 from tilemesh.model.sampling.tile_samples import FRAME_WEIGHT_LIMIT, RECORD_OPERATIONS, TileSamples
 from tilemesh.protocol.geometry import CELL_UNKNOWN, TILE_CELLS, TileGrid, Vector
 from tilemesh.protocol.hardware import SensorFrame
@@ -42,14 +49,18 @@ from tilemesh.protocol.hardware import SensorFrame
 __all__ = ["FrameCounts", "SampleStore", "TileSamples"]
 
 _MIN_CACHE_BYTES: Final = 80_000
-MAX_CACHE_BYTES: Final = 380_000
 _RETRACTION_FACTOR: Final = 2
 """The novelty of a contradicted patch, relative to a new one."""
 _PHANTOM_FACTOR: Final = 10
 """Added for a patch that many frames have seen through, so that even one is worth a write."""
 _COVERAGE_OPERATIONS: Final = 2 * SITE_COUNT
+_SURFACE_TILE_COUNT: Final = 4
+"""About the tiles in which a frame has samples and no free space."""
+_CHANGE_LIFETIME_TICKS: Final = 60
+_NO_SAMPLES: Final = TileSamples()
 _MAX_IMAGE_PIXELS: Final = 64 * 48
 _UNMAPPED: Final = MappedTile()
+_NO_FLAGS: Final = _UNMAPPED.cell_flags
 
 SampleObserver = Callable[[int, Records, Vector, float], None]
 """Gets a tile, its samples, the camera in cells from the tile's origin, and the focal length."""
@@ -79,9 +90,10 @@ class SampleStore:
         self._buffers: dict[int, TileSamples] = {}
         """The least recently used first."""
         self._packed_buffers: dict[int, PackedSamples] = {}
-        self._mapped_tiles: OrderedDict[int, MappedTile] = OrderedDict()
+        self._cache = MappedTileCache(charge_operations)
         self._recent_frames = RecentFrames(grid, charge_operations)
-        self._buffer_bytes = self._cache_bytes = 0
+        self._buffer_bytes = 0
+        self._tick = UNTIMED
         self.sample_count = 0
 
     def __contains__(self, tile: int) -> bool:
@@ -89,7 +101,7 @@ class SampleStore:
 
     @property
     def nbytes(self) -> int:
-        return self._buffer_bytes + self._cache_bytes + self._recent_frames.nbytes
+        return self._buffer_bytes + self._cache.nbytes + self._recent_frames.nbytes
 
     def list_tiles(self) -> list[int]:
         return [*self._buffers, *self._packed_buffers]
@@ -98,8 +110,14 @@ class SampleStore:
         buffer = self._buffers.get(tile) or self._packed_buffers.get(tile)
         return buffer.nbytes if buffer else 0
 
-    def add_frame(self, frame: SensorFrame, observer: SampleObserver | None = None) -> FrameCounts:
+    def add_frame(
+        self,
+        frame: SensorFrame,
+        observer: SampleObserver | None = None,
+        time_s: float | None = None,
+    ) -> FrameCounts:
         """Buffer a frame. A large one is split into interleaved images to bound the memory."""
+        self._tick = convert_to_tick(time_s)
         grid, (fx, fy, cx, cy) = self._grid, frame.intrinsics
         x, y, z = ((frame.position - grid.origin) / grid.cell_m).tolist()
         rotation = np.array(frame.rotation, np.float32, order="C")
@@ -116,6 +134,7 @@ class SampleStore:
                 depth, color, *camera, *limits, pixels
             )
             observed_count += len(samples)
+            samples["tick"] = self._tick
             self._charge_operations(
                 depth.size * frame_sampling.PIXEL_OPERATIONS + len(samples) * RECORD_OPERATIONS
             )
@@ -124,7 +143,9 @@ class SampleStore:
                     *frame_sampling.trace_free_space(depth, *camera, *limits), changed_tiles
                 )
                 visible_tiles = tuple(dict.fromkeys(crossed_tiles + tiles.tolist()))
-                self._recent_frames.add_frame(pixels, camera, frame.range_m, visible_tiles)
+                self._recent_frames.add_frame(
+                    pixels, camera, frame.range_m, visible_tiles, self._tick
+                )
                 self._vote_on_map(visible_tiles, changed_tiles)
             groups = zip(tiles.tolist(), itertools.pairwise(bounds.tolist()), strict=True)
             for tile, (start, end) in groups:
@@ -134,9 +155,13 @@ class SampleStore:
                     observer(tile, samples[start:end], offset, float(fx))
                 if self._add_samples(tile, samples[start:end]):
                     changed_tiles[tile] = None
+            del samples
         for tile in visible_tiles:
             if tile in self:
-                self._recent_frames.add_latest_votes(tile, self._open_buffer(tile).patches)
+                self._recent_frames.add_latest_votes(
+                    tile, self._open_buffer(tile).patches, _NO_FLAGS
+                )
+                self._mark_border_duplicates(tile)
                 changed_tiles[tile] = None
         redundant_count = observed_count - (self.sample_count - count_before)
         return FrameCounts(observed_count, redundant_count, list(changed_tiles), visible_tiles)
@@ -145,7 +170,8 @@ class SampleStore:
         """Return the buffered area, in nominal m2, that adds to the known map or contradicts it."""
         if tile not in self:
             return 0.0
-        buffer, entry = self._open_buffer(tile), self._mapped_tiles.get(tile, _UNMAPPED)
+        buffer = self._open_buffer(tile)
+        entry = self._cache.open_tile(tile) if tile in self._cache else _UNMAPPED
         mapped, is_contradicted = self._build_coverage(entry)
         classes = self._classify_patches(buffer.patches, mapped)
         patch_count = float(coverage.NOVELTY_SHARES.take(classes).sum())
@@ -162,19 +188,22 @@ class SampleStore:
 
         `view` must include every delta that was fitted on samples taken from this store.
         """
-        entry = self._get_mapped_tile(tile)
+        entry = self._cache.open_tile(tile)
         patches = mapped_tile.list_view_patches(view.codes.to_dense(), int(view.quality))
-        self._recent_frames.replay_votes(tile, patches, entry.patches)
-        self._replace_mapped_patches(entry, patches)
+        tick = self._recent_frames.replay_votes(tile, patches, entry.patches, entry.cell_flags)
+        entry.retraction_tick = max(entry.retraction_tick, tick)
+        self._cache.replace_patches(entry, patches)
         mapped, is_contradicted = self._build_coverage(entry)
         buffer, flags = self._open_buffer(tile), entry.cell_flags
         is_known = view.codes.cells != CELL_UNKNOWN
         # A cell that has become unknown again is free only if new rays cross it.
-        flags[~is_known & (flags >= ALL_SIDES) & (buffer.free_cells == 0)] = 0
+        flags[~is_known & (flags % IS_CHANGED >= ALL_SIDES) & (buffer.free_cells == 0)] &= (
+            IS_CHANGED
+        )
         flags[is_known] |= IS_KNOWN
         buffer.free_cells[is_known] = 0
         self._charge_operations(12 * SITE_COUNT + 20 * len(patches))
-        self._recent_frames.replay_votes(tile, buffer.patches, buffer.patches)
+        self._recent_frames.replay_votes(tile, buffer.patches, buffer.patches, _NO_FLAGS)
         dropped_count = 0
         if not self._keep_redundant:
             classes = self._classify_patches(buffer.patches, mapped)
@@ -187,36 +216,39 @@ class SampleStore:
 
     def take_samples(self, tile: int) -> TileSamples:
         """Remove and return the evidence on `tile`, which from now on counts as merged."""
-        samples, entry = self._close_buffer(tile), self._get_mapped_tile(tile)
+        samples, entry = self._close_buffer(tile), self._cache.open_tile(tile)
         mapped, is_contradicted = self._build_coverage(entry)
         classes = self._classify_patches(samples.patches, mapped)
         samples.retracted_patches = entry.patches[is_contradicted]
         cells = samples.retracted_patches["key"] // PATCH_COUNT % CELL_COUNT
-        samples.free_cells[cells] = entry.cell_flags[cells] & ALL_SIDES == ALL_SIDES
+        is_free = entry.cell_flags[cells] & ALL_SIDES == ALL_SIDES
+        samples.retraction_tick = entry.retraction_tick
+        samples.free_cells[cells] = is_free * entry.retraction_tick
         added_patches = samples.patches[classes <= coverage.SUPPORTED]
         patches = mapped_tile.append_patches(entry.patches[~is_contradicted], added_patches)
-        self._replace_mapped_patches(entry, patches)
+        self._cache.replace_patches(entry, patches)
         return samples
 
     def restore_samples(self, tile: int, samples: TileSamples) -> None:
         """Undo `take_samples`, coalescing `samples` with what was buffered since."""
         if samples.is_empty:
             return
-        entry = self._get_mapped_tile(tile)
+        entry = self._cache.open_tile(tile)
         patches = entry.patches[~np.isin(entry.patches["key"], samples.patches["key"])]
         patches = mapped_tile.append_patches(patches, samples.retracted_patches)
-        self._replace_mapped_patches(entry, patches)
+        self._cache.replace_patches(entry, patches)
         buffer = self._open_buffer(tile)
-        buffer.free_cells |= samples.free_cells
+        entry.retraction_tick = max(entry.retraction_tick, samples.retraction_tick)
+        np.maximum(buffer.free_cells, samples.free_cells, out=buffer.free_cells)
         patches = tile_samples.coalesce_samples(buffer.patches, samples.patches, MAX_WEIGHT)
         self._replace_patches(buffer, patches, samples.sample_count)
         self._charge_operations(len(patches) * RECORD_OPERATIONS + 8 * SITE_COUNT)
 
     def evict_cache_entry(self) -> bool:
         """Evict a mapped tile, or at `_MIN_CACHE_BYTES` a frame; return False if none is left."""
-        if self._cache_bytes <= _MIN_CACHE_BYTES:
+        if self._cache.nbytes <= _MIN_CACHE_BYTES:
             return self._recent_frames.evict_frame()
-        self._cache_bytes -= self._mapped_tiles.popitem(last=False)[1].nbytes
+        self._cache.release_memory()
         return True
 
     def pack_buffer(self, open_count: int = 0) -> bool:
@@ -231,8 +263,8 @@ class SampleStore:
     def shed_samples(self, tile: int) -> int:
         """Drop the buffer of `tile` and return its sample count. Later frames can refill it."""
         samples = self._close_buffer(tile)
-        if (entry := self._mapped_tiles.get(tile)) is not None:
-            entry.cell_flags[samples.free_cells != 0] = 0
+        if tile in self._cache:
+            self._cache.open_tile(tile).cell_flags[samples.free_cells != 0] = 0
         return samples.sample_count
 
     def _add_free_space(
@@ -241,10 +273,11 @@ class SampleStore:
         """Buffer the cells that have become free, and return `tiles` as a list."""
         found = np.empty(CELL_COUNT, np.uint8)
         crossed_tiles: list[int] = tiles.tolist()
+        self._cache.visible_count = len(crossed_tiles) + _SURFACE_TILE_COUNT
         for index, tile in enumerate(crossed_tiles):
-            flags = self._get_mapped_tile(tile).cell_flags
+            flags = self._cache.open_tile(tile).cell_flags
             if mapped_tile.accumulate_sides(flags, sides[index], found):
-                self._open_buffer(tile).free_cells |= found
+                self._open_buffer(tile).free_cells[found.view(np.bool_)] = self._tick
                 changed_tiles[tile] = None
         self._charge_operations(
             step_count * frame_sampling.STEP_OPERATIONS + len(tiles) * 8 * CELL_COUNT
@@ -254,7 +287,7 @@ class SampleStore:
     def _add_samples(self, tile: int, samples: Records) -> bool:
         """Buffer the samples that the map does not make redundant; return False if none."""
         if not self._keep_redundant:
-            mapped, _ = self._build_coverage(self._get_mapped_tile(tile))
+            mapped, _ = self._build_coverage(self._cache.open_tile(tile))
             samples = samples[: coverage.remove_mapped_samples(samples, mapped)]
         if len(samples) == 0:
             return False
@@ -266,10 +299,31 @@ class SampleStore:
 
     def _vote_on_map(self, tiles: Iterable[int], changed_tiles: dict[int, None]) -> None:
         for tile in tiles:
-            patches = self._get_mapped_tile(tile).patches
-            if self._recent_frames.add_latest_votes(tile, patches) >= RETRACTION_SCORE:
+            entry = self._cache.open_tile(tile)
+            if self._tick > entry.retraction_tick + _CHANGE_LIFETIME_TICKS:
+                entry.cell_flags %= IS_CHANGED
+            if (
+                self._recent_frames.add_latest_votes(tile, entry.patches, entry.cell_flags)
+                >= RETRACTION_SCORE
+            ):
+                entry.retraction_tick = self._tick
                 self._open_buffer(tile)
                 changed_tiles[tile] = None
+
+    def _mark_border_duplicates(self, tile: int) -> None:
+        patches, index = self._buffers[tile].patches, self._grid.get_tile_index(tile)
+        sides, patch_count = tile_borders.find_sides(patches), len(patches)
+        for side in range(sides.bit_length()):
+            (axis, is_upper), other = divmod(side, 2), list(index)
+            other[axis] += 2 * is_upper - 1
+            if sides >> side & 1 and 0 <= other[axis] < self._grid.shape[axis]:
+                neighbor = self._grid.get_tile_id(*other)
+                mapped = self._cache.get_open_patches(neighbor)
+                buffered = self._buffers.get(neighbor, _NO_SAMPLES).patches
+                if other_count := len(mapped) + len(buffered):
+                    tile_borders.mark_duplicates(patches, mapped, buffered, side)
+                    patch_count += len(patches) + other_count
+        self._charge_operations(patch_count * tile_borders.PATCH_OPERATIONS)
 
     def _build_coverage(self, entry: MappedTile) -> tuple[Shorts, NDArray[np.bool_]]:
         self._charge_operations(_COVERAGE_OPERATIONS + 14 * len(entry.patches))
@@ -277,24 +331,9 @@ class SampleStore:
 
     def _classify_patches(self, patches: Records, mapped: Shorts) -> Bytes:
         self._charge_operations(
-            len(patches) * coverage.CLASSIFY_OPERATIONS + 2 * _COVERAGE_OPERATIONS
+            len(patches) * coverage.CLASSIFY_OPERATIONS + coverage.CLASSIFY_SETUP_OPERATIONS
         )
         return coverage.classify_patches(patches, mapped)
-
-    def _get_mapped_tile(self, tile: int) -> MappedTile:
-        """Return the cache entry of `tile`, evicting the least recently used ones."""
-        entry = self._mapped_tiles.get(tile)
-        if entry is None:
-            entry = self._mapped_tiles[tile] = MappedTile()
-            self._cache_bytes += entry.nbytes
-        self._mapped_tiles.move_to_end(tile)
-        while self._cache_bytes > MAX_CACHE_BYTES:
-            self.evict_cache_entry()
-        return entry
-
-    def _replace_mapped_patches(self, entry: MappedTile, patches: Records) -> None:
-        self._cache_bytes += patches.nbytes - entry.patches.nbytes
-        entry.patches = patches
 
     def _open_buffer(self, tile: int) -> TileSamples:
         buffer = self._buffers.pop(tile, None)

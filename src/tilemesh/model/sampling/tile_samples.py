@@ -14,7 +14,8 @@ from tilemesh.model.field.layout import (
     SITE_COUNT,
     divide_rounded,
 )
-from tilemesh.model.kernel import Bytes, Record, Records, Shorts, as_int
+from tilemesh.model.field.observation_times import UNTIMED, Ticks
+from tilemesh.model.kernel import Record, Records, Shorts, as_int
 from tilemesh.model.sampling.frame_sampling import SAMPLE_DTYPE
 from tilemesh.model.sampling.mapped_tile import NO_PATCHES
 
@@ -37,14 +38,17 @@ class TileSamples:
 
     patches: Records = field(default_factory=lambda: np.empty(0, SAMPLE_DTYPE))
     """One `SAMPLE_DTYPE` record per observed patch."""
-    free_cells: Bytes = field(default_factory=lambda: np.zeros(CELL_COUNT, np.uint8))
+    free_cells: Ticks = field(default_factory=lambda: np.zeros(CELL_COUNT, np.uint16))
+    """The tick at which each cell was found to be free, or 0."""
     sample_count: int = 0
     retracted_patches: Records = field(default_factory=lambda: NO_PATCHES)
     """The mapped patches that the scout has seen through."""
+    retraction_tick: int = UNTIMED
 
     @property
     def nbytes(self) -> int:
-        return self.patches.nbytes + self.retracted_patches.nbytes + CELL_COUNT + _OBJECT_BYTES
+        arrays = self.patches, self.retracted_patches, self.free_cells
+        return sum(array.nbytes for array in arrays) + _OBJECT_BYTES
 
     @property
     def is_empty(self) -> bool:
@@ -84,6 +88,7 @@ def _sum_samples(samples: Records) -> tuple[Records, Shorts]:
         sample = samples[index]
         total, weight = sums[groups[sample["key"]]], _get_mean_weight(as_int(sample["weight"]))
         total["key"] = sample["key"]
+        total["tick"] = max(total["tick"], sample["tick"])
         total["sample_count"] += sample["sample_count"]
         total["weight"] += sample["weight"]
         total["mean_weight"] += weight
@@ -105,6 +110,7 @@ def _add_to_patch(patch: Record, total: Record, weight_limit: int) -> None:
     if patch["sample_count"] == 0:
         patch["key"] = total["key"]
         patch["miss_score"], patch["drop_score"] = total["miss_score"], total["drop_score"]
+    patch["tick"] = max(patch["tick"], total["tick"])
     patch["sample_count"] = min(patch["sample_count"] + total["sample_count"], _MAX_SAMPLE_COUNT)
     patch["weight"] = min(patch["weight"] + added_weight, MAX_WEIGHT)
     patch["distance"] = _update_mean(patch["distance"], old, total["distance"], new, divisor)

@@ -97,7 +97,7 @@ class Evidence:
             self._sample_counts["shed"] += self._store.sample_count
             self._store, self._shift_count = self._create_store(), localizer.shift_count
             self.pending.clear()
-        counts = self._store.add_frame(frame, observer)
+        counts = self._store.add_frame(frame, observer, now)
         self._sample_counts["observed"] += counts.observed
         self._sample_counts["redundant"] += counts.redundant
         for tile in counts.tiles:

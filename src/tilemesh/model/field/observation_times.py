@@ -1,0 +1,195 @@
+"""Orders evidence by the time of its observation, so that older evidence never undoes newer.
+
+Evidence is *solid* (a site) or *open* (a free cell, or a retraction). A tile keeps the newest time
+of each kind per cell. Times are *ticks* of the observer's clock, and 0 means never. Open evidence
+wins a tie, so that a hole stays open.
+"""
+
+from typing import Final, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from tilemesh.kernels import compile_kernel
+from tilemesh.model.field import retraction
+from tilemesh.model.field.layout import (
+    AXIS_DOWN,
+    AXIS_UP,
+    BIT_COUNTS,
+    CELL_COUNT,
+    NEIGHBORS,
+    NO_SITE,
+    PATCH_COUNT,
+    ROW_COUNT,
+    U_DOWN,
+    V_DOWN,
+    V_UP,
+)
+from tilemesh.model.field.retraction import FIRST_CELL_KEY
+from tilemesh.model.field.site_codes import MASK, SiteCodes
+from tilemesh.model.field.tile_state import TileState
+from tilemesh.model.field.views import TileView, build_view
+from tilemesh.model.kernel import Bytes, Integers, Records, as_int
+from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED, CELL_UNKNOWN
+from tilemesh.protocol.messages import Quality
+
+Ticks = NDArray[np.uint16]
+
+MAX_TICK: Final = 0xFFFF
+UNTIMED: Final = 1
+"""The tick of evidence whose time is unknown. A delta of such evidence is merged unordered."""
+ORDERING_OPERATIONS: Final = 30 * ROW_COUNT
+
+_SOLID, _RETRACTED, _FREE = 0, 2, 4
+"""Rows of a state's ticks. The first two kinds have one row for walls and one for level surface."""
+_FIRST_LEVEL_SITE: Final = 4 * CELL_COUNT
+_MIN_WALL_PATCH_COUNT: Final = 3
+"""A narrower wall may be a post that stands between the rays of a free cell."""
+
+
+class DeltaTimes(NamedTuple):
+    site_ticks: Integers
+    free_ticks: Integers
+    """For the delta's sites and for its free cells, each in ascending order of index."""
+    retraction_tick: int
+
+
+def convert_to_tick(time_s: float | None) -> int:
+    return UNTIMED if time_s is None else min(MAX_TICK, UNTIMED + 1 + int(max(time_s, 0)))
+
+
+@compile_kernel
+def find_site_ticks(patches: Records, sites: Integers) -> Integers:
+    """Return the oldest tick of the `patches` that training may have moved into each of `sites`."""
+    ticks = np.full(ROW_COUNT, MAX_TICK, np.uint16)
+    for index in range(len(patches)):
+        site = patches[index]["key"] // PATCH_COUNT
+        ticks[site] = min(ticks[site], patches[index]["tick"])
+    site_ticks = np.empty(len(sites), np.int64)
+    for index, site in enumerate(sites):
+        below, above = NEIGHBORS[site, AXIS_DOWN], NEIGHBORS[site, AXIS_UP]
+        site_ticks[index] = (
+            ticks[site] if ticks[site] < MAX_TICK else min(ticks[below], ticks[above])
+        )
+    return site_ticks
+
+
+def order_delta(
+    state: TileState, base: TileView, keys: Integers, codes: SiteCodes, times: DeltaTimes
+) -> tuple[TileState, Integers, SiteCodes]:
+    """Return the retracted `keys` and the `codes` that `state` has no newer evidence against.
+
+    The returned state has their ticks, and lacks the older surface in the cells that they free.
+    """
+    ticks = state.tick_table.copy()
+    sites, dense, cells = codes.sites, codes.to_dense(), codes.cells.copy()
+    patch_keys = keys[keys < FIRST_CELL_KEY]
+    rows = _locate_sites(patch_keys // PATCH_COUNT)
+    patch_keys = patch_keys[ticks[_SOLID:][rows] <= times.retraction_tick]
+
+    free_cells = np.flatnonzero(cells == CELL_FREE)
+    is_current = ticks[_SOLID : _SOLID + 2, free_cells].max(axis=0) <= times.free_ticks
+    cells[free_cells[~is_current]] = CELL_UNKNOWN
+
+    held_cells = _list_cell_states(state.table["keys"], state.table["free_cells"])
+    is_stale = _find_sites_in_gaps(sites, dense, times.site_ticks, held_cells, ticks[_FREE])
+    is_stale |= ticks[_RETRACTED:][_locate_sites(sites)] >= times.site_ticks
+    dense[sites[is_stale]] = 0
+    cells[sites[is_stale] % CELL_COUNT] = CELL_UNKNOWN
+    sites, site_ticks = sites[~is_stale], times.site_ticks[~is_stale]
+    cells[sites % CELL_COUNT] = CELL_OCCUPIED
+
+    blocked_keys = keys[keys >= FIRST_CELL_KEY]
+    if len(blocked_keys):
+        justified_keys = retraction.find_blocked_cells(dense, cells, base.codes.cells)
+        blocked_keys = np.intersect1d(blocked_keys, justified_keys)
+        blocked_cells = blocked_keys - FIRST_CELL_KEY
+        ticks[_SOLID, blocked_cells] = ticks[_SOLID, blocked_cells].clip(site_ticks.max(initial=0))
+
+    new_free_ticks = np.zeros(CELL_COUNT, np.uint16)
+    new_free_ticks[free_cells[is_current]] = times.free_ticks[is_current]
+    if (
+        (new_free_ticks > 0) & (held_cells == CELL_OCCUPIED) & (base.codes.cells == CELL_UNKNOWN)
+    ).any():
+        state = _remove_surface_in_gaps(state, new_free_ticks)
+    np.maximum(ticks[_FREE], new_free_ticks, out=ticks[_FREE])
+    np.maximum.at(ticks[_SOLID:], _locate_sites(sites), site_ticks.astype(np.uint16))
+    rows = _locate_sites(patch_keys // PATCH_COUNT)
+    np.maximum.at(ticks[_RETRACTED:], rows, np.uint16(times.retraction_tick))
+    return (
+        TileState(state.data, state.appearance, ticks.tobytes()),
+        np.concatenate([patch_keys, blocked_keys]),
+        SiteCodes.from_dense(dense, cells),
+    )
+
+
+def _locate_sites(sites: Integers) -> tuple[Integers, Integers]:
+    """Return the row within a kind, and the column, of each site's tick."""
+    return (sites >= _FIRST_LEVEL_SITE).astype(np.int64), sites % CELL_COUNT
+
+
+def _remove_surface_in_gaps(state: TileState, free_ticks: Ticks) -> TileState:
+    """Handle older surface that was merged after the base of a delta that frees its cells."""
+    view = build_view(state, Quality.GEOMETRY)
+    sites, cells = view.codes.sites, np.where(free_ticks, np.uint8(CELL_FREE), view.codes.cells)
+    site_ticks = state.tick_table[_SOLID:][_locate_sites(sites)].astype(np.int64)
+    is_stale = _find_sites_in_gaps(sites, view.codes.to_dense(), site_ticks, cells, free_ticks)
+    keys = retraction.list_keys(view)
+    return retraction.retract_from_state(
+        state, view, keys[np.isin(keys // PATCH_COUNT, sites[is_stale])]
+    )
+
+
+@compile_kernel
+def _list_cell_states(keys: Records, free_cells: Bytes) -> Bytes:
+    cells = np.empty(CELL_COUNT, np.uint8)
+    for cell in range(CELL_COUNT):
+        cells[cell] = CELL_FREE if free_cells[cell] else CELL_UNKNOWN
+    for key in keys:
+        if key >= 0:
+            cells[key % CELL_COUNT] = CELL_OCCUPIED
+    return cells
+
+
+@compile_kernel
+def _is_gap(cells: Bytes, site: int) -> bool:
+    """Return whether the plane of `site` is free around it, and not just at the limit of a view.
+
+    Rays that end at the sensor's range free a band of cells just in front of unseen surface.
+    """
+    is_enclosed = True
+    for step in range(U_DOWN, V_UP + 1):
+        other = as_int(NEIGHBORS[site, step])
+        is_enclosed &= other == NO_SITE or cells[other % CELL_COUNT] != CELL_UNKNOWN
+    for u_step in range(U_DOWN, V_DOWN):
+        for v_step in range(V_DOWN, V_UP + 1):
+            beside, ahead = as_int(NEIGHBORS[site, u_step]), as_int(NEIGHBORS[site, v_step])
+            is_block = beside != NO_SITE and ahead != NO_SITE
+            for other in (beside, ahead, as_int(NEIGHBORS[beside, v_step])):
+                is_block &= cells[other % CELL_COUNT] == CELL_FREE
+            is_enclosed |= is_block
+    return is_enclosed
+
+
+@compile_kernel
+def _find_sites_in_gaps(
+    sites: Integers, codes: Records, site_ticks: Integers, cells: Bytes, free_ticks: Ticks
+) -> NDArray[np.bool_]:
+    """Flag the sites in gaps that were seen since, and their neighbours, which hold the rim."""
+    gap_ticks = np.zeros(ROW_COUNT, np.uint16)
+    for index, site in enumerate(sites):
+        cell = site % CELL_COUNT
+        is_wide = (
+            site >= _FIRST_LEVEL_SITE or BIT_COUNTS[codes[site, MASK]] >= _MIN_WALL_PATCH_COUNT
+        )
+        is_newer = cells[cell] == CELL_FREE and free_ticks[cell] >= site_ticks[index]
+        if is_wide and is_newer and _is_gap(cells, site):
+            gap_ticks[site] = free_ticks[cell]
+    is_stale = np.empty(len(sites), np.bool_)
+    for index, site in enumerate(sites):
+        tick = 0
+        for other in (site, as_int(NEIGHBORS[site, U_DOWN]), as_int(NEIGHBORS[site, U_DOWN + 1])):
+            below, above = NEIGHBORS[other, V_DOWN], NEIGHBORS[other, V_UP]
+            tick = max(tick, gap_ticks[other], gap_ticks[below], gap_ticks[above])
+        is_stale[index] = tick >= site_ticks[index]
+    return is_stale

@@ -1,0 +1,130 @@
+"""Older evidence never undoes newer, in whichever order the deltas arrive."""
+
+import contextlib
+
+import msgspec
+import numpy as np
+import pytest
+
+from tests.model.scenes import GRID, create_floor, render_frames
+from tests.model.test_unlearning import (
+    CORNERS,
+    MODEL,
+    PERSON,
+    ROOM,
+    create_box,
+    create_sides,
+    each_sensor,
+    get_cells,
+    measure_area,
+)
+from tilemesh.model.codec.sections import Section, join_sections, split_sections
+from tilemesh.model.errors import MalformedDataError
+from tilemesh.model.field.tile_state import TileState
+from tilemesh.model.sampling.sample_store import SampleStore
+from tilemesh.protocol.geometry import CELL_FREE
+from tilemesh.protocol.messages import Quality
+
+ABOVE_DECK = [(x, y, 2.6) for x, y, _ in CORNERS]
+DECK = [create_floor(1.15), create_floor(0.85)]
+EDGES = (0, 1, 3, 4)
+HOLED_DECK = create_sides((1, 3), (1, 3), (0.85, 1.15)) + [
+    [(x, y, 1.15) for x in EDGES[i : i + 2] for y in EDGES[j : j + 2]]
+    for i, j in np.ndindex(3, 3)
+    if (i, j) != (1, 1)
+]
+BLANK = MODEL.create_state()
+
+
+def observe(scene, time_s, positions=ABOVE_DECK, store=None, **sensor):
+    store = store or SampleStore(GRID)
+    for frame in render_frames(scene, positions, seed=int(time_s), frame_count=16, **sensor):
+        store.add_frame(frame, time_s=time_s)
+    return store
+
+
+def fit_delta(store, state):
+    base = MODEL.build_view(state, Quality.GEOMETRY)
+    store.record_view(0, base)
+    return base, MODEL.fit_delta(store.take_samples(0), base).payload
+
+
+def write_store(store, state):
+    return MODEL.merge_delta(state, *fit_delta(store, state))
+
+
+def measure_hole_cover(state):
+    return measure_area(state, (1.2, 1.2, 1), (2.8, 2.8, 1.3))
+
+
+@each_sensor
+@pytest.mark.parametrize("is_deck_mapped", [True, False])
+def test_late_evidence_of_a_fallen_deck_leaves_the_hole_open(sensor, is_deck_mapped):
+    state = write_store(observe(DECK, 10, **sensor), BLANK) if is_deck_mapped else BLANK
+    state = write_store(observe(HOLED_DECK, 100, **sensor), state)
+    assert measure_hole_cover(state) == 0
+    merged = write_store(observe(DECK, 80, **sensor), state)
+    assert measure_hole_cover(merged) == 0
+    assert (get_cells(merged)[3:5, 3:5, 1:3] == CELL_FREE).all()
+    assert measure_hole_cover(write_store(observe(DECK, 120, **sensor), state)) > 2.2
+
+
+def test_concurrent_deltas_leave_the_hole_open_in_either_order():
+    deltas = [fit_delta(observe(*item), BLANK) for item in ((DECK, 80), (HOLED_DECK, 100))]
+    for first, second in (deltas, deltas[::-1]):
+        state = MODEL.merge_delta(MODEL.merge_delta(BLANK, *first), *second)
+        assert measure_hole_cover(state) == 0
+        assert measure_area(state, (0, 0, 1), (4, 4, 1.3)) > 9
+
+
+def test_delta_of_old_and_new_evidence_is_ordered_by_part():
+    state = write_store(observe(HOLED_DECK, 100), BLANK)
+    store = observe(DECK, 20)
+    crate = create_sides((1.6, 2.4), (1.6, 2.4), (2, 3))
+    observe(crate, 200, [(x, y, 2.5) for x, y, _ in CORNERS], store, pitches=(0.6,))
+    state = write_store(store, state)
+    assert measure_hole_cover(state) == 0
+    assert measure_area(state, (1, 1, 2), (3, 3, 3)) > 1.5
+
+
+def test_old_frames_do_not_remove_newer_surface():
+    state = write_store(observe(ROOM + PERSON, 100, CORNERS), BLANK)
+    merged = write_store(observe(ROOM, 80, CORNERS), state)
+    assert measure_area(merged) > 0.99 * measure_area(state) > 2
+    assert measure_area(write_store(observe(ROOM, 120, CORNERS), state)) == 0
+
+
+def test_old_free_space_does_not_clear_newer_rubble():
+    rubble = create_box((1.2, 2.8), (1.2, 2.8), (0.15, 2.2))
+    late_delta = fit_delta(observe(ROOM, 80, CORNERS), BLANK)
+    state = write_store(observe(ROOM, 10, CORNERS), BLANK)
+    state = write_store(observe(ROOM + rubble, 100, CORNERS), state)
+    assert not (get_cells(MODEL.merge_delta(state, *late_delta))[3:5, 3:5, 1:4] == CELL_FREE).any()
+
+
+@each_sensor
+def test_late_evidence_of_unchanged_surface_is_kept(sensor):
+    state = write_store(observe(DECK, 100, [(-3.2, 2, 2.4)], pitches=(0,), **sensor), BLANK)
+    assert 2 < measure_area(state, (0, 0, 1), (4, 4, 1.3)) < 12
+    merged = write_store(observe(DECK, 20, **sensor), state)
+    assert measure_area(merged, (0, 0, 1), (4, 4, 1.3)) > 15.5
+
+
+def test_timed_state_is_stored_as_version_2():
+    state = write_store(observe(DECK, 10), BLANK)
+    assert (BLANK.to_bytes()[:2], state.to_bytes()[:2]) == (b"\1\0", b"\2\0")
+    assert (
+        TileState.from_bytes(state.to_bytes().rstrip(b"\0").ljust(len(BLANK.data), b"\0")) == state
+    )
+
+
+def test_damaged_times_are_refused_or_give_a_valid_state():
+    base, payload = fit_delta(observe(DECK, 10), BLANK)
+    sections, refused_count = split_sections(payload, Section), 0
+    for values in ([], [5, 1], [5, 0, 1], [5, 9999, 1], [2**63], [-5], [65535, 1, 65535], "text"):
+        sections[Section.TIMES] = msgspec.msgpack.encode(values)
+        refused_count += 1
+        with contextlib.suppress(MalformedDataError):
+            TileState.from_bytes(MODEL.merge_delta(BLANK, base, join_sections(sections)).to_bytes())
+            refused_count -= 1
+    assert refused_count == 6
