@@ -39,6 +39,7 @@ from tilemesh.scenario.loader import load_scenario
 from tilemesh.scenario.schema import Scenario
 from tilemesh.viewer.endpoint import create_endpoint
 from tilemesh.viewer.server import create_viewer_hook
+from tilemesh.world.real_site import check_has_model
 from tilemesh.world.world import build_world
 
 __all__ = [
@@ -164,6 +165,7 @@ def run_mission(
     if speed is not None and not 0 < speed < math.inf:
         raise ScenarioError(f"speed is {speed}; expected a positive number")
     scenario = scenario if isinstance(scenario, Scenario) else load_scenario(scenario)
+    check_has_model(scenario, "run or simulate")
     check_extensions(scenario)
     directory = RunDirectory(output_directory)
     directory.check_unused()

@@ -60,6 +60,12 @@ def plan_hosts(
             err=True,
         )
     start = time.strftime("%Y-%m-%d %H:%M:%S %Z", time.localtime(config.start_unix_s))
+    if scenario.building.kind == "site":
+        typer.echo(
+            f"The mission starts at {start}. Copy {output_directory} to each drone, and call "
+            "tilemesh.hardware.run_node there with the drone's name from nodes/ and its devices."
+        )
+        return
     typer.echo(f"The mission starts at {start}. Copy {output_directory} to each host, and run:")
     for index, host in enumerate(hosts):
         typer.echo(
@@ -110,7 +116,11 @@ def collect_hosts(
     """Merge the hosts' directories into one run directory, and score and audit it."""
     from tilemesh import api
     from tilemesh.cli.display import print_summary
+    from tilemesh.cli.evaluate import audit_promises
     from tilemesh.runtime.deployment.collection import collect_run
+    from tilemesh.runtime.run_directory import RunDirectory
 
     collect_run(source_paths, output_directory)
+    if RunDirectory(output_directory).read_scenario().building.kind == "site":
+        audit_promises(output_directory)  # Exits. A site has no truth to score against.
     raise typer.Exit(print_summary(api.evaluate_mission(output_directory)))

@@ -29,6 +29,7 @@ from tilemesh.runtime.json_files import read_versioned_json, write_json
 from tilemesh.runtime.records import RunRecord
 from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.scenario.errors import ScenarioError
+from tilemesh.world.real_site import check_has_model
 from tilemesh.world.world import World, build_world
 
 REPORT_NAME: Final = "report.json"
@@ -38,6 +39,7 @@ SCORES_NAME: Final = "scores.jsonl"
 def evaluate_run(path: str | Path) -> Report:
     """Score and audit a run from its files alone."""
     directory = RunDirectory(path)
+    check_has_model(directory.read_scenario(), "score against")
     directory.read_run()  # Refuses an incomplete directory before the expensive steps.
     plan = directory.read_plan()
     check_model(directory, SceneModel(plan.merge_rule))

@@ -53,6 +53,9 @@ def parse_scenario(document: dict[str, Any]) -> Scenario:
         scenario = msgspec.convert(document, Scenario)
     except msgspec.ValidationError as error:
         raise ScenarioError(describe_schema_error(str(error))) from error
+    if scenario.building.kind == "site" and "navigation" not in document.get("swarm", {}):
+        swarm = msgspec.structs.replace(scenario.swarm, navigation="explore")
+        scenario = msgspec.structs.replace(scenario, swarm=swarm)
     validate_scenario(scenario)
     if scenario.building.kind == "recording" and "tile_m" not in document.get("model", {}):
         return msgspec.structs.replace(scenario, model=ModelSection(tile_m=RECORDING_TILE_M))

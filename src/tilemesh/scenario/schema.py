@@ -46,9 +46,10 @@ class Section(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class BuildingSection(Section, frozen=True):
-    kind: Literal["parking", "mesh", "recording"] = "parking"
+    kind: Literal["parking", "mesh", "recording", "site"] = "parking"
     search_bounds: tuple[Point, Point] | None = None
-    """Extends the box that the nodes are told to search. The building and its scores stay."""
+    """The box that the nodes search: of a site all of it, and otherwise an extension of the
+    building's, which changes no score."""
 
     # kind = "parking"
     floors: Annotated[int, Meta(ge=1, le=64)] = 12
@@ -68,7 +69,7 @@ class BuildingSection(Section, frozen=True):
     floor_levels_m: Annotated[tuple[Coordinate, ...], Meta(min_length=1)] | None = None
     bounds: tuple[Point, Point] | None = None
 
-    # kind = "mesh"
+    # kind = "mesh" or "site"; a site also takes `floor_levels_m`
     entrance: Point | None = None
 
     # kind = "recording"

@@ -10,12 +10,14 @@ _FILE_KEYS: Final = ("path", "scale", "up_axis", "floor_levels_m", "bounds")
 _CAMERA_KEYS: Final = ("intrinsics", "color_intrinsics", "depth_scale", "time_unit")
 _POSE_KEYS: Final = ("camera_mount", "time_offset_s")
 _BAG_KEYS: Final = ("depth_topic", "color_topic", "camera_info_topic", "pose_topic", "world_frame")
+_SITE_KEYS: Final = ("search_bounds", "floor_levels_m", "entrance")
 # The generator's keys are ignored for other kinds, so that --set can replace the building of a
 # packaged scenario. The keys below are refused, since they indicate a missing or wrong `kind`.
 _KEYS_BY_KIND: Final[dict[str, set[str]]] = {
     "parking": {"search_bounds"},
     "mesh": {*_FILE_KEYS, "entrance", "search_bounds"},
     "recording": {*_FILE_KEYS, *_CAMERA_KEYS, *_POSE_KEYS, *_BAG_KEYS},
+    "site": {*_SITE_KEYS},
 }
 
 
@@ -26,6 +28,10 @@ def validate_scenario(scenario: Scenario) -> None:
     if scenario.swarm.is_exploring and scenario.building.kind == "recording":
         raise ScenarioError(
             'swarm.navigation = "explore" needs a building to fly in; a recording has fixed poses'
+        )
+    if scenario.building.kind == "site" and (scenario.faults or scenario.swarm.hotspot_drones):
+        raise ScenarioError(
+            'faults and swarm.hotspot_drones do not apply to building.kind = "site"'
         )
     if scenario.sensor.dropout + scenario.sensor.outliers > 1:
         raise ScenarioError("sensor.dropout and sensor.outliers must add up to at most 1")
@@ -42,8 +48,16 @@ def _validate_building(building: BuildingSection) -> None:
     for key, bounds in (("bounds", building.bounds), ("search_bounds", building.search_bounds)):
         if bounds and any(low >= high for low, high in zip(*bounds, strict=True)):
             raise ScenarioError(f"building.{key} must be [minimum corner, maximum corner]")
-    if building.kind == "parking":
-        return
+    levels = building.floor_levels_m
+    if levels and list(levels) != sorted(set(levels)):
+        raise ScenarioError(f"building.floor_levels_m must be ascending, got {list(levels)}")
+    if building.kind == "site":
+        _validate_site(building)
+    elif building.kind != "parking":
+        _validate_paths(building)
+
+
+def _validate_paths(building: BuildingSection) -> None:
     if not building.path:
         raise ScenarioError(f'building.path is required for building.kind = "{building.kind}"')
     if building.kind == "mesh" and not isinstance(building.path, str):
@@ -55,9 +69,22 @@ def _validate_building(building: BuildingSection) -> None:
             raise ScenarioError(f"building.path: no such directory or bag: {path}")
     if len(set(building.paths)) < len(building.paths):
         raise ScenarioError("building.path lists a recording twice")
-    levels = building.floor_levels_m
-    if levels and list(levels) != sorted(set(levels)):
-        raise ScenarioError(f"building.floor_levels_m must be ascending, got {list(levels)}")
+
+
+def _validate_site(building: BuildingSection) -> None:
+    bounds, levels_m, entrance = building.search_bounds, building.floor_levels_m, building.entrance
+    if not (bounds and levels_m and entrance):
+        missing = [f"building.{key}" for key in _SITE_KEYS if getattr(building, key) is None]
+        raise ScenarioError(f'building.kind = "site" requires {", ".join(missing)}')
+    if not all(low <= value <= high for value, low, high in zip(entrance, *bounds, strict=True)):
+        raise ScenarioError(
+            f"building.entrance = {list(entrance)} is outside building.search_bounds"
+        )
+    if not bounds[0][2] <= levels_m[0] <= levels_m[-1] < bounds[1][2]:
+        raise ScenarioError(
+            f"building.floor_levels_m = {list(levels_m)} must be within building.search_bounds, "
+            f"from z = {bounds[0][2]:g} to below {bounds[1][2]:g}"
+        )
 
 
 def _validate_swarm(swarm: SwarmSection) -> None:

@@ -35,8 +35,8 @@ def _sort_spatially(triangles: Float32Array) -> NDArray[np.int64]:
     """Order by size class, so that large triangles inflate few boxes, and then by Morton code."""
     minimum, maximum = triangles.min(axis=1), triangles.max(axis=1)
     centers = (minimum + maximum).astype(np.float64)
-    centers -= centers.min(axis=0)
-    cells = (centers * (0xFFFF / max(centers.max(), 1e-9))).astype(np.int64)
+    centers -= centers.min(axis=0, initial=np.inf)
+    cells = (centers * (0xFFFF / centers.max(initial=1e-9))).astype(np.int64)
     keys = np.digitize((maximum - minimum).max(axis=1), [3, 12]).astype(np.int64) << 48
     for bit in range(16):
         keys |= (cells >> bit & 1) @ np.array([1, 2, 4]) << 3 * bit

@@ -27,6 +27,7 @@ from tilemesh.world.motion.flight_limit import LimitedFlightPlan
 from tilemesh.world.parking.decals import add_decals
 from tilemesh.world.parking.generator import generate_collapses, generate_parking
 from tilemesh.world.planning.flight_plan import plan_flights
+from tilemesh.world.real_site import check_has_model, create_site
 from tilemesh.world.recording.recording import Recording
 from tilemesh.world.sensor.camera import Sensor
 from tilemesh.world.sensor.odometry import Odometry, apply_pose_error
@@ -66,6 +67,7 @@ class World:
             replace(item, decals=building.decals, targets=building.targets)
             for item in collapses.values()
         ]
+        self._is_site = scenario.building.kind == "site"
         self._sources = [recording or Sensor(item, scenario.sensor) for item in self._buildings]
         self._odometry_by_node: dict[int, Odometry] = {}
 
@@ -81,7 +83,8 @@ class World:
     def is_steered(self, node_id: int) -> bool:
         """Return whether a node steers its drone. Its planned flight is then only the reference."""
         flight = self.flight_plan.flights.get(node_id)
-        return self.scenario.swarm.is_exploring and flight is not None and not flight.is_hotspot
+        is_exploring = self.scenario.swarm.is_exploring and not self._is_site
+        return is_exploring and flight is not None and not flight.is_hotspot
 
     def count_collapses(self, t: float) -> int:
         return bisect_right(self.collapse_times_s, t)
@@ -139,7 +142,7 @@ class World:
         They end before `duration_s` and the flight-time limit, or before `until_s` if given.
         """
         flight = self.flight_plan.flights.get(node_id)
-        if flight is None or flight.role != "scout":
+        if flight is None or flight.role != "scout" or self._is_site:
             return np.empty(0)
         if until_s is None:
             flight_time_s = self.scenario.swarm.flight_time_s or math.inf
@@ -227,6 +230,8 @@ def build_world(scenario: Scenario) -> World:
         recording = Recording(scenario)
         building = recording.create_building()
         return World(scenario, building, recording.create_flight_plan(), recording)
+    if scenario.building.kind == "site":
+        return World(scenario, *create_site(scenario))
     return plan_world(scenario, load_building(scenario))
 
 
@@ -240,6 +245,7 @@ def plan_world(scenario: Scenario, building: Building) -> World:
 
 def load_building(scenario: Scenario) -> Building:
     """Return the building of a scenario of kind "parking" or "mesh"."""
+    check_has_model(scenario, "inspect")
     section = scenario.building
     if section.kind == "mesh":
         # Imported here, since importing trimesh costs more than generating a building.

@@ -13,11 +13,12 @@ from tilemesh.runtime.run_directory import RunDirectory, read_complete_lines
 from tilemesh.scenario.errors import ScenarioError
 
 
-def collect_run(source_paths: Sequence[Path], output_directory: Path) -> RunRecord:
+def collect_run(source_paths: Sequence[Path], output_directory: Path) -> RunRecord | None:
     """Create `output_directory` from the sources, which stay unchanged.
 
     A node may appear in several sources if its host was replaced. Its history then holds the
-    boots of all of them, and its disk is that of its last boot.
+    boots of all of them, and its disk is that of its last boot. A site whose nodes all used the
+    hardware API has no record.
     """
     sources = [RunDirectory(path) for path in source_paths]
     plan, scenario = sources[0].read_plan(), sources[0].read_scenario()
@@ -29,12 +30,14 @@ def collect_run(source_paths: Sequence[Path], output_directory: Path) -> RunReco
         (path.stem, read_versioned_json(path, RunRecord, FORMAT_VERSION)) for path in paths
     ]
     results = dict(sorted(named_results, key=lambda pair: pair[1].end_s))
-    if not results:
+    if not results and scenario.building.kind != "site":
         raise ScenarioError("no source has a file in results/: no host has finished the mission")
     output = RunDirectory(output_directory)
     output.create(scenario, plan)
     names = [plan.get_node_name(node_id) for node_id in range(plan.drone_count + 1)]
     missing_names = [name for name in names if not _collect_node(name, sources, output)]
+    if not results:
+        return None
     record = _merge_records(results, missing_names)
     violations = [
         boot.violation.partition("\n")[0]

@@ -61,7 +61,7 @@ def plan_deployment(
     """Write a run directory with initialized disks and configs; return host 0's config."""
     plan = world.create_mission_plan(secrets.token_bytes(32))
     mission = Mission(world, plan, output_directory, options)
-    if world.scenario.radio.shared_channel:
+    if world.scenario.radio.shared_channel and world.scenario.building.kind != "site":
         raise ScenarioError("radio.shared_channel works only with `run` and `simulate`")
     for index, fault in enumerate(world.scenario.faults):
         is_drawn_by_floor = fault.floors and fault.kind not in ("partition", "collapse")
@@ -118,6 +118,10 @@ def run_config(path: Path, world: World, options: RunOptions = DEFAULT_OPTIONS) 
     """Run the nodes of the config at `path` until the mission ends, from their present disks."""
     config, directory = read_config(path)
     plan = directory.read_plan()
+    if plan.radio.shared_channel:
+        raise ScenarioError(
+            "with radio.shared_channel, every node of a site needs the hardware API"
+        )
     flight_error_m = abs(_compute_flight_checksum(world) - config.flight_checksum_m)
     if world.create_mission_plan(plan.key) != plan or flight_error_m > _FLIGHT_TOLERANCE_M:
         raise ScenarioError(
