@@ -47,6 +47,15 @@ def test_jump_of_the_odometry_is_undone():
     assert np.quantile(frames.error_m, 0.9) < 0.3 < 1.4 < np.quantile(frames.raw_error_m, 0.9)
 
 
+@pytest.mark.parametrize("duration_s", [0.5, 3])
+def test_jump_that_returns_leaves_no_error(duration_s):
+    world = build_flight_world("duration_s=70")
+    for node_id in SCOUT_IDS:
+        displace_scout(world, node_id, 50, 50 + duration_s, offset_m=(4, -3, 0))
+    frames = fly_scouts(world)
+    assert frames.error_m[frames.t > 60].max() < 0.4
+
+
 def test_arbitrary_depth_images_leave_the_pose_finite():
     world, random = build_flight_world(*DRIFT), np.random.default_rng(0)
     localizer = Localizer(world.grid, world.building.floor_levels_m)

@@ -22,7 +22,16 @@ def insert_special_depths(generator, frame):
     return replace(frame, depth=np.where(is_special, special, frame.depth))
 
 
-@pytest.mark.parametrize("distort_frame", [fill_with_clutter, insert_special_depths])
+def corrupt_pose(generator, frame):
+    value = generator.choice((np.nan, np.inf, 1e30, -50, 0, 1))
+    if generator.random() < 0.7:
+        return frame
+    if generator.random() < 0.5:
+        return replace(frame, rotation=np.full((3, 3), value))
+    return replace(frame, position=np.full(3, value))
+
+
+@pytest.mark.parametrize("distort_frame", [fill_with_clutter, insert_special_depths, corrupt_pose])
 def test_distorted_frames_raise_nowhere(start_swarm, distort_frame):
     sensor = ("sensor.width=64", "sensor.height=48", "building.textures=true")
     swarm = start_swarm(*sensor, "swarm.drones=4", "swarm.memory_bytes=900000", "duration_s=30")

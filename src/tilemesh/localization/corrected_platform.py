@@ -1,11 +1,18 @@
 """A `Platform` in corrected coordinates, so that no other part of a node sees the odometry."""
 
 import math
+from dataclasses import replace
+from typing import Final
+
+import numpy as np
 
 from tilemesh.localization.localizer import Localizer
 from tilemesh.protocol.geometry import Vector
 from tilemesh.protocol.hardware import Disk, FlightState, Platform, SensorFrame
 from tilemesh.protocol.mission import MissionPlan
+
+_MAX_DISTANCE_M: Final = 1e5
+"""From the entrance. A position beyond it is a tracker's error value."""
 
 
 class CorrectedPlatform:
@@ -13,6 +20,8 @@ class CorrectedPlatform:
         """`flown_s` is the time from the launch to this boot."""
         self._platform, self._plan, self._flown_s = platform, plan, flown_s
         self._waypoint: tuple[Vector, float] | None = None
+        self._position: Vector = plan.entrance
+        """The latest valid position of the odometry."""
         self.localizer: Localizer | None = None
         """Exists from the first sensor frame on."""
         self.random, self.boot_id = platform.random, platform.boot_id
@@ -29,7 +38,17 @@ class CorrectedPlatform:
         return self.localizer.nbytes if self.localizer else 0
 
     def correct_frame(self, now: float, frame: SensorFrame) -> SensorFrame:
-        """Also renews the waypoint, whose odometry coordinates move with the correction."""
+        """Also renews the waypoint, whose odometry coordinates move with the correction.
+
+        A frame without a valid pose becomes one without readings.
+        """
+        x, y, z = frame.position.tolist()
+        is_rotation = (
+            np.abs(frame.rotation).max() < 2 and abs(np.linalg.det(frame.rotation) - 1) < 0.1
+        )
+        if not (is_rotation and self._is_valid_position((x, y, z))):
+            position, depth = np.array(self.get_position()), np.zeros_like(frame.depth)
+            return replace(frame, depth=depth, position=position, rotation=np.eye(3))
         if self.localizer is None:
             self.localizer = Localizer(
                 self._plan.grid,
@@ -44,8 +63,13 @@ class CorrectedPlatform:
             self.set_waypoint(*self._waypoint)
         return frame
 
+    def _is_valid_position(self, position: Vector) -> bool:
+        return math.dist(position, self._plan.entrance) < _MAX_DISTANCE_M  # False for NaN.
+
     def get_position(self) -> Vector:
-        position = self._platform.get_position()
+        if self._is_valid_position(position := self._platform.get_position()):
+            self._position = position
+        position = self._position
         if self.localizer and self.localizer.is_correcting:
             position = tuple((self.localizer.correction_m + position).tolist())
         return position
