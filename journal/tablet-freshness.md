@@ -55,3 +55,23 @@ queued positions when its session starts. A scout now opens the link first and r
 
 A paused node stops sending its time to the server, which then extrapolates at the measured speed. A
 crashed node takes the server with it, so the page does the same from the `speed` in its last status.
+
+## Exploring swarms
+
+The rules above were made on planned flights, where a scout stays on its floor.
+
+| Symptom | Cause | Change |
+|---|---|---|
+| A partitioned floor lost its warning for 20 s, and its age then restarted | An exploring scout that loses contact flies out, and is heard on the floor below. No silent drone was left on the floor | The tablet stores a floor's silence until a drone is heard on that floor |
+| (The same, by reading) | Heights are rounded up, so a scout just under a slab proved contact above it | A flying drone at a floor's level counts for the floor below |
+| 4 of 24 drones in contact, with 19 scouts running | A scout that becomes a relay sent no keep-alive, and forwarded none of its attached scouts' | It runs the same reporter as a replica |
+| Tiles near a lost scout stayed stale while others wrote them | Only a scout within 5 m of the wreck cleared them | A version that arrives a timeout after the silence clears its tile. A finer view of an old version does not |
+| Tiles were current with one replica left | Its shards answer, and can save nothing | No tile is current with fewer than two replicas in contact |
+| Spent scouts were "In contact", and a mark was green at once | The tablet knew neither batteries nor visits | One byte in each keep-alive holds the flight time and a flying flag. A mark is green once a flying scout has reported from it |
+
+Flagging an empty floor whenever a drone falls silent on the next one was considered and rejected: one wreck would then
+flag every finished floor beside it. The stored silence has a cost too. If no drone returns to the floor after the
+partition heals, the warning stays, since the tablet cannot know.
+
+The tablet could have computed flight times from the launch order, with no byte on the air. But time on the ground is
+free, so that would call a parked scout spent.

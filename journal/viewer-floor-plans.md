@@ -44,3 +44,10 @@ contact: shards span floors, and most kept their majority below. A floor is ther
 drones and relays have been silent for 45 s. In a saturated `pollard` run without a partition, sampled every 10 s
 up to 180 s, the oldest shard contact was 13 s and the longest silence of a floor 23 s, so neither timeout gave a
 false alarm. Single drones' reports were up to 96 s old.
+
+## Areas
+
+An office of 288 m² (306 m² with its walls) was "Mapped 1,430 m²", since the open air around an upper floor is a
+mapped drop. The convex hull that completeness uses would count the yard of an L-shaped building. The areas now count
+what walls, roofed space and upper decks enclose once gaps of 2 m are closed. That office's ground floor is 326 m², with
+the cells that hold its outer walls, and `field-demo`'s floors of 576 m² are 559 to 576 m².
