@@ -16,7 +16,7 @@ COMPLETE_RECALL = 0.98
 
 
 def report_warnings(tablet_map, faults):
-    read_snapshot = tablet_map.archive.read_snapshot
+    read_snapshot, list_changes = tablet_map.archive.read_snapshot, tablet_map.changes.list_changes
     trusts = [tablet_map.get_trust(read_snapshot(t)) for t in range(int(read_snapshot().t))]
     if not faults:
         is_silent = [not d.is_recent for trust in trusts for d in trust.roster.heard_drones]
@@ -24,15 +24,20 @@ def report_warnings(tablet_map, faults):
             f"  without faults: a floor cut off for {sum(bool(t.cut_off_floors) for t in trusts)} s"
             f" of {len(trusts)} s; silent for {sum(is_silent)} of {len(is_silent)} drone-seconds"
         )
+    change_times = [t for t in range(len(trusts)) if list_changes(read_snapshot(t))]
+    print(f"  first change announced: {f'{change_times[0]} s' if change_times else 'never'}")
     for fault in faults:
         for floor in (fault.floors or ()) if fault.kind in ("partition", "out_of_range") else ():
             times = [t for t, trust in enumerate(trusts) if floor in trust.cut_off_floors]
             unheard_s = sum(floor in trust.unheard_floors for trust in trusts)
             flagged_s = min(times, default=math.inf) - fault.at_s
             cleared_s = max(times, default=math.inf) + 1 - fault.at_s - fault.duration_s
+            healed_s = int(fault.at_s + fault.duration_s)
+            gap_s = len(set(range(min(times, default=healed_s), healed_s)) - set(times))
             print(
                 f"  {fault.kind} of floor {floor} at {fault.at_s:g} s: unheard until {unheard_s} s,"
-                f" cut off after {flagged_s:g} s, cleared {cleared_s:g} s after healing"
+                f" cut off after {flagged_s:g} s, with gaps of {gap_s} s,"
+                f" cleared {cleared_s:g} s after healing"
             )
 
 

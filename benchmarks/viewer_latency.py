@@ -8,6 +8,7 @@ the plans of all floors in turn, from the top.
 """
 
 import argparse
+import os
 import sqlite3
 import statistics
 import tempfile
@@ -50,6 +51,10 @@ def print_times(name, times_s):
         f"{name}: median {statistics.median(times_s):.2f} s, worst {max(times_s):.2f} s"
         f" of {len(times_s)}"
     )
+
+
+def print_load(label):
+    print(f"load average {label}: {os.getloadavg()[0]:.1f} on {os.cpu_count()} cores")
 
 
 def time_page_load(tablet):
@@ -157,6 +162,10 @@ def run_benchmark(browser, directory, database, browser_count):
         print(f"first floor plan, server just started: {time_page_load(tablet):.2f} s")
         tablet.wait_for_state("state.progress")
         print(f"all floors decoded, from server start: {time.perf_counter() - start_s:.2f} s")
+        tablet.fetch_json("changes")
+        print(
+            f"history searched for changes, from server start: {time.perf_counter() - start_s:.2f} s"
+        )
         for index in range(1, browser_count):
             other = TabletPage(browser, endpoint.url)
             other.load_page()
@@ -190,7 +199,9 @@ def main():
     ):
         source.backup(database)
         database.execute("PRAGMA journal_mode = WAL")
+        print_load("before")
         run_benchmark(browser, Path(directory), database, arguments.browsers)
+        print_load("after, with this benchmark")
 
 
 if __name__ == "__main__":

@@ -25,10 +25,10 @@ Twelve missions without a collapse (ten of `field-demo`, an office mesh and a sm
 |---|---|---|
 | At least 1 m² | 2 of 12: 1.0 and 1.5 m², both in the first 50 s | |
 | **At least 2 m²** | 0 of 12 | Three areas, the first announced by 110 s |
-| Also surface that appears amid free cells | The office: 8 reports of up to 6 m², outside its walls | Nothing more |
+| Also surface that appears amid free cells | The office: 8 reports of up to 6 m², most outside its walls | Nothing more |
 
 Appearing surface was expected to catch debris. It caught none, since a fallen panel lies in the cells next to the
-deck, and it fired on terrain that was first seen at a grazing angle. It was removed. The page instead warns of a route
+deck, and it fired on the terrain around the office. It was removed. The page instead warns of a route
 that passes under a change.
 
 A hole under 2 m² is drawn but not announced. In one small mission the collapse made only such holes.
