@@ -18,11 +18,12 @@ from scipy.spatial import KDTree
 
 from tilemesh.evaluation.scoring.frame_sources import LoggedFrames, PlannedFrames
 from tilemesh.evaluation.scoring.true_surface import TrueSurface, sample_triangles
-from tilemesh.evaluation.tablet_views import group_views_by_tile, read_tablet_views
+from tilemesh.graphics.triangles import convert_mesh
 from tilemesh.model.scene_model import SceneModel
 from tilemesh.nodes.tablet.store import MapLayout, StoredView
 from tilemesh.protocol.hardware import SensorFrame
 from tilemesh.runtime.run_directory import RunDirectory
+from tilemesh.runtime.tablet_views import group_views_by_tile, read_tablet_views
 from tilemesh.viewer.archive import Snapshot
 from tilemesh.viewer.floor_plan import WALKABLE_SPACES, FloorPlan, Space, compute_floor_plan
 from tilemesh.viewer.floors import list_floors
@@ -30,7 +31,6 @@ from tilemesh.viewer.tile_geometry import decode_tile
 from tilemesh.viewer.volume import Volume
 from tilemesh.world.raycast import RayCaster
 from tilemesh.world.sensor.camera import compute_ray_lengths
-from tilemesh.world.triangles import convert_mesh
 from tilemesh.world.world import World, build_world
 
 CLEARANCE_M = 0.3

@@ -12,9 +12,9 @@ import numpy as np
 
 from tilemesh.evaluation.reports.node_series import AIR_CLASSES, NodeSeries, read_node_series
 from tilemesh.evaluation.run_evaluation import read_report
-from tilemesh.evaluation.tablet_views import read_tablet_views
 from tilemesh.protocol.mission import FRAME_OVERHEAD_BYTES, TABLET_ID
 from tilemesh.runtime.run_directory import RunDirectory
+from tilemesh.runtime.tablet_views import read_tablet_views
 
 
 def measure_one_pass_s(directory: RunDirectory, usable_s: float) -> float:

@@ -9,11 +9,12 @@ from dataclasses import replace
 import numpy as np
 import trimesh
 
+from tilemesh.graphics.pinhole import compute_rotation
 from tilemesh.scenario.schema import BuildingSection, SensorSection
 from tilemesh.world.building import Building
 from tilemesh.world.parking.generator import generate_parking
 from tilemesh.world.raycast import RayCaster
-from tilemesh.world.sensor.camera import Sensor, compute_ray_directions, compute_rotation
+from tilemesh.world.sensor.camera import Sensor, compute_ray_directions
 
 FRAME_COUNT = 2000
 

@@ -163,9 +163,7 @@ def run_benchmark(browser, directory, database, browser_count):
         tablet.wait_for_state("state.progress")
         print(f"all floors decoded, from server start: {time.perf_counter() - start_s:.2f} s")
         tablet.fetch_json("changes")
-        print(
-            f"history searched for changes, from server start: {time.perf_counter() - start_s:.2f} s"
-        )
+        print(f"changes found, from server start: {time.perf_counter() - start_s:.2f} s")
         for index in range(1, browser_count):
             other = TabletPage(browser, endpoint.url)
             other.load_page()

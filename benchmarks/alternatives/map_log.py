@@ -4,10 +4,10 @@ import sqlite3
 from contextlib import closing
 from typing import Final, NamedTuple
 
-from tilemesh.evaluation.tablet_views import TABLET_NAME
 from tilemesh.protocol.hardware import Disk
 from tilemesh.protocol.mission import TABLET_ID, MissionPlan
 from tilemesh.runtime.run_directory import RunDirectory
+from tilemesh.runtime.tablet_views import TABLET_NAME
 
 FORMAT_VERSION: Final = 1
 

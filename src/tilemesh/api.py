@@ -16,7 +16,6 @@ from numpy.typing import ArrayLike, NDArray
 from scipy.spatial import KDTree
 
 from tilemesh.evaluation.extensions import check_extensions
-from tilemesh.evaluation.pictures import aim_camera, join_surfaces
 from tilemesh.evaluation.precompilation import precompile_kernels
 from tilemesh.evaluation.progress import Progress, ProgressMonitor
 from tilemesh.evaluation.reports.report import Report
@@ -24,7 +23,7 @@ from tilemesh.evaluation.run_evaluation import evaluate_run, read_report
 from tilemesh.evaluation.scoring.point_set import match_points
 from tilemesh.evaluation.scoring.scoring_process import ScoringProcess
 from tilemesh.evaluation.scoring.thresholds import TOLERANCE_M
-from tilemesh.evaluation.tablet_views import check_model, group_views_by_tile, read_tablet_views
+from tilemesh.graphics.pictures import aim_camera, join_surfaces
 from tilemesh.model.scene_model import SceneModel
 from tilemesh.model.surface.extraction import Surface
 from tilemesh.nodes.tablet.store import StoredView
@@ -34,6 +33,7 @@ from tilemesh.runtime.options import RunOptions
 from tilemesh.runtime.processes.launcher import launch
 from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.runtime.simulator.simulator import simulate
+from tilemesh.runtime.tablet_views import check_model, group_views_by_tile, read_tablet_views
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.scenario.loader import load_scenario
 from tilemesh.scenario.schema import Scenario

@@ -3,10 +3,9 @@
 import numpy as np
 import trimesh
 
-from tilemesh.evaluation.scoring.lattice import get_tile_slices
 from tilemesh.evaluation.scoring.scorer import MapUpdate
 from tilemesh.model.surface.extraction import Surface
-from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED
+from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED, get_tile_slices
 
 
 def subdivide_building(building, max_edge_m=1.0):

@@ -5,9 +5,9 @@ import pytest
 import trimesh
 
 from tests.evaluation.maps import create_true_cells, create_updates, subdivide_building
-from tilemesh.evaluation.pictures import create_true_mesh
 from tilemesh.evaluation.scoring.ground_truth import GroundTruth
 from tilemesh.evaluation.scoring.scorer import Scorer
+from tilemesh.evaluation.true_mesh import create_true_mesh
 from tilemesh.model.surface.extraction import Surface
 from tilemesh.scenario.loader import load_scenario
 from tilemesh.world.raycast import RayCaster

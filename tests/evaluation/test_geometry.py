@@ -15,9 +15,9 @@ from tilemesh.evaluation.scoring.point_set import (
 from tilemesh.evaluation.scoring.ray_tracing import RayTracer
 from tilemesh.evaluation.scoring.true_surface import TrueSurface, sample_triangles
 from tilemesh.evaluation.scoring.zones import group_floors
+from tilemesh.graphics import triangles
 from tilemesh.model.surface.extraction import Surface
 from tilemesh.protocol.hardware import SensorFrame
-from tilemesh.world import triangles
 from tilemesh.world.building import Building, SlabHole
 
 BOUNDS = ((0.0, 0.0, 0.0), (4.0, 4.0, 4.0))

@@ -16,11 +16,11 @@ from tilemesh.exploration.navigator import Navigator
 from tilemesh.exploration.pilot import estimate_pilot_bytes
 from tilemesh.exploration.sectors import SEEN_OCTANTS
 from tilemesh.exploration.warm_up import load_exploration_kernels
+from tilemesh.graphics.pinhole import compute_rotation
 from tilemesh.model.kernel import ignore_operations
 from tilemesh.model.scene_model import WORKING_MEMORY_BYTES
 from tilemesh.protocol.hardware import SensorFrame
 from tilemesh.world.building import Building
-from tilemesh.world.sensor.camera import compute_rotation
 from tilemesh.world.world import build_world, plan_world
 
 TOWER = ("building.floors=6", "building.collapse=0")

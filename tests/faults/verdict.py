@@ -11,7 +11,7 @@ from tests.faults.disturbed_simulator import DisturbedSimulator
 from tilemesh.evaluation.audit.run_audit import audit_history
 from tilemesh.evaluation.history import read_history
 from tilemesh.evaluation.parallel import limit_workers
-from tilemesh.evaluation.tablet_views import read_tablet_views
+from tilemesh.runtime.tablet_views import read_tablet_views
 
 _REPLICA_COUNTERS = (
     "duplicates_suppressed",

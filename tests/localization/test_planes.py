@@ -2,9 +2,9 @@ import numpy as np
 import pytest
 from scipy.spatial.transform import Rotation
 
+from tilemesh.graphics.pinhole import compute_pixel_rays
 from tilemesh.localization.planes import extract_planes, fit_windows
 from tilemesh.protocol.hardware import SensorFrame
-from tilemesh.world.sensor.camera import compute_pixel_rays
 
 
 @pytest.mark.parametrize("width", [32, 64, 200])

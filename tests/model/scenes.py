@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from tilemesh.graphics.pinhole import compute_rotation
 from tilemesh.model.field import site_codes
 from tilemesh.model.field.layout import CELL_COUNT, ROW_COUNT, SITE_COUNT
 from tilemesh.model.sampling.sample_store import SampleStore
@@ -9,7 +10,7 @@ from tilemesh.protocol.geometry import CELL_OCCUPIED, TileGrid
 from tilemesh.protocol.messages import Quality
 from tilemesh.scenario.schema import SensorSection
 from tilemesh.world.building import Building
-from tilemesh.world.sensor.camera import Sensor, compute_rotation
+from tilemesh.world.sensor.camera import Sensor
 
 GRID = TileGrid((0, 0, 0), (1, 1, 1))
 COLOR = (200, 90, 40)

@@ -19,7 +19,7 @@ from typer.testing import CliRunner
 from testbed.browser import wait_until
 from tilemesh import api
 from tilemesh.cli.main import app
-from tilemesh.evaluation.pictures import BACKGROUND_COLOR, ColoredMesh, aim_camera, join_surfaces
+from tilemesh.graphics.pictures import BACKGROUND_COLOR, ColoredMesh, aim_camera, join_surfaces
 from tilemesh.model.surface.extraction import Surface
 from tilemesh.protocol.geometry import TileGrid
 from tilemesh.viewer.app import create_app, open_server

@@ -10,8 +10,8 @@ import pytest
 import trimesh
 from PIL import Image
 
+from tilemesh.graphics.triangles import compute_area_vectors
 from tilemesh.scenario.errors import ScenarioError
-from tilemesh.world.arrays import compute_area_vectors
 from tilemesh.world.mesh_import.files import read_mesh_file
 
 TRIANGLE = [(0, 0, 0), (4, 0, 0), (0, 3, 0)]

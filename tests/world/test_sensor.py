@@ -2,17 +2,12 @@ import numpy as np
 import pytest
 from scipy.spatial.transform import Rotation
 
+from tilemesh.graphics.pinhole import compute_pixel_rays, compute_rotation
 from tilemesh.scenario.schema import BuildingSection, SensorSection
 from tilemesh.world.building import Building
 from tilemesh.world.parking.generator import generate_parking
 from tilemesh.world.raycast import RayCaster
-from tilemesh.world.sensor.camera import (
-    Sensor,
-    compute_pixel_rays,
-    compute_ray_lengths,
-    compute_rotation,
-    unproject_frame,
-)
+from tilemesh.world.sensor.camera import Sensor, compute_ray_lengths, unproject_frame
 from tilemesh.world.sensor.odometry import Odometry, apply_pose_error
 
 WALL = Building(

@@ -3,12 +3,13 @@ import pytest
 import trimesh
 from PIL import Image
 
+from tilemesh.graphics.pinhole import compute_rotation
 from tilemesh.scenario.loader import load_scenario
 from tilemesh.scenario.schema import SensorSection
 from tilemesh.world.building import Building
 from tilemesh.world.mesh_import import colors
 from tilemesh.world.mesh_import.files import read_mesh_file
-from tilemesh.world.sensor.camera import Sensor, compute_rotation, unproject_frame
+from tilemesh.world.sensor.camera import Sensor, unproject_frame
 from tilemesh.world.world import build_world
 
 SMALL_BUILDING = ["building.floors=2", "swarm.drones=12"]

@@ -59,7 +59,7 @@ def render_picture(
 ) -> None:
     """Write a picture of the tablet's map from any position."""
     from tilemesh.cli.compilation import report_compilation
-    from tilemesh.evaluation.pictures import aim_camera
+    from tilemesh.graphics.pictures import aim_camera
     from tilemesh.viewer.exports import export_picture
 
     with _report_bad_input(), report_compilation():

@@ -20,7 +20,6 @@ from tilemesh.evaluation.reports.timeline import Timeline
 from tilemesh.evaluation.scoring.ground_truth import GroundTruth, create_run_truth
 from tilemesh.evaluation.scoring.tablet_scorer import TabletScorer
 from tilemesh.evaluation.scoring.visibility import Outage
-from tilemesh.evaluation.tablet_views import TABLET_NAME, check_model, read_tablet_views
 from tilemesh.evaluation.trajectories import write_trajectories
 from tilemesh.model.errors import MalformedDataError
 from tilemesh.model.scene_model import SceneModel
@@ -28,6 +27,7 @@ from tilemesh.protocol.mission import MissionPlan
 from tilemesh.runtime.json_files import read_versioned_json, write_json
 from tilemesh.runtime.records import RunRecord
 from tilemesh.runtime.run_directory import RunDirectory
+from tilemesh.runtime.tablet_views import TABLET_NAME, check_model, read_tablet_views
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.world.real_site import check_has_model
 from tilemesh.world.world import World, build_world

@@ -1,6 +1,7 @@
 """The tile grid. World coordinates are in metres with z up."""
 
 import math
+from collections.abc import Sequence
 from typing import Final
 
 import msgspec
@@ -57,3 +58,11 @@ class TileGrid(msgspec.Struct, frozen=True):
     def _to_world(self, x: float, y: float, z: float) -> Vector:
         size, origin = self.tile_size_m, self.origin
         return origin[0] + x * size[0], origin[1] + y * size[1], origin[2] + z * size[2]
+
+
+def get_tile_slices(
+    grid: TileGrid, tile: int, sizes: Sequence[int] = TILE_CELLS
+) -> tuple[slice, ...]:
+    """Return a tile's block of an [x, y, z] array that has `sizes` elements per tile."""
+    indices = zip(grid.get_tile_index(tile), sizes, strict=True)
+    return tuple(slice(index * size, (index + 1) * size) for index, size in indices)

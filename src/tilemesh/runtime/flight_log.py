@@ -3,11 +3,13 @@
 It is the drone's physical state across restarts, and the scorer's source of the frames taken.
 """
 
+from typing import cast
+
 import msgspec
 
 from tilemesh.runtime.line_files import LineWriter
 from tilemesh.runtime.mission import Mission
-from tilemesh.runtime.run_directory import RunDirectory
+from tilemesh.runtime.run_directory import RunDirectory, read_records
 from tilemesh.world.motion.drone import Drone, FlightRecord
 from tilemesh.world.motion.steering import Kinematics, Leg
 from tilemesh.world.world import World
@@ -17,7 +19,10 @@ def read_legs(world: World, directory: RunDirectory, node_id: int, name: str) ->
     """Return a drone's legs from its launch on. A node that does not steer has none."""
     if not world.is_steered(node_id):
         return []
-    legs = (record for record in directory.read_flight_log(name) if isinstance(record, Leg))
+    records = read_records(
+        directory.get_flight_log_path(name), cast("type[FlightRecord]", FlightRecord)
+    )
+    legs = (record for record in records if isinstance(record, Leg))
     return [Kinematics(world).create_launch_leg(node_id), *legs]
 
 

@@ -7,7 +7,7 @@ incomplete last line, so they are safe during a run and after a crash.
 import sqlite3
 from collections.abc import Iterator
 from pathlib import Path
-from typing import Annotated, Any, Final, TypeVar, cast
+from typing import Annotated, Any, Final, TypeVar
 
 import msgspec
 
@@ -18,7 +18,6 @@ from tilemesh.runtime.json_files import read_json, read_versioned_json, write_js
 from tilemesh.runtime.records import FORMAT_VERSION, RunRecord, Telemetry
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.scenario.schema import Scenario
-from tilemesh.world.motion.drone import FlightRecord
 
 DATABASE_NAME: Final = "node.sqlite"
 _RUN_ENTRIES: Final = (
@@ -115,13 +114,10 @@ class RunDirectory:
 
     def read_history(self, name: str) -> Iterator[dict[str, Any]]:
         """Yield a node's history records in the order in which it made them."""
-        return _read_lines(self.get_history_path(name), dict[str, Any])
+        return read_records(self.get_history_path(name), dict[str, Any])
 
     def read_telemetry(self, name: str) -> Iterator[Telemetry]:
-        return _read_lines(self.get_telemetry_path(name), Telemetry)
-
-    def read_flight_log(self, name: str) -> Iterator[FlightRecord]:
-        return _read_lines(self.get_flight_log_path(name), cast("type[FlightRecord]", FlightRecord))
+        return read_records(self.get_telemetry_path(name), Telemetry)
 
     def read_final_telemetry(self, name: str) -> list[Telemetry]:
         """Return the last record of each boot of a node. Counters restart at each boot."""
@@ -143,7 +139,7 @@ def read_complete_lines(path: Path, offset: int = 0) -> list[bytes]:
         return file.read().partition(b"\0")[0].split(b"\n")[:-1]
 
 
-def _read_lines(path: Path, record_type: type[_T]) -> Iterator[_T]:
+def read_records(path: Path, record_type: type[_T]) -> Iterator[_T]:
     decoder = msgspec.json.Decoder(record_type)
     for line_number, line in enumerate(read_complete_lines(path), 1):
         try:

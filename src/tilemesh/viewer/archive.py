@@ -11,10 +11,10 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from tilemesh.evaluation.tablet_views import TABLET_NAME, check_model
 from tilemesh.model.scene_model import SceneModel
 from tilemesh.nodes.tablet.store import StoredView, SwarmStatus, TabletStore
 from tilemesh.runtime.run_directory import DATABASE_NAME, RunDirectory
+from tilemesh.runtime.tablet_views import TABLET_NAME, check_model
 
 
 @dataclass(frozen=True)

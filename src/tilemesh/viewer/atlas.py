@@ -13,14 +13,13 @@ from numpy.typing import NDArray
 from scipy.sparse import coo_array
 from scipy.sparse.csgraph import connected_components
 
-from tilemesh.evaluation.pictures import ColoredMesh, join_surfaces
+from tilemesh.graphics import triangles
+from tilemesh.graphics.pictures import ColoredMesh, join_surfaces
+from tilemesh.graphics.pinhole import Pixels
 from tilemesh.kernels import compile_kernel
 from tilemesh.model.field.layout import DIRECTION_COUNT
 from tilemesh.model.surface.extraction import Surface
 from tilemesh.protocol.geometry import TileGrid
-from tilemesh.world import triangles
-from tilemesh.world.arrays import FloatArray, IndexArray, compute_area_vectors
-from tilemesh.world.textures.texture import Pixels
 
 TEXELS_PER_CELL: Final = 8
 
@@ -43,7 +42,7 @@ class TexturedMesh(NamedTuple):
 def bake_atlas(mesh: ColoredMesh, grid: TileGrid) -> TexturedMesh:
     """`mesh` has at least one face."""
     positions = (mesh.vertices - np.array(grid.origin)) * (TEXELS_PER_CELL / grid.cell_m)
-    normals = compute_area_vectors(positions[mesh.faces])
+    normals = triangles.compute_area_vectors(positions[mesh.faces])
     labels = np.hstack([normals, -normals]).argmax(axis=1)
     for layer in count(1):
         sources, axes, faces, charts = _split_charts(mesh, labels)
@@ -68,8 +67,8 @@ def load_atlas_kernels(grid: TileGrid) -> None:
 
 
 def _split_charts(
-    mesh: ColoredMesh, labels: IndexArray
-) -> tuple[IndexArray, IndexArray, NDArray[np.int32], NDArray[np.int32]]:
+    mesh: ColoredMesh, labels: NDArray[np.int64]
+) -> tuple[NDArray[np.int64], NDArray[np.int64], NDArray[np.int32], NDArray[np.int32]]:
     """Copy each vertex once per face label. Return its source and axis, the faces and its chart."""
     keys, corners = np.unique(
         labels[:, None] * len(mesh.vertices) + mesh.faces, return_inverse=True
@@ -82,7 +81,7 @@ def _split_charts(
 
 
 @compile_kernel(nogil=True)
-def _pack_charts(local: FloatArray, charts: NDArray[np.int32]) -> tuple[int, int]:
+def _pack_charts(local: NDArray[np.float64], charts: NDArray[np.int32]) -> tuple[int, int]:
     """Move the charts onto shelves by whole texels, and return the atlas's width and height."""
     low, high = np.full((charts.max() + 1, 2), 2**40), np.full((charts.max() + 1, 2), -(2**40))
     for vertex, chart in enumerate(charts):
@@ -107,7 +106,7 @@ def _pack_charts(local: FloatArray, charts: NDArray[np.int32]) -> tuple[int, int
 
 @compile_kernel(nogil=True)
 def _rasterize_faces(
-    local: FloatArray,
+    local: NDArray[np.float64],
     vertices: NDArray[np.float32],
     faces: NDArray[np.int32],
     width: int,

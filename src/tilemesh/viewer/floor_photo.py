@@ -4,13 +4,13 @@ from typing import Final
 
 import numpy as np
 
-from tilemesh.evaluation.pictures import ColoredMesh
+from tilemesh.graphics.pictures import ColoredMesh
+from tilemesh.graphics.pinhole import Pixels
+from tilemesh.graphics.triangles import compute_area_vectors
 from tilemesh.model.surface.extraction import Surface
 from tilemesh.protocol.geometry import TILE_CELLS, TileGrid
 from tilemesh.viewer.atlas import TEXELS_PER_CELL
 from tilemesh.viewer.floors import Floor
-from tilemesh.world.arrays import compute_area_vectors
-from tilemesh.world.textures.texture import Pixels
 
 PHOTO_SIZE: Final = TILE_CELLS[0] * TEXELS_PER_CELL
 

@@ -6,7 +6,8 @@ from collections.abc import Mapping
 from pathlib import Path
 from typing import Final
 
-from tilemesh.evaluation.pictures import Camera, join_surfaces
+from tilemesh.graphics.pictures import Camera, join_surfaces
+from tilemesh.graphics.pinhole import Pixels
 from tilemesh.protocol.geometry import Vector
 from tilemesh.viewer.annotations import AnnotationStore
 from tilemesh.viewer.archive import MapArchive, Snapshot
@@ -27,7 +28,6 @@ from tilemesh.viewer.routing import (
 from tilemesh.viewer.tile_geometry import decode_tile
 from tilemesh.viewer.trust import Trust, assess_tiles
 from tilemesh.viewer.volume import Volume
-from tilemesh.world.textures.texture import Pixels
 
 _CACHED_VIEWS_PER_TILE: Final = 3
 _CACHED_PLANNER_COUNT: Final = 3

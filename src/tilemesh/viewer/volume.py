@@ -12,10 +12,16 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
-from tilemesh.evaluation.scoring.lattice import get_tile_slices
 from tilemesh.kernels import compile_kernel
 from tilemesh.nodes.tablet.store import StoredView
-from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED, CELL_UNKNOWN, TILE_CELLS, TileGrid
+from tilemesh.protocol.geometry import (
+    CELL_FREE,
+    CELL_OCCUPIED,
+    CELL_UNKNOWN,
+    TILE_CELLS,
+    TileGrid,
+    get_tile_slices,
+)
 from tilemesh.viewer.archive import Snapshot
 from tilemesh.viewer.tile_geometry import (
     CEILING,

@@ -11,10 +11,3 @@ IndexArray = NDArray[np.int64]
 
 def convert_to_vector(point: NDArray[np.floating]) -> Vector:
     return float(point[0]), float(point[1]), float(point[2])
-
-
-def compute_area_vectors(triangles: FloatArray) -> FloatArray:
-    """Return each triangle's normal, with its area as the length."""
-    edges = triangles[:, 1:] - triangles[:, :1]
-    area_vectors: FloatArray = np.cross(edges[:, 0], edges[:, 1]) / 2
-    return area_vectors

@@ -7,8 +7,9 @@ import pytest
 from PIL import Image
 from scipy.spatial.transform import Rotation
 
+from tilemesh.graphics.pinhole import compute_pixel_rays, compute_rotation
 from tilemesh.scenario.loader import parse_scenario
-from tilemesh.world.sensor.camera import compute_pixel_rays, compute_rotation, unproject_frame
+from tilemesh.world.sensor.camera import unproject_frame
 from tilemesh.world.world import build_world
 
 ROOM = np.array([[0.0, 0, 0], [8, 6, 3]])

@@ -4,9 +4,10 @@ import numpy as np
 from PIL import Image
 from scipy.spatial.transform import Rotation
 
+from tilemesh.graphics.pinhole import compute_rotation
 from tilemesh.scenario.schema import BuildingSection, SensorSection
 from tilemesh.world.parking.generator import generate_parking
-from tilemesh.world.sensor.camera import Sensor, compute_rotation
+from tilemesh.world.sensor.camera import Sensor
 
 SCENARIO_TEXT = """
 duration_s = 30

@@ -13,7 +13,6 @@ import msgspec
 
 from tilemesh.evaluation.audit.replica_logs import TileLog, read_replica_logs
 from tilemesh.evaluation.parallel import map_in_workers
-from tilemesh.evaluation.tablet_views import check_model
 from tilemesh.model.errors import MalformedDataError
 from tilemesh.model.field.tile_state import TileState
 from tilemesh.model.field.views import TileView
@@ -21,6 +20,7 @@ from tilemesh.model.scene_model import SceneModel
 from tilemesh.protocol.messages import Quality, Submit
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.runtime.run_directory import RunDirectory
+from tilemesh.runtime.tablet_views import check_model
 
 TILES_PER_TASK: Final = 32
 

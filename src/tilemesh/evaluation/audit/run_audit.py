@@ -13,11 +13,11 @@ from tilemesh.evaluation.audit.replica_logs import read_replica_logs
 from tilemesh.evaluation.audit.tile_audit import TileAudit, Violation
 from tilemesh.evaluation.history import History, HistoryEvent, ReadEvent, SubmitEvent, read_history
 from tilemesh.evaluation.parallel import map_in_workers
-from tilemesh.evaluation.tablet_views import check_model, group_views_by_tile, read_tablet_views
 from tilemesh.model.errors import MalformedDataError
 from tilemesh.model.scene_model import SceneModel
 from tilemesh.nodes.tablet.store import StoredView
 from tilemesh.runtime.run_directory import RunDirectory
+from tilemesh.runtime.tablet_views import check_model, group_views_by_tile, read_tablet_views
 
 _DISK_LOSS_KINDS: Final = {"destroy", "wipe", "rollback"}
 

@@ -12,8 +12,8 @@ from tilemesh.evaluation.reports.diagnosis import is_pose_error_large
 from tilemesh.evaluation.reports.report import Report
 from tilemesh.evaluation.reports.roofline import RESOURCE_LABELS, Binding, Resource, Roofline
 from tilemesh.evaluation.scoring.scores import ScoreSample
-from tilemesh.evaluation.tablet_views import TABLET_NAME
 from tilemesh.protocol.mission import MissionPlan
+from tilemesh.runtime.tablet_views import TABLET_NAME
 
 _MAX_LAG_S: Final = 20.0
 """A map that follows the scouts within this time waits only for their flight."""

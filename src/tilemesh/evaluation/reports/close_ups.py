@@ -5,12 +5,13 @@ from typing import Final
 import numpy as np
 from matplotlib.figure import Figure
 
-from tilemesh.evaluation.pictures import Camera, aim_camera, create_true_mesh, join_surfaces
 from tilemesh.evaluation.scoring.ground_truth import GroundTruth
 from tilemesh.evaluation.scoring.scorer import Scorer
+from tilemesh.evaluation.true_mesh import create_true_mesh
+from tilemesh.graphics.pictures import Camera, aim_camera, join_surfaces
+from tilemesh.graphics.pinhole import Pixels
 from tilemesh.world.arrays import FloatArray
 from tilemesh.world.raycast import RayCaster
-from tilemesh.world.textures.texture import Pixels
 
 _VIEW_COUNT: Final = 3
 _FOV_DEG: Final = 65

@@ -9,16 +9,12 @@ from matplotlib.figure import Figure
 from numpy.typing import NDArray
 from scipy.ndimage import maximum_filter
 
-from tilemesh.evaluation.pictures import (
-    LIGHT_DIRECTION,
-    ColoredMesh,
-    create_true_mesh,
-    join_surfaces,
-)
 from tilemesh.evaluation.scoring.point_set import THINNING_M
 from tilemesh.evaluation.scoring.scorer import Scorer
 from tilemesh.evaluation.scoring.scores import FloorScore
 from tilemesh.evaluation.scoring.thresholds import TOLERANCE_M
+from tilemesh.evaluation.true_mesh import create_true_mesh
+from tilemesh.graphics.pictures import LIGHT_DIRECTION, ColoredMesh, join_surfaces
 from tilemesh.model.surface.extraction import Surface
 from tilemesh.protocol.geometry import Vector
 from tilemesh.world.building import Building

@@ -8,9 +8,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from tilemesh.evaluation.history import History, SubmitEvent
-from tilemesh.evaluation.tablet_views import group_views_by_tile
 from tilemesh.nodes.tablet.store import StoredView
 from tilemesh.protocol.messages import Quality
+from tilemesh.runtime.tablet_views import group_views_by_tile
 
 
 class LatencyQuantiles(msgspec.Struct, frozen=True):

@@ -14,11 +14,12 @@ from scipy.spatial import KDTree
 from tilemesh.evaluation.scoring.point_set import PointSet
 from tilemesh.evaluation.scoring.scores import compute_psnr
 from tilemesh.evaluation.scoring.thresholds import FLAT_COLOR_CELL_M
+from tilemesh.graphics.pinhole import compute_pixel_rays
+from tilemesh.graphics.triangles import compute_area_vectors
 from tilemesh.protocol.geometry import Vector
 from tilemesh.protocol.hardware import SensorFrame
-from tilemesh.world.arrays import IndexArray, compute_area_vectors
+from tilemesh.world.arrays import IndexArray
 from tilemesh.world.raycast import RayCaster
-from tilemesh.world.sensor.camera import compute_pixel_rays
 from tilemesh.world.textures.sampling import sample_true_colors
 
 _MAX_POINT_COUNT: Final = 100_000

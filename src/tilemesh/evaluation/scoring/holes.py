@@ -10,12 +10,12 @@ from numpy.typing import NDArray
 from tilemesh.evaluation.scoring.lattice import Lattice, find_cube
 from tilemesh.evaluation.scoring.thresholds import MIN_HOLE_SIZE_M, TOLERANCE_M
 from tilemesh.evaluation.scoring.true_surface import TrueSurface
+from tilemesh.graphics import triangles
+from tilemesh.graphics.vectors import get_row
 from tilemesh.kernels import compile_kernel
 from tilemesh.model.surface.extraction import Surface
 from tilemesh.protocol.geometry import CELL_UNKNOWN, Vector
-from tilemesh.world import triangles
 from tilemesh.world.building import SlabHole
-from tilemesh.world.vectors import get_row
 
 _PROBE_LENGTH_M: Final = 0.7
 """Centred on the slab, and longer than its thickness plus the tolerance on both sides."""

@@ -1,7 +1,6 @@
 """A dense lattice of cubes, usable from compiled code. Flat indices are C order over (x, y, z)."""
 
 import math
-from collections.abc import Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -38,14 +37,6 @@ def select_grid_cells(cells: Lattice, grid: TileGrid) -> NDArray[np.bool_]:
     is_inside = np.zeros(cells.shape, dtype=np.bool_)
     is_inside[tuple(map(slice, starts, starts + block.shape))] = True
     return is_inside.ravel()
-
-
-def get_tile_slices(
-    grid: TileGrid, tile: int, sizes: Sequence[int] = TILE_CELLS
-) -> tuple[slice, ...]:
-    """Return a tile's block of an [x, y, z] array that has `sizes` elements per tile."""
-    indices = zip(grid.get_tile_index(tile), sizes, strict=True)
-    return tuple(slice(index * size, (index + 1) * size) for index, size in indices)
 
 
 def count_cubes(lattice: Lattice) -> int:

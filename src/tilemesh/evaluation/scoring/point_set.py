@@ -13,11 +13,11 @@ from tilemesh.evaluation.scoring.lattice import (
     flatten_index,
     get_index_range,
 )
+from tilemesh.graphics import triangles
+from tilemesh.graphics.vectors import dot, get_row, subtract
 from tilemesh.kernels import compile_kernel
 from tilemesh.model.surface.extraction import Surface
 from tilemesh.protocol.geometry import Vector
-from tilemesh.world import triangles
-from tilemesh.world.vectors import dot, get_row, subtract
 
 THINNING_M: Final = 0.2
 _VOXEL_OFFSET_M: Final = 0.0731

@@ -9,11 +9,11 @@ from numpy.typing import NDArray
 
 from tilemesh.evaluation.scoring.lattice import Lattice, count_cubes, find_cube, flatten_index
 from tilemesh.evaluation.scoring.point_set import PointBatch, create_voxel_lattice
+from tilemesh.graphics.vectors import dot, get_row, subtract
 from tilemesh.kernels import compile_kernel
 from tilemesh.protocol.geometry import Vector
 from tilemesh.protocol.hardware import SensorFrame
 from tilemesh.world.building import SlabHole
-from tilemesh.world.vectors import dot, get_row, subtract
 
 _END_MARGIN_M: Final = 1e-3
 """A ray that ends on a cell's face does not cross the cell behind that face."""

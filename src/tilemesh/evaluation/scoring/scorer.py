@@ -21,7 +21,6 @@ from tilemesh.evaluation.scoring.colors import (
     select_closest,
 )
 from tilemesh.evaluation.scoring.ground_truth import GroundTruth
-from tilemesh.evaluation.scoring.lattice import get_tile_slices
 from tilemesh.evaluation.scoring.scores import (
     ColorScore,
     DelayQuantiles,
@@ -38,9 +37,9 @@ from tilemesh.evaluation.scoring.scores import (
 from tilemesh.evaluation.scoring.thresholds import FINE_TOLERANCE_M, SAMPLE_INTERVAL_S, TOLERANCE_M
 from tilemesh.evaluation.scoring.true_surface import sample_triangles
 from tilemesh.evaluation.scoring.visibility import Outage
+from tilemesh.graphics.triangles import convert_mesh
 from tilemesh.model.surface.extraction import Surface
-from tilemesh.protocol.geometry import CELL_FREE
-from tilemesh.world.triangles import convert_mesh
+from tilemesh.protocol.geometry import CELL_FREE, get_tile_slices
 from tilemesh.world.world import World
 
 Source = TypeVar("Source")

@@ -5,10 +5,10 @@ from contextlib import suppress
 
 from tilemesh.evaluation.scoring.ground_truth import GroundTruth
 from tilemesh.evaluation.scoring.scorer import MapUpdate, Scorer
-from tilemesh.evaluation.tablet_views import read_tablet_views
 from tilemesh.model.scene_model import SceneModel
 from tilemesh.nodes.tablet.store import StoredView
 from tilemesh.runtime.run_directory import RunDirectory
+from tilemesh.runtime.tablet_views import read_tablet_views
 
 
 class TabletScorer:

@@ -14,10 +14,10 @@ from tilemesh.evaluation.scoring.lattice import (
     flatten_index,
     get_index_range,
 )
+from tilemesh.graphics import triangles
+from tilemesh.graphics.vectors import cross, dot, get_row, subtract
 from tilemesh.kernels import compile_kernel
-from tilemesh.world import triangles
 from tilemesh.world.building import Building
-from tilemesh.world.vectors import cross, dot, get_row, subtract
 
 SAMPLE_EDGE_M: Final = 0.15
 """Map triangles are divided until no edge is longer, and each part is sampled at its centroid."""

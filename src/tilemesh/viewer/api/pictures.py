@@ -7,7 +7,7 @@ from typing import Annotated
 from fastapi import APIRouter, Query
 from PIL import Image
 
-from tilemesh.evaluation.pictures import aim_camera
+from tilemesh.graphics.pictures import aim_camera
 from tilemesh.viewer.api.dependencies import ApiModel, MapDependency, SnapshotDependency
 
 router = APIRouter(tags=["pictures"])

@@ -8,14 +8,14 @@ import numpy as np
 from fastapi import APIRouter, Depends, HTTPException, Query, Response
 from numpy.typing import NDArray
 
-from tilemesh.evaluation.pictures import ColoredMesh
+from tilemesh.graphics.pictures import ColoredMesh
+from tilemesh.graphics.pinhole import Pixels
 from tilemesh.model.surface.extraction import Surface
 from tilemesh.protocol.geometry import TILE_CELLS
 from tilemesh.viewer.api.dependencies import ApiModel, MapDependency, SnapshotDependency
 from tilemesh.viewer.atlas import TexturedMesh, bake_atlas
 from tilemesh.viewer.floor_photo import render_tile_photo
 from tilemesh.viewer.tablet_map import TabletMap
-from tilemesh.world.textures.texture import Pixels
 
 MAX_BATCH_TILE_COUNT: Final = 64
 _BINARY: Final = "application/octet-stream"

@@ -13,7 +13,7 @@ from typing import Final
 import numpy as np
 from PIL import Image
 
-from tilemesh.evaluation.pictures import BACKGROUND_COLOR, Camera
+from tilemesh.graphics.pictures import BACKGROUND_COLOR, Camera
 from tilemesh.viewer.archive import Snapshot, find_tablet_directory
 from tilemesh.viewer.exports.content import ExportContent
 from tilemesh.viewer.tablet_map import TabletMap

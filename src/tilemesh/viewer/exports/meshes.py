@@ -11,7 +11,7 @@ from trimesh.visual import TextureVisuals
 from trimesh.visual.color import srgb_to_linear
 from trimesh.visual.material import PBRMaterial
 
-from tilemesh.evaluation.pictures import join_surfaces
+from tilemesh.graphics.pictures import join_surfaces
 from tilemesh.viewer.annotations import Marker
 from tilemesh.viewer.atlas import bake_atlas
 from tilemesh.viewer.exports.content import ExportContent

@@ -8,14 +8,14 @@ from functools import cache
 from typing import Final
 
 import numpy as np
+from numpy.typing import NDArray
 
 from tilemesh.model.surface.extraction import Surface
-from tilemesh.world.arrays import IndexArray
 
 _ROUNDING_MARGIN_M: Final = 1e-4
 
 
-def count_divisions(surface: Surface, spacing_m: float) -> IndexArray:
+def count_divisions(surface: Surface, spacing_m: float) -> NDArray[np.int64]:
     """Return the number of parts of each face's edges."""
     corners = surface.vertices[surface.faces]
     longest_m = np.linalg.norm(corners - np.roll(corners, 1, axis=1), axis=2).max(axis=1)
@@ -50,7 +50,7 @@ def divide_surface(surface: Surface, spacing_m: float) -> Surface:
 
 
 @cache
-def _create_template(count: int) -> tuple[IndexArray, IndexArray]:
+def _create_template(count: int) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
     """Return the points of a divided triangle, as weights that sum to `count`, and its faces."""
     u, v = np.indices((count + 1, count + 1))
     is_inside = u + v <= count

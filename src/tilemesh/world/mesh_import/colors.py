@@ -13,10 +13,11 @@ from PIL.Image import Image
 from trimesh.visual.color import linear_to_srgb, srgb_to_linear, to_rgba
 from trimesh.visual.material import PBRMaterial
 
+from tilemesh.graphics.pinhole import Pixels
 from tilemesh.world.arrays import IndexArray
 from tilemesh.world.mesh_import.gltf import TextureMapping, get_texture_mapping
 from tilemesh.world.textures.sampling import sample_texture
-from tilemesh.world.textures.texture import Pixels, Texture, WrapMode, create_image_set
+from tilemesh.world.textures.texture import Texture, WrapMode, create_image_set
 
 MAX_TEXEL_COUNT: Final = 2**26
 """Of all images together. Above it, all are reduced by the same factor."""

@@ -7,8 +7,9 @@ import numpy as np
 from numpy.typing import NDArray
 from scipy import ndimage
 
+from tilemesh.graphics.triangles import compute_area_vectors
 from tilemesh.scenario.errors import ScenarioError
-from tilemesh.world.arrays import FloatArray, IndexArray, compute_area_vectors
+from tilemesh.world.arrays import FloatArray, IndexArray
 from tilemesh.world.building import Building
 from tilemesh.world.planning.clearance import CLEARANCE_LEVELS
 from tilemesh.world.planning.free_space import VoxelGrid

@@ -10,7 +10,8 @@ import numpy as np
 from numpy.typing import NDArray
 from scipy import ndimage
 
-from tilemesh.world.arrays import FloatArray, IndexArray, compute_area_vectors
+from tilemesh.graphics.triangles import compute_area_vectors
+from tilemesh.world.arrays import FloatArray, IndexArray
 from tilemesh.world.mesh_import.survey import MIN_HEADROOM_M
 from tilemesh.world.raycast import RayCaster
 

@@ -11,9 +11,10 @@ import numpy as np
 import trimesh
 from numpy.typing import NDArray
 
+from tilemesh.graphics.triangles import compute_area_vectors
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.scenario.schema import MESH_SUFFIXES
-from tilemesh.world.arrays import FloatArray, compute_area_vectors
+from tilemesh.world.arrays import FloatArray
 from tilemesh.world.coordinates import Axis
 from tilemesh.world.mesh_import.assets import AssetResolver
 from tilemesh.world.mesh_import.collada_scene import ColladaScene

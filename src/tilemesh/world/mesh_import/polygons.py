@@ -11,7 +11,8 @@ from typing import Final
 import numpy as np
 from mapbox_earcut import triangulate_float64
 
-from tilemesh.world.arrays import FloatArray, IndexArray, compute_area_vectors
+from tilemesh.graphics.triangles import compute_area_vectors
+from tilemesh.world.arrays import FloatArray, IndexArray
 
 _PLANARITY_TOLERANCE: Final = 0.01
 """A distance from a polygon's plane, relative to its size."""

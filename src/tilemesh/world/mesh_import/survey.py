@@ -9,8 +9,9 @@ from typing import Final, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from tilemesh.graphics.triangles import compute_area_vectors
 from tilemesh.scenario.errors import ScenarioError
-from tilemesh.world.arrays import FloatArray, compute_area_vectors
+from tilemesh.world.arrays import FloatArray
 from tilemesh.world.coordinates import Axis
 from tilemesh.world.raycast import RayCaster
 

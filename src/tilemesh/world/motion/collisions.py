@@ -3,11 +3,11 @@
 import math
 from typing import Final
 
+from tilemesh.graphics.triangles import find_closest_point, interpolate_corners
+from tilemesh.graphics.vectors import dot, get_row, multiply, subtract
 from tilemesh.kernels import compile_kernel
 from tilemesh.protocol.geometry import Vector
 from tilemesh.world.triangle_tree import Float32Array, TriangleTree
-from tilemesh.world.triangles import find_closest_point, interpolate_corners
-from tilemesh.world.vectors import dot, get_row, multiply, subtract
 
 _TOLERANCE_M: Final = 1e-7
 

@@ -6,12 +6,12 @@ from collections.abc import Callable, Iterable
 import msgspec
 import numpy as np
 
+from tilemesh.graphics.pinhole import compute_rotation
 from tilemesh.protocol.geometry import Vector, compute_yaw_rotation
 from tilemesh.protocol.hardware import FlightPhase, FlightState, SensorFrame
 from tilemesh.world.arrays import convert_to_vector
 from tilemesh.world.motion.flight import Flight
 from tilemesh.world.motion.steering import Kinematics, Leg
-from tilemesh.world.sensor.camera import compute_rotation
 from tilemesh.world.sensor.odometry import apply_pose_error
 from tilemesh.world.world import World
 

@@ -14,12 +14,12 @@ from typing import Final, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from tilemesh.graphics.pinhole import compute_rotation
 from tilemesh.kernels import compile_kernel
 from tilemesh.protocol.geometry import Vector
 from tilemesh.protocol.hardware import FlightPhase
 from tilemesh.protocol.mission import Role
 from tilemesh.world.arrays import FloatArray
-from tilemesh.world.sensor.camera import compute_rotation
 
 TIME, X, Y, Z = range(4)
 KEYFRAME_COLUMNS: Final = 4

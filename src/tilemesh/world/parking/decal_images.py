@@ -6,7 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 from PIL import Image, ImageDraw, ImageFont
 
-from tilemesh.world.textures.texture import Pixels
+from tilemesh.graphics.pinhole import Pixels
 
 TARGET_CELLS: Final = 4
 TARGET_SIZE_M: Final = (1.0, 1.0)

@@ -13,15 +13,17 @@ from typing import Final, NamedTuple
 import numpy as np
 from scipy.spatial import KDTree
 
+from tilemesh.graphics.pinhole import Pixels
+from tilemesh.graphics.triangles import compute_area_vectors
 from tilemesh.scenario.schema import Scenario, SensorSection
-from tilemesh.world.arrays import FloatArray, compute_area_vectors, convert_to_vector
+from tilemesh.world.arrays import FloatArray, convert_to_vector
 from tilemesh.world.building import Building
 from tilemesh.world.motion.flight import Flight
 from tilemesh.world.parking import decal_images
 from tilemesh.world.parking.layout import SLAB_M, Layout, plan_layout
 from tilemesh.world.parking.primitives import RASTER_M, Material
 from tilemesh.world.raycast import RayCaster
-from tilemesh.world.textures.texture import Decals, Pixels, Target, create_image_set
+from tilemesh.world.textures.texture import Decals, Target, create_image_set
 
 FLOOR_AREA_PER_TARGET_M2: Final = 400
 MIN_TARGETS_PER_FLOOR: Final = 3

@@ -12,9 +12,10 @@ from numpy.typing import ArrayLike, NDArray
 from scipy import fft
 from scipy.ndimage import distance_transform_edt, gaussian_filter
 
-from tilemesh.world.arrays import compute_area_vectors
+from tilemesh.graphics.pinhole import Pixels
+from tilemesh.graphics.triangles import compute_area_vectors
 from tilemesh.world.parking.primitives import Material
-from tilemesh.world.textures.texture import Pixels, Texture, create_image_set
+from tilemesh.world.textures.texture import Texture, create_image_set
 
 _TEXTURE_STREAM: Final = 4
 _IMAGE_SIZE: Final = 512

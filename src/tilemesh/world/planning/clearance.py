@@ -6,11 +6,11 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
+from tilemesh.graphics.triangles import find_closest_point
+from tilemesh.graphics.vectors import cross, dot, get_row, subtract
 from tilemesh.kernels import compile_kernel
 from tilemesh.protocol.geometry import Vector
 from tilemesh.world.arrays import FloatArray
-from tilemesh.world.triangles import find_closest_point
-from tilemesh.world.vectors import cross, dot, get_row, subtract
 
 CLEARANCE_LEVELS: Final = 255
 """A voxel's clearance is stored in this many steps up to the truncation distance, rounded down."""

@@ -14,8 +14,9 @@ from scipy.sparse import csr_array
 from scipy.sparse.csgraph import connected_components
 from scipy.spatial.distance import cdist
 
+from tilemesh.graphics.triangles import compute_area_vectors
 from tilemesh.scenario.schema import RadioSection
-from tilemesh.world.arrays import FloatArray, IndexArray, compute_area_vectors
+from tilemesh.world.arrays import FloatArray, IndexArray
 from tilemesh.world.planning.clearance import advance_sphere
 from tilemesh.world.planning.free_space import FreeSpace
 from tilemesh.world.raycast import RayCaster

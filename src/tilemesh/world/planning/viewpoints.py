@@ -13,8 +13,9 @@ from numpy.typing import NDArray
 from scipy.sparse import csr_array
 from scipy.spatial import KDTree
 
+from tilemesh.graphics.triangles import compute_area_vectors
 from tilemesh.scenario.schema import SensorSection
-from tilemesh.world.arrays import FloatArray, IndexArray, compute_area_vectors
+from tilemesh.world.arrays import FloatArray, IndexArray
 from tilemesh.world.planning.clearance import CLEARANCE_LEVELS
 from tilemesh.world.planning.free_space import FreeSpace
 from tilemesh.world.raycast import RayCaster

@@ -9,8 +9,9 @@ from typing import Final
 import numpy as np
 from numba import njit
 
+from tilemesh.graphics.triangles import compute_area_vectors
 from tilemesh.protocol.geometry import Vector
-from tilemesh.world.arrays import FloatArray, compute_area_vectors
+from tilemesh.world.arrays import FloatArray
 from tilemesh.world.raycast import RayCaster
 from tilemesh.world.world import World
 

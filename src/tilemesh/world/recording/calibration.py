@@ -11,11 +11,11 @@ import numpy as np
 from numpy.typing import NDArray
 from scipy.spatial.transform import Rotation
 
+from tilemesh.graphics.pinhole import compute_pixel_rays, compute_rotation
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.world.arrays import FloatArray
 from tilemesh.world.recording.frames import RecordedFrames, sample_indices
 from tilemesh.world.recording.images import RgbdImage, project_points, subsample_depth
-from tilemesh.world.sensor.camera import compute_pixel_rays, compute_rotation
 
 _COMMON_DEPTH_SCALES: Final = (5000.0, 1000.0, 1.0)
 _OTHER_DEPTH_SCALES: Final = (4000.0, 10_000.0, 6553.5, 256.0, 100.0)

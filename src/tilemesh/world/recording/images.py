@@ -7,9 +7,9 @@ import numpy as np
 from numpy.typing import NDArray
 from PIL import Image
 
+from tilemesh.graphics.pinhole import Intrinsics, compute_pixel_rays
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.world.arrays import FloatArray, IndexArray
-from tilemesh.world.sensor.camera import Intrinsics, compute_pixel_rays
 
 GREY: Final = 128
 _MIN_NEIGHBOR_TOLERANCE: Final = 0.03

@@ -6,9 +6,9 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from tilemesh.graphics.pinhole import Intrinsics, compute_pixel_rays
 from tilemesh.world.arrays import FloatArray, IndexArray
 from tilemesh.world.recording.images import project_points
-from tilemesh.world.sensor.camera import Intrinsics, compute_pixel_rays
 
 
 class Lens(NamedTuple):

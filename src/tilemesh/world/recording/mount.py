@@ -6,8 +6,8 @@ from typing import NamedTuple
 import numpy as np
 from scipy.spatial.transform import Rotation
 
+from tilemesh.graphics.pinhole import compute_rotation
 from tilemesh.world.arrays import FloatArray
-from tilemesh.world.sensor.camera import compute_rotation
 
 
 class Mount(NamedTuple):

@@ -6,6 +6,8 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 from scipy.spatial.transform import Rotation
 
+from tilemesh.graphics.pinhole import Intrinsics, compute_pixel_rays
+from tilemesh.graphics.vectors import dot, get_row
 from tilemesh.kernels import compile_kernel
 from tilemesh.protocol.hardware import SensorFrame
 from tilemesh.scenario.schema import SensorSection
@@ -13,34 +15,11 @@ from tilemesh.world.arrays import FloatArray, IndexArray
 from tilemesh.world.building import Building
 from tilemesh.world.sensor.raster import Rasterizer
 from tilemesh.world.textures.sampling import sample_true_colors
-from tilemesh.world.vectors import dot, get_row
-
-Intrinsics = tuple[float, float, float, float]
 
 
 def compute_intrinsics(section: SensorSection) -> Intrinsics:
     focal_length = section.focal_length_pixels
     return focal_length, focal_length, (section.width - 1) / 2, (section.height - 1) / 2
-
-
-def compute_rotation(yaw_rad: float, pitch_rad: float = 0) -> FloatArray:
-    """Return a camera-to-world rotation. Yaw turns from +x to +y; pitch is positive up."""
-    cos_yaw, sin_yaw = math.cos(yaw_rad), math.sin(yaw_rad)
-    cos_pitch, sin_pitch = math.cos(pitch_rad), math.sin(pitch_rad)
-    return np.array(
-        [
-            [sin_yaw, sin_pitch * cos_yaw, cos_pitch * cos_yaw],
-            [-cos_yaw, sin_pitch * sin_yaw, cos_pitch * sin_yaw],
-            [0.0, -cos_pitch, sin_pitch],
-        ]
-    )
-
-
-def compute_pixel_rays(width: int, height: int, intrinsics: Intrinsics) -> NDArray[np.float32]:
-    """Return (height * width, 3) camera-frame rays with z = 1, row by row."""
-    fx, fy, cx, cy = intrinsics
-    x, y = np.meshgrid((np.arange(width) - cx) / fx, (np.arange(height) - cy) / fy)
-    return np.stack([x.ravel(), y.ravel(), np.ones(x.size)], axis=1).astype(np.float32)
 
 
 def compute_ray_lengths(width: int, height: int, intrinsics: Intrinsics) -> NDArray[np.float32]:

@@ -12,11 +12,11 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
+from tilemesh.graphics.vectors import cross, dot, multiply
 from tilemesh.kernels import compile_kernel
 from tilemesh.protocol.geometry import Vector
 from tilemesh.world.arrays import FloatArray
 from tilemesh.world.triangle_tree import GROUP_LEAVES, LEAF_TRIANGLES, Float32Array, TriangleTree
-from tilemesh.world.vectors import cross, dot, multiply
 
 _EDGE_TOLERANCE_PIXELS: Final = 1e-6
 

@@ -6,11 +6,12 @@ from typing import Final
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
+from tilemesh.graphics.pinhole import Pixels
 from tilemesh.kernels import compile_kernel
 from tilemesh.model.surface.barycentric import compute_corner_weights
 from tilemesh.world.arrays import IndexArray
 from tilemesh.world.building import Building
-from tilemesh.world.textures.texture import Decals, Pixels, Texture, WrapMode
+from tilemesh.world.textures.texture import Decals, Texture, WrapMode
 
 _DECAL_THICKNESS_M: Final = 0.002
 

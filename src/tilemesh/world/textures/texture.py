@@ -7,9 +7,8 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from tilemesh.graphics.pinhole import Pixels
 from tilemesh.world.arrays import FloatArray, IndexArray
-
-Pixels = NDArray[np.uint8]
 
 
 class WrapMode(IntEnum):

@@ -9,6 +9,7 @@ from typing import Any
 import numpy as np
 from scipy.spatial.transform import Rotation
 
+from tilemesh.graphics.pinhole import Intrinsics
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.scenario.schema import BuildingSection, convert_to_tuple
 from tilemesh.world.arrays import FloatArray, IndexArray
@@ -37,7 +38,6 @@ from tilemesh.world.recording.source import (
     match_color_times,
     track_progress,
 )
-from tilemesh.world.sensor.camera import Intrinsics
 
 
 class BagIndex:

@@ -1,22 +1,18 @@
-"""Perspective pictures of the map and of the true building, by ray casting."""
+"""Perspective pictures of a coloured mesh, by ray casting."""
 
 import math
 from collections.abc import Callable, Iterable, Sequence
-from functools import partial
 from itertools import compress
 from typing import Any, Final, NamedTuple
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
+from tilemesh.graphics.pinhole import Intrinsics, Pixels, compute_pixel_rays, compute_rotation
+from tilemesh.graphics.raycast import MeshRayCaster
+from tilemesh.graphics.triangles import compute_area_vectors
 from tilemesh.model.surface.extraction import Surface
 from tilemesh.protocol.geometry import TileGrid
-from tilemesh.world.arrays import FloatArray, compute_area_vectors
-from tilemesh.world.building import Building
-from tilemesh.world.raycast import MeshRayCaster
-from tilemesh.world.sensor.camera import Intrinsics, compute_pixel_rays, compute_rotation
-from tilemesh.world.textures.sampling import sample_true_colors
-from tilemesh.world.textures.texture import Pixels
 
 BACKGROUND_COLOR: Final = (23, 28, 36)
 MAX_PICTURE_SIDE: Final = 2048
@@ -26,8 +22,8 @@ _MAX_COORDINATE_M: Final = 1e5
 
 
 class Camera(NamedTuple):
-    position: FloatArray
-    rotation: FloatArray
+    position: NDArray[np.float64]
+    rotation: NDArray[np.float64]
     intrinsics: Intrinsics
     width: int
     height: int
@@ -75,7 +71,7 @@ class Hits(NamedTuple):
     is_hit: NDArray[np.bool_]
     """Per ray. The other fields have one row per hit."""
     points: NDArray[np.float32]
-    normals: FloatArray
+    normals: NDArray[np.float64]
     colors: Pixels
 
 
@@ -107,10 +103,6 @@ class ColoredMesh(NamedTuple):
         brightness = np.minimum(0.76 + 0.3 * np.abs(hits.normals @ LIGHT_DIRECTION), 1)
         pixels[hits.is_hit] = hits.colors * brightness[:, None]
         return pixels.reshape(camera.height, camera.width, 3)
-
-
-def create_true_mesh(building: Building) -> ColoredMesh:
-    return ColoredMesh(building.vertices, building.faces, partial(sample_true_colors, building))
 
 
 def join_surfaces(surfaces: Iterable[Surface]) -> ColoredMesh:

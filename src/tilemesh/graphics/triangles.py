@@ -5,22 +5,28 @@ equal corners represent a point.
 """
 
 import math
-from typing import Any, Final
+from typing import Any, Final, Protocol
 
 import numpy as np
 from numpy.typing import NDArray
 
+from tilemesh.graphics.vectors import cross, dot, get_row, subtract
 from tilemesh.kernels import compile_kernel
-from tilemesh.model.surface.extraction import Surface
 from tilemesh.protocol.geometry import Vector
-from tilemesh.world.building import Building
-from tilemesh.world.vectors import cross, dot, get_row, subtract
 
 CULLING_MARGIN_M: Final = 1e-3
 """Added to bounding-box tests, so that rounding never culls what the exact test accepts."""
 
 
-def convert_mesh(mesh: Surface | Building) -> tuple[NDArray[np.float32], NDArray[np.int32]]:
+class TriangleMesh(Protocol):
+    @property
+    def vertices(self) -> NDArray[Any]: ...
+
+    @property
+    def faces(self) -> NDArray[Any]: ...
+
+
+def convert_mesh(mesh: TriangleMesh) -> tuple[NDArray[np.float32], NDArray[np.int32]]:
     """Return the vertices and faces in the one layout for which the kernels are compiled."""
     return (
         np.ascontiguousarray(mesh.vertices, dtype=np.float32),
@@ -147,3 +153,10 @@ def intersects_vertical_segment(
     v = (ab[0] * ap[1] - ab[1] * ap[0]) / determinant
     height = u * ab[2] + v * ac[2] - ap[2]
     return min(u, v) >= -1e-9 and u + v <= 1.0 + 1e-9 and 0.0 <= height <= length
+
+
+def compute_area_vectors(triangles: NDArray[np.float64]) -> NDArray[np.float64]:
+    """Return each triangle's normal, with its area as the length."""
+    edges = triangles[:, 1:] - triangles[:, :1]
+    area_vectors: NDArray[np.float64] = np.cross(edges[:, 0], edges[:, 1]) / 2
+    return area_vectors

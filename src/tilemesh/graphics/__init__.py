@@ -1,0 +1,1 @@
+"""Triangles, rays and pictures, for the simulated world and for the viewer alike."""
