@@ -128,3 +128,11 @@ def test_damaged_times_are_refused_or_give_a_valid_state():
             TileState.from_bytes(MODEL.merge_delta(BLANK, base, join_sections(sections)).to_bytes())
             refused_count -= 1
     assert refused_count == 6
+
+
+@each_sensor
+def test_scout_finds_an_opening_only_in_a_holed_deck(sensor):
+    assert not observe(DECK, 10, **sensor).find_open_cells(0, 2).any()
+    is_open = observe(HOLED_DECK, 10, **sensor).find_open_cells(0, 2)
+    assert is_open[3:5, 3:5].all()
+    assert is_open.sum() == is_open[2:6, 2:6].sum()

@@ -3,8 +3,9 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from tilemesh.nodes.revalidation_messages import ConflictReply
+from tilemesh.nodes.revalidation_messages import ConflictQuery, ConflictReply, Opening
 from tilemesh.protocol.geometry import CELL_OCCUPIED
+from tilemesh.protocol.hardware import TrafficClass
 from tilemesh.protocol.messages import Quality
 
 
@@ -49,3 +50,21 @@ def test_scouts_remove_the_phantom_of_a_lost_scout(start_swarm, delivers_replies
     swarm.simulator.kill_node(scout_id)
     swarm.run_for(30)
     assert (count_phantom_cells() == 0) == delivers_replies
+
+
+def test_replica_names_a_tile_whose_deck_covers_an_opening(start_swarm):
+    swarm = start_swarm("building.floors=2")
+    swarm.drain()
+    is_occupied, grid = find_occupied_cells(swarm), swarm.plan.grid
+    first_upper_tile = grid.get_tile_id(0, 0, 1)
+    tile = first_upper_tile + is_occupied[first_upper_tile:, :, :, 0].sum(axis=(1, 2)).argmax()
+    scout = swarm.get_node(swarm.scout_ids[0])
+    for layer, is_conflict in ((0, True), (3, False)):
+        is_open = is_occupied[tile, :, :, layer] == is_conflict
+        query = ConflictQuery((), (Opening(int(tile), layer, np.packbits(is_open).tobytes()),))
+        reply_count = len(swarm.list_deliveries(ConflictReply))
+        target = scout._directory.get_tile_route(tile).target
+        scout._context.send_message(swarm.now, target, query, TrafficClass.BACKLOG)
+        swarm.run_for(5)
+        replies = [item.message for item in swarm.list_deliveries(ConflictReply)[reply_count:]]
+        assert replies == [ConflictReply((), (tile,))] * is_conflict

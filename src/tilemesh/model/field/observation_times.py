@@ -45,6 +45,8 @@ _SOLID, _RETRACTED, _FREE = 0, 2, 4
 _FIRST_LEVEL_SITE: Final = 4 * CELL_COUNT
 _MIN_WALL_PATCH_COUNT: Final = 3
 """A narrower wall may be a post that stands between the rays of a free cell."""
+_MIN_SMALL_GAP_AGE_TICKS: Final = 30
+"""Scouts that pass together leave single cells free in which another has just seen surface."""
 
 
 class DeltaTimes(NamedTuple):
@@ -152,12 +154,12 @@ def _list_cell_states(keys: Records, free_cells: Bytes) -> Bytes:
 
 
 @compile_kernel
-def _is_gap(cells: Bytes, site: int) -> bool:
+def _is_gap(cells: Bytes, site: int, age_ticks: int) -> bool:
     """Return whether the plane of `site` is free around it, and not just at the limit of a view.
 
     Rays that end at the sensor's range free a band of cells just in front of unseen surface.
     """
-    is_enclosed = True
+    is_enclosed = age_ticks >= _MIN_SMALL_GAP_AGE_TICKS
     for step in range(U_DOWN, V_UP + 1):
         other = as_int(NEIGHBORS[site, step])
         is_enclosed &= other == NO_SITE or cells[other % CELL_COUNT] != CELL_UNKNOWN
@@ -183,7 +185,7 @@ def _find_sites_in_gaps(
             site >= _FIRST_LEVEL_SITE or BIT_COUNTS[codes[site, MASK]] >= _MIN_WALL_PATCH_COUNT
         )
         is_newer = cells[cell] == CELL_FREE and free_ticks[cell] >= site_ticks[index]
-        if is_wide and is_newer and _is_gap(cells, site):
+        if is_wide and is_newer and _is_gap(cells, site, free_ticks[cell] - site_ticks[index]):
             gap_ticks[site] = free_ticks[cell]
     is_stale = np.empty(len(sites), np.bool_)
     for index, site in enumerate(sites):

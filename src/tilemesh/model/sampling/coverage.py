@@ -47,7 +47,7 @@ NOVELTY_SHARES: Final = np.array([1, 0.4, 0, 0, 0])
 """The share of a patch's area that counts as new surface, by class."""
 
 CLASSIFY_OPERATIONS: Final = 400
-"""Per patch, at three instructions an operation; see journal/unlearning.md."""
+"""Per patch, at three instructions an operation; see journal/evidence-age.md."""
 CLASSIFY_SETUP_OPERATIONS: Final = 10 * SITE_COUNT
 
 _UNKNOWN_DISTANCE_TOLERANCE: Final = 64
@@ -183,11 +183,15 @@ def _has_perpendicular_patch(coverage: Shorts, sample: Record, height: int) -> b
 
 
 @compile_kernel
-def _is_near_border(sample: Record) -> bool:
-    """Return whether a patch of the next tile, which no coverage array shows, may be near."""
+def _is_near_border(sample: Record, first_axis: int) -> bool:
+    """Return whether a patch of the next tile, which no coverage array shows, may be near.
+
+    `first_axis` 1 looks only sideways, and 0 also along the patch's own axis.
+    """
     site = as_int(sample["key"]) // PATCH_COUNT
     u, v = _get_lateral_position(sample)
-    for relative_axis, offset in enumerate((as_int(sample["distance"]), u, v)):
+    for relative_axis in range(first_axis, 3):
+        offset = (as_int(sample["distance"]), u, v)[relative_axis]
         is_border_site = NEIGHBORS[site, 2 * relative_axis + (offset > 0)] == NO_SITE
         if is_border_site and abs(offset) > CELL_UNITS // 2 - _BORDER_MARGIN:
             return True
@@ -220,7 +224,8 @@ def _classify_patch(coverage: Shorts, observed: Shorts, sample: Record) -> int:
         coverage, sample, height
     ):
         return SUPPORTED if neighbor_count >= (1 if is_supported else 3) else EXPLAINED
-    if _is_near_border(sample) and not (is_supported and neighbor_count >= 3):
+    is_wide = neighbor_count >= 3
+    if _is_near_border(sample, as_int(is_wide)) and not (is_supported and is_wide):
         return SUPPORTED if is_supported or neighbor_count >= 2 else EXPLAINED
     if _is_mapped(coverage, sample) or _is_sliver(
         coverage, observed, sample, as_int(_NOVELTY_MARGIN)

@@ -11,6 +11,7 @@ from typing import Final, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
+from scipy import ndimage
 
 from tilemesh.model.field.layout import (
     CELL_COUNT,
@@ -48,11 +49,13 @@ from tilemesh.protocol.hardware import SensorFrame
 
 __all__ = ["FrameCounts", "SampleStore", "TileSamples"]
 
+_TABLE_BYTES: Final = 10_000
+"""The dictionaries keep their capacity when tiles leave them."""
 _MIN_CACHE_BYTES: Final = 80_000
 _RETRACTION_FACTOR: Final = 2
 """The novelty of a contradicted patch, relative to a new one."""
 _PHANTOM_FACTOR: Final = 10
-"""Added for a patch that many frames have seen through, so that even one is worth a write."""
+"""Added after many misses, or in a changed tile, so that even one patch is worth a write."""
 _COVERAGE_OPERATIONS: Final = 2 * SITE_COUNT
 _SURFACE_TILE_COUNT: Final = 4
 """About the tiles in which a frame has samples and no free space."""
@@ -92,7 +95,7 @@ class SampleStore:
         self._packed_buffers: dict[int, PackedSamples] = {}
         self._cache = MappedTileCache(charge_operations)
         self._recent_frames = RecentFrames(grid, charge_operations)
-        self._buffer_bytes = 0
+        self._buffer_bytes = _TABLE_BYTES
         self._tick = UNTIMED
         self.sample_count = 0
 
@@ -177,11 +180,22 @@ class SampleStore:
         patch_count = float(coverage.NOVELTY_SHARES.take(classes).sum())
         if contradicted_count := np.count_nonzero(is_contradicted):
             phantom_count = np.count_nonzero(entry.patches["miss_score"] == MAX_SCORE)
+            if entry.cell_flags.max() >= IS_CHANGED:
+                phantom_count = contradicted_count
             patch_count += int(
                 _RETRACTION_FACTOR * contradicted_count + _PHANTOM_FACTOR * phantom_count
             )
         free_count = int(np.count_nonzero(buffer.free_cells))
         return PATCH_AREA_M2 * patch_count + FREE_CELL_AREA_M2 * free_count
+
+    def find_open_cells(self, tile: int, layer: int) -> NDArray[np.bool_]:
+        """Return the [x, y] cells of `layer` in squares of four that are buffered as only free."""
+        buffer = self._open_buffer(tile) if tile in self else _NO_SAMPLES
+        is_free = buffer.free_cells > 0
+        is_free[buffer.patches["key"] // PATCH_COUNT % CELL_COUNT] = False
+        self._charge_operations(4 * len(buffer.patches) + 8 * CELL_COUNT)
+        cells = is_free.reshape(TILE_CELLS)[:, :, layer]
+        return np.asarray(ndimage.binary_opening(cells, np.ones((2, 2))))
 
     def record_view(self, tile: int, view: TileView) -> int:
         """Replace what is known to be mapped, and return the count of samples that this drops.

@@ -10,7 +10,7 @@ from tilemesh.model.kernel import ChargeOperations, Records
 from tilemesh.model.sampling.mapped_tile import PATCH_DTYPE, MappedTile
 from tilemesh.model.sampling.packing import pack_records, unpack_records
 
-_MAX_BYTES: Final = 172_000
+_MAX_BYTES: Final = 162_000
 _MAX_OPEN_BYTES: Final = 90_000
 """Both may be exceeded by the tiles of one frame."""
 _PACKED_OBJECT_BYTES: Final = 300

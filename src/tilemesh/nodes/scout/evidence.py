@@ -8,6 +8,9 @@ from collections.abc import Sequence
 from dataclasses import dataclass, field
 from typing import Final
 
+import numpy as np
+from numpy.typing import NDArray
+
 from tilemesh.model.field.views import TileView
 from tilemesh.model.sampling.packed_samples import PackedSamples, pack_samples, unpack_samples
 from tilemesh.model.sampling.sample_store import SampleObserver, SampleStore
@@ -125,6 +128,9 @@ class Evidence:
             pending.novelty_m2, pending.is_checked = self._store.get_novelty(tile), True
         else:
             self.pending.pop(tile, None)
+
+    def find_open_cells(self, tile: int, layer: int) -> NDArray[np.bool_]:
+        return self._store.find_open_cells(tile, layer)
 
     def pack_buffer(self, open_count: int = 0) -> bool:
         return self._store.pack_buffer(open_count)

@@ -52,7 +52,7 @@ class Scout(MeshNode):
         self._evidence = Evidence(self._context, self._pose_reporter)
         self._directory = ShardDirectory(self._context)
         self._forecast = NoveltyForecast()
-        self._revalidator = Revalidator(self._context, self._directory)
+        self._revalidator = Revalidator(self._context, self._directory, self._evidence)
         self._writer = GeometryWriter(
             self._context, self._evidence, self._directory, self._forecast, self._revalidator
         )

@@ -3,15 +3,26 @@
 A scout votes only on surface that it knows of, and sends nothing that it believes to be mapped. So
 it must learn when another scout adds a phantom, or retracts true surface, in a tile that it sees.
 One small query per shard finds those tiles, and a tile that has merely grown costs no read.
+It also names the openings that the scout has seen in decks of which it has no view, so that a
+fallen slab is read while the frames that see through it are still held.
 """
 
 from collections import defaultdict
 from collections.abc import Iterable
 from typing import Final
 
+import numpy as np
+
 from tilemesh.nodes.mesh_node import NodeContext
-from tilemesh.nodes.revalidation_messages import MAX_QUERY_TILES, ConflictQuery, ConflictReply
+from tilemesh.nodes.revalidation_messages import (
+    MAX_QUERY_TILES,
+    ConflictQuery,
+    ConflictReply,
+    Opening,
+)
+from tilemesh.nodes.scout.evidence import Evidence
 from tilemesh.nodes.shard_directory import ShardDirectory
+from tilemesh.protocol.geometry import TILE_CELLS
 from tilemesh.protocol.hardware import TrafficClass
 
 _QUERY_INTERVAL_S: Final = 8.0
@@ -21,9 +32,16 @@ _ENTRY_BYTES: Final = 80
 
 
 class Revalidator:
-    def __init__(self, context: NodeContext, directory: ShardDirectory) -> None:
+    def __init__(self, context: NodeContext, directory: ShardDirectory, evidence: Evidence) -> None:
         self._context = context
         self._directory = directory
+        self._evidence = evidence
+        grid = context.plan.grid
+        levels = [
+            round((z - grid.origin[2]) / grid.cell_m) for z in context.plan.floor_levels_m[1:]
+        ]
+        self._deck_layers = [divmod(z + step, TILE_CELLS[2]) for z in levels for step in (-1, 0)]
+        """The z index of the tile, and the layer in it, of the cells that a deck may occupy."""
         self._seen_tiles: set[int] = set()
         self._read_tiles: set[int] = set()
         """Read since the last query, so left out of the next."""
@@ -59,21 +77,36 @@ class Revalidator:
 
     def handle_reply(self, reply: ConflictReply) -> None:
         self._versions.update(pair for pair in reply.versions if pair[0] in self._versions)
-        self.outdated_tiles.update(self._versions.keys() & reply.conflicting_tiles)
+        for tile in reply.conflicting_tiles:
+            if tile in self._versions or tile in self._evidence.pending:
+                self.outdated_tiles.add(tile)
 
     def poll(self, now: float) -> None:
         """Query the tiles seen since the last time. A query replaces one that is still queued."""
         if now < self._query_s:
             return
-        shard_versions = defaultdict(list)
-        for tile in sorted((self._seen_tiles - self._read_tiles) & self._versions.keys()):
-            shard = self._context.placement.tile_shards[tile]
-            shard_versions[shard].append((tile, self._versions[tile]))
+        shard_tiles = defaultdict(list)
+        for tile in sorted(self._seen_tiles - self._read_tiles):
+            shard_tiles[self._context.placement.tile_shards[tile]].append(tile)
         self._seen_tiles, self._read_tiles = set(), set()
-        for shard, versions in shard_versions.items():
-            route = self._directory.get_route(shard)
-            for start in range(0, len(versions), MAX_QUERY_TILES):
-                query = ConflictQuery(tuple(versions[start : start + MAX_QUERY_TILES]))
-                key = "conflicts", shard, start
-                self._context.send_message(now, route.target, query, TrafficClass.BACKLOG, key=key)
+        for shard, tiles in shard_tiles.items():
+            for start in range(0, len(tiles), MAX_QUERY_TILES):
+                batch = tiles[start : start + MAX_QUERY_TILES]
+                query = ConflictQuery(
+                    tuple((tile, self._versions[tile]) for tile in batch if tile in self._versions),
+                    tuple(filter(None, map(self._find_opening, batch))),
+                )
+                if query.versions or query.openings:
+                    target, key = (
+                        self._directory.get_route(shard).target,
+                        ("conflicts", shard, start),
+                    )
+                    self._context.send_message(now, target, query, TrafficClass.BACKLOG, key=key)
         self._query_s = now + _QUERY_INTERVAL_S * self._context.plan.contention_factor
+
+    def _find_opening(self, tile: int) -> Opening | None:
+        tile_z = self._context.plan.grid.get_tile_index(tile)[2]
+        for z, layer in self._deck_layers:
+            if z == tile_z and (is_open := self._evidence.find_open_cells(tile, layer)).any():
+                return Opening(tile, layer, np.packbits(is_open).tobytes())
+        return None
