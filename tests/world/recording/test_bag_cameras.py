@@ -103,10 +103,13 @@ def test_lens_distortion_is_removed(tmp_path, suffix, model, coefficients, disto
     capture = render_lap(intrinsics=FINE_INTRINSICS, camera_rays=rays)
     fields = {"distortion_model": model, "d": np.array(coefficients, float)}
     writer = create_writer(capture, FINE_INTRINSICS, suffix, **fields)
-    world = open_world({"path": str(writer.write_bag(tmp_path))})
+    sensor = {"width": 160, "height": 120}
+    world = open_world({"path": str(writer.write_bag(tmp_path))}, sensor=sensor)
     points, colors = collect_scout_points(world)
     # One pixel covers 0.055 m at the sensor's range.
-    assert np.abs(points[:, None] - ROOM).min(axis=(1, 2)).max() < 0.055
+    errors_m = np.abs(points[:, None] - ROOM).min(axis=(1, 2))
+    assert errors_m.max() < 0.055
+    assert np.quantile(errors_m, 0.9) < 0.002
     assert np.quantile(np.abs(colors.astype(int) - compute_surface_colors(points)), 0.9) < 8
     assert world.building.warnings == ()
 

@@ -47,26 +47,31 @@ def decode_image(file: Path | IO[bytes], name: object, mode: str | None = None) 
         raise ScenarioError(f"building.path: cannot read the image {name}: {error}") from error
 
 
+def normalize_depth(raw_depth: NDArray[Any], name: object) -> NDArray[np.float32]:
+    """Return `raw_depth` in the form of `RgbdImage.depth`."""
+    if raw_depth.ndim != 2 or raw_depth.dtype.itemsize < 2:
+        raise ScenarioError(f"{name}: expected a 16-bit or float, single-channel depth image")
+    # By REP 117, NaN is no reading, -inf too near to measure, and +inf nothing in range.
+    depth = np.where(raw_depth > 0, raw_depth, 0).astype(np.float32)
+    if raw_depth.dtype.itemsize == 2:
+        depth[depth == np.iinfo(np.uint16).max] = 0  # Some drivers write it for no reading.
+    return depth
+
+
 def create_rgbd_image(
-    raw_depth: NDArray[Any],
+    depth: NDArray[np.float32],
     color: NDArray[np.uint8] | None,
     intrinsics: Intrinsics,
     color_camera: ColorCamera | None,
     name: object,
 ) -> RgbdImage:
-    """Without `color_camera`, `color` has the view of `raw_depth`, at any size."""
-    if raw_depth.ndim != 2 or raw_depth.dtype.itemsize < 2:
-        raise ScenarioError(f"{name}: expected a 16-bit or float, single-channel depth image")
-    height, width = raw_depth.shape
-    if not is_principal_point_central(intrinsics, raw_depth.shape, tolerance=0.45):
+    """Without `color_camera`, `color` has the view of `depth`, at any size."""
+    height, width = depth.shape
+    if not is_principal_point_central(intrinsics, depth.shape, tolerance=0.45):
         raise ScenarioError(
             f"building.intrinsics: cx = {intrinsics[2]:g}, cy = {intrinsics[3]:g} is outside the "
             f"{width} x {height} pixels of {name}; the order is [fx, fy, cx, cy]"
         )
-    # By REP 117, NaN is no reading, -inf too near to measure, and +inf nothing in range.
-    depth = np.where(raw_depth > 0, raw_depth, 0).astype(np.float32)
-    if raw_depth.dtype.itemsize == 2:
-        depth[depth == np.iinfo(np.uint16).max] = 0  # Some drivers write it for no reading.
     if color is not None and color_camera:
         finite_depth = np.nan_to_num(depth, posinf=0).reshape(-1, 1)
         points = compute_pixel_rays(width, height, intrinsics) * finite_depth

@@ -23,6 +23,7 @@ from tilemesh.world.recording.images import (
     create_rgbd_image,
     decode_image,
     is_principal_point_central,
+    normalize_depth,
     scale_intrinsics,
 )
 from tilemesh.world.recording.mount import Mount
@@ -96,7 +97,7 @@ class TumSource:
 
     def _read_image(self, index: int) -> RgbdImage:
         depth_path, color_path = self._depth_paths[index], self._color_paths[index]
-        depth = decode_image(depth_path, depth_path)
+        depth = normalize_depth(decode_image(depth_path, depth_path), depth_path)
         color = decode_image(color_path, color_path, "RGB") if color_path else None
         return create_rgbd_image(depth, color, self._intrinsics, self._color_camera, depth_path)
 

@@ -18,6 +18,7 @@ from tilemesh.world.recording.images import (
     ColorCamera,
     RgbdImage,
     create_rgbd_image,
+    normalize_depth,
     scale_intrinsics,
 )
 from tilemesh.world.recording.lens import Lens
@@ -226,7 +227,7 @@ class BagSource:
             color = color_lens.undistort_image(color, GREY)
             if self._color_pose or not np.allclose(color_lens.intrinsics, same_view):
                 color_camera = ColorCamera(color_lens.intrinsics, *self._color_pose or ())
-        depth = lens.undistort_image(depth, 0)
+        depth = lens.undistort_depth(normalize_depth(depth, self.name))
         return create_rgbd_image(depth, color, lens.intrinsics, color_camera, self.name)
 
     def _find_color_pose(self, depth_scale: float) -> tuple[FloatArray, FloatArray] | None:
