@@ -50,6 +50,7 @@ class World:
         recording: Recording | None = None,
     ) -> None:
         self.scenario = scenario
+        self._is_site = scenario.building.kind == "site"
         self.search_bounds = _compute_search_bounds(scenario, building)
         self.grid = create_grid(self.search_bounds, scenario.model.tile_m)
         flight_time_s = scenario.swarm.flight_time_s
@@ -67,7 +68,6 @@ class World:
             replace(item, decals=building.decals, targets=building.targets)
             for item in collapses.values()
         ]
-        self._is_site = scenario.building.kind == "site"
         self._sources = [recording or Sensor(item, scenario.sensor) for item in self._buildings]
         self._odometry_by_node: dict[int, Odometry] = {}
 
