@@ -20,11 +20,12 @@ from rich.console import Console
 from scipy.spatial import KDTree
 from typer.testing import CliRunner
 
+from tests.evaluation.conftest import DROPOUT, TINY_MISSION
 from tilemesh import api
 from tilemesh.cli.display import format_progress_line, render_progress
 from tilemesh.cli.main import app
 from tilemesh.evaluation.progress import ProgressMonitor
-from tilemesh.evaluation.reports.dropouts import list_backlog_notes
+from tilemesh.evaluation.reports.dropouts import list_backlog_notes, list_invalid_reasons
 from tilemesh.evaluation.reports.node_series import read_node_series
 from tilemesh.evaluation.run_evaluation import read_report
 from tilemesh.evaluation.scoring.ground_truth import GroundTruth
@@ -33,6 +34,7 @@ from tilemesh.evaluation.scoring.scoring_process import ScoringError, ScoringPro
 from tilemesh.evaluation.scoring.tablet_scorer import TabletScorer
 from tilemesh.runtime.json_files import write_json
 from tilemesh.runtime.records import Counters, Telemetry
+from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.world.world import build_world
 
 REQUIRED_KEYS = """valid mode speed process_count tile_count model_bytes time_to_usable_s
@@ -112,13 +114,34 @@ def test_live_scoring_starts_again_after_the_tablet_loses_views(run_copy):
     assert 1 <= len(tablet.scorer.get_surfaces()) <= 3
 
 
-def test_report_notes_whether_the_backlogs_reached_backlog_bytes(mission, run_copy):
-    report, nodes = mission.report, read_node_series(run_copy, run_copy.read_plan())
-    assert any("1 of 1 scouts reached backlog_bytes = 40000" in note for note in report.notes)
-    scenario = run_copy.read_scenario()
+def test_report_notes_whether_the_backlogs_reached_backlog_bytes(tmp_path):
+    settings = [setting.replace("duration_s=30,", "duration_s=30, count=3,") for setting in DROPOUT]
+    scenario = api.load_scenario("demo", [*TINY_MISSION, *settings, "drain_s=0"])
+    report, directory = api.run_mission(scenario, tmp_path).report, RunDirectory(tmp_path)
+    assert any("3 of 3 scouts reached backlog_bytes = 40000" in note for note in report.notes)
     faults = replace(scenario.faults[0], backlog_bytes=2_000_000), *scenario.faults[1:]
+    nodes = read_node_series(directory, directory.read_plan())
     (note,) = list_backlog_notes(replace(scenario, faults=faults), report.faults, nodes)
-    assert "0 of 1 scouts" in note
+    assert "0 of 3 scouts" in note
+
+
+def test_pollard_dropout_is_valid_only_if_it_was_hard_enough(mission):
+    fault = api.load_scenario("pollard-dropout").faults[1]
+    limits = {"oldest_base_age": 24, "hot_replica_radio_use": 0.8}
+    summary = replace(mission.report.dropout, **limits)
+    assert list(list_invalid_reasons(fault, summary)) == []
+    for name, limit in limits.items():
+        assert len(list(list_invalid_reasons(fault, replace(summary, **{name: limit * 0.99})))) == 1
+    assert list(list_invalid_reasons(fault, None))
+
+
+def test_dropout_that_was_too_easy_makes_the_run_invalid(run_copy):
+    scenario = run_copy.read_scenario()
+    faults = replace(scenario.faults[0], min_base_age=3, min_radio_use=0.99), *scenario.faults[1:]
+    write_json(run_copy.path / "scenario.json", replace(scenario, faults=faults))
+    assert CliRunner().invoke(app, ["report", str(run_copy.path)]).exit_code == 1
+    (reason,) = read_report(run_copy).invalid_reasons
+    assert "below min_radio_use = 0.99" in reason
 
 
 def test_replay_and_audit_commands(mission, run_copy):

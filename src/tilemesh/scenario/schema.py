@@ -231,6 +231,9 @@ class Fault(Section, frozen=True):
     """Each node is hit at its own random time within this span after `at_s`."""
     duration_s: Seconds = 60
     backlog_bytes: ByteCount | None = None
+    min_base_age: Annotated[int, Meta(ge=1)] | None = None
+    min_radio_use: Probability | None = None
+    """The run is invalid unless the scouts' return was this hard; see `DropoutSummary`."""
     rollback_s: Seconds = 30
     one_way: bool = False
     loss: Probability | None = None

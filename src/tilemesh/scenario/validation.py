@@ -107,6 +107,8 @@ def _validate_fault(fault: Fault, key: str, scenario: Scenario) -> None:
     for name, is_set, kind in (
         ("loss", fault.loss is not None, "loss"),
         ("backlog_bytes", fault.backlog_bytes is not None, "out_of_range"),
+        ("min_base_age", fault.min_base_age is not None, "out_of_range"),
+        ("min_radio_use", fault.min_radio_use is not None, "out_of_range"),
         ("one_way", fault.one_way, "partition"),
     ):
         if is_set and fault.kind != kind:

@@ -1,7 +1,7 @@
-"""Measures the return of scouts from `out_of_range` faults."""
+"""Measures the return of scouts from `out_of_range` faults, and checks that it was hard."""
 
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from typing import Final
 
 import msgspec
@@ -14,7 +14,7 @@ from tilemesh.evaluation.scoring.scores import FLOOR_MEASURES, ScoreSample
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.replication.sharding.placement import plan_shards
 from tilemesh.runtime.records import FaultRecord
-from tilemesh.scenario.schema import Scenario
+from tilemesh.scenario.schema import Fault, Scenario
 
 _REATTACHMENT_S: Final = 15.0
 _RADIO_WINDOW_S: Final = 10.0
@@ -45,10 +45,10 @@ class DropoutSummary(msgspec.Struct, frozen=True, kw_only=True):
 
 def summarize_dropout(
     plan: MissionPlan,
-    faults: Sequence[FaultRecord],
     history: History,
     ack_latencies: Sequence[tuple[SubmitEvent, float]],
     nodes: Sequence[NodeSeries],
+    faults: Sequence[FaultRecord],
     samples: Sequence[ScoreSample],
 ) -> DropoutSummary | None:
     """Return None unless an `out_of_range` fault hit a scout."""
@@ -85,6 +85,23 @@ def summarize_dropout(
         connected_ack_p99_during_s=compute_connected_p99(return_s, return_s + drain_s),
         sent_bytes=int(np.median([_count_sent_bytes(node) for node in absent.values()])),
     )
+
+
+def list_invalid_reasons(fault: Fault, summary: DropoutSummary | None) -> Iterator[str]:
+    """Yield the ways in which the return from `fault` was easier than the scenario requires."""
+    if summary is None:
+        yield "no scout went out of range"
+        return
+    if summary.oldest_base_age < (fault.min_base_age or 0):
+        yield (
+            f"the oldest refused base was {summary.oldest_base_age} versions old, "
+            f"below min_base_age = {fault.min_base_age}"
+        )
+    if summary.hot_replica_radio_use < (fault.min_radio_use or 0):
+        yield (
+            f"the hot tile's replicas used {summary.hot_replica_radio_use:.1%} of their radios "
+            f"before the return, below min_radio_use = {fault.min_radio_use}"
+        )
 
 
 def list_backlog_notes(

@@ -3,6 +3,7 @@
 import itertools
 import math
 from collections.abc import Sequence
+from functools import partial
 from typing import Any, Final, Literal
 
 import msgspec
@@ -148,8 +149,13 @@ def build_report(
     down_nodes = diagnosis.list_down_nodes(run, nodes)
     final_boots = {r.node: r.boot for r in records if r.node not in down_nodes}
     latencies = list_ack_latencies(history, run.end_s, final_boots)
-    dropout = dropouts.summarize_dropout(plan, run.faults, history, latencies, nodes, score_samples)
+    summarize_dropout = partial(dropouts.summarize_dropout, plan, history, latencies, nodes)
+    dropout = summarize_dropout(run.faults, score_samples)
     invalid_reasons = (*run.invalid_reasons, *_check_reference(scenario, scores))
+    for index, fault in enumerate(scenario.faults):
+        if fault.min_base_age or fault.min_radio_use:
+            summary = summarize_dropout([f for f in run.faults if f.index == index], score_samples)
+            invalid_reasons += tuple(dropouts.list_invalid_reasons(fault, summary))
     air_bytes = np.sum([node.sent_bytes[-1] for node in nodes], axis=0)
     full_disks = diagnosis.list_full_disks(nodes, plan.flash_bytes)
     cut_off_nodes = (
