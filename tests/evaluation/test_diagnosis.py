@@ -71,7 +71,7 @@ def test_drones_behind_destroyed_relays_are_named(tmp_path):
         "swarm.hotspot_drones=0",
     )
     report, summary = run_tiny_mission(tmp_path, *settings, "radio.slab_penalty_m=22", fault)
-    assert report.cut_off_nodes
+    assert report.roofline.binding == "range"
     assert not set(report.cut_off_nodes) & set(report.faults[0].nodes)
     assert f"CUT OFF: at the end, no relays joined {report.cut_off_nodes[0]}" in summary
 

@@ -106,12 +106,12 @@ def _list_fault_causes(report: Report, until_s: float, plan: MissionPlan) -> Ite
             subject = f"{len(fault.nodes)} of {plan.drone_count} drones"
             yield Bottleneck("outage", f"The binding limit was an outage of {subject} {cause}")
     if report.time_to_usable_s is None:
-        if count := sum(stall.lacks_replicas for stall in report.stalled_shards):
-            cause = f"their loss stalled {count} of the shards"
-            yield Bottleneck("replicas", f"The binding limit was the replicas: {cause}.")
         if count := len(report.cut_off_nodes):
             cause = f"{count} of the drones had no radio path to the tablet"
             yield Bottleneck("range", f"The binding limit was the radio's range: {cause}.")
+        if count := sum(stall.lacks_replicas for stall in report.stalled_shards):
+            cause = f"their loss stalled {count} of the shards"
+            yield Bottleneck("replicas", f"The binding limit was the replicas: {cause}.")
 
 
 def _describe_resource(resource: Resource, roofline: Roofline) -> Bottleneck:

@@ -102,10 +102,10 @@ def _describe_loss(report: Report) -> str:
     failures = "; ".join(report.no_loss_failures)
     count = report.samples.shed
     shed = f" Scouts shed {count:,} samples for lack of memory or of a position." if count else ""
-    if report.stalled_shards or report.full_disks:
-        cause = " The replicas could not store it."
-    elif report.cut_off_nodes:
+    if report.cut_off_nodes:
         cause = " Drones that held it were cut off."
+    elif report.stalled_shards or report.full_disks:
+        cause = " The replicas could not store it."
     elif report.failures and _has_delivery_limit(report):
         cause = shed
     elif is_pose_error_large(report.pose_error_m):
