@@ -29,8 +29,8 @@ OPERATIONS: Final = 50_000
 _DRIFTS_M: Final = np.array([0.001, 0.005, 0.01, 0.02, 0.04, 0.08])
 """Per root second. The first stands for no drift."""
 _PRIOR: Final = np.array([0.45, 0.1, 0.2, 0.2, 0.04, 0.01])
-_JITTERS_M: Final = np.tile([0.007, 0.013, 0.019, 0.024, 0.03, 0.04, 0.06, 0.1], 3)
-_TILTS_RAD: Final = np.repeat(np.radians([0, 0.5, 1]), len(_JITTERS_M) // 3)
+_JITTERS_M: Final = np.tile([0.007, 0.013, 0.019, 0.024, 0.03, 0.04, 0.06, 0.1], 4)
+_TILTS_RAD: Final = np.repeat(np.radians([0, 0.5, 1, 2]), len(_JITTERS_M) // 4)
 """The noise of the position and of the attitude in each hypothesis. An old anchor was seen from
 farther away, so attitude noise would otherwise pass for drift."""
 _ANCHOR_DTYPE: Final = np.dtype(
@@ -55,7 +55,7 @@ _MIN_LOG_LIKELIHOOD: Final = -30.0
 """Relative to the best hypothesis, so that the estimate can follow a change."""
 _SLAB_CHANNEL: Final = 3
 """Of the log-likelihoods; the others are the anchors' axes."""
-_SLOPE_LIKELIHOOD: Final = 0.03
+_SLOPE_LIKELIHOOD: Final = 0.04
 
 
 class DriftEstimator:
@@ -78,6 +78,13 @@ class DriftEstimator:
     def drift_m(self) -> float:
         """The posterior's RMS, per axis and root second."""
         return math.sqrt(self._posterior @ _DRIFTS_M**2)
+
+    def estimate_noise(self) -> tuple[float, float]:
+        """Return the posterior mean of one frame's position noise and attitude noise."""
+        log_likelihoods = self._log_likelihoods.sum(axis=0)
+        weights = np.exp(log_likelihoods - log_likelihoods.max()).sum(axis=0)
+        weights /= weights.sum()
+        return float(weights @ _JITTERS_M), float(weights @ _TILTS_RAD)
 
     def add_frame(
         self, now: float, position: Doubles, image: WindowImage, planes: Records, matches: Records

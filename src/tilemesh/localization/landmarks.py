@@ -19,7 +19,6 @@ import numpy as np
 from tilemesh.kernels import compile_kernel
 from tilemesh.localization.planes import Doubles
 from tilemesh.localization.pose_filter import (
-    ATTITUDE_JITTER_RAD,
     FIRST_LANDMARK,
     JITTER,
     STATE_SIZE,
@@ -56,6 +55,8 @@ _FIRST_PLANE: Final = FIRST_LANDMARK + 3 * 6
 _GRADIENT_SIGMA_RAD_M: Final = 0.02
 _MAX_AZIMUTH_INNOVATION_RAD: Final = 0.1
 _MAX_CURVATURE_RAD_M: Final = 1 / 500
+_SLOPE_NOISE_RAD: Final = math.radians(0.35)
+"""Noisier attitudes only make more slabs count as sloping, which is safe."""
 _SLOPE_GAIN: Final = 1 / 24
 """Per sighting. A frame cannot tell a slope of 1% from attitude noise, but their average can."""
 _RIGHT_ANGLE: Final = math.pi / 2
@@ -226,8 +227,8 @@ def _measure_offset(
 
 
 @compile_kernel
-def _classify_plane(plane: Record, levels_m: Doubles, camera_z: float) -> int:
-    tolerance = _GATE * math.sqrt(plane["normal_variance"] + ATTITUDE_JITTER_RAD**2)
+def _classify_plane(plane: Record, levels_m: Doubles, camera_z: float, tilt_rad: float) -> int:
+    tolerance = _GATE * math.sqrt(plane["normal_variance"] + tilt_rad**2)
     normal, floor_z = plane["normal"], levels_m[0]
     for level_m in levels_m:
         if level_m <= camera_z:
@@ -255,7 +256,7 @@ def _locate_plane(state: Doubles, position: Doubles, plane: Record) -> Vector:
 @compile_kernel
 def _is_slab_level(slope: Doubles, plane: Record) -> bool:
     """Add `plane` to `slope`: the decaying sums of the normals' x and y, and their variance."""
-    weight = 1 / (plane["normal_variance"] + ATTITUDE_JITTER_RAD**2)
+    weight = 1 / (plane["normal_variance"] + _SLOPE_NOISE_RAD**2)
     for axis in range(2):
         slope[axis] = (1 - _SLOPE_GAIN) * slope[axis] + weight * plane["normal"][axis]
     slope[2] = (1 - _SLOPE_GAIN) ** 2 * slope[2] + weight
@@ -271,6 +272,7 @@ def _observe_plane(
     position: Doubles,
     plane: Record,
     identity: tuple[int, int, int],
+    tilt_rad: float,
     now: float,
 ) -> int:
     """Apply the offset of a plane of that (kind, heading, quadrant); return its landmark or 0."""
@@ -281,9 +283,7 @@ def _observe_plane(
         normal = (0.0, 0.0, math.copysign(1.0, normal[2]))
     point = _locate_plane(state, position, plane)
     tilt_lever_m = math.hypot(y * normal[2] - z * normal[1], z * normal[0] - x * normal[2])
-    plane_variance = (
-        _ROUGHNESS_M**2 + 2 * plane["offset_variance"] + (ATTITUDE_JITTER_RAD * tilt_lever_m) ** 2
-    )
+    plane_variance = _ROUGHNESS_M**2 + 2 * plane["offset_variance"] + (tilt_rad * tilt_lever_m) ** 2
     jacobian, best_jacobian, gain = np.empty(STATE_SIZE), np.empty(STATE_SIZE), np.empty(STATE_SIZE)
     best, best_cost, best_residual, best_variance, min_distance = 0, np.inf, 0.0, 0.0, np.inf
     for candidate in range(_FIRST_PLANE, STATE_SIZE + 1):
@@ -308,7 +308,7 @@ def _observe_plane(
         if kind == FACET:
             angle_variance = plane["normal_variance"] + landmark["normal_variance"]
             if (
-                square_angle > _GATE**2 * (angle_variance + 2 * ATTITUDE_JITTER_RAD**2)
+                square_angle > _GATE**2 * (angle_variance + 2 * tilt_rad**2)
                 or square_distance > (plane["radius_m"] + landmark["radius_m"]) ** 2
             ):
                 continue
@@ -340,13 +340,13 @@ def _observe_plane(
         update_state(state, covariance, best_jacobian, best_residual, best_variance, _ALL_STATES)
         _record_sighting(landmarks[best], now)
         if kind == FACET:
-            _refine_normal(landmarks[best], normal, plane["normal_variance"])
+            _refine_normal(landmarks[best], normal, plane["normal_variance"] + 2 * tilt_rad**2)
     return best
 
 
 @compile_kernel
 def _refine_normal(landmark: Record, normal: tuple[float, float, float], variance: float) -> None:
-    total_variance = landmark["normal_variance"] + variance + 2 * ATTITUDE_JITTER_RAD**2
+    total_variance = landmark["normal_variance"] + variance
     gain = landmark["normal_variance"] / total_variance
     for axis in range(3):
         landmark["normal"][axis] += gain * (normal[axis] - landmark["normal"][axis])
@@ -369,10 +369,11 @@ def observe_planes(
     `slopes` has a row for ceilings and one for floors; see `_is_slab_level`.
     """
     matches = np.zeros(len(planes), MATCH_DTYPE)
+    tilt_rad = math.sqrt(covariance[YAW_JITTER, YAW_JITTER])  # The same about every axis.
     for plane_index in range(len(planes)):
         plane, match, camera_z = planes[plane_index], matches[plane_index], position[2] + state[2]
         center, heading, quadrant = plane["center"], 0, 0
-        match["kind"] = kind = _classify_plane(plane, levels_m, camera_z)
+        match["kind"] = kind = _classify_plane(plane, levels_m, camera_z, tilt_rad)
         if kind == WALL:
             point = _locate_plane(state, position, plane)
             heading, quadrant = _observe_heading(state, covariance, landmarks, plane, point, now)
@@ -384,7 +385,15 @@ def observe_planes(
         if kind == FACET and plane["normal_variance"] > _MAX_NORMAL_VARIANCE:
             continue
         index = _observe_plane(
-            state, covariance, landmarks, levels_m, position, plane, (kind, heading, quadrant), now
+            state,
+            covariance,
+            landmarks,
+            levels_m,
+            position,
+            plane,
+            (kind, heading, quadrant),
+            tilt_rad,
+            now,
         )
         match["id"] = landmarks[index]["id"]
     return matches

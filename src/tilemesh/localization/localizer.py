@@ -30,15 +30,19 @@ EXACT_PROBABILITY: Final = 0.05
 """Below this probability of drift, the odometry counts as exact."""
 DRIFTING_PROBABILITY: Final = 0.95
 """Above this probability, drift counts as shown."""
-_LIKELY_PROBABILITY: Final = 0.6
+_LIKELY_PROBABILITY: Final = 0.8
 _POINT_CAPACITY: Final = 1024
 _OBJECT_BYTES: Final = 26_000
 _YAW_RATE_SIGMA_RAD_S: Final = math.radians(2) / 60
 _RESTART_DRIFT_M_S: Final = 0.004
 """The position error assumed per second of flight before a restart."""
+_MIN_NOISE: Final = (0.025, math.radians(0.5))
+"""Of one frame's position and attitude."""
 _DRIFT_MARGIN: Final = 1.1
 _RADIUS_FACTOR: Final = 1.9
 """The 90% radius over the RMS error."""
+_RADIUS_MARGIN: Final = 1.2
+"""For what the covariance omits: wrong matches, and the error of the shared map."""
 _MIN_CORRECTION_M: Final = 0.05
 _MIN_CORRECTION_RAD: Final = math.radians(0.3)
 _MONITOR_INTERVAL_S: Final = 1.9
@@ -99,7 +103,9 @@ class Localizer:
         self.nbytes = sum(array.nbytes for array in arrays) + _OBJECT_BYTES
         self.nbytes += self._drift.nbytes + self._motion_check.nbytes
         self._reset_filter(_RESTART_DRIFT_M_S * flown_s, 0.0)
-        pose_filter.predict_state(self._state, self._covariance, np.zeros(3), float(flown_s), 0.0)
+        pose_filter.predict_state(
+            self._state, self._covariance, np.zeros(3), float(flown_s), 0.0, _MIN_NOISE
+        )
 
     def get_status(self) -> dict[str, Any]:
         return {
@@ -159,7 +165,11 @@ class Localizer:
         if self._position is None:
             self._position, self._frame_s = position, now
         step, drift_m = position - self._position, _DRIFT_MARGIN * self._drift.drift_m
-        pose_filter.predict_state(state, covariance, step, now - self._frame_s, drift_m)
+        jitter_m, tilt_rad = map(max, _MIN_NOISE, self._drift.estimate_noise())
+        self._motion_check.jitter_m = jitter_m
+        pose_filter.predict_state(
+            state, covariance, step, now - self._frame_s, drift_m, (jitter_m, tilt_rad)
+        )
         self._position, self._frame_s = position, now
         image = planes.fit_windows(frame)
         found = planes.extract_planes(image)
@@ -194,16 +204,15 @@ class Localizer:
     def _update_correction(self) -> None:
         x, y, z, yaw_rad, yaw_rate = self._state[:JITTER].tolist()
         variances = self._covariance.diagonal()[:JITTER].tolist()
-        is_turning = yaw_rate**2 > 16 * variances[YAW_RATE] and abs(yaw_rad) > _MIN_CORRECTION_RAD
+        is_turning = yaw_rate**2 > 25 * variances[YAW_RATE] and abs(yaw_rad) > _MIN_CORRECTION_RAD
         probability = self._drift.drift_probability
         if self._has_jumped or (is_turning and probability > 1e-3):
             probability = 1.0
         self.drift_probability = probability
         radius_m = _RADIUS_FACTOR * math.sqrt(sum(variances[:3]))
         # A correction beyond its own 90% radius is evidence of drift too.
-        min_probability = (
-            _LIKELY_PROBABILITY if math.hypot(x, y, z) > radius_m else DRIFTING_PROBABILITY
-        )
+        is_significant = math.hypot(x, y, z) > radius_m
+        min_probability = _LIKELY_PROBABILITY if is_significant else DRIFTING_PROBABILITY
         if probability > min_probability and math.hypot(x, y, z) > _MIN_CORRECTION_M:
             self.is_correcting = True
         elif probability < EXACT_PROBABILITY:
@@ -212,7 +221,7 @@ class Localizer:
         self.correction_rad = yaw_rad * self.is_correcting
         may_drift = self.is_correcting or probability >= EXACT_PROBABILITY
         unapplied_m = 0 if self.is_correcting else math.hypot(x, y, z)
-        radius_m = math.hypot(radius_m, unapplied_m)
+        radius_m = math.hypot(_RADIUS_MARGIN * radius_m, unapplied_m)
         self.uncertainty_m = radius_m * may_drift
 
     def _score_conflicts(self, results: Records, trusted_s: float, since_s: float) -> None:

@@ -25,9 +25,10 @@ _GRID_SIZE: Final = 12
 _HISTORY_FRAME_COUNT: Final = 10
 """A scanning scout turns once in fewer frames."""
 _COMPARE_OPERATIONS: Final = 30 * _HISTORY_FRAME_COUNT * _GRID_SIZE**2
-_TOLERANCE_M: Final = 0.1
+_TOLERANCE_FACTOR: Final = 4
+"""Of the position's jitter."""
 _TOLERANCE_SHARE: Final = 0.02
-"""Of the depth, on top of `_TOLERANCE_M`."""
+"""Of the depth, on top of that."""
 _RANGE_MARGIN_M: Final = 0.5
 _MIN_CONFLICT_COUNT: Final = 8
 _MIN_GAIN_COUNT: Final = 16
@@ -40,8 +41,8 @@ _CANDIDATES: Final = np.array(
 """Errors of the pose in x, y, z and yaw."""
 _IS_JITTER: Final = np.linalg.norm(_CANDIDATES / (0.25, 0.25, 0.25, math.radians(3)), axis=1) < 1
 
-_Image = tuple[Floats, Doubles, float, float]
-"""The depth image, its projection, the sensor's range in metres and its focal length."""
+_Image = tuple[Floats, Doubles, float, float, float]
+"""Depths, projection, range in metres, focal length and the tolerance for jitter in metres."""
 
 
 class MotionCheck:
@@ -51,6 +52,8 @@ class MotionCheck:
         self._offsets = np.full((_HISTORY_FRAME_COUNT, _GRID_SIZE**2, 3), np.nan, np.float32)
         """Each frame's surface points, oldest first, from the latest camera."""
         self._times_s = deque([0.0] * _HISTORY_FRAME_COUNT, _HISTORY_FRAME_COUNT)
+        self.jitter_m = 0.0
+        """The noise of one frame's position, which the owner estimates."""
         self.nbytes = self._offsets.nbytes
 
     def check_frame(self, now: float, frame: SensorFrame, jump: Doubles | None) -> float | None:
@@ -62,7 +65,8 @@ class MotionCheck:
         self._position = np.array(frame.position, float)
         depth = np.ascontiguousarray(frame.depth, np.float32)
         unprojection, projection = compute_projections(frame)
-        image = depth, projection, float(frame.range_m), float(frame.intrinsics[0])
+        margin_m = _TOLERANCE_FACTOR * self.jitter_m
+        image = depth, projection, float(frame.range_m), float(frame.intrinsics[0]), margin_m
         index = self._find_contradicting_frame(image)
         trusted_s = None if index is None else self._times_s[index]
         self._offsets[:-1] = self._offsets[1:] if index is None else np.nan
@@ -104,7 +108,7 @@ def _sample_offsets(depth: Floats, unprojection: Doubles, offsets: Floats) -> No
 @compile_kernel
 def _compare_offsets(offsets: Floats, error: Doubles, image: _Image) -> Integers:
     """Count each frame's points that `image` sees, and that it sees through, if it has `error`."""
-    depth, image_projection, max_range_m, focal_length = image
+    depth, image_projection, max_range_m, focal_length, margin_m = image
     height, width = depth.shape
     counts = np.zeros((len(offsets), 2), np.int64)
     projection, point = np.empty((3, 3)), np.empty(3)
@@ -118,12 +122,12 @@ def _compare_offsets(offsets: Floats, error: Doubles, image: _Image) -> Integers
         if not (depth_m > 0 and range_m < max_range_m - _RANGE_MARGIN_M):
             continue
         # The jitter of the pose moves a point across the ray too, which matters at a grazing angle.
-        radius = 1 + int(focal_length * _TOLERANCE_M / depth_m + 0.5)
+        radius = 1 + int(focal_length * margin_m / depth_m + 0.5)
         u, v = u / depth_m + 0.5, v / depth_m + 0.5
         if not (radius <= u < width - radius and radius <= v < height - radius):
             continue
         row, column = int(v), int(u)
-        tolerance_m, seen_m = _TOLERANCE_M + _TOLERANCE_SHARE * depth_m, depth[row, column]
+        tolerance_m, seen_m = margin_m + _TOLERANCE_SHARE * depth_m, depth[row, column]
         is_conflict = True
         for i in range(row - radius, row + radius + 1, radius):
             for j in range(column - radius, column + radius + 1, radius):

@@ -14,8 +14,6 @@ YAW, YAW_RATE, JITTER, YAW_JITTER, FIRST_LANDMARK = 3, 4, 5, 8, 9
 STATE_SIZE: Final = 96
 UPDATE_OPERATIONS: Final = 2 * STATE_SIZE**2 + 150 * STATE_SIZE
 
-_JITTER_M: Final = 0.025
-ATTITUDE_JITTER_RAD: Final = math.radians(0.5)
 _YAW_WALK_RAD: Final = math.radians(0.01)
 """Per root second."""
 
@@ -44,9 +42,17 @@ def rotate_offset(offset: Doubles, yaw_rad: float) -> tuple[float, float, float]
 
 @compile_kernel
 def predict_state(
-    state: Doubles, covariance: Doubles, step: Doubles, elapsed_s: float, drift_m: float
+    state: Doubles,
+    covariance: Doubles,
+    step: Doubles,
+    elapsed_s: float,
+    drift_m: float,
+    noise: tuple[float, float],
 ) -> None:
-    """Advance by the odometry's displacement `step`. `drift_m` is per root second."""
+    """Advance by the odometry's displacement `step`. `drift_m` is per root second.
+
+    `noise` is that of the next frame's position and attitude.
+    """
     x, y, _ = rotate_offset(step, state[YAW])
     state[0] += x - step[0]
     state[1] += y - step[1]
@@ -57,7 +63,7 @@ def predict_state(
     for axis in range(3):
         covariance[axis, axis] += drift_m**2 * elapsed_s
     for index in range(JITTER, FIRST_LANDMARK):
-        sigma = ATTITUDE_JITTER_RAD if index == YAW_JITTER else _JITTER_M
+        sigma = noise[1] if index == YAW_JITTER else noise[0]
         reset_state(state, covariance, index, sigma**2)
 
 
