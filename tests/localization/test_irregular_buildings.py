@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from benchmarks.pose_uncertainty import measure_coverage
+from testbed.pose_errors import measure_coverage
 from tests.localization.buildings import BUILDINGS, HELD_OUT_BUILDINGS, write_scenario
 from tests.localization.flights import DRIFT, fly_scouts
 from tilemesh.nodes.feed_messages import BASE_UNCERTAINTY_M
