@@ -47,6 +47,11 @@ def test_states_distinguish_a_silent_shard_from_one_that_has_not_reported():
     assert trust.cut_off_floors == {1: 60}
 
 
+def test_late_shard_is_stale_before_its_floor_is_cut_off():
+    trust = assess_at_100_s([create_report(95, floor) for floor in range(3)], [95, 72, 95])
+    assert (trust.states[4], trust.cut_off_tiles, trust.cut_off_floors) == (Freshness.STALE, {}, {})
+
+
 def test_floor_with_silent_scouts_is_stale_although_its_shard_and_relay_answer():
     reports = [create_report(t, floor) for t, floor in [(95, 0), (95, 1), (40, 2), (50, 2)]]
     trust = assess_at_100_s([*reports, create_report(98, 2, is_relay=True)])

@@ -154,9 +154,9 @@ def _bridge_cracks(
     ceilings: NDArray[np.float32],
     cell_m: float,
 ) -> None:
-    """Give a floor to each pixel of an occupied cell that four level neighbours enclose.
+    """Give a floor to each pixel of an occupied cell that four neighbours in one plane enclose.
 
-    The mesh is not watertight, so a probe line can pass between the patches of a solid floor.
+    The mesh is not watertight, so a probe line can pass between the patches of a solid floor or of stairs.
     """
     run_count, levels = floors.shape[2], np.empty(PLUS_XY, np.float32)
     for i, j, z in np.ndindex(floors.shape[0] - 2, floors.shape[1] - 2, run_count):
@@ -168,7 +168,8 @@ def _bridge_cracks(
             floor = floors[x + _MOVE_OFFSETS[move, 0], y + _MOVE_OFFSETS[move, 1], k]
             if floor <= ceilings[x, y, z] - cell_m:
                 levels[move] = floor
-        if levels.max() - levels.min() <= _MAX_STEP_M / 2:
+        twist_m = abs(levels[PLUS_X] + levels[MINUS_X] - levels[PLUS_Y] - levels[MINUS_Y]) / 2
+        if levels.max() - levels.min() <= 1.5 * _MAX_STEP_M and twist_m <= _MAX_STEP_M / 2:
             layer = int(levels.mean() / cell_m)
             top_m = (find_run_end(cells[x, y], layer + 1) + 1) * cell_m
             if cells[x, y, layer] == CELL_OCCUPIED and top_m >= ceilings[x, y, z]:

@@ -19,8 +19,10 @@ from tilemesh.viewer.archive import Snapshot
 from tilemesh.viewer.floors import Floor, list_floors, list_layer_tiles
 from tilemesh.viewer.roster import HeardDrone, Roster, build_roster
 
-_SHARD_TIMEOUT_S: Final = 25.0
-"""An idle shard reports every 10 s, so this allows one lost report and its retries."""
+_SHARD_STALE_S: Final = 25.0
+"""An idle shard is polled every 14 s, so this allows one lost poll and its retries."""
+_SHARD_TIMEOUT_S: Final = 35.0
+"""This also allows for a search for the shard's leader, which happens without any fault."""
 _SILENT_RADIUS_M: Final = 12.0
 """How far from its last position a silent scout is assumed to hold unsent evidence."""
 
@@ -94,7 +96,8 @@ def assess_tiles(layout: MapLayout, snapshot: Snapshot) -> Trust:
     can_save = trust.can_save
     for tile, shard in enumerate(layout.tile_shards):
         if tile in snapshot.views:
-            is_current = can_save and shard in shard_contact_s and tile not in outdated_tiles
+            is_answering = snapshot.t - shard_contact_s.get(shard, -math.inf) <= _SHARD_STALE_S
+            is_current = can_save and is_answering and tile not in outdated_tiles
             trust.states.append(Freshness.CURRENT if is_current else Freshness.STALE)
         elif tile in outdated_tiles:
             trust.states.append(Freshness.UNAVAILABLE)
