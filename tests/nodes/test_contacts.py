@@ -41,7 +41,8 @@ def test_flight_time_is_never_overstated_below_its_limit(remaining_s, expected_s
 
 def test_floor_stays_silent_after_its_drones_have_left_until_one_is_heard_there():
     contacts = ContactTable(PLAN, None)
-    record_position(contacts, 70, SCOUT, (4, 4, 7))
+    for t in (65, 70):
+        record_position(contacts, t, SCOUT, (4, 4, 7))
     contacts.record_silences(89)
     record_position(contacts, 94, SCOUT, (4, 4, 4))
     record_position(contacts, 99, SCOUT, (4, 4, 6))  # At the level, it may be under the slab.
@@ -52,6 +53,18 @@ def test_floor_stays_silent_after_its_drones_have_left_until_one_is_heard_there(
     assert contacts.floor_silence_s == {2: 70}
     record_position(contacts, 109, RELAY, (4, 4, 6), FlightPhase.LANDED)
     assert contacts.floor_silence_s == {}
+
+
+def test_position_that_a_scout_delivers_from_another_floor_proves_no_contact():
+    contacts = ContactTable(PLAN, None)
+    for t, z in [(53, 7), (58, 7), (63, 4), (68, 4), (73, 4), (78, 5), (90, 7)]:
+        record_position(contacts, t, SCOUT, (4, 4, z))
+    assert (contacts.floor_contact_s[2], contacts.floor_silence_s) == (58, {})
+    record_position(contacts, 95, SCOUT, (4, 4, 4))
+    assert contacts.floor_silence_s == {2: 58}
+    for t, expected in [(100, {2: 58}), (105, {})]:
+        record_position(contacts, t, SCOUT, (4, 4, 7))
+        assert contacts.floor_silence_s == expected
 
 
 def test_floor_that_its_drones_leave_in_contact_is_not_silent():

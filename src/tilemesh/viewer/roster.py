@@ -31,6 +31,8 @@ class HeardDrone:
     is_replica: bool
     flight_s: float | None
     """The flight time that it has left, rounded down to 10 s. None if long or not reported."""
+    is_confirmed: bool
+    """It was on `floor` at `t`, which proves radio contact with that floor."""
 
 
 @dataclass(frozen=True)
@@ -60,6 +62,7 @@ def build_roster(layout: MapLayout, snapshot: Snapshot) -> Roster:
             report.name in lost_s and report.t - lost_s[report.name] < _LOST_TIMEOUT_S,
             report.name.startswith("replica"),
             _get_flight_time(report.flight_code),
+            report.is_confirmed,
         )
         for report in reports
     ]

@@ -156,7 +156,7 @@ def _bridge_cracks(
 ) -> None:
     """Give a floor to each pixel of an occupied cell that four neighbours in one plane enclose.
 
-    The mesh is not watertight, so a probe line can pass between the patches of a solid floor or of stairs.
+    The mesh is not watertight, so a probe line can pass between the patches of a floor or a tread.
     """
     run_count, levels = floors.shape[2], np.empty(PLUS_XY, np.float32)
     for i, j, z in np.ndindex(floors.shape[0] - 2, floors.shape[1] - 2, run_count):

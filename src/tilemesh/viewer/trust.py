@@ -62,7 +62,8 @@ class Trust:
 def assess_tiles(layout: MapLayout, snapshot: Snapshot) -> Trust:
     status = snapshot.status or SwarmStatus(0, [], [], [])
     roster, floors = build_roster(layout, snapshot), list_floors(layout)
-    heard_floors = {*status.floor_contact_s, *(drone.floor for drone in roster.heard_drones)}
+    located_drones = [d for d in roster.heard_drones if d.is_confirmed or not d.is_recent]
+    heard_floors = {*status.floor_contact_s, *(drone.floor for drone in located_drones)}
     trust = Trust([], {}, {}, sorted({floor.index for floor in floors} - heard_floors), roster)
     shard_contact_s = {shard: t for shard, t in enumerate(status.shard_contact_s) if t is not None}
     for tile, shard in enumerate(layout.tile_shards):
@@ -71,16 +72,16 @@ def assess_tiles(layout: MapLayout, snapshot: Snapshot) -> Trust:
     silent_shard_tiles, unheard_tiles = dict(trust.cut_off_tiles), set[int]()
     for floor in floors:
         tiles = list_layer_tiles(layout.grid, floor.layers)
-        drones = [drone for drone in roster.heard_drones if drone.floor == floor.index]
+        drones = [drone for drone in located_drones if drone.floor == floor.index]
         if floor.index in heard_floors:
             scouted_s = status.floor_contact_s.get(floor.index, -math.inf)
             cut_off_s = _find_silence_start(drones, scouted_s - layout.silence_timeout_s)
-            if (silence_s := status.floor_silence_s.get(floor.index)) is not None:
-                cut_off_s = silence_s if cut_off_s is None else min(cut_off_s, silence_s)
         else:
             unheard_tiles.update(tiles)
             cut_off_s = _find_missing_drone_time(layout, snapshot.t, status, roster, floor)
             cut_off_s = trust.cut_off_floors.get(floor.index - 1, cut_off_s)
+        if (silence_s := status.floor_silence_s.get(floor.index)) is not None:
+            cut_off_s = silence_s if cut_off_s is None else min(cut_off_s, silence_s)
         contact_times = [silent_shard_tiles[tile] for tile in silent_shard_tiles.keys() & tiles]
         if cut_off_s is None:
             for tile, heard_s in _find_silent_scout_tiles(layout.grid, floor, drones).items():

@@ -31,50 +31,84 @@ class ContactTable:
         self.priority_visit_s = status.priority_visit_s
         self._floor_heard_s = dict(status.floor_contact_s)
         """By floor, when a drone of any role was last heard on it."""
-        for report in status.positions:
+        self._late_floors: dict[str, int] = {}
+        """By name, the floor of a scout whose last position came late and is unconfirmed."""
+        self._unconfirmed_floors: set[int] = set()
+        """Those that such a scout has left, and on which no drone has been heard since."""
+        for report in filter(lambda report: report.is_confirmed, status.positions):
             self._record_floor_contact(plan.get_floor(report.position[2]), report.t)
 
     def set_priority_tiles(self, tiles: Iterable[int]) -> None:
         self._priority_centers = list(map(self._plan.grid.get_tile_center, tiles))
 
     def record_report(self, now: float, source: int, report: PositionReport) -> None:
-        get_floor = self._plan.get_floor
+        relay_floor = None
         for node_id, age_s, x, y, z, flight_code in report.positions:
             name, heard_s = self._plan.get_node_name(node_id), now - age_s
-            previous = self.positions.get(name)
+            is_flying = decode_flight_report(flight_code).is_flying
+            position = self._decode_position(x, y, z, is_flying)
+            floor, previous = self._plan.get_floor(position[2]), self.positions.get(name)
+            if node_id == source:
+                relay_floor = floor
             if not 0 < node_id <= self._plan.drone_count or (previous and previous.t > heard_s):
                 continue
-            is_flying, z_m = decode_flight_report(flight_code).is_flying, z * POSITION_UNIT_M
-            # A drone that flies at a floor's level may be below it, and proves no contact there.
-            if is_flying and get_floor(z_m - POSITION_UNIT_M / 2) != get_floor(z_m):
-                z_m -= POSITION_UNIT_M / 2
-            position, floor = (x * POSITION_UNIT_M, y * POSITION_UNIT_M, z_m), get_floor(z_m)
+            is_confirmed = self._confirm_floor(name, heard_s, floor, relay_floor)
             self.positions[name] = ReportedPosition(
-                name, heard_s, position, node_id == source, flight_code=flight_code
+                name, heard_s, position, node_id == source, False, flight_code, is_confirmed
             )
-            self._record_floor_contact(floor, heard_s)
             if previous is None:
                 self.joined_s = now
-            if node_id != source:
+            if is_confirmed:
+                self._record_floor_contact(floor, heard_s)
+            if is_confirmed and node_id != source:
                 self.floor_contact_s[floor] = max(heard_s, self.floor_contact_s.get(floor, heard_s))
-                if is_flying and self._is_at_priority_region(position):
-                    self.priority_visit_s = max(heard_s, self.priority_visit_s or heard_s)
+            if is_flying and node_id != source and self._is_at_priority_region(position):
+                self.priority_visit_s = max(heard_s, self.priority_visit_s or heard_s)
 
     def record_silences(self, now: float) -> None:
         """Update `floor_silence_s`, and `is_revisited` of each silent drone."""
-        reports = list(self.positions.values())
+        reports, floors = list(self.positions.values()), set(self._unconfirmed_floors)
         for report in reports:
             if report.is_revisited or now - report.t <= self._timeout_s:
                 continue
             is_revisited = any(self._is_revisit(report, other) for other in reports)
             self.positions[report.name] = replace(report, is_revisited=is_revisited)
             floor = self._plan.get_floor(report.position[2])
-            heard_s = self._floor_heard_s[floor]
-            if heard_s - report.t <= self._timeout_s < now - heard_s:
+            if self._floor_heard_s.get(floor, 0) - report.t <= self._timeout_s:
+                floors.add(floor)
+        for floor in floors:
+            if now - (heard_s := self._floor_heard_s.get(floor, 0)) > self._timeout_s:
                 self.floor_silence_s[floor] = heard_s
+
+    def _decode_position(self, x: int, y: int, z: int, is_flying: bool) -> Vector:
+        z_m, get_floor = z * POSITION_UNIT_M, self._plan.get_floor
+        # Heights are rounded up, so a drone that flies at a floor's level may be below it.
+        if is_flying and get_floor(z_m - POSITION_UNIT_M / 2) != get_floor(z_m):
+            z_m -= POSITION_UNIT_M / 2
+        return x * POSITION_UNIT_M, y * POSITION_UNIT_M, z_m
+
+    def _confirm_floor(
+        self, name: str, heard_s: float, floor: int, relay_floor: int | None
+    ) -> bool:
+        """Return whether a position proves radio contact with `floor`.
+
+        A scout that has no contact keeps its position queued, and delivers it from wherever it
+        regains contact. So proof takes a relay on that floor, or two timely positions in a row.
+        """
+        previous = self.positions.get(name)
+        is_timely = previous is None or heard_s - previous.t <= self._timeout_s / 2
+        is_repeated = previous is not None and self._plan.get_floor(previous.position[2]) == floor
+        is_confirmed = floor == relay_floor or (is_timely and is_repeated)
+        late_floor = self._late_floors.pop(name, floor)
+        if previous and late_floor != floor and self._floor_heard_s.get(late_floor, 0) < previous.t:
+            self._unconfirmed_floors.add(late_floor)
+        if not (is_timely or is_confirmed):
+            self._late_floors[name] = floor
+        return is_confirmed
 
     def _record_floor_contact(self, floor: int, heard_s: float) -> None:
         self._floor_heard_s[floor] = max(heard_s, self._floor_heard_s.get(floor, heard_s))
+        self._unconfirmed_floors.discard(floor)
         if heard_s > self.floor_silence_s.get(floor, math.inf):
             del self.floor_silence_s[floor]
 

@@ -69,6 +69,8 @@ class ReportedPosition(msgspec.Struct, frozen=True, array_like=True):
     """A scout has reported from near `position` since this drone fell silent."""
     flight_code: int | None = None
     """See `protocol.flight_report`. None in databases that lack this field."""
+    is_confirmed: bool = True
+    """The drone was on that floor at `t`. Otherwise the position may have waited in its queue."""
 
 
 class ShardStall(msgspec.Struct, frozen=True):
