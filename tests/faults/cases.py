@@ -11,10 +11,10 @@ from typing import NamedTuple
 
 import msgspec
 
-from tilemesh.replication.raft.peers import CONTACT_TIMEOUT_S
 from tilemesh.scenario.loader import parse_scenario
 from tilemesh.world.world import World, build_world
 
+_APPLY_STALL_S = 12
 FAULTS_END_S = 70
 """No disturbance begins after this time. Sensors run a little longer."""
 DURATION_S = 75
@@ -226,7 +226,7 @@ class CaseBuilder:
         case.merge["send_redundant"] = True
         replica_ids = range(1, case.layout.replica_count + 1)
         start_s = uniform(10, 18)
-        while (end_s := start_s + CONTACT_TIMEOUT_S * choose((1, 1, 1, 1.7))) < FAULTS_END_S:
+        while (end_s := start_s + _APPLY_STALL_S * choose((1, 1, 1, 1.7))) < FAULTS_END_S:
             loss_s = start_s + (end_s - start_s) * uniform(0.7, 0.9)
             lagging_id = choose(replica_ids)
             case.apply_stalls.append(ApplyStall(start_s, end_s, lagging_id))

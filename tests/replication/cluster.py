@@ -23,12 +23,15 @@ from tests.replication.fakes import (
 )
 from tests.replication.healing import is_healed
 from tilemesh.protocol.messages import Outcome, Status
+from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.replication.service import ReplicationService
 from tilemesh.replication.sharding.placement import plan_shards
 from tilemesh.replication.storage.store import initialize_disk
 from tilemesh.replication.wire import decode_message, encode_message
+from tilemesh.replication.witness import WitnessService, initialize_witness
 
 BEACON_INTERVAL_S = 2
+TABLET_TICK_S = 0.5
 
 
 class Replica:
@@ -45,7 +48,9 @@ class Replica:
 
 
 class Cluster:
-    def __init__(self, plan, seed=1, loss=0.0, duplicate=0.0, delay_s=(0.02, 0.1), late=0.0):
+    def __init__(
+        self, plan, seed=1, loss=0.0, duplicate=0.0, delay_s=(0.02, 0.1), late=0.0, has_tablet=True
+    ):
         """`late` is the share of messages that are held for up to 15 s."""
         self.plan = plan
         self.placement = plan_shards(plan)
@@ -71,29 +76,38 @@ class Cluster:
         self.replicas = {n: Replica(n) for n in range(1, plan.replica_count + 1)}
         for node_id, replica in self.replicas.items():
             initialize_disk(replica.disk, node_id, plan)
+        self.nodes = dict(self.replicas)
+        """The replicas, and the tablet if there is one."""
+        if has_tablet:
+            self.nodes[TABLET_ID] = Replica(TABLET_ID)
+            initialize_witness(self.nodes[TABLET_ID].disk, plan)
         self._send_beacons()
 
     def start_all(self):
-        for node_id, replica in self.replicas.items():
+        for node_id, replica in self.nodes.items():
             if replica.service is None:
                 self.start_replica(node_id)
         return self
 
     def start_replica(self, node_id):
-        replica = self.replicas[node_id]
+        replica = self.nodes[node_id]
         replica.model = FakeModel()
         replica.mesh = FakeMesh(self, node_id)
         replica.mesh.load = self.draw_load()
         replica.disk.on_sync = lambda: self._record_merges(replica)
         platform = FakePlatform(replica.disk, self.random.random(), lambda: replica.position)
         now = self.now + replica.clock_offset_s
-        replica.service = ReplicationService(
-            node_id, self.plan, platform, replica.model, replica.mesh, now
-        )
+        if node_id == TABLET_ID:
+            replica.disk.on_sync = lambda: None
+            replica.service = WitnessService(self.plan, platform, replica.mesh, now)
+        else:
+            replica.service = ReplicationService(
+                node_id, self.plan, platform, replica.model, replica.mesh, now
+            )
         self._drive(replica)
 
     def crash_replica(self, node_id):
-        replica = self.replicas[node_id]
+        replica = self.nodes[node_id]
         replica.service, replica.timer_s = None, math.inf
         replica.disk.drop_unsynced()
 
@@ -101,18 +115,18 @@ class Cluster:
         """Crash the replica, and give it an empty disk or an earlier image."""
         self.crash_replica(node_id)
         self.record_disk_loss(node_id)
-        self.replicas[node_id].disk = FakeDisk(image)
+        self.nodes[node_id].disk = FakeDisk(image)
 
     def record_disk_loss(self, node_id):
         statuses = {n: self.get_status(n) for n, r in self.replicas.items() if r.service}
         self._copies.record_disk_loss(node_id, statuses)
 
     def isolate_replica(self, node_id):
-        for other in [*self.replicas, *self.clients]:
+        for other in [*self.nodes, *self.clients]:
             self.cut_links |= {(node_id, other), (other, node_id)}
 
     def list_boundary_links(self, side):
-        others = self.replicas.keys() - side
+        others = self.nodes.keys() - side
         return {link for a in side for b in others for link in ((a, b), (b, a))}
 
     def get_status(self, node_id):
@@ -150,14 +164,16 @@ class Cluster:
         )
 
     def get_group(self, node_id, shard=0):
-        service = self.replicas[node_id].service
+        service = self.nodes[node_id].service
+        if service and node_id == TABLET_ID:
+            return service.groups.get(shard)
         return service._shards[shard].group if service and shard in service._shards else None
 
     def get_configuration(self, shard=0):
         return self.get_group(self.find_leader(shard), shard).log.configuration
 
     def list_groups(self, shard=0):
-        return {n: group for n in self.replicas if (group := self.get_group(n, shard))}
+        return {n: group for n in self.nodes if (group := self.get_group(n, shard))}
 
     def is_healed(self, shard=0):
         return self.is_healthy(shard) and is_healed(self.list_groups(shard))
@@ -209,18 +225,18 @@ class Cluster:
         query = "SELECT 1 FROM log WHERE shard = ? AND instr(record, ?) ORDER BY log_index DESC"
         parameters = (shard, msgspec.msgpack.encode(delta_id))
         try:
-            return any(self.replicas[node_id].disk.database.execute(f"{query} LIMIT 1", parameters))
+            return any(self.nodes[node_id].disk.database.execute(f"{query} LIMIT 1", parameters))
         except (sqlite3.Error, UnicodeDecodeError):  # The disk is empty or damaged.
             return False
 
     def _send_beacons(self):
         self.schedule(BEACON_INTERVAL_S, self._send_beacons)
-        for source, destination in itertools.permutations(self.replicas, 2):
-            if self.replicas[source].service and self.now >= self.replicas[source].paused_until_s:
+        for source, destination in itertools.permutations(self.nodes, 2):
+            if self.nodes[source].service and self.now >= self.nodes[source].paused_until_s:
                 self._record_frame(source, destination, self.random.random() < self.loss)
 
     def _record_frame(self, source, destination, is_lost=False):
-        replica = self.replicas.get(destination)
+        replica = self.nodes.get(destination)
         if replica and replica.mesh and (source, destination) not in self.cut_links:
             replica.mesh.routed_s[source] = self.now
             if not is_lost and self.distant_ids.isdisjoint((source, destination)):
@@ -237,9 +253,10 @@ class Cluster:
                     self._commits[shard_id] = log.commit_index, log.get_term(log.commit_index)
 
     def _deliver(self, source, destination, message):
-        replica = self.replicas.get(destination)
+        replica = self.nodes.get(destination)
         if replica is None:
-            self.clients[destination].handle_message(source, message)
+            if destination in self.clients:
+                self.clients[destination].handle_message(source, message)
         elif self.now < replica.paused_until_s:
             wait_s = replica.paused_until_s - self.now + 1e-6
             self.schedule(wait_s, self._deliver, source, destination, message)
@@ -256,6 +273,19 @@ class Cluster:
             self._drive(replica)
 
     def _drive(self, replica):
+        if replica.node_id == TABLET_ID:
+            self._drive_tablet(replica)
+        else:
+            self._drive_replica(replica)
+
+    def _drive_tablet(self, tablet):
+        if tablet.timer_s == math.inf:
+            if self.now >= tablet.paused_until_s:
+                tablet.service.poll(self.now + tablet.clock_offset_s)
+            tablet.timer_s = self.now + TABLET_TICK_S
+            self.schedule(TABLET_TICK_S, self._fire_timer, tablet, tablet.timer_s)
+
+    def _drive_replica(self, replica):
         try:
             if self.now >= replica.paused_until_s:
                 replica.service.poll(self.now + replica.clock_offset_s)
@@ -290,8 +320,10 @@ class Cluster:
         replica.model.merges.clear()
 
 
-def start_cluster(replica_count=3, tile_count=1, max_base_age=4, **options):
-    cluster = Cluster(create_plan(replica_count, tile_count, max_base_age), **options).start_all()
+def start_cluster(replica_count=3, tile_count=1, max_base_age=4, has_tablet=False, **options):
+    """Return a healed cluster. Without the tablet, only replicas are voters."""
+    plan = create_plan(replica_count, tile_count, max_base_age)
+    cluster = Cluster(plan, has_tablet=has_tablet, **options).start_all()
     shards = range(len(cluster.placement.members))
     cluster.run_until(lambda: all(cluster.is_healed(shard) for shard in shards), 60)
     return cluster

@@ -11,7 +11,7 @@ from typing import NamedTuple
 from tilemesh.model.errors import MalformedDataError
 from tilemesh.network.mesh import Relay
 from tilemesh.protocol.geometry import TileGrid
-from tilemesh.protocol.mission import MissionPlan
+from tilemesh.protocol.mission import TABLET_ID, MissionPlan
 
 MODEL_HASH = 7
 ROUTE_LIFETIME_S = 13
@@ -92,7 +92,7 @@ class FakeMesh:
     def __init__(self, cluster, node_id):
         self._cluster, self._node_id = cluster, node_id
         self.heard_s = {}
-        self.routed_s = dict.fromkeys(cluster.replicas, cluster.now)
+        self.routed_s = dict.fromkeys(cluster.nodes, cluster.now)
         """Like `heard_s`, by the cluster's clock."""
         self.load = 0.0
         self.starved_class = None
@@ -109,16 +109,19 @@ class FakeMesh:
         return True
 
     def get_last_heard(self, node_id):
-        offset_s = self._cluster.replicas[self._node_id].clock_offset_s
+        offset_s = self._cluster.nodes[self._node_id].clock_offset_s
         return self.heard_s.get(node_id, -math.inf) + offset_s
 
     def estimate_cost(self, node_id):
-        return 1.0 if self._cluster.now - self.routed_s[node_id] < ROUTE_LIFETIME_S else math.inf
+        age_s = self._cluster.now - self.routed_s.get(node_id, -math.inf)
+        return 1.0 if age_s < ROUTE_LIFETIME_S else math.inf
 
     def is_landed(self):
-        return self._cluster.replicas[self._node_id].is_landed
+        return self._cluster.nodes[self._node_id].is_landed
 
     def get_relay(self, node_id):
+        if node_id == TABLET_ID:
+            return None
         replica = self._cluster.replicas[node_id]
         return Relay(node_id, replica.position, replica.is_landed, self.estimate_cost(node_id))
 

@@ -1,5 +1,7 @@
 """When the fault model allows the next loss of a disk. Both searches use it."""
 
+from tilemesh.protocol.mission import TABLET_ID
+
 
 def is_healed(groups):
     """`groups` has one shard's group on each running replica that holds it, by node id.
@@ -28,4 +30,5 @@ def survives_two_losses(groups):
     if not is_healed(groups):
         return False
     (group,) = (group for group in groups.values() if group.leader)
-    return min(len(group.log.configuration.voters), sum(map(len, group.reconfigurer.target))) >= 5
+    targets = {*group.reconfigurer.target.members, *group.reconfigurer.target.witnesses}
+    return len(targets.intersection(group.log.configuration.list_voter_ids()) - {TABLET_ID}) >= 5

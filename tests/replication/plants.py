@@ -1,11 +1,13 @@
 """Bugs that the fault search must catch. Each replaces one method of the product."""
 
+from tilemesh.replication import witness
 from tilemesh.replication.admission.writes import WriteServer
 from tilemesh.replication.context import ReplicaContext
 from tilemesh.replication.raft import election, quorum
 from tilemesh.replication.raft.election import Election
 from tilemesh.replication.raft.group import Group
 from tilemesh.replication.raft.leader import Leader
+from tilemesh.replication.raft.messages import Configuration
 from tilemesh.replication.raft.reconfiguration import Reconfigurer
 from tilemesh.replication.sharding.reads import ReadServer
 from tilemesh.replication.sharding.state_machine import StateMachine
@@ -35,6 +37,10 @@ def commit_before_own_configuration(self, configuration):
 def confirm_by_any_incarnation(self, voter, index, min_round):
     progress = self.followers[voter.node_id]
     return progress.match_index >= index and progress.replied_round >= min_round
+
+
+def seal_too_early(self):
+    return self._log.get_term(self._log.commit_index // 2), self._log.commit_index // 2
 
 
 PLANTS = {
@@ -89,6 +95,19 @@ HEALING_PLANTS = {
     ),
     "empty_disk_counts_as_intact": (quorum, "is_intact", lambda voter, responder: True),
 }
+
+SEAL_PLANTS = {
+    "commit_while_sealed": (Configuration, "allows_commits", property(lambda c: bool(c.in_sync))),
+    "seal_omits_committed_entries": (Reconfigurer, "_find_sealed_end", seal_too_early),
+    "any_log_passes_the_seal": (
+        election,
+        "has_sealed_entries",
+        lambda log: not log.configuration.allows_commits,
+    ),
+}
+
+FORGETFUL_TABLET_PLANT = (witness._WitnessLog, "save_record", lambda self: None)
+"""It needs a replica's rollback beside the tablet's restart, so `test_recovery.py` scripts it."""
 
 FORMER_VOTER_PLANT = (Group, "forget_votes", lambda self: None)
 """It shows only after several rare steps, so `test_recovery.py` scripts them."""

@@ -4,6 +4,7 @@ In three of four seeds the faults stay within what the shards survive, and progr
 The rest also lose several disks at once, where only safety is promised.
 """
 
+import math
 import random
 import sys
 import traceback
@@ -16,7 +17,8 @@ from tests.replication.copies import stall_applies
 from tests.replication.fakes import create_plan
 from tests.replication.healing import survives_two_losses
 from tilemesh.evaluation.parallel import map_in_workers
-from tilemesh.replication.raft import leader, log, peers
+from tilemesh.protocol.mission import TABLET_ID
+from tilemesh.replication.raft import leader, log, peers, reconfiguration
 from tilemesh.replication.raft.messages import Append
 from tilemesh.replication.sharding import placer
 
@@ -25,6 +27,7 @@ FAULT_DURATION_S = 150
 
 class FaultSearch:
     replica_counts = (3, 4, 5)
+    contact_timeout_s = peers.CONTACT_TIMEOUT_S
 
     def __init__(self, seed):
         self.random = choose = random.Random(seed)
@@ -39,12 +42,16 @@ class FaultSearch:
             duplicate=choose.choice([0, 0.2]),
             delay_s=(0.01, choose.choice([0.05, 0.4, 1.0])),
             late=choose.choice([0, 0.02, 0.1]),
+            has_tablet=seed % 3 > 0,
         )
         self.cluster.draw_load = lambda: choose.choice([0.0, 0.9])
         self.shards = range(len(self.cluster.placement.members))
-        self.images = {n: [r.disk.create_image()] for n, r in self.cluster.replicas.items()}
+        self.images = {n: [r.disk.create_image()] for n, r in self.cluster.nodes.items()}
         self.unrecovered = {}
         """Replicas with an old or empty disk that have not recovered: (fault, earliest end)."""
+        if TABLET_ID not in self.cluster.nodes and self.cluster.placement.list_shards(TABLET_ID):
+            self.unrecovered[TABLET_ID] = "wipe", 0
+        self.copy_timeout_s = 8 if seed % 5 == 0 else -math.inf
         self.destroyed = set()
         self.memberships = set()
         self.counts = Counter()
@@ -55,14 +62,20 @@ class FaultSearch:
         self.writers = [Writer(self.cluster, think_s=1.0, grant_share=0.5) for _ in range(3)]
 
     def run(self):
-        """Half of the seeds change members hastily, and need a standby even for short logs."""
+        """Half of the seeds change members hastily, soon go on with two copies, and need a standby
+        even for short logs.
+        """
         if self.random.random() < 0.5:
             return self._run_faults()
         with (
-            mock.patch.multiple(peers, _GONE_OUTAGE_S=2, _MISSED_BEACONS_S=3),
-            mock.patch.multiple(placer, _MOVE_INTERVAL_S=2, STANDBY_LAG_BYTES=200),
-            mock.patch.multiple(leader, STANDBY_LAG_BYTES=200, COMMIT_NOTICE_DELAY_S=0.5),
+            mock.patch.multiple(
+                peers, _GONE_TIMEOUT_COUNT=1.3, _NEEDED_ABSENCE_S=3, _MISSED_BEACONS_S=3
+            ),
+            mock.patch.multiple(placer, _MOVE_INTERVAL_S=2),
+            mock.patch.multiple(leader, STANDBY_LAG_BYTES=200, _MIN_COMMIT_NOTICE_DELAY_S=0.5),
+            mock.patch.multiple(peers, CONTACT_TIMEOUT_S=self.contact_timeout_s),
             mock.patch.multiple(log, _MARK_BYTES=100),
+            mock.patch.multiple(reconfiguration, _THIRD_COPY_TIMEOUT_S=self.copy_timeout_s),
         ):
             return self._run_faults()
 
@@ -114,8 +127,8 @@ class FaultSearch:
 
     def _inject_fault(self):
         cluster, choose = self.cluster, self.random
-        for node_id, replica in cluster.replicas.items():
-            if replica.service and replica.service._is_open:
+        for node_id, replica in cluster.nodes.items():
+            if replica.service and (node_id == TABLET_ID or replica.service._is_open):
                 self.images[node_id].append(replica.disk.create_image())
         for shard in self.shards:
             members = (info.members for info in cluster.list_infos(shard).values())
@@ -126,8 +139,10 @@ class FaultSearch:
             self.unrecovered = {n: f for n, f in self.unrecovered.items() if cluster.now < f[1]}
         node_id = choose.choice([cluster.find_leader(0), None]) or choose.choice(list(self.images))
         faults = self._get_fault_weights()
+        if node_id == TABLET_ID:
+            faults = dict.fromkeys((self._crash, self._cut_links, self._wipe, self._roll_back), 1)
         (fault,) = choose.choices(list(faults), list(faults.values()))
-        if cluster.replicas[node_id].service and fault(node_id) is not False:
+        if cluster.nodes[node_id].service and fault(node_id) is not False:
             self.counts[fault.__name__[1:]] += 1
 
     def _get_fault_weights(self):
@@ -149,10 +164,10 @@ class FaultSearch:
         self.cluster.schedule(self.random.choice([0.01, 0.3, 2, 8]), self._restart, node_id)
 
     def _restart(self, node_id):
-        if node_id not in self.destroyed and not self.cluster.replicas[node_id].service:
+        if node_id not in self.destroyed and not self.cluster.nodes[node_id].service:
             is_clock_reset = self.random.random() < 0.2
             offset_s = -self.cluster.now if is_clock_reset else self.random.uniform(-1, 5)
-            self.cluster.replicas[node_id].clock_offset_s = offset_s
+            self.cluster.nodes[node_id].clock_offset_s = offset_s
             self.cluster.start_replica(node_id)
 
     def _awaits_replacement(self):
@@ -181,7 +196,7 @@ class FaultSearch:
         return None
 
     def _crash_all(self, _):
-        return all(self._crash(node_id) is not False for node_id in self.cluster.replicas)
+        return all(self._crash(node_id) is not False for node_id in self.cluster.nodes)
 
     def _pause(self, node_id):
         self.cluster.replicas[node_id].paused_until_s = self.cluster.now + self.random.uniform(
@@ -190,7 +205,7 @@ class FaultSearch:
 
     def _cut_links(self, node_id, duration_s=None):
         cluster = self.cluster
-        links = [(node_id, n) for n in cluster.replicas] + [(n, node_id) for n in cluster.replicas]
+        links = [(node_id, n) for n in cluster.nodes] + [(n, node_id) for n in cluster.nodes]
         share = 1.0 if duration_s else self.random.choice([0.3, 1.0])
         cut = {link for link in links if self.random.random() < share}
         cluster.cut_links |= cut
@@ -248,7 +263,7 @@ class FaultSearch:
     def _is_calm(self):
         return self._is_healthy() and all(
             replica.service and replica.disk.syncs_until_power_loss > 9
-            for n, replica in self.cluster.replicas.items()
+            for n, replica in self.cluster.nodes.items()
             if n not in self.destroyed
         )
 
@@ -269,7 +284,7 @@ class SlowApplySearch(FaultSearch):
     def __init__(self, seed):
         super().__init__(seed)
         self._stall_end_s = 0.0
-        self._append_outage_end_s = dict.fromkeys(self.cluster.replicas, 0.0)
+        self._append_outage_end_s = dict.fromkeys(self.cluster.nodes, 0.0)
         self.cluster.filter_message = lambda _, destination, message: (
             not (isinstance(message, Append) and message.entries)
             or self.cluster.now >= self._append_outage_end_s[destination]
@@ -326,7 +341,7 @@ class HealingSearch(FaultSearch):
     def _partition(self, node_id):
         """One side is two members, or any set of replicas. Clients reach both sides."""
         cluster, choose = self.cluster, self.random
-        side = {n for n in cluster.replicas if choose.random() < 0.5}
+        side = {n for n in cluster.nodes if choose.random() < 0.5}
         if cluster.find_leader(0) and choose.random() < 0.5:
             side = set(self._draw_two_members())
         cut = cluster.list_boundary_links(side)
@@ -368,6 +383,8 @@ class ForkSearch(HealingSearch):
     """Partitions, in which the side without a quorum is offered every chance to form one."""
 
     replica_counts = (5, 6, 7, 12, 14)
+    contact_timeout_s = 30
+    """A leader without a quorum stays long enough to meet voters that have forgotten."""
 
     def _get_fault_weights(self):
         return {self._switch_sides: 4, self._hide_configurations: 2, self._move: 1, self._crash: 1}
@@ -401,12 +418,16 @@ class ForkSearch(HealingSearch):
         cluster = self.cluster
         if not self._is_calm():
             return False
-        side = set(self._draw_two_members())
+        side = set(self.random.choice([self._draw_two_members(), cluster.list_followers()]))
+        hidden_fields = self.random.choice([("configuration", "entries"), ("entries",)])
         cluster.filter_message = lambda source, destination, message: (
             source not in side
             or destination in side
-            or not (getattr(message, "configuration", None) or getattr(message, "entries", None))
+            or not any(getattr(message, field, None) for field in hidden_fields)
         )
+        if self.random.random() < 0.7:
+            third = set(cluster.get_configuration().members) - side
+            cluster.cut_links = cluster.list_boundary_links(third)
         cluster.run_for(self.random.uniform(5, 45))
         cluster.filter_message = lambda *_: True
         return self._finish_partition(side)
@@ -417,7 +438,44 @@ class ForkSearch(HealingSearch):
         self.cluster.cut_links.clear()
 
 
-SEARCH_TYPES = (FaultSearch, SlowApplySearch, HealingSearch, ForkSearch)
+class SealSearch(ForkSearch):
+    """Members are cut off during a repair, while others hold parts of the log."""
+
+    replica_counts = (5, 7, 9)
+
+    def _get_fault_weights(self):
+        return {self._interrupt_repair: 6, self._crash: 1, self._roll_back: 1}
+
+    def _interrupt_repair(self, _):
+        cluster, choose = self.cluster, self.random
+        self._wait_for_calm(None)
+        if not self._is_calm():
+            return False
+        members = cluster.get_configuration().members
+        log, end_s = cluster.get_group(members[0]).log, cluster.now + 20
+        cluster.cut_links = cluster.list_boundary_links({choose.choice(members)})
+        while cluster.now < end_s and not log.configuration.sealed_end:
+            cluster.run_for(0.2)
+        cluster.run_for(choose.uniform(0.5, 2))
+        sealed = log.configuration
+        max_index = log.commit_index - choose.choice([0, 0, 1])
+
+        def hide_progress(source, destination, message):
+            """No later configuration arrives, and later entries reach only the old members."""
+            if not isinstance(message, Append):
+                return True
+            last_index = message.previous_index + len(message.entries)
+            is_hidden = message.entries and last_index > max_index and destination not in members
+            return not is_hidden and message.configuration in (None, sealed)
+
+        cluster.filter_message = hide_progress
+        cluster.cut_links.clear()
+        cluster.run_for(choose.uniform(2, 12))
+        cluster.filter_message = lambda *_: True
+        return self._finish_partition(set(members))
+
+
+SEARCH_TYPES = (FaultSearch, SlowApplySearch, HealingSearch, ForkSearch, SealSearch)
 
 
 def run_seeds(first_seed, seed_count, search_type=FaultSearch):

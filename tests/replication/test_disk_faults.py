@@ -1,3 +1,4 @@
+import itertools
 import sqlite3
 from contextlib import closing
 from unittest import mock
@@ -133,7 +134,9 @@ def test_leader_with_a_full_disk_is_replaced():
     cluster.run_until(lambda: cluster.sum_counter("replacements"), 120)
     cluster.run_until(cluster.is_healthy, 10)
     assert full not in cluster.list_followers()
+    cluster.run_for(50 - cluster.now)
     assert len(writer.acknowledged_s) > 30
+    assert max(b - a for a, b in itertools.pairwise(writer.acknowledged_s)) < 10
 
 
 @pytest.mark.parametrize("offset", HEADER_OFFSETS)

@@ -14,7 +14,7 @@ def crash_new_member_and_replace_leader_disk(is_wiped, renews_copy_id=False):
     old_image = cluster.replicas[leader].disk.create_image()
     assert client.write_delta(50, 1).version == 2
     old_configuration = cluster.get_configuration()
-    old_voters, new_members = old_configuration.list_voter_ids(), []
+    old_voters, learners, new_members = old_configuration.list_voter_ids(), [], []
 
     def crash_new_member(source, destination, message):
         """Crash it when it has the log, but not yet the configuration that puts it in sync."""
@@ -28,7 +28,9 @@ def crash_new_member_and_replace_leader_disk(is_wiped, renews_copy_id=False):
             new_members.append(destination)
             cluster.schedule(0, cluster.crash_replica, destination)
         has_entries = isinstance(message, Append) and message.entries
-        return not (has_entries and (new_members or destination in old_voters))
+        if has_entries and destination not in old_voters:
+            learners.append(destination)
+        return not has_entries or (not new_members and destination in learners[:1])
 
     cluster.filter_message = crash_new_member
     for follower in cluster.list_followers():

@@ -96,12 +96,16 @@ def test_redundant_write_yields_to_relayed_traffic_but_does_not_starve(cluster):
     assert cluster.now > start_s + 20
 
 
-def test_redundant_write_is_granted_once_the_shard_is_idle(cluster, client):
+@pytest.mark.parametrize(("relay_delay_s", "timeout_s"), [(0.0, 1.4), (1.0, 2.0)])
+def test_redundant_write_is_granted_once_the_relay_or_the_shard_is_idle(
+    cluster, client, relay_delay_s, timeout_s
+):
     mesh = cluster.replicas[cluster.find_leader()].mesh
     mesh.relay_delay_s = 1.0
     request_grant(cluster, Client(cluster), priority=16)
     assert request_grant(cluster, client) == [Unavailable(1, queued=True)]
-    cluster.run_until(lambda: isinstance(client.inbox[-1], ReadReply), 2)
+    mesh.relay_delay_s = relay_delay_s
+    cluster.run_until(lambda: isinstance(client.inbox[-1], ReadReply), timeout_s)
 
 
 def test_redundant_write_still_yields_in_a_gap_between_relayed_bursts(cluster, client):

@@ -54,11 +54,15 @@ def test_shard_serves_again_after_every_member_has_lost_its_tiles():
 
 
 def test_shard_returns_to_the_nearest_replica_after_a_crash():
-    cluster = start_cluster(max_base_age=16)
-    cluster.land_replicas([(2.0, 2.0, 0.0), (2.0, 2.0, 3.0), (2.0, 2.0, 6.0)])
-    for _ in range(3):
+    cluster = start_cluster(tile_count=3, max_base_age=16)
+    nearest = cluster.find_leader()
+    for node_id, replica in cluster.replicas.items():
+        replica.position = (2.0, 2.0 if node_id == nearest else 14.0, 1.0)
+    for _ in range(9):
         Writer(cluster)
-    cluster.crash_replica(1)
+    cluster.crash_replica(nearest)
+    for replica in cluster.replicas.values():
+        replica.mesh.load = 0.6
     cluster.run_for(30)
-    assert cluster.find_leader() in (2, 3)
-    cluster.start_all().run_until(lambda: cluster.find_leader() == 1, 30)
+    assert cluster.find_leader() not in (None, nearest)
+    cluster.start_all().run_until(lambda: cluster.find_leader() == nearest, 30)

@@ -27,7 +27,7 @@ def move_to_directory(cluster, path, gone=()):
     directory = RunDirectory(path)
     (path / "history").mkdir()
     directory.write_plan(cluster.plan)
-    for node_id, replica in cluster.replicas.items():
+    for node_id, replica in cluster.nodes.items():
         cluster.crash_replica(node_id)
         if node_id not in gone:
             database_path = directory.get_database_path(cluster.plan.get_node_name(node_id))
@@ -91,13 +91,13 @@ def test_member_with_entries_that_the_override_dropped_takes_the_survivors_log(c
 
 
 def test_command_states_the_loss_before_it_changes_a_running_replica(tmp_path):
-    cluster = start_cluster(replica_count=5)
+    cluster = start_cluster(replica_count=6)
     client, leader = Client(cluster), cluster.find_leader()
-    survivor, other = cluster.list_followers()
+    survivor = cluster.list_followers()[0]
     client.write_versions(1)
     cluster.isolate_replica(survivor)
-    assert client.write_delta(1, wait_s=5).status == Status.APPLIED
-    directory = move_to_directory(cluster, tmp_path, gone=(leader, other))
+    assert client.write_delta(1, wait_s=10).status == Status.APPLIED
+    directory = move_to_directory(cluster, tmp_path, gone=cluster.get_configuration().members)
     cluster.cut_links.clear()
     records = (
         {"event": "ack", "tile": 0, "delta": str(create_submit(client.node_id, n).delta_id)}
@@ -133,10 +133,28 @@ def test_command_refuses_bad_input(cluster, tmp_path, arguments, cause):
     assert cause in str(result.exception)
 
 
-def test_command_leaves_a_shard_with_one_lost_member_alone(cluster, tmp_path):
-    move_to_directory(cluster, tmp_path, gone=(1,))
-    result = CliRunner().invoke(app, ["recover", str(tmp_path), "--yes"])
-    assert (result.exit_code, result.output.splitlines()[-1]) == (0, "Nothing was changed.")
+@pytest.mark.parametrize(
+    ("replica_count", "has_tablet", "gone", "is_stalled"),
+    [
+        (3, True, (1,), False),
+        (3, False, (1,), True),
+        (5, True, (4, 5), False),
+        (5, False, (4, 5), True),
+        (5, True, (1, 2), True),
+    ],
+)
+def test_command_overrides_exactly_the_shards_that_cannot_heal(
+    tmp_path, replica_count, has_tablet, gone, is_stalled
+):
+    """All the other voters restart."""
+    cluster = start_cluster(replica_count, has_tablet=has_tablet)
+    move_to_directory(cluster, tmp_path, gone)
+    cluster.run_for(0.5)
+    result = CliRunner().invoke(app, ["recover", str(tmp_path)], input="n\n")
+    assert ("Accept this loss?" in result.output) == is_stalled
+    assert result.output.endswith("Nothing was changed.\n") != is_stalled
+    cluster.run_for(60)
+    assert (cluster.find_leader() is None) == is_stalled
 
 
 def test_command_fails_if_one_shard_has_no_disk_and_recovers_the_others(tmp_path):

@@ -1,5 +1,8 @@
+import gc
 import itertools
+import math
 import random
+import tracemalloc
 from collections import Counter
 
 import msgspec
@@ -9,6 +12,7 @@ from tests.replication.clients import Client, Writer
 from tests.replication.cluster import Cluster, start_cluster
 from tests.replication.fakes import create_plan
 from tilemesh.protocol.geometry import TileGrid
+from tilemesh.protocol.stations import plan_stations
 from tilemesh.replication.sharding.placement import plan_shards
 
 POSITIONS = [(x, 2.0, 3.0 * floor) for floor in range(5, -1, -1) for x in (18.0, 10.0, 2.0)]
@@ -24,13 +28,60 @@ def test_tiles_and_initial_leaders_are_balanced_on_any_grid(seed):
     choose = random.Random(seed)
     grid = TileGrid((0.0, 0.0, 0.0), tuple(choose.randint(1, 12) for _ in range(3)))
     placement = plan_shards(msgspec.structs.replace(create_plan(choose.randint(3, 60)), grid=grid))
-    sizes = list(map(len, placement.shard_tiles))
+    shard_tiles = list(map(placement.get_tiles, range(len(placement.members))))
+    sizes = list(map(len, shard_tiles))
     assert 0 < min(sizes) >= max(sizes) - 1
-    assert sorted(itertools.chain(*placement.shard_tiles)) == list(range(grid.tile_count))
+    assert sorted(itertools.chain(*shard_tiles)) == list(range(grid.tile_count))
     assert len({members[0] for members in placement.members}) == len(sizes)
     for shard, members in enumerate(placement.members):
         assert len(set(members)) == 3
         assert all(placement.tile_shards[tile] == shard for tile in placement.get_tiles(shard))
+
+
+def create_tower_plan(floor_count, replica_count, side_tiles=16):
+    return msgspec.structs.replace(
+        create_plan(replica_count),
+        grid=TileGrid((0.0, 0.0, 0.0), (side_tiles, side_tiles, floor_count)),
+        floor_levels_m=tuple(3.0 * floor for floor in range(floor_count)),
+        entrance=(0.0, 32.0, 1.0),
+    )
+
+
+@pytest.mark.parametrize(("floor_count", "replica_count"), [(3, 5), (1, 4), (12, 48), (12, 192)])
+def test_first_members_are_balanced_in_range_and_on_different_floors(floor_count, replica_count):
+    plan = create_tower_plan(floor_count, replica_count, 6 if replica_count < 10 else 16)
+    placement, stations = plan_shards(plan), plan_stations(plan).tolist()
+    assert max(Counter(itertools.chain(*placement.members)).values()) <= 5
+    for members in placement.members:
+        leader, *followers = positions = [stations[member - 1] for member in members]
+        assert len({plan.get_floor(z) for *_, z in positions}) == min(3, floor_count)
+        for follower in followers:
+            slab_count = abs(plan.get_floor(leader[2]) - plan.get_floor(follower[2]))
+            assert math.dist(leader, follower) + 15 * slab_count <= plan.radio.range_m
+
+
+@pytest.mark.parametrize("pack_floor", range(3, 11))
+def test_first_voters_keep_a_quorum_without_the_pack_that_flies_to_the_upper_floors(pack_floor):
+    plan = create_tower_plan(12, 48)
+    placement, stations = plan_shards(plan), plan_stations(plan).tolist()
+    for members, witnesses in zip(placement.members, placement.witnesses, strict=True):
+        floors = Counter(plan.get_floor(stations[n - 1][2]) for n in members + witnesses)
+        assert max(floors[floor] + floors[floor + 1] for floor in floors) <= 3
+        if min(plan.get_floor(stations[n - 1][2]) for n in members) > 3:
+            assert sum(count for floor, count in floors.items() if floor >= pack_floor) <= 3
+
+
+def test_placement_is_compact_and_its_size_is_accounted_for():
+    plan = create_tower_plan(12, 200, 32)
+    plan_shards(create_plan())
+    tracemalloc.start()
+    placement = plan_shards.__wrapped__(plan)
+    gc.collect()
+    traced_bytes, accounted_bytes = tracemalloc.get_traced_memory()[0], placement.nbytes
+    del placement
+    freed_bytes = traced_bytes - tracemalloc.get_traced_memory()[0]
+    tracemalloc.stop()
+    assert 30_000 < freed_bytes <= accounted_bytes < 40_000
 
 
 def test_fewer_than_three_replicas_are_refused():

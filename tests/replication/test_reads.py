@@ -5,10 +5,10 @@ from tilemesh.replication.raft.messages import AppendReply
 
 def test_stale_follower_answers_only_readers_that_have_seen_nothing_newer(cluster, client):
     client.write_versions(1)
-    cluster.run_for(5)
+    cluster.run_for(1)
     follower = cluster.list_followers()[0]
     cluster.cut_links |= {(replica, follower) for replica in cluster.replicas}
-    client.write_delta(1, base_version=1, wait_s=6)
+    client.write_delta(1, base_version=1)
     (reply,) = client.send_request(follower, create_read(min_version=1))
     assert reply.view.version == 1
     assert client.send_request(follower, create_read(min_version=2)) == [Unavailable(1)]

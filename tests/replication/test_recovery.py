@@ -3,8 +3,9 @@ import pytest
 from tests.replication.clients import Client, Writer, create_submit
 from tests.replication.cluster import Cluster, start_cluster
 from tests.replication.fakes import create_plan
-from tests.replication.plants import FORMER_VOTER_PLANT
+from tests.replication.plants import FORGETFUL_TABLET_PLANT, FORMER_VOTER_PLANT
 from tilemesh.protocol.messages import Redirect, Status
+from tilemesh.protocol.mission import TABLET_ID
 
 
 def list_versions(cluster):
@@ -91,7 +92,7 @@ def test_whole_shard_restarts_after_a_power_cut(cluster, client, wiped_count):
 def test_wiped_replica_elects_no_member_that_lacks_an_acknowledged_delta(cluster, client):
     leader, (wiped, lagging) = cluster.find_leader(), cluster.list_followers()
     cluster.isolate_replica(lagging)
-    assert client.write_delta(0, wait_s=6).status == Status.APPLIED
+    client.write_versions(1)
     cluster.cut_links.clear()
     cluster.isolate_replica(leader)
     cluster.replace_disk(wiped)
@@ -132,9 +133,29 @@ def test_two_empty_disks_stop_the_shard(cluster, client):
     assert cluster.find_leader() is None
 
 
+def restart_tablet_beside_a_rollback():
+    """The tablet is the only voter of the old leader's side that knows of its successor."""
+    cluster = start_cluster(has_tablet=True)
+    image = cluster.replicas[3].disk.create_image()
+    cluster.crash_replica(1)
+    cluster.run_until(lambda: cluster.find_leader() == 2, 20)
+    Client(cluster).write_versions(1)
+    cluster.isolate_replica(2)
+    cluster.replace_disk(3, image)
+    cluster.crash_replica(TABLET_ID)
+    cluster.start_all().run_for(60)
+
+
+def test_restarted_tablet_remembers_the_leader_that_it_elected(monkeypatch):
+    restart_tablet_beside_a_rollback()
+    monkeypatch.setattr(*FORGETFUL_TABLET_PLANT)
+    with pytest.raises(AssertionError, match="lacks a committed entry"):
+        restart_tablet_beside_a_rollback()
+
+
 def roll_back_former_voters():
     """Two former voters lose their tenure, and meet three that missed its end."""
-    cluster = start_cluster(replica_count=14)
+    cluster = start_cluster(replica_count=15)
     images = {}
 
     def copy_disk_of_invitee(source, *_):
@@ -148,15 +169,17 @@ def roll_back_former_voters():
         assert cluster.is_healed()
 
     cluster.filter_message = copy_disk_of_invitee
-    replace_voters({6, 7})
-    former_voters = set(cluster.get_configuration().list_voter_ids()[-2:])
-    replace_voters({2, 3, 4})
+    first_ids = set(cluster.get_configuration().list_voter_ids())
+    stale_ids = {2, 3, min(first_ids - {1, 2, 3})}
+    replace_voters(set(sorted(first_ids)[-2:]))
+    former_voters = set(cluster.get_configuration().list_voter_ids()) - first_ids
+    replace_voters(stale_ids)
     replace_voters(former_voters)
     Client(cluster).write_versions(1)
     for node_id in former_voters:
         cluster.replace_disk(node_id, images[node_id])
         cluster.start_replica(node_id)
-    cluster.cut_links = cluster.list_boundary_links({2, 3, 4, *former_voters})
+    cluster.cut_links = cluster.list_boundary_links(stale_ids | former_voters)
     cluster.run_for(40)
 
 

@@ -1,11 +1,16 @@
 """A long catch-up stalls no shard."""
 
+from itertools import pairwise
+
 import pytest
 
 from tests.replication.clients import Client, Writer, create_read, create_submit
 from tests.replication.cluster import start_cluster
+from tests.replication.fakes import FakeState
+from tilemesh.replication.admission.grants import REDUNDANT_PRIORITY
 from tilemesh.replication.raft.messages import Append
 from tilemesh.replication.sharding.shard import Shard
+from tilemesh.replication.storage import tiles
 
 
 @pytest.fixture
@@ -17,6 +22,7 @@ def stalled_applies(monkeypatch):
         return (self._context.node_id, self.log.group) not in stalled and has_entries(self)
 
     monkeypatch.setattr(Shard, "_has_entries_to_apply", has_entries_unless_stalled)
+    monkeypatch.setattr(tiles, "TileState", FakeState)
     return stalled
 
 
@@ -39,6 +45,8 @@ def test_leader_crash_while_the_longest_log_is_unapplied_costs_under_10_s(stalle
     writers = start_writers(cluster, 4, 256, priority=32)
     cluster.replace_disk(destroyed)
     cluster.run_until(cluster.is_healthy, 120)
+    repaired_s = cluster.now
+    cluster.run_until(lambda: all(w.acknowledged_s[-1] > repaired_s for w in writers), 10)
     cluster.filter_message = lambda source, destination, message: (
         not (isinstance(message, Append) and (source, destination) == (leader, survivor))
     )
@@ -60,6 +68,45 @@ def test_repair_copies_only_the_end_of_a_long_log(role):
     cluster.run_until(cluster.is_healthy, 30)
     for member in cluster.get_configuration().members:
         assert cluster.replicas[member].service.get_tile_version(0) >= version
+
+
+def list_learners(cluster, shard):
+    members = cluster.placement.members[shard]
+    groups = cluster.list_groups(shard).items()
+    return [node_id for node_id, group in groups if group.log.last_index and node_id not in members]
+
+
+@pytest.mark.parametrize("destroyed", range(1, 7))
+def test_shards_of_a_lost_replica_get_different_learners(destroyed):
+    cluster = start_cluster(replica_count=6, tile_count=6)
+    shards = [s for s, members in enumerate(cluster.placement.members) if destroyed in members]
+    cluster.replace_disk(destroyed)
+    cluster.run_until(lambda: all(cluster.is_healthy(shard) for shard in shards), 30)
+    learners = {learner for shard in shards for learner in list_learners(cluster, shard)}
+    assert len(learners) == min(len(shards), 3)
+
+
+def test_learner_of_an_idle_shard_is_kept_until_the_swap():
+    cluster = start_cluster(replica_count=6, max_base_age=16)
+    for writer in start_writers(cluster, 5, 100, padding_bytes=1500):
+        writer.is_stopped = True
+    cluster.replace_disk(cluster.list_followers()[0])
+    cluster.run_until(cluster.is_healthy, 30)
+    assert len(list_learners(cluster, 0)) == 1
+
+
+def test_repair_under_redundant_writes_takes_30_s_and_starves_no_scout():
+    cluster = start_cluster(replica_count=5, max_base_age=16)
+    writers = start_writers(cluster, 30, 200, priority=REDUNDANT_PRIORITY)
+    fresh_writer = Writer(cluster, priority=32)
+    cluster.replace_disk(cluster.list_followers()[0])
+    cluster.run_until(cluster.is_healthy, 30)
+    start_s = cluster.now
+    cluster.run_for(70)
+    fresh_count = count_acknowledgements([fresh_writer], start_s)
+    for writer in writers:
+        assert count_acknowledgements([writer], start_s) < fresh_count
+        assert max(b - a for a, b in pairwise([*writer.acknowledged_s, cluster.now])) < 45
 
 
 @pytest.mark.parametrize(("load", "expected_count"), [(0.9, 1), (0.1, 4)])

@@ -5,6 +5,7 @@ from tests.replication.cluster import start_cluster
 from tilemesh.protocol.hardware import TrafficClass
 from tilemesh.protocol.messages import Redirect
 from tilemesh.replication.raft.messages import Append
+from tilemesh.replication.raft.reconfiguration import Target
 
 
 def list_members(cluster):
@@ -49,6 +50,37 @@ def test_member_wiped_right_after_a_swap_recovers():
     cluster.run_until(lambda: absent not in cluster.list_infos()[wiped].members, 100, step_s=0.005)
     cluster.replace_disk(wiped)
     cluster.start_all().run_until(cluster.is_healthy, 20)
+
+
+def test_deposed_leader_does_not_end_a_learners_recovery():
+    cluster = start_cluster(replica_count=4)
+    leader, followers = cluster.find_leader(), cluster.list_followers()
+    (learner,) = set(cluster.replicas) - {leader, *followers}
+    for follower in followers:
+        cluster.isolate_replica(follower)
+    cluster.replace_disk(learner)
+    cluster.start_replica(learner)
+    cluster.get_group(leader).reconfigurer.set_target(Target((leader, learner), ()))
+    cluster.run_for(10)
+    shard = cluster.replicas[learner].service._shards[0]
+    assert shard.log.last_index == 1
+    assert shard.log.record.has_lost_state
+    assert not shard.is_readable
+    assert not shard.group.is_connected(cluster.now)
+
+
+def test_new_member_stores_and_applies_a_long_log_under_load():
+    cluster = start_cluster(replica_count=4, max_base_age=16)
+    (learner,) = set(cluster.replicas) - set(cluster.placement.members[0])
+    for _ in range(10):
+        Writer(cluster, think_s=0.1, padding_bytes=100)
+    cluster.run_until(lambda: len(cluster.merges) > 600, 200)
+    cluster.replace_disk(cluster.list_followers()[0])
+    shards = cluster.replicas[learner].service._shards
+    cluster.run_until(lambda: 0 in shards and shards[0].log.last_index > 500, 70, step_s=0.01)
+    cluster.run_until(cluster.is_healthy, 70)
+    version = len(cluster.merges)
+    cluster.run_until(lambda: cluster.replicas[learner].service.get_tile_version(0) >= version, 30)
 
 
 def test_short_crash_causes_no_copy():

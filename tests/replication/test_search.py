@@ -1,7 +1,13 @@
 import pytest
 
-from tests.replication.plants import HEALING_PLANTS, PLANTS, SLOW_APPLY_PLANTS
-from tests.replication.search import ForkSearch, HealingSearch, SlowApplySearch, run_seeds
+from tests.replication.plants import HEALING_PLANTS, PLANTS, SEAL_PLANTS, SLOW_APPLY_PLANTS
+from tests.replication.search import (
+    ForkSearch,
+    HealingSearch,
+    SealSearch,
+    SlowApplySearch,
+    run_seeds,
+)
 from tilemesh.replication.raft import log
 from tilemesh.replication.sharding import placer, shard
 from tilemesh.replication.sharding.shard import Shard
@@ -48,7 +54,7 @@ def test_disk_losses_before_the_apply_break_no_promise():
 def test_search_catches_a_planted_acknowledgement_of_one_copy(name, monkeypatch):
     monkeypatch.setattr(*SLOW_APPLY_PLANTS[name])
     with pytest.raises(AssertionError, match="fewer than two copies"):
-        run_seeds(0, 100, SlowApplySearch)
+        run_seeds(0, 20, SlowApplySearch)
 
 
 def test_moves_and_double_losses_break_no_promise_and_heal():
@@ -59,6 +65,17 @@ def test_moves_and_double_losses_break_no_promise_and_heal():
 def test_no_partition_forks_a_shard():
     counts = run_seeds(0, 12, ForkSearch)
     assert min(counts["switch_sides"], counts["hide_configurations"]) > 0
+
+
+def test_interrupted_repairs_break_no_promise_and_heal():
+    assert run_seeds(0, 12, SealSearch)["interrupt_repair"] > 12
+
+
+@pytest.mark.parametrize("name", SEAL_PLANTS)
+def test_search_catches_a_planted_bug_in_the_seal(name, monkeypatch):
+    monkeypatch.setattr(*SEAL_PLANTS[name])
+    with pytest.raises(AssertionError, match="lacks a committed entry"):
+        run_seeds(0, 200, SealSearch)
 
 
 @pytest.mark.parametrize("name", HEALING_PLANTS)

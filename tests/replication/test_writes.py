@@ -52,7 +52,7 @@ def test_duplicate_in_the_log_is_applied_once(cluster, client):
     client.write_versions(1)
     leader = cluster.replicas[cluster.find_leader()].service._shards[0].group.leader
     leader.propose_command(create_submit(client.node_id, 0))
-    cluster.run_for(6)
+    cluster.run_for(2)
     assert cluster.sum_counter("duplicates_suppressed") == 3
     assert len(cluster.merges) == 1
 
@@ -165,7 +165,8 @@ def test_outcome_query_of_an_unknown_delta_asks_for_the_payload(cluster, client)
 
 def test_follower_redirects_a_write(cluster, client):
     answers = client.send_request(cluster.list_followers()[0], create_submit(client.node_id, 1))
-    assert answers == [Redirect(0, cluster.find_leader(), cluster.placement.members[0], 1)]
+    members, sequence = cluster.placement.members[0], cluster.get_configuration().sequence
+    assert answers == [Redirect(0, cluster.find_leader(), members, sequence)]
 
 
 def test_delta_for_a_tile_outside_the_grid_is_counted_and_dropped(cluster, client):
@@ -173,13 +174,14 @@ def test_delta_for_a_tile_outside_the_grid_is_counted_and_dropped(cluster, clien
     assert cluster.sum_counter("invalid_messages") == 1
 
 
-def test_write_costs_one_append_and_one_reply_per_member_and_an_idle_shard_little():
+def test_write_costs_one_append_and_one_reply_per_member_and_an_idle_shard_none():
     cluster = start_cluster(replica_count=9)
     cluster.message_counts.clear()
     Client(cluster).write_versions(10)
     assert cluster.message_counts == {"Submit": 10, "Append": 20, "AppendReply": 20, "Outcome": 10}
     cluster.run_for(5)
     assert {info.applied_index for info in cluster.list_infos().values()} == {11}
-    cluster.message_counts.clear()
+    del cluster.message_counts["Heartbeat"]
     cluster.run_for(60)
-    assert cluster.message_counts.total() <= 20
+    assert cluster.message_counts.pop("Heartbeat") <= 11
+    assert cluster.message_counts == {"Submit": 10, "Append": 20, "AppendReply": 20, "Outcome": 10}

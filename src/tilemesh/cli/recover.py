@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from tilemesh.cli.arguments import RunPath
-from tilemesh.protocol.mission import MissionPlan
+from tilemesh.protocol.mission import TABLET_ID, MissionPlan
 from tilemesh.scenario.errors import ScenarioError
 
 if TYPE_CHECKING:
@@ -19,7 +19,7 @@ def recover_shards(
     path: RunPath,
     shard: Annotated[
         int | None,
-        typer.Option(help="Only this shard. Needed if just one of its disks is gone or empty."),
+        typer.Option(help="Only this shard, even if its disks say that it can heal."),
     ] = None,
     lost_names: Annotated[
         list[str] | None,
@@ -34,23 +34,23 @@ def recover_shards(
     directory = RunDirectory(path)
     plan = directory.read_plan()
     diagnoses = _diagnose_shards(directory, plan, shard, lost_names or [])
-    if shard is not None and not diagnoses[0].lost_count:
+    if shard is not None and not (diagnoses[0].lost_count or diagnoses[0].is_stalled):
         raise ScenarioError(
             f"no member or witness of shard {shard} is gone or empty; name one that is with --lost"
         )
     overrides = {}
     for diagnosis in diagnoses:
-        if diagnosis.lost_count:
+        if diagnosis.lost_count or diagnosis.is_stalled:
             typer.echo(_describe_members(plan, diagnosis))
         if diagnosis.survivor is None:
             typer.echo("  No member has a disk, so the shard cannot be recovered.")
-        elif diagnosis.may_be_stalled or shard is not None:
+        elif diagnosis.is_stalled or shard is not None:
             name = overrides[diagnosis] = plan.get_node_name(diagnosis.survivor)
             typer.echo(_describe_loss(directory, plan, diagnosis, name))
         elif diagnosis.lost_count:
             typer.echo(
-                "  It should heal by itself. "
-                f"If it takes no writes, repeat with --shard {diagnosis.shard}."
+                "  It can heal by itself, once the others run and reach each other. If one of them "
+                f"is gone too, name it with --lost, or repeat with --shard {diagnosis.shard}."
             )
     if not overrides:
         typer.echo("Nothing was changed.")
@@ -90,18 +90,25 @@ def _diagnose_shards(
             for name in list_replica_disks(directory, plan)
             if name not in lost_names
         }
+        if directory.get_database_path("tablet").exists():
+            databases[TABLET_ID] = stack.enter_context(closing(directory.open_database("tablet")))
         selected_shards = shards if shard is None else [shard]
         return [diagnose_shard(plan, selected, databases) for selected in selected_shards]
 
 
 def _describe_members(plan: MissionPlan, diagnosis: "ShardDiagnosis") -> str:
-    states = dict.fromkeys(diagnosis.gone, "gone") | dict.fromkeys(
-        diagnosis.empty, "empty or damaged"
+    states = (
+        dict.fromkeys(diagnosis.gone, "is gone")
+        | dict.fromkeys(diagnosis.empty, "is empty or damaged")
+        | dict.fromkeys(diagnosis.restarted, "has restarted")
     )
-    members = (f"{plan.get_node_name(m)} is {states.get(m, 'intact')}" for m in diagnosis.members)
+    members = (f"{plan.get_node_name(m)} {states.get(m, 'is intact')}" for m in diagnosis.members)
     return (
         f"Shard {diagnosis.shard}: {', '.join(members)}. "
-        f"{diagnosis.lost_count} of its {diagnosis.voter_count} voters are lost."
+        f"{diagnosis.lost_count} of its {diagnosis.voter_count} voters are lost, "
+        f"and {len(diagnosis.restarted)} have restarted."
+        + " No quorum is left." * (not diagnosis.has_quorum)
+        + " No log is provably complete." * (not diagnosis.has_complete_log)
     )
 
 

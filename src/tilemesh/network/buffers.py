@@ -46,7 +46,7 @@ class PacketBuffer:
         self._longest_waits_s = [0.0] * CLASS_COUNT
 
     def set_role(self, role: Role) -> None:
-        self._memory_limit_bytes = MEMORY_LIMIT_BYTES[role]
+        self._memory_limit_bytes = self._role_limit_bytes = MEMORY_LIMIT_BYTES[role]
         self._class_limit_bytes = CLASS_LIMIT_BYTES[role]
         self._relay_reserve_bytes = _RELAY_RESERVE_BYTES if role == "replica" else 0
 
@@ -62,6 +62,11 @@ class PacketBuffer:
                 return False
             byte_count += self._relay_reserve_bytes
         return self.has_memory(byte_count, bool(URGENT_CLASSES >> packet.traffic_class & 1))
+
+    def limit_growth(self, byte_count: int) -> None:
+        """Let a replica's packets take at most `byte_count` more bytes."""
+        self._memory_limit_bytes = min(self._role_limit_bytes, self.memory_bytes + byte_count)
+        self._relay_reserve_bytes = min(_RELAY_RESERVE_BYTES, self._memory_limit_bytes // 8)
 
     def add_packet(self, now: float, packet: Packet) -> None:
         packet.queued_at = now

@@ -242,6 +242,10 @@ class Mesh:
     def get_memory_bytes(self) -> int:
         return self._buffer.memory_bytes + self._table_bytes
 
+    def limit_growth(self, byte_count: int) -> None:
+        """Refuse packets, and hold back neighbours, so as to grow by at most `byte_count`."""
+        self._buffer.limit_growth(byte_count)
+
     def is_attached(self, now: float) -> bool:
         """Return whether a scout has a working link to a relay, or any other node a neighbour."""
         entries, links = self._neighbours.entries, self._table.links

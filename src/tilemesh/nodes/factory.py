@@ -8,6 +8,7 @@ from tilemesh.nodes.tablet.node import Tablet, create_map_layout
 from tilemesh.protocol.hardware import Disk, Node, Platform
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.replication.storage.store import initialize_disk
+from tilemesh.replication.witness import initialize_witness
 
 
 def create_node(node_id: int, plan: MissionPlan, platform: Platform, now: float) -> Node:
@@ -24,5 +25,6 @@ def initialize_node_disk(node_id: int, plan: MissionPlan, disk: Disk) -> None:
     """Prepare the disk of a replica or of the tablet before launch."""
     if plan.get_role(node_id) == "tablet":
         MapWriter(disk, create_map_layout(plan))
+        initialize_witness(disk, plan)
     else:
         initialize_disk(disk, node_id, plan)

@@ -49,6 +49,10 @@ class NodeContext:
         self.model = SceneModel(plan.merge_rule, platform.charge_operations)
         self.mesh = BatchingMesh(node_id, plan, platform, now, _BATCH_CODEC)
 
+    @property
+    def nbytes(self) -> int:
+        return self.mesh.get_memory_bytes() + self.platform.nbytes + self.placement.nbytes
+
     def send_message(
         self,
         now: float,

@@ -1,5 +1,6 @@
 """The resources that all shards of one replica share."""
 
+import math
 import sqlite3
 from collections import Counter
 from collections.abc import Hashable, Sequence
@@ -39,6 +40,9 @@ class ReplicaContext:
         self.peers = Peers(mesh)
         self.nonce = platform.boot_id
         self.counters: Counter[str] = Counter()
+        self.can_store = True
+        self.single_copy_s = -math.inf
+        self.is_memory_low = False
         self.led_count = 1
         """How many shards this replica leads; at least 1."""
         self.peak_writer_count = 0
@@ -52,6 +56,10 @@ class ReplicaContext:
     @property
     def database(self) -> sqlite3.Connection:
         return self._disk.database
+
+    @property
+    def has_messages(self) -> bool:
+        return bool(self._outbox)
 
     def is_radio_busy(self) -> bool:
         """While this holds, a `poll` does one apply or one grant: about one frame's air time.
@@ -91,11 +99,14 @@ class ReplicaContext:
     def sync_disk(self) -> None:
         self._disk.sync()
 
-    def discard_unsynced(self) -> None:
-        """Drop the writes and messages since the last `flush`, as a crash would."""
+    def renew_incarnation(self) -> None:
         self._outbox.clear()
         self._synced_change_count = -1  # A quarantine may replace the connection.
         self.nonce = self.random.getrandbits(32)
+
+    def discard_unsynced(self) -> None:
+        """Drop the writes and messages since the last `flush`, as a crash would."""
+        self.renew_incarnation()
         with suppress(sqlite3.Error):  # `restart_transaction` tries again.
             self.database.rollback()
 

@@ -19,7 +19,15 @@ from tilemesh.protocol.messages import Message, Redirect
 from tilemesh.protocol.mission import TABLET_ID, MissionPlan
 from tilemesh.replication.context import ReplicaContext
 from tilemesh.replication.raft.log import DivergedLogError
-from tilemesh.replication.raft.messages import Append, GroupMessage, TransferLeadership, VoteRequest
+from tilemesh.replication.raft.messages import (
+    Append,
+    GroupMessage,
+    Heartbeat,
+    PeerState,
+    Probe,
+    TransferLeadership,
+    VoteRequest,
+)
 from tilemesh.replication.sharding.placement import LOCAL_DISTANCE, estimate_distance, rank_leaders
 from tilemesh.replication.sharding.shard import ClientMessage, Shard
 from tilemesh.replication.storage import store
@@ -84,10 +92,10 @@ class ReplicationService:
         try:
             if isinstance(message, ClientMessage):
                 self._handle_request(now, source, message)
-            elif source == TABLET_ID:
-                self._handle_operator_message(now, message)
             elif source <= self._context.replica_count and isinstance(message, GroupMessage):
                 self._handle_peer_message(now, source, message)
+            elif source == TABLET_ID:
+                self._handle_operator_message(now, message)
         except (sqlite3.Error, DivergedLogError) as error:
             self._handle_disk_error(now, error)
 
@@ -114,8 +122,16 @@ class ReplicationService:
     def get_memory_bytes(self) -> int:
         return _FIXED_BYTES + self._tiles.nbytes + self._shard_bytes
 
+    @property
+    def cache_bytes(self) -> int:
+        return self._tiles.cache_bytes
+
     def resize_caches(self, free_bytes: int) -> None:
         self._tiles.resize_caches(free_bytes)
+
+    def limit_admission(self, *, is_memory_low: bool) -> None:
+        """While memory is low, each shard tracks only a few writers, and the others retry."""
+        self._context.is_memory_low = is_memory_low
 
     def get_status(self) -> dict[str, Any]:
         context = self._context
@@ -229,13 +245,18 @@ class ReplicationService:
             self._context.counters["invalid_messages"] += 1
             return
         self._context.peers.record_message(now, source)
-        if isinstance(message, Append) and now - self._write_failure_s < _WRITE_RETRY_DELAY_S:
+        self._context.can_store = now - self._write_failure_s >= _WRITE_RETRY_DELAY_S
+        if isinstance(message, Append) and not self._context.can_store:
             message = replace(message, entries=())
-        if shard is None and isinstance(message, Append | VoteRequest):
+        if shard is None and isinstance(message, Append | Heartbeat | VoteRequest):
             shard = self._open_shard(now, message.group)
         if shard:
             shard.group.handle_message(now, source, message)
             self._touched_shards[message.group] = shard
+        elif isinstance(message, Probe):  # The sender may follow an earlier incarnation.
+            configuration = self._context.placement.create_configuration(message.group)
+            state = PeerState(message.group, message.term, configuration)
+            self._context.send_message(source, state, key=("state", message.group))
 
     def _advance_shards(self, now: float) -> None:
         """On a busy radio, the first shard with more to compute ends the call and goes last."""
@@ -277,10 +298,9 @@ class ReplicationService:
         if self._diverged_shard is not None:
             store.archive_log(database, self._diverged_shard)
         store.upgrade_disk(self._platform.disk, context.node_id, context.plan)
-        members, witnesses = context.placement.members, context.placement.witnesses
-        shard_ids = {s for s in range(len(members)) if context.node_id in members[s] + witnesses[s]}
-        for shard_id in sorted(shard_ids.union(store.list_shards(database))):
-            if 0 <= shard_id < len(members):
+        shard_ids = {*context.placement.list_shards(context.node_id), *store.list_shards(database)}
+        for shard_id in sorted(shard_ids):
+            if 0 <= shard_id < len(context.placement.members):
                 self._open_shard(now, shard_id)
         context.sync_disk()
         self._is_open, self._diverged_shard = True, None

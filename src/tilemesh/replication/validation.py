@@ -7,6 +7,7 @@ on every later start too. Members are trusted otherwise: a possible but false va
 from typing import Final
 
 from tilemesh.protocol.messages import Submit
+from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.replication.context import ReplicaContext
 from tilemesh.replication.raft.messages import (
     Append,
@@ -59,5 +60,6 @@ def _is_valid_configuration(
         and configuration.sequence < _MAX_SEQUENCE
         and bool(configuration.members)
         and set(configuration.in_sync) <= set(configuration.members) <= voter_ids
-        and all(0 < node_id <= context.replica_count for node_id in configuration.list_voter_ids())
+        and TABLET_ID not in configuration.members
+        and max(configuration.list_voter_ids()) <= context.replica_count
     )

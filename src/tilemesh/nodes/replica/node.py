@@ -11,7 +11,7 @@ from tilemesh.nodes.replica.conflicts import answer_conflict_query
 from tilemesh.nodes.replica.feed import Feed
 from tilemesh.nodes.revalidation_messages import ConflictQuery
 from tilemesh.protocol.hardware import Platform, Transmission
-from tilemesh.protocol.messages import Message, ReadRequest
+from tilemesh.protocol.messages import Message
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.replication.service import ReplicationService
 
@@ -22,6 +22,8 @@ Such a poll computes while a frame is on the air. One on a timer would delay the
 """
 _MEMORY_MARGIN_BYTES: Final = 90_000
 """For the radio's receive buffer, and the replies that are queued before the next `poll`."""
+_QUEUE_MARGIN_BYTES: Final = 60_000
+"""The part of that margin which queues may keep."""
 _MIN_MEMORY_BYTES: Final = 710_000
 _MEMORY_BYTES_PER_SCOUT: Final = 4500
 """A link, queued packets and grant requests."""
@@ -53,8 +55,7 @@ class Replica(MeshNode):
             answer_conflict_query(self._context, self._service, now, source, message)
         elif not isinstance(message, PriorityRegion):
             self._service.handle_message(now, source, message)
-        if isinstance(message, ReadRequest):  # One frame can hold dozens.
-            self._enforce_memory_limit()
+        self._enforce_memory_limit()  # One frame can hold dozens of messages.
 
     def poll(self, now: float) -> None:
         self._polled_s = now
@@ -70,12 +71,16 @@ class Replica(MeshNode):
         self._enforce_memory_limit()
 
     def _enforce_memory_limit(self) -> None:
-        """Shrink the tile caches, then the feed's, whose misses cost air time."""
+        """Shrink the tile caches, then the feed's, whose misses cost air time, then the queues."""
         limit_bytes = self._context.plan.memory_bytes - _MEMORY_MARGIN_BYTES
         free_bytes = limit_bytes - self.get_memory_bytes()
         self._service.resize_caches(free_bytes)
         if free_bytes < 0:
             self._feed.release_memory(self.get_memory_bytes() - limit_bytes)
+            free_bytes = limit_bytes - self.get_memory_bytes()
+        queue_bytes = free_bytes + self._service.cache_bytes + _QUEUE_MARGIN_BYTES
+        self._mesh.limit_growth(queue_bytes)
+        self._service.limit_admission(is_memory_low=queue_bytes < _QUEUE_MARGIN_BYTES / 2)
 
     def pop_transmission(self, now: float) -> Transmission | None:
         transmission = super().pop_transmission(now)
@@ -96,10 +101,9 @@ class Replica(MeshNode):
     def get_memory_bytes(self) -> int:
         return (
             WORKING_MEMORY_BYTES
-            + self._mesh.get_memory_bytes()
             + self._service.get_memory_bytes()
             + self._feed.nbytes
-            + self._context.platform.nbytes
+            + self._context.nbytes
         )
 
     def get_status(self) -> dict[str, Any]:

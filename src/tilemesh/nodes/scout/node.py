@@ -132,8 +132,7 @@ class Scout(MeshNode):
     def get_memory_bytes(self) -> int:
         return (
             WORKING_MEMORY_BYTES
-            + self._mesh.get_memory_bytes()
-            + self._context.platform.nbytes
+            + self._context.nbytes
             + self._pose_reporter.nbytes
             + self._evidence.nbytes
             + self._writer.nbytes

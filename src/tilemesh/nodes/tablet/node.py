@@ -29,8 +29,10 @@ from tilemesh.nodes.view_cache import CachedView, ViewCache, record_read
 from tilemesh.protocol.hardware import Platform, TrafficClass
 from tilemesh.protocol.messages import CodedView, Message, ReadReply, Redirect, ViewId
 from tilemesh.protocol.mission import TABLET_ID, MissionPlan
+from tilemesh.replication.raft.messages import GroupMessage
 from tilemesh.replication.sharding.placement import plan_shards
 from tilemesh.replication.wire import CopyReport
+from tilemesh.replication.witness import WitnessService
 
 _TICK_S: Final = 0.25
 _STATUS_INTERVAL_S: Final = 1.0
@@ -62,6 +64,7 @@ class Tablet(MeshNode):
         super().__init__(TABLET_ID, plan, platform, now)
         context = self._context
         self._store = MapWriter(platform.disk, create_map_layout(plan))
+        self._witness = WitnessService(plan, platform, self._mesh, now)
         self._views = ViewCache(context.model, math.inf)
         for row in self._store.newest_views.values():
             name = ViewId(row.version, row.digest, row.quality)
@@ -104,6 +107,8 @@ class Tablet(MeshNode):
                 self._subscriptions[message.shard].handle_status(now, source, message)
             case Redirect() if message.shard in self._subscriptions:
                 self._subscriptions[message.shard].handle_redirect(now, source, message)
+            case GroupMessage():
+                self._witness.handle_message(now, source, message)
             case CopyReport():
                 self._stalls.handle_report(now, source, message)
             case PoseReport():
@@ -117,6 +122,7 @@ class Tablet(MeshNode):
         if now < self._tick_s:
             return
         self._tick_s = now + _TICK_S
+        self._witness.poll(now)
         if is_status_due := now >= self._status_s:
             self._store_status(now)
         if self._has_unsynced_writes:

@@ -11,9 +11,10 @@ from dataclasses import dataclass
 from typing import Final
 
 from tilemesh.protocol.messages import DeltaId, Outcome, OutcomeQuery, ReadRequest, Status, Submit
+from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.replication.admission.grants import Grants
 from tilemesh.replication.context import ReplicaContext
-from tilemesh.replication.raft.leader import Leader
+from tilemesh.replication.sharding.placer import Placer
 from tilemesh.replication.sharding.reads import ReadServer, send_unavailable
 from tilemesh.replication.sharding.state_machine import StateMachine
 from tilemesh.replication.storage.shard_log import ShardLog
@@ -26,10 +27,11 @@ _MAX_QUEUED_BASE_COUNT: Final = 64
 """A grant waits for the radio here, where its base does not age, and not in the mesh."""
 _CONGESTED_RELAY_DELAY_S: Final = 0.03
 """Above this, redundant writes yield to the traffic that passes through, such as a backlog."""
-_CONGESTION_HOLD_S: Final = 1.5
+_CONGESTION_HOLD_S: Final = 1.4
 """Relayed traffic comes in bursts, and each gap would release every waiting grant."""
 _MAX_WRITER_COUNT: Final = 300
 """Waiters and holders per replica, shared equally by the shards that it leads."""
+_LOW_MEMORY_COUNT: Final = 8
 _PENDING_BYTES: Final = 350
 _QUEUED_BASE_BYTES: Final = 430
 
@@ -48,13 +50,14 @@ class WriteServer:
         self,
         context: ReplicaContext,
         log: ShardLog,
-        leader: Leader,
+        placer: Placer,
         machine: StateMachine,
         tiles: TileStore,
         reads: ReadServer,
     ) -> None:
         self._context = context
-        self.leader = leader
+        self.leader = placer.leader
+        self._placer = placer
         self._machine = machine
         self._versions = tiles.versions
         self._reads = reads
@@ -62,7 +65,7 @@ class WriteServer:
         self._pending_counts: Counter[int] = Counter()
         self._unanswered: list[tuple[int, ReadRequest]] = []
         self._queued_bases: list[tuple[int, ReadRequest]] = []
-        self._congestion_end_s = -math.inf
+        self.congestion_end_s = -math.inf
         self.grants = Grants(
             context.plan.max_base_age, self._versions.__getitem__, self._pending_counts.__getitem__
         )
@@ -78,6 +81,10 @@ class WriteServer:
             + len(self._queued_bases) * _QUEUED_BASE_BYTES
         )
 
+    def is_held(self, now: float, client: int) -> bool:
+        """Return whether a scout must keep its evidence, since the members fly in one pack."""
+        return client != TABLET_ID and not self._placer.check_spread(now)
+
     def handle_delta(self, now: float, client: int, delta: Submit | OutcomeQuery) -> None:
         outcome = self._machine.get_final_outcome(delta)
         pending = self._pending.get(delta.delta_id)
@@ -91,6 +98,8 @@ class WriteServer:
             self._send_outcome(client, delta, outcome.status)
         elif pending is not None:
             pending.client = client
+            self._send_outcome(client, delta, Status.BUSY)
+        elif self.is_held(now, client):
             self._send_outcome(client, delta, Status.BUSY)
         elif isinstance(delta, OutcomeQuery):
             status = Status.UNKNOWN if self._can_accept(client, delta) else Status.BUSY
@@ -118,13 +127,13 @@ class WriteServer:
             self._confirm_and_acknowledge(pending.client, submit, outcome)
 
     def request_grant(self, now: float, scout: int, request: ReadRequest) -> None:
-        grants = self.grants
+        grants, writer_count = self.grants, _MAX_WRITER_COUNT // self._context.led_count
         if grants.is_holder(scout, request.tile):
             if grants.renew_grant(now, scout, request):
                 self._reads.answer_request(scout, request)
         elif grants.is_finished(now, scout, request):
             return
-        elif grants.add_waiter(now, scout, request, _MAX_WRITER_COUNT // self._context.led_count):
+        elif grants.add_waiter(now, scout, request, self._limit_count(writer_count)):
             self._unanswered.append((scout, request))
         else:
             send_unavailable(self._context, scout, request)
@@ -153,20 +162,27 @@ class WriteServer:
                 send_unavailable(self._context, scout, request, is_queued=True)
         self._unanswered.clear()
 
+    def _limit_count(self, max_count: int) -> int:
+        return min(max_count, _LOW_MEMORY_COUNT) if self._context.is_memory_low else max_count
+
     def _is_congested(self, now: float) -> bool:
         if self._context.mesh.estimate_relay_delay_s() > _CONGESTED_RELAY_DELAY_S:
-            self._congestion_end_s = now + _CONGESTION_HOLD_S
-        return now <= self._congestion_end_s
+            self.congestion_end_s = now + _CONGESTION_HOLD_S
+        return now < self.congestion_end_s
 
     def _is_base_queue_full(self) -> bool:
         """Only the bases of grants count: other reads have a lower priority in the mesh."""
-        if len(self._queued_bases) >= _MAX_QUEUED_BASE_COUNT:
+        max_count = self._limit_count(_MAX_QUEUED_BASE_COUNT)
+        if len(self._queued_bases) >= max_count:
             self._queued_bases = [g for g in self._queued_bases if self._reads.is_reply_queued(*g)]
-        return len(self._queued_bases) >= _MAX_QUEUED_BASE_COUNT
+        return len(self._queued_bases) >= max_count
 
     def _can_accept(self, client: int, delta: Submit | OutcomeQuery) -> bool:
         """A delta without a grant must neither outdate a granted base nor be stale on arrival."""
-        if len(self._pending) >= _MAX_PENDING_COUNT or self.leader.is_transferring:
+        if (
+            len(self._pending) >= self._limit_count(_MAX_PENDING_COUNT)
+            or self.leader.is_transferring
+        ):
             return False
         age = self._versions[delta.tile] + self._pending_counts[delta.tile] - delta.base_version
         return age <= self._context.plan.max_base_age and (

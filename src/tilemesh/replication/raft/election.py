@@ -2,6 +2,7 @@
 
 from typing import Final
 
+from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.replication.raft import quorum
 from tilemesh.replication.raft.host import Host
 from tilemesh.replication.raft.log import AnyLog
@@ -13,10 +14,21 @@ _MAX_RETRY_S: Final = 5.0
 
 def is_eligible(log: AnyLog) -> bool:
     configuration, own = log.configuration, log.incarnation
-    if not configuration.in_sync:
-        return own.node_id in configuration.members
+    if own.node_id == TABLET_ID or configuration.get_voter(own.node_id) is None:
+        return False
     voters = configuration.list_in_sync_voters()
-    return any(voter.node_id == own.node_id and quorum.is_intact(voter, own) for voter in voters)
+    return has_sealed_entries(log) or any(
+        voter.node_id == own.node_id and quorum.is_intact(voter, own) for voter in voters
+    )
+
+
+def has_sealed_entries(log: AnyLog) -> bool:
+    """Return whether the configuration proves this log complete, however old the disk is."""
+    configuration = log.configuration
+    if configuration.sealed_end is None:
+        return not configuration.in_sync
+    term, index = configuration.sealed_end
+    return index <= log.last_index and log.get_term(index) == term
 
 
 def create_vote(log: AnyLog, request: VoteRequest) -> Vote:
@@ -39,7 +51,7 @@ class Election:
     def send_requests(self, now: float) -> None:
         if now < self._request_s:
             return
-        self._request_s = now + min(_RETRY_S + (now - self._start_s) / 10, _MAX_RETRY_S)
+        self._request_s = now + min(_RETRY_S + (now - self._start_s) / 4, _MAX_RETRY_S)
         key = ("vote_request", self._log.group)
         for voter in self._log.configuration.list_voter_ids():
             if voter not in self.votes:
@@ -60,18 +72,17 @@ class Election:
         return quorum.is_quorum(self._log.configuration, senders)
 
     def has_committed_entries(self) -> bool:
-        """After a restart the disk may be old. Of two in-sync disks, at most one is.
+        """After a restart the disk may be old, so the log must be as recent as a current one.
 
-        An empty disk counts as that one only if no other in-sync member is left to ask. A member
-        that never stored its configuration looks empty too, so its log must not be ahead.
+        A member that never stored its configuration looks empty, but its log must not be ahead.
         """
         log = self._log
         in_sync = log.configuration.list_in_sync_voters()
-        if not in_sync or log.incarnation in log.configuration.voters:
+        if has_sealed_entries(log) or log.incarnation in log.configuration.voters:
             return True
         are_intact = [
             quorum.is_intact(voter, vote.sender)
             for voter in in_sync
             if (vote := self.votes.get(voter.node_id)) and vote.log_end <= log.end
         ]
-        return sum(are_intact) >= 2 or len(are_intact) == len(in_sync) <= 2
+        return quorum.has_current_disk(are_intact, len(in_sync))

@@ -5,10 +5,9 @@ from typing import Any, Final
 
 from tilemesh.protocol.hardware import TrafficClass
 from tilemesh.replication.raft.host import Host
-from tilemesh.replication.raft.leader import COMMIT_NOTICE_DELAY_S, MEMBER_POLL_INTERVAL_S
+from tilemesh.replication.raft.leader import MAX_COMMIT_NOTICE_DELAY_S, MEMBER_POLL_INTERVAL_S
 from tilemesh.replication.raft.log import AnyLog
 from tilemesh.replication.raft.messages import Append, AppendReply
-from tilemesh.replication.raft.peers import CONTACT_TIMEOUT_S
 
 RECENT_CONTACT_S: Final = 2.0
 
@@ -35,6 +34,9 @@ class Follower:
         """By previous index: the mesh may reorder messages."""
 
     def handle_append(self, now: float, append: Append[Any]) -> None:
+        """A heartbeat is an append of round 0."""
+        if not append.round and now > self.asked_s:
+            self._host.peers.record_round_trip(self.leader, now - self.asked_s)
         self.contact_s, self.asked_s, self.has_waiting_client = now, math.inf, False
         self._round = max(self._round, append.round)
         self._committed_sequence = max(self._committed_sequence, append.committed_sequence)
@@ -54,7 +56,7 @@ class Follower:
             return False
         awaits_commit = log.commit_index < self.match_index or log.configuration.previous_voters
         is_waiting = awaits_commit or self.has_waiting_client
-        interval_s = COMMIT_NOTICE_DELAY_S if is_waiting else MEMBER_POLL_INTERVAL_S
+        interval_s = MAX_COMMIT_NOTICE_DELAY_S if is_waiting else MEMBER_POLL_INTERVAL_S
         return (
             quiet_s > interval_s + RECENT_CONTACT_S
             or peers.is_missing(now, self.leader)
@@ -65,8 +67,9 @@ class Follower:
         return self._host.peers.measure_absence(now, self.leader) > RECENT_CONTACT_S
 
     def has_lost_leader(self, now: float) -> bool:
+        peers = self._host.peers
         return now > self.asked_s and (
-            now - self.asked_s > CONTACT_TIMEOUT_S or self._host.peers.is_down(now, self.leader)
+            peers.is_down(now, self.leader) or peers.is_unresponsive(now, self.leader, self.asked_s)
         )
 
     def send_reply(self) -> None:
@@ -82,6 +85,7 @@ class Follower:
             sequence,
             None if is_current and log.incarnation in configuration.voters else log.incarnation,
             None if log.has_backlog else round(100 * self._host.mesh.get_load()),
+            self._host.can_store,
         )
         self._host.send_message(
             self.leader, reply, TrafficClass.REPLICATION, key=("reply", log.group), priority=3

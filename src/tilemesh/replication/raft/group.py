@@ -1,4 +1,4 @@
-"""One replica's part in one group: terms, votes and changes of role.
+"""One node's part in one group: terms, votes and changes of role.
 
 The vote is not stored. Instead, a replica never votes in the term that it starts with.
 """
@@ -6,7 +6,7 @@ The vote is not stored. Instead, a replica never votes in the term that it start
 import math
 from typing import Any, Final
 
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from tilemesh.replication.raft import election
 from tilemesh.replication.raft.election import Election
@@ -19,6 +19,7 @@ from tilemesh.replication.raft.messages import (
     AppendReply,
     Configuration,
     GroupMessage,
+    Heartbeat,
     PeerState,
     Probe,
     TransferLeadership,
@@ -60,7 +61,9 @@ class Group:
         else:
             self._election_s = now + _RESTART_DELAY_S + _ELECTION_STAGGER_S * self._get_rank()
             self._probe_s = now
-        if not self._is_voter():
+        self._may_be_voter = log.configuration.term > 0
+        """A leader has invited an earlier incarnation, and has neither named nor dismissed this."""
+        if not (self._is_voter() or self._may_be_voter):
             self.forget_votes()
 
     @property
@@ -74,7 +77,7 @@ class Group:
             return not self._was_in_sync
         configuration = self.log.configuration
         voters = configuration.voters + configuration.previous_voters
-        return self.log.incarnation not in voters and self._is_voter()
+        return self.log.incarnation not in voters and (self._may_be_voter or self._is_voter())
 
     @property
     def is_leader_overdue(self) -> bool:
@@ -95,8 +98,9 @@ class Group:
         """Return whether this replica can commit, or is in sync with a leader."""
         if self.leader:
             return self.leader.can_commit(now)
-        in_sync = self.log.configuration.list_in_sync_voters()
-        return self.follower is not None and self.log.incarnation in in_sync
+        configuration = self.log.configuration
+        is_active = configuration.allows_commits and not configuration.previous_voters
+        return is_active and self._is_in_sync_follower()
 
     def record_waiting_client(self, now: float) -> None:
         """A client that turns to a follower may have timed out at the leader."""
@@ -117,7 +121,9 @@ class Group:
         match message:
             case Append() if is_current:
                 self._handle_append(now, source, message)
-            case Append():
+            case Heartbeat() if is_current:
+                self._handle_heartbeat(now, source, message)
+            case Append() | Heartbeat():
                 self._send_state(source)
             case AppendReply() if is_current and self.leader:
                 self.leader.handle_reply(now, source, message)
@@ -130,15 +136,8 @@ class Group:
             case Probe():
                 self._handle_probe(now, source, message)
             case PeerState():
-                self._store_configuration(now, message.configuration)
-                if is_current:
-                    self._drop_leader(now, source)
-                if (
-                    message.configuration.version < self.log.configuration.version
-                    and not self.leader
-                ):
-                    self._send_state(source)  # It may not know that it is the member to elect.
-            case TransferLeadership() if is_current and self.is_connected(now):
+                self._handle_state(now, source, message)
+            case TransferLeadership() if is_current and self._is_in_sync_follower():
                 if not self.log.has_backlog:
                     self._start_election(now, is_pre_vote=False)
 
@@ -148,7 +147,7 @@ class Group:
             self.leader.run_timers(now)
             self._check_quorum(now, self.leader)
             return
-        if not (self.is_member or self.is_recovering):
+        if not (self.is_member or self.is_recovering or election.is_eligible(self.log)):
             return
         if self.follower:
             self._watch_leader(now, self.follower)
@@ -161,8 +160,9 @@ class Group:
             is_first = self.log.term == self.log.incarnation.copy_id == self._get_rank() == 0
             self._start_election(now, is_pre_vote=not is_first)
 
-    def advance(self, now: float) -> None:
-        """Update the role and the commit index, and send the messages that are due."""
+    def advance(self, now: float) -> float:
+        """Update the role and the commit index, and return when to call again at the latest."""
+        deadline_s = math.inf
         while self._election and self._election.is_won():
             if self._election.request.is_pre_vote:
                 self._start_election(now, is_pre_vote=False)
@@ -172,14 +172,18 @@ class Group:
             self._election.send_requests(now)
         elif self.leader and self.reconfigurer:
             self.leader.advance_commit(now)
-            if not self.reconfigurer.is_settled:
+            deadline_s = self.reconfigurer.get_deadline(now)
+            is_settled = self.reconfigurer.is_settled and self.leader.is_stored(0)
+            if deadline_s < math.inf or not is_settled:
                 self.reconfigurer.poll(now)
         elif self.follower and self.follower.is_reply_due:
             self.follower.send_reply()
         configuration = self.log.configuration
+        self._may_be_voter &= self.log.incarnation not in configuration.voters
         if not self._was_in_sync and not configuration.previous_voters:
             self._was_in_sync = self.log.incarnation in configuration.list_in_sync_voters()
             self._host.counters["recoveries"] += self._was_in_sync
+        return deadline_s
 
     def force_leadership(self, now: float) -> None:
         """The operator's override: declare every other voter lost, and continue from this log."""
@@ -198,12 +202,16 @@ class Group:
     def is_outdated(self, request: VoteRequest) -> bool:
         return request.configuration_version < self.log.configuration.version
 
+    def _is_in_sync_follower(self) -> bool:
+        in_sync = self.log.configuration.list_in_sync_voters()
+        return self.follower is not None and self.log.incarnation in in_sync
+
     def _is_voter(self) -> bool:
         return self._host.node_id in self.log.configuration.list_voter_ids()
 
     def _get_rank(self) -> int:
-        members = self.log.configuration.members
-        return members.index(self._host.node_id) if self.is_member else len(members)
+        configuration, own_id = self.log.configuration, self._host.node_id
+        return [*configuration.members, *configuration.list_voter_ids(), own_id].index(own_id)
 
     def _clear_role(self, now: float, election_delay_s: float) -> None:
         self.leader = self.reconfigurer = self.follower = self._election = None
@@ -231,15 +239,39 @@ class Group:
         if configuration.previous_voters and is_committed:
             self._store_configuration(now, replace(configuration, previous_voters=()))
 
+    def _handle_heartbeat(self, now: float, leader: int, heartbeat: Heartbeat) -> None:
+        group, term, index, previous_term, commit_index, sequence, nonce = astuple(heartbeat)
+        append: Append[Any] = Append(
+            group, term, 0, index, previous_term, commit_index, sequence, None, ()
+        )
+        self._handle_append(now, leader, append)
+        if nonce != self.log.incarnation.nonce:
+            probe = Probe(group, term, self.log.incarnation)
+            self._host.send_message(leader, probe, key=("probe", group))
+
+    def _handle_state(self, now: float, source: int, state: PeerState) -> None:
+        was_recovering = self.is_recovering
+        self._store_configuration(now, state.configuration)
+        if state.term == self.log.term:
+            self._drop_leader(now, source)
+        if self.leader:
+            return
+        if state.configuration.version < self.log.configuration.version:
+            self._send_state(source)  # It may not know that it is the member to elect.
+        elif state.is_leader and was_recovering and not self._is_voter():
+            self._may_be_voter = False
+            self.forget_votes()
+
     def _store_configuration(self, now: float, configuration: Configuration) -> None:
         if self.leader:
             return
-        was_recovering = self.is_recovering
-        if self._election and configuration.version > self.log.configuration.version:
-            self._election, self._election_s = None, now
+        if configuration.version > self.log.configuration.version:
+            if self._election:
+                self._election, self._election_s = None, now
+            if self._host.node_id not in configuration.in_sync:  # Another log is longer.
+                self._election_s = max(self._election_s, now + _VOTE_TIMEOUT_S)
+        self._may_be_voter |= self.is_recovering
         self.log.store_configuration(configuration)
-        if was_recovering and not self._is_voter():
-            self.forget_votes()
 
     def _watch_leader(self, now: float, follower: Follower) -> None:
         if follower.has_lost_leader(now):
@@ -282,15 +314,15 @@ class Group:
             self._drop_leader(now, source)
 
     def _send_state(self, destination: int) -> None:
-        state = PeerState(self.log.group, self.log.term, self.log.configuration)
+        state = PeerState(self.log.group, self.log.term, self.log.configuration, bool(self.leader))
         self._host.send_message(destination, state, key=("state", self.log.group))
 
     def _check_quorum(self, now: float, leader: Leader) -> None:
         """A leader that is heard but hears nothing would keep its followers from an election."""
         if leader.can_commit(now):
             return
-        leader.poll_followers(now, CONTACT_TIMEOUT_S / 2)
-        if not leader.has_quorum(lambda progress: now - progress.waiting_s < CONTACT_TIMEOUT_S):
+        leader.poll_followers(now, CONTACT_TIMEOUT_S)
+        if not leader.has_quorum(lambda replica: not leader.is_unresponsive(now, replica)):
             self._clear_role(now, _VOTE_TIMEOUT_S)
             for member in set(self.log.configuration.members) - {self._host.node_id}:
                 self._send_state(member)

@@ -21,6 +21,9 @@ class Host(Protocol):
     peers: Peers
     random: Random
     counters: Counter[str]
+    can_store: bool
+    single_copy_s: float
+    """When a group that this replica leads last lacked a second copy."""
 
     def send_message(
         self,

@@ -17,27 +17,28 @@ from tilemesh.replication.raft.messages import (
     AppendReply,
     Configuration,
     Entry,
+    Heartbeat,
     Incarnation,
     TransferLeadership,
 )
-from tilemesh.replication.raft.peers import CONTACT_TIMEOUT_S
 from tilemesh.replication.raft.progress import FollowerProgress, InflightAppend, Role
 
 MEMBER_POLL_INTERVAL_S: Final = 20.0
 WITNESS_POLL_INTERVAL_S: Final = 60.0
-"""A poll finds a replica that has restarted without knowing that it is a voter."""
-COMMIT_NOTICE_DELAY_S: Final = 4.0
-"""A commit is announced by the next append, or by a message of its own after this long."""
+"""A heartbeat finds a replica that has restarted without knowing that it is a voter."""
+MAX_COMMIT_NOTICE_DELAY_S: Final = 4.0
+"""A commit is announced by the next append, or by a heartbeat: on a full radio, after this long."""
 STANDBY_LAG_BYTES: Final = 24_000
 """About what a full radio copies in ten seconds. A shorter log needs no standby."""
 
 _BATCH_BYTES: Final = 2000
 _BATCH_ENTRY_COUNT: Final = 32
 _MAX_BATCH_INTERVAL_S: Final = 0.5
-_MAX_COMMIT_DELAY_S: Final = 4.0
-"""Commits wait this long for a member that shows signs of life."""
+_MIN_COMMIT_NOTICE_DELAY_S: Final = 1.2
 _MAX_JOIN_DELAY_S: Final = 1.5
 _MAX_RETRY_INTERVAL_S: Final = 4.0
+_SUSPECT_RETRY_S: Final = 0.4
+"""Many attempts tell loss from death. Each replaces the last, unless that has been sent."""
 _TRANSFER_TIMEOUT_S: Final = 2.5
 _MAX_CONFIRMATION_COUNT: Final = 96
 _CONFIRMATION_BYTES: Final = 600
@@ -67,7 +68,7 @@ class Leader:
         self.committed_sequence = 0
         """Of the last configuration that this leader has committed."""
         self.may_commit = False
-        """This leader has committed a configuration with in-sync members."""
+        """This leader has committed a configuration that allows commits, and has sealed none."""
         self.first_index = self.propose_command(None)
         self.followers: dict[int, FollowerProgress] = {}
 
@@ -89,6 +90,15 @@ class Leader:
         return is_own and configuration.sequence > self.committed_sequence
 
     @property
+    def standby_lag_bytes(self) -> int:
+        """In a small swarm, the survivor of two losses repairs up to three groups at once."""
+        return STANDBY_LAG_BYTES // (MEMBER_COUNT if 5 <= self._host.replica_count < 10 else 1)
+
+    @property
+    def has_waiting_clients(self) -> bool:
+        return bool(self._confirmations) or self._log.last_index > self.max_commit_index
+
+    @property
     def is_transferring(self) -> bool:
         """New commands are held off, so that the successor stores and this replica applies all."""
         return self._transfer_end_s < math.inf
@@ -101,6 +111,7 @@ class Leader:
         assert not self.is_configuration_pending
         self._log.store_configuration(configuration)
         self._awaited = list(dict.fromkeys(self._awaited + self._list_in_sync_followers()))
+        self.may_commit &= configuration.allows_commits
         self._host.counters["configurations"] += 1
 
     def set_roles(self, roles: Mapping[int, Role]) -> None:
@@ -148,13 +159,18 @@ class Leader:
         return self.is_stored(0) and not any(self.is_late(now, v.node_id) for v in self._awaited)
 
     def is_late(self, now: float, replica: int) -> bool:
-        delay_s = now - self.followers[replica].waiting_s
-        is_needed = self._confirmations or self._log.commit_index < self._log.last_index
-        timeout_s = _MAX_COMMIT_DELAY_S if is_needed else CONTACT_TIMEOUT_S
-        return delay_s > timeout_s or self._host.peers.is_down(now, replica)
+        return self._host.peers.is_down(now, replica) or self.is_unresponsive(now, replica)
 
-    def has_quorum(self, predicate: Callable[[FollowerProgress], bool]) -> bool:
-        others = [p.incarnation for p in self.followers.values() if p.incarnation and predicate(p)]
+    def is_unresponsive(self, now: float, replica: int) -> bool:
+        """A slow follower is neither late nor unresponsive, as long as it replies."""
+        progress = self.followers[replica]
+        asked_s = max(progress.waiting_s, progress.replied_s)
+        return self._host.peers.is_unresponsive(now, replica, asked_s)
+
+    def has_quorum(self, predicate: Callable[[int], bool]) -> bool:
+        others = [
+            p.incarnation for n, p in self.followers.items() if p.incarnation and predicate(n)
+        ]
         return quorum.is_quorum(self._log.configuration, [self._log.incarnation, *others])
 
     def record_incarnation(self, incarnation: Incarnation) -> None:
@@ -167,7 +183,7 @@ class Leader:
 
     def answer_probe(self, now: float, source: int) -> None:
         if not self.followers[source].is_probe_due:
-            self._send_append(now, [source], (), requests_reply=False)
+            self._send_heartbeat(now, source)
 
     def handle_reply(self, now: float, source: int, reply: AppendReply) -> None:
         progress, configuration = self.followers.get(source), self._log.configuration
@@ -184,16 +200,21 @@ class Leader:
             self.record_incarnation(sender)
             return
         progress.incarnation = sender
+        is_copying = bool(progress.in_flight)
+        if progress.is_retrying:
+            self._host.peers.record_loss(now, source)
         round_trip_s = progress.handle_reply(now, reply)
-        if round_trip_s is not None and source in configuration.in_sync:
+        if round_trip_s is not None and (source in configuration.in_sync or not is_copying):
             self._host.peers.record_round_trip(source, round_trip_s)
 
     def advance_commit(self, now: float) -> None:
         log = self._log
         sequence = log.configuration.sequence
-        if self.is_configuration_pending and self.has_quorum(lambda p: p.sequence == sequence):
+        if self.is_configuration_pending and self.has_quorum(
+            lambda replica: self.followers[replica].sequence == sequence
+        ):
             self.committed_sequence, self._awaited = sequence, self._list_in_sync_followers()
-            self.may_commit = bool(log.configuration.in_sync)
+            self.may_commit = log.configuration.allows_commits
             log.store_configuration(replace(log.configuration, previous_voters=()))
         if log.commit_index == log.last_index:
             return
@@ -220,8 +241,10 @@ class Leader:
                 or (is_unconfirmed and progress.incarnation in self._awaited)
             ):
                 self._send_append(now, [follower], ())
-            elif progress.role is Role.MEMBER and progress.sent_commit[0] < self.committed_sequence:
-                self._send_append(now, [follower], (), requests_reply=False)
+            elif now >= (notice_s := self._get_notice_time(progress)):
+                self._send_heartbeat(now, follower)
+            else:
+                release_s = min(release_s, notice_s)
         self._request_transfer()
         return release_s
 
@@ -232,26 +255,49 @@ class Leader:
                 self._send_append(now, [follower], ())
 
     def run_timers(self, now: float) -> None:
-        peers, commit_index = self._host.peers, self._log.commit_index
+        peers = self._host.peers
         if now >= self._transfer_end_s:
             self._successor, self._transfer_end_s = None, math.inf
         for follower, progress in self.followers.items():
-            is_member, idle_s = progress.role is Role.MEMBER, now - progress.sent_s
+            is_member = progress.role is Role.MEMBER
             poll_interval_s = MEMBER_POLL_INTERVAL_S if is_member else WITNESS_POLL_INTERVAL_S
-            is_uninformed = is_member and progress.sent_commit[1] < commit_index
             if progress.waiting_s < math.inf:
-                backoff_s = min((now - progress.waiting_s) / 4, _MAX_RETRY_INTERVAL_S)
-                timeout_s = max(peers.get_reply_timeout_s(follower), backoff_s)
+                timeout_s = peers.get_reply_timeout_s(follower)
+                if is_member and peers.is_suspected(now, follower):
+                    timeout_s = _SUSPECT_RETRY_S
+                elif is_member and progress.is_retrying and self._is_lost_in_link(now, follower):
+                    timeout_s = 2 * _SUSPECT_RETRY_S
+                elif not is_member or peers.is_down(now, follower):
+                    backoff_s = min((now - progress.waiting_s) / 4, _MAX_RETRY_INTERVAL_S)
+                    timeout_s = max(timeout_s, backoff_s)
                 if now - progress.timer_start_s > timeout_s:
-                    progress.sent_sequence = progress.sequence
+                    if not progress.in_flight:
+                        progress.sent_sequence = progress.sequence
                     self._send_append(now, [follower], ())
                     progress.probe_round = progress.probe_round or self._round
-            elif idle_s > poll_interval_s or peers.is_missing(
-                now, follower, is_witness=not is_member
-            ):
+                    progress.is_retrying = True
+            elif peers.is_missing(now, follower, is_witness=not is_member):
                 self._send_append(now, [follower], ())
-            elif is_uninformed and idle_s > COMMIT_NOTICE_DELAY_S:
-                self._send_append(now, [follower], (), requests_reply=False)
+            elif now - max(progress.sent_s, progress.heartbeat_s) > poll_interval_s:
+                self._send_heartbeat(now, follower)
+
+    def _is_lost_in_link(self, now: float, follower: int) -> bool:
+        """Return whether the last attempt has reached a neighbour, so that no queue holds it."""
+        mesh, key = self._host.mesh, ("append", self._log.group, False)
+        is_heard = now - mesh.get_last_heard(follower) < _MAX_RETRY_INTERVAL_S
+        return is_heard and not mesh.is_queued(follower, key)
+
+    def _get_notice_time(self, progress: FollowerProgress) -> float:
+        """Return when a member is to be told of the commits since its last message."""
+        sequence, commit_index = progress.sent_commit
+        if progress.role is not Role.MEMBER or progress.waiting_s < math.inf:
+            return math.inf
+        if sequence < self.committed_sequence:
+            return -math.inf
+        if commit_index == self._log.commit_index:
+            return math.inf
+        delay_s = MAX_COMMIT_NOTICE_DELAY_S * min(1.0, 2 * self._host.mesh.get_load())
+        return progress.sent_s + max(_MIN_COMMIT_NOTICE_DELAY_S, delay_s)
 
     def _create_progress(self) -> FollowerProgress:
         return FollowerProgress(self._log.last_index, self._round + 1, self._round + 1)
@@ -266,6 +312,7 @@ class Leader:
         return (
             progress.role is Role.MEMBER
             and progress.probe_round is None
+            and progress.sequence == self._log.configuration.sequence
             and progress.next_index > self._log.commit_index
             and now - progress.waiting_s < _MAX_JOIN_DELAY_S
         )
@@ -301,7 +348,7 @@ class Leader:
                 continue
             last_index = self._released_index
             if progress.role is Role.STANDBY:
-                last_index = self._log.find_index_before(STANDBY_LAG_BYTES)
+                last_index = self._log.find_index_before(self.standby_lag_bytes)
             if progress.next_index <= last_index and progress.accepts_entries:
                 content = self._choose_class(follower), self._needs_configuration(follower)
                 batches[progress.next_index, last_index, *content].append(follower)
@@ -315,10 +362,12 @@ class Leader:
 
     def _needs_configuration(self, follower: int) -> bool:
         configuration = self._log.configuration
+        progress = self.followers[follower]
+        is_invited = progress.incarnation is not None and not progress.sent_sequence
         return (
-            self.followers[follower].sent_sequence < configuration.sequence
+            progress.sent_sequence < configuration.sequence
             and configuration.term == self._log.term
-            and follower in configuration.list_voter_ids()
+            and (is_invited or follower in configuration.list_voter_ids())
         )
 
     def _read_batch(self, first_index: int, last_index: int) -> tuple[Entry[Any], ...]:
@@ -332,21 +381,35 @@ class Leader:
             entries.append(entry)
         return tuple(entries)
 
+    def _send_heartbeat(self, now: float, follower: int) -> None:
+        log, progress = self._log, self.followers[follower]
+        if progress.incarnation is None:
+            self._send_append(now, [follower], ())
+            return
+        index = progress.next_index - 1
+        progress.heartbeat_s = now
+        progress.sent_commit = self.committed_sequence, log.commit_index
+        heartbeat = Heartbeat(
+            log.group,
+            log.term,
+            index,
+            log.get_term(index),
+            log.commit_index,
+            self.committed_sequence,
+            progress.incarnation.nonce,
+        )
+        self._host.send_message(follower, heartbeat, key=("heartbeat", log.group))
+
     def _send_append(
-        self,
-        now: float,
-        followers: list[int],
-        entries: tuple[Entry[Any], ...],
-        *,
-        requests_reply: bool = True,
+        self, now: float, followers: list[int], entries: tuple[Entry[Any], ...]
     ) -> None:
         log, first = self._log, self.followers[followers[0]]
-        self._round += requests_reply
-        has_configuration = requests_reply and self._needs_configuration(followers[0])
+        self._round += 1
+        has_configuration = self._needs_configuration(followers[0])
         append = Append(
             log.group,
             log.term,
-            self._round if requests_reply else 0,
+            self._round,
             first.next_index - 1,
             log.get_term(first.next_index - 1),
             log.commit_index,
@@ -354,20 +417,26 @@ class Leader:
             log.configuration if has_configuration else None,
             entries,
         )
-        # An empty append must not overtake the entries about which it asks.
-        is_copying = entries or (first.in_flight and not has_configuration)
-        traffic_class = self._choose_class(followers[0]) if is_copying else TrafficClass.REPLICATION
-        self._host.send_append(followers, append, traffic_class)
+        key = ("append", log.group, has_configuration)
+        if entries:
+            self._host.send_append(followers, append, self._choose_class(followers[0]))
+        else:
+            # An empty append must not overtake the entries about which it asks.
+            is_behind = first.in_flight and not has_configuration
+            traffic_class = (
+                self._choose_class(followers[0]) if is_behind else TrafficClass.REPLICATION
+            )
+            priority = 0 if is_behind else 2
+            self._host.send_message(followers[0], append, traffic_class, key=key, priority=priority)
         for follower in followers:
             self._record_append(now, follower, append)
 
     def _record_append(self, now: float, follower: int, append: Append[Any]) -> None:
         progress = self.followers[follower]
         progress.sent_commit = append.committed_sequence, append.commit_index
-        if append.round:
-            self._host.peers.record_request(now, follower)
-            progress.sent_round, progress.sent_s = append.round, now
-            progress.waiting_s = min(progress.waiting_s, now)
+        self._host.peers.record_request(now, follower)
+        progress.sent_round, progress.sent_s = append.round, now
+        progress.waiting_s = min(progress.waiting_s, now)
         if append.configuration:
             progress.sent_sequence = append.configuration.sequence
         if append.entries:

@@ -4,12 +4,16 @@ import bisect
 from abc import ABC, abstractmethod
 from array import array
 from collections.abc import Iterator
+from random import Random
 from typing import Any, Final, Generic, Protocol
+
+from msgspec.structs import replace
 
 from tilemesh.replication.raft.messages import Command, Configuration, Entry, Incarnation
 
 _BACKLOG_COUNT: Final = 24
 _MARK_BYTES: Final = 2000
+_COPY_ID_LIMIT: Final = 2**16
 
 
 class DivergedLogError(Exception):
@@ -22,6 +26,7 @@ class DivergedLogError(Exception):
 
 class Record(Protocol):
     term: int
+    copy_id: int
     applied_index: int
     configuration: Configuration
 
@@ -32,8 +37,9 @@ class Log(ABC, Generic[Command]):
     record: Record
     incarnation: Incarnation
 
-    def __init__(self, group: int) -> None:
+    def __init__(self, group: int, random: Random) -> None:
         self.group = group
+        self._random = random
         self.last_index = 0
         self.commit_index = 0
         self._term_starts = [0]
@@ -44,10 +50,6 @@ class Log(ABC, Generic[Command]):
 
     @abstractmethod
     def save_record(self) -> None: ...
-
-    @abstractmethod
-    def renew_copy_id(self) -> None:
-        """Disown whatever earlier incarnations have stored and promised."""
 
     @abstractmethod
     def read_entries(
@@ -89,6 +91,12 @@ class Log(ABC, Generic[Command]):
     @property
     def nbytes(self) -> int:
         return 80 * len(self._terms) + 5 * len(self._marks)
+
+    def renew_copy_id(self) -> None:
+        """Disown whatever earlier incarnations have stored and promised."""
+        self.record.copy_id = self._random.randrange(1, _COPY_ID_LIMIT)
+        self.incarnation = replace(self.incarnation, copy_id=self.record.copy_id)
+        self.save_record()
 
     def store_configuration(self, configuration: Configuration) -> None:
         """Keep `configuration` if it is newer, or the same one and known to be committed."""

@@ -7,8 +7,8 @@ import msgspec
 from tilemesh.protocol.messages import Message, Unsigned
 
 MEMBER_COUNT: Final = 3
-MAX_VOTER_COUNT: Final = 7
-"""A group survives the loss of any three voters that leaves one in-sync member."""
+MAX_VOTER_COUNT: Final = 8
+"""An even count survives the loss of any minority even while the other voters restart."""
 
 Command = TypeVar("Command")
 Members = Annotated[tuple[Unsigned, ...], msgspec.Meta(max_length=MEMBER_COUNT)]
@@ -33,14 +33,20 @@ class Configuration(msgspec.Struct, frozen=True, array_like=True):
     members: Members
     """The voters that store the log, starting with the leader of `term`."""
     in_sync: Members
-    """The members that store every committed entry. Empty while no entry can be committed."""
+    """The members that store every committed entry. Empty until one can be committed."""
     voters: Voters
     previous_voters: Voters = ()
     """Set until this configuration is known to be committed, if it changes the voters."""
+    sealed_end: tuple[Unsigned, Unsigned] | None = None
+    """If set, no entry commits, and none is committed after the one of this term and index."""
 
     @property
     def version(self) -> tuple[int, int]:
         return self.term, self.sequence
+
+    @property
+    def allows_commits(self) -> bool:
+        return bool(self.in_sync) and self.sealed_end is None
 
     def get_voter(self, node_id: int) -> Incarnation | None:
         return next((voter for voter in self.voters if voter.node_id == node_id), None)
@@ -64,10 +70,10 @@ class GroupMessage(Message, frozen=True):
 
 
 class Append(GroupMessage, Generic[Command], frozen=True, tag=33):
-    """The leader's only periodic message: its synced entries, its configuration, or neither."""
+    """The leader's synced entries, its configuration, or neither. It asks for a reply."""
 
     round: Unsigned
-    """Increases within a term, so a reply proves when it was written. 0 asks for no reply."""
+    """Increases within a term, so a reply proves when it was written."""
     previous_index: Unsigned
     previous_term: Unsigned
     commit_index: Unsigned
@@ -75,6 +81,17 @@ class Append(GroupMessage, Generic[Command], frozen=True, tag=33):
     """Of the last configuration that was committed in this term."""
     configuration: Configuration | None
     entries: Annotated[tuple[Entry[Command], ...], msgspec.Meta(max_length=64)]
+
+
+class Heartbeat(GroupMessage, frozen=True, tag=43):
+    """Announces commits, and answers a probe. The fields are those of an `Append`."""
+
+    previous_index: Unsigned
+    previous_term: Unsigned
+    commit_index: Unsigned
+    committed_sequence: Unsigned
+    nonce: Unsigned
+    """The recipient replies only if this is not its own, with a `Probe`."""
 
 
 class AppendReply(GroupMessage, frozen=True, tag=34):
@@ -87,6 +104,8 @@ class AppendReply(GroupMessage, frozen=True, tag=34):
     """None if it is the incarnation that the configuration `sequence` names."""
     load_percent: Unsigned | None
     """Of the sender's radio. None if it has too many entries to apply to take the leadership."""
+    can_store: bool = True
+    """False while the sender's disk refuses writes."""
 
 
 class VoteRequest(GroupMessage, frozen=True, tag=35):
@@ -108,7 +127,7 @@ class Vote(GroupMessage, frozen=True, tag=36):
 
 
 class Probe(GroupMessage, frozen=True, tag=37):
-    """Looks for the leader, which answers with an `Append`. Others answer with a `PeerState`."""
+    """Looks for the leader, which answers a follower with a `Heartbeat`; else see `PeerState`."""
 
     restarted: Incarnation | None
     """The sender, if it is recovering."""
@@ -118,6 +137,7 @@ class PeerState(GroupMessage, frozen=True, tag=38):
     """The sender does not lead the recipient."""
 
     configuration: Configuration
+    is_leader: bool = False
 
 
 class TransferLeadership(GroupMessage, frozen=True, tag=39):

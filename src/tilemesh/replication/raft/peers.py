@@ -6,29 +6,42 @@ neighbour. Congestion removes none of them. Everything here is advisory.
 
 import math
 from collections import defaultdict
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from typing import Final
 
 from tilemesh.network.mesh import Mesh
 from tilemesh.network.round_trip import RoundTripEstimator
 
-CONTACT_TIMEOUT_S: Final = 12.0
-"""A replica that shows signs of life may leave a group's requests unanswered for this long."""
+CONTACT_TIMEOUT_S: Final = 8.0
+"""The least time for which a replica with signs of life may leave a group's requests unanswered."""
 
+_CONTACT_REPLY_TIMEOUT_COUNT: Final = 4
+_NEIGHBOUR_CONTACT_FACTOR: Final = 4
+"""A route outlives its replica, but a replica whose frames arrive is only slow."""
 _MIN_REPLY_TIMEOUT_S: Final = 1.5
-_MAX_REPLY_TIMEOUT_S: Final = 6.0
+_MAX_REPLY_TIMEOUT_S: Final = 12.0
 _REPLY_TIMEOUT_PER_HOP_S: Final = 1.2
+_MAX_PATH_TIMEOUT_S: Final = 4.0
 _MIN_DOWN_ABSENCE_S: Final = 3.0
 _MISSED_BEACONS_S: Final = 4.8
-_GONE_OUTAGE_S: Final = 6.0
-_WITNESS_DELAY_FACTOR: Final = 2.5
+_MAX_SILENCE_TIMEOUT_S: Final = 3.0
+_GONE_TIMEOUT_COUNT: Final = 4
+_NEEDED_ABSENCE_S: Final = 6.0
+"""A member for which clients wait is gone after this long, unless its link is known to be poor."""
+_MAX_OUTAGE_S: Final = 12.0
+"""A longer one was a fault, and says nothing of the link."""
+_OUTAGE_MARGIN: Final = 1.25
+_OUTAGE_HALF_LIFE_S: Final = 45.0
+_WITNESS_DELAY_FACTOR: Final = 1.5
 """A group can spare a witness for longer, and routes among flying relays come and go."""
 _REROUTE_S: Final = 5.0
 """Added to the timeouts of a neighbour that may only have flown out of range."""
+_ROUTE_HOLD_S: Final = 8.0
+"""The route to a dead replica can return briefly, so one that was lost must last this long."""
 _DIRECT_FRAME_AGE_S: Final = 1.0
 _NEIGHBOUR_EXPIRY_S: Final = 20.0
 """By then the mesh has withdrawn the routes to a dead neighbour."""
-_PEER_BYTES: Final = 450
+_PEER_BYTES: Final = 500
 
 
 @dataclass(slots=True)
@@ -37,7 +50,21 @@ class _Peer:
     asked_s: float = math.inf
     """The first request since the last sign of life, if it is later than `alive_s`."""
     is_neighbour: bool = False
-    round_trip: RoundTripEstimator = field(default_factory=lambda: RoundTripEstimator(0.5))
+    unrouted_s: float = -math.inf
+    loss_s: float = -math.inf
+    """When it last answered only after a retry."""
+    outage_s: float = 0.0
+    outage_end_s: float = -math.inf
+    """With `outage_s`: the longest recent time for which it was asked and silent, and yet alive."""
+    round_trip: RoundTripEstimator | None = None
+
+
+def _recall_outage(peer: _Peer, now: float) -> float:
+    return (
+        peer.outage_s * 0.5 ** (max(0, now - peer.outage_end_s) / _OUTAGE_HALF_LIFE_S)
+        if peer.outage_s
+        else 0.0
+    )
 
 
 class Peers:
@@ -51,29 +78,53 @@ class Peers:
 
     def record_message(self, now: float, replica: int) -> None:
         peer = self._peers[replica]
-        peer.alive_s, peer.asked_s = now, math.inf
+        self._record_life(peer, max(peer.alive_s, self._mesh.get_last_heard(replica)))
+        self._record_life(peer, now)
+        peer.asked_s = math.inf
         peer.is_neighbour = now - self._mesh.get_last_heard(replica) < _DIRECT_FRAME_AGE_S
 
     def record_request(self, now: float, replica: int) -> None:
         if not self._measure_outage(now, replica):
             self._peers[replica].asked_s = now
 
+    def record_loss(self, now: float, replica: int) -> None:
+        self._peers[replica].loss_s = now
+
     def record_round_trip(self, replica: int, round_trip_s: float) -> None:
-        self._peers[replica].round_trip.add_sample(round_trip_s)
+        peer = self._peers[replica]
+        peer.round_trip = peer.round_trip or RoundTripEstimator(round_trip_s)
+        peer.round_trip.add_sample(round_trip_s)
+
+    def get_round_trip_s(self, replica: int) -> float:
+        round_trip = self._peers[replica].round_trip
+        return round_trip.smoothed_s if round_trip else _MIN_REPLY_TIMEOUT_S
 
     def get_reply_timeout_s(self, replica: int) -> float:
-        round_trip = self._peers[replica].round_trip
         cost = self._mesh.estimate_cost(replica)
         is_relayed = cost < math.inf and not self._peers[replica].is_neighbour
-        min_s = max(_MIN_REPLY_TIMEOUT_S, _REPLY_TIMEOUT_PER_HOP_S * cost if is_relayed else 0)
-        return round_trip.get_timeout_s(min_s, _MAX_REPLY_TIMEOUT_S)
+        path_s = min(_REPLY_TIMEOUT_PER_HOP_S * cost if is_relayed else 0, _MAX_PATH_TIMEOUT_S)
+        min_s, round_trip = max(_MIN_REPLY_TIMEOUT_S, path_s), self._peers[replica].round_trip
+        return round_trip.get_timeout_s(min_s, _MAX_REPLY_TIMEOUT_S) if round_trip else min_s
+
+    def is_unresponsive(self, now: float, replica: int, waiting_s: float) -> bool:
+        """Return whether to give up on a request that has been unanswered since `waiting_s`."""
+        if now - waiting_s <= CONTACT_TIMEOUT_S:
+            return False
+        timeout_s = _CONTACT_REPLY_TIMEOUT_COUNT * self.get_reply_timeout_s(replica)
+        if self._mesh.get_last_heard(replica) > waiting_s:
+            timeout_s = max(timeout_s, _NEIGHBOUR_CONTACT_FACTOR * CONTACT_TIMEOUT_S)
+        return now - waiting_s > timeout_s
 
     def measure_absence(self, now: float, replica: int) -> float:
         """Return the seconds since the last sign of life."""
         peer = self._peers[replica]
-        peer.alive_s = max(peer.alive_s, self._mesh.get_last_heard(replica))
+        self._record_life(peer, self._mesh.get_last_heard(replica))
         peer.is_neighbour &= now - peer.alive_s < _NEIGHBOUR_EXPIRY_S
-        if not peer.is_neighbour and self._mesh.estimate_cost(replica) < math.inf:
+        if peer.is_neighbour:
+            return now - peer.alive_s
+        if self._mesh.estimate_cost(replica) == math.inf:
+            peer.unrouted_s = now
+        elif peer.asked_s == math.inf or now - peer.unrouted_s > _ROUTE_HOLD_S:
             peer.alive_s = now
         return now - peer.alive_s
 
@@ -85,21 +136,49 @@ class Peers:
             return absence_s > 0
         return self._exceeds_timeout(replica, absence_s, timeout_s)
 
+    def is_suspected(self, now: float, replica: int) -> bool:
+        """Return whether `replica` has been asked and silent, but may yet answer."""
+        return _MIN_REPLY_TIMEOUT_S < self._measure_outage(now, replica) < _MAX_OUTAGE_S
+
     def is_down(self, now: float, replica: int) -> bool:
         """Return whether a group should go on without `replica`."""
         return (
             self._exceeds_timeout(
-                replica, self._measure_outage(now, replica), self.get_reply_timeout_s(replica)
+                replica,
+                self._measure_outage(now, replica),
+                self._get_silence_timeout_s(now, replica, 1),
             )
             and self.measure_absence(now, replica) > _MIN_DOWN_ABSENCE_S
         )
 
-    def is_gone(self, now: float, replica: int, *, is_witness: bool) -> bool:
+    def is_gone(self, now: float, replica: int, *, is_witness: bool, is_needed: bool) -> bool:
         """Return whether `replica` should be replaced."""
-        timeout_s = _GONE_OUTAGE_S * (_WITNESS_DELAY_FACTOR if is_witness else 1)
-        return replica in self._peers and self._exceeds_timeout(
-            replica, self._measure_outage(now, replica), timeout_s
-        )
+        outage_s = self._measure_outage(now, replica) if replica in self._peers else 0
+        if not outage_s:
+            return False
+        is_reliable = now - self._peers[replica].loss_s > _OUTAGE_HALF_LIFE_S
+        if is_needed and is_reliable and not is_witness:
+            absence_s = self.measure_absence(now, replica)
+            is_long = self._exceeds_timeout(replica, absence_s, _NEEDED_ABSENCE_S)
+            return is_long and self.is_down(now, replica)
+        timeout_s = self._get_silence_timeout_s(now, replica, _GONE_TIMEOUT_COUNT)
+        timeout_s *= _WITNESS_DELAY_FACTOR if is_witness else 1
+        return self._exceeds_timeout(replica, outage_s, timeout_s)
+
+    def _get_silence_timeout_s(self, now: float, replica: int, attempt_count: float) -> float:
+        """Queues delay replies but not frames, so a long round trip excuses only so much."""
+        attempt_s = min(self.get_reply_timeout_s(replica), _MAX_SILENCE_TIMEOUT_S)
+        known_s = _OUTAGE_MARGIN * _recall_outage(self._peers[replica], now)
+        return (attempt_count - 1) * attempt_s + max(attempt_s, known_s)
+
+    def _record_life(self, peer: _Peer, alive_s: float) -> None:
+        outage_s = alive_s - peer.asked_s
+        if (
+            peer.alive_s <= peer.asked_s
+            and _recall_outage(peer, alive_s) < outage_s < _MAX_OUTAGE_S
+        ):
+            peer.outage_s, peer.outage_end_s = outage_s, alive_s
+        peer.alive_s = max(peer.alive_s, alive_s)
 
     def _exceeds_timeout(self, replica: int, duration_s: float, timeout_s: float) -> bool:
         if timeout_s < duration_s < timeout_s + _REROUTE_S and self._peers[replica].is_neighbour:

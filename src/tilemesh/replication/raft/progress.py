@@ -47,6 +47,9 @@ class FollowerProgress:
     sequence: int = 0
     """With `match_index`, what `incarnation` has confirmed."""
     load_percent: int | None = None
+    is_retrying: bool = False
+    """A request has timed out since the last reply."""
+    can_store: bool = True
     sent_index: int = 0
     sent_sequence: int = 0
     sent_commit: tuple[int, int] = (0, 0)
@@ -54,6 +57,7 @@ class FollowerProgress:
     sent_round: int = 0
     replied_round: int = 0
     sent_s: float = -math.inf
+    heartbeat_s: float = -math.inf
     replied_s: float = -math.inf
     advanced_s: float = -math.inf
     in_flight: list[InflightAppend] = field(default_factory=list)
@@ -83,12 +87,14 @@ class FollowerProgress:
     def handle_reply(self, now: float, reply: AppendReply) -> float | None:
         """Return the round trip that `reply` measures, if it measures one."""
         self.replied_s, self.load_percent = now, reply.load_percent
+        self.can_store, self.is_retrying = reply.can_store, False
+        is_new = reply.round > self.replied_round
         self.sequence = max(self.sequence, reply.sequence)
         if reply.match_index > self.match_index and self.replied_round:
             self.advanced_s = self.waiting_s = now
         self.match_index = max(self.match_index, reply.match_index)
         self.replied_round = max(self.replied_round, reply.round)
-        round_trip_s = None
+        round_trip_s = now - self.sent_s if reply.round == self.sent_round and is_new else None
         while self.in_flight and self.in_flight[0].last_index <= self.match_index:
             batch = self.in_flight.pop(0)
             if batch.round == reply.round:

@@ -2,10 +2,11 @@
 
 Any two quorums share a voter that has forgotten nothing. A voter is *unchanged* if it has not
 restarted since the configuration named it, and *intact* if it knows of no loss since. An intact
-voter may still have an old disk, but by the fault model at most one has.
+voter may still have an old disk, but by the fault model at most one has. Two majorities of an
+even count of voters share two, so such a group loses nothing by restarts.
 """
 
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Mapping, Sequence
 
 from tilemesh.replication.raft.messages import Configuration, Incarnation
 
@@ -28,6 +29,15 @@ def is_quorum_of(voters: Collection[Incarnation], responders: Mapping[int, Incar
         or 2 * intact_count > len(voters) + 1
         or (2 * intact_count >= len(voters) and len(pairs) == len(voters))
     )
+
+
+def has_current_disk(are_intact: Sequence[bool], in_sync_count: int) -> bool:
+    """Return whether one of the restarted in-sync members that `are_intact` describes is current.
+
+    Of two intact disks, at most one is old. An empty disk counts as that one only if no other
+    in-sync member is left to ask.
+    """
+    return sum(are_intact) >= 2 or len(are_intact) == in_sync_count <= 2
 
 
 def is_intact(voter: Incarnation, responder: Incarnation) -> bool:

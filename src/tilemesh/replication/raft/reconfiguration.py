@@ -1,7 +1,8 @@
 """The leader's changes of the configuration, one at a time, toward a target that it is given.
 
-Without a new target, it removes late members from the in-sync set, adds those that have caught
-up, and names the new incarnations of voters that have restarted.
+Without a new target, it adds members that have caught up, and names the new incarnations of voters
+that have restarted. When an in-sync member is late, it seals the log until three copies exist
+again, or until waiting for the third has become pointless.
 """
 
 import math
@@ -10,6 +11,8 @@ from typing import Final, NamedTuple
 
 from msgspec.structs import replace
 
+from tilemesh.protocol.mission import TABLET_ID
+from tilemesh.replication.raft import election
 from tilemesh.replication.raft.host import Host
 from tilemesh.replication.raft.leader import Leader
 from tilemesh.replication.raft.log import AnyLog
@@ -19,12 +22,18 @@ from tilemesh.replication.raft.messages import (
     Configuration,
     Incarnation,
 )
-from tilemesh.replication.raft.progress import Role
+from tilemesh.replication.raft.progress import FollowerProgress, Role
 
 _STUCK_TIMEOUT_S: Final = 45.0
 """A replica that shows signs of life is replaced if it makes no progress for this long."""
 _STANDBY_DELAY_S: Final = 15.0
 """The next standby's copy waits for this repair, and for others that the same loss caused."""
+_LONG_COPY_TIMEOUT_S: Final = 12.0
+"""A sealed log waits this long for a third member that is far behind."""
+_THIRD_COPY_TIMEOUT_S: Final = 40.0
+_MIN_LAG_TIMEOUT_S: Final = 0.25
+_LAG_CHECK_INTERVAL_S: Final = 0.1
+_DEFERRAL_S: Final = 1.0
 _COALESCING_S: Final = 3.0
 """A change that blocks no commit waits this long for the rest of the target to be ready."""
 
@@ -36,6 +45,12 @@ class Target(NamedTuple):
     """The best future member first."""
 
 
+class _Members(NamedTuple):
+    members: tuple[int, ...]
+    in_sync: tuple[int, ...]
+    sealed_end: tuple[int, int] | None
+
+
 class Reconfigurer:
     def __init__(self, host: Host, log: AnyLog, leader: Leader) -> None:
         self._host = host
@@ -44,6 +59,8 @@ class Reconfigurer:
         self._repaired_s = -math.inf
         self._allows_standby = False
         self._stuck_s: dict[int, float] = {}
+        self._sealed_s = math.inf
+        self._deferred_id: int | None = None
         self._lost_ids: set[int] = set()
         self._lost_s = self._changed_s = math.inf
         """Since when those voters have been lost, and a change has been due."""
@@ -62,20 +79,26 @@ class Reconfigurer:
         progress = self._leader.followers.get(replica)
         is_witness = progress is not None and progress.role is not Role.MEMBER
         if self._host.peers.is_gone(
-            now, replica, is_witness=is_witness and replica not in self._lost_ids
+            now,
+            replica,
+            is_witness=is_witness and replica not in self._lost_ids,
+            is_needed=self._leader.has_waiting_clients,
         ):
             return True
-        if progress and now - progress.waiting_s > _STUCK_TIMEOUT_S:
+        if progress and _is_stuck(now, progress):
             self._stuck_s[replica] = now
         return now - self._stuck_s.get(replica, -math.inf) < _STUCK_TIMEOUT_S
 
     def poll(self, now: float) -> None:
         log, leader, current = self._log, self._leader, self._log.configuration
+        self._sealed_s = math.inf if current.allows_commits else min(self._sealed_s, now)
         if leader.is_configuration_pending:
             return
-        if len(current.in_sync) < MEMBER_COUNT and set(self.target.members) - set(current.members):
+        is_degraded = len(current.in_sync) < MEMBER_COUNT or not current.allows_commits
+        if is_degraded and set(self.target.members) - set(current.members):
             self._repaired_s = now
         self._allows_standby = now - self._repaired_s > _STANDBY_DELAY_S
+        self._deferred_id = self._find_deferred_member(now)
         self._assign_roles()
         unchanged = replace(current, term=log.term, sequence=current.sequence + 1)
         if current.previous_voters:  # It may be uncommitted, so its old voters must agree first.
@@ -87,43 +110,73 @@ class Reconfigurer:
             self.is_settled, self._changed_s = is_complete, math.inf
             return
         self.is_settled, self._changed_s = False, min(self._changed_s, now)
-        is_urgent = bool(current.in_sync) and not leader.can_commit(now)
-        if is_urgent or is_complete or now - self._changed_s > _COALESCING_S:
+        is_blocked = not leader.can_commit(now) or len(proposal.in_sync) < len(current.in_sync)
+        is_urgent = is_blocked and (current.in_sync or leader.has_waiting_clients)
+        if (is_urgent and proposal.in_sync) or is_complete or now - self._changed_s > _COALESCING_S:
             self._host.counters["member_changes"] += len({*proposal.members} - {*current.members})
             leader.propose_configuration(proposal)
             self._changed_s = math.inf
+
+    def get_deadline(self, now: float) -> float:
+        """Return when to poll again although no message has arrived; see `_is_late`."""
+        has_choice = len(self._log.configuration.in_sync) == self._host.replica_count
+        is_waiting = self._leader.may_commit and self._leader.has_waiting_clients
+        return now + _LAG_CHECK_INTERVAL_S if has_choice and is_waiting else math.inf
 
     def has_caught_up(self, replica: int) -> bool:
         progress = self._leader.followers[replica]
         min_index = self._leader.max_commit_index if self._log.configuration.in_sync else 0
         return progress.incarnation is not None and progress.match_index >= min_index
 
-    def _is_confirmed_voter(self, replica: int) -> bool:
-        """A replica that restarts before it has stored that it is a voter renews its copy id."""
-        configuration, progress = self._log.configuration, self._leader.followers[replica]
-        is_named = configuration.get_voter(replica) is not None
-        return is_named and progress.sequence == configuration.sequence
+    def _may_be_named(self, replica: int) -> bool:
+        """Return whether `replica` would keep its copy id through a restart."""
+        is_named = self._log.configuration.get_voter(replica) is not None
+        return is_named or self._leader.followers[replica].sequence > 0
+
+    def _is_far_behind(self, index: int) -> bool:
+        return self._log.estimate_bytes_after(index) > self._leader.standby_lag_bytes
+
+    def _find_deferred_member(self, now: float) -> int | None:
+        """A long third copy waits for every second copy that this replica has to make."""
+        followers = self._leader.followers
+        members = sorted(self.target.members[1:], key=lambda member: followers[member].match_index)
+        if len(members) < 2 or not all(followers[member].replied_round for member in members):
+            return None
+        if not self._log.configuration.allows_commits and not any(
+            self.has_caught_up(n) and not self._leader.is_late(now, n) for n in followers
+        ):
+            self._host.single_copy_s = now
+        is_deferred = now - self._host.single_copy_s < _DEFERRAL_S
+        is_new = members[0] not in self._log.configuration.in_sync
+        is_long = is_new and self._is_far_behind(followers[members[0]].match_index)
+        return members[0] if is_deferred and is_long else None
 
     def _assign_roles(self) -> None:
         configuration, followers = self._log.configuration, self._leader.followers
         witnesses = self.target.witnesses
         roles = dict.fromkeys((*configuration.list_voter_ids(), *witnesses), Role.WITNESS)
-        if witnesses and self._allows_standby:
-            standby = max(witnesses, key=lambda w: w in followers and followers[w].match_index)
+        replicas = [witness for witness in witnesses if witness != TABLET_ID]
+        if replicas and self._allows_standby:
+            standby = max(replicas, key=lambda w: w in followers and followers[w].match_index)
             roles[standby] = Role.STANDBY
-        roles |= dict.fromkeys(configuration.members + self.target.members, Role.MEMBER)
+        members = _deduplicate(self.target.members + configuration.members)[:MEMBER_COUNT]
+        roles |= dict.fromkeys(configuration.in_sync + members, Role.MEMBER)
+        if self._deferred_id in roles:
+            roles[self._deferred_id] = Role.WITNESS
         del roles[self._host.node_id]
         self._leader.set_roles(roles)
 
     def _create_proposal(self, now: float) -> Configuration:
         current, own_id = self._log.configuration, self._host.node_id
-        members, in_sync = self._choose_members(now)
+        members, in_sync, sealed_end = self._choose_members(now)
         old_ids = [voter.node_id for voter in current.voters if voter.node_id != own_id]
         lost_ids = {replica for replica in old_ids if self.is_lost(now, replica)}
         may_shrink = self._are_losses_known(now, lost_ids) and lost_ids.isdisjoint(members)
         kept_ids = () if may_shrink else old_ids
         candidates = (*self.target.members, *self.target.witnesses, *old_ids)
-        witnesses = (r for r in candidates if r not in lost_ids)
+        witnesses = (
+            r for r in candidates if r != own_id and r not in lost_ids and self._may_be_named(r)
+        )
         voter_ids = _deduplicate((*members, *witnesses, *kept_ids))
         known = [voter for r in voter_ids if (voter := self._choose_incarnation(r, in_sync))]
         voters = tuple(sorted(known[:MAX_VOTER_COUNT], key=lambda voter: voter.node_id))
@@ -134,25 +187,63 @@ class Reconfigurer:
             tuple(sorted(in_sync)),
             voters,
             () if voters == current.voters else current.voters,
+            sealed_end,
         )
 
-    def _choose_members(self, now: float) -> tuple[tuple[int, ...], tuple[int, ...]]:
-        """Return the members, and those in sync. A lone leader keeps its predecessors eligible."""
-        current, target = self._log.configuration, self.target
+    def _choose_members(self, now: float) -> _Members:
+        current, target, leader = self._log.configuration, self.target, self._leader
         own_id, *others = _deduplicate(target.members + current.members)
         in_sync = (own_id, *(m for m in others if self._is_in_sync(now, m)))[:MEMBER_COUNT]
-        if len(in_sync) < 2:
-            return current.members, current.in_sync
-        lagging = sorted(current.members, key=lambda member: member not in target.members)
-        return _deduplicate((*in_sync, *lagging))[:MEMBER_COUNT], in_sync
+        if len(in_sync) == MEMBER_COUNT or (in_sync[1:] and self._allows_two_copies(now, in_sync)):
+            lagging = sorted(current.members, key=lambda member: member not in target.members)
+            return _Members(_deduplicate((*in_sync, *lagging))[:MEMBER_COUNT], in_sync, None)
+        followers = sorted(set(current.members) - {own_id}, key=lambda m: leader.is_late(now, m))
+        members = (own_id, *followers)[:MEMBER_COUNT]
+        if not current.in_sync:
+            return _Members(members, (), None)
+        in_sync = tuple(m for m in members if m == own_id or m in current.in_sync)
+        return _Members(members, in_sync, self._find_sealed_end())
+
+    def _find_sealed_end(self) -> tuple[int, int]:
+        """Return the earliest entry of which this leader knows that no later one is committed."""
+        log = self._log
+        if log.configuration.sealed_end and election.has_sealed_entries(log):
+            return log.configuration.sealed_end
+        index = max(log.commit_index, self._leader.first_index - 1)
+        return log.get_term(index), index
+
+    def _allows_two_copies(self, now: float, in_sync: tuple[int, ...]) -> bool:
+        """A late member may hold the log, so the next two losses would cost only new entries."""
+        current, followers = self._log.configuration, self._leader.followers
+        if current.allows_commits and set(in_sync) == set(current.in_sync):
+            return True
+        candidates = {*self.target.members, *self.target.witnesses} - {*in_sync, TABLET_ID}
+        indices = [followers[r].match_index for r in candidates if not self._is_late(now, r)]
+        if not indices:
+            return True
+        is_long = self._is_far_behind(max(indices))
+        return now - self._sealed_s >= (_LONG_COPY_TIMEOUT_S if is_long else _THIRD_COPY_TIMEOUT_S)
+
+    def _is_late(self, now: float, replica: int) -> bool:
+        """Three replicas cannot outlast two losses, so they do not wait for the slowest."""
+        leader, progress = self._leader, self._leader.followers[replica]
+        if leader.is_late(now, replica) or _is_stuck(now, progress):
+            return True
+        timeout_s = max(_MIN_LAG_TIMEOUT_S, 2 * self._host.peers.get_round_trip_s(replica))
+        is_slow = now - progress.waiting_s > timeout_s and self._host.replica_count == MEMBER_COUNT
+        return is_slow and any(
+            other.match_index > progress.match_index and not leader.is_late(now, follower)
+            for follower, other in leader.followers.items()
+            if follower in self._log.configuration.in_sync
+        )
 
     def _is_in_sync(self, now: float, replica: int) -> bool:
         configuration, progress = self._log.configuration, self._leader.followers[replica]
         is_unchanged = progress.incarnation in (None, configuration.get_voter(replica))
-        is_voter = not configuration.in_sync or self._is_confirmed_voter(replica)
-        may_join = is_voter and self.has_caught_up(replica)
-        return not self._leader.is_late(now, replica) and (
-            (is_unchanged and replica in configuration.in_sync) or may_join
+        may_join = self._may_be_named(replica) and self.has_caught_up(replica)
+        is_present = configuration.allows_commits or progress.replied_s >= self._sealed_s
+        return not self._is_late(now, replica) and (
+            (is_unchanged and is_present and replica in configuration.in_sync) or may_join
         )
 
     def _choose_incarnation(self, replica: int, in_sync: tuple[int, ...]) -> Incarnation | None:
@@ -165,7 +256,8 @@ class Reconfigurer:
 
     def _is_complete(self, proposal: Configuration) -> bool:
         members, witnesses = self.target
-        return set(proposal.in_sync) == set(members) and all(
+        is_in_sync = proposal.allows_commits and set(proposal.in_sync) == set(members)
+        return is_in_sync and all(
             self._leader.followers[replica].incarnation in proposal.voters
             for replica in members[1:] + witnesses
         )
@@ -177,6 +269,10 @@ class Reconfigurer:
             self._leader.poll_followers(now, 0 if lost_ids else math.inf)
         other_ids = set(self._log.configuration.list_voter_ids()) - lost_ids - {self._host.node_id}
         return all(self._leader.followers[r].replied_s > self._lost_s for r in other_ids)
+
+
+def _is_stuck(now: float, progress: FollowerProgress) -> bool:
+    return not progress.can_store or now - progress.waiting_s > _STUCK_TIMEOUT_S
 
 
 def _deduplicate(replicas: Iterable[int]) -> tuple[int, ...]:

@@ -6,13 +6,16 @@ finds it, it makes itself the only voter, and then recruits new members and witn
 
 import sqlite3
 from collections.abc import Mapping
+from contextlib import suppress
 from dataclasses import dataclass
 from typing import NamedTuple
 
-from tilemesh.protocol.mission import MissionPlan
-from tilemesh.replication.raft.messages import Configuration
+from tilemesh.protocol.mission import TABLET_ID, MissionPlan
+from tilemesh.replication.raft import quorum
+from tilemesh.replication.raft.messages import Configuration, Incarnation
 from tilemesh.replication.sharding.placement import plan_shards
 from tilemesh.replication.storage import store
+from tilemesh.replication.witness import VOTES, WitnessRecord
 
 
 @dataclass(frozen=True)
@@ -23,56 +26,94 @@ class ShardDiagnosis:
     """Voters without a disk."""
     empty: tuple[int, ...]
     """Voters that have lost the shard's state."""
+    restarted: tuple[int, ...]
+    """Voters that have kept it, but have restarted since the configuration named them."""
     survivor: int | None
     """The member with the most recent log, else any replica with a part of it, else None."""
     last_index: int
     voter_count: int
+    has_quorum: bool
+    """The remaining voters can decide, once all of them run and reach each other."""
+    has_complete_log: bool
+    """One of them can prove that its log holds every committed entry."""
 
     @property
     def lost_count(self) -> int:
         return len(self.gone) + len(self.empty)
 
     @property
-    def may_be_stalled(self) -> bool:
-        """Whether no majority is left, or one member, which cannot lead once it has restarted."""
-        lost_members = {*self.gone, *self.empty}.intersection(self.members)
-        return len(lost_members) > 1 or 2 * self.lost_count >= self.voter_count
+    def is_stalled(self) -> bool:
+        return not (self.has_quorum and self.has_complete_log)
 
 
 class _Copy(NamedTuple):
-    log_end: tuple[int, int]
-    record: store.ShardRecord | None
+    terms: list[int]
+    """Of each entry, from index 0."""
+    record: store.ShardRecord | WitnessRecord | None
     """None if it is missing, or if it or the log is damaged."""
+
+    @property
+    def log_end(self) -> tuple[int, int]:
+        return self.terms[-1], len(self.terms) - 1
 
 
 def diagnose_shard(
     plan: MissionPlan, shard: int, databases: Mapping[int, sqlite3.Connection]
 ) -> ShardDiagnosis:
-    """`databases` holds the disk of every replica that still exists, by node id."""
-    copies = {replica: _read_copy(database, shard) for replica, database in databases.items()}
+    """`databases` holds the disk of every replica that still exists and the tablet's, by id."""
+    copies = {n: _read_copy(n, database, shard) for n, database in databases.items()}
     records = {replica: copy.record for replica, copy in copies.items() if copy.record}
     configuration: Configuration = max(
         [
             plan_shards(plan).create_configuration(shard),
             *(r.configuration for r in records.values()),
         ],
-        key=lambda each: each.version,
+        key=lambda each: (each.version, not each.previous_voters),
     )
-    gone = tuple(voter.node_id for voter in configuration.voters if voter.node_id not in copies)
-    intact = {(replica, record.copy_id) for replica, record in records.items()}
-    empty = tuple(
-        voter.node_id
-        for voter in configuration.voters
-        if voter.node_id in copies and (voter.node_id, voter.copy_id) not in intact
-    )
+    responders = {
+        n: Incarnation(n, c.record.copy_id, c.record.nonce) if c.record else Incarnation(n, -1, 0)
+        for n, c in copies.items()
+    }
+    present = [voter for voter in configuration.voters if voter.node_id in copies]
+    intact = [voter for voter in present if quorum.is_intact(voter, responders[voter.node_id])]
+    empty = tuple(voter.node_id for voter in present if voter not in intact)
     survivor = max(
         (r for r, copy in copies.items() if r in configuration.members or copy.log_end[1]),
         key=lambda r: (copies[r].log_end, r not in empty, r in configuration.members),
         default=None,
     )
-    last_index = 0 if survivor is None else copies[survivor].log_end[1]
     return ShardDiagnosis(
-        shard, configuration.members, gone, empty, survivor, last_index, len(configuration.voters)
+        shard,
+        configuration.members,
+        gone=tuple(voter.node_id for voter in configuration.voters if voter not in present),
+        empty=empty,
+        restarted=tuple(voter.node_id for voter in intact if voter != responders[voter.node_id]),
+        survivor=survivor,
+        last_index=0 if survivor is None else copies[survivor].log_end[1],
+        voter_count=len(configuration.voters),
+        has_quorum=quorum.is_quorum(configuration, responders.values()),
+        has_complete_log=_has_complete_log(configuration, copies, responders),
+    )
+
+
+def _has_complete_log(
+    configuration: Configuration, copies: Mapping[int, _Copy], responders: Mapping[int, Incarnation]
+) -> bool:
+    if configuration.sealed_end and any(
+        copies[voter.node_id].terms[configuration.sealed_end[1] :][:1]
+        == [configuration.sealed_end[0]]
+        for voter in configuration.voters
+        if voter.node_id in copies
+    ):
+        return True
+    in_sync = configuration.list_in_sync_voters()
+    are_intact = [
+        quorum.is_intact(v, responders[v.node_id]) for v in in_sync if v.node_id in copies
+    ]
+    return (
+        not in_sync
+        or any(responders.get(voter.node_id) == voter for voter in in_sync)
+        or (any(are_intact) and quorum.has_current_disk(are_intact, len(in_sync)))
     )
 
 
@@ -93,14 +134,13 @@ def pop_override(database: sqlite3.Connection, shard: int, applied_index: int) -
     return override.applied_index == applied_index
 
 
-def _read_copy(database: sqlite3.Connection, shard: int) -> _Copy:
+def _read_copy(node_id: int, database: sqlite3.Connection, shard: int) -> _Copy:
     """A damaged log counts up to its first corrupt entry."""
-    log_end = (0, 0)
-    try:
-        if shard not in store.list_shards(database):
-            return _Copy(log_end, None)
-        for index, entry in store.read_entries(database, shard):
-            log_end = (entry.term, index)
-        return _Copy(log_end, store.read_shard_record(database, shard))
-    except (sqlite3.DatabaseError, UnicodeDecodeError):
-        return _Copy(log_end, None)
+    terms = [0]
+    with suppress(sqlite3.DatabaseError, UnicodeDecodeError):
+        if node_id == TABLET_ID:
+            return _Copy(terms, VOTES.read(database, shard, 0))
+        if shard in store.list_shards(database):
+            terms.extend(entry.term for _, entry in store.read_entries(database, shard))
+            return _Copy(terms, store.read_shard_record(database, shard))
+    return _Copy(terms, None)

@@ -5,18 +5,20 @@ Every tile belongs to one shard for the whole mission. The voters change later, 
 
 import functools
 import math
-from collections.abc import Iterable
+from array import array
+from collections import Counter
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
-from typing import Final
+from typing import Any, Final
 
 import numpy as np
 from numpy.typing import NDArray
 from scipy.optimize import linear_sum_assignment
 
-from tilemesh.exploration.deployment import plan_first_goals
 from tilemesh.network.mesh import Relay
 from tilemesh.protocol.geometry import Vector
-from tilemesh.protocol.mission import MissionPlan
+from tilemesh.protocol.mission import TABLET_ID, MissionPlan
+from tilemesh.protocol.stations import plan_stations
 from tilemesh.replication.raft.messages import (
     MAX_VOTER_COUNT,
     MEMBER_COUNT,
@@ -28,33 +30,62 @@ LOCAL_DISTANCE: Final = 0.4
 """The leadership moves at once to a replica this near to the shard's centre."""
 
 _FLOOR_DISTANCE: Final = 0.4
+_OBJECT_BYTES: Final = 1500
+
+
+class _Table:
+    """Rows of one array, read as tuples."""
+
+    def __init__(self, rows: NDArray[np.generic]) -> None:
+        self.rows = rows
+
+    def __len__(self) -> int:
+        return len(self.rows)
+
+    def __getitem__(self, index: int) -> tuple[Any, ...]:
+        return tuple(self.rows[index].tolist())
+
+    def __iter__(self) -> Iterator[tuple[Any, ...]]:
+        return map(tuple, self.rows.tolist())
 
 
 @dataclass(frozen=True)
 class Placement:
-    tile_shards: tuple[int, ...]
+    tile_shards: "array[int]"
     """The shard of each tile."""
-    shard_tiles: tuple[tuple[int, ...], ...]
-    centers: tuple[Vector, ...]
+    centers: _Table
     """Of each shard's tiles."""
-    members: tuple[tuple[int, ...], ...]
+    members: _Table
     """The initial members of each shard, the first leader first."""
-    witnesses: tuple[tuple[int, ...], ...]
+    witnesses: _Table
+    """The initial witnesses among the replicas. The tablet makes an odd count of voters even."""
+
+    @property
+    def nbytes(self) -> int:
+        tables = self.centers, self.members, self.witnesses
+        return _OBJECT_BYTES + 2 * len(self.tile_shards) + sum(t.rows.nbytes for t in tables)
 
     def get_tiles(self, shard: int) -> tuple[int, ...]:
-        return self.shard_tiles[shard]
+        return tuple(np.flatnonzero(np.asarray(self.tile_shards) == shard).tolist())
+
+    def list_shards(self, node_id: int) -> list[int]:
+        """Return the shards of which `node_id` is an initial voter."""
+        return [shard for shard in range(len(self.members)) if node_id in self._list_voters(shard)]
 
     def create_configuration(self, shard: int) -> Configuration:
-        voter_ids = sorted(self.members[shard] + self.witnesses[shard])
-        voters = tuple(Incarnation(node_id, 0, 0) for node_id in voter_ids)
+        voters = tuple(Incarnation(node_id, 0, 0) for node_id in sorted(self._list_voters(shard)))
         return Configuration(0, 0, self.members[shard], (), voters)
+
+    def _list_voters(self, shard: int) -> tuple[int, ...]:
+        replicas = self.members[shard] + self.witnesses[shard]
+        return replicas + (TABLET_ID,) * (len(replicas) % 2)
 
 
 @functools.lru_cache(maxsize=4)
 def plan_shards(plan: MissionPlan) -> Placement:
     """Split the grid into one compact block per replica, and choose each block's voters.
 
-    They are the replicas that are likely to land there. A wrong guess costs one move of the shard.
+    The members are the replicas that are likely to land there. A wrong guess costs one move.
     """
     grid, replica_count = plan.grid, plan.replica_count
     if replica_count < MEMBER_COUNT:
@@ -73,19 +104,34 @@ def plan_shards(plan: MissionPlan) -> Placement:
     for shard, block in enumerate(blocks):
         tile_shards[block] = shard
     block_centers = tuple(map(compute_center, blocks))
-    goals = list(map(tuple, plan_first_goals(plan)[1 : replica_count + 1].tolist()))
+    goals = list(map(tuple, plan_stations(plan).tolist()))
     distances = [
         [_round_distance(plan, center, goal) for goal in goals] for center in block_centers
     ]
     _, leaders = linear_sum_assignment(np.square(distances))
-    voter_ids = [_choose_voters(plan, goals, leader) for leader in leaders.tolist()]
-    return Placement(
-        tuple(tile_shards.tolist()),
-        tuple(tuple(sorted(block.tolist())) for block in blocks),
-        block_centers,
-        tuple(node_ids[:MEMBER_COUNT] for node_ids in voter_ids),
-        tuple(node_ids[MEMBER_COUNT:] for node_ids in voter_ids),
+    duties: Counter[int] = Counter()
+    voter_ids = np.array(
+        [_choose_voters(plan, goals, leader, duties) for leader in leaders.tolist()], np.uint16
     )
+    return Placement(
+        array("H", tile_shards.tolist()),
+        _Table(np.array(block_centers)),
+        _Table(voter_ids[:, :MEMBER_COUNT]),
+        _Table(voter_ids[:, MEMBER_COUNT:]),
+    )
+
+
+def is_crowded(floors: Iterable[int], floor: int) -> bool:
+    """Return whether one more voter on `floor` would make two adjacent floors hold half."""
+    counts = Counter(floors)
+    return 2 * (1 + counts[floor] + max(counts[floor - 1], counts[floor + 1])) >= MAX_VOTER_COUNT
+
+
+def count_useful_voters(floors: Sequence[int]) -> int:
+    """Return how many of the voters on `floors` to keep: not a last one that alone crowds them."""
+    are_crowded = [is_crowded(floors[:index], floor) for index, floor in enumerate(floors)]
+    is_harmful = len(floors) == MAX_VOTER_COUNT and are_crowded[-1] and sum(are_crowded) == 1
+    return len(floors) - is_harmful
 
 
 def estimate_distance(plan: MissionPlan, first: Vector, second: Vector) -> float:
@@ -109,17 +155,36 @@ def rank_leaders(plan: MissionPlan, center: Vector, relays: Iterable[Relay]) -> 
     )
 
 
-def _choose_voters(plan: MissionPlan, goals: list[Vector], leader: int) -> tuple[int, ...]:
-    """Return the node ids of `goals[leader]` and its neighbours, those of other floors first."""
-    others = sorted(
-        (index % len(goals) for index in range(leader + 1, leader + len(goals))),
-        key=lambda index: _round_distance(plan, goals[leader], goals[index]),
-    )
-    nearest_by_floor: dict[int, int] = {}
-    for index in (leader, *others):
-        nearest_by_floor.setdefault(plan.get_floor(goals[index][2]), index)
-    indices = dict.fromkeys([*nearest_by_floor.values()][:MEMBER_COUNT] + others)
-    return tuple(index + 1 for index in indices)[:MAX_VOTER_COUNT]
+def _choose_voters(
+    plan: MissionPlan, goals: list[Vector], leader: int, duties: Counter[int]
+) -> list[int]:
+    """Return the node ids of `goals[leader]`, of its neighbours on other floors, and of witnesses.
+
+    The replicas for far floors fly in one pack, which one collapse can destroy. So the witnesses
+    are replicas that land early. `duties` counts the shards of each, which spreads them evenly.
+    """
+    floors = [plan.get_floor(goal[2]) for goal in goals]
+    others = [index % len(goals) for index in range(leader + 1, leader + len(goals))]
+    distances = [_round_distance(plan, goals[leader], goal) for goal in goals]
+    entrance_floor = plan.get_floor(plan.entrance[2])
+    chosen = [leader]
+
+    def rank_member(index: int) -> tuple[int, ...]:
+        return any(floors[index] == floors[member] for member in chosen), distances[index]
+
+    def rank_witness(index: int) -> tuple[int, ...]:
+        return (
+            is_crowded((floors[voter] for voter in chosen), floors[index]),
+            abs(floors[index] - entrance_floor),
+            duties[index],
+            distances[index],
+        )
+
+    while others and len(chosen) < MAX_VOTER_COUNT:
+        chosen.append(min(others, key=rank_member if len(chosen) < MEMBER_COUNT else rank_witness))
+        others.remove(chosen[-1])
+    duties.update(chosen)
+    return [index + 1 for index in chosen]
 
 
 def _round_distance(plan: MissionPlan, first: Vector, second: Vector) -> int:

@@ -1,20 +1,27 @@
 """The leader's choice of its shard's members, witnesses and successor, from what the mesh knows.
 
 The leadership moves to the landed replica nearest to the shard's tiles. That leader then takes
-nearby members on other floors, and witnesses of which no two adjacent floors hold a majority.
+nearby members on other floors, and witnesses of which no two adjacent floors hold half.
 Costs are in radio ranges. No choice here affects safety.
 """
 
 import math
-from collections import Counter
+from collections.abc import Callable, Iterable
 from typing import Final
 
 from tilemesh.network.mesh import Relay
+from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.replication.context import ReplicaContext
-from tilemesh.replication.raft.leader import STANDBY_LAG_BYTES, Leader
+from tilemesh.replication.raft.leader import Leader
 from tilemesh.replication.raft.messages import MAX_VOTER_COUNT, MEMBER_COUNT
 from tilemesh.replication.raft.reconfiguration import Reconfigurer, Target
-from tilemesh.replication.sharding.placement import LOCAL_DISTANCE, estimate_distance, rank_leaders
+from tilemesh.replication.sharding.placement import (
+    LOCAL_DISTANCE,
+    count_useful_voters,
+    estimate_distance,
+    is_crowded,
+    rank_leaders,
+)
 from tilemesh.replication.storage.shard_log import ShardLog
 
 _PLAN_INTERVAL_S: Final = 3.0
@@ -28,6 +35,8 @@ _FLYING_LEADER_COST: Final = 0.5
 _HOP_COST: Final = 0.5
 _MAX_HOP_COUNT: Final = 8.0
 _FLOOR_COST: Final = 3.0
+_TABLET_COST: Final = 10.0
+_CROWDING_COST: Final = 20.0
 _MEMBER_MOVE_COST: Final = 0.6
 _WITNESS_MOVE_COST: Final = 1.5
 _MAX_COPY_COST: Final = 1.5
@@ -36,6 +45,12 @@ _COPY_BYTES_PER_COST: Final = 100_000
 _FROZEN_COST: Final = 1000.0
 _SPREAD_COST: Final = 0.05
 """Breaks ties differently for each shard."""
+
+_SPREAD_TIMEOUT_S: Final = 30.0
+"""Writes wait at most this long for members that one collapse of two floors cannot destroy."""
+_LANDING_TIMEOUT_S: Final = 10.0
+"""For this long, they take only a landed replica for that."""
+_POSITION_AGE_S: Final = 5.0
 
 _MOVE_ENTRY_COUNT: Final = 30
 """A move of the leadership costs as much as a detour of one range for this many entries."""
@@ -50,6 +65,15 @@ _MAX_LEADER_BACKLOG_COUNT: Final = 128
 _TRANSFER_INTERVAL_S: Final = 6.0
 
 
+def _choose_cheapest(
+    chosen: list[int], candidates: list[int], count: int, compute_cost: Callable[[int], float]
+) -> None:
+    """Move `candidates` to `chosen` one at a time, until that has `count`."""
+    while candidates and len(chosen) < count:
+        chosen.append(min(candidates, key=compute_cost))
+        candidates.remove(chosen[-1])
+
+
 class Placer:
     def __init__(
         self, context: ReplicaContext, log: ShardLog, leader: Leader, reconfigurer: Reconfigurer
@@ -61,34 +85,99 @@ class Placer:
         self._center = context.placement.centers[log.group]
         self._planned_s = self._moved_s = self._transferred_s = -math.inf
         self._successor: int | None = None
+        self._transfer_interval_s = _TRANSFER_INTERVAL_S / 2
         self._is_repairing = False
         self._overload_s = math.inf
         self._overload_index = 0
+        self._held_s = math.inf
+        """Since when writes have been waiting for the members to spread out."""
+
+    def check_spread(self, now: float) -> bool:
+        """Return whether a new write may start. If not, the members are moved for it."""
+        context = self._context
+        if not self._needs_spread(self._locate_replicas(now, self._log.configuration.in_sync)):
+            self._held_s = math.inf
+            return True
+        if now - self._held_s > _SPREAD_TIMEOUT_S:
+            return True
+        relays = [r for r in context.mesh.list_relays() if r.node_id <= context.replica_count]
+        is_flying = not context.mesh.is_landed() or not all(
+            relay.is_landed for relay in relays if relay.cost < math.inf
+        )
+        candidates = [r.node_id for r in relays if r.cost < math.inf]
+        if not is_flying and self._needs_spread(self._locate_replicas(now, candidates)):
+            return True
+        self._held_s = min(self._held_s, now)
+        return False
 
     def poll(self, now: float) -> None:
         members, witnesses = self._reconfigurer.target
-        has_loss = any(
-            self._reconfigurer.is_lost(now, replica) for replica in members[1:] + witnesses
-        )
-        if now - self._planned_s >= (_REPAIR_INTERVAL_S if has_loss else _PLAN_INTERVAL_S):
+        has_loss = any(self._is_unusable(now, replica) for replica in members[1:] + witnesses)
+        is_urgent = has_loss or now - _SPREAD_TIMEOUT_S < self._held_s <= now
+        if now - self._planned_s >= (_REPAIR_INTERVAL_S if is_urgent else _PLAN_INTERVAL_S):
             self._planned_s = now
             self._plan_target(now)
-        if now - self._transferred_s >= _TRANSFER_INTERVAL_S and self.leader.can_commit(now):
+        if now - self._transferred_s >= self._transfer_interval_s and self.leader.can_commit(now):
             successor = self._choose_successor(now)
             if successor is not None and not self.leader.is_configuration_pending:
                 self._transferred_s = now
+                self._transfer_interval_s *= 2  # Each attempt that fails has held up the writes.
                 self.leader.start_transfer(now, successor)
+
+    def _is_unusable(self, now: float, replica: int) -> bool:
+        """A silent member gets time to return, unless this leader has the only other copy."""
+        leader, in_sync = self.leader, self._log.configuration.in_sync
+        is_alone = (
+            replica in in_sync
+            and len(in_sync) > 2
+            and all(leader.is_late(now, member) for member in in_sync if member in leader.followers)
+        )
+        return (
+            is_alone
+            or self._reconfigurer.is_lost(now, replica)
+            or (replica in leader.followers and leader.is_unresponsive(now, replica))
+        )
+
+    def _locate_replicas(self, now: float, replicas: Iterable[int]) -> dict[int, int]:
+        """Return the floors of this replica, and of those whose known position is current."""
+        context, mesh = self._context, self._context.mesh
+        positions = {context.node_id: context.get_position()} | {
+            n: relay.position
+            for n in replicas
+            if n != context.node_id
+            and (relay := mesh.get_relay(n))
+            and (relay.is_landed or now - mesh.get_last_heard(n) < _POSITION_AGE_S)
+        }
+        return {n: context.plan.get_floor(position[2]) for n, position in positions.items()}
+
+    def _needs_spread(self, floors: dict[int, int]) -> bool:
+        """Return whether `floors` are within two adjacent ones, and the building has more."""
+        plan = self._context.plan
+        is_possible = plan.placement == "across_floors" and len(plan.floor_levels_m) > 2
+        return is_possible and max(floors.values()) - min(floors.values()) < 2
 
     def _plan_target(self, now: float) -> None:
         context, previous = self._context, self._reconfigurer.target
         relays = self._list_candidates(now)
-        is_repairing = len(relays.keys() & self._log.configuration.members) < MEMBER_COUNT - 1
+        usable_ids = {n for n in relays if not self._is_unusable(now, n)}
+        is_repairing = len(usable_ids.intersection(self._log.configuration.members)) < 2
         may_move = now - self._moved_s >= _MOVE_INTERVAL_S
         if may_move or self._successor not in relays:
             self._successor = self._find_nearer_leader(relays)
         is_frozen = is_repairing or not may_move or not self._is_placed()
         floors = {n: context.plan.get_floor(relay.position[2]) for n, relay in relays.items()}
         floors[context.node_id] = context.plan.get_floor(context.get_position()[2])
+        located = self._locate_replicas(now, relays)
+        is_held = self._held_s <= now and self._needs_spread(
+            self._locate_replicas(now, previous.members)
+        )
+        if now - self._held_s < _LANDING_TIMEOUT_S:  # The members may spread out by themselves.
+            located = {
+                n: floor
+                for n, floor in located.items()
+                if n in previous.members or relays[n].is_landed
+            }
+        is_held = is_held and not self._needs_spread(located)
         link_costs = {n: self._compute_link_cost(relay) for n, relay in relays.items()}
         nearest = sorted(link_costs, key=link_costs.__getitem__)[:_CANDIDATE_COUNT]
         chosen = [context.node_id]
@@ -96,38 +185,45 @@ class Placer:
             chosen.append(self._successor)
 
         def compute_member_cost(replica: int) -> float:
-            move_cost = _FROZEN_COST if is_frozen else _MEMBER_MOVE_COST
-            is_down = context.peers.is_down(now, replica) and replica not in previous.members
+            move_cost = _FROZEN_COST if is_frozen and not is_held else _MEMBER_MOVE_COST
+            is_down = replica not in usable_ids or (
+                context.peers.is_down(now, replica) and replica not in previous.members
+            )
             is_shared = any(floors[member] == floors[replica] for member in chosen)
+            is_packed = is_held and len(chosen) == MEMBER_COUNT - 1
+            is_packed = is_packed and self._needs_spread(
+                {n: located[n] for n in (*chosen, replica) if n in located}
+            )
             incumbents = self._log.configuration.members if is_repairing else previous.members
             return (
                 link_costs[replica]
                 + move_cost * (replica not in incumbents)
-                + _FROZEN_COST * is_down
+                + 2 * _FROZEN_COST * is_down
+                + _FROZEN_COST * is_packed
                 + _MEMBER_MOVE_COST * (is_repairing and replica not in previous.members)
                 + _FLOOR_COST * (is_shared != (context.plan.placement == "same_floor"))
                 + self._compute_copy_cost(replica, is_repairing=is_repairing)
             )
 
         def compute_witness_cost(replica: int) -> float:
-            floor = floors[replica]
-            pair_count = 1 + counts[floor] + max(counts[floor - 1], counts[floor + 1])
             move_cost = _FROZEN_COST if is_frozen else _WITNESS_MOVE_COST
             return (
                 link_costs[replica]
                 + move_cost * (replica not in previous.members + previous.witnesses)
-                + _FLOOR_COST * (2 * pair_count > MAX_VOTER_COUNT)
-                + self._compute_copy_cost(replica, is_repairing=False)
+                + _CROWDING_COST * is_crowded([floors[voter] for voter in chosen], floors[replica])
+                + (replica != TABLET_ID and self._compute_copy_cost(replica, is_repairing=False))
             )
 
         candidates = sorted({*nearest, *relays.keys() & self.leader.followers.keys()} - {*chosen})
-        while candidates and len(chosen) < MAX_VOTER_COUNT:
-            counts = Counter(floors[voter] for voter in chosen)
-            is_member = len(chosen) < MEMBER_COUNT
-            best = min(candidates, key=compute_member_cost if is_member else compute_witness_cost)
-            candidates.remove(best)
-            chosen.append(best)
-        target = Target(tuple(chosen[:MEMBER_COUNT]), tuple(chosen[MEMBER_COUNT:]))
+        _choose_cheapest(chosen, candidates, MEMBER_COUNT, compute_member_cost)
+        members = tuple(chosen)
+        if self._can_reach_tablet(now):
+            candidates.append(TABLET_ID)
+            floors[TABLET_ID] = context.plan.get_floor(context.plan.entrance[2])
+            link_costs[TABLET_ID] = _TABLET_COST
+        _choose_cheapest(chosen, candidates, MAX_VOTER_COUNT, compute_witness_cost)
+        voter_count = count_useful_voters([floors[voter] for voter in chosen])
+        target = Target(members, tuple(chosen[len(members) : voter_count]))
         if list(map(set, target)) != list(map(set, previous)):
             self._moved_s = now
             self._reconfigurer.set_target(target)
@@ -135,10 +231,16 @@ class Placer:
             context.counters["replacements"] += 1
         self._is_repairing = is_repairing
 
+    def _can_reach_tablet(self, now: float) -> bool:
+        has_route = self._context.mesh.estimate_cost(TABLET_ID) < math.inf
+        is_known = has_route or TABLET_ID in self.leader.followers
+        return is_known and not self._reconfigurer.is_lost(now, TABLET_ID)
+
     def _list_candidates(self, now: float) -> dict[int, Relay]:
         """A follower stays one until it is lost, even if the mesh knows nothing of it."""
         context, followers = self._context, self.leader.followers
         relays = {n: Relay(n, context.plan.entrance, False, math.inf) for n in followers}
+        relays.pop(TABLET_ID, None)
         for relay in context.mesh.list_relays():
             if 0 < relay.node_id <= context.replica_count:
                 relays[relay.node_id] = relay
@@ -163,7 +265,7 @@ class Placer:
         progress = self.leader.followers.get(replica)
         missing_bytes = self._log.estimate_bytes_after(progress.match_index if progress else 0)
         if is_repairing:
-            return _FLOOR_COST * max(0, missing_bytes / STANDBY_LAG_BYTES - 1)
+            return _FLOOR_COST * max(0, missing_bytes / self.leader.standby_lag_bytes - 1)
         return min(missing_bytes / _COPY_BYTES_PER_COST, _MAX_COPY_COST)
 
     def _measure_own_distance(self) -> float:
@@ -186,7 +288,8 @@ class Placer:
             copy_cost = self._compute_copy_cost(relay.node_id, is_repairing=False)
             progress = self.leader.followers.get(relay.node_id)
             load_percent = progress.load_percent if progress else 0
-            is_busy = load_percent is None or load_percent > _MAX_SUCCESSOR_LOAD_PERCENT
+            own_percent = max(_MAX_SUCCESSOR_LOAD_PERCENT, 100 * self._context.mesh.get_load())
+            is_busy = load_percent is None or load_percent > own_percent
             if (
                 own_distance > _LEADER_MOVE_RATIO * distance + _LEADER_MOVE_DISTANCE + copy_cost / 3
                 and self._is_worth_moving(distance, own_distance - distance)

@@ -1,6 +1,5 @@
 """One shard on one replica: its Raft group, its state machine and its clients."""
 
-import math
 from collections import deque
 from typing import Final
 
@@ -82,6 +81,8 @@ class Shard:
         if isinstance(request, Release):
             if writes:
                 writes.grants.close_grant(now, client, request.tile)
+        elif isinstance(request, ReadRequest) and writes and writes.is_held(now, client):
+            send_unavailable(self._context, client, request, is_queued=True)
         elif isinstance(request, ReadRequest) and (writes or self._is_local_read(request)):
             self._handle_read(now, client, request)
         elif writes and not isinstance(request, ReadRequest):
@@ -93,12 +94,8 @@ class Shard:
     def run_timers(self, now: float) -> None:
         group = self.group
         group.run_timers(now)
-        if group.leader and group.reconfigurer:
-            if self._placer is None or self._placer.leader is not group.leader:
-                self._placer = Placer(self._context, self.log, group.leader, group.reconfigurer)
-            self._placer.poll(now)
-        else:
-            self._placer = None
+        if placer := self._get_placer():
+            placer.poll(now)
         if group.is_connected(now):
             self._override_check_s = now + _OVERRIDE_DELAY_S
         elif now >= self._override_check_s:
@@ -108,20 +105,22 @@ class Shard:
 
     def advance(self, now: float, changed_tiles: set[int]) -> float:
         """Do the work that has become possible, and return when more of it is due."""
-        self.group.advance(now)
-        writes, leader, due_s = self._get_write_server(), self.group.leader, math.inf
+        due_s = self.group.advance(now)
+        writes, leader = self._get_write_server(), self.group.leader
         is_applying = self._has_entries_to_apply()
         if is_applying:
             self._apply_entries(now, changed_tiles)
         if leader:
             leader.run_confirmations(now)
-            due_s = leader.send_entries(now)
+            due_s = min(due_s, leader.send_entries(now))
         if writes and writes.grants and is_applying and self._context.is_radio_busy():
             return now
         if writes:
             if writes.issue_grant(now):
                 due_s = now
                 self._record_grant_peaks(writes)
+            elif writes.congestion_end_s > now:
+                due_s = min(due_s, writes.congestion_end_s)
             writes.notify_waiters()
         return now if self._has_entries_to_apply() else due_s
 
@@ -134,14 +133,23 @@ class Shard:
         if pop_override(self._context.database, self.log.group, self.log.record.applied_index):
             self.group.force_leadership(now)
 
+    def _get_placer(self) -> Placer | None:
+        leader, reconfigurer = self.group.leader, self.group.reconfigurer
+        if leader is None or reconfigurer is None:
+            self._placer = None
+        elif self._placer is None or self._placer.leader is not leader:
+            self._placer = Placer(self._context, self.log, leader, reconfigurer)
+        return self._placer
+
     def _get_write_server(self) -> WriteServer | None:
         leader = self.group.leader
         if self._writes and self._writes.leader is not leader:
             self._writes = None
         unapplied_count = self.log.last_index - self.log.record.applied_index
-        if leader and self._writes is None and unapplied_count <= _MAX_UNAPPLIED_COUNT:
+        placer = self._get_placer()
+        if placer and self._writes is None and unapplied_count <= _MAX_UNAPPLIED_COUNT:
             self._writes = WriteServer(
-                self._context, self.log, leader, self._machine, self._tiles, self._reads
+                self._context, self.log, placer, self._machine, self._tiles, self._reads
             )
         return self._writes
 

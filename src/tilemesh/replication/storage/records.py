@@ -37,6 +37,9 @@ class RecordTable(Generic[Value]):
         self._delete_from = f"DELETE FROM {name} WHERE {key} >= ?"
         self._delete = f"DELETE FROM {name} WHERE {key} = ?"
 
+    def create(self, database: sqlite3.Connection) -> None:
+        database.execute(self.schema.replace("TABLE", "TABLE IF NOT EXISTS", 1))
+
     def write(self, database: sqlite3.Connection, owner: int, item: Item, value: Value) -> None:
         data = msgspec.msgpack.encode(value)
         record = self._compute_checksum(owner, item, data) + data

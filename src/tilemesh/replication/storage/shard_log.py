@@ -3,8 +3,6 @@
 from collections.abc import Iterator
 from typing import Final
 
-from msgspec.structs import replace
-
 from tilemesh.protocol.messages import Submit
 from tilemesh.replication.context import ReplicaContext
 from tilemesh.replication.raft.log import Log
@@ -14,7 +12,6 @@ from tilemesh.replication.storage.records import CorruptRecordError
 from tilemesh.replication.storage.store import ShardRecord
 
 _ENTRY_OVERHEAD_BYTES: Final = 32
-_COPY_ID_LIMIT: Final = 2**16
 
 
 class ShardLog(Log[Submit]):
@@ -22,9 +19,8 @@ class ShardLog(Log[Submit]):
 
     def __init__(self, context: ReplicaContext, shard: int) -> None:
         """Load and verify the log. It ends before its first corrupt entry."""
-        super().__init__(shard)
+        super().__init__(shard, context.random)
         database = self._database = context.database
-        self._random = context.random
         self.is_repaired = is_lost = False
         try:
             self.record = store.read_shard_record(database, shard)
@@ -45,18 +41,16 @@ class ShardLog(Log[Submit]):
         if is_lost:
             self.record.has_lost_state = True
             self.renew_copy_id()
+        self.record.nonce = context.nonce
+        self.save_record()
 
     def save_record(self) -> None:
         record = self.record
         record.past_members = tuple(sorted({*record.past_members, *record.configuration.in_sync}))
-        if record.has_lost_state and self.incarnation in record.configuration.list_in_sync_voters():
-            record.has_lost_state = False
+        if record.has_lost_state and not record.configuration.previous_voters:
+            in_sync = record.configuration.list_in_sync_voters()
+            record.has_lost_state = self.incarnation not in in_sync
         store.SHARDS.write(self._database, self.group, 0, record)
-
-    def renew_copy_id(self) -> None:
-        self.record.copy_id = self._random.randrange(1, _COPY_ID_LIMIT)
-        self.incarnation = replace(self.incarnation, copy_id=self.record.copy_id)
-        self.save_record()
 
     def read_entries(
         self, first_index: int, last_index: int

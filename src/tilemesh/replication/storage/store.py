@@ -21,8 +21,9 @@ from tilemesh.replication.sharding.placement import plan_shards
 from tilemesh.replication.storage.records import CorruptRecordError, RecordTable
 from tilemesh.replication.storage.tile_records import TileRecord, get_restore_range, restore_state
 
-FORMAT_VERSION: Final = 3
-RELEASED_FORMAT_VERSION: Final = 2
+FORMAT_VERSION: Final = 4
+"""A configuration of version 3 has at most seven voters and no seal, and is otherwise the same."""
+OLDEST_FORMAT_VERSION: Final = 2
 """The readers accept it too. Its shards had other tiles, so no replica can continue from it."""
 
 
@@ -47,6 +48,8 @@ class ShardRecord(msgspec.Struct, array_like=True):
     configuration: Configuration = Configuration(0, 0, (), (), ())
     past_members: tuple[int, ...] = ()
     """Every replica that this one has known to be in sync. Only the audit reads it."""
+    nonce: int = 0
+    """Of the last start. Only `tilemesh recover` reads it."""
 
 
 class _MembershipChange(msgspec.Struct, array_like=True, tag=32):
@@ -96,21 +99,23 @@ def initialize_disk(disk: Disk, node_id: int, plan: MissionPlan) -> None:
     """Create the replica's shards before launch. An empty disk never means a new shard."""
     create_tables(disk.database)
     placement = plan_shards(plan)
-    for shard in range(len(placement.members)):
-        configuration = placement.create_configuration(shard)
-        if configuration.get_voter(node_id):
-            SHARDS.write(disk.database, shard, 0, ShardRecord(configuration=configuration))
+    for shard in placement.list_shards(node_id):
+        record = ShardRecord(configuration=placement.create_configuration(shard))
+        SHARDS.write(disk.database, shard, 0, record)
     disk.sync()
 
 
 def upgrade_disk(disk: Disk, node_id: int, plan: MissionPlan) -> None:
-    """Initialize an unused disk of version 2 anew. A used one raises `ValueError`."""
+    """Bring the disk to this version. A used one of version 2 raises `ValueError`."""
     database = disk.database
-    if database.execute("PRAGMA user_version").fetchone() != (RELEASED_FORMAT_VERSION,):
+    (version,) = database.execute("PRAGMA user_version").fetchone()
+    if version != OLDEST_FORMAT_VERSION:
+        if version != FORMAT_VERSION:
+            _write_version(database)
         return
     if any(read_shard_record(database, shard) != ShardRecord() for shard in list_shards(database)):
         raise ValueError(
-            f"the replica database of node {node_id} has format version {RELEASED_FORMAT_VERSION} "
+            f"the replica database of node {node_id} has format version {version} "
             "and is in use; finish this mission with the release that began it"
         )
     erase_database(database)
@@ -120,7 +125,11 @@ def upgrade_disk(disk: Disk, node_id: int, plan: MissionPlan) -> None:
 
 def create_tables(database: sqlite3.Connection) -> None:
     for table in _TABLES:
-        database.execute(table.schema)
+        table.create(database)
+    _write_version(database)
+
+
+def _write_version(database: sqlite3.Connection) -> None:
     database.execute(f"PRAGMA user_version = {FORMAT_VERSION}")
     database.execute(f"PRAGMA application_id = {compute_version_checksum(FORMAT_VERSION)}")
 
@@ -135,9 +144,9 @@ def is_initialized(database: sqlite3.Connection) -> bool:
     (version,) = database.execute("PRAGMA user_version").fetchone()
     (checksum,) = database.execute("PRAGMA application_id").fetchone()
     is_confirmed = checksum == compute_version_checksum(version)
-    if version == FORMAT_VERSION and is_confirmed:
+    if OLDEST_FORMAT_VERSION <= version <= FORMAT_VERSION and is_confirmed:
         return True
-    if version == RELEASED_FORMAT_VERSION and (is_confirmed or checksum == 0):
+    if version == OLDEST_FORMAT_VERSION and checksum == 0:
         return True
     if version == 0 and not database.execute("SELECT 1 FROM sqlite_schema").fetchall():
         return False

@@ -45,22 +45,27 @@ class TileStore:
         self._cache_bytes = max(plan.memory_bytes - _OTHER_MEMORY_BYTES, _MIN_CACHE_BYTES)
         self._states: ByteCache[TileState] = ByteCache(0)
         self._views: ByteCache[tuple[int, TileView]] = ByteCache(0)
-        self._coded_views: ByteCache[CodedView] = ByteCache(_CODED_VIEW_CACHE_BYTES)
-        self.resize_caches(self._cache_bytes)
+        self._coded_views: ByteCache[CodedView] = ByteCache(0)
+        self.resize_caches(self._cache_bytes + _CODED_VIEW_CACHE_BYTES)
 
     @property
     def nbytes(self) -> int:
-        caches = self._states.nbytes + self._views.nbytes + self._coded_views.nbytes
-        return caches + self._blank_state.nbytes + 4 * len(self.versions)
+        return self.cache_bytes + self._blank_state.nbytes + 4 * len(self.versions)
+
+    @property
+    def cache_bytes(self) -> int:
+        return self._states.nbytes + self._views.nbytes + self._coded_views.nbytes
 
     @property
     def _database(self) -> sqlite3.Connection:
         return self._platform.disk.database
 
     def resize_caches(self, free_bytes: int) -> None:
-        """Let the state and view caches grow by at most `free_bytes`; if negative, they shrink."""
-        available_bytes = max(0, self._states.nbytes + self._views.nbytes + free_bytes)
-        cache_bytes = min(self._cache_bytes, available_bytes)
+        """Let the caches grow by at most `free_bytes`; if negative, they shrink."""
+        available_bytes = max(0, self.cache_bytes + free_bytes)
+        coded_bytes = min(_CODED_VIEW_CACHE_BYTES, available_bytes)
+        cache_bytes = min(self._cache_bytes, available_bytes - coded_bytes)
+        self._coded_views.set_capacity(coded_bytes)
         self._states.set_capacity(2 * cache_bytes // 3)
         self._views.set_capacity(cache_bytes // 3)
 

@@ -51,7 +51,7 @@ def check_mission(world: World) -> Iterator[str]:
     if memory_bytes > scenario.swarm.memory_bytes:
         yield (
             f"A replica needs at least {memory_bytes:,} bytes of memory under load, and "
-            f"swarm.memory_bytes is {scenario.swarm.memory_bytes:,}. One that runs out is stopped."
+            f"swarm.memory_bytes is {scenario.swarm.memory_bytes:,}. With less, it refuses writes."
         )
     for index, fault in enumerate(scenario.faults):
         if fault.at_s >= scenario.duration_s + scenario.drain_s:
