@@ -4,6 +4,8 @@
 plane landmarks, of which walls and slabs are unbounded. Fetched views measure landmarks, not frames.
 The drift level is estimated in flight.
 
+[bends-and-slopes.md](bends-and-slopes.md) revises the landmarks, the drift test and the detection of lost scouts.
+
 ## The problem
 
 "Drift" below is `pose_drift_m = 0.02` and `yaw_drift_deg_min = 1`. Uncorrected, `demo` was never
