@@ -89,9 +89,12 @@ of its writers, which is what the missions in [docs/localization.md](../docs/loc
 
 Before the noise estimate and that margin, one exploring mission in the 150 m bend had 0.92 m against 0.69 uncorrected, and
 70% coverage; one in the late bend had 88%. With them the first had 0.40 m and 100%, and three new seeds 98 to 100%. Single
-missions vary this much because all scouts adopt the first writer's error. `pollard` under drift was not yet usable at 180 s on
-one seed (detail precision 0.82 on floor 10), against 155 and 170 s before. The missions in halls, round rooms, `demo` and
-`field-demo` were flown before those two changes.
+missions vary this much because all scouts adopt the first writer's error. `pollard` under drift had 0.31 m and was not usable by 210 s on
+one seed (detail precision 0.82 on two floors), against 0.18 m and 155 to 170 s before. The missions in halls, round rooms, `demo` and
+`field-demo` were flown before those two changes; `demo` then had 0.13 to 0.15 m and was usable from 50 to 60 s on five seeds.
+
+**Open.** Afterwards, four other seeds of `demo` were usable from 60 to 90 s, and one full run never was. Needing
+only 60% for corrections under 0.25 m gave 60 to 85 s, so that threshold is not the cause.
 
 ## A wrong pose within five seconds
 
