@@ -95,6 +95,8 @@ one seed (detail precision 0.82 on two floors), against 0.18 m and 155 to 170 s 
 
 **Open.** Afterwards, four other seeds of `demo` were usable from 60 to 90 s, and one full run never was. Needing
 only 60% for corrections under 0.25 m gave 60 to 85 s, so that threshold is not the cause.
+The assumed noise in place of the estimate changed little either. The seeds, and the noise newly added to the
+positions by which nodes steer, remain untested.
 
 ## A wrong pose within five seconds
 
