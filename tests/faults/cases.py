@@ -100,6 +100,14 @@ class AppendOutage(NamedTuple):
     end_s: float
 
 
+class PowerCut(NamedTuple):
+    """All replicas restart just after a leader has named new voters, once."""
+
+    after_s: float
+    min_new_voter_count: int
+    wipes_leader: bool
+
+
 @dataclass
 class Case:
     seed: int
@@ -112,6 +120,7 @@ class Case:
     sync_faults: list[SyncFault] = field(default_factory=list)
     apply_stalls: list[ApplyStall] = field(default_factory=list)
     append_outages: list[AppendOutage] = field(default_factory=list)
+    power_cuts: list[PowerCut] = field(default_factory=list)
     max_clock_offset_s: float = 0
     """Each boot draws its own offset and a rate error of up to 2%."""
     resets_clocks: bool = False

@@ -8,7 +8,7 @@ from heapq import heappop, heappush
 import msgspec
 
 from tests.faults.cases import FAULTS_END_S
-from tests.faults.fault_model import BoundedInjector, RecordingInjector
+from tests.faults.fault_model import BoundedInjector, FieldInjector
 from tests.faults.online_checks import OnlineChecker
 from tests.replication.copies import stall_applies
 from tilemesh.nodes.factory import create_node
@@ -66,7 +66,7 @@ class DisturbedSimulator(Simulator):
         super().__init__(case.create_world(), output_directory, options)
         self.shard_count = len(plan_shards(self.mission.plan).members)
         self.checker = OnlineChecker(self.mission)
-        injector_class = RecordingInjector if case.is_field else BoundedInjector
+        injector_class = FieldInjector if case.is_field else BoundedInjector
         self.control.injector = self.injector = injector_class(self, case)
         self.counts = Counter()
         self.nodes = {}

@@ -11,12 +11,15 @@ A double loss is an exception to the first two. If every shard is healed and has
 replicas are destroyed at once, or one is destroyed and one restarted. Progress is then required.
 """
 
-from tests.faults.cases import MULTI_HOP
+from tests.faults.cases import FAULTS_END_S, MULTI_HOP
 from tests.replication.healing import is_healed, survives_two_losses
 from tilemesh.runtime.faults.injector import FaultInjector
+from tilemesh.runtime.records import FaultRecord
 
 DISK_LOSS_KINDS = ("wipe", "rollback", "destroy")
 _MEMBER_COUNT = 3
+_WATCH_INTERVAL_S = 0.04
+_POWER_CUT_S = 1
 
 
 class RecordingInjector(FaultInjector):
@@ -38,6 +41,56 @@ class RecordingInjector(FaultInjector):
     def _read_statuses(self):
         running_ids = (n for n in self._replica_ids - self.lost_ids if not self.is_down(n))
         return {n: self._simulator.hosts[n].node.get_status() for n in running_ids}
+
+
+class FieldInjector(RecordingInjector):
+    """Also watches the leaders' status for the case's power cuts."""
+
+    def __init__(self, simulator, case):
+        super().__init__(simulator, case)
+        self._power_cuts = list(case.power_cuts)
+        self._voters = {}
+        self._schedule(0, self._watch_configurations)
+
+    def _watch_configurations(self):
+        now = self._simulator.now
+        if not self._power_cuts or now > FAULTS_END_S - 10:
+            return
+        self._schedule(now + _WATCH_INTERVAL_S, self._watch_configurations)
+        statuses = self._read_statuses()
+        for leader, status in statuses.items():
+            for shard, shard_status in status["shards"].items():
+                voters = set(shard_status["voters"])
+                previous_voters = self._voters.setdefault(shard, voters)
+                if shard not in status["leading"]:
+                    continue
+                self._voters[shard], new_count = voters, len(voters - previous_voters)
+                for cut in self._power_cuts:
+                    if now >= cut.after_s and new_count >= cut.min_new_voter_count:
+                        self._cut_power(cut, leader, statuses)
+                        return
+
+    def _cut_power(self, cut, leader, statuses):
+        now, mission = self._simulator.now, self._mission
+        self._power_cuts.remove(cut)
+        if cut.wipes_leader:
+            self._simulator.checker.record_disk_loss(leader, statuses)
+        for node_id in statuses:
+            self.crash_node(node_id, now + _POWER_CUT_S)
+            kind = "wipe" if cut.wipes_leader and node_id == leader else "crash"
+            path = mission.get_database_path(node_id)
+            for file_path in path.parent.glob(f"{path.name}*") if kind == "wipe" else ():
+                file_path.unlink()
+            self.records.append(
+                FaultRecord(
+                    index=len(self._case.faults),
+                    kind=kind,
+                    target="replicas",
+                    at_s=now,
+                    end_s=now + _POWER_CUT_S,
+                    nodes=(mission.names[node_id],),
+                )
+            )
 
 
 class BoundedInjector(RecordingInjector):

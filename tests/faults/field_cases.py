@@ -1,14 +1,14 @@
 """Turns a seed into a case under field conditions: exploration, the shared channel and attrition.
 
-These schedules never look into a node: whatever state the swarm is in, it must lose nothing and
-recover. Each ends by wiping the tablet, which gets its map back only from shards that can commit.
+No fault is held back: whatever state the swarm is in, it must lose nothing and recover. Each case
+ends by wiping the tablet, which gets its map back only from shards that can commit.
 """
 
 import functools
 import random
 from typing import NamedTuple
 
-from tests.faults.cases import AppendOutage, Case, CaseBuilder
+from tests.faults.cases import AppendOutage, Case, CaseBuilder, PowerCut
 from tilemesh.scenario.loader import load_scenario
 from tilemesh.world.world import build_world
 
@@ -64,7 +64,7 @@ class _FieldCaseBuilder(CaseBuilder):
             "double_loss": ((5, 5, 2), (5, 5, 3), (7, 5, 3)),
             "slow_member": ((5, 5, 2),),
             "launch": ((3, 4, 2), (5, 4, 2), (12, 4, 3)),
-            "restarts": ((5, 4, 2), (12, 4, 4)),
+            "restarts": ((12, 3, 4), (20, 3, 8)),
             "floors": ((10, 6, 6),),
             "partition": ((5, 6, 3),),
         }
@@ -117,12 +117,12 @@ class _FieldCaseBuilder(CaseBuilder):
         self.add_fault("destroy", "replicas", self.random.uniform(0, 0.3), count=count)
 
     def add_restarts(self):
-        """All replicas lose power at once, repeatedly, while they spread out and shards move."""
-        at_s = self.random.uniform(0, 8)
-        while at_s < DURATION_S - 10:
-            count, duration_s = self.case.layout.replica_count, self.random.uniform(0, 2)
-            self.add_fault("crash", "replicas", at_s, duration_s, count)
-            at_s += duration_s + self.random.uniform(4, 20)
+        """All replicas lose power at once, while they spread out and shards move."""
+        case, choose, uniform = self.case, self.random.choice, self.random.uniform
+        at_s, count = choose((0, uniform(5, 20))), case.layout.replica_count // 3
+        self.add_fault("out_of_range", "replicas", at_s, uniform(10, 40), count)
+        case.power_cuts.append(PowerCut(0, choose((1, 2, 3)), wipes_leader=True))
+        self.repeat(1, lambda: case.power_cuts.append(PowerCut(uniform(40, 55), 1, False)))
 
     def add_floors(self):
         """Every drone on two adjacent upper floors is destroyed."""
