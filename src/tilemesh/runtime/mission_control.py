@@ -1,6 +1,6 @@
 """Follows a running mission through telemetry: faults, the end of the drain, and validity."""
 
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Collection, Iterable
 from typing import Any, Final, Literal
 
 from tilemesh.runtime.faults.events import list_fault_events
@@ -109,17 +109,23 @@ class MissionControl:
                 return False
             for shard, status in record.status.get("shards", {}).items():
                 shards.setdefault(shard, {})[node_id] = status
-        return all(map(_is_shard_converged, shards.values()))
+        replica_ids = set(range(1, self._mission.plan.replica_count + 1)) - self.injector.lost_ids
+        return all(_is_shard_converged(statuses, replica_ids) for statuses in shards.values())
 
 
 def _describe_missed_fault(record: FaultRecord) -> str:
     return f"faults[{record.index}] ({record.kind} at {record.at_s:g} s) hit no node"
 
 
-def _is_shard_converged(statuses: dict[int, Any]) -> bool:
-    """Return whether all members of the newest configuration have applied the same log."""
+def _is_shard_converged(statuses: dict[int, Any], surviving_ids: set[int]) -> bool:
+    """Return whether all members of the newest configuration have applied the same log.
+
+    A lost member is awaited only while a replica remains that could replace it.
+    """
     newest = max(statuses.values(), key=lambda status: status["applied_index"])
-    members: Sequence[int] = newest["members"]
+    members = set(newest["members"])
+    if surviving_ids <= members:
+        members = surviving_ids
     return all(
         member in statuses
         and statuses[member]["applied_index"] == newest["applied_index"]
