@@ -134,6 +134,7 @@ class Case:
     """Replicas may restart before a destroyed one is replaced. A shard may then need an operator,
     so if that happens the case checks the promises but not progress."""
     double_loss_s: float | None = None
+    duration_s: float = DURATION_S
     is_field: bool = False
     """No fault is held back, and the independent checker judges the run as well."""
 
@@ -141,7 +142,8 @@ class Case:
         template = self.layout.build_template()
         document = msgspec.to_builtins(template.scenario)
         document["radio"] |= self.radio
-        document |= {"seed": self.seed, "merge": self.merge, "faults": self.faults}
+        document |= {"seed": self.seed, "duration_s": self.duration_s}
+        document |= {"merge": self.merge, "faults": self.faults}
         return World(parse_scenario(document), template.building, template.flight_plan)
 
 

@@ -44,13 +44,27 @@ class RecordingInjector(FaultInjector):
 
 
 class FieldInjector(RecordingInjector):
-    """Also watches the leaders' status for the case's power cuts."""
+    """Aims some faults by the leaders' status."""
 
     def __init__(self, simulator, case):
         super().__init__(simulator, case)
         self._power_cuts = list(case.power_cuts)
         self._voters = {}
         self._schedule(0, self._watch_configurations)
+
+    def list_candidates(self, fault):
+        """Beside a slow member, replicas are destroyed in the shard that has the fewest copies."""
+        candidates = super().list_candidates(fault)
+        if not (self._case.append_outages and fault.target == "replicas"):
+            return candidates
+        slow_ids = {outage.receiver for outage in self._case.append_outages}
+        copies = [
+            (len(shard_status["in_sync"]), -load, set(shard_status["in_sync"]) - slow_ids)
+            for status in self._read_statuses().values()
+            for shard, load in status["leading"].items()
+            if (shard_status := status["shards"].get(shard))
+        ]
+        return min(copies, key=lambda item: item[:2])[2] if copies else candidates
 
     def _watch_configurations(self):
         now = self._simulator.now

@@ -69,7 +69,7 @@ class _FieldCaseBuilder(CaseBuilder):
             "partition": ((5, 6, 3),),
         }
         layout = FieldLayout(*self.random.choice(sizes[mix]), seed=self.random.randint(1, 4))
-        self.case = Case(seed, mix, layout, is_field=True)
+        self.case = Case(seed, mix, layout, duration_s=DURATION_S, is_field=True)
 
     def build_case(self):
         case, choose = self.case, self.random.choice
@@ -82,7 +82,7 @@ class _FieldCaseBuilder(CaseBuilder):
         case.merge = {"max_base_age": choose((4, 16))}
         getattr(self, f"add_{case.mix}")()
         self.repeat(1, lambda: self.add_fault("destroy", "scouts", self.random.uniform(20, 60)))
-        self.add_fault("wipe", "tablet", DURATION_S, 1)
+        self.add_fault("wipe", "tablet", case.duration_s, 1)
         return case
 
     def add_attrition(self):
@@ -125,7 +125,11 @@ class _FieldCaseBuilder(CaseBuilder):
         self.repeat(1, lambda: case.power_cuts.append(PowerCut(uniform(40, 55), 1, False)))
 
     def add_floors(self):
-        """Every drone on two adjacent upper floors is destroyed."""
+        """Every drone on two adjacent upper floors is destroyed.
+
+        That cuts the mesh, and only drones whose sensors still run can fly to mend it.
+        """
+        self.case.duration_s = DURATION_S + 100
         floor = self.random.randint(2, self.case.layout.floor_count - 2)
         drone_count = self.case.layout.replica_count + self.case.layout.scout_count
         self.add_fault("destroy", "drones", self.random.uniform(30, 65), count=drone_count)

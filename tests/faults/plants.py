@@ -1,5 +1,7 @@
 """Bugs that the search must catch. Each function plants one through a `pytest.MonkeyPatch`."""
 
+import math
+
 import msgspec
 
 from tests.replication.plants import SLOW_APPLY_PLANTS, count_any_majority
@@ -7,8 +9,11 @@ from tilemesh.nodes.scout.evidence import Evidence
 from tilemesh.nodes.tablet.node import Tablet
 from tilemesh.protocol.messages import Status
 from tilemesh.replication.context import ReplicaContext
+from tilemesh.replication.raft import reconfiguration
 from tilemesh.replication.raft.election import Election
 from tilemesh.replication.raft.leader import Leader
+from tilemesh.replication.sharding.placement import Placement
+from tilemesh.replication.sharding.placer import Placer
 from tilemesh.replication.sharding.reads import ReadServer
 from tilemesh.replication.sharding.state_machine import StateMachine
 
@@ -95,6 +100,19 @@ def rebase_by_renumbering(patch):
     patch.setattr(Evidence, "fit_delta", fit_or_renumber)
 
 
+def drop_slow_member(patch):
+    """A member that delays a commit for 4 s leaves the in-sync set, and two copies suffice."""
+    patch.setattr(reconfiguration, "_THIRD_COPY_TIMEOUT_S", -math.inf)
+    patch.setattr(reconfiguration, "_LONG_COPY_TIMEOUT_S", -math.inf)
+    patch.setattr(Leader, "is_late", lambda self, now, n: now - self.followers[n].waiting_s > 4)
+
+
+def omit_tablet_witness(patch):
+    """A small swarm has an odd count of voters, which dead and restarted ones exhaust."""
+    patch.setattr(Placement, "_list_voters", lambda self, n: self.members[n] + self.witnesses[n])
+    patch.setattr(Placer, "_can_reach_tablet", lambda self, now: False)
+
+
 PLANTS = {
     plant.__name__: plant
     for plant in (
@@ -107,5 +125,7 @@ PLANTS = {
         vote_while_recovering,
         read_below_version,
         rebase_by_renumbering,
+        drop_slow_member,
+        omit_tablet_witness,
     )
 }

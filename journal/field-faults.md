@@ -1,0 +1,50 @@
+# Searching for faults under field conditions
+
+## The problem
+
+At 71a136c every test passed, while unmodified `field-demo` stalled for good on one seed in thirty and
+two destroyed replicas could lose acknowledged deltas. Three things hid that:
+
+- No suite explored or shared a channel, so members never flew, moved or became slow.
+- The search held a fault back until the product's own state said that the last one had healed, and
+  skipped its progress check if a replica restarted beside a destroyed one. That is exactly the stall.
+- The independent checker checked progress only in runs that drained, and a stalled run never drains.
+
+## Design
+
+- **Nothing is held back.** The schedule comes from the seed and the documented limits alone.
+- **Each case ends by wiping the tablet.** A swarm that has finished exploring writes nothing, so a
+  shard can stop without any client noticing. A tablet without state gets views only from shards whose
+  members confirm an index, so its map is a black-box test of every shard.
+- **Two faults are aimed** by the leaders' published status, since their windows are too short to hit
+  by chance: the power cut just after new voters are named, and the destruction of the two members that
+  hold a slow member's entries.
+- **The checker judges every case,** in addition to the audit and the online checks. Without a drain,
+  it requires whatever geometry is two minutes old to be resolved, copied and on the tablet.
+
+A case has 7 to 23 drones and costs 20 to 60 processor seconds.
+
+## What it finds on the code of 71a136c
+
+| Mix | Seeds that failed | How | The known fault |
+|---|---|---|---|
+| `attrition` | 24 of 36 | Stall | Two dead voters and a restart; `field-demo` seed 8269 |
+| `launch` | 35 of 36 | Stall | A minority lost before the first election |
+| `floors` | 13 of 36 | Stall; at least three lost deltas | Members in one pack; two floors lost |
+| `slow_member`, victims drawn at random | 5 of 36 | Lost deltas | A live member dropped after 4 s |
+| `double_loss` | 1 of 36 | Stall | |
+| `restarts`, at random times | 0 of 36 | | |
+| `restarts`, aimed, with 12 or 20 replicas | RESTARTS | One lost delta, and stalls | A restart during a change of voters |
+| `partition` | 0 of 36 | | |
+
+The tests revert two of the fixes, and require the independent checker to notice.
+
+## Wrong guesses
+
+- **The first `floors` cases were unfair.** Losing two floors cuts the mesh, and the sensors stopped 10
+  to 40 s later, after which no drone can fly to mend it. Some of the 13 above are of that kind. Those
+  cases now fly 100 s longer.
+- **Cutting the power at any change of configuration** found nothing in 36 seeds of swarms with up to
+  16 replicas on five floors, where voters hardly move.
+- Three replicas that lost one never counted as drained, since the driver awaited a replacement that
+  cannot exist. That was the driver's fault, and is fixed there.

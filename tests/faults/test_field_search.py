@@ -1,0 +1,28 @@
+"""The quick part of the fault search under field conditions, and proof that it can fail."""
+
+import pytest
+
+from tests.faults import plants
+from tests.faults.field_cases import FIELD_MIXES, create_field_case
+from tests.faults.verdict import check_case
+
+
+@pytest.mark.parametrize("seed", range(len(FIELD_MIXES)), ids=FIELD_MIXES)
+def test_promises_and_progress_hold(seed):
+    verdict = check_case(create_field_case(seed))
+    assert verdict.violations == [], f"python -m tests.faults.search --field --seeds {seed}"
+    assert verdict.counts["acknowledged"] > 100
+
+
+@pytest.mark.parametrize(
+    ("plant", "mix", "check"),
+    [
+        (plants.drop_slow_member, "slow_member", "check_acknowledged_survives"),
+        (plants.omit_tablet_witness, "attrition", "check_every_delta_resolved"),
+    ],
+)
+def test_independent_checker_catches_a_reverted_fix(monkeypatch, plant, mix, check):
+    plant(monkeypatch)
+    cases = map(create_field_case, range(FIELD_MIXES.index(mix), 70, len(FIELD_MIXES)))
+    violations = (violation for case in cases for violation in check_case(case).violations)
+    assert any(violation.startswith(check) for violation in violations)
