@@ -34,7 +34,7 @@ A case has 7 to 23 drones and costs 20 to 60 processor seconds.
 | `slow_member`, victims drawn at random | 5 of 36 | Lost deltas | A live member dropped after 4 s |
 | `double_loss` | 1 of 36 | Stall | |
 | `restarts`, at random times | 0 of 36 | | |
-| `restarts`, aimed, with 12 or 20 replicas | RESTARTS | One lost delta, and stalls | A restart during a change of voters |
+| `restarts`, aimed, with 12 or 20 replicas | 2 of 56 | One lost delta, and stalls | A restart during a change of voters |
 | `partition` | 0 of 36 | | |
 
 The tests revert two of the fixes, and require the independent checker to notice.

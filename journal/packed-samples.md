@@ -41,8 +41,6 @@ appearance, shrink the caches, pack all buffers, and only then shed. Once sample
 of the caches, a connected scout stops waiting for more evidence. A delta keeps its samples packed, or
 the return from an outage would need memory just when there is none.
 
-RESULTS
-
 ## Wrong guesses
 
 - **The 0.938 was not shedding.** That mission shed nothing. It missed 10 of 160 points, each seen in
