@@ -13,6 +13,8 @@ two destroyed replicas could lose acknowledged deltas. Three things hid that:
 ## Design
 
 - **Nothing is held back.** The schedule comes from the seed and the documented limits alone.
+  Progress is excused, and counted as `progress_unchecked`, only if two floors held all members or half
+  of the voters of a shard, or if a replica also flew into the building. Nothing may be lost even then.
 - **Each case ends by wiping the tablet.** A swarm that has finished exploring writes nothing, so a
   shard can stop without any client noticing. A tablet without state gets views only from shards whose
   members confirm an index, so its map is a black-box test of every shard.
@@ -34,7 +36,7 @@ A case has 7 to 23 drones and costs 20 to 60 processor seconds.
 | `slow_member`, victims drawn at random | 5 of 36 | Lost deltas | A live member dropped after 4 s |
 | `double_loss` | 1 of 36 | Stall | |
 | `restarts`, at random times | 0 of 36 | | |
-| `restarts`, aimed, with 12 or 20 replicas | 2 of 56 | One lost delta, and stalls | A restart during a change of voters |
+| `restarts`, aimed, with 12 or 20 replicas | 4 of 56 | One lost delta, and stalls | A restart during a change of voters |
 | `partition` | 0 of 36 | | |
 
 The tests revert two of the fixes, and require the independent checker to notice.

@@ -32,6 +32,8 @@ class Observations:
     replica_count: int
     run: dict
     database_paths: dict[str, Path]
+    checks_progress: bool = True
+    """False for faults after which the documented remedy is the operator's recovery."""
 
     def select_events(self, *events):
         return [record for record in self.history if record["event"] in events]
@@ -43,8 +45,8 @@ class Observations:
     @property
     def settled_s(self):
         """Whatever began before this time must be complete at the end of the run."""
-        if self.is_drained:
-            return math.inf
+        if self.is_drained or not self.checks_progress:
+            return math.inf if self.is_drained else -math.inf
         settled_s = self.run["end_s"] - PROGRESS_TIMEOUT_S
         fault_ends_s = (fault["end_s"] or fault["at_s"] for fault in self.run["faults"])
         return settled_s if max(fault_ends_s, default=0) <= settled_s else -math.inf

@@ -66,6 +66,24 @@ class FieldInjector(RecordingInjector):
         ]
         return min(copies, key=lambda item: item[:2])[2] if copies else candidates
 
+    def destroy_collided_drones(self, until_s):
+        """A replica that hits the building is a loss beyond those that the case has budgeted."""
+        lost_ids = set(self.lost_ids)
+        super().destroy_collided_drones(until_s)
+        if self._replica_ids & (self.lost_ids - lost_ids):
+            self.may_need_operator |= self._case.mix not in ("restarts", "partition")
+
+    def _kill_nodes(self, index, nodes, end_s):
+        """Floors can hold all members of a shard, or half of its voters. It may then stop."""
+        if "floors" in self._case.faults[index]:
+            self.may_need_operator |= any(
+                set(shard["members"]) <= set(nodes)
+                or 2 * len(set(shard["voters"]).intersection(nodes)) >= len(shard["voters"])
+                for status in self._read_statuses().values()
+                for shard in status["shards"].values()
+            )
+        super()._kill_nodes(index, nodes, end_s)
+
     def _watch_configurations(self):
         now = self._simulator.now
         if not self._power_cuts or now > FAULTS_END_S - 10:

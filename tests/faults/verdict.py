@@ -47,7 +47,10 @@ def check_case(case, output_directory=None):
         if not simulator.injector.may_need_operator:
             violations += [f"progress: {t}" for t in _check_progress(simulator, record, history)]
         if case.is_field:
-            violations += list_violations(load_observations(directory.path))
+            observations = load_observations(directory.path)
+            if simulator.injector.may_need_operator:
+                observations.checks_progress = False
+            violations += list_violations(observations)
         return Verdict(case.seed, violations, _count_events(simulator, record, audit))
 
 
