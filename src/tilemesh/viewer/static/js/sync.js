@@ -70,11 +70,11 @@ function loadFinalPlans() {
   }
 }
 
-/** Returns a function that copies `api/{name}` into the state, if the map has changed. */
-function createRefresh(name) {
+/** Returns a function that copies `api/{name}` into the state, once `after` has loaded. */
+function createRefresh(name, after) {
   let loadedKey = null;
   return async () => {
-    if (!state.plan || (state[name] && loadedKey === getContentKey())) return;
+    if (!state[after] || (state[name] && loadedKey === getContentKey())) return;
     const [key, atS] = [getContentKey(), state.status.atS];
     const response = await fetchJson(name);
     if (atS !== state.atS) return;
@@ -93,7 +93,9 @@ export function startSync() {
   watchState(["atS"], refreshStatus);
   watchState(["status", "floor"], createTask(refreshPlan));
   if (isLive) watchState(["status"], loadFinalPlans);
-  for (const refresh of ["progress", "changes"].map(createRefresh)) {
-    watchState(["status", "plan"], createTask(refresh, isLive ? PROGRESS_INTERVAL_MS : 0));
+  // On a server that has just started, each of these would delay the one before it.
+  for (const [name, after] of Object.entries({ progress: "plan", changes: "progress" })) {
+    const refresh = createTask(createRefresh(name, after), isLive ? PROGRESS_INTERVAL_MS : 0);
+    watchState(["status", after], refresh);
   }
 }
