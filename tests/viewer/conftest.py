@@ -60,6 +60,12 @@ def open_page(browser):
         assert tablet.problems == []
 
 
+@pytest.fixture
+def tablet(open_page, swarm):
+    """The page of the `swarm` that a test module defines."""
+    return open_page(swarm.endpoint.url)
+
+
 @pytest.fixture(scope="module")
 def browser():
     if CHROMIUM_PATH is None:

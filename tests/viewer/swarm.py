@@ -39,6 +39,13 @@ def build_small_world(directory, duration_s, faults=""):
     return build_world(load_scenario(path))
 
 
+def advance_mission(swarm, tablet, t):
+    """Fly to `t`, wait until the page is there too, and return the status."""
+    swarm.advance_to(t)
+    tablet.wait_for_state(f"state.status.t === {t}")
+    return tablet.fetch_json("status")
+
+
 class SteppedSwarm:
     def __init__(self, world, run_directory):
         self.world = world

@@ -5,7 +5,7 @@ import subprocess
 import pytest
 from playwright.sync_api import expect
 
-from tests.viewer.swarm import SteppedSwarm
+from tests.viewer.swarm import SteppedSwarm, advance_mission
 from tilemesh.scenario.loader import load_scenario
 from tilemesh.viewer.trust import Freshness
 from tilemesh.world.world import build_world
@@ -57,16 +57,6 @@ def swarm(browser, tmp_path_factory):
     swarm = SteppedSwarm(build_world(load_scenario(directory / "scenario.toml")), directory / "run")
     yield swarm
     swarm.stop()
-
-
-@pytest.fixture
-def tablet(open_page, swarm):
-    return open_page(swarm.endpoint.url)
-
-
-def advance_mission(swarm, tablet, t):
-    swarm.advance_to(t)
-    tablet.wait_for_state(f"state.status.t === {t}")
 
 
 def mark_floor(tablet, floor):

@@ -6,7 +6,7 @@ import pytest
 from playwright.sync_api import expect
 
 from testbed.browser import TIMEOUT_S, wait_until
-from tests.viewer.swarm import SteppedSwarm, build_small_world
+from tests.viewer.swarm import SteppedSwarm, advance_mission, build_small_world
 from tilemesh.viewer.trust import Freshness
 
 FAULTS = """
@@ -45,17 +45,6 @@ def swarm(browser, tmp_path_factory):
     swarm = SteppedSwarm(build_small_world(directory, 200, FAULTS), directory / "run")
     yield swarm
     swarm.stop()
-
-
-@pytest.fixture
-def tablet(open_page, swarm):
-    return open_page(swarm.endpoint.url)
-
-
-def advance_mission(swarm, tablet, t):
-    swarm.advance_to(t)
-    tablet.wait_for_state(f"state.status.t === {t}")
-    return tablet.fetch_json("status")
 
 
 def count_opening_pixels(tablet):

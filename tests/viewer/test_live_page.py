@@ -43,11 +43,6 @@ def swarm(browser, tmp_path_factory):
     swarm.stop()
 
 
-@pytest.fixture
-def tablet(open_page, swarm):
-    return open_page(swarm.endpoint.url)
-
-
 def advance_page(swarm, tablet, t):
     """Fly to `t`, and wait until the page shows the floor plan of that time."""
     swarm.advance_to(t)

@@ -9,14 +9,15 @@ import math
 import threading
 from collections import defaultdict
 from dataclasses import dataclass
-from typing import Final
+from typing import Final, NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 from scipy import ndimage
 
 from tilemesh.model.scene_model import SceneModel
 from tilemesh.nodes.tablet.store import StoredView
-from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED, TILE_CELLS
+from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED, TILE_CELLS, get_tile_slices
 from tilemesh.viewer.archive import MapArchive, Snapshot
 from tilemesh.viewer.floors import find_floor_index
 
@@ -38,13 +39,23 @@ class Change:
     """The mission time by which half of the area had changed on the tablet."""
 
 
+class _TileState(NamedTuple):
+    t: float
+    is_occupied: NDArray[np.bool_]
+    freed_s: NDArray[np.float32]
+    """Since when each cell that was once occupied is free, or NaN."""
+
+
+_EMPTY_STATE: Final = _TileState(
+    -math.inf, np.zeros(TILE_CELLS, bool), np.full(TILE_CELLS, np.nan, np.float32)
+)
+
+
 class _TileHistory:
     def __init__(self) -> None:
         self.version = 0
         self.was_occupied = np.zeros(TILE_CELLS, bool)
-        self.times_s = [-math.inf]
-        self.freed_s = [np.full(TILE_CELLS, np.nan, np.float32)]
-        """From each of `times_s` on: since when each once occupied cell is free, or NaN."""
+        self.states = [_EMPTY_STATE]
 
 
 class ChangeLog:
@@ -73,25 +84,29 @@ class ChangeLog:
             return
         history.version = view.version
         cells = self._model.decode_view(view.data, view.quality).cells
-        is_freed = history.was_occupied & (cells == CELL_FREE)
-        history.was_occupied |= cells == CELL_OCCUPIED
-        if (is_freed != np.isfinite(history.freed_s[-1])).any():
-            history.times_s.append(view.t)
-            history.freed_s.append(np.where(is_freed, np.fmin(history.freed_s[-1], view.t), np.nan))
+        is_freed, is_occupied = history.was_occupied & (cells == CELL_FREE), cells == CELL_OCCUPIED
+        history.was_occupied |= is_occupied
+        freed_s = history.states[-1].freed_s
+        if (is_freed != np.isfinite(freed_s)).any():
+            freed_s = np.where(is_freed, np.fmin(freed_s, view.t), np.nan)
+        history.states.append(_TileState(view.t, is_occupied, freed_s))
 
     def _group_cells(self, at_s: float) -> list[Change]:
         layout, grid = self._archive.layout, self._archive.layout.grid
-        *shape, layer_count = np.multiply(grid.shape, TILE_CELLS)
-        heights_m = grid.origin[2] + (np.arange(layer_count) + 0.5 + _SLAB_CELLS) * grid.cell_m
-        floors = np.array([find_floor_index(layout, z) for z in heights_m])
-        column_s = np.full((len(layout.floor_levels_m), *shape), np.nan, np.float32)
+        shape = np.multiply(grid.shape, TILE_CELLS)
+        is_occupied, freed_s = np.zeros(shape, bool), np.full(shape, np.nan, np.float32)
         for tile, history in self._histories.items():
-            if index := bisect.bisect(history.times_s, at_s) - 1:
-                cells = np.nonzero(np.isfinite(history.freed_s[index]))
-                x, y, z = np.multiply(grid.get_tile_index(tile), TILE_CELLS)[:, None] + cells
-                column_s[floors[z], x, y] = history.freed_s[index][cells]
+            state = history.states[bisect.bisect(history.states, at_s, key=lambda s: s.t) - 1]
+            block = get_tile_slices(grid, tile)
+            is_occupied[block], freed_s[block] = state.is_occupied, state.freed_s
+        # Surface that has only moved to the next layer is still there.
+        freed_s[:, :, 1:][is_occupied[:, :, :-1]] = np.nan
+        freed_s[:, :, :-1][is_occupied[:, :, 1:]] = np.nan
+        heights_m = grid.origin[2] + (np.arange(shape[2]) + 0.5 + _SLAB_CELLS) * grid.cell_m
+        floors = np.array([find_floor_index(layout, z) for z in heights_m])
         changes = []
-        for floor, times_s in enumerate(column_s):
+        for floor in np.unique(floors).tolist():
+            times_s = np.fmin.reduce(freed_s[:, :, floors == floor], axis=2)
             labels = ndimage.label(ndimage.binary_opening(np.isfinite(times_s), _CORE))[0]
             for columns in ndimage.value_indices(labels, ignore_value=0).values():
                 if len(columns[0]) >= _MIN_COLUMN_COUNT:

@@ -1,0 +1,42 @@
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from tilemesh.nodes.tablet.store import MapLayout, StoredView
+from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED, TILE_CELLS, TileGrid
+from tilemesh.protocol.messages import Quality
+from tilemesh.viewer.archive import Snapshot
+from tilemesh.viewer.changes import Change, ChangeLog
+
+LAYOUT = MapLayout(TileGrid((0, 0, 0), (1, 1, 2)), (0, 3), (1, 1, 1), (0, 0), 0)
+
+
+def create_log(monkeypatch, *removals):
+    """The slab is in the top layer of tile 0 and the bottom one of tile 1.
+
+    Each removal (t, tile, side) leaves that tile's part with a square hole of `side` cells.
+    """
+    monkeypatch.setattr(
+        "tilemesh.viewer.changes.SceneModel.decode_view",
+        lambda _, cells, quality: SimpleNamespace(cells=cells),
+    )
+    views = []
+    for sequence, (t, tile, side) in enumerate([(1, 0, 0), (1, 1, 0), *removals], 1):
+        cells = np.full(TILE_CELLS, CELL_FREE, np.uint8)
+        cells[:, :, tile - 1] = CELL_OCCUPIED
+        cells[2 : 2 + side, 2 : 2 + side] = CELL_FREE
+        views.append(StoredView(sequence, t, tile, sequence, 0, Quality.GEOMETRY, cells))
+    return ChangeLog(SimpleNamespace(layout=LAYOUT, list_views=lambda after: views[after:]))
+
+
+def test_hole_is_a_change_from_when_both_faces_are_gone_until_it_closes(monkeypatch):
+    log = create_log(monkeypatch, (10, 0, 4), (20, 1, 4), (30, 1, 0))
+    changes = {t: log.list_changes(Snapshot(t, {}, None)) for t in (35, 5, 25, 15)}
+    assert changes == {5: [], 15: [], 25: [Change(1, (1, 1), (3, 3), 4, 10)], 35: []}
+
+
+@pytest.mark.parametrize(("side", "change_count"), [(2, 0), (3, 1)])
+def test_small_area_is_no_change(monkeypatch, side, change_count):
+    log = create_log(monkeypatch, (10, 0, side), (10, 1, side))
+    assert len(log.list_changes(Snapshot(10, {}, None))) == change_count
