@@ -19,18 +19,18 @@ from tilemesh.evaluation.scoring.colors import compare_tile_colors, score_colors
 from tilemesh.evaluation.scoring.ground_truth import GroundTruth
 from tilemesh.model.appearance.blocks import Appearance, list_blocks
 from tilemesh.model.appearance.layout import find_adjacent_blocks, index_blocks
-from tilemesh.model.appearance.texels import CHROMA_SCALE
+from tilemesh.model.appearance.texels import CHROMA_SCALE, TEXELS_DTYPE
 from tilemesh.model.appearance.texture import compose_texels
 from tilemesh.model.appearance.training import train_blocks
 from tilemesh.model.field.layout import CELL_COUNT, CELL_POSITIONS, NEIGHBORS
-from tilemesh.model.field.tile_state import TileState
 from tilemesh.model.scene_model import SceneModel
 from tilemesh.model.weights import SHIPPED_PATH, load_weights
 from tilemesh.protocol.messages import Quality
-from tilemesh.training.appearance.examples import accumulate_texels, record_sweep
+from tilemesh.training.appearance.examples import project_samples, record_sweep
 from tilemesh.training.appearance.swarm import write_appearance
 from tilemesh.training.swarm import OfflineSwarm
 
+NO_TEXELS = np.empty(0, TEXELS_DTYPE)
 CODEC_QUALITIES = {"JPEG": (5, 10, 20, 40, 70), "WEBP": (0, 10, 40, 70), "AVIF": (15, 30, 45, 60)}
 
 
@@ -56,12 +56,12 @@ def train_federated(model, sweep, step):
 
 
 def train_centrally(model, weights, sweep, step):
-    states, texels = {}, accumulate_texels(sweep.observations)
+    states, texels = {}, project_samples(sweep, sweep.observations)
     for tile, state in sweep.states.items():
-        blocks, _ = train_blocks(weights.appearance_layers, texels[tile], step)
+        blocks, _ = train_blocks(weights.appearance_layers, texels.get(tile, NO_TEXELS), step)
         geometry = model.build_view(state, Quality.EVIDENCE).codes
         table = model.appearance.merge_delta(b"", geometry, Appearance(step, blocks.tobytes()))
-        states[tile] = TileState(state.data, table)
+        states[tile] = replace(state, appearance=table)
     return states
 
 
@@ -140,7 +140,7 @@ def main():
         print(f"Step {step}, central: {score_states(*common, central)}")
     states, texels = (
         train_centrally(model, weights, sweep, 1),
-        accumulate_texels(sweep.observations),
+        project_samples(sweep, sweep.observations),
     )
     for codec in arguments.codecs:
         for quality in CODEC_QUALITIES[codec]:

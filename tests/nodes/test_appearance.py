@@ -1,7 +1,11 @@
+from unittest.mock import Mock
+
 import numpy as np
+import pytest
 
 from tilemesh.evaluation.audit.replay import TileReplay
 from tilemesh.model.appearance.hash_table import read_table
+from tilemesh.nodes.appearance_permit import AppearancePermit, PermitIssuer
 from tilemesh.nodes.priority_region import PriorityRegion
 from tilemesh.protocol.messages import OutcomeQuery, Quality, ReadRequest, Submit
 from tilemesh.protocol.mission import TABLET_ID
@@ -85,3 +89,29 @@ def test_untextured_building_costs_next_to_no_appearance(start_swarm):
     swarm.drain()
     submits = {envelope.message for envelope in swarm.list_deliveries(Submit)}
     assert sum(map(is_appearance_delta, submits)) <= 0.05 * len(submits)
+
+
+@pytest.mark.parametrize("delivers_permits", [True, False])
+def test_only_markings_are_written_without_a_permit(start_swarm, delivers_permits):
+    swarm = start_swarm(*TEXTURED, "duration_s=100")
+    swarm.accept_delivery = lambda e: (
+        delivers_permits or not isinstance(e.message, AppearancePermit)
+    )
+    swarm.run_for(100)
+    assert (measure_textured_share(swarm) > 0.5) == delivers_permits
+    assert measure_textured_share(swarm) > 0
+    swarm.drain()
+    assert measure_textured_share(swarm) > 0.7
+
+
+def test_permit_waits_until_every_floor_has_stopped_growing(start_swarm):
+    plan, mesh = start_swarm().plan, Mock(**{"list_relays.return_value": []})
+    issuer, permit_times_s = PermitIssuer(plan, mesh, 0), []
+    mesh.broadcast = lambda now, payload: permit_times_s.append(now)
+    for now in range(150):
+        issuer.record_area(0, min(now, 20))
+        issuer.record_area(plan.grid.tile_count - 1, np.clip(now - 50, 0, 20) + 5 * (now >= 100))
+        issuer.poll(now)
+    assert 70 < permit_times_s[0] <= 82
+    assert not any(100 <= now < 106 for now in permit_times_s)
+    assert permit_times_s[-1] > 140

@@ -1,6 +1,5 @@
 """Loads every model kernel, so that forked processes share the compiled code."""
 
-import math
 from functools import partial
 
 import numpy as np
@@ -32,14 +31,15 @@ def load_kernels() -> None:
     state = TileState.from_bytes(model.create_state().to_bytes())
     base = model.build_view(state, Quality.GEOMETRY)
     store = SampleStore(grid)
-    appearance_store = model.appearance.create_store(1)
+    appearance_store = model.appearance.create_store(1, store.estimate_surface)
     store.add_frame(frame, partial(appearance_store.add_samples, 0.0), 0.0)
     store.record_view(0, base)
     store.restore_samples(0, store.take_samples(0))
     store.get_novelty(0)
     payload = model.fit_delta(store.take_samples(0), base).payload
     state = model.merge_delta(state, base, payload)
-    appearance_store.train_batch(math.inf)
+    while appearance_store.train_batch():
+        pass
     evidence = model.build_view(state, Quality.EVIDENCE)
     payload = model.appearance.create_delta(appearance_store.take_features(0), 1, evidence).payload
     view = model.build_view(model.merge_delta(state, evidence, payload), Quality.FULL)

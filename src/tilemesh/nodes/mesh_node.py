@@ -10,6 +10,7 @@ import msgspec
 
 from tilemesh.localization.corrected_platform import CorrectedPlatform
 from tilemesh.model.scene_model import SceneModel
+from tilemesh.nodes.appearance_permit import AppearancePermit, broadcast_permit
 from tilemesh.nodes.batch_codec import BatchCodec
 from tilemesh.nodes.batching_mesh import BatchingMesh
 from tilemesh.nodes.feed_messages import FEED_MESSAGE_TYPES
@@ -27,6 +28,7 @@ _DECODER: Final = msgspec.msgpack.Decoder(
         operator.or_,
         (
             *MESSAGE_TYPES,
+            AppearancePermit,
             *FEED_MESSAGE_TYPES,
             *REVALIDATION_MESSAGE_TYPES,
             *NAVIGATION_MESSAGE_TYPES,
@@ -98,6 +100,8 @@ class MeshNode(ABC):
                 if source == TABLET_ID and isinstance(message, PriorityRegion):
                     self._mesh.broadcast(now, payload)
                 self._handle_message(now, source, message)
+                if isinstance(message, AppearancePermit) and not message.is_broadcast:
+                    broadcast_permit(self._mesh, now)
 
     def handle_sensor_frame(self, now: float, frame: SensorFrame) -> None:
         self._handle_corrected_frame(now, self._context.platform.correct_frame(now, frame))

@@ -1,6 +1,5 @@
 """A patterned floor in one tile, and scouts that look at it."""
 
-import math
 from dataclasses import replace
 from functools import cache, partial
 
@@ -43,10 +42,13 @@ def map_geometry():
 
 
 def train_features(frames, model=MODEL):
-    samples, store = SampleStore(GRID), model.appearance.create_store(STEP)
+    samples = SampleStore(GRID)
+    store = model.appearance.create_store(STEP, samples.estimate_surface)
     for frame in frames:
         samples.add_frame(frame, partial(store.add_samples, 0.0))
-    while store.train_batch(math.inf):
+        while store.train_batch(0):
+            pass
+    while store.train_batch():
         pass
     return store.take_features(0)
 

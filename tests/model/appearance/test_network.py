@@ -1,7 +1,13 @@
 import numpy as np
 import pytest
 
-from tests.model.appearance.patterns import CLOSE_POSITIONS, FLOOR, WALL, render_pattern
+from tests.model.appearance.patterns import (
+    CLOSE_POSITIONS,
+    FLOOR,
+    WALL,
+    map_geometry,
+    render_pattern,
+)
 from tests.model.scenes import GRID
 from tilemesh.model.appearance.blocks import create_blocks
 from tilemesh.model.appearance.layout import FIRST_TEXEL_NODE, NODE_COUNT, find_adjacent_blocks
@@ -10,7 +16,7 @@ from tilemesh.model.appearance.training import build_targets, train_blocks
 from tilemesh.model.sampling.sample_store import SampleStore
 from tilemesh.model.weights import load_weights
 from tilemesh.training.adam import Adam
-from tilemesh.training.appearance.examples import list_planes
+from tilemesh.training.appearance.examples import Sweep, list_planes
 from tilemesh.training.appearance.network import _add_example_gradients, train_layers
 from tilemesh.training.swarm import Observation
 
@@ -45,7 +51,7 @@ def test_pretraining_descends_on_the_error_of_quantized_features():
     observations, store = [], SampleStore(GRID)
     for frame in render_pattern([FLOOR, WALL], CLOSE_POSITIONS):
         store.add_frame(frame, lambda *fields: observations.append(Observation(0, 1, *fields)))
-    planes = list(list_planes(observations))
+    planes = list(list_planes(Sweep({0: map_geometry()}, observations)))
     (layers, _), texels, errors = train_layers(planes, 3), planes[0][0], []
     blocks, _ = train_blocks(layers, texels, 8)
     optimizer = Adam(layers.view(np.float32), 0.004, 100)

@@ -1,5 +1,6 @@
 """The operations on appearance sections, each charged by operation count."""
 
+from collections.abc import Callable
 from typing import Final, NamedTuple
 
 import numpy as np
@@ -22,7 +23,7 @@ from tilemesh.model.codec.sections import Section, join_sections
 from tilemesh.model.field.layout import SITE_COUNT
 from tilemesh.model.field.site_codes import DELTA_KIND, SiteCodes
 from tilemesh.model.field.views import TileView
-from tilemesh.model.kernel import ChargeOperations, Records
+from tilemesh.model.kernel import ChargeOperations, Records, Shorts
 from tilemesh.model.weights import Weights
 from tilemesh.protocol.messages import Quality
 
@@ -35,9 +36,10 @@ class AppearanceDelta(NamedTuple):
     """Empty if the features are not worth a write."""
     sent_blocks: Records
     deferred_blocks: Records
-    """Those that are worth sending, but did not fit."""
-    map_evidence: Appearance
-    """That of the base, once the delta is merged."""
+    """Those that are worth sending, but did not fit or are bulk."""
+    map_coverage: float
+    map_marking_coverage: float
+    """Those of the base once the delta is merged; see `selection.measure_coverage`."""
 
 
 class AppearanceModel:
@@ -46,31 +48,33 @@ class AppearanceModel:
         self._codec = AppearanceCodec(weights.appearance_contexts, charge_operations)
         self._charge_operations = charge_operations
 
-    def create_store(self, step: int) -> AppearanceStore:
-        return AppearanceStore(self._layers, step, self._charge_operations)
+    def create_store(self, step: int, estimate_surface: Callable[[int], Shorts]) -> AppearanceStore:
+        return AppearanceStore(self._layers, step, estimate_surface, self._charge_operations)
 
-    def create_delta(self, features: Records, step: int, base: TileView) -> AppearanceDelta:
+    def create_delta(
+        self, features: Records, step: int, base: TileView, includes_bulk: bool = True
+    ) -> AppearanceDelta:
         """Select and code the trained `features` that improve on the evidence view `base`."""
         blocks = quantize_blocks(align_blocks(features, list_blocks(base.codes)), step, True)
-        profits = selection.estimate_profits(blocks, _load_evidence(base), step)
-        self._charge_operations(6 * BLOCK_OPERATIONS * len(blocks) + 24 * SITE_COUNT)
-        if profits[profits > 0].sum() < selection.WRITE_BITS:
-            return AppearanceDelta(b"", blocks[:0].copy(), blocks[:0].copy(), base.appearance)
-        blocks = blocks[profits > 0]
-        context, count = AppearanceContext(DELTA_KIND, base.codes, base.appearance), len(blocks)
-        while True:
-            sent = _spread_blocks(step, blocks[:count], base.codes)
-            if len(section := self._codec.encode(sent, context)) <= MAX_DELTA_BYTES:
-                break
-            count = max(1, int(0.9 * count * MAX_DELTA_BYTES / len(section)))
-        evidence = _load_evidence(base)
-        merge_blocks(evidence, sent.copy_blocks())
-        return AppearanceDelta(
-            join_sections({Section.APPEARANCE: section}),
-            blocks[:count],
-            blocks[count:],
-            Appearance.from_blocks(0, quantize_blocks(evidence, 0, True)),
-        )
+        evidence, is_marking = _load_evidence(base), selection.find_markings(blocks)
+        profits = selection.estimate_profits(blocks, evidence, step)
+        self._charge_operations(7 * BLOCK_OPERATIONS * len(blocks) + 24 * SITE_COUNT)
+        is_kept = profits > 0
+        is_due = is_marking & (blocks["weights"][:, 0] // 2 >= evidence["weights"][:, 0])
+        rows, payload = np.flatnonzero(is_kept & (is_due | includes_bulk)), b""
+        if profits[rows].sum() < selection.WRITE_BITS:
+            rows, is_kept = rows[:0], is_kept & (not includes_bulk)
+        while len(rows) and not payload:
+            sent = _spread_blocks(step, blocks[rows], base.codes)
+            context = AppearanceContext(DELTA_KIND, base.codes, base.appearance)
+            if len(section := self._codec.encode(sent, context)) > MAX_DELTA_BYTES:
+                rows = rows[: max(1, int(0.9 * len(rows) * MAX_DELTA_BYTES / len(section)))]
+            else:
+                payload = join_sections({Section.APPEARANCE: section})
+                merge_blocks(evidence, sent.copy_blocks())
+        is_kept[rows] = False
+        coverages = map(selection.measure_coverage, (evidence, evidence[is_marking]))
+        return AppearanceDelta(payload, blocks[rows], blocks[is_kept], *coverages)
 
     def decode_delta(self, section: bytes, base: TileView) -> Appearance:
         return self._codec.decode(
@@ -114,6 +118,13 @@ class AppearanceModel:
         self._charge_operations(2 * BLOCK_OPERATIONS * len(blocks))
         held_blocks = align_blocks(held.copy_blocks(), create_blocks(blocks["site"]))
         return selection.measure_view_gain(blocks, held_blocks, view.appearance.step)
+
+    def has_new_markings(self, view: TileView, reference: TileView | None) -> bool:
+        """Return whether the full `view` shows high contrast where `reference` does not."""
+        blocks, held = view.appearance.copy_blocks(), get_view_context(view, reference).reference
+        self._charge_operations(3 * BLOCK_OPERATIONS * len(blocks))
+        held_blocks = align_blocks(held.copy_blocks(), create_blocks(blocks["site"]))
+        return bool((selection.find_markings(blocks) & ~selection.find_markings(held_blocks)).any())
 
     def _read_blocks(self, table: bytes, geometry: SiteCodes) -> tuple[int, Records]:
         stored = hash_table.read_table(table)

@@ -2,6 +2,7 @@
 
 Everything is in squared colour levels summed over texels, and a bit has the price at which the
 quantizer step is optimal. So high-contrast surface gets a second look, and dull surface only one.
+A *marking* is a block of high contrast, as on a sign or a person. The rest is *bulk*.
 """
 
 from typing import Final
@@ -10,7 +11,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from tilemesh.kernels import compile_kernel
-from tilemesh.model.appearance.layout import ENTRY_AREAS, ENTRY_COUNT, FEATURE_COUNT, TEXEL_COUNT
+from tilemesh.model.appearance.layout import (
+    ENTRY_AREAS,
+    ENTRY_COUNT,
+    FEATURE_COUNT,
+    LUMA_ROOT,
+    TEXEL_COUNT,
+    find_adjacent_blocks,
+)
 from tilemesh.model.kernel import Bytes, Floats, Records, as_int
 
 WRITE_BITS: Final = 800
@@ -25,19 +33,41 @@ _FLAT_VARIANCE: Final = 1.0
 _FLAT_SHARE: Final = 0.2
 """Where more of the blocks are flat, the others mostly show the edges of the geometry."""
 _MARKING_VARIANCE: Final = 4000.0
-_MIN_EVIDENCE_RATIO: Final = 2
+_MARKING_CONTRAST: Final = 48
+_MIN_CONTRAST: Final = 15
 _VIEW_BITS: Final = 300
 _BLOCK_BITS: Final = 8
 _FEATURE_BITS: Final = 4.5
 
 
-def find_promising_blocks(
-    variances: Floats, weights: Bytes, map_weights: Bytes
-) -> NDArray[np.bool_]:
-    """Return which blocks of texels are worth training: not flat, and seen better than before."""
+def find_textured_blocks(variances: Floats, weights: Bytes) -> NDArray[np.bool_]:
+    """Return which blocks of texels are worth training."""
     is_textured = weights[variances < _FLAT_VARIANCE].sum() < _FLAT_SHARE * weights.sum()
-    has_detail: NDArray[np.bool_] = is_textured | (variances >= _MARKING_VARIANCE)
-    return has_detail & (weights / _MIN_EVIDENCE_RATIO > map_weights)
+    return np.asarray(is_textured | (variances >= _MARKING_VARIANCE))
+
+
+@compile_kernel
+def _measure_luma_variances(blocks: Records) -> Floats:
+    variances = np.zeros(len(blocks), np.float32)
+    for index, block in enumerate(blocks):
+        for entry in range(LUMA_ROOT, ENTRY_COUNT):
+            for value in block.features[entry]:
+                variances[index] += ENTRY_AREAS[entry] / TEXEL_COUNT * value * value
+    return variances
+
+
+def find_markings(blocks: Records) -> NDArray[np.bool_]:
+    """Return the blocks of high luma contrast, and their neighbours that have some."""
+    variances = _measure_luma_variances(blocks)
+    is_seed = np.append(variances >= _MARKING_CONTRAST**2, False)
+    is_near = is_seed[find_adjacent_blocks(blocks)].any(axis=1)
+    return np.asarray(is_near & (variances >= _MIN_CONTRAST**2))
+
+
+def measure_coverage(blocks: Records) -> float:
+    """Return the number of blocks, each counted by how well it has been seen."""
+    weights = blocks["weights"][:, 0].astype(np.float32)
+    return float((weights / (weights + 2 * _HALF_ERROR_WEIGHT)).sum())
 
 
 @compile_kernel

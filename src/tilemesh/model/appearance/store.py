@@ -1,233 +1,210 @@
-"""A scout's appearance on its way to the map: texels while a tile is in sight, then features.
+"""A scout's appearance on its way to the map: voxels while a tile is in sight, then features.
 
-Trained features take a tenth of the memory of their texels, so they can wait for an idle radio.
+Trained features take a twentieth of the memory of their voxels, so they can wait for an idle radio.
 All of it can be seen again, and is dropped when memory runs short, the least valuable first.
 """
 
-import zlib
-from collections import OrderedDict
+import math
 from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Final, NamedTuple
 
 import numpy as np
 
-from tilemesh.model.appearance import blocks as feature_blocks
-from tilemesh.model.appearance import selection, texels, training
+from tilemesh.model.appearance import selection, texels, training, voxels
 from tilemesh.model.appearance.blocks import (
     BLOCK_DTYPE,
     BLOCK_OPERATIONS,
     CONFIDENCE_WEIGHTS,
     MAX_BLOCKS,
-    Appearance,
-    align_blocks,
-    create_blocks,
+    join_blocks,
 )
 from tilemesh.model.appearance.layout import find_adjacent_blocks
-from tilemesh.model.field.layout import CELL_COUNT, SITE_COUNT
-from tilemesh.model.kernel import ChargeOperations, Records
+from tilemesh.model.field.layout import CELL_COUNT, CELL_POSITIONS, SITE_COUNT
+from tilemesh.model.kernel import ChargeOperations, Records, Shorts
+from tilemesh.model.sampling.packing import pack_records, unpack_records
 from tilemesh.protocol.geometry import Vector
 
-MAX_TEXEL_BYTES: Final = 420_000
-MAX_FEATURE_BYTES: Final = 260_000
-_MAX_EVIDENCE_BYTES: Final = 60_000
-_TRAINING_TEXEL_BYTES: Final = 350_000
+_MAX_VOXEL_BYTES: Final = 480_000
+_TRAINING_VOXEL_BYTES: Final = 420_000
 """Beyond this, the tile that was seen longest ago is trained."""
+_MAX_TILE_VOXELS: Final = 12_000
+_MIN_TILE_VOXELS: Final = 100
+_MAX_FEATURE_BYTES: Final = 260_000
+_MIN_CONFIDENCE: Final = 2
 _MAX_BATCH_BLOCKS: Final = 80
 _UNSEEN_S: Final = 20.0
-_MAX_TEXEL_AGE_S: Final = 60.0
-_URGENT_TEXEL_AGE_S: Final = 3.0
+_MAX_VOXEL_AGE_S: Final = 60.0
+_URGENT_VOXEL_AGE_S: Final = 3.0
+_MARKING_FACTOR: Final = 8
 _ENTRY_BYTES: Final = 300
-_DEFLATE_OPERATIONS: Final = 15 * BLOCK_DTYPE.itemsize
-_INFLATE_OPERATIONS: Final = 4 * BLOCK_DTYPE.itemsize
-_WINDOW_BITS: Final = -10
-_NO_TEXELS: Final = np.empty(0, texels.TEXELS_DTYPE)
+_NO_BLOCKS: Final = np.empty(0, BLOCK_DTYPE)
 
 
 @dataclass(slots=True)
-class _TexelBuffer:
-    texels: Records
+class _VoxelBuffer:
+    voxels: Records
     first_seen_s: float
     last_seen_s: float
 
 
 class TrainedTile(NamedTuple):
     data: bytes
-    """Deflated blocks."""
-    profit: float
-    """See `selection.estimate_profits`."""
+    """Packed blocks."""
+    coverage: float
+    marking_coverage: float
+    """See `selection.measure_coverage`."""
 
 
 class AppearanceStore:
-    def __init__(self, layers: Records, step: int, charge_operations: ChargeOperations) -> None:
+    def __init__(
+        self,
+        layers: Records,
+        step: int,
+        estimate_surface: Callable[[int], Shorts],
+        charge_operations: ChargeOperations,
+    ) -> None:
+        """`estimate_surface` returns a tile's coverage array, as far as the scout knows it."""
         self._layers = layers
         self._step = step
+        self._estimate_surface = estimate_surface
         self._charge_operations = charge_operations
-        self._buffers: OrderedDict[int, _TexelBuffer] = OrderedDict()
+        self._buffers: dict[int, _VoxelBuffer] = {}
         self._batches: list[tuple[int, Records]] = []
-        self._map_evidence: OrderedDict[int, bytes] = OrderedDict()
-        self._texel_bytes = self._feature_bytes = self._evidence_bytes = 0
+        self._sample_bytes = self._feature_bytes = 0
         self.trained_tiles: dict[int, TrainedTile] = {}
 
     @property
     def nbytes(self) -> int:
-        return self._texel_bytes + self._feature_bytes + self._evidence_bytes
+        return self._sample_bytes + self._feature_bytes
 
     @property
-    def has_texels(self) -> bool:
+    def has_samples(self) -> bool:
         return bool(self._buffers or self._batches)
 
-    @property
-    def is_nearly_full(self) -> bool:
-        return self._feature_bytes > 0.8 * MAX_FEATURE_BYTES
+    def is_training(self, tile: int) -> bool:
+        return bool(self._batches) and self._batches[-1][0] == tile
 
     def add_samples(
         self, now: float, tile: int, samples: Records, camera: Vector, focal_length: float
     ) -> None:
-        """See `texels.accumulate_samples`."""
-        buffer = self._buffers.get(tile)
-        if buffer is None:
-            buffer = self._buffers[tile] = _TexelBuffer(_NO_TEXELS, now, now)
-            self._texel_bytes += _ENTRY_BYTES
-        self._buffers.move_to_end(tile)
-        grown = texels.accumulate_samples(buffer.texels, samples, camera, focal_length)
-        self._texel_bytes += grown.nbytes - buffer.texels.nbytes
-        copy_operations = grown.nbytes // 2 * (len(grown) > len(buffer.texels))
-        self._charge_operations(
-            len(samples) * texels.SAMPLE_OPERATIONS + 4 * SITE_COUNT + copy_operations
-        )
-        buffer.texels, buffer.last_seen_s = grown, now
-        while self._texel_bytes > MAX_TEXEL_BYTES:
-            self._drop_texels()
+        """See `voxels.accumulate_samples`."""
+        first_seen_s = self._buffers[tile].first_seen_s if tile in self._buffers else now
+        merged = self._pop_voxels(tile)
+        if len(merged) < _MAX_TILE_VOXELS:
+            merged = voxels.accumulate_samples(merged, samples, camera, focal_length).copy()
+            self._charge_operations(
+                len(samples) * voxels.SAMPLE_OPERATIONS + 2 * len(merged) * voxels.COPY_OPERATIONS
+            )
+        self._buffers[tile] = _VoxelBuffer(merged, first_seen_s, now)
+        self._sample_bytes += merged.nbytes + _ENTRY_BYTES
+        while self._sample_bytes > _MAX_VOXEL_BYTES:
+            self._drop_samples()
 
-    def has_due_texels(self, now: float, is_urgent: Callable[[int], bool]) -> bool:
+    def has_due_samples(self, now: float, is_urgent: Callable[[int], bool]) -> bool:
         return bool(self._batches) or self._find_due_tile(now, is_urgent) is not None
 
     def train_batch(
-        self, now: float, is_urgent: Callable[[int], bool] = lambda tile: False
+        self, now: float = math.inf, is_urgent: Callable[[int], bool] = lambda tile: False
     ) -> bool:
-        """Train one batch of the texels that are due, and return whether there was one."""
-        while not self._batches:
-            tile = self._find_due_tile(now, is_urgent)
-            if tile is None:
-                return False
-            self._queue_batches(tile)
-        tile, batch = self._pop_batch()
-        blocks, operation_count = training.train_blocks(self._layers, batch, self._step)
-        self._charge_operations(operation_count)
-        self.add_features(tile, blocks)
+        """Project one tile that is due, or train one batch of it. Return False if none is due."""
+        if self._batches:
+            tile, batch = self._pop_batch()
+            blocks, operation_count = training.train_blocks(self._layers, batch, self._step)
+            self._charge_operations(operation_count)
+            self.add_features(tile, blocks)
+        elif (due_tile := self._find_due_tile(now, is_urgent)) is not None:
+            self._queue_batches(due_tile)
+        else:
+            return False
         return True
-
-    def list_writable_tiles(self) -> list[int]:
-        """Return the trained tiles that may be worth a write, the most profitable first."""
-        profits = {tile: trained.profit for tile, trained in self.trained_tiles.items()}
-        profits.update((tile, 0.0) for tile, _ in self._batches)
-        tiles = [tile for tile, profit in profits.items() if profit >= selection.WRITE_BITS]
-        return sorted(tiles, key=profits.__getitem__, reverse=True)
 
     def take_features(self, tile: int) -> Records:
         """Remove and return the trained blocks of `tile`."""
-        trained = self.trained_tiles.pop(tile, None)
-        self._feature_bytes -= len(trained.data) + _ENTRY_BYTES if trained else 0
-        return self._inflate_blocks(trained.data if trained else b"")
+        if (trained := self.trained_tiles.pop(tile, None)) is None:
+            return _NO_BLOCKS
+        self._feature_bytes -= len(trained.data) + _ENTRY_BYTES
+        return unpack_records(trained.data, 0, BLOCK_DTYPE, self._charge_operations)[1]
 
     def add_features(self, tile: int, blocks: Records) -> None:
         """Merge `blocks` with the trained blocks of `tile`, as a replica would."""
-        blocks = feature_blocks.join_blocks(self.take_features(tile), blocks)
-        profits = selection.estimate_profits(
-            blocks, self._load_map_blocks(tile, blocks), self._step
-        )
-        self._charge_operations(3 * BLOCK_OPERATIONS * len(blocks))
-        kept = np.sort(np.argsort(-profits)[: min(np.count_nonzero(profits > 0), MAX_BLOCKS)])
-        if len(kept):
-            data = self._deflate_blocks(blocks[kept])
-            self.trained_tiles[tile] = TrainedTile(data, float(profits[kept].sum()))
+        blocks = join_blocks(self.take_features(tile), blocks)
+        profits = selection.estimate_profits(blocks, np.zeros_like(blocks), self._step)
+        self._charge_operations(4 * BLOCK_OPERATIONS * len(blocks))
+        blocks = blocks[np.sort(np.argsort(-profits)[: min(np.sum(profits > 0), MAX_BLOCKS)])]
+        if len(blocks):
+            data = pack_records(_NO_BLOCKS, blocks, self._charge_operations)
+            parts = blocks, blocks[selection.find_markings(blocks)]
+            self.trained_tiles[tile] = TrainedTile(data, *map(selection.measure_coverage, parts))
             self._feature_bytes += len(data) + _ENTRY_BYTES
-        while self._feature_bytes > MAX_FEATURE_BYTES:
+        while self._feature_bytes > _MAX_FEATURE_BYTES:
             self._drop_features()
 
-    def record_map_evidence(self, tile: int, evidence: Appearance) -> None:
-        """Texels that add little to `evidence` will not be trained."""
-        if (data := self._map_evidence.pop(tile, None)) is not None:
-            self._evidence_bytes -= len(data) + _ENTRY_BYTES
-        if evidence:
-            data = self._map_evidence[tile] = self._deflate_blocks(evidence.copy_blocks())
-            self._evidence_bytes += len(data) + _ENTRY_BYTES
-        while self._evidence_bytes > _MAX_EVIDENCE_BYTES:
-            self._drop_map_evidence()
-
     def release_memory(self) -> bool:
-        """Drop one tile from the largest of the three parts; return False if all are empty."""
-        _, drop = max(
-            (self._texel_bytes, self._drop_texels),
-            (self._feature_bytes, self._drop_features),
-            (self._evidence_bytes, self._drop_map_evidence),
-            key=lambda part: part[0],
-        )
+        """Drop one tile from the larger part; return False if both are empty."""
         if has_data := self.nbytes > 0:
-            drop()
+            (
+                self._drop_samples
+                if self._sample_bytes > self._feature_bytes
+                else self._drop_features
+            )()
         return has_data
 
     def _find_due_tile(self, now: float, is_urgent: Callable[[int], bool]) -> int | None:
         for tile, buffer in self._buffers.items():
+            max_age_s = _URGENT_VOXEL_AGE_S if is_urgent(tile) else _MAX_VOXEL_AGE_S
             if (
-                self._texel_bytes > _TRAINING_TEXEL_BYTES
+                self._sample_bytes > _TRAINING_VOXEL_BYTES
+                or len(buffer.voxels) >= _MAX_TILE_VOXELS
                 or now - buffer.last_seen_s >= _UNSEEN_S
-                or now - buffer.first_seen_s
-                >= (_URGENT_TEXEL_AGE_S if is_urgent(tile) else _MAX_TEXEL_AGE_S)
+                or now - buffer.first_seen_s >= max_age_s
             ):
                 return tile
         return None
 
     def _queue_batches(self, tile: int) -> None:
-        """Queue the blocks that can improve the map, with their neighbours, plane by plane."""
-        blocks = self._pop_texels(tile)
+        """Queue the textured blocks, with their neighbours, plane by plane."""
+        tile_voxels = self._pop_voxels(tile)
+        if len(tile_voxels) < _MIN_TILE_VOXELS:
+            return
+        blocks = texels.project_voxels(tile_voxels, self._estimate_surface(tile))
+        self._charge_operations(
+            len(tile_voxels) * texels.VOXEL_OPERATIONS
+            + len(blocks) * (texels.MEASURE_OPERATIONS + BLOCK_OPERATIONS)
+            + 8 * SITE_COUNT
+        )
         confidences, variances = texels.measure_blocks(blocks)
-        self._charge_operations(len(blocks) * (texels.MEASURE_OPERATIONS + BLOCK_OPERATIONS))
-        weights = CONFIDENCE_WEIGHTS[confidences, 0]
-        map_weights = self._load_map_blocks(tile, blocks)["weights"][:, 0]
-        is_useful = selection.find_promising_blocks(variances, weights, map_weights)
-        is_needed = np.append(is_useful, False)[find_adjacent_blocks(blocks)].any(axis=1)
-        blocks = blocks[is_needed]
-        directions = blocks["site"] // CELL_COUNT
+        is_useful = selection.find_textured_blocks(variances, CONFIDENCE_WEIGHTS[confidences, 0])
+        is_useful &= confidences >= _MIN_CONFIDENCE
+        blocks = blocks[np.append(is_useful, False)[find_adjacent_blocks(blocks)].any(axis=1)]
+        directions, cells = np.divmod(blocks["site"], CELL_COUNT)
         for direction in np.unique(directions):
-            plane = blocks[directions == direction]
-            plane = plane[np.argsort(plane["height"] // 512, kind="stable")]
-            for start in range(0, len(plane), _MAX_BATCH_BLOCKS):
-                self._batches.append((tile, plane[start : start + _MAX_BATCH_BLOCKS].copy()))
-                self._texel_bytes += self._batches[-1][1].nbytes + _ENTRY_BYTES
+            (rows,) = np.nonzero(directions == direction)
+            rows = rows[np.argsort(CELL_POSITIONS[cells[rows], direction // 2] // 2, kind="stable")]
+            for start in range(0, len(rows), _MAX_BATCH_BLOCKS):
+                self._batches.append((tile, blocks[rows[start : start + _MAX_BATCH_BLOCKS]]))
+                self._sample_bytes += self._batches[-1][1].nbytes + _ENTRY_BYTES
 
-    def _load_map_blocks(self, tile: int, blocks: Records) -> Records:
-        evidence = self._inflate_blocks(self._map_evidence.get(tile, b""))
-        return align_blocks(evidence, create_blocks(blocks["site"]))
-
-    def _pop_texels(self, tile: int) -> Records:
-        blocks = self._buffers.pop(tile).texels
-        self._texel_bytes -= blocks.nbytes + _ENTRY_BYTES
-        return blocks
+    def _pop_voxels(self, tile: int) -> Records:
+        if (buffer := self._buffers.pop(tile, None)) is None:
+            return voxels.NO_VOXELS
+        self._sample_bytes -= buffer.voxels.nbytes + _ENTRY_BYTES
+        return buffer.voxels
 
     def _pop_batch(self) -> tuple[int, Records]:
-        self._texel_bytes -= self._batches[-1][1].nbytes + _ENTRY_BYTES
+        self._sample_bytes -= self._batches[-1][1].nbytes + _ENTRY_BYTES
         return self._batches.pop()
 
-    def _drop_texels(self) -> None:
+    def _drop_samples(self) -> None:
         if self._buffers:
-            self._pop_texels(next(iter(self._buffers)))
+            self._pop_voxels(next(iter(self._buffers)))
         else:
             self._pop_batch()
 
     def _drop_features(self) -> None:
-        self.take_features(min(self.trained_tiles, key=lambda t: self.trained_tiles[t].profit))
-
-    def _drop_map_evidence(self) -> None:
-        self.record_map_evidence(next(iter(self._map_evidence)), Appearance())
-
-    def _deflate_blocks(self, blocks: Records) -> bytes:
-        self._charge_operations(_DEFLATE_OPERATIONS * len(blocks))
-        compressor = zlib.compressobj(1, wbits=_WINDOW_BITS, memLevel=4)
-        return compressor.compress(blocks.tobytes()) + compressor.flush()
-
-    def _inflate_blocks(self, data: bytes) -> Records:
-        blocks = Appearance(0, data and zlib.decompress(data, _WINDOW_BITS)).copy_blocks()
-        self._charge_operations(_INFLATE_OPERATIONS * len(blocks))
-        return blocks
+        tiles = self.trained_tiles
+        self.take_features(
+            min(
+                tiles, key=lambda t: tiles[t].coverage + _MARKING_FACTOR * tiles[t].marking_coverage
+            )
+        )

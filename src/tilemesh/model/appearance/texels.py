@@ -1,4 +1,4 @@
-"""A scout's training set: the weighted mean of its samples in each texel that it has seen."""
+"""A scout's training set: its voxels, projected onto the faces that are closest to them."""
 
 import math
 from typing import Final
@@ -6,7 +6,7 @@ from typing import Final
 import numpy as np
 
 from tilemesh.kernels import compile_kernel
-from tilemesh.model.appearance.blocks import CONFIDENCES
+from tilemesh.model.appearance.blocks import CONFIDENCES, MAX_BLOCKS
 from tilemesh.model.appearance.layout import (
     BLOCK_TEXELS,
     CHILDREN,
@@ -16,25 +16,29 @@ from tilemesh.model.appearance.layout import (
     NO_BLOCK,
     TEXEL_COUNT,
     get_layer_site,
-    index_blocks,
 )
+from tilemesh.model.appearance.voxels import VOXEL_UNITS, unpack_key
 from tilemesh.model.field.layout import (
+    AXIS_DOWN,
     CELL_COUNT,
-    CELL_POSITIONS,
     CELL_UNITS,
+    DIRECTION_COUNT,
     MAX_WEIGHT,
+    NEIGHBORS,
     PATCH_COUNT,
     PATCH_UNITS,
+    ROW_COUNT,
     SURFACE_BIAS,
     divide_rounded,
+    get_cell_index,
     get_direction_sign,
 )
-from tilemesh.model.kernel import Floats, Integers, Record, Records, as_int
+from tilemesh.model.kernel import Floats, Integers, Record, Records, Shorts, as_int
+from tilemesh.model.sampling.mapped_tile import ABSENT
 
 TEXELS_DTYPE: Final = np.dtype(
     [
         ("site", np.uint16),
-        ("height", np.int16),  # Along the site's axis, in distance units from the tile's origin.
         ("chroma", np.int16, (2, PATCH_COUNT)),  # Orange and green, times `CHROMA_SCALE`.
         ("chroma_weights", np.uint8, PATCH_COUNT),
         ("luma", np.uint8, TEXEL_COUNT),
@@ -42,115 +46,90 @@ TEXELS_DTYPE: Final = np.dtype(
     ]
 )
 CHROMA_SCALE: Final = 64
-SAMPLE_OPERATIONS: Final = 170
+VOXEL_OPERATIONS: Final = 220
 MEASURE_OPERATIONS: Final = 10 * TEXEL_COUNT
 
-_MAX_NEW_BLOCKS: Final = 160
-"""Per tile and frame."""
-_MAX_SAMPLE_WEIGHT: Final = 15
-_SAMPLE_LIMIT: Final = 6
-"""A texel's weight is at most that of so many of its best samples, so that distant samples
-never add up to the confidence of a close look."""
-_SAME_SURFACE_HEIGHT: Final = 176
-_CORNER_HEIGHT: Final = 36
-"""The map's faces overshoot at corners, so a sample also colours a perpendicular face this near."""
+_MAX_GAP: Final = 80
+_GAP_TOLERANCE: Final = 24
+_BACK_FACE_GAP: Final = 40
+"""Added for a face that a voxel was never seen from, such as the other side of a thin wall."""
 _MAX_SQUARE_WEIGHT: Final = 140
 """Per four texels, so that only a look at the whole block gives the highest confidence."""
 
 
 @compile_kernel
-def _weigh_sample(
-    camera: tuple[float, float, float], focal_length: float, axis: int, point: Integers
-) -> int:
-    """Return a weight that falls with the pixel's footprint. `point` is in distance units."""
-    height = point[axis] / CELL_UNITS - camera[axis]
-    u = point[(axis + 1) % 3] / CELL_UNITS - camera[(axis + 1) % 3]
-    v = point[(axis + 2) % 3] / CELL_UNITS - camera[(axis + 2) % 3]
-    square_distance = height * height + u * u + v * v + 1e-6
-    cosine = max(abs(height) / math.sqrt(square_distance), 0.05)
-    footprint_texels = square_distance * (BLOCK_TEXELS / focal_length) ** 2 / math.sqrt(cosine)
-    return max(1, int(_MAX_SAMPLE_WEIGHT / (1 + footprint_texels) + 0.5))
-
-
-@compile_kernel
-def _add_sample(block: Record, sample: Record, u: int, v: int, weight: int) -> None:
-    limit, patch = _SAMPLE_LIMIT * weight, 2 * (u // PATCH_UNITS) + v // PATCH_UNITS
-    texel = u * BLOCK_TEXELS // CELL_UNITS * BLOCK_TEXELS + v * BLOCK_TEXELS // CELL_UNITS
-    if block.weights[texel] > limit:
-        return
+def _add_voxel(block: Record, voxel: Record, u: int, v: int, weight: int) -> None:
+    texel, patch = u * BLOCK_TEXELS + v, 2 * (2 * u // BLOCK_TEXELS) + 2 * v // BLOCK_TEXELS
     total, luma = block.weights[texel] + weight, as_int(block.luma[texel])
-    block.luma[texel] = luma + divide_rounded(weight * (sample.luma - luma), total)
-    block.weights[texel] = min(total, limit)
+    block.luma[texel] = luma + divide_rounded(weight * (voxel.luma - luma), total)
+    block.weights[texel] = min(total, MAX_WEIGHT)
     total = block.chroma_weights[patch] + weight
-    for channel, value in enumerate((sample.orange, sample.green)):
+    for channel, value in enumerate((voxel.orange, voxel.green)):
         difference = CHROMA_SCALE * value - block.chroma[channel, patch]
         block.chroma[channel, patch] += divide_rounded(weight * difference, total)
     block.chroma_weights[patch] = min(total, MAX_WEIGHT)
 
 
 @compile_kernel
-def _locate_sample(sample: Record, point: Integers) -> tuple[int, int]:
-    """Set `point` in distance units from the tile's origin; return the direction and the cell."""
-    site, patch = divmod(as_int(sample.key), PATCH_COUNT)
-    direction, cell = divmod(site, CELL_COUNT)
-    axis = direction >> 1
-    point[axis] = PATCH_UNITS + sample.distance + get_direction_sign(direction) * SURFACE_BIAS
-    point[(axis + 1) % 3] = (patch >> 1) * PATCH_UNITS + sample.u
-    point[(axis + 2) % 3] = (patch & 1) * PATCH_UNITS + sample.v
-    for other_axis in range(3):
-        point[other_axis] += CELL_POSITIONS[cell, other_axis] * CELL_UNITS
-    return direction, cell
+def _find_face(coverage: Shorts, position: tuple[int, int, int], direction: int) -> tuple[int, int]:
+    """Return the site of `direction` whose patch is nearest to a voxel, and its distance."""
+    axis, (x, y, z) = direction >> 1, position
+    cell = get_cell_index(x // BLOCK_TEXELS, y // BLOCK_TEXELS, z // BLOCK_TEXELS)
+    u, v = position[(axis + 1) % 3] % BLOCK_TEXELS, position[(axis + 2) % 3] % BLOCK_TEXELS
+    patch = 2 * (2 * u // BLOCK_TEXELS) + 2 * v // BLOCK_TEXELS
+    distance = position[axis] % BLOCK_TEXELS * VOXEL_UNITS + VOXEL_UNITS // 2 - PATCH_UNITS
+    distance -= get_direction_sign(direction) * SURFACE_BIAS
+    nearest, min_gap = 0, as_int(ABSENT)
+    for layer, offset in enumerate((0, -CELL_UNITS, CELL_UNITS)):
+        site = get_layer_site(direction * CELL_COUNT + cell, layer)
+        gap = abs(coverage[site, patch] + offset - distance)
+        if gap < min_gap:
+            nearest, min_gap = site, gap
+    return nearest, min_gap
 
 
 @compile_kernel
-def accumulate_samples(
-    blocks: Records, samples: Records, camera: tuple[float, float, float], focal_length: float
-) -> Records:
-    """Add one tile's `samples` to `blocks`, and return those followed by any new blocks.
+def _get_block_site(coverage: Shorts, site: int) -> int:
+    """Two sites that share a slope share the lower one's block, as in `blocks.list_blocks`."""
+    lower, has_patch = as_int(NEIGHBORS[site, AXIS_DOWN]), False
+    for patch in range(PATCH_COUNT):
+        if coverage[lower, patch] != ABSENT:
+            if coverage[site, patch] != ABSENT:
+                return site
+            has_patch = True
+    return lower if has_patch else site
 
-    `camera` is in cells from the tile's origin, and `focal_length` in pixels.
+
+@compile_kernel
+def project_voxels(voxels: Records, coverage: Shorts) -> Records:
+    """Return the texels of the surface in `coverage`.
+
+    The map's faces overshoot at edges, and clutter has faces of any direction. So a voxel colours
+    its closest face, and others that are almost as close.
     """
-    indices = index_blocks(blocks)
-    new_blocks, block_count = np.zeros(_MAX_NEW_BLOCKS, TEXELS_DTYPE), len(blocks)
-    point = np.empty(3, np.int64)
-    for sample in samples:
-        own_direction, cell = _locate_sample(sample, point)
-        for axis in range(3):
-            is_own = axis == own_direction >> 1
-            direction = 2 * axis + (camera[axis] * CELL_UNITS < point[axis])
-            site = (own_direction if is_own else direction) * CELL_COUNT + cell
-            u = point[(axis + 1) % 3] - CELL_POSITIONS[cell, (axis + 1) % 3] * CELL_UNITS
-            v = point[(axis + 2) % 3] - CELL_POSITIONS[cell, (axis + 2) % 3] * CELL_UNITS
-            u, v = min(max(u, 0), CELL_UNITS - 1), min(max(v, 0), CELL_UNITS - 1)
-            index, limit = as_int(NO_BLOCK), _SAME_SURFACE_HEIGHT if is_own else _CORNER_HEIGHT
-            for layer in range(3):
-                other = as_int(indices[get_layer_site(site, layer)])
-                if other != NO_BLOCK and index == NO_BLOCK:
-                    block = (
-                        blocks[other] if other < len(blocks) else new_blocks[other - len(blocks)]
-                    )
-                    if (is_own and layer == 0) or abs(block.height - point[axis]) < limit:
-                        index = other
-            if index == NO_BLOCK:
-                if not (is_own and sample.weight) or block_count == len(blocks) + _MAX_NEW_BLOCKS:
-                    continue
-                block = new_blocks[block_count - len(blocks)]
-                block.site, block.height = site, point[axis]
-                index = indices[site] = block_count
+    blocks, indices = np.zeros(MAX_BLOCKS, TEXELS_DTYPE), np.full(ROW_COUNT, NO_BLOCK, np.int16)
+    sites, gaps = np.empty(DIRECTION_COUNT, np.int64), np.empty(DIRECTION_COUNT, np.int64)
+    block_count = 0
+    for voxel in voxels:
+        position, weight, sides = unpack_key(as_int(voxel.key))
+        for direction in range(DIRECTION_COUNT):
+            sites[direction], gaps[direction] = _find_face(coverage, position, direction)
+            gaps[direction] += 0 if sides >> direction & 1 else _BACK_FACE_GAP
+        min_gap = gaps.min()
+        for direction in range(DIRECTION_COUNT):
+            share = 1 - (gaps[direction] - min_gap) / _GAP_TOLERANCE
+            if gaps[direction] > _MAX_GAP or share <= 0:
+                continue
+            site = _get_block_site(coverage, sites[direction])
+            if indices[site] == NO_BLOCK and block_count < MAX_BLOCKS:
+                indices[site], blocks[block_count].site = block_count, site
                 block_count += 1
-            block = blocks[index] if index < len(blocks) else new_blocks[index - len(blocks)]
-            weight = _weigh_sample(camera, focal_length, axis, point)
-            if is_own and sample.weight:
-                block.height += (point[axis] - block.height + 4) >> 3
-            else:
-                weight = max(1, weight // 2)
-            _add_sample(block, sample, u, v, weight)
-    if block_count == len(blocks):
-        return blocks
-    grown = np.empty(block_count, TEXELS_DTYPE)
-    for index in range(block_count):
-        grown[index] = blocks[index] if index < len(blocks) else new_blocks[index - len(blocks)]
-    return grown
+            if indices[site] != NO_BLOCK:
+                u, v = position[((direction >> 1) + 1) % 3], position[((direction >> 1) + 2) % 3]
+                texel = u % BLOCK_TEXELS, v % BLOCK_TEXELS
+                share *= 1 - gaps[direction] / (2 * _MAX_GAP)
+                _add_voxel(blocks[indices[site]], voxel, *texel, max(1, int(share * weight + 0.5)))
+    return blocks[:block_count]
 
 
 @compile_kernel

@@ -1,6 +1,6 @@
 """Trains features on a scout's texels, by gradient descent through the frozen network.
 
-The loss is the weighted squared error plus a Gaussian prior on the features. Levels join from
+The loss is the weighted squared error to the smoothest image near the texels. Levels join from
 coarse to fine, so that most steps evaluate only a part of the tree. The coarse levels are rounded
 and frozen before the finest joins, so the last steps continue from what they really give.
 """
@@ -18,7 +18,9 @@ from tilemesh.model.appearance.blocks import (
     WEIGHT_COLUMNS,
 )
 from tilemesh.model.appearance.layout import (
+    BLOCK_TEXELS,
     CHILDREN,
+    ENTRY_AREAS,
     ENTRY_COUNT,
     ENTRY_LEVELS,
     FEATURE_COUNT,
@@ -27,7 +29,9 @@ from tilemesh.model.appearance.layout import (
     LEVEL_COUNT,
     LEVEL_STARTS,
     LUMA_ROOT,
+    NO_BLOCK,
     NODE_COUNT,
+    OFFSETS,
     TEXEL_COUNT,
     find_adjacent_blocks,
 )
@@ -49,41 +53,81 @@ TARGET_DTYPE: Final = np.dtype(
     ]
 )
 
-_PRIOR_WEIGHTS: Final = np.array([0, 4, 6, 16], np.float32)[ENTRY_LEVELS]
-"""The prior pulls a feature toward zero as samples of this weight would."""
+_GRIDS: Final = (
+    (FIRST_TEXEL_NODE, BLOCK_TEXELS),
+    (FIRST_CHROMA_NODE, 2),
+    (FIRST_CHROMA_NODE + PATCH_COUNT, 2),
+)
 _STEP_COUNTS: Final = np.array([0, 3, 4, 2])
 """By the finest level that takes part."""
-_LEARNING_RATE: Final = 0.8
-_MAX_TEXEL_WEIGHT: Final = 20
+_LEARNING_RATE: Final = 1.2
+_DAMPING: Final = 0.3
+_SMOOTHNESS: Final = 0.55
+"""Each adjacent texel pulls as samples of this weight would."""
+_SMOOTHING_PASS_COUNT: Final = 6
+_UNSEEN_WEIGHT, _HALF_SAMPLE_WEIGHT = 0.25, 2.5
 """Samples of one texel share their errors. Even weights also make the descent converge faster."""
 _MOMENTUM: Final = 0.4
 _ROUNDING_OFFSET: Final = 0.38
 _MIN_ENTRY_GAIN: Final = 0.5
 """The price of the bits of an entry, in squared quantizer steps."""
-_SETUP_OPERATIONS: Final = MEASURE_OPERATIONS + 30 * NODE_COUNT
+_SETUP_OPERATIONS: Final = MEASURE_OPERATIONS + (30 + 40 * _SMOOTHING_PASS_COUNT) * NODE_COUNT
 _UPDATE_OPERATIONS: Final = 50
 """Per entry and step, beside the network."""
 
 
 @compile_kernel
+def _smooth_grid(targets: Records, adjacent: Shorts, first_node: int, width: int) -> None:
+    """Replace one grid's means by the smoothest image near them, which also fills unseen nodes."""
+    area = width * width
+    means = np.empty((len(targets), area), np.float32)
+    for index, target in enumerate(targets):
+        values, weights = target.values[first_node:], target.weights[first_node:]
+        block_mean = (values[:area] * weights[:area]).sum() / max(weights[:area].sum(), 1e-3)
+        for node in range(area):
+            means[index, node] = values[node]
+            values[node] = values[node] if weights[node] else block_mean
+    for _ in range(_SMOOTHING_PASS_COUNT):
+        for index, target in enumerate(targets):
+            for node in range(area):
+                weight = target.weights[first_node + node]
+                total, weight = weight * means[index, node], weight + 1e-6
+                for side in range(4):
+                    u, v = node // width + OFFSETS[side, 0], node % width + OFFSETS[side, 1]
+                    other = index if 0 <= u < width and 0 <= v < width else adjacent[index, side]
+                    if other != NO_BLOCK:
+                        value = targets[other].values[first_node + u % width * width + v % width]
+                        total, weight = total + _SMOOTHNESS * value, weight + _SMOOTHNESS
+                target.values[first_node + node] = total / weight
+    for target in targets:
+        for node in range(first_node, first_node + area):
+            weight = target.weights[node]
+            target.weights[node] = (weight + _UNSEEN_WEIGHT) / (weight + _HALF_SAMPLE_WEIGHT)
+
+
+@compile_kernel
 def build_targets(texels: Records) -> Records:
-    """Return the weighted mean and the weight of the samples under each node."""
-    targets = np.zeros(len(texels), TARGET_DTYPE)
+    """Return the value and the weight of each node."""
+    targets: Records = np.zeros(len(texels), TARGET_DTYPE)
+    adjacent = find_adjacent_blocks(texels)
     for index, block in enumerate(texels):
         values, weights = targets[index].values, targets[index].weights
         for texel in range(TEXEL_COUNT):
             values[FIRST_TEXEL_NODE + texel] = block.luma[texel] - 128.0
-            weight = block.weights[texel]
-            weights[FIRST_TEXEL_NODE + texel] = weight / (1 + weight / _MAX_TEXEL_WEIGHT)
+            weights[FIRST_TEXEL_NODE + texel] = block.weights[texel]
         for node in range(2 * PATCH_COUNT):
             channel, patch = divmod(node, PATCH_COUNT)
             values[FIRST_CHROMA_NODE + node] = block.chroma[channel, patch] / CHROMA_SCALE
             weights[FIRST_CHROMA_NODE + node] = block.chroma_weights[patch]
+    for first_node, width in _GRIDS:
+        _smooth_grid(targets, adjacent, first_node, width)
+    for target in targets:
+        values, weights = target.values, target.weights
         for entry in range(ENTRY_COUNT - 1, 0, -1):
             for child in range(4):
                 values[entry] += weights[CHILDREN[entry, child]] * values[CHILDREN[entry, child]]
                 weights[entry] += weights[CHILDREN[entry, child]]
-            values[entry] /= max(weights[entry], 1e-3)
+            values[entry] /= weights[entry]
     return targets
 
 
@@ -94,8 +138,8 @@ def _set_learning_rates(target: Record, block: Record) -> None:
     for entry in range(ENTRY_COUNT - 1, 0, -1):
         for child in range(4):
             bounds[entry] = max(bounds[entry], 4 * bounds[CHILDREN[entry, child]])
-        curvature = (bounds[entry] + target.weights[entry]) / 2
-        rate = _LEARNING_RATE / (curvature + _PRIOR_WEIGHTS[entry])
+        area = ENTRY_AREAS[entry] if entry >= LUMA_ROOT else PATCH_COUNT
+        rate = _LEARNING_RATE / (bounds[entry] + target.weights[entry] + _DAMPING * area)
         for feature in range(FEATURE_COUNT if block.weights[WEIGHT_COLUMNS[entry]] else 0):
             target.learning_rates[entry, feature] = rate
         if entry <= LUMA_ROOT:
@@ -113,10 +157,7 @@ def _take_step(
         for entry in range(LEVEL_STARTS[level + 1]):
             block.node_gradients[entry] = 0
             for feature in range(FEATURE_COUNT):
-                block.feature_gradients[entry, feature] = (
-                    _MOMENTUM * block.feature_gradients[entry, feature]
-                    + _PRIOR_WEIGHTS[entry] * block.features[entry, feature]
-                )
+                block.feature_gradients[entry, feature] *= _MOMENTUM
             for child in range(4 if 0 < entry < LUMA_ROOT or ENTRY_LEVELS[entry] == level else 0):
                 node = CHILDREN[entry, child]
                 error = block.nodes[node] - target.values[node]

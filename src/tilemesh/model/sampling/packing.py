@@ -14,10 +14,11 @@ _WINDOW_BITS: Final = -10
 
 
 def pack_records(cells: Records, patches: Records, charge_operations: ChargeOperations) -> bytes:
-    """Unpacking returns `patches` in the order of their keys."""
+    """Unpacking returns `patches` in the order of their first field, which is a key."""
+    key = (patches.dtype.names or ())[0]
     charge_operations(_PACK_OPERATIONS * (cells.nbytes + patches.nbytes))
-    patches = patches.take(np.argsort(patches["key"], kind="stable"))
-    patches["key"][1:] = np.diff(patches["key"])
+    patches = patches.take(np.argsort(patches[key], kind="stable"))
+    patches[key][1:] = np.diff(patches[key])
     planes = patches.view(np.uint8).reshape(-1, patches.itemsize).T
     compressor = zlib.compressobj(1, wbits=_WINDOW_BITS, memLevel=4)
     return compressor.compress(cells.tobytes() + planes.tobytes()) + compressor.flush()
@@ -30,5 +31,6 @@ def unpack_records(
     charge_operations(_UNPACK_OPERATIONS * len(array))
     patches = np.empty((len(array) - cell_bytes) // dtype.itemsize, dtype)
     patches.view(np.uint8)[:] = array[cell_bytes:].reshape(dtype.itemsize, -1).T.ravel()
-    patches["key"] = np.cumsum(patches["key"])
+    keys = patches[(dtype.names or ())[0]]
+    keys[:] = np.cumsum(keys)
     return array[:cell_bytes], patches

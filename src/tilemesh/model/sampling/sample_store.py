@@ -188,6 +188,15 @@ class SampleStore:
         free_count = int(np.count_nonzero(buffer.free_cells))
         return PATCH_AREA_M2 * patch_count + FREE_CELL_AREA_M2 * free_count
 
+    def estimate_surface(self, tile: int) -> Shorts:
+        """Return the coverage array of `tile` as it will be once its buffer is merged."""
+        mapped, _ = self._build_coverage(self._cache.open_tile(tile))
+        if tile in self:
+            patches = self._open_buffer(tile).patches
+            patches = patches[self._classify_patches(patches, mapped) <= coverage.SUPPORTED]
+            mapped.reshape(-1)[patches["key"]] = patches["distance"]
+        return mapped
+
     def find_open_cells(self, tile: int, layer: int) -> NDArray[np.bool_]:
         """Return the [x, y] cells of `layer` in squares of four that are buffered as only free."""
         buffer = self._open_buffer(tile) if tile in self else _NO_SAMPLES

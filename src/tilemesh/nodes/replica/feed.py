@@ -36,6 +36,8 @@ _IDLE_TICK_S: Final = 1.0
 _SUBSCRIPTION_TIMEOUT_S: Final = 40.0
 _ANNOUNCEMENT_INTERVAL_S: Final = 3.0
 _CACHE_BYTES: Final = 160_000
+_MARKING_GAIN_M2: Final = 4.0
+"""A sign or a person travels like this much new surface."""
 _MIN_BATCH_BYTES: Final = 400
 _MAX_BATCH_BYTES: Final = 800
 
@@ -253,6 +255,8 @@ class Feed:
         gain_m2 = model.measure_gain(view, reference)
         if state.appearance and quality != Quality.FULL:
             view = model.build_view(state, Quality.FULL)
+        if view.appearance and model.appearance.has_new_markings(view, reference):
+            gain_m2 += _MARKING_GAIN_M2
         return gain_m2, model.appearance.measure_gain(view, reference)
 
     def _encode_view(
@@ -262,7 +266,9 @@ class Feed:
         if state is None:
             return None
         quality = max(
-            Quality.GEOMETRY if priority == FeedPriority.GEOMETRY else Quality.FULL,
+            Quality.FULL
+            if state.appearance or priority != FeedPriority.GEOMETRY
+            else Quality.GEOMETRY,
             subscription.get_stored_version(tile).quality,
         )
         model = self._context.model

@@ -1,6 +1,8 @@
 """Trains appearance in a scout's idle time, and writes it in the radio's.
 
 It has its own conversations, routes and round trips, so that no write of geometry waits for it.
+Markings follow the geometry of their tile. Bulk waits for the tablet's permit, and then every scout
+writes its best seen tiles first, at one pace: so a tile's first writer is usually its best placed.
 """
 
 import copy
@@ -8,9 +10,11 @@ import math
 from dataclasses import dataclass
 from typing import Final
 
-from tilemesh.model.appearance.blocks import MAX_STEP, NO_APPEARANCE
+from tilemesh.model.appearance.blocks import MAX_STEP
+from tilemesh.model.appearance.store import AppearanceStore
 from tilemesh.model.field.views import TileView
 from tilemesh.model.kernel import Records
+from tilemesh.nodes.appearance_permit import PERMIT_LIFETIME_S, AppearancePermit
 from tilemesh.nodes.mesh_node import NodeContext
 from tilemesh.nodes.priority_region import REGION_LIFETIME_S, PriorityRegion
 from tilemesh.nodes.scout.delta_ledger import FrozenDelta
@@ -21,7 +25,7 @@ from tilemesh.nodes.scout.tile_writer import TileWriter
 from tilemesh.nodes.scout.write_schedule import WriteClass
 from tilemesh.nodes.shard_directory import ShardDirectory, ShardRoute
 from tilemesh.protocol.geometry import Vector
-from tilemesh.protocol.messages import DeltaId, Outcome, Quality, Status
+from tilemesh.protocol.messages import DeltaId, Message, Outcome, Quality, Status
 from tilemesh.protocol.mission import MissionPlan
 
 _TILE_BYTES_AT_UNIT_STEP: Final = 3000
@@ -31,7 +35,15 @@ _REPLICA_AIR_TIME_S: Final = 1.03
 """What all views may take at the raw bit rate, in total and per replica. The second is small
 because each byte of a view costs many in deltas, their copies, hops and retransmissions."""
 _MIN_STEP: Final = 2
-_MAX_WAIT_S: Final = 150.0
+_TABLET_SHARE: Final = 0.4
+"""Of the tablet's bit rate, which the views of all scouts' bulk writes may take."""
+_MAX_WAIT_S: Final = 60.0
+"""This long after its last frame, a scout no longer waits for a tablet that may be lost."""
+_MIN_COVERAGES: Final = 4.0, 1.0
+_MIN_MAP_SHARES: Final = 0.6, 1.3
+"""For bulk and for markings: what is worth a read, in blocks and relative to the map's."""
+_MAX_COVERAGE_COUNT: Final = 200
+_COVERAGE_ENTRY_BYTES: Final = 200
 _TRAINING_PAUSE_S: Final = 0.03
 """Before each batch, so that the radio is served."""
 _MAX_UNWRITTEN_M2: Final = 2.0
@@ -80,43 +92,52 @@ class AppearanceWriter(TileWriter[_AppearanceDelta]):
         self._geometry = geometry
         self._step = compute_quantizer_step(context.plan)
         self._refused_ids: dict[int, list[DeltaId]] = {}
+        self._map_coverages: dict[int, tuple[float, float]] = {}
         self._region: PriorityRegion | None = None
-        self._region_s = -math.inf
-        self._wait_start_s = math.inf
+        self._region_s = self._permit_s = self._bulk_s = self._sensed_s = -math.inf
+        plan = context.plan
+        view_bytes = (plan.drone_count - plan.replica_count) * _TILE_BYTES_AT_UNIT_STEP / self._step
+        self._bulk_interval_s = view_bytes / (_TABLET_SHARE * plan.radio.bytes_per_s)
         self._is_sensing = True
         self._shift_count = 0
         self.training_s = math.inf
         """When `train_batch` is due."""
-        self.store = context.model.appearance.create_store(self._step)
+        self.store = self._create_store()
 
     @property
     def nbytes(self) -> int:
         delta_bytes = sum(map(self.get_delta_bytes, self.list_tiles()))
-        return super().nbytes + self._directory.nbytes + self.store.nbytes + delta_bytes
+        table_bytes = self._directory.nbytes + _COVERAGE_ENTRY_BYTES * len(self._map_coverages)
+        return super().nbytes + table_bytes + self.store.nbytes + delta_bytes
 
     @property
     def is_drained(self) -> bool:
-        return not (self.store.has_texels or self.store.list_writable_tiles() or self.list_tiles())
+        has_features = self._list_tiles(is_marking=False) or self._list_tiles(is_marking=True)
+        return not (self.store.has_samples or has_features or self.list_tiles())
 
     def add_samples(
         self, now: float, tile: int, samples: Records, camera: Vector, focal_length: float
     ) -> None:
         """Keep nothing that was seen from a pose that has proved wrong."""
-        localizer = self._context.platform.localizer
+        localizer, self._sensed_s = self._context.platform.localizer, now
         if localizer and localizer.shift_count != self._shift_count:
-            self._shift_count = localizer.shift_count
-            self.store = self._context.model.appearance.create_store(self._step)
+            self._shift_count, self.store = localizer.shift_count, self._create_store()
         if not (localizer and localizer.is_lost):
             self.store.add_samples(now, tile, samples, camera, focal_length)
 
     def record_region(self, now: float, region: PriorityRegion) -> None:
         self._region, self._region_s = region, now
 
+    def handle_message(self, now: float, source: int, message: Message) -> None:
+        if isinstance(message, AppearancePermit):
+            self._permit_s = now
+        super().handle_message(now, source, message)
+
     def schedule_training(self, now: float, is_sensing: bool) -> None:
         self._is_sensing = is_sensing
         if now - self._region_s > REGION_LIFETIME_S:
             self._region = None
-        if self.store.has_due_texels(now if is_sensing else math.inf, self._is_urgent):
+        if self.store.has_due_samples(now if is_sensing else math.inf, self._is_urgent):
             self.training_s = min(self.training_s, now + _TRAINING_PAUSE_S)
 
     def train_batch(self, now: float) -> None:
@@ -126,54 +147,71 @@ class AppearanceWriter(TileWriter[_AppearanceDelta]):
 
     def poll(self, now: float) -> None:
         super().poll(now)
-        if self.store.trained_tiles:
-            self._start_writes(now)
+        is_permitted = (
+            now - self._permit_s <= PERMIT_LIFETIME_S or now - self._sensed_s >= _MAX_WAIT_S
+        ) and not self._geometry.count_active_writes(WriteClass.BACKLOG)
+        for tile in self._list_tiles(is_marking=True):
+            if is_permitted or tile in self._geometry.versions:
+                self._start_write(now, tile, WriteClass.REGION)
+        if self._region is None and not (is_permitted and now >= self._bulk_s):
+            return
+        for tile in self._list_tiles(is_marking=False):
+            if self._is_urgent(tile):
+                self._start_write(now, tile, WriteClass.REGION)
+            elif is_permitted and now >= self._bulk_s:
+                self._start_write(now, tile, WriteClass.APPEARANCE)
+
+    def _create_store(self) -> AppearanceStore:
+        model = self._context.model.appearance
+        return model.create_store(self._step, self._evidence.estimate_surface)
 
     def _is_urgent(self, tile: int) -> bool:
         return self._region is not None and self._region.contains_tile(
             self._context.plan.grid, tile
         )
 
-    def _start_writes(self, now: float) -> None:
-        """Outside the priority region, writes wait while the scout finds new surface."""
-        write_class = WriteClass.APPEARANCE
-        if self.count_active_writes(write_class) >= write_class.window and self._region is None:
-            return
-        tiles = [tile for tile in self.store.list_writable_tiles() if tile not in self]
-        self._wait_start_s = min(self._wait_start_s, now) if tiles else math.inf
-        is_overdue = self.store.is_nearly_full or now - self._wait_start_s >= _MAX_WAIT_S
-        is_due = is_overdue or now > self._geometry.discovery_end_s
-        is_due = is_due and not self._geometry.count_active_writes(WriteClass.BACKLOG)
-        free_counts: dict[tuple[int, WriteClass], int] = {}
-        for tile in tiles if is_due else filter(self._is_urgent, tiles):
-            write_class = WriteClass.REGION if self._is_urgent(tile) else WriteClass.APPEARANCE
-            key = self._get_shard(tile), write_class
-            if self.count_active_writes(write_class) >= write_class.window:
-                continue
-            if key not in free_counts:
-                free_counts[key] = self.count_free_slots(*key)
-            if (
-                free_counts[key]
-                and self._geometry.estimate_unwritten_area(tile) <= _MAX_UNWRITTEN_M2
-            ):
-                free_counts[key] -= 1
-                priority = write_class.write_priority
-                needs_grant = self._needs_grant(is_rebase=tile in self._refused_ids)
-                self.start_read(now, tile, write_class, priority if needs_grant else 0)
+    def _list_tiles(self, *, is_marking: bool) -> list[int]:
+        """Return the tiles whose bulk or markings may improve the map, the best seen first."""
+        coverages = {}
+        for tile, trained in self.store.trained_tiles.items():
+            coverage = trained.marking_coverage if is_marking else trained.coverage
+            if coverage >= _MIN_COVERAGES[is_marking]:
+                map_coverage = self._map_coverages.get(tile, (0, 0))[is_marking]
+                if coverage >= _MIN_MAP_SHARES[is_marking] * map_coverage:
+                    coverages[tile] = coverage
+        return sorted(coverages, key=coverages.__getitem__, reverse=True)
+
+    def _start_write(self, now: float, tile: int, write_class: WriteClass) -> None:
+        if (
+            tile not in self
+            and not self.store.is_training(tile)
+            and self.count_free_slots(self._get_shard(tile), write_class)
+            and self._geometry.estimate_unwritten_area(tile) <= _MAX_UNWRITTEN_M2
+        ):
+            needs_grant = self._needs_grant(is_rebase=tile in self._refused_ids)
+            self.start_read(now, tile, write_class, write_class.write_priority * needs_grant)
+            if write_class is WriteClass.APPEARANCE:
+                self._bulk_s = now + self._bulk_interval_s
 
     def _fit_delta(
         self, now: float, tile: int, version: int, base: TileView
     ) -> _AppearanceDelta | None:
         store, replaces = self.store, self._refused_ids.pop(tile, [])
-        model = self._context.model.appearance
-        fitted = model.create_delta(store.take_features(tile), self._step, base)
-        store.record_map_evidence(tile, fitted.map_evidence)
+        is_bulk = self._writes[tile].write_class is WriteClass.APPEARANCE or self._is_urgent(tile)
+        trained, model = store.trained_tiles.get(tile), self._context.model.appearance
+        fitted = model.create_delta(store.take_features(tile), self._step, base, is_bulk)
         store.add_features(tile, fitted.deferred_blocks)
+        self._map_coverages.pop(tile, None)
+        self._map_coverages[tile] = (
+            fitted.map_coverage * (len(fitted.deferred_blocks) == 0),
+            max(fitted.map_marking_coverage, trained.marking_coverage if trained else 0),
+        )
+        if len(self._map_coverages) > _MAX_COVERAGE_COUNT:
+            del self._map_coverages[next(iter(self._map_coverages))]
         if not fitted.payload:
             return None
         submit = self._ledger.create_submit(tile, version, base, 0, fitted.payload)
-        blocks = fitted.sent_blocks.copy()
-        delta = _AppearanceDelta(submit, base.digest, blocks.nbytes, blocks)
+        delta = _AppearanceDelta(submit, base.digest, fitted.sent_blocks.nbytes, fitted.sent_blocks)
         self._ledger.record_submit(delta, replaces)
         return delta
 
@@ -182,6 +220,6 @@ class AppearanceWriter(TileWriter[_AppearanceDelta]):
         tile = delta.submit.tile
         self._ledger.record_outcome(delta.submit, outcome)
         if outcome.status != Status.APPLIED:
-            self.store.record_map_evidence(tile, NO_APPEARANCE)
+            self._map_coverages.pop(tile, None)
             self.store.add_features(tile, delta.blocks)
             self._refused_ids[tile] = [delta.submit.delta_id]

@@ -12,6 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from tilemesh.model.field.views import TileView
+from tilemesh.model.kernel import Shorts
 from tilemesh.model.sampling.packed_samples import PackedSamples, pack_samples, unpack_samples
 from tilemesh.model.sampling.sample_store import SampleObserver, SampleStore
 from tilemesh.nodes.mesh_node import NodeContext
@@ -128,6 +129,9 @@ class Evidence:
             pending.novelty_m2, pending.is_checked = self._store.get_novelty(tile), True
         else:
             self.pending.pop(tile, None)
+
+    def estimate_surface(self, tile: int) -> Shorts:
+        return self._store.estimate_surface(tile)
 
     def find_open_cells(self, tile: int, layer: int) -> NDArray[np.bool_]:
         return self._store.find_open_cells(tile, layer)

@@ -14,8 +14,6 @@ from tilemesh.nodes.shard_directory import ShardDirectory
 from tilemesh.protocol.messages import Outcome, Quality, Status
 
 _BASE_CACHE_BYTES: Final = 48_000
-_DISCOVERY_M2_S: Final = 1.5
-_MAX_DISCOVERY_PAUSE_S: Final = 12.0
 _REMAINDER_M2: Final = 1.0
 """If a read explains most samples, a remainder smaller than this waits for more."""
 
@@ -36,8 +34,6 @@ class GeometryWriter(TileWriter[Delta]):
         self._evidence = evidence
         self._forecast = forecast
         self._revalidator = revalidator
-        self.discovery_end_s = -math.inf
-        """It stays in the future while the scout finds surface at `_DISCOVERY_M2_S` or more."""
 
     def estimate_unwritten_area(self, tile: int) -> float:
         """Return the m2 of `tile` that the map may lack; infinite while a delta is unresolved."""
@@ -83,10 +79,6 @@ class GeometryWriter(TileWriter[Delta]):
         after_m2 = pending_tiles[tile].novelty_m2 if tile in pending_tiles else 0.0
         if pending is not None and not was_checked:
             self._forecast.record_read(pending, before_m2, after_m2)
-        end_s = (
-            max(self.discovery_end_s, now - _MAX_DISCOVERY_PAUSE_S / 4) + after_m2 / _DISCOVERY_M2_S
-        )
-        self.discovery_end_s = min(end_s, now + _MAX_DISCOVERY_PAUSE_S)
         if (pending := pending_tiles.get(tile)) is None:
             return False
         if pending.is_backlog:

@@ -52,7 +52,7 @@ class WriteClass(Enum):
     REDUNDANT = (TrafficClass.BACKLOG, 0, 6, REDUNDANT_PRIORITY)
     APPEARANCE = (TrafficClass.APPEARANCE, 0, 2, REDUNDANT_PRIORITY)
     REGION = (TrafficClass.DELTA, 0, 4, 8)
-    """Appearance in the operator's priority region."""
+    """Markings, and appearance in the operator's priority region."""
 
     def __init__(
         self, traffic_class: TrafficClass, mesh_priority: int, window: int, write_priority: int

@@ -7,6 +7,7 @@ from typing import Any, Final
 
 from tilemesh.model.field.views import TileView
 from tilemesh.model.scene_model import SceneModel
+from tilemesh.nodes.appearance_permit import PermitIssuer
 from tilemesh.nodes.feed_messages import (
     FeedStatus,
     FeedViews,
@@ -70,6 +71,7 @@ class Tablet(MeshNode):
             name = ViewId(row.version, row.digest, row.quality)
             self._views.store_entry(row.tile, CachedView(name, row.data))
         directory = ShardDirectory(context)
+        self._permits = PermitIssuer(plan, self._mesh, now)
         self._subscriptions = {
             shard: ShardSubscription(context, directory, self._views, shard)
             for shard in range(len(context.placement.members))
@@ -122,6 +124,7 @@ class Tablet(MeshNode):
         if now < self._tick_s:
             return
         self._tick_s = now + _TICK_S
+        self._permits.poll(now)
         self._witness.poll(now)
         if is_status_due := now >= self._status_s:
             self._store_status(now)
@@ -198,6 +201,7 @@ class Tablet(MeshNode):
         self._store.append_view(now, coded.tile, entry.name, entry.data)
         self._has_unsynced_writes = True
         record_read(self._context.platform, coded, view)
+        self._permits.record_area(coded.tile, view.evidence)
         self._record_view(coded.tile, view)
         return True
 

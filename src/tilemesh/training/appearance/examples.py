@@ -1,19 +1,21 @@
 """Maps textured buildings to get training examples for the appearance weights."""
 
 from collections import defaultdict, deque
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator
 from typing import Final, NamedTuple
 
 import numpy as np
 
 from tilemesh.model.appearance.layout import NO_BLOCK, index_blocks
-from tilemesh.model.appearance.texels import TEXELS_DTYPE, accumulate_samples
+from tilemesh.model.appearance.texels import project_voxels
+from tilemesh.model.appearance.voxels import NO_VOXELS, accumulate_samples
 from tilemesh.model.field.layout import CELL_COUNT, DIRECTION_COUNT
 from tilemesh.model.field.tile_state import TileState
 from tilemesh.model.kernel import Records
 from tilemesh.model.scene_model import SceneModel
 from tilemesh.model.weights import Weights
 from tilemesh.training.appearance.photographs import PhotoPainter
+from tilemesh.training.appearance.swarm import build_coverage
 from tilemesh.training.examples import FIRST_SEED, build_training_world, misalign_swarm
 from tilemesh.training.swarm import Observation, OfflineSwarm
 
@@ -45,19 +47,23 @@ def record_training_sweep(building_index: int) -> Sweep:
     return record_sweep(swarm, world.flight_plan.sweep_end_s)
 
 
-def accumulate_texels(observations: Iterable[Observation]) -> dict[int, Records]:
-    texels = defaultdict[int, Records](lambda: np.empty(0, TEXELS_DTYPE))
+def project_samples(sweep: Sweep, observations: Iterable[Observation]) -> dict[int, Records]:
+    """Return the texels of all `observations` together, on the geometry of `sweep`."""
+    voxels, model = defaultdict[int, Records](lambda: NO_VOXELS), SceneModel()
     for item in observations:
-        texels[item.tile] = accumulate_samples(texels[item.tile], *item[3:])
-    return texels
+        voxels[item.tile] = accumulate_samples(voxels[item.tile], *item[3:])
+    return {
+        tile: project_voxels(voxels[tile], build_coverage(model, sweep.states[tile]))
+        for tile in voxels.keys() & sweep.states.keys()
+    }
 
 
-def list_planes(observations: Sequence[Observation]) -> Iterator[tuple[Records, Records]]:
+def list_planes(sweep: Sweep) -> Iterator[tuple[Records, Records]]:
     """Yield the examples that `train_layers` takes."""
-    all_texels = accumulate_texels(observations)
-    for node_id in sorted({item.node_id for item in observations}):
-        own = (item for item in observations if item.node_id == node_id)
-        for tile, texels in accumulate_texels(own).items():
+    all_texels = project_samples(sweep, sweep.observations)
+    for node_id in sorted({item.node_id for item in sweep.observations}):
+        own = (item for item in sweep.observations if item.node_id == node_id)
+        for tile, texels in project_samples(sweep, own).items():
             indices = index_blocks(all_texels[tile])[texels["site"]]
             for direction in range(DIRECTION_COUNT):
                 is_kept = (texels["site"] // CELL_COUNT == direction) & (indices != NO_BLOCK)

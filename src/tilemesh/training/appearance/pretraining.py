@@ -31,7 +31,7 @@ def train_appearance_weights(
 ) -> Weights:
     """Return `weights` with those for appearance replaced. `is_linear` gives a baseline."""
     sweeps = list(executor.map(record_training_sweep, range(building_count)))
-    planes = [plane for sweep in sweeps for plane in list_planes(sweep.observations)]
+    planes = [plane for sweep in sweeps for plane in list_planes(sweep)]
     layers, loss = train_layers(planes, _STEPS_PER_BUILDING * building_count, is_linear)
     report_progress(f"appearance network: mean squared error {loss:.1f}")
     weights = replace(weights, appearance_layers=layers)
