@@ -2,6 +2,7 @@
 
 import math
 import random
+from functools import partial
 from itertools import pairwise
 from pathlib import Path
 
@@ -118,7 +119,7 @@ class Site:
         return load_scenario(str(self.write_scenario(directory)), list(overrides))
 
 
-def create_office(seed):
+def create_office(seed, has_open_windows=False):
     """Rooms on both sides of a corridor, a basement, one stairwell and one outer door."""
     generator = random.Random(f"office/{seed}")
     bay_count, levels_m = generator.randint(5, 8), range(-3, generator.choice((4, 4, 7)), 3)
@@ -138,6 +139,13 @@ def create_office(seed):
                 if is_stairwell or generator.random() < 0.9:  # The other doors are closed.
                     door = door_x, door_x + generator.uniform(0.8, 1.0)
                     site.cut_box(door, (y - 0.1, y + 0.1), (level_m, level_m + _DOOR_HEIGHT_M))
+                if has_open_windows and level_m >= 0:
+                    outer_y = rooms[y == corridor[1]]
+                    site.cut_box(
+                        (x + 1.2, x + 2.8),
+                        (outer_y - 0.3, outer_y + 0.3),
+                        (level_m + 0.9, level_m + 2.3),
+                    )
                 if not is_stairwell:
                     desk_y = rooms[0] + generator.uniform(1.2, 3)
                     site.add_box(
@@ -231,6 +239,7 @@ def create_winding_corridor(seed):
 
 SITES = {
     "office": create_office,
+    "windows": partial(create_office, has_open_windows=True),
     "home": create_home,
     "railing": create_railing,
     "rebar": create_rebar,

@@ -13,6 +13,7 @@ from scipy.sparse.csgraph import shortest_path
 
 from tilemesh.network.mesh import Neighbour
 from tilemesh.nodes.navigation.navigation import Navigation
+from tilemesh.nodes.priority_region import RegionDispatcher, ScoutState, TaskStatus
 from tilemesh.protocol.hardware import FlightPhase, FlightState
 from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.replication.wire import encode_message
@@ -91,7 +92,7 @@ class Node:
     def set_relaying(self, now, is_relay):
         self.is_relay = is_relay
 
-    def send_message(self, now, destination, message, traffic_class, key=None):
+    def send_message(self, now, destination, message, traffic_class=None, key=None):
         self.swarm.messages.append((self.node_id, destination, message))
         self.swarm.message_sizes.append(len(encode_message(message)))
         return True
@@ -108,6 +109,7 @@ class Swarm:
         self.launched_nodes = [Node(self, index) for index in range(self.plan.drone_count + 1)]
         self.nodes = dict(enumerate(self.launched_nodes))
         self._site, self._beacon_s = RadioSite(world), 0.0
+        self.regions = RegionDispatcher(self.plan, 0.0, self.nodes[TABLET_ID].send_message)
         drone_ids = range(1, self.plan.drone_count + 1)
         self._destruction_times_s = {
             node_id: fault.at_s + self.random.uniform(0, fault.spread_s)
@@ -138,9 +140,12 @@ class Swarm:
         if t >= self._beacon_s:
             self._beacon_s = t + _BEACON_INTERVAL_S
             self._update_links()
+        self.regions.poll(t, self._locate_scouts)
         messages, self.messages = self.messages, []
         for source, destination, message in messages:
-            if destination in self.nodes:
+            if isinstance(message, TaskStatus):
+                self.regions.handle_status(t, source, message)
+            elif destination in self.nodes:
                 self.nodes[destination].navigation.handle_message(t, source, message)
         for node_id, node in list(self.nodes.items()):
             node.run_step(t)
@@ -150,6 +155,13 @@ class Swarm:
                 node_id, math.inf
             ):
                 del self.nodes[node_id]
+
+    def _locate_scouts(self):
+        scouts = (node for node in self.list_drones() if node.get_uplink() and not node.is_relay)
+        return {
+            node.node_id: ScoutState(node.get_position(), node.get_flight_state().remaining_s)
+            for node in scouts
+        }
 
     def _update_links(self):
         nodes, radio = self.launched_nodes, self.world.scenario.radio

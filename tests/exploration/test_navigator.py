@@ -11,16 +11,18 @@ import trimesh
 from testbed.exploration.buildings import SITES
 from testbed.exploration.swarm import Swarm
 from tests.exploration.swarm import create_plan, create_scenario, create_world
-from tilemesh.exploration.knowledge import Knowledge
 from tilemesh.exploration.navigator import Navigator
 from tilemesh.exploration.pilot import estimate_pilot_bytes
+from tilemesh.exploration.sector_table import SectorTable
 from tilemesh.exploration.sectors import SEEN_OCTANTS
+from tilemesh.exploration.trail import TRAIL_BYTES
 from tilemesh.exploration.warm_up import load_exploration_kernels
 from tilemesh.graphics.pinhole import compute_rotation
 from tilemesh.model.kernel import ignore_operations
 from tilemesh.model.scene_model import WORKING_MEMORY_BYTES
 from tilemesh.protocol.hardware import SensorFrame
 from tilemesh.world.building import Building
+from tilemesh.world.raycast import RayCaster
 from tilemesh.world.world import build_world, plan_world
 
 TOWER = ("building.floors=6", "building.collapse=0")
@@ -34,7 +36,7 @@ def fly_until(swarm, condition, timeout_s):
 
 def get_flags(swarm):
     """Return the union of the drones' sector flags."""
-    tables = [node.navigation.knowledge.flags[:-1] for node in swarm.list_drones()]
+    tables = [node.navigation.table.flags[:-1] for node in swarm.list_drones()]
     return np.bitwise_or.reduce(tables)
 
 
@@ -107,28 +109,67 @@ def test_scout_out_of_range_returns_before_its_battery_is_empty():
     assert swarm.nodes[4].neighbours
 
 
-@pytest.mark.xfail(reason="With estimated poses, the first visit ends after 62.5 s")
-def test_region_is_visited_again_each_time_it_is_marked():
+def test_region_is_visited_again_by_one_scout_each_time_it_is_marked():
     swarm = Swarm(create_world("building.floors=2"))
-    tablet, tile = swarm.nodes[0].navigation, swarm.plan.grid.get_tile_id(3, 1, 1)
-    sector = tablet.knowledge.grid.find_sector((14, 6, 4.8))
+    tile = swarm.plan.grid.get_tile_id(3, 1, 1)
+    sector = swarm.nodes[0].navigation.table.grid.find_sector((14, 6, 4.8))
     for _ in range(2):
         fly_until(swarm, swarm.is_at_rest, timeout_s=200)
-        tablet.set_priority_tiles(swarm.t, [tile])
-        fly_until(swarm, lambda: not swarm.is_at_rest(), timeout_s=15)
+        marked_s = swarm.t
+        swarm.regions.mark_region(marked_s, [tile])
+        fly_until(swarm, lambda: not swarm.is_at_rest(), timeout_s=1)
         fly_until(swarm, swarm.is_at_rest, timeout_s=60)
-        assert int(get_flags(swarm)[sector] & SEEN_OCTANTS).bit_count() >= 6
+        (scout,) = (node for node in swarm.list_drones() if node.captures[-1].t > marked_s)
+        assert int(scout.navigation.table.flags[sector] & SEEN_OCTANTS).bit_count() >= 6
+
+
+@pytest.mark.parametrize("name", ["office", "home"])
+def test_swarm_enters_a_rotated_building_and_reaches_every_floor(tmp_path, name):
+    swarm = Swarm(build_world(SITES[name](103).load_scenario(tmp_path)))
+    building, scouts = swarm.world.building, swarm.list_drones()[swarm.plan.replica_count :]
+    caster, floors, indoor_counts = RayCaster(building), set(), []
+
+    def has_reached_every_floor():
+        positions = np.array([node.get_position() for node in scouts])
+        up, down = (
+            caster.cast(positions, np.tile((0, 0, z), (len(scouts), 1)))[0] for z in (1, -1)
+        )
+        is_indoors = up + down < 12
+        floors.update(map(swarm.plan.get_floor, positions[is_indoors, 2]))
+        indoor_counts.append(is_indoors.sum())
+        return len(floors) == len(building.floor_levels_m) and swarm.t >= 40
+
+    fly_until(swarm, has_reached_every_floor, timeout_s=100)
+    assert np.mean(indoor_counts[30:]) > 0.8 * len(scouts)
+
+
+def test_every_drone_comes_to_rest_in_contact_behind_opaque_walls(tmp_path):
+    swarm = Swarm(build_world(SITES["corridor"](101).load_scenario(tmp_path)))
+    fly_until(swarm, lambda: not all(n.get_uplink() for n in swarm.list_drones()), timeout_s=60)
+
+    def is_at_rest_in_contact():
+        return swarm.is_at_rest() and all(node.get_uplink() for node in swarm.list_drones())
+
+    fly_until(swarm, is_at_rest_in_contact, timeout_s=200)
+
+
+def test_relays_keep_their_stations_while_the_tablet_is_off():
+    swarm = Swarm(create_world(*TOWER, "swarm.drones=8", "swarm.replicas=6"))
+    relays = swarm.list_drones()[:6]
+    fly_until(swarm, lambda: all(n.get_activity() == "relaying" for n in relays), timeout_s=200)
+    del swarm.nodes[0]
+    assert not swarm.run_until(lambda: any(n.get_activity() != "relaying" for n in relays), 60)
 
 
 def test_memory_is_within_its_account_in_the_largest_box():
     load_exploration_kernels()
     plan = create_plan((32, 32, 12), 1000, 200)
-    Knowledge(plan, ignore_operations)  # The first goals are computed before the launch.
+    SectorTable(plan, ignore_operations)  # The first goals are computed before the launch.
     images = np.full((48, 64), np.inf, np.float32), np.zeros((48, 64, 3), np.uint8)
     tracemalloc.start()
-    knowledge = Knowledge(plan, ignore_operations)
+    table = SectorTable(plan, ignore_operations)
     navigator = Navigator(
-        1000, plan, knowledge, random.Random(1), ignore_operations, 0, plan.entrance, False
+        1000, plan, table, random.Random(1), ignore_operations, 0, plan.entrance, False
     )
     for index in range(60):
         pose = (
@@ -138,5 +179,5 @@ def test_memory_is_within_its_account_in_the_largest_box():
         navigator.handle_frame(index / 2, SensorFrame(*images, *pose, (32, 32, 31.5, 23.5), 6))
     held_bytes, peak_bytes = tracemalloc.get_traced_memory()
     tracemalloc.stop()
-    assert 0.9 < held_bytes / (knowledge.nbytes + estimate_pilot_bytes(knowledge.grid)) <= 1
+    assert 0.9 < held_bytes / (table.nbytes + TRAIL_BYTES + estimate_pilot_bytes(table.grid)) <= 1
     assert peak_bytes - held_bytes <= WORKING_MEMORY_BYTES

@@ -24,3 +24,19 @@ def test_missing_area_is_requested_at_most_twice():
 
 def test_sealed_room_is_not_requested():
     assert list_rounds([0], sealed_tiles=[1, 8]) == []
+
+
+def test_fallen_slab_is_requested_with_its_surroundings_and_the_floor_below():
+    plan = create_plan((8, 8, 2))
+    gaps, tile = MapGaps(plan), plan.grid.get_tile_id(3, 3, 1)
+    cells = np.full(TILE_CELLS, CELL_FREE, np.uint8)
+    cells[:, :, 0] = CELL_OCCUPIED
+    gaps.record_cells(tile, cells)
+    cells[:2, :2, 0] = CELL_FREE
+    gaps.record_cells(tile, cells)
+    assert gaps.pop_due_tiles(0) == []
+    cells[:5, :5, 0] = CELL_FREE
+    gaps.record_cells(tile, cells)
+    expected = [plan.grid.get_tile_id(2 + x, 2 + y, z) for z, y, x in np.ndindex(2, 3, 3)]
+    assert gaps.pop_due_tiles(5) == expected
+    assert gaps.pop_due_tiles(10) == []

@@ -23,7 +23,7 @@ collapse = 0.1
 drones = 12
 replicas = 4
 navigation = "explore"
-flight_time_s = 200
+flight_time_s = 90
 [sensor]
 width = 48
 height = 36

@@ -15,7 +15,12 @@ from tilemesh.model.kernel import Integers
 
 FREE: Final = 0
 OCCUPIED: Final = 1
+THIN: Final = 1
+"""A label of a block: it holds an object that a frame can miss."""
+OUTDOORS: Final = 2
 WINDOW_SHAPE: Final = (32, 32, 16)
+REACH: Final = (56, 56, 27)
+"""The voxels within this distance of the drone are inside its window."""
 BLOCK_COUNT: Final = 32 * 32 * 16
 
 

@@ -1,7 +1,8 @@
-"""When a drone that has lost its path to the tablet flies back, and where it then stays as a relay.
+"""When a drone without a path to the tablet retraces its flight, and where it then relays.
 
-Only a drone at the edge of a gap searches: one whose last uplink is silent. If that uplink is still
-heard, the gap is elsewhere or the tablet is off, and the drone carries on.
+A drone that hears a relay nearer to the entrance leaves the search to that relay. So only the
+nearest drones of a separated group move, and nobody does while merely the tablet is off. Every
+search that is not given up ends in contact or at the entrance.
 """
 
 import math
@@ -9,23 +10,26 @@ import random
 from collections.abc import Sequence
 from typing import Final, NamedTuple, Protocol
 
+from tilemesh.exploration.trail import Trail
 from tilemesh.protocol.geometry import Vector
 from tilemesh.protocol.mission import TABLET_ID, MissionPlan
+from tilemesh.protocol.stations import estimate_flight_s
 
-_SCOUT_DELAY_S: Final = (4.0, 16.0)
-_RELAY_DELAY_S: Final = (12.0, 45.0)
-"""The ranges of the delay before a search. A relay that leaves may cut off others, so it waits."""
+_FLYING_DELAY_S: Final = (4.0, 18.0)
+_SETTLED_DELAY_S: Final = (12.0, 24.0)
+"""The ranges of the delay before a search. A relay that has served may cut off others."""
 _DETACHED_DELAY_S: Final = 20.0
-"""The further delay for a scout that hears nobody, and so can connect nobody else."""
-_LINK_TIMEOUT_S: Final = 20.0
-"""The mesh lists no destroyed neighbour for longer."""
-_RETRY_FACTOR: Final = 4.0
-_SEARCH_FLIGHT_M: Final = 50.0
-_ARRIVAL_DISTANCE_M: Final = 4.0
+"""The further delay for a working scout that hears nobody, and so can connect nobody else."""
+_RETRY_FACTOR: Final = 3.0
+_ANCHOR_MARGIN_M: Final = 1.0
+"""Exceeds the error of a beacon's position, so that no two drones wait for each other."""
 _STRONG_LINK_SHARE: Final = 0.8
-_APPROACH_S: Final = 8.0
+_APPROACH_S: Final = 6.0
 """A drone that has a weak uplink again flies on for at most this long."""
 _RELAY_SPACING_SHARE: Final = 0.45
+_RECURRENCE_S: Final = 90.0
+"""A gap that returns within this time is not closed by others."""
+_DENSE_NEIGHBOUR_COUNT: Final = 4
 
 
 class Neighbour(Protocol):
@@ -35,6 +39,8 @@ class Neighbour(Protocol):
     def node_id(self) -> int: ...
     @property
     def position(self) -> Vector: ...
+    @property
+    def is_landed(self) -> bool: ...
     @property
     def distance_m(self) -> float: ...
     @property
@@ -50,76 +56,112 @@ class Links(NamedTuple):
 
 
 class ContactSearch:
-    def __init__(self, plan: MissionPlan, generator: random.Random, now: float) -> None:
-        self._plan, self._random = plan, generator
-        self.waypoints: list[Vector] = []
-        """The remaining positions to search at; empty while there is no search."""
-        self._uplink_id, self._uplink_position = TABLET_ID, plan.entrance
+    def __init__(
+        self, plan: MissionPlan, trail: Trail, generator: random.Random, now: float
+    ) -> None:
+        self._plan, self._trail, self._random = plan, trail, generator
+        self.is_active = False
+        self._must_return = False
+        self._ended_s = -math.inf
         self.contact_position = plan.entrance
-        self._contact_s, self._was_landed = now, False
-        self._retry_s = self._timeout_s = self._approach_end_s = now
-        self._delay_share, self._is_at_gap = generator.random(), True
+        """Where the drone last had an uplink or heard a relay that is nearer to the entrance."""
+        self._contact_s = self._retry_s = self._timeout_s = self._approach_end_s = now
+        self._delay_share, self._least_flight_s = generator.random(), 0.0
+        self._is_settled = self._is_at_tablet = False
+        """Whether the drone, where it has landed, has had an uplink, and has heard the tablet."""
+        self._passed_ids = {TABLET_ID}
+        """The relays that it has heard in contact."""
 
     def update(
-        self, now: float, position: Vector, links: Links, *, is_relay: bool, is_urgent: bool
+        self,
+        now: float,
+        position: Vector,
+        links: Links,
+        *,
+        is_landed: bool,
+        is_relay: bool,
+        has_work: bool,
+        must_return: bool,
     ) -> bool:
-        """Start, advance or end a search; return whether it has ended where a relay is needed."""
+        """Start or end a search; return whether it has ended where a relay is needed."""
+        has_work &= not is_relay
+        self._is_settled = is_landed and (self._is_settled or links.uplink is not None)
+        hears_tablet = any(neighbour.node_id == TABLET_ID for neighbour in links.neighbours)
+        self._is_at_tablet = is_landed and (self._is_at_tablet or hears_tablet)
+        flight_s = self._estimate_return_s(position)
+        if self.is_active:
+            self._least_flight_s = flight_s = min(self._least_flight_s, flight_s)
         if links.uplink is not None:
-            return self._handle_contact(now, position, links, links.uplink, is_relay)
+            return self._handle_uplink(now, position, links, links.uplink, is_relay)
         self._approach_end_s = now + _APPROACH_S
-        if any(neighbour.node_id == self._uplink_id for neighbour in links.neighbours):
-            self.waypoints = []
-            self._is_at_gap &= now < self._contact_s + _LINK_TIMEOUT_S
-        elif self.waypoints:
-            if self._has_reached(position, self.waypoints[0]):
-                del self.waypoints[0]
-            if not self.waypoints or (now > self._timeout_s and not is_urgent):
-                self.waypoints, self._retry_s = [], now + _RETRY_FACTOR * (now - self._contact_s)
-        elif is_urgent and not self._has_reached(position, self._plan.entrance):
-            self.waypoints = [self.contact_position, self._uplink_position, self._plan.entrance]
-        elif self._is_search_due(now, links, is_relay):
-            self.waypoints = [self._uplink_position, self._plan.entrance]
-            speed_m_s = self._plan.navigation.speed_m_s
-            # A drone that hears nobody may have a dead radio, so its first search is short.
-            search_s = (
-                _SEARCH_FLIGHT_M / speed_m_s if links.neighbours else (now - self._contact_s) / 3
-            )
-            self._timeout_s = (
-                now + search_s + math.dist(position, self.contact_position) / speed_m_s
-            )
+        flight_s -= _ANCHOR_MARGIN_M / self._plan.navigation.speed_m_s
+        is_anchored = any(
+            self._estimate_return_s(neighbour.position) < flight_s
+            for neighbour in links.neighbours
+            if not self.is_active or self._is_behind(position, neighbour)
+        )
+        self._must_return = must_return or (self._must_return and self.is_active)
+        may_give_up = has_work and not (self._must_return or links.neighbours)
+        is_at_entrance = self._trail.is_at_start(position)
+        if is_anchored or self._is_at_tablet:
+            self.is_active = False
+            self._record_contact(now, position)
+        elif self.is_active:
+            if is_at_entrance or (
+                may_give_up and now > self._timeout_s and self._trail.is_before_mark
+            ):
+                self.is_active, self._retry_s = False, now + _RETRY_FACTOR * (now - self._contact_s)
+                return is_at_entrance and not has_work
+        elif not is_at_entrance and (must_return or self._is_due(now, has_work, may_give_up)):
+            self.is_active, self._least_flight_s = True, math.inf
+            # A scout that hears nobody may have a dead radio, so its first search is short.
+            return_s = math.dist(position, self.contact_position) / self._plan.navigation.speed_m_s
+            self._timeout_s = now + return_s + (now - self._contact_s) / 3
         return False
 
-    def _has_reached(self, position: Vector, waypoint: Vector) -> bool:
-        return self._is_near(position, waypoint, _ARRIVAL_DISTANCE_M)
+    def _record_contact(self, now: float, position: Vector) -> None:
+        self.contact_position, self._contact_s = position, now
+        self._trail.mark_end()
 
-    def _is_near(self, first: Vector, second: Vector, distance_m: float) -> bool:
-        is_on_floor = self._plan.get_floor(first[2]) == self._plan.get_floor(second[2])
-        return is_on_floor and math.dist(first, second) < distance_m
+    def _estimate_return_s(self, position: Vector) -> float:
+        """Count whole floors, so that landing brings a drone no nearer than its neighbours."""
+        plan = self._plan
+        start, end = (
+            (x, y, plan.floor_levels_m[plan.get_floor(z)]) for x, y, z in (position, plan.entrance)
+        )
+        return float(estimate_flight_s(plan, start, end))
 
-    def _is_search_due(self, now: float, links: Links, is_relay: bool) -> bool:
-        if self._uplink_id == TABLET_ID and self._was_landed:
-            return False  # Neither end has moved, so the tablet is off.
-        if links.neighbours and not self._is_at_gap:
-            return False
-        low_s, high_s = _RELAY_DELAY_S if is_relay else _SCOUT_DELAY_S
-        delay_s = low_s + self._delay_share * (high_s - low_s)
-        delay_s += 0 if links.neighbours else _DETACHED_DELAY_S
-        return now >= max(self._contact_s + delay_s, self._retry_s)
+    def _is_behind(self, position: Vector, neighbour: Neighbour) -> bool:
+        """In a maze, a relay that is nearer to the entrance can be farther along the way."""
+        is_on_floor = self._plan.get_floor(position[2]) == self._plan.get_floor(
+            neighbour.position[2]
+        )
+        return neighbour.is_landed and (neighbour.node_id in self._passed_ids or not is_on_floor)
 
-    def _handle_contact(
+    def _is_due(self, now: float, has_work: bool, is_detached: bool) -> bool:
+        low_s, high_s = _SETTLED_DELAY_S if self._is_settled else _FLYING_DELAY_S
+        delay_s = low_s + self._delay_share * (high_s - low_s) + is_detached * _DETACHED_DELAY_S
+        return now >= self._contact_s + delay_s and (now >= self._retry_s or not has_work)
+
+    def _handle_uplink(
         self, now: float, position: Vector, links: Links, uplink: Neighbour, is_relay: bool
     ) -> bool:
-        self._uplink_id, self._uplink_position = uplink.node_id, uplink.position
-        self.contact_position, self._was_landed = position, is_relay
-        self._contact_s = self._retry_s = now
-        self._is_at_gap = True
+        self._record_contact(now, position)
+        self._retry_s = now
+        connected = [item for item in links.neighbours if item.tablet_cost < math.inf]
         range_m = self._plan.radio.range_m
-        is_strong = uplink.distance_m < _STRONG_LINK_SHARE * range_m
-        if not self.waypoints or not (is_strong or now > self._approach_end_s):
+        if not self.is_active:
+            self._passed_ids.update(item.node_id for item in connected if item.is_landed)
             return False
-        self.waypoints, self._delay_share = [], self._random.random()
-        return not any(
-            neighbour.tablet_cost < math.inf
-            and self._is_near(position, neighbour.position, _RELAY_SPACING_SHARE * range_m)
-            for neighbour in links.neighbours
+        if uplink.distance_m > _STRONG_LINK_SHARE * range_m and now < self._approach_end_s:
+            return False
+        self.is_active, self._delay_share = False, self._random.random()
+        is_recurring, self._ended_s = now < self._ended_s + _RECURRENCE_S, now
+        # A strong signal from a relay that was inaudible marks the edge of an opaque wall, unless
+        # that relay is new. Then it has closed the gap.
+        is_closed = len(connected) >= _DENSE_NEIGHBOUR_COUNT or any(
+            item.node_id not in self._passed_ids
+            and item.distance_m < _RELAY_SPACING_SHARE * range_m
+            for item in connected
         )
+        return not is_closed or (is_relay and is_recurring)

@@ -8,7 +8,7 @@ from typing import Final
 
 import numpy as np
 
-from tilemesh.exploration.arrays import Doubles, Flags
+from tilemesh.exploration.arrays import Doubles, Words
 from tilemesh.exploration.sectors import create_sector_grid
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.protocol.stations import (
@@ -18,10 +18,10 @@ from tilemesh.protocol.stations import (
     sort_farthest_first,
 )
 
-__all__ = ["estimate_flight_s", "plan_first_claims", "plan_first_goals"]
-
 _SWATH_M: Final = 5.0
 """The floor area that a scout surveys per metre of flight."""
+_AREA_PER_SCOUT_M2: Final = 150.0
+_PERIMETER_SHARES: Final = (0.08, 0.6)
 _MIN_SURVEY_SHARE: Final = 0.35
 """Of the mean survey time, for the scouts that arrive last."""
 
@@ -34,7 +34,7 @@ def plan_first_goals(plan: MissionPlan) -> Doubles:
 
 
 @functools.lru_cache(maxsize=2)
-def plan_first_claims(plan: MissionPlan) -> Flags:
+def plan_first_claims(plan: MissionPlan) -> Words:
     """Return the sector of each first goal."""
     sectors = map(create_sector_grid(plan).find_sector, plan_first_goals(plan).tolist())
     return np.fromiter(sectors, np.uint16)
@@ -42,7 +42,8 @@ def plan_first_claims(plan: MissionPlan) -> Flags:
 
 def _list_sector_centers(plan: MissionPlan) -> Doubles:
     grid = create_sector_grid(plan)
-    centers = np.array([grid.get_center(sector) for sector in range(grid.sector_count)])
+    sectors = range(grid.shape[0] * grid.shape[1] * grid.roof_layer)
+    centers = np.array([grid.get_center(sector) for sector in sectors])
     return np.asarray(centers * grid.voxel_m + grid.origin_m)
 
 
@@ -61,8 +62,17 @@ def _plan_areas(plan: MissionPlan, scout_count: int) -> Doubles:
         survey_s = mean_survey_s + shares @ arrival_s - arrival_s
         demands = 1 / np.maximum(survey_s, _MIN_SURVEY_SHARE * mean_survey_s)
         shares = (shares + demands / demands.sum()) / 2
-    layer_shares = shares.reshape(grid.shape[2], -1)
+    layer_shares = shares.reshape(grid.roof_layer, -1)
     counts = np.diff(np.round(np.cumsum(layer_shares.sum(axis=1)) * scout_count), prepend=0)
-    layers = zip(points.reshape(grid.shape[2], -1, 3), layer_shares, counts, strict=True)
+    layers = zip(points.reshape(grid.roof_layer, -1, 3), layer_shares, counts, strict=True)
     centers = [c for layer, share, n in layers for c in partition_points(layer, share, int(n))]
     return np.array(centers).reshape(-1, 3)
+
+
+def is_perimeter_scout(plan: MissionPlan, node_id: int) -> bool:
+    """Return whether a scout looks for other ways in first. A small box has scouts to spare."""
+    (width, depth, _), (x_m, y_m, _) = plan.grid.shape, plan.grid.tile_size_m
+    area_m2 = width * x_m * depth * y_m * len(plan.floor_levels_m)
+    spare_share = 1 - area_m2 / (_AREA_PER_SCOUT_M2 * (plan.drone_count - plan.replica_count))
+    share, index = np.clip(spare_share, *_PERIMETER_SHARES), node_id - plan.replica_count
+    return bool(int(index * share) > int((index - 1) * share))

@@ -2,19 +2,22 @@
 
 import math
 import random
+from collections.abc import Iterable
 from functools import partial
 from typing import Final, NamedTuple
 
 from tilemesh.exploration.contact import ContactSearch, Links
-from tilemesh.exploration.deployment import estimate_flight_s, plan_first_goals
-from tilemesh.exploration.knowledge import Knowledge
+from tilemesh.exploration.deployment import plan_first_goals
 from tilemesh.exploration.pilot import Pilot
+from tilemesh.exploration.sector_table import SectorTable
 from tilemesh.exploration.station import StationApproach
 from tilemesh.exploration.survey import Survey
+from tilemesh.exploration.trail import Trail
 from tilemesh.model.kernel import ChargeOperations, Records
 from tilemesh.protocol.geometry import Vector
-from tilemesh.protocol.hardware import FlightState, SensorFrame
+from tilemesh.protocol.hardware import FlightPhase, FlightState, SensorFrame
 from tilemesh.protocol.mission import MissionPlan
+from tilemesh.protocol.stations import estimate_flight_s
 
 _LANDING_RESERVE_M: Final = 4.0
 _RETURN_FACTOR: Final = 2.0
@@ -36,19 +39,20 @@ class Navigator:
         self,
         node_id: int,
         plan: MissionPlan,
-        knowledge: Knowledge,
+        table: SectorTable,
         generator: random.Random,
         charge: ChargeOperations,
         now: float,
         position: Vector,
         is_landed: bool,
     ) -> None:
-        self._plan, self._knowledge, self._epoch = plan, knowledge, 0
+        self._plan, self._table = plan, table
         is_scout = plan.get_role(node_id) == "scout"
-        self._create_pilot = partial(Pilot, knowledge, generator, charge, is_scout)
+        self._create_pilot = partial(Pilot, table, plan.entrance, generator, charge, is_scout)
         self._pilot = None if is_landed else self._create_pilot()
-        self._survey = Survey(node_id, plan, knowledge, generator, charge) if is_scout else None
-        self._search = ContactSearch(plan, generator, now)
+        self._survey = Survey(node_id, plan, table, generator, charge) if is_scout else None
+        self._trail = Trail(plan.entrance, charge)
+        self._search = ContactSearch(plan, self._trail, generator, now)
         self._station: Vector | None = None
         self._approach: StationApproach | None = None
         if not is_scout:
@@ -57,7 +61,6 @@ class Navigator:
             )
         self._waypoint = (*position[:2], position[2] + is_landed * _TAKE_OFF_HEIGHT_M)
         self._airborne_s = self._needed_s = now
-        self._is_deploying = not is_scout and not is_landed
 
     @property
     def is_relay(self) -> bool:
@@ -72,8 +75,15 @@ class Navigator:
         """The sector that a scout explores or flies to."""
         return self._survey.goal if self._survey and not self.is_relay else None
 
+    def start_region(self, sectors: Iterable[int]) -> None:
+        """Survey `sectors` next, even if they are explored. They replace the previous region."""
+        if self._survey is not None:
+            self._survey.start_region(sectors)
+            if self._pilot is not None:
+                self._pilot.forget_reopened_sectors()
+
     def get_activity(self) -> str:
-        if self._search.waypoints and self.is_flying:
+        if self._search.is_active and self.is_flying:
             return "searching"
         if self.is_relay:
             return "deploying" if self.is_flying else "relaying"
@@ -83,9 +93,7 @@ class Navigator:
         pilot = self._pilot
         if pilot is None or now < self._airborne_s:
             return None
-        if self._epoch != self._knowledge.epoch:
-            self._epoch = self._knowledge.epoch
-            pilot.forget_priority_region()
+        self._trail.record_position(tuple(frame.position.tolist()))
         waypoint, yaw_rad = pilot.steer(now, frame, partial(self._select_target, pilot))
         if self._approach and self._approach.has_site and pilot.has_arrived:
             return self._land(tuple(frame.position.tolist()))
@@ -97,30 +105,35 @@ class Navigator:
     ) -> Command | None:
         """Apply the state of the links and the battery; call it about once a second."""
         speed_m_s, search = self._plan.navigation.speed_m_s, self._search
-        has_work = self._survey is not None and self._survey.has_work()
-        is_urgent = False
+        has_work = self._survey is not None and self._survey.poll_work(now)
+        must_return = False
         if not (links.neighbours or self.is_relay):
             return_s = estimate_flight_s(self._plan, position, search.contact_position)
             reserve_s = _RETURN_FACTOR * float(return_s) + _RETURN_RESERVE_M / speed_m_s
-            is_urgent = is_memory_low or not has_work or state.remaining_s < reserve_s
-        if links.uplink or not self._is_deploying:
-            if search.update(now, position, links, is_relay=self.is_relay, is_urgent=is_urgent):
-                self._station, self._needed_s = position, now
-            elif has_work and self.is_relay:
-                self._release_unused_station(now, links)
-        if search.waypoints:
+            must_return = is_memory_low or not has_work or state.remaining_s < reserve_s
+        if search.update(
+            now,
+            position,
+            links,
+            is_landed=state.phase is not FlightPhase.FLYING,
+            is_relay=self.is_relay,
+            has_work=has_work,
+            must_return=must_return,
+        ):
+            self._station, self._needed_s = position, now
+        elif has_work and self.is_relay:
+            self._release_unused_station(now, links)
+        if search.is_active:
             self._approach = None
-        has_task = self.is_flying if self.is_relay else has_work and not is_urgent
-        if state.remaining_s > _LANDING_RESERVE_M / speed_m_s and (has_task or search.waypoints):
+        has_task = self.is_flying if self.is_relay else has_work and not must_return
+        if state.remaining_s > _LANDING_RESERVE_M / speed_m_s and (has_task or search.is_active):
             return None if self.is_flying else self._take_off(now, position, state)
         return self._land(position) if self.is_flying else None
 
     def _select_target(self, pilot: Pilot, now: float, tree: Records) -> int:
-        grid = self._knowledge.grid
-        if self._search.waypoints:
-            return pilot.select_transit_target(
-                now, tree, grid.find_sector(self._search.waypoints[0])
-            )
+        grid = self._table.grid
+        if self._search.is_active:
+            return self._trail.select_target(pilot, now, tree)
         if self._station is None:
             assert self._survey is not None
             return self._survey.select_target(pilot, now, tree)
@@ -146,5 +159,5 @@ class Navigator:
 
     def _land(self, position: Vector) -> Command:
         self._pilot = self._approach = None
-        self._waypoint, self._is_deploying = position, False
+        self._waypoint = position
         return Command(None)

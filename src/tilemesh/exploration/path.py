@@ -14,7 +14,7 @@ from tilemesh.exploration.blocks import (
     get_box_mask,
     get_slot,
 )
-from tilemesh.exploration.reachability import find_nearest_vertex
+from tilemesh.exploration.reachability import find_nearest_vertex, trace_branch
 from tilemesh.exploration.voxel_map import VoxelMap
 from tilemesh.exploration.voxel_search import find_voxel_path
 from tilemesh.kernels import compile_kernel
@@ -33,11 +33,7 @@ _CORRIDOR_NODE_OPERATIONS: Final = 64 * 26 * 6
 
 class Path:
     def __init__(self, tree: Records, target: int, charge: ChargeOperations) -> None:
-        indices, parents = [target], tree["parent"]
-        while indices[-1]:
-            indices.append(int(parents[indices[-1]]))
-        nodes = tree[indices[::-1]]
-        self._points = np.stack([nodes["x"], nodes["y"], nodes["z"]], axis=1).astype(np.float64)
+        self._points = trace_branch(tree, target)
         self.end: Vector = tuple(self._points[-1].tolist())
         self._charge = charge
 

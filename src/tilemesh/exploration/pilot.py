@@ -8,12 +8,18 @@ from typing import Final
 import numpy as np
 
 from tilemesh.exploration import targets
-from tilemesh.exploration.cost_field import CostField
-from tilemesh.exploration.knowledge import Knowledge
+from tilemesh.exploration.blocks import OUTDOORS, get_slot
+from tilemesh.exploration.cost_field import BARRIER_COST, CostField
+from tilemesh.exploration.goals import is_unlikely
+from tilemesh.exploration.outdoors import Outdoors
 from tilemesh.exploration.path import Path
-from tilemesh.exploration.reachability import NODE_OPERATIONS, build_tree
+from tilemesh.exploration.reachability import (
+    NODE_OPERATIONS,
+    build_tree,
+)
 from tilemesh.exploration.sector_summary import summarize_sectors
-from tilemesh.exploration.sectors import SEEN_OCTANTS, SectorGrid, get_sector
+from tilemesh.exploration.sector_table import SectorTable
+from tilemesh.exploration.sectors import SectorGrid, get_sector
 from tilemesh.exploration.voxel_map import MAP_BYTES, MAX_RANGE, VoxelMap
 from tilemesh.model.kernel import ChargeOperations, Floats, Records
 from tilemesh.protocol.geometry import Vector
@@ -45,22 +51,26 @@ _VIEW_WEIGHTS: Final = targets.ViewWeights()
 
 def estimate_pilot_bytes(grid: SectorGrid) -> int:
     """Return the size of the voxel map, the cost field and a path."""
-    return MAP_BYTES + 4 * grid.sector_count + 20_000
+    return MAP_BYTES + 8 * grid.sector_count + 40_000
 
 
 class Pilot:
     def __init__(
         self,
-        knowledge: Knowledge,
+        table: SectorTable,
+        entrance: Vector,
         generator: random.Random,
         charge: ChargeOperations,
         is_mapping: bool,
     ) -> None:
-        self._knowledge, self._grid = knowledge, knowledge.grid
+        self._table, self.grid = table, table.grid
         self._random, self._charge, self._is_mapping = generator, charge, is_mapping
         # Each drone has its own lattice, so a gap that is too narrow in one is open in another.
-        x, y, z = (o - generator.random() * self._grid.voxel_m for o in self._grid.origin_m)
-        self.voxels = VoxelMap((x, y, z), self._grid.voxel_m, charge)
+        x, y, z = (o - generator.random() * self.grid.voxel_m for o in self.grid.origin_m)
+        self.voxels = VoxelMap((x, y, z), self.grid.voxel_m, charge)
+        self._outdoors = Outdoors(self.grid, self.voxels.convert_to_voxels(entrance), charge)
+        self._turned_rad = 0.0
+        """The sum of the frames' fields of view. Less than a full turn can hide the outdoors."""
         self._salt = generator.getrandbits(20)
         self._path: Path | None = None
         self._caution_s = self._plan_s = self._unenclosed_s = self._field_s = -math.inf
@@ -72,7 +82,27 @@ class Pilot:
     @property
     def sector(self) -> int:
         x, y, z = map(round, self.voxels.point)
-        return get_sector(self._grid, x, y, z)
+        return get_sector(self.grid, x, y, z)
+
+    @property
+    def zone(self) -> int:
+        x, y, z = (math.floor(coordinate) >> 2 for coordinate in self.voxels.point)
+        is_outdoors = bool(self.voxels.labels[get_slot(x, y, z)] & OUTDOORS)
+        return self.sector + is_outdoors * self.grid.sector_count
+
+    @property
+    def is_goal_enclosed(self) -> bool:
+        """Whether every way to the latest transit's goal crosses a barrier."""
+        field = self._field
+        return field is not None and field.costs[self.zone % len(field.costs)] >= BARRIER_COST
+
+    @property
+    def is_goal_unlikely(self) -> bool:
+        """Whether the drone is indoors, and the latest transit's goal probably is not."""
+        field, grid = self._field, self.grid
+        if field is None or max(field.source, self.zone) >= grid.sector_count:
+            return False
+        return is_unlikely(grid, self._table.flags, field.costs, field.source)
 
     @property
     def has_arrived(self) -> bool:
@@ -88,14 +118,15 @@ class Pilot:
         """Return the next waypoint, or None to keep the last one, and the next yaw."""
         self.voxels.add_frame(frame)
         (height, width), (fx, fy, _, _) = frame.depth.shape, frame.intrinsics
-        self._view_range = _VIEW_RANGE_SHARE * min(frame.range_m / self._grid.voxel_m, MAX_RANGE)
+        self._view_range = _VIEW_RANGE_SHARE * min(frame.range_m / self.grid.voxel_m, MAX_RANGE)
         self._view_sine = 0.9 * math.sin(math.atan(height / 2 / fy))
+        view_rad = 2 * math.atan(width / 2 / fx)
+        self._turned_rad += view_rad
         waypoint = None
         if self._path and now < self._plan_s and not self.has_arrived:
             waypoint = self._path.find_waypoint(self.voxels)
         waypoint = waypoint or self._plan_path(now, select_target)
         yaw_rad = math.atan2(frame.rotation[1, 2], frame.rotation[0, 2])
-        view_rad = 2 * math.atan(width / 2 / fx)
         if self.voxels.has_seen_thin_object:
             self._caution_s = now + _CAUTION_S
         turn_rad = _YAW_STEP_SHARE * view_rad
@@ -116,34 +147,44 @@ class Pilot:
             return point, turn_rad
         return waypoint, turn_rad + math.copysign(_GLANCE_SHARE * view_rad, turn_rad)
 
-    def forget_priority_region(self) -> None:
-        """Make a priority region that is near enough to be in the voxel map unknown again."""
-        sectors = np.flatnonzero(self._knowledge.is_priority).astype(np.uint16)
-        if (self._knowledge.measure_distances(self.sector, sectors) < _WINDOW_SECTORS).any():
+    def forget_reopened_sectors(self) -> None:
+        """Make the reopened sectors unknown again, if they are near enough to be in the map."""
+        distances = self._table.measure_distances(self.sector, self._table.reopened_sectors)
+        if (distances < _WINDOW_SECTORS).any():
             self.voxels.forget_distant_voxels()
 
+    def discard_cost_field(self) -> None:
+        """Make room for another, since two do not fit in the working memory."""
+        self._field = None
+
     def select_transit_target(self, now: float, tree: Records, goal: int) -> int:
-        """Return the node that leads toward the sector `goal`."""
+        """Return the node that leads toward the zone `goal`."""
         voxels = self.voxels
         field, sector = self._field, self.sector
-        if field is None or field.source != goal or now >= self._field_s + _FIELD_INTERVAL_S:
-            field = CostField(self._grid, self._knowledge.flags, goal, self._salt, self._charge)
+        is_current = now < self._field_s + _FIELD_INTERVAL_S and not self.is_goal_enclosed
+        if field is None or field.source != goal or not is_current or self.zone >= len(field.costs):
+            del field
+            self.discard_cost_field()
+            field = CostField(self.grid, self._table.flags, goal, self._salt, self._charge)
             self._field, self._field_s = field, now
         else:
             field.refresh_around(sector)
         self._charge(targets.TRANSIT_NODE_OPERATIONS * len(tree))
         return targets.select_transit_target(
             voxels.window,
+            voxels.labels,
             voxels.visit_counts,
             tree,
-            self._grid,
-            self._knowledge.flags,
+            self.grid,
+            self._table.flags,
             field.costs,
             self._target,
             _TRANSIT_WEIGHTS,
         )
 
-    def select_viewpoint(self, tree: Records, values: Floats) -> tuple[int, float]:
+    def select_viewpoint(
+        self, tree: Records, values: Floats, outdoor_value: float
+    ) -> tuple[int, float]:
         """Return the best viewpoint, and the m3 that it shows per metre, weighted by `values`."""
         indices = np.arange(_RAY_COUNT)
         sines = self._view_sine * (2 * (indices + 0.5) / _RAY_COUNT - 1)
@@ -152,22 +193,23 @@ class Pilot:
         rays = np.column_stack([cosines * np.cos(azimuths), cosines * np.sin(azimuths), sines])
         node, utility, operation_count = targets.select_viewpoint(
             self.voxels.window,
+            self.voxels.labels,
             self.voxels.visit_counts,
             tree,
-            self._grid,
-            self._knowledge.flags,
+            self.grid,
+            self._table.flags,
             values,
             rays,
             self._view_range,
             self._target,
             self._random.random(),
-            _VIEW_WEIGHTS,
+            _VIEW_WEIGHTS._replace(outdoor=outdoor_value),
         )
         self._charge(operation_count)
-        return node, utility * 4 * math.pi * self._view_sine / _RAY_COUNT * self._grid.voxel_m**2
+        return node, utility * 4 * math.pi * self._view_sine / _RAY_COUNT * self.grid.voxel_m**2
 
     def _plan_path(self, now: float, select_target: SelectTarget) -> Vector | None:
-        voxels, grid, flags = self.voxels, self._grid, self._knowledge.flags
+        voxels, grid, flags = self.voxels, self.grid, self._table.flags
         tree = build_tree(voxels.window, voxels.point, grid.extent)
         if len(tree) < _MIN_TREE_SIZE and now > self._unenclosed_s + _ENCLOSED_TIMEOUT_S:
             voxels.assume_free_surroundings()
@@ -175,13 +217,16 @@ class Pilot:
         if len(tree) < _MIN_TREE_SIZE:
             return None
         self._unenclosed_s = now
-        seen_octants = flags & SEEN_OCTANTS
-        self._charge(
-            len(flags)
-            + NODE_OPERATIONS * len(tree)
-            + summarize_sectors(voxels.window, voxels.point, grid, flags, self._is_mapping)
-        )
-        self.has_seen_more = not np.array_equal(seen_octants, flags & SEEN_OCTANTS)
+        seen_octants = flags.astype(np.uint8)
+        self._charge(len(flags) + NODE_OPERATIONS * len(tree))
+        if self._turned_rad > 0.99 * math.tau:
+            self._outdoors.label_blocks(voxels, tree, self._table)
+            self._charge(
+                summarize_sectors(
+                    voxels.window, voxels.labels, voxels.point, grid, flags, self._is_mapping
+                )
+            )
+        self.has_seen_more = not np.array_equal(seen_octants, flags.astype(np.uint8))
         del seen_octants
         self._path = Path(tree, select_target(now, tree), self._charge)
         self._plan_s = now + _PLAN_INTERVAL_S

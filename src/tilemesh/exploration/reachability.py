@@ -10,10 +10,11 @@ from typing import Final
 
 import numpy as np
 
-from tilemesh.exploration.arrays import Index
+from tilemesh.exploration.arrays import Doubles, Index
 from tilemesh.exploration.blocks import (
     BLOCK_COUNT,
     FREE,
+    REACH,
     find_narrow_vertices,
     find_passable_vertices,
     get_bit,
@@ -26,6 +27,7 @@ from tilemesh.model.kernel import Integers, Record, Records
 from tilemesh.protocol.geometry import Vector
 
 NODE_OPERATIONS: Final = 700
+POINT_OPERATIONS: Final = 600
 _MAX_NODE_COUNT: Final = 3000
 _NARROW_PENALTY: Final = 5
 _NODE: Final = np.dtype(
@@ -139,3 +141,30 @@ def _link_node(node: Record, parent: Record, axis: int) -> None:
         squared += node.steps[index] ** 2
     node.penalty = parent.penalty + _NARROW_PENALTY * node.is_narrow
     node.cost = 4 * math.sqrt(squared) + node.penalty
+
+
+@compile_kernel
+def find_first_reachable(
+    window: Integers, tree: Records, center: Vector, points: Doubles
+) -> tuple[int, int]:
+    """Return the first of `points` that is in a node and that node, or `len(points)` and 0."""
+    for index in range(len(points)):
+        point = points[index, 0], points[index, 1], points[index, 2]
+        dx, dy, dz = point[0] - center[0], point[1] - center[1], point[2] - center[2]
+        if max(abs(dx), abs(dy)) > REACH[0] or abs(dz) > REACH[2]:
+            continue
+        is_found, (x, y, z) = find_nearest_vertex(window, point)
+        for node in range(len(tree) if is_found else 0):
+            differences = (tree[node].x ^ x) | (tree[node].y ^ y) | (tree[node].z ^ z)
+            if differences >> 2 == 0 and tree[node].vertices & get_bit(x, y, z):
+                return index, node
+    return len(points), 0
+
+
+def trace_branch(tree: Records, node: int) -> Doubles:
+    """Return the vertices of the nodes from the root to `node`."""
+    indices, parents = [node], tree["parent"]
+    while indices[-1]:
+        indices.append(int(parents[indices[-1]]))
+    nodes = tree[indices[::-1]]
+    return np.stack([nodes["x"], nodes["y"], nodes["z"]], axis=1).astype(np.float64)

@@ -1,16 +1,20 @@
-"""The coarse grid in which drones share what is explored, and the 16 flags of each sector.
+"""The coarse grid in which drones share what is explored, and the flags of each sector.
 
 A sector is 20 x 20 voxels and one layer high. Layers follow the nominal floors; a high floor has
 several. Every flag only ever gets set, so tables merge by a bitwise or.
+
+Where the outdoors is known, a sector has two zones, which only a door connects. The indoor zone has
+the sector's id, and the outdoor zone that plus the sector count.
 """
 
+import bisect
 import functools
 import itertools
 import math
 from typing import Final, NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
+from numpy.typing import ArrayLike, NDArray
 
 from tilemesh.exploration.arrays import Index
 from tilemesh.kernels import compile_kernel
@@ -23,16 +27,27 @@ SEEN_OCTANTS: Final = 0xFF
 OPEN: Final = 1 << 8
 """Shifted by the axis: a drone has seen a passage to the next sector on that axis."""
 CLOSED: Final = 1 << 11
-"""Shifted by the axis: a drone has seen a barrier there. `OPEN` overrides it."""
-ABANDONED: Final = 1 << 14
-"""A scout has found no way into the unseen part of the sector."""
+"""Shifted by the axis: a drone has seen a wall or slab there. With `OPEN`, it has a gap."""
+DOOR: Final = 1 << 14
 COMPLETE: Final = 1 << 15
-"""Nothing that a scout could see is left."""
-MIN_SEEN_OCTANT_COUNT: Final = 6
-"""With fewer, the rest of a sector may be a room that another scout can enter."""
+"""Nothing that a scout could see is left, not even a hidden room."""
+OUTDOOR: Final = 1 << 16
+"""The sector has an outdoor zone. Its faces and quadrants describe only the indoor one."""
+OUTDOOR_COMPLETE: Final = 1 << 17
+ENTERED: Final = 1 << 18
+"""Shifted by x + 2 y: a scout has seen a frontier in that quadrant."""
+RESOLVED: Final = 1 << 22
+"""Shifted likewise: a scout has seen the frontier end there, or has found no way to it."""
+QUADRANTS: Final = 0xF
+TOUCHED: Final = 1 << 26
+"""A scout has seen free space in the sector, if only a sliver."""
+FLAG_COUNT: Final = 27
+OWN_FRONTIER: Final = 1 << FLAG_COUNT
+"""Shifted like `ENTERED`, and not shared: this drone itself has seen a frontier there."""
 
 _MIN_VOXEL_M: Final = 0.2
 _CLEARANCE_MARGIN_M: Final = 0.05
+_RIM_M: Final = 0.5
 _MIN_SIDE: Final = 20
 _LAYER_M: Final = 3.0
 _MAX_SECTOR_COUNT: Final = 13_000
@@ -53,6 +68,9 @@ class SectorGrid(NamedTuple):
     has_slab: NDArray[np.bool_]
     """Per layer, whether its top is a nominal floor level."""
     layers_by_z: NDArray[np.int16]
+    roof_layer: int
+    """The first layer that is probably above the building, or the layer count."""
+    entrance_layer: int
 
     @property
     def sector_count(self) -> int:
@@ -64,14 +82,13 @@ class SectorGrid(NamedTuple):
         )
         return get_sector(self, x, y, z)
 
-    def list_sectors(self, corner_m: Vector, size_m: Vector) -> set[int]:
+    def list_sectors(self, low_m: ArrayLike, high_m: ArrayLike) -> list[int]:
         """Return the sectors that overlap a box by more than its rim."""
-        sample_count = math.ceil(2 * max(size_m) / _LAYER_M) + 1
-        shares = np.linspace(0.1, 0.9, sample_count).tolist()
-        x, y, z = (
-            [c + share * s for share in shares] for c, s in zip(corner_m, size_m, strict=True)
-        )
-        return set(map(self.find_sector, itertools.product(x, y, z)))
+        corners_m = np.add(low_m, _RIM_M), np.subtract(high_m, _RIM_M)
+        first, last = (split_sector(self.shape, self.find_sector(c.tolist())) for c in corners_m)
+        x, y, z = (range(low, high + 1) for low, high in zip(first, last, strict=True))
+        width, depth, _ = self.shape
+        return [i + width * (j + depth * k) for k, j, i in itertools.product(z, y, x)]
 
     def get_center(self, sector: int) -> Vector:
         """Return the middle of `sector` at its view height."""
@@ -91,6 +108,9 @@ def create_sector_grid(plan: MissionPlan) -> SectorGrid:
     width, depth, height = (max(2, round(length_m / voxel_m)) for length_m in size_m)
     levels = {round((level_m - bottom_m) / voxel_m) for level_m in plan.floor_levels_m}
     levels = {level for level in levels if 1 / voxel_m < level < height - 2}
+    storey_m = np.diff(plan.floor_levels_m).max() if len(plan.floor_levels_m) > 1 else _LAYER_M
+    roof = round((plan.floor_levels_m[-1] + storey_m - bottom_m) / voxel_m)
+    levels |= {roof} if 1 / voxel_m < roof < height - 1 / voxel_m else set()
     edges = [0]
     for low, high in itertools.pairwise([0, *sorted(levels), height]):
         count = max(1, round((high - low) * voxel_m / _LAYER_M - 0.1))
@@ -109,7 +129,16 @@ def create_sector_grid(plan: MissionPlan) -> SectorGrid:
         view_heights=edges[:-1] + np.round(0.6 * heights).astype(np.int64),
         has_slab=np.isin(edges[1:], list(levels)),
         layers_by_z=np.repeat(np.arange(len(heights), dtype=np.int16), heights),
+        roof_layer=edges.index(roof) if roof in levels else len(heights),
+        entrance_layer=bisect.bisect(edges[1:-1], (plan.entrance[2] - bottom_m) / voxel_m),
     )
+
+
+@compile_kernel
+def is_finished(value: int) -> bool:
+    """Return whether a sector has no known frontier. A view into a hidden room can undo that."""
+    entered, resolved = value // ENTERED & QUADRANTS, value // RESOLVED & QUADRANTS
+    return bool(value & COMPLETE or ((resolved or value & TOUCHED) and not entered & ~resolved))
 
 
 @compile_kernel

@@ -3,13 +3,13 @@
 import math
 from typing import Final
 
-from tilemesh.exploration.deployment import estimate_flight_s
 from tilemesh.exploration.pilot import Pilot
 from tilemesh.exploration.sectors import SectorGrid
 from tilemesh.exploration.targets import select_landing_site
 from tilemesh.model.kernel import Records
 from tilemesh.protocol.geometry import Vector
 from tilemesh.protocol.mission import MissionPlan
+from tilemesh.protocol.stations import estimate_flight_s
 
 _NEAR_STATION_M: Final = 5.0
 _TOLERANCE_PER_FLIGHT: Final = 0.5
@@ -42,7 +42,7 @@ class StationApproach:
             level_m = plan.floor_levels_m[floor] if floor else grid.origin_m[2]
             lowest_z = math.floor(voxels.convert_to_voxels((0, 0, level_m))[2] - 0.5)
             goal = voxels.convert_to_voxels(self._station)
-            site = select_landing_site(voxels.window, tree, goal, lowest_z)
+            site = select_landing_site(voxels.window, voxels.labels, tree, goal, lowest_z)
             if site >= 0 or not floor or now > self._timeout_s + self._margin_s:
                 self.has_site = True
                 return max(site, 0)

@@ -6,23 +6,30 @@ the other scouts until that claim moves or expires.
 
 import math
 import random
+from collections.abc import Iterable
 from typing import Final
 
 import numpy as np
 
 from tilemesh.exploration import goals
+from tilemesh.exploration.arrays import Words
 from tilemesh.exploration.cost_field import CostField
-from tilemesh.exploration.deployment import estimate_flight_s, plan_first_goals
-from tilemesh.exploration.knowledge import Knowledge
+from tilemesh.exploration.deployment import is_perimeter_scout, plan_first_goals
 from tilemesh.exploration.pilot import Pilot
-from tilemesh.exploration.sectors import ABANDONED, COMPLETE, MIN_SEEN_OCTANT_COUNT, SEEN_OCTANTS
+from tilemesh.exploration.sector_table import SectorTable
+from tilemesh.exploration.sectors import ENTERED, OUTDOOR_COMPLETE, QUADRANTS, RESOLVED, is_finished
 from tilemesh.model.kernel import ChargeOperations, Floats, Records
 from tilemesh.protocol.mission import MissionPlan
+from tilemesh.protocol.stations import estimate_flight_s
 
 _FOREIGN_VALUE: Final = 0.2
-_PRIORITY_VALUE: Final = 100.0
-_PRIORITY_SECTORS_PER_SCOUT: Final = 2.0
-_MIN_PRIORITY_SCOUT_COUNT: Final = 6
+_MIN_GOAL_VALUE: Final = _FOREIGN_VALUE**3
+_OUTDOOR_VIEW_VALUE: Final = 0.3
+"""Of unknown space outdoors, to a scout whose goal is outdoors. To the others it has none."""
+_OUTDOOR_GOAL_VALUES: Final = (0.4, 4.0)
+"""To an ordinary scout, and to a perimeter scout."""
+_DOOR_SEARCH_FLIGHT_M: Final = 12.0
+"""A scout that knows no way in first flies this far toward the middle of the box."""
 _STAY_SHARE: Final = 0.5
 """A scout prefers a view to its goal if it has this share of the utility of its recent flight."""
 _UTILITY_MEMORY_S: Final = 20.0
@@ -34,14 +41,14 @@ _MAX_STAY_UTILITY_M2: Final = 2.5
 _MIN_UTILITY_M2: Final = 0.03
 _GOAL_FIXED_COST_M: Final = 8.0
 _NEAR_GOAL_M: Final = 7.0
-_NEAR_GOAL_FLIGHT_M: Final = 25.0
+_NEAR_GOAL_FLIGHT_M: Final = 14.0
 """The flight near a goal after which a scout gives it up."""
 _TRANSIT_TIMEOUT_FACTOR: Final = 4.0
 _YIELD_INTERVAL_S: Final = 10.0
 _MAX_STEP_S: Final = 3.0
 """A longer time between two plans was spent on another task."""
+_IDLE_INTERVAL_S: Final = 10.0
 _MAX_GOALS_PER_PLAN: Final = 2
-_MAX_FAILED_GOAL_COUNT: Final = 64
 
 
 class Survey:
@@ -49,14 +56,17 @@ class Survey:
         self,
         node_id: int,
         plan: MissionPlan,
-        knowledge: Knowledge,
+        table: SectorTable,
         generator: random.Random,
         charge: ChargeOperations,
     ) -> None:
-        self._node_id, self._plan, self._knowledge = node_id, plan, knowledge
-        self._grid, self._random, self._charge = knowledge.grid, generator, charge
-        self.goal: int | None = int(knowledge.claimed_sectors[node_id])
-        """None while nothing is left to explore."""
+        self._node_id, self._plan, self._table = node_id, plan, table
+        self._grid, self._random, self._charge = table.grid, generator, charge
+        self.goal: int | None = int(table.claimed_sectors[node_id])
+        """The sector of `_zone`. None while nothing is left to explore."""
+        self._is_outdoor_goal = False
+        self._is_perimeter = is_perimeter_scout(plan, node_id)
+        self._own_zone, self._idle_s = self._grid.find_sector(plan.entrance), 0.0
         self._transit_s = float(
             estimate_flight_s(plan, plan.entrance, plan_first_goals(plan)[node_id])
         )
@@ -64,16 +74,30 @@ class Survey:
         self._has_views = self._takes_views = False
         """Views do not distract a scout on the way to its first goal or to a priority region."""
         self._mean_utility_m2 = self._futile_s = 0.0
-        self._yield_s = math.inf
-        self._failed_goals: list[int] = []
-        self._epoch, self._serves_priority = 0, False
+        self._yield_s, self._review_s = math.inf, 0.0
+        self._has_new_region = False
 
-    def has_work(self) -> bool:
-        return self.goal is not None or self._has_views or self._epoch != self._knowledge.epoch
+    def poll_work(self, now: float) -> bool:
+        """Return whether there is any. An idle scout looks for a goal at intervals."""
+        if self.goal is None and not self._has_views and now >= self._idle_s:
+            self._select_goal(now)
+        return self.goal is not None or self._has_views or self._has_new_region
+
+    def start_region(self, sectors: Iterable[int]) -> None:
+        self._table.reopen_sectors(sectors)
+        self._has_new_region = True
 
     def select_target(self, pilot: Pilot, now: float, tree: Records) -> int:
         step_s, self._planned_s = min(now - self._planned_s, _MAX_STEP_S), now
-        self._serve_priority_region(pilot, now)
+        self._own_zone = pilot.zone
+        if self._is_perimeter and self._own_zone >= self._grid.sector_count and not self._idle_s:
+            self._is_outdoor_goal, self._idle_s = True, now + self._transit_s + _IDLE_INTERVAL_S
+        if self._has_new_region or (
+            self._is_outdoor_goal and (now >= self._idle_s or self._table.is_open_sided)
+        ):
+            self._has_new_region, self.goal = False, None if self._has_new_region else self.goal
+            pilot.discard_cost_field()
+            self._select_goal(now)
         is_near_goal = self.goal is not None and self._is_near_goal(pilot, self.goal)
         self._takes_views |= is_near_goal
         self._mean_utility_m2 *= math.exp(-step_s / _UTILITY_MEMORY_S)
@@ -81,13 +105,14 @@ class Survey:
         view, utility_m2 = self._select_view(pilot, now, tree) if self._takes_views else (0, 0.0)
         self._has_views = utility_m2 >= _MIN_UTILITY_M2
         if self.goal is not None:
-            self._knowledge.claim_sector(now, self._node_id, self.goal)
+            self._table.claim_sector(now, self._node_id, self.goal)
         threshold_m2 = min(
             max(_STAY_SHARE * self._mean_utility_m2, _MIN_STAY_UTILITY_M2), _MAX_STAY_UTILITY_M2
         )
         if utility_m2 >= threshold_m2 or (self.goal is None and self._has_views):
             self._mean_utility_m2 += utility_m2 * step_s / _UTILITY_MEMORY_S
             self._futile_s += step_s
+            self._is_perimeter &= self._own_zone >= self._grid.sector_count  # It has found a door.
             return view
         self._elapsed_s += step_s
         self._near_s += step_s * (is_near_goal or self._near_s > 0)
@@ -96,26 +121,36 @@ class Survey:
                 break
             if (node := self._approach_goal(pilot, now, tree, self.goal)) >= 0:
                 return node
-            self._select_goal(pilot, now)
+            pilot.discard_cost_field()
+            self._select_goal(now)
         return view if self._has_views else 0
 
     def _select_view(self, pilot: Pilot, now: float, tree: Records) -> tuple[int, float]:
         """Discount the utility, which can promise what no frame shows, such as a heap's inside."""
         own_sector = pilot.sector if self.goal is None else self.goal
         values = self._compute_values(now, own_sector, _FOREIGN_VALUE)
-        view, utility_m2 = pilot.select_viewpoint(tree, values)
+        view, utility_m2 = pilot.select_viewpoint(
+            tree, values, _OUTDOOR_VIEW_VALUE * self._is_outdoor_goal
+        )
         futile_m = self._futile_s * self._plan.navigation.speed_m_s
         return view, utility_m2 * 0.5 ** (futile_m / _FUTILITY_HALF_LIFE_M)
 
     def _is_near_goal(self, pilot: Pilot, goal: int) -> bool:
         (x, y, _), grid = pilot.voxels.point, self._grid
         distance_m = math.dist((x, y), grid.get_center(goal)[:2]) * grid.voxel_m
-        return distance_m < _NEAR_GOAL_M and grid.get_layer(pilot.sector) == grid.get_layer(goal)
+        low, high = sorted(map(grid.get_layer, (pilot.sector, goal)))
+        return distance_m < _NEAR_GOAL_M and high - low < 2 and not grid.has_slab[low:high].any()
 
     def _approach_goal(self, pilot: Pilot, now: float, tree: Records, goal: int) -> int:
         """Return a node that shows more of `goal` or leads to it, or -1 if the goal is finished."""
-        flags, speed_m_s = self._knowledge.flags, self._plan.navigation.speed_m_s
-        if flags[goal] & COMPLETE or self._yields_goal(now, goal):
+        flags, speed_m_s = self._table.flags, self._plan.navigation.speed_m_s
+        if self._is_outdoor_goal:
+            if flags[goal] & OUTDOOR_COMPLETE:
+                return -1
+        elif is_finished(int(flags[goal])):
+            return -1
+        is_assigned = len(self._table.reopened_sectors) > 0
+        if not is_assigned and self._yields_goal(now, goal):
             return -1
         timeout_s = _NEAR_GOAL_FLIGHT_M / speed_m_s
         if (
@@ -127,30 +162,45 @@ class Survey:
         if self._is_near_goal(pilot, goal):
             values = np.zeros(len(flags), np.float32)
             values[goal] = 1
-            node, utility_m2 = pilot.select_viewpoint(tree, values)
+            node, utility_m2 = pilot.select_viewpoint(tree, values, float(self._is_outdoor_goal))
             if utility_m2 >= _MIN_UTILITY_M2:
                 return node
             if self._contains_node(tree, goal):
-                if int(flags[goal] & SEEN_OCTANTS).bit_count() >= MIN_SEEN_OCTANT_COUNT:
-                    flags[goal] |= COMPLETE
-                else:
-                    self._abandon_goal(goal)
+                self._abandon_goal(goal)
                 return -1
-        return pilot.select_transit_target(now, tree, goal)
+        zone = goal + self._is_outdoor_goal * self._grid.sector_count
+        node = pilot.select_transit_target(now, tree, zone)
+        if not pilot.is_goal_enclosed:
+            if is_assigned or now < self._review_s or not pilot.is_goal_unlikely:
+                return node
+            self._review_s = now + _YIELD_INTERVAL_S
+            return -1
+        grid = self._grid
+        if (
+            pilot.zone < grid.sector_count
+            or self._takes_views
+            or self._elapsed_s * speed_m_s > _DOOR_SEARCH_FLIGHT_M
+        ):
+            return -1
+        width, depth, _ = grid.shape
+        middle = width // 2 + width * (depth // 2 + depth * grid.entrance_layer)
+        return pilot.select_transit_target(now, tree, middle)
 
     def _yields_goal(self, now: float, goal: int) -> bool:
         """Return, at intervals, whether a scout with a lower id has claimed the same spot."""
-        knowledge = self._knowledge
+        table = self._table
         if now < self._yield_s:
             return False
         self._yield_s = now + _YIELD_INTERVAL_S
-        distances = knowledge.measure_distances(goal, knowledge.claimed_sectors[: self._node_id])
-        return bool((distances[knowledge.claim_expiry_s[: self._node_id] > now] < 2).any())
+        distances = table.measure_distances(goal, table.claimed_sectors[: self._node_id])
+        return bool((distances[table.claim_expiry_s[: self._node_id] > now] < 2).any())
 
     def _abandon_goal(self, goal: int) -> None:
-        flags = self._knowledge.flags
-        flags[goal] |= COMPLETE if flags[goal] & ABANDONED else ABANDONED
-        self._failed_goals = [*self._failed_goals[-_MAX_FAILED_GOAL_COUNT:], goal]
+        flags = self._table.flags
+        if self._is_outdoor_goal:
+            flags[goal] |= OUTDOOR_COMPLETE
+        else:
+            flags[goal] |= RESOLVED * (flags[goal] // ENTERED & QUADRANTS or QUADRANTS)
 
     def _contains_node(self, tree: Records, sector: int) -> bool:
         grid = self._grid
@@ -161,53 +211,51 @@ class Survey:
             ((heights >= grid.layer_edges[layer]) & (heights < grid.layer_edges[layer + 1])).any()
         )
 
-    def _select_goal(self, pilot: Pilot, now: float) -> None:
-        grid, flags, sector = self._grid, self._knowledge.flags, pilot.sector
-        costs = CostField(grid, flags, sector, 0, self._charge).costs
+    def _select_goal(self, now: float) -> None:
+        """Select from the region while any of it is left."""
+        grid, table = self._grid, self._table
+        costs = CostField(grid, table.flags, self._own_zone, 0, self._charge).costs
         self._charge(goals.SECTOR_OPERATIONS * len(costs))
-        values = self._compute_values(now, sector, _FOREIGN_VALUE**3)
-        values[self._failed_goals] = 0
+        values = self._compute_values(now, self._own_zone % grid.sector_count, _MIN_GOAL_VALUE)
         fixed_cost, salt = _GOAL_FIXED_COST_M / grid.voxel_m, self._random.getrandbits(20)
-        goal = goals.select_goal(grid, flags, values, costs, fixed_cost, salt)
-        self._yield_s = now + _YIELD_INTERVAL_S
-        if goal == self.goal:
-            return
-        self.goal = goal if goal >= 0 else None
-        self._transit_s = (
-            min(float(costs[goal]), max(grid.extent))
-            * grid.voxel_m
-            / self._plan.navigation.speed_m_s
+        zone = goals.select_goal(
+            grid,
+            table.flags,
+            values,
+            self._list_claims(now),
+            costs,
+            _OUTDOOR_GOAL_VALUES[self._is_perimeter] * (not table.is_open_sided),
+            fixed_cost,
+            salt,
         )
+        if zone < 0 and len(table.reopened_sectors):
+            table.reopen_sectors(())
+            del costs, values
+            self._select_goal(now)
+            return
+        self._yield_s, self._idle_s = now + _YIELD_INTERVAL_S, now + _IDLE_INTERVAL_S
+        goal = (zone % grid.sector_count if zone >= 0 else None, zone >= grid.sector_count)
+        if goal == (self.goal, self._is_outdoor_goal):
+            return
+        self.goal, self._is_outdoor_goal = goal
+        distance_m = min(float(costs[zone]), sum(grid.extent)) * grid.voxel_m
+        self._transit_s = distance_m / self._plan.navigation.speed_m_s
         self._elapsed_s = self._near_s = 0.0
-        self._takes_views = not self._knowledge.is_priority[goal]
+        self._takes_views = not len(table.reopened_sectors) and grid.get_layer(
+            zone % grid.sector_count
+        ) == grid.get_layer(self._own_zone % grid.sector_count)
+
+    def _list_claims(self, now: float) -> Words:
+        is_live = self._table.claim_expiry_s > now
+        is_live[self._node_id] = False
+        return self._table.claimed_sectors[is_live]
 
     def _compute_values(self, now: float, own_sector: int, min_value: float) -> Floats:
-        knowledge = self._knowledge
-        is_live = knowledge.claim_expiry_s > now
-        is_live[self._node_id] = False
-        claims = knowledge.claimed_sectors[is_live]
-        self._charge(goals.CLAIM_OPERATIONS * len(claims) + 4 * len(knowledge.flags))
-        values = goals.compute_values(
-            self._grid, knowledge.flags, claims, own_sector, _FOREIGN_VALUE, min_value
-        )
-        if self._serves_priority:
-            values[knowledge.is_priority & (knowledge.flags < COMPLETE)] *= _PRIORITY_VALUE
+        table, claims = self._table, self._list_claims(now)
+        self._charge(goals.CLAIM_OPERATIONS * len(claims) + 4 * len(table.flags))
+        values = goals.compute_values(self._grid, claims, own_sector, _FOREIGN_VALUE)
+        np.maximum(values, min_value, out=values)
+        if len(table.reopened_sectors):
+            values[:] = 0
+            values[table.reopened_sectors] = 1
         return values
-
-    def _serve_priority_region(self, pilot: Pilot, now: float) -> None:
-        """Turn to the priority region if few other scouts have claims that are nearer to it."""
-        knowledge = self._knowledge
-        if self._epoch != knowledge.epoch:
-            self._epoch, self._serves_priority = knowledge.epoch, False
-        sectors = np.flatnonzero(knowledge.is_priority).astype(np.uint16)
-        sectors = sectors[knowledge.flags[sectors] < ABANDONED]
-        if self._serves_priority or not len(sectors):
-            return
-        nearest = int(sectors[knowledge.measure_distances(pilot.sector, sectors).argmin()])
-        claims = np.append(knowledge.claimed_sectors, np.uint16(pilot.sector))
-        distances = knowledge.measure_distances(nearest, claims)
-        own_distance = min(distances[self._node_id], distances[-1])
-        rank = np.count_nonzero(distances[self._plan.replica_count + 1 :] < own_distance)
-        if rank < _MIN_PRIORITY_SCOUT_COUNT + len(sectors) / _PRIORITY_SECTORS_PER_SCOUT:
-            self._serves_priority, self._failed_goals = True, []
-            self._select_goal(pilot, now)

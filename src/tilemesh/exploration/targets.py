@@ -6,14 +6,33 @@ from typing import Final, NamedTuple
 import numpy as np
 
 from tilemesh.exploration.arrays import Doubles, Flags, Index
-from tilemesh.exploration.blocks import FREE, OCCUPIED, count_bits, get_bit, get_slot, has_state
-from tilemesh.exploration.sectors import OPEN, SectorGrid, get_sector, split_sector
+from tilemesh.exploration.blocks import (
+    FREE,
+    OCCUPIED,
+    OUTDOORS,
+    get_bit,
+    get_slot,
+    has_state,
+)
+from tilemesh.exploration.sectors import (
+    COMPLETE,
+    OPEN,
+    OUTDOOR_COMPLETE,
+    SectorGrid,
+    get_sector,
+    split_sector,
+)
 from tilemesh.kernels import compile_kernel
 from tilemesh.model.kernel import Bytes, Floats, Integers, Record, Records
 from tilemesh.protocol.geometry import Vector
 
 TRANSIT_NODE_OPERATIONS: Final = 80
 _RAY_STEP_OPERATIONS: Final = 20
+_PROBE_COUNT: Final = 10
+_PROBE_LENGTH: Final = 13
+_PROBE_DEPTH: Final = 4
+_FULL_TURN_FRAMES: Final = 4
+_OUTDOOR_SITE_COST: Final = 50.0
 
 
 class TransitWeights(NamedTuple):
@@ -26,7 +45,7 @@ class TransitWeights(NamedTuple):
     """How far below the view height a drone cruises, to see up through openings."""
     climb: float = 1.0
     """The reward for height toward a cheaper layer that is known to be open."""
-    interior: float = 50.0
+    interior: float = 150.0
     """For a node that borders no unknown space, and so can only lead to other nodes."""
     visit: float = 4.0
     reversal: float = 0.2
@@ -38,6 +57,8 @@ class ViewWeights(NamedTuple):
 
     frontier_depth: float = 6.0
     """A frontier counts as this many voxels of unknown space, since surface is near small ones."""
+    outdoor: float = 0.0
+    """The value of unknown space outdoors."""
     fixed_cost: float = 15.0
     persistence: float = 1.25
     """The factor for the previous target."""
@@ -63,11 +84,24 @@ def _interpolate_cost(grid: SectorGrid, costs: Floats, sector: int, x: int, y: i
 
 
 @compile_kernel
-def _borders_unknown_space(window: Integers, node: Record) -> bool:
-    for dx, dy in ((1, 0), (-1, 0), (0, 1), (0, -1)):
-        slot = get_slot((node.x >> 2) + dx, (node.y >> 2) + dy, node.z >> 2)
-        if not window[slot, OCCUPIED] and count_bits(window[slot, FREE]) < 44:
-            return True
+def _sees_unknown_space(window: Integers, node: Record) -> bool:
+    """Return whether a short level ray enters unknown space that is no mere layer on a surface."""
+    for ray in range(_PROBE_COUNT):
+        angle = (ray + 0.618 * (node.x + 3 * node.y)) * math.tau / _PROBE_COUNT
+        dx, dy, unknown_count = math.cos(angle), math.sin(angle), 0
+        for distance in range(2, _PROBE_LENGTH):
+            x, y = math.floor(node.x + distance * dx), math.floor(node.y + distance * dy)
+            if has_state(window, OCCUPIED, x, y, node.z):
+                break
+            if has_state(window, FREE, x, y, node.z):
+                unknown_count = 0
+                continue
+            for z in (node.z - 2, node.z + 1):
+                if has_state(window, FREE, x, y, z) or has_state(window, OCCUPIED, x, y, z):
+                    unknown_count = -1
+            unknown_count += 1
+            if unknown_count == _PROBE_DEPTH:
+                return True
     return False
 
 
@@ -79,6 +113,7 @@ def _measure_distance(node: Record, point: Vector) -> float:
 @compile_kernel
 def select_transit_target(
     window: Integers,
+    labels: Bytes,
     visit_counts: Bytes,
     tree: Records,
     grid: SectorGrid,
@@ -95,25 +130,28 @@ def select_transit_target(
     for index in range(len(tree)):
         node = tree[index]
         sector = get_sector(grid, node.x, node.y, node.z)
-        layer = sector // area
+        layer, slot = sector // area, get_slot(node.x >> 2, node.y >> 2, node.z >> 2)
+        is_outdoors = labels[slot] & OUTDOORS != 0
+        zone = (sector + is_outdoors * area * grid.shape[2]) % len(costs)
         rise = node.z - grid.view_heights[layer] + weights.descent
         cost = weights.height * abs(rise)
         for sign in range(-1, 2, 2):
             if 0 <= layer + sign < grid.shape[2]:
                 lower = min(sector, sector + sign * area)
                 is_open = flags[lower] & OPEN << 2 or not grid.has_slab[lower // area]
-                if is_open and costs[sector + sign * area] < costs[sector]:
+                if (is_open or is_outdoors) and costs[zone + sign * area] < costs[zone]:
                     cost = -weights.climb * sign * rise
         cost += (
             weights.path * node.cost
-            + weights.visit * visit_counts[get_slot(node.x >> 2, node.y >> 2, node.z >> 2)]
+            + weights.visit * visit_counts[slot]
             + weights.reversal * _measure_distance(node, previous)
         )
-        if cost + costs[sector] - grid.side > least:
+        if cost + costs[zone] - grid.side > least:
             continue
-        cost += _interpolate_cost(grid, costs, sector, node.x, node.y)
-        if cost < least and costs[sector] and not _borders_unknown_space(window, node):
-            cost += weights.interior
+        cost += _interpolate_cost(grid, costs, zone, node.x, node.y)
+        if cost < least and costs[zone]:
+            is_visited = visit_counts[slot] > _FULL_TURN_FRAMES
+            cost += weights.interior * (is_visited or not _sees_unknown_space(window, node))
         if cost < least:
             best, least = index, cost
     return best
@@ -132,6 +170,7 @@ def _find_octant(
 @compile_kernel
 def _measure_gain(
     window: Integers,
+    labels: Bytes,
     node: Record,
     rays: Doubles,
     max_range: float,
@@ -145,7 +184,7 @@ def _measure_gain(
     (width, depth, height), edges, layers = grid.extent, grid.layer_edges, grid.layers_by_z
     scale = 2 / grid.side
     for ray in range(len(rays)):
-        distance, unknown_count, first_layer = 2.0, 0, -1
+        distance, unknown_count, first_layer, is_outdoors = 2.0, 0, -1, False
         while distance < max_range:
             x = math.floor(node.x + distance * rays[ray, 0])
             y = math.floor(node.y + distance * rays[ray, 1])
@@ -164,7 +203,7 @@ def _measure_gain(
             layer = layers[z]
             unknown_count += 1
             if unknown_count == 1:
-                first_layer = layer
+                first_layer, is_outdoors = layer, labels[slot] & OUTDOORS != 0
             if layer != first_layer:
                 break
             step = 1.0
@@ -174,8 +213,10 @@ def _measure_gain(
                 )
                 step = 3.0
                 length = step + weights.frontier_depth * (unknown_count == 3)
-                if not flags[sector] >> octant & 1:
-                    gain += values[sector] * length * distance * distance
+                if not flags[sector] & (COMPLETE | 1 << octant):
+                    is_open = layer >= grid.entrance_layer and not flags[sector] & OUTDOOR_COMPLETE
+                    value = (weights.outdoor if is_open else 0.0) if is_outdoors else 1.0
+                    gain += value * values[sector] * length * distance * distance
             distance += step
     return gain, step_count
 
@@ -183,6 +224,7 @@ def _measure_gain(
 @compile_kernel
 def select_viewpoint(
     window: Integers,
+    labels: Bytes,
     visit_counts: Bytes,
     tree: Records,
     grid: SectorGrid,
@@ -202,7 +244,7 @@ def select_viewpoint(
     retained, least = -1, 4.0
     for index in range(len(tree)):
         node = tree[index]
-        if visit_counts[get_slot(node.x >> 2, node.y >> 2, node.z >> 2)] < 4:
+        if visit_counts[get_slot(node.x >> 2, node.y >> 2, node.z >> 2)] < _FULL_TURN_FRAMES:
             layer = grid.layers_by_z[min(max(node.z, 0), grid.extent[2] - 1)]
             offset = (node.z - grid.view_heights[layer]) / 3
             densities[index] = 1 / ((1 + offset**2) * (1 + node.is_narrow) * (20 + node.cost) ** 2)
@@ -222,7 +264,9 @@ def select_viewpoint(
             continue
         phase %= 1
         node = tree[index]
-        gain, count = _measure_gain(window, node, rays, max_range, grid, flags, values, weights)
+        gain, count = _measure_gain(
+            window, labels, node, rays, max_range, grid, flags, values, weights
+        )
         step_count += count
         layer = grid.layers_by_z[min(max(node.z, 0), grid.extent[2] - 1)]
         cost = (
@@ -235,12 +279,16 @@ def select_viewpoint(
 
 
 @compile_kernel
-def select_landing_site(window: Integers, tree: Records, goal: Vector, lowest_z: int) -> int:
+def select_landing_site(
+    window: Integers, labels: Bytes, tree: Records, goal: Vector, lowest_z: int
+) -> int:
     """Return the node nearest to `goal` with seen ground at `lowest_z` or above, or -1."""
     best, least = -1, np.inf
     for index in range(len(tree)):
         node = tree[index]
         cost = _measure_distance(node, goal) + 0.3 * node.cost
+        if labels[get_slot(node.x >> 2, node.y >> 2, node.z >> 2)] & OUTDOORS:
+            cost += _OUTDOOR_SITE_COST
         if cost >= least or node.is_narrow or not lowest_z < node.z <= goal[2] + 2:
             continue
         is_supported = True

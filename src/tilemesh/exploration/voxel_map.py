@@ -14,6 +14,7 @@ from tilemesh.exploration.blocks import (
     BLOCK_COUNT,
     FREE,
     OCCUPIED,
+    THIN,
     WINDOW_SHAPE,
     count_bits,
     get_bit,
@@ -52,28 +53,27 @@ class VoxelMap:
         self.window = np.zeros((BLOCK_COUNT, 2), np.int64)
         self.visit_counts = np.zeros(BLOCK_COUNT, np.uint8)
         """Per block, the frames that were taken in it or in an adjacent block."""
-        self._is_thin = np.zeros(BLOCK_COUNT, np.bool_)
-        """Per block, whether it holds an object that a frame can miss."""
+        self.labels = np.zeros(BLOCK_COUNT, np.uint8)
         self.has_seen_thin_object = False
         """Whether the latest frame did."""
         self.point: Vector = (0.0, 0.0, 0.0)
         """The position of the latest frame."""
-        self._origin_m, self._voxel_m, self._charge = origin_m, voxel_m, charge
+        self.origin_m, self._voxel_m, self._charge = origin_m, voxel_m, charge
 
     def convert_to_voxels(self, position_m: Vector) -> Vector:
-        x, y, z = ((p - o) / self._voxel_m for o, p in zip(self._origin_m, position_m, strict=True))
+        x, y, z = ((p - o) / self._voxel_m for o, p in zip(self.origin_m, position_m, strict=True))
         return x, y, z
 
     def convert_to_metres(self, point: Vector) -> Vector:
-        x, y, z = (o + p * self._voxel_m for o, p in zip(self._origin_m, point, strict=True))
+        x, y, z = (o + p * self._voxel_m for o, p in zip(self.origin_m, point, strict=True))
         return x, y, z
 
     def add_frame(self, frame: SensorFrame) -> None:
         self._scroll_window(self.convert_to_voxels(frame.position.tolist()))
         raw_depth = frame.depth / np.float32(self._voxel_m)
         depth = _filter_depth(raw_depth, _SUPPORT_PIXELS / frame.intrinsics[0])
-        support = count_thin_support(raw_depth, frame.intrinsics[0])
-        np.copyto(depth, raw_depth, where=support > 0)
+        support = count_thin_support(raw_depth, float(frame.intrinsics[0]))
+        np.copyto(depth, raw_depth, where=support > 1)
         is_thin = (support >= _MIN_THIN_SUPPORT) & (depth < _MAX_THIN_WIDTH * frame.intrinsics[0])
         self.has_seen_thin_object = bool(is_thin.any())
         camera = np.ascontiguousarray(frame.rotation), np.array(frame.intrinsics, np.float32)
@@ -83,9 +83,9 @@ class VoxelMap:
         free_depths -= 0.5
         max_range = min(frame.range_m / self._voxel_m, MAX_RANGE)
         operation_count = _mark_free(
-            self.window, self._is_thin, raw_depth, free_depths, self.point, *camera, max_range
+            self.window, self.labels, raw_depth, free_depths, self.point, *camera, max_range
         )
-        _mark_occupied(self.window, self._is_thin, depth, is_thin, self.point, *camera)
+        _mark_occupied(self.window, self.labels, depth, is_thin, self.point, *camera)
         _count_visit(self.visit_counts, self.point)
         self._charge(operation_count + _PIXEL_OPERATIONS * depth.size)
 
@@ -111,7 +111,7 @@ class VoxelMap:
             for block in range(new, old, 1 if old > new else -1)[:size]:
                 layer = (block + size // 2) % size
                 self.window.reshape(*WINDOW_SHAPE, 2).swapaxes(0, axis)[layer] = 0
-                for blocks in (self.visit_counts, self._is_thin):
+                for blocks in (self.visit_counts, self.labels):
                     blocks.reshape(WINDOW_SHAPE).swapaxes(0, axis)[layer] = 0
         self.point = point
 
@@ -189,7 +189,7 @@ def _rotate_to_camera(
 @compile_kernel
 def _mark_free(
     window: Integers,
-    is_thin_block: Mask,
+    labels: Bytes,
     depth: Floats,
     free_depths: Floats,
     point: Vector,
@@ -257,7 +257,7 @@ def _mark_free(
                         np.uint32(columns[bit] + half),
                     )
                     visible |= int(depths[bit] < free_depths[pixel]) << bit
-                clearing_range = _THIN_CLEARING_RANGE if is_thin_block[slot] else _NEAR_RANGE
+                clearing_range = _THIN_CLEARING_RANGE if labels[slot] & THIN else _NEAR_RANGE
                 doubtful = visible & occupied if forward < clearing_range else 0
                 while doubtful:
                     bit = count_bits((doubtful & -doubtful) - 1)
@@ -273,7 +273,7 @@ def _mark_free(
 @compile_kernel
 def _mark_occupied(
     window: Integers,
-    is_thin_block: Mask,
+    labels: Bytes,
     depth: Floats,
     is_thin: Mask,
     point: Vector,
@@ -299,4 +299,4 @@ def _mark_occupied(
                 slot, bit = get_slot(x >> 2, y >> 2, z >> 2), get_bit(x, y, z)
                 window[slot, OCCUPIED] |= bit
                 window[slot, FREE] &= ~bit
-                is_thin_block[slot] |= is_thin[row, column]
+                labels[slot] |= THIN * is_thin[row, column]

@@ -1,13 +1,16 @@
 """Loads every exploration kernel, so that forked processes share the compiled code."""
 
+import math
 import random
 
 import numpy as np
 
 from tilemesh.exploration import goals
-from tilemesh.exploration.knowledge import Knowledge
 from tilemesh.exploration.pilot import Pilot
+from tilemesh.exploration.sector_table import SectorTable
+from tilemesh.exploration.sectors import is_finished
 from tilemesh.exploration.targets import select_landing_site
+from tilemesh.exploration.trail import Trail
 from tilemesh.model.kernel import Records, ignore_operations
 from tilemesh.protocol.geometry import TileGrid
 from tilemesh.protocol.hardware import SensorFrame
@@ -15,7 +18,7 @@ from tilemesh.protocol.mission import MissionPlan
 
 
 def load_exploration_kernels() -> None:
-    """Steer by two frames, the second without readings. This compiles if Numba's cache is cold."""
+    """Steer by a few frames, the last without readings. This compiles if Numba's cache is cold."""
     plan = MissionPlan(
         key=b"",
         grid=TileGrid((0, 0, 0), (2, 1, 1)),
@@ -24,20 +27,24 @@ def load_exploration_kernels() -> None:
         drone_count=2,
         replica_count=1,
     )
-    knowledge = Knowledge(plan, ignore_operations)
-    grid, flags = knowledge.grid, knowledge.flags
-    pilot = Pilot(knowledge, random.Random(0), ignore_operations, is_mapping=True)
+    table = SectorTable(plan, ignore_operations)
+    grid, flags = table.grid, table.flags
+    pilot = Pilot(table, plan.entrance, random.Random(0), ignore_operations, is_mapping=True)
 
     def select_target(now: float, tree: Records) -> int:
-        values = goals.compute_values(grid, flags, knowledge.claimed_sectors, 0, 1.0, 1.0)
-        goals.select_goal(grid, flags, values, values[:-1], 1.0, 0)
-        pilot.select_viewpoint(tree, values)
+        values = goals.compute_values(grid, table.claimed_sectors, 0, 1.0)
+        goals.select_goal(grid, flags, values, table.claimed_sectors, values, 1.0, 1.0, 0)
+        goals.is_unlikely(grid, flags, values, 0)
+        pilot.select_viewpoint(tree, values, 0.0)
         pilot.select_transit_target(now, tree, 0)
-        select_landing_site(pilot.voxels.window, tree, pilot.voxels.point, 0)
+        Trail(plan.entrance, ignore_operations).select_target(pilot, now, tree)
+        select_landing_site(pilot.voxels.window, pilot.voxels.labels, tree, pilot.voxels.point, 0)
         return len(tree) - 1
 
+    is_finished(0)
+    grid.list_sectors(plan.entrance, plan.entrance)
     pose = np.array(plan.entrance), np.array([[0.0, 0, 1], [-1, 0, 0], [0, -1, 0]])
-    for depth_m in (np.inf, 0):
+    for depth_m in (*[np.inf] * 5, 0):
         images = np.full((6, 8), depth_m, np.float32), np.zeros((6, 8, 3), np.uint8)
-        pilot.steer(0.0, SensorFrame(*images, *pose, (4, 4, 3.5, 2.5), 6), select_target)
+        pilot.steer(math.inf, SensorFrame(*images, *pose, (4, 4, 3.5, 2.5), 6), select_target)
         pilot.voxels.forget_distant_voxels()

@@ -269,6 +269,10 @@ class Mesh:
         is_usable = link and not link.is_down and not self._context.is_router(self._node_id)
         return self._attachment.gateway if is_usable else None
 
+    def record_gateway(self, now: float, scout: int, gateway: int) -> None:
+        """Route to `scout`, which need not have sent this node anything, through `gateway`."""
+        self._router.record_gateway(now, scout, gateway)
+
     def get_uplink(self) -> Neighbour | None:
         """Return the first hop toward the tablet, or None without a path."""
         neighbours = [item for item in self.list_neighbours() if item.tablet_cost < math.inf]

@@ -15,11 +15,11 @@ from tilemesh.nodes.batch_codec import BatchCodec
 from tilemesh.nodes.batching_mesh import BatchingMesh
 from tilemesh.nodes.feed_messages import FEED_MESSAGE_TYPES
 from tilemesh.nodes.navigation.messages import NAVIGATION_MESSAGE_TYPES
-from tilemesh.nodes.priority_region import PriorityRegion
+from tilemesh.nodes.priority_region import PriorityRegion, TaskStatus
 from tilemesh.nodes.revalidation_messages import REVALIDATION_MESSAGE_TYPES
 from tilemesh.protocol.hardware import Platform, SensorFrame, TrafficClass, Transmission
 from tilemesh.protocol.messages import Message
-from tilemesh.protocol.mission import TABLET_ID, MissionPlan
+from tilemesh.protocol.mission import MissionPlan
 from tilemesh.replication.sharding.placement import plan_shards
 from tilemesh.replication.wire import MESSAGE_TYPES, encode_message
 
@@ -33,6 +33,7 @@ _DECODER: Final = msgspec.msgpack.Decoder(
             *REVALIDATION_MESSAGE_TYPES,
             *NAVIGATION_MESSAGE_TYPES,
             PriorityRegion,
+            TaskStatus,
         ),
     )
 )
@@ -97,8 +98,6 @@ class MeshNode(ABC):
             except msgspec.DecodeError:
                 self._malformed_message_count += 1
             else:
-                if source == TABLET_ID and isinstance(message, PriorityRegion):
-                    self._mesh.broadcast(now, payload)
                 self._handle_message(now, source, message)
                 if isinstance(message, AppearancePermit) and not message.is_broadcast:
                     broadcast_permit(self._mesh, now)

@@ -1,7 +1,8 @@
-"""Finds what the tablet's map lacks once it has stopped growing.
+"""Finds what the tablet's map lacks once it has stopped growing, and what has changed.
 
 Scouts announce what they have seen before it is saved. If one is then destroyed, or sheds samples,
-the swarm believes in coverage that the map does not have. Only the tablet can tell.
+the swarm believes in coverage that the map does not have. Only the tablet can tell. Likewise, a
+scout that passes a fallen slab sees only a part of the damage, in sectors that count as explored.
 """
 
 from collections import deque
@@ -11,10 +12,11 @@ import numpy as np
 from scipy import ndimage
 
 from tilemesh.exploration.arrays import Mask
-from tilemesh.exploration.deployment import estimate_flight_s, plan_first_goals
+from tilemesh.exploration.deployment import plan_first_goals
 from tilemesh.model.kernel import Bytes
 from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED, CELL_UNKNOWN, TILE_CELLS
 from tilemesh.protocol.mission import MissionPlan
+from tilemesh.protocol.stations import estimate_flight_s
 
 _CHECK_INTERVAL_S: Final = 5.0
 _QUIET_CHECK_COUNT: Final = 4
@@ -25,6 +27,9 @@ _MAX_ROUND_COUNT: Final = 2
 _MIN_FRONTIER_CELLS: Final = 6
 _MAX_GAP_SHARE: Final = 0.3
 """With more, the map has stopped growing because of an outage."""
+_MIN_REMOVED_CELLS: Final = 12
+"""With fewer occupied cells that have become free, a tile is only being refined."""
+_CHANGE_INTERVAL_S: Final = 60.0
 
 
 class MapGaps:
@@ -33,26 +38,45 @@ class MapGaps:
         (width, depth, height), (x, y, z) = plan.grid.shape, TILE_CELLS
         self._cells = np.zeros((width, x, depth, y, height, z), np.uint8)
         self._round_counts = np.zeros(plan.grid.shape, np.uint8)
+        self._removed_counts = np.zeros(plan.grid.shape, np.int32)
+        self._change_due_s = np.zeros(plan.grid.shape)
+        """Per tile, from when a change can cause another survey."""
+        self._change_check_s = 0.0
         self._known_counts = deque([0], _QUIET_CHECK_COUNT)
         self._check_s = float(estimate_flight_s(plan, plan.entrance, plan_first_goals(plan)).max())
 
     def record_cells(self, tile: int, cells: Bytes) -> None:
         x, y, z = self._grid.get_tile_index(tile)
-        self._cells[x, :, y, :, z, :] = cells
-
-    def postpone_round(self, now: float) -> None:
-        self._check_s = max(self._check_s, now + self._round_s)
-        self._known_counts = deque([0], _QUIET_CHECK_COUNT)
+        known = self._cells[x, :, y, :, z, :]
+        self._removed_counts[x, y, z] += np.sum((known == CELL_OCCUPIED) & (cells == CELL_FREE))
+        self._removed_counts[x, y, z] -= np.sum((known == CELL_FREE) & (cells == CELL_OCCUPIED))
+        known[:] = cells
 
     def pop_due_tiles(self, now: float) -> list[int]:
         """Return the tiles to explore again now."""
+        return self._pop_changed_tiles(now) + self._pop_gap_tiles(now)
+
+    def _pop_changed_tiles(self, now: float) -> list[int]:
+        """Return those around a removed surface, and those below, where its debris lies."""
+        if now < self._change_check_s:
+            return []
+        self._change_check_s = now + _CHECK_INTERVAL_S
+        is_changed = self._removed_counts >= _MIN_REMOVED_CELLS
+        self._removed_counts[is_changed | (self._removed_counts < 0)] = 0
+        is_due = ndimage.binary_dilation(is_changed, np.ones((3, 3, 1)))
+        is_due[..., :-1] |= is_due[..., 1:]
+        is_due &= now >= self._change_due_s
+        self._change_due_s[is_due] = now + _CHANGE_INTERVAL_S
+        return list(map(int, np.flatnonzero(is_due.T)))
+
+    def _pop_gap_tiles(self, now: float) -> list[int]:
         if now < self._check_s:
             return []
         self._check_s = now + _CHECK_INTERVAL_S
         self._known_counts.append(int(np.count_nonzero(self._cells)))
         if self._known_counts[-1] >= _QUIET_GROWTH * self._known_counts[0]:
             return []
-        self.postpone_round(now)
+        self._check_s, self._known_counts = now + self._round_s, deque([0], _QUIET_CHECK_COUNT)
         is_gap = self._find_gaps() & (self._round_counts < _MAX_ROUND_COUNT)
         if is_gap.mean() > _MAX_GAP_SHARE:
             return []

@@ -2,7 +2,7 @@
 
 from typing import Final
 
-from tilemesh.exploration.knowledge import Digest, Update
+from tilemesh.exploration.sector_table import Digest, Update
 from tilemesh.protocol.messages import Message
 
 

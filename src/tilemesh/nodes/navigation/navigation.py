@@ -1,15 +1,18 @@
 """Steers one node, and gossips its knowledge with neighbours at a rate that is fixed per node."""
 
-import math
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from typing import Any, Final
 
+import numpy as np
+
 from tilemesh.exploration.contact import Links
-from tilemesh.exploration.knowledge import Digest, Knowledge, Update
 from tilemesh.exploration.navigator import Command, Navigator
 from tilemesh.exploration.pilot import estimate_pilot_bytes
+from tilemesh.exploration.sector_table import Digest, SectorTable, Update
+from tilemesh.exploration.trail import TRAIL_BYTES
 from tilemesh.nodes.mesh_node import NodeContext
 from tilemesh.nodes.navigation.messages import Gossip
+from tilemesh.nodes.priority_region import MIN_TASK_FLIGHT_S, PriorityRegion, TaskState, TaskStatus
 from tilemesh.protocol.hardware import FlightPhase, SensorFrame, TrafficClass
 from tilemesh.protocol.mission import TABLET_ID
 
@@ -19,7 +22,6 @@ _RELAY_GOSSIP_INTERVAL_S: Final = 2.0
 _RELAY_DIGEST_PAGE_COUNT: Final = 48
 _IDLE_GOSSIP_INTERVAL_S: Final = 10.0
 _NOMINAL_BITRATE_KBIT_S: Final = 250
-_PRIORITY_FANOUT: Final = 5
 _TICK_S: Final = 1.0
 _MAX_UNSAVED_SHARE: Final = 0.45
 """Of the memory. Fixed needs take nearly as much, and caches fill whatever is left."""
@@ -32,13 +34,14 @@ class Navigation:
         node_id, plan, platform = context.node_id, context.plan, context.platform
         self._node_id, self._plan, self._platform = node_id, plan, platform
         self._mesh, self._send_message = context.mesh, context.send_message
-        self.knowledge = Knowledge(plan, platform.charge_operations)
+        self.table = SectorTable(plan, platform.charge_operations)
         self.navigator: Navigator | None = None
         self._is_relay = plan.get_role(node_id) != "scout"
         self._gossip_factor = max(1, _NOMINAL_BITRATE_KBIT_S / plan.radio.bitrate_kbit_s)
         self._gossip_factor *= plan.contention_factor
         self._tick_s = self._gossip_s = self._news_s = 0.0
         self._gossip_count = 0
+        self._task: PriorityRegion | None = None
         self.deadline_s = 0.0
         """Frames and radio traffic usually cause the tick before this."""
         self.nbytes = self._count_bytes()
@@ -46,39 +49,48 @@ class Navigation:
     def get_status(self) -> dict[str, Any]:
         navigator = self.navigator
         if navigator is None:
-            return {"priority_sector_count": int(self.knowledge.is_priority.sum())}
+            return {}
         return {"activity": navigator.get_activity(), "goal": navigator.goal}
 
     def handle_sensor_frame(self, now: float, frame: SensorFrame) -> None:
         if navigator := self._start_navigator(now):
             self._execute_command(navigator.handle_frame(now, frame))
 
-    def handle_message(self, now: float, source: int, gossip: Gossip) -> None:
-        knowledge = self.knowledge
-        epoch = knowledge.epoch
-        knowledge.merge_update(now, gossip.update)
+    def handle_message(self, now: float, source: int, message: Gossip | PriorityRegion) -> None:
+        if isinstance(message, Gossip):
+            self._handle_gossip(now, source, message)
+        elif message.task_id:
+            status = TaskStatus(message.task_id, self._handle_task(message))
+            self._send_message(now, source, status, TrafficClass.CONTROL, key="task")
+
+    def _handle_task(self, region: PriorityRegion) -> TaskState:
+        navigator, grid, task = self.navigator, self._plan.grid, self._task
+        is_busy = len(self.table.reopened_sectors) > 0
+        if task == region and not is_busy:
+            return TaskState.FINISHED
+        if navigator is None or navigator.is_relay or region.last_tile >= grid.tile_count:
+            return TaskState.DECLINED
+        low, high = map(grid.get_tile_origin, (region.first_tile, region.last_tile))
+        if task != region and is_busy and not region.is_marked:
+            return TaskState.DECLINED
+        if self._platform.get_flight_state().remaining_s < MIN_TASK_FLIGHT_S:
+            return TaskState.DECLINED
+        if task != region:
+            self._task = region
+            navigator.start_region(
+                self.table.grid.list_sectors(low, np.add(high, grid.tile_size_m))
+            )
+        return TaskState.ACTIVE
+
+    def _handle_gossip(self, now: float, source: int, gossip: Gossip) -> None:
+        table = self.table
+        table.merge_update(now, gossip.update)
         if gossip.update.pages:
             self._news_s = now
-        if self._is_relay and knowledge.epoch != epoch:
-            self._push_priority_region(now)
         if gossip.digest is not None:
-            answer = knowledge.answer_digest(now, gossip.digest)
-            if answer != Update(knowledge.epoch):
+            answer = table.answer_digest(now, gossip.digest)
+            if answer != Update():
                 self._send_gossip(now, source, answer)
-
-    def set_priority_tiles(self, now: float, tiles: Iterable[int]) -> None:
-        """Have `tiles` explored first, and again if they already were."""
-        knowledge, tile_grid = self.knowledge, self._plan.grid
-        sectors = {
-            sector
-            for tile in tiles
-            for sector in knowledge.grid.list_sectors(
-                tile_grid.get_tile_origin(tile), tile_grid.tile_size_m
-            )
-        }
-        # The time keeps the epochs ascending across restarts of the tablet.
-        knowledge.set_priority_region(max(knowledge.epoch + 1, math.ceil(now)), sectors)
-        self._push_priority_region(now)
 
     def poll(self, now: float, count_unsaved_bytes: Callable[[], int]) -> None:
         if now < self._tick_s:
@@ -105,8 +117,10 @@ class Navigation:
         """A replica on the ground leaves the memory of its voxel map to its caches."""
         is_replica = self._plan.get_role(self._node_id) == "replica"
         is_released = is_replica and self.navigator and not self.navigator.is_flying
-        return self.knowledge.nbytes + (
-            0 if is_released else estimate_pilot_bytes(self.knowledge.grid)
+        return (
+            self.table.nbytes
+            + TRAIL_BYTES
+            + (0 if is_released else estimate_pilot_bytes(self.table.grid))
         )
 
     def _start_navigator(self, now: float) -> Navigator | None:
@@ -117,7 +131,7 @@ class Navigation:
                 self.navigator = Navigator(
                     self._node_id,
                     self._plan,
-                    self.knowledge,
+                    self.table,
                     platform.random,
                     platform.charge_operations,
                     now,
@@ -136,8 +150,8 @@ class Navigation:
 
     def _start_gossip(self, now: float) -> None:
         """A scout reports to its gateway and asks it; a relay asks a random neighbour."""
-        knowledge, navigator, generator = self.knowledge, self.navigator, self._platform.random
-        focus = knowledge.grid.find_sector(self._platform.get_position())
+        table, navigator, generator = self.table, self.navigator, self._platform.random
+        focus = table.grid.find_sector(self._platform.get_position())
         self._gossip_count += 1
         if self._is_relay:
             neighbours = self._mesh.list_neighbours()
@@ -152,19 +166,11 @@ class Navigation:
         if peer is not None:
             self._gossip_s = now + interval_s * self._gossip_factor - _TICK_S / 2
             has_news = not self._is_relay or (navigator and navigator.is_flying)
-            report = (
-                knowledge.create_report(now, self._node_id) if has_news else Update(knowledge.epoch)
-            )
-            self._send_gossip(now, peer, report, knowledge.create_digest(focus, page_count))
-
-    def _push_priority_region(self, now: float) -> None:
-        neighbours, update = self._mesh.list_neighbours(), self.knowledge.create_priority_update()
-        neighbours = sorted(neighbours, key=lambda neighbour: -neighbour.tablet_cost)
-        for neighbour in neighbours[:_PRIORITY_FANOUT]:
-            self._send_gossip(now, neighbour.node_id, update)
+            report = table.create_report(now, self._node_id) if has_news else Update()
+            self._send_gossip(now, peer, report, table.create_digest(focus, page_count))
 
     def _send_gossip(
         self, now: float, peer: int, update: Update, digest: Digest | None = None
     ) -> None:
-        key = "gossip", digest is None, update.priority is None
+        key = "gossip", digest is None
         self._send_message(now, peer, Gossip(update, digest), TrafficClass.CONTROL, key=key)

@@ -1,7 +1,6 @@
 """The three roles in an exploring mission: each adds `Navigation` to its plain node."""
 # mypy: disable-error-code="safe-super"
 
-from collections.abc import Sequence
 from contextlib import suppress
 from functools import cached_property
 from typing import Any
@@ -13,6 +12,7 @@ from tilemesh.nodes.navigation.map_gaps import MapGaps
 from tilemesh.nodes.navigation.messages import Gossip
 from tilemesh.nodes.navigation.navigation import Navigation
 from tilemesh.nodes.position_reporter import PositionReporter
+from tilemesh.nodes.priority_region import PriorityRegion
 from tilemesh.nodes.replica.node import Replica
 from tilemesh.nodes.scout.node import Scout
 from tilemesh.nodes.tablet.node import Tablet
@@ -29,9 +29,10 @@ class _NavigationMixin(MeshNode):
         return Navigation(self._context)
 
     def _handle_message(self, now: float, source: int, message: Message) -> None:
-        if isinstance(message, Gossip):
+        is_region = isinstance(message, PriorityRegion) and message.is_marked
+        if isinstance(message, Gossip | PriorityRegion):
             self._navigation.handle_message(now, source, message)
-        else:
+        if is_region or not isinstance(message, Gossip | PriorityRegion):
             super()._handle_message(now, source, message)
 
     def _handle_corrected_frame(self, now: float, frame: SensorFrame) -> None:
@@ -76,24 +77,14 @@ class ExploringReplica(_NavigationMixin, Replica):
 class ExploringTablet(_NavigationMixin, Tablet):
     def __init__(self, plan: MissionPlan, platform: Platform, now: float) -> None:
         super().__init__(plan, platform, now)
-        self._marked_tiles = self._announced_tiles = list[int]()
         self._gaps = MapGaps(plan)
         for row in self._store.newest_views.values():
             with suppress(MalformedDataError):
                 self._record_view(row.tile, self._context.model.decode_view(row.data, row.quality))
 
-    def set_priority_tiles(self, tiles: Sequence[int]) -> None:
-        """Also send scouts to `tiles`, again at each call. Callable from any thread."""
-        super().set_priority_tiles(tiles)
-        self._marked_tiles = list(tiles)
-
     def poll(self, now: float) -> None:
-        if (tiles := self._marked_tiles) is not self._announced_tiles:
-            self._announced_tiles = tiles
-            self._navigation.set_priority_tiles(now, tiles)
-            self._gaps.postpone_round(now)
-        elif tiles := self._gaps.pop_due_tiles(now):
-            self._navigation.set_priority_tiles(now, tiles)
+        if tiles := self._gaps.pop_due_tiles(now):
+            self._regions.add_tasks(now, tiles)
         super().poll(now)
 
     def _record_view(self, tile: int, view: TileView) -> None:

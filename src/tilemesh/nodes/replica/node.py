@@ -6,7 +6,6 @@ from tilemesh.model.scene_model import WORKING_MEMORY_BYTES
 from tilemesh.nodes.feed_messages import FeedAck, Subscribe
 from tilemesh.nodes.mesh_node import MeshNode
 from tilemesh.nodes.position_reporter import PositionReporter
-from tilemesh.nodes.priority_region import PriorityRegion
 from tilemesh.nodes.replica.conflicts import answer_conflict_query
 from tilemesh.nodes.replica.feed import Feed
 from tilemesh.nodes.revalidation_messages import ConflictQuery
@@ -53,7 +52,7 @@ class Replica(MeshNode):
             self._feed.handle_ack(now, message)
         elif isinstance(message, ConflictQuery):
             answer_conflict_query(self._context, self._service, now, source, message)
-        elif not isinstance(message, PriorityRegion):
+        else:
             self._service.handle_message(now, source, message)
         self._enforce_memory_limit()  # One frame can hold dozens of messages.
 

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from tilemesh.nodes.feed_messages import POSITION_UNIT_M, PositionReport
 from tilemesh.nodes.position_reporter import compute_silence_timeout
+from tilemesh.nodes.priority_region import ScoutState
 from tilemesh.nodes.tablet.store import ReportedPosition, SwarmStatus
 from tilemesh.protocol.flight_report import decode_flight_report
 from tilemesh.protocol.geometry import Vector
@@ -29,6 +30,8 @@ class ContactTable:
         self.floor_silence_s = dict(status.floor_silence_s)
         self.joined_s = status.joined_s
         self.priority_visit_s = status.priority_visit_s
+        self.gateways: dict[int, int] = {}
+        """By scout, the relay that last reported it. It is not stored."""
         self._floor_heard_s = dict(status.floor_contact_s)
         """By floor, when a drone of any role was last heard on it."""
         self._late_floors: dict[str, int] = {}
@@ -58,12 +61,27 @@ class ContactTable:
             )
             if previous is None:
                 self.joined_s = now
+            if node_id != source:
+                self.gateways[node_id] = source
             if is_confirmed:
                 self._record_floor_contact(floor, heard_s)
             if is_confirmed and node_id != source:
                 self.floor_contact_s[floor] = max(heard_s, self.floor_contact_s.get(floor, heard_s))
             if is_flying and node_id != source and self._is_at_priority_region(position):
                 self.priority_visit_s = max(heard_s, self.priority_visit_s or heard_s)
+
+    def locate_scouts(self, now: float) -> dict[int, ScoutState]:
+        """Return the scouts that are in contact and do not relay."""
+        plan = self._plan
+        return {
+            node_id: ScoutState(
+                report.position, decode_flight_report(report.flight_code or 0).remaining_s
+            )
+            for node_id in self.gateways
+            if (report := self.positions.get(plan.get_node_name(node_id)))
+            and not report.is_relay
+            and now - report.t <= self._timeout_s
+        }
 
     def record_silences(self, now: float) -> None:
         """Update `floor_silence_s`, and `is_revisited` of each silent drone."""

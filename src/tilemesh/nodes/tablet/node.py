@@ -18,7 +18,7 @@ from tilemesh.nodes.feed_messages import (
 )
 from tilemesh.nodes.mesh_node import MeshNode
 from tilemesh.nodes.position_reporter import compute_silence_timeout
-from tilemesh.nodes.priority_region import ANNOUNCEMENT_INTERVAL_S, enclose_tiles, select_relays
+from tilemesh.nodes.priority_region import PriorityRegion, RegionDispatcher, TaskStatus
 from tilemesh.nodes.shard_directory import ShardDirectory
 from tilemesh.nodes.tablet.contacts import ContactTable
 from tilemesh.nodes.tablet.map_writer import MapWriter
@@ -83,15 +83,16 @@ class Tablet(MeshNode):
         for shard, subscription in self._subscriptions.items():
             subscription.contact_s = stored_status.shard_contact_s[shard] if stored_status else None
         self._priority_tiles = self._requested_priority_tiles = frozenset[int]()
+        self._regions = RegionDispatcher(plan, now, self._send_region)
         self._poses = PoseTable(plan, stored_status)
         self._pose_acks: dict[int, PoseAck] = {}
         self._has_unsynced_writes = False
-        self._tick_s = self._status_s = self._view_s = self._announcement_s = now
+        self._tick_s = self._status_s = self._view_s = now
         self._recent_geometry_bytes = 0.0
         self._view_bytes = 0
 
     def set_priority_tiles(self, tiles: Sequence[int]) -> None:
-        """Request `tiles` first and at full quality. Callable from any thread."""
+        """Request `tiles` first and at full quality, and a new survey. Callable from any thread."""
         self._requested_priority_tiles = frozenset(tiles)
 
     def approve_recoveries(self, recovery_ids: Sequence[int]) -> None:
@@ -116,6 +117,8 @@ class Tablet(MeshNode):
             case PoseReport():
                 self._poses.record_report(now, source, message)
                 self._pose_acks[source] = PoseAck(message.sequence)
+            case TaskStatus():
+                self._regions.handle_status(now, source, message)
             case PositionReport():
                 self._contacts.record_report(now, source, message)
 
@@ -133,14 +136,13 @@ class Tablet(MeshNode):
             self._has_unsynced_writes = False
         while is_status_due and self._pose_acks:
             self._context.send_message(now, *self._pose_acks.popitem(), TrafficClass.DELTA)
-        if (priority_tiles := self._requested_priority_tiles) != self._priority_tiles:
+        if (priority_tiles := self._requested_priority_tiles) is not self._priority_tiles:
             self._priority_tiles = priority_tiles
             self._contacts.set_priority_tiles(priority_tiles)
             for subscription in self._subscriptions.values():
                 subscription.set_priority_tiles(now, priority_tiles)
-            self._announcement_s = now
-        if priority_tiles and now >= self._announcement_s:
-            self._announce_region(now)
+            self._regions.mark_region(now, priority_tiles)
+        self._regions.poll(now, lambda: self._contacts.locate_scouts(now))
         self._recent_geometry_bytes *= 1 - _TICK_S / _GEOMETRY_RATE_WINDOW_S
         geometry_rate = self._recent_geometry_bytes / _GEOMETRY_RATE_WINDOW_S
         accepts_refinements = (
@@ -165,11 +167,9 @@ class Tablet(MeshNode):
             "is_drained": is_current and self._tick_s - self._view_s > _DRAINED_AFTER_S,
         }
 
-    def _announce_region(self, now: float) -> None:
-        self._announcement_s, plan = now + ANNOUNCEMENT_INTERVAL_S, self._context.plan
-        region = enclose_tiles(plan.grid, self._priority_tiles)
-        for relay in select_relays(plan, self._mesh.list_relays(), region):
-            self._context.send_message(now, relay, region, TrafficClass.CONTROL, key="region")
+    def _send_region(self, now: float, scout: int, region: PriorityRegion) -> None:
+        self._mesh.record_gateway(now, scout, self._contacts.gateways[scout])
+        self._context.send_message(now, scout, region, TrafficClass.CONTROL, key="region")
 
     def _find_subscription(self, tile: int) -> ShardSubscription | None:
         tile_shards = self._context.placement.tile_shards

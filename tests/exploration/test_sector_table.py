@@ -8,13 +8,13 @@ import pytest
 
 from tests.exploration.swarm import create_plan
 from tilemesh.exploration.deployment import plan_first_goals
-from tilemesh.exploration.knowledge import Digest, Knowledge, Update
-from tilemesh.exploration.sectors import COMPLETE, SEEN_OCTANTS
+from tilemesh.exploration.sector_table import Digest, SectorTable, Update
+from tilemesh.exploration.sectors import COMPLETE, FLAG_COUNT, SEEN_OCTANTS
 from tilemesh.model.kernel import ignore_operations
 
 
 def create_nodes(count, *plan_arguments):
-    return [Knowledge(create_plan(*plan_arguments), ignore_operations) for _ in range(count)]
+    return [SectorTable(create_plan(*plan_arguments), ignore_operations) for _ in range(count)]
 
 
 def pull_update(node, peer, focus=0, now=0):
@@ -25,8 +25,10 @@ def pull_update(node, peer, focus=0, now=0):
 
 def test_reports_and_answers_carry_flags_between_scouts():
     first, relay, second = create_nodes(3)
-    expected = np.random.default_rng(1).integers(0, COMPLETE, len(first.flags) - 1)
-    first.flags[:-1], second.flags[:-1] = expected & 0x5555, expected & 0xAAAA
+    expected = (
+        np.random.default_rng(1).integers(0, 1 << FLAG_COUNT, len(first.flags) - 1) & ~COMPLETE
+    )
+    first.flags[:-1], second.flags[:-1] = expected & 0x5555555, expected & 0xAAAAAAA
     for scout in (first, second) * 3:
         relay.merge_update(0, scout.create_report(0, 5))
     for scout in (first, second) * 3:
@@ -43,22 +45,16 @@ def test_messages_and_memory_are_bounded(shape, drone_count):
     for node_id in range(drone_count):
         relay.claim_sector(0, node_id, node_id)
     assert len(msgspec.msgpack.encode(pull_update(scout, relay))) < 330
-    assert (scout.flags >= COMPLETE).all()
+    assert (scout.flags & COMPLETE).all()
     assert scout.nbytes < 100_000
 
 
-def test_new_priority_region_is_unexplored_despite_late_reports():
-    tablet, relay, scout = nodes = create_nodes(3)
-    for node in nodes:
-        node.flags[:] = COMPLETE | SEEN_OCTANTS
-    tablet.set_priority_region(7, [1, 9, 70])
-    pull_update(relay, tablet)
-    relay.merge_update(0, scout.create_report(0, 5))
-    pull_update(relay, scout)
+def test_reopened_sectors_stay_unexplored_despite_reports():
+    relay, scout = create_nodes(2)
+    relay.flags[:] = scout.flags[:] = COMPLETE | SEEN_OCTANTS
+    scout.reopen_sectors([1, 9, 70])
     pull_update(scout, relay)
-    for node in nodes:
-        assert np.flatnonzero(node.flags < COMPLETE).tolist() == [1, 9, 70]
-        assert np.flatnonzero(node.is_priority).tolist() == [1, 9, 70]
+    assert np.flatnonzero(scout.flags < COMPLETE).tolist() == [1, 9, 70]
 
 
 def test_newest_claim_wins():
@@ -76,12 +72,12 @@ def test_newest_claim_wins():
 
 def test_arbitrary_messages_raise_nothing():
     (node,), generator = create_nodes(1), random.Random(1)
-    for epoch in range(300):
+    for _ in range(300):
         fields = [
-            bytes(generator.choices([0, 0, 3, 255], k=generator.randrange(80))) for _ in range(5)
+            bytes(generator.choices([0, 0, 3, 255], k=generator.randrange(80))) for _ in range(4)
         ]
-        node.merge_update(0, Update(epoch, *fields))
-        node.answer_digest(0, Digest(epoch, generator.randrange(2**16), fields[0], 0))
+        node.merge_update(0, Update(*fields))
+        node.answer_digest(0, Digest(generator.randrange(2**16), fields[0], 0))
     assert node.claimed_sectors.max() < node.grid.sector_count
 
 
