@@ -62,12 +62,27 @@ The rules above were made on planned flights, where a scout stays on its floor.
 
 | Symptom | Cause | Change |
 |---|---|---|
-| A partitioned floor lost its warning for 20 s, and its age then restarted | An exploring scout that loses contact flies out, and is heard on the floor below. No silent drone was left on the floor | The tablet stores a floor's silence until a drone is heard on that floor |
-| (The same, by reading) | Heights are rounded up, so a scout just under a slab proved contact above it | A flying drone at a floor's level counts for the floor below |
-| 4 of 24 drones in contact, with 19 scouts running | A scout that becomes a relay sent no keep-alive, and forwarded none of its attached scouts' | It runs the same reporter as a replica |
+| A partitioned floor lost its warning for 20 s, and its age then restarted | See below | A floor's silence is stored until a confirmed contact |
+| 4 of 24 drones in contact, with 19 scouts running | A scout that becomes a relay sent no keep-alive, and forwarded none of its attached scouts' | It runs the same reporter as a replica. With four replicas destroyed and a scout relaying, all 20 survivors were in contact on two seeds |
+| "Cut off" for 5 s in one of ten fault-free missions | Two shards took 26 and 28 s to answer, against a timeout of 25 s that had been chosen for polls every 10 s, not 14 | Tiles are stale after 25 s, and cut off after 35 s. Ten new seeds had no warning |
 | Tiles near a lost scout stayed stale while others wrote them | Only a scout within 5 m of the wreck cleared them | A version that arrives a timeout after the silence clears its tile. A finer view of an old version does not |
 | Tiles were current with one replica left | Its shards answer, and can save nothing | No tile is current with fewer than two replicas in contact |
 | Spent scouts were "In contact", and a mark was green at once | The tablet knew neither batteries nor visits | One byte in each keep-alive holds the flight time and a flying flag. A mark is green once a flying scout has reported from it |
+
+The lost warning took three guesses.
+
+1. A scout that loses contact flies out and is heard on the floor below, which leaves no silent drone on the floor.
+   So the tablet now stores the silence. That was necessary, but not the cause.
+2. Heights are rounded up, so a scout just under a slab proves contact above it. A flying drone at a floor's level now
+   counts for the floor below. With both changes, one of four partitions still lost its warning for 17 s, and another was never flagged.
+3. The statuses of those runs showed scouts "heard" a metre above the slab in the middle of the partition. The
+   keep-alive had waited in the scout's link, and was stamped when the scout delivered it from the floor below.
+
+A sampling time in the keep-alive would be exact, but needs a shared clock or an offset for each drone. The tablet
+instead takes a position as contact with a floor only if a relay on that floor forwards it, or if it is the second of two
+timely positions there. A late position followed by one on another floor is itself evidence of a cut. In six
+partitions the floor was then flagged after 12 to 17 s and cleared 2 to 6 s after healing. One warning paused for 2 s
+within the first 17 s, between the return of its last scout and the timeout of its relay.
 
 Flagging an empty floor whenever a drone falls silent on the next one was considered and rejected: one wreck would then
 flag every finished floor beside it. The stored silence has a cost too. If no drone returns to the floor after the

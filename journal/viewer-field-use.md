@@ -63,7 +63,7 @@ apart from the timed tiles; twenty pages during the sweep were not measured.
 
 | Problem | Options | Choice |
 |---|---|---|
-| A double tap on a marker's row pressed "Hazard", which had just appeared there | Move the editor; delay its buttons; one rule for the page | One rule: a tap within 500 ms and 24 px of the last is dropped if it lands on another button. It also covers "Recover…" turning into "Accept". With the window made infinite, one browser test of about 300 needed a change |
+| A double tap on a marker's row pressed "Hazard", which had just appeared there | Move the editor; delay its buttons; one rule for the page | One rule: a tap within 500 ms and 24 px of the last is dropped if it lands on another button. It also covers "Recover…" turning into "Accept". With the window made infinite, the viewer's tests still passed, after one had been changed |
 | A second tap on the map moved a new marker with its note | Keep the first as a draft; save it | Save it. A draft helps nobody else, and "Move" still corrects a position |
 | Two tabs each held a copy of one draft | Lock it to one tab; follow local storage | Follow the `storage` event. A tab that missed it merges from the beginning that both texts share |
 | A conflict repeated the shared text | Lines; characters; words | Words, from `Intl.Segmenter`, which also splits Chinese. A note is one line, and characters would merge "12" and "13" into another number |

@@ -135,6 +135,21 @@ free quarters of occupied cells can touch an occupied cell's box. Forbidding tha
 A penalty of 20 moves on such positions is enough: the route keeps its torso's box in wholly free cells unless that
 costs 5 m of detour for each step, as in a door. The test now asserts both conditions.
 
+## Unseen treads
+
+Exploring scouts climb a stairwell once and look ahead, so they miss treads that the planned flights saw. One missing
+pixel closes a flight of 1.5 m to a person of 1.0 m. `field-demo`, 100 targets a floor, each change on top of the last:
+
+| Pixels without surface that get a floor | Seeds | Targets reached, 1.0 m | Worst floor |
+|---|---|---|---|
+| Amid four level neighbours | 201 to 208 | 91.8% | 3% |
+| Amid four neighbours in one plane | 201 to 210 | 99.6% | 98% |
+| The same | 231 to 240 | 95.3% | 2% |
+| Also a row of one pixel across a rising flight | 231 to 240 | 98.8% | 87% |
+
+The pixel's cell must be occupied. The slit between two flights is also one pixel wide, with different heights on its
+sides, so the rule demands that the slope continues beyond the gap. No route passed over a fall in any of these runs.
+
 ## Stacked surfaces
 
 A plan has one surface for each position, and a stairwell has three. Two wrong answers came from that.

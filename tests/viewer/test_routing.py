@@ -249,11 +249,15 @@ def test_only_a_single_pixel_without_surface_is_bridged(crack_pixels, reason):
     assert building.find_route(BodySize("person", 1.0, 1.5), 0, 10, 3).reason == reason
 
 
-def test_single_pixel_without_surface_does_not_close_stairs():
+@pytest.mark.parametrize(
+    ("gap", "reason"),
+    [(np.s_[24, 35], None), (np.s_[24, 33:38], None), (np.s_[24:26, 33:38], "no_connection")],
+)
+def test_gap_of_one_pixel_does_not_close_stairs(gap, reason):
     building = BoxMap(openings=[(2, 7, 9.5, 11)])
     building.add_stairs(2, 8.25, 9.5)
-    building.volume.crossings[24, 35] = 0
-    assert building.find_route(BodySize("person", 1, 1.8), 1, 10, 2).reason is None
+    building.volume.crossings[gap] = 0
+    assert building.find_route(BodySize("person", 1, 1.8), 1, 10, 2).reason == reason
 
 
 def test_side_of_stairs_is_extended_with_a_falling_weight():

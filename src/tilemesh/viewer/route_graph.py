@@ -154,26 +154,50 @@ def _bridge_cracks(
     ceilings: NDArray[np.float32],
     cell_m: float,
 ) -> None:
-    """Give a floor to each pixel of an occupied cell that four neighbours in one plane enclose.
+    """Give a floor to each pixel of an occupied cell that its neighbours show to be solid.
 
-    The mesh is not watertight, so a probe line can pass between the patches of a floor or a tread.
+    The mesh is not watertight, so a probe line can pass between the patches of a floor. On stairs,
+    a camera below sees the risers and misses whole treads.
     """
-    run_count, levels = floors.shape[2], np.empty(PLUS_XY, np.float32)
-    for i, j, z in np.ndindex(floors.shape[0] - 2, floors.shape[1] - 2, run_count):
-        x, y = i + 1, j + 1
+    run_count, levels = floors.shape[2], np.empty((PLUS_XY, 2), np.float32)
+    for i, j, z in np.ndindex(max(floors.shape[0] - 4, 0), max(floors.shape[1] - 4, 0), run_count):
+        x, y = i + 2, j + 2
         if not math.isnan(floors[x, y, z]) or math.isnan(ceilings[x, y, z]):
             continue
-        levels[:] = -np.inf
-        for move, k in np.ndindex(PLUS_XY, run_count):
-            floor = floors[x + _MOVE_OFFSETS[move, 0], y + _MOVE_OFFSETS[move, 1], k]
-            if floor <= ceilings[x, y, z] - cell_m:
-                levels[move] = floor
-        twist_m = abs(levels[PLUS_X] + levels[MINUS_X] - levels[PLUS_Y] - levels[MINUS_Y]) / 2
-        if levels.max() - levels.min() <= 1.5 * _MAX_STEP_M and twist_m <= _MAX_STEP_M / 2:
-            layer = int(levels.mean() / cell_m)
+        levels[:] = np.nan
+        for move, step, k in np.ndindex(PLUS_XY, 2, run_count):
+            dx, dy = _MOVE_OFFSETS[move, 0] * (step + 1), _MOVE_OFFSETS[move, 1] * (step + 1)
+            if floors[x + dx, y + dy, k] <= ceilings[x, y, z] - cell_m:
+                levels[move, step] = floors[x + dx, y + dy, k]
+        floor = _interpolate_floor(levels)
+        if not math.isnan(floor):
+            layer = int(floor / cell_m)
             top_m = (find_run_end(cells[x, y], layer + 1) + 1) * cell_m
             if cells[x, y, layer] == CELL_OCCUPIED and top_m >= ceilings[x, y, z]:
-                floors[x, y, z] = levels.mean()
+                floors[x, y, z] = floor
+
+
+@compile_kernel(nogil=True)
+def _interpolate_floor(levels: NDArray[np.float32]) -> float:
+    """Return the floor amid four neighbours in one plane or within a flight of stairs, or NaN.
+
+    `levels` has the floors at one and two pixels along each axial move. The slit between two
+    flights does not qualify, since each flight is level across it.
+    """
+    x_mean = (levels[PLUS_X, 0] + levels[MINUS_X, 0]) / 2
+    y_mean = (levels[PLUS_Y, 0] + levels[MINUS_Y, 0]) / 2
+    rises_m = (
+        abs(levels[PLUS_X, 0] - levels[MINUS_X, 0]),
+        abs(levels[PLUS_Y, 0] - levels[MINUS_Y, 0]),
+    )
+    if abs(x_mean - y_mean) <= _MAX_STEP_M / 2 and max(rises_m) <= 1.5 * _MAX_STEP_M:
+        return 0.5 * float(x_mean + y_mean)
+    for move in range(PLUS_XY):
+        low, high = levels[move ^ 2, 0], levels[move, 0]
+        outer_rise_m = levels[move, 1] - high + low - levels[move ^ 2, 1]
+        if _FLAT_TOLERANCE_M < high - low <= 1.5 * _MAX_STEP_M and outer_rise_m > _FLAT_TOLERANCE_M:
+            return 0.5 * float(low + high)
+    return math.nan
 
 
 @compile_kernel(nogil=True)
