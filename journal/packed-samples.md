@@ -41,6 +41,16 @@ appearance, shrink the caches, pack all buffers, and only then shed. Once sample
 of the caches, a connected scout stops waiting for more evidence. A delta keeps its samples packed, or
 the return from an outage would need memory just when there is none.
 
+## Results
+
+Simulated, one run each.
+
+| Mission | Before | With packing |
+|---|---|---|
+| `field`, seed 602, 300 s | | Nothing shed; the fullest scout held 580 kB of samples |
+| `field`, seed 601, 30 scouts out of range from 40 to 340 s: the median scout's samples at 280 s | 925 kB, with no frames or appearance left | 371 kB, with all frames |
+| The same: samples shed | 4.5 million, connected scouts among them | None until the return; 7,000 by one scout in the minute after it |
+
 ## Wrong guesses
 
 - **The 0.938 was not shedding.** That mission shed nothing. It missed 10 of 160 points, each seen in
