@@ -13,7 +13,8 @@ from tilemesh.scenario.loader import load_scenario
 from tilemesh.world.world import build_world
 
 DURATION_S = 70
-DRAIN_S = 200
+DRAIN_S = 220
+REPAIR_S = 30
 FIELD_MIXES = (
     "attrition",
     "double_loss",
@@ -82,7 +83,9 @@ class _FieldCaseBuilder(CaseBuilder):
         case.merge = {"max_base_age": choose((4, 16))}
         getattr(self, f"add_{case.mix}")()
         self.repeat(1, lambda: self.add_fault("destroy", "scouts", self.random.uniform(20, 60)))
-        self.add_fault("wipe", "tablet", case.duration_s, 1)
+        # The tablet is a voter in small swarms, so its disk must outlast a repair.
+        wipe_s = max(fault["at_s"] + REPAIR_S for fault in case.faults)
+        self.add_fault("wipe", "tablet", max(wipe_s, case.duration_s), 1)
         return case
 
     def add_attrition(self):
