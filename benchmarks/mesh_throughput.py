@@ -10,7 +10,7 @@ from typing import Annotated
 
 import typer
 
-from tilemesh.runtime.simulator.mesh_workloads import WORKLOADS
+from testbed.mesh.workloads import WORKLOADS
 
 
 def print_results(

@@ -1,7 +1,7 @@
 """Joins a running mission as one scout: python examples/hardware_driver.py DIR scout-005
 
-DIR comes from `tilemesh plan`, and `tilemesh node` runs the other nodes. A simulated drone and a
-UDP socket stand in for the devices; replace each method's body with the call to your own.
+DIR comes from `tilemesh plan`, and `tilemesh node` runs the other nodes. A simulated drone and
+radio stand in for the devices; replace each method's body with the call to your own.
 """
 
 import sys
@@ -37,14 +37,8 @@ class BenchDrone(Hardware):
     def land(self):
         self._drone.land(self.get_time())
 
-    def tune_radio(self, channel, overhears):
-        """UDP has no channels."""
-
-    def send_frame(self, transmission):
-        return self._radio.send_frame(transmission, self.get_position())
-
-    def receive_frame(self, timeout_s):
-        return self._radio.receive_frame(timeout_s)
+    def exchange_radio(self, commands):
+        return self._radio.exchange(commands, self.get_position())
 
 
 def main(directory, name):

@@ -13,11 +13,11 @@ import random
 
 import raptorq
 
+from testbed.mesh.simulation import MeshTestbed, list_chain_positions
+from testbed.mesh.workloads import Workload
 from tilemesh.network.link.frames import DATA_OVERHEAD_BYTES
 from tilemesh.protocol.hardware import TrafficClass
 from tilemesh.protocol.mission import FRAME_OVERHEAD_BYTES, RadioSpec
-from tilemesh.runtime.simulator.mesh_testbed import MeshTestbed, list_chain_positions
-from tilemesh.runtime.simulator.mesh_workloads import Workload
 
 RADIO = RadioSpec()
 FRAME_COST_BYTES = FRAME_OVERHEAD_BYTES + DATA_OVERHEAD_BYTES + 2

@@ -15,8 +15,9 @@ from typing import Any, Final, NamedTuple
 
 from benchmarks.alternatives import map_log
 from tilemesh.network.mesh import Mesh
-from tilemesh.protocol.hardware import Platform, SensorFrame, TrafficClass, Transmission
+from tilemesh.protocol.hardware import Platform, SensorFrame
 from tilemesh.protocol.mission import TABLET_ID, MissionPlan
+from tilemesh.protocol.radio import Send, SendReport, TrafficClass
 
 _HEADER: Final = struct.Struct(">BHH")
 """Kind, 16 bits of the scout's boot id, sequence number."""
@@ -60,6 +61,9 @@ class MeshEndpoint:
         for source, message in self._mesh.handle_frame(now, frame, distance_m, age_s):
             self._handle_message(now, source, message)
 
+    def handle_send_report(self, now: float, report: SendReport) -> None:
+        self._mesh.handle_send_report(now, report)
+
     def handle_sensor_frame(self, now: float, frame: SensorFrame) -> None:
         raise TypeError(f"{type(self).__name__} has no sensor")
 
@@ -69,7 +73,7 @@ class MeshEndpoint:
             self._tick_s = now + TICK_S
             self._run_tick(now)
 
-    def pop_transmission(self, now: float) -> Transmission | None:
+    def pop_transmission(self, now: float) -> Send | None:
         return self._mesh.pop_transmission(now)
 
     def get_deadline(self) -> float:

@@ -2,50 +2,72 @@
 
 import secrets
 from abc import ABC, abstractmethod
+from collections.abc import Callable
 from contextlib import ExitStack, closing
 from pathlib import Path
-from typing import Final
 
 import msgspec
 
 from tilemesh.nodes.factory import create_node
 from tilemesh.protocol.geometry import Vector
 from tilemesh.protocol.hardware import (
-    BROADCAST,
     Disk,
     FlightPhase,
     FlightState,
     Node,
-    SendResult,
     SensorFrame,
-    Transmission,
 )
-from tilemesh.runtime.deployment.udp_radio import ReceivedFrame, UdpRadio
-from tilemesh.runtime.host import RECEIVE_BUFFER_FRAMES, TELEMETRY_INTERVAL_S
+from tilemesh.protocol.radio import (
+    EVERY_NODE,
+    RadioCommand,
+    RadioEvent,
+    Reception,
+    ResetPeer,
+    Send,
+    SendOutcome,
+    SendReport,
+    Tune,
+)
+from tilemesh.runtime.deployment.udp_radio import UdpRadio
+from tilemesh.runtime.host import TELEMETRY_INTERVAL_S
 from tilemesh.runtime.line_files import LineWriter
 from tilemesh.runtime.mission import open_node_disk
 from tilemesh.runtime.node_platform import NodePlatform
 from tilemesh.runtime.processes.warm_up import load_node_kernels
+from tilemesh.runtime.radio_port import RadioPort
 from tilemesh.runtime.records import Counters, Telemetry
 from tilemesh.runtime.run_directory import RunDirectory
+from tilemesh.runtime.software_transceiver import (
+    BROADCAST,
+    ReceivedFrame,
+    SendResult,
+    SoftwareTransceiver,
+    Transmission,
+)
 from tilemesh.scenario.errors import ScenarioError
 
 __all__ = [
     "BROADCAST",
+    "EVERY_NODE",
     "FlightPhase",
     "FlightState",
     "Hardware",
+    "RadioCommand",
+    "RadioEvent",
     "ReceivedFrame",
+    "Reception",
+    "ResetPeer",
+    "Send",
+    "SendOutcome",
+    "SendReport",
     "SendResult",
     "SensorFrame",
     "Transmission",
+    "Tune",
     "UdpRadio",
     "Vector",
     "run_node",
 ]
-
-_MAX_WAIT_S: Final = 0.02
-"""The sensor is polled at least this often."""
 
 
 class Hardware(ABC):
@@ -73,17 +95,24 @@ class Hardware(ABC):
     def land(self) -> None:
         """Start to descend vertically."""
 
-    @abstractmethod
-    def tune_radio(self, channel: int, overhears: bool) -> None:
-        """Listen on `channel`; with `overhears`, also to frames for other nodes."""
+    def exchange_radio(self, commands: list[RadioCommand]) -> list[RadioEvent]:
+        """Give `commands` to the transceiver at its next exchange, and return its events.
 
-    @abstractmethod
+        For a radio that cannot acknowledge and retry by itself, define the next three instead.
+        """
+        raise NotImplementedError
+
+    def tune_radio(self, channel: int, overhears: bool) -> None:
+        """Listen on `channel`. `overhears` is always False."""
+        raise NotImplementedError
+
     def send_frame(self, transmission: Transmission) -> SendResult:
         """Return once the frame has left, or its backoff has given up."""
+        raise NotImplementedError
 
-    @abstractmethod
     def receive_frame(self, timeout_s: float) -> ReceivedFrame | None:
         """Return the oldest unread radio frame, or None after `timeout_s` without one."""
+        raise NotImplementedError
 
 
 class _HardwarePlatform(NodePlatform):
@@ -107,9 +136,6 @@ class _HardwarePlatform(NodePlatform):
     def land(self) -> None:
         self._hardware.land()
 
-    def tune_radio(self, channel: int, overhears: bool = False) -> None:
-        self._hardware.tune_radio(channel, overhears)
-
 
 def run_node(directory: str | Path, name: str, hardware: Hardware) -> None:
     """Run the node `name` of a directory from `tilemesh plan`, until the mission ends.
@@ -129,9 +155,12 @@ def run_node(directory: str | Path, name: str, hardware: Hardware) -> None:
             stack.enter_context(closing(disk))
         platform = _HardwarePlatform(name, disk, hardware)
         node = create_node(names.index(name), plan, platform, platform.update_time())
-        telemetry_s = 0.0
+        exchange = hardware.exchange_radio
+        if type(hardware).exchange_radio is Hardware.exchange_radio:
+            exchange = SoftwareTransceiver(names.index(name), hardware, hardware.get_time).exchange
+        port, telemetry_s = RadioPort(plan, scenario.radio, secrets.token_hex()), 0.0
         while (now := platform.update_time()) < scenario.duration_s + scenario.drain_s:
-            _run_cycle(node, platform, hardware, history)
+            _run_cycle(node, platform, hardware, history, port, exchange)
             if now >= telemetry_s:
                 telemetry_s = now + TELEMETRY_INTERVAL_S
                 record = Telemetry(
@@ -146,22 +175,28 @@ def run_node(directory: str | Path, name: str, hardware: Hardware) -> None:
 
 
 def _run_cycle(
-    node: Node, platform: _HardwarePlatform, hardware: Hardware, history: LineWriter
+    node: Node,
+    platform: _HardwarePlatform,
+    hardware: Hardware,
+    history: LineWriter,
+    port: RadioPort,
+    exchange: Callable[[list[RadioCommand]], list[RadioEvent]],
 ) -> None:
     """History records are durable before the next frame leaves, as the audit requires."""
     if (sensor_frame := hardware.read_sensor()) is not None:
         node.handle_sensor_frame(platform.update_time(), sensor_frame)
     node.poll(platform.update_time())
-    transmission = node.pop_transmission(platform.update_time())
+    while port.has_room() and (send := node.pop_transmission(platform.update_time())):
+        port.reserve_slot(send)
+        platform.radio_commands.append(send)
     history.lines += platform.records
     platform.records.clear()
     history.flush()
-    timeout_s = 0.0
-    if transmission is None:
-        timeout_s = min(_MAX_WAIT_S, max(0.0, node.get_deadline() - platform.update_time()))
-    else:
-        platform.send_result = hardware.send_frame(transmission)
-    for index in range(RECEIVE_BUFFER_FRAMES):
-        if (received := hardware.receive_frame(0.0 if index else timeout_s)) is None:
-            break
-        node.handle_radio_frame(platform.update_time(), *received)
+    commands, platform.radio_commands = platform.radio_commands, []
+    events = exchange(commands)
+    port.add_events(now := platform.update_time(), events)
+    while (event := port.pop_event(now)) is not None:
+        if isinstance(event, Reception):
+            node.handle_radio_frame(now, event.frame, event.distance_m, max(0.0, now - event.t))
+        else:
+            node.handle_send_report(now, event)

@@ -6,8 +6,6 @@ import pytest
 
 from tests.cli.commands import run_command
 from tests.runtime.fakes import create_hosts
-from tilemesh.localization.warm_up import load_localization_kernels
-from tilemesh.model.warm_up import load_kernels
 
 TINY_SCENARIO = """
 duration_s = 30
@@ -71,8 +69,8 @@ def test_bad_input_exits_2(arguments, message):
 
 
 def test_planned_mission_is_flown_collected_and_audited(scenario_path, tmp_path):
-    load_kernels()  # Compiling them in `node` would take most of the mission.
-    load_localization_kernels()
+    # Compiling the kernels in `node` would take most of the mission.
+    run_command("simulate", scenario_path, "--no-viewer", "--output", tmp_path / "warm-up")
     lines = [f"{host.address}:{host.base_port}\n" for host in create_hosts(1)]
     (tmp_path / "hosts").write_text("".join(lines))
     exit_code, output = run_command(

@@ -36,6 +36,9 @@ class SkewedNode:
         local_s = now * self._rate + self._offset_s
         self.inner.handle_radio_frame(local_s, frame, distance_m, age_s * self._rate)
 
+    def handle_send_report(self, now, report):
+        self.inner.handle_send_report(now * self._rate + self._offset_s, report)
+
     def handle_sensor_frame(self, now, frame):
         self.inner.handle_sensor_frame(now * self._rate + self._offset_s, frame)
 
@@ -82,16 +85,14 @@ class DisturbedSimulator(Simulator):
         with stall_applies(lambda: any(s.start_s <= self.now < s.end_s for s in stalls)):
             return super().run()
 
-    def deliver_frame(self, sender, sent_s, transmission):
-        for outage in self._case.link_outages:
-            if (
-                outage.sender == sender
-                and outage.start_s <= sent_s < outage.end_s
-                and (sent_s - outage.start_s) % outage.period_s < outage.period_s / 2
-            ):
-                recipients = tuple(r for r in transmission.recipients if r != outage.receiver)
-                transmission = transmission._replace(recipients=recipients)
-        super().deliver_frame(sender, sent_s, transmission)
+    def run_interval(self):
+        self.mission.links.cut_pairs = {
+            (outage.sender, outage.receiver)
+            for outage in self._case.link_outages
+            if outage.start_s <= self.now < outage.end_s
+            and (self.now - outage.start_s) % outage.period_s < outage.period_s / 2
+        }
+        super().run_interval()
 
     def create_host(self, node_id, seed):
         host = super().create_host(node_id, seed)

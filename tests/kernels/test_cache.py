@@ -136,4 +136,4 @@ def test_no_module_bypasses_compile_kernel(pytestconfig):
         for path in (pytestconfig.rootpath / name).rglob("*.py")
         if pattern.search(path.read_text())
     ]
-    assert set(paths) - {"src/tilemesh/world/radio/site.py"} == {"src/tilemesh/kernels/compiler.py"}
+    assert set(paths) == {"src/tilemesh/kernels/compiler.py"}

@@ -6,10 +6,10 @@ import tracemalloc
 
 import pytest
 
+from testbed.mesh.simulation import MeshTestbed, list_chain_positions
+from testbed.mesh.workloads import Workload, create_feed, create_hotspot
 from tilemesh.network.buffers import MEMORY_LIMIT_BYTES
 from tilemesh.protocol.hardware import TrafficClass
-from tilemesh.runtime.simulator.mesh_testbed import MeshTestbed, list_chain_positions
-from tilemesh.runtime.simulator.mesh_workloads import Workload, create_feed, create_hotspot
 
 
 @pytest.mark.parametrize(("loss", "min_goodput"), [(0.3, 17_000), (0.5, 11_000)])
@@ -35,7 +35,7 @@ def test_backpressure_around_a_ring_does_not_deadlock():
     ring = [(35 * math.cos(angle), 35 * math.sin(angle), 0.0) for angle in angles]
     workload = Workload(MeshTestbed([(500.0, 0.0, 0.0), *ring]))
     for index in range(7):
-        workload.add_flow(index + 1, [(index + 3) % 7 + 1], TrafficClass.CATCH_UP, window=18)
+        workload.add_flow(index + 1, [(index + 3) % 7 + 1], TrafficClass.CATCH_UP, window=40)
     workload.measure(30)
     assert workload.delivered_bytes.total() / 30 > 15_000
     assert workload.testbed.sum_counter("link_failures") == 0

@@ -1,7 +1,7 @@
 """Hundreds of scouts wait at the entrance when the first replicas land."""
 
+from testbed.mesh.simulation import MeshTestbed
 from tilemesh.protocol.hardware import TrafficClass
-from tilemesh.runtime.simulator.mesh_testbed import MeshTestbed
 
 SCOUT_IDS = range(4, 304)
 

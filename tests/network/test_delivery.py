@@ -4,11 +4,13 @@ import random
 
 import pytest
 
-from tilemesh.network.mac.scheduler import CLASS_WEIGHTS
+from testbed.mesh.simulation import MeshTestbed, list_chain_positions
 from tilemesh.network.mesh import Mesh
 from tilemesh.network.packets import MAX_MESSAGE_BYTES
+from tilemesh.network.scheduler import CLASS_WEIGHTS
 from tilemesh.protocol.hardware import TrafficClass
-from tilemesh.runtime.simulator.mesh_testbed import MeshTestbed, list_chain_positions
+
+HOST_INTERVAL_S = 0.02
 
 
 def create_pair(frame_bytes=250, **radio):
@@ -46,7 +48,7 @@ def test_a_link_delivers_every_message_exactly_once(frame_bytes, faults, radio):
     assert len(expected[0]) > 50
     for node_id in 0, 1:
         assert sorted(list_payloads(testbed, node_id)) == sorted(expected[node_id])
-    assert testbed.sum_counter("retransmissions") > 0
+    assert testbed.sum_radio_counter("frames_lost") > 0
     assert testbed.get_mesh(1)._buffer.memory_bytes == idle_bytes
     assert sum(testbed.get_mesh(1)._buffer.local_bytes) == 0
 
@@ -130,7 +132,7 @@ def test_a_full_class_does_not_refuse_or_delay_control_messages():
         pass
     testbed.run_for(0.1)
     assert testbed.send(1, 0, b"vote", TrafficClass.CONTROL)
-    testbed.run_for(0.05)
+    testbed.run_for(0.05 + 2 * HOST_INTERVAL_S)
     assert list_payloads(testbed, 0) == [b"vote"]
 
 
@@ -153,7 +155,7 @@ def test_frames_buffered_during_a_pause_are_void():
     testbed.on_transmission = lambda _, transmission: frames.append(transmission.frame)
     testbed.links.cut_pairs.add((1, 0))
     testbed.send(1, 0, b"late", TrafficClass.CONTROL)
-    testbed.run_for(0.01)
+    testbed.run_for(HOST_INTERVAL_S)
     testbed.hosts[0].clock_offset_s += 120
     assert testbed.call_mesh(0, Mesh.handle_frame, frames[0], 30, 120) == []
 
@@ -168,6 +170,5 @@ def test_multicast_reaches_direct_and_distant_destinations():
         assert testbed.call_mesh(1, Mesh.multicast, [3, 4, 5], payload, TrafficClass.REPLICATION)
         testbed.run_for(generator.choice([0, 0.5]))
     testbed.run_for(10)
-    assert testbed.sum_counter("multicast_frames") > 100
     for node_id in 3, 4, 5:
         assert sorted(list_payloads(testbed, node_id)) == sorted(payloads)

@@ -5,13 +5,12 @@ import random
 import msgspec
 import pytest
 
+from testbed.mesh.simulation import MeshTestbed, list_chain_positions
 from tilemesh.network.discovery import beacons
-from tilemesh.network.link import frames
 from tilemesh.network.link.fragments import encode_record
 from tilemesh.network.mesh import Mesh
 from tilemesh.network.packets import Packet, PacketKind, encode_packet
 from tilemesh.protocol.hardware import TrafficClass
-from tilemesh.runtime.simulator.mesh_testbed import MeshTestbed, list_chain_positions
 
 
 def record_conversation():
@@ -19,7 +18,7 @@ def record_conversation():
     testbed = MeshTestbed(list_chain_positions(2), loss=0)
     recorded = []
     testbed.on_transmission = lambda sender, sent: (
-        sent.recipients == (0,) and recorded.append(sent.frame)
+        sent.recipient == 0 and recorded.append(sent.frame)
     )
     for index in range(50):
         testbed.send(1, 0, bytes([index]) * 100, TrafficClass.FEED)
@@ -110,7 +109,7 @@ def create_fuzzed_body(generator, sender):
         traffic_class=0,
         payload=generator.randbytes(generator.choice([0, 2, 12, 90])),
         created_at=0.0,
-        kind=generator.choice(list(PacketKind)),
+        kind=generator.choice([PacketKind.DATA, *PacketKind]),
         source_gateway=generator.randrange(6),
         destination_gateway=generator.randrange(6),
         next_bound=generator.randrange(20),
@@ -132,14 +131,8 @@ def test_correctly_signed_garbage_raises_nothing_and_keeps_memory_bounded(sender
     session = testbed.get_mesh(sender)._table.links[1]._session
     testbed.crash_node(sender)
     generator = random.Random(sender)
-    for index in range(6_000):
-        ack = frames.Ack(*(generator.getrandbits(width) for width in (8, 7, 48, 7, 5, 1)))
-        body = create_fuzzed_body(generator, sender)
-        frame = frames.Frame(ack if generator.random() < 0.05 else None, index, body, False)
-        testbed.inject_frame(1, session.sign_frame(frame))
-        if frame.ack or not body:
-            retry = frames.Frame(None, index, b"\x18\x00", False)
-            testbed.inject_frame(1, session.sign_frame(retry))
+    for _ in range(6_000):
+        testbed.inject_frame(1, session.sign_frame(create_fuzzed_body(generator, sender)))
         testbed.run_for(0.0004)
     testbed.run_for(10)
     assert testbed.get_mesh(1).get_status()["malformed_frames"] > 1_000

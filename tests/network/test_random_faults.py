@@ -5,10 +5,10 @@ import random
 
 import pytest
 
+from testbed.mesh.simulation import MeshTestbed, list_building_positions
 from tilemesh.network.buffers import MEMORY_LIMIT_BYTES
 from tilemesh.network.mesh import Mesh
 from tilemesh.protocol.hardware import TrafficClass
-from tilemesh.runtime.simulator.mesh_testbed import MeshTestbed, list_building_positions
 
 STATION_COUNT = 13
 NODE_COUNT = 19

@@ -7,13 +7,14 @@ import random
 import networkx
 import pytest
 
-from tilemesh.network.mesh import Mesh
-from tilemesh.protocol.hardware import TrafficClass
-from tilemesh.runtime.simulator.mesh_testbed import (
+from testbed.mesh.simulation import (
     MeshTestbed,
     list_building_positions,
     list_chain_positions,
 )
+from tilemesh.network.mesh import Mesh
+from tilemesh.network.packets import Packet
+from tilemesh.protocol.hardware import TrafficClass
 
 DIAMOND = [(0.0, 0.0, 0.0), (30.0, 10.0, 0.0), (30.0, -10.0, 0.0), (60.0, 0.0, 0.0)]
 
@@ -62,14 +63,14 @@ def test_a_message_arrives_exactly_if_a_path_exists(seed):
     for pair in itertools.combinations(testbed.hosts, 2):
         if generator.random() < 0.2:
             testbed.links.cut_pairs.update(generator.choices([pair, pair[::-1]], k=2))
-        elif testbed.links.get_link(0, *pair).loss is not None:
+        elif testbed.links.get_link(*pair).loss is not None:
             graph.add_edge(*pair)
     for source in testbed.hosts.keys() - {0}:
         start_stream(testbed, source, 0, interval_s=3)
     testbed.run_for(25)
     sources = {source for _, source, _ in testbed.deliveries[0]}
     connected = networkx.node_connected_component(graph, 0) - {0}
-    assert sources >= connected  # A one-way link delivers until it is found to be down.
+    assert sources == connected
     testbed.run_for(15)
     assert {n for n, host in testbed.hosts.items() if host.mesh.get_uplink()} == connected
 
@@ -176,13 +177,13 @@ def test_a_broadcast_reaches_every_node_in_range_once(radio):
         testbed.call_mesh(1, Mesh.broadcast, payload + b"x")
 
 
-def test_a_restarted_relay_carries_traffic_again_within_five_seconds(radio):
+def test_a_restarted_relay_carries_traffic_again_within_two_seconds(radio):
     testbed = MeshTestbed(list_chain_positions(3), **radio)
     start_stream(testbed, 2, 0)
     testbed.run_for(30)
     testbed.start_node(1)
     testbed.deliveries.clear()
-    testbed.run_for(5)
+    testbed.run_for(2)
     assert len(testbed.deliveries[0]) >= 4
 
 
@@ -273,3 +274,18 @@ def test_a_scout_reaches_a_replica_that_restarted(radio):
     testbed.send(8, 1, b"delta", TrafficClass.DELTA)
     testbed.run_for(2)
     assert get_received(testbed, 1) == {b"delta"}
+
+
+def test_a_relay_with_many_queued_packets_survives_the_loss_of_its_routes():
+    testbed = MeshTestbed(list_building_positions(floor_count=3), 600)
+    mesh = testbed.get_mesh(1)
+    for scout in testbed.scout_ids:
+        testbed.crash_node(scout)
+        packet = Packet(scout, 12, TrafficClass.DELTA, b"", 1e4, source_gateway=5, upstream=5)
+        mesh._buffer.add_packet(0, packet)
+        mesh._context.unrouted_packets.append(packet)
+    testbed.hosts[1].clock_offset_s = 1e4
+    testbed.cut_between([1], range(13))
+    testbed.run_for(10)
+    assert mesh.get_status()["drops"]["no_route"] >= 600
+    assert mesh.estimate_relay_delay_s() == 0

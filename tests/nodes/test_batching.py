@@ -50,9 +50,10 @@ def test_keyed_messages_share_one_packet_and_are_queued_until_it_is_acknowledged
         for tile in tiles:
             context.send_message(swarm.now, 1, Release(tile), TrafficClass.DELTA, key=tile)
         assert context.mesh.is_queued(1, 2)
-        context.mesh.pop_transmission(swarm.now + 0.1)
+        context.mesh.poll(swarm.now + 0.1)
         assert [context.mesh.is_queued(1, tile) for tile in range(4)] == [True, True, True, False]
-        swarm.simulator._run_events(swarm.now + 3)
+        for _ in range(150):
+            swarm.simulator.run_interval()
     assert sum(call.args[0] is context.mesh for call in send.mock_calls) == 1
     assert [envelope.message.tile for envelope in swarm.list_deliveries(Release)] == [0, 1, 2]
     assert not context.mesh.is_queued(1, 2)

@@ -6,7 +6,7 @@ import time
 
 import numpy as np
 
-from tilemesh.protocol.hardware import TrafficClass, Transmission
+from tilemesh.protocol.radio import EVERY_NODE, LINK_HEADER_BYTES, Send, TrafficClass
 from tilemesh.runtime.deployment.hosts_file import Host
 from tilemesh.runtime.options import RunOptions
 from tilemesh.runtime.processes.launcher import launch
@@ -67,6 +67,9 @@ class IdleNode:
             "frame", frame[0], sequence=sequence, distance_m=distance_m, age_s=age_s
         )
 
+    def handle_send_report(self, now, report):
+        self.platform.record_event("report", report.token, outcome=report.outcome)
+
     def handle_sensor_frame(self, now, frame):
         self.platform.record_event("sensor", 0)
 
@@ -87,22 +90,31 @@ class IdleNode:
 
 
 def create_sender(*recipients, interval_s=0.0, frame_bytes=250, base=IdleNode):
-    """Return a node class that sends numbered frames, as fast as it can by default."""
+    """Return a node class that sends numbered frames, as fast as it can by default.
+
+    `frame_bytes` includes the link header. They are handshakes, which any transceiver takes.
+    """
 
     class Sender(base):
         sequence = 0
         next_s = 0.0
+        waiting_ids = ()
 
         def pop_transmission(self, now):
-            if now < self.next_s:
-                return None
-            self.next_s, self.sequence = now + interval_s, self.sequence + 1
-            self.platform.record_event("send", 0, sequence=self.sequence)
-            frame = (bytes([self.node_id]) + self.sequence.to_bytes(4)).ljust(frame_bytes, b"x")
-            return Transmission(recipients, frame, ((TrafficClass.DELTA, frame_bytes - 10),))
+            if not self.waiting_ids:
+                if now < self.next_s:
+                    return None
+                self.next_s, self.sequence = now + interval_s, self.sequence + 1
+                self.platform.record_event("send", 0, sequence=self.sequence)
+                self.waiting_ids = list(recipients)
+            recipient = self.waiting_ids.pop(0)
+            length = frame_bytes - LINK_HEADER_BYTES * (recipient != EVERY_NODE)
+            frame = (bytes([self.node_id]) + self.sequence.to_bytes(4)).ljust(length, b"x")
+            class_bytes = ((TrafficClass.DELTA, frame_bytes - 10),)
+            return Send(self.sequence, recipient, frame, 1, class_bytes, is_handshake=True)
 
         def get_deadline(self):
-            return min(self.next_s, super().get_deadline())
+            return min(self.next_s if interval_s else math.inf, super().get_deadline())
 
     return Sender
 
@@ -181,5 +193,5 @@ def create_hosts(host_count):
     """Return hosts on distinct loopback addresses, whose ports no other test uses."""
     with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as probe:
         probe.bind(("127.0.0.1", 0))
-        base_port = probe.getsockname()[1] - 20_000
+        base_port = 10_000 + probe.getsockname()[1] % 20_000
     return [Host(f"127.0.0.{2 + i}", base_port, f"127.0.0.{2 + i}") for i in range(host_count)]

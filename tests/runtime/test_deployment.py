@@ -17,7 +17,7 @@ from tests.runtime.fakes import (
     create_world,
     wait_until,
 )
-from tilemesh.protocol.hardware import BROADCAST
+from tilemesh.protocol.radio import EVERY_NODE
 from tilemesh.runtime.deployment.collection import collect_run
 from tilemesh.runtime.deployment.deployment import plan_deployment, read_config, run_config
 from tilemesh.runtime.deployment.host_assignment import list_colocated_shards
@@ -31,7 +31,7 @@ from tilemesh.scenario.errors import ScenarioError
 NODES = {
     **dict.fromkeys((1, 2, 3), create_sender(0, interval_s=0.1, base=CountingReplica)),
     **dict.fromkeys((4, 5), create_sender(0, interval_s=0.1)),
-    6: create_sender(*BROADCAST, interval_s=0.1),
+    6: create_sender(EVERY_NODE, interval_s=0.1),
 }
 
 

@@ -18,7 +18,7 @@ from tests.runtime.fakes import (
     run_fake_mission,
 )
 from tilemesh.evaluation.trajectories import write_trajectories
-from tilemesh.protocol.hardware import BROADCAST
+from tilemesh.protocol.radio import EVERY_NODE
 from tilemesh.runtime.deployment.collection import collect_run
 from tilemesh.runtime.deployment.deployment import plan_deployment, run_config
 from tilemesh.runtime.mission import Mission
@@ -51,12 +51,12 @@ def run_on_two_hosts(path, nodes, world):
 
 @pytest.mark.parametrize(
     ("mode", "shared_channel"),
-    [("simulate", True), ("run", False), ("run", True), ("hosts", False)],
+    [("simulate", True), ("run", False), ("run", True), ("hosts", False), ("hosts", True)],
 )
 def test_links_frames_and_collisions_follow_the_steered_flight(tmp_path, mode, shared_channel):
     world = create_exploring_world(12, radio={"range_m": 6, "shared_channel": shared_channel})
     nodes = {
-        1: create_sender(*BROADCAST, interval_s=0.1, base=create_pilot(FAR_AWAY)),
+        1: create_sender(EVERY_NODE, interval_s=0.1, base=create_pilot(FAR_AWAY)),
         2: create_pilot((6.0, 6.0, 4.5)),
         4: create_pilot(None),
         6: create_pilot(FAR_AWAY),

@@ -5,8 +5,8 @@ import numpy as np
 import pytest
 
 from tests.runtime.fakes import IdleNode, create_sender, create_world, run_fake_mission
+from tilemesh.protocol.radio import QUEUE_FRAMES
 from tilemesh.runtime.disk import SqliteDisk
-from tilemesh.runtime.host import RECEIVE_BUFFER_FRAMES
 
 
 class LeakingNode(IdleNode):
@@ -51,16 +51,18 @@ def test_computation_delays_frames_and_history(tmp_path, mode):
     run = run_fake_mission(tmp_path, nodes, create_world(5), mode)
     assert run.list_times(4, "result")[0] >= 2
     assert run.list_times(0, "frame")[0] > 2
-    assert run.get_counters(4).operations == 200_000_000
+    assert run.get_counters(4).operations == 200_000_000 + 5_000 * len(run.list_times(4, "send"))
 
 
 def test_blocked_node_buffers_a_bounded_input_as_memory(tmp_path):
     run = run_fake_mission(tmp_path, {4: SlowNode, 5: create_sender(4)}, create_world(3))
     counters = run.get_counters(4)
-    assert np.count_nonzero(run.list_times(4, "frame") <= 2) == RECEIVE_BUFFER_FRAMES
-    assert counters.frames_overflowed == 234 - RECEIVE_BUFFER_FRAMES
+    assert np.count_nonzero(run.list_times(4, "frame") < 2.02) == QUEUE_FRAMES
+    delivered = [r for r in run.list_events(5, "report") if r["outcome"] == 0 and r["t"] < 2]
+    assert len(delivered) == QUEUE_FRAMES
+    assert counters.frames_overflowed > 0
     assert (counters.sensor_frames, counters.sensor_frames_shed) == (3, 3)
-    assert counters.peak_memory_bytes == 1000 + (RECEIVE_BUFFER_FRAMES - 1) * 250 + 8 * 6 * 7
+    assert counters.peak_memory_bytes == 1000 + (QUEUE_FRAMES - 1) * 248 + 8 * 6 * 7
 
 
 def test_costly_inputs_do_not_starve_sending(tmp_path):

@@ -14,13 +14,6 @@ from tests.runtime.fakes import (
     run_fake_mission,
 )
 from tilemesh.runtime.line_files import LineWriter
-from tilemesh.runtime.processes.clock import MissionClock
-from tilemesh.runtime.processes.stalls import (
-    MAX_MEAN_STALL_SHARE,
-    SpeedGovernor,
-    describe_overload,
-    measure_stall_shares,
-)
 from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.scenario.errors import ScenarioError
 
@@ -118,21 +111,12 @@ def test_host_that_cannot_keep_up_makes_the_run_invalid(tmp_path):
     assert "could not keep up with speed 4" in record.invalid_reasons[0]
 
 
-@pytest.mark.parametrize("capacity", [0.2, 0.7, 3])
-def test_default_speed_settles_near_the_hosts_capacity(monkeypatch, capacity):
-    """The modelled host stalls for the mission time that exceeds `capacity` per wall second."""
-    wall_s = 0.0
-    monkeypatch.setattr(time, "monotonic", lambda: wall_s)
-    clock = MissionClock(10)
-    clock.set_time(0, 1)
-    governor = SpeedGovernor(clock)
-    while clock.get_time() < 180:
-        wall_s += 0.5
-        clock.stall_s += 0.5 * max(0, clock.get_speed() - capacity)
-        governor.adjust_speed()
-    speed = clock.get_time() / wall_s
-    assert 0.85 * min(1, capacity) <= speed <= min(1, capacity / (1 - MAX_MEAN_STALL_SHARE))
-    assert describe_overload(*measure_stall_shares(clock.stall_s, 180), 0, speed) is None
+def test_default_speed_follows_a_slow_host_and_skips_nothing(tmp_path):
+    run = run_fake_mission(tmp_path, {4: OverloadedNode}, create_world(3), "run", speed=None)
+    record, counters = run.read_run(), run.get_counters(4)
+    assert (record.valid, record.mean_stall_share) == (True, 0)
+    assert record.speed <= 1
+    assert (counters.sensor_frames, counters.sensor_frames_shed) == (6, 0)
 
 
 def test_directory_that_holds_a_run_is_not_overwritten(tmp_path):

@@ -8,7 +8,7 @@ import pytest
 import trimesh
 
 from tests.runtime.fakes import create_sender, create_world, run_fake_mission
-from tilemesh.protocol.hardware import BROADCAST
+from tilemesh.protocol.radio import EVERY_NODE
 from tilemesh.runtime import radio_models
 from tilemesh.runtime.radio_models import ENTRY_POINT_GROUP, Link, RadioSite, load_radio_model
 from tilemesh.scenario.errors import ScenarioError
@@ -28,7 +28,9 @@ def test_example_model_is_loaded_from_its_entry_point(tmp_path, monkeypatch):
     run = run_fake_mission(tmp_path, {4: create_sender(1, 3)}, create_world(radio={"model": name}))
     near, far = run.get_counters(1), run.get_counters(3)
     assert near.frames_lost == 0
-    assert far.frames_lost / near.frames_received == pytest.approx((36 / 50) ** 4, abs=0.04)
+    assert far.frames_lost / (far.frames_lost + far.frames_received) == pytest.approx(
+        (36 / 50) ** 4, abs=0.04
+    )
 
 
 def create_loss_only_model(scenario, plan):
@@ -51,7 +53,7 @@ def test_model_sets_one_way_links_and_signal_strength(
 ):
     monkeypatch.setitem(radio_models._BUILT_IN_MODELS, "upward", factory)
     world = create_world(radio={"model": "upward", "shared_channel": shared_channel})
-    nodes = {4: create_sender(*BROADCAST, interval_s=0.05), 5: create_sender(4, interval_s=0.07)}
+    nodes = {4: create_sender(EVERY_NODE, interval_s=0.05), 5: create_sender(4, interval_s=0.07)}
     run = run_fake_mission(tmp_path, nodes, world)
     distances_m = [record["distance_m"] for record in run.list_events(5, "frame")]
     assert np.mean(distances_m) == pytest.approx(expected_m, abs=1)

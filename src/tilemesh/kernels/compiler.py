@@ -35,3 +35,14 @@ def compile_kernel(
     if not numba.config.DISABLE_JIT:  # type: ignore[attr-defined]
         kernel._cache = KernelCache(kernel)
     return kernel
+
+
+def compile_inner_kernel(function: _Function, /) -> _Function:
+    """Compile a function that only kernels call, and that neither allocates nor returns an array.
+
+    It gets no wrapper for Python and counts no references, which cost most of the time to compile
+    and to call one whose arguments hold many arrays. Its callers' cache files contain it.
+    """
+    options = {"no_cpython_wrapper": True, "no_cfunc_wrapper": True, "_nrt": False}
+    kernel: Any = numba.njit(error_model="numpy", fastmath=False, **options)(function)  # type: ignore[call-overload]
+    return kernel  # type: ignore[no-any-return]

@@ -25,7 +25,7 @@ class CorrectedPlatform:
         self.localizer: Localizer | None = None
         """Exists from the first sensor frame on."""
         self.random, self.boot_id = platform.random, platform.boot_id
-        self.tune_radio, self.get_send_result = platform.tune_radio, platform.get_send_result
+        self.tune_radio, self.reset_radio_peer = platform.tune_radio, platform.reset_radio_peer
         self.charge_operations = platform.charge_operations
         self.record_event = platform.record_event
 

@@ -8,24 +8,27 @@ from collections import Counter
 from collections.abc import Hashable
 from typing import Any, Final
 
-from tilemesh.network.packets import CLASS_COUNT, IDLE_CLASSES, NO_NODE, URGENT_CLASSES, Packet
+from tilemesh.network.packets import CLASS_COUNT, IDLE_CLASSES, NO_NODE, PRIORITY_CLASSES, Packet
 from tilemesh.protocol.hardware import TrafficClass
 from tilemesh.protocol.mission import Role
 
 MEMORY_LIMIT_BYTES: Final = {"scout": 60_000, "replica": 400_000, "tablet": 8_000_000}
 CLASS_LIMIT_BYTES: Final = {"scout": 12_000, "replica": 32_000, "tablet": 64_000}
 """Limit on the waiting payload that a node originates in one traffic class."""
-RELAY_QUOTA_BYTES: Final = 4_500
-"""Waiting payload per upstream neighbour and class at which that neighbour is told to stop."""
 
+_RELAY_QUOTA_SHARE: Final = 0.15
+"""Of the free memory: the waiting payload per neighbour and class at which it is told to stop."""
+_FEED_QUOTA_BYTES: Final = 4_500
+"""Less, so that the feed spreads over the relays. With one destination, it cannot deadlock."""
+_MIN_QUOTA_BYTES: Final = 2_000
 _PACKET_OVERHEAD_BYTES: Final = 400
 _KEY_OVERHEAD_BYTES: Final = 160
 _BACKPRESSURE_SHARE: Final = 0.7
 _BULK_SHARE: Final = 0.92
-"""Share of the memory limit above which only urgent classes are admitted."""
+"""Share of the memory limit above which only priority classes are admitted."""
 _RELAY_RESERVE_BYTES: Final = 50_000
 """Kept for relayed packets, whose sender cannot be told that they were dropped."""
-_ALL_BULK_CLASSES: Final = (1 << CLASS_COUNT) - 1 & ~URGENT_CLASSES
+_ALL_BULK_CLASSES: Final = (1 << CLASS_COUNT) - 1 & ~PRIORITY_CLASSES
 _WRITE_CLASSES: Final = (TrafficClass.DELTA, TrafficClass.BASE, TrafficClass.BACKLOG)
 
 
@@ -50,8 +53,8 @@ class PacketBuffer:
         self._class_limit_bytes = CLASS_LIMIT_BYTES[role]
         self._relay_reserve_bytes = _RELAY_RESERVE_BYTES if role == "replica" else 0
 
-    def has_memory(self, byte_count: int, is_urgent: bool) -> bool:
-        limit = self._memory_limit_bytes * (1.0 if is_urgent else _BULK_SHARE)
+    def has_memory(self, byte_count: int, has_priority: bool) -> bool:
+        limit = self._memory_limit_bytes * (1.0 if has_priority else _BULK_SHARE)
         return self.memory_bytes + byte_count <= limit
 
     def can_admit(self, packet: Packet) -> bool:
@@ -61,7 +64,7 @@ class PacketBuffer:
             if queued_bytes and queued_bytes + len(packet.payload) > self._class_limit_bytes:
                 return False
             byte_count += self._relay_reserve_bytes
-        return self.has_memory(byte_count, bool(URGENT_CLASSES >> packet.traffic_class & 1))
+        return self.has_memory(byte_count, bool(PRIORITY_CLASSES >> packet.traffic_class & 1))
 
     def limit_growth(self, byte_count: int) -> None:
         """Let a replica's packets take at most `byte_count` more bytes."""
@@ -99,17 +102,18 @@ class PacketBuffer:
     def find_packet(self, destination: int, key: Hashable) -> Packet | None:
         return self._keyed_packets.get((destination, key))
 
-    def get_blocked_classes(self, neighbour: int) -> int:
-        """Return the mask of classes in which `neighbour` must start no packet for relaying."""
-        is_full = self.memory_bytes > self._memory_limit_bytes * _BACKPRESSURE_SHARE
-        mask = _ALL_BULK_CLASSES if is_full else IDLE_CLASSES * self.blocks_idle_classes
-        counts = self._relayed_bytes.get(neighbour)
-        if counts and max(counts) > RELAY_QUOTA_BYTES:
-            mask |= sum(
-                1 << traffic_class
-                for traffic_class, n in enumerate(counts)
-                if n > RELAY_QUOTA_BYTES
-            )
+    def get_blocked_classes(self, neighbour: int, blocked_classes: int) -> int:
+        """Return the classes in which `neighbour` must start no packet for relaying.
+
+        Those in `blocked_classes` stay blocked until half of their quota is free.
+        """
+        free_bytes = self._memory_limit_bytes * _BACKPRESSURE_SHARE - self.memory_bytes
+        quota_bytes = max(_MIN_QUOTA_BYTES, int(_RELAY_QUOTA_SHARE * free_bytes))
+        mask = _ALL_BULK_CLASSES if free_bytes < 0 else IDLE_CLASSES * self.blocks_idle_classes
+        for traffic_class, byte_count in enumerate(self._relayed_bytes.get(neighbour, ())):
+            limit_bytes = _FEED_QUOTA_BYTES if traffic_class == TrafficClass.FEED else quota_bytes
+            if byte_count > limit_bytes >> (blocked_classes >> traffic_class & 1):
+                mask |= 1 << traffic_class
         return mask & ~(1 << TrafficClass.CONTROL)
 
     def get_queue_status(self) -> dict[str, Any]:

@@ -17,16 +17,16 @@ from tilemesh.network.link import frames
 from tilemesh.network.link.frames import MalformedFrameError
 from tilemesh.network.link.link import Link
 from tilemesh.network.link.link_table import LinkTable
-from tilemesh.network.mac.paced_scheduler import PacedScheduler
-from tilemesh.network.mac.polled_scheduler import PolledScheduler
-from tilemesh.network.mac.scheduler import Scheduler
+from tilemesh.network.load import BUSY_LOAD
 from tilemesh.network.packets import MAX_MESSAGE_BYTES, MAX_PRIORITY, NO_NODE, Packet, PacketKind
 from tilemesh.network.routing.attachment import KEEP_ALIVE_INTERVAL_S, Attachment
 from tilemesh.network.routing.distance_vector import DistanceVector
 from tilemesh.network.routing.router import Router
+from tilemesh.network.scheduler import Scheduler
 from tilemesh.protocol.geometry import Vector
-from tilemesh.protocol.hardware import Platform, TrafficClass, Transmission
+from tilemesh.protocol.hardware import Platform
 from tilemesh.protocol.mission import TABLET_ID, MissionPlan
+from tilemesh.protocol.radio import Send, SendOutcome, SendReport, TrafficClass
 
 _FIXED_BYTES: Final = 14_000
 _ROUTER_MAINTENANCE_INTERVAL_S: Final = 0.5
@@ -39,8 +39,7 @@ _PAUSE_TIMEOUT_S: Final = 8.0
 _UNREACHABLE_HOLD_S: Final = 2.0
 _MAX_INHERITED_AGE_S: Final = 5.0
 """A replacement keeps its predecessor's age, and so its position in the queue, up to this."""
-_MIN_MULTICAST_BYTES: Final = 100
-"""Shorter payloads are cheaper packed with each link's other messages and acknowledgements."""
+_LINK_LOCAL_KINDS: Final = (PacketKind.POSITION, PacketKind.BACKPRESSURE)
 
 
 class Delivery(NamedTuple):
@@ -93,22 +92,20 @@ class Mesh:
             )
         self._node_id = node_id
         self._plan = plan
-        self._table = LinkTable(node_id, plan, platform.random, now)
+        self._table = LinkTable(node_id, plan, platform, now)
         self._context = self._table.context
-        self._scheduler: Scheduler = (
-            PolledScheduler(self._context, platform)
-            if plan.radio.shared_channel
-            else PacedScheduler(self._context)
-        )
+        self._scheduler = Scheduler(self._context)
+        platform.tune_radio(self._context.get_channel(node_id))
         self._buffer = self._context.buffer
         self._neighbours = neighbours = NeighbourTable(plan, self._table)
-        self._vector = DistanceVector(node_id, neighbours)
+        self._vector = DistanceVector(node_id, neighbours, now)
         self._advertiser = Advertiser(plan, platform, self._context, neighbours, self._vector, now)
         self._router = Router(plan, self._table, neighbours, self._vector, now)
         self._attachment = Attachment(plan, platform, self._table, neighbours, self._send_notice)
         self._buffer.memory_bytes += _FIXED_BYTES
         self._table_bytes = 0
-        self._multicast_count = 0
+        self._waiting_packets: list[Packet] = []
+        """Without a route, until the next maintenance."""
         self._maintenance_at = now
         self._attached_drones: dict[int, AttachedDrone] = {}
         self._unreachable_until: dict[int, float] = {}
@@ -131,28 +128,20 @@ class Mesh:
         self._check_message(destination, payload, priority)
         packet = Packet(self._node_id, destination, traffic_class, payload, now, priority, key=key)
         previous = None if key is None else self._buffer.find_packet(destination, key)
-        if previous is None or previous.is_started:
-            return self._admit_packet(now, packet)
-        return self._replace_packet(now, previous, packet)
+        if previous is None or previous.is_started or previous in self._waiting_packets:
+            is_queued = self._admit_packet(now, packet) and self._route_packet(now, packet)
+        else:
+            is_queued = self._replace_packet(now, previous, packet)
+        self._reroute_packets(now)
+        return is_queued
 
     def multicast(
         self, now: float, destinations: Iterable[int], payload: bytes, traffic_class: TrafficClass
     ) -> bool:
-        """Queue a message for each of `destinations`. Return whether all were accepted.
-
-        Without the shared channel, pairs of neighbours share each first transmission.
-        """
-        packets = []
-        for destination in destinations:
-            self._check_message(destination, payload, 0)
-            packets.append(Packet(self._node_id, destination, traffic_class, payload, now))
-        direct = [packet for packet in packets if self._is_connected(packet.destination)]
-        is_long = min(len(payload), self._context.frame_bytes) >= _MIN_MULTICAST_BYTES
-        if is_long and not self._context.is_polled:
-            self._multicast_count += 1
-            for packet in direct[: len(direct) // 2 * 2]:
-                packet.multicast_id = self._multicast_count
-        results = [self._admit_packet(now, packet) for packet in packets]
+        """Queue a message for each of `destinations`. Return whether all were accepted."""
+        results = [
+            Mesh.send(self, now, node_id, payload, traffic_class) for node_id in destinations
+        ]
         return all(results)
 
     def broadcast(self, now: float, payload: bytes) -> bool:
@@ -182,27 +171,24 @@ class Mesh:
             self._run_maintenance(now)
         self._context.counters["received_frames"] += 1
         try:
-            frame = frames.extract_frame(frame, self._node_id)
+            self._context.charge_authentication(frame)
             sender, is_hello = frames.decode_prefix(frame)
             if sender == self._node_id or sender > self._plan.drone_count:
                 raise MalformedFrameError(f"node {sender} cannot be a neighbour")
-            if is_hello and frame[2] & frames.BROADCAST_KIND:
+            if frames.is_broadcast(frame):
                 if age_s > _PAUSE_TIMEOUT_S:
                     return []
                 payload = self._advertiser.handle_broadcast(now, sender, frame, distance_m)
                 return [] if payload is None else [Delivery(sender, payload)]
             packets = self._table.handle_frame(now, sender, frame, is_hello)
-            link = self._table.links.get(sender)
-            if link and (packets is not None or not link.is_established):
-                self._scheduler.handle_reception(now, link, age_s)
         except MalformedFrameError:
             self._context.counters["malformed_frames"] += 1
             packets = None
         if packets is not None:
             self._neighbours.record_signal(now, sender, distance_m)
-        self._reroute_packets(now)
-        deliveries = []
+        deliveries, received_classes = [], 0
         for packet in packets or ():
+            received_classes |= 1 << packet.traffic_class
             self._unreachable_until.pop(packet.source, None)
             if packet.destination != self._node_id:
                 self._relay_packet(now, packet)
@@ -213,28 +199,30 @@ class Mesh:
             else:
                 self._handle_notice(now, packet)
         self._reroute_packets(now)
+        if received_classes and (link := self._table.links.get(sender)):
+            link.apply_backpressure(now, received_classes)
         return deliveries
+
+    def handle_send_report(self, now: float, report: SendReport) -> None:
+        link = self._scheduler.handle_report(now, report)
+        if link is not None and report.outcome is SendOutcome.DELIVERED:
+            self._neighbours.record_signal(now, link.peer, report.distance_m)
+        self._reroute_packets(now)
 
     def poll(self, now: float) -> None:
         if now >= self._maintenance_at:
             self._run_maintenance(now)
         if now >= self._scheduler.wakeup_at:
             self._scheduler.wakeup_at = math.inf  # The next pop_transmission runs the timers.
-
-    def pop_transmission(self, now: float) -> Transmission | None:
-        if now >= self._maintenance_at:
-            self._run_maintenance(now)
         if now >= self._advertiser.deadline:
             self._advertiser.poll(now)
+
+    def pop_transmission(self, now: float) -> Send | None:
         transmission = self._scheduler.pop_transmission(now)
         while self._context.unrouted_packets:
             self._reroute_packets(now)
             transmission = transmission or self._scheduler.pop_transmission(now)
         return transmission
-
-    def is_answer_due(self, now: float) -> bool:
-        """Return whether a frame must leave at once, so that the node should not compute now."""
-        return self._scheduler.is_answer_due(now)
 
     def get_deadline(self) -> float:
         return min(self._maintenance_at, self._scheduler.wakeup_at, self._advertiser.deadline)
@@ -326,8 +314,8 @@ class Mesh:
         return self._router.estimate_cost(destination)
 
     def get_load(self) -> float:
-        """Return the share of this radio's air time that was in use in the last few seconds."""
-        return self._context.rate_controller.load
+        """Return the recent busy share of this radio, or of the channels that it sends on."""
+        return self._context.load_meter.load
 
     def get_last_heard(self, node_id: int) -> float:
         """Return when the neighbour `node_id` last sent a fresh frame; -inf if unknown."""
@@ -371,9 +359,7 @@ class Mesh:
             self._buffer.drops["queue_full" if is_local else "relay_full"] += 1
             return False
         self._buffer.add_packet(now, packet)
-        is_routed = self._route_packet(now, packet)
-        self._reroute_packets(now)
-        return is_routed
+        return True
 
     def _replace_packet(self, now: float, previous: Packet, packet: Packet) -> bool:
         """Queue `packet` instead of `previous`, which stays queued if `packet` does not fit."""
@@ -386,12 +372,13 @@ class Mesh:
             link.add_packet(now, previous)
         else:
             packet.created_at = max(previous.created_at, now - _MAX_INHERITED_AGE_S)
-        return self._admit_packet(now, packet)
+        return self._admit_packet(now, packet) and self._route_packet(now, packet)
 
     def _relay_packet(self, now: float, packet: Packet) -> None:
         if packet.upstream == packet.source:
             self._record_gateway(now, packet)
-        self._admit_packet(now, packet)
+        if self._admit_packet(now, packet):
+            self._route_packet(now, packet)
 
     def _route_packet(self, now: float, packet: Packet) -> bool:
         if packet.is_expired(now):
@@ -404,6 +391,9 @@ class Mesh:
         if link:
             link.add_packet(now, packet)
             return True
+        if self._router.may_wait_for_route(now, packet):
+            self._waiting_packets.append(packet)
+            return True
         self._buffer.remove_packet(packet, "no_route")
         if packet.source == self._node_id and packet.upstream != NO_NODE:  # It was sent back.
             self._unreachable_until[packet.destination] = now + _UNREACHABLE_HOLD_S
@@ -415,10 +405,11 @@ class Mesh:
         return False
 
     def _reroute_packets(self, now: float) -> None:
+        """Route the packets without a next hop. Routing one may add others, but never recurses."""
         packets = self._context.unrouted_packets
         while packets:
-            packet = packets.pop(0)
-            if packet.kind is PacketKind.POSITION:
+            packet = packets.popleft()
+            if packet.kind in _LINK_LOCAL_KINDS and packet.next_hop != NO_NODE:
                 self._buffer.remove_packet(packet)
             else:
                 self._route_packet(now, packet)
@@ -432,14 +423,17 @@ class Mesh:
         if not self.is_queued(destination, key):
             packet = Packet(self._node_id, destination, TrafficClass.CONTROL, payload, now, key=key)
             packet.kind = kind
-            self._admit_packet(now, packet)
+            if self._admit_packet(now, packet):
+                self._context.unrouted_packets.append(packet)
 
     def _handle_notice(self, now: float, packet: Packet) -> None:
         is_from_scout = packet.source > self._plan.replica_count
         if packet.kind is PacketKind.UNREACHABLE and len(packet.payload) == 2:
             self._unreachable_until[int.from_bytes(packet.payload)] = now + _UNREACHABLE_HOLD_S
+        elif packet.kind is PacketKind.BACKPRESSURE and len(packet.payload) == 1:
+            self._table.get_link(packet.upstream).block_classes(now, packet.payload[0])
         elif packet.kind is PacketKind.ROUTE_REQUEST:
-            self._advertiser.repeat_routes(is_urgent=True)
+            self._advertiser.repeat_routes(has_priority=True)
         elif packet.kind is PacketKind.POSITION and len(packet.payload) == _KEEP_ALIVE_BYTES:
             position = decode_position(packet.payload[:-1], self._plan.entrance)
             if is_from_scout and packet.upstream == packet.source:
@@ -453,23 +447,21 @@ class Mesh:
         was_paused = now - self._maintenance_at > _PAUSE_TIMEOUT_S
         is_router = self._context.is_router(self._node_id)
         interval_s = _ROUTER_MAINTENANCE_INTERVAL_S if is_router else _SCOUT_MAINTENANCE_INTERVAL_S
-        self._maintenance_at = now + interval_s * self._context.random.uniform(0.8, 1)
-        self._context.rate_controller.update_rate(now)
-        is_in_debt = self._context.rate_controller.idle_class_at > self._maintenance_at
-        self._buffer.blocks_idle_classes = is_in_debt and not self._context.is_polled
+        self._maintenance_at = now + interval_s * self._context.platform.random.uniform(0.8, 1)
+        self._context.load_meter.update_load(now)
+        self._buffer.blocks_idle_classes = self.get_load() > BUSY_LOAD
         if was_paused:
             for link in list(self._table.links.values()):
                 self._table.remove_link(link)
         for link in self._context.active_links.values():
-            link.queue.drop_expired(now)
-            link.wakeup_at = -math.inf
+            link.drop_expired(now)
         self._table.remove_idle_links(now)
         self._advertiser.update_position()
         self._neighbours.run_maintenance(now)
         if is_router:
-            is_changed, is_urgent = self._vector.update_routes(now)
+            is_changed, has_priority = self._vector.update_routes(now)
             if is_changed and self._advertiser.is_relay:
-                self._advertiser.announce_change(is_urgent=is_urgent)
+                self._advertiser.announce_change(has_priority=has_priority)
             # In flight, routes change so often that a missed beacon is soon replaced.
             for entry in self._neighbours.list_usable() if self.is_landed() else ():
                 if entry.is_outdated and entry.is_landed:
@@ -477,6 +469,8 @@ class Mesh:
                     self._send_notice(now, entry.node_id, PacketKind.ROUTE_REQUEST, b"")
         elif now >= self._advertiser.start_at:
             self._attachment.run_maintenance(now)
+        self._context.unrouted_packets += self._waiting_packets
+        self._waiting_packets.clear()
         self._reroute_packets(now)
         self._unreachable_until = {n: t for n, t in self._unreachable_until.items() if t > now}
         self._attached_drones = {

@@ -1,7 +1,7 @@
 """Packets: a message with the envelope that takes it across the mesh.
 
     packet  = flags [source [gateway]] [destination [gateway] age bound] [detours] payload
-    flags   = has_source, 2-bit kind, has_detours, unused, has_destination, 2-bit priority
+    flags   = has_source, 3-bit kind, has_detours, has_destination, 2-bit priority
     detours = count, then that many node ids
 
 The source and the destination are omitted where they are the ends of the link. The high bit of a
@@ -17,15 +17,15 @@ from typing import Final
 
 from tilemesh.network.discovery.beacons import UNREACHABLE
 from tilemesh.network.link.frames import MalformedFrameError
-from tilemesh.protocol.hardware import TrafficClass
 from tilemesh.protocol.mission import MissionPlan
+from tilemesh.protocol.radio import TrafficClass
 
 MAX_MESSAGE_BYTES: Final = 16_384
 MAX_PRIORITY: Final = 3
 MAX_DETOUR_COUNT: Final = 6
 MAX_PACKET_BYTES: Final = MAX_MESSAGE_BYTES + 12 + 2 * MAX_DETOUR_COUNT
 CLASS_COUNT: Final = len(TrafficClass)
-URGENT_CLASSES: Final = 1 << TrafficClass.CONTROL | 1 << TrafficClass.REPLICATION
+PRIORITY_CLASSES: Final = 1 << TrafficClass.CONTROL | 1 << TrafficClass.REPLICATION
 IDLE_CLASSES: Final = 1 << TrafficClass.APPEARANCE
 LIFETIMES_S: Final = (10.0, 10.0, 30.0, 20.0, 20.0, 30.0, 30.0, 30.0)
 """By traffic class: the age at which a queued packet is dropped."""
@@ -34,8 +34,8 @@ NO_NODE: Final = -1
 _AGE_UNIT_S: Final = 0.125
 _HAS_SOURCE: Final = 0x80
 _HAS_DESTINATION: Final = 0x04
-_HAS_DETOURS: Final = 0x10
-_KIND_SHIFT: Final = 5
+_HAS_DETOURS: Final = 0x08
+_KIND_SHIFT: Final = 4
 _HAS_GATEWAY: Final = 0x8000
 
 
@@ -47,6 +47,8 @@ class PacketKind(IntEnum):
     """Tells a source that a relay found no path to the node named in the payload."""
     ROUTE_REQUEST = 3
     """Asks a neighbour to advertise its routes again."""
+    BACKPRESSURE = 4
+    """The mask of the classes in which the neighbour must start no packet for relaying."""
 
 
 _KINDS: Final = tuple(PacketKind)
@@ -70,8 +72,6 @@ class Packet:
     next_bound: int = 0
     detours: tuple[int, ...] = ()
     """The relays that could not lower the bound, and to which this packet does not return."""
-    multicast_id: int = 0
-    """If positive, packets with this id have one payload, and their fragments are sent together."""
     key: Hashable | None = None
     upstream: int = NO_NODE
     """The neighbour from which a relayed packet arrived."""
@@ -109,7 +109,7 @@ def decode_packet(
 ) -> Packet:
     """Parse a reassembled packet that `recipient` received from its neighbour `sender`."""
     try:
-        kind = _KINDS[data[0] >> _KIND_SHIFT & 3]
+        kind = _KINDS[data[0] >> _KIND_SHIFT & 7]
         packet = Packet(sender, recipient, traffic_class, b"", now, data[0] & 3, kind)
         if sender > plan.replica_count:
             packet.source_gateway = recipient

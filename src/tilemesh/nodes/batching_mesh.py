@@ -13,8 +13,9 @@ import msgspec
 
 from tilemesh.network.mesh import Delivery, Mesh
 from tilemesh.nodes.batch_codec import BATCH_MARKER, MAX_BATCH_MESSAGE_COUNT, BatchCodec
-from tilemesh.protocol.hardware import Platform, TrafficClass, Transmission
+from tilemesh.protocol.hardware import Platform
 from tilemesh.protocol.mission import MissionPlan
+from tilemesh.protocol.radio import TrafficClass
 
 _LINGER_S: Final = 0.06
 """A batch waits this long for its next message, which covers fitting or applying one delta."""
@@ -86,11 +87,11 @@ class BatchingMesh(Mesh):
             for payload in self._decode_batch(data)
         ]
 
-    def pop_transmission(self, now: float) -> Transmission | None:
+    def poll(self, now: float) -> None:
         if self._batches:
             for flow in [flow for flow, batch in self._batches.items() if now >= batch.deadline_s]:
                 self._send_batch(now, flow)
-        return super().pop_transmission(now)
+        super().poll(now)
 
     def get_deadline(self) -> float:
         deadline_s = super().get_deadline()

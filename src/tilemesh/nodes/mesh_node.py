@@ -17,9 +17,10 @@ from tilemesh.nodes.feed_messages import FEED_MESSAGE_TYPES
 from tilemesh.nodes.navigation.messages import NAVIGATION_MESSAGE_TYPES
 from tilemesh.nodes.priority_region import PriorityRegion, TaskStatus
 from tilemesh.nodes.revalidation_messages import REVALIDATION_MESSAGE_TYPES
-from tilemesh.protocol.hardware import Platform, SensorFrame, TrafficClass, Transmission
+from tilemesh.protocol.hardware import Platform, SensorFrame, TrafficClass
 from tilemesh.protocol.messages import Message
 from tilemesh.protocol.mission import MissionPlan
+from tilemesh.protocol.radio import Send, SendReport
 from tilemesh.replication.sharding.placement import plan_shards
 from tilemesh.replication.wire import MESSAGE_TYPES, encode_message
 
@@ -102,13 +103,16 @@ class MeshNode(ABC):
                 if isinstance(message, AppearancePermit) and not message.is_broadcast:
                     broadcast_permit(self._mesh, now)
 
+    def handle_send_report(self, now: float, report: SendReport) -> None:
+        self._mesh.handle_send_report(now, report)
+
     def handle_sensor_frame(self, now: float, frame: SensorFrame) -> None:
         self._handle_corrected_frame(now, self._context.platform.correct_frame(now, frame))
 
     def _handle_corrected_frame(self, now: float, frame: SensorFrame) -> None:  # noqa: B027
         """Ignore the frame. Every exploring drone gets frames, whatever its role."""
 
-    def pop_transmission(self, now: float) -> Transmission | None:
+    def pop_transmission(self, now: float) -> Send | None:
         return self._mesh.pop_transmission(now)
 
     def get_status(self) -> dict[str, Any]:

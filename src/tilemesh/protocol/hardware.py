@@ -16,64 +16,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from tilemesh.protocol.geometry import Vector
+from tilemesh.protocol.radio import Send, SendReport
+from tilemesh.protocol.radio import TrafficClass as TrafficClass
 
-TURNAROUND_S: Final = 0.0002
-"""On the shared channel, the time of a retune, and of the turn from listening to sending."""
 MAX_YAW_RATE_RAD_S: Final = math.pi
-BROADCAST: Final[tuple[int, ...]] = (-1,)
-"""As `Transmission.recipients`, addresses every node in range."""
-
-
-class TrafficClass(IntEnum):
-    """Scheduling classes of the mesh, also used to attribute air time."""
-
-    CONTROL = 0
-    REPLICATION = 1
-    FEED = 2
-    DELTA = 3
-    BASE = 4
-    BACKLOG = 5
-    CATCH_UP = 6
-    APPEARANCE = 7
-    """Uses only air time that the other classes leave idle."""
-
-
-ClassBytes = tuple[tuple[TrafficClass, int], ...]
-
-
-class Backoff(NamedTuple):
-    """Makes the transceiver send only if it senses no sender in range on the channel.
-
-    Attempt `i` waits `delay_s` plus a uniform draw up to `windows_s[i]`, and then senses. After a
-    busy attempt, the next wait begins when the sensed frames end. The radio listens meanwhile.
-    """
-
-    windows_s: tuple[float, ...]
-    delay_s: float = 0.0
-    aborts_on_receive: bool = False
-    """Whether a received frame that names this node cancels the transmission."""
-
-
-class Transmission(NamedTuple):
-    """One frame. On the shared channel an empty one is not sent, so it only senses the carrier."""
-
-    recipients: tuple[int, ...]
-    frame: bytes
-    class_bytes: ClassBytes = ()
-    """Message bytes in `frame` by class; the remainder is link overhead."""
-    channel: int | None = None
-    """The radio is tuned to it from the backoff to the frame's end. None: the listening channel."""
-    backoff: Backoff | None = None
-    """None sends without sensing. It has no effect without the shared channel."""
-
-
-class SendResult(IntEnum):
-    PENDING = 0
-    SENT = 1
-    BUSY = 2
-    """Every attempt of the backoff sensed a carrier."""
-    ABORTED = 3
-    """See `Backoff.aborts_on_receive`."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -162,15 +108,11 @@ class Platform(Protocol):
     def land(self) -> None:
         """Descend vertically to the surface below."""
 
-    def tune_radio(self, channel: int, overhears: bool = False) -> None:
-        """Set the listening channel, from the end of a pending transmission on. It is 0 at boot.
+    def tune_radio(self, channel: int) -> None:
+        """Queue a `radio.Tune` command."""
 
-        With `overhears`, the node also gets the frames that name only other nodes. Neither has
-        an effect without the shared channel.
-        """
-
-    def get_send_result(self) -> SendResult:
-        """Return the result of the latest transmission."""
+    def reset_radio_peer(self, peer: int, is_accepted: bool) -> None:
+        """Queue a `radio.ResetPeer` command."""
 
     def charge_operations(self, operation_count: int) -> None:
         """Account for computation. The driver calls the node again only after its duration."""
@@ -183,7 +125,7 @@ class Node(Protocol):
     """One boot of a scout, a replica or the tablet.
 
     After any `handle_*` call, and at `get_deadline()`, the driver calls `poll`. It then calls
-    `pop_transmission` whenever the radio can accept a frame, until that returns None.
+    `pop_transmission` while the transceiver can accept a frame, until that returns None.
     """
 
     def handle_radio_frame(self, now: float, frame: bytes, distance_m: float, age_s: float) -> None:
@@ -192,15 +134,17 @@ class Node(Protocol):
         `distance_m` is its signal strength, as a noisy radio distance that can be negative.
         """
 
+    def handle_send_report(self, now: float, report: SendReport) -> None: ...
+
     def handle_sensor_frame(self, now: float, frame: SensorFrame) -> None: ...
 
     def poll(self, now: float) -> None:
         """Run the work that is due at `now`."""
 
-    def pop_transmission(self, now: float) -> Transmission | None: ...
+    def pop_transmission(self, now: float) -> Send | None: ...
 
     def get_deadline(self) -> float:
-        """Return when `poll` is next due. The driver ignores it during a transmission."""
+        """Return when `poll` is next due."""
 
     def get_memory_bytes(self) -> int:
         """Return the bytes that count against the memory limit, in constant time."""

@@ -11,6 +11,7 @@ from tilemesh.runtime.options import RunOptions
 from tilemesh.runtime.radio_models import load_radio_model
 from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.world.motion.positions import SwarmPositions
+from tilemesh.world.radio.air import Air
 from tilemesh.world.radio.links import Links
 from tilemesh.world.radio.site import RadioSite
 from tilemesh.world.world import World
@@ -29,11 +30,12 @@ class Mission:
         self.node_ids = range(plan.drone_count + 1)
         self.names = [plan.get_node_name(node_id) for node_id in self.node_ids]
         self.positions = SwarmPositions(world)
-        self.remote_steered_ids: frozenset[int] = frozenset()
-        """Steered drones on other hosts, whose positions arrive only with their frames."""
         self.site = RadioSite(world)
         radio_model = load_radio_model(self.scenario.radio.model)(self.scenario, self.site)
-        self.links = Links(self.site, self.positions, radio_model)
+        radio = self.scenario.radio
+        self.links = Links(radio, self.site.parameters, self.positions.get_positions, radio_model)
+        self.air = Air(radio, self.links, self.scenario.duration_s + self.scenario.drain_s)
+        self.host_interval_s = radio.host_interval_ms / 1000
 
     def create_directory(self) -> None:
         """Create the run directory with every node's initialized disk."""

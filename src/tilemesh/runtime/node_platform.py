@@ -8,7 +8,8 @@ from typing import Any, Final
 import msgspec
 
 from tilemesh.protocol.geometry import Vector
-from tilemesh.protocol.hardware import Disk, FlightPhase, FlightState, SendResult
+from tilemesh.protocol.hardware import Disk, FlightPhase, FlightState
+from tilemesh.protocol.radio import RadioCommand, ResetPeer, Tune
 from tilemesh.world.motion.drone import Drone
 
 _MAX_COORDINATE: Final = 1e9
@@ -35,11 +36,9 @@ class NodePlatform:
         """Operations charged during the current call."""
         self.records: list[bytes] = []
         """History records that the node has made but that are not yet visible."""
-        self.tuning: tuple[int, bool] | None = None
-        """The arguments of a `tune_radio` that has not taken effect yet."""
+        self.radio_commands: list[RadioCommand] = []
         self.flight_command: Callable[[float], None] | None = None
         """Applies the latest `set_waypoint` or `land` at a mission time."""
-        self.send_result = SendResult.SENT
         self._name = name
         self._disk = disk
         self._carrier = carrier
@@ -50,6 +49,11 @@ class NodePlatform:
         if self._disk is None:
             raise RuntimeError(f"{self._name} has no disk: scouts keep their data in memory")
         return self._disk
+
+    def has_output(self) -> bool:
+        return bool(
+            self.operation_count or self.records or self.radio_commands or self.flight_command
+        )
 
     def get_position(self) -> Vector:
         carrier = self._carrier
@@ -71,11 +75,11 @@ class NodePlatform:
         if isinstance(self._carrier, Drone):
             self.flight_command = self._carrier.land
 
-    def tune_radio(self, channel: int, overhears: bool = False) -> None:
-        self.tuning = channel, overhears
+    def tune_radio(self, channel: int) -> None:
+        self.radio_commands.append(Tune(channel))
 
-    def get_send_result(self) -> SendResult:
-        return self.send_result
+    def reset_radio_peer(self, peer: int, is_accepted: bool) -> None:
+        self.radio_commands.append(ResetPeer(peer, is_accepted))
 
     def charge_operations(self, operation_count: int) -> None:
         if operation_count < 0:

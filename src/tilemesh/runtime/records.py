@@ -32,12 +32,10 @@ class Counters(msgspec.Struct, kw_only=True):
     """Not charged: an overlapping frame destroyed it while this node listened for it."""
     frames_missed: int = 0
     """Not charged: it named this node, which was sending, retuning or on another channel."""
-    frames_delayed: int = 0
-    """Transmissions that the shared channel postponed because this node's process was late."""
     frames_dropped: int = 0
     """Not charged: the radio was more than 8 frames behind its budget."""
     frames_overflowed: int = 0
-    """Charged, but the receive buffer of the computing or paused node was full."""
+    """Charged, but not acknowledged: the transceiver was full of frames for a busy node."""
     datagrams_invalid: int = 0
     sensor_frames: int = 0
     sensor_frames_shed: int = 0

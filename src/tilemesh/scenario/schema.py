@@ -186,6 +186,8 @@ class RadioSection(Section, frozen=True):
     keeps one budget per radio; set it to model real radios. See journal/shared-channel.md."""
     channels: Annotated[int, Meta(ge=1, le=256)] = 1
     """Applies with `shared_channel`."""
+    host_interval_ms: Annotated[float, Meta(ge=1, le=100)] = 20
+    """How often a node and its transceiver exchange commands, results and received frames."""
 
     def create_spec(self) -> RadioSpec:
         return RadioSpec(

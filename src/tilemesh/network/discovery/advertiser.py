@@ -15,8 +15,9 @@ from tilemesh.network.discovery.directory import RelayDirectory
 from tilemesh.network.discovery.neighbours import NeighbourTable
 from tilemesh.network.link.link_context import LinkContext
 from tilemesh.network.routing.distance_vector import DistanceVector
-from tilemesh.protocol.hardware import BROADCAST, FlightPhase, Platform, Transmission
+from tilemesh.protocol.hardware import FlightPhase, Platform
 from tilemesh.protocol.mission import MissionPlan
+from tilemesh.protocol.radio import EVERY_NODE, Send
 
 _MAX_ROUTE_BYTES: Final = 112
 _IDLE_RECORD_COUNT: Final = 3
@@ -33,6 +34,7 @@ _MOVING_SHARE: Final = 0.35
 """Share of the interval while links are about to break."""
 _JITTER: Final = 0.25
 _ENTRANCE_RADIUS_M: Final = 1.0
+_MAX_WAITING_COUNT: Final = 2
 _RECENT_TAG_COUNT: Final = 8
 
 
@@ -55,11 +57,12 @@ class Advertiser:
         self._counter = platform.random.getrandbits(8)
         self._message_count = self._unchanged_count = self._farewell_count = 0
         self._request_count = _REPEAT_COUNT
-        self._urgent_count = self._version = 0
+        self._priority_count = self._version = 0
         self._has_new_routes = False
         self._early_credit = float(_EARLY_BURST_COUNT)
         self._recent_tags: deque[bytes] = deque(maxlen=_RECENT_TAG_COUNT)
         self._sent_at = -math.inf
+        self._all_channels = (1 << context.channel_count) - 1
         # A drone that starts at the entrance may be starting with all the others.
         is_crowded = (
             math.dist(self._position, plan.entrance) < _ENTRANCE_RADIUS_M and not self.is_landed
@@ -72,16 +75,16 @@ class Advertiser:
         self.is_relay = is_relay
         self._request_count, self._farewell_count = _REPEAT_COUNT, 2 * _REPEAT_COUNT
         self._send_beacon(now)
-        self.announce_change(is_urgent=True)
+        self.announce_change(has_priority=True)
 
-    def announce_change(self, *, is_urgent: bool) -> None:
+    def announce_change(self, *, has_priority: bool) -> None:
         self._has_new_routes = True
-        self.repeat_routes(is_urgent=is_urgent)
+        self.repeat_routes(has_priority=has_priority)
 
-    def repeat_routes(self, *, is_urgent: bool) -> None:
+    def repeat_routes(self, *, has_priority: bool) -> None:
         self._unchanged_count = 0
-        if is_urgent:
-            self._urgent_count = _REPEAT_COUNT - 1
+        if has_priority:
+            self._priority_count = _REPEAT_COUNT - 1
             self._schedule_early_beacon()
 
     def update_position(self) -> None:
@@ -93,7 +96,7 @@ class Advertiser:
         self._neighbours.is_landed = self.is_landed and context.is_router(context.node_id)
 
     def poll(self, now: float) -> None:
-        if len(self._context.broadcasts) > 2 * self._context.channel_count:
+        if len(self._context.broadcasts) > _MAX_WAITING_COUNT:
             self.deadline = now + self._neighbours.compute_beacon_interval()
         elif self._context.is_router(self._context.node_id) or self._farewell_count > 0:
             self._send_beacon(now)
@@ -101,12 +104,10 @@ class Advertiser:
             self.deadline = math.inf
 
     def broadcast(self, payload: bytes) -> bool:
-        context = self._context
-        if len(context.broadcasts) > context.channel_count:
+        if len(self._context.broadcasts) >= _MAX_WAITING_COUNT:
             return False
         self._message_count += 1
-        frame = self._sign(beacons.IS_MESSAGE, self._message_count, payload)
-        self._queue_frames([frame] * context.channel_count)
+        self._queue_frame(beacons.IS_MESSAGE, self._message_count, payload, self._all_channels)
         return True
 
     def handle_broadcast(
@@ -132,7 +133,7 @@ class Advertiser:
             if self._request_count > -_REPEAT_COUNT:
                 self._resume_numbering(beacon)
             if flags & beacons.REQUESTS_ROUTES:
-                self.repeat_routes(is_urgent=True)
+                self.repeat_routes(has_priority=True)
         return None
 
     def _resume_numbering(self, beacon: Beacon) -> None:
@@ -147,7 +148,7 @@ class Advertiser:
         # The first beacon is never early: in a crowd, every node would send it at once.
         if self._early_credit >= 1 and self.deadline > self._sent_at + 2 * gap_s > -math.inf:
             self._early_credit -= 1
-            self.deadline = self._sent_at + gap_s * self._context.random.uniform(1, 2)
+            self.deadline = self._sent_at + gap_s * self._platform.random.uniform(1, 2)
 
     def _send_beacon(self, now: float) -> None:
         context = self._context
@@ -160,28 +161,27 @@ class Advertiser:
         routes = self._vector.encode_tablet_route() if self.is_relay else b""
         position = beacons.encode_position(self._position, self._plan.entrance)
         beacon = Beacon(position, False, [], routes)
-        frames = [self._sign(flags, self._counter, beacons.encode_beacon(now, beacon))]
-        frames *= context.channel_count
+        short_channels = self._all_channels
         is_changed = self._unchanged_count < _REPEAT_COUNT or self.directory.news
         if is_changed or self._unchanged_count % _IDLE_PERIOD == 0:
             body = beacons.encode_beacon(now, self._add_tables(beacon))
-            frame = self._sign(flags, self._counter, body)
-            for node_id in self._neighbours.entries:
-                frames[context.get_channel(node_id)] = frame
-        self._queue_frames(frames)
+            channels = sum({1 << context.get_channel(n) for n in self._neighbours.entries})
+            self._queue_frame(flags, self._counter, body, channels)
+            short_channels &= ~channels
+        self._queue_frame(flags, self._counter, beacons.encode_beacon(now, beacon), short_channels)
         self._unchanged_count += 1
         self._request_count -= 1
         self._farewell_count -= 1
-        self._urgent_count -= 1
+        self._priority_count -= 1
         self._early_credit = min(_EARLY_BURST_COUNT, self._early_credit + _EARLY_RATE)
-        share = context.random.uniform(1 - _JITTER, 1 + _JITTER)
+        share = self._platform.random.uniform(1 - _JITTER, 1 + _JITTER)
         if self._neighbours.has_fading_link():
             share *= _MOVING_SHARE
         self._sent_at, self.deadline = (
             now,
             now + share * self._neighbours.compute_beacon_interval(),
         )
-        if self._urgent_count > 0:
+        if self._priority_count > 0:
             self._schedule_early_beacon()
 
     def _add_tables(self, beacon: Beacon) -> Beacon:
@@ -196,12 +196,9 @@ class Advertiser:
             is_full=True, records=records, routes=routes if self.is_relay else b""
         )
 
-    def _sign(self, flags: int, counter: int, body: bytes) -> bytes:
-        return beacons.sign_broadcast(
-            self._context.key, self._context.node_id, flags, counter, body
-        )
-
-    def _queue_frames(self, frames: list[bytes]) -> None:
-        self._context.broadcasts.extend(
-            Transmission(BROADCAST, frame, channel=channel) for channel, frame in enumerate(frames)
-        )
+    def _queue_frame(self, flags: int, counter: int, body: bytes, channel_mask: int) -> None:
+        context = self._context
+        if channel_mask:
+            frame = beacons.sign_broadcast(context.key, context.node_id, flags, counter, body)
+            context.charge_authentication(frame)
+            context.broadcasts.append(Send(0, EVERY_NODE, frame, channel_mask, has_priority=True))

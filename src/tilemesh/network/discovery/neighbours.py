@@ -111,7 +111,7 @@ class NeighbourTable:
         entry.position, entry.is_relay, entry.beacon_at = beacon.position, is_relay, now
         entry.is_landed = bool(flags & beacons.IS_LANDED)
         costs, sequences = entry.costs, entry.sequences
-        for destination, sequence, cost in beacons.decode_routes(beacon.routes):
+        for destination, sequence, cost in beacons.decode_routes(beacon.routes * is_relay):
             if destination >= self.destination_count:
                 self._add_destination(destination)
             sequences[destination], costs[destination] = sequence, cost
@@ -181,7 +181,7 @@ class NeighbourTable:
             timeout_share = _FADING_TIMEOUT_SHARE if share > _WEAK_SHARE else MOVING_TIMEOUT_SHARE
             may_break = is_moving and entry.distance_m > _STRONG_SHARE * radio.range_m
             link.timeout_share = timeout_share if may_break else 1
-            excess = _GOOD_DELIVERY_RATE / (1.01 - link.send_window.loss_rate) - 1
+            excess = _GOOD_DELIVERY_RATE / (1.01 - link.loss_rate) - 1
             hops += min(_MAX_LOSS_HOPS, max(0.0, excess))
         entry.link_cost = round(HOP_COST * hops)
         return share

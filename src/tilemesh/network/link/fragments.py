@@ -46,10 +46,6 @@ def encode_record(
     return bytes(header) + data[offset:], len(data)
 
 
-def get_record_class(record: bytes) -> int:
-    return record[0] >> 5
-
-
 def decode_records(body: bytes) -> Iterator[tuple[int, int, bytes]]:
     """Yield the flags, the fragment number and the data of each record."""
     offset = 0
@@ -74,6 +70,7 @@ class _Run:
     next_key: int | None
     data: bytes | None
     """None once the packet has been discarded."""
+    started_at: float
 
     def get_memory_bytes(self) -> int:
         return _RUN_OVERHEAD_BYTES + len(self.data or b"")
@@ -88,26 +85,27 @@ class Reassembler:
         self._buffer = buffer
         self._runs: dict[int, _Run] = {}
 
-    def add_body(self, body: bytes) -> list[tuple[int, bytes]]:
-        """Return the traffic class and the bytes of each packet that `body` completes."""
+    def add_body(self, now: float, body: bytes) -> list[tuple[int, bytes, float]]:
+        """Return the class, the bytes and the first arrival of each completed packet."""
         completed = []
         for flags, number, data in list(decode_records(body)):
-            packet = data if flags & _WHOLE == _WHOLE else self._add_fragment(flags, number, data)
-            if packet is not None:
-                completed.append((flags >> 5, packet))
+            if flags & _WHOLE == _WHOLE:
+                completed.append((flags >> 5, data, now))
+            elif (run := self._add_fragment(now, flags, number, data)) and run.data is not None:
+                completed.append((flags >> 5, run.data, run.started_at))
         return completed
 
     def clear(self) -> None:
         while self._runs:
             self._remove_run(next(iter(self._runs.values())))
 
-    def _add_fragment(self, flags: int, number: int, data: bytes) -> bytes | None:
+    def _add_fragment(self, now: float, flags: int, number: int, data: bytes) -> _Run | None:
         # A key identifies the boundary before a fragment: even for the run that ends there and
         # odd for the run that starts there.
         start_key = (flags >> 5) << 9 | number << 1
         end_key = (flags >> 5) << 9 | (number + 1 & 0xFF) << 1
         run = _Run(
-            None if flags & _FIRST else start_key | 1, None if flags & _LAST else end_key, data
+            None if flags & _FIRST else start_key | 1, None if flags & _LAST else end_key, data, now
         )
         if not flags & _FIRST and (left := self._runs.get(start_key)):
             self._remove_run(left)
@@ -118,8 +116,8 @@ class Reassembler:
         if run.previous_key is None and run.next_key is None:
             if run.data is None:
                 self._buffer.drops["reassembly_memory"] += 1
-            return run.data
-        if not self._buffer.has_memory(run.get_memory_bytes(), is_urgent=True):
+            return run
+        if not self._buffer.has_memory(run.get_memory_bytes(), has_priority=True):
             run.data = None
         self._store_run(run)
         return None
@@ -146,4 +144,4 @@ def _join_runs(left: _Run, right: _Run) -> _Run:
     data = None if left.data is None or right.data is None else left.data + right.data
     if data is not None and len(data) > MAX_PACKET_BYTES:
         raise MalformedFrameError(f"packet length exceeds {MAX_PACKET_BYTES}")
-    return _Run(left.previous_key, right.next_key, data)
+    return _Run(left.previous_key, right.next_key, data, min(left.started_at, right.started_at))

@@ -1,65 +1,72 @@
 """The reliable, unordered channel to one neighbour.
 
-A link is silent unless it has data. While either radio is busy, it trades latency for air time:
-short bodies wait for more data, and acknowledgements of bulk data wait for a frame in their
-direction. Whenever a session ends, the unacknowledged packets are handed back for routing.
+The transceiver acknowledges and retries frames. A link gives it the frames again that it gave up
+on, until the peer has been silent for too long. Whenever a session ends, the undelivered packets
+are handed back for routing. A link is silent unless it has data.
 """
 
 import math
 from typing import Final
 
 from tilemesh.network.link import frames
-from tilemesh.network.link.flow_control import MAX_IN_FLIGHT, FlowControl
-from tilemesh.network.link.fragments import Reassembler, get_record_class
-from tilemesh.network.link.frames import Ack, Frame
+from tilemesh.network.link.fragments import Reassembler
 from tilemesh.network.link.link_context import LinkContext
-from tilemesh.network.link.retry_timer import ACK_DELAY_S, RetryTimer
 from tilemesh.network.link.send_queue import FrameBody, SendQueue
-from tilemesh.network.link.session import HelloResult, Session
-from tilemesh.network.link.windows import ReceiveWindow, SendWindow
-from tilemesh.network.mac.access import LinkAccess
-from tilemesh.network.packets import IDLE_CLASSES, URGENT_CLASSES, Packet
+from tilemesh.network.link.session import REORDER_LIMIT, HelloResult, Session
+from tilemesh.network.load import BUSY_LOAD
+from tilemesh.network.packets import IDLE_CLASSES, PRIORITY_CLASSES, Packet, PacketKind
 from tilemesh.protocol.mission import FRAME_OVERHEAD_BYTES
+from tilemesh.protocol.radio import LINK_HEADER_BYTES, Send, SendOutcome, SendReport, TrafficClass
 
+LINK_TIMEOUT_S: Final = 2.5
 MOVING_TIMEOUT_SHARE: Final = 0.4
 
-_BUSY_TIMEOUT_FACTOR: Final = 2
-_ACK_INTERVAL_FRAMES: Final = 8
+_MIN_ATTEMPT_COUNT: Final = 32
+"""A link fails only after this many unanswered attempts, so congestion alone does not fail it."""
+_HELLO_ATTEMPT_COUNT: Final = 8
+"""What a hello counts as, if it was acknowledged but not answered."""
+_HELLO_TIMEOUT_S: Final = 0.7
+_BACKOFF_SHARE: Final = 0.1
+"""Of the peer's silence so far: the delay before a frame is queued again."""
+_MAX_IN_FLIGHT: Final = 12
+"""Two bursts, which cover the time from an acknowledgement to the next command."""
 _BULK_HOLD_S: Final = 0.25
-_URGENT_HOLD_S: Final = 0.05
-_BLOCKED_PROBE_S: Final = 0.4
-_BACKPRESSURE_CHECK_S: Final = 0.05
-_MIN_HELLO_PROBE_RETRIES: Final = 3.5
-"""In retry intervals: the least time between hellos that probe a link without a session."""
-_MAX_SPECULATIVE_ATTEMPTS: Final = 6
-"""From this many unanswered frames on, a timeout sends a probe without the last short body."""
+_PRIORITY_HOLD_S: Final = 0.05
+_BLOCK_S: Final = 2.0
+"""Backpressure expires, so that relays that wait for each other in a cycle keep moving."""
+_IDLE_BLOCK_S: Final = 6.0
+_EXPIRY_MARGIN_S: Final = 3.0
+_LOSS_GAIN: Final = 0.03
+_ACK_AIR_BYTES: Final = 44
+_BODY_OVERHEAD_BYTES: Final = 560
 
 
 class Link:
     __slots__ = (
+        "_advertised_at",
         "_advertised_classes",
+        "_attempt_count",
         "_beacon_at",
+        "_blocked_until",
         "_context",
         "_held_since",
+        "_is_accepted",
         "_is_probe_due",
-        "_is_scout",
         "_reassembler",
+        "_retry_at",
         "_session",
-        "_timer",
-        "access",
-        "channel",
-        "flow",
-        "has_router_peer",
+        "_unanswered",
+        "_waiting_since",
+        "blocked_classes",
+        "in_flight",
         "is_control_due",
         "is_down",
         "is_established",
-        "is_trunk",
         "last_heard_at",
         "last_sent_at",
+        "loss_rate",
         "peer",
         "queue",
-        "receive_window",
-        "send_window",
         "sendable_classes",
         "sent_bytes",
         "timeout_share",
@@ -68,78 +75,74 @@ class Link:
 
     def __init__(self, context: LinkContext, peer: int) -> None:
         self.peer = peer
-        self.channel = context.get_channel(peer)
         self.queue = SendQueue(context, peer)
-        self.send_window = SendWindow(context.buffer)
+        self.in_flight: dict[int, FrameBody | None] = {}
+        """By token, the frames in the transceiver; None for a hello."""
         self.is_down = False
         """The last attempt to use this link failed, and no handshake has succeeded since."""
         self.timeout_share = 1.0
         """Below 1 while an end moves, so that a shorter silence fails the link."""
+        self.loss_rate = 0.3
+        """The share of the transceiver's attempts that get no answer."""
         self.last_heard_at = self.last_sent_at = self._beacon_at = -math.inf
         self.sent_bytes = 0
         self._context = context
-        self.update_roles()
-        self._session = Session(context.key, context.node_id, peer, context.random)
+        self._session = Session(context.key, context.node_id, peer, context.platform.random)
         self._reassembler = Reassembler(context.buffer)
-        self._reset_state()
+        self._unanswered: list[FrameBody] = []
+        self._is_accepted = False
+        self._reset_state(is_established=False)
 
-    def _reset_state(self) -> None:
+    def _reset_state(self, *, is_established: bool) -> None:
         context = self._context
-        context.unrouted_packets += dict.fromkeys(self.send_window.pop_all() + self.queue.pop_all())
+        bodies = [*filter(None, self.in_flight.values()), *self._unanswered]
+        context.buffer.memory_bytes -= sum(_BODY_OVERHEAD_BYTES + len(b.data) for b in bodies)
+        packets = [packet for body in bodies for packet in body.packets]
+        context.unrouted_packets += dict.fromkeys(packets + self.queue.pop_all())
+        if self.in_flight or self._is_accepted != is_established:
+            context.platform.reset_radio_peer(self.peer, is_established)
+        self.in_flight, self._unanswered = {}, []
         self._reassembler.clear()
-        self.receive_window = ReceiveWindow()
-        self.flow = FlowControl(context.bytes_per_s, self._is_scout and not context.is_polled)
-        self.access = LinkAccess()
-        self._timer = RetryTimer(context.frame_time_s)
-        self.is_established = self.is_control_due = self._is_probe_due = False
-        self.sendable_classes = self._advertised_classes = 0
-        self.wakeup_at = self._held_since = math.inf
-
-    def update_roles(self) -> None:
-        self._is_scout = not self._context.is_router(self._context.node_id)
-        self.has_router_peer = self._context.is_router(self.peer)
-        self.is_trunk = self.has_router_peer and not self._is_scout
+        self.is_established = self._is_accepted = is_established
+        self.is_control_due = self._is_probe_due = False
+        self.sendable_classes = self.blocked_classes = self._advertised_classes = 0
+        self._attempt_count = 0
+        self.wakeup_at = self._held_since = self._waiting_since = math.inf
+        self._retry_at = self._blocked_until = self._advertised_at = -math.inf
 
     def add_packet(self, now: float, packet: Packet) -> None:
-        if self._is_scout and not self._context.is_polled:
-            self.flow.expire_rate(now)
         self.queue.add_packet(packet)
         self.open(now)
 
     def open(self, now: float) -> None:
         """Start the handshake unless the link is established or opening."""
-        if not self.is_established and self._timer.waiting_since == math.inf:
-            self._timer.waiting_since = self._timer.retry_at = now
+        if not self.is_established:
+            self._waiting_since = min(self._waiting_since, now)
         self.activate()
 
     def send_probe(self, now: float) -> None:
         """Send one hello on a link that has no session, at a limited rate."""
-        if now - self.last_sent_at >= _MIN_HELLO_PROBE_RETRIES * self._timer.get_retry_interval():
+        if now - self.last_sent_at >= _HELLO_TIMEOUT_S and not self.in_flight:
             self._session.request_session()
             self.activate()
 
     def request_answer(self, now: float) -> None:
         """Probe the peer until it answers or the link fails."""
-        if self._timer.waiting_since == math.inf:
+        if self._waiting_since == math.inf:
             self._is_probe_due = self.is_established
             self.open(now)
 
-    def handle_beacon(self, now: float) -> None:
-        self._beacon_at = now
-        if self.is_established:
-            self.last_heard_at = now
-        elif self.is_down and self._is_scout:
-            self.send_probe(now)
-        elif self.is_down:
-            self.open(now)
-
-    def postpone_retry(self, delay_s: float) -> None:
-        """Allow for the time that the last frame waited for the channel."""
-        self._timer.postpone(delay_s)
-
     def close(self) -> None:
         self._session.close()
-        self._reset_state()
+        self._reset_state(is_established=False)
+
+    def drop_expired(self, now: float) -> None:
+        """Only the end of the session can withdraw a packet that has been started."""
+        self.queue.drop_expired(now)
+        bodies = *filter(None, self.in_flight.values()), *self._unanswered
+        if any(packet.is_expired(now - _EXPIRY_MARGIN_S) for b in bodies for packet in b.packets):
+            self.close()
+        self.wakeup_at = -math.inf
 
     def activate(self) -> None:
         """Have the scheduler call `refresh` before it next chooses a link."""
@@ -148,25 +151,14 @@ class Link:
 
     def get_silence_s(self, now: float) -> float:
         """Return how long the peer has left frames unanswered."""
-        return max(0.0, now - self._timer.waiting_since)
+        return max(0.0, now - self._waiting_since)
 
-    def is_awaiting_answer(self) -> bool:
-        return self._timer.waiting_since < math.inf
-
-    def has_hello(self) -> bool:
-        return self._session.pending_hello is not None
-
-    def has_request(self) -> bool:
-        """Return whether data or a probe is due, as opposed to a mere acknowledgement."""
-        return self._is_probe_due or self.sendable_classes != 0
-
-    def count_waiting_bytes(self) -> int:
-        return self.queue.byte_count + sum(len(body.data) for body in self.send_window.lost)
-
-    def get_multicast_position(self, traffic_class: int) -> tuple[int, int] | None:
-        """Identify the next fragment of `traffic_class`, if it is multicast and may be sent."""
-        position = self.queue.get_multicast_position(traffic_class, self.flow.blocked_classes)
-        return position if position and self.send_window.has_room(traffic_class) else None
+    def handle_beacon(self, now: float) -> None:
+        self._beacon_at = now
+        if self.is_established:
+            self.last_heard_at = now
+        elif self.is_down:
+            self.send_probe(now)
 
     def handle_hello(self, now: float, nonce: int, echo: int) -> bool:
         """Return False if the hello is a replay."""
@@ -177,250 +169,207 @@ class Link:
         if result is HelloResult.ESTABLISHED:
             self._start_session(now)
         if result is not HelloResult.ANSWERED:
-            self._is_probe_due = True  # Repeats until the peer has joined the session.
+            self._is_probe_due = True  # The peer joins the session with its first frame.
         self.activate()
         return True
 
-    def handle_frame(self, now: float, data: bytes) -> list[tuple[int, bytes]] | None:
+    def handle_frame(self, now: float, data: bytes) -> list[tuple[int, bytes, float]] | None:
         """Return the packets that a session frame completes, or None if its tag is invalid."""
-        session, context = self._session, self._context
+        session = self._session
         counter = session.verify_frame(data)
         if counter is None:
             if not session.complete_handshake(data):
                 return None
             self._start_session(now)
             counter = data[2]
-        advance = counter - session.received_counter
         if not session.record_counter(counter):
-            context.counters["replayed_frames"] += 1
+            self._context.counters["replayed_frames"] += 1
             return []
-        ack, sequence, body, requests_ack = frames.decode_frame(data, context.is_polled)
         self.last_heard_at = now
+        body = frames.get_body(data)
+        if body and not IDLE_CLASSES >> (body[0] >> 5) & 1:
+            self._context.load_meter.record_air_bytes(self._estimate_air_bytes(len(data)))
+        return self._reassembler.add_body(now, body)
+
+    def handle_report(self, now: float, report: SendReport) -> None:
+        if report.token not in self.in_flight:  # It belongs to an earlier session.
+            return
+        body, context = self.in_flight.pop(report.token), self._context
         self.activate()
-        if advance > 0:
-            air_bytes = min(advance, MAX_IN_FLIGHT) * (len(data) + FRAME_OVERHEAD_BYTES)
-            context.rate_controller.record_offered(now, self.peer, self.has_router_peer, air_bytes)
-            if body and 1 << get_record_class(body) & IDLE_CLASSES:
-                context.rate_controller.charge_idle_class(now, air_bytes)
-            if ack:
-                self._handle_ack(now, ack)
-        window = self.receive_window
-        if requests_ack or (body and counter - window.acked_counter >= _ACK_INTERVAL_FRAMES):
-            window.ack_at = min(window.ack_at, now)
-        is_new = bool(body) and window.add_sequence(sequence)
-        if context.is_polled and advance > 0:
-            self.access.decode(now, data[-frames.TAG_BYTES - 1], bool(body and window.bitmap))
-        if not body:
-            return []
-        window.ack_at = min(window.ack_at, now + ACK_DELAY_S)
-        if not is_new:
-            context.counters["duplicate_bodies"] += 1
-            return []
-        return self._reassembler.add_body(body)
+        if report.outcome is SendOutcome.REJECTED:
+            self._unanswered += filter(None, [body])
+            self.close()
+        elif report.outcome is not SendOutcome.DELIVERED:
+            self._unanswered += filter(None, [body])
+            self._attempt_count += math.ceil(report.attempt_count * (1 - report.channel_load) ** 2)
+            self._retry_at = now + _BACKOFF_SHARE * self.get_silence_s(now)
+            self._check_timeout(now)
+        elif body is None:
+            self._attempt_count += _HELLO_ATTEMPT_COUNT * (not self.is_established)
+            self._retry_at = now + _HELLO_TIMEOUT_S * (not self.is_established)
+        else:
+            if count := report.attempt_count:
+                self.loss_rate += min(1.0, _LOSS_GAIN * count) * (1 - 1 / count - self.loss_rate)
+            self.last_heard_at, self._attempt_count, self._retry_at = now, 0, now
+            self._waiting_since = now if self.in_flight or self._unanswered else math.inf
+            context.buffer.memory_bytes -= _BODY_OVERHEAD_BYTES + len(body.data)
+            for packet in body.packets:
+                packet.reference_count -= 1
+                if not packet.reference_count:
+                    context.buffer.remove_packet(packet)
+
+    def block_classes(self, now: float, classes: int) -> None:
+        """Apply the peer's backpressure."""
+        duration_s = _IDLE_BLOCK_S if classes == IDLE_CLASSES else _BLOCK_S
+        self.blocked_classes, self._blocked_until = classes, now + duration_s
+        self.activate()
+
+    def apply_backpressure(self, now: float, received_classes: int) -> None:
+        """Tell the peer to stop, if it sent classes for which this node has no room."""
+        classes = self._context.buffer.get_blocked_classes(self.peer, self._advertised_classes)
+        is_known = now - self._advertised_at < _BLOCK_S / 2
+        if classes & received_classes & ~(self._advertised_classes * is_known):
+            self._advertise_classes(now, classes)
 
     def refresh(self, now: float) -> bool:
         """Run timers, and update the fields that the scheduler reads. Return False when idle."""
+        self.sendable_classes, self.is_control_due, self.wakeup_at = 0, False, math.inf
         if self.is_established:
             self._refresh_established(now)
-        else:
-            self._refresh_opening(now)
+        elif self._waiting_since < math.inf and not self.in_flight:
+            if now < self._retry_at:
+                self.wakeup_at = self._retry_at
+            elif not self._check_timeout(now):
+                self._session.request_session()
         if self._session.pending_hello is not None:
-            self.is_control_due = True
-        return self.is_control_due or self.sendable_classes != 0 or self.wakeup_at < math.inf
-
-    def pop_frame(
-        self, now: float, traffic_class: int | None, requests_ack: bool | None = None
-    ) -> tuple[bytes, FrameBody | None]:
-        """Return the next frame and its body, which starts with `traffic_class` if possible.
-
-        With `requests_ack` of None, the link decides whether to ask for an immediate answer.
-        """
-        if self._session.pending_hello is not None:
-            self.wakeup_at, self.last_sent_at = -math.inf, now
-            self._timer.attempt_count += 1
-            return self._session.pop_hello(), None
-        if traffic_class is None:
-            return self._finish_frame(now, self._create_ack(), None, requests_ack), None
-        space = self._context.frame_bytes - frames.DATA_OVERHEAD_BYTES - self._context.is_polled
-        shared_space = space - frames.get_ack_size(self.receive_window.bitmap)
-        needs_ack = self.receive_window.ack_at < math.inf
-        body = self.send_window.pop_lost(traffic_class)
-        if body:
-            self._context.counters["retransmissions"] += 1
-        else:
-            body = self.queue.build_body(
-                now, traffic_class, self.flow.blocked_classes, shared_space if needs_ack else space
-            )
-            self._held_since = math.inf
-        ack = self._create_ack() if len(body.data) <= shared_space else None
-        return self._finish_frame(now, ack, body, requests_ack), body
-
-    def pop_multicast_frame(
-        self, now: float, traffic_class: int, space: int
-    ) -> tuple[bytes, FrameBody]:
-        """Return a frame with only the fragment that `get_multicast_position` identifies."""
-        body = FrameBody(b"", [], {}, 0)
-        self.queue.append_record(now, body, traffic_class, self.flow.blocked_classes, space)
-        return self._finish_frame(now, None, body, None), body
-
-    def _start_session(self, now: float) -> None:
-        self._reset_state()
-        self.is_established, self.is_down = True, False
-        self.last_heard_at = now
-        self._context.counters["sessions"] += 1
-
-    def _fail(self) -> None:
-        self._context.counters["link_failures"] += 1
-        self.is_down = True
-        self.close()
-
-    def _has_timed_out(self, now: float) -> bool:
-        """A peer that is heard, or that is busy, is given longer than one that may have left."""
-        if max(self.last_heard_at, self._beacon_at) > self._timer.waiting_since:
-            return self._timer.has_expired(now, 1)
-        share = self.timeout_share if self.has_router_peer else MOVING_TIMEOUT_SHARE
-        if self.flow.is_peer_busy:
-            share = min(1, _BUSY_TIMEOUT_FACTOR * share)
-        return self._timer.has_expired(now, share)
-
-    def _refresh_opening(self, now: float) -> None:
-        silence_s, interval_s = self.get_silence_s(now), self._timer.get_retry_interval()
-        if self._has_timed_out(now):
-            self._fail()
-        elif now >= self._timer.retry_at:
-            self._session.request_session()
-            backoff_s = 0.3 * silence_s if self._is_scout or self.is_down else 0.0
-            self._timer.retry_at = now + interval_s + min(backoff_s, 5 * interval_s)
-        self.is_control_due, self.wakeup_at = False, self._timer.retry_at
-
-    def _refresh_established(self, now: float) -> None:
-        timer, flow = self._timer, self.flow
-        if timer.attempt_count and self._has_timed_out(now):
-            self._fail()
-            return
-        if now >= timer.retry_at:
-            timer.retry_at, self._is_probe_due = math.inf, True
-            if timer.attempt_count < _MAX_SPECULATIVE_ATTEMPTS:
-                self.send_window.mark_short_body_lost()
-        wakeup_at = math.inf
-        if self._advertised_classes or flow.blocked_classes:
-            wakeup_at = self._refresh_backpressure(now)
-        ack_at = self.receive_window.ack_at
-        self.is_control_due = self._is_probe_due or now >= ack_at
-        classes = self.get_ready_classes(now)
-        if self.queue.byte_count and now < (until := self._get_idle_class_time()):
-            wakeup_at = min(wakeup_at, until)
-        if classes and not self.is_control_due and now < (until := self._hold_data(now, classes)):
-            classes, wakeup_at = 0, min(wakeup_at, until)
-        if classes and now < flow.paced_until:
-            classes &= URGENT_CLASSES if self.is_trunk else 0
-            wakeup_at = min(wakeup_at, flow.paced_until)
-        self.sendable_classes = classes
-        self.wakeup_at = min(wakeup_at, timer.retry_at, ack_at)
-
-    def _refresh_backpressure(self, now: float) -> float:
-        """Maintain backpressure in both directions, and return when to check it again."""
-        queue, timer = self.queue, self._timer
-        is_blocked = queue.get_classes() != queue.get_classes(self.flow.blocked_classes)
-        if is_blocked and timer.waiting_since == math.inf:
-            timer.retry_at = min(timer.retry_at, now + _BLOCKED_PROBE_S)
-        if self.is_trunk:
-            self.flow.break_deadlock(now, is_blocked)
-        if not self._advertised_classes:
-            return math.inf
-        if self._advertised_classes & ~self._context.buffer.get_blocked_classes(self.peer):
-            self._is_probe_due = True  # Repeats until the peer knows that it may send again.
-        return now + _BACKPRESSURE_CHECK_S
-
-    def _is_busy(self) -> bool:
-        return self.flow.is_peer_busy or self._context.rate_controller.is_busy
-
-    def _hold_data(self, now: float, classes: int) -> float:
-        """Return until when the queued data waits for more."""
-        is_full = self.queue.byte_count >= self._context.frame_bytes * 7 // 8
-        if is_full or self.send_window.lost or not self._is_busy():
-            return now
-        self._held_since = min(self._held_since, now)
-        return self._held_since + (_URGENT_HOLD_S if classes & URGENT_CLASSES else _BULK_HOLD_S)
-
-    def _get_idle_class_time(self) -> float:
-        return max(self.flow.idle_class_at, self._context.rate_controller.idle_class_at)
-
-    def get_ready_classes(self, now: float) -> int:
-        """Return the classes that backpressure and the window permit, regardless of pacing."""
-        classes = self.queue.get_classes(self.flow.blocked_classes)
-        if (
-            classes & IDLE_CLASSES
-            and now < self._get_idle_class_time()
-            and not self.access.granted_count
-        ):
-            classes &= ~IDLE_CLASSES
-        classes = self.send_window.filter_classes(classes)
-        in_flight_count = len(self.send_window.in_flight)
-        if in_flight_count < self.flow.in_flight_limit:
-            return classes
-        return classes & URGENT_CLASSES if self.is_trunk and in_flight_count < MAX_IN_FLIGHT else 0
-
-    def _finish_frame(
-        self, now: float, ack: Ack | None, body: FrameBody | None, requests_ack: bool | None
-    ) -> bytes:
-        self.wakeup_at, self.last_sent_at = -math.inf, now
-        flow, counter = self.flow, self._session.sent_counter + 1
-        if body:
-            self.send_window.record_transmission(body, counter)
-            air_bytes = len(body.data) + frames.DATA_OVERHEAD_BYTES + FRAME_OVERHEAD_BYTES
-            if body.class_mask == IDLE_CLASSES:
-                flow.charge_idle_class(now, air_bytes)
-                self._context.rate_controller.charge_idle_class(now, air_bytes)
-            elif not (self.is_trunk and body.class_mask & URGENT_CLASSES):
-                flow.charge_frame(now, air_bytes, self._context.frame_bytes)
-        if requests_ack is None:
-            requests_ack = self._is_probe_due or bool(body and self._should_request_ack(now, body))
-        if body or requests_ack:
-            self._is_probe_due = False
-            retry_at = now + flow.get_probe_interval()
-            if not self.is_trunk:  # A lost body could not be sent again any earlier.
-                retry_at = max(retry_at, flow.paced_until)
-            self._timer.start(now, counter, requests_ack, retry_at)
-        frame = Frame(ack, body.sequence if body else 0, body.data if body else b"", requests_ack)
-        access = b""
-        if self._context.is_polled:
-            access = self.access.encode(
-                self.get_ready_classes(now), self._context.poll_queue_length
-            )
-        data = self._session.sign_frame(frame, access)
-        self.sent_bytes += len(data) + FRAME_OVERHEAD_BYTES
-        return data
-
-    def _should_request_ack(self, now: float, body: FrameBody) -> bool:
-        """Return whether to request an acknowledgement of `body` without the usual delay."""
-        window = self.send_window
-        if window.is_near_stall() or len(window.in_flight) >= self.flow.in_flight_limit:
-            return True
-        is_urgent = body.class_mask & URGENT_CLASSES
-        if self._is_busy() and not is_urgent:
-            return False
-        return not self.get_ready_classes(now) & (URGENT_CLASSES if is_urgent else -1)
-
-    def _create_ack(self) -> Ack:
-        controller, window = self._context.rate_controller, self.receive_window
-        window.ack_at, window.acked_counter = math.inf, self._session.received_counter
-        self._advertised_classes = self._context.buffer.get_blocked_classes(self.peer)
-        return Ack(
-            window.acked_counter,
-            window.base,
-            window.bitmap,
-            self._advertised_classes,
-            0 if self._context.is_polled else controller.get_rate_code(self.has_router_peer),
-            controller.is_busy,
+            self.is_control_due = None not in self.in_flight.values()
+        return bool(
+            self.is_control_due
+            or self.sendable_classes
+            or self.in_flight
+            or self.wakeup_at < math.inf
         )
 
-    def _handle_ack(self, now: float, ack: Ack) -> None:
-        window, sent_counter = self.send_window, self._session.sent_counter
-        echo = sent_counter - (sent_counter - ack.echo & 0xFF)
-        self.flow.handle_ack(now, ack)
-        if window.in_flight or window.lost:
-            window.handle_ack(ack, echo)
-            self.queue.transit_s = window.estimate_transit_s()
-        if self._timer.handle_echo(now, echo, bool(window.in_flight)) and not window.in_flight:
-            self._is_probe_due = False
+    def pop_frame(self, now: float, traffic_class: int, token: int) -> Send:
+        """Return the next frame, whose body starts with `traffic_class` if possible."""
+        context, channel_mask = self._context, 1 << self._context.get_channel(self.peer)
+        self.wakeup_at, self.last_sent_at = -math.inf, now
+        if self._session.pending_hello is not None and None not in self.in_flight.values():
+            if not self._is_accepted:
+                context.platform.reset_radio_peer(self.peer, True)
+            self.in_flight[token], self._is_accepted = None, True
+            hello = self._session.pop_hello()
+            context.charge_authentication(hello)
+            return Send(token, self.peer, hello, channel_mask, has_priority=True, is_handshake=True)
+        if self._unanswered:
+            body = min(self._unanswered, key=lambda body: body.counter)
+            self._unanswered.remove(body)
+            context.counters["retransmissions"] += 1
+        else:
+            body = self._create_body(now, traffic_class)
+        self.in_flight[token] = body
+        self._waiting_since = min(self._waiting_since, now)
+        air_bytes = self._estimate_air_bytes(len(body.data))
+        self.sent_bytes += round(air_bytes)
+        if body.class_mask == IDLE_CLASSES:
+            context.load_meter.charge_idle_class(now, air_bytes)
+        else:
+            context.load_meter.record_air_bytes(air_bytes)
+        class_bytes = tuple((TrafficClass(c), count) for c, count in body.class_bytes.items())
+        has_priority = bool(body.class_mask & PRIORITY_CLASSES)
+        return Send(token, self.peer, body.data, channel_mask, class_bytes, has_priority)
+
+    def _create_body(self, now: float, traffic_class: int) -> FrameBody:
+        context = self._context
+        space = context.frame_bytes - frames.DATA_OVERHEAD_BYTES - LINK_HEADER_BYTES
+        body = self.queue.build_body(now, traffic_class, self.blocked_classes, space)
+        body.data, body.counter = self._session.sign_frame(body.data), self._session.sent_counter
+        context.charge_authentication(body.data)
+        context.buffer.memory_bytes += _BODY_OVERHEAD_BYTES + len(body.data)
+        self._held_since, self._is_probe_due = math.inf, False
+        return body
+
+    def _estimate_air_bytes(self, length: int) -> float:
+        """Of one delivery. The frames of a burst share their acknowledgements."""
+        ack_bytes = _ACK_AIR_BYTES * (1 - length / self._context.frame_bytes / 2)
+        return (length + FRAME_OVERHEAD_BYTES) / max(0.3, 1 - self.loss_rate) + ack_bytes
+
+    def _start_session(self, now: float) -> None:
+        self._reset_state(is_established=True)
+        self.is_down, self.last_heard_at = False, now
+        self._context.counters["sessions"] += 1
+
+    def _check_timeout(self, now: float) -> bool:
+        """Fail the link if its peer is silent. One that is heard is not assumed to have left."""
+        share = self.timeout_share if self._context.is_router(self.peer) else MOVING_TIMEOUT_SHARE
+        if max(self.last_heard_at, self._beacon_at) > self._waiting_since:
+            share = 1.0
+        has_failed = (
+            self._attempt_count >= _MIN_ATTEMPT_COUNT * share
+            and self.get_silence_s(now) >= LINK_TIMEOUT_S * share
+        )
+        if has_failed:
+            self._context.counters["link_failures"] += 1
+            self.is_down = True
+            self.close()
+        return has_failed
+
+    def _advertise_classes(self, now: float, classes: int) -> None:
+        context = self._context
+        self._advertised_classes, self._advertised_at = classes, now
+        kind, payload = PacketKind.BACKPRESSURE, bytes((classes,))
+        if (packet := context.buffer.find_packet(self.peer, kind)) and not packet.is_started:
+            packet.payload = payload
+            return
+        packet = Packet(
+            context.node_id, self.peer, TrafficClass.CONTROL, payload, now, 0, kind, key=kind
+        )
+        context.buffer.add_packet(now, packet)
+        self.add_packet(now, packet)
+
+    def _refresh_established(self, now: float) -> None:
+        context, wakeup_at = self._context, math.inf
+        if self._advertised_classes and now - self._advertised_at < _BLOCK_S:
+            classes = context.buffer.get_blocked_classes(self.peer, self._advertised_classes)
+            if self._advertised_classes & ~classes & ~IDLE_CLASSES:
+                self._advertise_classes(now, classes)
+            wakeup_at = now + _PRIORITY_HOLD_S
+        if now >= self._blocked_until:
+            self.blocked_classes = 0
+        elif self.blocked_classes and self.queue.byte_count:
+            wakeup_at = min(wakeup_at, self._blocked_until)
+        if self._unanswered:  # One frame at a time probes a silent peer.
+            if now < self._retry_at:
+                wakeup_at = min(wakeup_at, self._retry_at)
+            else:
+                self.is_control_due = not (self._attempt_count and self.in_flight)
+        elif not self._attempt_count:
+            self.sendable_classes, ready_at = self._get_ready_classes(now)
+            self.is_control_due = self._is_probe_due and not self.sendable_classes
+            wakeup_at = min(wakeup_at, ready_at)
+        self.wakeup_at = wakeup_at
+
+    def _get_ready_classes(self, now: float) -> tuple[int, float]:
+        """Return the classes that may be sent now, and when more may.
+
+        A short body waits for more data while another is in flight, or while the radio is busy.
+        """
+        context, ready_at = self._context, math.inf
+        classes = self.queue.get_classes(self.blocked_classes)
+        if classes & IDLE_CLASSES and now < context.load_meter.idle_class_at:
+            classes, ready_at = classes & ~IDLE_CLASSES, context.load_meter.idle_class_at
+        if not classes:
+            return 0, ready_at
+        bodies = list(filter(None, self.in_flight.values()))
+        is_full = self.queue.byte_count >= context.frame_bytes * 7 // 8
+        if any(self._session.sent_counter - body.counter >= REORDER_LIMIT // 2 for body in bodies):
+            return 0, ready_at
+        if bodies and (len(bodies) >= _MAX_IN_FLIGHT or not is_full):
+            has_priority = any(body.class_mask & PRIORITY_CLASSES for body in bodies)
+            classes &= 0 if has_priority else PRIORITY_CLASSES
+        if classes and not is_full and context.load_meter.load > BUSY_LOAD:
+            self._held_since = min(self._held_since, now)
+            hold_s = _PRIORITY_HOLD_S if classes & PRIORITY_CLASSES else _BULK_HOLD_S
+            if now < self._held_since + hold_s:
+                return 0, min(ready_at, self._held_since + hold_s)
+        return classes, ready_at

@@ -1,17 +1,20 @@
 """The state that all links of one node share."""
 
-import random
 from collections import Counter, deque
 from dataclasses import dataclass, field
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Final
 
 from tilemesh.network.buffers import PacketBuffer
-from tilemesh.network.mac.pacing import RateController
+from tilemesh.network.load import LoadMeter
 from tilemesh.network.packets import Packet
-from tilemesh.protocol.hardware import Transmission
+from tilemesh.protocol.hardware import Platform
+from tilemesh.protocol.radio import Send
 
 if TYPE_CHECKING:
     from tilemesh.network.link.link import Link
+
+_HASH_BLOCK_BYTES: Final = 64
+_HASH_BLOCK_OPERATIONS: Final = 1_200
 
 
 @dataclass(slots=True)
@@ -22,20 +25,23 @@ class LinkContext:
     bytes_per_s: float
     replica_count: int
     channel_count: int
-    is_polled: bool
-    frame_time_s: float
-    random: random.Random
+    platform: Platform
     buffer: PacketBuffer
-    rate_controller: RateController
+    load_meter: LoadMeter
     counters: Counter[str] = field(default_factory=Counter)
     active_links: dict[int, "Link"] = field(default_factory=dict)
     """The links that have something to send or a timer."""
-    unrouted_packets: list[Packet] = field(default_factory=list)
-    """Packets handed back by links whose session ended."""
-    poll_queue_length: int = 0
-    broadcasts: deque[Transmission] = field(default_factory=deque)
+    unrouted_packets: deque[Packet] = field(default_factory=deque)
+    """Packets that wait for a next hop, such as those of a link whose session ended."""
+    broadcasts: deque[Send] = field(default_factory=deque)
     relaying_scouts: set[int] = field(default_factory=set)
     """Of this node and its neighbours."""
+
+    def charge_authentication(self, frame: bytes) -> None:
+        """Charge the hash of the key's block and of `frame`."""
+        self.platform.charge_operations(
+            _HASH_BLOCK_OPERATIONS * (2 + len(frame) // _HASH_BLOCK_BYTES)
+        )
 
     def is_router(self, node_id: int) -> bool:
         """Return whether `node_id` sends beacons: the tablet, a replica or a relaying scout."""

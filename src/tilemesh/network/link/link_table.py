@@ -3,21 +3,21 @@
 import hashlib
 import heapq
 import math
-import random
 from typing import Any, Final
 
 from tilemesh.network.buffers import PacketBuffer
 from tilemesh.network.link import frames
 from tilemesh.network.link.link import Link
 from tilemesh.network.link.link_context import LinkContext
-from tilemesh.network.mac.pacing import RateController
+from tilemesh.network.load import LoadMeter
 from tilemesh.network.packets import Packet, decode_packet
-from tilemesh.protocol.mission import FRAME_OVERHEAD_BYTES, MissionPlan, Role
+from tilemesh.protocol.hardware import Platform
+from tilemesh.protocol.mission import MissionPlan, Role
 
 LINK_LIMITS: Final = {"scout": 10, "replica": 80, "tablet": 1024}
 """Above this count, the least recently used idle link is evicted, or a scout's hello refused."""
 
-_LINK_BYTES: Final = 2_000
+_LINK_BYTES: Final = 1_500
 _MAX_CHANNEL_COUNT: Final = 16
 """A beacon is sent on every channel in use, so more would cost more than they save."""
 _IDLE_EXPIRY_S: Final = 40.0
@@ -29,9 +29,7 @@ _CHALLENGE_RESERVE: Final = 4
 
 
 class LinkTable:
-    def __init__(
-        self, node_id: int, plan: MissionPlan, generator: random.Random, now: float
-    ) -> None:
+    def __init__(self, node_id: int, plan: MissionPlan, platform: Platform, now: float) -> None:
         role = plan.get_role(node_id)
         frame_bytes = min(plan.radio.frame_bytes, frames.MAX_FRAME_BYTES)
         self.links: dict[int, Link] = {}
@@ -42,11 +40,9 @@ class LinkTable:
             bytes_per_s=plan.radio.bytes_per_s,
             replica_count=plan.replica_count,
             channel_count=min(plan.radio.channels, _MAX_CHANNEL_COUNT),
-            is_polled=plan.radio.shared_channel,
-            frame_time_s=frame_bytes / plan.radio.bytes_per_s,
-            random=generator,
+            platform=platform,
             buffer=PacketBuffer(role),
-            rate_controller=RateController(now, plan.radio.bytes_per_s),
+            load_meter=LoadMeter(now, plan.radio.bytes_per_s),
         )
         self._plan = plan
         self._link_limit = LINK_LIMITS[role]
@@ -73,8 +69,6 @@ class LinkTable:
         if node_id <= context.replica_count:
             return
         (context.relaying_scouts.add if is_relay else context.relaying_scouts.discard)(node_id)
-        for link in self.links.values():
-            link.update_roles()
         if node_id == context.node_id:
             role: Role = "replica" if is_relay else "scout"
             context.buffer.set_role(role)
@@ -103,8 +97,8 @@ class LinkTable:
             self._reject_frame(now, sender)
             return None
         return [
-            decode_packet(data, traffic_class, now, sender, self.context.node_id, self._plan)
-            for traffic_class, data in completed
+            decode_packet(data, traffic_class, started_at, sender, self.context.node_id, self._plan)
+            for traffic_class, data, started_at in completed
         ]
 
     def get_status(self) -> dict[str, Any]:
@@ -117,7 +111,7 @@ class LinkTable:
                 {
                     "peer": link.peer,
                     "sent_bytes": link.sent_bytes,
-                    "loss": round(link.send_window.loss_rate, 2),
+                    "loss": round(link.loss_rate, 2),
                 }
                 for link in busiest
             ],
@@ -133,10 +127,6 @@ class LinkTable:
         elif sender not in self.links and not self._make_room(sender):
             context.counters["refused_hellos"] += 1
         else:
-            air_bytes = len(frame) + FRAME_OVERHEAD_BYTES
-            context.rate_controller.record_offered(
-                now, sender, context.is_router(sender), air_bytes
-            )
             return self.get_link(sender).handle_hello(now, nonce, echo)
         return False
 
@@ -171,4 +161,4 @@ class LinkTable:
                 self.remove_link(link)
 
     def _get_eviction_rank(self, link: Link) -> tuple[bool, float]:
-        return link.has_router_peer, link.last_sent_at
+        return self.context.is_router(link.peer), link.last_sent_at

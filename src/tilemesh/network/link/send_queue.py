@@ -13,7 +13,7 @@ from typing import Final
 
 from tilemesh.network.link.fragments import MAX_RECORD_HEADER_BYTES, encode_record
 from tilemesh.network.link.link_context import LinkContext
-from tilemesh.network.packets import IDLE_CLASSES, URGENT_CLASSES, Packet, encode_packet
+from tilemesh.network.packets import IDLE_CLASSES, Packet, encode_packet
 
 _RELAY_OFFSET: Final = 8
 """Added to a traffic class for the subqueue of packets that the peer must relay."""
@@ -25,12 +25,11 @@ class FrameBody:
     """The unit of retransmission: its bytes never change."""
 
     data: bytes
+    """The records, and then the signed frame."""
     packets: list[Packet]
     class_bytes: dict[int, int]
     class_mask: int
-    sequence: int = 0
     counter: int = 0
-    """The transmission counter of the last frame that carried it."""
 
 
 class SendQueue:
@@ -44,7 +43,6 @@ class SendQueue:
         "_subqueue_mask",
         "_subqueues",
         "byte_count",
-        "transit_s",
     )
 
     def __init__(self, context: LinkContext, peer: int) -> None:
@@ -57,8 +55,6 @@ class SendQueue:
         self._started_mask = 0
         self._numbers = bytearray(_RELAY_OFFSET)
         self.byte_count = 0
-        self.transit_s = 0.0
-        """The expected time from a bulk packet's start to its arrival, which adds to its age."""
 
     def get_classes(self, blocked_classes: int = 0) -> int:
         """Return the mask of the classes that have a fragment to send."""
@@ -101,41 +97,20 @@ class SendQueue:
         self._numbers = bytearray(_RELAY_OFFSET)
         return packets
 
-    def get_multicast_position(
-        self, traffic_class: int, blocked_classes: int
-    ) -> tuple[int, int] | None:
-        """Return the multicast id and the offset of the next fragment, if it has such an id."""
-        if self._started_mask >> traffic_class & 1:
-            packet, _, offset = self._started[traffic_class]
-        elif self.get_classes(blocked_classes) >> traffic_class & 1:
-            packet, offset = self._get_next_packet(traffic_class, blocked_classes), 0
-        else:
-            return None
-        is_shareable = packet.multicast_id and packet.destination == self._peer
-        return (packet.multicast_id, offset) if is_shareable else None
-
     def build_body(
         self, now: float, first_class: int, blocked_classes: int, space: int
     ) -> FrameBody:
-        """Fill up to `space` bytes from `first_class`, and then from the others by urgency.
-
-        A multicast fragment only ever starts a body, which keeps its links at the same offset.
-        """
+        """Fill up to `space` bytes from `first_class`, and then from the others in order."""
         body = FrameBody(b"", [], {}, 0)
         skipped = IDLE_CLASSES & ~(1 << first_class)
         while space - len(body.data) >= _MIN_SPACE_BYTES and (
             classes := self.get_classes(blocked_classes) & ~skipped
         ):
             traffic_class = first_class if classes >> first_class & 1 else _get_lowest_bit(classes)
-            if body.data and self.get_multicast_position(traffic_class, blocked_classes):
-                skipped |= 1 << traffic_class
-            else:
-                self.append_record(
-                    now, body, traffic_class, blocked_classes, space - len(body.data)
-                )
+            self._append_record(now, body, traffic_class, blocked_classes, space - len(body.data))
         return body
 
-    def append_record(
+    def _append_record(
         self, now: float, body: FrameBody, traffic_class: int, blocked_classes: int, space: int
     ) -> None:
         """Add the next fragment of `traffic_class` to `body`, in at most `space` bytes."""
@@ -148,8 +123,7 @@ class SendQueue:
             packet, offset = self._get_next_packet(traffic_class, blocked_classes), 0
             self.remove_packet(packet)
             packet.is_started, packet.reference_count = True, 1
-            arrival_at = now if URGENT_CLASSES >> traffic_class & 1 else now + self.transit_s
-            data = encode_packet(packet, arrival_at, self._context.node_id, self._peer)
+            data = encode_packet(packet, now, self._context.node_id, self._peer)
         record, end = encode_record(
             traffic_class, data, offset, self._numbers[traffic_class], space
         )

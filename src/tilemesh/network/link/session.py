@@ -2,7 +2,7 @@
 
 A session is a pair of nonces. A node accepts one only with proof that the peer saw its current
 challenge, and draws a new challenge afterwards, so a recorded frame can neither start nor end a
-session. Within a session, each transmission counter is accepted at most once.
+session. Within a session, each frame counter is accepted at most once.
 """
 
 import random
@@ -12,8 +12,8 @@ from typing import Final
 
 from tilemesh.network.link import frames
 
-REORDER_LIMIT: Final = 32
-"""Frames this many transmissions older than the newest one are rejected."""
+REORDER_LIMIT: Final = 128
+"""Frames this many frames older than the newest one are rejected."""
 
 _SALT: Final = struct.Struct(">II")
 
@@ -93,9 +93,9 @@ class Session:
             self.pending_hello = self._challenge, nonce
         return HelloResult.ANSWERED
 
-    def sign_frame(self, frame: frames.Frame, trailer: bytes = b"") -> bytes:
+    def sign_frame(self, body: bytes) -> bytes:
         self.sent_counter = counter = self.sent_counter + 1
-        content = frames.encode_frame(self._node_id, counter, frame) + trailer
+        content = frames.encode_frame(self._node_id, counter, body)
         return content + frames.compute_tag(
             self._key, self._send_salt, self._node_id, self._peer, counter, content
         )

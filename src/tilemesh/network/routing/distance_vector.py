@@ -28,6 +28,7 @@ _GRACE_S: Final = 2.0
 _GRACE_PER_HOP_S: Final = 2.5
 _TABLET_GRACE_SHARE: Final = 0.6
 """Every beacon carries the route to the tablet, so its numbers arrive sooner."""
+_SETTLING_S: Final = 5.0
 _HOLD_DOWN_S: Final = 20.0
 """After this long without a route, any sequence number is accepted."""
 _SIGNIFICANT_CHANGE: Final = HOP_COST
@@ -49,7 +50,9 @@ _NO_ROUTE: Final = np.array([(UNREACHABLE, UNREACHABLE, UNREACHABLE, 0, -1, -np.
 
 
 class DistanceVector:
-    def __init__(self, node_id: int, neighbours: NeighbourTable) -> None:
+    def __init__(self, node_id: int, neighbours: NeighbourTable, now: float) -> None:
+        self._replica_count = neighbours.destination_count - 1
+        self._settled_at, self._has_settled = now + _SETTLING_S, False
         self._node_id = node_id
         self._neighbours = neighbours
         self._routes = _NO_ROUTE.repeat(neighbours.destination_count)
@@ -65,7 +68,7 @@ class DistanceVector:
         """Return whether a cost differs much from its last advertisement, and if that is urgent."""
         if added_count := self._neighbours.destination_count - len(self._routes):
             self._routes = np.concatenate([self._routes, _NO_ROUTE.repeat(added_count)])
-        routes = self._routes
+        routes, self._has_settled = self._routes, now >= self._settled_at
         costs = routes["cost"]
         is_forgotten = (costs == UNREACHABLE) & (routes["reached_at"] < now - _HOLD_DOWN_S)
         routes["lowest_cost"][is_forgotten] = UNREACHABLE
@@ -74,11 +77,13 @@ class DistanceVector:
         else:
             costs[:], routes["next_hop"] = UNREACHABLE, -1
         self._costs = costs.astype(np.uint8).tobytes()
-        is_urgent = (costs == UNREACHABLE) != (routes["advertised_cost"] == UNREACHABLE)
-        return bool(self._find_changes().any()), bool(is_urgent.any())
+        has_priority = (costs == UNREACHABLE) != (routes["advertised_cost"] == UNREACHABLE)
+        return bool(self._find_changes().any()), bool(has_priority.any())
 
     def encode_tablet_route(self) -> bytes:
-        return self._encode_routes(np.array([TABLET_ID]))
+        return self._encode_routes(
+            np.array([TABLET_ID] * self._list_known()[TABLET_ID].item(), int)
+        )
 
     def pop_routes(self, space: int) -> bytes:
         """Encode the routes that fit in `space` bytes: changed and near ones most often."""
@@ -86,7 +91,7 @@ class DistanceVector:
         priorities = routes["priority"]
         priorities += np.sqrt(HOP_COST / routes["cost"]) + _CHANGE_PRIORITY * is_changed
         priorities[TABLET_ID] = np.inf
-        known = np.flatnonzero(routes["reached_at"] > -np.inf)
+        known = np.flatnonzero(self._list_known())
         ranked = known[np.argsort(-priorities[known], kind="stable")]
         count = space // beacons.ROUTE_BYTES
         while len(data := self._encode_routes(chosen := np.sort(ranked[:count]))) > space:
@@ -95,6 +100,13 @@ class DistanceVector:
         priorities[chosen] = _CHANGE_PRIORITY / 2 * is_changed[chosen]
         routes["advertised_cost"][chosen] = routes["cost"][chosen]
         return data
+
+    def _list_known(self) -> NDArray[np.bool_]:
+        """Right after a restart, neighbours may keep the routes that this node has yet to learn."""
+        is_known: NDArray[np.bool_] = self._routes["reached_at"] > -np.inf
+        is_known[: self._replica_count + 1] |= self._has_settled
+        is_known[self._node_id : self._node_id + 1] = False
+        return is_known
 
     def _encode_routes(self, destinations: NDArray[np.intp]) -> bytes:
         routes = self._routes[destinations]
@@ -123,7 +135,9 @@ class DistanceVector:
         routes["reached_at"][is_routed] = now
         is_starved = ~is_routed & (routes["cost"] < UNREACHABLE)
         if is_starved.any():
-            graces_s = _GRACE_S + _GRACE_PER_HOP_S / HOP_COST * routes["cost"]
+            graces_s = np.minimum(
+                _GRACE_S + _GRACE_PER_HOP_S / HOP_COST * routes["cost"], _HOLD_DOWN_S
+            )
             graces_s[TABLET_ID] *= _TABLET_GRACE_SHARE
             is_starved &= now - routes["reached_at"] < graces_s
             is_starved &= (offers.min(axis=0) < UNREACHABLE) & ~is_current.any(axis=0)

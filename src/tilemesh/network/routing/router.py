@@ -15,7 +15,7 @@ from tilemesh.network.discovery.beacons import HOP_COST, UNREACHABLE
 from tilemesh.network.discovery.neighbours import NeighbourEntry, NeighbourTable
 from tilemesh.network.link.link import Link
 from tilemesh.network.link.link_table import LinkTable
-from tilemesh.network.packets import MAX_DETOUR_COUNT, NO_NODE, URGENT_CLASSES, Packet
+from tilemesh.network.packets import MAX_DETOUR_COUNT, NO_NODE, PRIORITY_CLASSES, Packet
 from tilemesh.network.routing.distance_vector import DistanceVector
 from tilemesh.protocol.mission import TABLET_ID, MissionPlan
 
@@ -24,6 +24,7 @@ _SCOUT_ROUTE_BYTES: Final = 100
 _UNKNOWN_ROUTE_COST: Final = 3 * HOP_COST // 2
 """A scout assumes that any relay is at most this much farther than the best that it knows of."""
 _STARTUP_INTERVAL_COUNT: Final = 3
+_ROUTE_WAIT_S: Final = 6.0
 
 # The penalties of a link are in hops.
 _HOP_DELAY_S: Final = 0.4
@@ -61,7 +62,11 @@ class Router:
     def record_gateway(self, now: float, scout: int, gateway: int) -> None:
         """Route to `scout` through `gateway`, also what waits on a direct link that is silent."""
         link = self._table.links.get(scout)
-        if link and gateway != self._node_id and link.get_silence_s(now) > _USUAL_SILENCE_S:
+        if (
+            link
+            and gateway != self._node_id
+            and min(link.get_silence_s(now), now - link.last_heard_at) > _USUAL_SILENCE_S
+        ):
             self._table.remove_link(link)
         self._scout_gateways.pop(scout, None)
         self._scout_gateways[scout] = gateway
@@ -96,13 +101,23 @@ class Router:
             is_good = entry.link_cost < 2 * HOP_COST if entry else now - link.last_heard_at < 1
             if is_good:
                 return link
-        if candidates := self._list_candidates(target, packet.detours):
+        excluded = packet.detours + (packet.upstream,) * self.is_starting(now)
+        if candidates := self._list_candidates(target, excluded):
             return self._choose_neighbour(now, packet, candidates)
         # Until beacons have been heard, a replica that starts among the others tries them directly.
-        is_starting = now < self._startup_until and self._context.is_router(self._node_id)
-        if is_starting and packet.upstream == NO_NODE and not (link and link.is_down):
+        if self.is_starting(now) and not (link and link.is_down):
             return self._table.get_link(target) if target <= self._replica_count else None
         return None
+
+    def is_starting(self, now: float) -> bool:
+        """Return whether this router may not have heard all its neighbours yet."""
+        return now < self._startup_until and self._context.is_router(self._node_id)
+
+    def may_wait_for_route(self, now: float, packet: Packet) -> bool:
+        """Return whether an accepted packet waits, for a scout's handover or for beacons."""
+        is_accepted = packet.upstream != NO_NODE or packet.next_hop != NO_NODE
+        is_expected = packet.destination > self._replica_count or self.is_starting(now)
+        return is_accepted and is_expected and now - packet.queued_at < _ROUTE_WAIT_S
 
     def _find_gateway(self, packet: Packet) -> int:
         """Return the relay next to the scout that is the destination, or the scout if it relays."""
@@ -131,7 +146,7 @@ class Router:
         """Choose among the neighbours that are closer to the target than this node is."""
         own_cost = min(cost + entry.link_cost for cost, entry in candidates)
         # Bulk traffic to the tablet may take one lateral hop at a time, which spreads the load.
-        slack = packet.destination == TABLET_ID and not URGENT_CLASSES >> packet.traffic_class & 1
+        slack = packet.destination == TABLET_ID and not PRIORITY_CLASSES >> packet.traffic_class & 1
         limit = max(own_cost, min(own_cost + slack, packet.bound))
         _, cost, peer = min(
             (
@@ -159,8 +174,9 @@ class Router:
             return _UNOPENED_PENALTY
         delay_s = max(0.0, link.get_silence_s(now) - _USUAL_SILENCE_S)
         penalty = 0.0 if link.is_established else _UNOPENED_PENALTY
-        if link.is_trunk:
-            share = link.flow.rate_share * (1.01 - link.send_window.loss_rate)
-            delay_s += link.queue.byte_count / (share * self._context.bytes_per_s)
-            penalty += _BLOCKED_PENALTY * (link.flow.blocked_classes >> packet.traffic_class & 1)
+        if self._context.is_router(self._node_id):
+            delay_s += link.queue.byte_count / (
+                (1.01 - link.loss_rate) * self._context.bytes_per_s / 3
+            )
+            penalty += _BLOCKED_PENALTY * (link.blocked_classes >> packet.traffic_class & 1)
         return penalty + delay_s / _HOP_DELAY_S + _RETURN_PENALTY * (link.peer == packet.upstream)

@@ -9,16 +9,11 @@ from tilemesh.nodes.position_reporter import PositionReporter
 from tilemesh.nodes.replica.conflicts import answer_conflict_query
 from tilemesh.nodes.replica.feed import Feed
 from tilemesh.nodes.revalidation_messages import ConflictQuery
-from tilemesh.protocol.hardware import Platform, Transmission
+from tilemesh.protocol.hardware import Platform
 from tilemesh.protocol.messages import Message
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.replication.service import ReplicationService
 
-_SEND_PRECEDENCE_S: Final = 0.04
-"""While frames are ready, deferred work waits this long for a poll that a received frame causes.
-
-Such a poll computes while a frame is on the air. One on a timer would delay the next frame.
-"""
 _MEMORY_MARGIN_BYTES: Final = 90_000
 """For the radio's receive buffer, and the replies that are queued before the next `poll`."""
 _QUEUE_MARGIN_BYTES: Final = 60_000
@@ -42,8 +37,6 @@ class Replica(MeshNode):
         )
         self._feed = Feed(self._context, self._service)
         self._position_reporter = PositionReporter(self._context, now)
-        self._polled_s = now
-        self._is_sending = False
 
     def _handle_message(self, now: float, source: int, message: Message) -> None:
         if isinstance(message, Subscribe):
@@ -57,10 +50,7 @@ class Replica(MeshNode):
         self._enforce_memory_limit()  # One frame can hold dozens of messages.
 
     def poll(self, now: float) -> None:
-        self._polled_s = now
         self._mesh.poll(now)
-        if self._mesh.is_answer_due(now):
-            return
         self._service.poll(now)
         for tile in self._service.pop_changed_tiles():
             self._feed.record_change(now, tile)
@@ -81,21 +71,13 @@ class Replica(MeshNode):
         self._mesh.limit_growth(queue_bytes)
         self._service.limit_admission(is_memory_low=queue_bytes < _QUEUE_MARGIN_BYTES / 2)
 
-    def pop_transmission(self, now: float) -> Transmission | None:
-        transmission = super().pop_transmission(now)
-        self._is_sending = transmission is not None
-        return transmission
-
     def get_deadline(self) -> float:
-        deadline_s = min(
+        return min(
             self._mesh.get_deadline(),
             self._service.get_deadline(),
             self._feed.deadline_s,
             self._position_reporter.deadline_s,
         )
-        if self._is_sending:
-            return max(deadline_s, self._polled_s + _SEND_PRECEDENCE_S)
-        return deadline_s
 
     def get_memory_bytes(self) -> int:
         return (

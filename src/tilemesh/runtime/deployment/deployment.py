@@ -1,6 +1,6 @@
 """One mission across several hosts: planning it, and running one host's share.
 
-Hosts exchange nothing but radio datagrams. Each one derives the mission time from its own wall
+Hosts share nothing but the air. Each one derives the mission time from its own wall
 clock and draws the faults from the seed, so any of them can start or restart at any time.
 """
 
@@ -17,16 +17,17 @@ from tilemesh.protocol.mission import MissionPlan
 from tilemesh.replication.sharding.placement import plan_shards
 from tilemesh.runtime.deployment.host_assignment import assign_hosts
 from tilemesh.runtime.deployment.hosts_file import Host
+from tilemesh.runtime.deployment.shared_air import bind_listener
 from tilemesh.runtime.disk import sync_path
 from tilemesh.runtime.faults.targets import LeaderLoads
 from tilemesh.runtime.flight_log import restore_position
 from tilemesh.runtime.json_files import read_versioned_json, write_json
 from tilemesh.runtime.mission import Mission
 from tilemesh.runtime.options import DEFAULT_OPTIONS, RunOptions
-from tilemesh.runtime.processes.datagrams import Address
 from tilemesh.runtime.processes.launcher import bind_socket, run_nodes
+from tilemesh.runtime.processes.messages import Address
 from tilemesh.runtime.processes.process_tools import raise_open_file_limit
-from tilemesh.runtime.processes.supervisor import HostSetup
+from tilemesh.runtime.processes.supervisor import Peers
 from tilemesh.runtime.records import FORMAT_VERSION, RunRecord
 from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.scenario.errors import ScenarioError
@@ -61,8 +62,6 @@ def plan_deployment(
     """Write a run directory with initialized disks and configs; return host 0's config."""
     plan = world.create_mission_plan(secrets.token_bytes(32))
     mission = Mission(world, plan, output_directory, options)
-    if world.scenario.radio.shared_channel and world.scenario.building.kind != "site":
-        raise ScenarioError("radio.shared_channel works only with `run` and `simulate`")
     for index, fault in enumerate(world.scenario.faults):
         is_drawn_by_floor = fault.floors and fault.kind not in ("partition", "collapse")
         if is_drawn_by_floor and world.scenario.swarm.is_exploring:
@@ -118,10 +117,6 @@ def run_config(path: Path, world: World, options: RunOptions = DEFAULT_OPTIONS) 
     """Run the nodes of the config at `path` until the mission ends, from their present disks."""
     config, directory = read_config(path)
     plan = directory.read_plan()
-    if plan.radio.shared_channel:
-        raise ScenarioError(
-            "with radio.shared_channel, every node of a site needs the hardware API"
-        )
     flight_error_m = abs(_compute_flight_checksum(world) - config.flight_checksum_m)
     if world.create_mission_plan(plan.key) != plan or flight_error_m > _FLIGHT_TOLERANCE_M:
         raise ScenarioError(
@@ -139,16 +134,13 @@ def run_config(path: Path, world: World, options: RunOptions = DEFAULT_OPTIONS) 
     for name in ("history", "telemetry", "flights", "results"):
         (directory.path / name).mkdir(exist_ok=True)
     _sync_files(mission, config)
-    mission.remote_steered_ids = mission.positions.steered_ids.difference(config.node_ids)
     for node_id in config.node_ids:
         restore_position(mission, node_id)
-    setup = HostSetup(
-        sockets=sockets,
-        addresses=addresses,
-        start_unix_s=config.start_unix_s,
-        planned_leader_loads=_estimate_leader_loads(world, plan),
-    )
-    return run_nodes(mission, setup, directory.path / "results" / f"{path.stem}.json")
+    lowest_id = min(config.node_ids)
+    listener = bind_listener(sockets[lowest_id].getsockname())
+    leader_loads = _estimate_leader_loads(world, plan)
+    peers = Peers(config.start_unix_s, listener, addresses[:lowest_id], leader_loads)
+    return run_nodes(mission, sockets, peers, directory.path / "results" / f"{path.stem}.json")
 
 
 def _compute_flight_checksum(world: World) -> float:

@@ -1,67 +1,94 @@
-"""A radio for one node on the bench, which reaches the nodes that `tilemesh node` runs."""
+"""A radio for one node on the bench, which shares the air of the mission's other hosts."""
 
-import select
+import math
+import secrets
 import time
-from contextlib import suppress
+from collections import deque
 from pathlib import Path
-from typing import NamedTuple
+
+import numpy as np
 
 from tilemesh.protocol.geometry import Vector
-from tilemesh.protocol.hardware import BROADCAST, SendResult, Transmission
-from tilemesh.protocol.mission import FRAME_OVERHEAD_BYTES
+from tilemesh.protocol.radio import RadioCommand, RadioEvent, Reception
 from tilemesh.runtime.deployment.deployment import read_config, resolve_addresses
-from tilemesh.runtime.processes.datagrams import MAX_DATAGRAM_BYTES, Datagram, DatagramCodec
-from tilemesh.runtime.processes.launcher import bind_socket
+from tilemesh.runtime.deployment.shared_air import SharedAir, bind_listener
+from tilemesh.runtime.processes.clock import WallClock
+from tilemesh.runtime.software_transceiver import (
+    FrameAdapter,
+    ReceivedFrame,
+    SendResult,
+    Transmission,
+)
 from tilemesh.scenario.errors import ScenarioError
-
-
-class ReceivedFrame(NamedTuple):
-    frame: bytes
-    distance_m: float
-    """The signal strength, as the distance in open air that would give it."""
-    age_s: float = 0.0
-    """The time since the frame ended."""
+from tilemesh.world.radio.air import Air
+from tilemesh.world.radio.links import Links
+from tilemesh.world.radio.site import create_site_parameters
 
 
 class UdpRadio:
-    """The other nodes apply range and loss to what it sends. Nothing that it receives is lost."""
+    """Range, loss and collisions apply to it as to any node. The air does not wait for it."""
 
     def __init__(self, config_path: str | Path) -> None:
-        self._config, directory = read_config(Path(config_path))
-        if len(self._config.node_ids) != 1:
+        config, directory = read_config(Path(config_path))
+        if len(config.node_ids) != 1:
             raise ScenarioError(f"{config_path} lists several nodes; expected one node's config")
-        (self.node_id,) = self._config.node_ids
-        self._spec = directory.read_plan().radio
-        self._addresses = resolve_addresses(self._config)
-        self._codec = DatagramCodec(self._config.key, Datagram)
-        host = self._config.hosts[self._config.node_hosts[self.node_id]]
-        self._socket = bind_socket((host.bind_address, self._addresses[self.node_id][1]))
+        (self.node_id,) = config.node_ids
+        plan, scenario = directory.read_plan(), directory.read_scenario()
+        self._position = plan.entrance
+        self._interval_s = scenario.radio.host_interval_ms / 1000
+        self._exchanged_s = -math.inf
+        self._clock = WallClock(config.speed, config.start_unix_s)
+        self._adapter = FrameAdapter(plan.drone_count + 1)
+        self._frames: deque[ReceivedFrame] = deque()
+        positions = np.tile(plan.entrance, (plan.drone_count + 1, 1))
+        site = create_site_parameters(scenario, plan.floor_levels_m)
+        links = Links(scenario.radio, site, lambda t: positions)
+        air = Air(scenario.radio, links, scenario.duration_s + scenario.drain_s)
+        air.load_kernels()
+        addresses, host = resolve_addresses(config), config.hosts[config.node_hosts[self.node_id]]
+        self._air = SharedAir(
+            air,
+            config.key,
+            bind_listener((host.bind_address, addresses[self.node_id][1])),
+            addresses[: self.node_id],
+            self._clock,
+            lambda t: {self.node_id: self._position},
+            is_awaited=False,
+        )
+        self._air.power_on(self.node_id, secrets.token_hex())
 
     def get_time(self) -> float:
         """Return the mission time, which is negative before the planned start."""
-        return (time.time() - self._config.start_unix_s) * self._config.speed
+        return self._clock.get_time()
+
+    def exchange(self, commands: list[RadioCommand], position: Vector) -> list[RadioEvent]:
+        """Pass on `commands` at the next exchange with the transceiver, and return its events."""
+        self._position = position
+        until_s = (self.get_time() // self._interval_s + 1) * self._interval_s
+        time.sleep(
+            max(0.0, -self._clock.get_lag(min(until_s, self._exchanged_s + self._interval_s)))
+        )
+        self._exchanged_s = until_s = self.get_time()
+        self._air.submit(self.node_id, commands, 0)
+        events = self._air.advance(max(0.0, round(until_s, 9))).get(self.node_id, [])
+        if frame_count := sum(isinstance(event, Reception) for event in events):
+            self._air.submit(self.node_id, [], frame_count)
+        return events
 
     def send_frame(self, transmission: Transmission, position: Vector) -> SendResult:
-        """Block for the frame's air time. In an exploring swarm, `position` decides the range."""
-        recipients, frame, class_bytes, *_ = transmission
-        air_s = (len(frame) + FRAME_OVERHEAD_BYTES) / self._spec.bytes_per_s
-        time.sleep(air_s / self._config.speed)
-        datagram = Datagram(self.node_id, self.get_time(), frame, class_bytes, position)
-        data = self._codec.encode(datagram)
-        for node_id in range(len(self._addresses)) if recipients == BROADCAST else recipients:
-            if node_id != self.node_id:
-                with suppress(OSError):
-                    self._socket.sendto(data, self._addresses[node_id])
+        """With `receive_frame`, this is the radio of a driver without `exchange_radio`."""
+        self._position = position
+        self._air.submit(self.node_id, self._adapter.convert_transmission(transmission), 0)
         return SendResult.SENT
 
     def receive_frame(self, timeout_s: float) -> ReceivedFrame | None:
-        """Every frame has the signal strength of a quarter of the nominal range."""
-        select.select([self._socket], [], [], timeout_s / self._config.speed)
-        with suppress(OSError):
-            if datagram := self._codec.decode(self._socket.recv(MAX_DATAGRAM_BYTES)):
-                age_s = max(0.0, self.get_time() - datagram.sent_s)
-                return ReceivedFrame(datagram.frame, self._spec.range_m / 4, age_s)
-        return None
+        is_due = self.get_time() + timeout_s >= self._exchanged_s + self._interval_s
+        if not self._frames and is_due:
+            events = self.exchange([], self._position)
+            self._frames += filter(None, map(self._adapter.convert_event, events))
+        elif not self._frames:
+            time.sleep(timeout_s / self._clock.speed)
+        return self._frames.popleft() if self._frames else None
 
     def close(self) -> None:
-        self._socket.close()
+        self._air.close()

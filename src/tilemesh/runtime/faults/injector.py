@@ -23,8 +23,6 @@ from tilemesh.scenario.schema import Fault
 from tilemesh.world.radio.links import LinkFault
 
 LINK_FAULT_KINDS: Final = ("out_of_range", "partition", "loss")
-_COLLISION_DELAY_S: Final = 1.0
-"""A node stops itself at its collision. It is removed later, since its process may lag."""
 
 
 class Driver(Protocol):
@@ -75,8 +73,7 @@ class FaultInjector:
         return self._actions[0][0] if self._actions else math.inf
 
     def advance(self, now: float) -> None:
-        delay_s = 0 if self.next_action_s <= now else _COLLISION_DELAY_S
-        self.destroy_collided_drones(now - delay_s)
+        self.destroy_collided_drones(now)
         while self.next_action_s <= now:
             heappop(self._actions)[2]()
 

@@ -1,46 +1,52 @@
-"""The mission clock that forked processes share."""
+"""The mission time of one host, and whether the host keeps up with the wall clock.
+
+Nodes advance in lockstep, so a slow host changes no result. It *stalls* when it falls too far
+behind its speed: alone it then restarts its clock, and among other hosts it skips that time.
+"""
 
 import mmap
 import time
 from typing import Final
 
-import numpy as np
+MAX_LAG_S: Final = 1.0
+"""Wall seconds."""
+MAX_STALL_SHARE: Final = 0.02
+_MIN_REFERENCE_DURATION_S: Final = 20.0
+"""A shorter run may stall as long as one of this duration."""
 
-MAX_SLEEP_S: Final = 0.25
-"""Wall seconds within which a sleeping process notices a change of the clock's speed."""
 
+class SharedTime:
+    """The time that the nodes have reached, in memory that forked processes share."""
 
-class MissionClock:
-    """A piecewise linear function of the monotonic clock. Only the supervisor changes it."""
-
-    def __init__(self, node_count: int) -> None:
-        # Word 0 is the offset of the current (wall time, mission time, speed). The writer fills
-        # the other of two such triples and then switches, so readers need no lock.
-        self._words = memoryview(mmap.mmap(-1, 8 * 7)).cast("d")
-        self._words[0] = 1
-        self.stall_s = np.frombuffer(mmap.mmap(-1, 8 * node_count))
-        """Stalled mission time by node id. Each node process adds to its own element."""
-        self.transmission_counts = memoryview(mmap.mmap(-1, 8 * 2)).cast("q")
-        """The shared channel's transmissions that were on time, and those that it postponed."""
-        self.set_time(-1, 0)
+    def __init__(self) -> None:
+        self._words = memoryview(mmap.mmap(-1, 8)).cast("d")
 
     def get_time(self) -> float:
-        words = self._words
-        offset = int(words[0])
-        return words[offset + 1] + (time.monotonic() - words[offset]) * words[offset + 2]
+        return self._words[0]
 
-    def get_speed(self) -> float:
-        return self._words[int(self._words[0]) + 2]
+    def set_time(self, mission_s: float) -> None:
+        self._words[0] = mission_s
 
-    def get_timeout(self, until_s: float, max_timeout_s: float) -> float:
-        """Return the wall seconds until mission time `until_s`, at most `max_timeout_s`."""
-        speed = self.get_speed()
-        if speed == 0:
-            return max_timeout_s
-        return max(0, min(max_timeout_s, (until_s - self.get_time()) / speed))
 
-    def set_time(self, mission_s: float, speed: float) -> None:
-        words = self._words
-        offset = 5 - int(words[0])
-        words[offset], words[offset + 1], words[offset + 2] = time.monotonic(), mission_s, speed
-        words[0] = offset
+class WallClock:
+    def __init__(self, speed: float, start_unix_s: float | None = None) -> None:
+        """Without `start_unix_s`, the mission starts now."""
+        self.speed = speed
+        self._start_s = time.monotonic()
+        if start_unix_s is not None:
+            self._start_s += start_unix_s - time.time()
+
+    def get_time(self) -> float:
+        """Return the mission time that the speed calls for, which is negative before the start."""
+        return (time.monotonic() - self._start_s) * self.speed
+
+    def get_lag(self, mission_s: float) -> float:
+        """Return the wall seconds since `mission_s` was due."""
+        return time.monotonic() - self._start_s - mission_s / self.speed
+
+    def postpone(self, wall_s: float) -> None:
+        self._start_s += wall_s
+
+
+def measure_stall_share(stall_s: float, duration_s: float) -> float:
+    return round(stall_s / max(duration_s, _MIN_REFERENCE_DURATION_S), 5)

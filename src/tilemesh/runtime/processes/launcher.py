@@ -12,6 +12,7 @@ import os
 import secrets
 import signal
 import socket
+from collections.abc import Mapping
 from multiprocessing.connection import Connection, Pipe
 from pathlib import Path
 from typing import Final
@@ -20,10 +21,10 @@ from tilemesh.runtime.json_files import write_json
 from tilemesh.runtime.line_files import TelemetryTail
 from tilemesh.runtime.mission import Mission
 from tilemesh.runtime.options import DEFAULT_OPTIONS, RunOptions
-from tilemesh.runtime.processes.clock import MissionClock
-from tilemesh.runtime.processes.datagrams import Address
+from tilemesh.runtime.processes.clock import SharedTime
+from tilemesh.runtime.processes.messages import Address
 from tilemesh.runtime.processes.process_tools import fork_process, raise_open_file_limit
-from tilemesh.runtime.processes.supervisor import HostSetup, Supervisor
+from tilemesh.runtime.processes.supervisor import Peers, Supervisor
 from tilemesh.runtime.processes.warm_up import warm_kernels
 from tilemesh.runtime.records import EndReason, RunRecord, Telemetry
 from tilemesh.scenario.errors import ScenarioError
@@ -31,7 +32,7 @@ from tilemesh.world.world import World
 
 _RECEIVE_BUFFER_BYTES: Final = 1 << 20
 """Linux silently caps this at `net.core.rmem_max`."""
-_MONITOR_TIMEOUT_S: Final = 0.25
+_MONITOR_TIMEOUT_S: Final = 0.05
 
 
 def launch(
@@ -43,9 +44,7 @@ def launch(
     mission.create_directory()
     raise_open_file_limit()
     sockets = {node_id: bind_socket(("127.0.0.1", 0)) for node_id in mission.node_ids}
-    addresses = [radio_socket.getsockname() for radio_socket in sockets.values()]
-    setup = HostSetup(sockets=sockets, addresses=addresses)
-    return run_nodes(mission, setup, mission.directory.path / "run.json")
+    return run_nodes(mission, sockets, None, mission.directory.path / "run.json")
 
 
 def bind_socket(address: Address) -> socket.socket:
@@ -60,17 +59,19 @@ def bind_socket(address: Address) -> socket.socket:
     return radio_socket
 
 
-def run_nodes(mission: Mission, setup: HostSetup, record_path: Path) -> RunRecord:
-    """Run this host's nodes until the mission ends. Takes ownership of `setup.sockets`."""
+def run_nodes(
+    mission: Mission, sockets: Mapping[int, socket.socket], peers: Peers | None, record_path: Path
+) -> RunRecord:
+    """Run this host's nodes until the mission ends. Takes ownership of the sockets."""
     warm_kernels(mission)
-    clock = MissionClock(len(mission.node_ids))
+    clock = SharedTime()
     connection, supervisor_connection = Pipe()
 
     def run_supervisor() -> None:
         os.setpgid(0, 0)
         signal.signal(signal.SIGINT, signal.SIG_IGN)
         connection.close()
-        record = Supervisor(mission, setup, clock, supervisor_connection).run()
+        record = Supervisor(mission, sockets, peers, clock, supervisor_connection).run()
         write_json(record_path, record)
         with contextlib.suppress(ConnectionError):
             supervisor_connection.send(record)
@@ -79,7 +80,7 @@ def run_nodes(mission: Mission, setup: HostSetup, record_path: Path) -> RunRecor
     try:
         os.setpgid(supervisor_id, supervisor_id)
         supervisor_connection.close()
-        for radio_socket in setup.sockets.values():
+        for radio_socket in (*sockets.values(), *([peers.listener] if peers else ())):
             radio_socket.close()
         return _wait_for_record(mission, clock, connection)
     finally:
@@ -89,7 +90,7 @@ def run_nodes(mission: Mission, setup: HostSetup, record_path: Path) -> RunRecor
         os.waitpid(supervisor_id, 0)
 
 
-def _wait_for_record(mission: Mission, clock: MissionClock, connection: Connection) -> RunRecord:
+def _wait_for_record(mission: Mission, clock: SharedTime, connection: Connection) -> RunRecord:
     end_reason: EndReason | None
     try:
         end_reason = _monitor_mission(mission, clock, connection)
@@ -106,14 +107,14 @@ def _wait_for_record(mission: Mission, clock: MissionClock, connection: Connecti
 
 
 def _monitor_mission(
-    mission: Mission, clock: MissionClock, connection: Connection
+    mission: Mission, clock: SharedTime, connection: Connection
 ) -> EndReason | None:
     """Call the monitor until it asks to stop or the supervisor has a record."""
     monitor = mission.options.monitor
     tail = TelemetryTail(mission.directory, mission.names)
     latest: dict[str, Telemetry] = {}
     next_call_s = 1.0 if monitor is not None else math.inf
-    while not connection.poll(clock.get_timeout(next_call_s, _MONITOR_TIMEOUT_S)):
+    while not connection.poll(_MONITOR_TIMEOUT_S):
         now = clock.get_time()
         if monitor is not None and now >= next_call_s:
             next_call_s = math.floor(now) + 1

@@ -1,58 +1,58 @@
 """The parent of all node processes on one host: it forks them, injects faults and ends them.
 
-It is single-threaded and does no scoring, so forking is safe at any time and faults are on time.
+It is single-threaded and does no scoring, so forking is safe at any time. A fault begins while the
+nodes are running their interval, so a crash can interrupt any call.
 It keeps every node's socket bound while the node is down, so no other program takes the port.
 """
 
 import contextlib
 import gc
+import math
 import os
+import secrets
 import signal
 import socket
 import time
+from collections import Counter
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
 from itertools import cycle
 from multiprocessing.connection import Connection, Pipe
 from typing import Final, NamedTuple
 
 import msgspec
 
+from tilemesh.runtime.deployment.shared_air import SharedAir
 from tilemesh.runtime.faults.targets import LeaderLoads
 from tilemesh.runtime.line_files import TelemetryTail
 from tilemesh.runtime.mission import Mission
 from tilemesh.runtime.mission_control import MissionControl
-from tilemesh.runtime.processes.channel_process import ChannelProcess, NodeReport
-from tilemesh.runtime.processes.clock import MAX_SLEEP_S, MissionClock
-from tilemesh.runtime.processes.datagrams import Address
+from tilemesh.runtime.processes.clock import (
+    MAX_LAG_S,
+    MAX_STALL_SHARE,
+    SharedTime,
+    WallClock,
+    measure_stall_share,
+)
+from tilemesh.runtime.processes.exchange import Exchange
+from tilemesh.runtime.processes.messages import Address
 from tilemesh.runtime.processes.node_process import NodeProcess
 from tilemesh.runtime.processes.process_tools import fork_process, measure_pss
-from tilemesh.runtime.processes.stalls import (
-    SpeedGovernor,
-    describe_overload,
-    measure_delayed_share,
-    measure_stall_shares,
-)
 from tilemesh.runtime.records import EndReason, RunRecord
 from tilemesh.world.radio.links import LinkFault
 
-_TICK_S: Final = 0.1
 _SAMPLE_INTERVAL_S: Final = 0.5
-"""Wall seconds between reads of the telemetry, the memory use and the stalls."""
+"""Wall seconds between reads of the telemetry and of the memory use."""
 _SHUTDOWN_TIMEOUT_S: Final = 10.0
 
 
-@dataclass(frozen=True, kw_only=True)
-class HostSetup:
-    """The nodes that one host runs, and how they reach all others."""
+class Peers(NamedTuple):
+    """How one of several hosts reaches the others."""
 
-    sockets: Mapping[int, socket.socket]
-    """The bound socket of each local node."""
-    addresses: Sequence[Address]
-    """Indexed by node id."""
-    start_unix_s: float | None = None
-    """The time of mission second 0 on all hosts. None: once all local nodes are ready."""
-    planned_leader_loads: LeaderLoads | None = None
+    start_unix_s: float
+    """The time of mission second 0 on all hosts."""
+    listener: socket.socket
+    lower_addresses: Sequence[Address]
+    planned_leader_loads: LeaderLoads
 
 
 class _Child(NamedTuple):
@@ -64,87 +64,81 @@ class Supervisor:
     """`launcher` carries an end reason to the supervisor, and the run's record back."""
 
     def __init__(
-        self, mission: Mission, setup: HostSetup, clock: MissionClock, launcher: Connection
+        self,
+        mission: Mission,
+        sockets: Mapping[int, socket.socket],
+        peers: Peers | None,
+        shared_time: SharedTime,
+        launcher: Connection,
     ) -> None:
-        self._mission, self._setup, self._clock, self._launcher = mission, setup, clock, launcher
+        """`sockets` has the bound socket of each local node."""
+        self._mission, self._sockets, self._launcher = mission, sockets, launcher
+        self._shared_time = shared_time
         self._launcher_id = os.getppid()
-        self._local_ids = list(setup.sockets)
+        self._local_ids = list(sockets)
         self._children: dict[int, _Child] = {}
-        self._channel: _Child | None = None
-        self._report_socket: socket.socket | None = None
-        """Shared with all nodes, so that the channel process reads everything in order."""
-        self._undelivered_faults: dict[int, list[LinkFault]] = {}
-        """By paused node, which cannot read its connection."""
-        self._control = MissionControl(mission, self, self._local_ids, setup.planned_leader_loads)
+        self._paused_ids: set[int] = set()
+        self._clock = WallClock(mission.options.speed or 1.0, peers and peers.start_unix_s)
+        self._shared_air = peers and SharedAir(
+            mission.air,
+            mission.plan.key,
+            peers.listener,
+            peers.lower_addresses,
+            self._clock,
+            lambda t: {n: mission.positions.get_position(n, t) for n in self._children},
+        )
+        self._exchange = Exchange(self._shared_air or mission.air, mission.plan.key, sockets)
+        leader_loads = peers.planned_leader_loads if peers else None
+        self._control = MissionControl(mission, self, self._local_ids, leader_loads)
         self._tail = TelemetryTail(mission.directory, (mission.names[n] for n in self._local_ids))
         self._pss_bytes: dict[int, int] = {}
         self._peak_pss_bytes = 0
         self._end_reason: EndReason | None = None
+        self._now = self._host_stall_s = 0.0
+        self._late_counts: Counter[int] = Counter()
+        """By node id, the intervals that went on without it."""
 
     def run(self) -> RunRecord:
         gc.collect()
         gc.freeze()  # Otherwise each child's first collection copies every inherited page.
         try:
             self._start_mission()
-            start_s, start_wall_s = self._clock.get_time(), time.monotonic()
+            start_s, start_wall_s = self._now, time.monotonic()
             end_reason = self._run_mission()
-            end_s = self._clock.get_time()
-            speed = (end_s - start_s) / (time.monotonic() - start_wall_s)
-            stall_s = self._clock.stall_s[self._local_ids]
-            self._clock.set_time(end_s, 0)
-            self._control.injector.destroy_collided_drones(end_s)
+            speed = (self._now - start_s) / (time.monotonic() - start_wall_s)
+            self._control.injector.destroy_collided_drones(self._now)
             if end_reason != "interrupted":
                 self._measure_memory(list(self._children))
         finally:
             self._stop_children()
             self._control.injector.close()
         self._control.add_telemetry(self._tail.read_latest())
-        mean_share, worst_share = measure_stall_shares(stall_s, end_s)
-        delayed_share = measure_delayed_share(*self._clock.transmission_counts)
-        if overload := describe_overload(mean_share, worst_share, delayed_share, speed):
-            self._control.invalid_reasons.append(overload)
-        process_count = len(self._local_ids)
+        mean_share, worst_share = self._measure_stalls()
+        if mean_share > MAX_STALL_SHARE:
+            self._control.invalid_reasons.append(
+                f"the host could not keep up with speed {self._clock.speed:.3g}: nodes stalled for "
+                f"{mean_share:.1%} of the mission (limit {MAX_STALL_SHARE:.0%}); lower --speed"
+            )
         return msgspec.structs.replace(
-            self._control.create_record("run", max(0, end_s), end_reason, speed, process_count),
+            self._control.create_record("run", self._now, end_reason, speed, len(self._local_ids)),
             peak_pss_bytes=self._peak_pss_bytes,
             mean_stall_share=mean_share,
             worst_stall_share=worst_share,
         )
 
     def start_node(self, node_id: int) -> None:
-        connection, child_connection = Pipe()
+        (connection, child_connection), seed = Pipe(), secrets.token_hex(8)
 
         def run_node() -> None:
             connection.close()
             self._close_inherited_descriptors(node_id)
-            NodeProcess(
-                self._mission,
-                node_id,
-                self._clock,
-                self._setup.sockets[node_id],
-                self._setup.addresses,
-                child_connection,
-                self._report_socket,
-                is_history_durable=self._setup.start_unix_s is not None,
-            ).run()
+            get_time, is_durable = self._shared_time.get_time, self._shared_air is not None
+            process = NodeProcess(self._mission, node_id, self._now, seed, get_time, is_durable)
+            process.run(self._sockets[node_id], self._exchange.report_socket, child_connection)
 
         self._children[node_id] = _Child(fork_process(run_node), connection)
         child_connection.close()
-
-    def _start_channel(self) -> None:
-        connection, child_connection = Pipe()
-        self._report_socket, channel_socket = socket.socketpair(type=socket.SOCK_SEQPACKET)
-
-        def run_channel() -> None:
-            connection.close()
-            self._close_inherited_descriptors(None)
-            ChannelProcess(
-                self._mission, self._clock, channel_socket, self._setup.addresses, child_connection
-            ).run()
-
-        self._channel = _Child(fork_process(run_channel), connection)
-        child_connection.close()
-        channel_socket.close()
+        self._exchange.add_node(node_id, seed)
 
     def kill_node(self, node_id: int) -> None:
         process_id = self._children[node_id].process_id
@@ -154,73 +148,94 @@ class Supervisor:
 
     def pause_node(self, node_id: int, until_s: float) -> None:
         os.kill(self._children[node_id].process_id, signal.SIGSTOP)
-        self._undelivered_faults[node_id] = []
+        self._paused_ids.add(node_id)
+        self._exchange.set_paused(node_id, True)
 
     def resume_node(self, node_id: int) -> None:
         os.kill(self._children[node_id].process_id, signal.SIGCONT)
-        for link_fault in self._undelivered_faults.pop(node_id):
-            self._send_link_fault(node_id, link_fault)
+        self._paused_ids.discard(node_id)
+        self._exchange.set_paused(node_id, False)
 
     def add_link_fault(self, link_fault: LinkFault) -> None:
-        self._mission.links.add_fault(link_fault)  # Nodes that start later inherit it.
-        if self._channel is not None:
-            with contextlib.suppress(ConnectionError):
-                self._channel.connection.send(link_fault)
-        for node_id in self._children:
-            self._send_link_fault(node_id, link_fault)
+        self._mission.links.add_fault(link_fault)
 
-    def _send_link_fault(self, node_id: int, link_fault: LinkFault) -> None:
-        if node_id in self._undelivered_faults:
-            self._undelivered_faults[node_id].append(link_fault)
-            return
-        with contextlib.suppress(ConnectionError):  # `_reap_children` reports a dead node.
-            self._children[node_id].connection.send(link_fault)
-
-    def _close_inherited_descriptors(self, node_id: int | None) -> None:
+    def _close_inherited_descriptors(self, node_id: int) -> None:
         self._launcher.close()
-        for child in filter(None, (self._channel, *self._children.values())):
+        self._exchange.close_reader()
+        if self._shared_air is not None:
+            self._shared_air.close()
+        for child in self._children.values():
             child.connection.close()
-        for other_id, radio_socket in self._setup.sockets.items():
+        for other_id, radio_socket in self._sockets.items():
             if other_id != node_id:
                 radio_socket.close()
 
     def _start_mission(self) -> None:
-        speed, start_unix_s = self._mission.options.speed or 1.0, self._setup.start_unix_s
         injector = self._control.injector
-        if start_unix_s is not None:
-            self._clock.set_time((time.time() - start_unix_s) * speed, speed)
+        if self._shared_air is not None:
+            self._skip_to_clock()
             injector.skip_until(self._clock.get_time())
-        if self._mission.scenario.radio.shared_channel:
-            self._start_channel()
         for node_id in self._local_ids:
             if not injector.is_down(node_id):
                 self.start_node(node_id)
-        if start_unix_s is None:
-            for child in self._children.values():
-                while not child.connection.poll(_TICK_S) and self._receive_end_reason(0) is None:
-                    pass
-            self._clock.set_time(-MAX_SLEEP_S * speed, speed)
+        self._exchange.collect_reports(math.inf, self._should_stop)
+        if self._shared_air is None:
+            self._clock.postpone(self._clock.get_lag(0.0))
+        while (lag_s := self._clock.get_lag(0.0)) < 0 and not self._should_stop():
+            self._exchange.advance_air(0.0)  # The hosts find each other meanwhile.
+            time.sleep(min(-lag_s, self._mission.host_interval_s))
+        if self._shared_air is not None:
+            self._skip_to_clock()
+
+    def _skip_to_clock(self) -> None:
+        interval_s = self._mission.host_interval_s
+        self._now = max(self._now, round(self._clock.get_time() // interval_s * interval_s, 9))
 
     def _run_mission(self) -> EndReason:
-        clock, control = self._clock, self._control
-        governor = SpeedGovernor(clock) if self._mission.options.speed is None else None
-        sample_order = cycle(self._local_ids)
+        control, sample_order = self._control, cycle(self._local_ids)
         next_sample_wall_s = 0.0
         while True:
-            timeout_s = clock.get_timeout(control.injector.next_action_s, _TICK_S)
-            if end_reason := self._receive_end_reason(timeout_s):
+            until_s = round(self._now + self._mission.host_interval_s, 9)
+            if end_reason := self._receive_end_reason(max(0.0, -self._clock.get_lag(until_s))):
                 return end_reason
-            self._reap_children()
-            now = clock.get_time()
-            control.injector.advance(now)
+            self._run_interval(until_s)
             if time.monotonic() >= next_sample_wall_s:
                 next_sample_wall_s = time.monotonic() + _SAMPLE_INTERVAL_S
+                self._reap_children()
                 control.add_telemetry(self._tail.read_latest())
-                self._measure_memory([next(sample_order), next(sample_order)])
-                if governor is not None:
-                    governor.adjust_speed()
-            if end_reason := control.get_end_reason(now):
+                self._measure_memory([next(sample_order)])
+            if end_reason := control.get_end_reason(self._now):
                 return end_reason
+
+    def _run_interval(self, until_s: float) -> None:
+        exchange, clock = self._exchange, self._clock
+        exchange.send_grants(self._now, until_s)
+        self._control.injector.advance(self._now)
+        exchange.advance_air(until_s)
+        timeout_s = math.inf if self._shared_air is None else MAX_LAG_S / 2
+        self._late_counts.update(exchange.collect_reports(timeout_s, self._should_stop))
+        self._now = until_s
+        if (excess_s := clock.get_lag(until_s) - MAX_LAG_S) > 0:
+            if self._shared_air is not None:
+                self._skip_to_clock()
+                self._host_stall_s += self._now - until_s
+            else:
+                clock.postpone(excess_s)
+                self._host_stall_s += excess_s * (self._mission.options.speed or 0.0)
+        self._shared_time.set_time(self._now)
+
+    def _measure_stalls(self) -> tuple[float, float]:
+        """Return the mean and the largest share of the mission for which a node stalled."""
+        stall_s = self._host_stall_s + (self._shared_air.stall_s if self._shared_air else 0.0)
+        late_s = [self._late_counts[n] * self._mission.host_interval_s for n in self._local_ids]
+        return (
+            measure_stall_share(stall_s + sum(late_s) / len(late_s), self._now),
+            measure_stall_share(stall_s + max(late_s), self._now),
+        )
+
+    def _should_stop(self) -> bool:
+        self._reap_children()
+        return self._receive_end_reason(0) is not None
 
     def _receive_end_reason(self, timeout_s: float) -> EndReason | None:
         if os.getppid() != self._launcher_id:
@@ -238,27 +253,21 @@ class Supervisor:
             process_id, status = os.waitpid(-1, os.WNOHANG)
             if process_id == 0:
                 return
-            if self._channel is not None and process_id == self._channel.process_id:
-                self._channel, self._end_reason = None, "interrupted"
-                self._control.invalid_reasons.append("the channel process ended unexpectedly")
-                continue
             node_id = next(n for n, c in self._children.items() if c.process_id == process_id)
             self._forget_child(node_id)
             self._control.injector.lost_ids.add(node_id)
             if exit_code := os.waitstatus_to_exitcode(status):
                 self._control.invalid_reasons.append(
                     f"the process of {self._mission.names[node_id]} ended unexpectedly at "
-                    f"{self._clock.get_time():.1f} s with exit code {exit_code}"
+                    f"{self._now:.1f} s with exit code {exit_code}"
                 )
 
     def _forget_child(self, node_id: int) -> None:
         child = self._children.pop(node_id)
         child.connection.close()
-        self._undelivered_faults.pop(node_id, None)
+        self._paused_ids.discard(node_id)
         self._pss_bytes.pop(child.process_id, None)
-        if self._report_socket is not None:
-            with contextlib.suppress(ConnectionError):  # `_reap_children` reports a dead channel.
-                self._report_socket.send(msgspec.msgpack.encode(NodeReport(node_id, None)))
+        self._exchange.remove_node(node_id)
 
     def _measure_memory(self, node_ids: Sequence[int]) -> None:
         """Refresh some nodes' PSS; reading it for all at once would take seconds."""
@@ -268,16 +277,14 @@ class Supervisor:
         self._peak_pss_bytes = max(self._peak_pss_bytes, sum(self._pss_bytes.values()))
 
     def _stop_children(self) -> None:
-        for node_id in list(self._undelivered_faults):
+        for node_id in list(self._paused_ids):
             self.kill_node(node_id)
-        for child in self._children.values():
-            child.connection.close()
+        for node_id, child in self._children.items():
+            with contextlib.suppress(ConnectionError):
+                child.connection.send((self._now, self._exchange.air.get_counters(node_id)))
         deadline_s = time.monotonic() + _SHUTDOWN_TIMEOUT_S
         while self._children and time.monotonic() < deadline_s:
             time.sleep(0.01)
             self._reap_children()
         for node_id in list(self._children):
             self.kill_node(node_id)
-        if self._channel is not None:
-            self._channel.connection.close()
-            os.waitpid(self._channel.process_id, 0)

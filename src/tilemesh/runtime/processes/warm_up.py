@@ -25,8 +25,7 @@ def warm_kernels(mission: Mission) -> None:
     load_node_kernels(plan)
     SceneModel(plan.merge_rule)  # Imports the merge rule's entry point.
     plan_shards(plan)
-    mission.links.list_candidates(0.0, 0)
-    mission.links.get_link(0.0, 0, 1)
+    mission.air.load_kernels()
     scout = next((n for n in world.flight_plan.flights if len(world.get_frame_times(n))), None)
     if scout is not None:
         world.render_frame(scout, 0)

@@ -49,11 +49,6 @@ class SwarmPositions:
         self._keyframes[row : row + LEG_KEYFRAME_COUNT] = leg.keyframes
         self._first_rows[node_id], self.collisions_s[node_id] = row, leg.collision_s
 
-    def set_remote_position(self, node_id: int, position: Vector) -> None:
-        """Store the position of a drone whose legs are on another host."""
-        row = self._first_rows[node_id]
-        self._keyframes[row : row + LEG_KEYFRAME_COUNT, X:] = position
-
     def get_position(self, node_id: int, t: float) -> Vector:
         if node_id == TABLET_ID:
             return self._flight_plan.stations[TABLET_ID].position

@@ -1,16 +1,26 @@
-"""The true state of the links: range, link faults and the loss process. Nodes never see it."""
+"""The true state of the links: radio models and link faults. Nodes never see it."""
 
 import math
-import random
-from collections.abc import Callable, Iterable
+import weakref
+from collections.abc import Callable
 from typing import Final, NamedTuple
 
-from tilemesh.protocol.geometry import Vector
-from tilemesh.scenario.schema import Fault
-from tilemesh.world.motion.positions import Positions
-from tilemesh.world.radio.site import RadioSite
+import numba
+import numpy as np
+from numpy.typing import NDArray
 
-_RANGE_TOLERANCE_M: Final = 1e-6
+from tilemesh.kernels import compile_inner_kernel, compile_kernel
+from tilemesh.protocol.geometry import Vector
+from tilemesh.scenario.schema import Fault, RadioSection
+from tilemesh.world.arrays import FloatArray, convert_to_vector
+from tilemesh.world.radio.site import RadioSite, SiteParameters, compute_distance
+
+CAPTURE_RATIO: Final = 1.26
+OUT_OF_RANGE: Final = -1.0
+"""As a loss probability."""
+_CUT: Final = 3.0
+_MAX_MOVEMENT_M: Final = 0.1
+"""A model in Python is asked again once an end of the link has moved this far."""
 
 
 class Link(NamedTuple):
@@ -24,8 +34,6 @@ class Link(NamedTuple):
 
 RadioModel = Callable[[Vector, Vector], Link | float | None]
 """(sender position, receiver position) -> a link, or its `loss` with the site's radio distance."""
-
-_CUT_LINK: Final = Link(math.inf, None)
 
 
 class RangeModel:
@@ -53,80 +61,157 @@ class LinkFault(NamedTuple):
         return self.fault.at_s + self.fault.duration_s
 
 
+class LinkArrays(NamedTuple):
+    """What `get_link` reads. Matrices are indexed by sender and receiver."""
+
+    positions: FloatArray
+    slab_levels_m: FloatArray
+    slab_penalty_m: float
+    shadowing_m: float
+    seed: int
+    range_m: float
+    loss: float
+    overrides: NDArray[np.float32]
+    """0 without a fault, `_CUT`, or 1 plus the loss probability."""
+    model_range_m: float
+    """Links with a shorter radio distance come from the model in Python."""
+    model_key: int
+    move_counts: FloatArray
+    model_links: FloatArray
+    """The distance, the loss, and the sum of both ends' `move_counts` at the time of the call."""
+
+
+_instances: Final[weakref.WeakValueDictionary[int, "Links"]] = weakref.WeakValueDictionary()
+
+
 class Links:
-    def __init__(self, site: RadioSite, positions: Positions, model: RadioModel) -> None:
-        self._site, self._positions, self._model = site, positions, model
+    def __init__(
+        self,
+        radio: RadioSection,
+        site_parameters: SiteParameters,
+        get_positions: Callable[[float], FloatArray],
+        model: RadioModel | None = None,
+    ) -> None:
+        """`model` defaults to the range model."""
+        self.cut_pairs: set[tuple[int, int]] = set()
+        """Further (sender, receiver) pairs between which no frame passes."""
+        self.get_positions, self._model = get_positions, model
         self._faults: list[LinkFault] = []
-        self.is_vectorized = isinstance(model, RangeModel)
-        """Whether `list_candidates` needs no model call per node."""
+        self._applied: object = None
+        model_range_m = 0.0 if model is None else math.inf
+        if isinstance(model, RangeModel):  # Walls only add distance.
+            model_range_m = CAPTURE_RATIO * radio.range_m * (model.wall_penalty_m > 0)
+        positions = np.array(get_positions(0.0), np.float64)
+        count = len(positions)
+        self._model_positions = positions.copy()
+        self.arrays = LinkArrays(
+            positions,
+            *site_parameters,
+            float(radio.range_m),
+            float(radio.loss),
+            np.zeros((count, count), np.float32),
+            model_range_m,
+            id(self),
+            np.ones(count),
+            np.zeros((count, count, 3) if model_range_m else (0, 0, 3)),
+        )
+        _instances[id(self)] = self
 
     def add_fault(self, link_fault: LinkFault) -> None:
         now = link_fault.fault.at_s
         self._faults = [*(other for other in self._faults if other.end_s > now), link_fault]
 
-    def list_candidates(self, t: float, sender: int) -> Iterable[int]:
-        """Return a superset of the nodes in range of `sender`."""
-        positions = self._positions.get_positions(t)
-        if self.is_vectorized:  # Walls can only remove nodes from this list.
-            distances_m = self._site.compute_radio_distances(positions, sender)
-            is_in_range = distances_m <= self._site.radio.range_m + _RANGE_TOLERANCE_M
-            node_ids: list[int] = is_in_range.nonzero()[0].tolist()
-            return node_ids
-        return [
-            receiver
-            for receiver in range(len(positions))
-            if receiver != sender and self.get_link(t, sender, receiver).loss is not None
+    def update(self, t: float) -> None:
+        """Set the links to those at time `t`."""
+        arrays = self.arrays
+        arrays.positions[:] = positions = self.get_positions(t)
+        if arrays.model_range_m:
+            has_moved = np.abs(positions - self._model_positions).sum(axis=1) > _MAX_MOVEMENT_M
+            self._model_positions[has_moved] = positions[has_moved]
+            arrays.move_counts[has_moved] += 1
+        active = [
+            (item.fault, self._list_affected(item))
+            for item in self._faults
+            if item.fault.at_s <= t < item.end_s
         ]
+        if self._applied != (active, self.cut_pairs):
+            self._applied = active, set(self.cut_pairs)
+            self._apply_faults(active)
 
-    def are_candidates_exact(self, t: float) -> bool:
-        """Return whether every node of `list_candidates` has a link at `t`."""
-        has_walls = isinstance(self._model, RangeModel) and self._model.wall_penalty_m > 0
-        return not has_walls and all(fault.end_s <= t for fault in self._faults)
+    def get_link(self, sender: int, receiver: int) -> Link:
+        """One that a fault cuts carries no interference either."""
+        distance_m, loss = _read_link(self.arrays, sender, receiver)
+        return Link(distance_m, None if loss == OUT_OF_RANGE else loss)
 
-    def get_link(self, t: float, sender: int, receiver: int) -> Link:
-        """Return the link at time `t`. One that a fault cuts carries no interference either."""
-        source = self._positions.get_position(sender, t)
-        destination = self._positions.get_position(receiver, t)
-        link = self._model(source, destination)
-        if not isinstance(link, Link):
-            link = Link(self._site.compute_radio_distance(source, destination), link)
-        for fault, nodes in self._faults:
-            if not fault.at_s <= t < fault.at_s + fault.duration_s:
-                continue
+    def _list_affected(self, item: LinkFault) -> list[int]:
+        if item.fault.kind != "partition":
+            return sorted(item.nodes)
+        arrays = self.arrays
+        floors = np.searchsorted(arrays.slab_levels_m, arrays.positions[:, 2], side="right")
+        return [n for n, floor in enumerate(floors.tolist()) if floor in (item.fault.floors or ())]
+
+    def _apply_faults(self, active: list[tuple[Fault, list[int]]]) -> None:
+        overrides = self.arrays.overrides
+        overrides[:] = 0
+        for fault, nodes in sorted(active, key=lambda item: item[0].kind != "loss"):
             if fault.kind == "partition":
-                floors = fault.floors or ()
-                is_sender_cut = self._site.get_floor(source[2]) in floors
-                is_receiver_cut = self._site.get_floor(destination[2]) in floors
-                if is_sender_cut != is_receiver_cut and (is_sender_cut or not fault.one_way):
-                    return _CUT_LINK
-            elif sender in nodes or receiver in nodes:
-                if fault.kind == "out_of_range":
-                    return _CUT_LINK
-                if link.loss is not None:
-                    link = Link(link.distance_m, fault.loss)
-        return link
+                others = np.setdiff1d(np.arange(len(overrides)), nodes)
+                overrides[np.ix_(np.array(nodes, int), others)] = _CUT
+                if not fault.one_way:
+                    overrides[np.ix_(others, np.array(nodes, int))] = _CUT
+            else:
+                value = _CUT if fault.kind == "out_of_range" else 1 + (fault.loss or 0)
+                overrides[nodes, :] = overrides[:, nodes] = value
+        for pair in self.cut_pairs:
+            overrides[pair] = _CUT
+
+    def _call_model(self, sender: int, receiver: int, distance_m: float) -> tuple[float, float]:
+        assert self._model is not None
+        link = self._model(*map(convert_to_vector, self.arrays.positions[[sender, receiver]]))
+        distance_m, loss = link if isinstance(link, Link) else (distance_m, link)
+        return float(distance_m), OUT_OF_RANGE if loss is None else float(loss)
 
 
-class LossProcess:
-    """Losses at one receiver: a two-state Markov chain per sender, stepped once per frame.
+def _call_model(key: int, sender: int, receiver: int, distance_m: float) -> tuple[float, float]:
+    return _instances[key]._call_model(sender, receiver, distance_m)
 
-    The long-run loss share equals `loss`. The mean burst length is `burst_frames`, or that of
-    independent losses, 1 / (1 - loss), if that is longer.
-    """
 
-    def __init__(self, burst_frames: float, generator: random.Random) -> None:
-        self._stay_probability = 1 - 1 / burst_frames
-        self._random = generator.random
-        self._lossy_senders: set[int] = set()
+@compile_kernel
+def _ask_model(key: int, sender: int, receiver: int, distance_m: float) -> tuple[float, float]:
+    with numba.objmode(model_m="float64", loss="float64"):
+        model_m, loss = _call_model(key, sender, receiver, distance_m)
+    return model_m, loss
 
-    def draw_loss(self, sender: int, loss: float) -> bool:
-        """Return whether the next frame from `sender` is lost."""
-        stay = self._stay_probability
-        if stay <= loss or loss == 0:
-            return self._random() < loss
-        probability = stay if sender in self._lossy_senders else loss * (1 - stay) / (1 - loss)
-        if self._random() < probability:
-            self._lossy_senders.add(sender)
-            return True
-        self._lossy_senders.discard(sender)
-        return False
+
+@compile_inner_kernel
+def get_link(links: LinkArrays, sender: int, receiver: int) -> tuple[float, float]:
+    """Return the radio distance, and the loss probability or `OUT_OF_RANGE`."""
+    override = links.overrides[sender, receiver]
+    if override == _CUT:
+        return math.inf, OUT_OF_RANGE
+    positions = links.positions
+    distance_m = compute_distance(
+        positions[sender, 0],
+        positions[sender, 1],
+        positions[sender, 2],
+        positions[receiver, 0],
+        positions[receiver, 1],
+        positions[receiver, 2],
+        links.slab_levels_m,
+        links.slab_penalty_m,
+        links.shadowing_m,
+        links.seed,
+    )
+    loss = links.loss if distance_m <= links.range_m else OUT_OF_RANGE
+    if distance_m < links.model_range_m:
+        cached = links.model_links[sender, receiver]
+        if cached[2] != links.move_counts[sender] + links.move_counts[receiver]:
+            cached[0], cached[1] = _ask_model(links.model_key, sender, receiver, distance_m)
+            cached[2] = links.move_counts[sender] + links.move_counts[receiver]
+        distance_m, loss = cached[0], cached[1]
+    return distance_m, override - 1.0 if override and loss != OUT_OF_RANGE else loss
+
+
+@compile_kernel
+def _read_link(links: LinkArrays, sender: int, receiver: int) -> tuple[float, float]:
+    return get_link(links, sender, receiver)

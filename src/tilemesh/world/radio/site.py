@@ -3,14 +3,16 @@
 import bisect
 import math
 import random
+from collections.abc import Sequence
 from functools import cached_property, lru_cache
 from typing import Final
 
 import numpy as np
-from numba import njit
 
 from tilemesh.graphics.triangles import compute_area_vectors
+from tilemesh.kernels import compile_kernel
 from tilemesh.protocol.geometry import Vector
+from tilemesh.scenario.schema import Scenario
 from tilemesh.world.arrays import FloatArray
 from tilemesh.world.raycast import RayCaster
 from tilemesh.world.world import World
@@ -22,6 +24,18 @@ _WALL_LATTICE_M: Final = 0.125
 _WALL_CACHE_SIZE: Final = 1 << 15
 _RAY_OFFSET_M: Final = 0.001
 
+SiteParameters = tuple[FloatArray, float, float, int]
+"""The last arguments of `compute_distance`."""
+
+
+def create_site_parameters(scenario: Scenario, floor_levels_m: Sequence[float]) -> SiteParameters:
+    return (
+        np.array(floor_levels_m[1:], dtype=np.float64),
+        float(scenario.radio.slab_penalty_m),
+        float(scenario.radio.shadowing_m),
+        random.Random(f"{scenario.seed}/shadowing").getrandbits(63),
+    )
+
 
 class RadioSite:
     """The argument of a radio model's factory. Nodes never see it."""
@@ -29,14 +43,9 @@ class RadioSite:
     def __init__(self, world: World) -> None:
         self.building = world.building
         self.grid = world.grid
-        self.radio = radio = world.scenario.radio
+        self.radio = world.scenario.radio
         self.floor_levels_m = world.building.floor_levels_m
-        self._parameters = (
-            np.array(self.floor_levels_m[1:], dtype=np.float64),
-            float(radio.slab_penalty_m),
-            float(radio.shadowing_m),
-            random.Random(f"{world.scenario.seed}/shadowing").getrandbits(63),
-        )
+        self.parameters = create_site_parameters(world.scenario, self.floor_levels_m)
         self._count_lattice_walls = lru_cache(_WALL_CACHE_SIZE)(self._trace_walls)
 
     def get_floor(self, z: float) -> int:
@@ -44,8 +53,8 @@ class RadioSite:
 
     def compute_radio_distance(self, first: Vector, second: Vector) -> float:
         """Return the distance plus slab penalties and shadowing. It is symmetric."""
-        arguments = (*first, *second, *self._parameters)
-        return _compute_distance(*arguments)
+        arguments = (*first, *second, *self.parameters)
+        return compute_distance(*arguments)
 
     def compute_nominal_distance(self, first: Vector, second: Vector) -> float:
         """Return the radio distance without shadowing, which the flight planner assumes."""
@@ -54,7 +63,7 @@ class RadioSite:
 
     def compute_radio_distances(self, positions: FloatArray, index: int) -> FloatArray:
         """Return the radio distance from `positions[index]` to each of `positions`."""
-        return _compute_distances(positions, index, *self._parameters)
+        return _compute_distances(positions, index, *self.parameters)
 
     def count_walls(self, first: Vector, second: Vector) -> int:
         """Count the walls, columns and other upright obstacles between two positions.
@@ -86,8 +95,8 @@ class RadioSite:
         return math.ceil(face_count / 2)
 
 
-@njit(cache=True)
-def _mix_bits(value: np.uint64) -> np.uint64:
+@compile_kernel
+def mix_bits(value: np.uint64) -> np.uint64:
     """Return the SplitMix64 output for the state `value`."""
     value += np.uint64(0x9E3779B97F4A7C15)
     value = (value ^ (value >> np.uint64(30))) * np.uint64(0xBF58476D1CE4E5B9)
@@ -95,16 +104,16 @@ def _mix_bits(value: np.uint64) -> np.uint64:
     return value ^ (value >> np.uint64(31))
 
 
-@njit(cache=True)
+@compile_kernel
 def _hash_cube(x: float, y: float, z: float, seed: int) -> np.uint64:
     state = np.uint64(seed)
     for cubes in (x / SHADOWING_CUBE_M, y / SHADOWING_CUBE_M, z / SHADOWING_CUBE_M):
-        state = _mix_bits(state ^ np.uint64(math.floor(cubes)))
+        state = mix_bits(state ^ np.uint64(math.floor(cubes)))
     return state
 
 
-@njit(cache=True)
-def _compute_distance(
+@compile_kernel
+def compute_distance(
     x0: float,
     y0: float,
     z0: float,
@@ -124,14 +133,14 @@ def _compute_distance(
     distance_m += slab_penalty_m * slab_count
     if shadowing_m:
         # The sum is symmetric in the two cubes. Box-Muller makes a normal draw from its hash.
-        bits = _mix_bits(_hash_cube(x0, y0, z0, seed) + _hash_cube(x1, y1, z1, seed))
+        bits = mix_bits(_hash_cube(x0, y0, z0, seed) + _hash_cube(x1, y1, z1, seed))
         radius = math.sqrt(-2 * math.log((float(bits >> np.uint64(32)) + 0.5) / 2**32))
         angle = 2 * math.pi * float(bits & np.uint64(0xFFFFFFFF)) / 2**32
         distance_m += shadowing_m * radius * math.cos(angle)
     return max(distance_m, MIN_RADIO_DISTANCE_M)
 
 
-@njit(cache=True)
+@compile_kernel
 def _compute_distances(
     positions: FloatArray,
     index: int,
@@ -144,7 +153,7 @@ def _compute_distances(
     distances_m = np.empty(len(positions))
     for other in range(len(positions)):
         x1, y1, z1 = positions[other]
-        distances_m[other] = _compute_distance(
+        distances_m[other] = compute_distance(
             x0, y0, z0, x1, y1, z1, slab_levels_m, slab_penalty_m, shadowing_m, seed
         )
     return distances_m

@@ -10,15 +10,15 @@ from typing import Any, Final
 
 import numpy as np
 
-from tilemesh.network.mesh import Mesh
-from tilemesh.protocol.geometry import Vector
-from tilemesh.protocol.hardware import TrafficClass
-from tilemesh.runtime.simulator.mesh_testbed import (
+from testbed.mesh.simulation import (
     FLOOR_HEIGHT_M,
     MeshTestbed,
     list_building_positions,
     list_chain_positions,
 )
+from tilemesh.network.mesh import Mesh
+from tilemesh.protocol.geometry import Vector
+from tilemesh.protocol.hardware import TrafficClass
 
 WARM_UP_S: Final = 15
 _HEADER: Final = struct.Struct("<BdI")
@@ -97,7 +97,7 @@ class Workload:
         testbed.run_for(WARM_UP_S - testbed.now)
         sent_bytes = sum(host.sent_bytes for host in testbed.hosts.values())
         testbed.run_for(duration_s)
-        hosts, counts = list(testbed.hosts.values()), testbed.counts
+        hosts, count = list(testbed.hosts.values()), testbed.sum_radio_counter
         sources = self.delivered_bytes.keys() & testbed.scout_ids and testbed.scout_ids
         shares = np.array([self.delivered_bytes[n] for n in sources or self.delivered_bytes], float)
         return {
@@ -106,12 +106,12 @@ class Workload:
             "jain_index": shares.sum() ** 2 / max(1, len(shares) * (shares**2).sum()),
             "control_p99_s": self._compute_p99(TrafficClass.CONTROL),
             "delta_p99_s": self._compute_p99(TrafficClass.DELTA),
-            "collided_%": 100 * counts["collided"] / counts["frames"],
-            "missed_%": 100 * counts["missed"] / counts["frames"],
+            "collided_%": 100 * count("frames_collided") / count("frames_sent"),
+            "missed_%": 100 * count("frames_missed") / count("frames_sent"),
             "link_failures": testbed.sum_counter("link_failures"),
             "drops": sum(sum(host.mesh.get_status()["drops"].values()) for host in hosts),
             "peak_kB": max(host.peak_memory_bytes for host in hosts[1:]) / 1000,
-            "us_per_frame": 1e6 * (time.process_time() - started_s) / counts["frames"],
+            "us_per_frame": 1e6 * (time.process_time() - started_s) / count("frames_sent"),
         }
 
     def _compute_p99(self, traffic_class: TrafficClass) -> float:
@@ -193,7 +193,8 @@ def create_mission(
     generator, replica_ids = testbed.random, range(1, len(positions))
 
     def list_nearest(node_id: int) -> list[int]:
-        return sorted(replica_ids, key=lambda other: testbed.links.get_link(0, node_id, other)[0])
+        others = (other for other in replica_ids if other != node_id)
+        return sorted(others, key=lambda other: testbed.links.get_link(node_id, other).distance_m)
 
     followers = {replica: list_nearest(replica)[:2] for replica in replica_ids}
     for replica, peers in followers.items():
@@ -228,6 +229,49 @@ def create_mission(
     return workload
 
 
+def create_launch(interval_s: float = 3, **options: Any) -> Workload:
+    """48 relays and 192 scouts climb as one pack. Most requests go to the 12 lowest relays."""
+
+    def get_position(node_id: int, t: float) -> Vector:
+        flown_m = max(0.0, t + 35 - 0.25 * node_id)
+        angle, share = 2.4 * node_id, node_id * 0.618 % 1
+        height_m = min(0.3 * flown_m, FLOOR_HEIGHT_M * (11 - node_id % 12) + 1)
+        radius_m = min(0.5 * flown_m, 32) * share
+        return 32 + radius_m * math.cos(angle), 4 + radius_m * abs(math.sin(angle)), 0.5 + height_m
+
+    positions, replica_ids = list_building_positions(), range(1, 49)
+    testbed = MeshTestbed(positions, 192, get_position, flying_ids=replica_ids, **options)
+    workload, generator = Workload(testbed), testbed.random
+    leaders = sorted(replica_ids, key=lambda node_id: get_position(node_id, 25)[2])[:12]
+
+    def send_request(scout: int) -> None:
+        size = generator.randrange(100, 300) if generator.random() < 0.4 else 40
+        leader = leaders[(scout + generator.randrange(2)) % len(leaders)]
+        workload.send(scout, leader, TrafficClass.DELTA, size)
+
+    def answer_message(node_id: int, source: int, payload: bytes) -> None:
+        workload.record_delivery(node_id, source, payload)
+        is_long = len(payload) >= 100
+        if payload[0] == TrafficClass.DELTA:
+            workload.send(node_id, source, TrafficClass.BASE, 25 if is_long else 90)
+            for step in (1, 2) if is_long else ():
+                follower = leaders[(leaders.index(node_id) + step) % len(leaders)]
+                workload.send(node_id, follower, TrafficClass.REPLICATION, len(payload))
+        elif payload[0] == TrafficClass.REPLICATION and is_long:
+            workload.send(node_id, source, TrafficClass.REPLICATION, 20)
+
+    def send_heartbeat(replica: int) -> None:
+        peer = generator.choice([other for other in replica_ids if other != replica])
+        workload.send(replica, peer, TrafficClass.CONTROL, 30)
+
+    for scout in testbed.scout_ids:
+        testbed.repeat(interval_s, partial(send_request, scout))
+    for replica in replica_ids:
+        testbed.repeat(2, partial(send_heartbeat, replica))
+    testbed.on_delivery = answer_message
+    return workload
+
+
 WORKLOADS: Final[dict[str, Callable[..., Workload]]] = {
     "link": create_link,
     "chain": create_chain,
@@ -237,6 +281,7 @@ WORKLOADS: Final[dict[str, Callable[..., Workload]]] = {
     "hidden": partial(create_hotspot, radius_m=30),
     "followers": create_followers,
     "requests": partial(create_mission, window=0),
+    "launch": create_launch,
     "mission": create_mission,
     "appearance": partial(create_mission, bulk_class=TrafficClass.APPEARANCE),
 }

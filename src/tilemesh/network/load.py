@@ -1,0 +1,45 @@
+"""The measured load of one node's radio, and the pacing of the idle classes by it."""
+
+import math
+from typing import Final
+
+BUSY_LOAD: Final = 0.4
+"""From this load on, air time matters more than latency, and the idle classes nearly stop."""
+
+_TIME_CONSTANT_S: Final = 3.0
+_CHANNEL_GAIN: Final = 0.1
+_MIN_IDLE_CLASS_SHARE: Final = 0.02
+_IDLE_CLASS_BURST_BYTES: Final = 2_000
+
+
+class LoadMeter:
+    def __init__(self, now: float, bytes_per_s: float) -> None:
+        self.load = 0.0
+        """The busy share of this radio without the idle classes, or of its channels if higher."""
+        self.idle_class_at = now
+        """When the idle classes may next use this radio."""
+        self._bytes_per_s = bytes_per_s
+        self._updated_at = self._sensed_at = now
+        self._air_bytes = self._radio_load = self._channel_load = 0.0
+
+    def record_air_bytes(self, air_bytes: float) -> None:
+        self._air_bytes += air_bytes
+
+    def record_channel_load(self, now: float, channel_load: float) -> None:
+        self._channel_load += _CHANNEL_GAIN * (channel_load - self._channel_load)
+        self._sensed_at = now
+
+    def charge_idle_class(self, now: float, air_bytes: float) -> None:
+        rate = max(_MIN_IDLE_CLASS_SHARE, 1 - self.load / BUSY_LOAD) * self._bytes_per_s
+        earliest = now - _IDLE_CLASS_BURST_BYTES / self._bytes_per_s
+        self.idle_class_at = max(self.idle_class_at, earliest) + air_bytes / rate
+
+    def update_load(self, now: float) -> None:
+        elapsed_s = now - self._updated_at
+        if elapsed_s > 0:
+            weight = 1 - math.exp(-elapsed_s / _TIME_CONSTANT_S)
+            sample = min(1.0, self._air_bytes / (elapsed_s * self._bytes_per_s))
+            self._radio_load += weight * (sample - self._radio_load)
+            self._channel_load *= 1 - weight * (now - self._sensed_at > _TIME_CONSTANT_S)
+            self._updated_at, self._air_bytes = now, 0.0
+            self.load = max(self._radio_load, self._channel_load)

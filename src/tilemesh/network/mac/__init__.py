@@ -1,1 +1,0 @@
-"""Medium access: which frame is sent next, and when."""

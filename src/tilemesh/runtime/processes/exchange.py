@@ -1,0 +1,126 @@
+"""The lockstep between one host's node processes and the air, one host interval at a time.
+
+A node with work gets a `Grant`, and answers with a `NodeReport`. The air runs meanwhile. The next
+interval begins once all have answered, so the result does not depend on when a process was
+scheduled. Only a paused node, or one that exceeds the caller's timeout, is left behind.
+"""
+
+import math
+import select
+import socket
+import time
+from collections.abc import Callable, Iterable, Mapping
+from dataclasses import dataclass, field
+from typing import Any, Final, Protocol
+
+import msgspec
+
+from tilemesh.protocol.radio import RadioCommand, RadioEvent
+from tilemesh.runtime.processes.messages import MAX_DATAGRAM_BYTES, Grant, MessageCodec, NodeReport
+
+_REPEAT_INTERVAL_S: Final = 0.25
+"""Wall seconds after which a grant is sent again, since a socket's buffer may have been full."""
+
+
+class AirService(Protocol):
+    """The methods of `world.radio.air.Air`, which may run on another host."""
+
+    def power_on(self, node_id: int, seed: str) -> None: ...
+
+    def power_off(self, node_id: int) -> None: ...
+
+    def submit(
+        self, node_id: int, commands: Iterable[RadioCommand], released_count: int
+    ) -> None: ...
+
+    def advance(self, until_s: float) -> dict[int, list[RadioEvent]]: ...
+
+    def get_counters(self, node_id: int) -> dict[str, Any]: ...
+
+
+@dataclass(slots=True)
+class _Node:
+    boot_seed: str
+    wake_s: float = math.inf
+    telemetry_s: float = math.inf
+    is_running: bool = True
+    """It is booting, or has a grant."""
+    is_paused: bool = False
+    grant: bytes = b""
+    events: list[RadioEvent] = field(default_factory=list)
+
+
+class Exchange:
+    def __init__(self, air: AirService, key: bytes, sockets: Mapping[int, socket.socket]) -> None:
+        self.air = air
+        self.report_socket, self._report_reader = socket.socketpair(type=socket.SOCK_SEQPACKET)
+        """Shared by all nodes. Unlike a datagram socket, it loses nothing when it is full."""
+        self._report_reader.setblocking(False)
+        self._sockets = sockets
+        self._addresses = {node_id: item.getsockname() for node_id, item in sockets.items()}
+        self._codec = MessageCodec(key, Grant)
+        self._decode_report = msgspec.msgpack.Decoder(NodeReport).decode
+        self._poller = select.poll()
+        self._poller.register(self._report_reader, select.POLLIN)
+        self._nodes: dict[int, _Node] = {}
+        self._awaited_ids: set[int] = set()
+
+    def close_reader(self) -> None:
+        self._report_reader.close()
+
+    def add_node(self, node_id: int, boot_seed: str) -> None:
+        self.air.power_on(node_id, boot_seed)
+        self._nodes[node_id] = _Node(boot_seed)
+        self._awaited_ids.add(node_id)
+
+    def remove_node(self, node_id: int) -> None:
+        self.air.power_off(node_id)
+        del self._nodes[node_id]
+        self._awaited_ids.discard(node_id)
+
+    def set_paused(self, node_id: int, is_paused: bool) -> None:
+        node = self._nodes[node_id]
+        node.is_paused = is_paused
+        if is_paused:
+            self._awaited_ids.discard(node_id)
+        elif node.is_running:
+            self._awaited_ids.add(node_id)
+
+    def send_grants(self, start_s: float, until_s: float) -> None:
+        for node_id, node in self._nodes.items():
+            if (node.events or node.wake_s < until_s) and not (node.is_running or node.is_paused):
+                counters = self.air.get_counters(node_id) if node.telemetry_s < until_s else None
+                grant = Grant(node.boot_seed, start_s, until_s, node.events, counters)
+                node.grant, node.events, node.is_running = self._codec.encode(grant), [], True
+                self._awaited_ids.add(node_id)
+                self._sockets[node_id].sendto(node.grant, self._addresses[node_id])
+
+    def advance_air(self, until_s: float) -> None:
+        for node_id, events in self.air.advance(until_s).items():
+            self._nodes[node_id].events += events
+
+    def collect_reports(self, timeout_s: float, should_stop: Callable[[], bool]) -> list[int]:
+        """Wait for the granted nodes, and return the ids of all that are late."""
+        deadline_s = time.monotonic() + timeout_s
+        self._read_reports()
+        while self._awaited_ids and (remaining_s := deadline_s - time.monotonic()) > 0:
+            if not self._poller.poll(1000 * min(remaining_s, _REPEAT_INTERVAL_S)):
+                if should_stop():
+                    break
+                for node_id in self._awaited_ids:
+                    if grant := self._nodes[node_id].grant:
+                        self._sockets[node_id].sendto(grant, self._addresses[node_id])
+            self._read_reports()
+        self._awaited_ids.clear()
+        return [n for n, node in self._nodes.items() if node.is_running and not node.is_paused]
+
+    def _read_reports(self) -> None:
+        while self._poller.poll(0):
+            report = self._decode_report(self._report_reader.recvmsg(MAX_DATAGRAM_BYTES)[0])
+            node = self._nodes.get(report.node_id)
+            if node is not None and node.boot_seed == report.boot_seed:
+                node.wake_s, node.telemetry_s = report.wake_s, report.telemetry_s
+                node.is_running = False
+                self._awaited_ids.discard(report.node_id)
+                if report.batch is not None:
+                    self.air.submit(report.node_id, *report.batch)

@@ -1,0 +1,145 @@
+"""Chooses when to send: backoff, carrier sense, and the time left for listening."""
+
+import math
+
+from tilemesh.kernels import compile_inner_kernel
+from tilemesh.protocol.radio import (
+    QUEUE_FRAMES,
+)
+from tilemesh.world.radio.channel import (
+    EPSILON_S,
+    Channel,
+    Record,
+    draw_uniform,
+    sense_carrier,
+    tune_radio,
+)
+from tilemesh.world.radio.transceiver.bursts import release_frames, send_burst
+from tilemesh.world.radio.transceiver.state import (
+    DEMAND_MEMORY,
+    GRANT_COUNT,
+    LOAD_GAIN,
+    MAX_ATTEMPT_COUNT,
+    SENSE_S,
+    UNANSWERED,
+    Transceivers,
+    find_lowest_bit,
+)
+
+
+@compile_inner_kernel
+def _back_off(
+    channel: Channel, units: Transceivers, node: int, slot: Record, now: float, has_failed: bool
+) -> None:
+    """Only a failure grows the window, and only on a busy channel does it grow large."""
+    peer, frame_s, tuning = units.peers[node, slot.peer], channel.frame_time_s, units.tuning
+    window_s = max(peer.window_s, tuning.sense_window * frame_s)
+    if has_failed:
+        load = units.states[node].channel_loads[find_lowest_bit(slot.channel_mask)]
+        limit = tuning.idle_window + tuning.busy_window * max(0.0, load - tuning.busy_load) ** 2
+        limit_s = max(min(limit, tuning.max_window) * frame_s, tuning.window_decay * peer.window_s)
+        window_s = max(tuning.failure_factor * peer.window_s, tuning.min_window * frame_s)
+        window_s = peer.window_s = min(window_s, limit_s)
+    if slot.has_priority and window_s > tuning.idle_window * frame_s:
+        window_s = max(tuning.priority_share * window_s, tuning.idle_window * frame_s)
+    peer.ready_s, peer.turn = now + window_s * draw_uniform(channel.radios[node]), 0
+
+
+@compile_inner_kernel
+def _choose_slot(channel: Channel, units: Transceivers, node: int, now: float) -> tuple[int, float]:
+    """Expire waits for answers. Return the frame to send or -1, and when the next is ready."""
+    best_index, best_rank, next_s = -1, math.inf, math.inf
+    for index in range(QUEUE_FRAMES):
+        slot = units.slots[node, index]
+        peer = units.peers[node, slot.peer]
+        if slot.frame_id and peer.is_awaited and peer.ready_s <= now:
+            peer.failure_count += 1
+            _back_off(channel, units, node, slot, now, True)
+            if peer.failure_count == MAX_ATTEMPT_COUNT:
+                release_frames(units, node, slot.peer, -1, UNANSWERED, 0.0)
+            peer.is_awaited = False
+        if slot.frame_id == 0:
+            continue
+        rank = slot.frame_id - 2.0**50 * (slot.has_priority + 2 * (peer.turn > 0))
+        if peer.ready_s > now:
+            next_s = min(next_s, peer.ready_s)
+        elif rank < best_rank:
+            best_index, best_rank = index, rank
+    return best_index, next_s
+
+
+@compile_inner_kernel
+def _find_departure(
+    channel: Channel, units: Transceivers, node: int, slot: Record, now: float
+) -> float:
+    """Return when the radio may stop listening to send `slot`.
+
+    A radio that others send to listens for longer than it has sent, and during the turns that it
+    has granted. Its own turns and frames with priority wait less.
+    """
+    state, frame_s = units.states[node], channel.frame_time_s
+    if units.peers[node, slot.peer].turn and state.credit_s > -units.tuning.turn_debt * frame_s:
+        return now
+    debt_s = -state.credit_s - units.tuning.priority_debt * frame_s * slot.has_priority
+    if debt_s > EPSILON_S:
+        return float(now + debt_s * _get_listening_ratio(channel, units, state, now))
+    deadline_s = state.sent_s + units.tuning.max_deferral * frame_s / (1 + 3 * slot.has_priority)
+    if now < state.reserved_until_s[0]:
+        for index in range(GRANT_COUNT):
+            start_s, end_s = state.grants_s[index]
+            if start_s - frame_s < now < end_s - EPSILON_S:
+                return float(end_s if now < deadline_s else now)
+    return now
+
+
+@compile_inner_kernel
+def _get_listening_ratio(channel: Channel, units: Transceivers, state: Record, now: float) -> float:
+    """Return the time for which a radio listens, per time that it has sent."""
+    is_in_demand = now - state.heard_s < DEMAND_MEMORY * channel.frame_time_s
+    return units.tuning.listening_ratio if is_in_demand else units.tuning.idle_listening_ratio
+
+
+@compile_inner_kernel
+def access_medium(channel: Channel, units: Transceivers, node: int, now: float) -> float:
+    """Start a carrier sense or a burst, or listen. Return when to do so next."""
+    state, radio, frame_s = units.states[node], channel.radios[node], channel.frame_time_s
+    sensing_index, state.sensing_slot = state.sensing_slot - 1, 0
+    hold_s = state.hold_until_s
+    if radio.outgoing_count:
+        hold_s = max(hold_s, radio.listening_since_s)
+    if hold_s > now:
+        return float(hold_s + EPSILON_S)
+    if sensing_index >= 0:
+        slot = units.slots[node, sensing_index]
+        peer, is_busy = units.peers[node, slot.peer], sense_carrier(channel, node, now, SENSE_S)
+        if peer.turn == 0:
+            load = state.channel_loads[radio.channel]
+            state.channel_loads[radio.channel] += LOAD_GAIN * (is_busy - load)
+        if not is_busy:
+            state.sent_s = now
+            return send_burst(channel, units, node, slot, now)
+        if peer.turn and now < peer.ready_s + frame_s:  # The turn before may end late.
+            state.sensing_slot = sensing_index + 1
+            return now + SENSE_S
+        _back_off(channel, units, node, slot, now, False)
+    index, next_s = _choose_slot(channel, units, node, now)
+    slot = units.slots[node, index]
+    if not channel.is_shared:
+        return next_s if index < 0 else send_burst(channel, units, node, slot, now)
+    rate = -1.0 if state.is_sending else 1 / _get_listening_ratio(channel, units, state, now)
+    credit_s = state.credit_s + rate * (now - state.credited_s)
+    state.credit_s = min(credit_s, units.tuning.max_credit * frame_s)
+    state.credited_s, state.is_sending = now, False
+    if index >= 0:
+        next_s = _find_departure(channel, units, node, slot, now)
+    if index < 0 or next_s > now:
+        tune_radio(radio, now, state.home_channel)
+        return next_s
+    target = find_lowest_bit(slot.channel_mask)
+    is_leaving = target != radio.channel == state.home_channel
+    has_turn = units.peers[node, slot.peer].turn > 0
+    if is_leaving and not has_turn and sense_carrier(channel, node, now, SENSE_S):
+        return now + 0.5 * frame_s * draw_uniform(radio)  # The frame may be for this node.
+    tune_radio(radio, now, target)
+    state.sensing_slot, state.is_sending = index + 1, True
+    return float(max(now, radio.listening_since_s) + SENSE_S)

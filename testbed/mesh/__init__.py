@@ -1,0 +1,1 @@
+"""Bare meshes in virtual time, and synthetic traffic on them."""
