@@ -109,7 +109,7 @@ def create_fuzzed_body(generator, sender):
         traffic_class=0,
         payload=generator.randbytes(generator.choice([0, 2, 12, 90])),
         created_at=0.0,
-        kind=generator.choice([PacketKind.DATA, *PacketKind]),
+        kind=generator.choice(list(PacketKind)),
         source_gateway=generator.randrange(6),
         destination_gateway=generator.randrange(6),
         next_bound=generator.randrange(20),

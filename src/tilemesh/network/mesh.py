@@ -240,7 +240,7 @@ class Mesh:
         if self._context.is_router(self._node_id):
             return bool(self._neighbours.list_usable())
         return any(
-            link.is_established and peer in entries and entries[peer].is_relay
+            link.is_established and not link.is_down and peer in entries and entries[peer].is_relay
             for peer, link in links.items()
         )
 
@@ -432,8 +432,6 @@ class Mesh:
             self._unreachable_until[int.from_bytes(packet.payload)] = now + _UNREACHABLE_HOLD_S
         elif packet.kind is PacketKind.BACKPRESSURE and len(packet.payload) == 1:
             self._table.get_link(packet.upstream).block_classes(now, packet.payload[0])
-        elif packet.kind is PacketKind.ROUTE_REQUEST:
-            self._advertiser.repeat_routes(has_priority=True)
         elif packet.kind is PacketKind.POSITION and len(packet.payload) == _KEEP_ALIVE_BYTES:
             position = decode_position(packet.payload[:-1], self._plan.entrance)
             if is_from_scout and packet.upstream == packet.source:
@@ -459,14 +457,8 @@ class Mesh:
         self._advertiser.update_position()
         self._neighbours.run_maintenance(now)
         if is_router:
-            is_changed, has_priority = self._vector.update_routes(now)
-            if is_changed and self._advertiser.is_relay:
-                self._advertiser.announce_change(has_priority=has_priority)
-            # In flight, routes change so often that a missed beacon is soon replaced.
-            for entry in self._neighbours.list_usable() if self.is_landed() else ():
-                if entry.is_outdated and entry.is_landed:
-                    entry.is_outdated = False
-                    self._send_notice(now, entry.node_id, PacketKind.ROUTE_REQUEST, b"")
+            if self._vector.update_routes(now) and self._advertiser.is_relay:
+                self._advertiser.announce_change()
         elif now >= self._advertiser.start_at:
             self._attachment.run_maintenance(now)
         self._context.unrouted_packets += self._waiting_packets

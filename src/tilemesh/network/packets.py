@@ -1,7 +1,7 @@
 """Packets: a message with the envelope that takes it across the mesh.
 
     packet  = flags [source [gateway]] [destination [gateway] age bound] [detours] payload
-    flags   = has_source, 3-bit kind, has_detours, has_destination, 2-bit priority
+    flags   = has_source, unused, 2-bit kind, has_detours, has_destination, 2-bit priority
     detours = count, then that many node ids
 
 The source and the destination are omitted where they are the ends of the link. The high bit of a
@@ -45,9 +45,7 @@ class PacketKind(IntEnum):
     """A scout's keep-alive to its gateway."""
     UNREACHABLE = 2
     """Tells a source that a relay found no path to the node named in the payload."""
-    ROUTE_REQUEST = 3
-    """Asks a neighbour to advertise its routes again."""
-    BACKPRESSURE = 4
+    BACKPRESSURE = 3
     """The mask of the classes in which the neighbour must start no packet for relaying."""
 
 
@@ -109,7 +107,7 @@ def decode_packet(
 ) -> Packet:
     """Parse a reassembled packet that `recipient` received from its neighbour `sender`."""
     try:
-        kind = _KINDS[data[0] >> _KIND_SHIFT & 7]
+        kind = _KINDS[data[0] >> _KIND_SHIFT & 3]
         packet = Packet(sender, recipient, traffic_class, b"", now, data[0] & 3, kind)
         if sender > plan.replica_count:
             packet.source_gateway = recipient

@@ -1,8 +1,9 @@
 """Sends and receives one node's beacons and broadcast messages.
 
-A short beacon goes out at a steady interval, so that passing drones find this node. The routes
-and positions that it can carry back off while nothing changes, as in Trickle (RFC 6206). Their
-size is bounded, so control traffic per node does not grow with the swarm.
+A beacon is sent on every channel. It carries the position, the route to the tablet, and the routes
+that were just gained or lost. The other routes and the relays' positions are several times longer,
+so each beacon adds them on only some channels, in turn. Sizes are bounded and the interval grows
+with the neighbour count, so control traffic per node does not grow with the swarm.
 """
 
 import math
@@ -23,15 +24,15 @@ _MAX_ROUTE_BYTES: Final = 112
 _IDLE_RECORD_COUNT: Final = 3
 _REPEAT_COUNT: Final = 3
 """A change is in this many consecutive beacons."""
-_IDLE_PERIOD: Final = 3
-"""Without a change, one in this many beacons carries routes."""
+_MAX_CHANGE_COUNT: Final = 8
+_MIN_TABLE_PERIOD: Final = 3
+"""A channel gets the tables with one in this many beacons, or fewer in a crowd."""
+_NEIGHBOURS_PER_TABLE: Final = 7
 _EARLY_SHARE: Final = 0.25
-"""Share of the interval after which an urgent change may be advertised."""
+"""Share of the interval after which a change may be advertised."""
 _EARLY_BURST_COUNT: Final = 6
 _EARLY_RATE: Final = 0.15
 """Early beacons per regular one, in the long run."""
-_MOVING_SHARE: Final = 0.35
-"""Share of the interval while links are about to break."""
 _JITTER: Final = 0.25
 _ENTRANCE_RADIUS_M: Final = 1.0
 _MAX_WAITING_COUNT: Final = 2
@@ -55,13 +56,14 @@ class Advertiser:
         self._neighbours, self._vector = neighbours, vector
         self.update_position()
         self._counter = platform.random.getrandbits(8)
-        self._message_count = self._unchanged_count = self._farewell_count = 0
+        self._message_count = self._farewell_count = self._requested_channels = 0
         self._request_count = _REPEAT_COUNT
-        self._priority_count = self._version = 0
-        self._has_new_routes = False
+        self._priority_count = 0
         self._early_credit = float(_EARLY_BURST_COUNT)
         self._recent_tags: deque[bytes] = deque(maxlen=_RECENT_TAG_COUNT)
         self._sent_at = -math.inf
+        space = context.frame_bytes - beacons.BEACON_OVERHEAD_BYTES
+        self._max_change_count = min(_MAX_CHANGE_COUNT, space // (2 * beacons.ROUTE_BYTES) - 1)
         self._all_channels = (1 << context.channel_count) - 1
         # A drone that starts at the entrance may be starting with all the others.
         is_crowded = (
@@ -75,17 +77,11 @@ class Advertiser:
         self.is_relay = is_relay
         self._request_count, self._farewell_count = _REPEAT_COUNT, 2 * _REPEAT_COUNT
         self._send_beacon(now)
-        self.announce_change(has_priority=True)
+        self.announce_change()
 
-    def announce_change(self, *, has_priority: bool) -> None:
-        self._has_new_routes = True
-        self.repeat_routes(has_priority=has_priority)
-
-    def repeat_routes(self, *, has_priority: bool) -> None:
-        self._unchanged_count = 0
-        if has_priority:
-            self._priority_count = _REPEAT_COUNT - 1
-            self._schedule_early_beacon()
+    def announce_change(self) -> None:
+        self._priority_count = _REPEAT_COUNT - 1
+        self._schedule_early_beacon()
 
     def update_position(self) -> None:
         """A landed node keeps its position, so that noise in its estimate is not news."""
@@ -132,8 +128,9 @@ class Advertiser:
                     self.directory.add_record(record)
             if self._request_count > -_REPEAT_COUNT:
                 self._resume_numbering(beacon)
-            if flags & beacons.REQUESTS_ROUTES:
-                self.repeat_routes(has_priority=True)
+            if flags & beacons.REQUESTS_ROUTES and self.is_relay:
+                self._requested_channels |= 1 << context.get_channel(sender)
+                self._schedule_early_beacon()
         return None
 
     def _resume_numbering(self, beacon: Beacon) -> None:
@@ -154,29 +151,23 @@ class Advertiser:
         context = self._context
         self._counter += 1
         flags = self.is_relay * beacons.IS_RELAY | self.is_landed * beacons.IS_LANDED
-        self._version += beacons.VERSION_STEP * self._has_new_routes
-        self._has_new_routes = False
         flags |= (self._request_count > 0) * beacons.REQUESTS_ROUTES
-        flags |= self._version & beacons.VERSION_MASK
-        routes = self._vector.encode_tablet_route() if self.is_relay else b""
-        position = beacons.encode_position(self._position, self._plan.entrance)
-        beacon = Beacon(position, False, [], routes)
-        short_channels = self._all_channels
-        is_changed = self._unchanged_count < _REPEAT_COUNT or self.directory.news
-        if is_changed or self._unchanged_count % _IDLE_PERIOD == 0:
+        routes = self._vector.pop_changes(self._max_change_count) if self.is_relay else b""
+        beacon = Beacon(beacons.encode_position(self._position, self._plan.entrance), [], routes)
+        period = max(_MIN_TABLE_PERIOD, len(self._neighbours.entries) // _NEIGHBOURS_PER_TABLE)
+        turn = range(self._counter % period, context.channel_count, period)
+        channels = sum(1 << channel for channel in turn) | self._requested_channels
+        channels &= sum({1 << context.get_channel(n) for n in self._neighbours.entries})
+        if channels:
             body = beacons.encode_beacon(now, self._add_tables(beacon))
-            channels = sum({1 << context.get_channel(n) for n in self._neighbours.entries})
             self._queue_frame(flags, self._counter, body, channels)
-            short_channels &= ~channels
-        self._queue_frame(flags, self._counter, beacons.encode_beacon(now, beacon), short_channels)
-        self._unchanged_count += 1
+        body, self._requested_channels = beacons.encode_beacon(now, beacon), 0
+        self._queue_frame(flags, self._counter, body, self._all_channels & ~channels)
         self._request_count -= 1
         self._farewell_count -= 1
         self._priority_count -= 1
         self._early_credit = min(_EARLY_BURST_COUNT, self._early_credit + _EARLY_RATE)
         share = self._platform.random.uniform(1 - _JITTER, 1 + _JITTER)
-        if self._neighbours.has_fading_link():
-            share *= _MOVING_SHARE
         self._sent_at, self.deadline = (
             now,
             now + share * self._neighbours.compute_beacon_interval(),
@@ -192,9 +183,7 @@ class Advertiser:
         )
         space = min(_MAX_ROUTE_BYTES, space - len(records) * beacons.RECORD_BYTES)
         routes = self._vector.pop_routes(space)
-        return beacon._replace(
-            is_full=True, records=records, routes=routes if self.is_relay else b""
-        )
+        return beacon._replace(records=records, routes=routes if self.is_relay else b"")
 
     def _queue_frame(self, flags: int, counter: int, body: bytes, channel_mask: int) -> None:
         context = self._context

@@ -1,7 +1,7 @@
 """The layout of broadcast frames.
 
     broadcast = hello prefix, flags, counter, (payload | beacon), tag
-    beacon    = position, is_full bit and 7-bit record count, record*, route word*
+    beacon    = position, record count, record*, route word*
     position  = three signed 16-bit offsets from the entrance
     record    = node id, is_landed bit and 7-bit age, position
     route word = 2-bit step to the next destination id, 6-bit sequence number, 8-bit cost
@@ -35,9 +35,6 @@ IS_MESSAGE: Final = 0x01
 IS_RELAY: Final = 0x02
 IS_LANDED: Final = 0x04
 REQUESTS_ROUTES: Final = 0x08
-VERSION_MASK: Final = 0x30
-"""Counts the changes of the sender's routes, so that a neighbour notices one that it missed."""
-VERSION_STEP: Final = 0x10
 
 _POSITION: Final = struct.Struct(">3h")
 _POSITION_UNIT_M: Final = 0.125
@@ -56,8 +53,6 @@ class PositionRecord(NamedTuple):
 
 class Beacon(NamedTuple):
     position: bytes
-    is_full: bool
-    """Otherwise it has no record, and only the route to the tablet."""
     records: list[PositionRecord]
     routes: bytes
 
@@ -88,7 +83,7 @@ def verify_broadcast(key: bytes, sender: int, frame: bytes) -> tuple[int, int, b
 
 
 def encode_beacon(now: float, beacon: Beacon) -> bytes:
-    parts = [beacon.position, bytes((beacon.is_full << 7 | len(beacon.records),))]
+    parts = [beacon.position, bytes((len(beacon.records),))]
     for node_id, observed_at, is_landed, position in beacon.records:
         age = math.ceil(min(0x7F, (now - observed_at) / _AGE_UNIT_S))
         parts.append(_RECORD.pack(node_id, is_landed << 7 | age, position))
@@ -97,15 +92,14 @@ def encode_beacon(now: float, beacon: Beacon) -> bytes:
 
 def decode_beacon(now: float, body: bytes) -> Beacon:
     start = POSITION_BYTES + 1
-    is_full, record_count = divmod(int.from_bytes(body[POSITION_BYTES:start]), 0x80)
-    end = start + RECORD_BYTES * record_count
+    end = start + RECORD_BYTES * int.from_bytes(body[POSITION_BYTES:start])
     if end > len(body) or (len(body) - end) % ROUTE_BYTES:
         raise MalformedFrameError(f"beacon length {len(body)} is invalid")
     records = [
         PositionRecord(node_id, _decode_age(now, packed & 0x7F), packed > 0x7F, position)
         for node_id, packed, position in _RECORD.iter_unpack(body[start:end])
     ]
-    return Beacon(body[:POSITION_BYTES], bool(is_full), records, body[end:])
+    return Beacon(body[:POSITION_BYTES], records, body[end:])
 
 
 def _decode_age(now: float, age: int) -> float:

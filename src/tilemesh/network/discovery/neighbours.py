@@ -11,27 +11,29 @@ from typing import Final
 from tilemesh.network.discovery import beacons
 from tilemesh.network.discovery.beacons import HOP_COST, UNREACHABLE, Beacon
 from tilemesh.network.link.frames import MalformedFrameError
-from tilemesh.network.link.link import MOVING_TIMEOUT_SHARE
+from tilemesh.network.link.link import Link
 from tilemesh.network.link.link_table import LinkTable
 from tilemesh.protocol.mission import MissionPlan
 
 _MIN_BEACON_INTERVAL_S: Final = 2.0
-_BEACON_BUDGET_BYTES: Final = 3_750
+_BEACON_BUDGET_BYTES: Final = 1_700
 """Each neighbour adds the air time of this many bytes to the beacon interval."""
 _MEMORY_LIMIT_BYTES: Final = 150_000
 _ENTRY_BYTES: Final = 450
 _PROBE_INTERVAL_COUNT: Final = 3.3
 _EXPIRY_INTERVAL_COUNT: Final = 6
-_DRIFT_M_S: Final = 2.5
-"""How fast the signal of a moving link is assumed to weaken while it is not heard."""
+_DRIFT_SPEEDS: Final = 2.0
+"""How fast a moving link is assumed to weaken while it is not heard, in flight speeds."""
 _SIGNAL_GAIN: Final = 0.2
 _SIGNAL_MEMORY_S: Final = 6.0
-_FADE_START: Final = 0.7
-"""Share of the radio's nominal range from which a moving link may break at any moment."""
+_SIGNAL_MARGIN_M: Final = 3.0
+"""The noise that remains in the weakest of many smoothed signals."""
+_MIN_REACH_M: Final = 20.0
+"""Among signals that are all stronger than this, the noise hides which is weak."""
+_FADE_START: Final = 0.55
+"""Share of the reach from which a moving link may break at any moment."""
 _FADE_HOPS: Final = 5.0
-_STRONG_SHARE: Final = 0.35
-_WEAK_SHARE: Final = 0.8
-_FADING_TIMEOUT_SHARE: Final = 0.25
+_STRONG_SHARE: Final = 0.45
 _EXPIRY_SHARE: Final = 1.25
 _GOOD_DELIVERY_RATE: Final = 0.4
 _MAX_LOSS_HOPS: Final = 3.0
@@ -52,9 +54,6 @@ class NeighbourEntry:
     is_landed: bool = False
     link_cost: int = HOP_COST
     beacon_at: float = 0.0
-    version: int = -1
-    is_outdated: bool = False
-    """Its routes have changed since those that were received."""
 
 
 class NeighbourTable:
@@ -63,6 +62,7 @@ class NeighbourTable:
         self.destination_count = plan.replica_count + 1
         """The length of each entry's vectors. It grows once a scout relays."""
         self.is_landed = False
+        self._weakest_m = 0.0
         self._plan = plan
         self._table = table
 
@@ -74,12 +74,10 @@ class NeighbourTable:
         budget_bytes = _BEACON_BUDGET_BYTES * max(min_neighbour_count, len(self.entries))
         return max(_MIN_BEACON_INTERVAL_S, budget_bytes / self._plan.radio.bytes_per_s)
 
-    def has_fading_link(self) -> bool:
-        limit_m = _FADE_START * self._plan.radio.range_m
-        return any(
-            entry.distance_m > limit_m and not (self.is_landed and entry.is_landed)
-            for entry in self.entries.values()
-        )
+    @property
+    def reach_m(self) -> float:
+        """The weakest signal that this radio receives, as far as frames have shown it."""
+        return max(_MIN_REACH_M, self._weakest_m - _SIGNAL_MARGIN_M)
 
     def list_usable(self) -> list[NeighbourEntry]:
         links = self._table.links
@@ -96,6 +94,7 @@ class NeighbourTable:
                 gain = min(1.0, gain + (now - entry.heard_at) / _SIGNAL_MEMORY_S)
             entry.distance_m += gain * (distance_m - entry.distance_m)
             entry.heard_at = now
+            self._weakest_m = max(self._weakest_m, entry.distance_m)
 
     def record_beacon(
         self, now: float, sender: int, flags: int, counter: int, beacon: Beacon, distance_m: float
@@ -115,13 +114,16 @@ class NeighbourTable:
             if destination >= self.destination_count:
                 self._add_destination(destination)
             sequences[destination], costs[destination] = sequence, cost
-        if beacon.is_full:
-            entry.version = flags & beacons.VERSION_MASK
-        entry.is_outdated = is_relay and entry.version != flags & beacons.VERSION_MASK
         sequences[sender], costs[sender] = counter & beacons.SEQUENCE_MASK, 0
         self._update_cost(now, entry)
         if link := self._table.links.get(sender):
             link.handle_beacon(now)
+
+    def get_link(self, now: float, node_id: int) -> Link:
+        link = self._table.get_link(node_id)
+        if not link.is_established and (entry := self.entries.get(node_id)):
+            self._update_cost(now, entry)
+        return link
 
     def run_maintenance(self, now: float) -> None:
         interval_s = self.compute_beacon_interval()
@@ -155,7 +157,7 @@ class NeighbourTable:
     def _remove_entry(self, node_id: int) -> None:
         self.entries.pop(node_id, None)
         self._table.set_relaying(node_id, False)
-        if (link := self._table.links.get(node_id)) and link.is_down:
+        if (link := self._table.links.get(node_id)) and link.is_down and not link.is_established:
             self._table.remove_link(link)
 
     def _add_destination(self, node_id: int) -> None:
@@ -169,18 +171,18 @@ class NeighbourTable:
                 entry.sequences += bytes(added_count)
 
     def _update_cost(self, now: float, entry: NeighbourEntry) -> float:
-        """Set `entry.link_cost`, and return its signal as a share of the nominal range."""
+        """Set `entry.link_cost`, and return its signal as a share of `reach_m`."""
         radio, link = self._plan.radio, self._table.links.get(entry.node_id)
         is_moving = not (self.is_landed and entry.is_landed)
-        drift_m = is_moving * _DRIFT_M_S * (now - entry.heard_at)
-        share = min(2 * _EXPIRY_SHARE - 1, max(0.0, entry.distance_m + drift_m) / radio.range_m)
+        drift_m = (
+            is_moving * _DRIFT_SPEEDS * self._plan.navigation.speed_m_s * (now - entry.heard_at)
+        )
+        share = min(2 * _EXPIRY_SHARE - 1, max(0.0, entry.distance_m + drift_m) / self.reach_m)
         hops = 1 + is_moving * _FADE_HOPS * max(0.0, share - _FADE_START)
         if radio.shared_channel:
             hops += _CONTENTION_HOPS * share**2 / math.sqrt(radio.channels)
         if link:
-            timeout_share = _FADING_TIMEOUT_SHARE if share > _WEAK_SHARE else MOVING_TIMEOUT_SHARE
-            may_break = is_moving and entry.distance_m > _STRONG_SHARE * radio.range_m
-            link.timeout_share = timeout_share if may_break else 1
+            link.is_fragile = is_moving and share > _STRONG_SHARE
             excess = _GOOD_DELIVERY_RATE / (1.01 - link.loss_rate) - 1
             hops += min(_MAX_LOSS_HOPS, max(0.0, excess))
         entry.link_cost = round(HOP_COST * hops)

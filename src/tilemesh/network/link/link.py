@@ -19,10 +19,11 @@ from tilemesh.protocol.mission import FRAME_OVERHEAD_BYTES
 from tilemesh.protocol.radio import LINK_HEADER_BYTES, Send, SendOutcome, SendReport, TrafficClass
 
 LINK_TIMEOUT_S: Final = 2.5
-MOVING_TIMEOUT_SHARE: Final = 0.4
 
-_MIN_ATTEMPT_COUNT: Final = 32
+_MIN_ATTEMPT_COUNT: Final = 24
 """A link fails only after this many unanswered attempts, so congestion alone does not fail it."""
+_FRAGILE_ATTEMPT_COUNT: Final = 5
+_SCOUT_TIMEOUT_S: Final = 1.0
 _HELLO_ATTEMPT_COUNT: Final = 8
 """What a hello counts as, if it was acknowledged but not answered."""
 _HELLO_TIMEOUT_S: Final = 0.7
@@ -69,7 +70,7 @@ class Link:
         "queue",
         "sendable_classes",
         "sent_bytes",
-        "timeout_share",
+        "is_fragile",
         "wakeup_at",
     )
 
@@ -79,9 +80,9 @@ class Link:
         self.in_flight: dict[int, FrameBody | None] = {}
         """By token, the frames in the transceiver; None for a hello."""
         self.is_down = False
-        """The last attempt to use this link failed, and no handshake has succeeded since."""
-        self.timeout_share = 1.0
-        """Below 1 while an end moves, so that a shorter silence fails the link."""
+        """The last attempt to use this link failed, and it has not been seen to work since."""
+        self.is_fragile = False
+        """An end moves and the signal is weak, so that the first silence suspends the link."""
         self.loss_rate = 0.3
         """The share of the transceiver's attempts that get no answer."""
         self.last_heard_at = self.last_sent_at = self._beacon_at = -math.inf
@@ -94,21 +95,26 @@ class Link:
         self._reset_state(is_established=False)
 
     def _reset_state(self, *, is_established: bool) -> None:
+        self.is_established, self._is_probe_due = is_established, False
+        self._return_packets()
+        self._reassembler.clear()
+        self.queue.restart_numbering()
+        self.blocked_classes = self._advertised_classes = 0
+        self._blocked_until = self._advertised_at = -math.inf
+
+    def _return_packets(self) -> None:
+        """Cancel all frames, and hand back every undelivered packet for routing."""
         context = self._context
         bodies = [*filter(None, self.in_flight.values()), *self._unanswered]
         context.buffer.memory_bytes -= sum(_BODY_OVERHEAD_BYTES + len(b.data) for b in bodies)
         packets = [packet for body in bodies for packet in body.packets]
         context.unrouted_packets += dict.fromkeys(packets + self.queue.pop_all())
-        if self.in_flight or self._is_accepted != is_established:
-            context.platform.reset_radio_peer(self.peer, is_established)
-        self.in_flight, self._unanswered = {}, []
-        self._reassembler.clear()
-        self.is_established = self._is_accepted = is_established
-        self.is_control_due = self._is_probe_due = False
-        self.sendable_classes = self.blocked_classes = self._advertised_classes = 0
-        self._attempt_count = 0
+        if self.in_flight or self._is_accepted != self.is_established:
+            context.platform.reset_radio_peer(self.peer, self.is_established)
+        self.in_flight, self._unanswered, self._is_accepted = {}, [], self.is_established
+        self.is_control_due, self.sendable_classes, self._attempt_count = False, 0, 0
         self.wakeup_at = self._held_since = self._waiting_since = math.inf
-        self._retry_at = self._blocked_until = self._advertised_at = -math.inf
+        self._retry_at = -math.inf
 
     def add_packet(self, now: float, packet: Packet) -> None:
         self.queue.add_packet(packet)
@@ -156,7 +162,7 @@ class Link:
     def handle_beacon(self, now: float) -> None:
         self._beacon_at = now
         if self.is_established:
-            self.last_heard_at = now
+            self.last_heard_at, self.is_down = now, False
         elif self.is_down:
             self.send_probe(now)
 
@@ -185,7 +191,7 @@ class Link:
         if not session.record_counter(counter):
             self._context.counters["replayed_frames"] += 1
             return []
-        self.last_heard_at = now
+        self.last_heard_at, self.is_down = now, False
         body = frames.get_body(data)
         if body and not IDLE_CLASSES >> (body[0] >> 5) & 1:
             self._context.load_meter.record_air_bytes(self._estimate_air_bytes(len(data)))
@@ -206,6 +212,7 @@ class Link:
             self._check_timeout(now)
         elif body is None:
             self._attempt_count += _HELLO_ATTEMPT_COUNT * (not self.is_established)
+            self._beacon_at = now
             self._retry_at = now + _HELLO_TIMEOUT_S * (not self.is_established)
         else:
             if count := report.attempt_count:
@@ -301,18 +308,25 @@ class Link:
 
     def _check_timeout(self, now: float) -> bool:
         """Fail the link if its peer is silent. One that is heard is not assumed to have left."""
-        share = self.timeout_share if self._context.is_router(self.peer) else MOVING_TIMEOUT_SHARE
-        if max(self.last_heard_at, self._beacon_at) > self._waiting_since:
-            share = 1.0
-        has_failed = (
-            self._attempt_count >= _MIN_ATTEMPT_COUNT * share
-            and self.get_silence_s(now) >= LINK_TIMEOUT_S * share
-        )
-        if has_failed:
-            self._context.counters["link_failures"] += 1
-            self.is_down = True
+        is_heard = max(self.last_heard_at, self._beacon_at) > self._waiting_since
+        is_scout = not (is_heard or self._context.is_router(self.peer))
+        has_expired = self.get_silence_s(now) >= (_SCOUT_TIMEOUT_S if is_scout else LINK_TIMEOUT_S)
+        if has_expired and self._attempt_count >= _MIN_ATTEMPT_COUNT:
             self.close()
-        return has_failed
+        elif is_heard or not self.is_fragile or self._attempt_count < _FRAGILE_ATTEMPT_COUNT:
+            return False
+        elif self.is_established and not self._has_fragments():
+            self._return_packets()  # The session stays, for when the peer is heard again.
+        else:
+            self.close()
+        self._context.counters["link_failures"] += 1
+        self.is_down = True
+        return True
+
+    def _has_fragments(self) -> bool:
+        """Return whether the peer may hold a part of a packet."""
+        bodies = *filter(None, self.in_flight.values()), *self._unanswered
+        return self.queue.has_started_packet() or any(body.has_fragment for body in bodies)
 
     def _advertise_classes(self, now: float, classes: int) -> None:
         context = self._context

@@ -20,9 +20,7 @@ LINK_LIMITS: Final = {"scout": 10, "replica": 80, "tablet": 1024}
 _LINK_BYTES: Final = 1_500
 _MAX_CHANNEL_COUNT: Final = 16
 """A beacon is sent on every channel in use, so more would cost more than they save."""
-_IDLE_EXPIRY_S: Final = 40.0
-_SCOUT_EXPIRY_S: Final = 30.0
-"""A scout forgets an idle link before the relay does."""
+_IDLE_EXPIRY_S: Final = 120.0
 _CHALLENGE_INTERVAL_S: Final = 0.05
 _CHALLENGE_RESERVE: Final = 4
 """Links above the limit, with which evicted peers are told that their session has ended."""
@@ -76,12 +74,8 @@ class LinkTable:
 
     def remove_idle_links(self, now: float) -> None:
         self._evict_idle_links()
-        is_router = self.context.is_router(self.context.node_id)
         for link in list(self.links.values()):
-            if is_router:
-                is_idle = now - max(link.last_heard_at, link.last_sent_at) > _IDLE_EXPIRY_S
-            else:
-                is_idle = now - link.last_sent_at > _SCOUT_EXPIRY_S
+            is_idle = now - max(link.last_heard_at, link.last_sent_at) > _IDLE_EXPIRY_S
             if is_idle and link.peer not in self.context.active_links:
                 self.remove_link(link)
 

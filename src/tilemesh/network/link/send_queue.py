@@ -17,6 +17,7 @@ from tilemesh.network.packets import IDLE_CLASSES, Packet, encode_packet
 
 _RELAY_OFFSET: Final = 8
 """Added to a traffic class for the subqueue of packets that the peer must relay."""
+_ENVELOPE_BYTES: Final = 12
 _MIN_SPACE_BYTES: Final = MAX_RECORD_HEADER_BYTES + 3
 
 
@@ -30,6 +31,7 @@ class FrameBody:
     class_bytes: dict[int, int]
     class_mask: int
     counter: int = 0
+    has_fragment: bool = False
 
 
 class SendQueue:
@@ -87,15 +89,20 @@ class SendQueue:
             self._buffer.remove_packet(packet, "expired")
 
     def pop_all(self) -> list[Packet]:
-        """Empty the queue, restart fragment numbering, and return the packets."""
+        """Empty the queue, and return the packets."""
         packets = [packet for packet, _, _ in self._started.values()]
         self._buffer.memory_bytes -= sum(len(data) for _, data, _ in self._started.values())
         packets += chain.from_iterable(self._subqueues.values())
         self._subqueues.clear()
         self._started.clear()
         self._subqueue_mask = self._started_mask = self.byte_count = 0
-        self._numbers = bytearray(_RELAY_OFFSET)
         return packets
+
+    def restart_numbering(self) -> None:
+        self._numbers = bytearray(_RELAY_OFFSET)
+
+    def has_started_packet(self) -> bool:
+        return self._started_mask != 0
 
     def build_body(
         self, now: float, first_class: int, blocked_classes: int, space: int
@@ -107,8 +114,19 @@ class SendQueue:
             classes := self.get_classes(blocked_classes) & ~skipped
         ):
             traffic_class = first_class if classes >> first_class & 1 else _get_lowest_bit(classes)
+            if body.data and self._would_split(
+                traffic_class, blocked_classes, space, len(body.data)
+            ):
+                break
             self._append_record(now, body, traffic_class, blocked_classes, space - len(body.data))
         return body
+
+    def _would_split(self, traffic_class: int, blocked_classes: int, space: int, used: int) -> bool:
+        """Return whether the last packet of the queue needs a further frame, which can hold it."""
+        if self._started_mask >> traffic_class & 1:
+            return False
+        length = len(self._get_next_packet(traffic_class, blocked_classes).payload)
+        return length == self.byte_count and space - used < length + _ENVELOPE_BYTES <= space
 
     def _append_record(
         self, now: float, body: FrameBody, traffic_class: int, blocked_classes: int, space: int
@@ -128,6 +146,7 @@ class SendQueue:
             traffic_class, data, offset, self._numbers[traffic_class], space
         )
         if offset or end < len(data):
+            body.has_fragment = True
             self._numbers[traffic_class] = self._numbers[traffic_class] + 1 & 0xFF
         if end < len(data):
             self._started[traffic_class] = packet, data, end

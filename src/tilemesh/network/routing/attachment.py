@@ -61,7 +61,7 @@ class Attachment:
         link = self._table.links.get(entry.node_id)
         return (
             entry.link_cost / HOP_COST
-            + _SIGNAL_WEIGHT * entry.distance_m / self._plan.radio.range_m
+            + _SIGNAL_WEIGHT * entry.distance_m / self._neighbours.reach_m
             + _HANDOVER_PENALTY * (entry.node_id != self.gateway)
             + _UNOPENED_PENALTY * (link is None or not link.is_established)
             + _DOWN_PENALTY * (link is not None and link.is_down)

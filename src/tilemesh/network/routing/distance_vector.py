@@ -33,6 +33,7 @@ _HOLD_DOWN_S: Final = 20.0
 """After this long without a route, any sequence number is accepted."""
 _SIGNIFICANT_CHANGE: Final = HOP_COST
 _SIGNIFICANT_SHARE: Final = 0.25
+_REPEAT_COUNT: Final = 3
 _CHANGE_PRIORITY: Final = 4.0
 _ROUTE: Final = np.dtype(
     [
@@ -41,12 +42,13 @@ _ROUTE: Final = np.dtype(
         ("lowest_cost", np.int16),  # Since the sequence number last changed.
         ("sequence", np.int16),
         ("next_hop", np.int16),
+        ("repeat_count", np.int16),  # Of the beacons that are still to carry its gain or loss.
         ("reached_at", np.float64),
         ("priority", np.float32),
     ],
     align=True,
 )
-_NO_ROUTE: Final = np.array([(UNREACHABLE, UNREACHABLE, UNREACHABLE, 0, -1, -np.inf, 0)], _ROUTE)
+_NO_ROUTE: Final = np.array([(UNREACHABLE, UNREACHABLE, UNREACHABLE, 0, -1, 0, -np.inf, 0)], _ROUTE)
 
 
 class DistanceVector:
@@ -64,26 +66,32 @@ class DistanceVector:
     def get_cost(self, destination: int) -> int:
         return self._costs[destination] if destination < len(self._costs) else UNREACHABLE
 
-    def update_routes(self, now: float) -> tuple[bool, bool]:
-        """Return whether a cost differs much from its last advertisement, and if that is urgent."""
+    def update_routes(self, now: float) -> bool:
+        """Return whether a route was gained or lost."""
         if added_count := self._neighbours.destination_count - len(self._routes):
             self._routes = np.concatenate([self._routes, _NO_ROUTE.repeat(added_count)])
         routes, self._has_settled = self._routes, now >= self._settled_at
         costs = routes["cost"]
-        is_forgotten = (costs == UNREACHABLE) & (routes["reached_at"] < now - _HOLD_DOWN_S)
+        was_unreachable = costs == UNREACHABLE
+        is_forgotten = was_unreachable & (routes["reached_at"] < now - _HOLD_DOWN_S)
         routes["lowest_cost"][is_forgotten] = UNREACHABLE
         if entries := self._neighbours.list_usable():
             self._select_routes(now, entries)
         else:
             costs[:], routes["next_hop"] = UNREACHABLE, -1
         self._costs = costs.astype(np.uint8).tobytes()
-        has_priority = (costs == UNREACHABLE) != (routes["advertised_cost"] == UNREACHABLE)
-        return bool(self._find_changes().any()), bool(has_priority.any())
+        is_changed = (costs == UNREACHABLE) != was_unreachable
+        routes["repeat_count"][is_changed] = _REPEAT_COUNT
+        return bool(is_changed.any())
 
-    def encode_tablet_route(self) -> bytes:
-        return self._encode_routes(
-            np.array([TABLET_ID] * self._list_known()[TABLET_ID].item(), int)
-        )
+    def pop_changes(self, count: int) -> bytes:
+        """Encode the route to the tablet, and up to `count` that were lately gained or lost."""
+        repeat_counts = self._routes["repeat_count"]
+        ranked = np.argsort(-repeat_counts, kind="stable")[:count]
+        is_chosen = np.zeros(len(repeat_counts), np.bool_)
+        is_chosen[ranked[repeat_counts[ranked] > 0]] = is_chosen[TABLET_ID] = True
+        repeat_counts[is_chosen & (repeat_counts > 0)] -= 1
+        return self._encode_routes(np.flatnonzero(is_chosen & self._list_known()))
 
     def pop_routes(self, space: int) -> bytes:
         """Encode the routes that fit in `space` bytes: changed and near ones most often."""

@@ -24,7 +24,7 @@ _SCOUT_ROUTE_BYTES: Final = 100
 _UNKNOWN_ROUTE_COST: Final = 3 * HOP_COST // 2
 """A scout assumes that any relay is at most this much farther than the best that it knows of."""
 _STARTUP_INTERVAL_COUNT: Final = 3
-_ROUTE_WAIT_S: Final = 6.0
+_ROUTE_WAIT_S: Final = 3.0
 
 # The penalties of a link are in hops.
 _HOP_DELAY_S: Final = 0.4
@@ -97,7 +97,8 @@ class Router:
             return link if link and link.is_established else None
         packet.next_bound = 0
         link, entry = self._table.links.get(target), self._neighbours.entries.get(target)
-        if link and link.is_established and link.get_silence_s(now) < _USUAL_SILENCE_S:
+        is_open = link is not None and link.is_established and not link.is_down
+        if link and is_open and link.get_silence_s(now) < _USUAL_SILENCE_S:
             is_good = entry.link_cost < 2 * HOP_COST if entry else now - link.last_heard_at < 1
             if is_good:
                 return link
@@ -116,8 +117,8 @@ class Router:
     def may_wait_for_route(self, now: float, packet: Packet) -> bool:
         """Return whether an accepted packet waits, for a scout's handover or for beacons."""
         is_accepted = packet.upstream != NO_NODE or packet.next_hop != NO_NODE
-        is_expected = packet.destination > self._replica_count or self.is_starting(now)
-        return is_accepted and is_expected and now - packet.queued_at < _ROUTE_WAIT_S
+        wait_s = _ROUTE_WAIT_S * (1 + (packet.destination > self._replica_count))
+        return is_accepted and now - packet.queued_at < wait_s
 
     def _find_gateway(self, packet: Packet) -> int:
         """Return the relay next to the scout that is the destination, or the scout if it relays."""
@@ -165,7 +166,7 @@ class Router:
         packet.next_bound = cost + (slack and cost < own_cost and cost + 1 < packet.bound)
         if not self._context.is_router(self._node_id):
             packet.next_bound = UNREACHABLE
-        return self._table.get_link(peer)
+        return self._neighbours.get_link(now, peer)
 
     def _compute_penalty(self, now: float, packet: Packet, entry: NeighbourEntry) -> float:
         """Return what the present state of the link to `entry` adds to its cost."""

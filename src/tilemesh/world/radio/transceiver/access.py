@@ -60,7 +60,7 @@ def _choose_slot(channel: Channel, units: Transceivers, node: int, now: float) -
             peer.is_awaited = False
         if slot.frame_id == 0:
             continue
-        rank = slot.frame_id - 2.0**50 * (slot.has_priority + 2 * (peer.turn > 0))
+        rank = -math.inf if peer.turn else slot.due_s
         if peer.ready_s > now:
             next_s = min(next_s, peer.ready_s)
         elif rank < best_rank:
@@ -80,10 +80,11 @@ def _find_departure(
     state, frame_s = units.states[node], channel.frame_time_s
     if units.peers[node, slot.peer].turn and state.credit_s > -units.tuning.turn_debt * frame_s:
         return now
-    debt_s = -state.credit_s - units.tuning.priority_debt * frame_s * slot.has_priority
+    is_due = slot.due_s <= now
+    debt_s = -state.credit_s - units.tuning.priority_debt * frame_s * is_due
     if debt_s > EPSILON_S:
         return float(now + debt_s * _get_listening_ratio(channel, units, state, now))
-    deadline_s = state.sent_s + units.tuning.max_deferral * frame_s / (1 + 3 * slot.has_priority)
+    deadline_s = state.sent_s + units.tuning.max_deferral * frame_s / (1 + 3 * is_due)
     if now < state.reserved_until_s[0]:
         for index in range(GRANT_COUNT):
             start_s, end_s = state.grants_s[index]

@@ -79,6 +79,7 @@ SLOT: Final = np.dtype(
         ("is_handshake", "i8"),
         ("bit", "i8"),  # In the bitmap of the current block; 0 until the frame is in it.
         ("class_bytes", "i8", CLASS_COUNT),
+        ("due_s", "f8"),  # Frames leave in this order, and from then on with priority.
     ]
 )
 PEER: Final = np.dtype(
@@ -147,6 +148,8 @@ class Tuning(NamedTuple):
     listening_ratio: float = 1.5
     """A radio that others send to listens this many times as long as it sends."""
     idle_listening_ratio: float = 0.06
+    priority_lead: float = 25.0
+    """A frame with priority goes before those that have waited less than this."""
     turn_debt: float = 10.0
     """The sending time that a radio may owe, and still take its turn."""
     max_deferral: float = 70.0
