@@ -13,6 +13,9 @@ from tilemesh.kernels.cache import mark_kernels_compiled
 from tilemesh.localization.warm_up import load_localization_kernels
 from tilemesh.model.warm_up import load_coding_kernels, load_kernels
 from tilemesh.scenario.schema import BuildingSection, Scenario, SwarmSection
+from tilemesh.world.radio.air import Air
+from tilemesh.world.radio.links import Links
+from tilemesh.world.radio.site import create_site_parameters
 from tilemesh.world.sensor.camera import Sensor
 from tilemesh.world.world import build_world, load_building
 
@@ -27,6 +30,7 @@ def precompile_kernels() -> None:
     if count_usable_cores() == 1 or mark_kernels_compiled():
         return
     tasks = (
+        _load_radio_kernels,
         load_coding_kernels,
         load_kernels,
         _load_world_kernels,
@@ -39,6 +43,11 @@ def precompile_kernels() -> None:
     with limit_workers(1), ProcessPoolExecutor(worker_count, context, bind_to_parent) as executor:
         for future in [executor.submit(task) for task in tasks]:
             future.result()
+
+
+def _load_radio_kernels() -> None:
+    site = create_site_parameters(_SCENARIO, (0.0,))
+    Air(_SCENARIO.radio, Links(_SCENARIO.radio, site, lambda t: np.zeros((2, 3))), 0).load_kernels()
 
 
 def _load_world_kernels() -> None:

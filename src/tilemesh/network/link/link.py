@@ -63,6 +63,7 @@ class Link:
         "is_control_due",
         "is_down",
         "is_established",
+        "is_fragile",
         "last_heard_at",
         "last_sent_at",
         "loss_rate",
@@ -70,7 +71,6 @@ class Link:
         "queue",
         "sendable_classes",
         "sent_bytes",
-        "is_fragile",
         "wakeup_at",
     )
 

@@ -81,10 +81,10 @@ class LinkArrays(NamedTuple):
     """The distance, the loss, and the sum of both ends' `move_counts` at the time of the call."""
 
 
-_instances: Final[weakref.WeakValueDictionary[int, "Links"]] = weakref.WeakValueDictionary()
-
-
 class Links:
+    _instances: Final[weakref.WeakValueDictionary[int, "Links"]] = weakref.WeakValueDictionary()
+    """By `LinkArrays.model_key`."""
+
     def __init__(
         self,
         radio: RadioSection,
@@ -115,7 +115,7 @@ class Links:
             np.ones(count),
             np.zeros((count, count, 3) if model_range_m else (0, 0, 3)),
         )
-        _instances[id(self)] = self
+        self._instances[id(self)] = self
 
     def add_fault(self, link_fault: LinkFault) -> None:
         now = link_fault.fault.at_s
@@ -173,7 +173,7 @@ class Links:
 
 
 def _call_model(key: int, sender: int, receiver: int, distance_m: float) -> tuple[float, float]:
-    return _instances[key]._call_model(sender, receiver, distance_m)
+    return Links._instances[key]._call_model(sender, receiver, distance_m)
 
 
 @compile_kernel

@@ -126,6 +126,8 @@ def send_burst(
     indices, count, left_s = _list_burst(
         channel, units.slots[node], peer_id, peer.turn or BURST_FRAMES
     )
+    if peer.sent_s == 0:  # The peer may remember a block of this node's last boot.
+        peer.block = int(8 * draw_uniform(radio))
     busy_s = radio.busy_until_s
     header = peer.block << 2 | first.has_priority << 8
     is_long = left_s > units.tuning.short_burst * frame_s
