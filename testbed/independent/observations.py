@@ -73,15 +73,36 @@ class Observations:
             holders[entry["delta"]].add(entry["replica"])
         return dict(holders)
 
+    @cached_property
+    def unapplied_deltas(self):
+        """By tile, the deltas that a log stores and no replica has applied.
+
+        A shard that loses its quorum just after a commit keeps them until its recovery.
+        """
+        deltas = defaultdict(set)
+        for delta in self.submissions.keys() - self.holders.keys() if not self.is_drained else ():
+            if any(self._read_log_rows(delta).values()):
+                deltas[self.submissions[delta]["tile"]].add(delta)
+        return deltas
+
+    def is_version_unapplied(self, tile, version):
+        """Return whether applying the stored deltas of `tile` could create `version`."""
+        applied_version = max((v for t, v in self.entries_by_version if t == tile), default=0)
+        return 0 < version - applied_version <= len(self.unapplied_deltas[tile])
+
     def find_stored_copies(self, delta):
         """Return the replicas that store the log record from which some replica applied `delta`."""
+        rows = self._read_log_rows(delta)
+        applied_rows = {min(rows[r]) for r in self.holders.get(delta, rows) if rows.get(r)}
+        return {replica for replica in rows if applied_rows.intersection(rows[replica])}
+
+    def _read_log_rows(self, delta):
         query = "SELECT shard, log_index, record FROM log WHERE instr(record, ?)"
         rows = {}
         for replica, path in self.database_paths.items():
             with closing(sqlite3.connect(f"{path.resolve().as_uri()}?mode=ro", uri=True)) as log:
                 rows[replica] = log.execute(query, (encode_delta_id(delta),)).fetchall()
-        applied_rows = {min(rows[r]) for r in self.holders.get(delta, ()) if rows.get(r)}
-        return {replica for replica in rows if applied_rows.intersection(rows[replica])}
+        return rows
 
     def get_acknowledged_versions(self, before_s=float("inf")):
         """Return each tile's highest version that was acknowledged before `before_s`."""

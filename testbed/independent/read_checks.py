@@ -58,6 +58,8 @@ def check_reads_match_log(observations):
     for read in iterate_versioned_reads(observations):
         if read["version"] != 0:
             entry = observations.entries_by_version.get((read["tile"], read["version"]))
+            if entry is None and observations.is_version_unapplied(read["tile"], read["version"]):
+                continue
             if entry is None or entry["digest"] != read["digest"]:
                 yield f"{read} contradicts the log entry at that version: {entry}"
 

@@ -18,7 +18,8 @@ def iterate_acknowledged(observations):
 
 def check_acknowledged_survives(observations):
     for ack in observations.select_events("ack"):
-        if ack["delta"] not in observations.holders:
+        is_applied = ack["delta"] in observations.holders
+        if not is_applied and ack["delta"] not in observations.unapplied_deltas[ack["tile"]]:
             yield f"acknowledged delta {ack['delta']} is on no replica"
 
 
@@ -79,6 +80,8 @@ def check_replicas_agree(observations):
 def check_acknowledged_version(observations):
     for ack in observations.select_events("ack"):
         entry = observations.entries_by_version.get((ack["tile"], ack["version"]))
+        if entry is None and observations.is_version_unapplied(ack["tile"], ack["version"]):
+            continue
         if entry is None or entry["delta"] != ack["delta"]:
             yield f"{ack} contradicts the log entry at that version: {entry}"
 

@@ -228,6 +228,24 @@ def test_unapplied_copy_counts_only_if_identical_and_live(tmp_path, defect):
     assert any(messages) == (defect is not None)
 
 
+@pytest.mark.parametrize("defect", [None, "not_stored", "drained", "later_version"])
+def test_stalled_shard_may_keep_an_acknowledged_delta_unapplied(tmp_path, defect):
+    delta, path = "4-0000abcd-1", tmp_path / "node.sqlite"
+    with closing(sqlite3.connect(path)) as database, database:
+        database.execute("CREATE TABLE log (shard, log_index, record)")
+        record = encode_delta_id("4-0000abcd-2" if defect == "not_stored" else delta)
+        database.execute("INSERT INTO log VALUES (0, 5, ?)", (record,))
+    version = 1 + (defect == "later_version")
+    history = [create_submit(20, delta, 0), create_record(30, "ack", delta=delta, version=version)]
+    history.append(create_read(31, version, node="tablet"))
+    run = {"end_reason": "drained" if defect == "drained" else "timeout", "end_s": 100}
+    run |= {"faults": [create_fault("destroy", REPLICAS[1:], 31, None)], "violations": []}
+    violations = find_violations(Observations(history, [], None, 0, 3, run, {REPLICAS[0]: path}))
+    for name in ("check_acknowledged_version", "check_reads_match_log"):
+        assert (name in violations) == (defect is not None)
+    assert ("check_acknowledged_survives" in violations) == (defect in ("not_stored", "drained"))
+
+
 def test_double_loss_excuses_no_lost_delta():
     run = Example()
     run.add_fault("destroy", REPLICAS[1:], 75, None)
