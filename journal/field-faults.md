@@ -32,11 +32,11 @@ A case has 7 to 23 drones and costs 20 to 60 processor seconds.
 |---|---|---|---|
 | `attrition` | 24 of 36 | Stall | Two dead voters and a restart; `field-demo` seed 8269 |
 | `launch` | 35 of 36 | Stall | A minority lost before the first election |
-| `floors` | 13 of 36 | Stall; at least three lost deltas | Members in one pack; two floors lost |
+| `floors` | 13 of 36 | Stall; two with lost deltas | Members in one pack; two floors lost |
 | `slow_member`, victims drawn at random | 5 of 36 | Lost deltas | A live member dropped after 4 s |
 | `double_loss` | 1 of 36 | Stall | |
 | `restarts`, at random times | 0 of 36 | | |
-| `restarts`, aimed, with 12 or 20 replicas | 4 of 56 | One lost delta, and stalls | A restart during a change of voters |
+| `restarts`, aimed, with 12 or 20 replicas | 4 of 56 | Stall | A restart during a change of voters |
 | `partition` | 0 of 36 | | |
 
 The tests revert two of the fixes, and require the independent checker to notice.
@@ -48,5 +48,9 @@ The tests revert two of the fixes, and require the independent checker to notice
   cases now fly 100 s longer.
 - **Cutting the power at any change of configuration** found nothing in 36 seeds of swarms with up to
   16 replicas on five floors, where voters hardly move.
+- **The checker reported losses that were none.** A shard that loses its quorum within a second of a
+  commit stores that entry and never applies it, so the replay omits it. Four cases looked like lost
+  deltas after the fix. The checker now also reads the stored logs; the table counts only losses that the
+  audit confirmed.
 - Three replicas that lost one never counted as drained, since the driver awaited a replacement that
   cannot exist. That was the driver's fault, and is fixed there.
