@@ -64,6 +64,11 @@ First witnesses come from the lowest floors, since every replica for an upper fl
 A witness's cost for crowding a floor was below its cost for flying and moving, which left four voters on the
 two floors that were then destroyed. It now outweighs both.
 
+That still stalled 17 shards when floors 4 and 5 of `field` were destroyed at 70 s, with the whole pack on them.
+Most had never been written, but an election at the entrance had made their members the only eligible ones. A shard
+now stays dormant until it is needed. An earlier prototype of that had failed, since a launch needed five of seven
+voters and nobody replaced dead ones. Now it needs a majority, and two missing voters wake the shard.
+
 ## The search
 
 | Plant | Before | Change to the search |

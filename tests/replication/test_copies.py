@@ -64,7 +64,7 @@ def start_pack(replica_count):
 
 def test_write_waits_while_all_replicas_fly_in_one_pack_but_not_for_ever():
     cluster = start_pack(9)
-    cluster.run_until(cluster.is_healed, 10)
+    cluster.run_until(cluster.is_healed, 200)
     client = Client(cluster)
     submit, start_s = create_submit(client.node_id, 1), cluster.now
     while client.send_request(cluster.find_leader(), submit)[0].status == Status.BUSY:
@@ -75,7 +75,6 @@ def test_write_waits_while_all_replicas_fly_in_one_pack_but_not_for_ever():
 def test_members_in_a_pack_take_a_landed_one_on_another_floor_before_the_first_write():
     cluster = start_pack(12)
     cluster.replicas[12].position, cluster.replicas[12].is_landed = (30.0, 2.0, 0.0), True
-    cluster.run_until(cluster.is_healed, 10)
     holders, writer = record_holders(cluster), Writer(cluster)
     cluster.run_until(lambda: len(writer.acknowledged_s) > 5, 15)
     assert all(12 in replicas for replicas in holders)

@@ -12,6 +12,42 @@ def list_versions(cluster):
     return [r.service.get_tile_version(0) for r in cluster.replicas.values() if r.service]
 
 
+def start_flying_cluster(replica_count):
+    cluster = Cluster(create_plan(replica_count))
+    for replica in cluster.replicas.values():
+        replica.position, replica.is_landed = (0.0, 0.0, 3.0 * (replica.node_id % 3)), False
+    return cluster.start_all()
+
+
+@pytest.mark.parametrize("replica_count", [3, 9])
+def test_shard_is_silent_in_flight_and_serves_within_a_second_of_landing(replica_count):
+    cluster = start_flying_cluster(replica_count)
+    cluster.run_for(29.9)
+    assert not cluster.message_counts
+    cluster.replicas[1].is_landed = True
+    assert cluster.run_until(cluster.is_healthy, 5) <= 1.1
+    assert cluster.find_leader() == 1
+
+
+@pytest.mark.parametrize("destroyed_ids", [[], [1], [1, 2, 3]])
+def test_first_write_wakes_a_shard_in_flight_even_without_its_members(destroyed_ids):
+    cluster = start_flying_cluster(12)
+    cluster.run_for(10)
+    for node_id in destroyed_ids:
+        cluster.replace_disk(node_id)
+    cluster.run_for(25)
+    writer = Writer(cluster)
+    cluster.run_until(lambda: writer.acknowledged_s, 30 if destroyed_ids else 4)
+
+
+def test_dormant_shard_replaces_voters_before_it_loses_its_quorum():
+    cluster = start_flying_cluster(16)
+    for node_id in cluster.placement.witnesses[0]:
+        cluster.replace_disk(node_id)
+        cluster.run_for(20)
+    cluster.run_until(cluster.is_healed, 20)
+
+
 def test_first_leader_serves_within_a_second_of_the_start():
     cluster = Cluster(create_plan(replica_count=9)).start_all()
     assert cluster.run_until(cluster.is_healed, 5) <= 1

@@ -1,3 +1,5 @@
+import re
+
 import pytest
 
 from tests.replication.plants import HEALING_PLANTS, PLANTS, SEAL_PLANTS, SLOW_APPLY_PLANTS
@@ -11,6 +13,15 @@ from tests.replication.search import (
 from tilemesh.replication.raft import log
 from tilemesh.replication.sharding import placer, shard
 from tilemesh.replication.sharding.shard import Shard
+
+
+def iterate_failures(search_type, seed_count):
+    """A planted bug may stall a shard in one seed before it breaks a promise in another."""
+    for seed in range(seed_count):
+        try:
+            search_type(seed).run()
+        except AssertionError as error:
+            yield str(error)
 
 
 def test_random_faults_break_no_promise():
@@ -82,7 +93,6 @@ def test_search_catches_a_planted_bug_in_the_seal(name, monkeypatch):
 def test_search_catches_a_planted_bug_in_a_change_of_voters(name, monkeypatch):
     monkeypatch.setattr(*HEALING_PLANTS[name])
     needs_old_logs = name in ("in_sync_before_catching_up", "restarted_candidate_unchecked")
-    with pytest.raises(
-        AssertionError, match=r"lacks a committed entry|diverged|two copies|backward"
-    ):
-        run_seeds(0, 200, HealingSearch if needs_old_logs else ForkSearch)
+    failures = iterate_failures(HealingSearch if needs_old_logs else ForkSearch, 200)
+    pattern = r"lacks a committed entry|diverged|two copies|backward"
+    assert any(re.search(pattern, failure) for failure in failures)

@@ -119,6 +119,15 @@ def test_only_member_left_restarts_before_it_has_copied_its_log(survivor):
     wait_for_acknowledgement(cluster, writer)
 
 
+def test_configuration_that_is_lost_among_entries_is_sent_again():
+    cluster, writer = start_writing(5, has_tablet=True)
+    cluster.filter_message = lambda _, __, m: not getattr(m, "configuration", None)
+    restart_nodes(cluster, [TABLET_ID])
+    cluster.run_for(5)
+    cluster.filter_message = lambda *_: True
+    wait_for_acknowledgement(cluster, writer, 10)
+
+
 @pytest.mark.parametrize("is_wiped", [False, True])
 def test_tablet_restarts_and_counts_again(is_wiped):
     cluster, writer = start_writing(5, has_tablet=True)

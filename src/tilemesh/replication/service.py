@@ -153,6 +153,7 @@ class ReplicationService:
                     "configuration": list(shard.log.configuration.version),
                     "connected": shard.group.is_connected(self._now),
                     "role": "leader" if shard.group.leader else "follower",
+                    "dormant": shard.group.is_dormant,
                     "recovering": shard.group.is_recovering,
                     "commit_index": shard.log.commit_index,
                     "applied_index": shard.log.record.applied_index,

@@ -26,7 +26,7 @@ class NodeSeries:
     final_records: tuple[Telemetry, ...]
     """The last record of each boot, in order."""
     shard_writable_s: dict[int, float]
-    """Per shard, the last time at which this node led it and could commit."""
+    """Per shard, the last time at which this node led it and could commit, or it was dormant."""
     shard_voters: dict[int, tuple[list[int], list[int], list[int]]]
     """Per shard, the version, members and voters of this node's last reported configuration."""
     times_s: NDArray[np.float64]
@@ -85,7 +85,7 @@ def _read_series(directory: RunDirectory, plan: MissionPlan, node_id: int) -> No
             # The defaults are for the telemetry of release 0.1.0.
             version, members = state.get("configuration", [state["commit_index"]]), state["members"]
             shard_voters[int(shard)] = version, members, state.get("voters", members)
-            if state["role"] == "leader" and state.get("connected", True):
+            if state.get("dormant") or (state["role"] == "leader" and state.get("connected", True)):
                 shard_writable_s[int(shard)] = record.t
         queues = status.get("mesh", {}).get("queues", {})
         columns = (

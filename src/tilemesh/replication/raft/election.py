@@ -8,8 +8,7 @@ from tilemesh.replication.raft.host import Host
 from tilemesh.replication.raft.log import AnyLog
 from tilemesh.replication.raft.messages import Vote, VoteRequest
 
-_RETRY_S: Final = 1.0
-_MAX_RETRY_S: Final = 5.0
+_MAX_RETRY_S: Final = 8.0
 
 
 def is_eligible(log: AnyLog) -> bool:
@@ -46,16 +45,17 @@ class Election:
         term, version = log.term + is_pre_vote, log.configuration.version
         self.request = VoteRequest(log.group, term, log.incarnation.nonce, is_pre_vote, version)
         self.votes = {host.node_id: create_vote(log, self.request)}
-        self._start_s = self._request_s = now
+        self._start_s = now
+        self._request_s: dict[int, float] = {}
 
     def send_requests(self, now: float) -> None:
-        if now < self._request_s:
-            return
-        self._request_s = now + min(_RETRY_S + (now - self._start_s) / 4, _MAX_RETRY_S)
-        key = ("vote_request", self._log.group)
+        """Each voter is asked again after its own reply timeout, and later less often."""
+        peers, key = self._host.peers, ("vote_request", self._log.group)
         for voter in self._log.configuration.list_voter_ids():
-            if voter not in self.votes:
-                self._host.peers.record_request(now, voter)
+            if voter not in self.votes and now >= self._request_s.get(voter, now):
+                backoff_s = min((now - self._start_s) / 3, _MAX_RETRY_S)
+                self._request_s[voter] = now + max(peers.get_reply_timeout_s(voter), backoff_s)
+                peers.record_request(now, voter)
                 self._host.send_message(voter, self.request, key=key, priority=3)
 
     def handle_vote(self, vote: Vote) -> None:

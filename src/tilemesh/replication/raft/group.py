@@ -4,6 +4,7 @@ The vote is not stored. Instead, a replica never votes in the term that it start
 """
 
 import math
+import statistics
 from typing import Any, Final
 
 from msgspec.structs import astuple, replace
@@ -30,11 +31,12 @@ from tilemesh.replication.raft.peers import CONTACT_TIMEOUT_S
 from tilemesh.replication.raft.reconfiguration import Reconfigurer
 
 _CLOSED_VOTE: Final = (-1, -1)
-_LAUNCH_STAGGER_S: Final = 5.0
+_LAUNCH_STAGGER_S: Final = 1.0
 _ELECTION_STAGGER_S: Final = 0.6
 _RESTART_DELAY_S: Final = 1.5
 """A member that has restarted, or has a backlog to apply, lets the others stand first."""
 _VOTE_TIMEOUT_S: Final = 6.0
+_SLOW_VOTE_TIMEOUT_S: Final = 15.0
 _MIN_PROBE_INTERVAL_S: Final = 1.0
 _MAX_PROBE_INTERVAL_S: Final = 8.0
 _OVERRIDE_STEP: Final = 1000
@@ -53,18 +55,27 @@ class Group:
         """The (candidate, nonce) that has this replica's vote in the current term."""
         self._voted_s = -math.inf
         self._was_in_sync = False
-        self._leaderless_s = now
+        self._leaderless_s = math.inf
         self._probe_count = 0
-        if log.term == log.incarnation.copy_id == 0:
-            self._election_s = now + _LAUNCH_STAGGER_S * self._get_rank()
-            self._probe_s = now + 2 * _LAUNCH_STAGGER_S
+        self._is_first_candidate = False
+        if self.is_dormant:
+            self._election_s = self._probe_s = math.inf
         else:
             self._election_s = now + _RESTART_DELAY_S + _ELECTION_STAGGER_S * self._get_rank()
-            self._probe_s = now
+            self._probe_s = self._leaderless_s = now
         self._may_be_voter = log.configuration.term > 0
         """A leader has invited an earlier incarnation, and has neither named nor dismissed this."""
         if not (self._is_voter() or self._may_be_voter):
             self.forget_votes()
+
+    @property
+    def is_dormant(self) -> bool:
+        """Whether this node has its state from before launch, and awaits `start_launch`."""
+        return self.log.term == self.log.incarnation.copy_id == 0 and self._leaderless_s == math.inf
+
+    @property
+    def is_candidate(self) -> bool:
+        return self._election is not None and not self._election.request.is_pre_vote
 
     @property
     def is_member(self) -> bool:
@@ -87,6 +98,12 @@ class Group:
     def nbytes(self) -> int:
         role = self.leader or self.follower
         return self.log.nbytes + (role.nbytes if role else 0)
+
+    def start_launch(self, now: float, rank: int) -> None:
+        """Stand for the first election, after `rank` other voters."""
+        self._leaderless_s, self._is_first_candidate = now, rank == 0
+        self._election_s = now + _LAUNCH_STAGGER_S * rank**2 + (rank > 0)
+        self._probe_s = self._election_s + _VOTE_TIMEOUT_S
 
     def get_live_leader(self, now: float) -> int | None:
         follower = self.follower
@@ -155,9 +172,13 @@ class Group:
             return
         if now >= self._probe_s:
             self._search_leader(now)
-        if now >= self._election_s and election.is_eligible(self.log):
+        if (
+            now >= self._election_s
+            and election.is_eligible(self.log)
+            and not self._awaits_candidate(now)
+        ):
             # The first candidate of a mission has no leader to disturb.
-            is_first = self.log.term == self.log.incarnation.copy_id == self._get_rank() == 0
+            is_first = self._is_first_candidate and self.log.term == 0
             self._start_election(now, is_pre_vote=not is_first)
 
     def advance(self, now: float) -> float:
@@ -202,6 +223,14 @@ class Group:
     def is_outdated(self, request: VoteRequest) -> bool:
         return request.configuration_version < self.log.configuration.version
 
+    def _awaits_candidate(self, now: float) -> bool:
+        """Return whether the candidate that has this vote may only be waiting for slow voters."""
+        if self._vote is None or self._vote == _CLOSED_VOTE:
+            return False
+        peers, candidate = self._host.peers, self._vote[0]
+        is_alive = peers.measure_absence(now, candidate) < _VOTE_TIMEOUT_S / 2
+        return is_alive and now - self._voted_s < _SLOW_VOTE_TIMEOUT_S
+
     def _is_in_sync_follower(self) -> bool:
         in_sync = self.log.configuration.list_in_sync_voters()
         return self.follower is not None and self.log.incarnation in in_sync
@@ -211,7 +240,11 @@ class Group:
 
     def _get_rank(self) -> int:
         configuration, own_id = self.log.configuration, self._host.node_id
-        return [*configuration.members, *configuration.list_voter_ids(), own_id].index(own_id)
+        order = (*configuration.members, *reversed(configuration.list_voter_ids()), own_id)
+        return list(dict.fromkeys(order)).index(own_id)
+
+    def _get_witness_rank(self) -> int:
+        return 0 if self.is_member else self._get_rank()
 
     def _clear_role(self, now: float, election_delay_s: float) -> None:
         self.leader = self.reconfigurer = self.follower = self._election = None
@@ -332,7 +365,10 @@ class Group:
             self._enter_term(now, self.log.term + 1)
             self._vote, self._voted_s, self._probe_s = _CLOSED_VOTE, now, now + _VOTE_TIMEOUT_S
         self._election = Election(self._host, self.log, now, is_pre_vote=is_pre_vote)
-        timeout_s = _VOTE_TIMEOUT_S + min(now - self._leaderless_s, 4 * _VOTE_TIMEOUT_S)
+        voter_ids = self.log.configuration.list_voter_ids()
+        reply_s = statistics.median(map(self._host.peers.get_reply_timeout_s, voter_ids))
+        timeout_s = max(_VOTE_TIMEOUT_S, 3 * reply_s)
+        timeout_s += min(now - self._leaderless_s, 4 * _VOTE_TIMEOUT_S)
         self._election_s = now + timeout_s * (1 + self._host.random.random())
 
     def _become_leader(self, *votes: Vote) -> None:
@@ -357,12 +393,17 @@ class Group:
             self._send_state(source)
             return
         if request.is_pre_vote:
+            self._drop_leader(now, source)
+            if self._get_witness_rank():  # A member is trying, so no witness needs to.
+                self._election_s = max(self._election_s, now + _SLOW_VOTE_TIMEOUT_S)
             contact_s = self.follower.contact_s if self.follower else self._voted_s
             if self.leader or now - contact_s < RECENT_CONTACT_S:
                 return
         elif self._vote in (None, (source, request.nonce)):
             self._vote, self._voted_s = (source, request.nonce), now
-            self._clear_role(now, _VOTE_TIMEOUT_S)
+            self._clear_role(
+                now, _VOTE_TIMEOUT_S + _LAUNCH_STAGGER_S * self._get_witness_rank() ** 2
+            )
         else:
             if self._election and source > self._host.node_id:  # The vote may be split.
                 self._election_s = min(self._election_s, now + RECENT_CONTACT_S)

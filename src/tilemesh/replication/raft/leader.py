@@ -271,11 +271,9 @@ class Leader:
                     backoff_s = min((now - progress.waiting_s) / 4, _MAX_RETRY_INTERVAL_S)
                     timeout_s = max(timeout_s, backoff_s)
                 if now - progress.timer_start_s > timeout_s:
-                    if not progress.in_flight:
-                        progress.sent_sequence = progress.sequence
+                    progress.sent_sequence, progress.is_retrying = progress.sequence, True
                     self._send_append(now, [follower], ())
                     progress.probe_round = progress.probe_round or self._round
-                    progress.is_retrying = True
             elif peers.is_missing(now, follower, is_witness=not is_member):
                 self._send_append(now, [follower], ())
             elif now - max(progress.sent_s, progress.heartbeat_s) > poll_interval_s:
@@ -283,7 +281,7 @@ class Leader:
 
     def _is_lost_in_link(self, now: float, follower: int) -> bool:
         """Return whether the last attempt has reached a neighbour, so that no queue holds it."""
-        mesh, key = self._host.mesh, ("append", self._log.group, False)
+        mesh, key = self._host.mesh, ("append", self._log.group)
         is_heard = now - mesh.get_last_heard(follower) < _MAX_RETRY_INTERVAL_S
         return is_heard and not mesh.is_queued(follower, key)
 
@@ -417,12 +415,12 @@ class Leader:
             log.configuration if has_configuration else None,
             entries,
         )
-        key = ("append", log.group, has_configuration)
+        key = ("append", log.group)
         if entries:
             self._host.send_append(followers, append, self._choose_class(followers[0]))
         else:
             # An empty append must not overtake the entries about which it asks.
-            is_behind = first.in_flight and not has_configuration
+            is_behind = first.in_flight and (first.is_retrying or not has_configuration)
             traffic_class = (
                 self._choose_class(followers[0]) if is_behind else TrafficClass.REPLICATION
             )

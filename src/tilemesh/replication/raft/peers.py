@@ -26,7 +26,7 @@ _MIN_DOWN_ABSENCE_S: Final = 3.0
 _MISSED_BEACONS_S: Final = 4.8
 _MAX_SILENCE_TIMEOUT_S: Final = 3.0
 _GONE_TIMEOUT_COUNT: Final = 4
-_NEEDED_ABSENCE_S: Final = 6.0
+_NEEDED_ABSENCE_S: Final = 4.0
 """A member for which clients wait is gone after this long, unless its link is known to be poor."""
 _MAX_OUTAGE_S: Final = 12.0
 """A longer one was a fault, and says nothing of the link."""
@@ -36,7 +36,7 @@ _WITNESS_DELAY_FACTOR: Final = 1.5
 """A group can spare a witness for longer, and routes among flying relays come and go."""
 _REROUTE_S: Final = 5.0
 """Added to the timeouts of a neighbour that may only have flown out of range."""
-_ROUTE_HOLD_S: Final = 8.0
+_ROUTE_HOLD_S: Final = 15.0
 """The route to a dead replica can return briefly, so one that was lost must last this long."""
 _DIRECT_FRAME_AGE_S: Final = 1.0
 _NEIGHBOUR_EXPIRY_S: Final = 20.0
@@ -119,7 +119,8 @@ class Peers:
         """Return the seconds since the last sign of life."""
         peer = self._peers[replica]
         self._record_life(peer, self._mesh.get_last_heard(replica))
-        peer.is_neighbour &= now - peer.alive_s < _NEIGHBOUR_EXPIRY_S
+        if peer.is_neighbour and now - peer.alive_s > _NEIGHBOUR_EXPIRY_S:
+            peer.is_neighbour, peer.unrouted_s = False, now
         if peer.is_neighbour:
             return now - peer.alive_s
         if self._mesh.estimate_cost(replica) == math.inf:
@@ -134,7 +135,7 @@ class Peers:
         timeout_s = _MISSED_BEACONS_S * (_WITNESS_DELAY_FACTOR if is_witness else 1)
         if not self._peers[replica].is_neighbour:
             return absence_s > 0
-        return self._exceeds_timeout(replica, absence_s, timeout_s)
+        return absence_s > timeout_s
 
     def is_suspected(self, now: float, replica: int) -> bool:
         """Return whether `replica` has been asked and silent, but may yet answer."""

@@ -64,7 +64,7 @@ class Reconfigurer:
         self._lost_ids: set[int] = set()
         self._lost_s = self._changed_s = math.inf
         """Since when those voters have been lost, and a change has been due."""
-        members = _deduplicate((host.node_id, *log.configuration.members))
+        members = _deduplicate((host.node_id, *log.configuration.members))[:MEMBER_COUNT]
         voter_ids = (voter.node_id for voter in log.configuration.voters)
         self.set_target(Target(members, tuple(v for v in voter_ids if v not in members)))
 
@@ -171,7 +171,10 @@ class Reconfigurer:
         members, in_sync, sealed_end = self._choose_members(now)
         old_ids = [voter.node_id for voter in current.voters if voter.node_id != own_id]
         lost_ids = {replica for replica in old_ids if self.is_lost(now, replica)}
-        may_shrink = self._are_losses_known(now, lost_ids) and lost_ids.isdisjoint(members)
+        are_losses_known = self._are_losses_known(now, lost_ids)
+        if are_losses_known and len(set(old_ids) - lost_ids) >= 2:
+            members = tuple(m for m in members if m in in_sync or m not in lost_ids)
+        may_shrink = are_losses_known and lost_ids.isdisjoint(members)
         kept_ids = () if may_shrink else old_ids
         candidates = (*self.target.members, *self.target.witnesses, *old_ids)
         witnesses = (

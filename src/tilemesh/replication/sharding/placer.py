@@ -38,7 +38,9 @@ _FLOOR_COST: Final = 3.0
 _TABLET_COST: Final = 10.0
 _CROWDING_COST: Final = 20.0
 _MEMBER_MOVE_COST: Final = 0.6
-_WITNESS_MOVE_COST: Final = 1.5
+_WITNESS_MOVE_COST: Final = 2.5
+_FLYING_RECRUIT_COST: Final = 12.0
+"""Neither the links nor the floor of a flying replica will last."""
 _MAX_COPY_COST: Final = 1.5
 """Below `_FLOOR_COST`, so that even a long log ends up on three floors."""
 _COPY_BYTES_PER_COST: Final = 100_000
@@ -50,7 +52,8 @@ _SPREAD_TIMEOUT_S: Final = 30.0
 """Writes wait at most this long for members that one collapse of two floors cannot destroy."""
 _LANDING_TIMEOUT_S: Final = 10.0
 """For this long, they take only a landed replica for that."""
-_POSITION_AGE_S: Final = 5.0
+_POSITION_AGE_S: Final = 12.0
+_COLLAPSE_FLOOR_COUNT: Final = 2
 
 _MOVE_ENTRY_COUNT: Final = 30
 """A move of the leadership costs as much as a detour of one range for this many entries."""
@@ -94,8 +97,9 @@ class Placer:
 
     def check_spread(self, now: float) -> bool:
         """Return whether a new write may start. If not, the members are moved for it."""
-        context = self._context
-        if not self._needs_spread(self._locate_replicas(now, self._log.configuration.in_sync)):
+        context, configuration = self._context, self._log.configuration
+        members = configuration.in_sync or self._reconfigurer.target.members
+        if not self._needs_spread(self._locate_replicas(now, members)):
             self._held_s = math.inf
             return True
         if now - self._held_s > _SPREAD_TIMEOUT_S:
@@ -135,26 +139,34 @@ class Placer:
         return (
             is_alone
             or self._reconfigurer.is_lost(now, replica)
-            or (replica in leader.followers and leader.is_unresponsive(now, replica))
+            or (
+                replica in self._reconfigurer.target.members[1:]
+                and leader.is_unresponsive(now, replica)
+            )
         )
 
     def _locate_replicas(self, now: float, replicas: Iterable[int]) -> dict[int, int]:
-        """Return the floors of this replica, and of those whose known position is current."""
+        """Return the floors of this replica, and of those that cannot have joined it unnoticed.
+
+        A report of a flying replica may be old, but replicas fly away from the entrance.
+        """
         context, mesh = self._context, self._context.mesh
-        positions = {context.node_id: context.get_position()} | {
-            n: relay.position
-            for n in replicas
-            if n != context.node_id
-            and (relay := mesh.get_relay(n))
-            and (relay.is_landed or now - mesh.get_last_heard(n) < _POSITION_AGE_S)
-        }
-        return {n: context.plan.get_floor(position[2]) for n, position in positions.items()}
+        own_floor = context.plan.get_floor(context.get_position()[2])
+        outward = own_floor - context.plan.get_floor(context.plan.entrance[2])
+        floors = {context.node_id: own_floor}
+        for relay in filter(None, map(mesh.get_relay, set(replicas) - {context.node_id})):
+            floor = context.plan.get_floor(relay.position[2])
+            is_heard = now - mesh.get_last_heard(relay.node_id) < _POSITION_AGE_S
+            if relay.is_landed or is_heard or (floor - own_floor) * outward > 0:
+                floors[relay.node_id] = floor
+        return floors
 
     def _needs_spread(self, floors: dict[int, int]) -> bool:
-        """Return whether `floors` are within two adjacent ones, and the building has more."""
+        """Return whether one collapse would take all of `floors`, and leave half the building."""
         plan = self._context.plan
-        is_possible = plan.placement == "across_floors" and len(plan.floor_levels_m) > 2
-        return is_possible and max(floors.values()) - min(floors.values()) < 2
+        floor_count = min(_COLLAPSE_FLOOR_COUNT, len(plan.floor_levels_m) // 2)
+        span = max(floors.values()) - min(floors.values())
+        return plan.placement == "across_floors" and span < floor_count
 
     def _plan_target(self, now: float) -> None:
         context, previous = self._context, self._reconfigurer.target
@@ -180,6 +192,7 @@ class Placer:
         is_held = is_held and not self._needs_spread(located)
         link_costs = {n: self._compute_link_cost(relay) for n, relay in relays.items()}
         nearest = sorted(link_costs, key=link_costs.__getitem__)[:_CANDIDATE_COUNT]
+        flying_ids = {n for n, relay in relays.items() if not relay.is_landed}
         chosen = [context.node_id]
         if self._successor and not is_repairing:
             chosen.append(self._successor)
@@ -190,6 +203,7 @@ class Placer:
                 context.peers.is_down(now, replica) and replica not in previous.members
             )
             is_shared = any(floors[member] == floors[replica] for member in chosen)
+            is_shared &= replica not in flying_ids.intersection(previous.members) or is_held
             is_packed = is_held and len(chosen) == MEMBER_COUNT - 1
             is_packed = is_packed and self._needs_spread(
                 {n: located[n] for n in (*chosen, replica) if n in located}
@@ -200,6 +214,8 @@ class Placer:
                 + move_cost * (replica not in incumbents)
                 + 2 * _FROZEN_COST * is_down
                 + _FROZEN_COST * is_packed
+                + _FLYING_RECRUIT_COST
+                * (replica in flying_ids - {*incumbents} and not is_repairing)
                 + _MEMBER_MOVE_COST * (is_repairing and replica not in previous.members)
                 + _FLOOR_COST * (is_shared != (context.plan.placement == "same_floor"))
                 + self._compute_copy_cost(replica, is_repairing=is_repairing)
@@ -207,6 +223,7 @@ class Placer:
 
         def compute_witness_cost(replica: int) -> float:
             move_cost = _FROZEN_COST if is_frozen else _WITNESS_MOVE_COST
+            move_cost += _FLYING_RECRUIT_COST * (replica in flying_ids)
             return (
                 link_costs[replica]
                 + move_cost * (replica not in previous.members + previous.witnesses)

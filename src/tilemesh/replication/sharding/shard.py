@@ -7,9 +7,11 @@ import msgspec
 
 from tilemesh.model.scene_model import SceneModel
 from tilemesh.protocol.messages import OutcomeQuery, ReadRequest, Redirect, Release, Status, Submit
+from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.replication.admission.writes import WriteServer
 from tilemesh.replication.context import ReplicaContext
 from tilemesh.replication.raft.group import Group
+from tilemesh.replication.sharding.launch import Dormancy
 from tilemesh.replication.sharding.override import pop_override
 from tilemesh.replication.sharding.placer import Placer
 from tilemesh.replication.sharding.reads import ReadServer, send_unavailable
@@ -28,7 +30,9 @@ _RATE_WINDOW_S: Final = 20
 _OVERRIDE_DELAY_S: Final = 12.0
 """A shard is given this long to find a leader by itself."""
 _OVERRIDE_CHECK_INTERVAL_S: Final = 3.0
-_FIXED_BYTES: Final = 6000
+_FIXED_BYTES: Final = 6500
+_MAX_DEFERRED_COUNT: Final = 24
+_READ_BYTES: Final = 450
 _LEADER_BYTES: Final = 4000
 
 
@@ -41,8 +45,13 @@ class Shard:
         self.log = ShardLog(context, shard)
         self._machine = StateMachine(context, self.log, tiles, model)
         self.group = Group(context, self.log, now)
+        self._dormancy = (
+            Dormancy(context, shard, self.log.configuration, now) if self.group.is_dormant else None
+        )
         self._reads = ReadServer(context, self.log, tiles)
         self._writes: WriteServer | None = None
+        self._deferred_reads: dict[tuple[int, int], ReadRequest] = {}
+        """By client and tile."""
         self._placer: Placer | None = None
         self._override_check_s = now + _OVERRIDE_DELAY_S
         self._applied_counts: deque[list[int]] = deque(maxlen=_RATE_WINDOW_S)
@@ -51,7 +60,9 @@ class Shard:
     @property
     def nbytes(self) -> int:
         write_bytes = _LEADER_BYTES + self._writes.nbytes if self._writes else 0
-        return _FIXED_BYTES + self.group.nbytes + write_bytes
+        return (
+            _FIXED_BYTES + self.group.nbytes + write_bytes + _READ_BYTES * len(self._deferred_reads)
+        )
 
     @property
     def is_readable(self) -> bool:
@@ -65,6 +76,10 @@ class Shard:
         return sum(count for second, count in self._applied_counts if second > now - _RATE_WINDOW_S)
 
     def create_redirect(self, now: float) -> Redirect:
+        if self._dormancy and self.group.is_dormant:
+            first = self._dormancy.list_candidates(now)[0]
+            leader = None if first == self._context.node_id else first
+            return Redirect(self.log.group, leader, self.log.configuration.members)
         self.group.record_waiting_client(now)
         is_unready = self.group.leader is not None and self._writes is None
         leader = None if is_unready else self.group.get_live_leader(now)
@@ -73,10 +88,13 @@ class Shard:
 
     def create_report(self) -> CopyReport:
         log, group = self.log, self.group
-        has_leader = bool(group.leader or (group.follower and group.is_member))
+        has_leader = bool(group.is_dormant or group.leader or (group.follower and group.is_member))
         return CopyReport(log.group, log.incarnation, log.configuration, log.end, has_leader)
 
     def handle_request(self, now: float, client: int, request: ClientMessage) -> None:
+        if self._dormancy and client != TABLET_ID:
+            self._dormancy.record_client(now)
+            self.run_timers(now)
         writes = self._get_write_server()
         if isinstance(request, Release):
             if writes:
@@ -87,12 +105,20 @@ class Shard:
             self._handle_read(now, client, request)
         elif writes and not isinstance(request, ReadRequest):
             writes.handle_delta(now, client, request)
+        elif isinstance(request, ReadRequest) and self._can_defer_read():
+            self._deferred_reads[client, request.tile] = request
         else:
             redirect = self.create_redirect(now)
             self._context.send_message(client, redirect, key=("redirect", self.log.group))
 
     def run_timers(self, now: float) -> None:
         group = self.group
+        if self._dormancy and group.is_dormant:
+            if not self._dormancy.is_over(now):
+                return
+            rank = self._dormancy.list_candidates(now).index(self._context.node_id)
+            group.start_launch(now, rank)
+        self._dormancy = None
         group.run_timers(now)
         if placer := self._get_placer():
             placer.poll(now)
@@ -107,6 +133,10 @@ class Shard:
         """Do the work that has become possible, and return when more of it is due."""
         due_s = self.group.advance(now)
         writes, leader = self._get_write_server(), self.group.leader
+        if self._deferred_reads and not self.group.is_candidate:
+            reads, self._deferred_reads = self._deferred_reads, {}
+            for (client, _), request in reads.items():
+                self.handle_request(now, client, request)
         is_applying = self._has_entries_to_apply()
         if is_applying:
             self._apply_entries(now, changed_tiles)
@@ -152,6 +182,10 @@ class Shard:
                 self._context, self.log, placer, self._machine, self._tiles, self._reads
             )
         return self._writes
+
+    def _can_defer_read(self) -> bool:
+        """A candidate will lead within one round trip, which is less than a redirect costs."""
+        return self.group.is_candidate and len(self._deferred_reads) < _MAX_DEFERRED_COUNT
 
     def _is_local_read(self, request: ReadRequest) -> bool:
         return request.min_index is not None and not request.write_priority and self.is_readable

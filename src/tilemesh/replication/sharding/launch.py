@@ -1,0 +1,59 @@
+"""When a shard holds its first election. Until then it sends nothing.
+
+An unwritten shard needs none of its members, only a quorum of its first voters. So it stays
+dormant while the replicas crowd the entrance and fly in packs, and its voters watch each other
+through the mesh's routes. No choice here affects safety.
+"""
+
+import math
+from typing import Final
+
+from tilemesh.protocol.stations import estimate_flight_s
+from tilemesh.replication.context import ReplicaContext
+from tilemesh.replication.raft.messages import MAX_VOTER_COUNT, Configuration
+
+_MISSING_TIMEOUT_S: Final = 8.0
+_CLIENT_TIMEOUT_S: Final = 2.0
+"""A voter that a client has asked leaves this much time to the first candidate."""
+_FLIGHT_MARGIN: Final = 1.5
+
+
+class Dormancy:
+    def __init__(
+        self, context: ReplicaContext, shard: int, configuration: Configuration, now: float
+    ) -> None:
+        plan = context.plan
+        self._context = context
+        launch_s = plan.replica_count * plan.navigation.launch_interval_s
+        flight_s = float(estimate_flight_s(plan, plan.entrance, context.placement.centers[shard]))
+        self._end_s = now + launch_s + _FLIGHT_MARGIN * flight_s + _MISSING_TIMEOUT_S
+        voter_ids = (*configuration.members, *reversed(configuration.list_voter_ids()))
+        self._routed_s = dict.fromkeys(voter_ids, now + launch_s)
+        """When each voter last had a route, in the order in which they stand."""
+
+    def list_candidates(self, now: float) -> list[int]:
+        """Return the voters that are not missing, starting with the one that is to lead."""
+        return [
+            voter
+            for voter, routed_s in self._routed_s.items()
+            if voter == self._context.node_id or now - routed_s < _MISSING_TIMEOUT_S
+        ]
+
+    def record_client(self, now: float) -> None:
+        is_first = self.list_candidates(now)[0] == self._context.node_id
+        self._end_s = min(self._end_s, now + (0 if is_first else _CLIENT_TIMEOUT_S))
+
+    def is_over(self, now: float) -> bool:
+        """Return whether the first candidate has landed, a client waits, or voters are lost."""
+        own_id, mesh = self._context.node_id, self._context.mesh
+        for voter in self._routed_s:
+            if mesh.estimate_cost(voter) < math.inf:
+                self._routed_s[voter] = max(now, self._routed_s[voter])
+        candidates = self.list_candidates(now)
+        first = candidates[0]
+        relay = None if first == own_id else mesh.get_relay(first)
+        is_landed = mesh.is_landed() if first == own_id else relay is not None and relay.is_landed
+        spare_count = len(self._routed_s) == MAX_VOTER_COUNT
+        return (
+            is_landed or now >= self._end_s or len(self._routed_s) - len(candidates) > spare_count
+        )
