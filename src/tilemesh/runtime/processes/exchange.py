@@ -74,12 +74,16 @@ class Exchange:
         self._awaited_ids.add(node_id)
 
     def remove_node(self, node_id: int) -> None:
-        self.air.power_off(node_id)
-        del self._nodes[node_id]
+        if self._nodes.pop(node_id, None) is not None:
+            self.air.power_off(node_id)
         self._awaited_ids.discard(node_id)
 
+    def get_counters(self, node_id: int) -> dict[str, Any]:
+        return self.air.get_counters(node_id) if node_id in self._nodes else {}
+
     def set_paused(self, node_id: int, is_paused: bool) -> None:
-        node = self._nodes[node_id]
+        if (node := self._nodes.get(node_id)) is None:
+            return
         node.is_paused = is_paused
         if is_paused:
             self._awaited_ids.discard(node_id)
@@ -122,5 +126,7 @@ class Exchange:
                 node.wake_s, node.telemetry_s = report.wake_s, report.telemetry_s
                 node.is_running = False
                 self._awaited_ids.discard(report.node_id)
-                if report.batch is not None:
+                if report.is_stopped:
+                    self.remove_node(report.node_id)
+                elif report.batch is not None:
                     self.air.submit(report.node_id, *report.batch)

@@ -41,6 +41,7 @@ class NodeReport(msgspec.Struct, array_like=True):
     wake_s: float
     telemetry_s: float
     batch: CommandBatch | None
+    is_stopped: bool
 
 
 class MessageCodec(Generic[Content]):

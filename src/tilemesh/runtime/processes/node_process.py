@@ -71,7 +71,8 @@ class NodeProcess:
     def _send_report(self, report_socket: socket.socket) -> None:
         host = self._host
         host.history.flush()
+        batch, is_stopped = host.pop_commands(), host.violation is not None
         report = NodeReport(
-            host.node_id, self._seed, host.wake_s, host.telemetry_s, host.pop_commands()
+            host.node_id, self._seed, host.wake_s, host.telemetry_s, batch, is_stopped
         )
         report_socket.send(encode_message(report))

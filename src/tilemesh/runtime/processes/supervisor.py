@@ -281,7 +281,7 @@ class Supervisor:
             self.kill_node(node_id)
         for node_id, child in self._children.items():
             with contextlib.suppress(ConnectionError):
-                child.connection.send((self._now, self._exchange.air.get_counters(node_id)))
+                child.connection.send((self._now, self._exchange.get_counters(node_id)))
         deadline_s = time.monotonic() + _SHUTDOWN_TIMEOUT_S
         while self._children and time.monotonic() < deadline_s:
             time.sleep(0.01)

@@ -42,6 +42,9 @@ class Simulator:
         self._interval_count = 0
         self._events: dict[int, list[RadioEvent]] = {}
         """What the transceivers hold for the next exchange."""
+        self._boot_seeds: dict[int, str] = {}
+        """Of the nodes whose transceivers start at the next exchange."""
+        self._powered_ids: set[int] = set()
 
     def run(self) -> RunRecord:
         self.mission.create_directory()
@@ -81,13 +84,19 @@ class Simulator:
     def start_node(self, node_id: int) -> None:
         self._boot_counts[node_id] += 1
         seed = f"{self.mission.scenario.seed}/{node_id}/{self._boot_counts[node_id]}"
-        self.mission.air.power_on(node_id, seed)
+        self._boot_seeds[node_id] = seed
         self.hosts[node_id] = host = self.create_host(node_id, seed)
         host.run_tablet_hook(lambda: self.now)
 
     def kill_node(self, node_id: int) -> None:
         self.hosts.pop(node_id).close()
-        self.mission.air.power_off(node_id)
+        self._power_off(node_id)
+
+    def _power_off(self, node_id: int) -> None:
+        if node_id in self._powered_ids:
+            self._powered_ids.remove(node_id)
+            self.mission.air.power_off(node_id)
+        self._boot_seeds.pop(node_id, None)
         self._events.pop(node_id, None)
 
     def pause_node(self, node_id: int, until_s: float) -> None:
@@ -118,10 +127,16 @@ class Simulator:
         injector.advance(self.now)
         self._interval_count += 1
         until_s = round(self._interval_count * self.mission.host_interval_s, 9)
+        for node_id, seed in self._boot_seeds.items():
+            air.power_on(node_id, seed)
+            self._powered_ids.add(node_id)
+        self._boot_seeds.clear()
         for node_id, events in self._events.items():
             self.hosts[node_id].receive(self.now, events)
         for node_id, host in self.hosts.items():
-            if batch := host.pop_commands():
+            if host.violation is not None:
+                self._power_off(node_id)
+            elif batch := host.pop_commands():
                 air.submit(node_id, *batch)
         while injector.next_action_s < until_s:
             self._run_hosts(injector.next_action_s)
