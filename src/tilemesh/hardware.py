@@ -2,7 +2,6 @@
 
 import secrets
 from abc import ABC, abstractmethod
-from collections.abc import Callable
 from contextlib import ExitStack, closing
 from pathlib import Path
 
@@ -14,9 +13,9 @@ from tilemesh.protocol.hardware import (
     Disk,
     FlightPhase,
     FlightState,
-    Node,
     SensorFrame,
 )
+from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.protocol.radio import (
     EVERY_NODE,
     RadioCommand,
@@ -36,6 +35,7 @@ from tilemesh.runtime.node_platform import NodePlatform
 from tilemesh.runtime.processes.warm_up import load_node_kernels
 from tilemesh.runtime.radio_port import RadioPort
 from tilemesh.runtime.records import Counters, Telemetry
+from tilemesh.runtime.reported_poses import PoseLog
 from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.runtime.software_transceiver import (
     BROADCAST,
@@ -45,10 +45,12 @@ from tilemesh.runtime.software_transceiver import (
     Transmission,
 )
 from tilemesh.scenario.errors import ScenarioError
+from tilemesh.viewer.endpoint import Endpoint, create_endpoint
 
 __all__ = [
     "BROADCAST",
     "EVERY_NODE",
+    "Endpoint",
     "FlightPhase",
     "FlightState",
     "Hardware",
@@ -66,6 +68,7 @@ __all__ = [
     "Tune",
     "UdpRadio",
     "Vector",
+    "create_endpoint",
     "run_node",
 ]
 
@@ -121,7 +124,7 @@ class _HardwarePlatform(NodePlatform):
         self._hardware = hardware
 
     def update_time(self) -> float:
-        self.now = max(self.now, self._hardware.get_time())
+        self.now = max(self.now, float(self._hardware.get_time()))
         return self.now
 
     def get_position(self) -> Vector:
@@ -137,66 +140,94 @@ class _HardwarePlatform(NodePlatform):
         self._hardware.land()
 
 
-def run_node(directory: str | Path, name: str, hardware: Hardware) -> None:
+def run_node(
+    directory: str | Path, name: str, hardware: Hardware, *, viewer: Endpoint | None = None
+) -> None:
     """Run the node `name` of a directory from `tilemesh plan`, until the mission ends.
 
-    The devices set the limits: no radio, memory or compute budget is enforced.
+    The devices set the limits: no radio, memory or compute budget is enforced. The tablet serves
+    its page at `viewer`, which comes from `create_endpoint`.
     """
     files = RunDirectory(directory)
     plan, scenario = files.read_plan(), files.read_scenario()
     names = [plan.get_node_name(node_id) for node_id in range(plan.drone_count + 1)]
     if name not in names:
         raise ScenarioError(f"name is {name!r}; expected tablet, or {names[1]} to {names[-1]}")
+    node_id = names.index(name)
+    if viewer is not None and node_id != TABLET_ID:
+        raise ScenarioError(f"name is {name!r}; only the tablet can have a viewer")
     load_node_kernels(plan)
-    history = LineWriter(files.get_history_path(name), use_fsync=True)
-    telemetry = LineWriter(files.get_telemetry_path(name))
     with ExitStack() as stack:
-        if disk := open_node_disk(files, plan, names.index(name), use_fsync=True):
+        if disk := open_node_disk(files, plan, node_id, use_fsync=True):
             stack.enter_context(closing(disk))
-        platform = _HardwarePlatform(name, disk, hardware)
-        node = create_node(names.index(name), plan, platform, platform.update_time())
-        exchange = hardware.exchange_radio
+        host = _HardwareHost(files, node_id, disk, hardware)
+        if viewer is not None:
+            from tilemesh.viewer.server import create_viewer_hook
+
+            hook = create_viewer_hook(viewer)
+            if stop_viewer := hook(host.node, files.get_node_directory(name), hardware.get_time):
+                stack.push(lambda error_type, *_: stop_viewer(error_type is None))
+        while hardware.get_time() < scenario.duration_s + scenario.drain_s:
+            host.run_cycle()
+        host.write_telemetry()
+
+
+class _HardwareHost:
+    def __init__(
+        self, files: RunDirectory, node_id: int, disk: Disk | None, hardware: Hardware
+    ) -> None:
+        plan, radio = files.read_plan(), files.read_scenario().radio
+        self._name = name = plan.get_node_name(node_id)
+        self._hardware, self._exchange = hardware, hardware.exchange_radio
         if type(hardware).exchange_radio is Hardware.exchange_radio:
-            exchange = SoftwareTransceiver(names.index(name), hardware, hardware.get_time).exchange
-        port, telemetry_s = RadioPort(plan, scenario.radio, secrets.token_hex()), 0.0
-        while (now := platform.update_time()) < scenario.duration_s + scenario.drain_s:
-            _run_cycle(node, platform, hardware, history, port, exchange)
-            if now >= telemetry_s:
-                telemetry_s = now + TELEMETRY_INTERVAL_S
-                record = Telemetry(
-                    t=now,
-                    node=name,
-                    boot=platform.boot_id,
-                    status=dict(node.get_status()),
-                    counters=Counters(operations=platform.operation_count),
-                )
-                telemetry.lines.append(msgspec.json.encode(record))
-                telemetry.flush()
+            self._exchange = SoftwareTransceiver(node_id, hardware, hardware.get_time).exchange
+        self._port = RadioPort(plan, msgspec.structs.replace(radio, duplicate=0, reorder=0), "")
+        self._history = LineWriter(files.get_history_path(name), use_fsync=True)
+        self._telemetry, self._telemetry_s = LineWriter(files.get_telemetry_path(name)), 0.0
+        self._poses = None if node_id == TABLET_ID else PoseLog(files, name)
+        self._platform = platform = _HardwarePlatform(name, disk, hardware)
+        self.node = create_node(node_id, plan, platform, platform.update_time())
 
+    def run_cycle(self) -> None:
+        """History records are durable before the next frame leaves, as the audit requires."""
+        node, platform, hardware, port = self.node, self._platform, self._hardware, self._port
+        if self._poses is not None:
+            now = platform.update_time()
+            self._poses.add_pose(now, hardware.get_position(), hardware.get_flight_state())
+            if (sensor_frame := hardware.read_sensor()) is not None:
+                self._poses.add_frame(now := platform.update_time(), sensor_frame)
+                node.handle_sensor_frame(now, sensor_frame)
+        node.poll(platform.update_time())
+        while port.has_room() and (send := node.pop_transmission(platform.update_time())):
+            port.reserve_slot(send)
+            platform.radio_commands.append(send)
+        self._flush_history()
+        commands, platform.radio_commands = platform.radio_commands, []
+        events = self._exchange(commands)
+        port.add_events(now := platform.update_time(), events)
+        while (event := port.pop_event(now)) is not None:
+            if isinstance(event, Reception):
+                node.handle_radio_frame(now, event.frame, event.distance_m, max(0.0, now - event.t))
+            else:
+                node.handle_send_report(now, event)
+        if now >= self._telemetry_s:
+            self.write_telemetry()
 
-def _run_cycle(
-    node: Node,
-    platform: _HardwarePlatform,
-    hardware: Hardware,
-    history: LineWriter,
-    port: RadioPort,
-    exchange: Callable[[list[RadioCommand]], list[RadioEvent]],
-) -> None:
-    """History records are durable before the next frame leaves, as the audit requires."""
-    if (sensor_frame := hardware.read_sensor()) is not None:
-        node.handle_sensor_frame(platform.update_time(), sensor_frame)
-    node.poll(platform.update_time())
-    while port.has_room() and (send := node.pop_transmission(platform.update_time())):
-        port.reserve_slot(send)
-        platform.radio_commands.append(send)
-    history.lines += platform.records
-    platform.records.clear()
-    history.flush()
-    commands, platform.radio_commands = platform.radio_commands, []
-    events = exchange(commands)
-    port.add_events(now := platform.update_time(), events)
-    while (event := port.pop_event(now)) is not None:
-        if isinstance(event, Reception):
-            node.handle_radio_frame(now, event.frame, event.distance_m, max(0.0, now - event.t))
-        else:
-            node.handle_send_report(now, event)
+    def write_telemetry(self) -> None:
+        platform = self._platform
+        self._flush_history()
+        self._telemetry_s = platform.now + TELEMETRY_INTERVAL_S
+        record = Telemetry(
+            t=platform.now,
+            node=self._name,
+            boot=platform.boot_id,
+            status=dict(self.node.get_status()),
+            counters=Counters(operations=platform.operation_count),
+        )
+        self._telemetry.lines.append(msgspec.json.encode(record))
+        self._telemetry.flush()
+
+    def _flush_history(self) -> None:
+        self._history.lines += self._platform.records
+        self._platform.records.clear()
+        self._history.flush()

@@ -1,43 +1,214 @@
-"""The example driver runs one scout outside the harness, beside `tilemesh node`."""
+"""Nodes on the hardware API: beside `tilemesh node`, by themselves, and with a released driver."""
 
 import json
+import math
+import multiprocessing
 import subprocess
 import sys
+import time
+from contextlib import closing, suppress
 from pathlib import Path
+from queue import Empty
 
+import httpx
+import numpy as np
 import pytest
+import trimesh
 
 from tests.cli.commands import run_command, start_command
 from tests.cli.test_run import TINY_SCENARIO
-from tests.runtime.fakes import create_hosts
-from tilemesh.hardware import run_node
+from tests.compatibility.frame_radio_driver import BenchDrone
+from tests.runtime.fakes import create_hosts, wait_until
+from tilemesh.hardware import (
+    BROADCAST,
+    FlightPhase,
+    FlightState,
+    ReceivedFrame,
+    SendResult,
+    UdpRadio,
+    create_endpoint,
+    run_node,
+)
+from tilemesh.runtime.mission import Mission
+from tilemesh.runtime.options import DEFAULT_OPTIONS
+from tilemesh.runtime.processes.warm_up import warm_kernels
 from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.scenario.errors import ScenarioError
+from tilemesh.scenario.loader import load_scenario
+from tilemesh.world.world import build_world
 
-DRIVER_PATH = Path(__file__).parents[2] / "examples" / "hardware_driver.py"
+EXAMPLES_PATH = Path(__file__).parents[2] / "examples"
+RELEASED_DRIVER_PATH = Path(sys.modules[BenchDrone.__module__].__file__)
+CHANNELS = ["radio.shared_channel=true", "radio.channels=4"]
 
 
-def test_example_driver_joins_a_running_mission(tmp_path):
-    scenario_path, hosts_path, plan_path = (tmp_path / name for name in ("s.toml", "hosts", "plan"))
-    scenario_path.write_text(TINY_SCENARIO)
+def plan_mission(path, source, overrides):
+    """Return the world. Its kernels are compiled first, which would take most of the mission."""
+    world = build_world(load_scenario(source, overrides))
+    warm_kernels(Mission(world, world.create_mission_plan(b""), path, DEFAULT_OPTIONS))
     (host,) = create_hosts(1)
-    hosts_path.write_text(f"{host.address}:{host.base_port}")
-    # Compiles the kernels, which would otherwise take most of the mission.
-    run_command("simulate", scenario_path, "--no-viewer", "--output", tmp_path / "warm-up")
-    run_command(
-        *("plan", scenario_path, "--hosts", hosts_path, "--output", plan_path),
-        *("--start-in", 5, "--set", "duration_s=40"),
-    )
-    config_path = plan_path / "configs" / "host-0.json"
+    (path / "hosts").write_text(f"{host.address}:{host.base_port}")
+    options = "--hosts", path / "hosts", "--output", path / "plan", "--start-in", 5
+    assert run_command("plan", source, *options, *(f"--set={item}" for item in overrides))[0] == 0
+    return world
+
+
+def remove_nodes(path, *node_ids):
+    config_path = path / "plan" / "configs" / "host-0.json"
     config = json.loads(config_path.read_text())
-    config["node_ids"].remove(5)
+    config["node_ids"] = [n for n in config["node_ids"] if n not in node_ids]
     config_path.write_text(json.dumps(config))
-    with start_command("node", "--config", config_path, "--no-viewer") as others:
-        subprocess.run([sys.executable, DRIVER_PATH, plan_path, "scout-005"], check=True)
+    return config_path
+
+
+def check_saved_deltas(path, name):
+    run_command("collect", path / "plan", "--output", path / "run")
+    directory = RunDirectory(path / "run")
+    assert any(record["event"] == "ack" for record in directory.read_history(name))
+    assert any(record["event"] == "read" for record in directory.read_history("tablet"))
+    assert run_command("audit", path / "run")[0] == 0
+
+
+def read_trajectory(directory, name):
+    path = directory / "trajectories" / f"{name}.csv"
+    assert path.read_text().startswith("t,x,y,z,yaw_deg\n")
+    return np.loadtxt(path, delimiter=",", skiprows=1)
+
+
+@pytest.fixture
+def tiny_path(tmp_path):
+    (tmp_path / "tiny.toml").write_text(TINY_SCENARIO)
+    return tmp_path / "tiny.toml"
+
+
+def test_example_driver_joins_field_demo(tmp_path):
+    plan_mission(tmp_path, "field-demo", ["duration_s=50", "drain_s=0", "faults=[]"])
+    command = [sys.executable, EXAMPLES_PATH / "hardware_driver.py", tmp_path / "plan", "scout-009"]
+    with start_command("node", "--config", remove_nodes(tmp_path, 9), "--no-viewer") as others:
+        subprocess.run(command, check=True)
         others.communicate()
-    run_command("collect", plan_path, "--output", tmp_path / "run")
-    history = RunDirectory(tmp_path / "run").read_history("scout-005")
-    assert any(record["event"] == "ack" for record in history)
-    assert run_command("audit", tmp_path / "run")[0] == 0
-    with pytest.raises(ScenarioError, match="replica-001 to scout-005"):
-        run_node(plan_path, "scout-006", hardware=None)
+    check_saved_deltas(tmp_path, "scout-009")
+    assert np.ptp(read_trajectory(tmp_path / "run", "scout-009")[:, 1:4], axis=0).max() > 3
+    with pytest.raises(ScenarioError, match="replica-001 to scout-024"):
+        run_node(tmp_path / "plan", "scout-025", hardware=None)
+    with pytest.raises(ScenarioError, match="only the tablet"):
+        run_node(tmp_path / "plan", "scout-009", hardware=None, viewer=create_endpoint())
+
+
+@pytest.mark.parametrize("overrides", [[], CHANNELS], ids=["own_budgets", "channels"])
+def test_released_driver_joins_through_udp_radio(tmp_path, tiny_path, overrides):
+    plan_mission(tmp_path, tiny_path, ["duration_s=40", *overrides])
+    names = "replica-002", "scout-005"
+    with start_command("node", "--config", remove_nodes(tmp_path, 2, 5), "--no-viewer") as others:
+        drivers = [
+            subprocess.Popen([sys.executable, RELEASED_DRIVER_PATH, tmp_path / "plan", name])
+            for name in names
+        ]
+        others.communicate()
+    assert [driver.wait() for driver in drivers] == [0, 0]
+    check_saved_deltas(tmp_path, "scout-005")
+    shards = RunDirectory(tmp_path / "run").read_final_telemetry(names[0])[-1].status["shards"]
+    assert max(shard["applied_index"] for shard in shards.values()) > 5
+
+
+class QueueRadio:
+    """A radio that only sends and receives frames, and loses every fifth."""
+
+    def __init__(self, node_id, queues, start_s):
+        self.node_id, self._queues, self._start_s = node_id, queues, start_s
+        self._random = np.random.default_rng(node_id)
+
+    def get_time(self):
+        return time.monotonic() - self._start_s
+
+    def send_frame(self, transmission, position):
+        recipients, frame, *_ = transmission
+        assert len(frame) <= 250
+        for node_id in range(len(self._queues)) if recipients == BROADCAST else recipients:
+            if node_id != self.node_id and self._random.random() > 0.2:
+                self._queues[node_id].cancel_join_thread()
+                self._queues[node_id].put(frame)
+        return SendResult.SENT
+
+    def receive_frame(self, timeout_s):
+        with suppress(Empty):
+            return ReceivedFrame(self._queues[self.node_id].get(timeout=timeout_s), 10.0)
+        return None
+
+
+class BenchTablet(BenchDrone):
+    def __init__(self, world, radio):
+        self._radio, self._entrance = radio, world.flight_plan.stations[0].position
+
+    def get_position(self):
+        return self._entrance
+
+    def get_flight_state(self):
+        return FlightState(FlightPhase.LANDED, 0.0, math.inf, True)
+
+
+def test_released_drivers_fly_a_mission_on_radios_without_a_transceiver(tmp_path, tiny_path):
+    def fly_node(node_id):
+        driver = (BenchDrone if node_id else BenchTablet)(
+            world, QueueRadio(node_id, queues, start_s)
+        )
+        run_node(directory.path, directory.read_plan().get_node_name(node_id), driver)
+
+    world, directory = plan_mission(tmp_path, tiny_path, []), RunDirectory(tmp_path / "plan")
+    context, start_s = multiprocessing.get_context("fork"), time.monotonic()
+    queues = [context.Queue() for _ in range(6)]
+    processes = [context.Process(target=fly_node, args=(node_id,)) for node_id in range(6)]
+    for process in processes:
+        process.start()
+    for process in processes:
+        process.join()
+    assert [process.exitcode for process in processes] == [0] * 6
+    assert any(record["event"] == "ack" for record in directory.read_history("scout-005"))
+    assert any(record["event"] == "read" for record in directory.read_history("tablet"))
+    assert run_command("audit", directory.path)[0] == 0
+
+
+def test_example_flies_a_site_shows_it_on_the_tablet_and_exports_it(tmp_path):
+    def has_live_map():
+        with suppress(httpx.TransportError):
+            status = httpx.get(f"{url}api/status", trust_env=False, timeout=60).json()
+            return any(status["tile_versions"]) and len(status["drones"]) == 5
+        return False
+
+    (host,), root = create_hosts(1), tmp_path / "site"
+    command = [sys.executable, EXAMPLES_PATH / "site_mission.py", root, "40"]
+    command.append(f"{host.address}:{host.base_port}")
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as example:
+        url = next(line.split()[1] for line in example.stdout if line.startswith("Tablet: "))
+        wait_until(has_live_map)
+        example.communicate()
+    assert example.returncode == 0
+    assert RunDirectory(root / "run").read_scenario().building.kind == "site"
+    mesh = trimesh.load(root / "map.ply")
+    assert mesh.area > 100
+    assert np.all((mesh.bounds > -0.5) & (mesh.bounds < (12.5, 12.5, 3.5)))
+    rows = read_trajectory(root / "run", "scout-005")
+    assert np.ptp(rows[:, 1:3], axis=0).max() > 3
+    assert np.median(np.diff(rows[:, 0])) <= 1.1
+    captures = (root / "run" / "flights" / "scout-005.jsonl").read_text().splitlines()
+    for _, _, t, position, *_ in map(json.loads, captures):
+        assert math.dist(rows[np.abs(rows[:, 0] - t).argmin(), 1:4], position) < 1
+
+
+def test_trajectory_is_what_the_driver_reported(tmp_path, tiny_path):
+    class ScriptedDrone(BenchDrone):
+        def get_position(self):
+            return 1 + self.get_time() / 10, 2.0, 1.5
+
+    world = plan_mission(tmp_path, tiny_path, ["duration_s=8"])
+    with (
+        start_command("node", "--config", remove_nodes(tmp_path, 5), "--no-viewer") as others,
+        closing(UdpRadio(tmp_path / "plan" / "configs" / "scout-005.json")) as radio,
+    ):
+        run_node(tmp_path / "plan", "scout-005", ScriptedDrone(world, radio))
+        others.communicate()
+    run_command("collect", tmp_path / "plan", "--output", tmp_path / "run")
+    assert (tmp_path / "run" / "report.json").exists()
+    t, x, y, _, _ = read_trajectory(tmp_path / "run", "scout-005").T
+    assert x == pytest.approx(1 + t / 10, abs=0.1)
+    assert set(y) == {2.0}

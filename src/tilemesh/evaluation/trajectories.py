@@ -10,6 +10,11 @@ from tilemesh.evaluation.parallel import map_in_workers
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.runtime.flight_log import read_legs
 from tilemesh.runtime.records import RunRecord
+from tilemesh.runtime.reported_poses import (
+    TRAJECTORY_HEADER,
+    format_pose,
+    write_reported_trajectory,
+)
 from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.world.arrays import FloatArray
 from tilemesh.world.motion.flight import TIME, Flight
@@ -21,21 +26,22 @@ def write_trajectories(
     world: World, plan: MissionPlan, run: RunRecord, directory: RunDirectory
 ) -> None:
     """A drone's rows end with the run, or when it is destroyed."""
-    output_directory = directory.path / "trajectories"
-    output_directory.mkdir(exist_ok=True)
+    (directory.path / "trajectories").mkdir(exist_ok=True)
 
     def write_trajectory(node_id: int) -> None:
         name = plan.get_node_name(node_id)
+        if write_reported_trajectory(directory, name):
+            return
         end_s = run.get_end_time(name)
         if legs := read_legs(world, directory, node_id, name):
             samples = _sample_legs(legs, end_s)
         else:
             samples = _sample_flight(world.flight_plan.flights[node_id], end_s)
-        rows = {}
-        for t, motion in samples:
-            (x, y, z), yaw_deg = motion.get_position(t), math.degrees(motion.get_yaw(t)) % 360
-            rows[round(t, 6)] = f"{t:.6f},{x:.6f},{y:.6f},{z:.6f},{yaw_deg:.4f}\n"
-        (output_directory / f"{name}.csv").write_text("t,x,y,z,yaw_deg\n" + "".join(rows.values()))
+        rows = {
+            round(t, 6): format_pose(t, motion.get_position(t), motion.get_yaw(t)) + "\n"
+            for t, motion in samples
+        }
+        directory.get_trajectory_path(name).write_text(TRAJECTORY_HEADER + "".join(rows.values()))
 
     list(map_in_workers(write_trajectory, range(1, plan.drone_count + 1), chunk_size=32))
 

@@ -170,7 +170,8 @@ class NodeHost:
                 self._is_poll_due = True
                 if isinstance(event, Reception):
                     platform.operation_count += FRAME_OPERATION_COUNT
-                    node.handle_radio_frame(now, event.frame, event.distance_m, now - event.t)
+                    age_s = max(0.0, now - event.t)  # The air's host may be ahead of this one.
+                    node.handle_radio_frame(now, event.frame, event.distance_m, age_s)
                     if self._finish_call(now):
                         return
                 else:

@@ -86,6 +86,8 @@ class RadioPort:
 
     def reserve_slot(self, send: Send) -> None:
         """Count a frame against the transceiver's queue, until the node gets its report."""
+        if not self.has_room():
+            raise LimitError(f"queued more than {QUEUE_FRAMES} frames in its transceiver")
         is_broadcast, mask = send.recipient == EVERY_NODE, send.channel_mask
         length = len(send.frame) + (0 if is_broadcast else LINK_HEADER_BYTES)
         if length > self._radio.frame_bytes:

@@ -91,6 +91,13 @@ class RunDirectory:
     def get_flight_log_path(self, name: str) -> Path:
         return self.path / "flights" / f"{name}.jsonl"
 
+    def get_pose_log_path(self, name: str) -> Path:
+        """The file exists only for a drone on the hardware API."""
+        return self.path / "flights" / f"{name}.csv"
+
+    def get_trajectory_path(self, name: str) -> Path:
+        return self.path / "trajectories" / f"{name}.csv"
+
     def open_database(self, name: str) -> sqlite3.Connection:
         """Open the committed state of a node's disk read-only. The caller closes it."""
         return connect_read_only(self.get_database_path(name))

@@ -6,7 +6,8 @@ slower than a transceiver. Its frames are understood only by other software tran
     frame = the node's frame, kind and the sender's channel, sequence number
     ack   = the sender's id, kind, sequence number
 
-A broadcast is sent unchanged.
+A broadcast is sent unchanged. An ack that a radio addresses to itself announces its channel, in
+place of the sequence number, to a `FrameAdapter`.
 """
 
 import random
@@ -120,6 +121,8 @@ class SoftwareTransceiver:
         if isinstance(command, Tune):
             self._channel = command.channel
             self._radio.tune_radio(command.channel, False)
+            notice = _encode_ack(self._node_id, _ACK, command.channel)
+            self._radio.send_frame(Transmission((self._node_id,), notice, (), command.channel))
         elif isinstance(command, ResetPeer):
             peer = command.peer
             (self._accepted_ids.add if command.is_accepted else self._accepted_ids.discard)(peer)
@@ -176,9 +179,9 @@ class SoftwareTransceiver:
 class FrameAdapter:
     """Lets a software transceiver reach nodes with real ones, through a real one of its own."""
 
-    def __init__(self, node_count: int) -> None:
+    def __init__(self, node_id: int, node_count: int) -> None:
+        self._node_id = node_id
         self._commands: list[RadioCommand] = [ResetPeer(n, True) for n in range(node_count)]
-        self._channel = 0
         self._tokens: set[int] = set()
         self._broadcast_count = 0
 
@@ -187,17 +190,15 @@ class FrameAdapter:
         (recipient,), frame, class_bytes, channel, _ = transmission
         commands, self._commands = self._commands, []
         mask, token = 1 << (channel or 0), recipient << 8 | frame[-1]
+        if recipient == self._node_id:
+            return [*commands, Tune(frame[-1])]
         if len(self._tokens) == QUEUE_FRAMES or len(frame) == _ACK_BYTES:
             return commands
         if recipient == EVERY_NODE:
             self._broadcast_count += 1
             commands.append(Send(token := -self._broadcast_count, recipient, frame, mask))
         elif token not in self._tokens:
-            kind, own_channel = divmod(frame[-2], 64)
-            if own_channel != self._channel:
-                self._channel = own_channel
-                commands.append(Tune(own_channel))
-            frame = frame[:-LINK_HEADER_BYTES]
+            kind, frame = frame[-2] >> 6, frame[:-LINK_HEADER_BYTES]
             commands.append(
                 Send(token, recipient, frame, mask, class_bytes, False, kind == _HANDSHAKE)
             )

@@ -1,6 +1,5 @@
 """Runs the air for this host and for the hosts that have connected to it."""
 
-import select
 from collections import defaultdict
 from dataclasses import dataclass
 from typing import Any, Final
@@ -10,7 +9,7 @@ import numpy as np
 
 from tilemesh.protocol.geometry import Vector
 from tilemesh.protocol.radio import RadioEvent
-from tilemesh.runtime.deployment.stream import Stream
+from tilemesh.runtime.deployment.stream import Stream, wait_for_input
 from tilemesh.runtime.processes.clock import MAX_LAG_S, WallClock
 from tilemesh.runtime.radio_port import CommandBatch
 from tilemesh.world.radio.air import Air
@@ -18,7 +17,6 @@ from tilemesh.world.radio.air import Air
 SILENCE_TIMEOUT_S: Final = 2 * MAX_LAG_S
 """Wall seconds after which a host counts as lost."""
 _COUNTER_INTERVAL_COUNT: Final = 50
-_POLL_INTERVAL_S: Final = 0.02
 
 
 class AirRequest(msgspec.Struct, array_like=True):
@@ -76,7 +74,7 @@ class AirServer:
         self._apply_request(self._local, request)
         until_s = request.until_s
         while self._read_requests(until_s) and self._clock.get_lag(until_s) < MAX_LAG_S / 2:
-            select.select(self._clients, (), (), _POLL_INTERVAL_S)
+            wait_for_input(self._clients)
         events, self._interval_count = self._air.advance(until_s), self._interval_count + 1
         replies: dict[_Client, AirReply] = defaultdict(lambda: AirReply(until_s))
         for node_id, (client, seed) in self._radios.items():

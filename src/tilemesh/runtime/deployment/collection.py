@@ -9,6 +9,7 @@ import msgspec
 
 from tilemesh.runtime.json_files import read_versioned_json
 from tilemesh.runtime.records import FORMAT_VERSION, RunRecord
+from tilemesh.runtime.reported_poses import write_reported_trajectory
 from tilemesh.runtime.run_directory import RunDirectory, read_complete_lines
 from tilemesh.scenario.errors import ScenarioError
 
@@ -59,8 +60,10 @@ def _collect_node(name: str, sources: Sequence[RunDirectory], output: RunDirecto
             get_path(output, name).write_bytes(b"\n".join(lines) + b"\n")
     if end_times_s[ordered[-1]] < 0:
         return False
-    if (flight_log_path := ordered[-1].get_flight_log_path(name)).exists():
-        shutil.copy(flight_log_path, output.get_flight_log_path(name))
+    for get_path in (RunDirectory.get_flight_log_path, RunDirectory.get_pose_log_path):
+        if get_path(ordered[-1], name).exists():
+            shutil.copy(get_path(ordered[-1], name), get_path(output, name))
+    write_reported_trajectory(output, name)
     if ordered[-1].get_node_directory(name).exists():
         shutil.copytree(ordered[-1].get_node_directory(name), output.get_node_directory(name))
     return True

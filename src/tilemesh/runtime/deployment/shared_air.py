@@ -6,7 +6,7 @@ nodes' transceivers again and reports their queued frames as unanswered.
 """
 
 import contextlib
-import select
+import logging
 import socket
 import time
 from collections.abc import Callable, Iterable, Mapping, Sequence
@@ -14,6 +14,7 @@ from dataclasses import dataclass, field
 from typing import Any, Final
 
 from tilemesh.protocol.geometry import Vector
+from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.protocol.radio import (
     RadioCommand,
     RadioEvent,
@@ -29,7 +30,7 @@ from tilemesh.runtime.deployment.air_server import (
     AirRequest,
     AirServer,
 )
-from tilemesh.runtime.deployment.stream import Stream
+from tilemesh.runtime.deployment.stream import Stream, wait_for_input
 from tilemesh.runtime.processes.clock import MAX_LAG_S, WallClock
 from tilemesh.runtime.processes.messages import Address
 from tilemesh.runtime.radio_port import CommandBatch
@@ -39,7 +40,9 @@ from tilemesh.world.radio.air import Air
 _PROBE_INTERVAL_S: Final = 0.25
 _PROBE_COUNT: Final = 16
 """Ports per round: the lowest half of this always, and the others in turn."""
-_POLL_INTERVAL_S: Final = 0.02
+_JOIN_TIMEOUT_S: Final = 10.0
+_ACCEPT_COUNT: Final = 16
+_LOGGER: Final = logging.getLogger(__name__)
 
 
 @dataclass(slots=True)
@@ -49,7 +52,8 @@ class _Radio:
     seed: str
     channel: int = 0
     accepted_ids: set[int] = field(default_factory=set)
-    tokens: set[int] = field(default_factory=set)
+    tokens: list[int] = field(default_factory=list)
+    """Of the frames that have no report yet."""
     events: list[RadioEvent] = field(default_factory=list)
     counters: dict[str, Any] = field(default_factory=dict)
     earlier_counters: dict[str, Any] = field(default_factory=dict)
@@ -115,7 +119,7 @@ class SharedAir:
         self._request.batches.append((node_id, batch))
         for command in batch.commands:
             if isinstance(command, Send):
-                radio.tokens.add(command.token)
+                radio.tokens.append(command.token)
             elif isinstance(command, Tune):
                 radio.channel = command.channel
             elif command.is_accepted:
@@ -137,6 +141,10 @@ class SharedAir:
             self._apply_reply(self._server.advance(self._now, request))
         else:
             self._exchange_with(self._remote, request)
+        if self._now < _JOIN_TIMEOUT_S <= until_s and self._addresses and self._remote is None:
+            _LOGGER.warning(
+                "No other host's air answers, such as TCP %s:%d", *self._addresses[TABLET_ID]
+            )
         self._now = until_s
         events = {node_id: radio.events for node_id, radio in self._radios.items() if radio.events}
         for node_id in events:
@@ -152,7 +160,7 @@ class SharedAir:
             if self._clock.get_lag(request.until_s) > 0.75 * MAX_LAG_S:
                 self.stall_s += request.until_s - self._now
                 break
-            select.select([remote], (), (), _POLL_INTERVAL_S)
+            wait_for_input([remote])
             for reply in remote.receive():
                 self._apply_reply(reply)
         if remote.is_closed or remote.get_silence_s() > SILENCE_TIMEOUT_S:
@@ -163,17 +171,20 @@ class SharedAir:
         for radio in self._radios.values() if reply.radios else ():
             events, counters = reply.radios.get(radio.seed, ((), None))
             radio.events += events
-            radio.tokens.difference_update(e.token for e in events if isinstance(e, SendReport))
+            for event in events:
+                if isinstance(event, SendReport):
+                    radio.tokens.remove(event.token)
             radio.counters = counters or radio.counters
 
     def _find_air(self) -> None:
         """Accept other hosts, and look for the air of a lower port."""
         with contextlib.suppress(OSError):
-            connection, _ = self._listener.accept()
-            if self._remote is None:
-                self._server.add_client(Stream(connection, self._key, AirRequest))
-            else:
-                connection.close()
+            for _ in range(_ACCEPT_COUNT):
+                connection = self._listener.accept()[0]
+                if self._remote is None:
+                    self._server.add_client(Stream(connection, self._key, AirRequest))
+                else:
+                    connection.close()
         for index, probe in sorted(self._probes.items()):
             if probe.receive() and index < self._remote_index:
                 self._change_air(self._probes.pop(index), index)
@@ -190,6 +201,9 @@ class SharedAir:
     def _change_air(self, remote: Stream[AirReply] | None, index: int) -> None:
         if self._remote is not None:
             self._remote.close()
+        verb = "Lost" if remote is None else "Joined"
+        host, port = self._addresses[min(index, self._remote_index)]
+        _LOGGER.warning("%s the air of %s:%d at %.1f s", verb, host, port, self._now)
         self._server.stop()
         self._remote, self._remote_index, self._request = remote, index, AirRequest()
         for node_id, radio in self._radios.items():

@@ -5,15 +5,18 @@ a recorded message is void in any other position.
 """
 
 import secrets
+import select
 import socket
 import time
-from typing import Final, Generic
+from collections.abc import Iterable
+from typing import Any, Final, Generic
 
 from tilemesh.runtime.processes.messages import Content, MessageCodec
 
 _NONCE_BYTES: Final = 16
 _LENGTH_BYTES: Final = 4
 _MAX_BUFFER_BYTES: Final = 1 << 23
+_POLL_TIMEOUT_MS: Final = 20
 
 
 class Stream(Generic[Content]):
@@ -95,3 +98,11 @@ class Stream(Generic[Content]):
                 self.close()
         if len(self._output) > _MAX_BUFFER_BYTES:
             self.close()
+
+
+def wait_for_input(streams: Iterable[Stream[Any]]) -> None:
+    """Return once a stream is readable, or after a short timeout."""
+    poller = select.poll()  # `select.select` fails for a descriptor of 1,024 or more.
+    for stream in streams:
+        poller.register(stream, select.POLLIN)
+    poller.poll(_POLL_TIMEOUT_MS)

@@ -9,10 +9,11 @@ from pathlib import Path
 import numpy as np
 
 from tilemesh.protocol.geometry import Vector
-from tilemesh.protocol.radio import RadioCommand, RadioEvent, Reception
+from tilemesh.protocol.radio import RadioCommand, RadioEvent, Send
 from tilemesh.runtime.deployment.deployment import read_config, resolve_addresses
 from tilemesh.runtime.deployment.shared_air import SharedAir, bind_listener
 from tilemesh.runtime.processes.clock import WallClock
+from tilemesh.runtime.radio_port import RadioPort
 from tilemesh.runtime.software_transceiver import (
     FrameAdapter,
     ReceivedFrame,
@@ -20,6 +21,7 @@ from tilemesh.runtime.software_transceiver import (
     Transmission,
 )
 from tilemesh.scenario.errors import ScenarioError
+from tilemesh.world.arrays import convert_to_vector
 from tilemesh.world.radio.air import Air
 from tilemesh.world.radio.links import Links
 from tilemesh.world.radio.site import create_site_parameters
@@ -38,7 +40,8 @@ class UdpRadio:
         self._interval_s = scenario.radio.host_interval_ms / 1000
         self._exchanged_s = -math.inf
         self._clock = WallClock(config.speed, config.start_unix_s)
-        self._adapter = FrameAdapter(plan.drone_count + 1)
+        self._adapter = FrameAdapter(self.node_id, plan.drone_count + 1)
+        self._port = RadioPort(plan, scenario.radio, secrets.token_hex())
         self._frames: deque[ReceivedFrame] = deque()
         positions = np.tile(plan.entrance, (plan.drone_count + 1, 1))
         site = create_site_parameters(scenario, plan.floor_levels_m)
@@ -63,22 +66,21 @@ class UdpRadio:
 
     def exchange(self, commands: list[RadioCommand], position: Vector) -> list[RadioEvent]:
         """Pass on `commands` at the next exchange with the transceiver, and return its events."""
-        self._position = position
+        self._add_commands(commands, position)
         until_s = (self.get_time() // self._interval_s + 1) * self._interval_s
         time.sleep(
             max(0.0, -self._clock.get_lag(min(until_s, self._exchanged_s + self._interval_s)))
         )
         self._exchanged_s = until_s = self.get_time()
-        self._air.submit(self.node_id, commands, 0)
+        if batch := self._port.pop_batch():
+            self._air.submit(self.node_id, *batch)
         events = self._air.advance(max(0.0, round(until_s, 9))).get(self.node_id, [])
-        if frame_count := sum(isinstance(event, Reception) for event in events):
-            self._air.submit(self.node_id, [], frame_count)
-        return events
+        self._port.add_events(until_s, events)
+        return list(iter(lambda: self._port.pop_event(until_s), None))
 
     def send_frame(self, transmission: Transmission, position: Vector) -> SendResult:
         """With `receive_frame`, this is the radio of a driver without `exchange_radio`."""
-        self._position = position
-        self._air.submit(self.node_id, self._adapter.convert_transmission(transmission), 0)
+        self._add_commands(self._adapter.convert_transmission(transmission), position)
         return SendResult.SENT
 
     def receive_frame(self, timeout_s: float) -> ReceivedFrame | None:
@@ -92,3 +94,11 @@ class UdpRadio:
 
     def close(self) -> None:
         self._air.close()
+
+    def _add_commands(self, commands: list[RadioCommand], position: Vector) -> None:
+        """Raise `LimitError` for a command that the air, which all nodes share, cannot take."""
+        self._position = convert_to_vector(np.array(position, np.float64))
+        for command in commands:
+            if isinstance(command, Send):
+                self._port.reserve_slot(command)
+            self._port.add_commands([command])

@@ -57,6 +57,8 @@ class FaultInjector:
         self._get_leader_loads = get_leader_loads
         self._down_ids: set[int] = set()
         self._destroyed_ids: set[int] = set()
+        self._drawn_lost_ids = self.lost_ids if len(local_ids) == len(mission.node_ids) else set()
+        """The lost nodes that every host knows of, so that all hosts draw the same targets."""
         self._pause_indices: dict[int, int] = {}
         self._actions: list[tuple[float, int, Callable[[], None]]] = []
         self._sequence = count()
@@ -103,7 +105,7 @@ class FaultInjector:
 
     def list_candidates(self, fault: Fault) -> set[int]:
         """Return the nodes that `fault` could hit now, whatever its target."""
-        candidates = set(self._mission.node_ids) - self.lost_ids
+        candidates = set(self._mission.node_ids) - self._drawn_lost_ids
         if fault.kind not in LINK_FAULT_KINDS:
             candidates -= self._down_ids
         if fault.kind == "pause":
@@ -115,7 +117,7 @@ class FaultInjector:
         self._pause_indices.pop(node_id, None)
         self._down_ids.add(node_id)
         self._schedule(restart_s, partial(self._restart_node, node_id))
-        if node_id in self._local_ids:
+        if node_id in self._local_ids and node_id not in self.lost_ids:
             self._driver.kill_node(node_id)
 
     def list_unreached_faults(self) -> list[FaultRecord]:
@@ -144,7 +146,8 @@ class FaultInjector:
             self.records.append(self._create_record(index, [], note))
             return
         end_s = fault.at_s + fault.duration_s
-        loads = {n: load for n, load in self._get_leader_loads().items() if not self.is_down(n)}
+        down_ids = self._down_ids | self._drawn_lost_ids
+        loads = {n: load for n, load in self._get_leader_loads().items() if n not in down_ids}
         earlier = [record for record in self.records if record.index == fault_index]
         hit_names = {name for record in earlier for name in record.nodes}
         candidates = {n for n in self.list_candidates(fault) if mission.names[n] not in hit_names}
@@ -177,7 +180,7 @@ class FaultInjector:
     def _pause_nodes(self, index: int, nodes: list[int], end_s: float) -> None:
         for node_id in nodes:
             self._pause_indices[node_id] = index
-            if node_id in self._local_ids:
+            if node_id in self._local_ids and node_id not in self.lost_ids:
                 self._driver.pause_node(node_id, end_s)
             self._schedule(end_s, partial(self._resume_node, index, node_id))
 
@@ -189,11 +192,13 @@ class FaultInjector:
 
     def _kill_nodes(self, index: int, nodes: list[int], end_s: float) -> None:
         for node_id in nodes:
+            has_disk = node_id in self._local_ids and node_id not in self._destroyed_ids
             self.crash_node(node_id, end_s)
             if self._events[index].fault.kind == "destroy":
                 self.lost_ids.add(node_id)
+                self._drawn_lost_ids.add(node_id)
                 self._destroyed_ids.add(node_id)
-            if node_id in self._local_ids:
+            if has_disk:
                 self._damage_disk(index, node_id)
         self._delete_snapshots(index)
 

@@ -11,6 +11,7 @@ from typing import Final
 MAX_LAG_S: Final = 1.0
 """Wall seconds."""
 MAX_STALL_SHARE: Final = 0.02
+MAX_NODE_STALL_SHARE: Final = 0.1
 _MIN_REFERENCE_DURATION_S: Final = 20.0
 """A shorter run may stall as long as one of this duration."""
 

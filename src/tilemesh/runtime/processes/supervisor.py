@@ -28,6 +28,7 @@ from tilemesh.runtime.mission import Mission
 from tilemesh.runtime.mission_control import MissionControl
 from tilemesh.runtime.processes.clock import (
     MAX_LAG_S,
+    MAX_NODE_STALL_SHARE,
     MAX_STALL_SHARE,
     SharedTime,
     WallClock,
@@ -99,6 +100,7 @@ class Supervisor:
         """By node id, the intervals that went on without it."""
 
     def run(self) -> RunRecord:
+        signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGCONT})  # It then stays pending.
         gc.collect()
         gc.freeze()  # Otherwise each child's first collection copies every inherited page.
         try:
@@ -114,10 +116,11 @@ class Supervisor:
             self._control.injector.close()
         self._control.add_telemetry(self._tail.read_latest())
         mean_share, worst_share = self._measure_stalls()
-        if mean_share > MAX_STALL_SHARE:
+        if mean_share > MAX_STALL_SHARE or worst_share > MAX_NODE_STALL_SHARE:
             self._control.invalid_reasons.append(
                 f"the host could not keep up with speed {self._clock.speed:.3g}: nodes stalled for "
-                f"{mean_share:.1%} of the mission (limit {MAX_STALL_SHARE:.0%}); lower --speed"
+                f"{mean_share:.1%} of the mission (limit {MAX_STALL_SHARE:.0%}), and one for "
+                f"{worst_share:.1%} (limit {MAX_NODE_STALL_SHARE:.0%}); lower --speed"
             )
         return msgspec.structs.replace(
             self._control.create_record("run", self._now, end_reason, speed, len(self._local_ids)),
@@ -215,10 +218,12 @@ class Supervisor:
         timeout_s = math.inf if self._shared_air is None else MAX_LAG_S / 2
         self._late_counts.update(exchange.collect_reports(timeout_s, self._should_stop))
         self._now = until_s
-        if (excess_s := clock.get_lag(until_s) - MAX_LAG_S) > 0:
+        excess_s = clock.get_lag(until_s) - MAX_LAG_S
+        was_paused = signal.sigtimedwait({signal.SIGCONT}, 0) is not None
+        if excess_s > 0:
             if self._shared_air is not None:
                 self._skip_to_clock()
-                self._host_stall_s += self._now - until_s
+                self._host_stall_s += 0.0 if was_paused else self._now - until_s
             else:
                 clock.postpone(excess_s)
                 self._host_stall_s += excess_s * (self._mission.options.speed or 0.0)

@@ -1,0 +1,265 @@
+"""One air for several hosts on loopback: lost hosts, and forged or replayed messages."""
+
+import os
+import signal
+import socket
+import time
+from contextlib import ExitStack, closing, suppress
+from itertools import permutations
+
+import numpy as np
+import pytest
+
+from tests.runtime.fakes import (
+    FinishedRun,
+    create_hosts,
+    create_options,
+    create_sender,
+    create_world,
+    wait_until,
+)
+from tilemesh.hardware import EVERY_NODE, Reception, Send, Tune, UdpRadio
+from tilemesh.runtime.deployment.air_server import SILENCE_TIMEOUT_S, AirReply, AirRequest
+from tilemesh.runtime.deployment.deployment import plan_deployment, run_config
+from tilemesh.runtime.deployment.stream import Stream
+from tilemesh.runtime.faults.injector import FaultInjector
+from tilemesh.runtime.mission import Mission
+from tilemesh.runtime.processes.process_tools import fork_process
+from tilemesh.runtime.processes.warm_up import warm_kernels
+from tilemesh.runtime.radio_port import CommandBatch, LimitError
+from tilemesh.scenario.errors import ScenarioError
+
+POSITIONS = [(1.0 + node_id, 6.0, 1.5) for node_id in range(7)]
+
+
+class Talker(create_sender(EVERY_NODE, 0, interval_s=0.1, frame_bytes=40)):
+    """Broadcasts, sends to the next node, and fills its transceiver with frames that none hears."""
+
+    def __init__(self, node_id, plan, platform, now):
+        super().__init__(node_id, plan, platform, now)
+        platform.record_event("process", 0, group_id=os.getpgrp())
+        platform.tune_radio(1)
+        platform.reset_radio_peer((node_id - 1) % 7, True)
+
+    def pop_transmission(self, now):
+        if (send := super().pop_transmission(now)) is None:
+            return Send(0, (self.node_id + 2) % 7, bytes(8), 1)
+        if send.recipient == EVERY_NODE:
+            return Send(0, EVERY_NODE, send.frame, 2)
+        return Send(0, (self.node_id + 1) % 7, bytes([100 + self.node_id]).ljust(100), 2)
+
+    def get_deadline(self):
+        return self.next_s
+
+
+class Hosts:
+    def __init__(self, path):
+        radio = {"shared_channel": True, "channels": 2}
+        self._world = world = create_world(600, radio=radio, positions=POSITIONS)
+        self._options = create_options(dict.fromkeys(range(7), Talker), speed=1)
+        warm_kernels(Mission(world, world.create_mission_plan(b""), path, self._options))
+        self.config = plan_deployment(world, create_hosts(3), path / "plan", 1, self._options)
+        self.run, self.cut_path = FinishedRun(path / "plan"), path / "cut"
+        self.process_ids = {}
+
+    def get_time(self):
+        return time.time() - self.config.start_unix_s
+
+    def start_host(self, index):
+        def run_host():
+            for name in ("receive", "_flush"):
+                setattr(Stream, name, wrap_method(getattr(Stream, name)))
+            with suppress(RuntimeError):  # The test kills the supervisor.
+                run_config(path, self._world, self._options)
+
+        def wrap_method(method):
+            is_cut = self.cut_path.with_suffix(f".{index}").exists
+            return lambda stream: [] if is_cut() else method(stream)
+
+        path = self.run.path / "configs" / f"host-{index}.json"
+        self.process_ids[index] = fork_process(run_host)
+
+    def signal_host(self, index, signal_number):
+        event = self.run.list_events(self.config.node_hosts.index(index), "process")[-1]
+        os.killpg(event["group_id"], signal_number)
+
+    def stop_host(self, index):
+        self.signal_host(index, signal.SIGKILL)
+        os.waitpid(self.process_ids.pop(index), 0)
+
+    def wait_for_frames(self, node_ids, since_s):
+        """Wait until each node has every other's broadcast, and its predecessor's frame."""
+
+        def is_complete():
+            pairs = {
+                (record["tile"], node_id)
+                for node_id in node_ids
+                for record in self.run.list_events(node_id, "frame")
+                if record["t"] > since_s
+            }
+            return expected <= pairs
+
+        expected = set(permutations(node_ids, 2))
+        expected |= {(100 + a, b) for a, b in expected if (a + 1) % 7 == b}
+        wait_until(is_complete, 60)
+
+    def close(self):
+        for index in list(self.process_ids):
+            self.stop_host(index)
+
+
+@pytest.mark.parametrize("lost_index", [0, 2], ids=["air_host", "other_host"])
+@pytest.mark.parametrize("kind", ["kill", "pause", "cut"])
+def test_lost_host_costs_only_its_nodes_and_rejoins(tmp_path, kind, lost_index):
+    with closing(Hosts(tmp_path)) as hosts:
+        for index in range(3):
+            hosts.start_host(index)
+        survivor_ids = [n for n in range(7) if hosts.config.node_hosts[n] != lost_index]
+        hosts.wait_for_frames(range(7), 0)
+        cut_path = hosts.cut_path.with_suffix(f".{lost_index}")
+        begin_fault, end_fault = {
+            "kill": (lambda: hosts.stop_host(lost_index), lambda: hosts.start_host(lost_index)),
+            "pause": (
+                lambda: hosts.signal_host(lost_index, signal.SIGSTOP),
+                lambda: hosts.signal_host(lost_index, signal.SIGCONT),
+            ),
+            "cut": (cut_path.touch, cut_path.unlink),
+        }[kind]
+        begin_fault()
+        lost_s = hosts.get_time() + SILENCE_TIMEOUT_S + 1
+        hosts.wait_for_frames(survivor_ids, lost_s + 2)
+        returned_s = hosts.get_time()
+        end_fault()
+        hosts.wait_for_frames(range(7), hosts.get_time())
+    for node_id in survivor_ids:
+        frames = hosts.run.list_events(node_id, "frame")
+        senders = {r["tile"] % 100 for r in frames if lost_s < r["t"] < returned_s - 1}
+        assert senders == set(survivor_ids) - {node_id}
+        assert min(record["age_s"] for record in frames) >= 0
+        assert len(hosts.run.list_events(node_id, "boot")) == 1
+        assert all(
+            record.violation is None
+            for record in hosts.run.read_telemetry(hosts.run.read_plan().get_node_name(node_id))
+        )
+
+
+def test_hosts_draw_the_same_targets_although_only_one_sees_a_collision(tmp_path):
+    class Driver:
+        def kill_node(self, node_id):
+            assert node_id != 4
+
+    faults = [{"at_s": 1 + n, "kind": "destroy", "target": "drones"} for n in range(6)]
+    world, records = create_world(faults=faults), []
+    for local_ids, lost_ids in ({0, 1, 2, 3}, ()), ({4, 5, 6}, {4}):
+        path = tmp_path / str(len(records))
+        mission = Mission(world, world.create_mission_plan(b""), path, create_options({}))
+        mission.create_directory()
+        injector = FaultInjector(mission, Driver(), local_ids, dict)
+        injector.lost_ids.update(lost_ids)
+        injector.advance(10)
+        records.append(injector.records)
+    assert records[0] == records[1]
+    assert all(record.nodes for record in records[0])
+
+
+class RecordingSocket(socket.socket):
+    sent = b""
+
+    def send(self, data):
+        count = super().send(data)
+        self.sent += data[:count]
+        return count
+
+
+class Bench:
+    """The tablet's radio, which runs the air, and connections to its port."""
+
+    def __init__(self, path, stack):
+        (host,) = create_hosts(1)
+        world = create_world(600, positions=POSITIONS)
+        self.key = plan_deployment(world, [host], path, 0, create_options({})).key
+        self.radio = stack.enter_context(closing(UdpRadio(path / "configs" / "tablet.json")))
+        self.frames, self._address, self._stack = [], (host.address, host.base_port), stack
+
+    def open_connection(self):
+        connection = self._stack.enter_context(RecordingSocket())
+        connection.connect(self._address)
+        return connection
+
+    def exchange_until(self, is_done):
+        def exchange_once():
+            events = self.radio.exchange([], POSITIONS[0])
+            self.frames += [event.frame for event in events if isinstance(event, Reception)]
+            return is_done()
+
+        wait_until(exchange_once)
+
+    def send_frame(self, stream, frame):
+        batch = CommandBatch([Send(1, 0, frame, is_handshake=True)], 0)
+        stream.send(AirRequest(0, False, [(4, "seed")], [(4, batch)], {4: POSITIONS[4]}))
+
+
+@pytest.fixture
+def bench(tmp_path):
+    with ExitStack() as stack:
+        yield Bench(tmp_path, stack)
+
+
+def is_closed_by_peer(connection):
+    try:
+        while connection.recv(1 << 16, socket.MSG_DONTWAIT):
+            pass
+    except OSError as error:
+        return not isinstance(error, BlockingIOError)
+    return True
+
+
+def test_forged_and_replayed_messages_change_nothing(bench):
+    stream = Stream(bench.open_connection(), bench.key, AirReply)
+    bench.send_frame(stream, b"first")
+    bench.exchange_until(lambda: stream.receive() and bench.frames)
+    recorded = stream.socket.sent
+    generator = np.random.default_rng(1)
+    for data in (recorded, recorded.replace(b"first", b"other"), generator.bytes(500), bytes(99)):
+        connection = bench.open_connection()
+        connection.send(data)
+        bench.exchange_until(
+            lambda c=connection: stream.send(AirRequest(0, False)) or is_closed_by_peer(c)
+        )
+    forger = Stream(bench.open_connection(), bytes(32), AirReply)
+    bench.send_frame(forger, b"forged")
+    bench.exchange_until(
+        lambda: stream.send(AirRequest(0, False)) or forger.receive() or forger.is_closed
+    )
+    assert forger.received_count == 0
+    bench.send_frame(stream, b"second")
+    bench.exchange_until(lambda: len(bench.frames) > 1)
+    stream.socket.send(recorded[16:])
+    bench.exchange_until(lambda: is_closed_by_peer(stream.socket))
+    end_s = bench.radio.get_time() + 0.5
+    bench.exchange_until(lambda: bench.radio.get_time() > end_s)
+    assert bench.frames == [b"first", b"second"]
+
+
+def test_stream_refuses_its_own_messages(bench):
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        stream = Stream(socket.create_connection(listener.getsockname()), bench.key, AirReply)
+        with listener.accept()[0] as mirror:
+            stream.send(AirReply(1.0))
+            mirror.send(mirror.recv(100))
+            wait_until(lambda: stream.receive() or stream.is_closed)
+    assert stream.received_count == 0
+
+
+@pytest.mark.parametrize(
+    "commands",
+    [[Tune(40)], [Send(0, 7, b"xx")], [Send(0, 1, bytes(249))], [Send(0, 1, b"xx")] * 17],
+)
+def test_driver_cannot_give_the_air_an_invalid_command(bench, commands):
+    with pytest.raises(LimitError):
+        bench.radio.exchange(commands, POSITIONS[0])
+
+
+def test_second_radio_of_one_node_is_refused(bench, tmp_path):
+    with pytest.raises(ScenarioError, match="cannot bind TCP"):
+        UdpRadio(tmp_path / "configs" / "tablet.json")
