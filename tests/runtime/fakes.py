@@ -1,7 +1,8 @@
 """A small fixed world and scripted nodes, which test the drivers without the flight software."""
 
 import math
-import socket
+import os
+import secrets
 import time
 
 import numpy as np
@@ -190,8 +191,7 @@ def wait_until(is_done, timeout_s=120):
 
 
 def create_hosts(host_count):
-    """Return hosts on distinct loopback addresses, whose ports no other test uses."""
-    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as probe:
-        probe.bind(("127.0.0.1", 0))
-        base_port = 10_000 + probe.getsockname()[1] % 20_000
-    return [Host(f"127.0.0.{2 + i}", base_port, f"127.0.0.{2 + i}") for i in range(host_count)]
+    """Return hosts on loopback addresses that no concurrent test process uses."""
+    subnet = f"127.{1 + os.getpid() // 256 % 254}.{os.getpid() % 256}"
+    base_port = 10_000 + secrets.randbelow(20_000)
+    return [Host(f"{subnet}.{2 + i}", base_port, f"{subnet}.{2 + i}") for i in range(host_count)]
