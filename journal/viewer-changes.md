@@ -30,7 +30,9 @@ Twelve missions without a collapse (ten of `field-demo`, an office mesh and a sm
 On eight later missions, after the model had begun to retract old evidence, the 2 m² rule announced a false change in
 three. In each, a surface had moved to the next layer of cells, or a slab had lost one of its two layers. A freed cell
 now counts only if the cells above and below it are not occupied. Over 39 missions without an announceable collapse
-the largest false area is then 1.0 m², and the three true ones remain, with 5 to 10 m².
+the largest false area is then 1.0 m², and the three true ones remain, with 5 to 10 m². Twenty further missions gave one
+more false change, of a deck that had been in the map for 2 s, so a cell must also have been occupied for 5 s. That
+last rule has not been tried on new seeds.
 
 Appearing surface was expected to catch debris. It caught none, since a fallen panel lies in the cells next to the
 deck, and it fired on the terrain around the office. It was removed. The page instead warns of a route

@@ -36,7 +36,7 @@ def test_hole_is_a_change_from_when_both_faces_are_gone_until_it_closes(monkeypa
     assert changes == {5: [], 15: [], 25: [Change(1, (1, 1), (3, 3), 4, 10)], 35: []}
 
 
-@pytest.mark.parametrize(("side", "change_count"), [(2, 0), (3, 1)])
-def test_small_area_is_no_change(monkeypatch, side, change_count):
-    log = create_log(monkeypatch, (10, 0, side), (10, 1, side))
+@pytest.mark.parametrize(("t", "side", "change_count"), [(10, 2, 0), (10, 3, 1), (3, 3, 0)])
+def test_small_or_short_lived_surface_is_no_change(monkeypatch, t, side, change_count):
+    log = create_log(monkeypatch, (t, 0, side), (t, 1, side), (10, 1, side))
     assert len(log.list_changes(Snapshot(10, {}, None))) == change_count

@@ -22,6 +22,7 @@ from tilemesh.viewer.archive import MapArchive, Snapshot
 from tilemesh.viewer.floors import find_floor_index
 
 _MIN_COLUMN_COUNT: Final = 8
+_MIN_LIFETIME_S: Final = 5.0
 _CORE: Final = np.ones((2, 2), bool)
 _SLAB_CELLS: Final = 1.0
 """A cell whose centre is this far below a floor's level was part of its slab."""
@@ -54,7 +55,8 @@ _EMPTY_STATE: Final = _TileState(
 class _TileHistory:
     def __init__(self) -> None:
         self.version = 0
-        self.was_occupied = np.zeros(TILE_CELLS, bool)
+        self.occupied_s = np.full(TILE_CELLS, np.inf)
+        """When each cell became occupied, unless it was freed again within _MIN_LIFETIME_S."""
         self.states = [_EMPTY_STATE]
 
 
@@ -84,8 +86,10 @@ class ChangeLog:
             return
         history.version = view.version
         cells = self._model.decode_view(view.data, view.quality).cells
-        is_freed, is_occupied = history.was_occupied & (cells == CELL_FREE), cells == CELL_OCCUPIED
-        history.was_occupied |= is_occupied
+        is_free, is_occupied = cells == CELL_FREE, cells == CELL_OCCUPIED
+        is_freed = is_free & (history.occupied_s <= view.t - _MIN_LIFETIME_S)
+        history.occupied_s[is_free & ~is_freed] = np.inf
+        history.occupied_s[is_occupied] = np.minimum(history.occupied_s[is_occupied], view.t)
         freed_s = history.states[-1].freed_s
         if (is_freed != np.isfinite(freed_s)).any():
             freed_s = np.where(is_freed, np.fmin(freed_s, view.t), np.nan)
