@@ -387,7 +387,13 @@ class ForkSearch(HealingSearch):
     """A leader without a quorum stays long enough to meet voters that have forgotten."""
 
     def _get_fault_weights(self):
-        return {self._switch_sides: 4, self._hide_configurations: 2, self._move: 1, self._crash: 1}
+        return {
+            self._switch_sides: 4,
+            self._hide_configurations: 2,
+            self._hide_new_leader: 1.5,
+            self._move: 1,
+            self._crash: 1,
+        }
 
     def _switch_sides(self, _):
         """Voters of the majority forget the partition's decisions, and join the minority."""
@@ -429,6 +435,20 @@ class ForkSearch(HealingSearch):
             third = set(cluster.get_configuration().members) - side
             cluster.cut_links = cluster.list_boundary_links(third)
         cluster.run_for(self.random.uniform(5, 45))
+        cluster.filter_message = lambda *_: True
+        return self._finish_partition(side)
+
+    def _hide_new_leader(self, _):
+        """The followers elect a leader whose appends reach nobody else, and are then cut off."""
+        cluster = self.cluster
+        if not self._is_calm():
+            return False
+        side = set(cluster.list_followers())
+        cluster.cut_links = cluster.list_boundary_links({cluster.find_leader()})
+        cluster.filter_message = lambda source, destination, message: (
+            source not in side or destination in side or not isinstance(message, Append)
+        )
+        cluster.run_for(self.random.uniform(15, 25))
         cluster.filter_message = lambda *_: True
         return self._finish_partition(side)
 
