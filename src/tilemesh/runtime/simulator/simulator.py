@@ -114,6 +114,7 @@ class Simulator:
             tick_s = min(math.floor(self.now) + 1.0, scenario.duration_s + scenario.drain_s)
             while self.now < tick_s - _TOLERANCE_S:
                 self.run_interval()
+            self.control.injector.advance(self.now)  # The monitor sees the faults due at tick_s.
             if options.speed is not None:
                 time.sleep(max(0, start_wall_s + tick_s / options.speed - time.monotonic()))
             if options.monitor is not None and options.monitor(tick_s, self.control.latest):
