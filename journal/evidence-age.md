@@ -96,3 +96,14 @@ reads as they were within the old limit, for one packing per frame.
 
 Cachegrind counted 1,210 scalar instructions per patch in `classify_patches`, against 150 operations
 charged. Other kernels take 1.3 to 3.6 instructions an operation, so the charge is now 400.
+
+## Holes of exactly 0.5 m
+
+With every opening 0.5 m wide and the dirty sensor, noise put single patches back into holes that had
+been open. Six buildings, 180 s, no radio:
+
+| A patch in a gap of mapped floor needs | Holes open | Deltas |
+|---|---|---|
+| One near hit in its core | 105 of 108 | 850 |
+| Two | 105 | 930 |
+| **Two if it adjoins the gap's wall** | 107 | 855 |

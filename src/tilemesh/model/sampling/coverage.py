@@ -63,7 +63,8 @@ _LEVEL_TOLERANCE: Final = 68
 _ENCLOSING_SIDE_COUNT: Final = 3
 """A patch with level floor on this many sides may lie in a small hole."""
 _CONFIRMED_SCORE: Final = -8
-"""A floor patch with at most this `drop_score` is no hole."""
+"""A floor patch with at most this `drop_score` is no hole. At the wall of a gap it needs twice
+that, since the noise of a long flight now and then gives one hit."""
 _FIRST_HORIZONTAL_KEY: Final = 4 * CELL_COUNT * PATCH_COUNT
 _SUPPORT_WEIGHT: Final = 8
 _PASS_MIN_SAMPLE_COUNTS: Final = (48, 12, 3, 0)
@@ -201,9 +202,12 @@ def _is_near_border(sample: Record, first_axis: int) -> bool:
 @compile_kernel
 def _may_close_hole(mapped: Shorts, seen: Shorts, sample: Record) -> bool:
     """Return whether an unconfirmed floor patch fills a gap, has drops, or adjoins a wall."""
-    if sample["key"] < _FIRST_HORIZONTAL_KEY or sample["drop_score"] <= _CONFIRMED_SCORE:
+    if sample["key"] < _FIRST_HORIZONTAL_KEY or sample["drop_score"] <= 2 * _CONFIRMED_SCORE:
         return False
-    if _count_level_sides(mapped, sample) >= _ENCLOSING_SIDE_COUNT:
+    is_enclosed = _count_level_sides(mapped, sample) >= _ENCLOSING_SIDE_COUNT
+    if sample["drop_score"] <= _CONFIRMED_SCORE:
+        return is_enclosed and _has_perpendicular_patch(seen, sample, as_int(-_EDGE_MARGIN))
+    if is_enclosed:
         return True
     return _count_level_sides(seen, sample) >= 2 and (
         sample["drop_score"] > 0 or _has_perpendicular_patch(seen, sample, as_int(-_EDGE_MARGIN))
