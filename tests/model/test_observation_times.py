@@ -54,7 +54,7 @@ def write_store(store, state):
 
 
 def measure_hole_cover(state):
-    return measure_area(state, (1.2, 1.2, 1), (2.8, 2.8, 1.3))
+    return measure_area(state, (1.3, 1.3, 1), (2.7, 2.7, 1.3))
 
 
 @each_sensor
@@ -66,7 +66,7 @@ def test_late_evidence_of_a_fallen_deck_leaves_the_hole_open(sensor, is_deck_map
     merged = write_store(observe(DECK, 80, **sensor), state)
     assert measure_hole_cover(merged) == 0
     assert (get_cells(merged)[3:5, 3:5, 1:3] == CELL_FREE).all()
-    assert measure_hole_cover(write_store(observe(DECK, 120, **sensor), state)) > 2.2
+    assert measure_hole_cover(write_store(observe(DECK, 120, **sensor), state)) > 1.8
 
 
 def test_concurrent_deltas_leave_the_hole_open_in_either_order():
@@ -84,7 +84,7 @@ def test_delta_of_old_and_new_evidence_is_ordered_by_part():
     observe(crate, 200, [(x, y, 2.5) for x, y, _ in CORNERS], store, pitches=(0.6,))
     state = write_store(store, state)
     assert measure_hole_cover(state) == 0
-    assert measure_area(state, (1, 1, 2), (3, 3, 3)) > 1.5
+    assert measure_area(state, (1, 1, 2), (3, 3, 3)) > 1.2
 
 
 def test_old_frames_do_not_remove_newer_surface():

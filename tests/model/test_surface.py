@@ -12,6 +12,7 @@ from tests.model.scenes import (
     measure_triangles,
     render_frames,
 )
+from tilemesh.graphics.raycast import MeshRayCaster
 from tilemesh.model.scene_model import SceneModel
 from tilemesh.model.weights import Weights, load_weights
 from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED, CELL_UNKNOWN, TileGrid
@@ -111,3 +112,16 @@ def test_cell_halved_by_a_wall_that_no_ray_hit_is_not_free():
 def test_uniform_colour_is_not_shifted_by_the_decoder():
     view = MODEL.build_view(map_scene([create_floor(0.2, slope=0.3)]), Quality.FULL)
     assert len(np.unique(MODEL.extract_surface(GRID, 0, view).colors, axis=0)) == 1
+
+
+@pytest.mark.parametrize("quality", [Quality.GEOMETRY, Quality.FULL])
+def test_rays_do_not_slip_through_the_crease_of_a_wall_and_a_floor(quality):
+    random, hit_shares = np.random.default_rng(0), []
+    for x, z in random.uniform((3, 0.1), (3.5, 0.6), (12, 2)):
+        wall = [(x, y, height) for y in (0, 4) for height in (z, 3)]
+        state = map_scene([create_floor(z, (0, x)), wall], [(1, 1, 1.8), (1, 3, 1.8)])
+        surface = MODEL.extract_surface(GRID, 0, MODEL.build_view(state, quality))
+        targets = random.uniform((x - 0.15, 0.5, z), (x, 3.5, z + 0.15), (500, 3))
+        caster = MeshRayCaster(surface.vertices, surface.faces)
+        hit_shares.append(np.mean(caster.cast((1, 2, 1.8), targets - (1, 2, 1.8))[1] >= 0))
+    assert np.mean(hit_shares) > 0.99

@@ -22,6 +22,7 @@ MODEL = SceneModel()
 ROOM = [create_floor(0.15), create_floor(2.85), create_wall(0.2), create_wall(3.8)]
 CORNERS = [(0.7, 0.4, 1.5), (3.3, 3.6, 1.5), (0.7, 3.6, 1.5), (3.3, 0.4, 1.5)]
 DIRTY = {"attitude_noise_deg": 0.5, "dropout": 0.05, "outliers": 0.005}
+CORNER_WEIGHTS = np.random.default_rng(0).dirichlet([1, 1, 1], 200)
 each_sensor = pytest.mark.parametrize("sensor", [{}, DIRTY], ids=["clean", "dirty"])
 
 
@@ -49,9 +50,10 @@ def map_scene(scene, state=None, positions=CORNERS, **options):
 
 def measure_area(state, low=(0.6, 0, 0.4), high=(3.4, 4, 2.6)):
     """Return the mapped area in a box, by default the room's open space."""
-    centers, area_vectors = measure_triangles(MODEL, state)
-    is_inside = ((centers > low) & (centers < high)).all(axis=1)
-    return np.linalg.norm(area_vectors[is_inside], axis=1).sum()
+    surface = MODEL.extract_surface(GRID, 0, MODEL.build_view(state, Quality.GEOMETRY))
+    points = CORNER_WEIGHTS @ surface.vertices[surface.faces]
+    shares = ((points > low) & (points < high)).all(axis=2).mean(axis=1)
+    return np.linalg.norm(measure_triangles(MODEL, state)[1], axis=1) @ shares
 
 
 def get_cells(state):

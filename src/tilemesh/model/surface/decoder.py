@@ -72,6 +72,8 @@ _STEPS: Final = np.array([(-1, 0), (1, 0), (0, -1), (0, 1), (-1, -1), (-1, 1), (
 _MAX_STEP_CELLS: Final = 0.75
 """Adjacent patches whose distances differ by more belong to different surfaces."""
 _MAX_REACH_CELLS: Final = 0.65
+_CREASE_OVERLAP: Final = 0.3
+"""In patches. It is hidden behind the other surface, and covers the errors of both."""
 
 
 class Patches(NamedTuple):
@@ -96,8 +98,8 @@ def evaluate_decoder(weights: np.ndarray, inputs: Floats) -> Floats:
 def limit_outputs(inputs: Floats, outputs: Floats) -> None:
     """Keep the decoder's outputs to what the view supports.
 
-    Only open edges are trimmed, and those at a concave corner end on the other surface. A colour
-    stays between the site's own and its neighbours'.
+    Only open edges are trimmed, and those at a concave corner pass through the other surface. A
+    colour stays between the site's own and its neighbours'.
     """
     for index in range(len(inputs)):
         for channel in range(3):
@@ -110,7 +112,7 @@ def limit_outputs(inputs: Floats, outputs: Floats) -> None:
             trim = max(0.0, min(MAX_TRIM, outputs[index, TRIMS + side]))
             reach = (2 * (side & 1) - 1) * inputs[index, _CROSSING_GAP + 4 + side] / _GAP_SCALE
             if inputs[index, _HAS_CROSSING + 4 + side] and 0 < reach < _MAX_REACH_CELLS:
-                trim = 0.45 - 2 * reach
+                trim = min(MAX_TRIM, 0.5 - 2 * reach - _CREASE_OVERLAP)
             outputs[index, TRIMS + side] = trim * inputs[index, OPEN_EDGES + side]
 
 
