@@ -19,8 +19,8 @@ PERMIT_LIFETIME_S: Final = 20.0
 _INTERVAL_S: Final = 6.0
 _MAX_CHANGE_SHARE: Final = 0.012
 """Per interval, of the area on the largest floor."""
-_MIN_FLOOR_SHARE: Final = 0.5
-_SMALL_FLOOR_QUIET_S: Final = 40.0
+_MIN_FLOOR_SHARE: Final = 0.25
+_SMALL_FLOOR_QUIET_S: Final = 30.0
 """While one floor has less than that share of the area, scouts may still be on their way to it."""
 
 

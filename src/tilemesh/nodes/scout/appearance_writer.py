@@ -28,10 +28,10 @@ from tilemesh.protocol.geometry import Vector
 from tilemesh.protocol.messages import DeltaId, Message, Outcome, Quality, Status
 from tilemesh.protocol.mission import MissionPlan
 
-_TILE_BYTES_AT_UNIT_STEP: Final = 3000
+_TILE_BYTES_AT_UNIT_STEP: Final = 1900
 """A typical tile's view takes this many bytes, divided by the quantizer step."""
-_TABLET_AIR_TIME_S: Final = 90.0
-_REPLICA_AIR_TIME_S: Final = 1.03
+_TABLET_AIR_TIME_S: Final = 32.0
+_REPLICA_AIR_TIME_S: Final = 1.5
 """What all views may take at the raw bit rate, in total and per replica. The second is small
 because each byte of a view costs many in deltas, their copies, hops and retransmissions."""
 _MIN_STEP: Final = 2
