@@ -19,6 +19,7 @@ from tilemesh.evaluation.scoring.colors import compare_tile_colors, score_colors
 from tilemesh.evaluation.scoring.ground_truth import GroundTruth
 from tilemesh.model.appearance.blocks import Appearance, list_blocks
 from tilemesh.model.appearance.layout import find_adjacent_blocks, index_blocks
+from tilemesh.model.appearance.restoration import BlockImages
 from tilemesh.model.appearance.texels import CHROMA_SCALE, TEXELS_DTYPE
 from tilemesh.model.appearance.texture import compose_texels
 from tilemesh.model.appearance.training import train_blocks
@@ -115,7 +116,7 @@ def score_image_codec(truth, grid, model, states, texels, codec, quality):
             colors[order], tile_bytes = transcode_blocks(colors[order], codec, quality)
             chroma = colors[..., 1:].reshape(-1, 2, 4, 2, 4, 2).mean(axis=(2, 4))
             adjacent = find_adjacent_blocks(blocks)
-            coded = compose_texels(colors[..., 0], np.moveaxis(chroma, 3, 1), adjacent)
+            coded = compose_texels(BlockImages(colors[..., 0], np.moveaxis(chroma, 3, 1)), adjacent)
             surface = replace(surface, texture=surface.texture._replace(texels=coded))
             byte_count += tile_bytes
         surfaces.append(surface)

@@ -8,14 +8,15 @@ from typing import Final
 import numpy as np
 
 from tilemesh.model.appearance.network import LAYER_COUNT, LAYER_DTYPE
+from tilemesh.model.appearance.restoration import RESTORER_DTYPE
 from tilemesh.model.codec.range_coder import NETWORK_DTYPE
 from tilemesh.model.codec.tile_codec import NETWORK_NAMES
 from tilemesh.model.field.tile_state import compute_digest
 from tilemesh.model.kernel import Records
 from tilemesh.model.surface.decoder import DECODER_DTYPE
 
-FORMAT_VERSION: Final = 3
-"""Version 2 lacks the weights for appearance, and loads with untrained ones."""
+FORMAT_VERSION: Final = 4
+"""Version 3 lacks the restorer, and version 2 all weights for appearance. Those load untrained."""
 SHIPPED_PATH: Final = Path(__file__).with_name("weights.npz")
 
 
@@ -27,6 +28,7 @@ class Weights:
     """One `DECODER_DTYPE` record."""
     appearance_layers: Records = field(default_factory=lambda: np.zeros(LAYER_COUNT, LAYER_DTYPE))
     appearance_contexts: Records = field(default_factory=lambda: np.zeros(1, NETWORK_DTYPE))
+    restorer: Records = field(default_factory=lambda: np.zeros((), RESTORER_DTYPE))
 
     @staticmethod
     def create_untrained() -> "Weights":
@@ -52,6 +54,6 @@ def save_weights(weights: Weights, path: Path) -> None:
 @cache
 def load_weights(path: Path = SHIPPED_PATH) -> Weights:
     with np.load(path) as arrays:
-        if (version := int(arrays["format_version"])) not in (2, FORMAT_VERSION):
+        if (version := int(arrays["format_version"])) not in (2, 3, FORMAT_VERSION):
             raise ValueError(f"{path} has format version {version}, not {FORMAT_VERSION}")
         return Weights(**{name: arrays[name] for name in arrays if name != "format_version"})

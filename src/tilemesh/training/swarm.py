@@ -54,6 +54,7 @@ class OfflineSwarm:
     """How many versions old each base is."""
     write_delay_s: float = 12.0
     keep_redundant: bool = False
+    is_noisy: bool = True
     paint_frame: Callable[[SensorFrame], Bytes] | None = None
     """Given the frame of an ideal sensor, it returns the colours to use instead."""
     transform_frame: Callable[[SensorFrame], SensorFrame] = lambda frame: frame
@@ -76,7 +77,7 @@ class OfflineSwarm:
         first_seen_s = defaultdict[int, dict[int, float]](dict)
         for t, node_id, index in frames:
             store, pending = stores[node_id], first_seen_s[node_id]
-            frame = world.render_frame(node_id, index)
+            frame = world.render_frame(node_id, index, self.is_noisy)
             if self.paint_frame is not None:
                 ideal_frame = world.render_frame(node_id, index, noisy=False)
                 frame = replace(frame, color=self.paint_frame(ideal_frame))

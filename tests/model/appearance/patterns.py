@@ -61,8 +61,8 @@ def write_features(state, features, base_state=None):
     return state
 
 
-def measure_psnr(state):
-    surface = MODEL.extract_surface(GRID, 0, MODEL.build_view(state, Quality.FULL))
+def measure_psnr(state, model=MODEL):
+    surface = model.extract_surface(GRID, 0, MODEL.build_view(state, Quality.FULL))
     random = np.random.default_rng(0)
     faces = random.integers(len(surface.faces), size=20_000)
     corners = surface.vertices[surface.faces[faces]]

@@ -1,3 +1,5 @@
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
@@ -13,7 +15,7 @@ from tests.model.appearance.patterns import (
     train_features,
     write_features,
 )
-from tests.model.scenes import apply_frames, create_floor, render_frames
+from tests.model.scenes import apply_frames, create_floor, create_wall, render_frames
 from tilemesh.model.appearance.hash_table import read_table
 from tilemesh.model.appearance.layout import LEVEL_STARTS
 from tilemesh.model.field.layout import CELL_COUNT
@@ -102,3 +104,27 @@ def test_second_look_is_sent_only_where_contrast_pays_for_it(close_features):
     features["features"][is_dull, 1:] //= 12
     sent_sites = MODEL.appearance.create_delta(features, STEP, base).sent_blocks["site"]
     assert np.mean(sent_sites // CELL_COUNT == UP) > 0.9
+
+
+def test_two_sides_of_a_thin_wall_keep_their_own_colors():
+    frames = []
+    for wall_x, camera_x, is_inverted in ((1.97, 0.4, False), (2.03, 3.6, True)):
+        for frame in render_pattern([create_wall(wall_x)], [(camera_x, y, 1.5) for y in (1, 3)]):
+            frames.append(replace(frame, color=255 - frame.color if is_inverted else frame.color))
+    state = apply_frames(MODEL, MODEL.create_state(), frames)
+    blocks = read_table(write_features(state, train_features(frames)).appearance).copy_blocks()
+    front, back = (blocks[blocks["site"] // CELL_COUNT == side]["features"] for side in (0, 1))
+    assert min(front[:, 3].std(), back[:, 3].std()) > 10
+
+
+def test_markings_are_sent_without_the_bulk(close_features):
+    features = close_features.copy()
+    is_dull = features["site"] // CELL_COUNT != UP
+    features["features"][is_dull, 1:] //= 3
+    base = MODEL.build_view(map_geometry(), Quality.EVIDENCE)
+    delta = MODEL.appearance.create_delta(features, STEP, base, includes_bulk=False)
+    assert set(delta.sent_blocks["site"] // CELL_COUNT) == {UP}
+    assert np.count_nonzero(delta.deferred_blocks["site"] // CELL_COUNT != UP) >= 40
+    view = MODEL.build_view(MODEL.merge_delta(map_geometry(), base, delta.payload), Quality.FULL)
+    assert MODEL.appearance.has_new_markings(view, None)
+    assert not MODEL.appearance.has_new_markings(view, view)

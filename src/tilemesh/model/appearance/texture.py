@@ -6,27 +6,31 @@ import numpy as np
 from numpy.typing import NDArray
 
 from tilemesh.kernels import compile_kernel
+from tilemesh.model.appearance import restoration
 from tilemesh.model.appearance.layout import (
     BLOCK_TEXELS,
     FIRST_CHROMA_NODE,
     FIRST_TEXEL_NODE,
     LEVEL_COUNT,
+    LEVEL_STARTS,
     NO_BLOCK,
-    OFFSETS,
     ROOT_CHANNELS,
     find_adjacent_blocks,
     index_blocks,
 )
 from tilemesh.model.appearance.network import ACTIVATION_DTYPE, run_forward
+from tilemesh.model.appearance.restoration import BlockImages, add_border
 from tilemesh.model.field.layout import (
     AXIS_DOWN,
     CELL_COUNT,
     CELL_POSITIONS,
     NEIGHBORS,
+    PATCH_COUNT,
 )
-from tilemesh.model.field.site_codes import COLOR, COLOR_STEPS
+from tilemesh.model.field.site_codes import COLOR, COLOR_STEPS, MASK
 from tilemesh.model.field.views import TileView
 from tilemesh.model.kernel import Bytes, Floats, Integers, Records, Shorts
+from tilemesh.model.weights import Weights
 from tilemesh.protocol.geometry import TileGrid
 
 RGB_FROM_YCOCG: Final = np.array([[1, 1, 1], [1, 0, -1], [-1, 1, -1]], np.float32)
@@ -56,58 +60,52 @@ class Texture(NamedTuple):
 
 
 def create_texture(
-    grid: TileGrid, tile: int, view: TileView, quad_sites: Integers, layers: Records
+    grid: TileGrid, tile: int, view: TileView, quad_sites: Integers, weights: Weights
 ) -> Texture | None:
     if not (view.appearance and len(quad_sites)):
         return None
     blocks = view.appearance.copy_blocks()
     indices = index_blocks(blocks)
     own_blocks, lower_blocks = indices[quad_sites], indices[NEIGHBORS[quad_sites, AXIS_DOWN]]
+    images, inputs = decode_images(view, weights.appearance_layers)
+    restoration.restore_images(weights.restorer, images, inputs)
     return Texture(
         np.array(grid.get_tile_origin(tile), np.float32),
         float(grid.cell_m),
         np.where(own_blocks == NO_BLOCK, lower_blocks, own_blocks),
         blocks["site"].astype(np.int64),
-        decode_texels(view, layers),
+        compose_texels(images, find_adjacent_blocks(blocks)),
     )
 
 
-def decode_texels(view: TileView, layers: Records) -> Bytes:
-    """Return `Texture.texels`. A block that no scout has written has the colour of its site."""
+def decode_images(view: TileView, layers: Records) -> tuple[BlockImages, Floats]:
+    """Return the images and the inputs of their restoration. Absent blocks get site colours."""
     blocks = view.appearance.copy_blocks()
     activations = np.zeros(len(blocks), ACTIVATION_DTYPE)
     activations["features"] = blocks["features"]
-    is_absent = blocks["weights"][:, 0] == 0
-    site_colors = view.codes.to_dense()[blocks["site"][is_absent]][:, COLOR + ROOT_CHANNELS]
-    activations["features"][is_absent, 0] = site_colors * COLOR_STEPS[view.quality]
+    is_written, codes = blocks["weights"][:, 0] > 0, view.codes.to_dense()[blocks["site"]]
+    site_colors = codes[:, COLOR + ROOT_CHANNELS] * COLOR_STEPS[view.quality]
+    activations["features"][~is_written, 0] = site_colors[~is_written]
     adjacent = find_adjacent_blocks(blocks)
     run_forward(layers, activations, adjacent, LEVEL_COUNT - 1)
-    nodes = activations["nodes"]
-    luma = nodes[:, FIRST_TEXEL_NODE:FIRST_CHROMA_NODE].reshape(-1, BLOCK_TEXELS, BLOCK_TEXELS)
-    return compose_texels(luma, nodes[:, FIRST_CHROMA_NODE:].reshape(-1, 2, 2, 2), adjacent)
+    luma, chroma = np.split(activations["nodes"], [FIRST_TEXEL_NODE, FIRST_CHROMA_NODE], axis=1)[1:]
+    images = BlockImages(luma.reshape(-1, BLOCK_TEXELS, BLOCK_TEXELS), chroma.reshape(-1, 2, 2, 2))
+    states = np.empty((len(blocks), 3, PATCH_COUNT), np.float32)
+    states[:, 0] = codes[:, [MASK]] >> np.arange(PATCH_COUNT) & 1
+    states[:, 1] = is_written[:, None]
+    states[:, 2] = blocks["features"][:, LEVEL_STARTS[2] : LEVEL_STARTS[3]].any(axis=2)
+    return images, restoration.build_inputs(
+        images, site_colors[:, -1], states.reshape(-1, 3, 2, 2), adjacent, view.appearance.step
+    )
 
 
-def compose_texels(luma: Floats, chroma: Floats, adjacent: Shorts) -> Bytes:
-    """Return `Texture.texels` from (block, u, v) luma minus 128 and (block, 2, u, v) chroma."""
-    channels = [_add_border(luma, adjacent)]
+def compose_texels(images: BlockImages, adjacent: Shorts) -> Bytes:
+    """Return `Texture.texels`."""
     centers = (np.arange(-1, BLOCK_TEXELS + 1) + 0.5) * 2 / BLOCK_TEXELS + 0.5
     interpolation = np.maximum(0, 1 - np.abs(centers[:, None] - np.arange(4))).astype(np.float32)
-    for channel in range(2):
-        bordered = _add_border(chroma[:, channel], adjacent)
-        channels.append(interpolation @ bordered @ interpolation.T)
-    colors = np.stack(channels, axis=-1) @ RGB_FROM_YCOCG + 128.5
-    return np.asarray(colors.clip(0, 255), np.uint8)
-
-
-def _add_border(images: Floats, adjacent: Shorts) -> Floats:
-    bordered = np.pad(images, ((0, 0), (1, 1), (1, 1)), mode="edge")
-    targets = {-1: slice(1), 0: slice(1, -1), 1: slice(-1, None)}
-    sources = {-1: slice(-1, None), 0: slice(None), 1: slice(1)}
-    for side, (i, j) in enumerate(OFFSETS.tolist()):
-        (indices,) = np.nonzero(adjacent[:, side] != NO_BLOCK)
-        edges = images[adjacent[indices, side], sources[i], sources[j]]
-        bordered[indices, targets[i], targets[j]] = edges
-    return bordered
+    chroma = interpolation @ add_border(images.chroma, adjacent) @ interpolation.T
+    colors = np.stack([add_border(images.luma, adjacent), chroma[:, 0], chroma[:, 1]], axis=-1)
+    return np.asarray((colors @ RGB_FROM_YCOCG + 128.5).clip(0, 255), np.uint8)
 
 
 @compile_kernel

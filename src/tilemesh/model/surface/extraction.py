@@ -76,7 +76,7 @@ def extract_surface(grid: TileGrid, tile: int, view: TileView, weights: Weights)
         (vertices * grid.cell_m + grid.get_tile_origin(tile)).astype(np.float32),
         faces,
         (colors @ RGB_FROM_YCOCG + 128.5).clip(0, 255).astype(np.uint8),
-        create_texture(grid, tile, view, quad_sites, weights.appearance_layers),
+        create_texture(grid, tile, view, quad_sites, weights),
     )
 
 

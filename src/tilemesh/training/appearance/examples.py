@@ -20,6 +20,7 @@ from tilemesh.training.examples import FIRST_SEED, build_training_world, misalig
 from tilemesh.training.swarm import Observation, OfflineSwarm
 
 _MIN_PLANE_BLOCKS: Final = 8
+_DIRTY_SENSOR: Final = ("sensor.attitude_noise_deg=0.5", "sensor.dropout=0.05")
 
 
 class Sweep(NamedTuple):
@@ -34,17 +35,23 @@ def record_sweep(swarm: OfflineSwarm, until_s: float) -> Sweep:
     return Sweep({tile: states[-1] for tile, states in swarm.versions.items()}, swarm.observations)
 
 
-def record_training_sweep(building_index: int) -> Sweep:
+def create_training_swarm(building_index: int) -> OfflineSwarm:
     """Every other building has photographs in place of its generated textures."""
     seed = FIRST_SEED + building_index
     random = np.random.default_rng(seed)
-    world = build_training_world(seed, random, "building.textures=true")
+    sensor = _DIRTY_SENSOR * (building_index % 4 < 3)
+    world = build_training_world(seed, random, "building.textures=true", *sensor)
     swarm = OfflineSwarm(world, SceneModel(weights=Weights.create_untrained()))
     if building_index % 2:
         swarm.paint_frame = PhotoPainter(random).paint_frame
     if building_index % 3 == 1:
         misalign_swarm(swarm, random)
-    return record_sweep(swarm, world.flight_plan.sweep_end_s)
+    return swarm
+
+
+def record_training_sweep(building_index: int) -> Sweep:
+    swarm = create_training_swarm(building_index)
+    return record_sweep(swarm, swarm.world.flight_plan.sweep_end_s)
 
 
 def project_samples(sweep: Sweep, observations: Iterable[Observation]) -> dict[int, Records]:

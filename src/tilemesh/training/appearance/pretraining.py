@@ -1,8 +1,9 @@
-"""Trains the appearance network, and then the entropy model of the features that it leads to."""
+"""Trains the appearance network, the entropy model of its features, and their restoration."""
 
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Executor
 from dataclasses import replace
+from functools import partial
 from typing import Final
 
 from tilemesh.model.appearance.codec import AppearanceCodec, AppearanceContext
@@ -15,10 +16,12 @@ from tilemesh.model.weights import Weights
 from tilemesh.protocol.messages import Quality
 from tilemesh.training.appearance.examples import Sweep, list_planes, record_training_sweep
 from tilemesh.training.appearance.network import train_layers
+from tilemesh.training.appearance.restoration import collect_restoration_examples, train_restorer
 from tilemesh.training.appearance.swarm import write_appearance
 from tilemesh.training.contexts import train_context_network
 
 _STEPS_PER_BUILDING: Final = 500
+_RESTORATION_BUILDING_FACTOR: Final = 4
 _QUANTIZER_STEPS: Final = (3, 4, 6, 2, 9, 5, 4, 12)
 
 
@@ -37,7 +40,24 @@ def train_appearance_weights(
     weights = replace(weights, appearance_layers=layers)
     network, mean_bytes = train_context_network(_trace_sections(weights, sweeps))
     report_progress(f"context network for appearance: {mean_bytes:.1f} bytes")
-    return replace(weights, appearance_contexts=network.reshape(1))
+    weights = replace(weights, appearance_contexts=network.reshape(1))
+    del sweeps, planes
+    return train_restoration_weights(
+        weights, _RESTORATION_BUILDING_FACTOR * building_count, executor, report_progress
+    )
+
+
+def train_restoration_weights(
+    weights: Weights,
+    building_count: int,
+    executor: Executor,
+    report_progress: Callable[[str], None],
+) -> Weights:
+    """Return `weights` with another restorer, which leaves the model hash as it is."""
+    collect_examples = partial(collect_restoration_examples, weights)
+    restorer, gain_db = train_restorer(executor.map(collect_examples, range(building_count)))
+    report_progress(f"restoration network: {gain_db:+.2f} dB")
+    return replace(weights, restorer=restorer)
 
 
 def _trace_sections(weights: Weights, sweeps: Sequence[Sweep]) -> Iterator[Records]:
