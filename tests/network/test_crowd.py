@@ -6,9 +6,9 @@ from tilemesh.protocol.hardware import TrafficClass
 SCOUT_IDS = range(4, 304)
 
 
-def test_a_crowd_of_scouts_does_not_silence_a_replica():
+def test_a_crowd_of_scouts_does_not_silence_a_replica(radio):
     positions = [(0.0, 0.0, 0.0), (15.0, 0.0, 0.0), (15.0, 0.0, 3.0), (15.0, 5.0, 0.0)]
-    testbed = MeshTestbed(positions, len(SCOUT_IDS), lambda *_: (1.0, 1.0, 1.0))
+    testbed = MeshTestbed(positions, len(SCOUT_IDS), lambda *_: (1.0, 1.0, 1.0), **radio)
     served, accepted = set(), []
 
     def answer_request(node_id, source, payload):

@@ -15,9 +15,8 @@ HOST_INTERVAL_S = 0.02
 
 def create_pair(frame_bytes=250, **radio):
     testbed = MeshTestbed(list_chain_positions(2), frame_bytes=frame_bytes, **radio)
-    testbed.run_for(15)
     testbed.send(1, 0, b"opens the link", TrafficClass.CONTROL)
-    testbed.run_for(3)
+    testbed.run_for(30)
     assert testbed.deliveries.pop(0)
     return testbed
 
@@ -34,7 +33,7 @@ def list_payloads(testbed, node_id):
 )
 def test_a_link_delivers_every_message_exactly_once(frame_bytes, faults, radio):
     testbed = create_pair(frame_bytes, **faults, **radio)
-    idle_bytes = testbed.get_mesh(1)._buffer.memory_bytes
+    idle_bytes = testbed.get_mesh(1).get_memory_bytes()
     generator = random.Random(frame_bytes)
     expected = {0: [], 1: []}
     classes = list(TrafficClass)[: TrafficClass.APPEARANCE]  # That one expires on a full radio.
@@ -49,7 +48,7 @@ def test_a_link_delivers_every_message_exactly_once(frame_bytes, faults, radio):
     for node_id in 0, 1:
         assert sorted(list_payloads(testbed, node_id)) == sorted(expected[node_id])
     assert testbed.sum_radio_counter("frames_lost") > 0
-    assert testbed.get_mesh(1)._buffer.memory_bytes == idle_bytes
+    assert testbed.get_mesh(1).get_memory_bytes() == idle_bytes
     assert sum(testbed.get_mesh(1)._buffer.local_bytes) == 0
 
 
@@ -142,7 +141,7 @@ def test_a_starved_message_expires():
     while testbed.send(1, 0, bytes(4000), TrafficClass.REPLICATION, priority=3):
         pass
     testbed.on_delivery = lambda *_: (
-        testbed.now < 33 and testbed.send(1, 0, bytes(4000), TrafficClass.REPLICATION, priority=3)
+        testbed.now < 45 and testbed.send(1, 0, bytes(4000), TrafficClass.REPLICATION, priority=3)
     )
     testbed.run_for(20)
     assert b"stale" not in list_payloads(testbed, 0)

@@ -11,6 +11,7 @@ from tilemesh.network.link.fragments import encode_record
 from tilemesh.network.mesh import Mesh
 from tilemesh.network.packets import Packet, PacketKind, encode_packet
 from tilemesh.protocol.hardware import TrafficClass
+from tilemesh.protocol.radio import SendOutcome, SendReport
 
 
 def record_conversation():
@@ -154,3 +155,29 @@ def test_routes_recover_from_correctly_signed_garbage_beacons():
     assert testbed.get_mesh(1).get_status()["malformed_frames"] > 200
     testbed.run_for(60)
     assert [testbed.get_mesh(0).estimate_cost(node_id) for node_id in range(4)] == [0, 1, 2, 3]
+
+
+def test_forged_acknowledgements_lose_messages_but_alter_none_and_leak_nothing(radio):
+    testbed, generator = MeshTestbed(list_chain_positions(3), **radio), random.Random(1)
+    testbed.run_for(15)
+    mesh, payloads = testbed.get_mesh(2), [generator.randbytes(600) for _ in range(300)]
+
+    def forge_report(sender, send):
+        if sender == 2 and generator.random() < 0.3:
+            send.frame = bytes(len(send.frame))
+            report = SendReport(send.token, generator.choice(list(SendOutcome)), 1)
+            testbed.schedule(testbed.now, testbed.call_mesh, 2, Mesh.handle_send_report, report)
+
+    testbed.on_transmission = forge_report
+    for payload in payloads:
+        testbed.send(2, 0, payload, TrafficClass.DELTA)
+        testbed.run_for(0.1)
+    testbed.on_transmission = lambda *_: None
+    testbed.run_for(30)
+    assert set() < {payload for _, _, payload in testbed.deliveries.pop(0)} < set(payloads)
+    assert sum(mesh._buffer.local_bytes) == 0
+    for payload in payloads:
+        assert testbed.send(2, 0, payload, TrafficClass.DELTA)
+        testbed.run_for(0.2)
+    testbed.run_for(5)
+    assert {payload for _, _, payload in testbed.deliveries[0]} == set(payloads)

@@ -98,7 +98,7 @@ def test_every_relay_learns_the_others_and_withdraws_a_dead_one(radio):
     testbed.crash_node(0)
     testbed.run_for(45)
     testbed.crash_node(10)
-    testbed.run_for(35)
+    testbed.run_for(25)
     for node_id, host in testbed.hosts.items():
         relays = [(*relay[:3], relay.cost < 8) for relay in host.mesh.list_relays()]
         assert relays == [(n, positions[n], True, n != 10) for n in range(1, 21) if n != node_id]
@@ -228,14 +228,15 @@ def test_a_moving_scout_gets_replies_across_handovers(radio):
     assert len(get_received(testbed, 8)) >= len(accepted) - 10
 
 
-def test_replies_follow_a_scout_that_abruptly_leaves_its_gateway():
-    testbed = create_corridor(lambda t: (30.0 if t < 2 else 150.0, 5.0, 0.0))
+def test_replies_follow_a_scout_that_abruptly_leaves_its_gateway(radio):
+    testbed = create_corridor(lambda t: (30.0 if t < 2 else 150.0, 5.0, t / 100), **radio)
     testbed.send(8, 1, b"request", TrafficClass.CONTROL)
-    testbed.run_for(15)
+    testbed.run_for(2.01)
     assert testbed.send(1, 8, b"reply", TrafficClass.BASE)
-    testbed.run_for(1)
-    testbed.send(8, 1, b"next request", TrafficClass.CONTROL)
-    testbed.run_for(4)
+    while not any(item.node_id > 3 for item in testbed.get_mesh(8).list_neighbours()):
+        testbed.run_for(0.1)  # Until the scout hears a beacon at its new position.
+        assert testbed.now < 23
+    testbed.run_for(5)
     assert get_received(testbed, 8) == {b"reply"}
 
 

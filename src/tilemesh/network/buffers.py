@@ -28,6 +28,8 @@ _BULK_SHARE: Final = 0.92
 """Share of the memory limit above which only priority classes are admitted."""
 _RELAY_RESERVE_BYTES: Final = 50_000
 """Kept for relayed packets, whose sender cannot be told that they were dropped."""
+_FRAME_RESERVE_BYTES: Final = 13_000
+"""For the copies of packets that are in the transceiver."""
 _ALL_BULK_CLASSES: Final = (1 << CLASS_COUNT) - 1 & ~PRIORITY_CLASSES
 _WRITE_CLASSES: Final = (TrafficClass.DELTA, TrafficClass.BASE, TrafficClass.BACKLOG)
 
@@ -64,6 +66,8 @@ class PacketBuffer:
             if queued_bytes and queued_bytes + len(packet.payload) > self._class_limit_bytes:
                 return False
             byte_count += self._relay_reserve_bytes
+        else:
+            byte_count += _FRAME_RESERVE_BYTES
         return self.has_memory(byte_count, bool(PRIORITY_CLASSES >> packet.traffic_class & 1))
 
     def limit_growth(self, byte_count: int) -> None:

@@ -6,7 +6,7 @@ from typing import Final
 BUSY_LOAD: Final = 0.4
 """From this load on, air time matters more than latency, and the idle classes nearly stop."""
 
-_TIME_CONSTANT_S: Final = 3.0
+_TIME_CONSTANT_S: Final = 2.0
 _CHANNEL_GAIN: Final = 0.1
 _MIN_IDLE_CLASS_SHARE: Final = 0.02
 _IDLE_CLASS_BURST_BYTES: Final = 2_000

@@ -179,6 +179,8 @@ class Mesh:
                 if age_s > _PAUSE_TIMEOUT_S:
                     return []
                 payload = self._advertiser.handle_broadcast(now, sender, frame, distance_m)
+                if self._advertiser.is_relay and self._vector.can_gain_tablet_route(sender):
+                    self._update_routes(now)
                 return [] if payload is None else [Delivery(sender, payload)]
             packets = self._table.handle_frame(now, sender, frame, is_hello)
         except MalformedFrameError:
@@ -384,12 +386,14 @@ class Mesh:
         if packet.is_expired(now):
             self._buffer.remove_packet(packet, "expired")
             return False
-        if packet.kind is PacketKind.POSITION and packet.upstream == NO_NODE:
+        if packet.kind is PacketKind.POSITION and packet.upstream == NO_NODE and packet.payload:
             link: Link | None = self._table.get_link(packet.destination)
         else:
             link = self._router.choose_link(now, packet)
         if link:
             link.add_packet(now, packet)
+            if packet.kind is PacketKind.DATA and not self._context.is_router(self._node_id):
+                self._attachment.record_request(now, link.peer)
             return True
         if self._router.may_wait_for_route(now, packet):
             self._waiting_packets.append(packet)
@@ -409,7 +413,7 @@ class Mesh:
         packets = self._context.unrouted_packets
         while packets:
             packet = packets.popleft()
-            if packet.kind in _LINK_LOCAL_KINDS and packet.next_hop != NO_NODE:
+            if packet.kind in _LINK_LOCAL_KINDS and packet.payload and packet.next_hop != NO_NODE:
                 self._buffer.remove_packet(packet)
             else:
                 self._route_packet(now, packet)
@@ -438,8 +442,12 @@ class Mesh:
                 self._attached_drones[packet.source] = AttachedDrone(
                     packet.source, now, position, packet.payload[-1]
                 )
-        else:
+        elif packet.payload or packet.kind is not PacketKind.POSITION:
             self._context.counters["malformed_frames"] += 1
+
+    def _update_routes(self, now: float) -> None:
+        if self._vector.update_routes(now) and self._advertiser.is_relay:
+            self._advertiser.announce_change()
 
     def _run_maintenance(self, now: float) -> None:
         was_paused = now - self._maintenance_at > _PAUSE_TIMEOUT_S
@@ -449,16 +457,14 @@ class Mesh:
         self._context.load_meter.update_load(now)
         self._buffer.blocks_idle_classes = self.get_load() > BUSY_LOAD
         if was_paused:
-            for link in list(self._table.links.values()):
-                self._table.remove_link(link)
+            self._table.close_all()
         for link in self._context.active_links.values():
             link.drop_expired(now)
         self._table.remove_idle_links(now)
         self._advertiser.update_position()
         self._neighbours.run_maintenance(now)
         if is_router:
-            if self._vector.update_routes(now) and self._advertiser.is_relay:
-                self._advertiser.announce_change()
+            self._update_routes(now)
         elif now >= self._advertiser.start_at:
             self._attachment.run_maintenance(now)
         self._context.unrouted_packets += self._waiting_packets

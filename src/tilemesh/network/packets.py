@@ -42,7 +42,7 @@ _HAS_GATEWAY: Final = 0x8000
 class PacketKind(IntEnum):
     DATA = 0
     POSITION = 1
-    """A scout's keep-alive to its gateway."""
+    """A scout's keep-alive to its gateway. An empty one tells an earlier gateway of the new one."""
     UNREACHABLE = 2
     """Tells a source that a relay found no path to the node named in the payload."""
     BACKPRESSURE = 3

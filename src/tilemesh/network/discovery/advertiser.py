@@ -25,9 +25,6 @@ _IDLE_RECORD_COUNT: Final = 3
 _REPEAT_COUNT: Final = 3
 """A change is in this many consecutive beacons."""
 _MAX_CHANGE_COUNT: Final = 8
-_MIN_TABLE_PERIOD: Final = 3
-"""A channel gets the tables with one in this many beacons, or fewer in a crowd."""
-_NEIGHBOURS_PER_TABLE: Final = 7
 _EARLY_SHARE: Final = 0.25
 """Share of the interval after which a change may be advertised."""
 _EARLY_BURST_COUNT: Final = 6
@@ -84,11 +81,12 @@ class Advertiser:
         self._schedule_early_beacon()
 
     def update_position(self) -> None:
-        """A landed node keeps its position, so that noise in its estimate is not news."""
+        """A landed node keeps its position, so that noise in its estimate is no change."""
         is_landed = self._platform.get_flight_state().phase >= FlightPhase.LANDED
         if not (is_landed and self.is_landed):
             self._position, self.is_landed = self._platform.get_position(), is_landed
         context = self._context
+        self._neighbours.record_position(self._position)
         self._neighbours.is_landed = self.is_landed and context.is_router(context.node_id)
 
     def poll(self, now: float) -> None:
@@ -124,7 +122,10 @@ class Advertiser:
         if context.is_router(context.node_id):
             own = PositionRecord(sender, now, bool(flags & beacons.IS_LANDED), beacon.position)
             for record in own, *beacon.records:
-                if 0 < record.node_id <= self._plan.drone_count:
+                if (
+                    0 < record.node_id <= self._plan.drone_count
+                    and record.node_id != context.node_id
+                ):
                     self.directory.add_record(record)
             if self._request_count > -_REPEAT_COUNT:
                 self._resume_numbering(beacon)
@@ -154,12 +155,15 @@ class Advertiser:
         flags |= (self._request_count > 0) * beacons.REQUESTS_ROUTES
         routes = self._vector.pop_changes(self._max_change_count) if self.is_relay else b""
         beacon = Beacon(beacons.encode_position(self._position, self._plan.entrance), [], routes)
-        period = max(_MIN_TABLE_PERIOD, len(self._neighbours.entries) // _NEIGHBOURS_PER_TABLE)
+        # A channel gets the tables with one beacon in this many: 1 up to 2 neighbours, 3 at 12.
+        period = max(1, math.ceil(math.sqrt(0.7 * len(self._neighbours.entries)) - 0.2))
         turn = range(self._counter % period, context.channel_count, period)
         channels = sum(1 << channel for channel in turn) | self._requested_channels
         channels &= sum({1 << context.get_channel(n) for n in self._neighbours.entries})
         if channels:
-            body = beacons.encode_beacon(now, self._add_tables(beacon))
+            body = beacons.encode_beacon(
+                now, self._add_tables(beacon, 1 / min(period, context.channel_count))
+            )
             self._queue_frame(flags, self._counter, body, channels)
         body, self._requested_channels = beacons.encode_beacon(now, beacon), 0
         self._queue_frame(flags, self._counter, body, self._all_channels & ~channels)
@@ -175,11 +179,11 @@ class Advertiser:
         if self._priority_count > 0:
             self._schedule_early_beacon()
 
-    def _add_tables(self, beacon: Beacon) -> Beacon:
+    def _add_tables(self, beacon: Beacon, channel_share: float) -> Beacon:
         space = self._context.frame_bytes - beacons.BEACON_OVERHEAD_BYTES
-        record_count = max(_IDLE_RECORD_COUNT, len(self.directory.news))
+        record_count = max(_IDLE_RECORD_COUNT, len(self.directory.changes))
         records = self.directory.pop_records(
-            min(record_count, max(1, space // 2 // beacons.RECORD_BYTES))
+            min(record_count, max(1, space // 2 // beacons.RECORD_BYTES)), channel_share
         )
         space = min(_MAX_ROUTE_BYTES, space - len(records) * beacons.RECORD_BYTES)
         routes = self._vector.pop_routes(space)

@@ -8,7 +8,8 @@ from typing import Final
 
 from tilemesh.network.discovery.beacons import PositionRecord
 
-_NEWS_REPEAT_COUNT: Final = 2
+_REPEAT_COUNT: Final = 2.0
+"""On each channel."""
 _RECORD_BYTES: Final = 250
 
 
@@ -16,7 +17,7 @@ class RelayDirectory:
     def __init__(self) -> None:
         self.records: dict[int, PositionRecord] = {}
         """The least recently advertised first."""
-        self.news: dict[int, int] = {}
+        self.changes: dict[int, float] = {}
         """By relay: how often its landing or take-off is still to be advertised."""
 
     def get_memory_bytes(self) -> int:
@@ -27,16 +28,18 @@ class RelayDirectory:
         if previous is None or record.observed_at > previous.observed_at:
             self.records[record.node_id] = record
             if _get_landing(record) != _get_landing(previous):
-                self.news[record.node_id] = _NEWS_REPEAT_COUNT
+                self.changes[record.node_id] = _REPEAT_COUNT
 
-    def pop_records(self, count: int) -> list[PositionRecord]:
-        """Return `count` records to advertise: news, and then all others in turn."""
-        news = sorted(self.news, key=self.news.__getitem__, reverse=True)
-        node_ids = list(dict.fromkeys([*news, *itertools.islice(self.records, count)]))[:count]
+    def pop_records(self, count: int, channel_share: float) -> list[PositionRecord]:
+        """Return `count` records for a share of the channels: changes, and then all others in turn."""
+        changed_ids = sorted(self.changes, key=self.changes.__getitem__, reverse=True)
+        node_ids = list(dict.fromkeys([*changed_ids, *itertools.islice(self.records, count)]))[
+            :count
+        ]
         for node_id in node_ids:
             self.records[node_id] = self.records.pop(node_id)
-            if (remaining_count := self.news.pop(node_id, 0) - 1) > 0:
-                self.news[node_id] = remaining_count
+            if (remaining_count := self.changes.pop(node_id, 0) - channel_share) > 1e-6:
+                self.changes[node_id] = remaining_count
         return [self.records[node_id] for node_id in node_ids]
 
 

@@ -13,13 +13,14 @@ from tilemesh.network.discovery.beacons import HOP_COST, UNREACHABLE, Beacon
 from tilemesh.network.link.frames import MalformedFrameError
 from tilemesh.network.link.link import Link
 from tilemesh.network.link.link_table import LinkTable
+from tilemesh.protocol.geometry import Vector
 from tilemesh.protocol.mission import MissionPlan
 
 _MIN_BEACON_INTERVAL_S: Final = 2.0
 _BEACON_BUDGET_BYTES: Final = 1_700
 """Each neighbour adds the air time of this many bytes to the beacon interval."""
 _MEMORY_LIMIT_BYTES: Final = 150_000
-_ENTRY_BYTES: Final = 450
+_ENTRY_BYTES: Final = 550
 _PROBE_INTERVAL_COUNT: Final = 3.3
 _EXPIRY_INTERVAL_COUNT: Final = 6
 _DRIFT_SPEEDS: Final = 2.0
@@ -35,6 +36,7 @@ _FADE_START: Final = 0.55
 _FADE_HOPS: Final = 5.0
 _STRONG_SHARE: Final = 0.45
 _EXPIRY_SHARE: Final = 1.25
+_MAX_SHARE: Final = 1.5
 _GOOD_DELIVERY_RATE: Final = 0.4
 _MAX_LOSS_HOPS: Final = 3.0
 _CONTENTION_HOPS: Final = 1.0
@@ -54,6 +56,8 @@ class NeighbourEntry:
     is_landed: bool = False
     link_cost: int = HOP_COST
     beacon_at: float = 0.0
+    own_position: Vector | None = None
+    """Where this node was at `heard_at`."""
 
 
 class NeighbourTable:
@@ -62,7 +66,7 @@ class NeighbourTable:
         self.destination_count = plan.replica_count + 1
         """The length of each entry's vectors. It grows once a scout relays."""
         self.is_landed = False
-        self._weakest_m = 0.0
+        self._weakest_m, self._position = 0.0, plan.entrance
         self._plan = plan
         self._table = table
 
@@ -87,13 +91,16 @@ class NeighbourTable:
             if node_id not in links or not links[node_id].is_down
         ]
 
+    def record_position(self, position: Vector) -> None:
+        self._position = position
+
     def record_signal(self, now: float, sender: int, distance_m: float) -> None:
         if entry := self.entries.get(sender):
             gain = _SIGNAL_GAIN
             if not (self.is_landed and entry.is_landed):
                 gain = min(1.0, gain + (now - entry.heard_at) / _SIGNAL_MEMORY_S)
             entry.distance_m += gain * (distance_m - entry.distance_m)
-            entry.heard_at = now
+            entry.heard_at, entry.own_position = now, self._position
             self._weakest_m = max(self._weakest_m, entry.distance_m)
 
     def record_beacon(
@@ -136,7 +143,7 @@ class NeighbourTable:
             ):
                 self._remove_entry(node_id)  # A scout that no longer relays still answers probes.
                 continue
-            if missed_count < _PROBE_INTERVAL_COUNT:
+            if missed_count < _PROBE_INTERVAL_COUNT and share < _MAX_SHARE:
                 continue
             link = self._table.links.get(node_id)
             if self.is_landed and entry.is_landed and not (link and link.is_down):
@@ -150,6 +157,7 @@ class NeighbourTable:
             self._remove_entry(max(self.entries.values(), key=lambda e: e.link_cost).node_id)
         costs = bytearray((UNREACHABLE,)) * self.destination_count
         entry = NeighbourEntry(node_id, now, distance_m, costs, bytearray(len(costs)))
+        entry.own_position = self._position
         self.entries[node_id] = entry
         self._table.set_relaying(node_id, True)
         return entry
@@ -177,7 +185,8 @@ class NeighbourTable:
         drift_m = (
             is_moving * _DRIFT_SPEEDS * self._plan.navigation.speed_m_s * (now - entry.heard_at)
         )
-        share = min(2 * _EXPIRY_SHARE - 1, max(0.0, entry.distance_m + drift_m) / self.reach_m)
+        drift_m = max(drift_m, math.dist(self._position, entry.own_position or self._position))
+        share = min(_MAX_SHARE, max(0.0, entry.distance_m + drift_m) / self.reach_m)
         hops = 1 + is_moving * _FADE_HOPS * max(0.0, share - _FADE_START)
         if radio.shared_channel:
             hops += _CONTENTION_HOPS * share**2 / math.sqrt(radio.channels)

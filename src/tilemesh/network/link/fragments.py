@@ -5,8 +5,9 @@
     flags  = 3-bit traffic class, is_first, is_last, has_length, high 2 bits of the length
 
 A record that fills its body has no length, and a whole packet has no number. The fragments of
-one traffic class on one link are numbered consecutively modulo 256. The link delivers each body
+one traffic class on one link are numbered consecutively in 16 bits. The link delivers each body
 exactly once but in any order, so a lost frame delays only the packets that it carries.
+After a false acknowledgement a fragment never arrives, so incomplete packets expire.
 """
 
 from collections.abc import Iterator
@@ -17,13 +18,16 @@ from tilemesh.network.buffers import PacketBuffer
 from tilemesh.network.link.frames import MalformedFrameError
 from tilemesh.network.packets import CLASS_COUNT, MAX_PACKET_BYTES
 
-MAX_RECORD_HEADER_BYTES: Final = 3
+MAX_RECORD_HEADER_BYTES: Final = 4
+NUMBER_MASK: Final = 0xFFFF
 
 _FIRST: Final = 0x10
 _LAST: Final = 0x08
 _WHOLE: Final = _FIRST | _LAST
 _HAS_LENGTH: Final = 0x04
-_RUN_OVERHEAD_BYTES: Final = 250
+_RUN_OVERHEAD_BYTES: Final = 280
+_EXPIRY_S: Final = 35.0
+"""Longer than any packet's lifetime, and too short for the numbers to repeat."""
 
 
 def encode_record(
@@ -35,11 +39,11 @@ def encode_record(
     """
     length = len(data) - offset
     flags = traffic_class << 5 | (0 if offset else _FIRST)
-    header_size = 2 if offset else 1
+    header_size = 3 if offset else 1
     if header_size + length > space:
-        end = offset + space - 2
-        return bytes((flags, number)) + data[offset:end], end
-    header = [flags | _LAST, number] if offset else [flags | _LAST]
+        end = offset + space - 3
+        return bytes((flags, *number.to_bytes(2))) + data[offset:end], end
+    header = [flags | _LAST, *number.to_bytes(2)] if offset else [flags | _LAST]
     if header_size + length < space:
         header[0] |= _HAS_LENGTH | length >> 8
         header.append(length & 0xFF)
@@ -52,13 +56,13 @@ def decode_records(body: bytes) -> Iterator[tuple[int, int, bytes]]:
     while offset < len(body):
         flags = body[offset]
         is_fragment = flags & _WHOLE != _WHOLE
-        start = offset + 1 + is_fragment + bool(flags & _HAS_LENGTH)
+        start = offset + 1 + 2 * is_fragment + bool(flags & _HAS_LENGTH)
         if start >= len(body) or flags >> 5 >= CLASS_COUNT:
             raise MalformedFrameError(f"record header at offset {offset} is invalid")
         end = start + ((flags & 3) << 8 | body[start - 1]) if flags & _HAS_LENGTH else len(body)
         if end > len(body):
             raise MalformedFrameError(f"record ends at {end}, past the body length {len(body)}")
-        yield flags, body[offset + 1] if is_fragment else 0, body[start:end]
+        yield flags, int.from_bytes(body[offset + 1 : offset + 3]) * is_fragment, body[start:end]
         offset = end
 
 
@@ -68,12 +72,11 @@ class _Run:
 
     previous_key: int | None
     next_key: int | None
-    data: bytes | None
-    """None once the packet has been discarded."""
+    data: bytes
     started_at: float
 
     def get_memory_bytes(self) -> int:
-        return _RUN_OVERHEAD_BYTES + len(self.data or b"")
+        return _RUN_OVERHEAD_BYTES + len(self.data)
 
 
 class Reassembler:
@@ -88,12 +91,17 @@ class Reassembler:
     def add_body(self, now: float, body: bytes) -> list[tuple[int, bytes, float]]:
         """Return the class, the bytes and the first arrival of each completed packet."""
         completed = []
+        while self._runs and now - (run := next(iter(self._runs.values()))).started_at > _EXPIRY_S:
+            self._remove_run(run)
         for flags, number, data in list(decode_records(body)):
             if flags & _WHOLE == _WHOLE:
                 completed.append((flags >> 5, data, now))
-            elif (run := self._add_fragment(now, flags, number, data)) and run.data is not None:
-                completed.append((flags >> 5, run.data, run.started_at))
+            elif whole := self._add_fragment(now, flags, number, data):
+                completed.append((flags >> 5, whole.data, whole.started_at))
         return completed
+
+    def is_empty(self) -> bool:
+        return not self._runs
 
     def clear(self) -> None:
         while self._runs:
@@ -102,8 +110,8 @@ class Reassembler:
     def _add_fragment(self, now: float, flags: int, number: int, data: bytes) -> _Run | None:
         # A key identifies the boundary before a fragment: even for the run that ends there and
         # odd for the run that starts there.
-        start_key = (flags >> 5) << 9 | number << 1
-        end_key = (flags >> 5) << 9 | (number + 1 & 0xFF) << 1
+        start_key = (flags >> 5) << 17 | number << 1
+        end_key = (flags >> 5) << 17 | (number + 1 & NUMBER_MASK) << 1
         run = _Run(
             None if flags & _FIRST else start_key | 1, None if flags & _LAST else end_key, data, now
         )
@@ -114,12 +122,11 @@ class Reassembler:
             self._remove_run(right)
             run = _join_runs(run, right)
         if run.previous_key is None and run.next_key is None:
-            if run.data is None:
-                self._buffer.drops["reassembly_memory"] += 1
             return run
-        if not self._buffer.has_memory(run.get_memory_bytes(), has_priority=True):
-            run.data = None
-        self._store_run(run)
+        if self._buffer.has_memory(run.get_memory_bytes(), has_priority=True):
+            self._store_run(run)
+        else:
+            self._buffer.drops["reassembly_memory"] += 1
         return None
 
     def _store_run(self, run: _Run) -> None:
@@ -141,7 +148,7 @@ class Reassembler:
 
 
 def _join_runs(left: _Run, right: _Run) -> _Run:
-    data = None if left.data is None or right.data is None else left.data + right.data
-    if data is not None and len(data) > MAX_PACKET_BYTES:
+    data = left.data + right.data
+    if len(data) > MAX_PACKET_BYTES:
         raise MalformedFrameError(f"packet length exceeds {MAX_PACKET_BYTES}")
     return _Run(left.previous_key, right.next_key, data, min(left.started_at, right.started_at))

@@ -74,9 +74,13 @@ class Link:
         "wakeup_at",
     )
 
-    def __init__(self, context: LinkContext, peer: int) -> None:
+    def __init__(self, context: LinkContext, peer: int, session: Session | None = None) -> None:
+        """`session` is what `release_session` of an earlier link returned."""
+        self._session = session or Session(
+            context.key, context.node_id, peer, context.platform.random
+        )
         self.peer = peer
-        self.queue = SendQueue(context, peer)
+        self.queue = SendQueue(context, peer, self._session)
         self.in_flight: dict[int, FrameBody | None] = {}
         """By token, the frames in the transceiver; None for a hello."""
         self.is_down = False
@@ -88,17 +92,16 @@ class Link:
         self.last_heard_at = self.last_sent_at = self._beacon_at = -math.inf
         self.sent_bytes = 0
         self._context = context
-        self._session = Session(context.key, context.node_id, peer, context.platform.random)
         self._reassembler = Reassembler(context.buffer)
         self._unanswered: list[FrameBody] = []
-        self._is_accepted = False
-        self._reset_state(is_established=False)
+        self._is_accepted = self._session.is_established
+        self._reset_state(is_established=self._is_accepted)
+        self._is_accepted = session is not None
 
     def _reset_state(self, *, is_established: bool) -> None:
         self.is_established, self._is_probe_due = is_established, False
         self._return_packets()
         self._reassembler.clear()
-        self.queue.restart_numbering()
         self.blocked_classes = self._advertised_classes = 0
         self._blocked_until = self._advertised_at = -math.inf
 
@@ -141,6 +144,10 @@ class Link:
     def close(self) -> None:
         self._session.close()
         self._reset_state(is_established=False)
+
+    def release_session(self) -> Session | None:
+        """Return the session of an idle link, unless it holds more state or the peer has none."""
+        return self._session if self._is_accepted and self._reassembler.is_empty() else None
 
     def drop_expired(self, now: float) -> None:
         """Only the end of the session can withdraw a packet that has been started."""
@@ -192,6 +199,7 @@ class Link:
             self._context.counters["replayed_frames"] += 1
             return []
         self.last_heard_at, self.is_down = now, False
+        self._attempt_count = min(1, self._attempt_count)  # A peer that sends is deaf meanwhile.
         body = frames.get_body(data)
         if body and not IDLE_CLASSES >> (body[0] >> 5) & 1:
             self._context.load_meter.record_air_bytes(self._estimate_air_bytes(len(data)))
@@ -213,7 +221,9 @@ class Link:
         elif body is None:
             self._attempt_count += _HELLO_ATTEMPT_COUNT * (not self.is_established)
             self._beacon_at = now
-            self._retry_at = now + _HELLO_TIMEOUT_S * (not self.is_established)
+            self._retry_at = now + _HELLO_TIMEOUT_S / (1.05 - report.channel_load) * (
+                not self.is_established
+            )
         else:
             if count := report.attempt_count:
                 self.loss_rate += min(1.0, _LOSS_GAIN * count) * (1 - 1 / count - self.loss_rate)
@@ -254,6 +264,7 @@ class Link:
             self.is_control_due
             or self.sendable_classes
             or self.in_flight
+            or self.queue.get_classes()
             or self.wakeup_at < math.inf
         )
 
@@ -261,13 +272,14 @@ class Link:
         """Return the next frame, whose body starts with `traffic_class` if possible."""
         context, channel_mask = self._context, 1 << self._context.get_channel(self.peer)
         self.wakeup_at, self.last_sent_at = -math.inf, now
+        is_router = context.is_router(context.node_id)  # Scouts are too many to have priority.
         if self._session.pending_hello is not None and None not in self.in_flight.values():
             if not self._is_accepted:
                 context.platform.reset_radio_peer(self.peer, True)
             self.in_flight[token], self._is_accepted = None, True
             hello = self._session.pop_hello()
             context.charge_authentication(hello)
-            return Send(token, self.peer, hello, channel_mask, has_priority=True, is_handshake=True)
+            return Send(token, self.peer, hello, channel_mask, (), is_router, is_handshake=True)
         if self._unanswered:
             body = min(self._unanswered, key=lambda body: body.counter)
             self._unanswered.remove(body)
@@ -283,7 +295,8 @@ class Link:
         else:
             context.load_meter.record_air_bytes(air_bytes)
         class_bytes = tuple((TrafficClass(c), count) for c, count in body.class_bytes.items())
-        has_priority = bool(body.class_mask & PRIORITY_CLASSES)
+        is_reply = body.class_mask != IDLE_CLASSES and not context.is_router(self.peer)
+        has_priority = is_router and bool(body.class_mask & PRIORITY_CLASSES or is_reply)
         return Send(token, self.peer, body.data, channel_mask, class_bytes, has_priority)
 
     def _create_body(self, now: float, traffic_class: int) -> FrameBody:
@@ -357,7 +370,7 @@ class Link:
                 wakeup_at = min(wakeup_at, self._retry_at)
             else:
                 self.is_control_due = not (self._attempt_count and self.in_flight)
-        elif not self._attempt_count:
+        elif not (self._attempt_count and self.in_flight):
             self.sendable_classes, ready_at = self._get_ready_classes(now)
             self.is_control_due = self._is_probe_due and not self.sendable_classes
             wakeup_at = min(wakeup_at, ready_at)
@@ -378,7 +391,8 @@ class Link:
         is_full = self.queue.byte_count >= context.frame_bytes * 7 // 8
         if any(self._session.sent_counter - body.counter >= REORDER_LIMIT // 2 for body in bodies):
             return 0, ready_at
-        if bodies and (len(bodies) >= _MAX_IN_FLIGHT or not is_full):
+        is_limited = len(bodies) >= _MAX_IN_FLIGHT or not context.buffer.has_memory(0, False)
+        if bodies and (is_limited or not is_full):
             has_priority = any(body.class_mask & PRIORITY_CLASSES for body in bodies)
             classes &= 0 if has_priority else PRIORITY_CLASSES
         if classes and not is_full and context.load_meter.load > BUSY_LOAD:

@@ -9,18 +9,22 @@ from tilemesh.network.buffers import PacketBuffer
 from tilemesh.network.link import frames
 from tilemesh.network.link.link import Link
 from tilemesh.network.link.link_context import LinkContext
+from tilemesh.network.link.session import Session
 from tilemesh.network.load import LoadMeter
 from tilemesh.network.packets import Packet, decode_packet
 from tilemesh.protocol.hardware import Platform
 from tilemesh.protocol.mission import MissionPlan, Role
 
-LINK_LIMITS: Final = {"scout": 10, "replica": 80, "tablet": 1024}
+LINK_LIMITS: Final = {"scout": 6, "replica": 48, "tablet": 1024}
 """Above this count, the least recently used idle link is evicted, or a scout's hello refused."""
+_SESSIONS_PER_LINK: Final = 4
+"""An evicted link leaves its session, up to this multiple of the limit."""
+_SESSION_BYTES: Final = 520
 
 _LINK_BYTES: Final = 1_500
 _MAX_CHANNEL_COUNT: Final = 16
 """A beacon is sent on every channel in use, so more would cost more than they save."""
-_IDLE_EXPIRY_S: Final = 120.0
+_IDLE_EXPIRY_S: Final = 40.0
 _CHALLENGE_INTERVAL_S: Final = 0.05
 _CHALLENGE_RESERVE: Final = 4
 """Links above the limit, with which evicted peers are told that their session has ended."""
@@ -43,6 +47,7 @@ class LinkTable:
             load_meter=LoadMeter(now, plan.radio.bytes_per_s),
         )
         self._plan = plan
+        self._sessions: dict[int, Session] = {}
         self._link_limit = LINK_LIMITS[role]
         self._challenged_at = -math.inf
 
@@ -50,16 +55,37 @@ class LinkTable:
         """Return the link to `peer`, which is created without a session if there is none."""
         link = self.links.get(peer)
         if link is None:
+            session = self._sessions.pop(peer, None)
+            self.context.buffer.memory_bytes += _LINK_BYTES - _SESSION_BYTES * (session is not None)
             self._evict_idle_links()
-            link = self.links[peer] = Link(self.context, peer)
-            self.context.buffer.memory_bytes += _LINK_BYTES
+            link = self.links[peer] = Link(self.context, peer, session)
         return link
 
-    def remove_link(self, link: Link) -> None:
-        link.close()
+    def find_link(self, peer: int) -> Link | None:
+        """Return the link to `peer` if there is one, or a session for one."""
+        return self.get_link(peer) if peer in self._sessions else self.links.get(peer)
+
+    def remove_link(self, link: Link, *, keeps_session: bool = False) -> None:
+        if keeps_session and (session := link.release_session()):
+            self._sessions[link.peer] = session
+            self.context.buffer.memory_bytes += _SESSION_BYTES
+        else:
+            link.close()
         del self.links[link.peer]
         self.context.active_links.pop(link.peer, None)
         self.context.buffer.memory_bytes -= _LINK_BYTES
+        self._limit_sessions(_SESSIONS_PER_LINK * self._link_limit)
+
+    def close_all(self) -> None:
+        for link in list(self.links.values()):
+            self.remove_link(link)
+        self._limit_sessions(0)
+
+    def _limit_sessions(self, count: int) -> None:
+        while len(self._sessions) > count:
+            del self._sessions[peer := next(iter(self._sessions))]
+            self.context.platform.reset_radio_peer(peer, False)
+            self.context.buffer.memory_bytes -= _SESSION_BYTES
 
     def set_relaying(self, node_id: int, is_relay: bool) -> None:
         """Give this node or a neighbour, if it is a scout, the limits and shares of a relay."""
@@ -77,7 +103,7 @@ class LinkTable:
         for link in list(self.links.values()):
             is_idle = now - max(link.last_heard_at, link.last_sent_at) > _IDLE_EXPIRY_S
             if is_idle and link.peer not in self.context.active_links:
-                self.remove_link(link)
+                self.remove_link(link, keeps_session=True)
 
     def handle_frame(
         self, now: float, sender: int, frame: bytes, is_hello: bool
@@ -85,7 +111,7 @@ class LinkTable:
         """Return the packets that `frame` completes, or None if no link accepts it."""
         if is_hello:
             return [] if self._handle_hello(now, sender, frame) else None
-        link = self.links.get(sender)
+        link = self.find_link(sender)
         completed = link.handle_frame(now, frame) if link else None
         if completed is None:
             self._reject_frame(now, sender)
@@ -116,7 +142,7 @@ class LinkTable:
         nonce, echo = frames.decode_hello(frame)
         if not frames.verify_tag(context.key, frames.HELLO_SALT, sender, context.node_id, 0, frame):
             context.counters["unauthenticated_frames"] += 1
-        elif echo and sender not in self.links:
+        elif echo and self.find_link(sender) is None:
             context.counters["replayed_frames"] += 1
         elif sender not in self.links and not self._make_room(sender):
             context.counters["refused_hellos"] += 1
@@ -152,7 +178,7 @@ class LinkTable:
                 link for peer, link in self.links.items() if peer not in self.context.active_links
             ]
             for link in heapq.nsmallest(excess_count, idle, key=self._get_eviction_rank):
-                self.remove_link(link)
+                self.remove_link(link, keeps_session=True)
 
     def _get_eviction_rank(self, link: Link) -> tuple[bool, float]:
         return self.context.is_router(link.peer), link.last_sent_at

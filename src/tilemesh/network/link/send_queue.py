@@ -11,8 +11,9 @@ from dataclasses import dataclass
 from itertools import chain
 from typing import Final
 
-from tilemesh.network.link.fragments import MAX_RECORD_HEADER_BYTES, encode_record
+from tilemesh.network.link.fragments import MAX_RECORD_HEADER_BYTES, NUMBER_MASK, encode_record
 from tilemesh.network.link.link_context import LinkContext
+from tilemesh.network.link.session import Session
 from tilemesh.network.packets import IDLE_CLASSES, Packet, encode_packet
 
 _RELAY_OFFSET: Final = 8
@@ -38,7 +39,7 @@ class SendQueue:
     __slots__ = (
         "_buffer",
         "_context",
-        "_numbers",
+        "_session",
         "_peer",
         "_started",
         "_started_mask",
@@ -47,7 +48,8 @@ class SendQueue:
         "byte_count",
     )
 
-    def __init__(self, context: LinkContext, peer: int) -> None:
+    def __init__(self, context: LinkContext, peer: int, session: Session) -> None:
+        self._session = session
         self._context = context
         self._peer = peer
         self._buffer = context.buffer
@@ -55,7 +57,6 @@ class SendQueue:
         self._subqueue_mask = 0
         self._started: dict[int, tuple[Packet, bytes, int]] = {}
         self._started_mask = 0
-        self._numbers = bytearray(_RELAY_OFFSET)
         self.byte_count = 0
 
     def get_classes(self, blocked_classes: int = 0) -> int:
@@ -98,9 +99,6 @@ class SendQueue:
         self._subqueue_mask = self._started_mask = self.byte_count = 0
         return packets
 
-    def restart_numbering(self) -> None:
-        self._numbers = bytearray(_RELAY_OFFSET)
-
     def has_started_packet(self) -> bool:
         return self._started_mask != 0
 
@@ -142,12 +140,11 @@ class SendQueue:
             self.remove_packet(packet)
             packet.is_started, packet.reference_count = True, 1
             data = encode_packet(packet, now, self._context.node_id, self._peer)
-        record, end = encode_record(
-            traffic_class, data, offset, self._numbers[traffic_class], space
-        )
+        numbers = self._session.fragment_numbers
+        record, end = encode_record(traffic_class, data, offset, numbers[traffic_class], space)
         if offset or end < len(data):
             body.has_fragment = True
-            self._numbers[traffic_class] = self._numbers[traffic_class] + 1 & 0xFF
+            numbers[traffic_class] = numbers[traffic_class] + 1 & NUMBER_MASK
         if end < len(data):
             self._started[traffic_class] = packet, data, end
             self._started_mask |= 1 << traffic_class

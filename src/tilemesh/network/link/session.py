@@ -7,10 +7,12 @@ session. Within a session, each frame counter is accepted at most once.
 
 import random
 import struct
+from array import array
 from enum import Enum
 from typing import Final
 
 from tilemesh.network.link import frames
+from tilemesh.network.packets import CLASS_COUNT
 
 REORDER_LIMIT: Final = 128
 """Frames this many frames older than the newest one are rejected."""
@@ -41,6 +43,7 @@ class Session:
         "_receive_salt",
         "_seen_counters",
         "_send_salt",
+        "fragment_numbers",
         "pending_hello",
         "received_counter",
         "sent_counter",
@@ -61,6 +64,12 @@ class Session:
         self.pending_hello: tuple[int, int] | None = None
         self.received_counter = 0
         self.sent_counter = 0
+        self.fragment_numbers = array("H", bytes(2 * CLASS_COUNT))
+        """By traffic class, the number of the next fragment to send."""
+
+    @property
+    def is_established(self) -> bool:
+        return bool(self._send_salt)
 
     def request_session(self) -> None:
         if self.pending_hello is None:

@@ -16,6 +16,7 @@ KEEP_ALIVE_INTERVAL_S: Final = 6.0
 
 _REPORT_MARGIN_S: Final = 1.0
 """Covers the interval between calls to `run_maintenance`."""
+_REPLY_TIMEOUT_S: Final = 8.0
 
 # In hops.
 _SIGNAL_WEIGHT: Final = 0.5
@@ -41,6 +42,11 @@ class Attachment:
         self._table, self._neighbours = table, neighbours
         self._send_notice = send_notice
         self._reported_at = -math.inf
+        self._requests: dict[int, float] = {}
+        """By relay that replies will come through, when this node last sent it a message."""
+
+    def record_request(self, now: float, relay: int) -> None:
+        self._requests[relay] = now
 
     def run_maintenance(self, now: float) -> None:
         relays = [entry for entry in self._neighbours.entries.values() if entry.is_relay]
@@ -49,6 +55,8 @@ class Attachment:
         if best is None:
             return
         link = self._table.get_link(self.gateway)
+        if link.is_established:
+            self._redirect_replies(now)
         if not link.is_established:
             link.open(now)  # A position queued now would be discarded when the session starts.
         elif now - self._reported_at >= KEEP_ALIVE_INTERVAL_S - _REPORT_MARGIN_S:
@@ -56,6 +64,16 @@ class Attachment:
             payload = encode_position(self._platform.get_position(), self._plan.entrance)
             payload += encode_flight_report(self._platform.get_flight_state()).to_bytes()
             self._send_notice(now, self.gateway, PacketKind.POSITION, payload)
+
+    def _redirect_replies(self, now: float) -> None:
+        """Tell each relay that may hold a reply, and is out of reach, of the new gateway."""
+        usable_ids = {entry.node_id for entry in self._neighbours.list_usable()}
+        for relay, sent_at in list(self._requests.items()):
+            if now - sent_at > _REPLY_TIMEOUT_S:
+                del self._requests[relay]
+            elif relay not in usable_ids:
+                del self._requests[relay]
+                self._send_notice(now, relay, PacketKind.POSITION, b"")
 
     def _rank_gateway(self, now: float, entry: NeighbourEntry) -> float:
         link = self._table.links.get(entry.node_id)

@@ -6,7 +6,8 @@ from a neighbour that is closer than this node has been. Routes therefore never 
 a lost node are withdrawn without counting to infinity.
 
 A node whose own link fails keeps advertising for a grace period, while it waits for a newer number
-and packets take detours.
+and packets take detours. After that period, one neighbour's withdrawal voids all offers that are no
+newer, so a missed beacon cannot keep a route alive.
 """
 
 from typing import Final
@@ -24,9 +25,10 @@ from tilemesh.network.discovery.beacons import (
 from tilemesh.network.discovery.neighbours import NeighbourEntry, NeighbourTable
 from tilemesh.protocol.mission import TABLET_ID
 
-_GRACE_S: Final = 2.0
-_GRACE_PER_HOP_S: Final = 2.5
-_TABLET_GRACE_SHARE: Final = 0.6
+_GRACE_S: Final = 14.0
+"""From the last new sequence number. One that is older suggests that its destination has failed."""
+_GRACE_PER_HOP_S: Final = 1.5
+_TABLET_GRACE_SHARE: Final = 0.4
 """Every beacon carries the route to the tablet, so its numbers arrive sooner."""
 _SETTLING_S: Final = 5.0
 _HOLD_DOWN_S: Final = 20.0
@@ -38,17 +40,22 @@ _CHANGE_PRIORITY: Final = 4.0
 _ROUTE: Final = np.dtype(
     [
         ("cost", np.int16),
+        ("last_cost", np.int16),  # The last cost at which it was reachable.
         ("advertised_cost", np.int16),
         ("lowest_cost", np.int16),  # Since the sequence number last changed.
         ("sequence", np.int16),
         ("next_hop", np.int16),
         ("repeat_count", np.int16),  # Of the beacons that are still to carry its gain or loss.
         ("reached_at", np.float64),
+        ("newest_sequence", np.int16),  # Of any neighbour's offer.
+        ("advanced_at", np.float64),
         ("priority", np.float32),
     ],
     align=True,
 )
-_NO_ROUTE: Final = np.array([(UNREACHABLE, UNREACHABLE, UNREACHABLE, 0, -1, 0, -np.inf, 0)], _ROUTE)
+_NO_ROUTE: Final = np.array(
+    [(UNREACHABLE, 0, UNREACHABLE, UNREACHABLE, 0, -1, 0, -np.inf, 0, -np.inf, 0)], _ROUTE
+)
 
 
 class DistanceVector:
@@ -65,6 +72,12 @@ class DistanceVector:
 
     def get_cost(self, destination: int) -> int:
         return self._costs[destination] if destination < len(self._costs) else UNREACHABLE
+
+    def can_gain_tablet_route(self, neighbour: int) -> bool:
+        entry = self._neighbours.entries.get(neighbour)
+        return entry is not None and entry.costs[TABLET_ID] < UNREACHABLE == self.get_cost(
+            TABLET_ID
+        )
 
     def update_routes(self, now: float) -> bool:
         """Return whether a route was gained or lost."""
@@ -133,6 +146,12 @@ class DistanceVector:
         is_feasible = np.where(advances == 0, advertised < lowest, advances <= MAX_SEQUENCE_ADVANCE)
         is_current = peers[:, None] == routes["next_hop"]
         is_feasible |= is_current | (advertised == 0) | (lowest == UNREACHABLE)
+        self._record_advances(now, sequences, offers < UNREACHABLE)
+        graces_s = _GRACE_S + _GRACE_PER_HOP_S / HOP_COST * routes["last_cost"]
+        graces_s[TABLET_ID] *= _TABLET_GRACE_SHARE
+        is_recent = now - routes["advanced_at"] < np.minimum(graces_s, 2 * _GRACE_S)
+        is_withdrawn = (advertised == UNREACHABLE) & (sequences == routes["newest_sequence"])
+        is_feasible &= is_recent | ~is_withdrawn.any(axis=0) | (advertised == 0)
         feasible_offers = np.where(is_feasible, offers, UNREACHABLE)
         best = feasible_offers.argmin(axis=0), np.arange(len(routes))
         costs = np.minimum(feasible_offers[best], UNREACHABLE)
@@ -141,15 +160,20 @@ class DistanceVector:
         np.copyto(routes["sequence"], sequences[best], where=is_routed)
         routes["next_hop"] = np.where(is_routed, peers[best[0]], -1)
         routes["reached_at"][is_routed] = now
-        is_starved = ~is_routed & (routes["cost"] < UNREACHABLE)
-        if is_starved.any():
-            graces_s = np.minimum(
-                _GRACE_S + _GRACE_PER_HOP_S / HOP_COST * routes["cost"], _HOLD_DOWN_S
-            )
-            graces_s[TABLET_ID] *= _TABLET_GRACE_SHARE
-            is_starved &= now - routes["reached_at"] < graces_s
-            is_starved &= (offers.min(axis=0) < UNREACHABLE) & ~is_current.any(axis=0)
+        np.copyto(routes["last_cost"], costs, where=is_routed)
+        is_starved = ~is_routed & is_recent & (offers.min(axis=0) < UNREACHABLE)
+        is_starved &= ~is_current.any(axis=0)
         np.copyto(routes["cost"], costs, where=~is_starved)
+
+    def _record_advances(
+        self, now: float, sequences: NDArray[np.uint8], is_offered: NDArray[np.bool_]
+    ) -> None:
+        routes = self._routes
+        advances = (sequences - routes["newest_sequence"] & SEQUENCE_MASK) * is_offered
+        is_lost = routes["advanced_at"] < now - 2 * _HOLD_DOWN_S
+        advances = (advances * ((advances <= MAX_SEQUENCE_ADVANCE) | is_lost)).max(axis=0)
+        routes["newest_sequence"] = routes["newest_sequence"] + advances & SEQUENCE_MASK
+        routes["advanced_at"][advances > 0] = now
 
     def _find_changes(self) -> NDArray[np.bool_]:
         costs, advertised = self._routes["cost"], self._routes["advertised_cost"]

@@ -93,7 +93,7 @@ class Router:
         if target > self._replica_count:
             target = packet.destination_gateway = self._find_gateway(packet)
         if target == self._node_id:
-            link = self._table.links.get(packet.destination)
+            link = self._table.find_link(packet.destination)
             return link if link and link.is_established else None
         packet.next_bound = 0
         link, entry = self._table.links.get(target), self._neighbours.entries.get(target)
@@ -117,7 +117,7 @@ class Router:
     def may_wait_for_route(self, now: float, packet: Packet) -> bool:
         """Return whether an accepted packet waits, for a scout's handover or for beacons."""
         is_accepted = packet.upstream != NO_NODE or packet.next_hop != NO_NODE
-        wait_s = _ROUTE_WAIT_S * (1 + (packet.destination > self._replica_count))
+        wait_s = _ROUTE_WAIT_S * (1 + 2 * (packet.destination > self._replica_count))
         return is_accepted and now - packet.queued_at < wait_s
 
     def _find_gateway(self, packet: Packet) -> int:
