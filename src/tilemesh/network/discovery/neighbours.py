@@ -33,9 +33,8 @@ _MIN_REACH_M: Final = 20.0
 """Among signals that are all stronger than this, the noise hides which is weak."""
 _FADE_START: Final = 0.55
 """Share of the reach from which a moving link may break at any moment."""
-_FADE_HOPS: Final = 5.0
+_FADE_HOPS: Final = 3.5
 _STRONG_SHARE: Final = 0.45
-_EXPIRY_SHARE: Final = 1.25
 _MAX_SHARE: Final = 1.5
 _GOOD_DELIVERY_RATE: Final = 0.4
 _MAX_LOSS_HOPS: Final = 3.0
@@ -148,7 +147,7 @@ class NeighbourTable:
             link = self._table.links.get(node_id)
             if self.is_landed and entry.is_landed and not (link and link.is_down):
                 self._table.get_link(node_id).request_answer(now)
-            elif missed_count > _EXPIRY_INTERVAL_COUNT or share > _EXPIRY_SHARE:
+            elif missed_count > _EXPIRY_INTERVAL_COUNT or share == _MAX_SHARE:
                 self._remove_entry(node_id)
 
     def _add_entry(self, now: float, node_id: int, distance_m: float) -> NeighbourEntry:
@@ -187,7 +186,7 @@ class NeighbourTable:
         )
         drift_m = max(drift_m, math.dist(self._position, entry.own_position or self._position))
         share = min(_MAX_SHARE, max(0.0, entry.distance_m + drift_m) / self.reach_m)
-        hops = 1 + is_moving * _FADE_HOPS * max(0.0, share - _FADE_START)
+        hops = 1 + is_moving * _FADE_HOPS * max(0.0, share - _FADE_START) ** 2
         if radio.shared_channel:
             hops += _CONTENTION_HOPS * share**2 / math.sqrt(radio.channels)
         if link:

@@ -214,7 +214,7 @@ def _run_interval(
             reset_peer(units, node, slot.peer, slot.frame_id != 0)
         else:
             state.held_count = max(0, state.held_count - slot.peer)
-        if command.kind != _RELEASE and not state.sensing_slot:
+        if command.kind != _RELEASE and not (state.sensing_slot or state.awaited_peer):
             state.timer_s = wakes_s[node] = now
     while True:
         node = 0

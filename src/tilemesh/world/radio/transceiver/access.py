@@ -105,6 +105,10 @@ def access_medium(channel: Channel, units: Transceivers, node: int, now: float) 
     """Start a carrier sense or a burst, or listen. Return when to do so next."""
     state, radio, frame_s = units.states[node], channel.radios[node], channel.frame_time_s
     sensing_index, state.sensing_slot = state.sensing_slot - 1, 0
+    if state.awaited_peer:  # Without a carrier, no answer is coming.
+        peer, state.awaited_peer = units.peers[node, state.awaited_peer - 1], 0
+        if state.hold_until_s == peer.ready_s and not sense_carrier(channel, node, now, SENSE_S):
+            state.hold_until_s = peer.ready_s = now
     hold_s = state.hold_until_s
     if radio.outgoing_count:
         hold_s = max(hold_s, radio.listening_since_s)

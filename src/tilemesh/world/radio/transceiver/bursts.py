@@ -80,7 +80,7 @@ def handle_ack(channel: Channel, units: Transceivers, node: int, signal: Record)
         max(units.tuning.success_share * peer.window_s, units.tuning.wait_share * wait_s),
     )
     peer.ready_s = end_s + (wait_s if peer.turn else wait_s * draw_uniform(channel.radios[node]))
-    state.hold_until_s = state.timer_s = end_s
+    state.hold_until_s, state.timer_s, state.awaited_peer = end_s, end_s, 0
 
 
 @compile_inner_kernel
@@ -153,7 +153,8 @@ def send_burst(
     peer.is_awaited, peer.turn, peer.sent_s = True, 0, radio.busy_until_s
     peer.ready_s = peer.sent_s + timeout_s
     if channel.is_shared:
-        state.hold_until_s = peer.ready_s
+        state.hold_until_s, state.awaited_peer = peer.ready_s, peer_id + 1
+        return float(peer.ready_s - MAX_ACK_COPIES * compute_air_time(channel, ACK_BYTES))
     else:  # The answer waits in both radios' backlogs.
         state.reserved_until_s[0] += units.tuning.sending_share * (peer.sent_s - max(now, busy_s))
         peer.ready_s += min(

@@ -61,6 +61,7 @@ TRANSCEIVER: Final = np.dtype(
         ("heard_s", "f8"),
         ("home_channel", "i8"),
         ("sensing_slot", "i8"),  # Plus 1.
+        ("awaited_peer", "i8"),  # Plus 1, until the start of its answer is due.
         ("held_count", "i8"),
         ("ack_count", "i8"),
         ("ack_peers", "i8", PENDING_ACK_COUNT),
@@ -145,7 +146,7 @@ class Tuning(NamedTuple):
     """Of the window, after an acknowledgement."""
     wait_share: float = 0.5
     """The least window, as a share of the wait that the receiver named."""
-    listening_ratio: float = 1.5
+    listening_ratio: float = 1.1
     """A radio that others send to listens this many times as long as it sends."""
     idle_listening_ratio: float = 0.06
     priority_lead: float = 25.0
@@ -163,11 +164,11 @@ class Tuning(NamedTuple):
     failure_factor: float = 1.5
     """The growth of the window with each unanswered attempt."""
     min_window: float = 0.8
-    repeat_count: float = 3.0
+    repeat_count: float = 2.0
     """How often a single frame is repeated before a probe precedes it."""
-    short_burst: float = 0.85
+    short_burst: float = 0.55
     """A shorter burst needs no probe."""
-    turn_factor: float = 1.35
+    turn_factor: float = 1.15
     """A turn is this much longer than its frames, for retries."""
 
 
