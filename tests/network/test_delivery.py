@@ -16,7 +16,10 @@ HOST_INTERVAL_S = 0.02
 def create_pair(frame_bytes=250, **radio):
     testbed = MeshTestbed(list_chain_positions(2), frame_bytes=frame_bytes, **radio)
     testbed.send(1, 0, b"opens the link", TrafficClass.CONTROL)
-    testbed.run_for(30)
+    testbed.run_for(3)
+    while not all(host.mesh.list_neighbours() for host in testbed.hosts.values()):
+        testbed.run_for(1)
+    testbed.run_for(1)
     assert testbed.deliveries.pop(0)
     return testbed
 
@@ -137,11 +140,13 @@ def test_a_full_class_does_not_refuse_or_delay_control_messages():
 
 def test_a_starved_message_expires():
     testbed = create_pair()
+    start_s = testbed.now
     testbed.send(1, 0, b"stale", TrafficClass.REPLICATION)
     while testbed.send(1, 0, bytes(4000), TrafficClass.REPLICATION, priority=3):
         pass
     testbed.on_delivery = lambda *_: (
-        testbed.now < 45 and testbed.send(1, 0, bytes(4000), TrafficClass.REPLICATION, priority=3)
+        testbed.now < start_s + 15
+        and testbed.send(1, 0, bytes(4000), TrafficClass.REPLICATION, priority=3)
     )
     testbed.run_for(20)
     assert b"stale" not in list_payloads(testbed, 0)

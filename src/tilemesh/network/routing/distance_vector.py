@@ -25,10 +25,10 @@ from tilemesh.network.discovery.beacons import (
 from tilemesh.network.discovery.neighbours import NeighbourEntry, NeighbourTable
 from tilemesh.protocol.mission import TABLET_ID
 
-_GRACE_S: Final = 14.0
+_GRACE_S: Final = 12.0
 """From the last new sequence number. One that is older suggests that its destination has failed."""
-_GRACE_PER_HOP_S: Final = 1.5
-_TABLET_GRACE_SHARE: Final = 0.4
+_GRACE_PER_HOP_S: Final = 1.25
+_TABLET_GRACE_SHARE: Final = 0.5
 """Every beacon carries the route to the tablet, so its numbers arrive sooner."""
 _SETTLING_S: Final = 5.0
 _HOLD_DOWN_S: Final = 20.0
