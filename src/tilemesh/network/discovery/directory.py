@@ -31,7 +31,7 @@ class RelayDirectory:
                 self.changes[record.node_id] = _REPEAT_COUNT
 
     def pop_records(self, count: int, channel_share: float) -> list[PositionRecord]:
-        """Return `count` records for a share of the channels: changes, and then all others in turn."""
+        """Return `count` records for a share of the channels: changes, then the others."""
         changed_ids = sorted(self.changes, key=self.changes.__getitem__, reverse=True)
         node_ids = list(dict.fromkeys([*changed_ids, *itertools.islice(self.records, count)]))[
             :count

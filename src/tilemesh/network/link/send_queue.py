@@ -39,8 +39,8 @@ class SendQueue:
     __slots__ = (
         "_buffer",
         "_context",
-        "_session",
         "_peer",
+        "_session",
         "_started",
         "_started_mask",
         "_subqueue_mask",

@@ -155,12 +155,12 @@ def send_burst(
     if channel.is_shared:
         state.hold_until_s, state.awaited_peer = peer.ready_s, peer_id + 1
         return float(peer.ready_s - MAX_ACK_COPIES * compute_air_time(channel, ACK_BYTES))
-    else:  # The answer waits in both radios' backlogs.
-        state.reserved_until_s[0] += units.tuning.sending_share * (peer.sent_s - max(now, busy_s))
-        peer.ready_s += min(
-            (units.tuning.ack_margin + count**2) * frame_s + 2 * peer.delay_s,
-            2 * MAX_BACKLOG_FRAMES * frame_s,
-        )
+    # The answer waits in both radios' backlogs.
+    state.reserved_until_s[0] += units.tuning.sending_share * (peer.sent_s - max(now, busy_s))
+    peer.ready_s += min(
+        (units.tuning.ack_margin + count**2) * frame_s + 2 * peer.delay_s,
+        2 * MAX_BACKLOG_FRAMES * frame_s,
+    )
     return float(radio.busy_until_s + EPSILON_S)
 
 
