@@ -72,6 +72,27 @@ Rare beacons were a mistake. Each slab adds 15 m, so a climbing link of 25 m bre
 and 2,900 frames went to nodes that were out of range. A short beacon is cheap, and the tables are not.
 None of six changes to the backoff moved these figures by more than the noise.
 
+## Hops are the lever
+
+A relay that carries 137-byte frames saturates near 20 a second in each direction, with its radio
+about half busy: every frame takes 2.3 attempts, since the next relay is itself away 40% of the time.
+On `launch` at 850 requests in 20 s, one change at a time, as the mean of two seeds:
+
+| Change | Request mean, s | Air, kB/s |
+|---|---|---|
+| None | 0.64 | 154 |
+| **A weak link costs 4 and not 9 times its squared weakness** | 0.47 | 157 |
+| It costs 20 times | 0.90 | 158 |
+| Listening ratio 0.8; 2.5 | 0.55; 0.86 | 163; 143 |
+| Short frames wait 0.2 to 0.4 s for more data | 0.60, and answers 0.93 from 0.55 | 146 |
+| A probe after one failure | 0.56 | 156 |
+| A new link costs a whole hop | 0.75 | 160 |
+| Wider windows; a lower limit; more credit; shorter deferral; shorter turns | 0.60 to 0.69 | 150 to 160 |
+
+Longer links break twice as often, but a break now costs eight attempts, and a hop costs more. On one
+channel, none of 13 such changes moved the delivered requests by more than 12%: the channel carries
+about 55 kB/s in that space, and only fewer packets help.
+
 ## Sessions
 
 The transceiver acknowledges before the host has checked the tag, so a frame for a restarted node
