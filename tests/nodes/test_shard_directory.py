@@ -32,6 +32,22 @@ def test_member_that_named_the_leader_is_tried_before_a_silent_one(leader, expec
     assert list_targets(directory, len(expected)) == expected
 
 
+def test_leader_that_has_answered_gets_every_other_request_while_it_has_a_route():
+    directory = create_directory()
+    directory.record_answer(0)
+    targets = list_targets(directory, 40)
+    assert targets[:6] == [1, 1, 2, 1, 3, 1]
+    assert targets[1::2] == [1] * 20
+    assert set(targets) == set(range(1, 13))
+
+
+def test_new_leader_that_announces_itself_is_the_target_at_once():
+    directory = create_directory()
+    directory.record_answer(0)
+    directory.handle_redirect(3, Redirect(0, 3, (1, 2, 3), 1))
+    assert list_targets(directory, 2) == [3, 3]
+
+
 def test_first_guess_is_the_landed_replica_nearest_to_the_tiles():
     flying, far = Relay(7, (2.0, 2.0, 1.0), False, 1.0), Relay(8, (20.0, 2.0, 1.0), True, 1.0)
     directory = create_directory(flying, far, Relay(9, (6.0, 2.0, 1.0), True, 2.0))

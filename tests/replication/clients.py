@@ -43,7 +43,9 @@ class Client:
         cluster.clients[self.node_id] = self
 
     def handle_message(self, source, message):
-        self.inbox.append(message)
+        is_announcement = isinstance(message, Redirect) and message.leader == source
+        if not is_announcement:
+            self.inbox.append(message)
 
     def send_request(self, replica, message, wait_s=1.0):
         """Return the answers that arrive within `wait_s`."""
@@ -98,7 +100,7 @@ class Writer(Client):
             leader = message.leader
             self._targets[message.shard] = leader or self.cluster.random.choice(message.members)
             if request and message.shard == self._shard:
-                self._retry_after(0.1 if leader else 0.7)
+                self._retry_after(message.pause_s or (0.1 if leader else 0.7))
         elif isinstance(request, ReadRequest) and message.request_id == request.request_id:
             if isinstance(message, ReadReply):
                 self._handle_read_reply(message)

@@ -68,8 +68,8 @@ def test_write_waits_while_all_replicas_fly_in_one_pack_but_not_for_ever():
     client = Client(cluster)
     submit, start_s = create_submit(client.node_id, 1), cluster.now
     while client.send_request(cluster.find_leader(), submit)[0].status == Status.BUSY:
-        assert cluster.now < start_s + 32
-    assert cluster.now > start_s + 30
+        assert cluster.now < start_s + 47
+    assert cluster.now > start_s + 45
 
 
 def test_members_in_a_pack_take_a_landed_one_on_another_floor_before_the_first_write():

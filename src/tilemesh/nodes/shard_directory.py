@@ -1,8 +1,8 @@
 """A client's knowledge of where each shard is led, and of how far it has read.
 
-A client tries the members that it knows of, and between those rounds it searches: first the
-replicas nearest to the shard's tiles, then all others. So it finds a shard whose members have all
-changed.
+A timeout is no leader change: a client stays with a leader that has answered and still has a route,
+and asks another member only now and then. It searches only if no member answers: first the replicas
+nearest to the shard's tiles, then all others. So it finds a shard whose members have all changed.
 """
 
 import math
@@ -15,6 +15,7 @@ from tilemesh.replication.sharding.placement import estimate_distance, rank_lead
 
 _SEARCH_COUNT: Final = 2
 """Other replicas tried after each round of the members."""
+_LEADER_RETRY_COUNT: Final = 1
 _MAX_CANDIDATE_COUNT: Final = 8
 _MAX_GUESS_DISTANCE: Final = 2.0
 _ROUTE_BYTES: Final = 450
@@ -32,6 +33,10 @@ class ShardRoute:
     """The highest log index read in this boot; None until the shard has confirmed one."""
     timeout_count: int = 0
     """Timeouts and redirects since the last answer."""
+    leader: int | None = None
+    """The replica that last served a request, unless another has been named since."""
+    retry_count: int = 0
+    """How many more timeouts `leader` is allowed before a member is asked."""
 
     @property
     def target(self) -> int:
@@ -60,6 +65,9 @@ class ShardDirectory:
     def get_tile_route(self, tile: int) -> ShardRoute:
         return self.get_route(self._placement.tile_shards[tile])
 
+    def is_leader(self, shard: int, replica: int) -> bool:
+        return shard in self._routes and self._routes[shard].leader == replica
+
     def record_index(self, shard: int, index: int) -> None:
         route = self.get_route(shard)
         route.min_index = max(route.min_index or 0, index)
@@ -69,6 +77,7 @@ class ShardDirectory:
         """Note that the target has served a request."""
         route = self.get_route(shard)
         route.timeout_count = route.search_index = 0
+        route.leader, route.retry_count = route.target, _LEADER_RETRY_COUNT
         if route.target not in route.members:  # The shard has moved away from those members.
             route.members = (route.target,)
         route.candidates = list(dict.fromkeys((route.target, *route.members)))
@@ -77,17 +86,39 @@ class ShardDirectory:
         """Start anew after an override, which may have shortened the log."""
         route = self.get_route(shard)
         route.candidates, route.members, route.min_index = [leader], (leader,), None
-        route.timeout_count = 0
+        route.leader, route.timeout_count = None, 0
 
     def record_timeout(self, shard: int, replica: int) -> None:
         route = self.get_route(shard)
-        if route.target == replica:
+        if route.target != replica:
+            return
+        is_routed = route.leader is not None and self._mesh.estimate_cost(route.leader) < math.inf
+        if is_routed and replica == route.leader and route.retry_count:
+            route.timeout_count, route.retry_count = route.timeout_count + 1, route.retry_count - 1
+        elif is_routed and route.leader and replica != route.leader:
+            self._replace_target(shard, route, [])
+            route.candidates = list(dict.fromkeys((route.leader, *route.candidates)))
+        else:
             self._replace_target(shard, route, [])
 
     def handle_redirect(self, source: int, redirect: Redirect) -> None:
         route = self._routes.get(redirect.shard)
-        if route is None or route.target != source:
+        if route is None or not 0 < source <= self._plan.replica_count:
             return
+        if source == redirect.leader:
+            if source == route.target or redirect.sequence >= route.sequence:
+                route.candidates = list(dict.fromkeys((source, *route.candidates)))
+                route.sequence = max(route.sequence, redirect.sequence)
+                if all(0 < n <= self._plan.replica_count for n in redirect.members):
+                    route.members = redirect.members
+                self.record_answer(redirect.shard)
+            return
+        if route.target != source:
+            return
+        if source == route.leader or redirect.leader not in (None, route.leader):
+            route.leader = None
+        elif redirect.leader == route.leader:
+            route.retry_count = _LEADER_RETRY_COUNT
         hints = [] if redirect.leader is None else [redirect.leader]
         is_valid = all(0 < n <= self._plan.replica_count for n in (*hints, *redirect.members))
         is_news = redirect.sequence > route.sequence or redirect.members != route.members

@@ -90,13 +90,15 @@ class Unavailable(Message, frozen=True, tag=3):
 
 
 class Redirect(Message, frozen=True, tag=4):
-    """The sender is not the leader of `shard`, or not a member, and dropped the request."""
+    """The sender dropped the request, or names itself to say that it takes requests again."""
 
     shard: Unsigned
     leader: Unsigned | None
     members: Annotated[tuple[Unsigned, ...], msgspec.Meta(max_length=8)]
     sequence: Unsigned = 0
     """Of the configuration that names `members`; a higher one is newer."""
+    pause_s: Unsigned = 0
+    """The sender leads, but takes no writes for this long, unless it says otherwise."""
 
 
 class Release(Message, frozen=True, tag=5):

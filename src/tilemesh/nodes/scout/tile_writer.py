@@ -46,6 +46,7 @@ _TIMEOUT_PER_HOP_S: Final = 0.5
 _SLOW_RADIO_KBIT_S: Final = 50.0
 """Below this bit rate, timeouts grow with the frame time, or retries would fill the radios."""
 _RETRY_DELAY_S: Final = 1.0
+_MAX_PAUSE_S: Final = 60
 _QUEUED_RETRY_DELAY_S: Final = 7.0
 _MAX_PROMPT_REDIRECT_COUNT: Final = 2
 _MAX_READ_ATTEMPT_COUNT: Final = 6
@@ -80,6 +81,8 @@ class TileWriter(ABC, Generic[_Delta]):
         self._round_trips: dict[int, RoundTripEstimator] = defaultdict(
             lambda: RoundTripEstimator(_INITIAL_ROUND_TRIP_S)
         )
+        self._resume_s: dict[int, float] = {}
+        """By shard, while its leader has asked for a pause."""
         self.backlog_sent_bytes = 0
         """Coded deltas of the backlog, each counted once."""
 
@@ -91,7 +94,7 @@ class TileWriter(ABC, Generic[_Delta]):
         return (
             self._reader.nbytes
             + len(self._writes) * _WRITE_BYTES
-            + len(self._round_trips) * _ESTIMATOR_BYTES
+            + (len(self._round_trips) + len(self._resume_s)) * _ESTIMATOR_BYTES
             + sum(_WRITE_BYTES + len(reply.view.data) for reply in self._replies.values())
         )
 
@@ -106,7 +109,10 @@ class TileWriter(ABC, Generic[_Delta]):
     def count_active_writes(self, write_class: WriteClass) -> int:
         """Count the writes in `write_class`, except those stalled on an unreachable shard."""
         return sum(
-            w.write_class is write_class and w.timeout_count < 2 for w in self._writes.values()
+            w.write_class is write_class
+            and w.timeout_count < 2
+            and self._get_shard(w.tile) not in self._resume_s
+            for w in self._writes.values()
         )
 
     def list_tiles(self) -> list[int]:
@@ -121,6 +127,8 @@ class TileWriter(ABC, Generic[_Delta]):
 
     def count_free_slots(self, shard: int, write_class: WriteClass) -> int:
         """A shard has one unanswered batch per write class, and one probe while it is silent."""
+        if shard in self._resume_s:
+            return 0
         writes = self._list_shard_writes(shard)
         is_silent = self._directory.get_route(shard).timeout_count > 0
         if any(is_silent or (w.write_class is write_class and not w.is_answered) for w in writes):
@@ -154,6 +162,7 @@ class TileWriter(ABC, Generic[_Delta]):
             write.is_answered, write.deadline_s, write.first_request = True, -math.inf, None
 
     def poll(self, now: float) -> None:
+        self._resume_s = {shard: t for shard, t in self._resume_s.items() if now < t}
         for write in [
             w for w in self._writes.values() if now >= w.deadline_s and not w.is_answered
         ]:
@@ -256,6 +265,10 @@ class TileWriter(ABC, Generic[_Delta]):
     def _handle_redirect(self, now: float, source: int, redirect: Redirect) -> None:
         """`source` has dropped the requests, so repeating them adds no load."""
         self._directory.handle_redirect(source, redirect)
+        if source == redirect.leader:
+            if self._directory.is_leader(redirect.shard, source):
+                self._follow_leader(now, source, redirect)
+            return
         for write in self._list_shard_writes(redirect.shard):
             if write.target != source or write.is_answered:
                 continue
@@ -270,6 +283,15 @@ class TileWriter(ABC, Generic[_Delta]):
                 write.is_answered = True
                 write.timeout_count += redirect.leader is None
                 write.deadline_s = now + (_RETRY_DELAY_S if redirect.leader is None else 0.0)
+
+    def _follow_leader(self, now: float, leader: int, redirect: Redirect) -> None:
+        """Reads that are paused are dropped, so that they occupy no slot."""
+        self._resume_s[redirect.shard] = resume_s = now + min(redirect.pause_s, _MAX_PAUSE_S)
+        for write in self._list_shard_writes(redirect.shard):
+            if redirect.pause_s and write.request is not None:
+                del self._writes[write.tile]
+            elif redirect.pause_s or write.is_answered or write.target != leader:
+                write.is_answered, write.deadline_s, write.first_request = True, resume_s, None
 
     def _handle_unavailable(self, now: float, source: int, message: Unavailable) -> None:
         write = self._find_read(message.request_id)

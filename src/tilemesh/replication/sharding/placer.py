@@ -48,10 +48,10 @@ _FROZEN_COST: Final = 1000.0
 _SPREAD_COST: Final = 0.05
 """Breaks ties differently for each shard."""
 
-_SPREAD_TIMEOUT_S: Final = 30.0
+_SPREAD_TIMEOUT_S: Final = 45.0
 """Writes wait at most this long for members that one collapse of two floors cannot destroy."""
-_LANDING_TIMEOUT_S: Final = 10.0
-"""For this long, they take only a landed replica for that."""
+_SPREAD_DELAY_S: Final = 4.0
+"""Members in flight often spread out by themselves. After this long, a landed one is taken."""
 _POSITION_AGE_S: Final = 12.0
 _COLLAPSE_FLOOR_COUNT: Final = 2
 
@@ -180,16 +180,12 @@ class Placer:
         floors = {n: context.plan.get_floor(relay.position[2]) for n, relay in relays.items()}
         floors[context.node_id] = context.plan.get_floor(context.get_position()[2])
         located = self._locate_replicas(now, relays)
-        is_held = self._held_s <= now and self._needs_spread(
-            self._locate_replicas(now, previous.members)
+        located = {n: f for n, f in located.items() if n in previous.members or relays[n].is_landed}
+        is_held = (
+            now - self._held_s > _SPREAD_DELAY_S
+            and self._needs_spread(self._locate_replicas(now, previous.members))
+            and not self._needs_spread(located)
         )
-        if now - self._held_s < _LANDING_TIMEOUT_S:  # The members may spread out by themselves.
-            located = {
-                n: floor
-                for n, floor in located.items()
-                if n in previous.members or relays[n].is_landed
-            }
-        is_held = is_held and not self._needs_spread(located)
         link_costs = {n: self._compute_link_cost(relay) for n, relay in relays.items()}
         nearest = sorted(link_costs, key=link_costs.__getitem__)[:_CANDIDATE_COUNT]
         flying_ids = {n for n, relay in relays.items() if not relay.is_landed}

@@ -1,6 +1,8 @@
 """One shard on one replica: its Raft group, its state machine and its clients."""
 
+import math
 from collections import deque
+from collections.abc import Iterable
 from typing import Final
 
 import msgspec
@@ -26,6 +28,11 @@ _APPLY_BATCH_COUNT: Final = 4
 """Entries applied in one call, unless the radio is busy."""
 _MAX_UNAPPLIED_COUNT: Final = 96
 """A new leader takes no write before it is this close, since it tracks each unapplied delta."""
+_ANNOUNCED_ENTRY_COUNT: Final = 12
+"""A new leader spares the writers of this many last entries their timeouts at the former one."""
+_PAUSE_S: Final = 15
+_PAUSE_REPEAT_S: Final = 1.0
+_MAX_PAUSED_COUNT: Final = 64
 _RATE_WINDOW_S: Final = 20
 _OVERRIDE_DELAY_S: Final = 12.0
 """A shard is given this long to find a leader by itself."""
@@ -52,6 +59,8 @@ class Shard:
         self._writes: WriteServer | None = None
         self._deferred_reads: dict[tuple[int, int], ReadRequest] = {}
         """By client and tile."""
+        self._paused_s: dict[int, float] = {}
+        """By scout, when it was last told to wait."""
         self._placer: Placer | None = None
         self._override_check_s = now + _OVERRIDE_DELAY_S
         self._applied_counts: deque[list[int]] = deque(maxlen=_RATE_WINDOW_S)
@@ -61,7 +70,10 @@ class Shard:
     def nbytes(self) -> int:
         write_bytes = _LEADER_BYTES + self._writes.nbytes if self._writes else 0
         return (
-            _FIXED_BYTES + self.group.nbytes + write_bytes + _READ_BYTES * len(self._deferred_reads)
+            _FIXED_BYTES
+            + self.group.nbytes
+            + write_bytes
+            + _READ_BYTES * (len(self._deferred_reads) + len(self._paused_s) // 4)
         )
 
     @property
@@ -99,8 +111,10 @@ class Shard:
         if isinstance(request, Release):
             if writes:
                 writes.grants.close_grant(now, client, request.tile)
-        elif isinstance(request, ReadRequest) and writes and writes.is_held(now, client):
-            send_unavailable(self._context, client, request, is_queued=True)
+        elif (
+            writes and self._pause_client(now, client, writes) and isinstance(request, ReadRequest)
+        ):
+            return
         elif isinstance(request, ReadRequest) and (writes or self._is_local_read(request)):
             self._handle_read(now, client, request)
         elif writes and not isinstance(request, ReadRequest):
@@ -122,6 +136,9 @@ class Shard:
         group.run_timers(now)
         if placer := self._get_placer():
             placer.poll(now)
+            if self._paused_s and placer.check_spread(now):
+                self._announce_leadership(self._paused_s)
+                self._paused_s.clear()
         if group.is_connected(now):
             self._override_check_s = now + _OVERRIDE_DELAY_S
         elif now >= self._override_check_s:
@@ -167,6 +184,7 @@ class Shard:
         leader, reconfigurer = self.group.leader, self.group.reconfigurer
         if leader is None or reconfigurer is None:
             self._placer = None
+            self._paused_s.clear()
         elif self._placer is None or self._placer.leader is not leader:
             self._placer = Placer(self._context, self.log, leader, reconfigurer)
         return self._placer
@@ -181,7 +199,29 @@ class Shard:
             self._writes = WriteServer(
                 self._context, self.log, placer, self._machine, self._tiles, self._reads
             )
+            self._announce_leadership(self._list_last_writers())
         return self._writes
+
+    def _pause_client(self, now: float, client: int, writes: WriteServer) -> bool:
+        is_held = writes.is_held(now, client)
+        if is_held and now - self._paused_s.get(client, -math.inf) > _PAUSE_REPEAT_S:
+            self._announce_leadership([client], _PAUSE_S)
+            if len(self._paused_s) < _MAX_PAUSED_COUNT:
+                self._paused_s[client] = now
+        return is_held
+
+    def _list_last_writers(self) -> set[int]:
+        log = self.log
+        entries = log.read_entries(max(1, log.last_index - _ANNOUNCED_ENTRY_COUNT), log.last_index)
+        return {entry.command.delta_id.node_id for _, entry in entries if entry.command}
+
+    def _announce_leadership(self, clients: Iterable[int], pause_s: int = 0) -> None:
+        log, context = self.log, self._context
+        members, sequence = log.configuration.members, log.configuration.sequence
+        redirect = Redirect(log.group, context.node_id, members, sequence, pause_s)
+        for client in sorted(clients):
+            if context.replica_count < client <= context.plan.drone_count:
+                context.send_message(client, redirect, key=("redirect", log.group))
 
     def _can_defer_read(self) -> bool:
         """A candidate will lead within one round trip, which is less than a redirect costs."""
