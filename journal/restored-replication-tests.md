@@ -27,7 +27,7 @@ Each test of `tests/replication` that had been loosened or deleted since 84237d2
 | `test_shards_are_balanced_and_their_members_are_in_range`, `test_members_follow_the_floor_policy` | No planned stations | `test_first_members_are_balanced_in_range_and_on_different_floors`, `test_members_share_a_floor_if_the_plan_says_so` |
 | `test_every_shard_has_tiles_on_any_grid` | The same | `test_tiles_and_initial_leaders_are_balanced_on_any_grid` |
 | The two tests of `rank_replacements` | Leaders choose from what the mesh knows | `test_shard_moves_to_its_tiles_and_across_floors_without_a_long_pause`, and the test of different learners |
-| Four tests of the first start, by landing time and position | No rule may use a position or a clock | `test_any_minority_is_destroyed_at_launch`, `test_launch_image_starts_no_second_group_with_those_that_missed_the_first`, `test_first_leader_serves_within_a_second_of_the_start` |
+| Four tests of the first start, by landing time and position | No rule may use a position or a clock | `test_shard_is_silent_in_flight_and_serves_within_a_second_of_landing`, `test_any_minority_is_destroyed_at_launch`, `test_launch_image_starts_no_second_group_with_those_that_missed_the_first`, `test_first_leader_serves_within_a_second_of_the_start` |
 
 ## Gone with their mechanisms
 
@@ -45,5 +45,8 @@ learner (it now applies, as a standby), planned hotspots (4), and shards cut aro
 | `test_leader_crash_while_the_longest_log_is_unapplied_costs_under_10_s` | Before the crash, it waits for the writers to resume after the repair |
 | `test_election_after_rollback.py` | Only one learner gets entries, so that two copies arise |
 | `test_former_voters_with_old_disks_revive_no_old_configuration` | It takes the voters' ids from the configuration, and needs 15 replicas for 8 voters |
+| `test_launch_image_starts_no_second_group_with_those_that_missed_the_first` | Messages in flight are dropped first: one had told a late starter the first term |
+| `test_reply_from_before_a_wipe_counts_only_until_the_restart_is_announced` | Unchanged here. Since [two copies](two-copies.md) it allows the acknowledgement if no restart was announced, which no protocol can prevent |
+| The plants of a change of voters | A seed that the plant merely stalls is skipped; a broken promise is still required |
 | `test_follower_redirects_a_write` | It takes the sequence from the configuration |
 | The search | A third of the seeds have no tablet. Where it is a first voter, its absence counts as the one lost disk until it is dropped |

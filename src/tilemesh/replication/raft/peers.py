@@ -71,6 +71,8 @@ class Peers:
     def __init__(self, mesh: Mesh) -> None:
         self._mesh = mesh
         self._peers: dict[int, _Peer] = defaultdict(_Peer)
+        self._landed_peers = _Peer()
+        """The outages of all landed neighbours, which contention at this radio causes."""
 
     @property
     def nbytes(self) -> int:
@@ -78,8 +80,8 @@ class Peers:
 
     def record_message(self, now: float, replica: int) -> None:
         peer = self._peers[replica]
-        self._record_life(peer, max(peer.alive_s, self._mesh.get_last_heard(replica)))
-        self._record_life(peer, now)
+        self._record_life(replica, self._mesh.get_last_heard(replica))
+        self._record_life(replica, now)
         peer.asked_s = math.inf
         peer.is_neighbour = now - self._mesh.get_last_heard(replica) < _DIRECT_FRAME_AGE_S
 
@@ -118,7 +120,7 @@ class Peers:
     def measure_absence(self, now: float, replica: int) -> float:
         """Return the seconds since the last sign of life."""
         peer = self._peers[replica]
-        self._record_life(peer, self._mesh.get_last_heard(replica))
+        self._record_life(replica, self._mesh.get_last_heard(replica))
         if peer.is_neighbour and now - peer.alive_s > _NEIGHBOUR_EXPIRY_S:
             peer.is_neighbour, peer.unrouted_s = False, now
         if peer.is_neighbour:
@@ -169,16 +171,22 @@ class Peers:
     def _get_silence_timeout_s(self, now: float, replica: int, attempt_count: float) -> float:
         """Queues delay replies but not frames, so a long round trip excuses only so much."""
         attempt_s = min(self.get_reply_timeout_s(replica), _MAX_SILENCE_TIMEOUT_S)
-        known_s = _OUTAGE_MARGIN * _recall_outage(self._peers[replica], now)
+        peers = self._peers[replica], self._landed_peers
+        known_s = _OUTAGE_MARGIN * max(_recall_outage(peer, now) for peer in peers)
         return (attempt_count - 1) * attempt_s + max(attempt_s, known_s)
 
-    def _record_life(self, peer: _Peer, alive_s: float) -> None:
+    def _record_life(self, replica: int, alive_s: float) -> None:
+        peer = self._peers[replica]
         outage_s = alive_s - peer.asked_s
         if (
             peer.alive_s <= peer.asked_s
             and _recall_outage(peer, alive_s) < outage_s < _MAX_OUTAGE_S
         ):
             peer.outage_s, peer.outage_end_s = outage_s, alive_s
+            relay, shared = self._mesh.get_relay(replica), self._landed_peers
+            is_still = peer.is_neighbour and relay and relay.is_landed and self._mesh.is_landed()
+            if is_still and outage_s > _recall_outage(shared, alive_s):
+                shared.outage_s, shared.outage_end_s = outage_s, alive_s
         peer.alive_s = max(peer.alive_s, alive_s)
 
     def _exceeds_timeout(self, replica: int, duration_s: float, timeout_s: float) -> bool:

@@ -111,7 +111,12 @@ class Reconfigurer:
             return
         self.is_settled, self._changed_s = False, min(self._changed_s, now)
         is_blocked = not leader.can_commit(now) or len(proposal.in_sync) < len(current.in_sync)
-        is_urgent = is_blocked and (current.in_sync or leader.has_waiting_clients)
+        is_idle_seal = bool(
+            leader.committed_sequence and proposal.sealed_end and current.sealed_end
+        )
+        is_urgent = (
+            is_blocked and not is_idle_seal and (current.in_sync or leader.has_waiting_clients)
+        )
         if (is_urgent and proposal.in_sync) or is_complete or now - self._changed_s > _COALESCING_S:
             self._host.counters["member_changes"] += len({*proposal.members} - {*current.members})
             leader.propose_configuration(proposal)

@@ -12,7 +12,9 @@ from tilemesh.protocol.stations import estimate_flight_s
 from tilemesh.replication.context import ReplicaContext
 from tilemesh.replication.raft.messages import MAX_VOTER_COUNT, Configuration
 
-_MISSING_TIMEOUT_S: Final = 8.0
+_MISSING_TIMEOUT_S: Final = 5.0
+_LOST_TIMEOUT_S: Final = 12.0
+_WITNESS_DELAY_S: Final = 30.0
 _CLIENT_TIMEOUT_S: Final = 2.0
 """A voter that a client has asked leaves this much time to the first candidate."""
 _FLIGHT_MARGIN: Final = 1.5
@@ -27,6 +29,7 @@ class Dormancy:
         launch_s = plan.replica_count * plan.navigation.launch_interval_s
         flight_s = float(estimate_flight_s(plan, plan.entrance, context.placement.centers[shard]))
         self._end_s = now + launch_s + _FLIGHT_MARGIN * flight_s + _MISSING_TIMEOUT_S
+        self._end_s += _WITNESS_DELAY_S * (context.node_id not in configuration.members)
         voter_ids = (*configuration.members, *reversed(configuration.list_voter_ids()))
         self._routed_s = dict.fromkeys(voter_ids, now + launch_s)
         """When each voter last had a route, in the order in which they stand."""
@@ -44,16 +47,19 @@ class Dormancy:
         self._end_s = min(self._end_s, now + (0 if is_first else _CLIENT_TIMEOUT_S))
 
     def is_over(self, now: float) -> bool:
-        """Return whether the first candidate has landed, a client waits, or voters are lost."""
-        own_id, mesh = self._context.node_id, self._context.mesh
-        for voter in self._routed_s:
-            if mesh.estimate_cost(voter) < math.inf:
-                self._routed_s[voter] = max(now, self._routed_s[voter])
+        """Only the first candidate acts on its landing, and on the loss of voters.
+
+        Routes form slowly in a crowd, so that loss must have lasted, and have left a quorum.
+        """
+        mesh = self._context.mesh
+        for voter, routed_s in self._routed_s.items():
+            if voter == self._context.node_id or mesh.estimate_cost(voter) < math.inf:
+                self._routed_s[voter] = max(now, routed_s)
+        if now >= self._end_s:
+            return True
         candidates = self.list_candidates(now)
-        first = candidates[0]
-        relay = None if first == own_id else mesh.get_relay(first)
-        is_landed = mesh.is_landed() if first == own_id else relay is not None and relay.is_landed
-        spare_count = len(self._routed_s) == MAX_VOTER_COUNT
-        return (
-            is_landed or now >= self._end_s or len(self._routed_s) - len(candidates) > spare_count
-        )
+        lost_count = sum(now - t > _LOST_TIMEOUT_S for t in self._routed_s.values())
+        is_at_risk = lost_count > (len(self._routed_s) == MAX_VOTER_COUNT)
+        has_quorum = 2 * len(candidates) > len(self._routed_s)
+        is_first = candidates[0] == self._context.node_id
+        return is_first and has_quorum and (mesh.is_landed() or is_at_risk)

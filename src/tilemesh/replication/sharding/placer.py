@@ -27,6 +27,7 @@ from tilemesh.replication.storage.shard_log import ShardLog
 _PLAN_INTERVAL_S: Final = 3.0
 _REPAIR_INTERVAL_S: Final = 0.9
 _MOVE_INTERVAL_S: Final = 12.0
+_HOLD_DOWN_S: Final = 20.0
 _CANDIDATE_COUNT: Final = 24
 _OPERATIONS_PER_RELAY: Final = 400
 
@@ -89,6 +90,7 @@ class Placer:
         self._planned_s = self._moved_s = self._transferred_s = -math.inf
         self._successor: int | None = None
         self._transfer_interval_s = _TRANSFER_INTERVAL_S / 2
+        self._failed_s: dict[int, float] = {}
         self._is_repairing = False
         self._overload_s = math.inf
         self._overload_index = 0
@@ -129,20 +131,24 @@ class Placer:
                 self.leader.start_transfer(now, successor)
 
     def _is_unusable(self, now: float, replica: int) -> bool:
+        """A member that has failed as one stays unusable until it replies, or for a while."""
+        leader = self.leader
+        if replica in self._reconfigurer.target.members[1:] and self._has_failed(now, replica):
+            self._failed_s[replica] = now
+        failed_s, progress = self._failed_s.get(replica, -math.inf), leader.followers.get(replica)
+        has_replied = progress is not None and progress.replied_s > failed_s
+        is_held_down = now - failed_s < _HOLD_DOWN_S and not has_replied
+        return is_held_down or self._reconfigurer.is_lost(now, replica)
+
+    def _has_failed(self, now: float, member: int) -> bool:
         """A silent member gets time to return, unless this leader has the only other copy."""
         leader, in_sync = self.leader, self._log.configuration.in_sync
-        is_alone = (
-            replica in in_sync
-            and len(in_sync) > 2
-            and all(leader.is_late(now, member) for member in in_sync if member in leader.followers)
-        )
+        followers = [n for n in in_sync if n in leader.followers]
+        is_alone = len(followers) > 1 and all(leader.is_late(now, n) for n in followers)
         return (
-            is_alone
-            or self._reconfigurer.is_lost(now, replica)
-            or (
-                replica in self._reconfigurer.target.members[1:]
-                and leader.is_unresponsive(now, replica)
-            )
+            (is_alone and member in followers)
+            or leader.is_unresponsive(now, member)
+            or self._reconfigurer.is_lost(now, member)
         )
 
     def _locate_replicas(self, now: float, replicas: Iterable[int]) -> dict[int, int]:
