@@ -45,7 +45,6 @@ learner (it now applies, as a standby), planned hotspots (4), and shards cut aro
 | `test_leader_crash_while_the_longest_log_is_unapplied_costs_under_10_s` | Before the crash, it waits for the writers to resume after the repair |
 | `test_election_after_rollback.py` | Only one learner gets entries, so that two copies arise |
 | `test_former_voters_with_old_disks_revive_no_old_configuration` | It takes the voters' ids from the configuration, and needs 15 replicas for 8 voters |
-| `test_launch_image_starts_no_second_group_with_those_that_missed_the_first` | Messages in flight are dropped first: one had told a late starter the first term |
 | `test_reply_from_before_a_wipe_counts_only_until_the_restart_is_announced` | Unchanged here. Since [two copies](two-copies.md) it allows the acknowledgement if no restart was announced, which no protocol can prevent |
 | The plants of a change of voters | A seed that the plant merely stalls is skipped; a broken promise is still required |
 | `test_follower_redirects_a_write` | It takes the sequence from the configuration |

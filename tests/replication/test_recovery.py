@@ -75,7 +75,6 @@ def test_launch_image_starts_no_second_group_with_those_that_missed_the_first():
     Client(cluster).write_versions(1)
     cluster.isolate_replica(1)
     cluster.isolate_replica(2)
-    cluster.run_for(0.1)  # No message in flight tells those that start next of the first group.
     cluster.replace_disk(3, launch_image)
     cluster.replace_disk(4)
     cluster.start_all().run_for(60)

@@ -57,7 +57,6 @@ class Group:
         self._was_in_sync = False
         self._leaderless_s = math.inf
         self._probe_count = 0
-        self._is_first_candidate = False
         if self.is_dormant:
             self._election_s = self._probe_s = math.inf
         else:
@@ -101,7 +100,7 @@ class Group:
 
     def start_launch(self, now: float, rank: int) -> None:
         """Stand for the first election, after `rank` other voters."""
-        self._leaderless_s, self._is_first_candidate = now, rank == 0
+        self._leaderless_s = now
         self._election_s = now + _LAUNCH_STAGGER_S * rank**2 + (rank > 0)
         self._probe_s = self._election_s + _VOTE_TIMEOUT_S
 
@@ -178,7 +177,7 @@ class Group:
             and not self._awaits_candidate(now)
         ):
             # The first candidate of a mission has no leader to disturb.
-            is_first = self._is_first_candidate and self.log.term == 0
+            is_first = self.log.term == self.log.incarnation.copy_id == self._get_rank() == 0
             self._start_election(now, is_pre_vote=not is_first)
 
     def advance(self, now: float) -> float:
@@ -311,7 +310,9 @@ class Group:
             self._drop_leader(now, follower.leader)
         elif now >= self._probe_s and (follower.asked_s < now or follower.needs_probe(now)):
             follower.asked_s = min(follower.asked_s, now)
-            self._probe_s = now + _MIN_PROBE_INTERVAL_S
+            is_busy = self._host.is_radio_busy()
+            timeout_s = self._host.peers.get_reply_timeout_s(follower.leader)
+            self._probe_s = now + (timeout_s if is_busy else _MIN_PROBE_INTERVAL_S)
             self._send_probe(now, follower.leader)
 
     def _drop_leader(self, now: float, leader: int) -> None:
@@ -355,7 +356,7 @@ class Group:
         if leader.can_commit(now):
             return
         leader.poll_followers(now, CONTACT_TIMEOUT_S)
-        if not leader.has_quorum(lambda replica: not leader.is_unresponsive(now, replica)):
+        if not leader.has_quorum(lambda replica: leader.may_reply(now, replica)):
             self._clear_role(now, _VOTE_TIMEOUT_S)
             for member in set(self.log.configuration.members) - {self._host.node_id}:
                 self._send_state(member)

@@ -38,7 +38,8 @@ _MIN_COMMIT_NOTICE_DELAY_S: Final = 1.2
 _MAX_JOIN_DELAY_S: Final = 1.5
 _MAX_RETRY_INTERVAL_S: Final = 4.0
 _SUSPECT_RETRY_S: Final = 0.4
-"""Many attempts tell loss from death. Each replaces the last, unless that has been sent."""
+"""Many attempts tell loss from death."""
+_QUORUM_TIMEOUT_S: Final = 40.0
 _TRANSFER_TIMEOUT_S: Final = 2.5
 _MAX_CONFIRMATION_COUNT: Final = 96
 _CONFIRMATION_BYTES: Final = 600
@@ -167,6 +168,13 @@ class Leader:
         asked_s = max(progress.waiting_s, progress.replied_s)
         return self._host.peers.is_unresponsive(now, replica, asked_s)
 
+    def may_reply(self, now: float, replica: int) -> bool:
+        """No successor would fare better in a congested mesh, so a route earns much more time."""
+        progress = self.followers[replica]
+        is_overdue = now - max(progress.waiting_s, progress.replied_s) > _QUORUM_TIMEOUT_S
+        is_absent = is_overdue or self._host.peers.is_down(now, replica)
+        return not (is_absent and self.is_unresponsive(now, replica))
+
     def has_quorum(self, predicate: Callable[[int], bool]) -> bool:
         others = [
             p.incarnation for n, p in self.followers.items() if p.incarnation and predicate(n)
@@ -262,15 +270,7 @@ class Leader:
             is_member = progress.role is Role.MEMBER
             poll_interval_s = MEMBER_POLL_INTERVAL_S if is_member else WITNESS_POLL_INTERVAL_S
             if progress.waiting_s < math.inf:
-                timeout_s = peers.get_reply_timeout_s(follower)
-                if is_member and peers.is_suspected(now, follower):
-                    timeout_s = _SUSPECT_RETRY_S
-                elif is_member and progress.is_retrying and self._is_lost_in_link(now, follower):
-                    timeout_s = 2 * _SUSPECT_RETRY_S
-                elif not is_member or peers.is_down(now, follower):
-                    backoff_s = min((now - progress.waiting_s) / 4, _MAX_RETRY_INTERVAL_S)
-                    timeout_s = max(timeout_s, backoff_s)
-                if now - progress.timer_start_s > timeout_s:
+                if self._is_retry_due(now, follower):
                     progress.sent_sequence, progress.is_retrying = progress.sequence, True
                     self._send_append(now, [follower], ())
                     progress.probe_round = progress.probe_round or self._round
@@ -279,11 +279,20 @@ class Leader:
             elif now - max(progress.sent_s, progress.heartbeat_s) > poll_interval_s:
                 self._send_heartbeat(now, follower)
 
-    def _is_lost_in_link(self, now: float, follower: int) -> bool:
-        """Return whether the last attempt has reached a neighbour, so that no queue holds it."""
-        mesh, key = self._host.mesh, ("append", self._log.group)
+    def _is_retry_due(self, now: float, follower: int) -> bool:
+        """Only an idle radio hurries, and no attempt follows one that is still queued."""
+        peers, mesh, progress = self._host.peers, self._host.mesh, self.followers[follower]
+        timeout_s, is_member = peers.get_reply_timeout_s(follower), progress.role is Role.MEMBER
         is_heard = now - mesh.get_last_heard(follower) < _MAX_RETRY_INTERVAL_S
-        return is_heard and not mesh.is_queued(follower, key)
+        may_hurry = is_member and not self._host.is_radio_busy()
+        if may_hurry and peers.is_suspected(now, follower):
+            timeout_s = _SUSPECT_RETRY_S
+        elif may_hurry and progress.is_retrying and is_heard:
+            timeout_s = 2 * _SUSPECT_RETRY_S
+        elif not is_member or peers.is_down(now, follower):
+            timeout_s = max(timeout_s, min((now - progress.waiting_s) / 4, _MAX_RETRY_INTERVAL_S))
+        is_queued = mesh.is_queued(follower, ("append", self._log.group))
+        return now - progress.timer_start_s > timeout_s and not is_queued
 
     def _get_notice_time(self, progress: FollowerProgress) -> float:
         """Return when a member is to be told of the commits since its last message."""
@@ -434,6 +443,7 @@ class Leader:
         progress.sent_commit = append.committed_sequence, append.commit_index
         self._host.peers.record_request(now, follower)
         progress.sent_round, progress.sent_s = append.round, now
+        progress.first_request = progress.first_request or (append.round, now)
         progress.waiting_s = min(progress.waiting_s, now)
         if append.configuration:
             progress.sent_sequence = append.configuration.sequence

@@ -57,6 +57,8 @@ class FollowerProgress:
     sent_round: int = 0
     replied_round: int = 0
     sent_s: float = -math.inf
+    first_request: tuple[int, float] | None = None
+    """The round and the time of the first since the last reply, which retries would hide."""
     heartbeat_s: float = -math.inf
     replied_s: float = -math.inf
     advanced_s: float = -math.inf
@@ -95,6 +97,10 @@ class FollowerProgress:
         self.match_index = max(self.match_index, reply.match_index)
         self.replied_round = max(self.replied_round, reply.round)
         round_trip_s = now - self.sent_s if reply.round == self.sent_round and is_new else None
+        if self.first_request and reply.round >= self.first_request[0]:
+            if reply.round == self.first_request[0]:
+                round_trip_s = now - self.first_request[1]
+            self.first_request = None
         while self.in_flight and self.in_flight[0].last_index <= self.match_index:
             batch = self.in_flight.pop(0)
             if batch.round == reply.round:

@@ -31,6 +31,7 @@ _MAX_UNAPPLIED_COUNT: Final = 96
 _ANNOUNCED_ENTRY_COUNT: Final = 12
 """A new leader spares the writers of this many last entries their timeouts at the former one."""
 _PAUSE_S: Final = 15
+_REPAIR_PAUSE_S: Final = 6
 _PAUSE_REPEAT_S: Final = 1.0
 _MAX_PAUSED_COUNT: Final = 64
 _RATE_WINDOW_S: Final = 20
@@ -136,7 +137,8 @@ class Shard:
         group.run_timers(now)
         if placer := self._get_placer():
             placer.poll(now)
-            if self._paused_s and placer.check_spread(now):
+            is_open = self.log.configuration.sealed_end is None
+            if self._paused_s and is_open and placer.check_spread(now):
                 self._announce_leadership(self._paused_s)
                 self._paused_s.clear()
         if group.is_connected(now):
@@ -203,9 +205,10 @@ class Shard:
         return self._writes
 
     def _pause_client(self, now: float, client: int, writes: WriteServer) -> bool:
-        is_held = writes.is_held(now, client)
-        if is_held and now - self._paused_s.get(client, -math.inf) > _PAUSE_REPEAT_S:
-            self._announce_leadership([client], _PAUSE_S)
+        """Return whether the members are too close together. A sealed log only asks for a pause."""
+        is_held, is_sealed = writes.is_held(now, client), bool(self.log.configuration.sealed_end)
+        if (is_held or is_sealed) and now - self._paused_s.get(client, -math.inf) > _PAUSE_REPEAT_S:
+            self._announce_leadership([client], _REPAIR_PAUSE_S if is_sealed else _PAUSE_S)
             if len(self._paused_s) < _MAX_PAUSED_COUNT:
                 self._paused_s[client] = now
         return is_held
