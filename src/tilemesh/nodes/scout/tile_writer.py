@@ -46,6 +46,7 @@ _TIMEOUT_PER_HOP_S: Final = 0.5
 _SLOW_RADIO_KBIT_S: Final = 50.0
 """Below this bit rate, timeouts grow with the frame time, or retries would fill the radios."""
 _RETRY_DELAY_S: Final = 1.0
+_PROMPT_ATTEMPT_COUNT: Final = 4
 _MAX_PAUSE_S: Final = 60
 _QUEUED_RETRY_DELAY_S: Final = 7.0
 _MAX_PROMPT_REDIRECT_COUNT: Final = 2
@@ -82,7 +83,7 @@ class TileWriter(ABC, Generic[_Delta]):
             lambda: RoundTripEstimator(_INITIAL_ROUND_TRIP_S)
         )
         self._resume_s: dict[int, float] = {}
-        """By shard, while its leader has asked for a pause."""
+        """By shard, while its leader has asked for a pause, or the search for it backs off."""
         self.backlog_sent_bytes = 0
         """Coded deltas of the backlog, each counted once."""
 
@@ -169,9 +170,11 @@ class TileWriter(ABC, Generic[_Delta]):
             if self._context.mesh.is_queued(write.target, write.tile):
                 write.deadline_s = now + _RETRY_DELAY_S
             else:
-                self._handle_timeout(write)
+                self._handle_timeout(now, write)
         for write in [w for w in self._writes.values() if now >= w.deadline_s]:
             shard = self._get_shard(write.tile)
+            if shard in self._resume_s:
+                continue
             probes = (w for w in self._list_shard_writes(shard) if now < w.deadline_s)
             probe = next(probes, None) if self._directory.get_route(shard).timeout_count else None
             if probe is None:
@@ -218,6 +221,8 @@ class TileWriter(ABC, Generic[_Delta]):
             self._round_trips[shard].add_sample(min(now - first_request[1], _MAX_TIMEOUT_S))
             route.candidates.insert(0, source)
         if route.target == source:
+            if route.timeout_count:
+                self._resume_s.pop(shard, None)
             self._directory.record_answer(shard)
 
     def _transmit(self, now: float, write: _Write[_Delta], *, sends_payload: bool) -> None:
@@ -254,10 +259,11 @@ class TileWriter(ABC, Generic[_Delta]):
         backoff *= max(1.0, _SLOW_RADIO_KBIT_S / self._context.plan.radio.bitrate_kbit_s)
         write.deadline_s = now + backoff * round_trip.get_timeout_s(min_timeout_s, _MAX_TIMEOUT_S)
 
-    def _handle_timeout(self, write: _Write[_Delta]) -> None:
+    def _handle_timeout(self, now: float, write: _Write[_Delta]) -> None:
         write.timeout_count += 1
         write.is_answered = True
         self._directory.record_timeout(self._get_shard(write.tile), write.target)
+        self._back_off(now, self._get_shard(write.tile))
         if write.request is not None and write.timeout_count >= _MAX_READ_ATTEMPT_COUNT:
             self._reader.record_unavailable(write.tile)
             del self._writes[write.tile]
@@ -282,7 +288,14 @@ class TileWriter(ABC, Generic[_Delta]):
             else:
                 write.is_answered = True
                 write.timeout_count += redirect.leader is None
+                self._back_off(now, redirect.shard)
                 write.deadline_s = now + (_RETRY_DELAY_S if redirect.leader is None else 0.0)
+
+    def _back_off(self, now: float, shard: int) -> None:
+        """A shard that many attempts have not found is congested or down, so more would not help."""
+        excess_count = self._directory.get_route(shard).timeout_count - _PROMPT_ATTEMPT_COUNT
+        if excess_count > 0:
+            self._resume_s[shard] = now + min(excess_count * _RETRY_DELAY_S, _MAX_TIMEOUT_S)
 
     def _follow_leader(self, now: float, leader: int, redirect: Redirect) -> None:
         """Reads that are paused are dropped, so that they occupy no slot."""

@@ -8,7 +8,7 @@ from tilemesh.replication.raft.host import Host
 from tilemesh.replication.raft.log import AnyLog
 from tilemesh.replication.raft.messages import Vote, VoteRequest
 
-_MAX_RETRY_S: Final = 8.0
+_MAX_RETRY_S: Final = 12.0
 
 
 def is_eligible(log: AnyLog) -> bool:
@@ -39,21 +39,23 @@ def create_vote(log: AnyLog, request: VoteRequest) -> Vote:
 class Election:
     """Collects the votes for one phase of one term, under one configuration."""
 
-    def __init__(self, host: Host, log: AnyLog, now: float, *, is_pre_vote: bool) -> None:
+    def __init__(self, host: Host, log: AnyLog, start_s: float, *, is_pre_vote: bool) -> None:
+        """`start_s` is when the group lost its leader. The longer ago, the rarer the retries."""
         self._host = host
         self._log = log
         term, version = log.term + is_pre_vote, log.configuration.version
         self.request = VoteRequest(log.group, term, log.incarnation.nonce, is_pre_vote, version)
         self.votes = {host.node_id: create_vote(log, self.request)}
-        self._start_s = now
+        self._start_s = start_s
         self._request_s: dict[int, float] = {}
 
     def send_requests(self, now: float) -> None:
         """Each voter is asked again after its own reply timeout, and later less often."""
         peers, key = self._host.peers, ("vote_request", self._log.group)
         for voter in self._log.configuration.list_voter_ids():
-            if voter not in self.votes and now >= self._request_s.get(voter, now):
-                backoff_s = min((now - self._start_s) / 3, _MAX_RETRY_S)
+            is_due = voter not in self.votes and now >= self._request_s.get(voter, now)
+            if is_due and not self._host.mesh.is_queued(voter, key):
+                backoff_s = min((now - self._start_s) / 4, _MAX_RETRY_S)
                 self._request_s[voter] = now + max(peers.get_reply_timeout_s(voter), backoff_s)
                 peers.record_request(now, voter)
                 self._host.send_message(voter, self.request, key=key, priority=3)

@@ -37,6 +37,7 @@ _RESTART_DELAY_S: Final = 1.5
 """A member that has restarted, or has a backlog to apply, lets the others stand first."""
 _VOTE_TIMEOUT_S: Final = 6.0
 _SLOW_VOTE_TIMEOUT_S: Final = 15.0
+_WITNESS_DEFERRAL_S: Final = 40.0
 _MIN_PROBE_INTERVAL_S: Final = 1.0
 _MAX_PROBE_INTERVAL_S: Final = 8.0
 _OVERRIDE_STEP: Final = 1000
@@ -223,10 +224,16 @@ class Group:
         return request.configuration_version < self.log.configuration.version
 
     def _awaits_candidate(self, now: float) -> bool:
-        """Return whether the candidate that has this vote may only be waiting for slow voters."""
+        """Return whether a better candidate is alive, and may only be waiting for slow voters."""
+        peers, members = self._host.peers, self.log.configuration.members
+        is_recent = now - self._leaderless_s < _WITNESS_DEFERRAL_S
+        if is_recent and not self.is_member:
+            return any(
+                peers.measure_absence(now, member) < _VOTE_TIMEOUT_S / 2 for member in members
+            )
         if self._vote is None or self._vote == _CLOSED_VOTE:
             return False
-        peers, candidate = self._host.peers, self._vote[0]
+        candidate = self._vote[0]
         is_alive = peers.measure_absence(now, candidate) < _VOTE_TIMEOUT_S / 2
         return is_alive and now - self._voted_s < _SLOW_VOTE_TIMEOUT_S
 
@@ -320,15 +327,21 @@ class Group:
             self._clear_role(now, _ELECTION_STAGGER_S * max(0, self._get_rank() - 1))
 
     def _search_leader(self, now: float) -> None:
-        """Probe the members, and in turn the others, since all known members may be gone."""
+        """Probe the members, and in turn the others, since all known members may be gone.
+
+        A long search is slow, and a candidate's requests find the leader among the voters anyway.
+        """
         host, configuration = self._host, self.log.configuration
         interval_s = _MIN_PROBE_INTERVAL_S + (now - self._leaderless_s) / 5
-        self._probe_s = now + min(interval_s, _MAX_PROBE_INTERVAL_S)
+        self._probe_s = now + min(interval_s, _MAX_PROBE_INTERVAL_S) * (1 if self.is_member else 2)
         self._probe_count += 1
-        voter_ids = configuration.list_voter_ids()
-        voter = voter_ids[self._probe_count % len(voter_ids)]
-        replica = 1 + (host.node_id + self._probe_count) % host.replica_count
-        for destination in sorted({*configuration.members, voter, replica} - {host.node_id}):
+        voter_ids, members = configuration.list_voter_ids(), configuration.members
+        destinations = {1 + (host.node_id + self._probe_count) % host.replica_count}
+        if self._election is None:
+            is_long = interval_s > 2 * _MIN_PROBE_INTERVAL_S and not self.is_member
+            destinations.update([members[self._probe_count % len(members)]] if is_long else members)
+            destinations.add(voter_ids[self._probe_count % len(voter_ids)])
+        for destination in sorted(destinations - {host.node_id}):
             self._send_probe(now, destination)
 
     def _send_probe(self, now: float, destination: int) -> None:
@@ -365,7 +378,7 @@ class Group:
         if not is_pre_vote:
             self._enter_term(now, self.log.term + 1)
             self._vote, self._voted_s, self._probe_s = _CLOSED_VOTE, now, now + _VOTE_TIMEOUT_S
-        self._election = Election(self._host, self.log, now, is_pre_vote=is_pre_vote)
+        self._election = Election(self._host, self.log, self._leaderless_s, is_pre_vote=is_pre_vote)
         voter_ids = self.log.configuration.list_voter_ids()
         reply_s = statistics.median(map(self._host.peers.get_reply_timeout_s, voter_ids))
         timeout_s = max(_VOTE_TIMEOUT_S, 3 * reply_s)
