@@ -69,7 +69,7 @@ class FaultSearch:
             return self._run_faults()
         with (
             mock.patch.multiple(
-                peers, _GONE_TIMEOUT_COUNT=1.3, _NEEDED_ABSENCE_S=3, _MISSED_BEACONS_S=3
+                peers, _GONE_TIMEOUT_COUNT=1.3, _GONE_ABSENCE_S=0, _MISSED_BEACONS_S=3
             ),
             mock.patch.multiple(placer, _MOVE_INTERVAL_S=2),
             mock.patch.multiple(leader, STANDBY_LAG_BYTES=200, _MIN_COMMIT_NOTICE_DELAY_S=0.5),

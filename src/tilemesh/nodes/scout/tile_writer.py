@@ -292,7 +292,7 @@ class TileWriter(ABC, Generic[_Delta]):
                 write.deadline_s = now + (_RETRY_DELAY_S if redirect.leader is None else 0.0)
 
     def _back_off(self, now: float, shard: int) -> None:
-        """A shard that many attempts have not found is congested or down, so more would not help."""
+        """After many failed attempts the shard is congested or down, and more would not help."""
         excess_count = self._directory.get_route(shard).timeout_count - _PROMPT_ATTEMPT_COUNT
         if excess_count > 0:
             self._resume_s[shard] = now + min(excess_count * _RETRY_DELAY_S, _MAX_TIMEOUT_S)

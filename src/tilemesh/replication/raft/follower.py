@@ -55,12 +55,12 @@ class Follower:
         if quiet_s < RECENT_CONTACT_S:
             return False
         awaits_commit = log.commit_index < self.match_index or log.configuration.previous_voters
-        is_waiting = awaits_commit or self.has_waiting_client
+        is_waiting = bool(awaits_commit) or self.has_waiting_client
         interval_s = MAX_COMMIT_NOTICE_DELAY_S if is_waiting else MEMBER_POLL_INTERVAL_S
         return (
             quiet_s > interval_s + RECENT_CONTACT_S
             or peers.is_missing(now, self.leader)
-            or (self.has_waiting_client and self.is_leader_silent(now))
+            or (is_waiting and self.is_leader_silent(now))
         )
 
     def is_leader_silent(self, now: float) -> bool:

@@ -70,6 +70,7 @@ class Leader:
         """Of the last configuration that this leader has committed."""
         self.may_commit = False
         """This leader has committed a configuration that allows commits, and has sealed none."""
+        self.has_paused_clients = False
         self.first_index = self.propose_command(None)
         self.followers: dict[int, FollowerProgress] = {}
 
@@ -97,7 +98,8 @@ class Leader:
 
     @property
     def has_waiting_clients(self) -> bool:
-        return bool(self._confirmations) or self._log.last_index > self.max_commit_index
+        has_entries = self._log.last_index > self.max_commit_index
+        return self.has_paused_clients or bool(self._confirmations) or has_entries
 
     @property
     def is_transferring(self) -> bool:

@@ -26,6 +26,7 @@ _MIN_DOWN_ABSENCE_S: Final = 3.0
 _MISSED_BEACONS_S: Final = 4.8
 _MAX_SILENCE_TIMEOUT_S: Final = 3.0
 _GONE_TIMEOUT_COUNT: Final = 4
+_GONE_ABSENCE_S: Final = 10.5
 _NEEDED_ABSENCE_S: Final = 4.0
 """A member for which clients wait is gone after this long, unless its link is known to be poor."""
 _MAX_OUTAGE_S: Final = 12.0
@@ -166,7 +167,8 @@ class Peers:
             return is_long and self.is_down(now, replica)
         timeout_s = self._get_silence_timeout_s(now, replica, _GONE_TIMEOUT_COUNT)
         timeout_s *= _WITNESS_DELAY_FACTOR if is_witness else 1
-        return self._exceeds_timeout(replica, outage_s, timeout_s)
+        is_long = self.measure_absence(now, replica) > _GONE_ABSENCE_S
+        return is_long and self._exceeds_timeout(replica, outage_s, timeout_s)
 
     def _get_silence_timeout_s(self, now: float, replica: int, attempt_count: float) -> float:
         """Queues delay replies but not frames, so a long round trip excuses only so much."""

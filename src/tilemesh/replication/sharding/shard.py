@@ -141,6 +141,7 @@ class Shard:
             if self._paused_s and is_open and placer.check_spread(now):
                 self._announce_leadership(self._paused_s)
                 self._paused_s.clear()
+                placer.leader.has_paused_clients = False
         if group.is_connected(now):
             self._override_check_s = now + _OVERRIDE_DELAY_S
         elif now >= self._override_check_s:
@@ -205,9 +206,11 @@ class Shard:
         return self._writes
 
     def _pause_client(self, now: float, client: int, writes: WriteServer) -> bool:
-        """Return whether the members are too close together. A sealed log only asks for a pause."""
-        is_held, is_sealed = writes.is_held(now, client), bool(self.log.configuration.sealed_end)
-        if (is_held or is_sealed) and now - self._paused_s.get(client, -math.inf) > _PAUSE_REPEAT_S:
+        """Return whether a scout must wait, for the members to spread out or for a repair."""
+        is_sealed = bool(self.log.configuration.sealed_end) and client != TABLET_ID
+        is_held = is_sealed or writes.is_held(now, client)
+        writes.leader.has_paused_clients |= is_held
+        if is_held and now - self._paused_s.get(client, -math.inf) > _PAUSE_REPEAT_S:
             self._announce_leadership([client], _REPAIR_PAUSE_S if is_sealed else _PAUSE_S)
             if len(self._paused_s) < _MAX_PAUSED_COUNT:
                 self._paused_s[client] = now
