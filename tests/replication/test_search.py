@@ -4,6 +4,7 @@ import pytest
 
 from tests.replication.plants import HEALING_PLANTS, PLANTS, SEAL_PLANTS, SLOW_APPLY_PLANTS
 from tests.replication.search import (
+    FaultSearch,
     ForkSearch,
     HealingSearch,
     SealSearch,
@@ -92,7 +93,11 @@ def test_search_catches_a_planted_bug_in_the_seal(name, monkeypatch):
 @pytest.mark.parametrize("name", HEALING_PLANTS)
 def test_search_catches_a_planted_bug_in_a_change_of_voters(name, monkeypatch):
     monkeypatch.setattr(*HEALING_PLANTS[name])
-    needs_old_logs = name in ("in_sync_before_catching_up", "restarted_candidate_unchecked")
-    failures = iterate_failures(HealingSearch if needs_old_logs else ForkSearch, 200)
+    search_types = {
+        "in_sync_before_catching_up": HealingSearch,
+        "restarted_candidate_unchecked": HealingSearch,
+        "lagging_member_elected": FaultSearch,  # Only three replicas keep a lagging member.
+    }
+    failures = iterate_failures(search_types.get(name, ForkSearch), 200)
     pattern = r"lacks a committed entry|diverged|two copies|backward"
     assert any(re.search(pattern, failure) for failure in failures)

@@ -57,7 +57,6 @@ class Reconfigurer:
         self._log = log
         self._leader = leader
         self._repaired_s = -math.inf
-        self._allows_standby = False
         self._stuck_s: dict[int, float] = {}
         self._sealed_s = math.inf
         self._deferred_id: int | None = None
@@ -69,7 +68,7 @@ class Reconfigurer:
         self.set_target(Target(members, tuple(v for v in voter_ids if v not in members)))
 
     def set_target(self, target: Target) -> None:
-        self.target = target
+        self.target, self._allows_standby = target, False
         self.is_settled = False
         """The target is the committed configuration, and all of its members are in sync."""
         self._assign_roles()
@@ -250,8 +249,19 @@ class Reconfigurer:
         is_unchanged = progress.incarnation in (None, configuration.get_voter(replica))
         may_join = self._may_be_named(replica) and self.has_caught_up(replica)
         is_present = configuration.allows_commits or progress.replied_s >= self._sealed_s
-        return not self._is_late(now, replica) and (
-            (is_unchanged and is_present and replica in configuration.in_sync) or may_join
+        is_kept = is_unchanged and is_present and replica in configuration.in_sync
+        if self._is_late(now, replica):
+            return is_kept and self._may_await(now, replica)
+        return is_kept or may_join
+
+    def _may_await(self, now: float, member: int) -> bool:
+        """A brief silence costs less than a seal, which matters most to a lone survivor."""
+        leader, in_sync = self._leader, self._log.configuration.in_sync
+        return (
+            leader.may_commit
+            and self._host.replica_count > MEMBER_COUNT
+            and not (self.is_lost(now, member) or leader.is_unresponsive(now, member))
+            and any(not leader.is_late(now, n) for n in in_sync if n in leader.followers)
         )
 
     def _choose_incarnation(self, replica: int, in_sync: tuple[int, ...]) -> Incarnation | None:
