@@ -34,7 +34,7 @@ def run_counted_mission(scenario, output_directory):
         return packets
 
     with patch.object(LinkTable, "handle_frame", handle_and_count):
-        return api.run_mission(scenario, output_directory).report, totals
+        return api.run_mission(scenario, output_directory, workers=1).report, totals
 
 
 def count_frames(directory):

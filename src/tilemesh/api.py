@@ -16,6 +16,7 @@ from numpy.typing import ArrayLike, NDArray
 from scipy.spatial import KDTree
 
 from tilemesh.evaluation.extensions import check_extensions
+from tilemesh.evaluation.parallel import count_usable_cores
 from tilemesh.evaluation.precompilation import precompile_kernels
 from tilemesh.evaluation.progress import Progress, ProgressMonitor
 from tilemesh.evaluation.reports.report import Report
@@ -32,7 +33,7 @@ from tilemesh.protocol.messages import Quality
 from tilemesh.runtime.options import RunOptions
 from tilemesh.runtime.processes.launcher import launch
 from tilemesh.runtime.run_directory import RunDirectory
-from tilemesh.runtime.simulator.simulator import simulate
+from tilemesh.runtime.simulator.simulator import choose_worker_count, simulate
 from tilemesh.runtime.tablet_views import check_model, group_views_by_tile, read_tablet_views
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.scenario.loader import load_scenario
@@ -149,6 +150,7 @@ def run_mission(
     *,
     mode: Literal["run", "simulate"] = "simulate",
     speed: float | None = None,
+    workers: int | None = None,
     stop_when_usable: bool = False,
     viewer: bool = False,
     viewer_host: str = "127.0.0.1",
@@ -157,6 +159,7 @@ def run_mission(
 ) -> Mission:
     """Fly, score and audit a mission. `on_progress` is called about every mission second.
 
+    `workers` processes share a simulation's nodes, by default as many as cores and swarm allow.
     Raises `ScenarioError` for bad input. Ctrl-C ends the nodes in order and then raises
     `KeyboardInterrupt`; `evaluate_mission` can still score that directory.
     """
@@ -164,6 +167,8 @@ def run_mission(
         raise ScenarioError(f"mode is {mode!r}; expected 'run' or 'simulate'")
     if speed is not None and not 0 < speed < math.inf:
         raise ScenarioError(f"speed is {speed}; expected a positive number")
+    if workers is not None and (mode == "run" or not isinstance(workers, int) or workers < 1):
+        raise ScenarioError(f"workers is {workers}; expected 1 or more, and only with simulate")
     scenario = scenario if isinstance(scenario, Scenario) else load_scenario(scenario)
     check_has_model(scenario, "run or simulate")
     check_extensions(scenario)
@@ -182,7 +187,8 @@ def run_mission(
             on_progress=on_progress,
         )
         hook = create_viewer_hook(endpoint, secrets.token_hex(8)) if endpoint else None
-        options = RunOptions(speed=speed, monitor=monitor, tablet_hook=hook)
+        workers = workers or choose_worker_count(count_usable_cores(), scenario.swarm.drones)
+        options = RunOptions(speed=speed, worker_count=workers, monitor=monitor, tablet_hook=hook)
         run = (launch if mode == "run" else simulate)(world, directory.path, options)
         if run.end_reason == "interrupted":
             raise KeyboardInterrupt

@@ -18,6 +18,7 @@ from tilemesh.evaluation.progress import Progress
 from tilemesh.evaluation.reports.summary import summarize_report
 from tilemesh.evaluation.scoring.scores import FLOOR_MEASURES, ScoreSample
 from tilemesh.evaluation.scoring.scoring_process import ScoringError
+from tilemesh.runtime.simulator.worker import WorkerError
 from tilemesh.scenario.schema import Scenario
 
 _LOG_INTERVAL_S: Final = 10.0
@@ -43,7 +44,7 @@ def run_with_display(scenario: Scenario, output_directory: Path, **options: Any)
             hint = f" To score what was flown: {command}" if display.has_started else ""
             console.print(f"Interrupted.{hint}", soft_wrap=True)
             return INTERRUPTED_EXIT_CODE
-        except ScoringError as error:
+        except (ScoringError, WorkerError) as error:
             print(f"error: {error}", file=sys.stderr)
             return 1
     return print_summary(mission)

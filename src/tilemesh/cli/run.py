@@ -31,6 +31,15 @@ def create_flight_command(mode: Literal["run", "simulate"]) -> Callable[..., Non
         seed: Seed = None,
         overrides: Overrides = None,
         speed: Speed = None,
+        workers: Annotated[
+            int | None,
+            typer.Option(
+                min=1,
+                metavar="N",
+                hidden=mode == "run",
+                help="Processes that share the nodes; by default from the cores and the swarm.",
+            ),
+        ] = None,
         stop_when_usable: Annotated[
             bool, typer.Option("--stop-when-usable", help="End after 30 s of a usable map.")
         ] = False,
@@ -46,6 +55,7 @@ def create_flight_command(mode: Literal["run", "simulate"]) -> Callable[..., Non
             output_directory or Path("runs", time.strftime(f"{Path(source).stem}-%Y%m%d-%H%M%S")),
             mode=mode,
             speed=speed,
+            workers=workers,
             stop_when_usable=stop_when_usable,
             viewer=viewer,
             viewer_host=viewer_host,

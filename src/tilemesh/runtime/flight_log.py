@@ -3,6 +3,7 @@
 It is the drone's physical state across restarts, and the scorer's source of the frames taken.
 """
 
+from collections.abc import Callable
 from typing import cast
 
 import msgspec
@@ -13,6 +14,8 @@ from tilemesh.runtime.run_directory import RunDirectory, read_records
 from tilemesh.world.motion.drone import Drone, FlightRecord
 from tilemesh.world.motion.steering import Kinematics, Leg
 from tilemesh.world.world import World
+
+LegPublisher = Callable[[int, Leg], None]
 
 
 def read_legs(world: World, directory: RunDirectory, node_id: int, name: str) -> list[Leg]:
@@ -26,22 +29,30 @@ def read_legs(world: World, directory: RunDirectory, node_id: int, name: str) ->
     return [Kinematics(world).create_launch_leg(node_id), *legs]
 
 
-def restore_position(mission: Mission, node_id: int) -> list[Leg]:
+def restore_position(mission: Mission, node_id: int, publish_leg: LegPublisher) -> list[Leg]:
     """Publish the last logged leg of a drone whose node is not running, and return all legs."""
     legs = read_legs(mission.world, mission.directory, node_id, mission.names[node_id])
     if legs:
-        mission.positions.set_leg(node_id, legs[-1])
+        publish_leg(node_id, legs[-1])
     return legs
 
 
-def resume_drone(mission: Mission, node_id: int, boot_s: float, use_fsync: bool) -> Drone:
+def resume_drone(
+    mission: Mission,
+    node_id: int,
+    boot_s: float,
+    use_fsync: bool,
+    publish: LegPublisher | None = None,
+) -> Drone:
     """Return the drone as earlier boots left it. It logs its records, and publishes its legs."""
+    publish_leg = publish or mission.positions.set_leg
     log = LineWriter(mission.directory.get_flight_log_path(mission.names[node_id]), use_fsync)
 
     def write_record(record: FlightRecord) -> None:
         log.lines.append(msgspec.json.encode(record))
         log.flush()
         if isinstance(record, Leg):
-            mission.positions.set_leg(node_id, record)
+            publish_leg(node_id, record)
 
-    return Drone(mission.world, node_id, boot_s, restore_position(mission, node_id), write_record)
+    legs = restore_position(mission, node_id, publish_leg)
+    return Drone(mission.world, node_id, boot_s, legs, write_record)

@@ -22,7 +22,7 @@ import msgspec
 from tilemesh.protocol.hardware import Node
 from tilemesh.protocol.radio import RadioEvent, Reception
 from tilemesh.runtime.disk import SqliteDisk
-from tilemesh.runtime.flight_log import resume_drone
+from tilemesh.runtime.flight_log import LegPublisher, resume_drone
 from tilemesh.runtime.line_files import LineWriter
 from tilemesh.runtime.mission import Mission
 from tilemesh.runtime.node_platform import NodePlatform
@@ -46,15 +46,20 @@ class NodeHost:
         seed: str,
         disk: SqliteDisk | None,
         publish: Callable[[bytes], None] = lambda line: None,
+        publish_leg: LegPublisher | None = None,
         is_history_durable: bool = False,
     ) -> None:
-        """`publish` gets each telemetry line. `is_history_durable` fsyncs the history."""
+        """`publish` gets each telemetry line, and `publish_leg` replaces `positions.set_leg`.
+
+        `is_history_durable` fsyncs the history.
+        """
         plan, scenario, name = mission.plan, mission.scenario, mission.names[node_id]
         role = plan.get_role(node_id)
         self.node_id = node_id
         self.wake_s = now
         """When `advance` is next due; infinite once the node has been stopped."""
         self.violation: str | None = None
+        self.is_closed = False
         self.counters = Counters()
         self.history = LineWriter(mission.directory.get_history_path(name), is_history_durable)
         """The driver decides when to flush it, at the latest with each telemetry record."""
@@ -63,9 +68,9 @@ class NodeHost:
         self._publish = publish
         self._port = RadioPort(plan, scenario.radio, seed)
 
-        self._drone = (
-            None if role == "tablet" else resume_drone(mission, node_id, now, is_history_durable)
-        )
+        self._drone = None
+        if role != "tablet":
+            self._drone = resume_drone(mission, node_id, now, is_history_durable, publish_leg)
         self._sensor_s = self._collision_s = math.inf
         self._read_flight_times()
         self._sensor_bytes = scenario.sensor.width * scenario.sensor.height * _SENSOR_PIXEL_BYTES
@@ -152,7 +157,7 @@ class NodeHost:
     def close(self, has_mission_ended: bool = False) -> None:
         """End this boot as a crash does: unsynced writes and waiting output are lost."""
         self.history.flush()
-        self.wake_s = math.inf
+        self.wake_s, self.is_closed = math.inf, True
         if self._close_hook is not None:
             self._close_hook(has_mission_ended)
         if self._disk is not None:

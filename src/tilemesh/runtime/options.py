@@ -30,6 +30,8 @@ class RunOptions:
     speed: float | None = None
     """Mission seconds per wall second. None: real processes run at the highest speed up to 1
     that the host holds, and the simulator runs as fast as it can."""
+    worker_count: int = 1
+    """The processes that run a simulation's nodes. With 1, the calling process does."""
     node_factory: NodeFactory | None = None
     """None: `nodes.factory.create_node`."""
     disk_initializer: DiskInitializer | None = None

@@ -135,7 +135,7 @@ def run_config(path: Path, world: World, options: RunOptions = DEFAULT_OPTIONS) 
         (directory.path / name).mkdir(exist_ok=True)
     _sync_files(mission, config)
     for node_id in config.node_ids:
-        restore_position(mission, node_id)
+        restore_position(mission, node_id, mission.positions.set_leg)
     lowest_id = min(config.node_ids)
     listener = bind_listener(sockets[lowest_id].getsockname())
     leader_loads = _estimate_leader_loads(world, plan)
