@@ -95,3 +95,13 @@ def test_scout_with_a_wrong_pose_is_lost_within_five_seconds(yaw_deg, slide_m_s)
     frames = fly_scouts(world)
     for node_id in SCOUT_IDS:
         assert 40 <= frames.t[(frames.node_id == node_id) & frames.is_lost].min() < 45
+
+
+@pytest.mark.parametrize("yaw_deg", [25, -60])
+def test_scout_turned_beyond_the_search_range_stays_lost(yaw_deg):
+    world = build_flight_world("sensor.attitude_noise_deg=0.5")
+    for node_id in SCOUT_IDS:
+        displace_scout(world, node_id, 40, yaw_rad=math.radians(yaw_deg))
+    frames = fly_scouts(world)
+    assert frames.t.max() > 140
+    assert frames.is_lost[frames.t > 45].all()

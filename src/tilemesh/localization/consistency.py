@@ -54,6 +54,8 @@ MAX_GAP_M: Final = 0.4
 """A point farther than this from a surface is not on it."""
 _MAX_HIDDEN_DEPTH_M: Final = 1.2
 """A point farther behind a mapped surface may be an unmapped wall, or the floor beside a car."""
+_MAX_SIDE_ERROR_M: Final = 0.2
+"""A pose error along a wall moves a point past the wall's end."""
 _MIN_INCIDENCE_SINE: Final = 0.3
 
 
@@ -103,10 +105,12 @@ def compare_frame(
 ) -> Records:
     """Return an `AGREEMENT_DTYPE` record for each direction, of the points up to `until_s`.
 
-    A point conflicts with the frame if all nine pixels around it see through it, by more than
+    A point conflicts with the frame if all the pixels around it see through it, by more than
     the uncertainty of either pose explains.
     """
     results = np.zeros(DIRECTION_COUNT, AGREEMENT_DTYPE)
+    height, width = image.depth.shape
+    pixel_rad = math.sqrt((image.unprojection[:, 0] ** 2).sum())
     for point in points:
         direction, position = as_int(point["direction"]), point["position"]
         offset = position[0] - camera[0], position[1] - camera[1], position[2] - camera[2]
@@ -119,11 +123,13 @@ def compare_frame(
         if row == 0 or distance_m < _MIN_INCIDENCE_SINE * range_m:
             continue
         min_gap_m, is_hit = np.inf, False
-        for i in range(row - 1, row + 2):
-            for j in range(column - 1, column + 2):
+        radius = 1 + int(min(_MAX_SIDE_ERROR_M / depth_m / pixel_rad, width))
+        for i in range(max(row - 1, 0), min(row + 2, height)):
+            for j in range(max(column - radius, 0), min(column + radius + 1, width)):
                 if image.depth[i, j] > 0:
                     gap_m = (image.depth[i, j] / depth_m - 1) * distance_m
-                    min_gap_m, is_hit = min(min_gap_m, gap_m), is_hit or abs(gap_m) < MAX_GAP_M / 2
+                    min_gap_m = min(min_gap_m, gap_m)
+                    is_hit |= abs(gap_m) < MAX_GAP_M / 2 and abs(j - column) < 2
         result = results[direction]
         result["agreement_count"] += is_hit
         max_gap_m = math.hypot(MAX_GAP_M, max(uncertainty_m, point["uncertainty_m"]))

@@ -5,7 +5,8 @@ residual has the variance of two frames' jitter plus that of a random walk over 
 assumes nothing about the building, so a sloping floor or a bent wall is not taken for drift.
 
 A drone in transit soon loses sight of an anchor, so the height of a slab in view is tracked too.
-That decides within seconds but assumes a level slab, so the anchors can outvote it.
+That decides within seconds but assumes a level slab, so the anchors can outvote it. Its normal
+measures the attitude noise, which the anchors alone cannot tell from drift.
 """
 
 import math
@@ -24,15 +25,17 @@ from tilemesh.localization.planes import (
 )
 from tilemesh.model.kernel import Record, Records
 from tilemesh.model.sampling.frame_sampling import classify_normal
+from tilemesh.protocol.geometry import Vector
 
-OPERATIONS: Final = 50_000
+OPERATIONS: Final = 90_000
 _DRIFTS_M: Final = np.array([0.001, 0.005, 0.01, 0.02, 0.04, 0.08])
 """Per root second. The first stands for no drift."""
 _PRIOR: Final = np.array([0.45, 0.1, 0.2, 0.2, 0.04, 0.01])
-_JITTERS_M: Final = np.tile([0.007, 0.013, 0.019, 0.024, 0.03, 0.04, 0.06, 0.1], 4)
+_JITTERS_M: Final = np.tile([0.007, *np.geomspace(0.013, 0.1, 13)], 4)
 _TILTS_RAD: Final = np.repeat(np.radians([0, 0.5, 1, 2]), len(_JITTERS_M) // 4)
 """The noise of the position and of the attitude in each hypothesis. An old anchor was seen from
-farther away, so attitude noise would otherwise pass for drift."""
+farther away, so attitude noise would otherwise pass for drift. So would jitter between the values
+of a coarser grid."""
 _ANCHOR_DTYPE: Final = np.dtype(
     [
         ("position", np.float32, 3),
@@ -56,6 +59,8 @@ _MIN_LOG_LIKELIHOOD: Final = -30.0
 _SLAB_CHANNEL: Final = 3
 """Of the log-likelihoods; the others are the anchors' axes."""
 _SLOPE_LIKELIHOOD: Final = 0.04
+_SLAB_WAVINESS_RAD: Final = 0.002
+_TILT_OUTLIER_DENSITY: Final = 3.0
 
 
 class DriftEstimator:
@@ -65,6 +70,7 @@ class DriftEstimator:
         self._log_likelihoods = np.zeros((4, len(_DRIFTS_M), len(_JITTERS_M)))
         self._slab_filters = np.zeros((2, len(_DRIFTS_M), len(_JITTERS_M)))
         self._slab_id, self._slab_z, self._slab_s = 0, math.inf, 0.0
+        self._slab_tilt = 0.0, 0.0, 0.0
         self._posterior = _PRIOR.copy()
         self.nbytes = (
             self._anchors.nbytes + self._log_likelihoods.nbytes + self._slab_filters.nbytes
@@ -76,8 +82,8 @@ class DriftEstimator:
 
     @property
     def drift_m(self) -> float:
-        """The posterior's RMS, per axis and root second."""
-        return math.sqrt(self._posterior @ _DRIFTS_M**2)
+        """The RMS per axis and root second, given that there is drift: only then is it applied."""
+        return math.sqrt(self._posterior[1:] @ _DRIFTS_M[1:] ** 2 / self._posterior[1:].sum())
 
     def estimate_noise(self) -> tuple[float, float]:
         """Return the posterior mean of one frame's position noise and attitude noise."""
@@ -111,6 +117,10 @@ class DriftEstimator:
             step_m = _MAX_RESIDUAL_M if is_new else z - self._slab_z
             _add_slab_step(self._slab_filters, self._log_likelihoods, step_m, now - self._slab_s)
             self._slab_z, self._slab_s = z, now
+            tilt = normal[0], normal[1], planes["normal_variance"][index]
+            if not is_new:
+                _add_slab_tilt(self._log_likelihoods, self._slab_tilt, tilt)
+            self._slab_tilt = tilt
 
 
 @compile_kernel
@@ -133,6 +143,16 @@ def _add_slab_step(
                 # An outlier may be a step in the slab, so it restarts the filter.
                 gain -= density / (density + _OUTLIER_DENSITY) * _JITTERS_M[j] ** 2 / variance
             filters[0, i, j], filters[1, i, j] = (gain - 1) * residual_m, gain * _JITTERS_M[j] ** 2
+
+
+@compile_kernel
+def _add_slab_tilt(log_likelihoods: Doubles, previous: Vector, latest: Vector) -> None:
+    """Weigh the attitude noises by two normals of one slab, each given as (x, y, variance)."""
+    square_rad2 = (latest[0] - previous[0]) ** 2 + (latest[1] - previous[1]) ** 2
+    for j, tilt_rad in enumerate(_TILTS_RAD):
+        variance = 2 * (tilt_rad**2 + previous[2] + latest[2]) + _SLAB_WAVINESS_RAD**2
+        density = math.exp(-square_rad2 / variance / 2) / (math.tau * variance)
+        log_likelihoods[:_SLAB_CHANNEL, :, j] += _WEIGHT * math.log(density + _TILT_OUTLIER_DENSITY)
 
 
 @compile_kernel

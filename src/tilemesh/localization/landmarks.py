@@ -4,9 +4,9 @@ Each landmark is one scalar of the state, and has the same index in the landmark
 
 - `HEADING`: the azimuth, modulo a right angle, that some walls share, followed by two states for
   its gradient. A building may have several. To a drone in transit a bend looks like a drifting yaw,
-  so a heading corrects the pose only once its walls have proved nearly straight.
-- `WALL`: the offset of such a wall, without bounds. The columns of one row, and a wall on all
-  floors, are thus one landmark, which closes loops where the drone has never been.
+  so an azimuth corrects the pose only once its walls have proved nearly straight.
+- `WALL`: the offset of a straight or gently bent wall, without bounds. The columns of one row, and
+  a wall on all floors, are thus one landmark, which closes loops where the drone has never been.
 - `SLAB`: the height of a level floor or ceiling above the nearest nominal floor level.
 - `FACET`: the offset of any other plane, near where it was seen.
 """
@@ -50,11 +50,13 @@ LANDMARK_DTYPE: Final = np.dtype(
 MATCH_DTYPE: Final = np.dtype([("id", np.int32), ("kind", np.int32)])
 """A plane's landmark, or id 0, and the kind that its shape suggests."""
 
-_FIRST_PLANE: Final = FIRST_LANDMARK + 3 * 6
+FIRST_PLANE: Final = FIRST_LANDMARK + 3 * 6
 """The states before it are headings, each followed by its gradient along x and y."""
-_GRADIENT_SIGMA_RAD_M: Final = 0.02
+GRADIENT_SIGMA_RAD_M: Final = 0.02
 _MAX_AZIMUTH_INNOVATION_RAD: Final = 0.1
 _MAX_CURVATURE_RAD_M: Final = 1 / 500
+_MAX_WALL_GRADIENT_RAD_M: Final = 1 / 30
+"""A linear gradient does not describe a tighter bend well enough for an unbounded wall."""
 _SLOPE_NOISE_RAD: Final = math.radians(0.35)
 """Noisier attitudes only make more slabs count as sloping, which is safe."""
 _SLOPE_GAIN: Final = 1 / 24
@@ -86,9 +88,9 @@ def _create_landmark(
     state: Doubles, covariance: Doubles, landmarks: Records, kind: int, now: float
 ) -> int:
     """Replace the landmark that expires first, and return its index."""
-    start, stop, step = _FIRST_PLANE, STATE_SIZE, 1
+    start, stop, step = FIRST_PLANE, STATE_SIZE, 1
     if kind == HEADING:
-        start, stop, step = FIRST_LANDMARK, _FIRST_PLANE, 3
+        start, stop, step = FIRST_LANDMARK, FIRST_PLANE, 3
     best, best_s = start, np.inf
     for index in range(start, stop, step):
         landmark = landmarks[index]
@@ -104,7 +106,7 @@ def _create_landmark(
     landmark["heading"] = landmark["retention_s"] = 0
     reset_state(state, covariance, best, _UNKNOWN_VARIANCE)
     for index in range(best + 1, best + step):
-        reset_state(state, covariance, index, _GRADIENT_SIGMA_RAD_M**2)
+        reset_state(state, covariance, index, GRADIENT_SIGMA_RAD_M**2)
     return best
 
 
@@ -147,12 +149,12 @@ def _observe_heading(
     point: Vector,
     now: float,
 ) -> tuple[int, int]:
-    """Apply a wall's azimuth at `point`. Return its straight heading, or 0, and its quadrant."""
+    """Apply a wall's azimuth at `point`. Return its heading, or 0, and its quadrant."""
     azimuth = math.atan2(plane["normal"][1], plane["normal"][0]) + state[YAW] + state[YAW_JITTER]
     plane_variance = 2 * plane["azimuth_variance"] + (_ROUGHNESS_M / 4 / plane["radius_m"]) ** 2
     jacobian, gain = np.empty(STATE_SIZE), np.empty(STATE_SIZE)
     best, best_retention_s, min_distance = 0, -1.0, np.inf
-    for index in range(FIRST_LANDMARK, _FIRST_PLANE, 3):
+    for index in range(FIRST_LANDMARK, FIRST_PLANE, 3):
         if landmarks[index]["kind"] == HEADING:
             expected, variance = _predict_azimuth(
                 state, landmarks, index, point[0], point[1], jacobian
@@ -183,7 +185,8 @@ def _observe_heading(
     is_updated[best : best + 3] = True
     update_state(state, covariance, jacobian, residual, plane_variance + variance, is_updated)
     _record_sighting(landmarks[best], now)
-    return (best, quadrant % 4) if is_straight else (0, 0)
+    is_wall = math.hypot(state[best + 1], state[best + 2]) < _MAX_WALL_GRADIENT_RAD_M
+    return (best, quadrant % 4) if is_wall else (0, 0)
 
 
 @compile_kernel
@@ -286,7 +289,7 @@ def _observe_plane(
     plane_variance = _ROUGHNESS_M**2 + 2 * plane["offset_variance"] + (tilt_rad * tilt_lever_m) ** 2
     jacobian, best_jacobian, gain = np.empty(STATE_SIZE), np.empty(STATE_SIZE), np.empty(STATE_SIZE)
     best, best_cost, best_residual, best_variance, min_distance = 0, np.inf, 0.0, 0.0, np.inf
-    for candidate in range(_FIRST_PLANE, STATE_SIZE + 1):
+    for candidate in range(FIRST_PLANE, STATE_SIZE + 1):
         index, is_new = candidate, candidate == STATE_SIZE
         if is_new:
             if best or min_distance < 1.5 * _GATE:

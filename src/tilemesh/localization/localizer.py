@@ -14,6 +14,7 @@ from tilemesh.localization import (
     planes,
     pose_filter,
     relocalization,
+    straightness,
 )
 from tilemesh.localization.jump_detector import JumpDetector
 from tilemesh.localization.motion_check import MotionCheck
@@ -31,6 +32,11 @@ EXACT_PROBABILITY: Final = 0.05
 DRIFTING_PROBABILITY: Final = 0.95
 """Above this probability, drift counts as shown."""
 _LIKELY_PROBABILITY: Final = 0.8
+_STRAIGHT_PROBABILITY: Final = 0.9
+_STRAIGHT_RADIUS_SHARE: Final = 0.6
+_TENTATIVE_PROBABILITY: Final = 0.65
+"""Enough to correct between straight walls, where the filter does exact poses little harm."""
+_STOP_PROBABILITY: Final = 0.5
 _POINT_CAPACITY: Final = 1024
 _OBJECT_BYTES: Final = 26_000
 _YAW_RATE_SIGMA_RAD_S: Final = math.radians(2) / 60
@@ -50,11 +56,11 @@ _MONITOR_INTERVAL_S: Final = 1.9
 _RECENT_S: Final = 10.0
 _EPSILON_S: Final = 0.01
 _LOST_SCORE: Final = 2
-_LOST_TIMEOUT_S: Final = 30.0
-"""A lost scout that has contradicted nothing for this long has no map to spoil, and resumes."""
+_CONFLICT_TIMEOUT_S: Final = 30.0
+"""A single conflict that is not repeated within this time is discarded."""
 _SEARCH_DELAY_S: Final = 3.0
 """The frames of a shorter time look in too few directions to fix a pose."""
-_UNVERIFIED_SIGMA_M: Final = 1.0
+_MIN_TURN_RAD: Final = math.radians(5)
 _MIN_CONFLICT_COUNT: Final = 2
 _MAX_VIEW_BYTES: Final = 28_000
 _JUMP_SIGMA_M: Final = 0.25
@@ -90,7 +96,8 @@ class Localizer:
         self._views: dict[int, TileView] = {}
         self._position: Doubles | None = None
         self._frame_s = self._alert_s = self._search_s = 0.0
-        self.is_correcting = self.is_lost = self._has_jumped = False
+        self.is_correcting = self.is_lost = self._has_jumped = self._was_drift_shown = False
+        self._is_turned = False
         self.shift_count = 0
         """How often the drone has found itself elsewhere, which invalidates its earlier samples."""
         self.correction_m, self.correction_rad = np.zeros(3), 0.0
@@ -158,7 +165,8 @@ class Localizer:
         """Become lost, and discard the doubtful points, whose error differs from the next ones'."""
         self.is_lost, self._conflict_s = True, min(self._conflict_s, trusted_s + _EPSILON_S)
         self._points["direction"][self._points["seen_s"] >= self._conflict_s] = -1
-        self._search_s, self._timeout_s = now + _SEARCH_DELAY_S, now + _LOST_TIMEOUT_S
+        self._search_s = now + _SEARCH_DELAY_S
+        self._is_turned |= self._motion_check.is_turn
 
     def _register_frame(self, now: float, frame: SensorFrame) -> None:
         state, covariance, position = self._state, self._covariance, np.array(frame.position, float)
@@ -166,7 +174,7 @@ class Localizer:
             self._position, self._frame_s = position, now
         step, drift_m = position - self._position, _DRIFT_MARGIN * self._drift.drift_m
         jitter_m, tilt_rad = map(max, _MIN_NOISE, self._drift.estimate_noise())
-        self._motion_check.jitter_m = jitter_m
+        self._motion_check.noise = jitter_m, tilt_rad
         pose_filter.predict_state(
             state, covariance, step, now - self._frame_s, drift_m, (jitter_m, tilt_rad)
         )
@@ -198,26 +206,35 @@ class Localizer:
             planes.PIXEL_OPERATIONS * min(frame.depth.size, planes.MAX_PIXEL_COUNT)
             + pose_filter.UPDATE_OPERATIONS * (1 + 2 * len(found))
             + drift_estimator.OPERATIONS
+            + straightness.OPERATIONS
             + consistency.COMPARE_OPERATIONS
         )
 
     def _update_correction(self) -> None:
-        x, y, z, yaw_rad, yaw_rate = self._state[:JITTER].tolist()
-        variances = self._covariance.diagonal()[:JITTER].tolist()
-        is_turning = yaw_rate**2 > 25 * variances[YAW_RATE] and abs(yaw_rad) > _MIN_CORRECTION_RAD
+        correction, square_error_m2, straight_weight = straightness.estimate_correction(
+            self._state, self._covariance, self._landmarks
+        )
+        x, y, z, yaw_rad = correction.tolist()
+        # A gentle bend looks like a yaw rate, so this test does not assume straight walls.
+        is_turning = self._state[YAW_RATE] ** 2 > 25 * self._covariance[YAW_RATE, YAW_RATE]
+        is_turning &= abs(yaw_rad) > _MIN_CORRECTION_RAD
         probability = self._drift.drift_probability
         if self._has_jumped or (is_turning and probability > 1e-3):
             probability = 1.0
         self.drift_probability = probability
-        radius_m = _RADIUS_FACTOR * math.sqrt(sum(variances[:3]))
+        self._was_drift_shown |= probability > DRIFTING_PROBABILITY
+        radius_m = _RADIUS_FACTOR * math.sqrt(square_error_m2)
         # A correction beyond its own 90% radius is evidence of drift too.
         is_significant = math.hypot(x, y, z) > radius_m
         min_probability = _LIKELY_PROBABILITY if is_significant else DRIFTING_PROBABILITY
+        is_straight = straight_weight > _STRAIGHT_PROBABILITY
+        if is_straight and math.hypot(x, y, z) > _STRAIGHT_RADIUS_SHARE * radius_m:
+            min_probability = _TENTATIVE_PROBABILITY
         if probability > min_probability and math.hypot(x, y, z) > _MIN_CORRECTION_M:
             self.is_correcting = True
-        elif probability < EXACT_PROBABILITY:
+        elif probability < (EXACT_PROBABILITY if self._was_drift_shown else _STOP_PROBABILITY):
             self.is_correcting = False
-        self.correction_m = self._state[:3] * self.is_correcting
+        self.correction_m = correction[:3] * self.is_correcting
         self.correction_rad = yaw_rad * self.is_correcting
         may_drift = self.is_correcting or probability >= EXACT_PROBABILITY
         unapplied_m = 0 if self.is_correcting else math.hypot(x, y, z)
@@ -239,7 +256,7 @@ class Localizer:
                 if self._conflict_s == math.inf:
                     self._conflict_s, times_s = since_s, self._points["seen_s"]
                     self._points["is_structure"] &= (times_s <= trusted_s) | (times_s >= since_s)
-                self._timeout_s = self._frame_s + _LOST_TIMEOUT_S
+                self._timeout_s = self._frame_s + _CONFLICT_TIMEOUT_S
             elif agreements[direction] > conflict_count:
                 scores[direction] = max(scores[direction] - 1, 0)
         if any(conflicts) or any(scores) or self.is_lost:
@@ -250,7 +267,7 @@ class Localizer:
             self._clear_conflicts()
 
     def _clear_conflicts(self) -> None:
-        self.is_lost, self._conflict_s = False, math.inf
+        self.is_lost, self._is_turned, self._conflict_s = False, False, math.inf
         self._conflict_scores = [0] * DIRECTION_COUNT
         self.nbytes -= sum(view.nbytes for view in self._views.values())
         self._views.clear()
@@ -268,20 +285,22 @@ class Localizer:
         assert self._position is not None
         self._charge_operations(relocalization.SEARCH_OPERATIONS * (1 + len(self._views)))
         shift = relocalization.search_shift(self._grid, self._views, self._points, self._conflict_s)
+        # No timeout: a wrong pose can lead into unmapped space, where it contradicts nothing.
         if shift is None:
-            if self._frame_s < self._timeout_s:
+            return
+        if shift.yaw_rad or shift.translation.any():
+            # After a turn by a right angle, a translation often aligns the walls with other ones.
+            if self._is_turned and abs(shift.yaw_rad) < _MIN_TURN_RAD:
                 return
-            self._shift_pose(np.zeros(3), 0.0, _UNVERIFIED_SIGMA_M)
-        elif shift.yaw_rad or shift.translation.any():
             lever = self._position + self.correction_m - shift.pivot
             turn_m = compute_yaw_rotation(shift.yaw_rad) @ lever - lever
-            self._shift_pose(turn_m + shift.translation, shift.yaw_rad, _FOUND_SIGMA_M)
+            self._shift_pose(turn_m + shift.translation, shift.yaw_rad)
         self._clear_conflicts()
 
-    def _shift_pose(self, translation: Doubles, yaw_rad: float, sigma_m: float) -> None:
+    def _shift_pose(self, translation: Doubles, yaw_rad: float) -> None:
         self._state[:3] = self.correction_m + translation
         self._state[YAW] = self.correction_rad + yaw_rad
-        self._reset_filter(sigma_m, _FOUND_SIGMA_RAD)
+        self._reset_filter(_FOUND_SIGMA_M, _FOUND_SIGMA_RAD)
         self._has_jumped = self.is_correcting = True
         self.shift_count += 1
         self._update_correction()

@@ -27,11 +27,13 @@ _HISTORY_FRAME_COUNT: Final = 10
 _COMPARE_OPERATIONS: Final = 30 * _HISTORY_FRAME_COUNT * _GRID_SIZE**2
 _TOLERANCE_FACTOR: Final = 4
 """Of the position's jitter."""
+_ANGLE_FACTOR: Final = 2
+"""Of the attitude's jitter."""
 _TOLERANCE_SHARE: Final = 0.02
 """Of the depth, on top of that."""
 _RANGE_MARGIN_M: Final = 0.5
 _MIN_CONFLICT_COUNT: Final = 8
-_MIN_GAIN_COUNT: Final = 16
+_MIN_GAIN_COUNT: Final = 6
 _STEPS_M: Final = np.linspace(-0.75, 0.75, 11)
 _CANDIDATES: Final = np.array(
     [(0, 0, 0, yaw_rad) for yaw_rad in np.radians(np.arange(-180, 180, 2))]
@@ -41,8 +43,8 @@ _CANDIDATES: Final = np.array(
 """Errors of the pose in x, y, z and yaw."""
 _IS_JITTER: Final = np.linalg.norm(_CANDIDATES / (0.25, 0.25, 0.25, math.radians(3)), axis=1) < 1
 
-_Image = tuple[Floats, Doubles, float, float, float]
-"""Depths, projection, range in metres, focal length and the tolerance for jitter in metres."""
+_Image = tuple[Floats, Doubles, float, float, tuple[float, float]]
+"""Depths, projection, range, focal length, and the tolerances for jitter in metres and radians."""
 
 
 class MotionCheck:
@@ -52,8 +54,10 @@ class MotionCheck:
         self._offsets = np.full((_HISTORY_FRAME_COUNT, _GRID_SIZE**2, 3), np.nan, np.float32)
         """Each frame's surface points, oldest first, from the latest camera."""
         self._times_s = deque([0.0] * _HISTORY_FRAME_COUNT, _HISTORY_FRAME_COUNT)
-        self.jitter_m = 0.0
-        """The noise of one frame's position, which the owner estimates."""
+        self.noise = 0.0, 0.0
+        """Of one frame's position and attitude, which the owner estimates."""
+        self.is_turn = False
+        """Whether a turn explained the latest wrong pose better than any translation."""
         self.nbytes = self._offsets.nbytes
 
     def check_frame(self, now: float, frame: SensorFrame, jump: Doubles | None) -> float | None:
@@ -65,8 +69,8 @@ class MotionCheck:
         self._position = np.array(frame.position, float)
         depth = np.ascontiguousarray(frame.depth, np.float32)
         unprojection, projection = compute_projections(frame)
-        margin_m = _TOLERANCE_FACTOR * self.jitter_m
-        image = depth, projection, float(frame.range_m), float(frame.intrinsics[0]), margin_m
+        margins = _TOLERANCE_FACTOR * self.noise[0], _ANGLE_FACTOR * self.noise[1]
+        image = depth, projection, float(frame.range_m), float(frame.intrinsics[0]), margins
         index = self._find_contradicting_frame(image)
         trusted_s = None if index is None else self._times_s[index]
         self._offsets[:-1] = self._offsets[1:] if index is None else np.nan
@@ -88,8 +92,13 @@ class MotionCheck:
         offsets = self._offsets[: index + 1]
         counts = np.array([_compare_offsets(offsets, error, image).sum(0) for error in _CANDIDATES])
         is_resolved = counts[:, 1] < conflict_count / 4
-        is_explained = is_resolved & (counts[:, 0] > agreement_count + _MIN_GAIN_COUNT)
-        return index if is_explained.any() and not is_resolved[_IS_JITTER].any() else None
+        # In clutter, some candidate gains a few agreements by chance.
+        min_gain_count = _MIN_GAIN_COUNT + 2 * _NOISE_FACTOR * usual_count
+        is_explained = is_resolved & (counts[:, 0] > agreement_count + min_gain_count)
+        if not is_explained.any() or is_resolved[_IS_JITTER].any():
+            return None
+        self.is_turn = bool(_CANDIDATES[np.argmax(counts[:, 0] * is_explained), 3])
+        return index
 
 
 @compile_kernel
@@ -108,7 +117,7 @@ def _sample_offsets(depth: Floats, unprojection: Doubles, offsets: Floats) -> No
 @compile_kernel
 def _compare_offsets(offsets: Floats, error: Doubles, image: _Image) -> Integers:
     """Count each frame's points that `image` sees, and that it sees through, if it has `error`."""
-    depth, image_projection, max_range_m, focal_length, margin_m = image
+    depth, image_projection, max_range_m, focal_length, (margin_m, margin_rad) = image
     height, width = depth.shape
     counts = np.zeros((len(offsets), 2), np.int64)
     projection, point = np.empty((3, 3)), np.empty(3)
@@ -122,7 +131,7 @@ def _compare_offsets(offsets: Floats, error: Doubles, image: _Image) -> Integers
         if not (depth_m > 0 and range_m < max_range_m - _RANGE_MARGIN_M):
             continue
         # The jitter of the pose moves a point across the ray too, which matters at a grazing angle.
-        radius = 1 + int(focal_length * margin_m / depth_m + 0.5)
+        radius = 1 + int(focal_length * math.hypot(margin_m / depth_m, margin_rad) + 0.5)
         u, v = u / depth_m + 0.5, v / depth_m + 0.5
         if not (radius <= u < width - radius and radius <= v < height - radius):
             continue

@@ -40,6 +40,7 @@ _WALL_REACH_M: Final = 1.2
 """How far up and down the point of a tall wall stands for that wall."""
 _MAX_RIVAL_SHARE: Final = 0.9
 _MIN_STAY_SHARE: Final = 0.85
+_MAX_STAY_YAW_COUNT: Final = 3
 
 
 class PoseShift(NamedTuple):
@@ -84,12 +85,17 @@ def search_shift(
     best_score = scores[yaw, x, y]
     max_score = np.sqrt(np.bincount(walls["direction"] >> 1)).sum()
     stay_score = scores[_HALF_YAW_COUNT, _HALF_BIN_COUNT, _HALF_BIN_COUNT]
-    min_score = max(_MIN_STAY_SCORE, math.sqrt(_MIN_STAY_ALIGNED_SHARE) * max_score)
-    if stay_score >= max(_MIN_STAY_SHARE * best_score, min_score):
+    min_score = max(_MIN_STAY_SHARE * best_score, math.sqrt(_MIN_STAY_ALIGNED_SHARE) * max_score)
+    if abs(yaw - _HALF_YAW_COUNT) > _MAX_STAY_YAW_COUNT:  # A turn leaves nearby points aligned.
+        min_score = best_score
+    # Of thousands of shifts, zero is seldom the best by chance, even if few points overlap.
+    if stay_score >= max(_MIN_STAY_SCORE, min(best_score, min_score)):
         return PoseShift(pivot, 0.0, np.array([0, 0, rise_m]))
     peak = np.argwhere(scores > _MAX_RIVAL_SHARE * best_score)
     min_score = max(_MIN_SCORE, math.sqrt(_MIN_ALIGNED_SHARE) * max_score)
     if best_score < min_score or np.abs(peak[:, 1:] - (x, y)).max() > 2:
+        return None
+    if yaw in (0, 2 * _HALF_YAW_COUNT):  # The true yaw may be out of range.
         return None
     yaw_bins, x_bins, y_bins = peak.mean(axis=0) - np.array(scores.shape) // 2
     if max(abs(yaw_bins), abs(x_bins), abs(y_bins)) <= 1:  # Within the search's resolution.

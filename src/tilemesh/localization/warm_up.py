@@ -26,7 +26,9 @@ def load_localization_kernels() -> None:
     state = model.merge_delta(state, base, model.fit_delta(store.take_samples(0), base).payload)
     localizer = Localizer(grid, (0,))
     localizer.correct_frame(0, frame)
-    localizer.correct_frame(1, replace(frame, rotation=np.diag([1.0, -1, -1])))
+    floor_frame = replace(frame, rotation=np.diag([1.0, -1, -1]))
+    for now in (1, 3):
+        localizer.correct_frame(now, floor_frame)
     view = model.build_view(state, Quality.GEOMETRY)
     localizer.record_view(0, view)
     search_shift(grid, {0: view}, np.zeros(1, POINT_DTYPE), 0)
