@@ -131,7 +131,7 @@ def _classify_unseen_gaps(
     is_drop, window = (spaces == Space.HOLE) | (elevation < -_SLAB_M), np.ones((3, 3), bool)
     is_open = is_drop & (is_seen_through | np.isfinite(elevation))
     is_gap = is_drop & ~ndimage.binary_dilation(is_open, window, _RIM_PIXELS, mask=is_drop)
-    gaps, gap_count = ndimage.label(is_gap, window)
+    gaps, gap_count = ndimage.label(is_gap)
 
     def count_pixels(is_counted: NDArray[np.bool_]) -> NDArray[np.intp]:
         return np.bincount(gaps[is_counted], minlength=gap_count + 1)
