@@ -7,6 +7,7 @@ from tilemesh.evaluation.audit.replay import TileReplay
 from tilemesh.model.appearance.hash_table import read_table
 from tilemesh.nodes.appearance_permit import AppearancePermit, PermitIssuer
 from tilemesh.nodes.priority_region import PriorityRegion
+from tilemesh.protocol.geometry import TILE_CELLS
 from tilemesh.protocol.messages import OutcomeQuery, Quality, ReadRequest, Submit
 from tilemesh.protocol.mission import TABLET_ID
 
@@ -34,9 +35,24 @@ def test_appearance_reaches_the_tablet_through_a_dropout_and_a_crash(start_swarm
     assert len(swarm.read_history("ack")) == sum(v for v, _ in swarm.read_tiles().values())
 
 
+def restrict_blocks(model, remainder, divisor):
+    create_delta = model.create_delta
+
+    def create_restricted_delta(features, *arguments):
+        columns = features["site"] // TILE_CELLS[2]
+        return create_delta(features[columns % divisor == remainder], *arguments)
+
+    model.create_delta = create_restricted_delta
+
+
 def test_rebased_appearance_counts_once(start_swarm):
-    """One delta and its queries are withheld until other scouts have outdated its base."""
+    """One delta and its queries are withheld until other scouts have outdated its base.
+
+    Scouts write disjoint blocks, so that the others cannot make the rebase unnecessary.
+    """
     swarm, withheld = start_swarm(*TEXTURED, "merge.max_base_age=1"), []
+    for index, scout in enumerate(map(swarm.get_node, swarm.scout_ids)):
+        restrict_blocks(scout._context.model.appearance, index, len(swarm.scout_ids))
 
     def withhold_delta(envelope):
         message = envelope.message

@@ -1,4 +1,6 @@
+import itertools
 from dataclasses import replace
+from functools import partial
 
 import numpy as np
 import pytest
@@ -19,6 +21,8 @@ from tests.model.scenes import apply_frames, create_floor, create_wall, render_f
 from tilemesh.model.appearance.hash_table import read_table
 from tilemesh.model.appearance.layout import LEVEL_STARTS
 from tilemesh.model.field.layout import CELL_COUNT
+from tilemesh.model.sampling.sample_store import SampleStore
+from tilemesh.protocol.geometry import TileGrid
 from tilemesh.protocol.messages import Quality
 
 UP = 4
@@ -128,3 +132,17 @@ def test_markings_are_sent_without_the_bulk(close_features):
     view = MODEL.build_view(MODEL.merge_delta(map_geometry(), base, delta.payload), Quality.FULL)
     assert MODEL.appearance.has_new_markings(view, None)
     assert not MODEL.appearance.has_new_markings(view, view)
+
+
+def test_store_that_is_short_of_memory_trains_sooner():
+    grid, frames = TileGrid((0, 0, 0), (30, 1, 1)), render_pattern([FLOOR], [(2, 2, 1.4)])
+    samples = SampleStore(grid)
+    store = MODEL.appearance.create_store(STEP, samples.estimate_surface)
+    for tile, frame in itertools.product(range(grid.tile_count), frames):
+        frame = replace(frame, position=np.add(frame.position, (4 * tile, 0, 0)))
+        samples.add_frame(frame, partial(store.add_samples, 0.0))
+        while store.nbytes > 200_000:
+            store.release_memory()
+        while store.train_batch(0):
+            pass
+    assert len(store.trained_tiles) > 20

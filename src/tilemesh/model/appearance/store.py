@@ -26,15 +26,20 @@ from tilemesh.model.sampling.packing import pack_records, unpack_records
 from tilemesh.protocol.geometry import Vector
 
 _MAX_VOXEL_BYTES: Final = 480_000
-_TRAINING_VOXEL_BYTES: Final = 420_000
-"""Beyond this, the tile that was seen longest ago is trained."""
+_HEADROOM_BYTES: Final = 60_000
+"""Training keeps the voxels this far below the size at which some last had to be dropped."""
+_MIN_BUDGET_BYTES: Final = 60_000
+_RECOVERY_BYTES: Final = 30
+"""The budget grows by this much with each tile of each frame."""
 _MAX_TILE_VOXELS: Final = 12_000
 _MIN_TILE_VOXELS: Final = 100
-_MAX_FEATURE_BYTES: Final = 260_000
+_MAX_FEATURE_BYTES: Final = 180_000
 _MIN_CONFIDENCE: Final = 2
 _MAX_BATCH_BLOCKS: Final = 80
-_UNSEEN_S: Final = 20.0
-_MAX_VOXEL_AGE_S: Final = 60.0
+_UNSEEN_SHARE: Final = 1 / 3
+_MIN_VOXEL_AGE_S: Final = 60.0
+"""Voxels wait this long, or half the time since the first frame: one fit of many frames is better
+than the mean of several fits. Out of sight they wait `_UNSEEN_SHARE` of that."""
 _URGENT_VOXEL_AGE_S: Final = 3.0
 _MARKING_FACTOR: Final = 8
 _ENTRY_BYTES: Final = 300
@@ -72,6 +77,8 @@ class AppearanceStore:
         self._buffers: dict[int, _VoxelBuffer] = {}
         self._batches: list[tuple[int, Records]] = []
         self._sample_bytes = self._feature_bytes = 0
+        self._start_s = math.inf
+        self._budget_bytes = _MAX_VOXEL_BYTES - _HEADROOM_BYTES
         self.trained_tiles: dict[int, TrainedTile] = {}
 
     @property
@@ -89,6 +96,10 @@ class AppearanceStore:
         self, now: float, tile: int, samples: Records, camera: Vector, focal_length: float
     ) -> None:
         """See `voxels.accumulate_samples`."""
+        self._start_s = min(self._start_s, now)
+        self._budget_bytes += _RECOVERY_BYTES * (
+            self._budget_bytes < _MAX_VOXEL_BYTES - _HEADROOM_BYTES
+        )
         first_seen_s = self._buffers[tile].first_seen_s if tile in self._buffers else now
         merged = self._pop_voxels(tile)
         if len(merged) < _MAX_TILE_VOXELS:
@@ -152,11 +163,12 @@ class AppearanceStore:
 
     def _find_due_tile(self, now: float, is_urgent: Callable[[int], bool]) -> int | None:
         for tile, buffer in self._buffers.items():
-            max_age_s = _URGENT_VOXEL_AGE_S if is_urgent(tile) else _MAX_VOXEL_AGE_S
+            wait_s = max(_MIN_VOXEL_AGE_S, (buffer.last_seen_s - self._start_s) / 2)
+            max_age_s = _URGENT_VOXEL_AGE_S if is_urgent(tile) else wait_s
             if (
-                self._sample_bytes > _TRAINING_VOXEL_BYTES
+                self._sample_bytes > self._budget_bytes
                 or len(buffer.voxels) >= _MAX_TILE_VOXELS
-                or now - buffer.last_seen_s >= _UNSEEN_S
+                or now - buffer.last_seen_s >= _UNSEEN_SHARE * wait_s
                 or now - buffer.first_seen_s >= max_age_s
             ):
                 return tile
@@ -196,6 +208,8 @@ class AppearanceStore:
         return self._batches.pop()
 
     def _drop_samples(self) -> None:
+        budget_bytes = min(self._budget_bytes, self._sample_bytes - _HEADROOM_BYTES)
+        self._budget_bytes = max(_MIN_BUDGET_BYTES, budget_bytes)
         if self._buffers:
             self._pop_voxels(next(iter(self._buffers)))
         else:

@@ -177,7 +177,8 @@ class AppearanceWriter(TileWriter[_AppearanceDelta]):
             coverage = trained.marking_coverage if is_marking else trained.coverage
             if coverage >= _MIN_COVERAGES[is_marking]:
                 map_coverage = self._map_coverages.get(tile, (0, 0))[is_marking]
-                if coverage >= _MIN_MAP_SHARES[is_marking] * map_coverage:
+                is_better = coverage >= _MIN_MAP_SHARES[is_marking] * map_coverage
+                if is_better or (not is_marking and self._is_urgent(tile)):
                     coverages[tile] = coverage
         return sorted(coverages, key=coverages.__getitem__, reverse=True)
 
