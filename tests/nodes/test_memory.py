@@ -131,7 +131,6 @@ def test_feed_state_of_a_large_shard_is_small_and_accounted_for():
         flush_threshold=1.0,
         epoch=1,
         min_index=0,
-        renewed_s=0.0,
         tiles=tiles,
         window_bytes=1e3,
         sequence=0,

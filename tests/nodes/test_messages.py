@@ -42,7 +42,13 @@ def test_only_coded_deltas_coded_views_and_tables_of_flags_are_opaque():
     assert {name.split(".")[0] for name, _ in leaves} >= {t.__name__ for t in MESSAGE_TYPES}
     table_names = ("pages", "claims", "complete_pages", "openings")
     sector_tables = {f"Update.{name}" for name in table_names}
-    tables = {"FeedStatus.outdated_mask", "Digest.versions", "Opening.mask", *sector_tables}
+    tables = {
+        "FeedStatus.outdated_mask",
+        "Coverage.levels",
+        "Digest.versions",
+        "Opening.mask",
+        *sector_tables,
+    }
     assert set(opaque) == {"Submit.payload", "CodedView.data", *tables}
     assert opaque["Submit.payload"].max_length == MAX_PAYLOAD_BYTES
     assert opaque["CodedView.data"].max_length == MAX_PAYLOAD_BYTES

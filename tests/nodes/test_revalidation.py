@@ -20,10 +20,20 @@ def find_occupied_cells(swarm):
 
 def suppress_unread_tiles(evidence):
     """Sensor noise would otherwise cause a write, and so a read, of any tile now and then."""
-    is_worth_writing = evidence.is_worth_writing
-    evidence.is_worth_writing = lambda pending: pending.is_checked and is_worth_writing(pending)
-    for pending in evidence.pending.values():
-        pending.is_checked = False
+    is_worth_writing, record_view, read_buffers = (
+        evidence.is_worth_writing,
+        evidence.record_view,
+        [],
+    )
+
+    def record_read_buffer(now, tile, view):
+        record_view(now, tile, view)
+        read_buffers.append(evidence.pending.get(tile))
+
+    evidence.record_view = record_read_buffer
+    evidence.is_worth_writing = lambda pending: (
+        any(pending is other for other in read_buffers) and is_worth_writing(pending)
+    )
 
 
 @pytest.mark.parametrize("delivers_replies", [True, False])

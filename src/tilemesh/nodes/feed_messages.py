@@ -100,6 +100,7 @@ def count_view_bytes(views: Iterable[CodedView]) -> int:
 
 
 MAX_ACK_DELAY_S: Final = 4.0
+STATUS_INTERVAL_S: Final = 11.0
 _IN_FLIGHT_S: Final = 2.0
 """The windows of all shards add up to this much of the tablet's bit rate."""
 _VIEW_HEADER_BYTES: Final = 12

@@ -13,6 +13,7 @@ from tilemesh.model.scene_model import SceneModel
 from tilemesh.nodes.appearance_permit import AppearancePermit, broadcast_permit
 from tilemesh.nodes.batch_codec import BatchCodec
 from tilemesh.nodes.batching_mesh import BatchingMesh
+from tilemesh.nodes.coverage_messages import Coverage
 from tilemesh.nodes.feed_messages import FEED_MESSAGE_TYPES
 from tilemesh.nodes.navigation.messages import NAVIGATION_MESSAGE_TYPES
 from tilemesh.nodes.priority_region import PriorityRegion, TaskStatus
@@ -32,6 +33,7 @@ _DECODER: Final = msgspec.msgpack.Decoder(
             AppearancePermit,
             *FEED_MESSAGE_TYPES,
             *REVALIDATION_MESSAGE_TYPES,
+            Coverage,
             *NAVIGATION_MESSAGE_TYPES,
             PriorityRegion,
             TaskStatus,

@@ -206,6 +206,11 @@ class SampleStore:
         cells = is_free.reshape(TILE_CELLS)[:, :, layer]
         return np.asarray(ndimage.binary_opening(cells, np.ones((2, 2))))
 
+    def is_contradicted(self, tile: int) -> bool:
+        """Return whether rays have passed through surface that is mapped in `tile`."""
+        patches = self._cache.get_open_patches(tile)
+        return bool(len(patches) and patches["miss_score"].max() >= RETRACTION_SCORE)
+
     def record_view(self, tile: int, view: TileView) -> int:
         """Replace what is known to be mapped, and return the count of samples that this drops.
 

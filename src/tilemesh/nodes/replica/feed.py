@@ -10,6 +10,7 @@ from typing import Any, Final
 
 from tilemesh.model.field.views import TileView
 from tilemesh.nodes.feed_messages import (
+    STATUS_INTERVAL_S,
     FeedAck,
     FeedStatus,
     FeedViews,
@@ -33,8 +34,7 @@ from tilemesh.replication.service import ReplicationService
 
 _TICK_S: Final = 0.25
 _IDLE_TICK_S: Final = 1.0
-_SUBSCRIPTION_TIMEOUT_S: Final = 40.0
-_ANNOUNCEMENT_INTERVAL_S: Final = 3.0
+_ANNOUNCEMENT_INTERVAL_S: Final = 5.0
 _CACHE_BYTES: Final = 160_000
 _MARKING_GAIN_M2: Final = 4.0
 """A sign or a person travels like this much new surface."""
@@ -55,8 +55,9 @@ class Feed:
         self._timeout_count = 0
         self._subscription_bytes = 0
         self._is_memory_low = False
-        self._announcement_s = -math.inf
-        self.deadline_s = math.inf
+        self._statuses: dict[int, tuple[float, bool]] = {}
+        """By shard, when its status was last sent, and whether that had no pending tile."""
+        self._status_s = self.deadline_s = -math.inf
 
     @property
     def nbytes(self) -> int:
@@ -92,7 +93,6 @@ class Feed:
                 shard=request.shard,
                 epoch=request.epoch,
                 min_index=request.min_index,
-                renewed_s=now,
                 tiles=context.placement.get_tiles(request.shard),
                 window_bytes=compute_window_bytes(context.plan, shard_count),
                 flush_threshold=compute_flush_threshold(context.plan),
@@ -112,7 +112,6 @@ class Feed:
         if subscription is not None and subscription.epoch != ack.epoch:
             subscription = None
         if subscription is not None:
-            subscription.renewed_s = now
             subscription.accepts_refinements = ack.accepts_refinements
             for sequence in ack.sequences:
                 self._record_stored_views(now, subscription, subscription.pop_batch(now, sequence))
@@ -127,29 +126,28 @@ class Feed:
         if subscription is not None:
             self._record_version(now, subscription, tile)
             self.deadline_s = min(self.deadline_s, now + _TICK_S)
-        elif now >= self._announcement_s:
-            self._announce_leadership(now, shard)
 
     def poll(self, now: float) -> None:
-        self.deadline_s = now + _IDLE_TICK_S if self._subscriptions else math.inf
+        self.deadline_s = now + _IDLE_TICK_S
         self._subscription_bytes = 0
         is_memory_low, self._is_memory_low = self._is_memory_low, False
         for shard, subscription in list(self._subscriptions.items()):
             # After a disk error, every tile reads as version 0 until the shard is open again.
             if self._redirect_if_led_elsewhere(now, shard):
                 continue
-            if now - subscription.renewed_s > _SUBSCRIPTION_TIMEOUT_S:
-                del self._subscriptions[shard]
-                continue
             self._expire_batches(now, subscription)
             if subscription.count_pending_tiles():
                 has_sent = (
                     not (is_memory_low and subscription.batches)
+                    and self._context.mesh.estimate_cost(TABLET_ID) < math.inf
                     and self._can_serve(now, subscription)
                     and self._send_batch(now, subscription)
                 )
                 self.deadline_s = min(self.deadline_s, now + (0.02 if has_sent else 2 * _TICK_S))
             self._subscription_bytes += subscription.count_bytes()
+        if now >= self._status_s:
+            self._status_s = now + _IDLE_TICK_S / 2
+            self._push_statuses(now)
 
     def _redirect_if_led_elsewhere(self, now: float, shard: int) -> bool:
         if shard >= len(self._context.placement.members):
@@ -278,20 +276,30 @@ class Feed:
         coded = CodedView(tile, version, state.digest, quality, data, reference_name)
         return coded, self._acknowledged_views.create_entry(coded, view)
 
-    def _announce_leadership(self, now: float, shard: int) -> None:
-        """Spare the tablet the search for a new leader that has something to send."""
-        context, info = self._context, self._service.get_shard_info(now, shard)
-        if info is not None and info.leader == context.node_id:
-            self._announcement_s = now + _ANNOUNCEMENT_INTERVAL_S
-            status, key = FeedStatus(shard, 0, True, 0, b""), ("status", shard)
-            context.send_message(now, TABLET_ID, status, TrafficClass.CONTROL, key=key)
+    def _push_statuses(self, now: float) -> None:
+        """The tablet does not poll: it subscribes to whichever leader it hears from."""
+        context = self._context
+        for shard in range(len(context.placement.members)):
+            info = self._service.get_shard_info(now, shard)
+            if info is None or info.leader != context.node_id or not info.connected:
+                self._statuses.pop(shard, None)
+                continue
+            sent_s, was_current = self._statuses.get(shard, (-math.inf, False))
+            subscription, interval_s = self._subscriptions.get(shard), STATUS_INTERVAL_S
+            if subscription is None:
+                interval_s = _ANNOUNCEMENT_INTERVAL_S
+            elif not (was_current or subscription.count_pending_tiles()):
+                interval_s = STATUS_INTERVAL_S / 2
+            if now - sent_s >= interval_s and context.mesh.estimate_cost(TABLET_ID) < math.inf:
+                self._send_status(now, shard)
 
     def _send_status(self, now: float, shard: int) -> None:
         subscription = self._subscriptions.get(shard)
+        info = self._service.get_shard_info(now, shard)
         if subscription is None:
-            status = FeedStatus(shard, 0, False, 0, b"")
+            is_leader = info is not None and info.connected and info.leader == self._context.node_id
+            status = FeedStatus(shard, 0, is_leader, 0, b"")
         else:
-            info = self._service.get_shard_info(now, shard)
             status = FeedStatus(
                 shard,
                 subscription.epoch,
@@ -299,6 +307,7 @@ class Feed:
                 subscription.count_pending_tiles(),
                 subscription.encode_outdated_mask(),
             )
+        self._statuses[shard] = now, not status.pending_count
         self._context.send_message(
             now, TABLET_ID, status, TrafficClass.CONTROL, key=("status", shard)
         )

@@ -94,7 +94,6 @@ class Subscription:
     shard: int
     epoch: int
     min_index: int
-    renewed_s: float
     tiles: tuple[int, ...]
     """The shard's tiles, ascending."""
     window_bytes: float

@@ -7,10 +7,11 @@ from tilemesh.nodes.feed_messages import FeedAck, Subscribe
 from tilemesh.nodes.mesh_node import MeshNode
 from tilemesh.nodes.position_reporter import PositionReporter
 from tilemesh.nodes.replica.conflicts import answer_conflict_query
+from tilemesh.nodes.replica.coverage import CoverageServer
 from tilemesh.nodes.replica.feed import Feed
 from tilemesh.nodes.revalidation_messages import ConflictQuery
 from tilemesh.protocol.hardware import Platform
-from tilemesh.protocol.messages import Message
+from tilemesh.protocol.messages import Message, ReadRequest
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.replication.service import ReplicationService
 
@@ -36,6 +37,7 @@ class Replica(MeshNode):
             node_id, plan, self._context.platform, self._context.model, self._mesh, now
         )
         self._feed = Feed(self._context, self._service)
+        self._coverage = CoverageServer(self._context, self._service)
         self._position_reporter = PositionReporter(self._context, now)
 
     def _handle_message(self, now: float, source: int, message: Message) -> None:
@@ -47,11 +49,14 @@ class Replica(MeshNode):
             answer_conflict_query(self._context, self._service, now, source, message)
         else:
             self._service.handle_message(now, source, message)
+        if isinstance(message, ReadRequest):
+            self._coverage.record_request(now, source, message)
         self._enforce_memory_limit()  # One frame can hold dozens of messages.
 
     def poll(self, now: float) -> None:
         self._mesh.poll(now)
         self._service.poll(now)
+        self._coverage.poll(now)
         for tile in self._service.pop_changed_tiles():
             self._feed.record_change(now, tile)
         if now >= self._feed.deadline_s:
@@ -84,6 +89,7 @@ class Replica(MeshNode):
             WORKING_MEMORY_BYTES
             + self._service.get_memory_bytes()
             + self._feed.nbytes
+            + self._coverage.nbytes
             + self._context.nbytes
         )
 

@@ -42,8 +42,8 @@ class PendingTile:
     novelty_m2: float = 0.0
     uncertainty_m: float = 0.0
     """The largest of the poses that its samples were taken from."""
-    is_checked: bool = False
-    """The novelty accounts for a view of the tile."""
+    is_contradicted: bool = False
+    """Some of the novelty is mapped surface that the scout has seen through."""
     is_backlog: bool = False
     """It has evidence from before the end of an outage."""
     replaces: list[DeltaId] = field(default_factory=list)
@@ -115,6 +115,7 @@ class Evidence:
             if growth_m2 >= _GROWTH_M2:
                 pending.grown_s = now
             pending.novelty_m2 = novelty_m2
+            pending.is_contradicted = self._store.is_contradicted(tile)
             if localizer and localizer.uncertainty_m > pending.uncertainty_m:
                 pending.uncertainty_m = localizer.uncertainty_m
         return counts.visible_tiles
@@ -126,7 +127,8 @@ class Evidence:
         self._sample_counts["redundant"] += self._store.record_view(tile, view)
         if tile in self._store:
             pending = self.pending.setdefault(tile, PendingTile(now, now, now))
-            pending.novelty_m2, pending.is_checked = self._store.get_novelty(tile), True
+            pending.novelty_m2 = self._store.get_novelty(tile)
+            pending.is_contradicted = self._store.is_contradicted(tile)
         else:
             self.pending.pop(tile, None)
 
@@ -177,7 +179,7 @@ class Evidence:
         self._count_delta(delta, 1)
         return delta
 
-    def _requeue_samples(self, delta: Delta) -> PendingTile:
+    def _requeue_samples(self, delta: Delta) -> None:
         """Coalesce the samples of a refused delta with the tile's buffer."""
         tile, origin = delta.submit.tile, delta.origin
         self._count_delta(delta, -1)
@@ -193,7 +195,7 @@ class Evidence:
         pending.novelty_m2 = max(
             pending.novelty_m2, origin.novelty_m2, self._store.get_novelty(tile)
         )
-        return pending
+        pending.is_contradicted = self._store.is_contradicted(tile)
 
     def record_submit(self, delta: Delta) -> None:
         self.ledger.record_submit(delta, delta.origin.replaces, round(delta.origin.first_seen_s, 2))
@@ -208,7 +210,7 @@ class Evidence:
             self._count_delta(delta, -1)
             return
         delta.origin.replaces = [submit.delta_id]
-        self._requeue_samples(delta).is_checked = True
+        self._requeue_samples(delta)
 
     def _create_store(self) -> SampleStore:
         plan, platform = self._context.plan, self._context.platform

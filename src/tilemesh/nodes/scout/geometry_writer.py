@@ -6,10 +6,11 @@ from typing import Final
 from tilemesh.model.field.views import TileView
 from tilemesh.nodes.mesh_node import NodeContext
 from tilemesh.nodes.scout.evidence import Delta, Evidence
+from tilemesh.nodes.scout.forecast import GainForecast
 from tilemesh.nodes.scout.revalidation import Revalidator
 from tilemesh.nodes.scout.tile_reader import TileReader
 from tilemesh.nodes.scout.tile_writer import TileWriter
-from tilemesh.nodes.scout.write_schedule import NoveltyForecast, WriteClass
+from tilemesh.nodes.scout.write_schedule import WriteClass
 from tilemesh.nodes.shard_directory import ShardDirectory
 from tilemesh.protocol.messages import Outcome, Quality, Status
 
@@ -24,7 +25,7 @@ class GeometryWriter(TileWriter[Delta]):
         context: NodeContext,
         evidence: Evidence,
         directory: ShardDirectory,
-        forecast: NoveltyForecast,
+        forecast: GainForecast,
         revalidator: Revalidator,
     ) -> None:
         self.versions: dict[int, int] = {}
@@ -40,7 +41,7 @@ class GeometryWriter(TileWriter[Delta]):
         if self.get_delta_bytes(tile) and not self._context.plan.send_redundant:
             return math.inf
         pending = self._evidence.pending.get(tile)
-        return self._forecast.predict_novelty(pending) if pending else 0.0
+        return self._forecast.predict_gain(tile, pending) if pending else 0.0
 
     def load_cached_base(self, tile: int) -> tuple[int, TileView] | None:
         return self._reader.load_cached_base(tile)
@@ -49,7 +50,7 @@ class GeometryWriter(TileWriter[Delta]):
         pending = self._evidence.pending[tile]
         needs_grant = self._needs_grant(is_rebase=bool(pending.replaces))
         priority = write_class.write_priority + min(
-            90, int(2 * self._forecast.predict_novelty(pending))
+            90, int(2 * self._forecast.predict_gain(tile, pending))
         )
         self.start_read(now, tile, write_class, priority if needs_grant else 0)
 
@@ -74,11 +75,10 @@ class GeometryWriter(TileWriter[Delta]):
         """Return whether the evidence on `tile` adds enough to `view`, or corrects enough of it."""
         pending_tiles = self._evidence.pending
         pending = pending_tiles.get(tile)
-        before_m2, was_checked = (pending.novelty_m2, pending.is_checked) if pending else (0, True)
+        before_m2 = pending.novelty_m2 if pending else 0.0
         self._evidence.record_view(now, tile, view)
         after_m2 = pending_tiles[tile].novelty_m2 if tile in pending_tiles else 0.0
-        if pending is not None and not was_checked:
-            self._forecast.record_read(pending, before_m2, after_m2)
+        self._forecast.record_read(now, tile, view)
         if (pending := pending_tiles.get(tile)) is None:
             return False
         if pending.is_backlog:

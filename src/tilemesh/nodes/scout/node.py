@@ -6,6 +6,7 @@ from functools import partial
 from typing import Any, Final
 
 from tilemesh.model.scene_model import WORKING_MEMORY_BYTES
+from tilemesh.nodes.coverage_messages import Coverage
 from tilemesh.nodes.feed_messages import PoseAck
 from tilemesh.nodes.mesh_node import MeshNode
 from tilemesh.nodes.pose_reporter import PoseReporter
@@ -13,18 +14,11 @@ from tilemesh.nodes.priority_region import PriorityRegion
 from tilemesh.nodes.revalidation_messages import ConflictReply
 from tilemesh.nodes.scout.appearance_writer import AppearanceWriter
 from tilemesh.nodes.scout.backlog import Backlog
-from tilemesh.nodes.scout.evidence import MIN_NOVELTY_M2, Evidence
+from tilemesh.nodes.scout.evidence import Evidence
+from tilemesh.nodes.scout.forecast import GainForecast
 from tilemesh.nodes.scout.geometry_writer import GeometryWriter
 from tilemesh.nodes.scout.revalidation import Revalidator
-from tilemesh.nodes.scout.write_schedule import (
-    REDUNDANT_WAIT_S,
-    Candidate,
-    NoveltyForecast,
-    WriteClass,
-    compute_due_time,
-    compute_flush_threshold,
-    select_batch,
-)
+from tilemesh.nodes.scout.write_schedule import WriteClass, WriteSchedule
 from tilemesh.nodes.shard_directory import ShardDirectory
 from tilemesh.protocol.hardware import Platform, SensorFrame
 from tilemesh.protocol.messages import Message
@@ -51,7 +45,10 @@ class Scout(MeshNode):
         self._pose_reporter = PoseReporter(self._context, now)
         self._evidence = Evidence(self._context, self._pose_reporter)
         self._directory = ShardDirectory(self._context)
-        self._forecast = NoveltyForecast()
+        self._forecast = GainForecast(self._context)
+        self._schedule = WriteSchedule(self._context, self._forecast)
+        self._remote_shard: int | None = None
+        """A scout writes to one distant shard at a time."""
         self._revalidator = Revalidator(self._context, self._directory, self._evidence)
         self._writer = GeometryWriter(
             self._context, self._evidence, self._directory, self._forecast, self._revalidator
@@ -92,6 +89,9 @@ class Scout(MeshNode):
     def _handle_message(self, now: float, source: int, message: Message) -> None:
         if isinstance(message, ConflictReply):
             self._revalidator.handle_reply(message)
+            return
+        if isinstance(message, Coverage):
+            self._forecast.handle_coverage(now, message)
             return
         if isinstance(message, PoseAck):
             self._pose_reporter.handle_ack(message)
@@ -168,45 +168,30 @@ class Scout(MeshNode):
             self._writer.suspend_writes()
             self._appearance.suspend_writes()
 
-    def _get_flush_threshold(self, shard: int) -> float:
-        return compute_flush_threshold(self._context.plan, self._writer.get_round_trip_s(shard))
-
-    def _group_candidates(self, now: float) -> dict[tuple[WriteClass, int], list[Candidate]]:
-        """Return the tiles that could be written, by write class and shard."""
-        groups, tile_shards = defaultdict(list), self._context.placement.tile_shards
-        is_sensing = now - self._sensed_s <= _SENSOR_STOPPED_S
-        may_wait = is_sensing and now - self._low_memory_s > _LOW_MEMORY_S
-        for tile, pending in self._evidence.pending.items():
-            if tile in self._writer or not self._evidence.is_worth_writing(pending):
-                continue
-            shard, novelty_m2 = tile_shards[tile], self._forecast.predict_novelty(pending)
-            write_class, due_s = WriteClass.FRESH, pending.mean_seen_s
-            if pending.is_backlog:
-                write_class = WriteClass.BACKLOG
-            elif pending.novelty_m2 < MIN_NOVELTY_M2:
-                write_class, novelty_m2, due_s = WriteClass.REDUNDANT, 0.0, due_s + REDUNDANT_WAIT_S
-            elif may_wait:
-                due_s = compute_due_time(pending, novelty_m2, self._get_flush_threshold(shard))
-            groups[write_class, shard].append(Candidate(tile, pending, novelty_m2, due_s))
-        return groups
-
     def _start_writes(self, now: float) -> None:
-        """Start the batches that are due, the one with the most new surface first."""
+        """Start the batches that are due, the one with the most new surface per hop first."""
+        evidence, writer, schedule = self._evidence, self._writer, self._schedule
+        may_wait = now - self._sensed_s <= max(_SENSOR_STOPPED_S, schedule.final_wait_s)
+        may_wait = may_wait and now - self._low_memory_s > _LOW_MEMORY_S
         defers_redundant = self._backlog.has_precedence(now)
+        pending_tiles = {
+            tile: pending
+            for tile, pending in evidence.pending.items()
+            if tile not in writer and evidence.is_worth_writing(pending)
+        }
         batches = [
-            (batch, write_class, shard)
-            for (write_class, shard), candidates in self._group_candidates(now).items()
+            schedule.select_batch(
+                now, shard, write_class, candidates, writer.get_round_trip_s(shard), may_wait
+            )
+            for (shard, write_class), candidates in schedule.group_tiles(pending_tiles).items()
             if not (defers_redundant and write_class is WriteClass.REDUNDANT)
-            and (batch := select_batch(now, candidates, self._get_flush_threshold(shard)))
         ]
-        batches.sort(key=lambda item: (-sum(c.novelty_m2 for c in item[0]), item[0][0].due_s))
-        for batch, write_class, shard in batches:
-            free_count = self._writer.count_free_slots(shard, write_class)
-            selected = batch
-            if free_count and write_class is WriteClass.FRESH:
-                selected = self._forecast.limit_probes(batch)
-            for candidate in selected[:free_count]:
-                self._start_write(now, candidate.tile, write_class)
+        for batch in sorted(filter(None, batches), key=lambda batch: -batch.gain_m2):
+            if batch.is_remote and writer.has_active_writes(self._remote_shard):
+                continue
+            for tile in batch.tiles[: writer.count_free_slots(batch.shard, batch.write_class)]:
+                self._start_write(now, tile, batch.write_class)
+                self._remote_shard = batch.shard if batch.is_remote else self._remote_shard
 
     def _revalidate_tiles(self, now: float) -> None:
         """Read outdated tiles in the room that writes of new surface leave."""
@@ -214,7 +199,7 @@ class Scout(MeshNode):
             return
         writer, write_class = self._writer, WriteClass.FRESH
         if not writer.count_active_writes(write_class):
-            self._revalidator.poll(now)
+            self._revalidator.poll(now, self._schedule.is_deployed)
         shard_tiles = defaultdict(list)
         for tile in sorted(self._revalidator.outdated_tiles.difference(writer.list_tiles())):
             shard_tiles[self._context.placement.tile_shards[tile]].append(tile)

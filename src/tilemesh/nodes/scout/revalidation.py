@@ -8,7 +8,7 @@ fallen slab is read while the frames that see through it are still held.
 """
 
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from typing import Final
 
 import numpy as np
@@ -21,6 +21,7 @@ from tilemesh.nodes.revalidation_messages import (
     Opening,
 )
 from tilemesh.nodes.scout.evidence import Evidence
+from tilemesh.nodes.scout.write_schedule import compute_load_factor
 from tilemesh.nodes.shard_directory import ShardDirectory
 from tilemesh.protocol.geometry import TILE_CELLS
 from tilemesh.protocol.hardware import TrafficClass
@@ -81,7 +82,7 @@ class Revalidator:
             if tile in self._versions or tile in self._evidence.pending:
                 self.outdated_tiles.add(tile)
 
-    def poll(self, now: float) -> None:
+    def poll(self, now: float, is_deployed: Callable[[int], bool]) -> None:
         """Query the tiles seen since the last time. A query replaces one that is still queued."""
         if now < self._query_s:
             return
@@ -96,13 +97,13 @@ class Revalidator:
                     tuple((tile, self._versions[tile]) for tile in batch if tile in self._versions),
                     tuple(filter(None, map(self._find_opening, batch))),
                 )
-                if query.versions or query.openings:
+                if query.versions or (query.openings and is_deployed(shard)):
                     target, key = (
                         self._directory.get_route(shard).target,
                         ("conflicts", shard, start),
                     )
                     self._context.send_message(now, target, query, TrafficClass.BACKLOG, key=key)
-        self._query_s = now + _QUERY_INTERVAL_S * self._context.plan.contention_factor
+        self._query_s = now + _QUERY_INTERVAL_S * compute_load_factor(self._context.mesh.get_load())
 
     def _find_opening(self, tile: int) -> Opening | None:
         tile_z = self._context.plan.grid.get_tile_index(tile)[2]

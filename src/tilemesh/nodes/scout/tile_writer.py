@@ -20,7 +20,7 @@ from tilemesh.network.round_trip import RoundTripEstimator
 from tilemesh.nodes.mesh_node import NodeContext
 from tilemesh.nodes.scout.delta_ledger import FrozenDelta
 from tilemesh.nodes.scout.tile_reader import TileReader
-from tilemesh.nodes.scout.write_schedule import WriteClass
+from tilemesh.nodes.scout.write_schedule import WriteClass, compute_load_factor
 from tilemesh.nodes.shard_directory import ShardDirectory
 from tilemesh.protocol.hardware import TrafficClass
 from tilemesh.protocol.messages import (
@@ -118,6 +118,10 @@ class TileWriter(ABC, Generic[_Delta]):
 
     def list_tiles(self) -> list[int]:
         return list(self._writes)
+
+    def has_active_writes(self, shard: int | None) -> bool:
+        writes = () if shard is None else self._list_shard_writes(shard)
+        return any(write.timeout_count < 2 for write in writes)
 
     def list_deltas(self) -> list[_Delta]:
         return [write.delta for write in self._writes.values() if write.delta]
@@ -253,7 +257,8 @@ class TileWriter(ABC, Generic[_Delta]):
                 self.backlog_sent_bytes += len(message.payload)
         cost = self._context.mesh.estimate_cost(write.target)
         min_timeout_s = _MIN_TIMEOUT_S + _TIMEOUT_PER_HOP_S * (cost if cost < math.inf else 0)
-        min_timeout_s = min(_MAX_TIMEOUT_S, min_timeout_s * self._context.plan.contention_factor)
+        min_timeout_s *= compute_load_factor(self._context.mesh.get_load())
+        min_timeout_s = min(_MAX_TIMEOUT_S, min_timeout_s)
         round_trip = self._round_trips[self._get_shard(write.tile)]
         backoff = 1 + 0.5 * min(write.timeout_count, 4) * self._context.platform.random.random()
         backoff *= max(1.0, _SLOW_RADIO_KBIT_S / self._context.plan.radio.bitrate_kbit_s)

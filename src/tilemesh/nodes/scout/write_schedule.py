@@ -1,47 +1,41 @@
 """Decides which tiles of a shard are written together, and when.
 
-Each tile of a batch costs air time, and waiting costs the tablet the new surface for that long. So
-a tile is due once its new area times its mean age reaches a flush threshold. A batch costs eight
-packets whatever it carries, so due tiles wait for others by the same rule. Both thresholds rise
-with the round trip to the shard. Every tile is written eventually.
+A batch costs about ten packets on each hop, whatever it carries. So evidence waits for a fixed
+delay, in which the scout finishes a tile and finds others. Smaller gains, and gains in shards that
+the scout has left behind, wait longer: other scouts often map them meanwhile. No evidence is sent
+toward a shard whose replicas are still in flight. Every tile is written eventually.
 """
 
-from collections import Counter
-from collections.abc import Iterable
+from collections import defaultdict
 from enum import Enum
 from typing import Final, NamedTuple
 
-from tilemesh.nodes.scout.evidence import PendingTile
+from tilemesh.nodes.mesh_node import NodeContext
+from tilemesh.nodes.scout.evidence import MIN_NOVELTY_M2, PendingTile
+from tilemesh.nodes.scout.forecast import GainForecast
 from tilemesh.protocol.hardware import TrafficClass
-from tilemesh.protocol.mission import MissionPlan
 from tilemesh.replication.admission.grants import REDUNDANT_PRIORITY
+from tilemesh.replication.sharding.placement import LOCAL_DISTANCE, estimate_distance
 
-_FLUSH_THRESHOLD_M2_S: Final = 0.5
+_DELAY_PER_TILE_S: Final = 0.125
 """Per tile that a replica's radio must serve, at 250 kbit/s: small sites have air time to spare."""
-_MIN_FLUSH_THRESHOLD_M2_S: Final = 2.0
-_BATCH_THRESHOLD_FACTOR: Final = 1.5
-_IDLE_ROUND_TRIP_S: Final = 1.0
-_MAX_THRESHOLD_FACTOR: Final = 8.0
+_MIN_DELAY_S: Final = 1.5
+_BATCH_GAIN_M2_S: Final = 0.5
+_TILE_GAIN_M2_S: Final = 0.125
+"""Per second of the delay: the least gain of a batch, and of a tile, that waits no longer."""
 _SETTLE_S: Final = 1.5
-_SETTLED_DISCOUNT: Final = 5.0
-"""Waiting saves no write once the tile has stopped growing."""
-_SHORT_WAIT_S: Final = 10.0
-"""Longer waits are stretched: areas that small cause many reads and add little surface."""
+_IDLE_ROUND_TRIP_S: Final = 2.0
+_MAX_CONGESTION_FACTOR: Final = 3.0
+_NEAR_DISTANCE: Final = 1.0
+"""In radio ranges."""
 _MAX_WAIT_S: Final = 240.0
-_PIGGYBACK_SHARE: Final = 0.6
-"""A tile that has waited this share of its time joins a batch that leaves anyway."""
-_MAX_WAIT_SHARE: Final = 2.5
-_MAX_BATCH_DELAY_S: Final = 10.0
-"""A tile needs no others after that multiple of its time, or this long after it is due."""
-REDUNDANT_WAIT_S: Final = 2.0
-
-_SEGMENT_S: Final = 8.0
-_SEGMENT_COUNT: Final = 32
-_PRIOR_AREA_M2: Final = 1.0
-_MAPPED_SHARE: Final = 0.15
-"""A segment with less new surface than this share is mapped: the rest is mostly sensor noise."""
-_PROBE_COUNT: Final = 1
-"""Per batch and segment: the unread tiles that are read while they are likely to be mapped."""
+_FINAL_WAIT_FACTOR: Final = 4.0
+_DEPLOYMENT_WAIT_FACTOR: Final = 8.0
+"""Multiples of the delay: the longest wait after the last frame, and for replicas to land."""
+_COVERAGE_LIFETIME_S: Final = 20.0
+_REDUNDANT_WAIT_S: Final = 5.0
+_BUSY_LOAD: Final = 0.4
+_BUSY_FACTOR: Final = 3.0
 
 
 class WriteClass(Enum):
@@ -66,92 +60,111 @@ class WriteClass(Enum):
 
 class Candidate(NamedTuple):
     tile: int
+    gain_m2: float
     pending: PendingTile
-    novelty_m2: float
-    """As forecast."""
-    due_s: float
 
 
-class NoveltyForecast:
-    """Predicts how much of an unread tile is unmapped, from tiles seen at about the same time.
-
-    Most scouts cross the entrance and the stairwells after others have mapped them. A few reads per
-    segment of the flight tell such a segment from new ground.
-    """
-
-    nbytes: Final = 200 * _SEGMENT_COUNT
-
-    def __init__(self) -> None:
-        self._areas_m2: dict[int, tuple[float, float]] = {}
-        """Per segment, the novelty of its tiles before and after their first reads."""
-
-    def limit_probes(self, candidates: Iterable[Candidate]) -> list[Candidate]:
-        """Omit the unread tiles beyond `_PROBE_COUNT` of each segment that seems to be mapped."""
-        probe_counts: Counter[int] = Counter()
-        selected = []
-        for candidate in candidates:
-            segment = _get_segment(candidate.pending)
-            nearest = min(self._areas_m2, key=lambda other: abs(other - segment), default=None)
-            is_mapped = nearest is None or self._get_new_share(nearest) < _MAPPED_SHARE
-            is_probe = is_mapped and not candidate.pending.is_checked
-            probe_counts[segment] += is_probe
-            if not is_probe or probe_counts[segment] <= _PROBE_COUNT:
-                selected.append(candidate)
-        return selected
-
-    def record_read(self, pending: PendingTile, before_m2: float, after_m2: float) -> None:
-        segment = _get_segment(pending)
-        before_sum, after_sum = self._areas_m2.pop(segment, (_PRIOR_AREA_M2, _PRIOR_AREA_M2))
-        self._areas_m2[segment] = before_sum + before_m2, after_sum + after_m2
-        if len(self._areas_m2) > _SEGMENT_COUNT:
-            del self._areas_m2[next(iter(self._areas_m2))]
-
-    def predict_novelty(self, pending: PendingTile) -> float:
-        if pending.is_checked:
-            return pending.novelty_m2
-        share = self._get_new_share(_get_segment(pending))
-        return pending.novelty_m2 * share * min(1.0, share / _MAPPED_SHARE)
-
-    def _get_new_share(self, segment: int) -> float:
-        before_m2, after_m2 = self._areas_m2.get(segment, (1.0, 1.0))
-        return after_m2 / before_m2
+class Batch(NamedTuple):
+    shard: int
+    write_class: WriteClass
+    gain_m2: float
+    """Per hop."""
+    is_remote: bool
+    tiles: list[int]
+    """The largest gain first."""
 
 
-def _get_segment(pending: PendingTile) -> int:
-    return int(pending.mean_seen_s // _SEGMENT_S)
+def compute_load_factor(load: float) -> float:
+    """Return how much a busy channel stretches timeouts and the intervals of queries."""
+    return 1 + (_BUSY_FACTOR - 1) * min(1.0, load / _BUSY_LOAD) ** 2
 
 
-def compute_flush_threshold(plan: MissionPlan, round_trip_s: float) -> float:
-    """Return the waiting cost, in m2 times seconds, that one write is worth."""
-    load = plan.grid.tile_count / plan.replica_count * 250 / plan.radio.bitrate_kbit_s
-    load *= plan.contention_factor
-    congestion = min(_MAX_THRESHOLD_FACTOR, max(1.0, round_trip_s / _IDLE_ROUND_TRIP_S))
-    return max(_MIN_FLUSH_THRESHOLD_M2_S, _FLUSH_THRESHOLD_M2_S * load) * congestion
+class WriteSchedule:
+    def __init__(self, context: NodeContext, forecast: GainForecast) -> None:
+        self._context = context
+        self._forecast = forecast
+        plan = context.plan
+        load = plan.grid.tile_count / plan.replica_count * 250 / plan.radio.bitrate_kbit_s
+        self._delay_s = max(_MIN_DELAY_S, _DELAY_PER_TILE_S * load)
+        self.final_wait_s = _FINAL_WAIT_FACTOR * self._delay_s
 
+    def group_tiles(
+        self, pending_tiles: dict[int, PendingTile]
+    ) -> dict[tuple[int, WriteClass], list[Candidate]]:
+        groups, tile_shards = defaultdict(list), self._context.placement.tile_shards
+        for tile, pending in pending_tiles.items():
+            write_class, gain_m2 = WriteClass.FRESH, self._forecast.predict_gain(tile, pending)
+            if pending.is_backlog:
+                write_class = WriteClass.BACKLOG
+            elif pending.novelty_m2 < MIN_NOVELTY_M2:
+                write_class, gain_m2 = WriteClass.REDUNDANT, 0.0
+            groups[tile_shards[tile], write_class].append(Candidate(tile, gain_m2, pending))
+        return groups
 
-def compute_due_time(pending: PendingTile, novelty_m2: float, flush_threshold: float) -> float:
-    wait_s = flush_threshold / novelty_m2
-    settled_wait_s = max(
-        pending.grown_s + _SETTLE_S - pending.mean_seen_s, wait_s / _SETTLED_DISCOUNT
-    )
-    wait_s = min(wait_s, settled_wait_s)
-    return pending.mean_seen_s + min(wait_s * max(1.0, wait_s / _SHORT_WAIT_S) ** 2, _MAX_WAIT_S)
+    def is_deployed(self, shard: int) -> bool:
+        """Return whether a replica has landed at the shard's tiles, or none nearby is in flight."""
+        context = self._context
+        plan, center = context.plan, context.placement.centers[shard]
+        replicas = [r for r in context.mesh.list_relays() if r.node_id <= plan.replica_count]
+        return all(replica.is_landed for replica in replicas) or any(
+            replica.is_landed and estimate_distance(plan, center, replica.position) < LOCAL_DISTANCE
+            for replica in replicas
+        )
 
+    def select_batch(
+        self,
+        now: float,
+        shard: int,
+        write_class: WriteClass,
+        candidates: list[Candidate],
+        round_trip_s: float,
+        may_wait: bool,
+    ) -> Batch | None:
+        context = self._context
+        center, position = context.placement.centers[shard], context.platform.get_position()
+        hop_factor = max(1.0, estimate_distance(context.plan, center, position) / _NEAR_DISTANCE)
+        if write_class is WriteClass.FRESH and may_wait:
+            congestion = min(_MAX_CONGESTION_FACTOR, round_trip_s / _IDLE_ROUND_TRIP_S)
+            candidates = self._select_due(now, candidates, hop_factor, max(1.0, congestion))
+        if not candidates:
+            return None
+        age_s = now - min(candidate.pending.mean_seen_s for candidate in candidates)
+        if write_class is WriteClass.REDUNDANT and age_s < _REDUNDANT_WAIT_S:
+            return None
+        coverage_age_s = now - self._forecast.get_coverage_time(shard)
+        is_known = coverage_age_s < float("inf")
+        if not (
+            is_known or age_s > _DEPLOYMENT_WAIT_FACTOR * self._delay_s or self.is_deployed(shard)
+        ):
+            return None
+        candidates.sort(key=lambda candidate: (-candidate.gain_m2, candidate.pending.mean_seen_s))
+        gain_m2 = sum(candidate.gain_m2 for candidate in candidates) / hop_factor
+        is_remote = hop_factor > 1 and write_class is WriteClass.FRESH
+        is_probe = is_remote and coverage_age_s > _COVERAGE_LIFETIME_S
+        tiles = [candidate.tile for candidate in candidates[: 1 if is_probe else None]]
+        return Batch(shard, write_class, gain_m2, is_remote, tiles)
 
-def select_batch(
-    now: float, candidates: Iterable[Candidate], flush_threshold: float
-) -> list[Candidate]:
-    """Return those of one shard's `candidates` to write now, the largest first."""
+    def _select_due(
+        self, now: float, candidates: list[Candidate], hop_factor: float, congestion: float
+    ) -> list[Candidate]:
+        """Return the tiles that are worth their bytes, if together they are worth the packets."""
+        delay_s, tile_gain_m2 = self._delay_s * congestion, _TILE_GAIN_M2_S * self._delay_s
 
-    def has_waited(candidate: Candidate, share: float) -> bool:
-        seen_s = candidate.pending.mean_seen_s
-        return now - seen_s >= share * (candidate.due_s - seen_s)
+        def compute_wait_s(gain_m2: float, full_gain_m2: float) -> float:
+            stretch = max(1.0, hop_factor * full_gain_m2 / gain_m2) ** 2
+            return min(delay_s * hop_factor * stretch, _MAX_WAIT_S)
 
-    batch = [candidate for candidate in candidates if has_waited(candidate, _PIGGYBACK_SHARE)]
-    waiting_cost = sum(c.novelty_m2 * max(0.0, now - c.due_s) for c in batch)
-    is_overdue = any(
-        has_waited(c, _MAX_WAIT_SHARE) or now >= c.due_s + _MAX_BATCH_DELAY_S for c in batch
-    )
-    if is_overdue or waiting_cost >= _BATCH_THRESHOLD_FACTOR * flush_threshold:
-        return sorted(batch, key=lambda candidate: (-candidate.novelty_m2, candidate.due_s))
-    return []
+        selected = [
+            candidate
+            for candidate in candidates
+            if now - candidate.pending.mean_seen_s
+            >= compute_wait_s(candidate.gain_m2, tile_gain_m2)
+            or (candidate.gain_m2 >= tile_gain_m2 and now - candidate.pending.grown_s >= _SETTLE_S)
+        ]
+        if not selected:
+            return []
+        gain_m2 = sum(candidate.gain_m2 for candidate in selected)
+        age_s = now - min(candidate.pending.mean_seen_s for candidate in selected)
+        return (
+            selected if age_s >= compute_wait_s(gain_m2, _BATCH_GAIN_M2_S * self._delay_s) else []
+        )

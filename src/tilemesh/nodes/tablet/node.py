@@ -72,16 +72,21 @@ class Tablet(MeshNode):
             self._views.store_entry(row.tile, CachedView(name, row.data))
         directory = ShardDirectory(context)
         self._permits = PermitIssuer(plan, self._mesh, now)
+        stored_status = self._store.status
         self._subscriptions = {
-            shard: ShardSubscription(context, directory, self._views, shard)
+            shard: ShardSubscription(
+                context,
+                directory,
+                self._views,
+                shard,
+                now,
+                stored_status.shard_contact_s[shard] if stored_status else None,
+            )
             for shard in range(len(context.placement.members))
             if len(context.placement.get_tiles(shard))
         }
-        self._stalls = StallMonitor(context, directory, now)
-        stored_status = self._store.status
+        self._stalls = StallMonitor(context, directory)
         self._contacts = ContactTable(plan, stored_status)
-        for shard, subscription in self._subscriptions.items():
-            subscription.contact_s = stored_status.shard_contact_s[shard] if stored_status else None
         self._priority_tiles = self._requested_priority_tiles = frozenset[int]()
         self._regions = RegionDispatcher(plan, now, self._send_region)
         self._poses = PoseTable(plan, stored_status)
@@ -212,7 +217,10 @@ class Tablet(MeshNode):
         self._status_s = now + _STATUS_INTERVAL_S
         subscriptions, contacts = self._subscriptions, self._contacts
         contacts.record_silences(now)
-        stalls = (self._stalls.poll_shard(now, n, s.contact_s) for n, s in subscriptions.items())
+        stalls = (
+            self._stalls.poll_shard(now, n, s.contact_s, s.awake_s)
+            for n, s in subscriptions.items()
+        )
         self._store.append_status(
             SwarmStatus(
                 now,

@@ -33,10 +33,9 @@ class _Survey:
 
 
 class StallMonitor:
-    def __init__(self, context: NodeContext, directory: ShardDirectory, now: float) -> None:
+    def __init__(self, context: NodeContext, directory: ShardDirectory) -> None:
         self._context = context
         self._directory = directory
-        self._start_s = now
         self._surveys: dict[int, _Survey] = {}
         self._seen_indices: dict[int, int] = {}
         self.approved_ids: Collection[int] = ()
@@ -51,9 +50,11 @@ class StallMonitor:
         if report.shard in self._surveys and report.sender.node_id == source:
             self._surveys[report.shard].reports[source] = now, report
 
-    def poll_shard(self, now: float, shard: int, contact_s: float | None) -> ShardStall | None:
+    def poll_shard(
+        self, now: float, shard: int, contact_s: float | None, awake_s: float
+    ) -> ShardStall | None:
         """`contact_s` is when the shard last reported that it can commit."""
-        since_s = max(self._start_s, contact_s or self._start_s)
+        since_s = max(awake_s, contact_s or awake_s)
         if now - since_s < _SILENCE_S:
             self._surveys.pop(shard, None)
             return None

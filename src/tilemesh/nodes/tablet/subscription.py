@@ -6,6 +6,7 @@ from typing import Final
 from tilemesh.network.round_trip import RoundTripEstimator
 from tilemesh.nodes.feed_messages import (
     MAX_ACK_DELAY_S,
+    STATUS_INTERVAL_S,
     FeedAck,
     FeedStatus,
     FeedViews,
@@ -19,10 +20,11 @@ from tilemesh.nodes.shard_directory import ShardDirectory
 from tilemesh.nodes.view_cache import ViewCache
 from tilemesh.protocol.hardware import TrafficClass
 from tilemesh.protocol.messages import Message, Quality, ReadRequest, Redirect, ViewId
+from tilemesh.protocol.stations import estimate_flight_s
 
-_POLL_INTERVAL_S: Final = 14.0
-_EARLY_POLL_S: Final = 6.0
-"""An acknowledgement this close to the next poll takes its place."""
+_SILENCE_S: Final = 1.5 * STATUS_INTERVAL_S
+"""The tablet polls only a shard whose leader has sent no status for this long."""
+_FLIGHT_MARGIN: Final = 1.5
 _MAX_UNACKNOWLEDGED_BYTES: Final = 700
 _MISSED_POLL_LIMIT: Final = 2
 _REDIRECT_DELAY_S: Final = 0.5
@@ -40,8 +42,15 @@ class ShardSubscription:
     """Reads one shard from its leader, or from any member while it has none."""
 
     def __init__(
-        self, context: NodeContext, directory: ShardDirectory, views: ViewCache, shard: int
+        self,
+        context: NodeContext,
+        directory: ShardDirectory,
+        views: ViewCache,
+        shard: int,
+        now: float,
+        contact_s: float | None,
     ) -> None:
+        """`contact_s` is from an earlier boot. Without it, the shard may still be dormant."""
         self._context = context
         self._directory = directory
         self._views = views
@@ -57,20 +66,29 @@ class ShardSubscription:
         self._unreported_tiles: dict[int, None] = {}
         self._missed_poll_count = 0
         self._ack_s = math.inf
-        self._poll_s = self._first_poll_s = -math.inf
+        plan = context.plan
+        flight_s = float(estimate_flight_s(plan, plan.entrance, context.placement.centers[shard]))
+        launch_s = plan.replica_count * plan.navigation.launch_interval_s
+        self.awake_s = now + (launch_s + _FLIGHT_MARGIN * flight_s) * (contact_s is None)
+        """From when the shard should have a leader."""
+        self._poll_s = self.awake_s + _SILENCE_S * (contact_s is None)
+        self._first_poll_s = -math.inf
+        self._is_feed_idle = False
+        """The leader has pending tiles, and has sent none since its previous status."""
+        self._has_new_batch = False
         self._round_trip = RoundTripEstimator(0.5)
         self._unacknowledged_bytes = 0
         self.request_id = context.platform.random.getrandbits(32)
         """Identifies this boot's request for a confirmed index."""
-        self.contact_s: float | None = None
+        self.contact_s = contact_s
         self.pending_count: int | None = None
         self.outdated_tiles: set[int] = set()
 
     def poll(self, now: float, accepts_refinements: bool) -> None:
-        is_ack_due = now >= self._ack_s and self._is_subscribed
-        if now >= self._poll_s - _EARLY_POLL_S * (is_ack_due and not self._missed_poll_count):
+        is_ack_due = now >= self._ack_s or (self._is_feed_idle and accepts_refinements)
+        if now >= self._poll_s:
             self._send_poll(now, accepts_refinements)
-        elif is_ack_due:
+        elif is_ack_due and self._is_subscribed:
             self._send_ack(now, accepts_refinements, requests_status=False)
 
     def set_priority_tiles(self, now: float, tiles: frozenset[int]) -> None:
@@ -92,6 +110,7 @@ class ShardSubscription:
         """Acknowledge `batch`. For tiles whose view was not stored, report what is held instead."""
         self._missed_poll_count = min(self._missed_poll_count, 1)  # The path is only slow.
         self._sequences.append(batch.sequence)
+        self._has_new_batch = True
         self._rejected_tiles += rejected_tiles
         self._unacknowledged_bytes += count_view_bytes(batch.views)
         window_bytes = compute_window_bytes(
@@ -104,14 +123,14 @@ class ShardSubscription:
 
     def handle_status(self, now: float, source: int, status: FeedStatus) -> None:
         if source != self._route.target:
-            is_new_leader = status.epoch == 0 and status.is_connected
+            is_new_leader = status.is_connected and (status.epoch == 0 or not self._is_subscribed)
             if is_new_leader and 0 < source <= self._context.plan.replica_count:
                 self._route.candidates = list(dict.fromkeys([source, *self._route.candidates]))
                 self._restart(now)
             return
         # Epoch 0 means that `source` has no subscription, and is also the initial `_epoch`.
         if status.epoch == 0 or status.epoch != self._epoch:
-            if self._is_subscribed:
+            if self._is_subscribed or not self._missed_poll_count:
                 self._restart(now)
             return
         self._is_subscribed = True
@@ -121,11 +140,14 @@ class ShardSubscription:
             self._round_trip.add_sample(min(now - self._first_poll_s, _MAX_TIMEOUT_S))
         self._missed_poll_count = 0
         self._directory.record_answer(self._shard)
-        self.contact_s = now
+        self.contact_s, self.awake_s = now, min(now, self.awake_s)
         self.pending_count = status.pending_count
         mask = int.from_bytes(status.outdated_mask, "little")
         self.outdated_tiles = {tile for bit, tile in enumerate(self._tiles) if mask >> bit & 1}
-        self._poll_s = now + _POLL_INTERVAL_S
+        self._is_feed_idle = bool(status.pending_count) and not self._has_new_batch
+        self._has_new_batch = False
+        # The operator's recovery voids the confirmed index.
+        self._poll_s = now + _SILENCE_S * (self._route.min_index is not None)
 
     def handle_redirect(self, now: float, source: int, redirect: Redirect) -> None:
         if source == self._route.target:
@@ -179,7 +201,7 @@ class ShardSubscription:
             accepts_refinements,
             requests_status,
         )
-        self._unacknowledged_bytes = 0
+        self._unacknowledged_bytes, self._is_feed_idle = 0, False
         self._ack_s = now if self._unreported_tiles else math.inf
         self._send(now, self._route.target, ack)
 

@@ -1,0 +1,88 @@
+"""When a scout writes, and what it learns of a shard's coverage."""
+
+import numpy as np
+import pytest
+
+from tilemesh.nodes.coverage_messages import (
+    PAGE_TILE_COUNT,
+    Coverage,
+    CoverageLevel,
+    decode_levels,
+    encode_levels,
+    measure_level,
+)
+from tilemesh.nodes.feed_messages import FeedAck, FeedStatus, Subscribe
+from tilemesh.nodes.scout.evidence import PendingTile
+from tilemesh.nodes.scout.write_schedule import WriteClass
+from tilemesh.protocol.messages import Quality, ReadReply, ReadRequest
+from tilemesh.protocol.mission import TABLET_ID
+
+TOWER = ("building.floors=6", "swarm.drones=10", "swarm.replicas=6")
+
+
+@pytest.mark.parametrize("tile_count", [1, 5, PAGE_TILE_COUNT])
+def test_levels_survive_their_coding(tile_count):
+    levels = np.random.default_rng(tile_count).integers(0, 4, tile_count, np.uint8)
+    assert decode_levels(encode_levels(levels))[:tile_count].tolist() == levels.tolist()
+
+
+def test_coverage_travels_with_bases_and_matches_the_map(start_swarm):
+    swarm = start_swarm("sensor.width=32", "sensor.height=24")
+    swarm.drain()
+    reply_times_s = {(e.t, e.destination) for e in swarm.list_deliveries(ReadReply)}
+    envelopes = swarm.list_deliveries(Coverage)
+    assert sum((e.t, e.destination) in reply_times_s for e in envelopes) > 0.8 * len(envelopes) > 0
+    last = envelopes[-1]
+    service, tiles = (
+        swarm.get_node(last.source)._service,
+        swarm.placement.get_tiles(last.message.shard),
+    )
+    expected = [
+        measure_level(swarm.model.build_view(service.load_state(tile), Quality.EVIDENCE))
+        for tile in tiles
+    ]
+    assert decode_levels(last.message.levels)[: len(tiles)].tolist() == expected
+    assert max(expected) > CoverageLevel.PARTIAL
+
+
+def find_write_time(scout, shard, pending):
+    """Return when the first tile of `shard` is written, with evidence that was seen at 0 s."""
+    groups = scout._schedule.group_tiles({scout._context.placement.get_tiles(shard)[0]: pending})
+    candidates = groups[shard, WriteClass.FRESH]
+    return next(
+        now
+        for now in range(300)
+        if scout._schedule.select_batch(now, shard, WriteClass.FRESH, candidates, 0.5, True)
+    )
+
+
+def test_evidence_waits_longer_if_it_is_small_distant_or_probably_mapped(start_swarm):
+    swarm = start_swarm(*TOWER)
+    scout, heights_m = swarm.get_node(swarm.scout_ids[0]), [c[2] for c in swarm.placement.centers]
+    near, far = np.argmin(heights_m).item(), np.argmax(heights_m).item()
+    large, small = (PendingTile(0, 0, 0, novelty_m2) for novelty_m2 in (4, 0.2))
+    near_s = find_write_time(scout, near, large)
+    assert near_s <= 2
+    assert near_s < find_write_time(scout, far, large) < find_write_time(scout, near, small)
+
+    levels = encode_levels(np.full(PAGE_TILE_COUNT, CoverageLevel.COMPLETE, np.uint8))
+    scout._forecast.handle_coverage(0, Coverage(near, 0, levels))
+    assert 10 * near_s < find_write_time(scout, near, large) <= 240
+    large.is_contradicted = True
+    assert find_write_time(scout, near, large) == near_s
+
+
+def test_tablet_polls_no_shard_whose_leader_reports(start_swarm):
+    swarm = start_swarm("radio.loss=0", "duration_s=150", "building.textures=false")
+    swarm.run_for(100)
+    swarm.deliveries.clear()
+    swarm.run_for(45)
+    requests = [
+        e.message
+        for e in swarm.list_deliveries(Subscribe | ReadRequest | FeedAck)
+        if e.source == TABLET_ID
+    ]
+    assert all(isinstance(m, FeedAck) and not m.requests_status for m in requests)
+    for subscription in swarm.get_node(TABLET_ID)._subscriptions.values():
+        assert swarm.now - subscription.contact_s < 13
+    assert len(swarm.list_deliveries(FeedStatus)) >= 4 * len(swarm.placement.members)
