@@ -128,7 +128,7 @@ def test_feed_state_of_a_large_shard_is_small_and_accounted_for():
     tracemalloc.start()
     subscription = Subscription(
         shard=0,
-        flush_threshold=1.0,
+        delay_s=1.0,
         epoch=1,
         min_index=0,
         tiles=tiles,
@@ -137,7 +137,7 @@ def test_feed_state_of_a_large_shard_is_small_and_accounted_for():
     )
     subscription.record_priority_tiles(tiles)
     for tile in tiles:
-        subscription.record_stored_version(StoredVersion(tile, 1, Quality.GEOMETRY))
+        subscription.record_stored_version(StoredVersion(tile, 1, Quality.GEOMETRY), False)
         subscription.record_version(1.0, tile, 2)
     assert 0 < len(subscription.list_unmeasured_tiles(1.0)) < 200
     assert subscription.select_tiles(2.0)[1]
@@ -188,7 +188,7 @@ def test_replica_accounts_for_its_shards_and_the_feed(start_swarm):
     feed_bytes = swarm.get_node(node_id)._feed.nbytes
     freed_feed_bytes = measure_freed_bytes(swarm.get_node(node_id), "_feed")
     freed_bytes = freed_feed_bytes + measure_freed_bytes(swarm.simulator.hosts[node_id], "node")
-    assert 30_000 < freed_feed_bytes <= feed_bytes
+    assert 10_000 < freed_feed_bytes <= feed_bytes
     assert 2 * freed_feed_bytes < freed_bytes <= accounted_bytes - WORKING_MEMORY_BYTES
     assert max(peaks) <= WORKING_MEMORY_BYTES
 

@@ -99,9 +99,9 @@ def count_view_bytes(views: Iterable[CodedView]) -> int:
     return sum(_VIEW_HEADER_BYTES + len(view.data) for view in views)
 
 
-MAX_ACK_DELAY_S: Final = 4.0
+MAX_ACK_DELAY_S: Final = 8.0
 STATUS_INTERVAL_S: Final = 11.0
-_IN_FLIGHT_S: Final = 2.0
+_IN_FLIGHT_S: Final = 4.0
 """The windows of all shards add up to this much of the tablet's bit rate."""
 _VIEW_HEADER_BYTES: Final = 12
 """The typical size of a `CodedView` without its data."""

@@ -1,8 +1,8 @@
 """The replica's side of the tablet's feed.
 
-Each changed tile is sent as a difference from the view that the tablet holds, in batches that fill
-frames. New geometry goes first, and sooner the more surface it adds; colour and fine detail follow
-while the tablet's radio has room. A tile has at most one view in flight.
+Each changed tile is sent as a difference from the last view that was sent, which is rebuilt from
+the tile's history. New geometry goes first; colour and fine detail follow while the tablet's radio
+has room. The tablet reports each view that it cannot use, and the next one is then sent whole.
 """
 
 import math
@@ -22,11 +22,9 @@ from tilemesh.nodes.feed_messages import (
 from tilemesh.nodes.mesh_node import NodeContext
 from tilemesh.nodes.replica.feed_schedule import (
     FeedPriority,
-    SentBatch,
     Subscription,
-    compute_flush_threshold,
+    compute_delay_s,
 )
-from tilemesh.nodes.view_cache import CachedView, ViewCache
 from tilemesh.protocol.hardware import TrafficClass
 from tilemesh.protocol.messages import CodedView, Quality, ViewId
 from tilemesh.protocol.mission import TABLET_ID
@@ -35,11 +33,10 @@ from tilemesh.replication.service import ReplicationService
 _TICK_S: Final = 0.25
 _IDLE_TICK_S: Final = 1.0
 _ANNOUNCEMENT_INTERVAL_S: Final = 5.0
-_CACHE_BYTES: Final = 160_000
 _MARKING_GAIN_M2: Final = 4.0
 """A sign or a person travels like this much new surface."""
 _MIN_BATCH_BYTES: Final = 400
-_MAX_BATCH_BYTES: Final = 800
+_MAX_BATCH_BYTES: Final = 900
 
 
 class Feed:
@@ -49,27 +46,17 @@ class Feed:
         self._context = context
         self._service = service
         self._subscriptions: dict[int, Subscription] = {}
-        self._acknowledged_views = ViewCache(context.model, _CACHE_BYTES)
         self._view_counts = dict.fromkeys(FeedPriority, 0)
         self._view_bytes = dict.fromkeys(FeedPriority, 0)
         self._timeout_count = 0
         self._subscription_bytes = 0
-        self._is_memory_low = False
         self._statuses: dict[int, tuple[float, bool]] = {}
         """By shard, when its status was last sent, and whether that had no pending tile."""
         self._status_s = self.deadline_s = -math.inf
 
     @property
     def nbytes(self) -> int:
-        return self._acknowledged_views.nbytes + self._subscription_bytes
-
-    def release_memory(self, byte_count: int) -> None:
-        """A tile whose reference is evicted travels whole the next time.
-
-        If that frees too little, the next poll adds no views to those in flight.
-        """
-        self._is_memory_low = byte_count > self._acknowledged_views.nbytes
-        self._acknowledged_views.release_memory(byte_count)
+        return self._subscription_bytes
 
     def get_status(self) -> dict[str, Any]:
         return {
@@ -95,11 +82,13 @@ class Feed:
                 min_index=request.min_index,
                 tiles=context.placement.get_tiles(request.shard),
                 window_bytes=compute_window_bytes(context.plan, shard_count),
-                flush_threshold=compute_flush_threshold(context.plan),
+                delay_s=compute_delay_s(context.plan),
                 sequence=context.platform.random.getrandbits(31),
             )
             subscription.record_priority_tiles(request.priority_tiles)
-            self._record_stored_versions(now, subscription, request.stored_versions)
+            self._record_stored_versions(
+                now, subscription, request.stored_versions, is_rejected=False
+            )
             for tile in subscription.tiles:
                 self._record_version(now, subscription, tile)
         self._send_status(now, request.shard)
@@ -113,9 +102,8 @@ class Feed:
             subscription = None
         if subscription is not None:
             subscription.accepts_refinements = ack.accepts_refinements
-            for sequence in ack.sequences:
-                self._record_stored_views(now, subscription, subscription.pop_batch(now, sequence))
-            self._record_stored_versions(now, subscription, ack.stored_versions)
+            self._resend_batches(now, subscription, subscription.record_ack(now, ack.sequences))
+            self._record_stored_versions(now, subscription, ack.stored_versions, is_rejected=True)
             self.deadline_s = now
         if subscription is None or ack.requests_status:
             self._send_status(now, ack.shard)
@@ -130,19 +118,15 @@ class Feed:
     def poll(self, now: float) -> None:
         self.deadline_s = now + _IDLE_TICK_S
         self._subscription_bytes = 0
-        is_memory_low, self._is_memory_low = self._is_memory_low, False
         for shard, subscription in list(self._subscriptions.items()):
             # After a disk error, every tile reads as version 0 until the shard is open again.
             if self._redirect_if_led_elsewhere(now, shard):
                 continue
-            self._expire_batches(now, subscription)
+            self._resend_batches(now, subscription, subscription.list_expired_batches(now))
             if subscription.count_pending_tiles():
-                has_sent = (
-                    not (is_memory_low and subscription.batches)
-                    and self._context.mesh.estimate_cost(TABLET_ID) < math.inf
-                    and self._can_serve(now, subscription)
-                    and self._send_batch(now, subscription)
-                )
+                has_route = self._context.mesh.estimate_cost(TABLET_ID) < math.inf
+                is_ready = has_route and self._can_serve(now, subscription)
+                has_sent = is_ready and self._send_batch(now, subscription)
                 self.deadline_s = min(self.deadline_s, now + (0.02 if has_sent else 2 * _TICK_S))
             self._subscription_bytes += subscription.count_bytes()
         if now >= self._status_s:
@@ -167,29 +151,24 @@ class Feed:
     def _record_version(self, now: float, subscription: Subscription, tile: int) -> None:
         subscription.record_version(now, tile, self._service.get_tile_version(tile))
 
-    def _record_stored_views(
-        self, now: float, subscription: Subscription, views: dict[int, CachedView]
-    ) -> None:
-        for tile, view in views.items():
-            subscription.record_stored_version(
-                StoredVersion(tile, view.name.version, view.name.quality)
-            )
-            self._acknowledged_views.store_entry(tile, view)
-            self._record_version(now, subscription, tile)
-
     def _record_stored_versions(
-        self, now: float, subscription: Subscription, stored_versions: tuple[StoredVersion, ...]
+        self,
+        now: float,
+        subscription: Subscription,
+        stored_versions: tuple[StoredVersion, ...],
+        *,
+        is_rejected: bool,
     ) -> None:
         """A late report only makes a view travel again, since the tablet's versions never fall."""
         for stored_version in stored_versions:
             if stored_version.tile in subscription:
-                subscription.record_stored_version(stored_version)
+                subscription.record_stored_version(stored_version, is_rejected)
                 self._record_version(now, subscription, stored_version.tile)
 
-    def _expire_batches(self, now: float, subscription: Subscription) -> None:
-        for sequence in subscription.list_expired_batches(now):
+    def _resend_batches(self, now: float, subscription: Subscription, sequences: list[int]) -> None:
+        for sequence in sequences:
             self._timeout_count += 1
-            for tile in subscription.pop_batch(now, sequence):
+            for tile in subscription.revert_batch(sequence):
                 self._record_version(now, subscription, tile)
 
     def _send_batch(self, now: float, subscription: Subscription) -> bool:
@@ -197,17 +176,15 @@ class Feed:
         for tile in subscription.list_unmeasured_tiles(now):
             subscription.record_gain(now, tile, *self._measure_gains(subscription, tile))
         priority, tiles = subscription.select_tiles(now)
-        coded_views, entries, message_bytes = [], {}, 0
+        coded_views: list[CodedView] = []
         max_bytes = min(max(subscription.window_bytes, _MIN_BATCH_BYTES), _MAX_BATCH_BYTES)
         for tile in tiles:
-            if message_bytes < max_bytes and (
-                view := self._encode_view(subscription, tile, priority)
+            if count_view_bytes(coded_views) < max_bytes and (
+                coded := self._encode_view(subscription, tile, priority)
             ):
-                coded, entries[tile] = view
                 coded_views.append(coded)
-                message_bytes = count_view_bytes(coded_views)
         info = self._service.get_shard_info(now, subscription.shard)
-        if info is None or not entries:
+        if info is None or not coded_views:
             return False
         sequence, is_refinement = subscription.sequence + 1, priority == FeedPriority.REFINEMENT
         message = FeedViews(sequence, info.applied_index, is_refinement, tuple(coded_views))
@@ -218,23 +195,17 @@ class Feed:
             now, TABLET_ID, message, traffic_class, priority=priority
         ):
             return False
-        subscription.record_batch(sequence, SentBatch(now, priority, message_bytes, entries))
-        self._view_counts[priority] += len(entries)
+        subscription.record_batch(now, priority, message)
+        self._view_counts[priority] += len(coded_views)
         self._view_bytes[priority] += sum(len(coded.data) for coded in coded_views)
         return True
 
     def _load_reference(
         self, subscription: Subscription, tile: int
     ) -> tuple[ViewId, TileView] | tuple[None, None]:
-        """Return the tablet's view of `tile`, unless it is gone or a later one was rejected."""
-        held, name = subscription.get_stored_version(tile), self._acknowledged_views.get_name(tile)
-        if name is not None and (name.version, name.quality) == (held.version, held.quality):
-            return name, self._acknowledged_views.load_view(tile)
-        is_rejected = name is not None and (name.version, name.quality) > (
-            held.version,
-            held.quality,
-        )
-        if is_rejected or not held.version:
+        """Return the tablet's view of `tile`, unless its state is gone or one was rejected."""
+        held = subscription.get_sent_version(tile)
+        if not held.version or subscription.is_rejected(tile):
             return None, None
         state = self._service.load_state(tile, held.version)
         if state is None:
@@ -259,7 +230,7 @@ class Feed:
 
     def _encode_view(
         self, subscription: Subscription, tile: int, priority: FeedPriority
-    ) -> tuple[CodedView, CachedView] | None:
+    ) -> CodedView | None:
         state = self._service.load_state(tile)
         if state is None:
             return None
@@ -267,14 +238,13 @@ class Feed:
             Quality.FULL
             if state.appearance or priority != FeedPriority.GEOMETRY
             else Quality.GEOMETRY,
-            subscription.get_stored_version(tile).quality,
+            subscription.get_sent_version(tile).quality,
         )
         model = self._context.model
         view, version = model.build_view(state, quality), self._service.get_tile_version(tile)
         reference_name, reference = self._load_reference(subscription, tile)
         data = model.encode_view(view, reference)
-        coded = CodedView(tile, version, state.digest, quality, data, reference_name)
-        return coded, self._acknowledged_views.create_entry(coded, view)
+        return CodedView(tile, version, state.digest, quality, data, reference_name)
 
     def _push_statuses(self, now: float) -> None:
         """The tablet does not poll: it subscribes to whichever leader it hears from."""

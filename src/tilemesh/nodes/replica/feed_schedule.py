@@ -1,9 +1,9 @@
 """What one subscription has sent and has yet to send, and which tiles go next.
 
-Geometry is due once its new area times its wait reaches a flush threshold, which rises with the
-round trip to the tablet. All shards together keep only a few seconds of the tablet's radio in
-flight, so under load tiles coalesce here, where the best can still be chosen, and not in the
-relays' queues. The state of each tile is one row of an array, since a shard may have thousands of
+A shard's new geometry waits for a fixed delay, and then travels together. All shards together keep
+only a few seconds of the tablet's radio in flight, so under load tiles coalesce here, where the
+best can still be chosen, and not in the relays' queues.
+The state of each tile is one row of an array, since a shard may have thousands of
 tiles.
 """
 
@@ -18,23 +18,23 @@ import numpy as np
 from numpy.typing import NDArray
 
 from tilemesh.network.round_trip import RoundTripEstimator
-from tilemesh.nodes.feed_messages import MAX_ACK_DELAY_S, StoredVersion
-from tilemesh.nodes.view_cache import CachedView
+from tilemesh.nodes.feed_messages import MAX_ACK_DELAY_S, FeedViews, StoredVersion, count_view_bytes
 from tilemesh.protocol.messages import Quality
 from tilemesh.protocol.mission import MissionPlan
 
 MIN_GAIN_M2: Final = 0.1
 """Smaller changes travel as refinements."""
 
-_FLUSH_THRESHOLD_M2_S: Final = 0.004
+_DELAY_PER_TILE_S: Final = 0.0014
 """Per tile of the map, at 250 kbit/s: all of them share the tablet's radio."""
-_MIN_FLUSH_THRESHOLD_M2_S: Final = 0.5
-_BATCH_FLUSH_THRESHOLD: Final = 4.0
-"""Due tiles wait for others of the shard until their waiting costs add up to this many views."""
-_IDLE_ROUND_TRIP_S: Final = MAX_ACK_DELAY_S + 0.5
-_MIN_TIMEOUT_S: Final = 12.0
+_MIN_DELAY_S: Final = 0.5
+_COLOR_DELAY_FACTOR: Final = 5.0
+"""Plain colour waits until the shard has had no large gain for this many delays."""
+_SLOW_ROUND_TRIP_S: Final = 4.5
+_MIN_TIMEOUT_S: Final = MAX_ACK_DELAY_S + 8
 _MAX_TIMEOUT_S: Final = 40.0
-_MAX_THRESHOLD_FACTOR: Final = 16.0
+_REORDER_S: Final = 3.0
+"""A batch is lost if one that was sent this much later has been acknowledged."""
 _MAX_REFINEMENT_WINDOW_BYTES: Final = 2500
 """Idle air time can be scarce. More would wait in the mesh, time out and be sent again."""
 _FIRST_REFINEMENT_S: Final = 10.0
@@ -44,21 +44,23 @@ _QUIET_S: Final = 20.0
 """A tile that has not changed for this long is refined regardless of the interval."""
 _LARGE_COLOR_GAIN: Final = 0.9
 """So is a tile whose appearance has gained this much."""
+_PLAIN_COLOR_GAIN: Final = 0.01
 _REMEASURE_INTERVAL_S: Final = 4.0
 _SMALL_GAIN_M2: Final = 1.0
 """A tile with a smaller unsent gain is compared with the held view only once per interval."""
 _MAX_TILES_PER_CALL: Final = 64
 """Bounds the time and the memory that one call takes in a large shard."""
-_FIXED_BYTES: Final = 1500
-_SENT_VIEW_BYTES: Final = 500
+_FIXED_BYTES: Final = 3000
+_SENT_VIEW_BYTES: Final = 200
+_SENT_BATCH_BYTES: Final = 400
 
 _TILE_ROW: Final = np.dtype(
     [
-        ("held_version", np.uint32),  # Of the tablet's view; 0 if it has none.
-        ("held_quality", np.uint8),
+        ("sent_version", np.uint32),  # Of the tablet's view once all batches have arrived.
+        ("sent_quality", np.uint8),
         ("is_priority", np.bool_),
-        ("is_pending", np.bool_),  # The tablet does not hold the latest version at full quality.
-        ("is_in_flight", np.bool_),
+        ("is_pending", np.bool_),  # The latest version has not been sent at full quality.
+        ("is_rejected", np.bool_),
         ("changed_s", np.float32),  # When the oldest unsent gain was applied.
         ("gain_m2", np.float32),  # NaN until the latest version is compared with the held view.
         ("color_gain", np.float32),  # See `AppearanceModel.measure_gain`.
@@ -68,10 +70,10 @@ _TILE_ROW: Final = np.dtype(
 )
 
 
-def compute_flush_threshold(plan: MissionPlan) -> float:
-    """Return the waiting cost, in m2 times seconds, that one view is worth on an idle path."""
+def compute_delay_s(plan: MissionPlan) -> float:
+    """Return how long new geometry waits for more of its shard."""
     load = plan.grid.tile_count * 250 / plan.radio.bitrate_kbit_s
-    return max(_MIN_FLUSH_THRESHOLD_M2_S, _FLUSH_THRESHOLD_M2_S * load)
+    return max(_MIN_DELAY_S, _DELAY_PER_TILE_S * load)
 
 
 class FeedPriority(IntEnum):
@@ -86,7 +88,7 @@ class SentBatch(NamedTuple):
     sent_s: float
     priority: FeedPriority
     message_bytes: int
-    views: dict[int, CachedView]
+    previous_versions: list[StoredVersion]
 
 
 @dataclass(slots=True, kw_only=True)
@@ -97,28 +99,34 @@ class Subscription:
     tiles: tuple[int, ...]
     """The shard's tiles, ascending."""
     window_bytes: float
-    flush_threshold: float
+    delay_s: float
     sequence: int
     """Of the last batch. It starts at random, so that no other subscription's ack matches."""
     accepts_refinements: bool = False
     batches: dict[int, SentBatch] = field(default_factory=dict)
+    _grown_s: float = -math.inf
     _rows: NDArray[Any] = field(init=False)
     _round_trips: dict[FeedPriority, RoundTripEstimator] = field(init=False)
 
     def __post_init__(self) -> None:
         self._rows = np.zeros(len(self.tiles), _TILE_ROW)
-        self._round_trips = {p: RoundTripEstimator(MAX_ACK_DELAY_S) for p in FeedPriority}
+        self._round_trips = {p: RoundTripEstimator(_SLOW_ROUND_TRIP_S) for p in FeedPriority}
 
     def __contains__(self, tile: int) -> bool:
         index = bisect.bisect_left(self.tiles, tile)
         return self.tiles[index : index + 1] == (tile,)
 
     def count_bytes(self) -> int:
-        views = [view for batch in self.batches.values() for view in batch.views.values()]
-        return _FIXED_BYTES + self._rows.nbytes + sum(_SENT_VIEW_BYTES + len(v.data) for v in views)
+        batch_bytes = _SENT_BATCH_BYTES * len(self.batches)
+        return (
+            _FIXED_BYTES
+            + self._rows.nbytes
+            + batch_bytes
+            + _SENT_VIEW_BYTES * self._count_sent_views()
+        )
 
     def count_pending_tiles(self) -> int:
-        return int(np.count_nonzero(self._rows["is_pending"]))
+        return int(np.count_nonzero(self._rows["is_pending"])) + self._count_sent_views()
 
     def encode_outdated_mask(self) -> bytes:
         is_outdated = self._rows["gain_m2"] >= MIN_GAIN_M2
@@ -127,15 +135,19 @@ class Subscription:
     def list_unmeasured_tiles(self, now: float) -> list[int]:
         rows = self._rows
         is_due = (rows["measure_after_s"] <= now) | rows["is_priority"]
-        return self._list_tiles(np.isnan(rows["gain_m2"]) & ~rows["is_in_flight"] & is_due)
+        return self._list_tiles(np.isnan(rows["gain_m2"]) & is_due)
 
-    def get_stored_version(self, tile: int) -> StoredVersion:
+    def is_rejected(self, tile: int) -> bool:
+        return bool(self._get_row(tile)["is_rejected"])
+
+    def get_sent_version(self, tile: int) -> StoredVersion:
         row = self._get_row(tile)
-        return StoredVersion(tile, int(row["held_version"]), Quality(int(row["held_quality"])))
+        return StoredVersion(tile, int(row["sent_version"]), Quality(int(row["sent_quality"])))
 
-    def record_stored_version(self, stored_version: StoredVersion) -> None:
+    def record_stored_version(self, stored_version: StoredVersion, is_rejected: bool) -> None:
         row = self._get_row(stored_version.tile)
-        row["held_version"], row["held_quality"] = stored_version.version, stored_version.quality
+        row["sent_version"], row["sent_quality"] = stored_version.version, stored_version.quality
+        row["is_rejected"] = is_rejected
 
     def record_priority_tiles(self, tiles: Iterable[int]) -> None:
         for tile in filter(self.__contains__, tiles):
@@ -145,25 +157,31 @@ class Subscription:
         row = self._get_row(tile)
         row["gain_m2"], row["color_gain"] = gain_m2, color_gain
         row["measure_after_s"] = now + (_REMEASURE_INTERVAL_S if gain_m2 < _SMALL_GAIN_M2 else 0)
+        self._grown_s = now if gain_m2 >= _SMALL_GAIN_M2 else self._grown_s
 
     def record_version(self, now: float, tile: int, version: int) -> None:
-        row, held = self._get_row(tile), self.get_stored_version(tile)
+        row, held = self._get_row(tile), self.get_sent_version(tile)
         if row["gain_m2"] < MIN_GAIN_M2:
             row["changed_s"] = now
         row["is_pending"] = version > 0 and (held.version, held.quality) < (version, Quality.FULL)
         row["gain_m2"] = 0.0 if held.version >= version else math.nan
 
-    def record_batch(self, sequence: int, batch: SentBatch) -> None:
-        self.sequence = sequence
-        self.batches[sequence] = batch
-        for tile, view in batch.views.items():
-            row = self._get_row(tile)
-            row["is_in_flight"], row["gain_m2"], row["color_gain"] = True, 0.0, 0.0
-            if view.name.quality == Quality.FULL:
+    def record_batch(self, now: float, priority: FeedPriority, message: FeedViews) -> None:
+        previous = [self.get_sent_version(view.tile) for view in message.views]
+        self.sequence = message.sequence
+        self.batches[self.sequence] = SentBatch(
+            now, priority, count_view_bytes(message.views), previous
+        )
+        for view in message.views:
+            self.record_stored_version(StoredVersion(view.tile, view.version, view.quality), False)
+            row = self._get_row(view.tile)
+            row["is_pending"] = view.quality < Quality.FULL
+            row["gain_m2"], row["color_gain"] = 0.0, 0.0
+            if view.quality == Quality.FULL:
                 interval_s = _REGION_INTERVAL_S if row["is_priority"] else _REFINEMENT_INTERVAL_S
-                row["refine_after_s"] = batch.sent_s + interval_s
+                row["refine_after_s"] = now + interval_s
             elif not row["refine_after_s"]:
-                row["refine_after_s"] = batch.sent_s + _FIRST_REFINEMENT_S
+                row["refine_after_s"] = now + _FIRST_REFINEMENT_S
 
     def list_expired_batches(self, now: float) -> list[int]:
         return [
@@ -172,47 +190,54 @@ class Subscription:
             if now - sent_s > self._get_timeout_s(priority)
         ]
 
-    def pop_batch(self, now: float, sequence: int) -> dict[int, CachedView]:
-        """Remove an acknowledged or expired batch, and return its views."""
-        batch = self.batches.pop(sequence, None)
-        if batch is None:
-            return {}
-        self._round_trips[batch.priority].add_sample(now - batch.sent_s)
-        for tile in batch.views:
-            self._get_row(tile)["is_in_flight"] = False
-        return batch.views
+    def record_ack(self, now: float, sequences: Iterable[int]) -> list[int]:
+        """Remove the acknowledged batches, and return those that they have overtaken."""
+        sent_s = dict.fromkeys(FeedPriority, -math.inf)
+        for sequence in sequences:
+            if batch := self.batches.pop(sequence, None):
+                self._round_trips[batch.priority].add_sample(now - batch.sent_s)
+                sent_s[batch.priority] = max(sent_s[batch.priority], batch.sent_s)
+        return [n for n, b in self.batches.items() if b.sent_s + _REORDER_S < sent_s[b.priority]]
+
+    def revert_batch(self, sequence: int) -> list[int]:
+        """Assume that the tablet lacks a batch's views and all later ones; return the tiles."""
+        previous = self.batches.pop(sequence).previous_versions
+        for old in previous:
+            sent = self.get_sent_version(old.tile)
+            if (old.version, old.quality) < (sent.version, sent.quality):
+                self.record_stored_version(old, self.is_rejected(old.tile))
+        return [old.tile for old in previous]
 
     def select_tiles(self, now: float) -> tuple[FeedPriority, list[int]]:
-        """Return the most urgent kind of tile that is due and within its window, best first."""
-        round_trip_s = self._round_trips[FeedPriority.GEOMETRY].smoothed_s
-        threshold_factor = min(
-            _MAX_THRESHOLD_FACTOR, max(1.0, round_trip_s / _IDLE_ROUND_TRIP_S) ** 2
-        )
-        flush_threshold = self.flush_threshold * threshold_factor
+        """Return the first kind of tile that is due and within its window, best first."""
         rows, gains_m2 = self._rows, self._rows["gain_m2"]
-        is_unsent = rows["is_pending"] & ~rows["is_in_flight"]
+        is_unsent = rows["is_pending"].copy()
         is_new = gains_m2 >= MIN_GAIN_M2
         is_refinable = np.minimum(rows["refine_after_s"], rows["changed_s"] + _QUIET_S) <= now
         is_refinable |= rows["color_gain"] >= _LARGE_COLOR_GAIN
-        lacks_color = rows["held_quality"] < int(Quality.FULL)
+        lacks_color = rows["sent_quality"] < int(Quality.FULL)
         is_priority = is_unsent & rows["is_priority"] & (is_new | is_refinable | lacks_color)
         if is_priority.any() and self._has_room(FeedPriority.PRIORITY_REGION):
             return FeedPriority.PRIORITY_REGION, self._list_tiles(is_priority)
         is_unsent &= ~is_priority
-        waiting_costs = gains_m2 * (now - rows["changed_s"]) / flush_threshold
-        is_due = is_unsent & is_new & (waiting_costs >= 1)
-        due_tiles = self._list_tiles(is_due, -gains_m2)
-        if waiting_costs[is_due].sum() >= _BATCH_FLUSH_THRESHOLD:
-            return FeedPriority.GEOMETRY, due_tiles if self._has_room(FeedPriority.GEOMETRY) else []
+        is_new &= is_unsent
+        if (rows["changed_s"][is_new] <= now - self.delay_s).any():
+            has_room = self._has_room(FeedPriority.GEOMETRY)
+            return FeedPriority.GEOMETRY, self._list_tiles(is_new, -gains_m2) if has_room else []
         if not (self.accepts_refinements and self._has_room(FeedPriority.REFINEMENT)):
             return FeedPriority.REFINEMENT, []
-        # A refinement can wait long in the mesh, so it carries no large gain.
-        is_small = is_unsent & ~(gains_m2 >= _SMALL_GAIN_M2)
-        gains = rows["color_gain"] + _LARGE_COLOR_GAIN * lacks_color
+        gains = rows["color_gain"] + _PLAIN_COLOR_GAIN * lacks_color
+        if now - self._grown_s < _COLOR_DELAY_FACTOR * self.delay_s:
+            is_refinable &= rows["color_gain"] > 0
         if self.window_bytes < _MAX_REFINEMENT_WINDOW_BYTES:  # Many shards compete for the tablet.
-            is_refinable &= (gains >= _LARGE_COLOR_GAIN) | (rows["refine_after_s"] <= now)
-        tiles = self._list_tiles(is_small & (is_refinable | is_due), -gains)
-        return FeedPriority.REFINEMENT, tiles
+            is_refinable &= (
+                lacks_color | (gains >= _LARGE_COLOR_GAIN) | (rows["refine_after_s"] <= now)
+            )
+        # A refinement can wait long in the mesh, so it carries no new geometry.
+        return FeedPriority.REFINEMENT, self._list_tiles(is_unsent & ~is_new & is_refinable, -gains)
+
+    def _count_sent_views(self) -> int:
+        return sum(len(batch.previous_versions) for batch in self.batches.values())
 
     def _get_timeout_s(self, priority: FeedPriority) -> float:
         min_timeout_s = _MIN_TIMEOUT_S * (2 if priority == FeedPriority.REFINEMENT else 1)
@@ -233,7 +258,7 @@ class Subscription:
         """A priority region covers few shards, so each of them gets a larger window."""
         limit_bytes = self.window_bytes * (8 if priority == FeedPriority.PRIORITY_REGION else 1)
         if priority == FeedPriority.REFINEMENT:
-            is_slow = self._round_trips[priority].smoothed_s > _IDLE_ROUND_TRIP_S
+            is_slow = self._round_trips[priority].smoothed_s > _SLOW_ROUND_TRIP_S
             limit_bytes = 1 if is_slow else min(limit_bytes, _MAX_REFINEMENT_WINDOW_BYTES)
         return (
             sum(b.message_bytes for b in self.batches.values() if b.priority == priority)

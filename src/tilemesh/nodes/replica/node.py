@@ -65,12 +65,11 @@ class Replica(MeshNode):
         self._enforce_memory_limit()
 
     def _enforce_memory_limit(self) -> None:
-        """Shrink the tile caches, then the feed's, whose misses cost air time, then the queues."""
+        """Shrink the tile caches, then the queues."""
         limit_bytes = self._context.plan.memory_bytes - _MEMORY_MARGIN_BYTES
         free_bytes = limit_bytes - self.get_memory_bytes()
         self._service.resize_caches(free_bytes)
         if free_bytes < 0:
-            self._feed.release_memory(self.get_memory_bytes() - limit_bytes)
             free_bytes = limit_bytes - self.get_memory_bytes()
         queue_bytes = free_bytes + self._service.cache_bytes + _QUEUE_MARGIN_BYTES
         self._mesh.limit_growth(queue_bytes)

@@ -44,6 +44,8 @@ class PendingTile:
     """The largest of the poses that its samples were taken from."""
     is_contradicted: bool = False
     """Some of the novelty is mapped surface that the scout has seen through."""
+    is_transit: bool = False
+    """It was seen only on the way to the scout's own floor."""
     is_backlog: bool = False
     """It has evidence from before the end of an outage."""
     replaces: list[DeltaId] = field(default_factory=list)
@@ -93,7 +95,7 @@ class Evidence:
         return self._keeps_redundant or pending.novelty_m2 >= pending.min_novelty_m2
 
     def add_frame(
-        self, now: float, frame: SensorFrame, observer: SampleObserver | None = None
+        self, now: float, frame: SensorFrame, observer: SampleObserver | None, is_transit: bool
     ) -> Sequence[int]:
         """Buffer `frame`, and return the tiles that it sees."""
         localizer = self._context.platform.localizer
@@ -114,7 +116,7 @@ class Evidence:
                 pending.mean_seen_s += (now - pending.mean_seen_s) * growth_m2 / novelty_m2
             if growth_m2 >= _GROWTH_M2:
                 pending.grown_s = now
-            pending.novelty_m2 = novelty_m2
+            pending.novelty_m2, pending.is_transit = novelty_m2, is_transit
             pending.is_contradicted = self._store.is_contradicted(tile)
             if localizer and localizer.uncertainty_m > pending.uncertainty_m:
                 pending.uncertainty_m = localizer.uncertainty_m

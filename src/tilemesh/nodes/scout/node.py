@@ -65,8 +65,13 @@ class Scout(MeshNode):
     def _handle_corrected_frame(self, now: float, frame: SensorFrame) -> None:
         self._sensed_s = self._tick_s = now
         observer = partial(self._appearance.add_samples, now)
-        self._revalidator.record_seen_tiles(self._evidence.add_frame(now, frame, observer))
+        tiles = self._evidence.add_frame(now, frame, observer, self._is_in_transit())
+        self._revalidator.record_seen_tiles(tiles)
         self._enforce_memory_limit(now)
+
+    def _is_in_transit(self) -> bool:
+        """Return whether other scouts will survey what this one sees. An autopilot does not say."""
+        return False
 
     def _enforce_memory_limit(self, now: float) -> None:
         """Free memory in the order of what it costs the map. Geometry is shed last."""
@@ -177,7 +182,9 @@ class Scout(MeshNode):
         pending_tiles = {
             tile: pending
             for tile, pending in evidence.pending.items()
-            if tile not in writer and evidence.is_worth_writing(pending)
+            if tile not in writer
+            and evidence.is_worth_writing(pending)
+            and not (may_wait and schedule.is_deferred(now, pending))
         }
         batches = [
             schedule.select_batch(
@@ -198,7 +205,7 @@ class Scout(MeshNode):
         if self._context.plan.send_redundant:  # Every tile in sight is read anyway.
             return
         writer, write_class = self._writer, WriteClass.FRESH
-        if not writer.count_active_writes(write_class):
+        if not (writer.count_active_writes(write_class) or self._is_in_transit()):
             self._revalidator.poll(now, self._schedule.is_deployed)
         shard_tiles = defaultdict(list)
         for tile in sorted(self._revalidator.outdated_tiles.difference(writer.list_tiles())):

@@ -32,6 +32,7 @@ _MAX_WAIT_S: Final = 240.0
 _FINAL_WAIT_FACTOR: Final = 4.0
 _DEPLOYMENT_WAIT_FACTOR: Final = 8.0
 """Multiples of the delay: the longest wait after the last frame, and for replicas to land."""
+_TRANSIT_WAIT_FACTOR: Final = 22.0
 _COVERAGE_LIFETIME_S: Final = 20.0
 _REDUNDANT_WAIT_S: Final = 5.0
 _BUSY_LOAD: Final = 0.4
@@ -100,6 +101,11 @@ class WriteSchedule:
                 write_class, gain_m2 = WriteClass.REDUNDANT, 0.0
             groups[tile_shards[tile], write_class].append(Candidate(tile, gain_m2, pending))
         return groups
+
+    def is_deferred(self, now: float, pending: PendingTile) -> bool:
+        """Evidence from transit waits until the scouts of its floor have had their turn."""
+        is_prompt = pending.is_backlog or pending.is_contradicted or not pending.is_transit
+        return not is_prompt and now - pending.mean_seen_s < _TRANSIT_WAIT_FACTOR * self._delay_s
 
     def is_deployed(self, shard: int) -> bool:
         """Return whether a replica has landed at the shard's tiles, or none nearby is in flight."""

@@ -25,7 +25,9 @@ from tilemesh.protocol.stations import estimate_flight_s
 _SILENCE_S: Final = 1.5 * STATUS_INTERVAL_S
 """The tablet polls only a shard whose leader has sent no status for this long."""
 _FLIGHT_MARGIN: Final = 1.5
-_MAX_UNACKNOWLEDGED_BYTES: Final = 700
+_MAX_UNACKNOWLEDGED_BYTES: Final = 1500
+_REFINEMENT_ACK_DELAY_S: Final = 1.0
+"""The round trip of refinements sets their window."""
 _MISSED_POLL_LIMIT: Final = 2
 _REDIRECT_DELAY_S: Final = 0.5
 """For each earlier redirect or timeout since the last answer."""
@@ -117,8 +119,10 @@ class ShardSubscription:
             self._context.plan, len(self._context.placement.members)
         )
         max_bytes = min(window_bytes / 2, _MAX_UNACKNOWLEDGED_BYTES)
-        is_urgent = self._priority_tiles or self._unacknowledged_bytes >= max_bytes
-        self._ack_s = min(self._ack_s, now + (0 if is_urgent else MAX_ACK_DELAY_S))
+        delay_s = _REFINEMENT_ACK_DELAY_S if batch.is_refinement else MAX_ACK_DELAY_S
+        if self._priority_tiles or rejected_tiles or self._unacknowledged_bytes >= max_bytes:
+            delay_s = 0
+        self._ack_s = min(self._ack_s, now + delay_s)
         self.outdated_tiles -= {view.tile for view in batch.views}.difference(rejected_tiles)
 
     def handle_status(self, now: float, source: int, status: FeedStatus) -> None:
