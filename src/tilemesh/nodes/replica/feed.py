@@ -35,6 +35,8 @@ _IDLE_TICK_S: Final = 1.0
 _ANNOUNCEMENT_INTERVAL_S: Final = 5.0
 _MARKING_GAIN_M2: Final = 4.0
 """A sign or a person travels like this much new surface."""
+_FIXED_BYTES: Final = 4000
+_STATUS_BYTES: Final = 200
 _MIN_BATCH_BYTES: Final = 400
 _MAX_BATCH_BYTES: Final = 900
 
@@ -56,7 +58,7 @@ class Feed:
 
     @property
     def nbytes(self) -> int:
-        return self._subscription_bytes
+        return _FIXED_BYTES + _STATUS_BYTES * len(self._statuses) + self._subscription_bytes
 
     def get_status(self) -> dict[str, Any]:
         return {
