@@ -24,6 +24,9 @@ from tilemesh.protocol.hardware import FlightPhase
 from tilemesh.scenario.loader import load_scenario
 from tilemesh.world.world import build_world
 
+PACKET_AIR_BYTES, AIR_PER_BYTE = 130, 2.2
+"""What one hop costs on the real mesh at 30% loss."""
+
 
 def create_world(name, seed, overrides):
     overrides = [*overrides, f"seed={seed}"]
@@ -67,13 +70,14 @@ def format_result(swarm, seen_s, zones, planned_s):
     recall = min(np.isfinite(seen_s[zones // 2 == floor]).mean() for floor in np.unique(zones // 2))
     drones = swarm.list_drones()
     flying_count = sum(node.get_flight_state().phase is FlightPhase.FLYING for node in drones)
+    air_bytes = sum(PACKET_AIR_BYTES + AIR_PER_BYTE * size for size in swarm.message_sizes)
     frame_count = sum(len(node.captures) for node in swarm.launched_nodes)
     return (
         f"explored {max(explored_s):.0f} s (floors' mean {np.mean(explored_s):.0f}, "
         f"planned {planned_s or math.inf:.0f}), recall {recall:.3f}, "
         f"{len(swarm.collision_times_s)} of {swarm.plan.drone_count} collided; at {swarm.t:.0f} s "
         f"{flying_count} fly and {sum(not node.get_uplink() for node in drones)} are cut off; "
-        f"{len(swarm.message_sizes)} messages of {sum(swarm.message_sizes) / 1e3:.0f} kB, "
+        f"{len(swarm.message_sizes)} messages, {air_bytes / 1e6:.2f} MB of air, "
         f"{swarm.operation_count / frame_count / 1e6:.2f} MFLOP per frame"
     )
 

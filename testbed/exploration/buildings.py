@@ -45,8 +45,11 @@ class Site:
 
     def __init__(self, drone_count, entrance=None, yaw_deg=0.0, radio=""):
         self._boxes, self._rods = [], []
-        self._drone_count, self._yaw_deg, self._radio = drone_count, yaw_deg, radio
-        self._entrance = f"entrance = {list(entrance)}" if entrance else ""
+        self._drone_count, self._radio = drone_count, radio
+        self._rotation = trimesh.transformations.rotation_matrix(math.radians(yaw_deg), (0, 0, 1))
+        self._entrance = (
+            f"entrance = {(self._rotation[:3, :3] @ entrance).tolist()}" if entrance else ""
+        )
 
     def add_box(self, *ranges):
         self._boxes.append(np.sort(np.array(ranges, float)))
@@ -103,9 +106,7 @@ class Site:
         directory.mkdir(parents=True, exist_ok=True)
         solids = [trimesh.creation.box(bounds=box.T) for box in self._boxes]
         mesh = trimesh.util.concatenate(solids + self._rods)
-        mesh.apply_transform(
-            trimesh.transformations.rotation_matrix(math.radians(self._yaw_deg), (0, 0, 1))
-        )
+        mesh.apply_transform(self._rotation)
         mesh.export(directory / "building.ply")
         path = directory / "scenario.toml"
         path.write_text(
@@ -125,7 +126,7 @@ def create_office(seed, has_open_windows=False):
     bay_count, levels_m = generator.randint(5, 8), range(-3, generator.choice((4, 4, 7)), 3)
     width_m, depth_m, corridor = 4 * bay_count, 11.9, (5.0, 6.9)
     drone_count = round(0.9 * bay_count * len(levels_m))
-    site = Site(drone_count, yaw_deg=generator.uniform(0, 360))
+    site = Site(drone_count, (-2, 6, 1.25) if has_open_windows else None, generator.uniform(0, 360))
     site.add_terrain(width_m, depth_m, generator.uniform(2, 5))
     site.add_shell(width_m, depth_m, levels_m)
     stair_bay = generator.randrange(bay_count)

@@ -1,6 +1,7 @@
 """Gossip converges in small messages, and the first goals cover the box."""
 
 import random
+import zlib
 
 import msgspec
 import numpy as np
@@ -9,7 +10,7 @@ import pytest
 from tests.exploration.swarm import create_plan
 from tilemesh.exploration.deployment import plan_first_goals
 from tilemesh.exploration.sector_table import Digest, SectorTable, Update
-from tilemesh.exploration.sectors import COMPLETE, FLAG_COUNT, SEEN_OCTANTS
+from tilemesh.exploration.sectors import COMPLETE, FLAG_COUNT, SEEN_OCTANTS, is_finished
 from tilemesh.model.kernel import ignore_operations
 
 
@@ -18,9 +19,13 @@ def create_nodes(count, *plan_arguments):
 
 
 def pull_update(node, peer, focus=0, now=0):
-    update = peer.answer_digest(now, node.create_digest(focus, 20))
+    update = peer.answer_digest(now, node.create_request(now, 5, focus)[1])
     node.merge_update(now, update)
     return update
+
+
+def create_report(node, now=0):
+    return node.create_request(now, 5, 0)[0]
 
 
 def test_reports_and_answers_carry_flags_between_scouts():
@@ -30,12 +35,12 @@ def test_reports_and_answers_carry_flags_between_scouts():
     )
     first.flags[:-1], second.flags[:-1] = expected & 0x5555555, expected & 0xAAAAAAA
     for scout in (first, second) * 3:
-        relay.merge_update(0, scout.create_report(0, 5))
+        relay.merge_update(0, create_report(scout))
     for scout in (first, second) * 3:
         pull_update(scout, relay)
     for node in (first, relay, second):
         assert np.array_equal(node.flags[:-1], expected)
-    assert first.create_report(0, 5).pages == pull_update(first, relay).pages == b""
+    assert create_report(first).pages == pull_update(first, relay).pages == b""
 
 
 @pytest.mark.parametrize(("shape", "drone_count"), [((16, 16, 12), 240), ((64, 64, 16), 4000)])
@@ -45,7 +50,7 @@ def test_messages_and_memory_are_bounded(shape, drone_count):
     for node_id in range(drone_count):
         relay.claim_sector(0, node_id, node_id)
     assert len(msgspec.msgpack.encode(pull_update(scout, relay))) < 330
-    assert (scout.flags & COMPLETE).all()
+    assert all(map(is_finished, scout.flags.tolist()))
     assert scout.nbytes < 100_000
 
 
@@ -57,12 +62,22 @@ def test_reopened_sectors_stay_unexplored_despite_reports():
     assert np.flatnonzero(scout.flags < COMPLETE).tolist() == [1, 9, 70]
 
 
+def test_one_exchange_tells_which_sectors_around_are_finished():
+    first, relay, second = create_nodes(3, (16, 16, 12), 240, 48)
+    expected = np.random.default_rng(1).random(256) < 0.5
+    first.flags[:256] = expected * COMPLETE
+    focus = first.grid.find_sector((32, 32, 1))
+    relay.merge_update(0, first.create_request(0, 50, focus)[0])
+    assert len(msgspec.msgpack.encode(pull_update(second, relay, focus))) < 120
+    assert list(map(is_finished, second.flags[:256].tolist())) == expected.tolist()
+
+
 def test_newest_claim_wins():
     scout, relay, other = create_nodes(3)
     reports = []
     for now, sector in ((100, 3), (104, 8)):
         scout.claim_sector(now, 5, sector)
-        reports.append(scout.create_report(now, 5))
+        reports.append(create_report(scout, now))
     for report in reversed(reports):
         relay.merge_update(105, report)
     pull_update(other, relay, now=106)
@@ -74,10 +89,11 @@ def test_arbitrary_messages_raise_nothing():
     (node,), generator = create_nodes(1), random.Random(1)
     for _ in range(300):
         fields = [
-            bytes(generator.choices([0, 0, 3, 255], k=generator.randrange(80))) for _ in range(4)
+            bytes(generator.choices([0, 0, 3, 255], k=generator.randrange(80))) for _ in range(5)
         ]
         node.merge_update(0, Update(*fields))
-        node.answer_digest(0, Digest(generator.randrange(2**16), fields[0], 0))
+        node.merge_update(0, Update(*(zlib.compress(field, wbits=-9) for field in fields)))
+        node.answer_digest(0, Digest(generator.randrange(2**16), fields[0], 0, 0))
     assert node.claimed_sectors.max() < node.grid.sector_count
 
 

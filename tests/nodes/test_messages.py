@@ -40,7 +40,7 @@ def test_only_coded_deltas_coded_views_and_tables_of_flags_are_opaque():
     plain_types = (inspect.IntType, inspect.BoolType, inspect.EnumType, inspect.NoneType)
     opaque = {name: leaf for name, leaf in leaves if not isinstance(leaf, plain_types)}
     assert {name.split(".")[0] for name, _ in leaves} >= {t.__name__ for t in MESSAGE_TYPES}
-    table_names = ("pages", "claims", "complete_pages", "openings")
+    table_names = ("pages", "claims", "finished_sectors", "finished_pages", "openings")
     sector_tables = {f"Update.{name}" for name in table_names}
     tables = {
         "FeedStatus.outdated_mask",

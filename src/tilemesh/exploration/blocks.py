@@ -18,6 +18,7 @@ OCCUPIED: Final = 1
 THIN: Final = 1
 """A label of a block: it holds an object that a frame can miss."""
 OUTDOORS: Final = 2
+FACADE: Final = 4
 WINDOW_SHAPE: Final = (32, 32, 16)
 REACH: Final = (56, 56, 27)
 """The voxels within this distance of the drone are inside its window."""

@@ -14,13 +14,13 @@ import numpy as np
 from tilemesh.exploration.arrays import Flags, Index
 from tilemesh.exploration.sectors import (
     CLOSED,
-    COMPLETE,
     DOOR,
     ENTERED,
+    HEARSAY,
     OPEN,
     OUTDOOR,
-    SEEN_OCTANTS,
     SectorGrid,
+    has_rooms,
     hash_region,
     is_finished,
     split_sector,
@@ -42,22 +42,24 @@ _PENDING: Final = 1
 _FINAL: Final = 2
 _MAX_DIAGONAL_COST: Final = 140.0
 """A dearer step is a detour, during which the drone does not advance on the other axes."""
-_HOLE_SEARCH_COST: Final = 11.0
+_HOLE_SEARCH_COST: Final = 5.0
 """Divided by the open share of the slabs seen so far, it is the expected detour to an opening."""
 _MAX_HOLE_SEARCH_COST: Final = 300.0
 _REFRESH_REACH: Final = (5, 5, 2)
 _SECTOR_OPERATIONS: Final = 250
-_SHAFT_SHARE: Final = 0.5
+_SHAFT_SHARE: Final = 1.0
 _MAX_SHAFT_COST: Final = 25.0
-_CLIMB_FACTOR: Final = 2.2
+_CLIMB_FACTOR: Final = 3.5
 """Per unit of height: a level camera sees the way only on a slope."""
-_STAIRS_CLIMB_FACTOR: Final = 4.0
+_STAIRS_CLIMB_FACTOR: Final = 4.5
 _RARE_OPENING_SHARE: Final = 0.25
 """With a smaller share of open sectors in the slabs, drones climb by stairs and ramps."""
 
 
 class _StepCosts(NamedTuple):
     climb_factor: float
+    has_rooms: bool
+    """Then nobody searches for another opening in a slab that has a known one."""
     salt: int
     """Varies `hole_search` by region, so that drones search in different places."""
     hole_search: float
@@ -74,12 +76,15 @@ class CostField:
         search_cost = _HOLE_SEARCH_COST / open_share**1.3
         self._step_costs = _StepCosts(
             _STAIRS_CLIMB_FACTOR if open_share < _RARE_OPENING_SHARE else _CLIMB_FACTOR,
+            has_rooms(flags),
             salt,
             min(search_cost, _MAX_HOLE_SEARCH_COST),
             min(_SHAFT_SHARE * search_cost, _MAX_SHAFT_COST),
         )
-        has_outdoors = source >= grid.sector_count or bool(np.bitwise_or.reduce(flags) & OUTDOOR)
-        self.costs = np.empty(grid.sector_count << has_outdoors, np.float32)
+        zone_count = (
+            count_zones(grid, flags) if source < grid.sector_count else 2 * grid.sector_count
+        )
+        self.costs = np.empty(zone_count, np.float32)
         self._solve_box(0, grid.shape)
 
     def refresh_around(self, sector: int) -> None:
@@ -91,6 +96,14 @@ class CostField:
             self._grid, self._flags, self._step_costs, self.source, center, reach, self.costs
         )
         self._charge(_SECTOR_OPERATIONS * sector_count + len(self.costs))
+
+
+def count_zones(grid: SectorGrid, flags: Flags) -> int:
+    return grid.sector_count << bool(np.bitwise_or.reduce(flags) & OUTDOOR)
+
+
+def has_rare_openings(grid: SectorGrid, flags: Flags) -> bool:
+    return _measure_open_share(grid, flags) < _RARE_OPENING_SHARE
 
 
 @compile_kernel
@@ -115,8 +128,8 @@ def _find_next_slab(grid: SectorGrid, layer: int, direction: int) -> int:
 
 @compile_kernel
 def _has_known_faces(value: int) -> bool:
-    """Return whether all ways out of a sector are known. A bare `COMPLETE` comes without them."""
-    return is_finished(value) and value & (COMPLETE | SEEN_OCTANTS) != COMPLETE
+    """Return whether all ways out of a sector are known."""
+    return is_finished(value & ~HEARSAY)
 
 
 @compile_kernel
@@ -138,6 +151,9 @@ def _march(
     for z in range(low_z, min(k + reach[2] + 2, height)):
         climb_cost = steps.climb_factor * (grid.layer_edges[z + 1] - grid.layer_edges[z])
         below, above = area * _find_next_slab(grid, z, -1), area * _find_next_slab(grid, z, 1)
+        hole_search = steps.hole_search
+        if steps.has_rooms and (flags[area * z : area * (z + 1)] & OPEN << 2).any():
+            hole_search = 2 * BARRIER_COST
         for y in range(max(j - reach[1] - 1, 0), min(j + reach[1] + 2, depth)):
             for x in range(max(i - reach[0] - 1, 0), min(i + reach[0] + 2, width)):
                 sector = x + width * y + area * z
@@ -157,7 +173,7 @@ def _march(
                         )
                         cost = _LIKELY_WALL_COST if is_wall else cost * _UNKNOWN_FACTOR
                     elif grid.has_slab[z]:
-                        search = steps.hole_search * (0.7 + 0.6 * hash_region(x, y, z, steps.salt))
+                        search = hole_search * (0.7 + 0.6 * hash_region(x, y, z, steps.salt))
                         is_shaft = (flags[sector + below] | flags[sector + above]) & OPEN << 2
                         cost += min(search, steps.shaft_search) if is_shaft else search
                     face_codes[sector, axis] = min(round(cost / 2), _BARRIER_CODE)

@@ -18,6 +18,8 @@ from tilemesh.protocol.stations import (
     sort_farthest_first,
 )
 
+_CLIMB_DELAY: Final = 0.5
+"""More flight per metre of height, since the slowest climbers decide when a floor is done."""
 _SWATH_M: Final = 5.0
 """The floor area that a scout surveys per metre of flight."""
 _AREA_PER_SCOUT_M2: Final = 150.0
@@ -52,6 +54,7 @@ def _plan_areas(plan: MissionPlan, scout_count: int) -> Doubles:
     points, navigation = _list_sector_centers(plan), plan.navigation
     grid = create_sector_grid(plan)
     transit_s = estimate_flight_s(plan, plan.entrance, points)
+    transit_s += _CLIMB_DELAY * np.abs(points[:, 2] - plan.entrance[2]) / navigation.speed_m_s
     order = np.argsort(-transit_s, kind="stable")
     sector_s = (grid.side * grid.voxel_m) ** 2 / (_SWATH_M * navigation.speed_m_s)
     mean_survey_s = sector_s * len(points) / max(scout_count, 1)

@@ -10,6 +10,7 @@ from tilemesh.exploration.contact import ContactSearch, Links
 from tilemesh.exploration.deployment import plan_first_goals
 from tilemesh.exploration.pilot import Pilot
 from tilemesh.exploration.sector_table import SectorTable
+from tilemesh.exploration.sectors import has_rooms
 from tilemesh.exploration.station import StationApproach
 from tilemesh.exploration.survey import Survey
 from tilemesh.exploration.trail import Trail
@@ -23,6 +24,7 @@ _LANDING_RESERVE_M: Final = 4.0
 _RETURN_FACTOR: Final = 2.0
 _RETURN_RESERVE_M: Final = 25.0
 _TAKE_OFF_HEIGHT_M: Final = 1.0
+_LOW_FLOOR_COUNT: Final = 3
 _UNUSED_RELAY_TIMEOUT_S: Final = 30.0
 
 
@@ -48,9 +50,11 @@ class Navigator:
     ) -> None:
         self._plan, self._table = plan, table
         is_scout = plan.get_role(node_id) == "scout"
-        self._create_pilot = partial(Pilot, table, plan.entrance, generator, charge, is_scout)
-        self._pilot = None if is_landed else self._create_pilot()
+        self._generator, self._charge = generator, charge
         self._survey = Survey(node_id, plan, table, generator, charge) if is_scout else None
+        self.is_in_transit = is_scout and not is_landed
+        """Whether a scout is still on other scouts' floors, where its frames are no coverage."""
+        self._pilot = None if is_landed else self._create_pilot()
         self._trail = Trail(plan.entrance, charge)
         self._search = ContactSearch(plan, self._trail, generator, now)
         self._station: Vector | None = None
@@ -75,6 +79,13 @@ class Navigator:
         """The sector that a scout explores or flies to."""
         return self._survey.goal if self._survey and not self.is_relay else None
 
+    @property
+    def is_deploying(self) -> bool:
+        """Whether the drone is on the way to its station or its first area."""
+        return self.is_flying and (
+            self.is_relay or bool(self._survey and self._survey.is_deploying)
+        )
+
     def start_region(self, sectors: Iterable[int]) -> None:
         """Survey `sectors` next, even if they are explored. They replace the previous region."""
         if self._survey is not None:
@@ -93,6 +104,9 @@ class Navigator:
         pilot = self._pilot
         if pilot is None or now < self._airborne_s:
             return None
+        if self.is_in_transit and self._has_ended_transit(frame.position.tolist()):
+            self.is_in_transit = False
+            pilot.start_mapping()
         self._trail.record_position(tuple(frame.position.tolist()))
         waypoint, yaw_rad = pilot.steer(now, frame, partial(self._select_target, pilot))
         if self._approach and self._approach.has_site and pilot.has_arrived:
@@ -130,6 +144,21 @@ class Navigator:
             return None if self.is_flying else self._take_off(now, position, state)
         return self._land(position) if self.is_flying else None
 
+    def _create_pilot(self) -> Pilot:
+        pilot = Pilot(self._table, self._plan.entrance, self._generator, self._charge)
+        if self._survey is not None and not self.is_in_transit:
+            pilot.start_mapping()
+        return pilot
+
+    def _has_ended_transit(self, position: Vector) -> bool:
+        """In a low building, the way to the other floors is found by mapping."""
+        plan, goal = self._plan, self.goal
+        if goal is None or not self.is_deploying or len(plan.floor_levels_m) <= _LOW_FLOOR_COUNT:
+            return True
+        return plan.get_floor(position[2]) == plan.get_floor(
+            self._table.grid.get_center_m(goal)[2]
+        ) or has_rooms(self._table.flags)
+
     def _select_target(self, pilot: Pilot, now: float, tree: Records) -> int:
         grid = self._table.grid
         if self._search.is_active:
@@ -159,5 +188,5 @@ class Navigator:
 
     def _land(self, position: Vector) -> Command:
         self._pilot = self._approach = None
-        self._waypoint = position
+        self._waypoint, self.is_in_transit = position, False
         return Command(None)

@@ -10,7 +10,15 @@ from typing import Final
 import numpy as np
 
 from tilemesh.exploration.arrays import Flags, Index, Mask
-from tilemesh.exploration.blocks import FREE, OCCUPIED, OUTDOORS, WINDOW_SHAPE, count_bits, get_slot
+from tilemesh.exploration.blocks import (
+    FACADE,
+    FREE,
+    OCCUPIED,
+    OUTDOORS,
+    WINDOW_SHAPE,
+    count_bits,
+    get_slot,
+)
 from tilemesh.exploration.sector_table import SectorTable
 from tilemesh.exploration.sectors import DOOR, OUTDOOR, SectorGrid, get_sector
 from tilemesh.exploration.voxel_map import VoxelMap
@@ -35,14 +43,16 @@ _INDOORS: Final = 30_000
 _MIN_SURFACE_VOXELS: Final = 3
 _MIN_FREE_VOXELS: Final = 24
 _MIN_SKY_BLOCKS: Final = 4
+_MIN_SKY_COLUMNS: Final = 3
+"""Inside the box. With fewer, the box is the building, and its door leads nowhere."""
 _SPREAD_STEP_COUNT: Final = 5
 """A level camera sees the sky neither over the nearest columns nor over the farthest."""
 _MIN_ENTRANCE_SKY_SHARE: Final = 0.7
 _ENTRANCE_REACH: Final = 15
-_OPEN_SIDE_NODE_COUNT: Final = 26
-"""So many ways in near the entrance are those of a ruin or a garage, which has no outdoors."""
-_OPEN_SIDE_REACH: Final = 55
-_MAX_DOOR_STEPS: Final = 4
+_OPEN_SIDE_NODE_COUNT: Final = 6
+"""So many ways in just after the launch are those of a ruin or a garage, which has no outdoors."""
+_OPEN_SIDE_FLIGHT: Final = 65
+_OUTER_SIDE: Final = 1
 _OPERATIONS: Final = 150_000
 
 
@@ -50,15 +60,18 @@ class Outdoors:
     def __init__(self, grid: SectorGrid, entrance: Vector, charge: ChargeOperations) -> None:
         """`entrance` is in voxels."""
         self._grid, self._entrance, self._charge = grid, entrance, charge
+        self._previous_point, self._flown = entrance, 0.0
         self._is_sky = np.zeros(_SIDE * _SIDE, np.bool_)
 
     def label_blocks(self, voxels: VoxelMap, tree: Records, table: SectorTable) -> None:
         """Set `OUTDOORS` on the blocks of `voxels`, and `OUTDOOR` and `DOOR` on the sectors."""
-        voxels.labels &= ~np.uint8(OUTDOORS)
+        voxels.labels &= ~np.uint8(OUTDOORS | FACADE)
         if table.is_open_sided:
             return
         flags = table.flags
         self._charge(_OPERATIONS)
+        self._previous_point, previous = voxels.point, self._previous_point
+        self._flown += math.dist(previous, voxels.point)
         (x, y, z), (width, depth, _) = map(math.floor, voxels.point), self._grid.extent
         columns = _measure_columns(voxels.window, (x >> 2, y >> 2, z >> 2))
         is_tall = columns["open_count"] >= _MIN_SKY_BLOCKS
@@ -69,11 +82,13 @@ class Outdoors:
         ):
             self._is_sky[:] = True
         _connect_sky(columns, is_tall, self._grid, flags, z, self._is_sky)
-        if self._is_sky.any():
+        x, y = 4 * columns["x"][self._is_sky], 4 * columns["y"][self._is_sky]
+        if np.count_nonzero((x >= 0) & (x < width) & (y >= 0) & (y < depth)) >= _MIN_SKY_COLUMNS:
             _label_blocks(columns, self._is_sky, z >> 2, int(self._entrance[2]) >> 2, voxels.labels)
             door_count = _mark_sectors(columns, voxels.labels, tree, self._grid, flags)
-            is_near = math.dist(voxels.point, self._entrance) < _OPEN_SIDE_REACH
-            table.is_open_sided = is_near and door_count >= _OPEN_SIDE_NODE_COUNT
+            table.is_open_sided = (
+                self._flown < _OPEN_SIDE_FLIGHT and door_count >= _OPEN_SIDE_NODE_COUNT
+            )
 
 
 @compile_kernel
@@ -126,50 +141,58 @@ def _connect_sky(
 def _label_blocks(
     columns: Records, is_sky: Mask, center_z: int, ground_z: int, labels: Bytes
 ) -> None:
-    """Label the sky, the unroofed columns near it, and the next ones, which hold the facade."""
+    """Label the sky and the unroofed columns near it, and the next ones as `FACADE` too."""
     is_open = is_sky.copy()
     for _ in range(_SPREAD_STEP_COUNT):
         for index in np.flatnonzero(is_open):
             for dx, dy in ((1, 0), (-1, 0), (0, 1), (0, -1)):
                 other = _get_column(columns[index].x + dx, columns[index].y + dy)
                 is_open[other] |= columns[other].open_count > 0 and not columns[other].is_roofed
-    lowest_z = np.full(len(columns), _INDOORS, np.int16)
+    open_z = np.full(len(columns), _INDOORS, np.int16)
+    facade_z = open_z.copy()
     for index in np.flatnonzero(is_open):
         column = columns[index]
         is_terrain = column.top <= ground_z and column.bottom >= column.top - 1
-        z = _NO_SURFACE if is_terrain else column.top
+        open_z[index] = _NO_SURFACE if is_terrain else column.top
         for offset in range(9):
             other = _get_column(column.x + offset % 3 - 1, column.y + offset // 3 - 1)
-            lowest_z[other] = min(lowest_z[other], z)
+            facade_z[other] = min(facade_z[other], open_z[index])
     half_height = WINDOW_SHAPE[2] // 2
     for column in columns:
-        start = max(lowest_z[_get_column(column.x, column.y)], center_z - half_height)
-        for z in range(start, center_z + half_height):
-            labels[get_slot(column.x, column.y, z)] |= OUTDOORS
+        own = _get_column(column.x, column.y)
+        for z in range(max(facade_z[own], center_z - half_height), center_z + half_height):
+            labels[get_slot(column.x, column.y, z)] |= OUTDOORS | FACADE * (z < open_z[own])
 
 
 @compile_kernel
 def _mark_sectors(
     columns: Records, labels: Bytes, tree: Records, grid: SectorGrid, flags: Flags
 ) -> int:
-    """A door is where a branch of the tree passes between the outdoors and a ceiled floor.
+    """Mark the branches of the tree that pass between the outdoors and a room; count direct ones.
 
-    Return the number of such branches.
+    A node that is on neither side for certain is on its parent's. A facade block in which the drone
+    reaches only the inner side is not outdoors.
     """
-    sides = np.zeros(len(tree), np.int8)  # 1: outdoors; -1: indoors; 0: not known.
-    door_count = 0
+    sides, slots = np.zeros(len(tree), np.int8), np.empty(len(tree), np.int16)
     for index, node in enumerate(tree):
         x, y, z = node.x >> 2, node.y >> 2, node.z >> 2
-        if labels[get_slot(x, y, z)] & OUTDOORS:
-            sides[index] = 1
-            flags[get_sector(grid, node.x, node.y, node.z)] |= OUTDOOR
-        elif columns[_get_column(x, y)].bottom < z < columns[_get_column(x, y)].top:
-            sides[index] = -1
-        other = node.parent
-        for _ in range(_MAX_DOOR_STEPS):
-            other = other if sides[other] else tree[other].parent
-        if sides[index] * sides[other] < 0:
-            inner = node if sides[index] < 0 else tree[other]
+        column, slots[index] = columns[_get_column(x, y)], get_slot(x, y, z)
+        if labels[slots[index]] & OUTDOORS:
+            sides[index] = _OUTER_SIDE * (not labels[slots[index]] & FACADE)
+        elif column.bottom < z < column.top:
+            sides[index] = -_OUTER_SIDE
+    is_open = sides == _OUTER_SIDE
+    sides[0], door_count = sides[np.argmax(sides != 0)], 0
+    for index, node in enumerate(tree):
+        sides[index] = sides[index] or sides[node.parent]
+        if sides[index] != _OUTER_SIDE:
+            labels[slots[index]] &= ~OUTDOORS
+        if sides[index] != sides[node.parent]:
+            inner = tree[node.parent] if sides[index] == _OUTER_SIDE else node
             flags[get_sector(grid, inner.x, inner.y, inner.z)] |= OUTDOOR | DOOR
-            door_count += 1
+            door_count += is_open[tree[node.parent].parent]
+    for index, node in enumerate(tree):
+        if sides[index] == _OUTER_SIDE and labels[slots[index]] & (OUTDOORS | FACADE):
+            labels[slots[index]] |= OUTDOORS
+            flags[get_sector(grid, node.x, node.y, node.z)] |= OUTDOOR
     return door_count

@@ -9,8 +9,7 @@ import numpy as np
 
 from tilemesh.exploration import targets
 from tilemesh.exploration.blocks import OUTDOORS, get_slot
-from tilemesh.exploration.cost_field import BARRIER_COST, CostField
-from tilemesh.exploration.goals import is_unlikely
+from tilemesh.exploration.cost_field import BARRIER_COST, CostField, count_zones
 from tilemesh.exploration.outdoors import Outdoors
 from tilemesh.exploration.path import Path
 from tilemesh.exploration.reachability import (
@@ -19,7 +18,7 @@ from tilemesh.exploration.reachability import (
 )
 from tilemesh.exploration.sector_summary import summarize_sectors
 from tilemesh.exploration.sector_table import SectorTable
-from tilemesh.exploration.sectors import SectorGrid, get_sector
+from tilemesh.exploration.sectors import get_sector
 from tilemesh.exploration.voxel_map import MAP_BYTES, MAX_RANGE, VoxelMap
 from tilemesh.model.kernel import ChargeOperations, Floats, Records
 from tilemesh.protocol.geometry import Vector
@@ -29,6 +28,7 @@ SelectTarget = Callable[[float, Records], int]
 """(mission time, reachability tree) to the index of the node to fly to."""
 
 _PLAN_INTERVAL_S: Final = 1.9
+_TRANSIT_PLAN_INTERVAL_S: Final = 0.9
 _FIELD_INTERVAL_S: Final = 9.0
 _ARRIVAL_DISTANCE: Final = 2.5
 _YAW_STEP_SHARE: Final = 0.94
@@ -49,9 +49,9 @@ _TRANSIT_WEIGHTS: Final = targets.TransitWeights()
 _VIEW_WEIGHTS: Final = targets.ViewWeights()
 
 
-def estimate_pilot_bytes(grid: SectorGrid) -> int:
+def estimate_pilot_bytes(table: SectorTable) -> int:
     """Return the size of the voxel map, the cost field and a path."""
-    return MAP_BYTES + 8 * grid.sector_count + 40_000
+    return MAP_BYTES + 4 * count_zones(table.grid, table.flags) + 40_000
 
 
 class Pilot:
@@ -61,10 +61,9 @@ class Pilot:
         entrance: Vector,
         generator: random.Random,
         charge: ChargeOperations,
-        is_mapping: bool,
     ) -> None:
         self._table, self.grid = table, table.grid
-        self._random, self._charge, self._is_mapping = generator, charge, is_mapping
+        self._random, self._charge, self._is_mapping = generator, charge, False
         # Each drone has its own lattice, so a gap that is too narrow in one is open in another.
         x, y, z = (o - generator.random() * self.grid.voxel_m for o in self.grid.origin_m)
         self.voxels = VoxelMap((x, y, z), self.grid.voxel_m, charge)
@@ -76,6 +75,7 @@ class Pilot:
         self._caution_s = self._plan_s = self._unenclosed_s = self._field_s = -math.inf
         self._field: CostField | None = None
         self._view_range = self._view_sine = 0.0
+        self._is_in_transit = False
         self.has_seen_more = False
         """Whether the frames before the latest plan have finished an octant."""
 
@@ -95,14 +95,6 @@ class Pilot:
         """Whether every way to the latest transit's goal crosses a barrier."""
         field = self._field
         return field is not None and field.costs[self.zone % len(field.costs)] >= BARRIER_COST
-
-    @property
-    def is_goal_unlikely(self) -> bool:
-        """Whether the drone is indoors, and the latest transit's goal probably is not."""
-        field, grid = self._field, self.grid
-        if field is None or max(field.source, self.zone) >= grid.sector_count:
-            return False
-        return is_unlikely(grid, self._table.flags, field.costs, field.source)
 
     @property
     def has_arrived(self) -> bool:
@@ -147,6 +139,11 @@ class Pilot:
             return point, turn_rad
         return waypoint, turn_rad + math.copysign(_GLANCE_SHARE * view_rad, turn_rad)
 
+    def start_mapping(self) -> None:
+        """Count the frames from now on as coverage, and none of the earlier ones."""
+        self._is_mapping = True
+        self.voxels.forget_distant_voxels()
+
     def forget_reopened_sectors(self) -> None:
         """Make the reopened sectors unknown again, if they are near enough to be in the map."""
         distances = self._table.measure_distances(self.sector, self._table.reopened_sectors)
@@ -159,7 +156,7 @@ class Pilot:
 
     def select_transit_target(self, now: float, tree: Records, goal: int) -> int:
         """Return the node that leads toward the zone `goal`."""
-        voxels = self.voxels
+        voxels, self._is_in_transit = self.voxels, True
         field, sector = self._field, self.sector
         is_current = now < self._field_s + _FIELD_INTERVAL_S and not self.is_goal_enclosed
         if field is None or field.source != goal or not is_current or self.zone >= len(field.costs):
@@ -228,6 +225,7 @@ class Pilot:
             )
         self.has_seen_more = not np.array_equal(seen_octants, flags.astype(np.uint8))
         del seen_octants
+        self._is_in_transit = False
         self._path = Path(tree, select_target(now, tree), self._charge)
-        self._plan_s = now + _PLAN_INTERVAL_S
+        self._plan_s = now + (_TRANSIT_PLAN_INTERVAL_S if self._is_in_transit else _PLAN_INTERVAL_S)
         return self._path.find_waypoint(voxels)

@@ -36,10 +36,10 @@ from tilemesh.model.kernel import Bytes, Integers
 from tilemesh.protocol.geometry import Vector
 
 _MAX_FRONTIER_VOXELS: Final = 4
-_MAX_MINOR_FRONTIER_VOXELS: Final = 20
+_MAX_MINOR_FRONTIER_VOXELS: Final = 12
 """Such a frontier in an octant is worth a view from nearby, but no flight from elsewhere."""
 _MIN_KNOWN_SHARE: Final = 0.6
-_MIN_RESOLVED_SHARE: Final = 0.3
+_MIN_RESOLVED_SHARE: Final = 0.6
 """With less free space in a quadrant, the frontier that another scout saw may be behind a wall."""
 _MIN_SEEN_OCTANT_COUNT: Final = 7
 _MIN_SKY_SHARE: Final = 0.3

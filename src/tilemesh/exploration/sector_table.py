@@ -3,7 +3,8 @@
 All of it is advisory and merges in any order: sector flags by a bitwise or, and each scout's claim
 by its expiry. Flags travel in pages of 4 x 4 sectors. A node sends a `Digest` of the pages around
 its focus, and gets the few that it lacks most, so no message grows with the swarm and nobody keeps
-state per peer.
+state per peer. Except among rooms, one bit also tells of each sector around the focus, and of each
+page, whether it is finished.
 """
 
 import math
@@ -16,29 +17,44 @@ import msgspec
 import numpy as np
 
 from tilemesh.exploration.arrays import Doubles, Flags, Mask, Words
+from tilemesh.exploration.blocks import count_bits
+from tilemesh.exploration.cost_field import has_rare_openings
 from tilemesh.exploration.deployment import plan_first_claims, plan_first_goals
 from tilemesh.exploration.sectors import (
     COMPLETE,
     DOOR,
     FLAG_COUNT,
+    HEARSAY,
     OPEN,
     OUTDOOR,
     OWN_FRONTIER,
+    QUADRANTS,
+    RESOLVED,
+    SectorGrid,
     create_sector_grid,
+    has_rooms,
+    is_finished,
+    split_sector,
 )
+from tilemesh.kernels import compile_kernel
 from tilemesh.model.kernel import Bytes, ChargeOperations, Integers
 from tilemesh.protocol.messages import Payload
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.protocol.stations import estimate_flight_s
 
-CLAIM_LIFETIME_S: Final = 25
+CLAIM_LIFETIME_S: Final = 35
 _WORD: Final = np.dtype("<u2")
 _MAX_WORD: Final = 0xFFFF
 _PAGE_SIDE: Final = 4
-_LAYER_DISTANCE: Final = 3.0
+_LAYER_DISTANCE: Final = 5.0
 """In sector widths, for the relevance of another layer."""
 _MAX_PAGE_COUNT: Final = 4
-_MAX_CLAIM_COUNT: Final = 6
+_NEAR_PAGE_COUNT: Final = 32
+_OPEN_PAGE_COUNT: Final = 1
+_OPEN_DIGEST_PAGE_COUNT: Final = 4
+"""These two replace the two before where there are no bottlenecks."""
+_MAX_INFLATED_BYTES: Final = 512
+_MAX_CLAIM_COUNT: Final = 5
 _MAX_OPENING_COUNT: Final = 32
 _MAX_OPENING_SHARE: Final = 0.12
 _MIN_VERSION_GAIN: Final = 2
@@ -54,18 +70,21 @@ class Digest(msgspec.Struct, frozen=True, array_like=True):
     """A sector."""
     versions: Payload
     """One byte for each of the pages nearest to `focus`, which grows with the page's flags."""
-    complete_page_count: Word
+    finished_sector_count: Word
+    finished_page_count: Word
 
 
 class Update(msgspec.Struct, frozen=True, array_like=True):
-    """Byte fields are rows of little-endian 16-bit words, except `complete_pages`."""
+    """Numbers are little-endian 16-bit words."""
 
     pages: Payload = b""
     """Deflated: the page, and for each flag a bit set of the page's sectors."""
     claims: Payload = b""
     """The scout, its sector, and the mission time at which the claim expires."""
-    complete_pages: Payload = b""
-    """A bit set."""
+    finished_sectors: Payload = b""
+    """Deflated: a sector, and a bit set of the sectors in the pages nearest to it."""
+    finished_pages: Payload = b""
+    """A deflated bit set."""
     openings: Payload = b""
     """A sector with a way to the layer above, where such ways are rare."""
 
@@ -105,6 +124,12 @@ class SectorTable:
     def _page_count(self) -> int:
         return len(self._page_sectors)
 
+    @property
+    def has_bottlenecks(self) -> bool:
+        """Whether doors or stairs that one drone finds matter to the others in transit."""
+        self._charge(4 * len(self.flags))
+        return has_rooms(self.flags) or has_rare_openings(self.grid, self.flags)
+
     def claim_sector(self, now: float, node_id: int, sector: int) -> None:
         self.claimed_sectors[node_id] = sector
         self.claim_expiry_s[node_id] = min(max(now, 0) + CLAIM_LIFETIME_S, _MAX_WORD)
@@ -114,39 +139,52 @@ class SectorTable:
         self.reopened_sectors = np.fromiter(sectors, np.uint16)
         self.flags[self.reopened_sectors] &= 7 * OPEN | OUTDOOR | DOOR
 
-    def create_digest(self, focus: int, page_count: int) -> Digest:
-        pages = self._list_nearest_pages(focus)[:page_count]
-        versions = _compute_versions(self.flags[self._page_sectors[pages]])
-        return Digest(focus, versions.tobytes(), int(self._find_complete_pages().sum()))
-
-    def create_report(self, now: float, node_id: int) -> Update:
-        """Return the node's own claim, and the pages with the most flags that it has not shared."""
+    def create_request(self, now: float, node_id: int, focus: int) -> tuple[Update, Digest]:
+        """Return the node's claim and what it has not shared, and the digest around `focus`."""
         self._charge(_PAGE_OPERATIONS * self._page_count)
         versions = _compute_versions(self.flags[self._page_sectors])
         gains = versions.astype(np.int64) - self._shared_versions
-        pages = _select_largest(gains, gains > 0, _MAX_PAGE_COUNT)
+        has_bottlenecks = self.has_bottlenecks
+        page_limit = _MAX_PAGE_COUNT if has_bottlenecks else _OPEN_PAGE_COUNT
+        pages = _select_largest(gains, gains >= _MIN_VERSION_GAIN, page_limit)
         self._shared_versions[pages] = versions[pages]
-        claims = (
-            self._encode_claims(np.array([node_id])) if self.claim_expiry_s[node_id] > now else b""
+        is_claiming = self.claim_expiry_s[node_id] > now
+        nearest_pages, is_finished = self._list_nearest_pages(focus), self._find_finished_sectors()
+        update = Update(
+            self._encode_pages(pages),
+            self._encode_claims(np.array([node_id])) if is_claiming else b"",
+            _encode_finished_sectors(focus, is_finished[nearest_pages]),
         )
-        return Update(self._encode_pages(pages), claims)
+        return update, Digest(
+            focus,
+            versions[
+                nearest_pages if has_bottlenecks else nearest_pages[:_OPEN_DIGEST_PAGE_COUNT]
+            ].tobytes(),
+            int(is_finished[nearest_pages].sum()),
+            int(is_finished.all(axis=1).sum()),
+        )
 
     def answer_digest(self, now: float, digest: Digest) -> Update:
         """Return what the sender of `digest` lacks most."""
-        pages = self._list_nearest_pages(digest.focus)[: len(digest.versions)]
+        nearest_pages = self._list_nearest_pages(digest.focus)
+        pages = nearest_pages[: len(digest.versions)]
         gains = _compute_versions(self.flags[self._page_sectors[pages]]).astype(np.int64)
         gains -= np.frombuffer(digest.versions, np.uint8)[: len(pages)]
         relevance = gains / (3 + np.arange(len(pages)))
-        pages = pages[_select_largest(relevance, gains >= _MIN_VERSION_GAIN, _MAX_PAGE_COUNT)]
+        page_limit = _MAX_PAGE_COUNT if len(pages) > _OPEN_DIGEST_PAGE_COUNT else _OPEN_PAGE_COUNT
+        pages = pages[_select_largest(relevance, gains >= _MIN_VERSION_GAIN, page_limit)]
         distances = self.measure_distances(digest.focus, self.claimed_sectors)
         is_announced = (now < self.claim_expiry_s) & (self.claim_expiry_s <= now + CLAIM_LIFETIME_S)
-        is_complete = self._find_complete_pages()
-        has_more = is_complete.sum() > digest.complete_page_count
+        is_finished = self._find_finished_sectors()
+        is_page_finished, is_finished = is_finished.all(axis=1), is_finished[nearest_pages]
+        has_more_sectors = is_finished.sum() > digest.finished_sector_count
+        has_more_pages = is_page_finished.sum() > digest.finished_page_count
         return Update(
             self._encode_pages(pages),
             self._encode_claims(_select_largest(-distances, is_announced, _MAX_CLAIM_COUNT)),
-            np.packbits(is_complete).tobytes() if has_more else b"",
-            self._encode_openings(digest.focus) if digest.versions else b"",
+            _encode_finished_sectors(digest.focus, is_finished) if has_more_sectors else b"",
+            _deflate(np.packbits(is_page_finished).tobytes()) if has_more_pages else b"",
+            self._encode_openings(digest.focus) if page_limit == _MAX_PAGE_COUNT else b"",
         )
 
     def merge_update(self, now: float, update: Update) -> None:
@@ -154,12 +192,11 @@ class SectorTable:
         self._charge(_PAGE_OPERATIONS * self._page_count)
         reopened_flags = self.flags[self.reopened_sectors]
         with suppress(zlib.error):
-            self._merge_pages(update.pages)
-        if update.complete_pages:
-            bits = np.frombuffer(update.complete_pages, np.uint8)
-            pages = np.flatnonzero(np.unpackbits(bits, count=self._page_count))
-            self.flags[self._page_sectors[pages]] |= COMPLETE
-            self._shared_versions[pages] = _compute_versions(self.flags[self._page_sectors[pages]])
+            self._merge_pages(_inflate(update.pages))
+            self._merge_finished_sectors(_inflate(update.finished_sectors))
+            if data := _inflate(update.finished_pages):
+                bits = np.unpackbits(np.frombuffer(data, np.uint8), count=self._page_count)
+                self.flags[self._page_sectors[bits > 0]] |= HEARSAY
         self.flags[_decode_rows(update.openings, 1, self.grid.sector_count)] |= OPEN << 2
         self.flags[self.reopened_sectors] = reopened_flags
         for scout, sector, expiry_s in _decode_rows(update.claims, 3, len(self.claimed_sectors)):
@@ -179,21 +216,26 @@ class SectorTable:
     def _list_nearest_pages(self, focus: int) -> Integers:
         self._charge(_PAGE_OPERATIONS * self._page_count)
         distances = self.measure_distances(focus, self._page_sectors[:, 0], (_PAGE_SIDE - 1) / 2)
-        return np.argsort(distances, kind="stable")
+        return np.argsort(distances, kind="stable")[:_NEAR_PAGE_COUNT]
 
-    def _find_complete_pages(self) -> Bytes:
-        is_complete = self.flags[self._page_sectors] & (COMPLETE | OUTDOOR) == COMPLETE
-        return np.asarray(is_complete.all(axis=1), np.uint8)
+    def _find_finished_sectors(self) -> Mask:
+        """Return one row per page."""
+        self._charge(_PAGE_OPERATIONS * self._page_count)
+        return _find_finished_sectors(self.grid, self.flags)[self._page_sectors]
+
+    def _merge_finished_sectors(self, data: bytes) -> None:
+        if len(data) > _WORD.itemsize:
+            pages = self._list_nearest_pages(int.from_bytes(data[: _WORD.itemsize], "little"))
+            bits = np.unpackbits(
+                np.frombuffer(data[_WORD.itemsize :], np.uint8), count=len(pages) * _PAGE_SIDE**2
+            )
+            self.flags[self._page_sectors[pages].ravel()[bits > 0]] |= HEARSAY
 
     def _encode_pages(self, pages: Integers) -> bytes:
         bits = self.flags[self._page_sectors[pages]][:, None] >> np.arange(FLAG_COUNT)[:, None] & 1
-        rows = _encode_rows(pages, np.packbits(bits, axis=2).view(_WORD)[..., 0])
-        compressor = zlib.compressobj(wbits=_DEFLATE_WINDOW_BITS, memLevel=1)
-        return rows and compressor.compress(rows) + compressor.flush()
+        return _deflate(_encode_rows(pages, np.packbits(bits, axis=2).view(_WORD)[..., 0]))
 
     def _merge_pages(self, data: bytes) -> None:
-        max_bytes = _MAX_PAGE_COUNT * _WORD.itemsize * (1 + FLAG_COUNT)
-        data = zlib.decompressobj(_DEFLATE_WINDOW_BITS).decompress(data, max_bytes)
         rows = _decode_rows(data, 1 + FLAG_COUNT, self._page_count)
         bits = np.unpackbits(rows[:, 1:, None].copy().view(np.uint8), axis=2).astype(np.uint32)
         flags = (bits << np.arange(FLAG_COUNT, dtype=np.uint32)[:, None]).sum(1, np.uint32)
@@ -210,6 +252,34 @@ class SectorTable:
 
     def _encode_claims(self, scouts: Integers) -> bytes:
         return _encode_rows(scouts, self.claimed_sectors[scouts], self.claim_expiry_s[scouts])
+
+
+@compile_kernel
+def _find_finished_sectors(grid: SectorGrid, flags: Flags) -> Mask:
+    """Return those that no view can reopen. Among rooms, only `COMPLETE` rules that out."""
+    is_walled, is_final = has_rooms(flags), np.zeros(len(flags), np.bool_)
+    for sector, value in enumerate(flags):
+        if value & (COMPLETE | HEARSAY):
+            is_final[sector] = not value & OUTDOOR
+        elif not (is_walled or value & OUTDOOR) and is_finished(value + 0):
+            column, row, _ = split_sector(grid.shape, sector)
+            is_at_rim = column + 1 == grid.shape[0] or row + 1 == grid.shape[1]
+            is_final[sector] = is_at_rim or count_bits(value // RESOLVED & QUADRANTS) > 2
+    return is_final
+
+
+def _encode_finished_sectors(focus: int, is_finished: Mask) -> bytes:
+    data = focus.to_bytes(_WORD.itemsize, "little") + np.packbits(is_finished).tobytes()
+    return _deflate(data) if is_finished.any() else b""
+
+
+def _deflate(data: bytes) -> bytes:
+    compressor = zlib.compressobj(wbits=_DEFLATE_WINDOW_BITS, memLevel=1)
+    return data and compressor.compress(data) + compressor.flush()
+
+
+def _inflate(data: bytes) -> bytes:
+    return zlib.decompressobj(_DEFLATE_WINDOW_BITS).decompress(data, _MAX_INFLATED_BYTES)
 
 
 def _compute_versions(page_flags: Flags) -> Bytes:

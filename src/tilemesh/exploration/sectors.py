@@ -16,7 +16,7 @@ from typing import Final, NamedTuple
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from tilemesh.exploration.arrays import Index
+from tilemesh.exploration.arrays import Flags, Index
 from tilemesh.kernels import compile_kernel
 from tilemesh.model.kernel import Integers
 from tilemesh.protocol.geometry import Vector
@@ -44,9 +44,13 @@ TOUCHED: Final = 1 << 26
 FLAG_COUNT: Final = 27
 OWN_FRONTIER: Final = 1 << FLAG_COUNT
 """Shifted like `ENTERED`, and not shared: this drone itself has seen a frontier there."""
+HEARSAY: Final = OWN_FRONTIER << 4
+"""Shared only as this one bit: another node has found the sector finished."""
 
 _MIN_VOXEL_M: Final = 0.2
 _CLEARANCE_MARGIN_M: Final = 0.05
+_MIN_WALL_SHARE: Final = 0.4
+_PRIOR_FACE_COUNT: Final = 3
 _RIM_M: Final = 0.5
 _MIN_SIDE: Final = 20
 _LAYER_M: Final = 3.0
@@ -96,6 +100,13 @@ class SectorGrid(NamedTuple):
         layer, y = divmod(row, self.shape[1])
         return (x + 0.5) * self.side, (y + 0.5) * self.side, float(self.view_heights[layer])
 
+    def get_center_m(self, sector: int) -> Vector:
+        x, y, z = (
+            o + c * self.voxel_m
+            for o, c in zip(self.origin_m, self.get_center(sector), strict=True)
+        )
+        return x, y, z
+
     def get_layer(self, sector: int) -> int:
         return sector // (self.shape[0] * self.shape[1])
 
@@ -138,7 +149,20 @@ def create_sector_grid(plan: MissionPlan) -> SectorGrid:
 def is_finished(value: int) -> bool:
     """Return whether a sector has no known frontier. A view into a hidden room can undo that."""
     entered, resolved = value // ENTERED & QUADRANTS, value // RESOLVED & QUADRANTS
-    return bool(value & COMPLETE or ((resolved or value & TOUCHED) and not entered & ~resolved))
+    return bool(
+        value & (COMPLETE | HEARSAY) or ((resolved or value & TOUCHED) and not entered & ~resolved)
+    )
+
+
+@compile_kernel
+def has_rooms(flags: Flags) -> bool:
+    """Return whether walls are so frequent that unknown space is seldom where it seems in reach."""
+    wall_count, face_count = 0, _PRIOR_FACE_COUNT
+    for value in flags:
+        for axis in range(0 if value & OUTDOOR else 2):
+            wall_count += value & CLOSED << axis != 0
+            face_count += value & (OPEN | CLOSED) << axis != 0
+    return wall_count > _MIN_WALL_SHARE * face_count
 
 
 @compile_kernel

@@ -11,7 +11,8 @@ from tilemesh.protocol.geometry import Vector
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.protocol.stations import estimate_flight_s
 
-_NEAR_STATION_M: Final = 5.0
+_NEAR_STATION_SHARE: Final = 0.2
+"""Of the nominal range. A relay in flight costs the mesh more than one beside its station."""
 _TOLERANCE_PER_FLIGHT: Final = 0.5
 """Each metre of flight without progress on the station's floor widens the tolerance by this."""
 _TIMEOUT_FACTOR: Final = 3.0
@@ -60,4 +61,8 @@ class StationApproach:
         if is_on_floor and distance_m < self._least_distance_m:
             self._least_distance_m, self._progress_s = distance_m, now
         stalled_m = (now - self._progress_s) * plan.navigation.speed_m_s
-        return is_on_floor and distance_m < _NEAR_STATION_M + _TOLERANCE_PER_FLIGHT * stalled_m
+        return (
+            is_on_floor
+            and distance_m
+            < _NEAR_STATION_SHARE * plan.radio.range_m + _TOLERANCE_PER_FLIGHT * stalled_m
+        )

@@ -17,20 +17,31 @@ from tilemesh.exploration.cost_field import CostField
 from tilemesh.exploration.deployment import is_perimeter_scout, plan_first_goals
 from tilemesh.exploration.pilot import Pilot
 from tilemesh.exploration.sector_table import SectorTable
-from tilemesh.exploration.sectors import ENTERED, OUTDOOR_COMPLETE, QUADRANTS, RESOLVED, is_finished
+from tilemesh.exploration.sectors import (
+    ENTERED,
+    OUTDOOR_COMPLETE,
+    QUADRANTS,
+    RESOLVED,
+    has_rooms,
+    is_finished,
+)
 from tilemesh.model.kernel import ChargeOperations, Floats, Records
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.protocol.stations import estimate_flight_s
 
-_FOREIGN_VALUE: Final = 0.2
-_MIN_GOAL_VALUE: Final = _FOREIGN_VALUE**3
+_FOREIGN_VALUE: Final = 0.1
+_OTHER_LAYER_VALUE: Final = 0.15
+"""Of a view through a hole, since that floor has its own scouts."""
+_MIN_GOAL_VALUE: Final = _FOREIGN_VALUE**2
 _OUTDOOR_VIEW_VALUE: Final = 0.3
 """Of unknown space outdoors, to a scout whose goal is outdoors. To the others it has none."""
 _OUTDOOR_GOAL_VALUES: Final = (0.4, 4.0)
 """To an ordinary scout, and to a perimeter scout."""
 _DOOR_SEARCH_FLIGHT_M: Final = 12.0
 """A scout that knows no way in first flies this far toward the middle of the box."""
-_STAY_SHARE: Final = 0.5
+_MIN_GOAL_SCORE: Final = 0.012
+"""In octants per voxel of flight. A scout leaves a lesser goal to nearer ones, and lands."""
+_STAY_SHARE: Final = 0.3
 """A scout prefers a view to its goal if it has this share of the utility of its recent flight."""
 _UTILITY_MEMORY_S: Final = 20.0
 _FUTILITY_HALF_LIFE_M: Final = 4.0
@@ -47,7 +58,7 @@ _TRANSIT_TIMEOUT_FACTOR: Final = 4.0
 _YIELD_INTERVAL_S: Final = 10.0
 _MAX_STEP_S: Final = 3.0
 """A longer time between two plans was spent on another task."""
-_IDLE_INTERVAL_S: Final = 10.0
+_IDLE_INTERVAL_S: Final = 7.0
 _MAX_GOALS_PER_PLAN: Final = 2
 
 
@@ -61,12 +72,17 @@ class Survey:
         charge: ChargeOperations,
     ) -> None:
         self._node_id, self._plan, self._table = node_id, plan, table
-        self._grid, self._random, self._charge = table.grid, generator, charge
+        self._grid, self._salt, self._charge = table.grid, generator.getrandbits(20), charge
         self.goal: int | None = int(table.claimed_sectors[node_id])
         """The sector of `_zone`. None while nothing is left to explore."""
         self._is_outdoor_goal = False
+        self.is_deploying = True
+        """On the way to its first area, which has work even if the goal itself is finished."""
         self._is_perimeter = is_perimeter_scout(plan, node_id)
-        self._own_zone, self._idle_s = self._grid.find_sector(plan.entrance), 0.0
+        self._own_zone = self._grid.find_sector(plan.entrance)
+        self._start_s = self._idle_s = (
+            node_id * plan.navigation.launch_interval_s + _IDLE_INTERVAL_S
+        )
         self._transit_s = float(
             estimate_flight_s(plan, plan.entrance, plan_first_goals(plan)[node_id])
         )
@@ -74,7 +90,8 @@ class Survey:
         self._has_views = self._takes_views = False
         """Views do not distract a scout on the way to its first goal or to a priority region."""
         self._mean_utility_m2 = self._futile_s = 0.0
-        self._yield_s, self._review_s = math.inf, 0.0
+        self._planned_end_s = float(table.claim_expiry_s.max())
+        self._yield_s, self._timed_out_goal = math.inf, -1
         self._has_new_region = False
 
     def poll_work(self, now: float) -> bool:
@@ -90,16 +107,19 @@ class Survey:
     def select_target(self, pilot: Pilot, now: float, tree: Records) -> int:
         step_s, self._planned_s = min(now - self._planned_s, _MAX_STEP_S), now
         self._own_zone = pilot.zone
-        if self._is_perimeter and self._own_zone >= self._grid.sector_count and not self._idle_s:
-            self._is_outdoor_goal, self._idle_s = True, now + self._transit_s + _IDLE_INTERVAL_S
+        if self._is_perimeter and self._own_zone >= self._grid.sector_count and now < self._start_s:
+            self._is_outdoor_goal, self._idle_s = True, self._start_s + self._transit_s
         if self._has_new_region or (
             self._is_outdoor_goal and (now >= self._idle_s or self._table.is_open_sided)
         ):
             self._has_new_region, self.goal = False, None if self._has_new_region else self.goal
             pilot.discard_cost_field()
             self._select_goal(now)
+        elif now >= self._idle_s and self.goal is not None:
+            self._move_goal_indoors(now, self.goal)
         is_near_goal = self.goal is not None and self._is_near_goal(pilot, self.goal)
         self._takes_views |= is_near_goal
+        self.is_deploying &= not is_near_goal
         self._mean_utility_m2 *= math.exp(-step_s / _UTILITY_MEMORY_S)
         self._futile_s *= 0 if pilot.has_seen_more else math.exp(-step_s / _FUTILITY_MEMORY_S)
         view, utility_m2 = self._select_view(pilot, now, tree) if self._takes_views else (0, 0.0)
@@ -125,10 +145,19 @@ class Survey:
             self._select_goal(now)
         return view if self._has_views else 0
 
+    def _move_goal_indoors(self, now: float, goal: int) -> None:
+        """Among rooms, move a goal that is beyond the entrance floor's outer walls inside them."""
+        self._idle_s, flags = now + _IDLE_INTERVAL_S, self._table.flags
+        if has_rooms(flags) and not len(self._table.reopened_sectors):
+            self.goal = goals.move_into_footprint(self._grid, flags, goal)
+
     def _select_view(self, pilot: Pilot, now: float, tree: Records) -> tuple[int, float]:
         """Discount the utility, which can promise what no frame shows, such as a heap's inside."""
         own_sector = pilot.sector if self.goal is None else self.goal
-        values = self._compute_values(now, own_sector, _FOREIGN_VALUE)
+        values = self._compute_values(now, own_sector, _FOREIGN_VALUE) * _OTHER_LAYER_VALUE
+        values.reshape(self._grid.shape[2], -1)[self._grid.get_layer(own_sector)] /= (
+            _OTHER_LAYER_VALUE
+        )
         view, utility_m2 = pilot.select_viewpoint(
             tree, values, _OUTDOOR_VIEW_VALUE * self._is_outdoor_goal
         )
@@ -147,17 +176,19 @@ class Survey:
         if self._is_outdoor_goal:
             if flags[goal] & OUTDOOR_COMPLETE:
                 return -1
-        elif is_finished(int(flags[goal])):
+        elif is_finished(int(flags[goal])) and not self.is_deploying:
             return -1
         is_assigned = len(self._table.reopened_sectors) > 0
         if not is_assigned and self._yields_goal(now, goal):
             return -1
         timeout_s = _NEAR_GOAL_FLIGHT_M / speed_m_s
-        if (
-            self._near_s > timeout_s
-            or self._elapsed_s > 2 * timeout_s + _TRANSIT_TIMEOUT_FACTOR * self._transit_s
-        ):
+        if self._near_s > timeout_s:
             self._abandon_goal(goal)
+            return -1
+        if self._elapsed_s > 2 * timeout_s + _TRANSIT_TIMEOUT_FACTOR * self._transit_s:
+            if self._timed_out_goal == goal:  # The first time, it may only have lost its way.
+                self._abandon_goal(goal)
+            self._timed_out_goal, self._elapsed_s = goal, 0.0
             return -1
         if self._is_near_goal(pilot, goal):
             values = np.zeros(len(flags), np.float32)
@@ -171,10 +202,7 @@ class Survey:
         zone = goal + self._is_outdoor_goal * self._grid.sector_count
         node = pilot.select_transit_target(now, tree, zone)
         if not pilot.is_goal_enclosed:
-            if is_assigned or now < self._review_s or not pilot.is_goal_unlikely:
-                return node
-            self._review_s = now + _YIELD_INTERVAL_S
-            return -1
+            return node
         grid = self._grid
         if (
             pilot.zone < grid.sector_count
@@ -217,22 +245,21 @@ class Survey:
         costs = CostField(grid, table.flags, self._own_zone, 0, self._charge).costs
         self._charge(goals.SECTOR_OPERATIONS * len(costs))
         values = self._compute_values(now, self._own_zone % grid.sector_count, _MIN_GOAL_VALUE)
-        fixed_cost, salt = _GOAL_FIXED_COST_M / grid.voxel_m, self._random.getrandbits(20)
-        zone = goals.select_goal(
-            grid,
-            table.flags,
-            values,
-            self._list_claims(now),
-            costs,
+        own_layer = grid.get_layer(self._own_zone % grid.sector_count)
+        bias = goals.GoalBias(
+            own_layer if self.goal is None else grid.get_layer(self.goal),
             _OUTDOOR_GOAL_VALUES[self._is_perimeter] * (not table.is_open_sided),
-            fixed_cost,
-            salt,
+            _GOAL_FIXED_COST_M / grid.voxel_m,
+            0.0 if len(table.reopened_sectors) else _MIN_GOAL_SCORE,
+            self._salt,
         )
+        zone = goals.select_goal(grid, table.flags, values, self._list_claims(now), costs, bias)
         if zone < 0 and len(table.reopened_sectors):
             table.reopen_sectors(())
             del costs, values
             self._select_goal(now)
             return
+        self.is_deploying = False
         self._yield_s, self._idle_s = now + _YIELD_INTERVAL_S, now + _IDLE_INTERVAL_S
         goal = (zone % grid.sector_count if zone >= 0 else None, zone >= grid.sector_count)
         if goal == (self.goal, self._is_outdoor_goal):
@@ -241,12 +268,18 @@ class Survey:
         distance_m = min(float(costs[zone]), sum(grid.extent)) * grid.voxel_m
         self._transit_s = distance_m / self._plan.navigation.speed_m_s
         self._elapsed_s = self._near_s = 0.0
-        self._takes_views = not len(table.reopened_sectors) and grid.get_layer(
-            zone % grid.sector_count
-        ) == grid.get_layer(self._own_zone % grid.sector_count)
+        is_on_layer = grid.get_layer(zone % grid.sector_count) == own_layer
+        self._takes_views = is_on_layer and not len(table.reopened_sectors)
 
     def _list_claims(self, now: float) -> Words:
-        is_live = self._table.claim_expiry_s > now
+        """Other floors' claims are seldom heard, so they stand until the planned end."""
+        table, area = self._table, self._grid.shape[0] * self._grid.shape[1]
+        is_live = table.claim_expiry_s > now
+        if now < self._planned_end_s:
+            is_elsewhere = (
+                table.claimed_sectors // area != self._own_zone % len(table.flags[1:]) // area
+            )
+            is_live |= is_elsewhere & (table.claim_expiry_s > 0)
         is_live[self._node_id] = False
         return self._table.claimed_sectors[is_live]
 

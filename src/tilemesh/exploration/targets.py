@@ -16,6 +16,7 @@ from tilemesh.exploration.blocks import (
 )
 from tilemesh.exploration.sectors import (
     COMPLETE,
+    HEARSAY,
     OPEN,
     OUTDOOR_COMPLETE,
     SectorGrid,
@@ -40,10 +41,10 @@ class TransitWeights(NamedTuple):
 
     path: float = 0.5
     """Below 1, so that the farthest of the points on a straight way wins."""
-    height: float = 0.7
-    descent: float = 1.0
+    height: float = 1.0
+    descent: float = 0.0
     """How far below the view height a drone cruises, to see up through openings."""
-    climb: float = 1.0
+    climb: float = 1.5
     """The reward for height toward a cheaper layer that is known to be open."""
     interior: float = 150.0
     """For a node that borders no unknown space, and so can only lead to other nodes."""
@@ -213,9 +214,10 @@ def _measure_gain(
                 )
                 step = 3.0
                 length = step + weights.frontier_depth * (unknown_count == 3)
-                if not flags[sector] & (COMPLETE | 1 << octant):
+                if not flags[sector] & (COMPLETE | HEARSAY | 1 << octant):
                     is_open = layer >= grid.entrance_layer and not flags[sector] & OUTDOOR_COMPLETE
                     value = (weights.outdoor if is_open else 0.0) if is_outdoors else 1.0
+
                     gain += value * values[sector] * length * distance * distance
             distance += step
     return gain, step_count

@@ -8,7 +8,7 @@ import numpy as np
 from tilemesh.exploration import goals
 from tilemesh.exploration.pilot import Pilot
 from tilemesh.exploration.sector_table import SectorTable
-from tilemesh.exploration.sectors import is_finished
+from tilemesh.exploration.sectors import has_rooms, is_finished
 from tilemesh.exploration.targets import select_landing_site
 from tilemesh.exploration.trail import Trail
 from tilemesh.model.kernel import Records, ignore_operations
@@ -29,19 +29,24 @@ def load_exploration_kernels() -> None:
     )
     table = SectorTable(plan, ignore_operations)
     grid, flags = table.grid, table.flags
-    pilot = Pilot(table, plan.entrance, random.Random(0), ignore_operations, is_mapping=True)
+    pilot = Pilot(table, plan.entrance, random.Random(0), ignore_operations)
+    pilot.start_mapping()
 
     def select_target(now: float, tree: Records) -> int:
         values = goals.compute_values(grid, table.claimed_sectors, 0, 1.0)
-        goals.select_goal(grid, flags, values, table.claimed_sectors, values, 1.0, 1.0, 0)
-        goals.is_unlikely(grid, flags, values, 0)
+        goals.select_goal(
+            grid, flags, values, table.claimed_sectors, values, goals.GoalBias(0, 1.0, 1.0, 0.0, 0)
+        )
+        goals.move_into_footprint(grid, flags, 0)
         pilot.select_viewpoint(tree, values, 0.0)
         pilot.select_transit_target(now, tree, 0)
         Trail(plan.entrance, ignore_operations).select_target(pilot, now, tree)
         select_landing_site(pilot.voxels.window, pilot.voxels.labels, tree, pilot.voxels.point, 0)
         return len(tree) - 1
 
+    table.create_request(0.0, 0, 0)
     is_finished(0)
+    has_rooms(flags)
     grid.list_sectors(plan.entrance, plan.entrance)
     pose = np.array(plan.entrance), np.array([[0.0, 0, 1], [-1, 0, 0], [0, -1, 0]])
     for depth_m in (*[np.inf] * 5, 0):

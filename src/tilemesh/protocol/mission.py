@@ -13,7 +13,6 @@ from tilemesh.protocol.geometry import TileGrid, Vector
 TABLET_ID: Final = 0
 FRAME_OVERHEAD_BYTES: Final = 16
 """Air time that every frame costs in addition to its length."""
-_MAX_CONTENTION_FACTOR: Final = 3.0
 
 Role = Literal["tablet", "replica", "scout"]
 
@@ -68,16 +67,6 @@ class MissionPlan(msgspec.Struct, frozen=True, kw_only=True):
     base: Literal["fetched", "blank"] = "fetched"
     """Whether scouts train from the tile's current values or from its cell evidence alone."""
     placement: Literal["across_floors", "same_floor"] = "across_floors"
-
-    @property
-    def contention_factor(self) -> float:
-        """How much less often to gossip, write and retry, since many relays share the channels.
-
-        journal/field-contention.md has the measurements.
-        """
-        if not self.radio.shared_channel:
-            return 1.0
-        return min(_MAX_CONTENTION_FACTOR, max(1.0, self.replica_count / self.radio.channels))
 
     def get_role(self, node_id: int) -> Role:
         if node_id == TABLET_ID:

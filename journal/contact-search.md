@@ -1,0 +1,28 @@
+# Finding the way back to the tablet
+
+In a winding corridor whose walls block the radio, the scouts had seen everything at 64 s, and the
+tablet got it at 430 s, when their batteries ended.
+
+## Causes
+
+- A search flew toward the last uplink along the sector field, which is optimistic about walls. It
+  pressed against them, timed out, and waited four times as long for the next attempt.
+- Only a drone whose last uplink had fallen silent searched. One that had still heard it 20 s after
+  losing its route never searched again, even when that uplink left.
+- Replicas on the way to their stations never turned back.
+
+## Design
+
+| Question | Answer | Tried and failed |
+|---|---|---|
+| Which way? | The drone's own trail, to its earliest point in reach, which skips loops. 4.8 kB | |
+| Who goes? | A drone that has no uplink and hears no relay nearer to the entrance. That order has no cycles, and nobody moves while only the tablet is off | |
+| When does a search end? | In contact, at a landed relay that the drone had passed or that is on another floor, or at the entrance | At any nearer relay: in a maze that one can be farther along the way, and two relays chased each other. Within 4 m of the entrance: drones stopped behind the wall next to it, for good |
+| When is it given up? | Only by a working scout that hears nobody and is back before its last contact, since its radio may be dead | After the straight distance to that contact: scouts flew back and forth for 100 s |
+| Who stays as a relay? | Whoever regains a relay that it had passed before, which marks the edge of a wall | Nobody within 4 m, then 2 m, of another relay: behind an opaque corner 1.2 m decides |
+
+## Result
+
+The corridor's whole mission is usable at 165 s instead of 430 s (one seed). The scouts have seen it
+at 94 s instead of 64 s, since some turn back early to relay. Line-of-sight links would need about
+six relays there, and ten drones do not build that chain: most data is carried.
