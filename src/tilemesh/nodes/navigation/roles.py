@@ -66,6 +66,9 @@ class ExploringScout(_NavigationMixin, Scout):
             self._position_reporter.poll(now)
         super().poll(now)
 
+    def _is_in_transit(self) -> bool:
+        return self._navigation.is_in_transit
+
     def _count_unsaved_bytes(self) -> int:
         return self._evidence.count_unsaved_bytes()
 
