@@ -1,5 +1,7 @@
 """When a scout writes, and what it learns of a shard's coverage."""
 
+import math
+
 import numpy as np
 import pytest
 
@@ -47,12 +49,13 @@ def test_coverage_travels_with_bases_and_matches_the_map(start_swarm):
 
 def find_write_time(scout, shard, pending):
     """Return when the first tile of `shard` is written, with evidence that was seen at 0 s."""
+    scout._schedule.sensed_s = math.inf
     groups = scout._schedule.group_tiles({scout._context.placement.get_tiles(shard)[0]: pending})
     candidates = groups[shard, WriteClass.FRESH]
     return next(
         now
         for now in range(300)
-        if scout._schedule.select_batch(now, shard, WriteClass.FRESH, candidates, 0.5, True)
+        if scout._schedule.select_batch(now, shard, WriteClass.FRESH, candidates, 0.5)
     )
 
 
@@ -64,6 +67,13 @@ def test_evidence_waits_longer_if_it_is_small_distant_or_probably_mapped(start_s
     near_s = find_write_time(scout, near, large)
     assert near_s <= 2
     assert near_s < find_write_time(scout, far, large) < find_write_time(scout, near, small)
+
+    from_transit = PendingTile(0, 0, 0, 4, is_transit=True)
+    assert (
+        5 * near_s
+        < find_write_time(scout, near, from_transit)
+        < find_write_time(scout, far, from_transit)
+    )
 
     levels = encode_levels(np.full(PAGE_TILE_COUNT, CoverageLevel.COMPLETE, np.uint8))
     scout._forecast.handle_coverage(0, Coverage(near, 0, levels))

@@ -9,7 +9,8 @@ tiles.
 
 import bisect
 import math
-from collections.abc import Iterable
+from array import array
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from enum import IntEnum
 from typing import Any, Final, NamedTuple
@@ -96,7 +97,7 @@ class Subscription:
     shard: int
     epoch: int
     min_index: int
-    tiles: tuple[int, ...]
+    tiles: Sequence[int]
     """The shard's tiles, ascending."""
     window_bytes: float
     delay_s: float
@@ -109,18 +110,20 @@ class Subscription:
     _round_trips: dict[FeedPriority, RoundTripEstimator] = field(init=False)
 
     def __post_init__(self) -> None:
+        self.tiles = array("H", self.tiles)
         self._rows = np.zeros(len(self.tiles), _TILE_ROW)
         self._round_trips = {p: RoundTripEstimator(_SLOW_ROUND_TRIP_S) for p in FeedPriority}
 
     def __contains__(self, tile: int) -> bool:
         index = bisect.bisect_left(self.tiles, tile)
-        return self.tiles[index : index + 1] == (tile,)
+        return index < len(self.tiles) and self.tiles[index] == tile
 
     def count_bytes(self) -> int:
         batch_bytes = _SENT_BATCH_BYTES * len(self.batches)
         return (
             _FIXED_BYTES
             + self._rows.nbytes
+            + 2 * len(self.tiles)
             + batch_bytes
             + _SENT_VIEW_BYTES * self._count_sent_views()
         )

@@ -6,6 +6,7 @@ from functools import partial
 from typing import Any, Final
 
 from tilemesh.model.scene_model import WORKING_MEMORY_BYTES
+from tilemesh.nodes.appearance_permit import AppearancePermit
 from tilemesh.nodes.coverage_messages import Coverage
 from tilemesh.nodes.feed_messages import PoseAck
 from tilemesh.nodes.mesh_node import MeshNode
@@ -32,11 +33,8 @@ _RETURN_RESERVE_BYTES: Final = 60_000
 """Kept free while out of range, so that the links and writes of the return shed no samples."""
 _DROPOUT_S: Final = 20.0
 """After this long without a gateway, buffered evidence returns as backlog."""
-_SENSOR_STOPPED_S: Final = 5.0
 _OPEN_BUFFER_COUNT: Final = 32
 """About the tiles around the scout, which are packed only as the last resort before shedding."""
-_LOW_MEMORY_S: Final = 5.0
-"""For this long after samples have displaced most of the caches, no write waits."""
 
 
 class Scout(MeshNode):
@@ -57,13 +55,12 @@ class Scout(MeshNode):
             self._context, self._evidence, self._writer, self._directory
         )
         self._backlog = Backlog(self._evidence, self._writer)
-        self._tick_s = self._sensed_s = now
+        self._tick_s = self._schedule.sensed_s = now
         self._attached_s = math.inf
-        self._low_memory_s = -math.inf
         self._is_attached = False
 
     def _handle_corrected_frame(self, now: float, frame: SensorFrame) -> None:
-        self._sensed_s = self._tick_s = now
+        self._schedule.sensed_s = self._tick_s = now
         observer = partial(self._appearance.add_samples, now)
         tiles = self._evidence.add_frame(now, frame, observer, self._is_in_transit())
         self._revalidator.record_seen_tiles(tiles)
@@ -83,7 +80,7 @@ class Scout(MeshNode):
             if evidence.pack_buffer(_OPEN_BUFFER_COUNT) or self._appearance.store.release_memory():
                 continue
             if 2 * evidence.count_unsaved_bytes() > evidence.nbytes:
-                self._low_memory_s = now
+                self._schedule.low_memory_s = now
             if not (
                 evidence.evict_cache_entry()
                 or evidence.pack_buffer()
@@ -95,6 +92,8 @@ class Scout(MeshNode):
         if isinstance(message, ConflictReply):
             self._revalidator.handle_reply(message)
             return
+        if isinstance(message, AppearancePermit):
+            self._schedule.permit_s = now
         if isinstance(message, Coverage):
             self._forecast.handle_coverage(now, message)
             return
@@ -120,7 +119,7 @@ class Scout(MeshNode):
             return
         self._tick_s = now + _TICK_S * 1.01  # Sensor frames trigger the ticks while they come.
         self._track_attachment(now)
-        self._appearance.schedule_training(now, now - self._sensed_s <= _SENSOR_STOPPED_S)
+        self._appearance.schedule_training(now, self._schedule.is_sensing(now))
         if self._is_attached:
             self._pose_reporter.poll(now)
             self._writer.poll(now)
@@ -176,19 +175,15 @@ class Scout(MeshNode):
     def _start_writes(self, now: float) -> None:
         """Start the batches that are due, the one with the most new surface per hop first."""
         evidence, writer, schedule = self._evidence, self._writer, self._schedule
-        may_wait = now - self._sensed_s <= max(_SENSOR_STOPPED_S, schedule.final_wait_s)
-        may_wait = may_wait and now - self._low_memory_s > _LOW_MEMORY_S
         defers_redundant = self._backlog.has_precedence(now)
         pending_tiles = {
             tile: pending
             for tile, pending in evidence.pending.items()
-            if tile not in writer
-            and evidence.is_worth_writing(pending)
-            and not (may_wait and schedule.is_deferred(now, pending))
+            if tile not in writer and evidence.is_worth_writing(pending)
         }
         batches = [
             schedule.select_batch(
-                now, shard, write_class, candidates, writer.get_round_trip_s(shard), may_wait
+                now, shard, write_class, candidates, writer.get_round_trip_s(shard)
             )
             for (shard, write_class), candidates in schedule.group_tiles(pending_tiles).items()
             if not (defers_redundant and write_class is WriteClass.REDUNDANT)

@@ -3,13 +3,16 @@
 A batch costs about ten packets on each hop, whatever it carries. So evidence waits for a fixed
 delay, in which the scout finishes a tile and finds others. Smaller gains, and gains in shards that
 the scout has left behind, wait longer: other scouts often map them meanwhile. No evidence is sent
-toward a shard whose replicas are still in flight. Every tile is written eventually.
+toward a shard whose replicas are still in flight, and evidence from transit waits until the
+scouts of its floor have had their turn. Every tile is written eventually.
 """
 
+import math
 from collections import defaultdict
 from enum import Enum
 from typing import Final, NamedTuple
 
+from tilemesh.nodes.appearance_permit import PERMIT_LIFETIME_S
 from tilemesh.nodes.mesh_node import NodeContext
 from tilemesh.nodes.scout.evidence import MIN_NOVELTY_M2, PendingTile
 from tilemesh.nodes.scout.forecast import GainForecast
@@ -29,12 +32,15 @@ _MAX_CONGESTION_FACTOR: Final = 3.0
 _NEAR_DISTANCE: Final = 1.0
 """In radio ranges."""
 _MAX_WAIT_S: Final = 240.0
-_FINAL_WAIT_FACTOR: Final = 4.0
+_FINAL_WAIT_FACTOR: Final = 8.0
 _DEPLOYMENT_WAIT_FACTOR: Final = 8.0
 """Multiples of the delay: the longest wait after the last frame, and for replicas to land."""
-_TRANSIT_WAIT_FACTOR: Final = 22.0
+_TRANSIT_WAIT_FACTOR: Final = 8.0
+"""Per hop, so that the scouts of the nearest floors offer their evidence first."""
 _COVERAGE_LIFETIME_S: Final = 20.0
 _REDUNDANT_WAIT_S: Final = 5.0
+_SENSOR_STOPPED_S: Final = 5.0
+_LOW_MEMORY_S: Final = 5.0
 _BUSY_LOAD: Final = 0.4
 _BUSY_FACTOR: Final = 3.0
 
@@ -87,7 +93,12 @@ class WriteSchedule:
         plan = context.plan
         load = plan.grid.tile_count / plan.replica_count * 250 / plan.radio.bitrate_kbit_s
         self._delay_s = max(_MIN_DELAY_S, _DELAY_PER_TILE_S * load)
-        self.final_wait_s = _FINAL_WAIT_FACTOR * self._delay_s
+        self.permit_s = self.low_memory_s = self.sensed_s = -math.inf
+        """When the tablet last reported that the map has stopped growing, when samples last
+        displaced most of the caches, and when the last frame came."""
+
+    def is_sensing(self, now: float) -> bool:
+        return now - self.sensed_s <= _SENSOR_STOPPED_S
 
     def group_tiles(
         self, pending_tiles: dict[int, PendingTile]
@@ -101,11 +112,6 @@ class WriteSchedule:
                 write_class, gain_m2 = WriteClass.REDUNDANT, 0.0
             groups[tile_shards[tile], write_class].append(Candidate(tile, gain_m2, pending))
         return groups
-
-    def is_deferred(self, now: float, pending: PendingTile) -> bool:
-        """Evidence from transit waits until the scouts of its floor have had their turn."""
-        is_prompt = pending.is_backlog or pending.is_contradicted or not pending.is_transit
-        return not is_prompt and now - pending.mean_seen_s < _TRANSIT_WAIT_FACTOR * self._delay_s
 
     def is_deployed(self, shard: int) -> bool:
         """Return whether a replica has landed at the shard's tiles, or none nearby is in flight."""
@@ -124,12 +130,11 @@ class WriteSchedule:
         write_class: WriteClass,
         candidates: list[Candidate],
         round_trip_s: float,
-        may_wait: bool,
     ) -> Batch | None:
         context = self._context
         center, position = context.placement.centers[shard], context.platform.get_position()
         hop_factor = max(1.0, estimate_distance(context.plan, center, position) / _NEAR_DISTANCE)
-        if write_class is WriteClass.FRESH and may_wait:
+        if write_class is WriteClass.FRESH and self._may_wait(now):
             congestion = min(_MAX_CONGESTION_FACTOR, round_trip_s / _IDLE_ROUND_TRIP_S)
             candidates = self._select_due(now, candidates, hop_factor, max(1.0, congestion))
         if not candidates:
@@ -138,7 +143,7 @@ class WriteSchedule:
         if write_class is WriteClass.REDUNDANT and age_s < _REDUNDANT_WAIT_S:
             return None
         coverage_age_s = now - self._forecast.get_coverage_time(shard)
-        is_known = coverage_age_s < float("inf")
+        is_known = coverage_age_s < math.inf
         if not (
             is_known or age_s > _DEPLOYMENT_WAIT_FACTOR * self._delay_s or self.is_deployed(shard)
         ):
@@ -150,6 +155,13 @@ class WriteSchedule:
         tiles = [candidate.tile for candidate in candidates[: 1 if is_probe else None]]
         return Batch(shard, write_class, gain_m2, is_remote, tiles)
 
+    def _may_wait(self, now: float) -> bool:
+        """A scout that has landed leaves the air to the others while they still find surface."""
+        is_map_growing = now - self.permit_s > PERMIT_LIFETIME_S
+        is_recent = now - self.sensed_s <= _FINAL_WAIT_FACTOR * self._delay_s
+        has_memory = now - self.low_memory_s > _LOW_MEMORY_S
+        return has_memory and (self.is_sensing(now) or (is_map_growing and is_recent))
+
     def _select_due(
         self, now: float, candidates: list[Candidate], hop_factor: float, congestion: float
     ) -> list[Candidate]:
@@ -160,6 +172,15 @@ class WriteSchedule:
             stretch = max(1.0, hop_factor * full_gain_m2 / gain_m2) ** 2
             return min(delay_s * hop_factor * stretch, _MAX_WAIT_S)
 
+        if now - self.permit_s > PERMIT_LIFETIME_S:
+            seen_s = now - min(_TRANSIT_WAIT_FACTOR * self._delay_s * hop_factor, _MAX_WAIT_S)
+            candidates = [
+                candidate
+                for candidate in candidates
+                if not candidate.pending.is_transit
+                or candidate.pending.is_contradicted
+                or candidate.pending.mean_seen_s <= seen_s
+            ]
         selected = [
             candidate
             for candidate in candidates
