@@ -26,7 +26,7 @@ MIN_NOVELTY_M2: Final = 0.15
 
 _MIN_BACKLOG_NOVELTY_M2: Final = 0.01
 """Any new patch. No more will be seen, since the scout left the tile long ago."""
-_PENDING_TILE_BYTES: Final = 410
+_PENDING_TILE_BYTES: Final = 450
 _GROWTH_M2: Final = 0.25
 
 

@@ -79,13 +79,10 @@ class Scout(MeshNode):
         while self.get_memory_bytes() > limit_bytes:
             if evidence.pack_buffer(_OPEN_BUFFER_COUNT) or self._appearance.store.release_memory():
                 continue
-            if 2 * evidence.count_unsaved_bytes() > evidence.nbytes:
+            has_evicted = evidence.evict_cache_entry()
+            if not has_evicted or 2 * evidence.count_unsaved_bytes() > evidence.nbytes:
                 self._schedule.low_memory_s = now
-            if not (
-                evidence.evict_cache_entry()
-                or evidence.pack_buffer()
-                or evidence.shed_least_novel_tile()
-            ):
+            if not (has_evicted or evidence.pack_buffer() or evidence.shed_least_novel_tile()):
                 break
 
     def _handle_message(self, now: float, source: int, message: Message) -> None:

@@ -30,6 +30,8 @@ _QUERY_INTERVAL_S: Final = 8.0
 _MAX_SEEN_TILES: Final = 96
 _MAX_VERSION_COUNT: Final = 256
 _ENTRY_BYTES: Final = 80
+_FIXED_BYTES: Final = 6000
+"""A set keeps a table several times its size."""
 
 
 class Revalidator:
@@ -54,7 +56,7 @@ class Revalidator:
     @property
     def nbytes(self) -> int:
         tables = self._seen_tiles, self._read_tiles, self._versions, self.outdated_tiles
-        return _ENTRY_BYTES * sum(map(len, tables))
+        return _FIXED_BYTES + _ENTRY_BYTES * sum(map(len, tables))
 
     def record_seen_tiles(self, tiles: Iterable[int]) -> None:
         if len(self._seen_tiles) > _MAX_SEEN_TILES:

@@ -143,10 +143,8 @@ class WriteSchedule:
         if write_class is WriteClass.REDUNDANT and age_s < _REDUNDANT_WAIT_S:
             return None
         coverage_age_s = now - self._forecast.get_coverage_time(shard)
-        is_known = coverage_age_s < math.inf
-        if not (
-            is_known or age_s > _DEPLOYMENT_WAIT_FACTOR * self._delay_s or self.is_deployed(shard)
-        ):
+        is_overdue = age_s > _DEPLOYMENT_WAIT_FACTOR * self._delay_s or not self._may_wait(now)
+        if not (coverage_age_s < math.inf or is_overdue or self.is_deployed(shard)):
             return None
         candidates.sort(key=lambda candidate: (-candidate.gain_m2, candidate.pending.mean_seen_s))
         gain_m2 = sum(candidate.gain_m2 for candidate in candidates) / hop_factor
