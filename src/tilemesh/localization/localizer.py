@@ -38,7 +38,7 @@ _TENTATIVE_PROBABILITY: Final = 0.65
 """Enough to correct between straight walls, where the filter does exact poses little harm."""
 _STOP_PROBABILITY: Final = 0.5
 _POINT_CAPACITY: Final = 1024
-_OBJECT_BYTES: Final = 26_000
+_OBJECT_BYTES: Final = 38_000
 _YAW_RATE_SIGMA_RAD_S: Final = math.radians(2) / 60
 _RESTART_DRIFT_M_S: Final = 0.004
 """The position error assumed per second of flight before a restart."""

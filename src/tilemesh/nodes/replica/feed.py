@@ -33,6 +33,8 @@ from tilemesh.replication.service import ReplicationService
 _TICK_S: Final = 0.25
 _IDLE_TICK_S: Final = 1.0
 _ANNOUNCEMENT_INTERVAL_S: Final = 5.0
+_SUBSCRIPTION_TIMEOUT_S: Final = 60.0
+"""Without a route to the tablet, which subscribes again when the leader announces itself."""
 _MARKING_GAIN_M2: Final = 4.0
 """A sign or a person travels like this much new surface."""
 _FIXED_BYTES: Final = 4000
@@ -54,7 +56,7 @@ class Feed:
         self._subscription_bytes = 0
         self._statuses: dict[int, tuple[float, bool]] = {}
         """By shard, when its status was last sent, and whether that had no pending tile."""
-        self._status_s = self.deadline_s = -math.inf
+        self._status_s = self._reachable_s = self.deadline_s = -math.inf
 
     @property
     def nbytes(self) -> int:
@@ -94,7 +96,7 @@ class Feed:
             for tile in subscription.tiles:
                 self._record_version(now, subscription, tile)
         self._send_status(now, request.shard)
-        self.deadline_s = now
+        self._reachable_s = self.deadline_s = now
 
     def handle_ack(self, now: float, ack: FeedAck) -> None:
         if self._redirect_if_led_elsewhere(now, ack.shard):
@@ -120,18 +122,22 @@ class Feed:
     def poll(self, now: float) -> None:
         self.deadline_s = now + _IDLE_TICK_S
         self._subscription_bytes = 0
+        has_route = self._context.mesh.estimate_cost(TABLET_ID) < math.inf
+        if has_route:
+            self._reachable_s = now
+        elif now - self._reachable_s > _SUBSCRIPTION_TIMEOUT_S:
+            self._subscriptions.clear()
         for shard, subscription in list(self._subscriptions.items()):
             # After a disk error, every tile reads as version 0 until the shard is open again.
             if self._redirect_if_led_elsewhere(now, shard):
                 continue
             self._resend_batches(now, subscription, subscription.list_expired_batches(now))
             if subscription.count_pending_tiles():
-                has_route = self._context.mesh.estimate_cost(TABLET_ID) < math.inf
                 is_ready = has_route and self._can_serve(now, subscription)
                 has_sent = is_ready and self._send_batch(now, subscription)
                 self.deadline_s = min(self.deadline_s, now + (0.02 if has_sent else 2 * _TICK_S))
             self._subscription_bytes += subscription.count_bytes()
-        if now >= self._status_s:
+        if has_route and now >= self._status_s:
             self._status_s = now + _IDLE_TICK_S / 2
             self._push_statuses(now)
 
@@ -262,7 +268,7 @@ class Feed:
                 interval_s = _ANNOUNCEMENT_INTERVAL_S
             elif not (was_current or subscription.count_pending_tiles()):
                 interval_s = STATUS_INTERVAL_S / 2
-            if now - sent_s >= interval_s and context.mesh.estimate_cost(TABLET_ID) < math.inf:
+            if now - sent_s >= interval_s:
                 self._send_status(now, shard)
 
     def _send_status(self, now: float, shard: int) -> None:
