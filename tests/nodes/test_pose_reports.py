@@ -30,6 +30,15 @@ def test_lost_scout_writes_nothing_until_it_has_found_itself(start_swarm):
     assert swarm.get_node(scout).get_status()["samples"]["shed"] > 0
 
 
+def test_scout_that_stays_turned_never_writes_again(start_swarm):
+    swarm = start_swarm(*FULL_SENSOR, "duration_s=130")
+    scout = swarm.scout_ids[0]
+    displace_scout(swarm.world, scout, 30, yaw_rad=0.7)
+    swarm.run_for(129)
+    assert list(swarm.get_node(TABLET_ID)._poses.lost_s) == [swarm.plan.get_node_name(scout)]
+    assert max(list_write_times(swarm, scout)) < 35
+
+
 def test_scout_that_starts_with_a_wrong_origin_finds_itself_in_the_shared_map(start_swarm):
     swarm = start_swarm(*FULL_SENSOR, "swarm.launch_interval_s=12", "duration_s=110")
     scout = swarm.scout_ids[-1]
