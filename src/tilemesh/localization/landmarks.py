@@ -5,7 +5,7 @@ Each landmark is one scalar of the state, and has the same index in the landmark
 - `HEADING`: the azimuth, modulo a right angle, that some walls share, followed by two states for
   its gradient. A building may have several. To a drone in transit a bend looks like a drifting yaw,
   so an azimuth corrects the pose only once its walls have proved nearly straight.
-- `WALL`: the offset of a straight or gently bent wall, without bounds. The columns of one row, and
+- `WALL`: the offset of a wall that has not proved bent, without bounds. The columns of one row, and
   a wall on all floors, are thus one landmark, which closes loops where the drone has never been.
 - `SLAB`: the height of a level floor or ceiling above the nearest nominal floor level.
 - `FACET`: the offset of any other plane, near where it was seen.
@@ -55,8 +55,6 @@ FIRST_PLANE: Final = FIRST_LANDMARK + 3 * 6
 GRADIENT_SIGMA_RAD_M: Final = 0.02
 _MAX_AZIMUTH_INNOVATION_RAD: Final = 0.1
 _MAX_CURVATURE_RAD_M: Final = 1 / 500
-_MAX_WALL_GRADIENT_RAD_M: Final = 1 / 30
-"""A linear gradient does not describe a tighter bend well enough for an unbounded wall."""
 _SLOPE_NOISE_RAD: Final = math.radians(0.35)
 """Noisier attitudes only make more slabs count as sloping, which is safe."""
 _SLOPE_GAIN: Final = 1 / 24
@@ -133,11 +131,13 @@ def _predict_azimuth(
 
 
 @compile_kernel
-def _is_heading_straight(state: Doubles, covariance: Doubles, heading: int, azimuth: float) -> bool:
-    """Return whether a wall whose normal has `azimuth` is known to have a small curvature."""
+def _estimate_curvature(
+    state: Doubles, covariance: Doubles, heading: int, azimuth: float
+) -> tuple[float, float]:
+    """Return the curvature of a wall whose normal has `azimuth`, and its variance."""
     x, y, i, j = -math.sin(azimuth), math.cos(azimuth), heading + 1, heading + 2
     variance = x * x * covariance[i, i] + 2 * x * y * covariance[i, j] + y * y * covariance[j, j]
-    return bool((x * state[i] + y * state[j]) ** 2 + variance < _MAX_CURVATURE_RAD_M**2)
+    return x * state[i] + y * state[j], variance
 
 
 @compile_kernel
@@ -180,12 +180,14 @@ def _observe_heading(
         jacobian[axis] = jacobian[JITTER + axis] = state[best + 1 + axis]
     quadrant = round((azimuth - expected) / _RIGHT_ANGLE)
     residual = expected + quadrant * _RIGHT_ANGLE - azimuth
-    is_straight = _is_heading_straight(state, covariance, best, azimuth)
+    curvature, curvature_variance = _estimate_curvature(state, covariance, best, azimuth)
+    is_straight = curvature**2 + curvature_variance < _MAX_CURVATURE_RAD_M**2
     is_updated = np.full(STATE_SIZE, is_straight)
     is_updated[best : best + 3] = True
     update_state(state, covariance, jacobian, residual, plane_variance + variance, is_updated)
     _record_sighting(landmarks[best], now)
-    is_wall = math.hypot(state[best + 1], state[best + 2]) < _MAX_WALL_GRADIENT_RAD_M
+    # The first walls seen are the best landmarks, so a wall counts until it proves bent.
+    is_wall = is_straight or curvature**2 < 4 * curvature_variance
     return (best, quadrant % 4) if is_wall else (0, 0)
 
 

@@ -34,8 +34,9 @@ DRIFTING_PROBABILITY: Final = 0.95
 _LIKELY_PROBABILITY: Final = 0.8
 _STRAIGHT_PROBABILITY: Final = 0.9
 _STRAIGHT_RADIUS_SHARE: Final = 0.6
+_TENTATIVE_M: Final = 0.2
 _TENTATIVE_PROBABILITY: Final = 0.65
-"""Enough to correct between straight walls, where the filter does exact poses little harm."""
+"""Enough to start a small correction between straight walls, which does exact poses little harm."""
 _STOP_PROBABILITY: Final = 0.5
 _POINT_CAPACITY: Final = 1024
 _OBJECT_BYTES: Final = 38_000
@@ -60,7 +61,6 @@ _CONFLICT_TIMEOUT_S: Final = 30.0
 """A single conflict that is not repeated within this time is discarded."""
 _SEARCH_DELAY_S: Final = 3.0
 """The frames of a shorter time look in too few directions to fix a pose."""
-_MIN_TURN_RAD: Final = math.radians(5)
 _MIN_CONFLICT_COUNT: Final = 2
 _MAX_VIEW_BYTES: Final = 28_000
 _JUMP_SIGMA_M: Final = 0.25
@@ -228,7 +228,7 @@ class Localizer:
         is_significant = math.hypot(x, y, z) > radius_m
         min_probability = _LIKELY_PROBABILITY if is_significant else DRIFTING_PROBABILITY
         is_straight = straight_weight > _STRAIGHT_PROBABILITY
-        if is_straight and math.hypot(x, y, z) > _STRAIGHT_RADIUS_SHARE * radius_m:
+        if is_straight and _STRAIGHT_RADIUS_SHARE * radius_m < math.hypot(x, y, z) < _TENTATIVE_M:
             min_probability = _TENTATIVE_PROBABILITY
         if probability > min_probability and math.hypot(x, y, z) > _MIN_CORRECTION_M:
             self.is_correcting = True
@@ -284,14 +284,13 @@ class Localizer:
     def _search_pose(self) -> None:
         assert self._position is not None
         self._charge_operations(relocalization.SEARCH_OPERATIONS * (1 + len(self._views)))
-        shift = relocalization.search_shift(self._grid, self._views, self._points, self._conflict_s)
+        shift = relocalization.search_shift(
+            self._grid, self._views, self._points, self._conflict_s, self._is_turned
+        )
         # No timeout: a wrong pose can lead into unmapped space, where it contradicts nothing.
         if shift is None:
             return
         if shift.yaw_rad or shift.translation.any():
-            # After a turn by a right angle, a translation often aligns the walls with other ones.
-            if self._is_turned and abs(shift.yaw_rad) < _MIN_TURN_RAD:
-                return
             lever = self._position + self.correction_m - shift.pivot
             turn_m = compute_yaw_rotation(shift.yaw_rad) @ lever - lever
             self._shift_pose(turn_m + shift.translation, shift.yaw_rad)

@@ -41,6 +41,7 @@ _WALL_REACH_M: Final = 1.2
 _MAX_RIVAL_SHARE: Final = 0.9
 _MIN_STAY_SHARE: Final = 0.85
 _MAX_STAY_YAW_COUNT: Final = 3
+_MIN_TURN_RAD: Final = math.radians(5)
 
 
 class PoseShift(NamedTuple):
@@ -52,11 +53,12 @@ class PoseShift(NamedTuple):
 
 
 def search_shift(
-    grid: TileGrid, views: Mapping[int, TileView], points: Records, since_s: float
+    grid: TileGrid, views: Mapping[int, TileView], points: Records, since_s: float, is_turned: bool
 ) -> PoseShift | None:
     """Return the shift that alone aligns the points from `since_s` on with the rest and `views`.
 
-    It is exactly zero if they fit about as well where they are.
+    It is exactly zero if they fit about as well where they are. `is_turned` says that the depth
+    images have shown a wrong yaw, which may be outside the search's range.
     """
     is_used, is_new = points["direction"] >= 0, points["seen_s"] >= since_s
     trusted, points = points[is_used & ~is_new & points["is_structure"]], points[is_used & is_new]
@@ -86,8 +88,8 @@ def search_shift(
     max_score = np.sqrt(np.bincount(walls["direction"] >> 1)).sum()
     stay_score = scores[_HALF_YAW_COUNT, _HALF_BIN_COUNT, _HALF_BIN_COUNT]
     min_score = max(_MIN_STAY_SHARE * best_score, math.sqrt(_MIN_STAY_ALIGNED_SHARE) * max_score)
-    if abs(yaw - _HALF_YAW_COUNT) > _MAX_STAY_YAW_COUNT:  # A turn leaves nearby points aligned.
-        min_score = best_score
+    if is_turned and abs(yaw - _HALF_YAW_COUNT) > _MAX_STAY_YAW_COUNT:
+        min_score = best_score  # A turn leaves nearby points aligned.
     # Of thousands of shifts, zero is seldom the best by chance, even if few points overlap.
     if stay_score >= max(_MIN_STAY_SCORE, min(best_score, min_score)):
         return PoseShift(pivot, 0.0, np.array([0, 0, rise_m]))
@@ -98,6 +100,8 @@ def search_shift(
     if yaw in (0, 2 * _HALF_YAW_COUNT):  # The true yaw may be out of range.
         return None
     yaw_bins, x_bins, y_bins = peak.mean(axis=0) - np.array(scores.shape) // 2
+    if is_turned and abs(yaw_bins) * _YAW_STEP_RAD < _MIN_TURN_RAD:
+        return None  # After a turn by a right angle, a translation often aligns other walls.
     if max(abs(yaw_bins), abs(x_bins), abs(y_bins)) <= 1:  # Within the search's resolution.
         yaw_bins = x_bins = y_bins = 0.0
     translation = np.array([x_bins * _BIN_M, y_bins * _BIN_M, rise_m])

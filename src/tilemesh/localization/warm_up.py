@@ -31,4 +31,4 @@ def load_localization_kernels() -> None:
         localizer.correct_frame(now, floor_frame)
     view = model.build_view(state, Quality.GEOMETRY)
     localizer.record_view(0, view)
-    search_shift(grid, {0: view}, np.zeros(1, POINT_DTYPE), 0)
+    search_shift(grid, {0: view}, np.zeros(1, POINT_DTYPE), 0, is_turned=False)
