@@ -97,7 +97,8 @@ def search_shift(
     min_score = max(_MIN_SCORE, math.sqrt(_MIN_ALIGNED_SHARE) * max_score)
     if best_score < min_score or np.abs(peak[:, 1:] - (x, y)).max() > 2:
         return None
-    if yaw in (0, 2 * _HALF_YAW_COUNT):  # The true yaw may be out of range.
+    # At the edge of the range, the true yaw may be beyond it.
+    if yaw in (0, 2 * _HALF_YAW_COUNT) or stay_score >= _MIN_STAY_SHARE * best_score:
         return None
     yaw_bins, x_bins, y_bins = peak.mean(axis=0) - np.array(scores.shape) // 2
     if is_turned and abs(yaw_bins) * _YAW_STEP_RAD < _MIN_TURN_RAD:
