@@ -93,10 +93,8 @@ missions vary this much because all scouts adopt the first writer's error. `poll
 one seed (detail precision 0.82 on two floors), against 0.18 m and 155 to 170 s before. The missions in halls, round rooms, `demo` and
 `field-demo` were flown before those two changes; `demo` then had 0.13 to 0.15 m and was usable from 50 to 60 s on five seeds.
 
-**Open.** Afterwards, four other seeds of `demo` were usable from 60 to 90 s, and one full run never was. Needing
-only 60% for corrections under 0.25 m gave 60 to 85 s, so that threshold is not the cause.
-The assumed noise in place of the estimate changed little either. The seeds, and the noise newly added to the
-positions by which nodes steer, remain untested.
+Afterwards, four other seeds of `demo` were usable from 60 to 90 s, and one full run never was.
+[straight-walls-and-lost-scouts.md](straight-walls-and-lost-scouts.md) finds the causes, and removes the timeout described below.
 
 ## A wrong pose within five seconds
 
