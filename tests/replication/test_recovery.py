@@ -107,6 +107,16 @@ def test_isolated_follower_does_not_depose_the_leader_when_it_returns(cluster):
     assert cluster.sum_counter("elections") == 1
 
 
+def test_member_that_alone_cannot_hear_the_leader_is_replaced_and_deposes_nobody():
+    cluster = start_cluster(replica_count=9, delay_s=(0.02, 0.05))
+    for _ in range(3):
+        Writer(cluster)
+    cluster.run_for(5)
+    cluster.cut_links |= {(1, 2), (2, 1)}
+    cluster.run_until(lambda: cluster.is_healthy() and 2 not in cluster.list_followers(), 20)
+    assert cluster.sum_counter("elections") == 1
+
+
 def test_leader_that_hears_nothing_is_replaced(cluster):
     old_leader = cluster.find_leader()
     cluster.cut_links |= {(replica, old_leader) for replica in cluster.replicas}

@@ -39,12 +39,22 @@ def create_vote(log: AnyLog, request: VoteRequest) -> Vote:
 class Election:
     """Collects the votes for one phase of one term, under one configuration."""
 
-    def __init__(self, host: Host, log: AnyLog, start_s: float, *, is_pre_vote: bool) -> None:
+    def __init__(
+        self,
+        host: Host,
+        log: AnyLog,
+        start_s: float,
+        silent_leader: int | None,
+        *,
+        is_pre_vote: bool,
+    ) -> None:
         """`start_s` is when the group lost its leader. The longer ago, the rarer the retries."""
         self._host = host
         self._log = log
         term, version = log.term + is_pre_vote, log.configuration.version
-        self.request = VoteRequest(log.group, term, log.incarnation.nonce, is_pre_vote, version)
+        self.request = VoteRequest(
+            log.group, term, log.incarnation.nonce, is_pre_vote, version, silent_leader
+        )
         self.votes = {host.node_id: create_vote(log, self.request)}
         self._start_s = start_s
         self._request_s: dict[int, float] = {}

@@ -55,6 +55,7 @@ class Group:
         self._vote: tuple[int, int] | None = _CLOSED_VOTE
         """The (candidate, nonce) that has this replica's vote in the current term."""
         self._voted_s = -math.inf
+        self._silent_leader: int | None = None
         self._was_in_sync = False
         self._leaderless_s = math.inf
         self._probe_count = 0
@@ -254,7 +255,7 @@ class Group:
 
     def _clear_role(self, now: float, election_delay_s: float) -> None:
         self.leader = self.reconfigurer = self.follower = self._election = None
-        self._leaderless_s = now
+        self._leaderless_s, self._silent_leader = now, None
         self._election_s = now + election_delay_s + _RESTART_DELAY_S * self.log.has_backlog
         self._probe_s = self._election_s + _MIN_PROBE_INTERVAL_S
 
@@ -315,6 +316,7 @@ class Group:
     def _watch_leader(self, now: float, follower: Follower) -> None:
         if follower.has_lost_leader(now):
             self._drop_leader(now, follower.leader)
+            self._silent_leader = follower.leader if follower.is_leader_silent(now) else None
         elif now >= self._probe_s and (follower.asked_s < now or follower.needs_probe(now)):
             follower.asked_s = min(follower.asked_s, now)
             is_busy = self._host.is_radio_busy()
@@ -378,7 +380,10 @@ class Group:
         if not is_pre_vote:
             self._enter_term(now, self.log.term + 1)
             self._vote, self._voted_s, self._probe_s = _CLOSED_VOTE, now, now + _VOTE_TIMEOUT_S
-        self._election = Election(self._host, self.log, self._leaderless_s, is_pre_vote=is_pre_vote)
+        self._election = Election(
+            self._host, self.log, self._leaderless_s, self._silent_leader, is_pre_vote=is_pre_vote
+        )
+        self._silent_leader = None
         voter_ids = self.log.configuration.list_voter_ids()
         reply_s = statistics.median(map(self._host.peers.get_reply_timeout_s, voter_ids))
         timeout_s = max(_VOTE_TIMEOUT_S, 3 * reply_s)
@@ -398,6 +403,22 @@ class Group:
         if progress and progress.incarnation is None:
             progress.incarnation = vote.sender
 
+    def _grant_pre_vote(self, now: float, candidate: int, request: VoteRequest) -> bool:
+        """A voter that grants it leaves the election to a candidate of a better rank."""
+        contact_s = self.follower.contact_s if self.follower else self._voted_s
+        if request.silent_leader is not None:
+            contact_s = max(contact_s, self._host.mesh.get_last_heard(request.silent_leader))
+        if self.leader or now - contact_s < RECENT_CONTACT_S:
+            return False
+        if self._get_witness_rank():
+            self._election_s = max(self._election_s, now + _SLOW_VOTE_TIMEOUT_S)
+        elif (
+            candidate in self.log.configuration.members[1 : self._get_rank()]
+            and not self.is_candidate
+        ):
+            self._election, self._election_s = None, now + _VOTE_TIMEOUT_S / 2
+        return True
+
     def _handle_vote_request(self, now: float, source: int, request: VoteRequest) -> None:
         log = self.log
         if self.leader and source in self.leader.followers:
@@ -408,10 +429,7 @@ class Group:
             return
         if request.is_pre_vote:
             self._drop_leader(now, source)
-            if self._get_witness_rank():  # A member is trying, so no witness needs to.
-                self._election_s = max(self._election_s, now + _SLOW_VOTE_TIMEOUT_S)
-            contact_s = self.follower.contact_s if self.follower else self._voted_s
-            if self.leader or now - contact_s < RECENT_CONTACT_S:
+            if not self._grant_pre_vote(now, source, request):
                 return
         elif self._vote in (None, (source, request.nonce)):
             self._vote, self._voted_s = (source, request.nonce), now

@@ -114,6 +114,8 @@ class VoteRequest(GroupMessage, frozen=True, tag=35):
     nonce: Unsigned
     is_pre_vote: bool
     configuration_version: tuple[Unsigned, Unsigned]
+    silent_leader: Unsigned | None = None
+    """The sender stands only because it cannot hear this leader. A voter that can refuses."""
 
 
 class Vote(GroupMessage, frozen=True, tag=36):

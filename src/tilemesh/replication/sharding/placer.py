@@ -210,7 +210,7 @@ class Placer:
             is_packed = is_packed and self._needs_spread(
                 {n: located[n] for n in (*chosen, replica) if n in located}
             )
-            incumbents = self._log.configuration.members if is_repairing else previous.members
+            incumbents = self._log.configuration.members + previous.members * (not is_repairing)
             return (
                 link_costs[replica]
                 + move_cost * (replica not in incumbents)
