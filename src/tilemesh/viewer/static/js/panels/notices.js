@@ -37,7 +37,7 @@ function* listNotices() {
         "An update needs two copies, so nothing new can be saved.",
     ];
   }
-  const scouts = status.drones.filter((drone) => !drone.is_replica && drone.is_recent);
+  const scouts = status.drones.filter((drone) => !drone.is_relay && drone.is_recent);
   if (scouts.length && scouts.every((drone) => drone.flight_s === 0)) {
     yield ["battery", "The scouts' batteries are spent. Later changes will not be mapped."];
   }
