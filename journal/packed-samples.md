@@ -38,7 +38,7 @@ has no lateral positions, weights or votes, so it could not be fitted again on a
 
 Memory is freed in the order of what it costs the map: pack the buffers that are out of sight, drop
 appearance, shrink the caches, pack all buffers, and only then shed. Once samples have displaced most
-of the caches, a connected scout stops waiting for more evidence. A delta keeps its samples packed, or
+of the caches, or none is left, a connected scout stops waiting for more evidence. A delta keeps its samples packed, or
 the return from an outage would need memory just when there is none.
 
 ## Results
@@ -49,7 +49,8 @@ Simulated, one run each.
 |---|---|---|
 | `field`, seed 602, 300 s | | Nothing shed; the fullest scout held 580 kB of samples |
 | `field`, seed 601, 30 scouts out of range from 40 to 340 s: the median scout's samples at 280 s | 925 kB, with no frames or appearance left | 371 kB, with all frames |
-| The same: samples shed | 4.5 million, connected scouts among them | None until the return; 7,000 by one scout in the minute after it |
+| The same: samples shed | 4.5 million, connected scouts among them | None until the return; 61,000 in the 200 s after it |
+| The same: `backlog_recall` 200 s after the return | 0.941 | 0.944, short of 0.95: the backlogs had not drained |
 
 ## Wrong guesses
 
