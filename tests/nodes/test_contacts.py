@@ -55,6 +55,18 @@ def test_floor_stays_silent_after_its_drones_have_left_until_one_is_heard_there(
     assert contacts.floor_silence_s == {}
 
 
+def test_floor_stays_silent_if_its_scout_leaves_before_its_relay_times_out():
+    contacts = ContactTable(PLAN, None)
+    for t in (60, 65):
+        record_position(contacts, t, SCOUT, (4, 4, 7))
+    record_position(contacts, 70, RELAY, (8, 8, 7))
+    contacts.record_silences(84)
+    record_position(contacts, 85, SCOUT, (4, 4, 4))
+    assert contacts.floor_silence_s == {2: 65}
+    record_position(contacts, 86, RELAY, (8, 8, 7))
+    assert contacts.floor_silence_s == {}
+
+
 def test_position_that_a_scout_delivers_from_another_floor_proves_no_contact():
     contacts = ContactTable(PLAN, None)
     for t, z in [(53, 7), (58, 7), (63, 4), (68, 4), (73, 4), (78, 5), (90, 7)]:

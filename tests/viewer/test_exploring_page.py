@@ -68,11 +68,12 @@ def mark_floor(tablet, floor):
     return tablet.page.locator("#tool-panel .card")
 
 
-def test_partitioned_floor_is_cut_off_within_20_s_and_until_it_heals(swarm, tablet):
+def test_partitioned_floor_is_cut_off_within_20_s_and_clears_within_10_s(swarm, tablet):
     advance_mission(swarm, tablet, 115)
-    statuses = {t: tablet.fetch_json(f"status?at_s={t}") for t in (44, *range(65, 96), 115)}
-    assert statuses.pop(44)["cut_off_floors"] == statuses.pop(115)["cut_off_floors"] == []
-    for status in statuses.values():
+    for t in (44, *range(105, 116)):
+        assert tablet.fetch_json(f"status?at_s={t}")["cut_off_floors"] == []
+    for t in range(65, 96):
+        status = tablet.fetch_json(f"status?at_s={t}")
         assert 1 in status["cut_off_floors"]
         assert status["cut_off_since_s"] < 47
         assert Freshness.CURRENT not in status["tile_states"][20:]

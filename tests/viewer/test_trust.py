@@ -65,6 +65,12 @@ def test_floor_that_scouts_have_left_is_not_cut_off_by_an_earlier_loss():
     assert assess_at_100_s(reports, floor_contact_s={1: 22}).cut_off_floors == {1: 20}
 
 
+@pytest.mark.parametrize(("scouted_s", "expected"), [(83, {}), (81, {1: 80})])
+def test_floor_is_not_cut_off_within_a_timeout_of_a_scout_that_has_left(scouted_s, expected):
+    reports = [create_report(95, 0), create_report(80, 1), create_report(95, 2)]
+    assert assess_at_100_s(reports, floor_contact_s={1: scouted_s}).cut_off_floors == expected
+
+
 @pytest.mark.parametrize(("is_revisited", "expected"), [(False, {0: 30, 1: 30}), (True, {})])
 def test_tiles_nearest_to_a_silent_scout_are_cut_off_until_revisited(is_revisited, expected):
     reports = [create_report(95, floor, x=15) for floor in range(3)]

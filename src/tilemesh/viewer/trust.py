@@ -75,7 +75,9 @@ def assess_tiles(layout: MapLayout, snapshot: Snapshot) -> Trust:
         drones = [drone for drone in located_drones if drone.floor == floor.index]
         if floor.index in heard_floors:
             scouted_s = status.floor_contact_s.get(floor.index, -math.inf)
-            cut_off_s = _find_silence_start(drones, scouted_s - layout.silence_timeout_s)
+            cut_off_s = None
+            if snapshot.t - scouted_s > layout.silence_timeout_s:
+                cut_off_s = _find_silence_start(drones, scouted_s - layout.silence_timeout_s)
         else:
             unheard_tiles.update(tiles)
             cut_off_s = _find_missing_drone_time(layout, snapshot.t, status, roster, floor)

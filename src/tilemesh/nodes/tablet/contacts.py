@@ -85,18 +85,23 @@ class ContactTable:
 
     def record_silences(self, now: float) -> None:
         """Update `floor_silence_s`, and `is_revisited` of each silent drone."""
-        reports, floors = list(self.positions.values()), set(self._unconfirmed_floors)
+        reports = list(self.positions.values())
+        contact_times = [(f, self._floor_heard_s.get(f, 0)) for f in self._unconfirmed_floors]
         for report in reports:
             if report.is_revisited or now - report.t <= self._timeout_s:
                 continue
             is_revisited = any(self._is_revisit(report, other) for other in reports)
             self.positions[report.name] = replace(report, is_revisited=is_revisited)
             floor = self._plan.get_floor(report.position[2])
-            if self._floor_heard_s.get(floor, 0) - report.t <= self._timeout_s:
-                floors.add(floor)
-        for floor in floors:
-            if now - (heard_s := self._floor_heard_s.get(floor, 0)) > self._timeout_s:
-                self.floor_silence_s[floor] = heard_s
+            if (heard_s := self._floor_heard_s.get(floor, 0)) - report.t <= self._timeout_s:
+                # A silent scout may be heard on another floor before this one's relays time out.
+                scouted_s = (
+                    math.inf if report.is_relay else self.floor_contact_s.get(floor, heard_s)
+                )
+                contact_times.append((floor, min(heard_s, scouted_s)))
+        for floor, heard_s in contact_times:
+            if now - heard_s > self._timeout_s:
+                self.floor_silence_s.setdefault(floor, heard_s)
 
     def _decode_position(self, x: int, y: int, z: int, is_flying: bool) -> Vector:
         z_m, get_floor = z * POSITION_UNIT_M, self._plan.get_floor
