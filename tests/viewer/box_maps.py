@@ -37,7 +37,7 @@ class BoxMap:
         for z in (z0, z1):
             vertices = np.array([(x0, y0, z), (x1, y0, z), (x1, y1, z), (x0, y1, z)])
             faces = np.array([(0, 1, 2), (0, 2, 3)], np.int32)
-            rasterize_crossings(vertices, faces, self.volume.crossings)
+            rasterize_crossings(vertices, faces, self.volume.cells, self.volume.crossings)
         # The scene model gives the sides of a box one face for each pixel.
         pixels = np.s_[int(2 * x0) : math.ceil(2 * x1), int(2 * y0) : math.ceil(2 * y1)]
         for layer in range(int(z0), math.ceil(z1)):

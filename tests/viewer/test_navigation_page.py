@@ -1,6 +1,5 @@
 """The Route and Measure tools in Chromium, against the true building."""
 
-import itertools
 import re
 
 import numpy as np
@@ -8,9 +7,19 @@ import pytest
 from playwright.sync_api import expect
 
 from testbed.browser import wait_until
+from tests.viewer.swarm import build_small_world
 from tilemesh.runtime.run_directory import RunDirectory
+from tilemesh.runtime.simulator.simulator import simulate
 from tilemesh.world.raycast import RayCaster
 from tilemesh.world.world import load_building
+
+
+@pytest.fixture(scope="module")
+def recorded_run(tmp_path_factory):
+    """The shared run's 100 s leave part of the stairs unseen, and the ramp ends at a bridge."""
+    directory = tmp_path_factory.mktemp("navigation")
+    simulate(build_small_world(directory, duration_s=200), directory / "run")
+    return directory / "run"
 
 
 @pytest.fixture(scope="module")
@@ -25,19 +34,10 @@ def tablet(open_page, live_url):
     return tablet
 
 
-def find_target(tablet):
-    """Return a position on the deck of the upper floor that has a route."""
-    for x, y in itertools.product(np.arange(18.6, 0, -2), np.arange(14.6, 0, -2)):
-        points = tablet.fetch_json(f"route?floor=1&x={x}&y={y}")["points"]
-        if points and points[-1][2] > 3:
-            return points[-1]
-    raise AssertionError("no route reaches the upper floor")
-
-
-def request_route(tablet):
-    """Tap a target on the upper floor, and return the tool's panel."""
+def request_route(tablet, building):
+    """Tap the landing of the upper floor, and return the tool's panel."""
     tablet.press_button("Route")
-    tablet.tap_position(find_target(tablet))
+    tablet.tap_position((*building.landings[0][:2], 3))
     return tablet.page.locator("#tool-panel")
 
 
@@ -47,7 +47,7 @@ def read_length(panel, label):
 
 
 def test_each_width_up_to_the_stated_one_has_a_route(tablet, building):
-    panel = request_route(tablet)
+    panel = request_route(tablet, building)
     expect(panel).to_contain_text("Viafloors 0")
     tablet.select_floor(0)
     tablet.tap_position((*building.landings[0][:2], 0))
@@ -58,8 +58,8 @@ def test_each_width_up_to_the_stated_one_has_a_route(tablet, building):
         assert read_length(panel, "Tightest spot") >= width_m
 
 
-def test_route_avoids_a_new_hazard_or_says_that_it_cannot(tablet):
-    panel = request_route(tablet)
+def test_route_avoids_a_new_hazard_or_says_that_it_cannot(tablet, building):
+    panel = request_route(tablet, building)
     expect(panel).to_contain_text("Route: ")
     points = np.array(tablet.read_state("state.route.points"))
     requests, url = tablet.context.request, f"{tablet.url}api/markers"
@@ -77,9 +77,9 @@ def test_route_avoids_a_new_hazard_or_says_that_it_cannot(tablet):
     expect(panel).not_to_contain_text("hazard")
 
 
-def test_server_error_is_not_shown_as_no_route(tablet):
+def test_server_error_is_not_shown_as_no_route(tablet, building):
     tablet.page.route("**/api/route?*", lambda route: route.fulfill(status=500))
-    panel = request_route(tablet)
+    panel = request_route(tablet, building)
     expect(panel).to_contain_text("The route request failed")
     expect(panel).not_to_contain_text("No route")
     tablet.page.unroute("**/api/route?*")
@@ -125,11 +125,11 @@ def test_failed_measurement_shows_no_figure(tablet):
     wait_until(lambda: tablet.page.evaluate("drawnTexts.some((text) => /^5.. m$/.test(text))"))
 
 
-def test_route_in_3d_ends_on_the_tapped_surface_and_survives_a_reload(tablet):
+def test_route_in_3d_ends_on_the_tapped_surface_and_survives_a_reload(tablet, building):
     tablet.press_button("3D")
     tablet.press_button("Route")
     tablet.wait_for_state("state.pendingSurfaceCount === 0")
-    position = find_target(tablet)
+    position = [*map(float, building.landings[0][:2]), 3]
     tablet.wait_for_state(f"view.pickPoint(view.projectPoint({position}))")
     with tablet.page.expect_request(lambda request: "&z=" in request.url):
         tablet.tap_position(position)

@@ -5,9 +5,11 @@ import numpy as np
 import pytest
 
 from tests.viewer.box_maps import DRONE, FLOORS, PERSON, BoxMap
-from tilemesh.protocol.geometry import CELL_FREE
-from tilemesh.viewer.route_graph import weigh_edge_extensions
+from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED
+from tilemesh.viewer.floor_plan import Space
+from tilemesh.viewer.route_graph import NO_LINK, weigh_edge_extensions
 from tilemesh.viewer.routing import BodySize, Hazard, RoutePlanner
+from tilemesh.viewer.tile_geometry import OBSTACLE, rasterize_crossings
 
 
 def test_route_passes_the_door_and_marks_it_as_the_tightest_spot():
@@ -266,3 +268,38 @@ def test_side_of_stairs_is_extended_with_a_falling_weight():
     weights = weigh_edge_extensions(RoutePlanner(building.volume, PERSON)._graph, 1)[..., 0]
     assert weights[12:17, 32].tolist() == [0, 1, 2, 3, 4]
     assert not weights[:, 33:39].any()
+
+
+def test_side_of_stairs_is_extended_across_steps_that_are_too_steep_to_walk():
+    building = BoxMap(openings=[(3, 8, 10.5, 10)])
+    building.add_stairs(3, 8, 10)
+    graph = RoutePlanner(building.volume, PERSON)._graph
+    graph.links[14:18, 32] = NO_LINK
+    assert weigh_edge_extensions(graph, 1)[12:17, 32, 0].tolist() == [0, 1, 2, 3, 4]
+
+
+def test_landing_that_the_plan_shows_as_a_drop_has_a_route_and_a_rim_has_none():
+    building = build_gallery()
+    building.add_box((0, 0, 2.85), (12, 4, 3.15))
+    assert building.get_space(1, 8.5, 9) == building.get_space(1, 6, 3.9) == Space.HOLE
+    assert building.find_route(PERSON, 1, 8.5, 9).points[-1][2] == pytest.approx(1.95, abs=0.01)
+    assert building.find_route(PERSON, 1, 6, 3.9).reason == "target_unsupported"
+
+
+@pytest.mark.parametrize(
+    ("x", "y_range", "is_next_cell_occupied", "expected_pixel"),
+    [
+        (1.2, (1, 1.5), True, [2, 2]),
+        (1.9, (1, 1.5), True, [4, 2]),
+        (1.9, (1, 1.5), False, [3, 2]),
+        (1.2, (1.4, 1.5), True, [2, 3]),
+    ],
+)
+def test_wall_blocks_the_pixel_whose_centre_is_behind_it(
+    x, y_range, is_next_cell_occupied, expected_pixel
+):
+    cells, crossings = np.full((3, 3, 1), CELL_FREE, np.uint8), np.zeros((6, 6, 1, 4), np.uint8)
+    cells[1 : 2 + is_next_cell_occupied, 1] = CELL_OCCUPIED
+    vertices = np.array([(x, y_range[0], 0), (x, y_range[0], 0.5), (x, y_range[1], 0)], float)
+    rasterize_crossings(vertices, np.array([(0, 1, 2)], np.int32), cells, crossings)
+    assert np.argwhere(crossings[:, :, 0, OBSTACLE]).tolist() == [expected_pixel]

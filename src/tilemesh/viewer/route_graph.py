@@ -324,7 +324,9 @@ def mark_drop_edges(
                 column = cells[i, j]
                 layer = min(int(floors[x, y, z] / cell_m) + 1, len(column) - 1)
                 floor, free_layer = probe_floor(column, crossings[i, j], layer, layer - 3)
-                if free_layer < layer and not floor >= layer - 2:
+                # A free cell at the feet, on an occupied one, is a crack at the top of a ramp.
+                is_crack = free_layer == layer - 1 > 0 and column[layer - 2] == CELL_OCCUPIED
+                if free_layer < layer and not (is_crack or floor >= layer - 2):
                     edges[x, y, z] |= 1 << move
     return edges
 
@@ -384,7 +386,8 @@ def weigh_edge_extensions(graph: RouteGraph, side: int) -> NDArray[np.uint16]:
     The map closes the end of the slit between two flights, where their heights converge. The
     weight falls along the line, so that a route that has to cross it does so at its far end.
     """
-    floors, links = graph.floors, graph.links
+    # The saddle is often too steep for `graph.links`, which would end the line before it.
+    floors, links = graph.floors, _link_nodes(graph.floors, True)[0]
     weights = np.zeros(floors.shape, np.uint16)
     for x, y, z in np.ndindex(floors.shape):
         for move in range(PLUS_XY if graph.is_rough[x, y, z] else 0):

@@ -57,6 +57,8 @@ _START_COST: Final = 10.0
 _FOOT_TOLERANCE_M: Final = 0.6
 _MAX_TAP_HEIGHT_M: Final = 2.0
 """A target on a wall or an object belongs to the surface this far below it."""
+_MAX_DESCENT_M: Final = 1.6
+"""A tap on a drop selects a surface this far below the floor's level, such as a half landing."""
 _HOVER_HEIGHT_M: Final = 1.0
 _VERTICAL_WEIGHT: Final = 10.0
 """Makes the closest reachable point prefer the target's floor to the point directly below it."""
@@ -266,8 +268,15 @@ class RoutePlanner:
         if not self._graph.is_walking:
             base_m = plan.floor.level_m if z_m is None else z_m
             return np.array([x_m, y_m, base_m + _HOVER_HEIGHT_M]), z_m is None
-        if z_m is not None and abs(z_m - plan_m) > _FOOT_TOLERANCE_M / 2:
-            floors_m = self._graph.floors[pixel] + self._grid.origin[2]
+        floors_m = self._graph.floors[pixel] + self._grid.origin[2]
+        is_at_plan = z_m is None or abs(z_m - plan_m) <= _FOOT_TOLERANCE_M / 2
+        if is_at_plan and plan.spaces[pixel] in (Space.HOLE, Space.UNKNOWN):
+            # The plan shows a landing under an unseen tread as a drop, and a crack as unknown. A
+            # hole's rim at the floor's own level is no target.
+            top_m = plan_m + _FOOT_TOLERANCE_M / 2 * (-1 if plan.spaces[pixel] == Space.HOLE else 1)
+            candidates_m = floors_m[(floors_m <= top_m) & (floors_m >= plan_m - _MAX_DESCENT_M)]
+            return np.array([x_m, y_m, max(candidates_m, default=plan_m)]), not len(candidates_m)
+        if z_m is not None and not is_at_plan:
             is_below = (floors_m <= z_m + _FOOT_TOLERANCE_M) & (floors_m >= z_m - _MAX_TAP_HEIGHT_M)
             is_plan_below = 0 <= z_m - plan_m <= _MAX_TAP_HEIGHT_M
             surface_m = float(max(floors_m[is_below], default=plan_m if is_plan_below else z_m))
@@ -284,7 +293,8 @@ class RoutePlanner:
         """Return the reason for a failure, the last node, and each node's predecessor."""
         goals = self._list_goals(query, footprint, is_open)
         space = query.plan.spaces[self._get_pixels(query.plan, query.target_m)]
-        reason = None if len(goals) else self._explain_target(int(space))
+        is_drop = space == Space.HOLE and self._graph.is_walking
+        reason = self._explain_target(int(space)) if is_drop or not len(goals) else None
         sources, costs = self._find_sources(query.start_m, footprint, is_open)
         is_goal = np.zeros_like(is_open)
         is_goal[goals[:1]] = True

@@ -11,7 +11,7 @@ from tilemesh.kernels import compile_kernel
 from tilemesh.model.scene_model import SceneModel
 from tilemesh.model.surface.extraction import Surface
 from tilemesh.nodes.tablet.store import StoredView
-from tilemesh.protocol.geometry import TILE_CELLS, TileGrid
+from tilemesh.protocol.geometry import CELL_FREE, TILE_CELLS, TileGrid
 
 PIXELS_PER_CELL: Final = 2
 """Vertical probe lines per cell, along x and along y. Floor plans have one pixel per line."""
@@ -28,8 +28,8 @@ CEILING, FLOOR, OBSTACLE, IS_UNDERSIDE = CROSSING_CHANNELS
 line meets none, CEILING is the cell's lowest surface. OBSTACLE is the pixel's highest surface,
 which includes the vertical faces that pass between probe lines. IS_UNDERSIDE is 1 if FLOOR was
 seen from below."""
-_INSET_CELLS: Final = 0.2
-"""A face this near to a pixel's border is an obstacle in the pixel on its solid side."""
+_INSET_CELLS: Final = 0.5 / PIXELS_PER_CELL
+"""A face is an obstacle in the first pixel whose centre is on its solid side."""
 _NOMINAL_CELL_M: Final = 0.5
 """The cell size at which the model states areas."""
 
@@ -50,14 +50,17 @@ def decode_tile(grid: TileGrid, stored: StoredView) -> TileGeometry:
     surface = model.extract_surface(grid, stored.tile, view)
     crossings = np.zeros((*TILE_CROSSINGS, len(CROSSING_CHANNELS)), np.uint8)
     local = (surface.vertices - np.array(grid.get_tile_origin(stored.tile))) / grid.cell_m
-    rasterize_crossings(local, np.ascontiguousarray(surface.faces), crossings)
+    rasterize_crossings(local, np.ascontiguousarray(surface.faces), view.cells, crossings)
     evidence_m2 = float(view.evidence) * (grid.cell_m / _NOMINAL_CELL_M) ** 2
     return TileGeometry(view.cells, crossings, surface, evidence_m2)
 
 
 @compile_kernel(nogil=True)
 def rasterize_crossings(
-    vertices: NDArray[np.float64], faces: NDArray[np.int32], crossings: NDArray[np.uint8]
+    vertices: NDArray[np.float64],
+    faces: NDArray[np.int32],
+    cells: NDArray[np.uint8],
+    crossings: NDArray[np.uint8],
 ) -> None:
     """Intersect the probe lines with triangles whose `vertices` are in cells from the origin."""
     for face in faces:
@@ -75,22 +78,34 @@ def rasterize_crossings(
                 if min(u, v, 1 - u - v) >= -1e-4:
                     z = a[2] + u * (b[2] - a[2]) + v * (c[2] - a[2])
                     _record_crossing(crossings[i, j], z, is_underside)
-    _record_extents(vertices, faces, crossings)
+    _record_extents(vertices, faces, cells, crossings)
 
 
 @compile_kernel(nogil=True)
 def _record_extents(
-    vertices: NDArray[np.float64], faces: NDArray[np.int32], crossings: NDArray[np.uint8]
+    vertices: NDArray[np.float64],
+    faces: NDArray[np.int32],
+    cells: NDArray[np.uint8],
+    crossings: NDArray[np.uint8],
 ) -> None:
-    """Record each face's top and bottom in the cell of its centroid."""
+    """Record each face's top and bottom in the pixel on the solid side of its centroid."""
     for face in faces:
         a, b, c = vertices[face[0]], vertices[face[1]], vertices[face[2]]
         normal_x = (b[1] - a[1]) * (c[2] - a[2]) - (b[2] - a[2]) * (c[1] - a[1])
         normal_y = (b[2] - a[2]) * (c[0] - a[0]) - (b[0] - a[0]) * (c[2] - a[2])
         scale = -_INSET_CELLS / (math.hypot(normal_x, normal_y) + 1e-9)
-        x = _find_pixel((a[0] + b[0] + c[0]) / 3, normal_x * scale, crossings.shape[0])
-        y = _find_pixel((a[1] + b[1] + c[1]) / 3, normal_y * scale, crossings.shape[1])
+        center_x, center_y = (a[0] + b[0] + c[0]) / 3, (a[1] + b[1] + c[1]) / 3
         layer = min(max(int((a[2] + b[2] + c[2]) / 3), 0), crossings.shape[2] - 1)
+        x = _find_pixel(center_x + normal_x * scale, crossings.shape[0])
+        y = _find_pixel(center_y + normal_y * scale, crossings.shape[1])
+        if abs(normal_x) < abs(normal_y):
+            x = _move_sliver(x, a[0], b[0], c[0], crossings.shape[0])
+        else:
+            y = _move_sliver(y, a[1], b[1], c[1], crossings.shape[1])
+        if cells[x // PIXELS_PER_CELL, y // PIXELS_PER_CELL, layer] == CELL_FREE:
+            # An obstacle in a free cell has no effect, so a thin one stays in its own cell.
+            x = _clip_to_cell(x, _find_pixel(center_x, crossings.shape[0]))
+            y = _clip_to_cell(y, _find_pixel(center_y, crossings.shape[1]))
         top = _encode_height(max(a[2], b[2], c[2]) - layer)
         crossings[x, y, layer, OBSTACLE] = max(crossings[x, y, layer, OBSTACLE], top)
         bottom = _encode_height(min(a[2], b[2], c[2]) - layer)
@@ -101,10 +116,26 @@ def _record_extents(
 
 
 @compile_kernel(nogil=True)
-def _find_pixel(position: float, shift: float, pixel_count: int) -> int:
-    """Return the pixel nearest to `position + shift` within the cell of `position`."""
-    first = min(max(int(position) * PIXELS_PER_CELL, 0), pixel_count - PIXELS_PER_CELL)
-    return min(max(int((position + shift) * PIXELS_PER_CELL), first), first + PIXELS_PER_CELL - 1)
+def _find_pixel(position: float, pixel_count: int) -> int:
+    return min(max(int(position * PIXELS_PER_CELL), 0), pixel_count - 1)
+
+
+@compile_kernel(nogil=True)
+def _move_sliver(pixel: int, a: float, b: float, c: float, pixel_count: int) -> int:
+    """Return the adjacent pixel for a face whose corners lie on one side of `pixel`'s centre.
+
+    The end of a wall would otherwise block a pixel into which it reaches by a few centimetres.
+    """
+    center = (pixel + 0.5) / PIXELS_PER_CELL
+    side = int(min(a, b, c) > center) - int(max(a, b, c) < center)
+    return min(max(pixel + side, 0), pixel_count - 1)
+
+
+@compile_kernel(nogil=True)
+def _clip_to_cell(pixel: int, cell_pixel: int) -> int:
+    """Return the pixel nearest to `pixel` within the cell that contains `cell_pixel`."""
+    first = cell_pixel - cell_pixel % PIXELS_PER_CELL
+    return min(max(pixel, first), first + PIXELS_PER_CELL - 1)
 
 
 @compile_kernel(nogil=True)
