@@ -7,7 +7,7 @@ from typing import Final
 
 from tilemesh.evaluation.scoring.scores import ScoreSample, find_usable_time
 from tilemesh.evaluation.scoring.scoring_process import ScoringProcess
-from tilemesh.evaluation.scoring.thresholds import STOP_AFTER_USABLE_S
+from tilemesh.evaluation.scoring.thresholds import SAMPLE_INTERVAL_S, STOP_AFTER_USABLE_S
 from tilemesh.runtime.records import Telemetry
 from tilemesh.scenario.schema import Scenario
 
@@ -41,7 +41,7 @@ class ProgressMonitor:
     scoring: ScoringProcess
     stop_when_usable: bool
     is_synchronous: bool
-    """Wait for the scorer at each call, so that a simulation stops at a repeatable time."""
+    """Wait for the scorer when the run may stop, so that a simulation's end is repeatable."""
     viewer_url: str | None
     on_progress: Callable[[Progress], None] | None
 
@@ -50,7 +50,7 @@ class ProgressMonitor:
         self._progress: Progress | None = None
 
     def __call__(self, t: float, telemetry: Mapping[str, Telemetry]) -> bool:
-        self.scoring.refresh_samples(wait=self.is_synchronous)
+        self.scoring.refresh_samples(wait=self.is_synchronous and self._may_stop(t))
         samples = self.scoring.samples
         usable_s = find_usable_time(samples)
         if self.on_progress:
@@ -73,6 +73,13 @@ class ProgressMonitor:
     def announce_end(self, end_s: float) -> None:
         if self.on_progress and self._progress:
             self.on_progress(replace(self._progress, t=end_s, viewer_url=None, has_ended=True))
+
+    def _may_stop(self, t: float) -> bool:
+        """Return whether the samples that are still missing could end the run at `t`."""
+        samples = self.scoring.samples
+        usable_s = find_usable_time(samples)
+        earliest_s = len(samples) * SAMPLE_INTERVAL_S if usable_s is None else usable_s
+        return t >= earliest_s + STOP_AFTER_USABLE_S
 
     def _track_radio_use(self, t: float, record: Telemetry) -> float:
         records = self._recent.setdefault(

@@ -21,7 +21,6 @@ from tilemesh.evaluation.scoring.scorer import MapUpdate, Scorer
 from tilemesh.evaluation.scoring.scores import ScoreSample
 from tilemesh.evaluation.scoring.tablet_scorer import TabletScorer
 from tilemesh.model.surface.extraction import Surface
-from tilemesh.model.warm_up import load_kernels
 from tilemesh.protocol.geometry import TILE_CELLS
 from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.world.world import World
@@ -37,7 +36,7 @@ class ScoringError(RuntimeError):
 
 
 class ScoringProcess:
-    """A context manager. Entering it returns once the ground truth is built."""
+    """A context manager. The process builds the ground truth while the mission starts."""
 
     def __init__(self, world: World, directory: RunDirectory) -> None:
         self._world = world
@@ -53,13 +52,6 @@ class ScoringProcess:
         )
         self._process.start()
         child_connection.close()
-        try:
-            self._connection.recv()
-        except _CONNECTION_ERRORS as error:
-            raise ScoringError(f"{self._describe_exit()} before launch") from error
-        except BaseException:
-            self._kill_process()
-            raise
         return self
 
     def __exit__(
@@ -73,13 +65,18 @@ class ScoringProcess:
         A scoring failure does not end the mission; `finish_evaluation` raises it.
         """
         with suppress(*_CONNECTION_ERRORS):
+            if self._is_waiting and (wait or self._connection.poll()):
+                self._receive_samples()
             if not self._is_waiting:
                 self._connection.send(len(self.samples))
                 self._is_waiting = True
-            if wait or self._connection.poll():
-                start, samples = self._connection.recv()
-                self.samples[start:] = samples
-                self._is_waiting = False
+            if wait:
+                self._receive_samples()
+
+    def _receive_samples(self) -> None:
+        start, samples = self._connection.recv()
+        self.samples[start:] = samples
+        self._is_waiting = False
 
     def finish_evaluation(self) -> None:
         """Evaluate the finished run, and write its result files."""
@@ -106,11 +103,8 @@ class ScoringProcess:
     def _serve_requests(self, connection: Connection) -> None:
         bind_to_parent()
         self._connection.close()
-        tablet = TabletScorer(create_run_truth(self._world, self._directory), self._directory)
-        load_kernels()
-        load_scoring_kernels(tablet.scorer.truth)
-        connection.send(None)
         os.nice(_NICENESS)
+        tablet = TabletScorer(create_run_truth(self._world, self._directory), self._directory)
         with limit_workers(max(1, count_usable_cores() // _CORES_PER_LIVE_WORKER)):
             while (held_count := connection.recv()) is not None:
                 scorer = tablet.scorer
@@ -122,7 +116,7 @@ class ScoringProcess:
 
 
 def load_scoring_kernels(truth: GroundTruth) -> None:
-    """Score one triangle, so that Numba compiles before launch and not beside the nodes."""
+    """Score one triangle, so that Numba compiles the scorer's kernels."""
     corners, faces = np.eye(3, dtype=np.float32), np.array([[0, 1, 2]], dtype=np.int32)
     surface = Surface(corners, faces, np.zeros((3, 3), dtype=np.uint8))
     Scorer(truth.world, truth).add_update(
