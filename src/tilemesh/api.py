@@ -17,7 +17,7 @@ from scipy.spatial import KDTree
 
 from tilemesh.evaluation.extensions import check_extensions
 from tilemesh.evaluation.parallel import count_usable_cores
-from tilemesh.evaluation.precompilation import precompile_kernels
+from tilemesh.evaluation.precompilation import compile_in_background
 from tilemesh.evaluation.progress import Progress, ProgressMonitor
 from tilemesh.evaluation.reports.report import Report
 from tilemesh.evaluation.run_evaluation import evaluate_run, read_report
@@ -175,8 +175,8 @@ def run_mission(
     directory = RunDirectory(output_directory)
     directory.check_unused()
     endpoint = create_endpoint(viewer_host, viewer_port) if viewer else None
-    world = build_world(scenario)
-    precompile_kernels()
+    with compile_in_background():
+        world = build_world(scenario)
     with ScoringProcess(world, directory) as scoring:
         monitor = ProgressMonitor(
             scenario=scenario,

@@ -226,6 +226,25 @@ def test_progress_shows_no_radio_use_for_a_node_that_is_down():
     assert [update.radio_use["replica-001"] for update in updates] == [0, 0.5, 0]
 
 
+@pytest.mark.parametrize(
+    ("usable_flags", "t", "expected"),
+    [("", 29, False), ("", 30, True), ("0000", 49, False), ("0000", 50, True), ("0011", 40, True)],
+)
+def test_simulation_waits_for_the_scorer_only_when_it_could_stop(usable_flags, t, expected):
+    failures = {"0": (Failure(1, "recall", 0, 0.5, 0.9),), "1": ()}
+    samples = [ScoreSample(5 * n, (), None, failures[flag]) for n, flag in enumerate(usable_flags)]
+    scoring = Mock(samples=samples)
+    ProgressMonitor(
+        scenario=api.load_scenario("demo"),
+        scoring=scoring,
+        stop_when_usable=True,
+        is_synchronous=True,
+        viewer_url=None,
+        on_progress=None,
+    )(t, {})
+    scoring.refresh_samples.assert_called_once_with(wait=expected)
+
+
 def test_run_of_another_model_or_world_is_refused(run_copy):
     scenario = run_copy.read_scenario()
     plan = json.loads((run_copy.path / "plan.json").read_text())

@@ -77,11 +77,8 @@ class KernelCache(FunctionCache):
                     path.unlink()
 
 
-def mark_kernels_compiled() -> bool:
-    """Record the digests of all imported kernels, and return whether they were recorded before."""
+def get_compilation_marker() -> Path:
+    """Return a path in the cache whose name changes with any imported kernel."""
     digests = sorted(compute_digest(cache.kernel, _DIGESTS) for cache in _CACHES)
     directory = min(Path(cache.cache_path) for cache in _CACHES)
-    marker = directory / f"compiled.{hash_text(repr(digests))}.nbt"
-    was_marked = marker.exists()
-    marker.touch()
-    return was_marked
+    return directory / f"compiled.{hash_text(repr(digests))}.nbt"

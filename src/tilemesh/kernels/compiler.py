@@ -2,11 +2,15 @@
 
 from collections.abc import Callable
 from functools import partial
-from typing import Any, TypeVar, overload
+from typing import Any, Final, TypeVar, overload
 
 import numba
+from numba.core.types import unliteral
 
 from tilemesh.kernels.cache import KernelCache
+
+WORKER_NAME: Final = "tilemesh-compiler"
+"""The name of a process that only compiles kernels."""
 
 _Function = TypeVar("_Function", bound=Callable[..., Any])
 
@@ -29,8 +33,12 @@ def compile_kernel(
     if function is None:
         return partial(compile_kernel, inline=inline, nogil=nogil, fastmath=fastmath)
     # `fastmath` is always passed, or the kernel would inherit it from its first caller.
-    kernel: Any = numba.njit(
-        error_model="numpy", inline="always" if inline else "never", nogil=nogil, fastmath=fastmath
+    kernel: Any = numba.njit(  # type: ignore[call-overload]
+        error_model="numpy",
+        inline="always" if inline else "never",
+        nogil=nogil,
+        fastmath=fastmath,
+        no_cfunc_wrapper=True,
     )(function)
     if not numba.config.DISABLE_JIT:  # type: ignore[attr-defined]
         kernel._cache = KernelCache(kernel)
@@ -45,4 +53,7 @@ def compile_inner_kernel(function: _Function, /) -> _Function:
     """
     options = {"no_cpython_wrapper": True, "no_cfunc_wrapper": True, "_nrt": False}
     kernel: Any = numba.njit(error_model="numpy", fastmath=False, **options)(function)  # type: ignore[call-overload]
+    # Numba would compile it once more for each constant argument, and for a loop's first value.
+    get_template = kernel.get_call_template
+    kernel.get_call_template = lambda args, kws: get_template(tuple(map(unliteral, args)), kws)
     return kernel  # type: ignore[no-any-return]

@@ -1,9 +1,12 @@
 """Loads every model kernel, so that forked processes share the compiled code."""
 
+from dataclasses import replace
 from functools import partial
 
 import numpy as np
 
+from tilemesh.model.appearance.blocks import Appearance, list_blocks
+from tilemesh.model.appearance.store import AppearanceStore
 from tilemesh.model.field.layout import CELL_COUNT
 from tilemesh.model.field.tile_state import TileState
 from tilemesh.model.sampling.changed_cells import spread_contradictions
@@ -15,40 +18,68 @@ from tilemesh.protocol.geometry import TileGrid
 from tilemesh.protocol.hardware import SensorFrame
 from tilemesh.protocol.messages import Quality
 
-
-def load_coding_kernels() -> None:
-    """Code an empty tile, which needs the largest kernels and none of the sampling kernels."""
-    model = SceneModel()
-    model.encode_view(model.build_view(model.create_state(), Quality.GEOMETRY))
+_GRID = TileGrid((0, 0, 0), (1, 1, 1))
 
 
 def load_kernels() -> None:
     """Map one small frame from end to end. This compiles the kernels if Numba's cache is cold."""
-    grid, model = TileGrid((0, 0, 0), (1, 1, 1)), SceneModel()
-    depth = np.full((24, 32), 2, np.float32)
-    color = np.random.default_rng(0).integers(256, size=(*depth.shape, 3), dtype=np.uint8)
-    frame = SensorFrame(depth, color, np.array([2, 2, 0.5]), np.eye(3), (32, 32, 15.5, 11.5), 6)
-    state = TileState.from_bytes(model.create_state().to_bytes())
-    base = model.build_view(state, Quality.GEOMETRY)
-    store = SampleStore(grid)
-    appearance_store = model.appearance.create_store(1, store.estimate_surface)
-    store.add_frame(frame, partial(appearance_store.add_samples, 0.0), 0.0)
+    load_geometry_kernels()
+    load_appearance_kernels()
+    load_surface_kernels()
+
+
+def load_geometry_kernels() -> None:
+    """Code first, so that `load_appearance_kernels` in another process compiles the sampling."""
+    model = SceneModel()
+    base = model.build_view(model.create_state(), Quality.GEOMETRY)
+    model.encode_view(base)
+    store, _ = _sample_frame(model)
     store.record_view(0, base)
     store.restore_samples(0, store.take_samples(0))
     store.get_novelty(0)
-    payload = model.fit_delta(store.take_samples(0), base).payload
-    state = model.merge_delta(state, base, payload)
+    view = model.build_view(_fit_state(model, store), Quality.FULL)
+    model.encode_view(replace(view, appearance=Appearance.from_blocks(1, list_blocks(view.codes))))
+
+
+def load_appearance_kernels() -> None:
+    model = SceneModel()
+    store, appearance_store = _sample_frame(model)
     while appearance_store.train_batch():
         pass
-    evidence = model.build_view(state, Quality.EVIDENCE)
+    state = _fit_state(model, store)
+    base, evidence = (model.build_view(state, q) for q in (Quality.GEOMETRY, Quality.EVIDENCE))
     payload = model.appearance.create_delta(appearance_store.take_features(0), 1, evidence).payload
     view = model.build_view(model.merge_delta(state, evidence, payload), Quality.FULL)
     model.decode_view(model.encode_view(view, base), Quality.FULL, base)
+    model.measure_gain(view, base)
+    surface = model.extract_surface(_GRID, 0, view)
+    surface.sample_colors(np.arange(1), surface.vertices[:1])
+
+
+def load_surface_kernels() -> None:
+    """Load what follows a first merge, without waiting for a trained appearance."""
+    model = SceneModel()
+    state = _fit_state(model, _sample_frame(model)[0])
+    view = model.build_view(state, Quality.FULL)
+    model.extract_surface(_GRID, 0, view)
     patches = list_view_patches(view.codes.to_dense(), int(view.quality))
     retraction = TileSamples(retracted_patches=patches)
     model.merge_delta(state, view, model.fit_delta(retraction, view).payload)
     spread_contradictions(patches, np.zeros(CELL_COUNT, np.uint8))
     mark_duplicates(TileSamples().patches, patches, TileSamples().patches, 0)
-    model.measure_gain(view, base)
-    surface = model.extract_surface(grid, 0, view)
-    surface.sample_colors(np.arange(1), surface.vertices[:1])
+
+
+def _sample_frame(model: SceneModel) -> tuple[SampleStore, AppearanceStore]:
+    depth = np.full((24, 32), 2, np.float32)
+    color = np.random.default_rng(0).integers(256, size=(*depth.shape, 3), dtype=np.uint8)
+    frame = SensorFrame(depth, color, np.array([2, 2, 0.5]), np.eye(3), (32, 32, 15.5, 11.5), 6)
+    store = SampleStore(_GRID)
+    appearance_store = model.appearance.create_store(1, store.estimate_surface)
+    store.add_frame(frame, partial(appearance_store.add_samples, 0.0), 0.0)
+    return store, appearance_store
+
+
+def _fit_state(model: SceneModel, store: SampleStore) -> TileState:
+    state = TileState.from_bytes(model.create_state().to_bytes())
+    base = model.build_view(state, Quality.GEOMETRY)
+    return model.merge_delta(state, base, model.fit_delta(store.take_samples(0), base).payload)

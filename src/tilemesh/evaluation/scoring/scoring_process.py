@@ -11,17 +11,11 @@ from multiprocessing.connection import Connection
 from types import TracebackType
 from typing import Final, Self
 
-import numpy as np
-
 from tilemesh.evaluation.parallel import bind_to_parent, count_usable_cores, limit_workers
 from tilemesh.evaluation.run_evaluation import finish_evaluation
-from tilemesh.evaluation.scoring.colors import compare_tile_colors, score_colors
-from tilemesh.evaluation.scoring.ground_truth import GroundTruth, create_run_truth
-from tilemesh.evaluation.scoring.scorer import MapUpdate, Scorer
+from tilemesh.evaluation.scoring.ground_truth import create_run_truth
 from tilemesh.evaluation.scoring.scores import ScoreSample
 from tilemesh.evaluation.scoring.tablet_scorer import TabletScorer
-from tilemesh.model.surface.extraction import Surface
-from tilemesh.protocol.geometry import TILE_CELLS
 from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.world.world import World
 
@@ -113,13 +107,3 @@ class ScoringProcess:
                 connection.send((start, tablet.scorer.samples[start:]))
         finish_evaluation(tablet, self._directory)
         connection.send(None)
-
-
-def load_scoring_kernels(truth: GroundTruth) -> None:
-    """Score one triangle, so that Numba compiles the scorer's kernels."""
-    corners, faces = np.eye(3, dtype=np.float32), np.array([[0, 1, 2]], dtype=np.int32)
-    surface = Surface(corners, faces, np.zeros((3, 3), dtype=np.uint8))
-    Scorer(truth.world, truth).add_update(
-        MapUpdate(1.0, 0, surface, np.zeros(TILE_CELLS, np.uint8))
-    )
-    score_colors(truth, [compare_tile_colors(truth, surface)])
