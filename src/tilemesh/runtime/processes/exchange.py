@@ -1,10 +1,12 @@
 """The lockstep between one host's node processes and the air, one host interval at a time.
 
-A node with work gets a `Grant`, and answers with a `NodeReport`. The air runs meanwhile. The next
-interval begins once all have answered, so the result does not depend on when a process was
-scheduled. Only a paused node, or one that exceeds the caller's timeout, is left behind.
+A node with work gets a `Grant`, and answers with a `NodeReport`. The air runs an interval once all
+have answered for the one before, so the result does not depend on when a process was scheduled,
+and one long call does not idle the others. Only a paused node, or one that exceeds the caller's
+timeout, is left behind.
 """
 
+import contextlib
 import math
 import select
 import socket
@@ -17,6 +19,7 @@ import msgspec
 
 from tilemesh.protocol.radio import RadioCommand, RadioEvent
 from tilemesh.runtime.processes.messages import MAX_DATAGRAM_BYTES, Grant, MessageCodec, NodeReport
+from tilemesh.runtime.radio_port import CommandBatch
 
 _REPEAT_INTERVAL_S: Final = 0.25
 """Wall seconds after which a grant is sent again, since a socket's buffer may have been full."""
@@ -63,7 +66,15 @@ class Exchange:
         self._poller = select.poll()
         self._poller.register(self._report_reader, select.POLLIN)
         self._nodes: dict[int, _Node] = {}
+        self._start_s = 0.0
+        self._until_s: float | None = None
+        """The end of the current interval, until the air has run it."""
         self._awaited_ids: set[int] = set()
+        """Nodes that have yet to report on an earlier interval."""
+        self._granted_ids: set[int] = set()
+        """Nodes that are running the current one."""
+        self._early_batches: dict[int, CommandBatch] = {}
+        """Of the nodes that have finished it. The air gets them for the next."""
 
     def close_reader(self) -> None:
         self._report_reader.close()
@@ -77,6 +88,8 @@ class Exchange:
         if self._nodes.pop(node_id, None) is not None:
             self.air.power_off(node_id)
         self._awaited_ids.discard(node_id)
+        self._granted_ids.discard(node_id)
+        self._early_batches.pop(node_id, None)
 
     def get_counters(self, node_id: int) -> dict[str, Any]:
         return self.air.get_counters(node_id) if node_id in self._nodes else {}
@@ -91,20 +104,14 @@ class Exchange:
             self._awaited_ids.add(node_id)
 
     def send_grants(self, start_s: float, until_s: float) -> None:
+        """A node that is still running gets its grant when it reports."""
+        self._start_s, self._until_s = start_s, until_s
         for node_id, node in self._nodes.items():
-            if (node.events or node.wake_s < until_s) and not (node.is_running or node.is_paused):
-                counters = self.air.get_counters(node_id) if node.telemetry_s < until_s else None
-                grant = Grant(node.boot_seed, start_s, until_s, node.events, counters)
-                node.grant, node.events, node.is_running = self._codec.encode(grant), [], True
-                self._awaited_ids.add(node_id)
-                self._sockets[node_id].sendto(node.grant, self._addresses[node_id])
-
-    def advance_air(self, until_s: float) -> None:
-        for node_id, events in self.air.advance(until_s).items():
-            self._nodes[node_id].events += events
+            if not node.is_running:
+                self._send_grant(node_id, node)
 
     def collect_reports(self, timeout_s: float, should_stop: Callable[[], bool]) -> list[int]:
-        """Wait for the granted nodes, and return the ids of all that are late."""
+        """Wait for the reports of earlier intervals, and return the ids of all that are late."""
         deadline_s = time.monotonic() + timeout_s
         self._read_reports()
         while self._awaited_ids and (remaining_s := deadline_s - time.monotonic()) > 0:
@@ -116,17 +123,51 @@ class Exchange:
                         self._sockets[node_id].sendto(grant, self._addresses[node_id])
             self._read_reports()
         self._awaited_ids.clear()
-        return [n for n, node in self._nodes.items() if node.is_running and not node.is_paused]
+        return [
+            node_id
+            for node_id, node in self._nodes.items()
+            if node.is_running and not node.is_paused and node_id not in self._granted_ids
+        ]
+
+    def advance_air(self, until_s: float) -> None:
+        """End the interval. Its grants become those that `collect_reports` waits for."""
+        for node_id, events in self.air.advance(until_s).items():
+            self._nodes[node_id].events += events
+        for node_id, batch in self._early_batches.items():
+            self.air.submit(node_id, *batch)
+        self._awaited_ids.update(n for n in self._granted_ids if not self._nodes[n].is_paused)
+        self._early_batches.clear()
+        self._granted_ids.clear()
+        self._until_s = None
+
+    def _send_grant(self, node_id: int, node: _Node) -> None:
+        until_s = self._until_s
+        if until_s is not None and (node.events or node.wake_s < until_s) and not node.is_paused:
+            counters = self.air.get_counters(node_id) if node.telemetry_s < until_s else None
+            grant = Grant(node.boot_seed, self._start_s, until_s, node.events, counters)
+            node.grant, node.events, node.is_running = self._codec.encode(grant), [], True
+            self._granted_ids.add(node_id)
+            self._sockets[node_id].sendto(node.grant, self._addresses[node_id])
 
     def _read_reports(self) -> None:
-        while self._poller.poll(0):
-            report = self._decode_report(self._report_reader.recvmsg(MAX_DATAGRAM_BYTES)[0])
-            node = self._nodes.get(report.node_id)
-            if node is not None and node.boot_seed == report.boot_seed:
-                node.wake_s, node.telemetry_s = report.wake_s, report.telemetry_s
-                node.is_running = False
-                self._awaited_ids.discard(report.node_id)
-                if report.is_stopped:
-                    self.remove_node(report.node_id)
-                elif report.batch is not None:
-                    self.air.submit(report.node_id, *report.batch)
+        with contextlib.suppress(BlockingIOError):
+            while True:
+                data = self._report_reader.recvmsg(MAX_DATAGRAM_BYTES)[0]
+                self._apply_report(self._decode_report(data))
+
+    def _apply_report(self, report: NodeReport) -> None:
+        node_id, node = report.node_id, self._nodes.get(report.node_id)
+        if node is None or node.boot_seed != report.boot_seed:
+            return
+        node.wake_s, node.telemetry_s, node.is_running = report.wake_s, report.telemetry_s, False
+        self._awaited_ids.discard(node_id)
+        if report.is_stopped:
+            self.remove_node(node_id)
+        elif node_id in self._granted_ids:
+            self._granted_ids.remove(node_id)
+            if report.batch is not None:
+                self._early_batches[node_id] = report.batch
+        else:
+            if report.batch is not None:
+                self.air.submit(node_id, *report.batch)
+            self._send_grant(node_id, node)

@@ -214,9 +214,9 @@ class Supervisor:
         exchange, clock = self._exchange, self._clock
         exchange.send_grants(self._now, until_s)
         self._control.injector.advance(self._now)
-        exchange.advance_air(until_s)
         timeout_s = math.inf if self._shared_air is None else MAX_LAG_S / 2
         self._late_counts.update(exchange.collect_reports(timeout_s, self._should_stop))
+        exchange.advance_air(until_s)
         self._now = until_s
         excess_s = clock.get_lag(until_s) - MAX_LAG_S
         was_paused = signal.sigtimedwait({signal.SIGCONT}, 0) is not None
