@@ -11,6 +11,7 @@ import trimesh
 from testbed.exploration.buildings import SITES
 from testbed.exploration.swarm import Swarm
 from tests.exploration.swarm import create_plan, create_scenario, create_world
+from tilemesh.exploration.deployment import plan_first_goals
 from tilemesh.exploration.navigator import Navigator
 from tilemesh.exploration.pilot import estimate_pilot_bytes
 from tilemesh.exploration.sector_table import SectorTable
@@ -183,3 +184,12 @@ def test_memory_is_within_its_account_in_the_largest_box():
     tracemalloc.stop()
     assert 0.9 < held_bytes / (table.nbytes + TRAIL_BYTES + estimate_pilot_bytes(table)) <= 1
     assert peak_bytes - held_bytes <= WORKING_MEMORY_BYTES
+
+
+@pytest.mark.parametrize("hotspot_count", [0, 6])
+def test_every_floor_is_the_first_goal_of_a_steered_scout(hotspot_count):
+    world = create_world(*TOWER, "swarm.drones=20", f"swarm.hotspot_drones={hotspot_count}")
+    plan = world.create_mission_plan(b"")
+    scouts = filter(world.is_steered, range(plan.replica_count + 1, plan.drone_count + 1))
+    floors = {plan.get_floor(plan_first_goals(plan)[node_id][2]) for node_id in scouts}
+    assert floors == set(range(6))

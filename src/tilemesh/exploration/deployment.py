@@ -31,8 +31,11 @@ _MIN_SURVEY_SHARE: Final = 0.35
 @functools.lru_cache(maxsize=2)
 def plan_first_goals(plan: MissionPlan) -> Doubles:
     """Return, by node id, the entrance, the replicas' stations and the scouts' first goals."""
-    areas = sort_farthest_first(plan, _plan_areas(plan, plan.drone_count - plan.replica_count))
-    return np.concatenate(([plan.entrance], plan_stations(plan), areas))
+    scout_count = plan.drone_count - plan.replica_count
+    area_count = max(scout_count - plan.navigation.autopilot_count, 0)
+    areas = sort_farthest_first(plan, _plan_areas(plan, area_count))
+    unused_goals = np.tile(plan.entrance, (scout_count - area_count, 1))
+    return np.concatenate(([plan.entrance], plan_stations(plan), areas, unused_goals))
 
 
 @functools.lru_cache(maxsize=2)
@@ -66,7 +69,11 @@ def _plan_areas(plan: MissionPlan, scout_count: int) -> Doubles:
         demands = 1 / np.maximum(survey_s, _MIN_SURVEY_SHARE * mean_survey_s)
         shares = (shares + demands / demands.sum()) / 2
     layer_shares = shares.reshape(grid.roof_layer, -1)
-    counts = np.diff(np.round(np.cumsum(layer_shares.sum(axis=1)) * scout_count), prepend=0)
+    least = int(scout_count >= grid.roof_layer)
+    quotas = np.cumsum((layer_shares.sum(axis=1) * scout_count - least).clip(min=1e-9))
+    counts = least + np.diff(
+        np.round(quotas / quotas[-1] * (scout_count - least * len(quotas))), prepend=0
+    )
     layers = zip(points.reshape(grid.roof_layer, -1, 3), layer_shares, counts, strict=True)
     centers = [c for layer, share, n in layers for c in partition_points(layer, share, int(n))]
     return np.array(centers).reshape(-1, 3)

@@ -40,6 +40,8 @@ class NavigationSpec(msgspec.Struct, frozen=True):
     radius_m: float = 0.15
     launch_interval_s: float = 0.25
     flight_time_s: float | None = None
+    autopilot_count: int = 0
+    """In an exploring swarm, the scouts with the highest ids that fly fixed routes instead."""
 
 
 class MissionPlan(msgspec.Struct, frozen=True, kw_only=True):

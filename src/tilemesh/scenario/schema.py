@@ -137,6 +137,7 @@ class SwarmSection(Section, frozen=True):
             radius_m=self.radius_m,
             launch_interval_s=self.launch_interval_s,
             flight_time_s=self.flight_time_s,
+            autopilot_count=self.requested_hotspot_count if self.is_exploring else 0,
         )
 
 

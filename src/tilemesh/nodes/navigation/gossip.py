@@ -13,6 +13,7 @@ import numpy as np
 from tilemesh.exploration.deployment import plan_first_claims
 from tilemesh.exploration.navigator import Navigator
 from tilemesh.exploration.sector_table import Digest, SectorTable, Update
+from tilemesh.exploration.sectors import has_rooms
 from tilemesh.nodes.mesh_node import NodeContext
 from tilemesh.nodes.navigation.messages import Gossip
 from tilemesh.protocol.hardware import TrafficClass
@@ -22,7 +23,7 @@ _MIN_INTERVAL_S: Final = 4.0
 _MAX_INTERVAL_S: Final = 16.0
 _AREA_PER_EXCHANGE_M: Final = 28.0
 """In m2 per metre of flight between two exchanges. Crowded scouts need them more often."""
-_BOTTLENECK_INTERVAL_S: Final = 6.0
+_ROOM_INTERVAL_S: Final = 6.0
 _IDLE_FACTOR: Final = 3.0
 _BUSY_LOAD: Final = 0.4
 _APPROACH_S: Final = 15.0
@@ -61,7 +62,7 @@ class Gossiper:
         is_flying, goal = (navigator.is_flying, navigator.goal) if navigator else (False, None)
         focus = table.grid.find_sector(position)
         interval_s = float(self._intervals_s[table.grid.get_layer(focus)])
-        interval_s = min(interval_s, _BOTTLENECK_INTERVAL_S) if has_bottlenecks else interval_s
+        interval_s = min(interval_s, _ROOM_INTERVAL_S) if has_rooms(table.flags) else interval_s
         if not (is_flying or (is_relay and now < self._changed_s + _IDLE_FACTOR * interval_s)):
             interval_s *= _IDLE_FACTOR
         if now < self._sent_s + interval_s * (1 + (context.mesh.get_load() / _BUSY_LOAD) ** 2):
