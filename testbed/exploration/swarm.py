@@ -39,6 +39,7 @@ class Node:
                 plan=swarm.plan,
                 platform=self,
                 mesh=self,
+                reporter=self,
                 send_message=self.send_message,
             )
         )
@@ -75,8 +76,11 @@ class Node:
     def list_neighbours(self):
         return self.neighbours
 
-    def list_attached_drones(self):
-        return self.attached_ids
+    def count_attached_scouts(self):
+        return len(self.attached_ids)
+
+    def report_to_gateway(self, now):
+        pass
 
     def get_uplink(self):
         connected = [item for item in self.neighbours if item.tablet_cost < math.inf]

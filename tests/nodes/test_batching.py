@@ -6,7 +6,7 @@ import msgspec
 
 from tilemesh.network.mesh import Mesh
 from tilemesh.nodes.batch_codec import MAX_BATCH_MESSAGE_COUNT
-from tilemesh.nodes.feed_messages import PositionReport
+from tilemesh.nodes.feed_messages import PositionBatch, PositionReport
 from tilemesh.nodes.mesh_node import _BATCH_CODEC
 from tilemesh.protocol.hardware import TrafficClass
 from tilemesh.protocol.messages import DeltaId, Quality, Release, Submit
@@ -21,7 +21,9 @@ def test_any_batch_of_real_messages_round_trips_and_its_mutations_are_contained(
     extreme = PositionReport(
         ((2**32 - 1, 0, -(2**31), 2**31, -1, 0), (0, 2**32 - 1, 2**31, -1, 0, 255))
     )
-    payloads = [encode_message(message) for message in messages + 20 * [extreme]]
+    payloads = [
+        encode_message(message) for message in messages + 20 * [PositionBatch(((1, 0, extreme),))]
+    ]
     for _ in range(300):
         batch = generator.choices(payloads, k=generator.randint(1, MAX_BATCH_MESSAGE_COUNT))
         data = bytearray(_BATCH_CODEC.encode_batch(batch))
@@ -54,6 +56,7 @@ def test_keyed_messages_share_one_packet_and_are_queued_until_it_is_acknowledged
         assert [context.mesh.is_queued(1, tile) for tile in range(4)] == [True, True, True, False]
         for _ in range(150):
             swarm.simulator.run_interval()
-    assert sum(call.args[0] is context.mesh for call in send.mock_calls) == 1
+    classes = [call.args[4] for call in send.mock_calls if call.args[0] is context.mesh]
+    assert classes.count(TrafficClass.DELTA) == 1
     assert [envelope.message.tile for envelope in swarm.list_deliveries(Release)] == [0, 1, 2]
     assert not context.mesh.is_queued(1, 2)

@@ -64,12 +64,28 @@ class FeedStatus(Message, frozen=True, tag=19):
     """Little-endian bit set over the shard's tiles: those with unsent new geometry."""
 
 
-class PositionReport(Message, frozen=True, tag=20):
+class DroneState(Message, frozen=True, tag=21):
+    """A scout's report to its gateway: its position in `POSITION_UNIT_M`, and its flight."""
+
+    x: int
+    y: int
+    z: int
+    flight_code: Unsigned
+
+
+class PositionReport(msgspec.Struct, frozen=True, array_like=True):
     """The positions of a relay and of the drones that it has heard since its last report."""
 
     positions: tuple[tuple[Unsigned, Unsigned, int, int, int, Unsigned], ...]
     """Node id, seconds since the relay heard that node, x, y, z in `POSITION_UNIT_M`, and the
     code of its `FlightReport`."""
+
+
+class PositionBatch(Message, frozen=True, tag=20):
+    """A relay's message to its uplink."""
+
+    reports: tuple[tuple[Unsigned, Unsigned, PositionReport], ...]
+    """The relay that made each report, and how long relays have held it, in `REPORT_AGE_UNIT_S`."""
 
 
 class PoseState(IntEnum):
@@ -106,6 +122,7 @@ _IN_FLIGHT_S: Final = 4.0
 _VIEW_HEADER_BYTES: Final = 12
 """The typical size of a `CodedView` without its data."""
 POSITION_UNIT_M: Final = 0.5
+REPORT_AGE_UNIT_S: Final = 0.1
 UNCERTAINTY_UNIT_M: Final = 0.05
 BASE_UNCERTAINTY_M: Final = 0.15
 """The accuracy of a map from exact poses. A smaller uncertainty is not reported."""
@@ -114,7 +131,8 @@ FEED_MESSAGE_TYPES: Final = (
     FeedAck,
     FeedViews,
     FeedStatus,
-    PositionReport,
+    DroneState,
+    PositionBatch,
     PoseReport,
     PoseAck,
 )

@@ -16,6 +16,7 @@ from tilemesh.nodes.batching_mesh import BatchingMesh
 from tilemesh.nodes.coverage_messages import Coverage
 from tilemesh.nodes.feed_messages import FEED_MESSAGE_TYPES
 from tilemesh.nodes.navigation.messages import NAVIGATION_MESSAGE_TYPES
+from tilemesh.nodes.position_reporter import PositionReporter
 from tilemesh.nodes.priority_region import PriorityRegion, TaskStatus
 from tilemesh.nodes.revalidation_messages import REVALIDATION_MESSAGE_TYPES
 from tilemesh.protocol.hardware import Platform, SensorFrame, TrafficClass
@@ -54,10 +55,12 @@ class NodeContext:
         self.placement = plan_shards(plan)
         self.model = SceneModel(plan.merge_rule, platform.charge_operations)
         self.mesh = BatchingMesh(node_id, plan, platform, now, _BATCH_CODEC)
+        self.reporter = PositionReporter(self, now)
 
     @property
     def nbytes(self) -> int:
-        return self.mesh.get_memory_bytes() + self.platform.nbytes + self.placement.nbytes
+        table_bytes = self.placement.nbytes + self.reporter.nbytes
+        return self.mesh.get_memory_bytes() + self.platform.nbytes + table_bytes
 
     def send_message(
         self,

@@ -1,23 +1,44 @@
-"""A relay's periodic report to the tablet: its own position and those of its attached drones."""
+"""Reports each drone's position to the tablet, which takes a report as its sign of life.
+
+A scout reports to its gateway. A relay reports itself and its scouts to its uplink, together with
+the reports that it has received from other relays. The farther a relay is from the tablet, the
+earlier in each interval it sends, so one packet per relay carries them all. Reports that miss that
+time, as with a wrong clock, are forwarded by themselves.
+"""
 
 import math
-from typing import Final
+from typing import TYPE_CHECKING, Final
 
-from tilemesh.network.mesh import AttachedDrone
 from tilemesh.network.packets import MAX_PRIORITY
-from tilemesh.nodes.feed_messages import POSITION_UNIT_M, PositionReport
-from tilemesh.nodes.mesh_node import NodeContext
+from tilemesh.network.routing.attachment import KEEP_ALIVE_INTERVAL_S
+from tilemesh.nodes.feed_messages import (
+    POSITION_UNIT_M,
+    REPORT_AGE_UNIT_S,
+    DroneState,
+    PositionBatch,
+    PositionReport,
+)
 from tilemesh.protocol.flight_report import encode_flight_report
 from tilemesh.protocol.hardware import TrafficClass
 from tilemesh.protocol.mission import TABLET_ID, MissionPlan
 
+if TYPE_CHECKING:
+    from tilemesh.nodes.mesh_node import NodeContext
+
 _TICK_S: Final = 1.0
 _MIN_REPORT_INTERVAL_S: Final = 5.0
+_SCOUT_INTERVAL_S: Final = KEEP_ALIVE_INTERVAL_S - 0.5
+_ATTACHMENT_TIMEOUT_S: Final = 9.0
+_HOP_S: Final = 0.2
+"""A relay sends this much earlier for each good hop between it and the tablet."""
+_MAX_HOLD_S: Final = 1.0
+_FULL_BATCH_ENTRY_COUNT: Final = 64
+_ENTRY_BYTES: Final = 250
 _BYTES_PER_DRONE: Final = 10
 _RADIO_SHARE: Final = 0.03
 """The reports of all relays together take at most this share of the tablet's bit rate."""
 _TIMEOUT_MARGIN_S: Final = 8.0
-"""Covers the interval of a drone's keep-alives and the transit of a report."""
+"""Covers a report's wait at its gateway and its transit."""
 
 
 def compute_report_interval(plan: MissionPlan) -> float:
@@ -31,40 +52,108 @@ def compute_silence_timeout(plan: MissionPlan) -> float:
 
 
 class PositionReporter:
-    """Forwards each keep-alive once, so a drone that falls silent is not reported again."""
+    """Forwards each state once, so a drone that falls silent is not reported again."""
 
-    def __init__(self, context: NodeContext, now: float) -> None:
-        self._context = context
+    def __init__(self, context: "NodeContext", now: float) -> None:
+        self._context, self._mesh = context, context.mesh
         self._interval_s = compute_report_interval(context.plan)
+        self._scouts: dict[int, tuple[float, DroneState]] = {}
+        """By attached scout, its last state and when it arrived."""
+        self._reports: list[tuple[int, float, PositionReport]] = []
+        """To be sent to the uplink: each with its relay, and when that relay made it."""
+        self._entry_count = 0
         self._reported_s = -math.inf
-        self._had_drones = False
-        self.deadline_s = now
+        self._report_s = self.deadline_s = now
+
+    @property
+    def nbytes(self) -> int:
+        return _ENTRY_BYTES * (len(self._scouts) + self._entry_count)
+
+    def count_attached_scouts(self) -> int:
+        return len(self._scouts)
+
+    def handle_message(self, now: float, source: int, message: DroneState | PositionBatch) -> None:
+        if isinstance(message, PositionBatch):
+            for relay, age, report in message.reports:
+                if age * REPORT_AGE_UNIT_S < self._interval_s + _TIMEOUT_MARGIN_S:
+                    self._add_report(relay, now - age * REPORT_AGE_UNIT_S, report)
+            if self._entry_count >= _FULL_BATCH_ENTRY_COUNT:
+                self._send_reports(now)
+            elif self._report_s - now > _MAX_HOLD_S:
+                self.deadline_s = min(self.deadline_s, now + _HOP_S)
+        # A state that was rerouted after its link broke is old, and its sender has moved on.
+        elif now - self._mesh.get_last_heard(source) < KEEP_ALIVE_INTERVAL_S:
+            if not self._scouts:  # This may end a floor's silence.
+                self._report_s = self.deadline_s = now
+            self._scouts[source] = now, message
 
     def poll(self, now: float) -> None:
         if now < self.deadline_s:
             return
-        self.deadline_s = now + _TICK_S
-        context = self._context
-        drones = context.mesh.list_attached_drones()
-        is_due = now >= self._reported_s + self._interval_s - _TICK_S / 2
-        has_regained_drones = bool(drones) and not self._had_drones
-        if not (is_due or has_regained_drones) or not context.mesh.is_attached(now):
-            return
-        flight_code = encode_flight_report(context.platform.get_flight_state())
-        relay = AttachedDrone(context.node_id, now, context.platform.get_position(), flight_code)
-        updates = (drone for drone in (relay, *drones) if drone.heard_s > self._reported_s)
-        report = PositionReport(tuple(self._encode_entry(now, drone) for drone in updates))
-        if context.send_message(
-            now, TABLET_ID, report, TrafficClass.CONTROL, key="positions", priority=MAX_PRIORITY
-        ):
-            self._reported_s, self._had_drones = now, bool(drones)
+        self._scouts = {
+            scout: entry
+            for scout, entry in self._scouts.items()
+            if now - entry[0] < _ATTACHMENT_TIMEOUT_S
+        }
+        if now >= self._report_s:
+            self._report_s = now + _TICK_S
+            if not self._is_relay():
+                self.report_to_gateway(now)
+            elif (cost := self._mesh.estimate_cost(TABLET_ID)) < math.inf:
+                self._report_scouts(now)
+                earliest_s = now + _MAX_HOLD_S
+                self._report_s = earliest_s + (-cost * _HOP_S - earliest_s) % self._interval_s
+        self._send_reports(now)
+        self.deadline_s = self._report_s
 
-    def _encode_entry(
-        self, now: float, drone: AttachedDrone
-    ) -> tuple[int, int, int, int, int, int]:
-        node_id, heard_s, position, flight_code = drone
+    def report_to_gateway(self, now: float) -> None:
+        """Report unless it was just done. Gossip that is sent now shares the packet."""
+        gateway = self._mesh.get_gateway()
+        if gateway is not None and now - self._reported_s >= 0.6 * _SCOUT_INTERVAL_S:
+            state = self._read_state()
+            self._context.send_message(now, gateway, state, TrafficClass.CONTROL, key="state")
+            self._reported_s = now
+            self._report_s = self.deadline_s = now + _SCOUT_INTERVAL_S
+
+    def _is_relay(self) -> bool:
+        """A replica routes, and so has no gateway, also while it offers no routes."""
+        return self._mesh.is_relaying() or self._context.node_id <= self._context.plan.replica_count
+
+    def _report_scouts(self, now: float) -> None:
+        node_id = self._context.node_id
+        entries = tuple(
+            (drone, round(now - heard_s), state.x, state.y, state.z, state.flight_code)
+            for drone, (heard_s, state) in (
+                (node_id, (now, self._read_state())),
+                *self._scouts.items(),
+            )
+            if heard_s > self._reported_s
+        )
+        self._add_report(node_id, now, PositionReport(entries))
+        self._reported_s = now
+
+    def _add_report(self, relay: int, created_s: float, report: PositionReport) -> None:
+        self._reports.append((relay, created_s, report))
+        self._entry_count += 1 + len(report.positions)
+
+    def _send_reports(self, now: float) -> None:
+        """Reports that cannot be sent are dropped, since newer ones follow."""
+        if self._reports and (uplink := self._mesh.get_uplink()):
+            batch = PositionBatch(
+                tuple(
+                    (relay, round((now - created_s) / REPORT_AGE_UNIT_S), report)
+                    for relay, created_s, report in self._reports
+                )
+            )
+            self._context.send_message(
+                now, uplink.node_id, batch, TrafficClass.CONTROL, priority=MAX_PRIORITY
+            )
+        self._reports, self._entry_count = [], 0
+
+    def _read_state(self) -> DroneState:
+        platform, get_floor = self._context.platform, self._context.plan.get_floor
+        position = platform.get_position()
         x, y, z = (round(coordinate / POSITION_UNIT_M) for coordinate in position)
         # Rounding must not move a drone to another floor.
-        get_floor = self._context.plan.get_floor
         z += get_floor(position[2]) - get_floor(z * POSITION_UNIT_M)
-        return node_id, round(now - heard_s), x, y, z, flight_code
+        return DroneState(x, y, z, encode_flight_report(platform.get_flight_state()))

@@ -80,6 +80,8 @@ class Gossiper:
         peer = self._select_neighbour(has_bottlenecks) if is_relay else context.mesh.get_gateway()
         if peer is not None:
             self._sent_s, self._exchange_count = now, self._exchange_count + 1
+            if not is_relay:
+                context.reporter.report_to_gateway(now)
             self._send_gossip(now, peer, *table.create_request(now, context.node_id, focus))
 
     def _select_neighbour(self, includes_flying: bool) -> int | None:

@@ -29,6 +29,7 @@ class Navigation:
         node_id, plan, platform = context.node_id, context.plan, context.platform
         self._node_id, self._plan, self._platform = node_id, plan, platform
         self._mesh, self._send_message = context.mesh, context.send_message
+        self._reporter = context.reporter
         self.table = SectorTable(plan, platform.charge_operations)
         self.navigator: Navigator | None = None
         self._is_relay = plan.get_role(node_id) != "scout"
@@ -86,7 +87,7 @@ class Navigation:
         state = platform.get_flight_state()
         if navigator := self._start_navigator(now):
             links = Links(
-                mesh.list_neighbours(), mesh.get_uplink(), len(mesh.list_attached_drones())
+                mesh.list_neighbours(), mesh.get_uplink(), self._reporter.count_attached_scouts()
             )
             limit_bytes = _MAX_UNSAVED_SHARE * self._plan.memory_bytes
             is_memory_low = not links.neighbours and count_unsaved_bytes() > limit_bytes

@@ -11,7 +11,6 @@ from tilemesh.nodes.mesh_node import MeshNode
 from tilemesh.nodes.navigation.map_gaps import MapGaps
 from tilemesh.nodes.navigation.messages import Gossip
 from tilemesh.nodes.navigation.navigation import Navigation
-from tilemesh.nodes.position_reporter import PositionReporter
 from tilemesh.nodes.priority_region import PriorityRegion
 from tilemesh.nodes.replica.node import Replica
 from tilemesh.nodes.scout.node import Scout
@@ -57,15 +56,6 @@ class _NavigationMixin(MeshNode):
 
 
 class ExploringScout(_NavigationMixin, Scout):
-    @cached_property
-    def _position_reporter(self) -> PositionReporter:
-        return PositionReporter(self._context, 0.0)
-
-    def poll(self, now: float) -> None:
-        if self._mesh.is_relaying():  # It has no gateway, and is the gateway of other scouts.
-            self._position_reporter.poll(now)
-        super().poll(now)
-
     def _is_in_transit(self) -> bool:
         return self._navigation.is_in_transit
 

@@ -3,9 +3,8 @@
 from typing import Any, Final
 
 from tilemesh.model.scene_model import WORKING_MEMORY_BYTES
-from tilemesh.nodes.feed_messages import FeedAck, Subscribe
+from tilemesh.nodes.feed_messages import DroneState, FeedAck, PositionBatch, Subscribe
 from tilemesh.nodes.mesh_node import MeshNode
-from tilemesh.nodes.position_reporter import PositionReporter
 from tilemesh.nodes.replica.conflicts import answer_conflict_query
 from tilemesh.nodes.replica.coverage import CoverageServer
 from tilemesh.nodes.replica.feed import Feed
@@ -38,13 +37,14 @@ class Replica(MeshNode):
         )
         self._feed = Feed(self._context, self._service)
         self._coverage = CoverageServer(self._context, self._service)
-        self._position_reporter = PositionReporter(self._context, now)
 
     def _handle_message(self, now: float, source: int, message: Message) -> None:
         if isinstance(message, Subscribe):
             self._feed.handle_subscribe(now, message)
         elif isinstance(message, FeedAck):
             self._feed.handle_ack(now, message)
+        elif isinstance(message, DroneState | PositionBatch):
+            self._context.reporter.handle_message(now, source, message)
         elif isinstance(message, ConflictQuery):
             answer_conflict_query(self._context, self._service, now, source, message)
         else:
@@ -61,7 +61,7 @@ class Replica(MeshNode):
             self._feed.record_change(now, tile)
         if now >= self._feed.deadline_s:
             self._feed.poll(now)
-        self._position_reporter.poll(now)
+        self._context.reporter.poll(now)
         self._enforce_memory_limit()
 
     def _enforce_memory_limit(self) -> None:
@@ -80,7 +80,7 @@ class Replica(MeshNode):
             self._mesh.get_deadline(),
             self._service.get_deadline(),
             self._feed.deadline_s,
-            self._position_reporter.deadline_s,
+            self._context.reporter.deadline_s,
         )
 
     def get_memory_bytes(self) -> int:

@@ -8,7 +8,7 @@ from typing import Any, Final
 from tilemesh.model.scene_model import WORKING_MEMORY_BYTES
 from tilemesh.nodes.appearance_permit import AppearancePermit
 from tilemesh.nodes.coverage_messages import Coverage
-from tilemesh.nodes.feed_messages import PoseAck
+from tilemesh.nodes.feed_messages import DroneState, PoseAck, PositionBatch
 from tilemesh.nodes.mesh_node import MeshNode
 from tilemesh.nodes.pose_reporter import PoseReporter
 from tilemesh.nodes.priority_region import PriorityRegion
@@ -94,6 +94,10 @@ class Scout(MeshNode):
         if isinstance(message, Coverage):
             self._forecast.handle_coverage(now, message)
             return
+        if isinstance(message, DroneState | PositionBatch):
+            self._context.reporter.handle_message(now, source, message)
+            self._enforce_memory_limit(now)
+            return
         if isinstance(message, PoseAck):
             self._pose_reporter.handle_ack(message)
             return
@@ -105,6 +109,7 @@ class Scout(MeshNode):
 
     def poll(self, now: float) -> None:
         self._mesh.poll(now)
+        self._context.reporter.poll(now)
         for writer in (self._writer, self._appearance):
             if writer.has_replies:
                 writer.process_reply(now)
@@ -128,7 +133,8 @@ class Scout(MeshNode):
     def get_deadline(self) -> float:
         if self._writer.has_replies or self._appearance.has_replies:
             return -math.inf
-        return min(self._mesh.get_deadline(), self._tick_s, self._appearance.training_s)
+        deadline_s = min(self._mesh.get_deadline(), self._context.reporter.deadline_s)
+        return min(deadline_s, self._tick_s, self._appearance.training_s)
 
     def get_memory_bytes(self) -> int:
         return (

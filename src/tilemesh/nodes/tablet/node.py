@@ -9,11 +9,12 @@ from tilemesh.model.field.views import TileView
 from tilemesh.model.scene_model import SceneModel
 from tilemesh.nodes.appearance_permit import PermitIssuer
 from tilemesh.nodes.feed_messages import (
+    REPORT_AGE_UNIT_S,
     FeedStatus,
     FeedViews,
     PoseAck,
     PoseReport,
-    PositionReport,
+    PositionBatch,
     count_view_bytes,
 )
 from tilemesh.nodes.mesh_node import MeshNode
@@ -124,8 +125,10 @@ class Tablet(MeshNode):
                 self._pose_acks[source] = PoseAck(message.sequence)
             case TaskStatus():
                 self._regions.handle_status(now, source, message)
-            case PositionReport():
-                self._contacts.record_report(now, source, message)
+            case PositionBatch():
+                for relay, age, report in message.reports:
+                    if TABLET_ID < relay <= self._context.plan.drone_count:
+                        self._contacts.record_report(now - age * REPORT_AGE_UNIT_S, relay, report)
 
     def poll(self, now: float) -> None:
         self._mesh.poll(now)
