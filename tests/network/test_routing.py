@@ -253,20 +253,19 @@ def test_a_scout_out_of_range_is_silent_and_reattaches(radio):
     testbed.run_for(4)
     assert testbed.call_mesh(8, Mesh.is_attached)
     testbed.run_for(1)
-    assert any(testbed.get_mesh(node_id).list_attached_drones() for node_id in range(8))
+    gateway = testbed.hosts[testbed.get_mesh(8).get_gateway()]
+    assert gateway.read_clock(testbed.now) - gateway.mesh.get_last_heard(8) < 5
 
 
-def test_an_idle_scout_only_reports_its_position(radio):
+def test_an_idle_scout_only_keeps_its_link_alive(radio):
     testbed = create_corridor(lambda t: (35.0, 5.0, 1.0), **radio)
     testbed.run_for(105)
     host = testbed.hosts[testbed.get_mesh(8).get_gateway()]
-    (drone,) = host.mesh.list_attached_drones()
-    assert (drone.node_id, drone.position) == (8, (35.0, 5.0, 1.0))
-    assert 0 <= host.read_clock(testbed.now) - drone.heard_s < 7
+    assert 0 <= host.read_clock(testbed.now) - host.mesh.get_last_heard(8) < 7
     assert testbed.hosts[8].sent_bytes / 120 < 30
     testbed.crash_node(8)
     testbed.run_for(45)
-    assert host.mesh.list_attached_drones() == []
+    assert host.read_clock(testbed.now) - host.mesh.get_last_heard(8) > 44
 
 
 def test_a_scout_reaches_a_replica_that_restarted(radio):

@@ -19,7 +19,7 @@ from tilemesh.network.link.link import Link
 from tilemesh.network.link.link_table import LinkTable
 from tilemesh.network.load import BUSY_LOAD
 from tilemesh.network.packets import MAX_MESSAGE_BYTES, MAX_PRIORITY, NO_NODE, Packet, PacketKind
-from tilemesh.network.routing.attachment import KEEP_ALIVE_INTERVAL_S, Attachment
+from tilemesh.network.routing.attachment import Attachment
 from tilemesh.network.routing.distance_vector import DistanceVector
 from tilemesh.network.routing.router import Router
 from tilemesh.network.scheduler import Scheduler
@@ -31,30 +31,16 @@ from tilemesh.protocol.radio import Send, SendOutcome, SendReport, TrafficClass
 _FIXED_BYTES: Final = 14_000
 _ROUTER_MAINTENANCE_INTERVAL_S: Final = 0.5
 _SCOUT_MAINTENANCE_INTERVAL_S: Final = 1.0
-_POSITION_BYTES: Final = 250
-_KEEP_ALIVE_BYTES: Final = beacons.POSITION_BYTES + 1
-_POSITION_EXPIRY_S: Final = 1.5 * KEEP_ALIVE_INTERVAL_S
 _PAUSE_TIMEOUT_S: Final = 8.0
 """A node whose timer is this late was paused: its sessions end, so buffered frames are void."""
 _UNREACHABLE_HOLD_S: Final = 2.0
 _MAX_INHERITED_AGE_S: Final = 5.0
 """A replacement keeps its predecessor's age, and so its position in the queue, up to this."""
-_LINK_LOCAL_KINDS: Final = (PacketKind.POSITION, PacketKind.BACKPRESSURE)
 
 
 class Delivery(NamedTuple):
     source: int
     payload: bytes
-
-
-class AttachedDrone(NamedTuple):
-    """The last keep-alive of a neighbour that uses this node as its gateway."""
-
-    node_id: int
-    heard_s: float
-    position: Vector
-    flight_code: int
-    """See `protocol.flight_report`."""
 
 
 class Relay(NamedTuple):
@@ -101,13 +87,12 @@ class Mesh:
         self._vector = DistanceVector(node_id, neighbours, now)
         self._advertiser = Advertiser(plan, platform, self._context, neighbours, self._vector, now)
         self._router = Router(plan, self._table, neighbours, self._vector, now)
-        self._attachment = Attachment(plan, platform, self._table, neighbours, self._send_notice)
+        self._attachment = Attachment(self._table, neighbours, self._send_notice)
         self._buffer.memory_bytes += _FIXED_BYTES
         self._table_bytes = 0
         self._waiting_packets: list[Packet] = []
         """Without a route, until the next maintenance."""
         self._maintenance_at = now
-        self._attached_drones: dict[int, AttachedDrone] = {}
         self._unreachable_until: dict[int, float] = {}
 
     def send(
@@ -324,10 +309,6 @@ class Mesh:
         link = self._table.links.get(node_id)
         return link.last_heard_at if link else -math.inf
 
-    def list_attached_drones(self) -> list[AttachedDrone]:
-        """Return the neighbours that recently sent this node a keep-alive."""
-        return list(self._attached_drones.values())
-
     def get_status(self) -> dict[str, Any]:
         return {
             **self._table.get_status(),
@@ -386,7 +367,7 @@ class Mesh:
         if packet.is_expired(now):
             self._buffer.remove_packet(packet, "expired")
             return False
-        if packet.kind is PacketKind.POSITION and packet.upstream == NO_NODE and packet.payload:
+        if packet.kind is PacketKind.KEEP_ALIVE and packet.destination == self.get_gateway():
             link: Link | None = self._table.get_link(packet.destination)
         else:
             link = self._router.choose_link(now, packet)
@@ -413,7 +394,10 @@ class Mesh:
         packets = self._context.unrouted_packets
         while packets:
             packet = packets.popleft()
-            if packet.kind in _LINK_LOCAL_KINDS and packet.payload and packet.next_hop != NO_NODE:
+            is_direct = (
+                packet.kind is PacketKind.KEEP_ALIVE and packet.next_hop == packet.destination
+            )
+            if is_direct or (packet.kind is PacketKind.BACKPRESSURE and packet.next_hop != NO_NODE):
                 self._buffer.remove_packet(packet)
             else:
                 self._route_packet(now, packet)
@@ -431,18 +415,11 @@ class Mesh:
                 self._context.unrouted_packets.append(packet)
 
     def _handle_notice(self, now: float, packet: Packet) -> None:
-        is_from_scout = packet.source > self._plan.replica_count
         if packet.kind is PacketKind.UNREACHABLE and len(packet.payload) == 2:
             self._unreachable_until[int.from_bytes(packet.payload)] = now + _UNREACHABLE_HOLD_S
         elif packet.kind is PacketKind.BACKPRESSURE and len(packet.payload) == 1:
             self._table.get_link(packet.upstream).block_classes(now, packet.payload[0])
-        elif packet.kind is PacketKind.POSITION and len(packet.payload) == _KEEP_ALIVE_BYTES:
-            position = decode_position(packet.payload[:-1], self._plan.entrance)
-            if is_from_scout and packet.upstream == packet.source:
-                self._attached_drones[packet.source] = AttachedDrone(
-                    packet.source, now, position, packet.payload[-1]
-                )
-        elif packet.payload or packet.kind is not PacketKind.POSITION:
+        elif packet.payload or packet.kind is not PacketKind.KEEP_ALIVE:
             self._context.counters["malformed_frames"] += 1
 
     def _update_routes(self, now: float) -> None:
@@ -471,11 +448,5 @@ class Mesh:
         self._waiting_packets.clear()
         self._reroute_packets(now)
         self._unreachable_until = {n: t for n, t in self._unreachable_until.items() if t > now}
-        self._attached_drones = {
-            node_id: drone
-            for node_id, drone in self._attached_drones.items()
-            if now - drone.heard_s < _POSITION_EXPIRY_S
-        }
         tables = self._router, self._neighbours, self._vector, self._advertiser.directory
         self._table_bytes = sum(table.get_memory_bytes() for table in tables)
-        self._table_bytes += _POSITION_BYTES * len(self._attached_drones)

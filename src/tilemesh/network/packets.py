@@ -41,8 +41,8 @@ _HAS_GATEWAY: Final = 0x8000
 
 class PacketKind(IntEnum):
     DATA = 0
-    POSITION = 1
-    """A scout's keep-alive to its gateway. An empty one tells an earlier gateway of the new one."""
+    KEEP_ALIVE = 1
+    """From a scout, and empty. It keeps a link open, or tells a relay of the scout's gateway."""
     UNREACHABLE = 2
     """Tells a source that a relay found no path to the node named in the payload."""
     BACKPRESSURE = 3

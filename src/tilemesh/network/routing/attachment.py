@@ -1,21 +1,16 @@
-"""A scout's gateway: the relay with which it keeps a link open by reporting its position."""
+"""A scout's gateway: the relay with which it keeps a link open."""
 
-import math
 from collections.abc import Callable
 from typing import Final
 
-from tilemesh.network.discovery.beacons import HOP_COST, UNREACHABLE, encode_position
+from tilemesh.network.discovery.beacons import HOP_COST, UNREACHABLE
 from tilemesh.network.discovery.neighbours import NeighbourEntry, NeighbourTable
 from tilemesh.network.link.link_table import LinkTable
 from tilemesh.network.packets import NO_NODE, PacketKind
-from tilemesh.protocol.flight_report import encode_flight_report
-from tilemesh.protocol.hardware import Platform
-from tilemesh.protocol.mission import TABLET_ID, MissionPlan
+from tilemesh.protocol.mission import TABLET_ID
 
 KEEP_ALIVE_INTERVAL_S: Final = 6.0
-
-_REPORT_MARGIN_S: Final = 1.0
-"""Covers the interval between calls to `run_maintenance`."""
+"""A link that carries other traffic this often needs no keep-alive."""
 _REPLY_TIMEOUT_S: Final = 8.0
 
 # In hops.
@@ -31,17 +26,13 @@ SendNotice = Callable[[float, int, PacketKind, bytes], None]
 class Attachment:
     def __init__(
         self,
-        plan: MissionPlan,
-        platform: Platform,
         table: LinkTable,
         neighbours: NeighbourTable,
         send_notice: SendNotice,
     ) -> None:
         self.gateway = NO_NODE
-        self._plan, self._platform = plan, platform
         self._table, self._neighbours = table, neighbours
         self._send_notice = send_notice
-        self._reported_at = -math.inf
         self._requests: dict[int, float] = {}
         """By relay that replies will come through, when this node last sent it a message."""
 
@@ -58,12 +49,9 @@ class Attachment:
         if link.is_established:
             self._redirect_replies(now)
         if not link.is_established:
-            link.open(now)  # A position queued now would be discarded when the session starts.
-        elif now - self._reported_at >= KEEP_ALIVE_INTERVAL_S - _REPORT_MARGIN_S:
-            self._reported_at = now
-            payload = encode_position(self._platform.get_position(), self._plan.entrance)
-            payload += encode_flight_report(self._platform.get_flight_state()).to_bytes()
-            self._send_notice(now, self.gateway, PacketKind.POSITION, payload)
+            link.open(now)
+        elif now - link.last_sent_at >= KEEP_ALIVE_INTERVAL_S:
+            self._send_notice(now, self.gateway, PacketKind.KEEP_ALIVE, b"")
 
     def _redirect_replies(self, now: float) -> None:
         """Tell each relay that may hold a reply, and is out of reach, of the new gateway."""
@@ -73,7 +61,7 @@ class Attachment:
                 del self._requests[relay]
             elif relay not in usable_ids:
                 del self._requests[relay]
-                self._send_notice(now, relay, PacketKind.POSITION, b"")
+                self._send_notice(now, relay, PacketKind.KEEP_ALIVE, b"")
 
     def _rank_gateway(self, now: float, entry: NeighbourEntry) -> float:
         link = self._table.links.get(entry.node_id)
