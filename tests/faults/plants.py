@@ -1,7 +1,5 @@
 """Bugs that the search must catch. Each function plants one through a `pytest.MonkeyPatch`."""
 
-import math
-
 import msgspec
 
 from tests.replication.plants import SLOW_APPLY_PLANTS, count_any_majority
@@ -102,8 +100,8 @@ def rebase_by_renumbering(patch):
 
 def drop_slow_member(patch):
     """A member that delays a commit for 4 s leaves the in-sync set, and two copies suffice."""
-    patch.setattr(reconfiguration, "_THIRD_COPY_TIMEOUT_S", -math.inf)
-    patch.setattr(reconfiguration, "_LONG_COPY_TIMEOUT_S", -math.inf)
+    patch.setattr(reconfiguration.Reconfigurer, "_allows_two_copies", lambda *_: True)
+    patch.setattr(reconfiguration.Reconfigurer, "_may_await", lambda *_: False)
     patch.setattr(Leader, "is_late", lambda self, now, n: now - self.followers[n].waiting_s > 4)
 
 
