@@ -136,6 +136,9 @@ def report_changes(
     )
     is_seen = seen_s <= end_s - TARGET_DELAY_S
     delays_s = gone_s[is_seen] - seen_s[is_seen]
+    if not len(delays_s):
+        print(f"none of {len(seen_s)} fallen points was seen through")
+        return
     quantiles = np.quantile(delays_s, (0.5, 0.9, 0.99), method="inverted_cdf").round(1)
     print(
         f"{len(delays_s)} of {len(seen_s)} fallen points were seen through;",

@@ -131,3 +131,9 @@ def test_permit_waits_until_every_floor_has_stopped_growing(start_swarm):
     assert 70 < permit_times_s[0] <= 82
     assert not any(100 <= now < 106 for now in permit_times_s)
     assert permit_times_s[-1] > 140
+    issuer.record_area(0, 16)
+    issuer.record_area(1, 4)
+    for now in range(150, 200):
+        issuer.poll(now)
+    assert not any(150 <= now < 168 for now in permit_times_s)
+    assert permit_times_s[-1] > 190

@@ -24,6 +24,11 @@ _SMALL_FLOOR_QUIET_S: Final = 30.0
 """While one floor has less than that share of the area, scouts may still be on their way to it."""
 
 
+_MIN_LOST_AREA_M2: Final = 3.0
+_COLLAPSE_QUIET_S: Final = 18.0
+"""When a tile loses that much surface, more corrections of the map will follow."""
+
+
 class AppearancePermit(Message, frozen=True, tag=50):
     is_broadcast: bool = False
 
@@ -43,8 +48,10 @@ class PermitIssuer:
         self._tile_areas_m2 = np.zeros(plan.grid.tile_count)
         self._floor_areas_m2 = np.bincount(self._tile_floors, self._tile_areas_m2)
         self._changed_s = self._checked_s = now
+        self._has_lost_surface = False
 
     def record_area(self, tile: int, area_m2: float) -> None:
+        self._has_lost_surface |= self._tile_areas_m2[tile] - area_m2 >= _MIN_LOST_AREA_M2
         self._tile_areas_m2[tile] = area_m2
 
     def poll(self, now: float) -> None:
@@ -52,7 +59,9 @@ class PermitIssuer:
             return
         areas_m2 = np.bincount(self._tile_floors, self._tile_areas_m2)
         if np.abs(areas_m2 - self._floor_areas_m2).max() >= _MAX_CHANGE_SHARE * areas_m2.max():
-            self._changed_s = now
+            self._changed_s = max(self._changed_s, now)
+        if self._has_lost_surface:
+            self._changed_s, self._has_lost_surface = now + _COLLAPSE_QUIET_S, False
         self._floor_areas_m2, self._checked_s = areas_m2, now
         has_small_floor = areas_m2.min() < _MIN_FLOOR_SHARE * areas_m2.max()
         if now > self._changed_s + _SMALL_FLOOR_QUIET_S * has_small_floor:

@@ -33,7 +33,7 @@ def answer_conflict_query(
     ]
     if grown_versions or conflicting_tiles:
         reply = ConflictReply(tuple(grown_versions), tuple(conflicting_tiles))
-        context.send_message(now, source, reply, TrafficClass.BACKLOG)
+        context.send_message(now, source, reply, TrafficClass.BACKLOG, priority=1)
 
 
 def _is_covered(context: NodeContext, service: ReplicationService, opening: Opening) -> bool:

@@ -196,8 +196,10 @@ class Feed:
             return False
         sequence, is_refinement = subscription.sequence + 1, priority == FeedPriority.REFINEMENT
         message = FeedViews(sequence, info.applied_index, is_refinement, tuple(coded_views))
-        # One busy relay starves idle traffic, so it is used only where frames can collide.
+        # One busy relay starves idle traffic, so it is used only where frames can collide, and not
+        # for appearance, which has already waited for the geometry.
         is_idle = is_refinement and self._context.plan.radio.shared_channel
+        is_idle = is_idle and not subscription.has_color_gain(coded.tile for coded in coded_views)
         traffic_class = TrafficClass.APPEARANCE if is_idle else TrafficClass.FEED
         if not self._context.send_message(
             now, TABLET_ID, message, traffic_class, priority=priority

@@ -156,6 +156,9 @@ class Subscription:
         for tile in filter(self.__contains__, tiles):
             self._get_row(tile)["is_priority"] = True
 
+    def has_color_gain(self, tiles: Iterable[int]) -> bool:
+        return any(self._get_row(tile)["color_gain"] > 0 for tile in tiles)
+
     def record_gain(self, now: float, tile: int, gain_m2: float, color_gain: float) -> None:
         row = self._get_row(tile)
         row["gain_m2"], row["color_gain"] = gain_m2, color_gain
@@ -262,6 +265,7 @@ class Subscription:
         limit_bytes = self.window_bytes * (8 if priority == FeedPriority.PRIORITY_REGION else 1)
         if priority == FeedPriority.REFINEMENT:
             is_slow = self._round_trips[priority].smoothed_s > _SLOW_ROUND_TRIP_S
+            is_slow = is_slow and not (self._rows["color_gain"] > 0).any()
             limit_bytes = 1 if is_slow else min(limit_bytes, _MAX_REFINEMENT_WINDOW_BYTES)
         return (
             sum(b.message_bytes for b in self.batches.values() if b.priority == priority)

@@ -31,12 +31,16 @@ from tilemesh.protocol.mission import MissionPlan
 _TILE_BYTES_AT_UNIT_STEP: Final = 1900
 """A typical tile's view takes this many bytes, divided by the quantizer step."""
 _TABLET_AIR_TIME_S: Final = 32.0
-_REPLICA_AIR_TIME_S: Final = 1.5
+_REPLICA_AIR_TIME_S: Final = 0.7
 """What all views may take at the raw bit rate, in total and per replica. The second is small
 because each byte of a view costs many in deltas, their copies, hops and retransmissions."""
 _MIN_STEP: Final = 2
 _TABLET_SHARE: Final = 0.4
 """Of the tablet's bit rate, which the views of all scouts' bulk writes may take."""
+_PAUSE_FACTOR: Final = 1.0
+"""After a bulk write a scout pauses this many times as long as it took, which keeps the queues
+short for corrections of the geometry."""
+_MAX_PAUSE_S: Final = 12.0
 _MAX_WAIT_S: Final = 60.0
 """This long after its last frame, a scout no longer waits for a tablet that may be lost."""
 _MIN_COVERAGES: Final = 4.0, 1.0
@@ -54,7 +58,9 @@ def compute_quantizer_step(plan: MissionPlan) -> int:
     """Return the finest step at which the tablet can get the whole map in a few minutes."""
     air_time_s = min(_TABLET_AIR_TIME_S, _REPLICA_AIR_TIME_S * plan.replica_count)
     budget_bytes = air_time_s * plan.radio.bytes_per_s
-    step = math.ceil(_TILE_BYTES_AT_UNIT_STEP * plan.grid.tile_count / budget_bytes)
+    x_count, y_count, z_count = plan.grid.shape
+    tile_count = x_count * y_count * min(z_count, len(plan.floor_levels_m))
+    step = math.ceil(_TILE_BYTES_AT_UNIT_STEP * tile_count / budget_bytes)
     return max(_MIN_STEP, min(MAX_STEP, step))
 
 
@@ -98,6 +104,7 @@ class AppearanceWriter(TileWriter[_AppearanceDelta]):
         plan = context.plan
         view_bytes = (plan.drone_count - plan.replica_count) * _TILE_BYTES_AT_UNIT_STEP / self._step
         self._bulk_interval_s = view_bytes / (_TABLET_SHARE * plan.radio.bytes_per_s)
+        self._bulk_start_s: float | None = None
         self._is_sensing = True
         self._shift_count = 0
         self.training_s = math.inf
@@ -147,6 +154,9 @@ class AppearanceWriter(TileWriter[_AppearanceDelta]):
 
     def poll(self, now: float) -> None:
         super().poll(now)
+        if self._bulk_start_s is not None and not self.count_active_writes(WriteClass.APPEARANCE):
+            pause_s = min(_MAX_PAUSE_S, _PAUSE_FACTOR * (now - self._bulk_start_s))
+            self._bulk_s, self._bulk_start_s = max(self._bulk_s, now + pause_s), None
         is_permitted = (
             now - self._permit_s <= PERMIT_LIFETIME_S or now - self._sensed_s >= _MAX_WAIT_S
         ) and not self._geometry.count_active_writes(WriteClass.BACKLOG)
@@ -192,7 +202,7 @@ class AppearanceWriter(TileWriter[_AppearanceDelta]):
             needs_grant = self._needs_grant(is_rebase=tile in self._refused_ids)
             self.start_read(now, tile, write_class, write_class.write_priority * needs_grant)
             if write_class is WriteClass.APPEARANCE:
-                self._bulk_s = now + self._bulk_interval_s
+                self._bulk_s, self._bulk_start_s = now + self._bulk_interval_s, now
 
     def _fit_delta(
         self, now: float, tile: int, version: int, base: TileView

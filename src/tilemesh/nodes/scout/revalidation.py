@@ -8,7 +8,7 @@ fallen slab is read while the frames that see through it are still held.
 """
 
 from collections import defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection
 from typing import Final
 
 import numpy as np
@@ -50,18 +50,22 @@ class Revalidator:
         """Read since the last query, so left out of the next."""
         self._versions: dict[int, int] = {}
         """Per tile, the version up to which nothing conflicts with the scout's view."""
-        self._query_s = 0.0
+        self._recent_tiles: set[int] = set()
+        """Seen since the last query for openings."""
+        self._query_s = self._version_query_s = 0.0
         self.outdated_tiles: set[int] = set()
 
     @property
     def nbytes(self) -> int:
-        tables = self._seen_tiles, self._read_tiles, self._versions, self.outdated_tiles
-        return _FIXED_BYTES + _ENTRY_BYTES * sum(map(len, tables))
+        tables = self._seen_tiles, self._recent_tiles, self._read_tiles, self.outdated_tiles
+        return _FIXED_BYTES + _ENTRY_BYTES * (len(self._versions) + sum(map(len, tables)))
 
-    def record_seen_tiles(self, tiles: Iterable[int]) -> None:
+    def record_seen_tiles(self, tiles: Collection[int]) -> None:
         if len(self._seen_tiles) > _MAX_SEEN_TILES:
             self._seen_tiles.clear()
+            self._recent_tiles.clear()
         self._seen_tiles.update(tiles)
+        self._recent_tiles.update(tiles)
 
     def record_read(self, tile: int, version: int) -> None:
         self.outdated_tiles.discard(tile)
@@ -89,14 +93,21 @@ class Revalidator:
         if now < self._query_s:
             return
         shard_tiles = defaultdict(list)
-        for tile in sorted(self._seen_tiles - self._read_tiles):
+        recent_tiles, versions = self._recent_tiles - self._read_tiles, {}
+        self._recent_tiles, self._query_s = set(), now + _QUERY_INTERVAL_S
+        if now >= self._version_query_s:  # Openings cannot wait for less load, since frames expire.
+            load_factor = compute_load_factor(self._context.mesh.get_load())
+            self._version_query_s = now + _QUERY_INTERVAL_S * load_factor
+            tiles = (self._seen_tiles - self._read_tiles) & self._versions.keys()
+            versions = {tile: self._versions[tile] for tile in tiles}
+            self._seen_tiles, self._read_tiles = set(), set()
+        for tile in sorted(recent_tiles.union(versions)):
             shard_tiles[self._context.placement.tile_shards[tile]].append(tile)
-        self._seen_tiles, self._read_tiles = set(), set()
-        for shard, tiles in shard_tiles.items():
-            for start in range(0, len(tiles), MAX_QUERY_TILES):
-                batch = tiles[start : start + MAX_QUERY_TILES]
+        for shard, all_tiles in shard_tiles.items():
+            for start in range(0, len(all_tiles), MAX_QUERY_TILES):
+                batch = all_tiles[start : start + MAX_QUERY_TILES]
                 query = ConflictQuery(
-                    tuple((tile, self._versions[tile]) for tile in batch if tile in self._versions),
+                    tuple((tile, versions[tile]) for tile in batch if tile in versions),
                     tuple(filter(None, map(self._find_opening, batch))),
                 )
                 if query.versions or (query.openings and is_deployed(shard)):
@@ -104,8 +115,9 @@ class Revalidator:
                         self._directory.get_route(shard).target,
                         ("conflicts", shard, start),
                     )
-                    self._context.send_message(now, target, query, TrafficClass.BACKLOG, key=key)
-        self._query_s = now + _QUERY_INTERVAL_S * compute_load_factor(self._context.mesh.get_load())
+                    self._context.send_message(
+                        now, target, query, TrafficClass.BACKLOG, key=key, priority=1
+                    )
 
     def _find_opening(self, tile: int) -> Opening | None:
         tile_z = self._context.plan.grid.get_tile_index(tile)[2]

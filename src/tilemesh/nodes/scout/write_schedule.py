@@ -51,7 +51,8 @@ class WriteClass(Enum):
     FRESH = (TrafficClass.DELTA, 2, 32, 32)
     BACKLOG = (TrafficClass.BACKLOG, 2, 16, 16)
     REDUNDANT = (TrafficClass.BACKLOG, 0, 6, REDUNDANT_PRIORITY)
-    APPEARANCE = (TrafficClass.APPEARANCE, 0, 2, REDUNDANT_PRIORITY)
+    APPEARANCE = (TrafficClass.BACKLOG, 0, 1, REDUNDANT_PRIORITY)
+    """Bulk. It has waited for a permit, so it is not idle traffic, which one busy relay starves."""
     REGION = (TrafficClass.DELTA, 0, 4, 8)
     """Markings, and appearance in the operator's priority region."""
 
