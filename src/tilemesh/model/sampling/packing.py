@@ -17,7 +17,7 @@ def pack_records(cells: Records, patches: Records, charge_operations: ChargeOper
     """Unpacking returns `patches` in the order of their first field, which is a key."""
     key = (patches.dtype.names or ())[0]
     charge_operations(_PACK_OPERATIONS * (cells.nbytes + patches.nbytes))
-    patches = patches.take(np.argsort(patches[key], kind="stable"))
+    patches = patches.take(patches[key].argsort(kind="stable"))
     patches[key][1:] = np.diff(patches[key])
     planes = patches.view(np.uint8).reshape(-1, patches.itemsize).T
     compressor = zlib.compressobj(1, wbits=_WINDOW_BITS, memLevel=4)
@@ -32,5 +32,5 @@ def unpack_records(
     patches = np.empty((len(array) - cell_bytes) // dtype.itemsize, dtype)
     patches.view(np.uint8)[:] = array[cell_bytes:].reshape(dtype.itemsize, -1).T.ravel()
     keys = patches[(dtype.names or ())[0]]
-    keys[:] = np.cumsum(keys)
+    np.add.accumulate(keys, out=keys)  # `cumsum` leaves a string per call in the type cache.
     return array[:cell_bytes], patches
