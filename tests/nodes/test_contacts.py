@@ -67,6 +67,13 @@ def test_floor_stays_silent_if_its_scout_leaves_before_its_relay_times_out():
     assert contacts.floor_silence_s == {}
 
 
+def test_late_first_position_on_a_floor_keeps_it_silent_until_it_is_confirmed():
+    contacts = ContactTable(PLAN, None)
+    for t, z, expected in [(7, 4, {}), (12, 4, {}), (31, 7, {2: 12}), (36, 7, {})]:
+        record_position(contacts, t, SCOUT, (4, 4, z))
+        assert contacts.floor_silence_s == expected
+
+
 def test_position_that_a_scout_delivers_from_another_floor_proves_no_contact():
     contacts = ContactTable(PLAN, None)
     for t, z in [(53, 7), (58, 7), (63, 4), (68, 4), (73, 4), (78, 5), (90, 7)]:
