@@ -29,10 +29,10 @@ function describeFloor(floor) {
   if (status?.cut_off_floors.includes(floor)) return "CUT OFF";
   if (status?.unheard_floors.includes(floor)) return "No contact";
   if (listNewChanges().some((change) => change.floor === floor)) return "CHANGED";
+  if (progress && !progress.has_person_route) return "No route";
   const markerCount = status?.markers.filter((marker) => marker.floor === floor).length;
   if (markerCount) return formatCount(markerCount, "marker");
-  if (!progress) return "";
-  return progress.has_person_route ? "Has route" : "No route";
+  return progress ? "Has route" : "";
 }
 
 function updateRow(row, floor) {
