@@ -303,3 +303,14 @@ def test_wall_blocks_the_pixel_whose_centre_is_behind_it(
     vertices = np.array([(x, y_range[0], 0), (x, y_range[0], 0.5), (x, y_range[1], 0)], float)
     rasterize_crossings(vertices, np.array([(0, 1, 2)], np.int32), cells, crossings)
     assert np.argwhere(crossings[:, :, 0, OBSTACLE]).tolist() == [expected_pixel]
+
+
+@pytest.mark.parametrize(("has_wall", "reason"), [(True, None), (False, "no_connection")])
+def test_unseen_pixel_at_the_foot_of_a_wall_does_not_make_a_ledge_a_bridge(has_wall, reason):
+    building = BoxMap(openings=[(2, 8, 9.5, 10), (0, 4, 12, 5)])
+    building.add_stairs(2, 8, 10)
+    building.add_box((5, 4, 2.85), (6.25, 5, 3.15))
+    if has_wall:
+        building.add_box((4.5, 4, 2.85), (5, 5, 6))
+    building.volume.crossings[20, 16:20] = 0
+    assert building.find_route(PERSON, 1, 10, 2).reason == reason

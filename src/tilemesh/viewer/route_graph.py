@@ -324,9 +324,15 @@ def mark_drop_edges(
                 column = cells[i, j]
                 layer = min(int(floors[x, y, z] / cell_m) + 1, len(column) - 1)
                 floor, free_layer = probe_floor(column, crossings[i, j], layer, layer - 3)
+                if free_layer >= layer or floor >= layer - 2:
+                    continue
                 # A free cell at the feet, on an occupied one, is a crack at the top of a ramp.
                 is_crack = free_layer == layer - 1 > 0 and column[layer - 2] == CELL_OCCUPIED
-                if free_layer < layer and not (is_crack or floor >= layer - 2):
+                # Rays often miss the pixel of floor at the foot of a wall.
+                next_x = min(max(2 * i - x, 0), floors.shape[0] - 1)
+                next_y = min(max(2 * j - y, 0), floors.shape[1] - 1)
+                is_at_wall = (cells[next_x, next_y, layer : layer + 2] == CELL_OCCUPIED).all()
+                if not (is_crack or (is_at_wall and column[layer - 1] == CELL_OCCUPIED)):
                     edges[x, y, z] |= 1 << move
     return edges
 
