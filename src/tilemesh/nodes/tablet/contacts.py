@@ -127,8 +127,14 @@ class ContactTable:
             self._unconfirmed_floors.add(late_floor)
         if not (is_timely or is_confirmed):
             self._late_floors[name] = floor
-        if previous and heard_s - previous.t > self._timeout_s and floor not in self._floor_heard_s:
-            self.floor_silence_s.setdefault(floor, previous.t)  # Until a confirmed contact.
+        if (
+            previous
+            and heard_s - previous.t > self._timeout_s
+            and self._plan.get_floor(previous.position[2]) == floor - 1
+            and floor not in self._floor_heard_s
+        ):
+            # Its silence below has flagged this floor, and only a confirmed contact ends that.
+            self.floor_silence_s.setdefault(floor, previous.t)
         return is_confirmed
 
     def _record_floor_contact(self, floor: int, heard_s: float) -> None:
