@@ -32,8 +32,8 @@ Four cores could do that in 51 s, but the model's kernels were one chain of 92 s
 | The scorer's kernels compile during the flight | 15 s of work before the launch; the first coverage is shown later |
 | Localization's warm-up calls its own kernels first, and starts early | It had run alone for the last 15 s |
 
-Together, `run field-demo` launched after 46 and 49 s on four cores of a loaded host, with 160 processor seconds. The host matters: with the first five changes, a
-virtual machine took 54 and 60 s, and later 81 and 87 s while even its imports were half as slow again. Most of that difference was localization's late start.
+Together, `run field-demo` launched after 46 and 49 s on four cores of a loaded host, with 160 processor seconds. The margin depends on the host.
+Before the last two changes, a virtual machine took 54 and 60 s, and later 81 and 87 s, when even its imports took half as long again. I did not measure the final version there.
 
 ## Not done
 
