@@ -29,7 +29,7 @@ three losses while all others restart, and so do six with two, and four with one
 
 ## Three copies
 
-A slow member now delays commits. A silent one seals the log, and a spare replaces it. Two copies remain as a
+A slow member now delays commits. A lost one seals the log, and a spare replaces it. Two copies remain as a
 last resort, since they are the promise. With a long log and a dead member, waiting protects nothing: the old
 entries have only the two copies anyway.
 
@@ -50,8 +50,9 @@ A swarm of three replicas cannot outlast two losses, so it drops its slowest mem
 ## The seal
 
 A lone survivor that restarts cannot prove that its disk is current. That is fundamental only until the witnesses
-have been told where the log ends. The leader now says so whenever it stops for a late member, which it had to
-announce anyway. The remaining stall needs all three members to fail within the detection time, about 4 s.
+have been told where the log ends. The leader now says so when it stops for a lost member, or is the last one left.
+Sealing for every late member failed: under congestion each seal cost two rounds among all voters, which made more members late.
+The remaining stall needs all three members to fail within the detection time, about 4 s.
 
 My wrong guess: let the seal replace the in-sync set. A follower that stores the seal before the sealed entries
 would then be eligible for nothing, so the set stays as well.
