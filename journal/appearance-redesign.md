@@ -38,6 +38,20 @@ There is no election. All scouts start at the same time, go through their tiles 
 down at one pace, and find most later tiles written. That gives 1.2 writes a tile on `field-demo` at
 step 7, for 12 reads; skipping tiles below 15 well-seen blocks left 7 reads and the same PSNR.
 
+## With the radio
+
+Six floors of 32 x 32 m with 30 drones have the tiles per replica of `field`.
+
+| Finding | Change | Result |
+|---|---|---|
+| The scout's other data left 300 kB, and voxels were trained only at 420 kB. From 80 s on, nearly all were dropped untrained | The size at which they are trained follows the room | 61% of the targets at 330 s before; detailed at 370 and 395 s after |
+| As idle traffic, bulk stopped at relays that were 55% busy: a third of the tiles in 160 s, on 12 floors | Writes share the backlog's class, and views the feed's | Included above |
+| At step 3, a quarter of the sites were still unwritten at 420 s | The step follows the floors' tiles per replica | Step 6 |
+| Two writes at a time per scout kept 8 s of bulk in the queues | One at a time, then a pause as long as it took | Detailed at 335 s, with 16 MB sent instead of 25 |
+
+Voxels of 140 kB cost 0.1 dB against 420 kB, and 70 kB 0.2 dB. Dropping samples beyond 4.5 m to make
+room lost 0.1 dB at any size, and beyond 3.3 m a fifth of the targets.
+
 ## Projection and training
 
 House and fire station at step 2 after their first sweep, and 130 s of an exploring `field-demo` at

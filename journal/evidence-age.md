@@ -65,6 +65,19 @@ mapped, read it up to 60 s later, and no longer had the frames.
 | Read every tile with an opening at once | Not built. A third of all tiles have one, and scouts in transit would read them all |
 | **Name the opening in the conflict query** | About 13 B a tile, and a read only if the map covers it. The worst seed went from 82 to 91%, with 20 overdue pixels instead of 82 |
 
+Then the radio mattered more than the votes. Eight runs of `field-demo` each, over all fallen points:
+
+| State | Gone within 30 s |
+|---|---|
+| As released, seeds 31 to 38 | 61% |
+| The changes above, seeds 39 to 46 | 94% |
+| With a new write schedule, and bulk appearance unpaced, seeds 71 to 78 | 58% |
+| Openings queried every 8 s whatever the load, and bulk paced and paused after a loss of surface | 98% |
+
+In the third row, acknowledgements took up to 23 s and views up to 54 s behind appearance, and the
+query's interval had grown beyond the 16 s for which frames are held. The last two changes were not
+measured apart. In three of those eight runs no scout saw the collapse at all.
+
 ## False holes
 
 The first suspect was the filter that keeps small holes open. But of 39 false pixels, 37 were in no
