@@ -26,3 +26,7 @@ tablet got it at 430 s, when their batteries ended.
 The corridor's whole mission is usable at 165 s instead of 430 s (one seed). The scouts have seen it
 at 94 s instead of 64 s, since some turn back early to relay. Line-of-sight links would need about
 six relays there, and ten drones do not build that chain: most data is carried.
+
+With the replicas of two floors of a tower destroyed, the top had a lasting path to the tablet again
+after 38, 44, 52 and 82 s (four seeds). The slow cases have a link across the gap that comes and goes.
+Letting a landed relay's short outages add up changed none of the four, and was dropped.
