@@ -123,7 +123,7 @@ were scaled down to its short logs, and 231 seeds deferred a backlog.
 ## Repair before repeated evidence
 
 The work above moved the time from storing to applying: with `send_redundant`, the log was applied after
-up to 401 s. The leaders' processors were 50% busy with writes that add nothing to the map. This round
+up to 401 s. The leaders' processors were 50% busy with writes that add nothing to the map. The next change
 throttles those writes, and replaces the deferral of backlogs (D and S above).
 
 Missions again ran once and were forked, 20 s before the fault; each variant restarted the replicas with
