@@ -1,6 +1,6 @@
-"""A run directory that release 0.1.0 wrote opens whole.
+"""A run directory of each earlier release opens whole.
 
-The archive holds the run without its pictures and meshes, and what that release read from it:
+Each archive holds the run without its pictures and meshes, and what that release read from it:
 the output of `tilemesh replay --json`, and each tile's version and the CRC-32 of its cells.
 """
 
@@ -10,6 +10,7 @@ import signal
 import tarfile
 import zlib
 from pathlib import Path
+from typing import NamedTuple
 
 import httpx
 import pytest
@@ -21,9 +22,28 @@ from tilemesh import api
 from tilemesh.cli.main import app
 
 
+class ReleasedRun(NamedTuple):
+    archive_name: str
+    time_to_usable_s: float
+    acknowledged_count: int
+    time_to_detailed_s: float | None = None
+
+
+RELEASED_RUNS = [
+    ReleasedRun("run-0.1.0.tar.xz", 25, 117),
+    # Explored and textured, with sensor errors and shared channels.
+    ReleasedRun("run-second-release.tar.xz", 40, 298, 65),
+]
+
+
+@pytest.fixture(params=RELEASED_RUNS, ids=lambda run: run.archive_name)
+def released_run(request):
+    return request.param
+
+
 @pytest.fixture
-def run_directory(tmp_path):
-    with tarfile.open(Path(__file__).with_name("run-0.1.0.tar.xz")) as archive:
+def run_directory(tmp_path, released_run):
+    with tarfile.open(Path(__file__).with_name(released_run.archive_name)) as archive:
         archive.extractall(tmp_path, filter="data")
     return tmp_path / "run"
 
@@ -34,26 +54,33 @@ def invoke_command(*arguments):
     return result.stdout
 
 
+def check_report(report, released_run):
+    assert report.time_to_usable_s == released_run.time_to_usable_s
+    assert report.deltas.acknowledged == released_run.acknowledged_count
+    if released_run.time_to_detailed_s is not None:
+        assert report.time_to_detailed_s == released_run.time_to_detailed_s
+
+
 def test_replay_gives_the_released_digests_and_the_audit_is_clean(run_directory):
     expected = run_directory.with_name("replay.jsonl").read_text()
     assert invoke_command("replay", run_directory, "--json") == expected
     invoke_command("audit", run_directory)
 
 
-def test_api_reads_the_report_and_every_tile(run_directory):
+def test_api_reads_the_report_and_every_tile(run_directory, released_run):
     mission = api.Mission(run_directory)
     tiles = {
         str(tile.tile_id): [tile.version, zlib.crc32(tile.cells.tobytes())]
         for tile in map(mission.read_tile, mission.list_tiles())
     }
     assert tiles == json.loads(run_directory.with_name("tiles.json").read_text())
-    assert (mission.report.time_to_usable_s, mission.report.deltas.acknowledged) == (25, 117)
+    check_report(mission.report, released_run)
 
 
-def test_run_can_be_scored_again(run_directory):
+def test_run_can_be_scored_again(run_directory, released_run):
     report = api.evaluate_mission(run_directory).report
     assert report.is_clean
-    assert (report.time_to_usable_s, report.deltas.acknowledged) == (25, 117)
+    check_report(report, released_run)
 
 
 def test_export_covers_the_building(run_directory, tmp_path):
