@@ -83,6 +83,17 @@ def test_run_can_be_scored_again(run_directory, released_run):
     check_report(report, released_run)
 
 
+@pytest.mark.parametrize("released_run", RELEASED_RUNS[:1])
+def test_recover_refuses_disks_without_voters(run_directory):
+    with pytest.raises(api.ScenarioError, match="the release that began it"):
+        invoke_command("recover", run_directory, "--yes")
+
+
+@pytest.mark.parametrize("released_run", RELEASED_RUNS[1:])
+def test_recover_finds_no_lost_voter(run_directory):
+    assert invoke_command("recover", run_directory, "--yes") == "Nothing was changed.\n"
+
+
 def test_export_covers_the_building(run_directory, tmp_path):
     invoke_command("export", run_directory, "--output", tmp_path / "map.ply")
     assert trimesh.load(tmp_path / "map.ply").extents == pytest.approx([12, 12, 6], abs=0.7)

@@ -33,6 +33,11 @@ def recover_shards(
 
     directory = RunDirectory(path)
     plan = directory.read_plan()
+    if directory.read_plan_version() == 1:
+        raise ScenarioError(
+            f"{path}/plan.json has format version 1, so the disks name no voters; "
+            "recover this mission with the release that began it"
+        )
     diagnoses = _diagnose_shards(directory, plan, shard, lost_names or [])
     if shard is not None and not (diagnoses[0].lost_count or diagnoses[0].is_stalled):
         raise ScenarioError(

@@ -109,6 +109,9 @@ class RunDirectory:
         path = self.path / "plan.json"
         return read_versioned_json(path, MissionPlan, _PLAN_FORMAT_VERSION, _upgrade_plan)
 
+    def read_plan_version(self) -> int:
+        return int(read_json(self.path / "plan.json", dict[str, Any]).get("format_version", 1))
+
     def read_run(self) -> RunRecord:
         return read_versioned_json(self.path / "run.json", RunRecord, FORMAT_VERSION)
 
