@@ -50,10 +50,11 @@ class CorrectedPlatform:
             position, depth = np.array(self.get_position()), np.zeros_like(frame.depth)
             return replace(frame, depth=depth, position=position, rotation=np.eye(3))
         if self.localizer is None:
+            navigation = self._plan.navigation
             self.localizer = Localizer(
                 self._plan.grid,
                 self._plan.floor_levels_m,
-                self._plan.navigation.speed_m_s,
+                navigation.speed_m_s if navigation.has_continuous_poses else math.inf,
                 self._flown_s,
                 self.charge_operations,
             )

@@ -42,6 +42,8 @@ class NavigationSpec(msgspec.Struct, frozen=True):
     flight_time_s: float | None = None
     autopilot_count: int = 0
     """In an exploring swarm, the scouts with the highest ids that fly fixed routes instead."""
+    has_continuous_poses: bool = True
+    """False for a recording, whose consecutive frames may be any distance apart."""
 
 
 class MissionPlan(msgspec.Struct, frozen=True, kw_only=True):

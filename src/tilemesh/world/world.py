@@ -36,8 +36,6 @@ from tilemesh.world.triangle_tree import TriangleTree
 _NOISE_STREAM: Final = 1
 _DRIFT_STREAM: Final = 2
 _DEPTH_ONLY_GREY: Final = 128
-_RECORDING_SPEED_M_S: Final = 1e6
-"""Consecutive frames of a recording may be any distance apart."""
 _GOLDEN_RATIO: Final = (1 + math.sqrt(5)) / 2
 
 
@@ -112,7 +110,7 @@ class World:
             replica_count = scenario.swarm.requested_replica_count
         navigation = scenario.swarm.create_navigation_spec()
         if self.is_recording:
-            navigation = msgspec.structs.replace(navigation, speed_m_s=_RECORDING_SPEED_M_S)
+            navigation = msgspec.structs.replace(navigation, has_continuous_poses=False)
         return MissionPlan(
             key=key,
             grid=self.grid,
