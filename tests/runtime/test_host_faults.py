@@ -55,6 +55,11 @@ def test_promises_hold_while_hosts_are_killed_and_paused(tmp_path):
             )
         )
 
+    def read_restart_time(name):
+        """A node writes its first telemetry record when it boots."""
+        first, *later = directory.read_telemetry(name)
+        return next(record.t for record in later if record.boot != first.boot)
+
     world, directory = (
         build_world(load_scenario("demo", OVERRIDES)),
         RunDirectory(tmp_path / "plan"),
@@ -76,13 +81,15 @@ def test_promises_hold_while_hosts_are_killed_and_paused(tmp_path):
                 time.sleep(3)
                 wait_for_ack(2)
             finally:
+                resume_s = get_time()
                 if kind == "pause":
                     signal_host(index, signal.SIGCONT)
             if kind == "crash":
                 hosts[index] = start_host(index)
             wait_for_ack(index)
-            fault = {"kind": kind, "nodes": host_names[index], "at_s": at_s, "end_s": get_time()}
-            faults.append(fault)
+            for name in host_names[index]:
+                end_s = read_restart_time(name) if kind == "crash" else resume_s
+                faults.append({"kind": kind, "nodes": [name], "at_s": at_s, "end_s": end_s})
         for process in hosts:
             process.communicate()
     run_command("collect", directory.path, "--output", tmp_path / "run")
