@@ -11,7 +11,7 @@ import trimesh
 
 from tilemesh.scenario.loader import load_scenario
 
-_STOREY_M, _SLAB_M, _WALL_M, _DOOR_HEIGHT_M = 3.0, 0.25, 0.12, 2.05
+_STOREY_M, _SLAB_M, _DOOR_HEIGHT_M = 3.0, 0.25, 2.05
 _STAIRWELL_M = 4.0, 5.0
 THIN_M = 0.015
 
