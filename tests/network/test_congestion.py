@@ -92,7 +92,7 @@ def test_memory_accounting_covers_traced_memory(create_testbed, node_ids):
 )
 def test_relay_delay_counts_only_the_traffic_of_writes(traffic_class, is_counted):
     testbed = MeshTestbed(list_chain_positions(3))
-    testbed.run_for(15)
+    testbed.run_for(3)
     for _ in range(10):
         assert testbed.send(0, 2, bytes(400), traffic_class)
     delays_s = []

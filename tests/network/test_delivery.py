@@ -134,7 +134,7 @@ def test_a_full_class_does_not_refuse_or_delay_control_messages():
         pass
     testbed.run_for(0.1)
     assert testbed.send(1, 0, b"vote", TrafficClass.CONTROL)
-    testbed.run_for(0.05 + 2 * HOST_INTERVAL_S)
+    testbed.run_for(0.05)
     assert list_payloads(testbed, 0) == [b"vote"]
 
 
@@ -167,7 +167,7 @@ def test_frames_buffered_during_a_pause_are_void():
 def test_multicast_reaches_direct_and_distant_destinations():
     positions = [*list_chain_positions(4), (30.0, 10.0, 0.0), (30.0, 20.0, 0.0)]
     testbed = MeshTestbed(positions)
-    testbed.run_for(15)
+    testbed.run_for(3)
     generator = random.Random(1)
     payloads = [generator.randbytes(generator.randrange(1, 900)) for _ in range(60)]
     for payload in payloads:

@@ -52,10 +52,11 @@ def test_messages_held_for_a_failed_relay_are_rerouted_within_four_seconds(fault
 
 
 @pytest.mark.parametrize("seed", range(6))
-def test_a_message_arrives_exactly_if_a_path_exists(seed):
+@pytest.mark.parametrize("warm_up_s", [0, 15])
+def test_a_message_arrives_exactly_if_a_path_exists(seed, warm_up_s):
     generator = random.Random(seed)
     testbed = MeshTestbed(list_building_positions(floor_count=7), seed=seed)
-    testbed.run_for(15)
+    testbed.run_for(warm_up_s)
     for node_id in generator.sample(range(1, 29), 11):
         testbed.crash_node(node_id)
     graph = networkx.Graph()
@@ -78,7 +79,7 @@ def test_a_message_arrives_exactly_if_a_path_exists(seed):
 def test_a_partition_stops_traffic_at_the_source_and_heals():
     testbed = MeshTestbed(list_building_positions(floor_count=6))
     accepted, local = start_stream(testbed, 24, 0), start_stream(testbed, 24, 9)
-    testbed.run_for(15)
+    testbed.run_for(5)
     testbed.cut_between(range(9), range(9, 25))
     testbed.run_for(20)
     accepted_count = len(accepted)
@@ -177,10 +178,11 @@ def test_a_broadcast_reaches_every_node_in_range_once(radio):
         testbed.call_mesh(1, Mesh.broadcast, payload + b"x")
 
 
-def test_a_restarted_relay_carries_traffic_again_within_two_seconds(radio):
+@pytest.mark.parametrize("warm_up_s", [5, 30])
+def test_a_restarted_relay_carries_traffic_again_within_two_seconds(warm_up_s, radio):
     testbed = MeshTestbed(list_chain_positions(3), **radio)
     start_stream(testbed, 2, 0)
-    testbed.run_for(30)
+    testbed.run_for(warm_up_s)
     testbed.start_node(1)
     testbed.deliveries.clear()
     testbed.run_for(2)
@@ -228,15 +230,27 @@ def test_a_moving_scout_gets_replies_across_handovers(radio):
     assert len(get_received(testbed, 8)) >= len(accepted) - 10
 
 
-def test_replies_follow_a_scout_that_abruptly_leaves_its_gateway(radio):
-    testbed = create_corridor(lambda t: (30.0 if t < 2 else 150.0, 5.0, t / 100), **radio)
+def send_reply_to_departed_scout(**options):
+    testbed = MeshTestbed(
+        list_chain_positions(8), 1, lambda _, t: (30.0 if t < 5 else 150.0, 5.0, 0.0), **options
+    )
+    testbed.run_for(3)
     testbed.send(8, 1, b"request", TrafficClass.CONTROL)
     testbed.run_for(2.01)
     assert testbed.send(1, 8, b"reply", TrafficClass.BASE)
-    while not any(item.node_id > 3 for item in testbed.get_mesh(8).list_neighbours()):
-        testbed.run_for(0.1)  # Until the scout hears a beacon at its new position.
-        assert testbed.now < 23
+    return testbed
+
+
+def test_replies_follow_a_scout_that_abruptly_leaves_its_gateway(radio):
+    testbed = send_reply_to_departed_scout(**radio)
     testbed.run_for(5)
+    assert get_received(testbed, 8) == {b"reply"}
+
+
+@pytest.mark.parametrize("seed", range(1, 13))
+def test_notice_of_a_new_gateway_is_retransmitted_on_its_last_hop(seed):
+    testbed = send_reply_to_departed_scout(seed=seed)
+    testbed.run_for(10)
     assert get_received(testbed, 8) == {b"reply"}
 
 

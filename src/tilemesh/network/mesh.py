@@ -395,7 +395,9 @@ class Mesh:
         while packets:
             packet = packets.popleft()
             is_direct = (
-                packet.kind is PacketKind.KEEP_ALIVE and packet.next_hop == packet.destination
+                packet.kind is PacketKind.KEEP_ALIVE
+                and packet.upstream == NO_NODE
+                and packet.next_hop == packet.destination
             )
             if is_direct or (packet.kind is PacketKind.BACKPRESSURE and packet.next_hop != NO_NODE):
                 self._buffer.remove_packet(packet)
