@@ -27,6 +27,6 @@ def measure_attrition(world, output_directory):
     return AttritionResult(
         len(observations.list_replica_faults({"destroy"})),
         len(observations.select_events("ack")),
-        list(map(str, list_stalled_shards(directory.read_run(), nodes, ()))),
+        list(map(str, list_stalled_shards(directory, directory.read_run(), nodes, ()))),
         list_violations(observations),
     )

@@ -62,6 +62,20 @@ def test_stall_that_can_heal_is_not_sent_to_the_lossy_recovery(tmp_path, fault, 
     assert "tilemesh recover" not in summary
 
 
+def test_lone_member_that_restarted_before_the_seal_is_sent_to_the_recovery(tmp_path):
+    faults = (
+        "faults=[{at_s=30, kind='destroy', target='replicas', count=2},"
+        "{at_s=30.1, kind='crash', target='replicas', count=3, duration_s=2}]"
+    )
+    report, _ = run_tiny_mission(
+        tmp_path, "swarm.drones=10", "swarm.replicas=5", "drain_s=60", faults
+    )
+    assert report.stalled_shards
+    for stall in report.stalled_shards:
+        assert "no other log is provably complete" in stall.cause
+        assert f"tilemesh recover DIR --shard {stall.shard}" in stall.remedy
+
+
 def test_drones_behind_destroyed_relays_are_named(tmp_path):
     fault = "faults=[{at_s=20, kind='destroy', target='replicas', floors=[0, 1], count=9}]"
     settings = (

@@ -1,6 +1,7 @@
 """Finds why a mission failed: stalled shards, full disks, cut-off drones and pose error."""
 
 from collections.abc import Iterator, Sequence
+from contextlib import ExitStack, closing
 from typing import Final
 
 import msgspec
@@ -12,6 +13,7 @@ from tilemesh.evaluation.scoring.thresholds import TOLERANCE_M
 from tilemesh.evaluation.scoring.visibility import CRASH_KINDS
 from tilemesh.evaluation.trajectories import read_positions
 from tilemesh.protocol.mission import TABLET_ID
+from tilemesh.replication.sharding.override import diagnose_shard
 from tilemesh.runtime.radio_models import Link, RadioSite, load_radio_model
 from tilemesh.runtime.records import RunRecord
 from tilemesh.runtime.run_directory import RunDirectory
@@ -62,7 +64,7 @@ def list_full_disks(nodes: Sequence[NodeSeries], flash_bytes: int) -> tuple[str,
 
 
 def list_stalled_shards(
-    run: RunRecord, nodes: Sequence[NodeSeries], full_disks: Sequence[str]
+    directory: RunDirectory, run: RunRecord, nodes: Sequence[NodeSeries], full_disks: Sequence[str]
 ) -> Iterator[StalledShard]:
     down_nodes = list_down_nodes(run, nodes)
     faults = run.list_faults_and_collisions()
@@ -92,12 +94,25 @@ def list_stalled_shards(
         elif running_count < 2:
             cause = "only one replica is running, and a delta needs two copies"
             remedy = "restart a replica, or launch with more swarm.replicas"
+        elif lost and not _has_complete_log(directory, nodes, shard):
+            cause = f"{', '.join(lost)} are lost, and no other log is provably complete"
+            remedy = f"recover it from the tablet, or run `tilemesh recover DIR --shard {shard}`"
         else:
             cause = "a quorum of its voters is running, but is still repairing or out of contact"
             remedy = "wait, or restore the radio path between them; it needs no recovery"
             yield StalledShard(shard, round(writable_s, 1), cause, remedy)
             continue
         yield StalledShard(shard, round(writable_s, 1), cause, remedy, lacks_replicas=not full)
+
+
+def _has_complete_log(directory: RunDirectory, nodes: Sequence[NodeSeries], shard: int) -> bool:
+    with ExitStack() as stack:
+        databases = {
+            node_id: stack.enter_context(closing(directory.open_database(node.name)))
+            for node_id, node in enumerate(nodes)
+            if directory.get_database_path(node.name).exists()
+        }
+        return diagnose_shard(directory.read_plan(), shard, databases).has_complete_log
 
 
 def list_cut_off_nodes(

@@ -217,7 +217,7 @@ def build_report(
         is_recording=world.is_recording,
         usable_intervals_s=_list_usable_intervals(score_samples),
         last_floors=_list_last_floors(score_samples),
-        stalled_shards=tuple(diagnosis.list_stalled_shards(run, nodes, full_disks)),
+        stalled_shards=tuple(diagnosis.list_stalled_shards(directory, run, nodes, full_disks)),
         full_disks=full_disks,
         cut_off_nodes=cut_off_nodes,
         pose_error_m=diagnosis.measure_pose_error(world, truth.visibility.frames, nodes),
