@@ -51,9 +51,9 @@ def test_colour_waits_for_room_on_the_radio_and_then_travels_as_differences(star
 
 
 def test_priority_tiles_arrive_first_and_in_colour(start_swarm):
-    """The tablet hears no replica until the map is complete, so all tiles compete."""
+    """The tablet hears nothing until the map is complete, so all tiles compete."""
     swarm = start_swarm("radio.loss=0")
-    swarm.accept_delivery = lambda e: e.destination != TABLET_ID or e.source in swarm.scout_ids
+    swarm.accept_delivery = lambda envelope: envelope.destination != TABLET_ID
     wait_for_sensors_to_stop(swarm)
     mapped = swarm.read_tiles()
     shard_tiles = [tile for tile in swarm.placement.get_tiles(0) if tile in mapped]

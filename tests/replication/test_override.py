@@ -76,7 +76,6 @@ def test_override_is_void_once_the_shard_has_made_progress(cluster, client):
 def test_member_with_entries_that_the_override_dropped_takes_the_survivors_log(cluster, client):
     survivor, other = cluster.list_followers()
     cluster.isolate_replica(survivor)
-    cluster.run_for(15)
     client.write_versions(3)
     cluster.run_for(15)
     cluster.allows_divergence = True

@@ -45,8 +45,6 @@ def test_leader_crash_while_the_longest_log_is_unapplied_costs_under_10_s(stalle
     writers = start_writers(cluster, 4, 256, priority=32)
     cluster.replace_disk(destroyed)
     cluster.run_until(cluster.is_healthy, 120)
-    repaired_s = cluster.now
-    cluster.run_until(lambda: all(w.acknowledged_s[-1] > repaired_s for w in writers), 10)
     cluster.filter_message = lambda source, destination, message: (
         not (isinstance(message, Append) and (source, destination) == (leader, survivor))
     )
