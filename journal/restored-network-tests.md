@@ -11,11 +11,10 @@ found six faults.
 | A dead relay is withdrawn | 25 s, was 35 | Restored. One missed beacon kept a stale route alive for over 40 s. A withdrawal now voids offers that are no newer. Over 36 other runs it took 17 to 26 s, before the grace was shortened by 2 s |
 | No leak after a transfer | The whole mesh, was the buffer | Restored. The 250 bytes were the relay's record of its own position. The baseline is taken once both ends have heard a beacon |
 | A message arrives exactly if a path exists | `==`, was `>=` | Restored, with the one-way cuts kept. A link now needs an acknowledgement before it carries data |
-| Replies follow a scout that leaves | No second request, the reply sent at once | Restored, on all radios: the scout tells its lost gateway of the new one. **The 5 s now count from the first beacon that it hears,** within 6 s. At 84237d2 it knew the relays from the plan |
-| Warm-ups of 3 or 5 s | 15 s | **Not restored** in the routing tests, for the same reason. The one-hop tests are back to about 4 s |
+| Replies follow a scout that leaves | No second request, the reply sent at once | Restored, on all radios: the scout tells its lost gateway of the new one. The 5 s count from the reply again. Other seeds lost the reply on 4 of 12: one lost frame on the last hop dropped the scout's notice. That is fixed, and tested on those seeds |
+| Warm-ups of 3 or 5 s | 15 s | Restored for paths, partitions, restarts, departing scouts, multicast and the relay delay; the one-hop tests take about 4 s. **Not restored** for rerouting, loss alone, the tablet that does not relay, and the other corridor tests, since relays are now discovered, not planned. After 3 s, rerouting missed its 4 s or had no relay yet in 9 of 36 runs; after 15 s, in none |
 
-Changed with the mechanism: a control message may take two host intervals longer than 50 ms,
-multicast no longer shares frames, and the replica's test of sending before computing went with polls.
+Changed with the mechanism: multicast no longer shares frames, and the replica's test of sending before computing went with polls.
 
 ## What else they found
 

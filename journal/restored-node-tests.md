@@ -15,3 +15,9 @@ requires that appearance has gone first.
 
 `test_feed_cache_of_a_large_map_leaves_room_for_the_queues` failed by 13 kB on the way. Its limit
 stayed: the feed and the scouts' hurry were [fixed](packed-samples.md#wrong-guesses).
+
+`test_priority_tiles_arrive_first_and_in_colour` again withholds every message from the tablet.
+
+**Not restored:** `test_replica_accounts_for_its_shards_and_the_feed` required a feed of over 30 kB before
+it compared the accounts; the feed's cache is gone. `test_survivors_bridge_two_lost_floors` allows 2 s, not 1,
+to notice the loss, which is its testbed's beacon interval.

@@ -13,6 +13,7 @@ Each test of `tests/replication` that had been loosened or deleted since 84237d2
 | `test_write_costs_one_append_and_one_reply_per_member_and_an_idle_shard_none` | No append in an idle minute | One-way heartbeats replace polls. The test also limits them to 11 |
 | `test_search_catches_a_planted_acknowledgement_of_one_copy` | 20 seeds | None was needed |
 | `test_shard_returns_to_the_nearest_replica_after_a_crash` | 9 writers on 3 tiles, radios at 60% | A successor is too busy only if it is busier than the leader |
+| `test_leader_crash_while_the_longest_log_is_unapplied_costs_under_10_s`, `test_member_with_entries_that_the_override_dropped_takes_the_survivors_log` | No wait before the crash, or the writes | None was needed |
 | `test_new_member_stores_and_applies_a_long_log_under_load` | Deleted | Restored word for word |
 | `test_shards_of_a_lost_replica_get_different_learners`, `test_learner_of_an_idle_shard_is_kept_until_the_swap` | Deleted | Restored, with 30 s instead of 120 and 80 |
 
@@ -42,10 +43,19 @@ learner (it now applies, as a standby), planned hotspots (4), and shards cut aro
 | `test_command_states_the_loss_before_it_changes_a_running_replica` | It relied on an acknowledgement with two copies. It now loses all three members |
 | `test_command_leaves_a_shard_with_one_lost_member_alone` | It was wrong: that shard was stalled. `test_command_overrides_exactly_the_shards_that_cannot_heal` compares the advice with what happens |
 | `test_leader_with_a_full_disk_is_replaced` | The replacement comes after 1 s, not 45. It counts the same 30 acknowledgements until 50 s, and also limits the pause to 10 s |
-| `test_leader_crash_while_the_longest_log_is_unapplied_costs_under_10_s` | Before the crash, it waits for the writers to resume after the repair |
 | `test_election_after_rollback.py` | Only one learner gets entries, so that two copies arise |
 | `test_former_voters_with_old_disks_revive_no_old_configuration` | It takes the voters' ids from the configuration, and needs 15 replicas for 8 voters |
 | `test_reply_from_before_a_wipe_counts_only_until_the_restart_is_announced` | Unchanged here. Since [two copies](two-copies.md) it allows the acknowledgement if no restart was announced, which no protocol can prevent |
 | The plants of a change of voters | A seed that the plant merely stalls is skipped; a broken promise is still required |
 | `test_follower_redirects_a_write` | It takes the sequence from the configuration |
 | The search | A third of the seeds have no tablet. Where it is a first voter, its absence counts as the one lost disk until it is dropped |
+
+## Not restored
+
+Each was tried in its form of 84237d2, and fails.
+
+| Test | Difference | Cause |
+|---|---|---|
+| `test_stale_follower_answers_only_readers_that_have_seen_nothing_newer`, `test_corrupt_tile_gives_no_read_and_the_replica_heals` | The set-up waits 1 and 5 s | Followers no longer infer commits. `test_confirmed_read_includes_what_a_follower_applied_before_the_leader` went with that mechanism |
+| `test_command_states_the_loss_before_it_changes_a_running_replica` | A write may take 10 s, not 1 | It waits for a third copy |
+| `test_reply_from_before_a_wipe_counts_only_until_the_restart_is_announced` | The set-up waits 15 s | The isolated member must first leave the in-sync set |
