@@ -54,3 +54,19 @@ The tests revert two of the fixes, and require the independent checker to notice
   audit confirmed.
 - Three replicas that lost one never counted as drained, since the driver awaited a replacement that
   cannot exist. That was the driver's fault, and is fixed there.
+
+## 400 whole missions
+
+`field-demo` with `drain_s = 300` at 40ae31d, seeds 731000 to 731199, judged by the independent checker:
+
+| Faults | Missions | With lost deltas | Stalled for good |
+|---|---|---|---|
+| The packaged ones | 200 | 0 | 0; 35 needed more than the packaged 60 s to drain |
+| Two replicas destroyed at once, between 1 and 100 s | 100 | 0 | 2 |
+| The same, and the packaged crash | 100 | 0 | 8 |
+
+- **The two:** the top floor's replica heard only the tablet, or nobody after it had once heard the
+  tablet. It took that for contact, or for a tablet that is off, and stayed. The tablet forwards nothing, so
+  no shard had a quorum. Such a relay now searches, and both seeds drain. The search's buildings, 16 m wide, had not shown this.
+- **The eight:** the crash hit the only surviving member, from 9 s before the loss to 12 s after it.
+  Its disk might be old, so the rules require the operator. The summary advised waiting; it now reads the disks, as `tilemesh recover` does.

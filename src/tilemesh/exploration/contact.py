@@ -88,6 +88,9 @@ class ContactSearch:
         self._is_settled = is_landed and (self._is_settled or links.uplink is not None)
         hears_tablet = any(neighbour.node_id == TABLET_ID for neighbour in links.neighbours)
         self._is_at_tablet = is_landed and (self._is_at_tablet or hears_tablet)
+        if is_relay and (is_landed or self.is_active) and len(links.neighbours) == hears_tablet:
+            # The tablet forwards nothing, so a relay that hears no other reaches no replica.
+            links, self._is_at_tablet = Links((), None), False
         flight_s = self._estimate_return_s(position)
         if self.is_active:
             self._least_flight_s = flight_s = min(self._least_flight_s, flight_s)
