@@ -2,6 +2,7 @@
 
 import json
 import logging
+import os
 import sqlite3
 import subprocess
 import sys
@@ -60,8 +61,12 @@ class LiveViewer:
         self._thread.join()
 
     def _supervise_server(self) -> None:
+        # A tile's matrices are small, so a BLAS thread pool slows its decoding several times.
+        environment = {"OPENBLAS_NUM_THREADS": "1", **os.environ}
         while True:
-            with subprocess.Popen(_SERVER_COMMAND, stdin=subprocess.PIPE, bufsize=0) as process:
+            with subprocess.Popen(
+                _SERVER_COMMAND, stdin=subprocess.PIPE, bufsize=0, env=environment
+            ) as process:
                 assert process.stdin is not None
                 with suppress(BrokenPipeError, subprocess.TimeoutExpired):
                     self._run_ticks(process.stdin)
