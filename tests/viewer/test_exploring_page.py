@@ -99,6 +99,21 @@ def test_collapse_is_announced_until_it_is_dismissed(swarm, tablet):
     expect(tablet.page.locator("#change-banner")).to_be_hidden()
 
 
+def test_banner_shows_only_while_every_scout_is_landed(swarm, tablet):
+    advance_mission(swarm, tablet, max(swarm.t, 30))
+    status = tablet.fetch_json("status?at_s=30")
+    assert {drone["is_landed"] for drone in status["drones"]} == {False, True}
+    status = {**tablet.fetch_json("status"), "drones": status["drones"]}
+    tablet.page.route("**/api/status*", lambda route: route.fulfill(json=status))
+    banner = tablet.page.locator("#notices .landed")
+    flying_drones = status["drones"]
+    status["drones"] = [{**drone, "is_landed": True} for drone in flying_drones]
+    expect(banner).to_contain_text("The scouts have landed")
+    status["drones"] = flying_drones
+    expect(banner).to_be_hidden()
+    tablet.page.unroute_all(behavior="wait")
+
+
 def test_spent_batteries_show_and_a_mark_says_that_nobody_can_go(swarm, tablet):
     # Time on the ground is free, so marks keep the scouts in the air.
     for t in range(max(int(swarm.t), 180), 300, 20):

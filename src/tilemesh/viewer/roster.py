@@ -31,6 +31,7 @@ class HeardDrone:
     is_replica: bool
     flight_s: float | None
     """The flight time that it has left, rounded down to 10 s. None if long or not reported."""
+    is_landed: bool
     is_confirmed: bool
     """It was on `floor` at `t`, which proves radio contact with that floor."""
 
@@ -62,6 +63,8 @@ def build_roster(layout: MapLayout, snapshot: Snapshot) -> Roster:
             report.name in lost_s and report.t - lost_s[report.name] < _LOST_TIMEOUT_S,
             report.name.startswith("replica"),
             _get_flight_time(report.flight_code),
+            report.flight_code is not None
+            and not decode_flight_report(report.flight_code).is_flying,
             report.is_confirmed,
         )
         for report in reports

@@ -64,6 +64,8 @@ class DronePosition(ApiModel):
     """Its frames contradict the map, so it writes nothing, and `position` is unreliable."""
     is_replica: bool
     """It stores tiles. Saving needs two of them."""
+    is_landed: bool
+    """It was not flying at its last report."""
     flight_s: float | None
     """The flight time left, rounded down to 10 s: 0 for a spent battery, null over 10 minutes."""
 

@@ -40,6 +40,12 @@ function* listNotices() {
   const scouts = status.drones.filter((drone) => !drone.is_relay && drone.is_recent);
   if (scouts.length && scouts.every((drone) => drone.flight_s === 0)) {
     yield ["battery", "The scouts' batteries are spent. Later changes will not be mapped."];
+  } else if (
+    scouts.length &&
+    scouts.every((drone) => drone.is_landed) &&
+    status.tile_states.includes(TileState.CURRENT)
+  ) {
+    yield ["landed", "The scouts have landed, so changes go unseen. Priority sends them again."];
   }
   const uncertainties = status.tile_uncertainties_m;
   const uncertainTiles = [...uncertainties.keys()].filter(
