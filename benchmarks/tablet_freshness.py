@@ -8,14 +8,28 @@ import json
 import math
 from pathlib import Path
 
-from tilemesh.runtime.run_directory import RunDirectory
+from tilemesh.runtime.run_directory import RunDirectory, read_records
 from tilemesh.viewer.archive import find_tablet_directory
 from tilemesh.viewer.tablet_map import TabletMap
+from tilemesh.world.motion.drone import Capture, FlightRecord
 
 COMPLETE_RECALL = 0.98
 
 
-def report_warnings(tablet_map, faults):
+def find_arrival_time(directory, floor):
+    """Return when a steered drone took the first frame on `floor`, or NaN."""
+    plan = directory.read_plan()
+    times_s = (
+        record.t
+        for name in map(plan.get_node_name, range(1, plan.drone_count + 1))
+        for record in read_records(directory.get_flight_log_path(name), FlightRecord)
+        if isinstance(record, Capture) and plan.get_floor(record.position[2]) == floor
+    )
+    return min(times_s, default=math.nan)
+
+
+def report_warnings(tablet_map, directory):
+    faults = directory.read_scenario().faults
     read_snapshot, list_changes = tablet_map.archive.read_snapshot, tablet_map.changes.list_changes
     trusts = [tablet_map.get_trust(read_snapshot(t)) for t in range(int(read_snapshot().t))]
     if not faults:
@@ -37,7 +51,8 @@ def report_warnings(tablet_map, faults):
             print(
                 f"  {fault.kind} of floor {floor} at {fault.at_s:g} s: unheard until {unheard_s} s,"
                 f" cut off after {flagged_s:g} s, with gaps of {gap_s} s,"
-                f" cleared {cleared_s:g} s after healing"
+                f" cleared {cleared_s:g} s after healing;"
+                f" first frame there at {find_arrival_time(directory, floor):.0f} s"
             )
 
 
@@ -71,7 +86,7 @@ def main():
     for run_directory in parser.parse_args().run_directories:
         print(run_directory)
         tablet_map = TabletMap(find_tablet_directory(run_directory))
-        report_warnings(tablet_map, RunDirectory(run_directory).read_scenario().faults)
+        report_warnings(tablet_map, RunDirectory(run_directory))
         report_completeness(tablet_map, run_directory / "scores.jsonl")
 
 

@@ -90,3 +90,18 @@ partition heals, the warning stays, since the tablet cannot know.
 
 The tablet could have computed flight times from the launch order, with no byte on the air. But time on the ground is
 free, so that would call a parked scout spent.
+
+## Cut off from launch
+
+`field-demo`, with one floor partitioned from 0 to 60 s:
+
+| Seed | Floor | First frame there, s | "Cut off", s | Cleared after healing, s |
+|---|---|---|---|---|
+| 902 | 1 | 6 | 20 | 2 |
+| 972 | 1 | 6 | 20 | 3 |
+| 901 | 2 | 13 | 28 | 3 |
+| 971 | 2 | 19 | 36 | 3 |
+
+Floor 2 misses the target of 20 s from launch. Flagging every floor that is unheard at 20 s was rejected: with no fault
+in force, floor 2 was first heard at 26 s on seeds 921 and 923, so that rule raises false alarms. Until the warning, the
+floor shows "No contact".

@@ -69,3 +69,17 @@ apart from the timed tiles; twenty pages during the sweep were not measured.
 | A conflict repeated the shared text | Lines; characters; words | Words, from `Intl.Segmenter`, which also splits Chinese. A note is one line, and characters would merge "12" and "13" into another number |
 | Stall banners hid each other and moved | A scrolling list; one banner and a dialog | The dialog, whose rows are only appended while it is open |
 | The floor list did not scroll | | `column-reverse` with `safe flex-end` overflowed at the end that cannot be scrolled to. The order is now set per button |
+
+## Landed scouts
+
+After an unmarked collapse at 90 s (`field-demo`, seeds 931 and 932), the page had announced no change by 260 s.
+Every scout had landed by 110 and 150 s, and they saw through 0 of 4,624 and 30 of 1,675 fallen points. The
+tablet cannot know of the collapse, but the flying flag in each keep-alive tells it that no scout is looking. A banner
+now says so, at no cost on the radio.
+
+## BLAS threads
+
+The latency benchmark took 42 and 55 s to decode every floor of `pollard`, where it had taken 9 s. The colour network's
+small matrix products took 1.85 s for three floors with OpenBLAS's default threads, and 0.08 s with one. The command
+line sets that limit, but a server started from Python did not inherit it. With the limit in the server's environment,
+decoding took 8.9 s (one run, at a load of 2 against 4 and 16).

@@ -161,3 +161,13 @@ A plan has one surface for each position, and a stairwell has three. Two wrong a
 
 A hazard beside the target went unmentioned because the route stopped short of its radius. The target itself now
 counts as part of the route.
+
+## The remaining misses
+
+On `field-demo` seeds 911 to 920, a person of 1.0 m reaches at least 97% of the targets on all 30 floors. One of 0.5 m
+does worse, with 93% on the worst floor, since its targets lie closer to walls and edges. Of its 37 misses in 3,000, 22
+are on unknown pixels, 10 on pixels drawn as holes, and only one has no connection. The worst floor's seven are all
+unknown. The planner was left unchanged: reaching them would take a route into unseen space.
+
+On the same maps, 0 to 0.32% of solid deck shows as a hole, 0.11% on average against a target of 0.1%. The seven areas
+that were examined are all within 1.5 m of an outer wall.
