@@ -10,7 +10,7 @@ from tests.nodes.swarm import build_small_world
 from tilemesh.localization.warm_up import load_localization_kernels
 from tilemesh.model.scene_model import WORKING_MEMORY_BYTES
 from tilemesh.model.warm_up import load_kernels
-from tilemesh.nodes.feed_messages import FeedViews, StoredVersion
+from tilemesh.nodes.feed_messages import StoredVersion
 from tilemesh.nodes.replica.feed_schedule import Subscription
 from tilemesh.nodes.replica.node import estimate_min_memory_bytes
 from tilemesh.nodes.scout.node import _MEMORY_MARGIN_BYTES, Scout
@@ -180,8 +180,13 @@ def test_replica_accounts_for_its_shards_and_the_feed(start_swarm):
         node = swarm.get_node(node_id)
         node.poll = trace_growth(node, node.poll, peaks)
     swarm.wait_until(lambda: len(swarm.read_tablet_map()) > 250)
-    sources = [envelope.source for envelope in swarm.list_deliveries(FeedViews)]
-    node_id = max(swarm.replica_ids, key=sources.count)
+
+    def get_feed_bytes(replica_id):
+        return swarm.get_node(replica_id)._feed.nbytes
+
+    swarm.restart_node(TABLET_ID, wipes_disk=True)  # A feed is largest with many views in flight.
+    swarm.wait_until(lambda: max(map(get_feed_bytes, swarm.replica_ids)) > 20_000)
+    node_id = max(swarm.replica_ids, key=get_feed_bytes)
     del node
     swarm.deliveries.clear()
     accounted_bytes = swarm.get_node(node_id).get_memory_bytes()
