@@ -148,7 +148,8 @@ def test_switches_name_journal_entries_that_exist():
 
 
 def test_every_key_is_documented():
-    manual = (Path(__file__).parents[2] / "docs" / "scenarios.md").read_text()
+    pages = "scenarios.md", "buildings.md", "recordings.md"
+    manual = "".join((Path(__file__).parents[2] / "docs" / page).read_text() for page in pages)
     sections = [
         value for value in msgspec.structs.astuple(Scenario()) if isinstance(value, msgspec.Struct)
     ]
