@@ -105,3 +105,6 @@ free, so that would call a parked scout spent.
 Floor 2 misses the target of 20 s from launch. Flagging every floor that is unheard at 20 s was rejected: with no fault
 in force, floor 2 was first heard at 26 s on seeds 921 and 923, so that rule raises false alarms. Until the warning, the
 floor shows "No contact".
+
+On seed 901, up to 12 tiles of that floor were current from 18 to 26 s, while its drones were unheard. A tile is now stale
+until a drone has been heard on its floor, also on a floor that is only ever mapped from another.

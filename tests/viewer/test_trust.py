@@ -119,3 +119,9 @@ def test_mission_time_continues_at_its_speed_while_the_node_is_paused(monkeypatc
     assert (clock.get_time(), clock.is_running()) == (80, False)
     clock.has_ended = True
     assert clock.get_time() == 20
+
+
+def test_tile_mapped_from_below_is_not_current_until_its_floor_is_heard():
+    trust = assess_at_100_s([create_report(95, 0), create_report(95, 1)])
+    assert (trust.cut_off_floors, trust.unheard_floors) == ({}, [2])
+    assert trust.states == [Freshness.CURRENT] * 8 + [Freshness.STALE] * 4

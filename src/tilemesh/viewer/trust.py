@@ -100,7 +100,8 @@ def assess_tiles(layout: MapLayout, snapshot: Snapshot) -> Trust:
     for tile, shard in enumerate(layout.tile_shards):
         if tile in snapshot.views:
             is_answering = snapshot.t - shard_contact_s.get(shard, -math.inf) <= _SHARD_STALE_S
-            is_current = can_save and is_answering and tile not in outdated_tiles
+            is_in_contact = is_answering and tile not in unheard_tiles
+            is_current = can_save and is_in_contact and tile not in outdated_tiles
             trust.states.append(Freshness.CURRENT if is_current else Freshness.STALE)
         elif tile in outdated_tiles:
             trust.states.append(Freshness.UNAVAILABLE)
