@@ -1,5 +1,5 @@
 """Compiles numeric kernels with Numba. Every other package may import this one."""
 
-from tilemesh.kernels.compiler import compile_inner_kernel, compile_kernel
+from tilemesh.kernels.compiler import compile_inline_kernel, compile_inner_kernel, compile_kernel
 
-__all__ = ["compile_inner_kernel", "compile_kernel"]
+__all__ = ["compile_inline_kernel", "compile_inner_kernel", "compile_kernel"]

@@ -45,15 +45,21 @@ def compile_kernel(
     return kernel
 
 
-def compile_inner_kernel(function: _Function, /) -> _Function:
+def compile_inner_kernel(function: _Function, /, *, force_inline: bool = False) -> _Function:
     """Compile a function that only kernels call, and that neither allocates nor returns an array.
 
     It gets no wrapper for Python and counts no references, which cost most of the time to compile
     and to call one whose arguments hold many arrays. Its callers' cache files contain it.
     """
     options = {"no_cpython_wrapper": True, "no_cfunc_wrapper": True, "_nrt": False}
+    options["forceinline"] = force_inline
     kernel: Any = numba.njit(error_model="numpy", fastmath=False, **options)(function)  # type: ignore[call-overload]
     # Numba would compile it once more for each constant argument, and for a loop's first value.
     get_template = kernel.get_call_template
     kernel.get_call_template = lambda args, kws: get_template(tuple(map(unliteral, args)), kws)
     return kernel  # type: ignore[no-any-return]
+
+
+def compile_inline_kernel(function: _Function, /) -> _Function:
+    """As `compile_inner_kernel`, and LLVM inlines it. Its callees must not allocate either."""
+    return compile_inner_kernel(function, force_inline=True)

@@ -101,7 +101,7 @@ def list_blocks(codes: SiteCodes) -> Records:
 
 def join_blocks(blocks: Records, others: Records) -> Records:
     """Return the merge of two lists whose sites differ."""
-    sites = np.union1d(blocks["site"], others["site"])
+    sites = np.array(sorted({*blocks["site"].tolist(), *others["site"].tolist()}), np.uint16)
     joined = align_blocks(blocks, create_blocks(sites))
     merge_blocks(joined, align_blocks(others, create_blocks(sites)))
     return joined

@@ -10,7 +10,7 @@ from typing import Final
 
 import numpy as np
 
-from tilemesh.kernels import compile_kernel
+from tilemesh.kernels import compile_inline_kernel, compile_kernel
 from tilemesh.model.field.layout import (
     AXIS_DOWN,
     AXIS_UP,
@@ -68,7 +68,8 @@ def _build_tree() -> tuple[np.ndarray, np.ndarray, np.ndarray]:
             for side, (i, j) in enumerate(OFFSETS + np.array([u, v])):
                 sides[entry, side] = offsets.index((i // width, j // width))
                 entries[entry, side] = first + i % width * width + j % width
-    return children, sides.copy(), entries.copy()
+    # Unsigned indices avoid the check for a negative index.
+    return children.astype(np.uint8), sides.astype(np.uint8), entries.astype(np.uint8)
 
 
 CHILDREN, ADJACENT_SIDES, ADJACENT_ENTRIES = _build_tree()
@@ -85,7 +86,7 @@ def index_blocks(blocks: Records) -> Shorts:
     return indices
 
 
-@compile_kernel
+@compile_inline_kernel
 def get_layer_site(site: int, layer: int) -> int:
     """Return `site` for `layer` 0, and the sites before and behind it for 1 and 2."""
     return as_int(NEIGHBORS[site, AXIS_DOWN if layer == 1 else AXIS_UP]) if layer else site

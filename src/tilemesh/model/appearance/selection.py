@@ -16,6 +16,7 @@ from tilemesh.model.appearance.layout import (
     ENTRY_COUNT,
     FEATURE_COUNT,
     LUMA_ROOT,
+    NO_BLOCK,
     TEXEL_COUNT,
     find_adjacent_blocks,
 )
@@ -59,9 +60,18 @@ def _measure_luma_variances(blocks: Records) -> Floats:
 def find_markings(blocks: Records) -> NDArray[np.bool_]:
     """Return the blocks of high luma contrast, and their neighbours that have some."""
     variances = _measure_luma_variances(blocks)
-    is_seed = np.append(variances >= _MARKING_CONTRAST**2, False)
-    is_near = is_seed[find_adjacent_blocks(blocks)].any(axis=1)
+    is_near = dilate_mask(blocks, variances >= _MARKING_CONTRAST**2)
     return np.asarray(is_near & (variances >= _MIN_CONTRAST**2))
+
+
+@compile_kernel
+def dilate_mask(blocks: Records, mask: NDArray[np.bool_]) -> NDArray[np.bool_]:
+    """Return which `blocks` are in `mask`, or adjacent to one that is."""
+    adjacent, result = find_adjacent_blocks(blocks), np.zeros(len(blocks), np.bool_)
+    for index in range(len(blocks)):
+        for other in adjacent[index]:
+            result[index] |= other != NO_BLOCK and mask[other]
+    return result
 
 
 def measure_coverage(blocks: Records) -> float:

@@ -19,7 +19,6 @@ from tilemesh.model.appearance.blocks import (
     MAX_BLOCKS,
     join_blocks,
 )
-from tilemesh.model.appearance.layout import find_adjacent_blocks
 from tilemesh.model.field.layout import CELL_COUNT, CELL_POSITIONS, SITE_COUNT
 from tilemesh.model.kernel import ChargeOperations, Records, Shorts
 from tilemesh.model.sampling.packing import pack_records, unpack_records
@@ -103,7 +102,7 @@ class AppearanceStore:
         first_seen_s = self._buffers[tile].first_seen_s if tile in self._buffers else now
         merged = self._pop_voxels(tile)
         if len(merged) < _MAX_TILE_VOXELS:
-            merged = voxels.accumulate_samples(merged, samples, camera, focal_length).copy()
+            merged = voxels.accumulate_samples(merged, samples, camera, focal_length)
             self._charge_operations(
                 len(samples) * voxels.SAMPLE_OPERATIONS + 2 * len(merged) * voxels.COPY_OPERATIONS
             )
@@ -140,12 +139,13 @@ class AppearanceStore:
     def add_features(self, tile: int, blocks: Records) -> None:
         """Merge `blocks` with the trained blocks of `tile`, as a replica would."""
         blocks = join_blocks(self.take_features(tile), blocks)
-        profits = selection.estimate_profits(blocks, np.zeros_like(blocks), self._step)
+        profits = selection.estimate_profits(blocks, np.zeros(len(blocks), BLOCK_DTYPE), self._step)
         self._charge_operations(4 * BLOCK_OPERATIONS * len(blocks))
-        blocks = blocks[np.sort(np.argsort(-profits)[: min(np.sum(profits > 0), MAX_BLOCKS)])]
+        kept_count = min(np.count_nonzero(profits > 0), MAX_BLOCKS)
+        blocks = blocks.take(np.sort((-profits).argsort()[:kept_count]))
         if len(blocks):
             data = pack_records(_NO_BLOCKS, blocks, self._charge_operations)
-            parts = blocks, blocks[selection.find_markings(blocks)]
+            parts = blocks, blocks.compress(selection.find_markings(blocks))
             self.trained_tiles[tile] = TrainedTile(data, *map(selection.measure_coverage, parts))
             self._feature_bytes += len(data) + _ENTRY_BYTES
         while self._feature_bytes > _MAX_FEATURE_BYTES:
@@ -188,13 +188,13 @@ class AppearanceStore:
         confidences, variances = texels.measure_blocks(blocks)
         is_useful = selection.find_textured_blocks(variances, CONFIDENCE_WEIGHTS[confidences, 0])
         is_useful &= confidences >= _MIN_CONFIDENCE
-        blocks = blocks[np.append(is_useful, False)[find_adjacent_blocks(blocks)].any(axis=1)]
+        blocks = blocks.compress(selection.dilate_mask(blocks, is_useful))
         directions, cells = np.divmod(blocks["site"], CELL_COUNT)
-        for direction in np.unique(directions):
+        for direction in sorted(set(directions.tolist())):
             (rows,) = np.nonzero(directions == direction)
             rows = rows[np.argsort(CELL_POSITIONS[cells[rows], direction // 2] // 2, kind="stable")]
             for start in range(0, len(rows), _MAX_BATCH_BLOCKS):
-                self._batches.append((tile, blocks[rows[start : start + _MAX_BATCH_BLOCKS]]))
+                self._batches.append((tile, blocks.take(rows[start : start + _MAX_BATCH_BLOCKS])))
                 self._sample_bytes += self._batches[-1][1].nbytes + _ENTRY_BYTES
 
     def _pop_voxels(self, tile: int) -> Records:

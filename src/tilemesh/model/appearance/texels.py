@@ -5,7 +5,7 @@ from typing import Final
 
 import numpy as np
 
-from tilemesh.kernels import compile_kernel
+from tilemesh.kernels import compile_inline_kernel, compile_kernel
 from tilemesh.model.appearance.blocks import CONFIDENCES, MAX_BLOCKS
 from tilemesh.model.appearance.layout import (
     BLOCK_TEXELS,
@@ -57,7 +57,7 @@ _MAX_SQUARE_WEIGHT: Final = 140
 """Per four texels, so that only a look at the whole block gives the highest confidence."""
 
 
-@compile_kernel
+@compile_inline_kernel
 def _add_voxel(block: Record, voxel: Record, u: int, v: int, weight: int) -> None:
     texel, patch = u * BLOCK_TEXELS + v, 2 * (2 * u // BLOCK_TEXELS) + 2 * v // BLOCK_TEXELS
     total, luma = block.weights[texel] + weight, as_int(block.luma[texel])
@@ -70,14 +70,15 @@ def _add_voxel(block: Record, voxel: Record, u: int, v: int, weight: int) -> Non
     block.chroma_weights[patch] = min(total, MAX_WEIGHT)
 
 
-@compile_kernel
+@compile_inline_kernel
 def _find_face(coverage: Shorts, position: tuple[int, int, int], direction: int) -> tuple[int, int]:
     """Return the site of `direction` whose patch is nearest to a voxel, and its distance."""
     axis, (x, y, z) = direction >> 1, position
     cell = get_cell_index(x // BLOCK_TEXELS, y // BLOCK_TEXELS, z // BLOCK_TEXELS)
-    u, v = position[(axis + 1) % 3] % BLOCK_TEXELS, position[(axis + 2) % 3] % BLOCK_TEXELS
+    w, u, v = (x, y, z) if axis == 0 else (y, z, x) if axis == 1 else (z, x, y)
+    u, v = u % BLOCK_TEXELS, v % BLOCK_TEXELS
     patch = 2 * (2 * u // BLOCK_TEXELS) + 2 * v // BLOCK_TEXELS
-    distance = position[axis] % BLOCK_TEXELS * VOXEL_UNITS + VOXEL_UNITS // 2 - PATCH_UNITS
+    distance = w % BLOCK_TEXELS * VOXEL_UNITS + VOXEL_UNITS // 2 - PATCH_UNITS
     distance -= get_direction_sign(direction) * SURFACE_BIAS
     nearest, min_gap = 0, as_int(ABSENT)
     for layer, offset in enumerate((0, -CELL_UNITS, CELL_UNITS)):
@@ -88,7 +89,7 @@ def _find_face(coverage: Shorts, position: tuple[int, int, int], direction: int)
     return nearest, min_gap
 
 
-@compile_kernel
+@compile_inline_kernel
 def _get_block_site(coverage: Shorts, site: int) -> int:
     """Two sites that share a slope share the lower one's block, as in `blocks.list_blocks`."""
     lower, has_patch = as_int(NEIGHBORS[site, AXIS_DOWN]), False
@@ -112,10 +113,11 @@ def project_voxels(voxels: Records, coverage: Shorts) -> Records:
     block_count = 0
     for voxel in voxels:
         position, weight, sides = unpack_key(as_int(voxel.key))
+        min_gap = ABSENT + _BACK_FACE_GAP
         for direction in range(DIRECTION_COUNT):
             sites[direction], gaps[direction] = _find_face(coverage, position, direction)
             gaps[direction] += 0 if sides >> direction & 1 else _BACK_FACE_GAP
-        min_gap = gaps.min()
+            min_gap = min(min_gap, gaps[direction])
         for direction in range(DIRECTION_COUNT):
             share = 1 - (gaps[direction] - min_gap) / _GAP_TOLERANCE
             if gaps[direction] > _MAX_GAP or share <= 0:
@@ -155,7 +157,7 @@ def measure_blocks(blocks: Records) -> tuple[Integers, Floats]:
     return confidences, variances
 
 
-@compile_kernel
+@compile_inline_kernel
 def _compute_variance(values: Records, weights: Records) -> float:
     total = square_sum = weight_sum = 0
     for index in range(len(values)):

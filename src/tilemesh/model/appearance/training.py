@@ -9,7 +9,7 @@ from typing import Final
 
 import numpy as np
 
-from tilemesh.kernels import compile_kernel
+from tilemesh.kernels import compile_inline_kernel, compile_kernel
 from tilemesh.model.appearance.blocks import (
     BLOCK_DTYPE,
     CONFIDENCE_WEIGHTS,
@@ -32,6 +32,7 @@ from tilemesh.model.appearance.layout import (
     NO_BLOCK,
     NODE_COUNT,
     OFFSETS,
+    SAME_BLOCK,
     TEXEL_COUNT,
     find_adjacent_blocks,
 )
@@ -87,16 +88,21 @@ def _smooth_grid(targets: Records, adjacent: Shorts, first_node: int, width: int
         for node in range(area):
             means[index, node] = values[node]
             values[node] = values[node] if weights[node] else block_mean
+    links = np.empty((area, 4, 2), np.uint8)  # The block's side and the node of each neighbour.
+    for node in range(area):
+        for side in range(4):
+            u, v = node // width + OFFSETS[side, 0], node % width + OFFSETS[side, 1]
+            links[node, side, 0] = SAME_BLOCK if 0 <= u < width and 0 <= v < width else side
+            links[node, side, 1] = first_node + u % width * width + v % width
     for _ in range(_SMOOTHING_PASS_COUNT):
         for index, target in enumerate(targets):
             for node in range(area):
                 weight = target.weights[first_node + node]
                 total, weight = weight * means[index, node], weight + 1e-6
                 for side in range(4):
-                    u, v = node // width + OFFSETS[side, 0], node % width + OFFSETS[side, 1]
-                    other = index if 0 <= u < width and 0 <= v < width else adjacent[index, side]
+                    other = adjacent[index, links[node, side, 0]]
                     if other != NO_BLOCK:
-                        value = targets[other].values[first_node + u % width * width + v % width]
+                        value = targets[other].values[links[node, side, 1]]
                         total, weight = total + _SMOOTHNESS * value, weight + _SMOOTHNESS
                 target.values[first_node + node] = total / weight
     for target in targets:
@@ -170,7 +176,7 @@ def _take_step(
                 block.features[entry, feature] -= rate * block.feature_gradients[entry, feature]
 
 
-@compile_kernel
+@compile_inline_kernel
 def _freeze_entry(activation: Record, target: Record, block: Record, entry: int, step: int) -> None:
     """Round an entry into `block`. It stays zero unless it gains enough to be worth its bits."""
     entry_step, gain = step * STEP_FACTORS[entry], 0.0

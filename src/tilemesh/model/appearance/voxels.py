@@ -4,7 +4,7 @@ from typing import Final
 
 import numpy as np
 
-from tilemesh.kernels import compile_kernel
+from tilemesh.kernels import compile_inline_kernel, compile_kernel
 from tilemesh.model.appearance.layout import BLOCK_TEXELS
 from tilemesh.model.field.layout import (
     CELL_COUNT,
@@ -43,7 +43,7 @@ _SIDE_BITS: Final = 6
 _POSITION_SHIFT: Final = 14
 
 
-@compile_kernel
+@compile_inline_kernel
 def unpack_key(key: int) -> tuple[tuple[int, int, int], int, int]:
     """Return a voxel's index along each axis, its weight, and its direction bits."""
     index, mask = key >> _POSITION_SHIFT, (1 << _AXIS_BITS) - 1
@@ -51,7 +51,7 @@ def unpack_key(key: int) -> tuple[tuple[int, int, int], int, int]:
     return position, key >> _SIDE_BITS & 255, key & (1 << _SIDE_BITS) - 1
 
 
-@compile_kernel
+@compile_inline_kernel
 def _create_key(sample: Record, camera: tuple[float, float, float], focal_length: float) -> int:
     """The weight falls with the pixel's footprint, as the errors of depth and attitude grow."""
     site, patch = divmod(as_int(sample.key), PATCH_COUNT)
@@ -73,7 +73,7 @@ def _create_key(sample: Record, camera: tuple[float, float, float], focal_length
     return as_int(index << _POSITION_SHIFT | weight << _SIDE_BITS | sides)
 
 
-@compile_kernel
+@compile_inline_kernel
 def _add_sample(voxel: Record, sample: Record, key: int) -> None:
     """A voxel's weight is limited, so that distant samples never add up to a close look."""
     _, weight, _ = unpack_key(key)
@@ -87,6 +87,23 @@ def _add_sample(voxel: Record, sample: Record, key: int) -> None:
 
 
 @compile_kernel
+def _sort_keys(items: Integers) -> Integers:
+    """A stable radix sort by bits 31 to 62, which overwrites `items`."""
+    result, starts = np.empty(len(items), np.int64), np.empty(256, np.uint32)
+    for shift in range(31, 63, 8):
+        starts[:], total = 0, 0
+        for item in items:
+            starts[item >> shift & 255] += 1
+        for digit in range(256):
+            starts[digit], total = total, total + starts[digit]
+        for item in items:
+            result[starts[item >> shift & 255]] = item
+            starts[item >> shift & 255] += 1
+        items, result = result, items
+    return items
+
+
+@compile_kernel
 def accumulate_samples(
     voxels: Records, samples: Records, camera: tuple[float, float, float], focal_length: float
 ) -> Records:
@@ -94,7 +111,7 @@ def accumulate_samples(
     keys: Integers = np.empty(len(samples), np.int64)
     for index in range(len(samples)):
         keys[index] = _create_key(samples[index], camera, focal_length) << 31 | index
-    keys.sort()
+    keys = _sort_keys(keys)
     merged, count, cursor = np.zeros(len(voxels) + len(samples), VOXEL_DTYPE), 0, 0
     for item in keys:
         key, index = item >> 31, item & (1 << 31) - 1
@@ -106,4 +123,4 @@ def accumulate_samples(
         _add_sample(merged[count - 1], samples[index], key)
     for index in range(cursor, len(voxels)):
         merged[count + index - cursor] = voxels[index]
-    return merged[: count + len(voxels) - cursor]
+    return merged[: count + len(voxels) - cursor].copy()

@@ -52,7 +52,7 @@ CELL_POSITIONS: Final = np.ascontiguousarray(np.indices(TILE_CELLS).reshape(3, -
 
 def _build_neighbors() -> np.ndarray:
     directions, cells = np.divmod(np.arange(SITE_COUNT), CELL_COUNT)
-    neighbors = np.full((ROW_COUNT, 6), NO_SITE, np.int16)
+    neighbors = np.full((ROW_COUNT, 6), NO_SITE, np.uint16)
     for step in range(6):
         positions = CELL_POSITIONS[cells]
         positions[np.arange(SITE_COUNT), (directions // 2 + step // 2) % 3] += 2 * (step % 2) - 1

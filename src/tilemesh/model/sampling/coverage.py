@@ -11,7 +11,7 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
-from tilemesh.kernels import compile_kernel
+from tilemesh.kernels import compile_inline_kernel, compile_kernel
 from tilemesh.model.field.layout import (
     AXIS_DOWN,
     AXIS_UP,
@@ -71,12 +71,12 @@ _PASS_MIN_SAMPLE_COUNTS: Final = (48, 12, 3, 0)
 """Patches with more samples are classified first, and then explain those with fewer."""
 
 
-@compile_kernel
+@compile_inline_kernel
 def _cover_sample(coverage: Shorts, sample: Record) -> None:
     coverage[divmod(as_int(sample["key"]), PATCH_COUNT)] = sample["distance"]
 
 
-@compile_kernel
+@compile_inline_kernel
 def _has_patch(coverage: Shorts, site: int, patch: int, distance: int, tolerance: int) -> bool:
     """Return whether a patch in the layer of `site` or the nearer one is within `tolerance`."""
     for _ in range(2):
@@ -90,7 +90,7 @@ def _has_patch(coverage: Shorts, site: int, patch: int, distance: int, tolerance
     return False
 
 
-@compile_kernel
+@compile_inline_kernel
 def _has_same_surface(coverage: Shorts, sample: Record, u_step: int, v_step: int) -> bool:
     """Return whether the surface of `sample` is mapped at a lateral offset in patches."""
     key = as_int(sample["key"])
@@ -98,7 +98,7 @@ def _has_same_surface(coverage: Shorts, sample: Record, u_step: int, v_step: int
     return _has_patch(coverage, site, patch, as_int(sample["distance"]), as_int(LAYER_TOLERANCE))
 
 
-@compile_kernel
+@compile_inline_kernel
 def _is_mapped(coverage: Shorts, sample: Record) -> bool:
     key, zero = as_int(sample["key"]), as_int(0)
     if coverage[divmod(key, PATCH_COUNT)] != ABSENT:
@@ -106,7 +106,7 @@ def _is_mapped(coverage: Shorts, sample: Record) -> bool:
     return _has_same_surface(coverage, sample, zero, zero)
 
 
-@compile_kernel
+@compile_inline_kernel
 def _count_level_sides(coverage: Shorts, record: Record) -> int:
     """Count the sides on which surface continues at a patch's distance; 0 on a step or a slope."""
     distance, level_count = as_int(record["distance"]), 0
@@ -137,7 +137,7 @@ def build_coverage(patches: Records) -> tuple[Shorts, NDArray[np.bool_]]:
     return coverage, is_contradicted
 
 
-@compile_kernel
+@compile_inline_kernel
 def _is_sliver(coverage: Shorts, observed: Shorts, sample: Record, margin: int) -> bool:
     """Return whether `sample` lies within `margin` of an open edge of a mapped patch."""
     u_step = as_int(sample["u"] >= PATCH_UNITS - margin) - as_int(sample["u"] < margin)
@@ -149,7 +149,7 @@ def _is_sliver(coverage: Shorts, observed: Shorts, sample: Record, margin: int) 
     return False
 
 
-@compile_kernel
+@compile_inline_kernel
 def _get_lateral_position(sample: Record) -> tuple[int, int]:
     """Return the (u, v) of `sample` relative to the centre of its cell."""
     patch = as_int(sample["key"]) % PATCH_COUNT
@@ -157,7 +157,7 @@ def _get_lateral_position(sample: Record) -> tuple[int, int]:
     return u + as_int(sample["u"]), v + as_int(sample["v"])
 
 
-@compile_kernel
+@compile_inline_kernel
 def _has_perpendicular_patch(coverage: Shorts, sample: Record, height: int) -> bool:
     """Return whether a perpendicular patch is near the point `height` in front of `sample`."""
     site, patch = divmod(as_int(sample["key"]), PATCH_COUNT)
@@ -183,7 +183,7 @@ def _has_perpendicular_patch(coverage: Shorts, sample: Record, height: int) -> b
     return False
 
 
-@compile_kernel
+@compile_inline_kernel
 def _is_near_border(sample: Record, first_axis: int) -> bool:
     """Return whether a patch of the next tile, which no coverage array shows, may be near.
 
@@ -199,7 +199,7 @@ def _is_near_border(sample: Record, first_axis: int) -> bool:
     return False
 
 
-@compile_kernel
+@compile_inline_kernel
 def _may_close_hole(mapped: Shorts, seen: Shorts, sample: Record) -> bool:
     """Return whether an unconfirmed floor patch fills a gap, has drops, or adjoins a wall."""
     if sample["key"] < _FIRST_HORIZONTAL_KEY or sample["drop_score"] <= 2 * _CONFIRMED_SCORE:
@@ -214,7 +214,7 @@ def _may_close_hole(mapped: Shorts, seen: Shorts, sample: Record) -> bool:
     )
 
 
-@compile_kernel
+@compile_inline_kernel
 def _classify_patch(coverage: Shorts, observed: Shorts, sample: Record) -> int:
     """`observed` is the mapped coverage plus the buffered patches with a normal and a margin."""
     if _is_sliver(coverage, observed, sample, as_int(_EDGE_MARGIN)):

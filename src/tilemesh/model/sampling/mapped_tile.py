@@ -5,7 +5,7 @@ from typing import Final
 
 import numpy as np
 
-from tilemesh.kernels import compile_kernel
+from tilemesh.kernels import compile_inline_kernel, compile_kernel
 from tilemesh.model.field.layout import (
     AXIS_DOWN,
     AXIS_UP,
@@ -90,7 +90,7 @@ def scatter_patches(patches: Records) -> Shorts:
     return coverage
 
 
-@compile_kernel
+@compile_inline_kernel
 def measure_gap(coverage: Shorts, site: int, patch: int, distance: int) -> int:
     """Return the offset from `distance` to the nearest `patch` in the three layers at `site`."""
     gap = as_int(coverage[site, patch]) - distance
@@ -114,7 +114,7 @@ def append_patches(patches: Records, added: Records) -> Records:
     return result
 
 
-@compile_kernel
+@compile_inline_kernel
 def _combine_scores(recent_score: int, old_score: int) -> int:
     """The two share votes, so they do not add. Recent doubt counts, and so does older doubt."""
     return max(recent_score, old_score) if recent_score > 0 else old_score

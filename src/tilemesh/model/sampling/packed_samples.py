@@ -8,14 +8,17 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
+from tilemesh.kernels import compile_inline_kernel, compile_kernel
 from tilemesh.model.field.layout import CELL_COUNT
 from tilemesh.model.field.observation_times import UNTIMED
-from tilemesh.model.kernel import ChargeOperations, Records
+from tilemesh.model.kernel import ChargeOperations, Records, as_int
 from tilemesh.model.sampling.frame_sampling import SAMPLE_DTYPE
 from tilemesh.model.sampling.packing import pack_records, unpack_records
 from tilemesh.model.sampling.tile_samples import TileSamples
 
-_ROUNDING_STEPS: Final = {"distance": 8, "u": 8, "v": 8, "luma": 8, "orange": 4, "green": 4}
+_POSITION_STEP: Final = 8
+_LUMA_STEP: Final = 8
+_CHROMA_STEP: Final = 4
 _TICK_STEP: Final = 4
 _OBJECT_BYTES: Final = 240
 
@@ -31,12 +34,27 @@ class PackedSamples(NamedTuple):
         return len(self.data) + self.retracted_patches.nbytes + _OBJECT_BYTES
 
 
+@compile_inline_kernel
+def _round_value(value: int, step: int) -> int:
+    return value // step * step + step // 2
+
+
+@compile_kernel
+def _round_patches(patches: Records) -> Records:
+    result = patches.copy()
+    for patch in result:
+        patch.distance = _round_value(as_int(patch.distance), _POSITION_STEP)
+        patch.u = _round_value(as_int(patch.u), _POSITION_STEP)
+        patch.v = _round_value(as_int(patch.v), _POSITION_STEP)
+        patch.luma = _round_value(as_int(patch.luma), _LUMA_STEP)
+        patch.orange = _round_value(as_int(patch.orange), _CHROMA_STEP)
+        patch.green = _round_value(as_int(patch.green), _CHROMA_STEP)
+        patch.tick -= (patch.tick - UNTIMED) % _TICK_STEP
+    return result
+
+
 def pack_samples(samples: TileSamples, charge_operations: ChargeOperations) -> PackedSamples:
-    patches = samples.patches.copy()
-    for name, step in _ROUNDING_STEPS.items():
-        patches[name] = patches[name] // step * step + step // 2
-    patches["tick"] -= (patches["tick"] - UNTIMED) % _TICK_STEP
-    data = pack_records(samples.free_cells, patches, charge_operations)
+    data = pack_records(samples.free_cells, _round_patches(samples.patches), charge_operations)
     retraction = samples.retracted_patches, samples.retraction_tick
     return PackedSamples(data, samples.sample_count, *retraction)
 

@@ -18,7 +18,8 @@ def pack_records(cells: Records, patches: Records, charge_operations: ChargeOper
     key = (patches.dtype.names or ())[0]
     charge_operations(_PACK_OPERATIONS * (cells.nbytes + patches.nbytes))
     patches = patches.take(patches[key].argsort(kind="stable"))
-    patches[key][1:] = np.diff(patches[key])
+    keys = patches[key]
+    keys[1:] = keys[1:] - keys[:-1]
     planes = patches.view(np.uint8).reshape(-1, patches.itemsize).T
     compressor = zlib.compressobj(1, wbits=_WINDOW_BITS, memLevel=4)
     return compressor.compress(cells.tobytes() + planes.tobytes()) + compressor.flush()

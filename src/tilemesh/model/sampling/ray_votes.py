@@ -17,7 +17,7 @@ from typing import Final
 
 import numpy as np
 
-from tilemesh.kernels import compile_kernel
+from tilemesh.kernels import compile_inline_kernel, compile_kernel
 from tilemesh.model.field.layout import (
     CELL_COUNT,
     CELL_POSITIONS,
@@ -76,7 +76,7 @@ _RAY_OPERATIONS: Final = 45
 _Point = tuple[float, float, float]
 
 
-@compile_kernel
+@compile_inline_kernel
 def _project_point(camera: Floats, axis: int, point: _Point) -> _Point:
     """Return the row, column and depth of `point`."""
     u, v = (axis + 1) % 3, (axis + 2) % 3
@@ -86,7 +86,7 @@ def _project_point(camera: Floats, axis: int, point: _Point) -> _Point:
     return y / z * camera[4, 1] + camera[5, 1], x / z * camera[4, 0] + camera[5, 0], z
 
 
-@compile_kernel
+@compile_inline_kernel
 def _get_nearest_pixel(pixels: Pixels, projection: _Point) -> int:
     """Return the packed pixel at a projected point, or 0 if there is no reading."""
     row, column, depth = projection
@@ -95,12 +95,12 @@ def _get_nearest_pixel(pixels: Pixels, projection: _Point) -> int:
     return 0
 
 
-@compile_kernel
+@compile_inline_kernel
 def _get_depth(camera: Floats, pixel: int) -> float:
     return float((pixel >> DIRECTION_BITS) * (camera[4, 2] / MAX_DEPTH_CODE))
 
 
-@compile_kernel
+@compile_inline_kernel
 def _get_ray_end(camera: Floats, axis: int, pixel: int, row: int, column: int) -> _Point:
     u, v, z = (axis + 1) % 3, (axis + 2) % 3, _get_depth(camera, pixel)
     x, y = (column - camera[5, 0]) / camera[4, 0], (row - camera[5, 1]) / camera[4, 1]
@@ -111,13 +111,13 @@ def _get_ray_end(camera: Floats, axis: int, pixel: int, row: int, column: int) -
     )
 
 
-@compile_kernel
+@compile_inline_kernel
 def _measure_lateral_offset(end: _Point, center: _Point, share: float) -> float:
     """Return how far from a patch's `center` the point at `share` of a ray is, across the axis."""
     return max(abs(share * end[1] - center[1]), abs(share * end[2] - center[2]))
 
 
-@compile_kernel
+@compile_inline_kernel
 def _score_ray(
     end: _Point, pixel: int, direction: int, center: _Point, is_mapped: bool, is_far: bool
 ) -> tuple[int, int]:
@@ -145,7 +145,7 @@ def _score_ray(
     return miss_vote, drop_vote
 
 
-@compile_kernel
+@compile_inline_kernel
 def _score_window(
     pixels: Pixels, camera: Floats, direction: int, center: _Point, is_mapped: bool, is_far: bool
 ) -> tuple[int, int, bool, int]:
@@ -178,7 +178,7 @@ def _score_window(
     )
 
 
-@compile_kernel
+@compile_inline_kernel
 def _has_core_hit(pixels: Pixels, camera: Floats, direction: int, center: _Point) -> bool:
     row, column, _ = projection = _project_point(camera, direction >> 1, center)
     pixel = _get_nearest_pixel(pixels, projection)
@@ -190,7 +190,7 @@ def _has_core_hit(pixels: Pixels, camera: Floats, direction: int, center: _Point
     )
 
 
-@compile_kernel
+@compile_inline_kernel
 def _measure_sheet(coverage: Shorts, site: int, patch: int, center: _Point) -> tuple[bool, bool]:
     """Return whether a patch and its neighbours are seen edge-on, and whether they span a plane."""
     distance, height, squared_norm = as_int(coverage[site, patch]), center[0], 1.0
@@ -209,7 +209,7 @@ def _measure_sheet(coverage: Shorts, site: int, patch: int, center: _Point) -> t
     return height * height < _MIN_INCIDENCE_SINE**2 * squared_norm * squared_range, is_wide
 
 
-@compile_kernel
+@compile_inline_kernel
 def _add_votes(score: int, votes: int) -> int:
     return max(_MIN_SCORE, min(MAX_SCORE, score + min(votes, _MAX_FRAME_SCORE)))
 

@@ -193,7 +193,9 @@ class SampleStore:
         mapped, _ = self._build_coverage(self._cache.open_tile(tile))
         if tile in self:
             patches = self._open_buffer(tile).patches
-            patches = patches[self._classify_patches(patches, mapped) <= coverage.SUPPORTED]
+            patches = patches.compress(
+                self._classify_patches(patches, mapped) <= coverage.SUPPORTED
+            )
             mapped.reshape(-1)[patches["key"]] = patches["distance"]
         return mapped
 

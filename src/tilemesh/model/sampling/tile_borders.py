@@ -8,7 +8,7 @@ from typing import Final
 
 import numpy as np
 
-from tilemesh.kernels import compile_kernel
+from tilemesh.kernels import compile_inline_kernel, compile_kernel
 from tilemesh.model.field.layout import (
     CELL_COUNT,
     CELL_POSITIONS,
@@ -25,7 +25,7 @@ _MIN_DISTANCE: Final = CELL_UNITS // 2 - LAYER_TOLERANCE
 _FACE_SHAPE: Final = (2, 2 * int(CELL_SHAPE.max()), 2 * int(CELL_SHAPE.max()))
 
 
-@compile_kernel
+@compile_inline_kernel
 def _find_side(record: Record) -> int:
     """Return the side of the tile that a patch lies against, as `2 * axis + is_upper`, or -1."""
     direction, cell = divmod(as_int(record["key"]) // PATCH_COUNT, CELL_COUNT)
@@ -36,7 +36,7 @@ def _find_side(record: Record) -> int:
     return -1
 
 
-@compile_kernel
+@compile_inline_kernel
 def _locate_on_face(record: Record) -> tuple[int, int, int]:
     site, patch = divmod(as_int(record["key"]), PATCH_COUNT)
     direction, cell = divmod(site, CELL_COUNT)

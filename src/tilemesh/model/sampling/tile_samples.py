@@ -47,8 +47,8 @@ class TileSamples:
 
     @property
     def nbytes(self) -> int:
-        arrays = self.patches, self.retracted_patches, self.free_cells
-        return sum(array.nbytes for array in arrays) + _OBJECT_BYTES
+        patch_bytes = self.patches.nbytes + self.retracted_patches.nbytes
+        return patch_bytes + self.free_cells.nbytes + _OBJECT_BYTES
 
     @property
     def is_empty(self) -> bool:
@@ -58,7 +58,7 @@ class TileSamples:
         """Return the selected patches. They get the samples that saturated counts do not show."""
         removed_count = int(self.patches["sample_count"][~is_selected].sum())
         sample_count = self.sample_count - removed_count if is_selected.any() else 0
-        return TileSamples(self.patches[is_selected], self.free_cells, sample_count)
+        return TileSamples(self.patches.compress(is_selected), self.free_cells, sample_count)
 
 
 @compile_kernel
