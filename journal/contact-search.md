@@ -30,3 +30,10 @@ six relays there, and ten drones do not build that chain: most data is carried.
 With the replicas of two floors of a tower destroyed, the top had a lasting path to the tablet again
 after 38, 44, 52 and 82 s (four seeds). The slow cases have a link across the gap that comes and goes.
 Letting a landed relay's short outages add up changed none of the four, and was dropped.
+
+## Stalled shards in random missions
+
+Seeds 709, 723, 724 and 727 were reported with replicas out of contact. Placement is not the cause. In
+new runs, of which 724 passed, every surviving relay ended with at least three neighbours in true
+radio range, the tablet included. The longest link of the minimum spanning tree was 80, 63, 48 and 45%
+of the range. In 723 and 727, all replicas had landed by 38 s and never moved.

@@ -41,3 +41,45 @@ changed neither scenario and was dropped.
 First goals were planned for all scouts, although hotspot scouts fly fixed routes. They have the highest
 ids, and so the nearest goals: with 36 of them in a tower of 16 floors, every steered scout flew to the
 top four floors, and the lowest were unexplored at 330 s. The plan now says how many there are.
+
+## A second attempt on the climb
+
+No option below shortened the exploration of `field`. Between stalls, drones climb at about 0.4 m/s.
+The camera's cone, less the clearance, allows about 0.45 m/s on the short runs inside a hole (an
+estimate). The slow drones lose 15 to 40 s at a time below a ceiling without openings. Those whose goal
+is above the entrance are slowest, since they circle below it: in one whole mission, the relays of
+floor 9 landed at 90 and 100 s on the far side, and at 144 and 150 s on the near side.
+
+The tables give the flight from launch to the first goal, on seeds 1 to 4 and without a radio. The
+standard error of a mean is about 2.5 s.
+
+| Option, for the 20 farthest drones | Mean, s | p90, s |
+|---|---|---|
+| Reference | 124 | 156 |
+| The steepest waypoint that is seen to be free | 126 | 159 |
+| A new plan for every frame | 122 | 146 |
+| Seven other sets of transit weights | 124 to 131 | 147 to 162 |
+| One sector table for the first 64 drones, as ideal gossip would give | 120 | 139 |
+
+| Option, for drones with goals all over the top | Mean, s | p90, s |
+|---|---|---|
+| Reference | 133 | 174 |
+| A reward for keeping the heading | 132 | 169 |
+| A cheaper search for openings | 132 | 165 |
+| `reversal` 0.5 instead of 0.2 | 129 | 159 |
+| Detour: head for the far side of the box while the goal is more than half as high as it is distant | 128 | 153 |
+| The last two together | 125 | 149 |
+
+| Whole swarm, means of seeds 1 to 4 | Explored, s | Last relay landed by 185 s, s |
+|---|---|---|
+| Reference | 171 | 173 |
+| The detour and `reversal` 0.5 | 171 | 152 |
+| The same, with more scouts for high floors | At least 175 | 151 |
+| The same, with weaker claims | 169 | 151 |
+
+With `collapse = 0`, the pair changed nothing (289 s either way, seeds 21 to 24). `reversal` 0.5 was
+dropped: in the winding corridor's test, the swarm no longer came to rest within 200 s.
+
+Passing on flown ways was not built. Ideal gossip of openings gains only 4 s, so followers would have
+to fly through space that they have not seen, where drift causes collisions. They also cannot pass
+the first drone, which needs about 90 s, and must then spread from one point. We estimate a gain of 15 s.
