@@ -79,6 +79,8 @@ standard error of a mean is about 2.5 s.
 
 With `collapse = 0`, the pair changed nothing (289 s either way, seeds 21 to 24). `reversal` 0.5 was
 dropped: in the winding corridor's test, the swarm no longer came to rest within 200 s.
+The detour alone was dropped too, since its gain did not hold on the new seeds 31 to 38. There, `field`
+was explored in 175 s instead of 172 s, and the last relay landed at 173 s instead of 160 s (means).
 
 Passing on flown ways was not built. Ideal gossip of openings gains only 4 s, so followers would have
 to fly through space that they have not seen, where drift causes collisions. They also cannot pass
