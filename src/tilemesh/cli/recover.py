@@ -1,7 +1,7 @@
 """`tilemesh recover`: the operator's override for a shard that cannot heal itself."""
 
 import sqlite3
-from contextlib import ExitStack, closing, suppress
+from contextlib import closing, suppress
 from typing import TYPE_CHECKING, Annotated
 
 import typer
@@ -89,14 +89,12 @@ def _diagnose_shards(
     replicas = {plan.get_node_name(n): n for n in range(1, plan.replica_count + 1)}
     if unknown_names := sorted(set(lost_names) - replicas.keys()):
         raise ScenarioError(f"--lost {unknown_names[0]} names no replica of this mission")
-    with ExitStack() as stack:
-        databases = {
-            replicas[name]: stack.enter_context(closing(directory.open_database(name)))
-            for name in list_replica_disks(directory, plan)
-            if name not in lost_names
-        }
-        if directory.get_database_path("tablet").exists():
-            databases[TABLET_ID] = stack.enter_context(closing(directory.open_database("tablet")))
+    names = {
+        replicas[name]: name
+        for name in list_replica_disks(directory, plan)
+        if name not in lost_names
+    }
+    with directory.open_databases(names | {TABLET_ID: "tablet"}) as databases:
         selected_shards = shards if shard is None else [shard]
         return [diagnose_shard(plan, selected, databases) for selected in selected_shards]
 

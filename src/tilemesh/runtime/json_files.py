@@ -26,6 +26,10 @@ def read_json(path: Path, document_type: type[Document]) -> Document:
         raise ScenarioError(f"cannot read {path}: {error}") from error
 
 
+def read_format_version(path: Path) -> int:
+    return read_json(path, _Header).format_version
+
+
 def read_versioned_json(
     path: Path,
     document_type: type[Document],
@@ -36,7 +40,7 @@ def read_versioned_json(
 
     `upgrade` reads a file of an earlier version, and returns the keys of `max_version`.
     """
-    version = read_json(path, _Header).format_version
+    version = read_format_version(path)
     if version > max_version:
         raise ScenarioError(
             f"{path} has format version {version}; this release reads up to {max_version}"

@@ -5,7 +5,8 @@ incomplete last line, so they are safe during a run and after a crash.
 """
 
 import sqlite3
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
+from contextlib import ExitStack, closing, contextmanager
 from pathlib import Path
 from typing import Annotated, Any, Final, TypeVar
 
@@ -14,7 +15,12 @@ import msgspec
 from tilemesh.protocol.geometry import Vector
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.runtime.disk import connect_read_only
-from tilemesh.runtime.json_files import read_json, read_versioned_json, write_json
+from tilemesh.runtime.json_files import (
+    read_format_version,
+    read_json,
+    read_versioned_json,
+    write_json,
+)
 from tilemesh.runtime.records import FORMAT_VERSION, RunRecord, Telemetry
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.scenario.schema import Scenario
@@ -102,6 +108,16 @@ class RunDirectory:
         """Open the committed state of a node's disk read-only. The caller closes it."""
         return connect_read_only(self.get_database_path(name))
 
+    @contextmanager
+    def open_databases(self, names: Mapping[int, str]) -> Iterator[dict[int, sqlite3.Connection]]:
+        """Open the disks that exist of the nodes in `names`, by node id."""
+        with ExitStack() as stack:
+            yield {
+                node_id: stack.enter_context(closing(self.open_database(name)))
+                for node_id, name in names.items()
+                if self.get_database_path(name).exists()
+            }
+
     def read_scenario(self) -> Scenario:
         return read_json(self.path / "scenario.json", Scenario)
 
@@ -110,7 +126,7 @@ class RunDirectory:
         return read_versioned_json(path, MissionPlan, _PLAN_FORMAT_VERSION, _upgrade_plan)
 
     def read_plan_version(self) -> int:
-        return int(read_json(self.path / "plan.json", dict[str, Any]).get("format_version", 1))
+        return read_format_version(self.path / "plan.json")
 
     def read_run(self) -> RunRecord:
         return read_versioned_json(self.path / "run.json", RunRecord, FORMAT_VERSION)

@@ -1,7 +1,6 @@
 """Finds why a mission failed: stalled shards, full disks, cut-off drones and pose error."""
 
 from collections.abc import Iterator, Sequence
-from contextlib import ExitStack, closing
 from typing import Final
 
 import msgspec
@@ -106,12 +105,8 @@ def list_stalled_shards(
 
 
 def _has_complete_log(directory: RunDirectory, nodes: Sequence[NodeSeries], shard: int) -> bool:
-    with ExitStack() as stack:
-        databases = {
-            node_id: stack.enter_context(closing(directory.open_database(node.name)))
-            for node_id, node in enumerate(nodes)
-            if directory.get_database_path(node.name).exists()
-        }
+    names = {node_id: node.name for node_id, node in enumerate(nodes)}
+    with directory.open_databases(names) as databases:
         return diagnose_shard(directory.read_plan(), shard, databases).has_complete_log
 
 
