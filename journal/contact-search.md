@@ -31,6 +31,21 @@ With the replicas of two floors of a tower destroyed, the top had a lasting path
 after 38, 44, 52 and 82 s (four seeds). The slow cases have a link across the gap that comes and goes.
 Letting a landed relay's short outages add up changed none of the four, and was dropped.
 
+## Groups that share only the tablet
+
+The tablet forwards nothing. The first fix for that covered one relay that heard no other. In an 80 m
+hall whose middle replicas were destroyed, two pairs of relays each heard the tablet and stayed apart
+for good. Now the tablet counts as contact only for a relay with routes to more than half of all
+replicas, which at most one group has, and for a scout that hears a relay.
+
+- Such a minority still accepts an uplink through a relay nearer to the entrance. Otherwise the
+  survivors of a swarm that has lost half of its replicas would never come to rest.
+- "The tablet is off" needs a frame from it after the landing. A neighbour entry from the last metres
+  of flight used to count.
+- Rejected: the tablet could tell its neighbours how many replicas it reaches. That is exact, but
+  needs a message, and fails while the tablet is off. With the majority rule, a minority that has
+  reached the entrance can still miss a majority whose only link to the tablet is marginal.
+
 ## Stalled shards in random missions
 
 Seeds 709, 723, 724 and 727 were reported with replicas out of contact. Placement is not the cause. In

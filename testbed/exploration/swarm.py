@@ -9,7 +9,7 @@ import random
 from types import SimpleNamespace
 
 import numpy as np
-from scipy.sparse.csgraph import shortest_path
+from scipy.sparse.csgraph import connected_components, shortest_path
 
 from tilemesh.network.mesh import Neighbour
 from tilemesh.nodes.navigation.navigation import Navigation
@@ -33,6 +33,7 @@ class Node:
         self.drone = Drone(swarm.world, node_id, emit=self._record) if node_id else None
         self.is_relay = swarm.plan.get_role(node_id) != "scout"
         self.neighbours, self.attached_ids, self.captures = [], [], []
+        self.routed_ids = set()
         self.navigation = Navigation(
             SimpleNamespace(
                 node_id=node_id,
@@ -75,6 +76,9 @@ class Node:
 
     def list_neighbours(self):
         return self.neighbours
+
+    def estimate_cost(self, destination):
+        return 1.0 if destination in self.routed_ids else math.inf
 
     def count_attached_scouts(self):
         return len(self.attached_ids)
@@ -180,7 +184,11 @@ class Swarm:
             distances_m[relay], distances_m[relay, relay] = row, np.inf
         is_heard = distances_m <= radio.range_m
         costs = shortest_path(is_heard, indices=TABLET_ID, unweighted=True)
+        is_relayed = is_heard & is_heard.T
+        is_relayed[TABLET_ID] = is_relayed[:, TABLET_ID] = False
+        _, components = connected_components(is_relayed)
         for node_id, node in self.nodes.items():
+            node.routed_ids = set(np.flatnonzero(components == components[node_id]).tolist())
             node.attached_ids, node.neighbours = (
                 [],
                 [

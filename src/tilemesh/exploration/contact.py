@@ -1,5 +1,6 @@
-"""When a drone without a path to the tablet retraces its flight, and where it then relays.
+"""When a drone without contact retraces its flight, and where it then relays.
 
+Contact is a path to the tablet, and one to most replicas, since the tablet forwards nothing.
 A drone that hears a relay nearer to the entrance leaves the search to that relay. So only the
 nearest drones of a separated group move, and nobody does while merely the tablet is off. Every
 search that is not given up ends in contact or at the entrance.
@@ -23,6 +24,8 @@ _DETACHED_DELAY_S: Final = 20.0
 _RETRY_FACTOR: Final = 3.0
 _ANCHOR_MARGIN_M: Final = 1.0
 """Exceeds the error of a beacon's position, so that no two drones wait for each other."""
+_LANDING_S: Final = 2.0
+"""Exceeds the interval of updates, so that a later frame was received on the ground."""
 _STRONG_LINK_SHARE: Final = 0.8
 _APPROACH_S: Final = 6.0
 """A drone that has a weak uplink again flies on for at most this long."""
@@ -44,6 +47,8 @@ class Neighbour(Protocol):
     @property
     def distance_m(self) -> float: ...
     @property
+    def heard_s(self) -> float: ...
+    @property
     def tablet_cost(self) -> float: ...
 
 
@@ -53,6 +58,8 @@ class Links(NamedTuple):
     """The first hop toward the tablet."""
     attached_count: int = 0
     """The drones whose gateway is this node."""
+    has_majority: bool = True
+    """Whether a relay has routes to most replicas. A scout leaves that to any relay it hears."""
 
 
 class ContactSearch:
@@ -69,6 +76,7 @@ class ContactSearch:
         self._delay_share, self._least_flight_s = generator.random(), 0.0
         self._is_settled = self._is_at_tablet = False
         """Whether the drone, where it has landed, has had an uplink, and has heard the tablet."""
+        self._flown_s = now
         self._passed_ids = {TABLET_ID}
         """The relays that it has heard in contact."""
 
@@ -86,18 +94,25 @@ class ContactSearch:
         """Start or end a search; return whether it has ended where a relay is needed."""
         has_work &= not is_relay
         self._is_settled = is_landed and (self._is_settled or links.uplink is not None)
-        hears_tablet = any(neighbour.node_id == TABLET_ID for neighbour in links.neighbours)
-        self._is_at_tablet = is_landed and (self._is_at_tablet or hears_tablet)
-        if is_relay and (is_landed or self.is_active) and len(links.neighbours) == hears_tablet:
-            # The tablet forwards nothing, so a relay that hears no other reaches no replica.
-            links, self._is_at_tablet = Links((), None), False
+        self._flown_s = self._flown_s if is_landed else now
+        self._is_at_tablet = is_landed and (
+            self._is_at_tablet
+            or any(
+                neighbour.node_id == TABLET_ID and neighbour.heard_s > self._flown_s + _LANDING_S
+                for neighbour in links.neighbours
+            )
+        )
         flight_s = self._estimate_return_s(position)
         if self.is_active:
             self._least_flight_s = flight_s = min(self._least_flight_s, flight_s)
+        flight_s -= _ANCHOR_MARGIN_M / self._plan.navigation.speed_m_s
+        is_deploying = is_relay and not (is_landed or self.is_active)
+        is_separated = not (links.has_majority or is_deploying)
+        if is_separated:
+            links = self._remove_tablet(links, flight_s)
         if links.uplink is not None:
             return self._handle_uplink(now, position, links, links.uplink, is_relay)
         self._approach_end_s = now + _APPROACH_S
-        flight_s -= _ANCHOR_MARGIN_M / self._plan.navigation.speed_m_s
         is_anchored = any(
             self._estimate_return_s(neighbour.position) < flight_s
             for neighbour in links.neighbours
@@ -106,7 +121,7 @@ class ContactSearch:
         self._must_return = must_return or (self._must_return and self.is_active)
         may_give_up = has_work and not (self._must_return or links.neighbours)
         is_at_entrance = self._trail.is_at_start(position)
-        if is_anchored or self._is_at_tablet:
+        if is_anchored or (self._is_at_tablet and not is_separated):
             self.is_active = False
             self._record_contact(now, position)
         elif self.is_active:
@@ -121,6 +136,16 @@ class ContactSearch:
             return_s = math.dist(position, self.contact_position) / self._plan.navigation.speed_m_s
             self._timeout_s = now + return_s + (now - self._contact_s) / 3
         return False
+
+    def _remove_tablet(self, links: Links, flight_s: float) -> Links:
+        """Keep an uplink only through a relay that is less than `flight_s` from the entrance."""
+        relays = [item for item in links.neighbours if item.node_id != TABLET_ID]
+        uplinks = (
+            item
+            for item in relays
+            if item.tablet_cost < math.inf and self._estimate_return_s(item.position) < flight_s
+        )
+        return Links(relays, min(uplinks, key=lambda item: item.distance_m, default=None))
 
     def _record_contact(self, now: float, position: Vector) -> None:
         self.contact_position, self._contact_s = position, now

@@ -1,5 +1,6 @@
 """Steers one node, takes the tablet's tasks, and gossips with its neighbours."""
 
+import math
 from collections.abc import Callable
 from typing import Any, Final
 
@@ -86,9 +87,7 @@ class Navigation:
         mesh, platform = self._mesh, self._platform
         state = platform.get_flight_state()
         if navigator := self._start_navigator(now):
-            links = Links(
-                mesh.list_neighbours(), mesh.get_uplink(), self._reporter.count_attached_scouts()
-            )
+            links = self._read_links()
             limit_bytes = _MAX_UNSAVED_SHARE * self._plan.memory_bytes
             is_memory_low = not links.neighbours and count_unsaved_bytes() > limit_bytes
             position = platform.get_position()
@@ -99,6 +98,17 @@ class Navigation:
                 mesh.set_relaying(now, self._is_relay)
         if navigator or self._node_id == TABLET_ID:
             self._gossiper.poll(now, navigator, self._is_relay)
+
+    def _read_links(self) -> Links:
+        mesh, replica_count = self._mesh, self._plan.replica_count
+        neighbours = mesh.list_neighbours()
+        if self._is_relay:
+            costs = map(mesh.estimate_cost, range(1, replica_count + 1))
+            has_majority = 2 * sum(map(math.isfinite, costs)) > replica_count
+        else:
+            has_majority = any(neighbour.node_id != TABLET_ID for neighbour in neighbours)
+        attached_count = self._reporter.count_attached_scouts()
+        return Links(neighbours, mesh.get_uplink(), attached_count, has_majority)
 
     def _count_bytes(self) -> int:
         """A replica on the ground leaves the memory of its voxel map to its caches."""

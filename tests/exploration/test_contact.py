@@ -1,0 +1,96 @@
+"""The tablet forwards nothing, so a drone that hears it may still have no route to the voters."""
+
+import random
+from types import SimpleNamespace
+
+import pytest
+
+from testbed.exploration.swarm import Swarm
+from tests.exploration.swarm import create_plan, create_world
+from tilemesh.exploration.contact import ContactSearch, Links
+from tilemesh.exploration.trail import Trail
+from tilemesh.protocol.mission import TABLET_ID
+
+HALL = (
+    "building.floors=1",
+    "building.width_m=80",
+    "building.depth_m=12",
+    "building.collapse=0",
+    "radio.shadowing_m=0",
+    "swarm.drones=11",
+    "swarm.replicas=10",
+)
+"""The entrance is in the middle. Replicas 1 and 4 land at one end, and 2 and 3 at the other."""
+LANDING_S, LOSS_S = 5, 30
+
+
+def test_groups_that_share_only_the_tablet_join_and_land():
+    swarm = Swarm(create_world(*HALL))
+    replicas = swarm.list_drones()[:10]
+    assert swarm.run_until(lambda: all(n.get_activity() == "relaying" for n in replicas), 120)
+    for node_id in range(5, 12):
+        swarm.nodes.pop(node_id, None)
+    survivors = swarm.list_drones()
+    assert swarm.run_until(lambda: survivors[0].routed_ids == {1, 4}, 3)
+    assert all(node.get_uplink() for node in survivors)
+
+    def is_joined():
+        return survivors[0].routed_ids == {1, 2, 3, 4} and all(n.get_uplink() for n in survivors)
+
+    assert swarm.run_until(is_joined, 60)
+    swarm.run_until(lambda: False, 60)
+    assert not swarm.run_until(lambda: not (is_joined() and swarm.is_at_rest()), 60)
+
+
+def is_searching(remaining_ids, *, has_majority, is_relay=True, tablet_heard_s=LOSS_S):
+    """Land 14 m from the entrance, and from `LOSS_S` on hear only `remaining_ids`.
+
+    Replica 2 is nearer to the entrance, and replica 3 farther. Neither hears the tablet.
+    """
+    plan = create_plan()
+    trail, (x, y, z) = Trail(plan.entrance, lambda _: None), plan.entrance
+    for offset_m in range(15):
+        trail.record_position(position := (x, y + offset_m, z))
+    search = ContactSearch(plan, trail, random.Random(1), 0)
+    positions = {TABLET_ID: plan.entrance, 2: (x, y + 5, z), 3: (x, y + 25, z)}
+    for now in range(LOSS_S + 25):
+        node_ids = positions if now < LOSS_S else remaining_ids
+        neighbours = [
+            SimpleNamespace(
+                node_id=node_id,
+                position=positions[node_id],
+                is_landed=True,
+                distance_m=38,
+                heard_s=min(now, tablet_heard_s) if node_id == TABLET_ID else now,
+                tablet_cost=node_id if TABLET_ID in node_ids else float("inf"),
+            )
+            for node_id in node_ids
+        ]
+        uplink = neighbours[0] if TABLET_ID in node_ids else None
+        links = Links(neighbours, uplink, has_majority=has_majority or now < LOSS_S)
+        state = {"is_relay": is_relay, "has_work": False, "must_return": False}
+        search.update(now, position, links, is_landed=now >= LANDING_S, **state)
+    return search.is_active
+
+
+@pytest.mark.parametrize("remaining_ids", [(), (TABLET_ID,), (3,), (TABLET_ID, 3)])
+def test_nearest_relay_of_a_minority_searches_whether_or_not_it_hears_the_tablet(remaining_ids):
+    assert is_searching(remaining_ids, has_majority=False)
+
+
+@pytest.mark.parametrize("remaining_ids", [(2,), (TABLET_ID, 2)])
+def test_other_relays_of_a_minority_stay(remaining_ids):
+    assert not is_searching(remaining_ids, has_majority=False)
+
+
+@pytest.mark.parametrize("remaining_ids", [(3,), (TABLET_ID, 3)])
+def test_majority_stays_whether_or_not_the_tablet_is_on(remaining_ids):
+    assert not is_searching(remaining_ids, has_majority=True)
+
+
+def test_majority_searches_if_it_heard_the_tablet_only_before_landing():
+    assert is_searching((3,), has_majority=True, tablet_heard_s=LANDING_S - 1)
+
+
+def test_landed_scout_that_hears_only_the_tablet_searches():
+    assert is_searching((TABLET_ID,), has_majority=False, is_relay=False)
