@@ -39,7 +39,44 @@ A case has 7 to 23 drones and costs 20 to 60 processor seconds.
 | `restarts`, aimed, with 12 or 20 replicas | 4 of 56 | Stall | A restart during a change of voters |
 | `partition` | 0 of 36 | | |
 
-The tests revert two of the fixes, and require the independent checker to notice.
+## Reverted fixes
+
+Each plant reverts one fix on today's code, and `make test` requires the suite to notice.
+
+| Fault | Plant | Mix | Seeds that failed | Seen by |
+|---|---|---|---|---|
+| A live member dropped after 4 s | `drop_slow_member` | `slow_member` | Not counted | The independent checker |
+| Two dead voters and a restart | `omit_tablet_witness` | `attrition` | Not counted | The independent checker |
+| Members in one pack | `write_in_one_pack` | `pack` | 3 of 4 | The independent checker and the audit |
+| A minority lost at launch | `launch_with_odd_voter_count` | `launch` | 4 of 4 | The search and the independent checker |
+| A restart during a change of voters | `disown_invitation` | `new_member` | 4 of 4 | The search: the swarm never drains. The independent checker is silent, since no client had written to that shard |
+| The slow repair | `time_out_slow_copy` | None | 9 of 9 | `test_copies_through_one_congested_radio_depose_no_leader`, on the replication service alone |
+
+Three of the four new plants passed the suites that were meant to find them:
+
+- **`floors` lost no delta in 6 seeds,** though it stalled in two. With the plant, a written shard has all copies on two upper
+  floors for only 6 to 25 s. A destruction at a random time from 40 to 50 s missed that in 4 of 4 seeds,
+  so `pack` waits for it. Without the plant, no such moment arose in the first 70 s of three seeds.
+- **`restarts` found nothing in 6 seeds.** Eight voters outlast three that disown their state. The stall needs a new
+  *member* that disowns it beside a wiped leader. A cut as the leader names that member hit 1 of 6, since the
+  configuration usually died with the leader's disk. `new_member` waits until one follower has stored it, and passed 4 of 4 without the plant.
+- **`test_slow_copy_after_a_double_loss_deposes_no_leader` passes with its fix reverted.** It delays messages, but lets any number
+  travel at once. The new test puts a leader's appends in one queue:
+
+| Queue, B/s | Seconds without a write, and elections | With the plant |
+|---|---|---|
+| 1,500 | 19 to 21; 1 | 27 to 95; 5 |
+| 900 | 28 to 33; 1 | 97 to 141; 10 to 13 |
+| 600 | 44 to 53; 1 | 429 to 586; 30 to 39 |
+| 400 | 74 to 148; **2 to 4** | 351 to over 600 |
+
+At 400 B/s the leader is still deposed a few times, and the repair ends. No whole-swarm case reproduces the slow repair.
+
+## Real processes
+
+`tests/independent/field_faults.toml` flies 11 exploring drones on 16 shared channels with `send_redundant`. Two scouts and two of the five replicas are
+destroyed, a leader is wiped and another crashed, and the tablet is wiped after the sensors have stopped. The test requires the run to drain, and all 33 checks to pass.
+Its first two runs did; the first had 751 acknowledgements. It takes about 70 s.
 
 ## Wrong guesses
 

@@ -106,6 +106,8 @@ class PowerCut(NamedTuple):
     after_s: float
     min_new_voter_count: int
     wipes_leader: bool
+    needs_new_member: bool = False
+    """Wait until a follower knows of a new in-sync member that has yet to learn of it."""
 
 
 @dataclass

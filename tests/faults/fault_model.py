@@ -11,6 +11,10 @@ A double loss is an exception to the first two. If every shard is healed and has
 replicas are destroyed at once, or one is destroyed and one restarted. Progress is then required.
 """
 
+from functools import partial
+
+from msgspec.structs import replace
+
 from tests.faults.cases import FAULTS_END_S, MULTI_HOP
 from tests.replication.healing import is_healed, survives_two_losses
 from tilemesh.runtime.faults.injector import FaultInjector
@@ -19,6 +23,7 @@ from tilemesh.runtime.records import FaultRecord
 DISK_LOSS_KINDS = ("wipe", "rollback", "destroy")
 _MEMBER_COUNT = 3
 _WATCH_INTERVAL_S = 0.04
+_PACK_WATCH_INTERVAL_S = 1
 _POWER_CUT_S = 1
 
 
@@ -55,6 +60,8 @@ class FieldInjector(RecordingInjector):
     def list_candidates(self, fault):
         """Beside a slow member, replicas are destroyed in the shard that has the fewest copies."""
         candidates = super().list_candidates(fault)
+        if self._is_aimed_at_pack(fault):
+            return self._find_pack()[1]
         if not (self._case.append_outages and fault.target == "replicas"):
             return candidates
         slow_ids = {outage.receiver for outage in self._case.append_outages}
@@ -66,16 +73,48 @@ class FieldInjector(RecordingInjector):
         ]
         return min(copies, key=lambda item: item[:2])[2] if copies else candidates
 
+    def _is_aimed_at_pack(self, fault):
+        return self._case.mix == "pack" and fault.target == "drones"
+
+    def _begin_fault(self, index):
+        """The destruction of a pack waits until it would take all members of a written shard."""
+        event = self._events[index]
+        is_early = self._is_aimed_at_pack(event.fault) and event.fault.at_s < FAULTS_END_S - 10
+        if is_early and self._find_pack()[0] < _MEMBER_COUNT:
+            fault = replace(event.fault, at_s=event.fault.at_s + _PACK_WATCH_INTERVAL_S)
+            self._events[index] = event._replace(fault=fault)
+            self._schedule(fault.at_s, partial(self._begin_fault, index))
+        else:
+            super()._begin_fault(index)
+
+    def _find_pack(self):
+        """Return the most members of a written shard on two upper floors, and the drones there."""
+        plan, positions, now = self._mission.plan, self._mission.positions, self._simulator.now
+        drone_ids = set(range(1, plan.drone_count + 1)) - self.lost_ids
+        floors = {n: plan.get_floor(positions.get_position(n, now)[2]) for n in drone_ids}
+        packs = [
+            {node_id for node_id, floor in floors.items() if lowest <= floor <= lowest + 1}
+            for lowest in range(2, len(plan.floor_levels_m) - 1)
+        ]
+        member_lists = [
+            shard.log.configuration.in_sync
+            for node_id in self._read_statuses()
+            for shard in self._simulator.nodes[node_id]._service._shards.values()
+            if shard.group.leader and shard.log.record.outcome_count
+        ]
+        counts = [max((len(pack & {*m}) for m in member_lists), default=0) for pack in packs]
+        return max(counts), packs[counts.index(max(counts))]
+
     def destroy_collided_drones(self, until_s):
         """A replica that hits the building is a loss beyond those that the case has budgeted."""
         lost_ids = set(self.lost_ids)
         super().destroy_collided_drones(until_s)
         if self._replica_ids & (self.lost_ids - lost_ids):
-            self.may_need_operator |= self._case.mix not in ("restarts", "partition")
+            self.may_need_operator |= self._case.mix not in ("restarts", "partition", "new_member")
 
     def _kill_nodes(self, index, nodes, end_s):
         """Floors can hold all members of a shard, or half of its voters. It may then stop."""
-        if "floors" in self._case.faults[index]:
+        if self._case.faults[index]["target"] == "drones":
             self.may_need_operator |= any(
                 set(shard["members"]) <= set(nodes)
                 or 2 * len(set(shard["voters"]).intersection(nodes)) >= len(shard["voters"])
@@ -98,9 +137,24 @@ class FieldInjector(RecordingInjector):
                     continue
                 self._voters[shard], new_count = voters, len(voters - previous_voters)
                 for cut in self._power_cuts:
-                    if now >= cut.after_s and new_count >= cut.min_new_voter_count:
+                    is_due = now >= cut.after_s and new_count >= cut.min_new_voter_count
+                    if is_due and (
+                        not cut.needs_new_member or self._has_uninformed_member(leader, shard)
+                    ):
                         self._cut_power(cut, leader, statuses)
                         return
+
+    def _has_uninformed_member(self, leader, shard):
+        """Return whether the configuration has reached a follower, but not a new member."""
+        services = {n: self._simulator.nodes[n]._service for n in self._replica_ids}
+        configurations = {
+            n: s._shards[shard].log.configuration for n, s in services.items() if shard in s._shards
+        }
+        newest = configurations.pop(leader)
+        return newest in configurations.values() and any(
+            member not in configurations or configurations[member].get_voter(member) is None
+            for member in set(newest.in_sync) - {leader}
+        )
 
     def _cut_power(self, cut, leader, statuses):
         now, mission = self._simulator.now, self._mission

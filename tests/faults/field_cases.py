@@ -23,6 +23,8 @@ FIELD_MIXES = (
     "restarts",
     "floors",
     "partition",
+    "pack",
+    "new_member",
 )
 """The mix of each seed, as a cycle."""
 
@@ -68,6 +70,8 @@ class _FieldCaseBuilder(CaseBuilder):
             "restarts": ((12, 3, 4), (20, 3, 8)),
             "floors": ((10, 6, 6),),
             "partition": ((5, 6, 3),),
+            "pack": ((10, 6, 6),),
+            "new_member": ((16, 3, 4),),
         }
         layout = FieldLayout(*self.random.choice(sizes[mix]), seed=self.random.randint(1, 4))
         self.case = Case(seed, mix, layout, duration_s=DURATION_S, is_field=True)
@@ -137,6 +141,17 @@ class _FieldCaseBuilder(CaseBuilder):
         drone_count = self.case.layout.replica_count + self.case.layout.scout_count
         self.add_fault("destroy", "drones", self.random.uniform(30, 65), count=drone_count)
         self.case.faults[-1]["floors"] = [floor, floor + 1]
+
+    def add_pack(self):
+        """The same while the replicas climb. `FieldInjector` chooses the floors and the time."""
+        self.case.duration_s = DURATION_S + 100
+        drone_count = self.case.layout.replica_count + self.case.layout.scout_count
+        self.add_fault("destroy", "drones", self.random.uniform(20, 30), count=drone_count)
+
+    def add_new_member(self):
+        """All replicas lose power, and a leader its disk, as it makes a non-voter a member."""
+        self.case.power_cuts.append(PowerCut(0, 0, wipes_leader=True, needs_new_member=True))
+        self.add_fault("crash", "hottest_leader", self.random.uniform(20, 40), 20)
 
     def add_partition(self):
         """Routes disappear under full queues, and scouts return with a backlog."""

@@ -2,14 +2,16 @@
 
 import msgspec
 
-from tests.replication.plants import SLOW_APPLY_PLANTS, count_any_majority
+from tests.replication.plants import SLOW_APPLY_PLANTS, count_any_majority, time_out_slow_copy
 from tilemesh.nodes.scout.evidence import Evidence
 from tilemesh.nodes.tablet.node import Tablet
 from tilemesh.protocol.messages import Status
 from tilemesh.replication.context import ReplicaContext
 from tilemesh.replication.raft import reconfiguration
 from tilemesh.replication.raft.election import Election
+from tilemesh.replication.raft.group import Group
 from tilemesh.replication.raft.leader import Leader
+from tilemesh.replication.sharding.launch import Dormancy
 from tilemesh.replication.sharding.placement import Placement
 from tilemesh.replication.sharding.placer import Placer
 from tilemesh.replication.sharding.reads import ReadServer
@@ -111,6 +113,35 @@ def omit_tablet_witness(patch):
     patch.setattr(Placer, "_can_reach_tablet", lambda self, now: False)
 
 
+def write_in_one_pack(patch):
+    """Shards start at the entrance, and take writes while their members fly side by side."""
+    patch.setattr(Dormancy, "is_over", lambda self, now: True)
+    patch.setattr(Placer, "check_spread", lambda self, now: True)
+
+
+def launch_with_odd_voter_count(patch):
+    """The launch counts as a restart, so it needs three of three voters, or five of seven."""
+
+    def list_voters(self, shard):
+        return (self.members[shard] + self.witnesses[shard])[:7]
+
+    patch.setattr(Placement, "_list_voters", list_voters)
+
+
+def disown_invitation(patch):
+    """A replica that restarts before it has stored that it is a voter discards its state."""
+    initialize = Group.__init__
+
+    def initialize_and_disown(self, *arguments):
+        initialize(self, *arguments)
+        if self._may_be_voter and not self._is_voter():
+            self._may_be_voter = False
+            self.forget_votes()
+
+    patch.setattr(Group, "__init__", initialize_and_disown)
+    patch.setattr(reconfiguration.Reconfigurer, "_may_be_named", lambda *_: True)
+
+
 PLANTS = {
     plant.__name__: plant
     for plant in (
@@ -125,5 +156,9 @@ PLANTS = {
         rebase_by_renumbering,
         drop_slow_member,
         omit_tablet_witness,
+        write_in_one_pack,
+        launch_with_odd_voter_count,
+        disown_invitation,
+        time_out_slow_copy,
     )
 }

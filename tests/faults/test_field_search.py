@@ -19,10 +19,13 @@ def test_promises_and_progress_hold(seed):
     [
         (plants.drop_slow_member, "slow_member", "check_acknowledged_survives"),
         (plants.omit_tablet_witness, "attrition", "check_every_delta_resolved"),
+        (plants.write_in_one_pack, "pack", "check_acknowledged_survives"),
+        (plants.launch_with_odd_voter_count, "launch", "progress: no delta was acknowledged"),
+        (plants.disown_invitation, "new_member", "progress: not drained"),
     ],
 )
-def test_independent_checker_catches_a_reverted_fix(monkeypatch, plant, mix, check):
+def test_search_catches_a_reverted_fix(monkeypatch, plant, mix, check):
     plant(monkeypatch)
-    cases = map(create_field_case, range(FIELD_MIXES.index(mix), 70, len(FIELD_MIXES)))
+    cases = map(create_field_case, range(FIELD_MIXES.index(mix), 90, len(FIELD_MIXES)))
     violations = (violation for case in cases for violation in check_case(case).violations)
     assert any(violation.startswith(check) for violation in violations)

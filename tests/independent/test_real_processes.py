@@ -1,24 +1,27 @@
-"""The promises hold while real processes fail under load, as scheduled in faults.toml."""
+"""The promises hold while real processes fail under load, as the scenarios here schedule."""
 
 import json
 import subprocess
+import tomllib
 from pathlib import Path
+
+import pytest
 
 from testbed.independent.observations import TILEMESH_EXECUTABLE, load_observations
 from testbed.independent.violations import find_violations
 from tests.independent.check import count_records, main
 
-SCENARIO_PATH = Path(__file__).with_name("faults.toml")
 
-
-def assert_faults_hit_under_load(observations):
-    faults = observations.run["faults"]
-    assert len(faults) == SCENARIO_PATH.read_text().count("[[faults]]")
+def assert_faults_hit_under_load(observations, scenario_path):
+    faults = [fault for fault in observations.run["faults"] if "index" in fault]
+    scheduled_faults = tomllib.loads(scenario_path.read_text())["faults"]
+    assert len(faults) == sum(f["count"] if "spread_s" in f else 1 for f in scheduled_faults)
     assert all(fault["nodes"] for fault in faults)
     counts = count_records(observations)
     assert counts["ack"] >= 100
     assert counts["rebased"] >= 1
-    assert max(ack["t"] for ack in observations.select_events("ack")) > faults[-1]["at_s"]
+    last_fault_s = max(fault["at_s"] for fault in faults if fault["target"] != "tablet")
+    assert max(ack["t"] for ack in observations.select_events("ack")) > last_fault_s
 
 
 def forge_tablet_read(run_directory):
@@ -28,11 +31,12 @@ def forge_tablet_read(run_directory):
     path.write_text("\n".join([*lines, json.dumps(read | {"version": 10**6})]) + "\n")
 
 
-def test_promises_hold_while_processes_fail(tmp_path, capsys):
-    run_directory = tmp_path / "run"
+@pytest.mark.parametrize("name", ["faults.toml", "field_faults.toml"])
+def test_promises_and_progress_hold_while_processes_fail(tmp_path, capsys, name):
+    run_directory, scenario_path = tmp_path / "run", Path(__file__).with_name(name)
     options = ["--output", run_directory, "--speed", "4", "--no-viewer"]
     result = subprocess.run(
-        [TILEMESH_EXECUTABLE, "run", SCENARIO_PATH, *options], capture_output=True, text=True
+        [TILEMESH_EXECUTABLE, "run", scenario_path, *options], capture_output=True, text=True
     )
     # Exit code 1 also means that a loaded host did not hold --speed, which breaks no promise.
     assert result.returncode in (0, 1), result.stderr
@@ -41,7 +45,7 @@ def test_promises_hold_while_processes_fail(tmp_path, capsys):
     observations = load_observations(run_directory)
     assert find_violations(observations) == {}
     assert observations.is_drained
-    assert_faults_hit_under_load(observations)
+    assert_faults_hit_under_load(observations, scenario_path)
 
     forge_tablet_read(run_directory)
     assert main([str(run_directory)]) == 1

@@ -1,13 +1,14 @@
-"""Bugs that the fault search must catch. Each replaces one method of the product."""
+"""Bugs that the fault search must catch. Most replace one method of the product."""
 
 from tilemesh.replication import witness
 from tilemesh.replication.admission.writes import WriteServer
 from tilemesh.replication.context import ReplicaContext
-from tilemesh.replication.raft import election, quorum
+from tilemesh.replication.raft import election, quorum, reconfiguration
 from tilemesh.replication.raft.election import Election
 from tilemesh.replication.raft.group import Group
 from tilemesh.replication.raft.leader import Leader
 from tilemesh.replication.raft.messages import Configuration
+from tilemesh.replication.raft.peers import CONTACT_TIMEOUT_S
 from tilemesh.replication.raft.reconfiguration import Reconfigurer
 from tilemesh.replication.sharding.reads import ReadServer
 from tilemesh.replication.sharding.state_machine import StateMachine
@@ -124,3 +125,15 @@ SLOW_APPLY_PLANTS = {
         lambda self, pending, index: not pending.is_inherited,
     ),
 }
+
+
+def time_out_slow_copy(patch):
+    """All copies run at once, and a follower that has not advanced for 8 s counts as silent."""
+
+    def is_unresponsive(self, now, replica):
+        return now - self.followers[replica].waiting_s > CONTACT_TIMEOUT_S
+
+    patch.setattr(Leader, "is_unresponsive", is_unresponsive)
+    patch.setattr(Leader, "may_reply", lambda *arguments: not is_unresponsive(*arguments))
+    patch.setattr(Reconfigurer, "_find_deferred_member", lambda *_: None)
+    patch.setattr(reconfiguration, "_STANDBY_DELAY_S", -1)

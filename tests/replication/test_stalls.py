@@ -1,14 +1,17 @@
 """Sequences of faults after which a shard must take writes again without an operator."""
 
 import itertools
+from collections import Counter
 
 import pytest
 
 from tests.replication.clients import Writer
 from tests.replication.cluster import Cluster, start_cluster
 from tests.replication.fakes import create_plan
+from tests.replication.plants import time_out_slow_copy
 from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.replication.raft.messages import Append
+from tilemesh.replication.wire import encode_message
 
 
 def wait_for_acknowledgement(cluster, writer, timeout_s=30):
@@ -152,6 +155,43 @@ def test_slow_copy_after_a_double_loss_deposes_no_leader(seed):
     cluster.run_until(lambda: any(w.acknowledged_s[-1] > start_s for w in writers), 40)
     cluster.run_until(cluster.is_healthy, 400)
     assert cluster.sum_counter("elections") == 1
+
+
+def limit_append_rate(cluster, bytes_per_s):
+    """Each replica's appends share one queue, as on a congested radio."""
+    idle_s = Counter()
+
+    def enqueue_append(source, destination, message):
+        if isinstance(message, Append):
+            air_time_s = len(encode_message(message)) / bytes_per_s
+            idle_s[source] = max(idle_s[source], cluster.now) + air_time_s
+            delay_s = idle_s[source] - cluster.now
+            cluster.schedule(delay_s, cluster._deliver, source, destination, message)
+        return not isinstance(message, Append)
+
+    cluster.filter_message = enqueue_append
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize(("bytes_per_s", "timeout_s"), [(1500, 25), (600, 60)])
+def test_copies_through_one_congested_radio_depose_no_leader(seed, bytes_per_s, timeout_s):
+    cluster = start_cluster(replica_count=6, max_base_age=16, seed=seed)
+    writers = [Writer(cluster, padding_bytes=1000) for _ in range(3)]
+    cluster.run_until(lambda: len(cluster.merges) > 60, 100)
+    limit_append_rate(cluster, bytes_per_s)
+    for follower in cluster.list_followers():
+        cluster.replace_disk(follower)
+    cluster.run_for(5)
+    start_s = cluster.now
+    cluster.run_until(lambda: any(w.acknowledged_s[-1] > start_s for w in writers), timeout_s)
+    cluster.run_until(cluster.is_healthy, 400)
+    assert cluster.sum_counter("elections") == 1
+
+
+def test_congested_radio_exposes_a_leader_that_times_out_its_copies(monkeypatch):
+    time_out_slow_copy(monkeypatch)
+    with pytest.raises(AssertionError, match="not reached within 220 s"):
+        test_copies_through_one_congested_radio_depose_no_leader(0, 600, 220)
 
 
 @pytest.mark.parametrize("seed", range(3))
