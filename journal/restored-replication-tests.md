@@ -50,12 +50,13 @@ learner (it now applies, as a standby), planned hotspots (4), and shards cut aro
 | `test_follower_redirects_a_write` | It takes the sequence from the configuration |
 | The search | A third of the seeds have no tablet. Where it is a first voter, its absence counts as the one lost disk until it is dropped |
 
-## Not restored
+## Checked again by a second reader
 
-Each was tried in its form of 84237d2, and fails.
-
-| Test | Difference | Cause |
+| Test | Difference from 84237d2 | Outcome |
 |---|---|---|
-| `test_stale_follower_answers_only_readers_that_have_seen_nothing_newer`, `test_corrupt_tile_gives_no_read_and_the_replica_heals` | The set-up waits 1 and 5 s | Followers no longer infer commits. `test_confirmed_read_includes_what_a_follower_applied_before_the_leader` went with that mechanism |
-| `test_command_states_the_loss_before_it_changes_a_running_replica` | A write may take 10 s, not 1 | It waits for a third copy |
-| `test_reply_from_before_a_wipe_counts_only_until_the_restart_is_announced` | The set-up waits 15 s | The isolated member must first leave the in-sync set |
+| `test_reply_from_before_a_wipe_does_not_count` | Its successor waits 15 s for the isolated member to leave the in-sync set | Restored beside that successor, with no wait and the same assertion |
+| `test_corrupt_tile_gives_no_read_and_the_replica_heals` | The set-up waited 5 s | Now 1 s, as in the next row |
+| `test_stale_follower_answers_only_readers_that_have_seen_nothing_newer` | The set-up waits 1 s | Kept: a follower no longer infers a commit, which is unsafe with three copies. The assertions are unchanged, and this wait limits the notice of a commit to 2 s. `test_follower_shows_no_entry_that_another_in_sync_member_may_lack` replaces the test of the inference |
+| `test_command_states_the_loss_before_it_changes_a_running_replica` | One write of the set-up may take 10 s, not 1 | Kept: it waits for a third copy, and 10 s is the target after one loss. Three replicas still write in 1 s beside an isolated member, in the test above |
+| `test_write_waits_while_all_replicas_fly_in_one_pack_but_not_for_ever` | New since then. Dormancy had raised its first election from 10 s to 200 | 10 s again, from the first request |
+| The plants of a change of voters | A seed that only stalls is skipped | As strict: the same 200 seeds must show the same broken promise |

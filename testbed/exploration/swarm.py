@@ -116,7 +116,7 @@ class Swarm:
         self.collision_times_s = {}
         self.launched_nodes = [Node(self, index) for index in range(self.plan.drone_count + 1)]
         self.nodes = dict(enumerate(self.launched_nodes))
-        self._site, self._beacon_s = RadioSite(world), 0.0
+        self._site, self.beacon_s = RadioSite(world), 0.0
         self.regions = RegionDispatcher(self.plan, 0.0, self.nodes[TABLET_ID].send_message)
         drone_ids = range(1, self.plan.drone_count + 1)
         self._destruction_times_s = {
@@ -145,8 +145,8 @@ class Swarm:
 
     def _run_step(self):
         self.t = t = self.t + 1 / self.world.scenario.sensor.rate_hz
-        if t >= self._beacon_s:
-            self._beacon_s = t + _BEACON_INTERVAL_S
+        if t >= self.beacon_s:
+            self.beacon_s = t + _BEACON_INTERVAL_S
             self._update_links()
         self.regions.poll(t, self._locate_scouts)
         messages, self.messages = self.messages, []

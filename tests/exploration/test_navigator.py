@@ -66,10 +66,13 @@ def test_one_scout_finds_and_passes_a_door(door_x):
     fly_until(swarm, lambda: swarm.nodes[4].get_position()[1] > 4.3, timeout_s=60)
 
 
-@pytest.mark.parametrize(("name", "seed"), [("railing", 101), ("rebar", 101), ("cables", 101)])
-def test_scouts_cross_a_hall_with_thin_obstacles_and_lose_at_most_one_of_ten(tmp_path, name, seed):
-    swarm = Swarm(build_world(SITES[name](seed).load_scenario(tmp_path)))
-    fly_until(swarm, lambda: swarm.t >= 40, timeout_s=40, max_collision_count=1)
+@pytest.mark.parametrize(
+    ("name", "max_collision_count"), [("railing", 0), ("rebar", 1), ("cables", 0)]
+)
+def test_scouts_cross_a_hall_with_thin_obstacles(tmp_path, name, max_collision_count):
+    """A drone can hit a single bar before it has seen any; see journal/restored-node-tests.md."""
+    swarm = Swarm(build_world(SITES[name](101).load_scenario(tmp_path)))
+    fly_until(swarm, lambda: swarm.t >= 40, 40, max_collision_count)
     assert max(c.position[0] for node in swarm.list_drones() for c in node.captures) > 15
 
 
@@ -94,10 +97,11 @@ def test_scouts_become_relays_where_replicas_are_too_few():
 def test_survivors_bridge_two_lost_floors():
     swarm = Swarm(create_world(*TOWER, "swarm.drones=14", "swarm.replicas=6"))
     fly_until(swarm, lambda: swarm.nodes[1].get_activity() == "relaying", timeout_s=150)
+    fly_until(swarm, lambda: swarm.beacon_s - swarm.t <= 1, timeout_s=2)
     for node in swarm.list_drones():
         if 6 < node.get_position()[2] < 12:
             del swarm.nodes[node.node_id]
-    fly_until(swarm, lambda: swarm.nodes[1].get_uplink() is None, timeout_s=2)
+    fly_until(swarm, lambda: swarm.nodes[1].get_uplink() is None, timeout_s=1)
     fly_until(swarm, lambda: all(n.get_uplink() for n in swarm.list_drones()), timeout_s=90)
 
 
@@ -124,8 +128,10 @@ def test_region_is_visited_again_by_one_scout_each_time_it_is_marked():
         assert int(scout.navigation.table.flags[sector] & SEEN_OCTANTS).bit_count() >= 6
 
 
-@pytest.mark.parametrize("name", ["office", "home"])
-def test_swarm_enters_a_rotated_building_and_reaches_every_floor(tmp_path, name):
+@pytest.mark.parametrize(("name", "max_collision_count"), [("office", 0), ("home", 1)])
+def test_swarm_enters_a_rotated_building_and_reaches_every_floor(
+    tmp_path, name, max_collision_count
+):
     swarm = Swarm(build_world(SITES[name](103).load_scenario(tmp_path)))
     building, scouts = swarm.world.building, swarm.list_drones()[swarm.plan.replica_count :]
     caster, floors, indoor_counts = RayCaster(building), set(), []
@@ -140,7 +146,7 @@ def test_swarm_enters_a_rotated_building_and_reaches_every_floor(tmp_path, name)
         indoor_counts.append(is_indoors.sum())
         return len(floors) == len(building.floor_levels_m) and swarm.t >= 40
 
-    fly_until(swarm, has_reached_every_floor, timeout_s=100, max_collision_count=1)
+    fly_until(swarm, has_reached_every_floor, 100, max_collision_count)
     assert np.mean(indoor_counts[30:]) > 0.8 * len(scouts)
 
 

@@ -6,7 +6,7 @@ import msgspec
 import numpy as np
 import pytest
 
-from tests.model.scenes import GRID, create_floor, render_frames
+from tests.model.scenes import GRID, create_floor, measure_triangles, render_frames
 from tests.model.test_unlearning import (
     CORNERS,
     MODEL,
@@ -53,8 +53,15 @@ def write_store(store, state):
     return MODEL.merge_delta(state, *fit_delta(store, state))
 
 
+def measure_centred_area(state, low, high):
+    """Return the area of the triangles whose centres are in a box."""
+    centers, area_vectors = measure_triangles(MODEL, state)
+    is_inside = ((centers > low) & (centers < high)).all(axis=1)
+    return np.linalg.norm(area_vectors[is_inside], axis=1).sum()
+
+
 def measure_hole_cover(state):
-    return measure_area(state, (1.3, 1.3, 1), (2.7, 2.7, 1.3))
+    return measure_centred_area(state, (1.2, 1.2, 1), (2.8, 2.8, 1.3))
 
 
 @each_sensor
@@ -64,9 +71,9 @@ def test_late_evidence_of_a_fallen_deck_leaves_the_hole_open(sensor, is_deck_map
     state = write_store(observe(HOLED_DECK, 100, **sensor), state)
     assert measure_hole_cover(state) == 0
     merged = write_store(observe(DECK, 80, **sensor), state)
-    assert measure_hole_cover(merged) == 0
+    assert measure_hole_cover(merged) == measure_area(merged, (1.3, 1.3, 1), (2.7, 2.7, 1.3)) == 0
     assert (get_cells(merged)[3:5, 3:5, 1:3] == CELL_FREE).all()
-    assert measure_hole_cover(write_store(observe(DECK, 120, **sensor), state)) > 1.8
+    assert measure_hole_cover(write_store(observe(DECK, 120, **sensor), state)) > 2.2
 
 
 def test_concurrent_deltas_leave_the_hole_open_in_either_order():
@@ -84,7 +91,7 @@ def test_delta_of_old_and_new_evidence_is_ordered_by_part():
     observe(crate, 200, [(x, y, 2.5) for x, y, _ in CORNERS], store, pitches=(0.6,))
     state = write_store(store, state)
     assert measure_hole_cover(state) == 0
-    assert measure_area(state, (1, 1, 2), (3, 3, 3)) > 1.2
+    assert measure_centred_area(state, (1, 1, 2), (3, 3, 3)) > 1.5
 
 
 def test_old_frames_do_not_remove_newer_surface():

@@ -64,8 +64,9 @@ def start_pack(replica_count):
 
 def test_write_waits_while_all_replicas_fly_in_one_pack_but_not_for_ever():
     cluster = start_pack(9)
-    cluster.run_until(cluster.is_healed, 200)
     client = Client(cluster)
+    client.send_request(cluster.placement.members[0][0], create_submit(client.node_id, 0))
+    cluster.run_until(cluster.is_healed, 9)  # A shard is dormant until its first request.
     submit, start_s = create_submit(client.node_id, 1), cluster.now
     while client.send_request(cluster.find_leader(), submit)[0].status == Status.BUSY:
         assert cluster.now < start_s + 47

@@ -71,7 +71,7 @@ def test_corrupt_outcome_gives_no_answer_and_the_replica_heals(cluster, client):
 
 def test_corrupt_tile_gives_no_read_and_the_replica_heals(cluster, client):
     client.write_versions(1)
-    cluster.run_for(5)
+    cluster.run_for(1)
     follower = cluster.list_followers()[0]
     cluster.crash_replica(follower)
     cluster.start_all().run_until(cluster.is_healthy, 10)

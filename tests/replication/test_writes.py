@@ -92,6 +92,29 @@ def test_entry_that_lost_a_copy_before_its_apply_waits_for_another_copy(cluster,
     assert count_synced_copies(cluster, submit) >= 2
 
 
+def test_reply_from_before_a_wipe_does_not_count(cluster, client):
+    leader, (wiped, isolated) = cluster.find_leader(), cluster.list_followers()
+    held_replies = []
+
+    def hold_replies(source, _, message):
+        if isinstance(message, AppendReply) and message.sender is None and message.match_index:
+            held_replies.append(message)
+            return False
+        return True
+
+    cluster.isolate_replica(isolated)
+    cluster.filter_message = hold_replies
+    client.send_request(leader, create_submit(client.node_id, 1))
+    cluster.replace_disk(wiped)
+    cluster.start_replica(wiped)
+    cluster.run_for(1)
+    cluster.filter_message = lambda *_: True
+    assert held_replies[-1].match_index == 2
+    cluster.send_message(wiped, leader, held_replies[-1])
+    cluster.run_for(5)
+    assert client.inbox == []
+
+
 @pytest.mark.parametrize("announcement", [Probe, AppendReply, None])
 def test_reply_from_before_a_wipe_counts_only_until_the_restart_is_announced(
     cluster, client, announcement

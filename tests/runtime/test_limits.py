@@ -76,6 +76,25 @@ def test_costly_inputs_do_not_starve_sending(tmp_path):
     assert run.list_times(0, "frame")[-1] > 8
 
 
+def test_computation_and_sending_do_not_starve_each_other(tmp_path):
+    """The node always has both a frame to send and work to do, which takes 40 ms."""
+
+    class BusyNode(IdleNode):
+        def poll(self, now):
+            self.platform.record_event("poll", 0)
+            self.platform.charge_operations(4_000_000)
+
+        def get_deadline(self):
+            return self.platform.now
+
+    busy_run = run_fake_mission(tmp_path / "busy", {4: create_sender(0, base=BusyNode)})
+    idle_run = run_fake_mission(tmp_path / "idle", {4: create_sender(0)})
+    assert len(busy_run.list_times(0, "frame")) > 0.9 * len(idle_run.list_times(0, "frame"))
+    poll_times_s = busy_run.list_times(4, "poll")
+    assert poll_times_s[-1] > 9.9
+    assert max(poll_times_s[1:] - poll_times_s[:-1]) < 0.045
+
+
 def test_result_is_lost_if_the_node_crashes_while_computing(tmp_path):
     crash = {"at_s": 1, "kind": "destroy", "target": "scouts", "floors": [0]}
     run = run_fake_mission(tmp_path, {4: SlowNode}, create_world(3, faults=[crash]))

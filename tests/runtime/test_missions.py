@@ -3,6 +3,7 @@
 import os
 import time
 from contextlib import closing
+from types import SimpleNamespace
 
 import pytest
 
@@ -14,6 +15,8 @@ from tests.runtime.fakes import (
     run_fake_mission,
 )
 from tilemesh.runtime.line_files import LineWriter
+from tilemesh.runtime.processes import clock, supervisor
+from tilemesh.runtime.processes.supervisor import Supervisor
 from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.scenario.errors import ScenarioError
 
@@ -117,6 +120,29 @@ def test_default_speed_follows_a_slow_host_and_skips_nothing(tmp_path):
     assert (record.valid, record.mean_stall_share) == (True, 0)
     assert record.speed <= 1
     assert (counters.sensor_frames, counters.sensor_frames_shed) == (6, 0)
+
+
+@pytest.mark.parametrize("capacity", [0.2, 0.7, 3])
+def test_default_speed_settles_near_the_hosts_capacity(tmp_path, monkeypatch, capacity):
+    """The modelled host computes `capacity` mission seconds per second of a virtual wall clock."""
+    wall_s, run_interval = 0.0, Supervisor._run_interval
+
+    def advance_wall_clock(duration_s):
+        nonlocal wall_s
+        wall_s += duration_s
+
+    def run_interval_slowly(self, until_s):
+        advance_wall_clock((until_s - self._now) / capacity)
+        run_interval(self, until_s)
+
+    virtual_time = SimpleNamespace(monotonic=lambda: wall_s, sleep=advance_wall_clock)
+    for module in (clock, supervisor):
+        monkeypatch.setattr(module, "time", virtual_time)
+    monkeypatch.setattr(Supervisor, "_run_interval", run_interval_slowly)
+    monkeypatch.setattr(Supervisor, "_receive_end_reason", lambda _, t: advance_wall_clock(t))
+    record = run_fake_mission(tmp_path, {}, create_world(10), "run", speed=None).read_run()
+    assert record.speed == pytest.approx(min(1, capacity), rel=0.01)
+    assert record.valid
 
 
 def test_directory_that_holds_a_run_is_not_overwritten(tmp_path):

@@ -5,6 +5,7 @@ from tests.runtime.fakes import FRAME_TIME_S, create_sender, create_world, run_f
 from tilemesh.protocol.radio import EVERY_NODE
 
 FRAMES_PER_S = 1 / FRAME_TIME_S
+HOST_INTERVAL_S = 0.02
 
 
 def count_air_bytes(counters):
@@ -30,7 +31,8 @@ def test_frame_arrives_at_an_exchange_with_its_age_and_is_charged_at_both_ends(t
 def test_lost_frames_are_charged(tmp_path):
     world = create_world(radio={"loss": 0.3})
     run = run_fake_mission(tmp_path, {4: create_sender(EVERY_NODE)}, world)
-    assert count_air_bytes(run.get_counters(0)) == pytest.approx(10 * 31_250, abs=5 * 266)
+    air_s = 10 - HOST_INTERVAL_S  # From the first exchange on.
+    assert count_air_bytes(run.get_counters(0)) == pytest.approx(air_s * 31_250, abs=266)
     assert len(run.list_times(0, "frame")) == pytest.approx(0.7 * 10 * FRAMES_PER_S, rel=0.05)
 
 
@@ -66,7 +68,9 @@ def test_flooded_node_stays_within_its_bitrate_and_still_sends(tmp_path, mode):
     assert counters.frames_dropped > 0
     assert 0 < counters.peak_radio_kbit_s <= 250
     if mode == "simulate":
-        assert frame_count >= end_s * FRAMES_PER_S - 8
+        # The node gets no frame from before its first exchange, or after its last.
+        assert frame_count >= (end_s - 2 * HOST_INTERVAL_S) * FRAMES_PER_S - 2
+        assert count_air_bytes(counters) >= 266 * (end_s * FRAMES_PER_S - 2)
         assert sent_count >= frame_count / 11
         assert counters.peak_radio_kbit_s == 250
 

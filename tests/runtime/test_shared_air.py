@@ -125,15 +125,17 @@ def test_lost_host_costs_only_its_nodes_and_rejoins(tmp_path, kind, lost_index):
         }[kind]
         begin_fault()
         lost_s = hosts.get_time() + SILENCE_TIMEOUT_S + 1
-        hosts.wait_for_frames(survivor_ids, lost_s + 2)
+        hosts.wait_for_frames(survivor_ids, lost_s)
+        hosts.wait_for_frames(survivor_ids, max(lost_s + 2, hosts.get_time() + 1))
         returned_s = hosts.get_time()
         end_fault()
         hosts.wait_for_frames(range(7), hosts.get_time())
     for node_id in survivor_ids:
         frames = hosts.run.list_events(node_id, "frame")
         senders = {r["tile"] % 100 for r in frames if lost_s < r["t"] < returned_s - 1}
-        assert set() < senders <= set(survivor_ids)
+        assert senders == set(survivor_ids) - {node_id}
         assert min(record["age_s"] for record in frames) >= 0
+        assert len(hosts.run.list_events(node_id, "boot")) == 1
         report_counts = Counter(r["tile"] for r in hosts.run.list_events(node_id, "report"))
         sends = hosts.run.list_events(node_id, "send")
         assert {report_counts[r["sequence"]] for r in sends if r["t"] < lost_s} == {2}

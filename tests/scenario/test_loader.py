@@ -13,6 +13,7 @@ from tilemesh.scenario.loader import (
     parse_scenario,
 )
 from tilemesh.scenario.schema import Fault, Scenario
+from tilemesh.scenario.validation import _KEYS_BY_KIND
 
 TEXT = '# Süd\nname = "Parkhaus Süd"\n\n[radio]\nloss = 0.5\n'
 
@@ -148,12 +149,19 @@ def test_switches_name_journal_entries_that_exist():
 
 
 def test_every_key_is_documented():
-    pages = "scenarios.md", "buildings.md", "recordings.md"
-    manual = "".join((Path(__file__).parents[2] / "docs" / page).read_text() for page in pages)
+    """A key that only meshes or recordings take is on the page of each kind that takes it."""
+
+    def list_missing_keys(page, keys):
+        manual = (Path(__file__).parents[2] / "docs" / page).read_text()
+        return [key for key in keys if not re.search(rf"[`\[]{key}[`\]]", manual)]
+
     sections = [
         value for value in msgspec.structs.astuple(Scenario()) if isinstance(value, msgspec.Struct)
     ]
     keys = {
         key for section in [Scenario(), Fault(), *sections] for key in section.__struct_fields__
     }
-    assert {key for key in keys if not re.search(rf"[`\[]{key}[`\]]", manual)} == set()
+    file_keys = _KEYS_BY_KIND["recording"] - _KEYS_BY_KIND["site"] - {"path"}
+    assert list_missing_keys("scenarios.md", keys - file_keys) == []
+    assert list_missing_keys("buildings.md", file_keys & _KEYS_BY_KIND["mesh"]) == []
+    assert list_missing_keys("recordings.md", file_keys) == []
