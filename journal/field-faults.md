@@ -55,7 +55,7 @@ Each plant reverts one fix on today's code, and `make test` requires the suite t
 Three of the four new plants passed the suites that were meant to find them:
 
 - **`floors` lost no delta in 6 seeds,** though it stalled in two. With the plant, a written shard has all copies on two upper
-  floors for only 6 to 25 s. A destruction at a random time from 40 to 50 s missed that in 4 of 4 seeds,
+  floors for as little as 6 s. A destruction at a random time from 40 to 50 s missed that in 4 of 4 seeds,
   so `pack` waits for it. Without the plant, no such moment arose in the first 70 s of three seeds.
 - **`restarts` found nothing in 6 seeds.** Eight voters outlast three that disown their state. The stall needs a new
   *member* that disowns it beside a wiped leader. A cut as the leader names that member hit 1 of 6, since the
