@@ -30,12 +30,14 @@ class ReadServer:
             send_unavailable(self._context, reader, request)
             return
         view = self._tiles.read_view(request.tile, request.quality, request.held)
+        # The tablet cannot subscribe without this reply, so it precedes other shards' views.
+        is_tablet = reader == TABLET_ID
         self._context.send_message(
             reader,
             ReadReply(request.request_id, self._log.record.applied_index, view),
-            TrafficClass.FEED if reader == TABLET_ID else TrafficClass.BASE,
+            TrafficClass.FEED if is_tablet else TrafficClass.BASE,
             key=("read", request.tile),
-            priority=2 if request.write_priority else 1,
+            priority=3 if is_tablet else 2 if request.write_priority else 1,
         )
 
 
