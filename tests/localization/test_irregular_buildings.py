@@ -6,7 +6,10 @@ import pytest
 from testbed.pose_errors import measure_coverage
 from tests.localization.buildings import BUILDINGS, HELD_OUT_BUILDINGS, write_scenario
 from tests.localization.flights import DRIFT, fly_scouts
+from tilemesh.localization.consistency import POINT_DTYPE
+from tilemesh.localization.relocalization import search_shift
 from tilemesh.nodes.feed_messages import BASE_UNCERTAINTY_M
+from tilemesh.protocol.geometry import TileGrid
 from tilemesh.runtime.simulator.simulator import simulate
 from tilemesh.scenario.loader import load_scenario
 from tilemesh.world.world import build_world
@@ -38,6 +41,27 @@ def test_correction_of_drift_beats_none_and_the_uncertainty_covers_the_rest(tmp_
     assert np.quantile(frames["error_m"], 0.9) < np.quantile(frames["raw_error_m"], 0.9)
     # A tile shows the largest radius of its writers, which covers more than each one's does.
     assert np.mean(frames["error_m"] <= frames["uncertainty_m"].clip(BASE_UNCERTAINTY_M)) > 0.8
+
+
+@pytest.mark.parametrize(
+    ("name", "seed", "overrides"),
+    [
+        ("wavy_hall", 2, ["sensor.attitude_noise_deg=0"]),
+        ("helix", 2, ["sensor.width=32", "sensor.height=24", "sensor.depth_noise=0.02"]),
+    ],
+)
+def test_wavy_wall_is_no_yaw_rate_and_a_slope_is_no_drift(tmp_path, name, seed, overrides):
+    frames = fly_scouts(create_world(tmp_path, name, *overrides, seed=seed))
+    assert frames.error_m.max() < 0.15
+
+
+def test_lost_scout_is_not_shifted_along_a_corridor():
+    grid, points = TileGrid((0, 0, 0), (1, 1, 1)), np.zeros(80, POINT_DTYPE)
+    points["direction"], points["is_structure"] = 2, True
+    points["position"][:, 0] = np.tile(np.arange(40) / 10, 2)
+    points["position"][40:] += (2.5, 0.6, 0)
+    points["seen_s"][40:] = 2
+    assert search_shift(grid, {}, points, 1, is_turned=False) is None
 
 
 def test_tablet_shows_no_uncertainty_after_a_mission_without_drift(tmp_path):

@@ -39,6 +39,17 @@ def test_sensor_that_sees_no_planes_reports_a_growing_uncertainty():
     assert np.mean(frames.error_m <= frames.uncertainty_m.clip(BASE_UNCERTAINTY_M)) > 0.9
 
 
+@pytest.mark.parametrize(("dropout", "expected"), [(0, False), (0.9, True)])
+def test_drift_is_assumed_of_a_blind_sensor_but_not_after_time_on_the_ground(dropout, expected):
+    world = build_flight_world(f"sensor.dropout={dropout}", "sensor.attitude_noise_deg=0.5")
+    localizer = Localizer(world.grid, world.building.floor_levels_m)
+    for index, t in enumerate(world.get_frame_times(4)[: 100 if dropout else 1]):
+        localizer.correct_frame(t, world.render_frame(4, index))
+    localizer.correct_frame(t + 600, world.render_frame(4, 100))
+    assert localizer.drift_probability > 0.5
+    assert localizer.is_drift_assumed == expected
+
+
 def test_jump_of_the_odometry_is_undone():
     world = build_flight_world("duration_s=90")
     for node_id, offset_m in zip(SCOUT_IDS, [(1, 1, 0), (-1.5, 0.7, 0)] * 2, strict=True):
@@ -95,6 +106,18 @@ def test_scout_with_a_wrong_pose_is_lost_within_five_seconds(yaw_deg, slide_m_s)
     frames = fly_scouts(world)
     for node_id in SCOUT_IDS:
         assert 40 <= frames.t[(frames.node_id == node_id) & frames.is_lost].min() < 45
+
+
+def test_most_turns_of_eight_degrees_stop_a_scout_within_five_seconds():
+    stopped_count = 0
+    for start_s, yaw_deg in [(30, 8), (40, -8), (50, 8), (60, -8)]:
+        world = build_flight_world(f"duration_s={start_s + 6}", "sensor.attitude_noise_deg=0.5")
+        for node_id in SCOUT_IDS:
+            displace_scout(world, node_id, start_s, yaw_rad=math.radians(yaw_deg))
+        frames = fly_scouts(world)
+        stopped_count += len(set(frames.node_id[frames.is_lost & (frames.t < start_s + 5)]))
+        assert not frames.is_lost[frames.t < start_s].any()
+    assert stopped_count >= 12
 
 
 @pytest.mark.parametrize("yaw_deg", [25, -60])

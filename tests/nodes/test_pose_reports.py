@@ -39,6 +39,50 @@ def test_scout_that_stays_turned_never_writes_again(start_swarm):
     assert max(list_write_times(swarm, scout)) < 35
 
 
+@pytest.mark.parametrize("restarts_tablet", [False, True])
+def test_lost_scout_stays_lost_after_a_restart(start_swarm, restarts_tablet):
+    swarm = start_swarm(*FULL_SENSOR, "duration_s=130")
+    scout = swarm.scout_ids[0]
+    displace_scout(swarm.world, scout, 30, yaw_rad=0.7)
+    swarm.run_for(50)
+    if restarts_tablet:
+        swarm.restart_node(TABLET_ID)
+    swarm.restart_node(scout)
+    swarm.run_for(79)
+    assert list(swarm.get_node(TABLET_ID)._poses.lost_s) == [swarm.plan.get_node_name(scout)]
+    assert max(list_write_times(swarm, scout)) < 35
+
+
+def test_restarted_scout_finds_its_restored_pose_in_the_shared_map(start_swarm):
+    swarm = start_swarm(*FULL_SENSOR, "duration_s=130")
+    scout, lost_s = swarm.scout_ids[0], swarm.get_node(TABLET_ID)._poses.lost_s
+    displace_scout(swarm.world, scout, 30, 50, yaw_rad=0.7)
+    swarm.run_for(49.9)
+    assert lost_s
+    swarm.restart_node(scout)
+    swarm.wait_until(lambda: not lost_s)
+    assert get_pose_status(swarm, scout)["correction_m"] == pytest.approx((0, 0, 0), abs=0.1)
+
+
+def test_restarted_scout_writes_without_an_answer_from_the_tablet(start_swarm):
+    swarm = start_swarm("duration_s=60")
+    scout = swarm.scout_ids[0]
+    swarm.accept_delivery = lambda envelope: not isinstance(envelope.message, PoseAck)
+    swarm.run_for(10)
+    swarm.restart_node(scout)
+    swarm.wait_until(lambda: max(list_write_times(swarm, scout), default=0) > 10.5)
+    assert 23 <= swarm.now < 40
+
+
+def test_restarted_scout_cannot_withdraw_its_earlier_uncertainty(start_swarm):
+    swarm = start_swarm()
+    scout = swarm.scout_ids[0]
+    swarm.inject(scout, TABLET_ID, PoseReport(1, PoseState.DRIFTING, ((0, 9),)))
+    swarm.inject(scout, TABLET_ID, PoseReport(1, PoseState.RESTARTED, ()))
+    swarm.inject(scout, TABLET_ID, PoseReport(2, PoseState.EXACT, ()))
+    assert swarm.get_node(TABLET_ID)._poses.encode_uncertainties()[0] == 9
+
+
 def test_scout_that_starts_with_a_wrong_origin_finds_itself_in_the_shared_map(start_swarm):
     swarm = start_swarm(*FULL_SENSOR, "swarm.launch_interval_s=12", "duration_s=110")
     scout = swarm.scout_ids[-1]

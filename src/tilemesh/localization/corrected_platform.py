@@ -18,7 +18,7 @@ _MAX_DISTANCE_M: Final = 1e5
 class CorrectedPlatform:
     def __init__(self, platform: Platform, plan: MissionPlan, flown_s: float) -> None:
         """`flown_s` is the time from the launch to this boot."""
-        self._platform, self._plan, self._flown_s = platform, plan, flown_s
+        self._platform, self._plan, self.flown_s = platform, plan, flown_s
         self._waypoint: tuple[Vector, float] | None = None
         self._position: Vector = plan.entrance
         """The latest valid position of the odometry."""
@@ -55,7 +55,7 @@ class CorrectedPlatform:
                 self._plan.grid,
                 self._plan.floor_levels_m,
                 navigation.speed_m_s if navigation.has_continuous_poses else math.inf,
-                self._flown_s,
+                self.flown_s,
                 self.charge_operations,
             )
         was_correcting = self.localizer.is_correcting

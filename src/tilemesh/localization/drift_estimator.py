@@ -5,7 +5,7 @@ residual has the variance of two frames' jitter plus that of a random walk over 
 assumes nothing about the building, so a sloping floor or a bent wall is not taken for drift.
 
 A drone in transit soon loses sight of an anchor, so the height of a slab in view is tracked too.
-That decides within seconds but assumes a level slab, so the anchors can outvote it. Its normal
+That decides within seconds but assumes a flat slab, so the anchors can outvote it. Its normal
 measures the attitude noise, which the anchors alone cannot tell from drift.
 """
 
@@ -60,6 +60,9 @@ _SLAB_CHANNEL: Final = 3
 """Of the log-likelihoods; the others are the anchors' axes."""
 _SLOPE_LIKELIHOOD: Final = 0.04
 _SLAB_WAVINESS_RAD: Final = 0.002
+_SLOPE_SIGMA_RAD: Final = 0.01
+_SLOPE_NOISE_RAD: Final = 0.006
+_SLOPE_GAIN: Final = 1 / 24
 _TILT_OUTLIER_DENSITY: Final = 3.0
 
 
@@ -71,7 +74,9 @@ class DriftEstimator:
         self._slab_filters = np.zeros((2, len(_DRIFTS_M), len(_JITTERS_M)))
         self._slab_id, self._slab_z, self._slab_s = 0, math.inf, 0.0
         self._slab_tilt = 0.0, 0.0, 0.0
-        self._posterior = _PRIOR.copy()
+        self._slope_sums, self._slab_position = np.zeros(3), np.zeros(3)
+        """The decaying weighted sums of the slab's slopes in x and y, and of their weights."""
+        self._posterior, self.residual_count = _PRIOR.copy(), 0
         self.nbytes = (
             self._anchors.nbytes + self._log_likelihoods.nbytes + self._slab_filters.nbytes
         )
@@ -95,8 +100,10 @@ class DriftEstimator:
     def add_frame(
         self, now: float, position: Doubles, image: WindowImage, planes: Records, matches: Records
     ) -> None:
-        self._track_slab(now, position[2], planes, matches)
-        _test_anchors(self._anchors, now, position, image, self._log_likelihoods)
+        self._track_slab(now, position, planes, matches)
+        self.residual_count += _test_anchors(
+            self._anchors, now, position, image, self._log_likelihoods
+        )
         _compute_posterior(self._log_likelihoods, self._posterior)
         self._posterior /= self._posterior.sum()
         self._frame_count += 1
@@ -104,7 +111,7 @@ class DriftEstimator:
         start = (level - 1) * _LEVEL_SIZE + 3 * (self._frame_count >> level) % _LEVEL_SIZE
         _store_anchors(self._anchors, start, now, position, planes)
 
-    def _track_slab(self, now: float, camera_z: float, planes: Records, matches: Records) -> None:
+    def _track_slab(self, now: float, position: Doubles, planes: Records, matches: Records) -> None:
         slabs = [
             (landmark_id != self._slab_id, index, landmark_id)
             for index, (landmark_id, kind) in enumerate(matches.tolist())
@@ -113,14 +120,23 @@ class DriftEstimator:
         if slabs:
             is_new, index, self._slab_id = min(slabs)
             normal = planes["normal"][index]  # The distance along it is free of attitude noise.
-            z = camera_z + normal @ planes["center"][index] / normal[2]
-            step_m = _MAX_RESIDUAL_M if is_new else z - self._slab_z
+            z = position[2] + normal @ planes["center"][index] / normal[2]
+            rise_m = self._predict_rise(position, normal, planes["normal_variance"][index])
+            step_m = _MAX_RESIDUAL_M if is_new else z - self._slab_z - rise_m
             _add_slab_step(self._slab_filters, self._log_likelihoods, step_m, now - self._slab_s)
             self._slab_z, self._slab_s = z, now
             tilt = normal[0], normal[1], planes["normal_variance"][index]
             if not is_new:
                 _add_slab_tilt(self._log_likelihoods, self._slab_tilt, tilt)
             self._slab_tilt = tilt
+
+    def _predict_rise(self, position: Doubles, normal: Doubles, normal_variance: float) -> float:
+        """Update the slab's mean slope, and return its rise since the previous `position`."""
+        weight = 1 / (normal_variance + _SLOPE_NOISE_RAD**2)
+        self._slope_sums = (1 - _SLOPE_GAIN) * self._slope_sums + weight * normal / normal[2]
+        step, self._slab_position = position - self._slab_position, position
+        total_weight = self._slope_sums[2] + 1 / _SLOPE_SIGMA_RAD**2
+        return float(-step[:2] @ self._slope_sums[:2] / total_weight)
 
 
 @compile_kernel
@@ -204,8 +220,9 @@ def _test_anchors(
     position: Doubles,
     image: WindowImage,
     log_likelihoods: Doubles,
-) -> None:
-    """Add the residual of the oldest visible anchor along each axis."""
+) -> int:
+    """Add the residual of the oldest visible anchor along each axis, and return their count."""
+    count = 0
     for axis in range(3):
         best, age_s, residual_m = -1, 0.0, 0.0
         for index, anchor in enumerate(anchors):
@@ -215,7 +232,7 @@ def _test_anchors(
                     best, age_s, residual_m = index, now - anchor["seen_s"], distance_m
         if best < 0:
             continue
-        anchor = anchors[best]
+        anchor, count = anchors[best], count + 1
         anchor["due_s"] = now + age_s
         square_lever_m2 = _measure_square_lever(anchor["position"] - position, anchor["normal"])
         square_lever_m2 += anchor["square_lever_m2"]
@@ -226,6 +243,7 @@ def _test_anchors(
                 )
                 density = _compute_density(residual_m, variance)
                 log_likelihoods[axis, i, j] += _WEIGHT * math.log(density + _OUTLIER_DENSITY)
+    return count
 
 
 @compile_kernel

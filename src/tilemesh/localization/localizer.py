@@ -29,14 +29,21 @@ from tilemesh.protocol.messages import Quality
 
 EXACT_PROBABILITY: Final = 0.05
 """Below this probability of drift, the odometry counts as exact."""
-DRIFTING_PROBABILITY: Final = 0.95
+_DRIFTING_PROBABILITY: Final = 0.95
 """Above this probability, drift counts as shown."""
+_DECISION_TIMEOUT_S: Final = 180.0
+"""Of sensing. Time on the ground gives no evidence."""
+_BLIND_TIMEOUT_S: Final = 45.0
+_MIN_RESIDUAL_RATE_HZ: Final = 0.05
+"""A sensor that sees fewer anchors again cannot decide whether there is drift."""
 _LIKELY_PROBABILITY: Final = 0.8
 _STRAIGHT_PROBABILITY: Final = 0.9
 _STRAIGHT_RADIUS_SHARE: Final = 0.6
 _TENTATIVE_M: Final = 0.2
 _TENTATIVE_PROBABILITY: Final = 0.65
 """Enough to start a small correction between straight walls, which does exact poses little harm."""
+_MAX_TENTATIVE_JITTER_M: Final = 0.03
+"""More jitter than this often reaches `_TENTATIVE_PROBABILITY` without any drift."""
 _STOP_PROBABILITY: Final = 0.5
 _POINT_CAPACITY: Final = 1024
 _OBJECT_BYTES: Final = 38_000
@@ -95,11 +102,11 @@ class Localizer:
         self._conflict_s = self._timeout_s = math.inf
         self._views: dict[int, TileView] = {}
         self._position: Doubles | None = None
-        self._frame_s = self._alert_s = self._search_s = 0.0
+        self._frame_s = self._alert_s = self._search_s = self._sensing_s = 0.0
         self.is_correcting = self.is_lost = self._has_jumped = self._was_drift_shown = False
         self._is_turned = False
         self.shift_count = 0
-        """How often the drone has found itself elsewhere, which invalidates its earlier samples."""
+        """How often the pose has proved to be another, which invalidates the earlier samples."""
         self.correction_m, self.correction_rad = np.zeros(3), 0.0
         """What to add to the odometry's position and yaw."""
         self.drift_probability = self._drift.drift_probability
@@ -113,6 +120,19 @@ class Localizer:
         pose_filter.predict_state(
             self._state, self._covariance, np.zeros(3), float(flown_s), 0.0, _MIN_NOISE
         )
+
+    @property
+    def is_drift_assumed(self) -> bool:
+        """Whether drift is shown, or is more likely than not and the sensor cannot decide."""
+        is_blind = self._drift.residual_count < _MIN_RESIDUAL_RATE_HZ * self._sensing_s
+        is_undecidable = self._sensing_s > (_BLIND_TIMEOUT_S if is_blind else _DECISION_TIMEOUT_S)
+        return self.drift_probability > (0.5 if is_undecidable else _DRIFTING_PROBABILITY)
+
+    def mark_lost(self, now: float) -> None:
+        """Distrust all frames so far, so that only the shared map can verify the pose."""
+        self.is_lost, self._is_turned, self._conflict_s = True, True, 0.0
+        self._search_s = now + _SEARCH_DELAY_S
+        self.shift_count += 1
 
     def get_status(self) -> dict[str, Any]:
         return {
@@ -178,6 +198,7 @@ class Localizer:
         pose_filter.predict_state(
             state, covariance, step, now - self._frame_s, drift_m, (jitter_m, tilt_rad)
         )
+        self._sensing_s += min(now - self._frame_s, _RECENT_S)
         self._position, self._frame_s = position, now
         image = planes.fit_windows(frame)
         found = planes.extract_planes(image)
@@ -215,20 +236,21 @@ class Localizer:
             self._state, self._covariance, self._landmarks
         )
         x, y, z, yaw_rad = correction.tolist()
-        # A gentle bend looks like a yaw rate, so this test does not assume straight walls.
+        # A bend looks like a yaw rate, so the filter must show both the rate and straight walls.
         is_turning = self._state[YAW_RATE] ** 2 > 25 * self._covariance[YAW_RATE, YAW_RATE]
-        is_turning &= abs(yaw_rad) > _MIN_CORRECTION_RAD
+        is_straight = straight_weight > _STRAIGHT_PROBABILITY
+        is_turning &= is_straight and abs(yaw_rad) > _MIN_CORRECTION_RAD
         probability = self._drift.drift_probability
         if self._has_jumped or (is_turning and probability > 1e-3):
             probability = 1.0
         self.drift_probability = probability
-        self._was_drift_shown |= probability > DRIFTING_PROBABILITY
+        self._was_drift_shown |= probability > _DRIFTING_PROBABILITY
         radius_m = _RADIUS_FACTOR * math.sqrt(square_error_m2)
         # A correction beyond its own 90% radius is evidence of drift too.
         is_significant = math.hypot(x, y, z) > radius_m
-        min_probability = _LIKELY_PROBABILITY if is_significant else DRIFTING_PROBABILITY
-        is_straight = straight_weight > _STRAIGHT_PROBABILITY
-        if is_straight and _STRAIGHT_RADIUS_SHARE * radius_m < math.hypot(x, y, z) < _TENTATIVE_M:
+        min_probability = _LIKELY_PROBABILITY if is_significant else _DRIFTING_PROBABILITY
+        is_small = _STRAIGHT_RADIUS_SHARE * radius_m < math.hypot(x, y, z) < _TENTATIVE_M
+        if is_straight and is_small and self._motion_check.noise[0] < _MAX_TENTATIVE_JITTER_M:
             min_probability = _TENTATIVE_PROBABILITY
         if probability > min_probability and math.hypot(x, y, z) > _MIN_CORRECTION_M:
             self.is_correcting = True

@@ -16,6 +16,7 @@ import numpy as np
 from tilemesh.kernels import compile_kernel
 from tilemesh.localization.planes import Doubles, compute_projections, transform_vector
 from tilemesh.localization.pose_filter import rotate_offset
+from tilemesh.localization.turn_check import TurnCheck
 from tilemesh.model.kernel import ChargeOperations, Floats, Integers
 from tilemesh.protocol.hardware import SensorFrame
 
@@ -54,6 +55,7 @@ class MotionCheck:
         self._offsets = np.full((_HISTORY_FRAME_COUNT, _GRID_SIZE**2, 3), np.nan, np.float32)
         """Each frame's surface points, oldest first, from the latest camera."""
         self._times_s = deque([0.0] * _HISTORY_FRAME_COUNT, _HISTORY_FRAME_COUNT)
+        self._turn_check = TurnCheck()
         self.noise = 0.0, 0.0
         """Of one frame's position and attitude, which the owner estimates."""
         self.is_turn = False
@@ -73,7 +75,16 @@ class MotionCheck:
         image = depth, projection, float(frame.range_m), float(frame.intrinsics[0]), margins
         index = self._find_contradicting_frame(image)
         trusted_s = None if index is None else self._times_s[index]
-        self._offsets[:-1] = self._offsets[1:] if index is None else np.nan
+        if trusted_s is None:
+            self._charge_operations(_COMPARE_OPERATIONS)
+            grids = self._offsets.reshape(-1, _GRID_SIZE, _GRID_SIZE, 3)
+            trusted_s = self._turn_check.check_frame(
+                grids, self._times_s, (depth, projection, unprojection), self.noise[1]
+            )
+            self.is_turn = trusted_s is not None
+        if trusted_s is not None:
+            self._turn_check.clear_results()
+        self._offsets[:-1] = self._offsets[1:] if trusted_s is None else np.nan
         _sample_offsets(depth, unprojection, self._offsets[-1])
         self._times_s.append(now)
         return trusted_s

@@ -22,16 +22,17 @@ from tilemesh.model.field.views import TileView
 from tilemesh.model.kernel import Bytes, Codes, Floats, Records
 from tilemesh.protocol.geometry import TileGrid
 
-SEARCH_OPERATIONS: Final = 1_500_000
+SEARCH_OPERATIONS: Final = 2_000_000
 """Per view."""
 
 _BIN_M: Final = 0.25
 _HALF_BIN_COUNT: Final = 15
 """The search covers 3.75 m each way, less than half the usual distance between columns."""
 _YAW_STEP_RAD: Final = math.radians(2)
-_HALF_YAW_COUNT: Final = 8
+_HALF_YAW_COUNT: Final = 11
 _MAX_SEARCH_POINT_COUNT: Final = 127
 _MIN_SCORE: Final = 6.0
+_MIN_AXIS_VOTE_COUNT: Final = 4
 _MIN_STAY_SCORE: Final = 4.0
 _MIN_STAY_ALIGNED_SHARE: Final = 0.35
 _MIN_ALIGNED_SHARE: Final = 0.6
@@ -41,6 +42,7 @@ _WALL_REACH_M: Final = 1.2
 _MAX_RIVAL_SHARE: Final = 0.9
 _MIN_STAY_SHARE: Final = 0.85
 _MAX_STAY_YAW_COUNT: Final = 3
+_MAX_TURN_SHARE: Final = 0.97
 _MIN_TURN_RAD: Final = math.radians(5)
 
 
@@ -82,23 +84,29 @@ def search_shift(
     )
     pivot, rise_m = walls["position"].mean(axis=0, dtype=float), _search_rise(points, patches)
     # By the roots, a long wall cannot outvote the column that fixes the position along it.
-    scores = np.add(*np.sqrt(_count_votes(walls, patches, pivot, rise_m)))
+    votes = _count_votes(walls, patches, pivot, rise_m)
+    scores = np.add(*np.sqrt(votes))
     yaw, x, y = map(int, np.unravel_index(scores.argmax(), scores.shape))
     best_score = scores[yaw, x, y]
     max_score = np.sqrt(np.bincount(walls["direction"] >> 1)).sum()
     stay_score = scores[_HALF_YAW_COUNT, _HALF_BIN_COUNT, _HALF_BIN_COUNT]
     min_score = max(_MIN_STAY_SHARE * best_score, math.sqrt(_MIN_STAY_ALIGNED_SHARE) * max_score)
-    if is_turned and abs(yaw - _HALF_YAW_COUNT) > _MAX_STAY_YAW_COUNT:
-        min_score = best_score  # A turn leaves nearby points aligned.
+    # A turn leaves nearby points aligned, so the evidence must exclude it.
+    turn_scores = scores[np.abs(np.arange(len(scores)) - _HALF_YAW_COUNT) > _MAX_STAY_YAW_COUNT]
+    may_be_turned = is_turned and turn_scores.max() >= _MAX_TURN_SHARE * stay_score
     # Of thousands of shifts, zero is seldom the best by chance, even if few points overlap.
-    if stay_score >= max(_MIN_STAY_SCORE, min(best_score, min_score)):
+    if not may_be_turned and stay_score >= max(_MIN_STAY_SCORE, min(best_score, min_score)):
         return PoseShift(pivot, 0.0, np.array([0, 0, rise_m]))
     peak = np.argwhere(scores > _MAX_RIVAL_SHARE * best_score)
     min_score = max(_MIN_SCORE, math.sqrt(_MIN_ALIGNED_SHARE) * max_score)
     if best_score < min_score or np.abs(peak[:, 1:] - (x, y)).max() > 2:
         return None
-    # At the edge of the range, the true yaw may be beyond it.
-    if yaw in (0, 2 * _HALF_YAW_COUNT) or stay_score >= _MIN_STAY_SHARE * best_score:
+    # If the peak reaches the edge of the range, the true pose may be beyond it.
+    is_at_edge = (peak == 0).any() or (peak == np.subtract(scores.shape, 1)).any()
+    if is_at_edge or stay_score >= _MIN_STAY_SHARE * best_score:
+        return None
+    # Along parallel walls, the best shift only moves the points back to where most is mapped.
+    if votes[:, yaw, x, y].min() < _MIN_AXIS_VOTE_COUNT:
         return None
     yaw_bins, x_bins, y_bins = peak.mean(axis=0) - np.array(scores.shape) // 2
     if is_turned and abs(yaw_bins) * _YAW_STEP_RAD < _MIN_TURN_RAD:

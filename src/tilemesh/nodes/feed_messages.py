@@ -93,6 +93,8 @@ class PoseState(IntEnum):
     """Withdraws the uncertainties that the scout has reported."""
     DRIFTING = 1
     LOST = 2
+    RESTARTED = 3
+    """Asks whether the scout was lost before its restart."""
 
 
 class PoseReport(Message, frozen=True, tag=22):
@@ -104,6 +106,8 @@ class PoseReport(Message, frozen=True, tag=22):
 
 class PoseAck(Message, frozen=True, tag=23):
     sequence: Unsigned
+    was_lost: bool | None = None
+    """The answer to `PoseState.RESTARTED`."""
 
 
 def compute_window_bytes(plan: MissionPlan, shard_count: int) -> float:

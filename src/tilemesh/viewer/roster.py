@@ -2,16 +2,12 @@
 
 import math
 from dataclasses import dataclass
-from typing import Final
 
 from tilemesh.nodes.tablet.store import MapLayout
 from tilemesh.protocol.flight_report import decode_flight_report
 from tilemesh.protocol.geometry import Vector
 from tilemesh.viewer.archive import Snapshot
 from tilemesh.viewer.floors import find_floor_index
-
-_LOST_TIMEOUT_S: Final = 60.0
-"""A lost scout repeats its report. One that is heard this long without it has restarted."""
 
 
 @dataclass(frozen=True)
@@ -60,7 +56,7 @@ def build_roster(layout: MapLayout, snapshot: Snapshot) -> Roster:
             report.t,
             snapshot.t - report.t <= layout.silence_timeout_s,
             report.is_revisited,
-            report.name in lost_s and report.t - lost_s[report.name] < _LOST_TIMEOUT_S,
+            report.name in lost_s,
             report.name.startswith("replica"),
             _get_flight_time(report.flight_code),
             report.flight_code is not None

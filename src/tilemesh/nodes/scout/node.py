@@ -125,9 +125,10 @@ class Scout(MeshNode):
         if self._is_attached:
             self._pose_reporter.poll(now)
             self._writer.poll(now)
-            self._start_writes(now)
-            self._revalidate_tiles(now)
-            self._appearance.poll(now)
+            if self._pose_reporter.allows_writes(now):
+                self._start_writes(now)
+                self._revalidate_tiles(now)
+                self._appearance.poll(now)
             self._enforce_memory_limit(now)
 
     def get_deadline(self) -> float:

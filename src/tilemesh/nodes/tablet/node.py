@@ -121,8 +121,7 @@ class Tablet(MeshNode):
             case CopyReport():
                 self._stalls.handle_report(now, source, message)
             case PoseReport():
-                self._poses.record_report(now, source, message)
-                self._pose_acks[source] = PoseAck(message.sequence)
+                self._pose_acks[source] = self._poses.record_report(now, source, message)
             case TaskStatus():
                 self._regions.handle_status(now, source, message)
             case PositionBatch():
