@@ -1,5 +1,6 @@
 """The page in Chromium against one exploring swarm, in the order of mission time."""
 
+import re
 import subprocess
 
 import pytest
@@ -127,6 +128,26 @@ def test_spent_batteries_show_and_a_mark_says_that_nobody_can_go(swarm, tablet):
     expect(tablet.page.locator("#roster-summary")).to_contain_text(f"{count} spent")
     tablet.page.tap("#roster-summary")
     expect(tablet.page.locator("#tool-panel")).to_contain_text(f"Battery spent, radio on: {count}")
+
+
+def test_floor_that_no_scout_is_near_shows_its_age_everywhere(swarm, tablet):
+    status = advance_mission(swarm, tablet, max(swarm.t, 299))
+    ages_s = [status["t"] - observed_s for observed_s in status["floor_observed_s"]]
+    assert min(ages_s) > 45
+    assert all(0 < t < 30 for t in tablet.fetch_json("status?at_s=30")["floor_observed_s"])
+    expect(tablet.page.locator("#floor-0")).to_contain_text(re.compile(r"\d+ (s|min) ago"))
+    pdf = tablet.context.request.get(f"{tablet.url}api/exports/map.pdf?floor=0").body()
+    text = subprocess.run(["pdftotext", "-", "-"], input=pdf, capture_output=True, check=True)
+    assert f"near parts of this floor for {ages_s[0]:.0f} s".encode() in text.stdout
+    tablet.select_floor(0)
+    tablet.press_button("Route")
+    tablet.tap_position((10, 3, 0))
+    expect(tablet.page.locator("#tool-panel")).to_contain_text("Parts have not been seen for")
+    # One flying scout hides the banners about landed and spent scouts, but not the age.
+    status["drones"] = [{**d, "is_landed": False, "flight_s": 60} for d in status["drones"]]
+    tablet.page.route("**/api/status*", lambda route: route.fulfill(json=status))
+    expect(tablet.page.locator("#notices .unobserved")).to_contain_text("have not been seen for")
+    tablet.page.unroute_all(behavior="wait")
 
 
 def test_last_replica_cannot_save(swarm, tablet):

@@ -53,6 +53,14 @@ def count_opening_pixels(tablet):
     return (stage == OPENING_RGB).all(axis=2).sum()
 
 
+def test_floor_without_contact_since_the_launch_is_announced_within_20_s(swarm, tablet):
+    status = advance_mission(swarm, tablet, 20)
+    assert 1 in status["unheard_floors"]
+    expect(tablet.page.locator("#notices .no-contact")).to_contain_text(
+        "No contact with floor 1 in the 20 s since the launch"
+    )
+
+
 def test_floor_that_is_cut_off_from_launch_is_flagged_with_its_drones(swarm, tablet):
     status = advance_mission(swarm, tablet, 35)
     expect(tablet.page.locator("#floor-1")).to_contain_text("CUT OFF")

@@ -5,6 +5,11 @@ from typing import Final
 from tilemesh.nodes.feed_messages import BASE_UNCERTAINTY_M
 from tilemesh.viewer.archive import Snapshot
 from tilemesh.viewer.floors import Floor, list_layer_tiles
+from tilemesh.viewer.observation import (
+    OBSERVATION_TIMEOUT_S,
+    compute_floor_observation_time,
+    list_observation_times,
+)
 from tilemesh.viewer.tablet_map import TabletMap
 from tilemesh.viewer.trust import Freshness
 from tilemesh.viewer.uncertainty import compute_floor_uncertainty
@@ -25,7 +30,7 @@ def list_floor_warnings(tablet_map: TabletMap, snapshot: Snapshot, floor: Floor)
     if not trust.can_save:
         warnings.append("Fewer than two replicas are in contact, so nothing new can be saved.")
     if floor.index in trust.unheard_floors:
-        warnings.append("No drone has been heard from this floor.")
+        warnings.append("No drone has been heard from this floor: not reached yet, or cut off.")
     warnings += (
         f"Changed at {change.t:.0f} s: {change.area_m2:.0f} m² of mapped surface are gone at "
         f"x {change.minimum[0]:.0f} to {change.maximum[0]:.0f} m, "
@@ -34,6 +39,13 @@ def list_floor_warnings(tablet_map: TabletMap, snapshot: Snapshot, floor: Floor)
     )
     if changes[_MAX_CHANGE_COUNT:]:
         warnings.append(f"Earlier changes: {len(changes) - _MAX_CHANGE_COUNT}.")
+    tile_times_s = list_observation_times(tablet_map.grid, snapshot)
+    observed_s = compute_floor_observation_time(tablet_map.grid, tile_times_s, floor)
+    if observed_s is not None and (age_s := snapshot.t - observed_s) > OBSERVATION_TIMEOUT_S:
+        warnings.append(
+            f"No scout has been near parts of this floor for {age_s:.0f} s. "
+            "A collapse since then is not on this plan."
+        )
     drones = [drone for drone in trust.roster.heard_drones if drone.floor == floor.index]
     if silent_count := sum(not drone.is_recent for drone in drones):
         warnings.append(f"Silent drones on this floor: {silent_count} of {len(drones)}.")

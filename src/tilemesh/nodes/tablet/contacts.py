@@ -4,17 +4,20 @@ import math
 from collections.abc import Iterable
 from typing import Final
 
+import numpy as np
 from msgspec.structs import replace
 
 from tilemesh.nodes.feed_messages import POSITION_UNIT_M, PositionReport
 from tilemesh.nodes.position_reporter import compute_silence_timeout
 from tilemesh.nodes.priority_region import ScoutState
-from tilemesh.nodes.tablet.store import ReportedPosition, SwarmStatus
+from tilemesh.nodes.tablet.store import VISIT_DTYPE, ReportedPosition, SwarmStatus
 from tilemesh.protocol.flight_report import decode_flight_report
 from tilemesh.protocol.geometry import Vector
 from tilemesh.protocol.mission import MissionPlan
 
 _REVISIT_DISTANCE_M: Final = 5.0
+_VISIT_DISTANCE_M: Final = 6.0
+"""From a tile's centre. It is the default sensor's range, and ignores walls."""
 
 
 class ContactTable:
@@ -24,12 +27,18 @@ class ContactTable:
         status = stored_status or SwarmStatus(0, [], [], [])
         self._plan = plan
         self._timeout_s = compute_silence_timeout(plan)
-        self._priority_centers: list[Vector] = []
+        self._priority_tiles = frozenset[int]()
         self.positions = {report.name: report for report in status.positions}
         self.floor_contact_s = dict(status.floor_contact_s)
         self.floor_silence_s = dict(status.floor_silence_s)
         self.joined_s = status.joined_s
         self.priority_visit_s = status.priority_visit_s
+        tile_count = plan.grid.tile_count
+        self.tile_visits = np.zeros(tile_count, VISIT_DTYPE)
+        self.tile_visits[: len(status.tile_visits) // 2] = np.frombuffer(
+            status.tile_visits, VISIT_DTYPE
+        )
+        self._tile_centers = np.array([plan.grid.get_tile_center(n) for n in range(tile_count)])
         self.gateways: dict[int, int] = {}
         """By scout, the relay that last reported it. It is not stored."""
         self._floor_heard_s = dict(status.floor_contact_s)
@@ -42,7 +51,7 @@ class ContactTable:
             self._record_floor_contact(plan.get_floor(report.position[2]), report.t)
 
     def set_priority_tiles(self, tiles: Iterable[int]) -> None:
-        self._priority_centers = list(map(self._plan.grid.get_tile_center, tiles))
+        self._priority_tiles = frozenset(tiles)
 
     def record_report(self, now: float, source: int, report: PositionReport) -> None:
         relay_floor = None
@@ -67,8 +76,8 @@ class ContactTable:
                 self._record_floor_contact(floor, heard_s)
             if is_confirmed and node_id != source:
                 self.floor_contact_s[floor] = max(heard_s, self.floor_contact_s.get(floor, heard_s))
-            if is_flying and node_id != source and self._is_at_priority_region(position):
-                self.priority_visit_s = max(heard_s, self.priority_visit_s or heard_s)
+            if is_flying and node_id != source:
+                self._record_visit(heard_s, position)
 
     def locate_scouts(self, now: float) -> dict[int, ScoutState]:
         """Return the scouts that are in contact and do not relay."""
@@ -143,13 +152,15 @@ class ContactTable:
         if heard_s > self.floor_silence_s.get(floor, math.inf):
             del self.floor_silence_s[floor]
 
-    def _is_at_priority_region(self, position: Vector) -> bool:
+    def _record_visit(self, heard_s: float, position: Vector) -> None:
         tile_m, _, tile_height_m = self._plan.grid.tile_size_m
-        return any(
-            abs(center[2] - position[2]) <= tile_height_m / 2
-            and math.dist(center[:2], position[:2]) <= tile_m
-            for center in self._priority_centers
-        )
+        tiles = np.flatnonzero(np.abs(self._tile_centers[:, 2] - position[2]) <= tile_height_m / 2)
+        distances_m = np.linalg.norm(self._tile_centers[tiles, :2] - position[:2], axis=1)
+        near_tiles = tiles[distances_m <= max(_VISIT_DISTANCE_M, tile_m)]
+        visit_s = int(np.clip(heard_s, 0, np.iinfo(VISIT_DTYPE).max))
+        self.tile_visits[near_tiles] = np.maximum(self.tile_visits[near_tiles], visit_s)
+        if not self._priority_tiles.isdisjoint(tiles[distances_m <= tile_m].tolist()):
+            self.priority_visit_s = max(heard_s, self.priority_visit_s or heard_s)
 
     def _is_revisit(self, report: ReportedPosition, other: ReportedPosition) -> bool:
         get_floor = self._plan.get_floor

@@ -239,6 +239,7 @@ class Tablet(MeshNode):
                 self._poses.lost_s,
                 contacts.floor_silence_s,
                 contacts.priority_visit_s,
+                contacts.tile_visits.tobytes(),
             )
         )
         self._has_unsynced_writes = True

@@ -17,6 +17,7 @@ from tilemesh.protocol.geometry import TileGrid, Vector
 from tilemesh.protocol.messages import Quality
 
 FORMAT_VERSION: Final = 2
+VISIT_DTYPE: Final = "<u2"
 
 _SCHEMA: Final = (
     "CREATE TABLE IF NOT EXISTS layout (id INTEGER PRIMARY KEY CHECK (id = 0), value BLOB)",
@@ -108,6 +109,8 @@ class SwarmStatus(msgspec.Struct, frozen=True):
     """The last contact of each floor on which drones fell silent and none was heard since."""
     priority_visit_s: float | None = None
     """When a flying scout was last heard at the priority region."""
+    tile_visits: bytes = b""
+    """By tile, when a flying scout was last heard near it: whole seconds as `VISIT_DTYPE`."""
 
 
 class TabletStore:

@@ -13,6 +13,11 @@ from tilemesh.viewer.api.dependencies import (
 from tilemesh.viewer.api.recovery import StalledRegion, list_stalled_regions
 from tilemesh.viewer.changes import Change
 from tilemesh.viewer.floor_plan import LEGEND
+from tilemesh.viewer.observation import (
+    OBSERVATION_TIMEOUT_S,
+    compute_floor_observation_time,
+    list_observation_times,
+)
 from tilemesh.viewer.uncertainty import get_tile_uncertainty
 
 router = APIRouter(tags=["status"])
@@ -47,6 +52,8 @@ class Layout(ApiModel):
     legend: list[LegendEntry]
     silence_timeout_s: float
     """A drone that has not been heard for longer is silent."""
+    observation_timeout_s: float
+    """A tile or a floor that no scout has been near for longer may have changed unnoticed."""
     is_exploring: bool
     """The drones steer themselves, so a priority region draws scouts."""
 
@@ -91,6 +98,10 @@ class Status(ApiModel):
     """0: current; 1: stale; 2: unavailable; 3: unmapped; 4: no report yet."""
     tile_uncertainties_m: list[float]
     """The distance from its true position that 90% of the surface is within; 0 without a view."""
+    tile_observed_s: list[float | None]
+    """When a flying scout was last near it; null without surface. Later changes are unknown."""
+    floor_observed_s: list[float | None]
+    """By floor, the time since which a tenth of its mapped tiles are unobserved."""
     cut_off_tiles: list[int]
     """Tiles whose shard, floor or nearest scout is silent."""
     cut_off_floors: list[int]
@@ -155,6 +166,7 @@ def get_layout(tablet_map: MapDependency, clock: ClockDependency) -> Layout:
             for space, (label, color) in LEGEND.items()
         ],
         silence_timeout_s=tablet_map.layout.silence_timeout_s,
+        observation_timeout_s=OBSERVATION_TIMEOUT_S,
         is_exploring=tablet_map.layout.is_exploring,
     )
 
@@ -166,6 +178,7 @@ def get_status(
     """Everything that changes, without tile content. The page polls this."""
     trust = tablet_map.get_trust(snapshot)
     views = [snapshot.views.get(tile) for tile in range(tablet_map.grid.tile_count)]
+    observed_s = list_observation_times(tablet_map.grid, snapshot)
     return Status(
         mission_id=tablet_map.mission_id,
         t=snapshot.t,
@@ -177,6 +190,11 @@ def get_status(
         tile_qualities=[view.quality if view else 0 for view in views],
         tile_states=list(trust.states),
         tile_uncertainties_m=[get_tile_uncertainty(snapshot, tile) for tile in range(len(views))],
+        tile_observed_s=observed_s,
+        floor_observed_s=[
+            compute_floor_observation_time(tablet_map.grid, observed_s, floor)
+            for floor in tablet_map.floors
+        ],
         cut_off_tiles=sorted(trust.cut_off_tiles),
         cut_off_floors=list(trust.cut_off_floors),
         cut_off_since_s=min(trust.cut_off_floors.values(), default=None),

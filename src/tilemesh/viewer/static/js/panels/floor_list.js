@@ -1,7 +1,8 @@
 // One button for each floor, with how far it is explored and what most limits its use.
 
 import { createElement, getElement } from "../dom.js";
-import { formatCount, formatShare } from "../format.js";
+import { formatCount, formatDuration, formatShare } from "../format.js";
+import { getUnobservedAge } from "../observation.js";
 import { state, watchState } from "../store.js";
 import { selectFloor } from "../sync.js";
 import { listNewChanges } from "./changes.js";
@@ -9,6 +10,7 @@ import { listNewChanges } from "./changes.js";
 function createRow(floor) {
   const row = {
     shareText: createElement("small"),
+    ageText: createElement("small"),
     statusText: createElement("small"),
     bar: createElement("span", { className: "bar" }),
   };
@@ -16,7 +18,7 @@ function createRow(floor) {
     "button",
     { id: `floor-${floor}`, title: `Floor ${floor}`, onclick: () => selectFloor(floor) },
     createElement("strong", {}, String(floor)),
-    createElement("span", {}, row.shareText, row.statusText),
+    createElement("span", {}, row.shareText, row.statusText, row.ageText),
     row.bar,
   );
   row.button.style.setProperty("--floor", floor);
@@ -42,6 +44,8 @@ function updateRow(row, floor) {
   row.button.classList.toggle("complete", isComplete);
   if (share === undefined) row.shareText.textContent = "…";
   else row.shareText.textContent = isComplete ? "Complete" : formatShare(share);
+  const ageS = state.status && getUnobservedAge([state.status.floor_observed_s[floor]]);
+  row.ageText.textContent = ageS ? `${formatDuration(ageS)} ago` : "";
   row.statusText.textContent = describeFloor(floor);
   row.bar.style.width = `${100 * (share ?? 0)}%`;
 }

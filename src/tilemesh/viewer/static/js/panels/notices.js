@@ -3,6 +3,7 @@
 import { createElement, getElement, updateChildren } from "../dom.js";
 import { formatCount, formatDuration, formatFloors } from "../format.js";
 import { TileState, listTileFloors } from "../grid.js";
+import { getUnobservedAge } from "../observation.js";
 import { state, watchState } from "../store.js";
 import { UNCERTAINTY_BANDS } from "../views/palette.js";
 
@@ -37,6 +38,8 @@ function* listNotices() {
         "An update needs two copies, so nothing new can be saved.",
     ];
   }
+  const agesS = status.floor_observed_s.map((t) => getUnobservedAge([t]));
+  const unobservedFloors = [...agesS.keys()].filter((floor) => agesS[floor]);
   const scouts = status.drones.filter((drone) => !drone.is_relay && drone.is_recent);
   if (scouts.length && scouts.every((drone) => drone.flight_s === 0)) {
     yield ["battery", "The scouts' batteries are spent. Later changes will not be mapped."];
@@ -46,6 +49,13 @@ function* listNotices() {
     status.tile_states.includes(TileState.CURRENT)
   ) {
     yield ["landed", "The scouts have landed, so changes go unseen. Priority sends them again."];
+  } else if (unobservedFloors.length) {
+    const duration = formatDuration(Math.min(...agesS.filter(Boolean)));
+    yield [
+      "unobserved",
+      `Parts of ${formatFloors(unobservedFloors)} have not been seen for ${duration} or more. ` +
+        "A collapse since then is not on the map.",
+    ];
   }
   const uncertainties = status.tile_uncertainties_m;
   const uncertainTiles = [...uncertainties.keys()].filter(
@@ -60,14 +70,22 @@ function* listNotices() {
     const tiles = formatCount(state.rolledBackTileCount, "tile");
     yield ["rollback", `The tablet restarted with older data and is fetching ${tiles} again.`];
   }
-  const waitingTiles = [...status.tile_states.keys()].filter(
-    (tile) => status.tile_states[tile] === TileState.WAITING,
+  // Until a drone falls silent, a partition cannot be told from a floor that none has reached.
+  const overdueFloors = status.unheard_floors.filter(
+    (floor) => status.t > layout.silence_timeout_s && !status.cut_off_floors.includes(floor),
   );
-  if (waitingTiles.length) {
+  if (overdueFloors.length) {
     yield [
-      "waiting",
-      `Waiting for a first report from ${formatFloors(listTileFloors(waitingTiles))}.`,
+      "no-contact",
+      `No contact with ${formatFloors(overdueFloors)} in the ${formatDuration(status.t)} ` +
+        "since the launch: not reached yet, or cut off.",
     ];
+  }
+  const waitingFloors = listTileFloors(
+    [...status.tile_states.keys()].filter((tile) => status.tile_states[tile] === TileState.WAITING),
+  ).filter((floor) => !overdueFloors.includes(floor));
+  if (waitingFloors.length) {
+    yield ["waiting", `Waiting for a first report from ${formatFloors(waitingFloors)}.`];
   }
 }
 

@@ -11,8 +11,15 @@ import {
   createStack,
   updateChildren,
 } from "../dom.js";
-import { formatClearance, formatCount, formatFloors, formatLength } from "../format.js";
+import {
+  formatClearance,
+  formatCount,
+  formatDuration,
+  formatFloors,
+  formatLength,
+} from "../format.js";
 import { TileState, findFloor } from "../grid.js";
+import { getUnobservedAge } from "../observation.js";
 import { state, updateState, watchState } from "../store.js";
 import { getContentKey, selectFloor } from "../sync.js";
 import { createTask } from "../tasks.js";
@@ -126,11 +133,13 @@ function createRouteCard(route) {
     route.points.some((point) => Math.abs(point[2] - first[2]) > MIN_REPORTED_CLIMB_M);
   const gapM = measureDistance(first, start);
   const endGapM = measureDistance(route.points.at(-1), state.routeTarget.position);
+  const ageS = getUnobservedAge(route.tiles.map((tile) => state.status.tile_observed_s[tile]));
   return createCard(
     route.hazards.length ? "bad" : warnings.length ? "warning" : "good",
     `Route: ${formatLength(route.length_m)}`,
     route.hazards.length && createHint(`No route avoids hazard ${route.hazards.join(", ")}.`),
     ...warnings.map(createHint),
+    ageS && createHint(`Parts have not been seen for ${formatDuration(ageS)}.`),
     createDefinitionList({
       Via: formatFloors(floors),
       "Tightest spot": `${formatClearance(widthM)}${widthM >= MAX_MEASURED_WIDTH_M ? "+" : ""} wide`,
