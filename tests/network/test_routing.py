@@ -36,10 +36,29 @@ def get_received(testbed, node_id):
     return {payload for _, _, payload in testbed.deliveries[node_id]}
 
 
+def warm_up(testbed, warm_up_s, is_discovered):
+    """Run for `warm_up_s`, and then only until `is_discovered()`, which may take 15 s in all."""
+    testbed.run_for(warm_up_s)
+    while not is_discovered():
+        assert testbed.now < 15
+        testbed.run_for(0.1)
+
+
+@pytest.mark.parametrize("warm_up_s", [3, 15])
 @pytest.mark.parametrize("fault", ["crash", "unheard", "deaf"])
-def test_messages_held_for_a_failed_relay_are_rerouted_within_four_seconds(fault, radio):
+def test_messages_held_for_a_failed_relay_are_rerouted_within_four_seconds(fault, warm_up_s, radio):
     testbed = MeshTestbed(DIAMOND, **radio)
-    testbed.run_for(15)
+
+    def has_two_paths():
+        pairs = {
+            (node_id, neighbour.node_id)
+            for node_id in (1, 2, 3)
+            for neighbour in testbed.get_mesh(node_id).list_neighbours()
+            if neighbour.tablet_cost < math.inf
+        }
+        return pairs >= {(3, 1), (3, 2), (1, 0), (2, 0)}
+
+    warm_up(testbed, warm_up_s, has_two_paths)
     assert testbed.send(3, 0, b"held", TrafficClass.FEED)
     (relay,) = (n for n, link in testbed.get_mesh(3)._table.links.items() if link.queue.byte_count)
     if fault == "crash":
@@ -108,9 +127,12 @@ def test_every_relay_learns_the_others_and_withdraws_a_dead_one(radio):
 
 def test_the_tablet_does_not_relay():
     testbed = MeshTestbed([(0.0, 0.0, 0.0), (-30.0, 0.0, 0.0), (30.0, 0.0, 0.0)])
-    testbed.run_for(15)
+    start_stream(testbed, 1, 2)  # Before any beacon, a replica tries the destination directly.
+    for _ in range(150):
+        assert testbed.get_mesh(1).estimate_cost(2) == math.inf
+        testbed.run_for(0.1)
+    assert not testbed.deliveries
     assert not testbed.send(1, 2, b"x", TrafficClass.CONTROL)
-    assert testbed.get_mesh(1).estimate_cost(2) == math.inf
     assert testbed.get_mesh(1).estimate_cost(0) == 1
 
 
@@ -189,10 +211,11 @@ def test_a_restarted_relay_carries_traffic_again_within_two_seconds(warm_up_s, r
     assert len(testbed.deliveries[0]) >= 4
 
 
+@pytest.mark.parametrize("warm_up_s", [0, 15])
 @pytest.mark.parametrize("losses", [{"loss": 0.5}, {"burst_frames": 4}])
-def test_loss_alone_fails_no_link(losses, radio):
+def test_loss_alone_fails_no_link(losses, warm_up_s, radio):
     testbed = MeshTestbed(list_chain_positions(4), **losses, **radio)
-    testbed.run_for(15)
+    warm_up(testbed, warm_up_s, testbed.get_mesh(3).get_uplink)
     accepted = start_stream(testbed, 3, 0, interval_s=0.5)
     testbed.run_for(200)
     assert testbed.sum_counter("link_failures") == 0
@@ -213,13 +236,19 @@ def test_idle_control_traffic_per_relay_does_not_grow_with_the_swarm():
 
 
 def create_corridor(path, **radio):
-    testbed = MeshTestbed(list_chain_positions(8), 1, lambda n, t: path(max(0, t - 15)), **radio)
-    testbed.run_for(15)
-    return testbed
+    return MeshTestbed(list_chain_positions(8), 1, lambda _, t: path(t), **radio)
 
 
-def test_a_moving_scout_gets_replies_across_handovers(radio):
-    testbed = create_corridor(lambda t: (2.0 * t, 5.0, 0.0), **radio)
+@pytest.mark.parametrize("warm_up_s", [0, 15])
+def test_a_moving_scout_gets_replies_across_handovers(warm_up_s, radio):
+    start_s = math.inf
+    testbed = create_corridor(lambda t: (2.0 * max(0, t - start_s), 5.0, 0.0), **radio)
+    warm_up(
+        testbed,
+        warm_up_s,
+        lambda: all(testbed.get_mesh(n).estimate_cost(4) < math.inf for n in (1, 8)),
+    )
+    start_s = testbed.now
     testbed.on_delivery = lambda node_id, source, payload: (
         node_id == 4 and testbed.send(4, source, payload, TrafficClass.BASE)
     )
@@ -254,8 +283,10 @@ def test_notice_of_a_new_gateway_is_retransmitted_on_its_last_hop(seed):
     assert get_received(testbed, 8) == {b"reply"}
 
 
-def test_a_scout_out_of_range_is_silent_and_reattaches(radio):
+@pytest.mark.parametrize("warm_up_s", [0, 15])
+def test_a_scout_out_of_range_is_silent_and_reattaches(warm_up_s, radio):
     testbed = create_corridor(lambda t: (45.0, 5.0, 0.0), **radio)
+    testbed.run_for(warm_up_s)
     testbed.cut_between([8], range(8))
     testbed.run_for(20)
     sent_bytes = testbed.hosts[8].sent_bytes
@@ -273,7 +304,7 @@ def test_a_scout_out_of_range_is_silent_and_reattaches(radio):
 
 def test_an_idle_scout_only_keeps_its_link_alive(radio):
     testbed = create_corridor(lambda t: (35.0, 5.0, 1.0), **radio)
-    testbed.run_for(105)
+    testbed.run_for(120)
     host = testbed.hosts[testbed.get_mesh(8).get_gateway()]
     assert 0 <= host.read_clock(testbed.now) - host.mesh.get_last_heard(8) < 7
     assert testbed.hosts[8].sent_bytes / 120 < 30
@@ -282,8 +313,10 @@ def test_an_idle_scout_only_keeps_its_link_alive(radio):
     assert host.read_clock(testbed.now) - host.mesh.get_last_heard(8) > 44
 
 
-def test_a_scout_reaches_a_replica_that_restarted(radio):
+@pytest.mark.parametrize("warm_up_s", [3, 15])
+def test_a_scout_reaches_a_replica_that_restarted(warm_up_s, radio):
     testbed = create_corridor(lambda t: (35.0, 5.0, 0.0), **radio)
+    testbed.run_for(warm_up_s)
     testbed.start_node(1)
     testbed.send(8, 1, b"delta", TrafficClass.DELTA)
     testbed.run_for(2)

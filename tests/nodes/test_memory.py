@@ -2,6 +2,7 @@
 
 import gc
 import tracemalloc
+from types import SimpleNamespace
 
 import msgspec
 import pytest
@@ -145,6 +146,9 @@ def test_feed_state_of_a_large_shard_is_small_and_accounted_for():
     assert subscription.count_pending_tiles() == len(tiles)
     assert current_bytes - UNACCOUNTED_BYTES <= subscription.count_bytes() < 32 * len(tiles)
     assert peak_bytes - current_bytes < WORKING_MEMORY_BYTES
+    accounted_bytes, owner = subscription.count_bytes(), SimpleNamespace(state=subscription)
+    del subscription
+    assert 30_000 < measure_freed_bytes(owner, "state") <= accounted_bytes
 
 
 def test_replica_shrinks_its_caches_to_stay_within_its_memory(start_swarm):
