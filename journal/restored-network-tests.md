@@ -12,9 +12,24 @@ found six faults.
 | No leak after a transfer | The whole mesh, was the buffer | Restored. The 250 bytes were the relay's record of its own position. The baseline is taken once both ends have heard a beacon |
 | A message arrives exactly if a path exists | `==`, was `>=` | Restored, with the one-way cuts kept. A link now needs an acknowledgement before it carries data |
 | Replies follow a scout that leaves | No second request, the reply sent at once | Restored, on all radios: the scout tells its lost gateway of the new one. The 5 s count from the reply again. Other seeds lost the reply on 4 of 12: one lost frame on the last hop dropped the scout's notice. That is fixed, and tested on those seeds |
-| Warm-ups of 3 or 5 s | 15 s | Restored for paths, partitions, restarts, departing scouts, multicast and the relay delay; the one-hop tests take about 4 s. **Not restored** for rerouting, loss alone, the tablet that does not relay, and the other corridor tests, since relays are now discovered, not planned. After 3 s, rerouting missed its 4 s or had no relay yet in 9 of 36 runs; after 15 s, in none |
+| Warm-ups of 3 or 5 s | 15 s | Restored for paths, partitions, restarts, departing scouts, multicast and the relay delay; the one-hop tests take about 4 s. The others are [below](#cold-starts) |
 
 Changed with the mechanism: multicast no longer shares frames, and the replica's test of sending before computing went with polls.
+
+## Cold starts
+
+At 84237d2 every relay knew its routes from the plan, so the tests could start at once. Relays are now discovered.
+With the old warm-ups, over six seeds and three radios, rerouting failed 4 of 54 runs, handovers 6 of 18, and loss alone 36 of 36:
+a replica first tries the tablet directly, which counts as a failed link, and at 50% loss its first route took up to 19 s.
+
+| Test | Old warm-up | Now, beside the cases with 15 s |
+|---|---|---|
+| A scout out of range, an idle scout, a scout and a restarted replica | 0, 0 and 3 s | Restored |
+| Rerouting within 4 s | 3 s | 3 s, and then until both paths are known. In the failure that was traced, the other relay had not yet heard the tablet |
+| Loss alone; handovers | 0 | From the first moment with a route, which must come within 15 s |
+| The tablet does not relay | 0 | Checked ten times a second from the start, and no message may arrive |
+
+The limits after the warm-up are unchanged. On five other seeds, handovers failed 3 of 30 runs and the reattachment within 4 s 2 of 30; four of those five had the warm-up of 15 s.
 
 ## What else they found
 
