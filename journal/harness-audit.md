@@ -44,6 +44,8 @@ tile's replicas used 55%, 47% and 68% of their radios before the return, against
 they used 85 to 89%. Only two replicas of the swarm were above 70%. The check therefore makes this run invalid. The limit was not
 lowered, and no traffic was added to meet it.
 
+That check took the shard's members at the end of the run, although members move. It now takes those at the return.
+
 ## A test that never held
 
 `test_report_notes_whether_the_backlogs_reached_backlog_bytes` had gone from "3 of 3 scouts" to "1 of 1". Its fixture has always

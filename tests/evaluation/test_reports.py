@@ -24,8 +24,13 @@ from tests.evaluation.conftest import DROPOUT, TINY_MISSION
 from tilemesh import api
 from tilemesh.cli.display import format_progress_line, render_progress
 from tilemesh.cli.main import app
+from tilemesh.evaluation.history import read_history
 from tilemesh.evaluation.progress import ProgressMonitor
-from tilemesh.evaluation.reports.dropouts import list_backlog_notes, list_invalid_reasons
+from tilemesh.evaluation.reports.dropouts import (
+    list_backlog_notes,
+    list_invalid_reasons,
+    summarize_dropout,
+)
 from tilemesh.evaluation.reports.node_series import read_node_series
 from tilemesh.evaluation.run_evaluation import read_report
 from tilemesh.evaluation.scoring.ground_truth import GroundTruth
@@ -133,6 +138,16 @@ def test_pollard_dropout_is_valid_only_if_it_was_hard_enough(mission):
     for name, limit in limits.items():
         assert len(list(list_invalid_reasons(fault, replace(summary, **{name: limit * 0.99})))) == 1
     assert list(list_invalid_reasons(fault, None))
+
+
+def test_radio_use_at_the_return_ignores_later_members(mission):
+    directory, dropout = RunDirectory(mission.directory), mission.report.dropout
+    plan = directory.read_plan()
+    nodes = read_node_series(directory, plan)
+    for shard in range(plan.replica_count):
+        nodes[0].shard_voters[shard] = {((10**6,), (0,), (0,)): dropout.return_s + 1}
+    summary = summarize_dropout(plan, read_history(directory), [], nodes, mission.report.faults, [])
+    assert summary.hot_replica_radio_use == dropout.hot_replica_radio_use > 0
 
 
 def test_dropout_that_was_too_easy_makes_the_run_invalid(run_copy):

@@ -31,7 +31,7 @@ class DropoutSummary(msgspec.Struct, frozen=True, kw_only=True):
     oldest_base_age: int
     """In versions, over the deltas of those scouts that were refused after the return."""
     hot_replica_radio_use: float
-    """Mean over the last replicas of the tile with the most writers, just before the return."""
+    """Mean over the members that hold the tile with the most writers, just before the return."""
     drain_s: float | None
     """From the return until every backlog is empty; None if one never is."""
     largest_score_drop: float
@@ -155,7 +155,7 @@ def _measure_hot_radio_use(
         return 0.0
     ((hot_tile, _),) = Counter(tile for tile, _ in sorted(writers)).most_common(1)
     shard = plan_shards(plan).tile_shards[hot_tile]
-    members, _ = find_shard_voters(nodes, shard)
+    members, _ = find_shard_voters(nodes, shard, return_s)
     window_s = (return_s - _RADIO_WINDOW_S, return_s)
     used_bytes = [np.diff(nodes[member].interpolate_radio_bytes(window_s))[0] for member in members]
     return round(float(np.mean(used_bytes or [0])) / (_RADIO_WINDOW_S * plan.radio.bytes_per_s), 3)

@@ -17,6 +17,10 @@ from tilemesh.runtime.run_directory import RunDirectory
 AIR_CLASSES: Final = (*(traffic_class.name.lower() for traffic_class in TrafficClass), "link")
 
 
+_Voters = tuple[tuple[int, ...], tuple[int, ...], tuple[int, ...]]
+"""The version, members and voters of a configuration."""
+
+
 @dataclass(frozen=True)
 class NodeSeries:
     """Every series starts with a zero row at time 0."""
@@ -27,8 +31,8 @@ class NodeSeries:
     """The last record of each boot, in order."""
     shard_writable_s: dict[int, float]
     """Per shard, the last time at which this node led it and could commit, or it was dormant."""
-    shard_voters: dict[int, tuple[list[int], list[int], list[int]]]
-    """Per shard, the version, members and voters of this node's last reported configuration."""
+    shard_voters: dict[int, dict[_Voters, float]]
+    """Per shard, when this node first reported each configuration."""
     times_s: NDArray[np.float64]
     corrections_m: NDArray[np.float64]
     """(time_count, 3): what the node added to its odometry's position."""
@@ -75,7 +79,8 @@ def _read_series(directory: RunDirectory, plan: MissionPlan, node_id: int) -> No
     offset = np.zeros((4, len(AIR_CLASSES)))
     totals = [offset]
     final_records: dict[int, Telemetry] = {}
-    shard_writable_s, shard_voters = {}, {}
+    shard_writable_s = {}
+    shard_voters: dict[int, dict[_Voters, float]] = {}
     for record in directory.read_telemetry(name):
         if record.boot not in final_records:
             offset = totals[-1]
@@ -84,7 +89,8 @@ def _read_series(directory: RunDirectory, plan: MissionPlan, node_id: int) -> No
         for shard, state in status.get("shards", {}).items():
             # The defaults are for the telemetry of release 0.1.0.
             version, members = state.get("configuration", [state["commit_index"]]), state["members"]
-            shard_voters[int(shard)] = version, members, state.get("voters", members)
+            voters = tuple(version), tuple(members), tuple(state.get("voters", members))
+            shard_voters.setdefault(int(shard), {}).setdefault(voters, record.t)
             if state.get("dormant") or (state["role"] == "leader" and state.get("connected", True)):
                 shard_writable_s[int(shard)] = record.t
         queues = status.get("mesh", {}).get("queues", {})
@@ -114,7 +120,10 @@ def _read_series(directory: RunDirectory, plan: MissionPlan, node_id: int) -> No
     )
 
 
-def find_shard_voters(nodes: Sequence[NodeSeries], shard: int) -> tuple[list[int], list[int]]:
-    """Return the members and the voters of the newest configuration that any node reported."""
-    _, members, voters = max(node.shard_voters.get(shard, ([], [], [])) for node in nodes)
+def find_shard_voters(
+    nodes: Sequence[NodeSeries], shard: int, until_s: float = np.inf
+) -> tuple[tuple[int, ...], tuple[int, ...]]:
+    """Return the members and the voters of the newest configuration reported by `until_s`."""
+    reports = (item for node in nodes for item in node.shard_voters.get(shard, {}).items())
+    _, members, voters = max((v for v, t in reports if t <= until_s), default=((), (), ()))
     return members, voters
