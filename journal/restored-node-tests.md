@@ -28,7 +28,7 @@ These were loosened or removed after 71a136c.
 | `test_replica_accounts_for_its_shards_and_the_feed` | The feed had to hold 10 kB, not 30, before the accounts were compared | Kept: without its cache, that feed frees 11.5 kB. `test_feed_state_of_a_large_shard_is_small_and_accounted_for` now makes the same comparison above 30 kB, with no allowance |
 | `test_observation_times.py` | A smaller box, and areas of 1.8 and 1.2 m² for 2.2 and 1.5, with a new measure | Restored with the old measure, which passes. The new one stays as well |
 | `test_unlearning.py` | The same new measure, with the old limits | Kept. It is the exact area in a box. By triangle centres, one case keeps 88% instead of 90% |
-| `test_lost_host_costs_only_its_nodes_and_rejoins` | Any surviving sender sufficed, and a second boot passed | Both restored. Its nodes no longer fill their transceivers; it requires a report for every frame instead |
+| `test_lost_host_costs_only_its_nodes_and_rejoins` | Any surviving sender sufficed, and a second boot passed | Both restored, and so is the load that keeps each transceiver full |
 | `test_lost_frames_are_charged` | A tolerance of 5 frames, not 1 | Restored, counting from the first exchange with the transceiver |
 | `test_flooded_node_stays_within_its_bitrate_and_still_sends` | 8 frames, not 2 | Restored for the radio's counters, and for the node between its first and last exchange |
 | `test_every_key_is_documented` | Any of three pages | Each key must be on its own page |

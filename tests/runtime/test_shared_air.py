@@ -34,7 +34,7 @@ POSITIONS = [(1.0 + node_id, 6.0, 1.5) for node_id in range(7)]
 
 
 class Talker(create_sender(EVERY_NODE, 0, interval_s=0.1, frame_bytes=40)):
-    """Broadcasts, and sends to the next node. Both need the set-up of its transceiver."""
+    """Broadcasts, sends to the next node, and fills its transceiver with frames that none hears."""
 
     def __init__(self, node_id, plan, platform, now):
         super().__init__(node_id, plan, platform, now)
@@ -44,10 +44,13 @@ class Talker(create_sender(EVERY_NODE, 0, interval_s=0.1, frame_bytes=40)):
 
     def pop_transmission(self, now):
         if (send := super().pop_transmission(now)) is None:
-            return None
+            return Send(0, (self.node_id + 2) % 7, bytes(8), 1)
         if send.recipient == EVERY_NODE:
             return Send(send.token, EVERY_NODE, send.frame, 2)
-        return Send(send.token, (self.node_id + 1) % 7, bytes([100 + self.node_id] * 9), 2)
+        return Send(send.token, (self.node_id + 1) % 7, bytes([100 + self.node_id]).ljust(100), 2)
+
+    def get_deadline(self):
+        return self.next_s
 
 
 class Hosts:
