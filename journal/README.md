@@ -54,7 +54,7 @@ and the bugs. An entry's figures describe the commit that was measured. The curr
 | Nodes | [write-schedule](write-schedule.md) | Write a tile when its new area times its age reaches a price, usually without a grant |
 | | [air-time](air-time.md) | Write the tiles of a shard in compressed batches, and acknowledge the feed lazily |
 | | [send-less](send-less.md) | Omit reads and writes that add little, and defer evidence from transit |
-| | [field-congestion](field-congestion.md) | Why `field` congests, and an unfinished repair |
+| | [field-congestion](field-congestion.md) | Move long frames off a relay's own channel, and end the routes to dead relays |
 | | [simulation-speed](simulation-speed.md) | The profile of `field`, and its speed against cores |
 | | [position-reports](position-reports.md) | Merge position reports on their way to the tablet |
 | | [tablet-feed](tablet-feed.md) | Push differences from each shard's nearest member, within one window for all shards |

@@ -1,11 +1,10 @@
-# Why `field` congests on the transceiver, and an unfinished repair
+# Why `field` congested on the transceiver: ghost routes and hidden senders
 
-Since the transceiver, no run of `field` has been usable. At fa18a41, two seeds were not by 340 s, after
+After the transceiver, no run of `field` was usable. At fa18a41, two seeds were not by 340 s, after
 114 to 127 MB. 71a136c, whose radio needed no host interval, took 225 to 250 s and 90 MB.
-[The repair](../experiments/field_congestion.patch) applies to 816d399 with `git apply`. It is not in the
-product, since it fails 16 tests. All figures are simulated, one run each, on the tuning seeds 303 and 304.
+All figures are simulated, one run each, on the tuning seeds 303 to 306, unless stated.
 
-## Causes
+## First attempt: less traffic, and constants
 
 - **Small writes.** Of 5,082 batches, 49% gained under 4 m², and together 1.6% of the area.
 - **The feed took one chain of relays.** Routes minimized hops, so they used long links, and a frame takes 1.65
@@ -16,8 +15,6 @@ product, since it fails 16 tests. All figures are simulated, one run each, on th
 - **Deafness.** Relays missed 193,000 frames, against 59,000 collided and 128,000 lost.
 
 With four times the bit rate, seed 304 was usable at 190 s, 7 s after it was explored.
-
-## Steps
 
 Rows are cumulative, and their runs ended at 220 to 240 s. Most changes were not measured by themselves.
 
@@ -33,15 +30,70 @@ Rows are cumulative, and their runs ended at 220 to 240 s. Most changes were not
 
 Probing before every frame, a lower listening ratio, a write delay of 13 s and a longer linger showed no gain.
 
-## What the patch still needs
+That left seed 303 at a recall of 0.44 at 240 s, and seed 304 usable at 230 s with 48 MB. The backlog's cost,
+the slower stall survey and the rarer witness moves were dropped again later: the first made costs noisy.
 
-It keeps the witnesses at the entrance, since near ones lose their quorum with a pack in flight. Its constants
-differ from those of the last row, and it has no result on `field`, `pollard` or `field-demo`.
+## Routes to dead relays never ended
 
-| Failing tests | Likely cause, not confirmed |
-|---|---|
-| `test_write_schedule` (2), `test_memory` (1) | They call the old signatures of `select_batch` and `select_tiles` |
-| `nodes/test_stalls`, `test_recovery_page` | The slower survey of more than three silent shards |
-| `replication/test_stalls` (6) | `_WITNESS_MOVE_COST` of 4 prevents the change of voters that they await |
-| `test_delivery`, on one channel with bursts | Longer backoff lets a packet expire |
-| `test_memory` (2), `test_scout`, `test_hot_tiles` (4.9% refused) | Larger least gains, and longer holds and batches, on small sites |
+We logged every packet's hops, and every relay's costs. Half of the vote requests were dropped at the detour limit,
+after up to 18 hops, and nearly all of those were for dead relays. Of 48 nodes, 1 had a route to a relay 36 s after its
+death, and 33 had one 10 s later. Consensus takes a route as a sign of life, so dead voters stayed.
+
+After 20 s without a route, a node accepted any offer, and after 40 s it took any other sequence number for a newer
+one. One late offer so spread again, without end. An idle, static mesh does not show this, which is why no test did.
+Now only an advance restores a route, and a withdrawal carries the newest number. The routes end after 30 to 40 s.
+By itself that gained no time (seed 303: 0.02 on the worst floor at 220 s; seed 304: 0.88).
+
+Ages in place of sequence numbers were rejected on paper: six bits cannot hold the age of a route of 20 hops.
+
+## A relay's own channel was an ALOHA channel
+
+The busiest relays took 50 attempts a second to receive 15 frames, with their radios 35 to 40% busy. Feed packets
+waited 14 s for a link that carried 1.1 kB/s. That is the limit of ALOHA at 30% loss: most senders to a relay cannot
+hear each other, and they wait on their own channels, so no answer of the relay silences them either.
+
+A mission takes minutes, so we replayed the first hops of two missions' messages from 122 to 162 s on the bare mesh, with their
+flights, deaths and shadowing. That takes 20 s. The first replay looked healthy, since the testbed ignored `shadowing_m`.
+No constant helped: ten changes left the feed's mean delay at 4.1 to 5.2 s, and probing before every frame was the worst.
+
+**Sessions** move the long frames to another channel, so a hidden sender's probe finds the relay away and destroys nothing.
+Each row adds to the one above it, as the mean of four replays. A lost message counts as 15 s.
+
+| Load | Change | Feed: mean delay, s | Feed lost, % | Between replicas, s | Air, MB |
+|---|---|---|---|---|---|
+| 1 | Before | 4.12 | 5.1 | 1.19 | 12.9 |
+| 1 | Sessions on a random channel | 2.26 | 0.1 | 0.70 | 11.8 |
+| 1 | 16 attempts, and no backoff by load | 1.90 | 0.1 | 0.66 | 12.0 |
+| 1.5 | The same, without the backlog's cost | 7.65 | 32.5 | 1.97 | 19.2 |
+| 1.5 | Nodes listen on 8 channels, and sessions use the others | 6.84 | 23.6 | 1.40 | 18.0 |
+| 1.5 | The lower id chooses the session's channel | 6.15 | 20.8 | 1.36 | 17.9 |
+| 1.5 | 7 channels, a listening ratio of 0.7, probes for shorter frames | 5.98 | 19.4 | 1.29 | 16.7 |
+| 1.5 | One detour for a target whose sequence number has stopped | 4.40 | 8.2 | 1.20 | 15.7 |
+| 1.5 | A listening ratio of 0.4, more credit, wider windows | 3.84 | 3.1 | 1.15 | 15.7 |
+
+Listening on 3 or 4 channels saved beacons, but crowded the probes. Missions, at the acknowledgements' p99:
+
+| Code | Seed 303 | Seed 304 |
+|---|---|---|
+| Before sessions | 0.02 at 220 s; 45 MB; 37 s | 0.88 at 220 s; 45 MB; 42 s |
+| Row 3 | 0.55 at 220 s; 28 s | Usable at 205 s; 39 MB; 13 s |
+| The last row | 0.68 at 220 s; 13 s | Usable at 210 s; 33 MB; 11 s |
+
+## Distant relays that fly
+
+The tablet's requests to an upper leader were lost for 45 s, while that leader's messages arrived in 2 s. Costs toward a
+flying relay are old, so each hop is a detour. Share of such messages that the replay lost, one change at a time:
+
+| None | 12 detours | Newer numbers preferred | The reverse path | Tables in every beacon |
+|---|---|---|---|---|
+| 2.4% | 1.5% | 0.8 to 1.1%, and 40 to 100% more failed links | 0.6%, and 0.6 MB more | 0.2%, and 0.4 MB more |
+
+Tables are now more frequent while costs change (1.3%), since an idle mesh must stay quiet.
+
+## What did not work
+
+- **Fair sessions.** Fifty saturating senders get 14.7 kB/s in place of 11.5, but Jain's index falls from 0.35 to 0.26, and 58 links
+  fail in 20 s, where none did. Sessions of four frames with reservations gave 0.82 and 7, but cost one link a fifth of its goodput.
+  Four ways to shorten them only under contention did not trigger: one sender keeps the receiver, which then hears no other.
+- **Smaller least gains** (8 to 25 m² a batch in place of 60) sent 3 to 5 MB more, and were usable no earlier on four seeds.
+- **Rarer witness moves** changed nothing beyond the noise.

@@ -115,7 +115,8 @@ class MeshTestbed:
         self._path = path
         self._positions = {n: item for n, item in enumerate(positions) if n not in flying_ids}
         self._node_ids = range(self.plan.drone_count + 1)
-        site = FLOOR_HEIGHT_M * np.arange(1, 100), float(self.radio.slab_penalty_m), 0.0, 0
+        penalties_m = float(self.radio.slab_penalty_m), float(self.radio.shadowing_m)
+        site = FLOOR_HEIGHT_M * np.arange(1, 100), *penalties_m, seed
         self.links = Links(self.radio, site, self._get_positions)
         self.air = Air(self.radio, self.links, MAX_DURATION_S)
         self.deliveries: dict[int, list[tuple[float, int, bytes]]] = defaultdict(list)

@@ -123,3 +123,10 @@ def test_appearance_fills_an_idle_link_and_yields_to_geometry(radio):
     workload.delivered_bytes.clear()
     workload.testbed.run_for(10)
     assert workload.delivered_bytes[2] > max(100_000, 10 * workload.delivered_bytes[1])
+
+
+def test_sessions_keep_hidden_senders_from_destroying_each_other_s_frames():
+    workload = create_hotspot(radius_m=30, shared_channel=True, channels=16, seed=11)
+    result = workload.measure(15)
+    assert result["goodput_B_s"] > 12_000
+    assert result["collided_%"] < 5

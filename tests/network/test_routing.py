@@ -12,6 +12,7 @@ from testbed.mesh.simulation import (
     list_building_positions,
     list_chain_positions,
 )
+from tilemesh.network.discovery import beacons
 from tilemesh.network.mesh import Mesh
 from tilemesh.network.packets import Packet
 from tilemesh.protocol.hardware import TrafficClass
@@ -123,6 +124,24 @@ def test_every_relay_learns_the_others_and_withdraws_a_dead_one(radio):
         relays = [(*relay[:3], relay.cost < 8) for relay in host.mesh.list_relays()]
         assert relays == [(n, positions[n], True, n != 10) for n in range(1, 21) if n != node_id]
         assert host.mesh.estimate_cost(10) == math.inf
+
+
+def test_a_late_offer_does_not_restore_the_route_to_a_dead_relay():
+    testbed = MeshTestbed(list_chain_positions(4))
+    testbed.run_for(20)
+    testbed.crash_node(3)
+    testbed.run_for(5)
+    mesh = testbed.get_mesh(1)
+    entry = mesh._neighbours.entries[2]
+    offer = beacons.encode_routes([(3, entry.sequences[3], entry.costs[3])])
+    assert mesh.estimate_cost(3) == 2
+    testbed.run_for(45)
+    body = beacons.encode_beacon(0, beacons.Beacon(entry.position, [], offer))
+    flags, key = beacons.IS_RELAY | beacons.IS_LANDED, mesh._context.key
+    testbed.inject_frame(1, beacons.sign_broadcast(key, 2, flags, entry.sequences[2], body))
+    assert entry.costs[3] < beacons.UNREACHABLE
+    testbed.call_mesh(1, Mesh._update_routes)
+    assert mesh.estimate_cost(3) == math.inf
 
 
 def test_the_tablet_does_not_relay():

@@ -141,7 +141,7 @@ def test_feed_state_of_a_large_shard_is_small_and_accounted_for():
         subscription.record_stored_version(StoredVersion(tile, 1, Quality.GEOMETRY), False)
         subscription.record_version(1.0, tile, 2)
     assert 0 < len(subscription.list_unmeasured_tiles(1.0)) < 200
-    assert subscription.select_tiles(2.0)[1]
+    assert subscription.select_tiles(2.0, 0.0)[1]
     current_bytes, peak_bytes = tracemalloc.get_traced_memory()
     assert subscription.count_pending_tiles() == len(tiles)
     assert current_bytes - UNACCOUNTED_BYTES <= subscription.count_bytes() < 32 * len(tiles)

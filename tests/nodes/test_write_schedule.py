@@ -55,7 +55,7 @@ def find_write_time(scout, shard, pending):
     return next(
         now
         for now in range(300)
-        if scout._schedule.select_batch(now, shard, WriteClass.FRESH, candidates, 0.5)
+        if scout._schedule.select_batch(now, shard, WriteClass.FRESH, candidates)
     )
 
 
@@ -80,6 +80,18 @@ def test_evidence_waits_longer_if_it_is_small_distant_or_probably_mapped(start_s
     assert 10 * near_s < find_write_time(scout, near, large) <= 240
     large.is_contradicted = True
     assert find_write_time(scout, near, large) == near_s
+
+
+def test_transit_evidence_waits_for_an_idle_channel_despite_a_permit(start_swarm):
+    swarm = start_swarm(*TOWER)
+    scout, shard = swarm.get_node(swarm.scout_ids[0]), 0
+    own, from_transit = PendingTile(0, 0, 0, 4), PendingTile(0, 0, 0, 4, is_transit=True)
+    own_s, idle_s = (find_write_time(scout, shard, pending) for pending in (own, from_transit))
+    scout._schedule.permit_s = math.inf
+    assert find_write_time(scout, shard, from_transit) == own_s
+    scout._mesh.get_load = lambda: 0.3
+    assert find_write_time(scout, shard, from_transit) > 4 * idle_s
+    assert find_write_time(scout, shard, own) == own_s
 
 
 def test_tablet_polls_no_shard_whose_leader_reports(start_swarm):

@@ -134,6 +134,9 @@ class FakeMesh:
     def estimate_relay_delay_s(self):
         return self.relay_delay_s
 
+    def get_contention(self):
+        return 0.0
+
     def get_load(self):
         return self.load
 

@@ -71,6 +71,16 @@ def test_first_voters_keep_a_quorum_without_the_pack_that_flies_to_the_upper_flo
             assert sum(count for floor, count in floors.items() if floor >= pack_floor) <= 3
 
 
+@pytest.mark.parametrize(("has_floor_shards", "max_floor_count"), [(True, 1), (False, 2)])
+def test_a_shard_spans_floors_only_in_an_earlier_plan(has_floor_shards, max_floor_count):
+    plan = msgspec.structs.replace(create_tower_plan(12, 48), has_floor_shards=has_floor_shards)
+    floor_counts = [
+        len({plan.get_floor(plan.grid.get_tile_center(tile)[2]) for tile in tiles})
+        for tiles in map(plan_shards(plan).get_tiles, range(48))
+    ]
+    assert max(floor_counts) == max_floor_count
+
+
 def test_placement_is_compact_and_its_size_is_accounted_for():
     plan = create_tower_plan(12, 200, 32)
     plan_shards(create_plan())

@@ -3,22 +3,34 @@
 import math
 from typing import Final
 
-BUSY_LOAD: Final = 0.4
-"""From this load on, air time matters more than latency, and the idle classes nearly stop."""
+from tilemesh.protocol.mission import RadioSpec
 
+BUSY_LOAD: Final = 0.3
+"""From this load on, the idle classes nearly stop."""
+
+_CONTENDED_LOAD: Final = 0.25
+_STRETCH_LOAD: Final = 0.4
+_BUSY_FACTOR: Final = 3.0
 _TIME_CONSTANT_S: Final = 2.0
 _CHANNEL_GAIN: Final = 0.1
 _MIN_IDLE_CLASS_SHARE: Final = 0.02
 _IDLE_CLASS_BURST_BYTES: Final = 2_000
 
 
+def compute_load_factor(load: float) -> float:
+    """Return how much `load` stretches timeouts and the intervals of queries."""
+    return 1 + (_BUSY_FACTOR - 1) * min(1.0, load / _STRETCH_LOAD) ** 2
+
+
 class LoadMeter:
-    def __init__(self, now: float, bytes_per_s: float) -> None:
+    def __init__(self, now: float, radio: RadioSpec) -> None:
         self.load = 0.0
         """The busy share of this radio without the idle classes, or of its channels if higher."""
+        self.contention = 0.0
+        """From 0 to 1: how far fewer frames outweigh less latency. 0 where no frames collide."""
         self.idle_class_at = now
         """When the idle classes may next use this radio."""
-        self._bytes_per_s = bytes_per_s
+        self._bytes_per_s, self._is_shared = radio.bytes_per_s, radio.shared_channel
         self._updated_at = self._sensed_at = now
         self._air_bytes = self._radio_load = self._channel_load = 0.0
 
@@ -43,3 +55,4 @@ class LoadMeter:
             self._channel_load *= 1 - weight * (now - self._sensed_at > _TIME_CONSTANT_S)
             self._updated_at, self._air_bytes = now, 0.0
             self.load = max(self._radio_load, self._channel_load)
+            self.contention = self._is_shared * min(1.0, self.load / _CONTENDED_LOAD) ** 2

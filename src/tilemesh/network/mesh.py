@@ -304,6 +304,10 @@ class Mesh:
         """Return the recent busy share of this radio, or of the channels that it sends on."""
         return self._context.load_meter.load
 
+    def get_contention(self) -> float:
+        """Return how far fewer frames outweigh less latency, from 0 to 1."""
+        return self._context.load_meter.contention
+
     def get_last_heard(self, node_id: int) -> float:
         """Return when the neighbour `node_id` last sent a fresh frame; -inf if unknown."""
         link = self._table.links.get(node_id)
@@ -373,7 +377,9 @@ class Mesh:
             link = self._router.choose_link(now, packet)
         if link:
             link.add_packet(now, packet)
-            if packet.kind is PacketKind.DATA and not self._context.is_router(self._node_id):
+            is_report = packet.traffic_class == TrafficClass.CONTROL and packet.key is not None
+            is_request = packet.kind is PacketKind.DATA and not is_report
+            if is_request and not self._context.is_router(self._node_id):
                 self._attachment.record_request(now, link.peer)
             return True
         if self._router.may_wait_for_route(now, packet):

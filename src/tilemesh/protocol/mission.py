@@ -71,6 +71,8 @@ class MissionPlan(msgspec.Struct, frozen=True, kw_only=True):
     base: Literal["fetched", "blank"] = "fetched"
     """Whether scouts train from the tile's current values or from its cell evidence alone."""
     placement: Literal["across_floors", "same_floor"] = "across_floors"
+    has_floor_shards: bool = True
+    """False in a plan of version 2 or earlier, whose disks hold shards that span floors."""
 
     def get_role(self, node_id: int) -> Role:
         if node_id == TABLET_ID:

@@ -38,7 +38,7 @@ _RUN_ENTRIES: Final = (
     "trajectories",
 )
 
-_PLAN_FORMAT_VERSION: Final = 2
+_PLAN_FORMAT_VERSION: Final = 3
 
 _T = TypeVar("_T")
 
@@ -151,8 +151,11 @@ class RunDirectory:
 
 
 def _upgrade_plan(path: Path) -> dict[str, Any]:
+    document = read_json(path, dict[str, Any]) | {"has_floor_shards": False}
+    if document.get("format_version") == 2:
+        return document
     (entrance, _), *replicas = read_json(path, _PlanVersion1).stations
-    return read_json(path, dict[str, Any]) | {"entrance": entrance, "replica_count": len(replicas)}
+    return document | {"entrance": entrance, "replica_count": len(replicas)}
 
 
 def read_complete_lines(path: Path, offset: int = 0) -> list[bytes]:

@@ -30,6 +30,9 @@ _EARLY_SHARE: Final = 0.25
 _EARLY_BURST_COUNT: Final = 6
 _EARLY_RATE: Final = 0.15
 """Early beacons per regular one, in the long run."""
+_STABLE_TABLE_RARITY: Final = 0.7
+_CHANGING_TABLE_RARITY: Final = 0.2
+"""Old costs misdirect the packets for distant relays that fly."""
 _JITTER: Final = 0.25
 _ENTRANCE_RADIUS_M: Final = 1.0
 _MAX_WAITING_COUNT: Final = 2
@@ -155,8 +158,9 @@ class Advertiser:
         flags |= (self._request_count > 0) * beacons.REQUESTS_ROUTES
         routes = self._vector.pop_changes(self._max_change_count) if self.is_relay else b""
         beacon = Beacon(beacons.encode_position(self._position, self._plan.entrance), [], routes)
-        # A channel gets the tables with one beacon in this many: 1 up to 2 neighbours, 3 at 12.
-        period = max(1, math.ceil(math.sqrt(0.7 * len(self._neighbours.entries)) - 0.2))
+        # A channel gets stable tables with one beacon in this many: 1 up to 2 neighbours, 3 at 12.
+        rarity = _CHANGING_TABLE_RARITY if self._vector.is_changing() else _STABLE_TABLE_RARITY
+        period = max(1, math.ceil(math.sqrt(rarity * len(self._neighbours.entries)) - 0.2))
         turn = range(self._counter % period, context.channel_count, period)
         channels = sum(1 << channel for channel in turn) | self._requested_channels
         channels &= sum({1 << context.get_channel(n) for n in self._neighbours.entries})

@@ -22,6 +22,8 @@ _BEACON_BUDGET_BYTES: Final = 1_700
 _MEMORY_LIMIT_BYTES: Final = 150_000
 _ENTRY_BYTES: Final = 550
 _PROBE_INTERVAL_COUNT: Final = 3.3
+_BUSY_INTERVAL_COUNT: Final = 2.6
+"""Added under contention, in which a radio misses more beacons."""
 _EXPIRY_INTERVAL_COUNT: Final = 6
 _DRIFT_SPEEDS: Final = 2.0
 """How fast a moving link is assumed to weaken while it is not heard, in flight speeds."""
@@ -39,7 +41,7 @@ _MAX_SHARE: Final = 1.5
 _GOOD_DELIVERY_RATE: Final = 0.4
 _MAX_LOSS_HOPS: Final = 3.0
 _CONTENTION_HOPS: Final = 1.0
-"""Added to a link at full range on one channel: it has more hidden senders than a short one."""
+"""Added to a link at full range: it has more hidden senders than a short one."""
 
 
 @dataclass(slots=True, eq=False)
@@ -133,7 +135,10 @@ class NeighbourTable:
 
     def run_maintenance(self, now: float) -> None:
         interval_s = self.compute_beacon_interval()
+        contention = self._table.context.load_meter.contention
+        probe_count = _PROBE_INTERVAL_COUNT + _BUSY_INTERVAL_COUNT * contention
         for node_id, entry in list(self.entries.items()):
+            link = self._table.links.get(node_id)
             share = self._update_cost(now, entry)
             missed_count = (now - entry.heard_at) / interval_s
             if (
@@ -142,9 +147,8 @@ class NeighbourTable:
             ):
                 self._remove_entry(node_id)  # A scout that no longer relays still answers probes.
                 continue
-            if missed_count < _PROBE_INTERVAL_COUNT and share < _MAX_SHARE:
+            if missed_count < probe_count and share < _MAX_SHARE:
                 continue
-            link = self._table.links.get(node_id)
             if self.is_landed and entry.is_landed and not (link and link.is_down):
                 self._table.get_link(node_id).request_answer(now)
             elif missed_count > _EXPIRY_INTERVAL_COUNT or share == _MAX_SHARE:
@@ -188,7 +192,7 @@ class NeighbourTable:
         share = min(_MAX_SHARE, max(0.0, entry.distance_m + drift_m) / self.reach_m)
         hops = 1 + is_moving * _FADE_HOPS * max(0.0, share - _FADE_START) ** 2
         if radio.shared_channel:
-            hops += _CONTENTION_HOPS * share**2 / math.sqrt(radio.channels)
+            hops += _CONTENTION_HOPS * share**3
         if link:
             link.is_fragile = is_moving and share > _STRONG_SHARE
             excess = _GOOD_DELIVERY_RATE / (1.01 - link.loss_rate) - 1

@@ -13,7 +13,6 @@ from tilemesh.network.link.fragments import Reassembler
 from tilemesh.network.link.link_context import LinkContext
 from tilemesh.network.link.send_queue import FrameBody, SendQueue
 from tilemesh.network.link.session import REORDER_LIMIT, HelloResult, Session
-from tilemesh.network.load import BUSY_LOAD
 from tilemesh.network.packets import IDLE_CLASSES, PRIORITY_CLASSES, Packet, PacketKind
 from tilemesh.protocol.mission import FRAME_OVERHEAD_BYTES
 from tilemesh.protocol.radio import LINK_HEADER_BYTES, Send, SendOutcome, SendReport, TrafficClass
@@ -31,8 +30,12 @@ _BACKOFF_SHARE: Final = 0.1
 """Of the peer's silence so far: the delay before a frame is queued again."""
 _MAX_IN_FLIGHT: Final = 12
 """Two bursts, which cover the time from an acknowledgement to the next command."""
+_HOLD_LOAD: Final = 0.4
+_HOLD_CONTENTION: Final = 0.35
 _BULK_HOLD_S: Final = 0.25
 _PRIORITY_HOLD_S: Final = 0.05
+_CONTENTION_HOLD_S: Final = 0.12
+"""Added to both at full contention."""
 _BLOCK_S: Final = 2.0
 """Backpressure expires, so that relays that wait for each other in a cycle keep moving."""
 _IDLE_BLOCK_S: Final = 6.0
@@ -395,9 +398,15 @@ class Link:
         if bodies and (is_limited or not is_full):
             has_priority = any(body.class_mask & PRIORITY_CLASSES for body in bodies)
             classes &= 0 if has_priority else PRIORITY_CLASSES
-        if classes and not is_full and context.load_meter.load > BUSY_LOAD:
+        meter = context.load_meter
+        if (
+            classes
+            and not is_full
+            and (meter.load > _HOLD_LOAD or meter.contention > _HOLD_CONTENTION)
+        ):
             self._held_since = min(self._held_since, now)
             hold_s = _PRIORITY_HOLD_S if classes & PRIORITY_CLASSES else _BULK_HOLD_S
+            hold_s += _CONTENTION_HOLD_S * meter.contention
             if now < self._held_since + hold_s:
                 return 0, min(ready_at, self._held_since + hold_s)
         return classes, ready_at

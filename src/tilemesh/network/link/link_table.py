@@ -14,6 +14,7 @@ from tilemesh.network.load import LoadMeter
 from tilemesh.network.packets import Packet, decode_packet
 from tilemesh.protocol.hardware import Platform
 from tilemesh.protocol.mission import MissionPlan, Role
+from tilemesh.protocol.radio import HOME_CHANNEL_COUNT
 
 LINK_LIMITS: Final = {"scout": 6, "replica": 48, "tablet": 1024}
 """Above this count, the least recently used idle link is evicted, or a scout's hello refused."""
@@ -22,8 +23,6 @@ _SESSIONS_PER_LINK: Final = 4
 _SESSION_BYTES: Final = 520
 
 _LINK_BYTES: Final = 1_500
-_MAX_CHANNEL_COUNT: Final = 16
-"""A beacon is sent on every channel in use, so more would cost more than they save."""
 _IDLE_EXPIRY_S: Final = 40.0
 _CHALLENGE_INTERVAL_S: Final = 0.05
 _CHALLENGE_RESERVE: Final = 4
@@ -41,10 +40,10 @@ class LinkTable:
             frame_bytes=frame_bytes,
             bytes_per_s=plan.radio.bytes_per_s,
             replica_count=plan.replica_count,
-            channel_count=min(plan.radio.channels, _MAX_CHANNEL_COUNT),
+            channel_count=min(plan.radio.channels, HOME_CHANNEL_COUNT),
             platform=platform,
             buffer=PacketBuffer(role),
-            load_meter=LoadMeter(now, plan.radio.bytes_per_s),
+            load_meter=LoadMeter(now, plan.radio),
         )
         self._plan = plan
         self._sessions: dict[int, Session] = {}

@@ -7,7 +7,7 @@ a lost node are withdrawn without counting to infinity.
 
 A node whose own link fails keeps advertising for a grace period, while it waits for a newer number
 and packets take detours. After that period, one neighbour's withdrawal voids all offers that are no
-newer, so a missed beacon cannot keep a route alive.
+newer, so a missed beacon cannot keep a route alive, and only a newer number restores the route.
 """
 
 from typing import Final
@@ -30,9 +30,16 @@ _GRACE_S: Final = 12.0
 _GRACE_PER_HOP_S: Final = 1.25
 _TABLET_GRACE_SHARE: Final = 0.5
 """Every beacon carries the route to the tablet, so its numbers arrive sooner."""
+_WITHDRAWN_GRACE_SHARE: Final = 0.7
+"""A neighbour that withdraws the newest number has mostly waited a whole period for another."""
 _SETTLING_S: Final = 5.0
 _HOLD_DOWN_S: Final = 20.0
-"""After this long without a route, any sequence number is accepted."""
+"""After this long without a route, any cost is accepted."""
+_SEQUENCE_EXPIRY_S: Final = 45.0
+"""After this long without an advance, the numbers may have wrapped, so any other one is newer.
+
+By then no neighbour may still offer a route to a dead node, or that route would spread again.
+"""
 _SIGNIFICANT_CHANGE: Final = HOP_COST
 _SIGNIFICANT_SHARE: Final = 0.25
 _REPEAT_COUNT: Final = 3
@@ -72,6 +79,15 @@ class DistanceVector:
 
     def get_cost(self, destination: int) -> int:
         return self._costs[destination] if destination < len(self._costs) else UNREACHABLE
+
+    def get_advance_time(self, destination: int) -> float:
+        """Return when the sequence number of `destination` last advanced, as it does if alive."""
+        is_known = destination < len(self._routes)
+        return float(self._routes["advanced_at"][destination]) if is_known else -np.inf
+
+    def is_changing(self) -> bool:
+        """Return whether a cost differs from the one that was last advertised."""
+        return bool(self._find_changes().any())
 
     def can_gain_tablet_route(self, neighbour: int) -> bool:
         entry = self._neighbours.entries.get(neighbour)
@@ -131,7 +147,9 @@ class DistanceVector:
 
     def _encode_routes(self, destinations: NDArray[np.intp]) -> bytes:
         routes = self._routes[destinations]
-        columns = destinations.tolist(), routes["sequence"].tolist(), routes["cost"].tolist()
+        is_withdrawn = routes["cost"] == UNREACHABLE
+        sequences = np.where(is_withdrawn, routes["newest_sequence"], routes["sequence"])
+        columns = destinations.tolist(), sequences.tolist(), routes["cost"].tolist()
         return beacons.encode_routes(zip(*columns, strict=True))
 
     def _select_routes(self, now: float, entries: list[NeighbourEntry]) -> None:
@@ -149,9 +167,12 @@ class DistanceVector:
         self._record_advances(now, sequences, offers < UNREACHABLE)
         graces_s = _GRACE_S + _GRACE_PER_HOP_S / HOP_COST * routes["last_cost"]
         graces_s[TABLET_ID] *= _TABLET_GRACE_SHARE
-        is_recent = now - routes["advanced_at"] < np.minimum(graces_s, 2 * _GRACE_S)
+        grace_shares = (now - routes["advanced_at"]) / np.minimum(graces_s, 2 * _GRACE_S)
+        is_recent = grace_shares < 1
         is_withdrawn = (advertised == UNREACHABLE) & (sequences == routes["newest_sequence"])
-        is_feasible &= is_recent | ~is_withdrawn.any(axis=0) | (advertised == 0)
+        is_void = is_withdrawn.any(axis=0) & (grace_shares >= _WITHDRAWN_GRACE_SHARE)
+        is_void |= ~is_recent & (routes["cost"] == UNREACHABLE)
+        is_feasible &= ~is_void | (advertised == 0)
         feasible_offers = np.where(is_feasible, offers, UNREACHABLE)
         best = feasible_offers.argmin(axis=0), np.arange(len(routes))
         costs = np.minimum(feasible_offers[best], UNREACHABLE)
@@ -170,10 +191,11 @@ class DistanceVector:
     ) -> None:
         routes = self._routes
         advances = (sequences - routes["newest_sequence"] & SEQUENCE_MASK) * is_offered
-        is_lost = routes["advanced_at"] < now - 2 * _HOLD_DOWN_S
+        is_lost = routes["advanced_at"] < now - _SEQUENCE_EXPIRY_S
         advances = (advances * ((advances <= MAX_SEQUENCE_ADVANCE) | is_lost)).max(axis=0)
         routes["newest_sequence"] = routes["newest_sequence"] + advances & SEQUENCE_MASK
-        routes["advanced_at"][advances > 0] = now
+        is_first = (routes["advanced_at"] == -np.inf) & is_offered.any(axis=0)
+        routes["advanced_at"][is_first | (advances > 0)] = now
 
     def _find_changes(self) -> NDArray[np.bool_]:
         costs, advertised = self._routes["cost"], self._routes["advertised_cost"]

@@ -25,9 +25,12 @@ _UNKNOWN_ROUTE_COST: Final = 3 * HOP_COST // 2
 """A scout assumes that any relay is at most this much farther than the best that it knows of."""
 _STARTUP_INTERVAL_COUNT: Final = 3
 _ROUTE_WAIT_S: Final = 3.0
+_LIVENESS_S: Final = 7.0
+_LIVENESS_PER_HOP_S: Final = 1.0
+"""A target whose sequence number is older may be dead, so a packet takes only one detour."""
 
 # The penalties of a link are in hops.
-_HOP_DELAY_S: Final = 0.4
+_HOP_DELAY_S: Final = 1.0
 """One more hop is taken to save this much queueing."""
 _UNOPENED_PENALTY: Final = 0.3
 _BLOCKED_PENALTY: Final = 2.5
@@ -104,7 +107,7 @@ class Router:
                 return link
         excluded = packet.detours + (packet.upstream,) * self.is_starting(now)
         if candidates := self._list_candidates(target, excluded):
-            return self._choose_neighbour(now, packet, candidates)
+            return self._choose_neighbour(now, packet, target, candidates)
         # Until beacons have been heard, a replica that starts among the others tries them directly.
         if self.is_starting(now) and not (link and link.is_down):
             return self._table.get_link(target) if target <= self._replica_count else None
@@ -142,7 +145,7 @@ class Router:
         return [(min(limit, costs.get(e, limit)), e) for e in entries if e.is_relay or e in costs]
 
     def _choose_neighbour(
-        self, now: float, packet: Packet, candidates: list[_Candidate]
+        self, now: float, packet: Packet, target: int, candidates: list[_Candidate]
     ) -> Link | None:
         """Choose among the neighbours that are closer to the target than this node is."""
         own_cost = min(cost + entry.link_cost for cost, entry in candidates)
@@ -159,7 +162,9 @@ class Router:
             if cost < limit
         )
         if cost and cost >= packet.bound and self._node_id not in packet.detours:
-            if len(packet.detours) == MAX_DETOUR_COUNT:
+            age_s = now - self._vector.get_advance_time(target)
+            is_alive = age_s < _LIVENESS_S + _LIVENESS_PER_HOP_S * own_cost / HOP_COST
+            if len(packet.detours) >= (MAX_DETOUR_COUNT if is_alive else 1):
                 return None
             packet.detours += (self._node_id,)
             self._context.counters["detours"] += 1

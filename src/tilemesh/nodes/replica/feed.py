@@ -183,7 +183,7 @@ class Feed:
         """Send at most one message, so that the radio is served in between."""
         for tile in subscription.list_unmeasured_tiles(now):
             subscription.record_gain(now, tile, *self._measure_gains(subscription, tile))
-        priority, tiles = subscription.select_tiles(now)
+        priority, tiles = subscription.select_tiles(now, self._context.mesh.get_contention())
         coded_views: list[CodedView] = []
         max_bytes = min(max(subscription.window_bytes, _MIN_BATCH_BYTES), _MAX_BATCH_BYTES)
         for tile in tiles:

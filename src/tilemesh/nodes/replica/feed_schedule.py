@@ -29,6 +29,8 @@ MIN_GAIN_M2: Final = 0.1
 _DELAY_PER_TILE_S: Final = 0.0014
 """Per tile of the map, at 250 kbit/s: all of them share the tablet's radio."""
 _MIN_DELAY_S: Final = 0.5
+_FULL_GAIN_M2_S: Final = 4.0
+"""Per second of the delay. Under contention, a smaller gain waits proportionally longer."""
 _COLOR_DELAY_FACTOR: Final = 5.0
 """Plain colour waits until the shard has had no large gain for this many delays."""
 _SLOW_ROUND_TRIP_S: Final = 4.5
@@ -214,7 +216,7 @@ class Subscription:
                 self.record_stored_version(old, self.is_rejected(old.tile))
         return [old.tile for old in previous]
 
-    def select_tiles(self, now: float) -> tuple[FeedPriority, list[int]]:
+    def select_tiles(self, now: float, contention: float) -> tuple[FeedPriority, list[int]]:
         """Return the first kind of tile that is due and within its window, best first."""
         rows, gains_m2 = self._rows, self._rows["gain_m2"]
         is_unsent = rows["is_pending"].copy()
@@ -227,9 +229,12 @@ class Subscription:
             return FeedPriority.PRIORITY_REGION, self._list_tiles(is_priority)
         is_unsent &= ~is_priority
         is_new &= is_unsent
-        if (rows["changed_s"][is_new] <= now - self.delay_s).any():
+        ages_s = now - rows["changed_s"]
+        min_gain_m2_s = contention * _FULL_GAIN_M2_S * self.delay_s**2
+        is_due = is_new & (np.maximum(ages_s, self.delay_s) * gains_m2 >= min_gain_m2_s)
+        if (ages_s[is_due] >= self.delay_s).any():
             has_room = self._has_room(FeedPriority.GEOMETRY)
-            return FeedPriority.GEOMETRY, self._list_tiles(is_new, -gains_m2) if has_room else []
+            return FeedPriority.GEOMETRY, self._list_tiles(is_due, -gains_m2) if has_room else []
         if not (self.accepts_refinements and self._has_room(FeedPriority.REFINEMENT)):
             return FeedPriority.REFINEMENT, []
         gains = rows["color_gain"] + _PLAIN_COLOR_GAIN * lacks_color

@@ -15,7 +15,7 @@ from tilemesh.nodes.shard_directory import ShardDirectory
 from tilemesh.protocol.messages import Outcome, Quality, Status
 
 _BASE_CACHE_BYTES: Final = 48_000
-_REMAINDER_M2: Final = 1.0
+_REMAINDER_M2: Final = 3.0
 """If a read explains most samples, a remainder smaller than this waits for more."""
 
 

@@ -186,9 +186,7 @@ class Scout(MeshNode):
             if tile not in writer and evidence.is_worth_writing(pending)
         }
         batches = [
-            schedule.select_batch(
-                now, shard, write_class, candidates, writer.get_round_trip_s(shard)
-            )
+            schedule.select_batch(now, shard, write_class, candidates)
             for (shard, write_class), candidates in schedule.group_tiles(pending_tiles).items()
             if not (defers_redundant and write_class is WriteClass.REDUNDANT)
         ]

@@ -13,6 +13,7 @@ from typing import Final
 
 import numpy as np
 
+from tilemesh.network.load import compute_load_factor
 from tilemesh.nodes.mesh_node import NodeContext
 from tilemesh.nodes.revalidation_messages import (
     MAX_QUERY_TILES,
@@ -21,7 +22,6 @@ from tilemesh.nodes.revalidation_messages import (
     Opening,
 )
 from tilemesh.nodes.scout.evidence import Evidence
-from tilemesh.nodes.scout.write_schedule import compute_load_factor
 from tilemesh.nodes.shard_directory import ShardDirectory
 from tilemesh.protocol.geometry import TILE_CELLS
 from tilemesh.protocol.hardware import TrafficClass

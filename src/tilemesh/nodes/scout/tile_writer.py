@@ -16,11 +16,12 @@ from dataclasses import dataclass
 from typing import Final, Generic, TypeVar
 
 from tilemesh.model.field.views import TileView
+from tilemesh.network.load import compute_load_factor
 from tilemesh.network.round_trip import RoundTripEstimator
 from tilemesh.nodes.mesh_node import NodeContext
 from tilemesh.nodes.scout.delta_ledger import FrozenDelta
 from tilemesh.nodes.scout.tile_reader import TileReader
-from tilemesh.nodes.scout.write_schedule import WriteClass, compute_load_factor
+from tilemesh.nodes.scout.write_schedule import WriteClass
 from tilemesh.nodes.shard_directory import ShardDirectory
 from tilemesh.protocol.hardware import TrafficClass
 from tilemesh.protocol.messages import (
@@ -103,9 +104,6 @@ class TileWriter(ABC, Generic[_Delta]):
     def has_replies(self) -> bool:
         """While this holds, call `process_reply` instead of `poll` and `suspend_writes`."""
         return bool(self._replies)
-
-    def get_round_trip_s(self, shard: int) -> float:
-        return self._round_trips[shard].smoothed_s
 
     def count_active_writes(self, write_class: WriteClass) -> int:
         """Count the writes in `write_class`, except those stalled on an unreachable shard."""
@@ -316,7 +314,8 @@ class TileWriter(ABC, Generic[_Delta]):
         if write is None:
             return
         write.is_answered = True
-        if message.queued:
+        if message.queued:  # Only the leader queues a read.
+            self._directory.get_tile_route(write.tile).candidates.insert(0, source)
             self._record_answer(now, source, write)
             write.timeout_count = 0
             write.deadline_s = now + _QUEUED_RETRY_DELAY_S
@@ -367,7 +366,7 @@ class TileWriter(ABC, Generic[_Delta]):
         shard = self._get_shard(write.tile)
         if outcome.status == Status.BUSY:
             write.is_answered = True
-            write.deadline_s = now + _RETRY_DELAY_S + self.get_round_trip_s(shard)
+            write.deadline_s = now + _RETRY_DELAY_S + self._round_trips[shard].smoothed_s
         elif outcome.status == Status.UNKNOWN:
             if source == write.target and not self._context.mesh.is_queued(source, write.tile):
                 self._transmit(now, write, sends_payload=True)

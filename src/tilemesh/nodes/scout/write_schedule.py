@@ -20,29 +20,29 @@ from tilemesh.protocol.hardware import TrafficClass
 from tilemesh.replication.admission.grants import REDUNDANT_PRIORITY
 from tilemesh.replication.sharding.placement import LOCAL_DISTANCE, estimate_distance
 
-_DELAY_PER_TILE_S: Final = 0.125
+_DELAY_PER_TILE_S: Final = 0.08
 """Per tile that a replica's radio must serve, at 250 kbit/s: small sites have air time to spare."""
 _MIN_DELAY_S: Final = 1.5
-_BATCH_GAIN_M2_S: Final = 0.5
-_TILE_GAIN_M2_S: Final = 0.125
-"""Per second of the delay: the least gain of a batch, and of a tile, that waits no longer."""
+_FULL_TILE_COUNT: Final = 64
+"""From this many tiles per replica on, the limits below take their second value."""
+_BATCH_GAINS_M2: Final = (0.75, 60.0)
+_TILE_GAINS_M2: Final = (0.2, 4.6)
+"""The least gain of a batch, and of a tile, that waits no longer than the delay."""
+_TRANSIT_WAITS_S: Final = (12.0, 240.0)
+"""Per hop, so that the scouts of the nearest floors offer their evidence first."""
 _SETTLE_S: Final = 1.5
-_IDLE_ROUND_TRIP_S: Final = 2.0
-_MAX_CONGESTION_FACTOR: Final = 3.0
 _NEAR_DISTANCE: Final = 1.0
 """In radio ranges."""
 _MAX_WAIT_S: Final = 240.0
-_FINAL_WAIT_FACTOR: Final = 8.0
-_DEPLOYMENT_WAIT_FACTOR: Final = 8.0
+_FINAL_WAIT_FACTOR: Final = 12.0
+_DEPLOYMENT_WAIT_FACTOR: Final = 12.0
 """Multiples of the delay: the longest wait after the last frame, and for replicas to land."""
-_TRANSIT_WAIT_FACTOR: Final = 8.0
-"""Per hop, so that the scouts of the nearest floors offer their evidence first."""
+_MAX_TRANSIT_LOAD: Final = 0.12
+_BUSY_TRANSIT_FACTOR: Final = 5.0
 _COVERAGE_LIFETIME_S: Final = 20.0
 _REDUNDANT_WAIT_S: Final = 5.0
 _SENSOR_STOPPED_S: Final = 5.0
 _LOW_MEMORY_S: Final = 5.0
-_BUSY_LOAD: Final = 0.4
-_BUSY_FACTOR: Final = 3.0
 
 
 class WriteClass(Enum):
@@ -82,11 +82,6 @@ class Batch(NamedTuple):
     """The largest gain first."""
 
 
-def compute_load_factor(load: float) -> float:
-    """Return how much a busy channel stretches timeouts and the intervals of queries."""
-    return 1 + (_BUSY_FACTOR - 1) * min(1.0, load / _BUSY_LOAD) ** 2
-
-
 class WriteSchedule:
     def __init__(self, context: NodeContext, forecast: GainForecast) -> None:
         self._context = context
@@ -94,6 +89,10 @@ class WriteSchedule:
         plan = context.plan
         load = plan.grid.tile_count / plan.replica_count * 250 / plan.radio.bitrate_kbit_s
         self._delay_s = max(_MIN_DELAY_S, _DELAY_PER_TILE_S * load)
+        self._batch_gain_m2, self._tile_gain_m2, self._transit_wait_s = (
+            low + (high - low) * min(1.0, load / _FULL_TILE_COUNT) ** 3
+            for low, high in (_BATCH_GAINS_M2, _TILE_GAINS_M2, _TRANSIT_WAITS_S)
+        )
         self.permit_s = self.low_memory_s = self.sensed_s = -math.inf
         """When the tablet last reported that the map has stopped growing, when samples last
         displaced most of the caches, and when the last frame came."""
@@ -130,14 +129,12 @@ class WriteSchedule:
         shard: int,
         write_class: WriteClass,
         candidates: list[Candidate],
-        round_trip_s: float,
     ) -> Batch | None:
         context = self._context
         center, position = context.placement.centers[shard], context.platform.get_position()
         hop_factor = max(1.0, estimate_distance(context.plan, center, position) / _NEAR_DISTANCE)
         if write_class is WriteClass.FRESH and self._may_wait(now):
-            congestion = min(_MAX_CONGESTION_FACTOR, round_trip_s / _IDLE_ROUND_TRIP_S)
-            candidates = self._select_due(now, candidates, hop_factor, max(1.0, congestion))
+            candidates = self._select_due(now, candidates, hop_factor)
         if not candidates:
             return None
         age_s = now - min(candidate.pending.mean_seen_s for candidate in candidates)
@@ -161,25 +158,31 @@ class WriteSchedule:
         has_memory = now - self.low_memory_s > _LOW_MEMORY_S
         return has_memory and (self.is_sensing(now) or (is_map_growing and is_recent))
 
+    def _compute_transit_wait_s(self, now: float, hop_factor: float) -> float:
+        """A congested feed also stops the map's growth, so a permit does not override the load."""
+        wait_s = self._transit_wait_s * hop_factor
+        if self._context.mesh.get_load() > _MAX_TRANSIT_LOAD:
+            return min(_BUSY_TRANSIT_FACTOR * wait_s, 2 * _MAX_WAIT_S)
+        return min(wait_s, _MAX_WAIT_S) if now - self.permit_s > PERMIT_LIFETIME_S else 0.0
+
     def _select_due(
-        self, now: float, candidates: list[Candidate], hop_factor: float, congestion: float
+        self, now: float, candidates: list[Candidate], hop_factor: float
     ) -> list[Candidate]:
         """Return the tiles that are worth their bytes, if together they are worth the packets."""
-        delay_s, tile_gain_m2 = self._delay_s * congestion, _TILE_GAIN_M2_S * self._delay_s
+        delay_s, tile_gain_m2 = self._delay_s, self._tile_gain_m2
 
         def compute_wait_s(gain_m2: float, full_gain_m2: float) -> float:
             stretch = max(1.0, hop_factor * full_gain_m2 / gain_m2) ** 2
             return min(delay_s * hop_factor * stretch, _MAX_WAIT_S)
 
-        if now - self.permit_s > PERMIT_LIFETIME_S:
-            seen_s = now - min(_TRANSIT_WAIT_FACTOR * self._delay_s * hop_factor, _MAX_WAIT_S)
-            candidates = [
-                candidate
-                for candidate in candidates
-                if not candidate.pending.is_transit
-                or candidate.pending.is_contradicted
-                or candidate.pending.mean_seen_s <= seen_s
-            ]
+        seen_s = now - self._compute_transit_wait_s(now, hop_factor)
+        candidates = [
+            candidate
+            for candidate in candidates
+            if not candidate.pending.is_transit
+            or candidate.pending.is_contradicted
+            or candidate.pending.mean_seen_s <= seen_s
+        ]
         selected = [
             candidate
             for candidate in candidates
@@ -191,6 +194,4 @@ class WriteSchedule:
             return []
         gain_m2 = sum(candidate.gain_m2 for candidate in selected)
         age_s = now - min(candidate.pending.mean_seen_s for candidate in selected)
-        return (
-            selected if age_s >= compute_wait_s(gain_m2, _BATCH_GAIN_M2_S * self._delay_s) else []
-        )
+        return selected if age_s >= compute_wait_s(gain_m2, self._batch_gain_m2) else []

@@ -111,6 +111,8 @@ class ShardSubscription:
     def record_batch(self, now: float, batch: FeedViews, rejected_tiles: list[int]) -> None:
         """Acknowledge `batch`. For tiles whose view was not stored, report what is held instead."""
         self._missed_poll_count = min(self._missed_poll_count, 1)  # The path is only slow.
+        if self._is_subscribed:
+            self._poll_s = max(self._poll_s, now + STATUS_INTERVAL_S)
         self._sequences.append(batch.sequence)
         self._has_new_batch = True
         self._rejected_tiles += rejected_tiles
@@ -175,7 +177,7 @@ class ShardSubscription:
         self._missed_poll_count += 1
         min_index = self._route.min_index
         destination = self._route.target
-        min_timeout_s = 2.0 + 0.3 * min(20.0, self._context.mesh.estimate_cost(destination))
+        min_timeout_s = 2.0 + min(8.0, 0.8 * self._context.mesh.estimate_cost(destination))
         self._poll_s = now + self._round_trip.get_timeout_s(min_timeout_s, _MAX_TIMEOUT_S)
         if min_index is None:
             request = ReadRequest(self.request_id, self._tiles[0], Quality.EVIDENCE, 0, None)

@@ -33,7 +33,8 @@ STANDBY_LAG_BYTES: Final = 24_000
 
 _BATCH_BYTES: Final = 2000
 _BATCH_ENTRY_COUNT: Final = 32
-_MAX_BATCH_INTERVAL_S: Final = 0.5
+_BATCH_INTERVAL_S: Final = 0.5
+_BUSY_BATCH_INTERVAL_S: Final = 2.0
 _MIN_COMMIT_NOTICE_DELAY_S: Final = 1.2
 _MAX_JOIN_DELAY_S: Final = 1.5
 _MAX_RETRY_INTERVAL_S: Final = 4.0
@@ -341,8 +342,10 @@ class Leader:
         if self._released_index == self._log.last_index and self._released_round >= needed_round:
             return math.inf
         is_waiting = self._log.commit_index < self._released_index
-        share = 1.0 if is_waiting else self._host.mesh.get_load()
-        release_s = self._released_s + _MAX_BATCH_INTERVAL_S * share
+        mesh = self._host.mesh
+        interval_s = _BATCH_INTERVAL_S * (1.0 if is_waiting else mesh.get_load())
+        interval_s = max(interval_s, _BUSY_BATCH_INTERVAL_S * mesh.get_contention())
+        release_s = self._released_s + interval_s
         if now < release_s:
             return release_s
         self._released_index, self._released_round = self._log.last_index, needed_round

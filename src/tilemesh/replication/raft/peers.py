@@ -24,6 +24,7 @@ _REPLY_TIMEOUT_PER_HOP_S: Final = 1.2
 _MAX_PATH_TIMEOUT_S: Final = 4.0
 _MIN_DOWN_ABSENCE_S: Final = 3.0
 _MISSED_BEACONS_S: Final = 4.8
+_CONTENTION_DELAY_FACTOR: Final = 2.0
 _MAX_SILENCE_TIMEOUT_S: Final = 3.0
 _GONE_TIMEOUT_COUNT: Final = 4
 _GONE_ABSENCE_S: Final = 10.5
@@ -138,7 +139,7 @@ class Peers:
         timeout_s = _MISSED_BEACONS_S * (_WITNESS_DELAY_FACTOR if is_witness else 1)
         if not self._peers[replica].is_neighbour:
             return absence_s > 0
-        return absence_s > timeout_s
+        return absence_s > timeout_s * (1 + _CONTENTION_DELAY_FACTOR * self._mesh.get_contention())
 
     def is_suspected(self, now: float, replica: int) -> bool:
         """Return whether `replica` has been asked and silent, but may yet answer."""

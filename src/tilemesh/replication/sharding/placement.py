@@ -92,19 +92,23 @@ def plan_shards(plan: MissionPlan) -> Placement:
         raise ValueError(f"replica_count is {replica_count}; a shard needs {MEMBER_COUNT} replicas")
     centers = np.array([grid.get_tile_center(tile) for tile in range(grid.tile_count)])
     radio_centers = centers / plan.radio.range_m
-    radio_centers[:, 2] += [_FLOOR_DISTANCE * plan.get_floor(z) for z in centers[:, 2]]
-    shard_count = min(replica_count, grid.tile_count)
+    floors = np.array([plan.get_floor(z) for z in centers[:, 2]])
+    radio_centers[:, 2] += _FLOOR_DISTANCE * floors
 
     def compute_center(block: NDArray[np.intp]) -> Vector:
         x, y, z = centers[block].mean(axis=0).round(3).tolist()
         return x, y, z
 
-    blocks = _bisect_tiles(np.arange(len(centers)), radio_centers, shard_count)
+    goals = list(map(tuple, plan_stations(plan).tolist()))
+    blocks = [
+        block
+        for tiles, block_count in _group_tiles(plan, floors, goals)
+        for block in _bisect_tiles(tiles, radio_centers, block_count)
+    ]
     tile_shards = np.empty(len(centers), dtype=int)
     for shard, block in enumerate(blocks):
         tile_shards[block] = shard
     block_centers = tuple(map(compute_center, blocks))
-    goals = list(map(tuple, plan_stations(plan).tolist()))
     distances = [
         [_round_distance(plan, center, goal) for goal in goals] for center in block_centers
     ]
@@ -190,6 +194,18 @@ def _choose_voters(
 def _round_distance(plan: MissionPlan, first: Vector, second: Vector) -> int:
     """Integers make every processor agree."""
     return round(100 * estimate_distance(plan, first, second))
+
+
+def _group_tiles(
+    plan: MissionPlan, floors: NDArray[np.intp], goals: list[Vector]
+) -> list[tuple[NDArray[np.intp], int]]:
+    """Return tiles with their shard count: by floor, if that gives shards of equal size."""
+    counts = Counter(plan.get_floor(goal[2]) for goal in goals)
+    groups = [(np.flatnonzero(floors == f), counts[f]) for f in range(len(plan.floor_levels_m))]
+    sizes = {len(tiles) // count if count else 0 for tiles, count in groups}
+    if plan.has_floor_shards and len(sizes) == 1 and 0 not in sizes:
+        return groups
+    return [(np.arange(len(floors)), min(len(goals), len(floors)))]
 
 
 def _bisect_tiles(

@@ -11,6 +11,7 @@ It knows its host's commands, its own clock and the link headers that it hears.
   served round robin, whether or not they hear each other.
 - Without an answer, the sender leads with a short probe. Its backoff window grows large only on a
   channel that it senses to be busy, so loss alone does not slow it down.
+- With several channels, every long burst follows a probe, and takes place in a session.
 
 After the sender's id, a link header has these bits:
 

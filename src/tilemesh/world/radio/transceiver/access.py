@@ -15,15 +15,18 @@ from tilemesh.world.radio.channel import (
     tune_radio,
 )
 from tilemesh.world.radio.transceiver.bursts import release_frames, send_burst
+from tilemesh.world.radio.transceiver.sessions import continue_session
 from tilemesh.world.radio.transceiver.state import (
     DEMAND_MEMORY,
     GRANT_COUNT,
     LOAD_GAIN,
     MAX_ATTEMPT_COUNT,
+    MAX_PROBE_COUNT,
     SENSE_S,
     UNANSWERED,
     Transceivers,
     find_lowest_bit,
+    uses_sessions,
 )
 
 
@@ -37,8 +40,10 @@ def _back_off(
     if has_failed:
         load = units.states[node].channel_loads[find_lowest_bit(slot.channel_mask)]
         limit = tuning.idle_window + tuning.busy_window * max(0.0, load - tuning.busy_load) ** 2
+        scale = tuning.session_window_factor if uses_sessions(channel) else 1.0
+        limit += tuning.idle_window * (scale - 1)
         limit_s = max(min(limit, tuning.max_window) * frame_s, tuning.window_decay * peer.window_s)
-        window_s = max(tuning.failure_factor * peer.window_s, tuning.min_window * frame_s)
+        window_s = max(tuning.failure_factor * peer.window_s, tuning.min_window * scale * frame_s)
         window_s = peer.window_s = min(window_s, limit_s)
     if slot.has_priority and window_s > tuning.idle_window * frame_s:
         window_s = max(tuning.priority_share * window_s, tuning.idle_window * frame_s)
@@ -55,7 +60,9 @@ def _choose_slot(channel: Channel, units: Transceivers, node: int, now: float) -
         if slot.frame_id and peer.is_awaited and peer.ready_s <= now:
             peer.failure_count += 1
             _back_off(channel, units, node, slot, now, True)
-            if peer.failure_count == MAX_ATTEMPT_COUNT:
+            if peer.failure_count == (
+                MAX_PROBE_COUNT if uses_sessions(channel) else MAX_ATTEMPT_COUNT
+            ):
                 release_frames(units, node, slot.peer, -1, UNANSWERED, 0.0)
             peer.is_awaited = False
         if slot.frame_id == 0:
@@ -97,7 +104,10 @@ def _find_departure(
 def _get_listening_ratio(channel: Channel, units: Transceivers, state: Record, now: float) -> float:
     """Return the time for which a radio listens, per time that it has sent."""
     is_in_demand = now - state.heard_s < DEMAND_MEMORY * channel.frame_time_s
-    return units.tuning.listening_ratio if is_in_demand else units.tuning.idle_listening_ratio
+    tuning = units.tuning
+    if not is_in_demand:
+        return tuning.idle_listening_ratio
+    return tuning.session_listening_ratio if uses_sessions(channel) else tuning.listening_ratio
 
 
 @compile_inner_kernel
@@ -114,6 +124,9 @@ def access_medium(channel: Channel, units: Transceivers, node: int, now: float) 
         hold_s = max(hold_s, radio.listening_since_s)
     if hold_s > now:
         return float(hold_s + EPSILON_S)
+    next_s = continue_session(channel, units, node, now) if state.session_peer else now
+    if next_s > now:
+        return next_s
     if sensing_index >= 0:
         slot = units.slots[node, sensing_index]
         peer, is_busy = units.peers[node, slot.peer], sense_carrier(channel, node, now, SENSE_S)

@@ -36,6 +36,7 @@ from tilemesh.world.radio.transceiver.state import (
     find_lowest_bit,
     get_bits,
     measure_backlog,
+    uses_sessions,
 )
 
 
@@ -81,6 +82,9 @@ def handle_ack(channel: Channel, units: Transceivers, node: int, signal: Record)
     )
     peer.ready_s = end_s + (wait_s if peer.turn else wait_s * draw_uniform(channel.radios[node]))
     state.hold_until_s, state.timer_s, state.awaited_peer = end_s, end_s, 0
+    is_session = uses_sessions(channel) and peer.turn > 0 and wait_s == 0
+    state.session_peer, state.is_session_sender = (signal.sender + 1) * is_session, True
+    state.session_end_s = end_s + SENSE_S
 
 
 @compile_inner_kernel
@@ -109,6 +113,22 @@ def _list_burst(
 
 
 @compile_inner_kernel
+def _needs_probe(
+    channel: Channel, units: Transceivers, node: int, peer: Record, count: int, burst_s: float
+) -> bool:
+    tuning, frame_s = units.tuning, channel.frame_time_s
+    if uses_sessions(channel):
+        return bool(
+            burst_s > tuning.session_burst * frame_s and not units.states[node].session_peer
+        )
+    is_doubtful = (
+        peer.failure_count > (count == 1) * tuning.repeat_count
+        or peer.window_s > tuning.probe_window * frame_s
+    )
+    return bool(burst_s > tuning.short_burst * frame_s and is_doubtful and peer.turn == 0)
+
+
+@compile_inner_kernel
 def send_burst(
     channel: Channel, units: Transceivers, node: int, first: Record, now: float
 ) -> float:
@@ -130,12 +150,7 @@ def send_burst(
         peer.block = int(8 * draw_uniform(radio))
     busy_s = radio.busy_until_s
     header = peer.block << 2 | first.has_priority << 8
-    is_long = left_s > units.tuning.short_burst * frame_s
-    is_doubtful = (
-        peer.failure_count > (count == 1) * units.tuning.repeat_count
-        or peer.window_s > units.tuning.probe_window * frame_s
-    )
-    if is_long and is_doubtful and peer.turn == 0:
+    if _needs_probe(channel, units, node, peer, count, left_s):
         signal = transmit_frame(channel, node, now, peer_id, PROBE_BYTES)
         signal.header = header | PROBE | math.ceil(left_s / frame_s - EPSILON_S) << 15
     else:
@@ -154,7 +169,9 @@ def send_burst(
     peer.ready_s = peer.sent_s + timeout_s
     if channel.is_shared:
         state.hold_until_s, state.awaited_peer = peer.ready_s, peer_id + 1
-        return float(peer.ready_s - MAX_ACK_COPIES * compute_air_time(channel, ACK_BYTES))
+        answer_s = peer.ready_s - MAX_ACK_COPIES * compute_air_time(channel, ACK_BYTES)
+        state.session_end_s = answer_s + SENSE_S
+        return float(answer_s)
     # The answer waits in both radios' backlogs.
     state.reserved_until_s[0] += units.tuning.sending_share * (peer.sent_s - max(now, busy_s))
     peer.ready_s += min(

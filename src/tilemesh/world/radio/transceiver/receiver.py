@@ -15,6 +15,7 @@ from tilemesh.world.radio.channel import (
     compute_air_time,
     transmit_frame,
 )
+from tilemesh.world.radio.transceiver.sessions import extend_session
 from tilemesh.world.radio.transceiver.state import (
     ACK,
     ACK_BYTES,
@@ -34,6 +35,7 @@ from tilemesh.world.radio.transceiver.state import (
     add_event,
     get_bits,
     measure_backlog,
+    uses_sessions,
 )
 
 
@@ -114,11 +116,17 @@ def send_ack(channel: Channel, units: Transceivers, node: int, peer_id: int, now
     copy_count = MAX_ACK_COPIES if peer.bitmap > 1 or turn else MAX_ACK_COPIES - 1
     end_s = max(now + TURNAROUND_S, radio.busy_until_s)
     end_s += copy_count * compute_air_time(channel, ACK_BYTES)
-    turn_s = max(end_s, state.reserved_until_s[peer.has_priority])
+    earliest_s, turn_s = end_s, max(end_s, state.reserved_until_s[peer.has_priority])
     if turn > 2 and turn_s == end_s:  # Nobody waits, and the sender's host is refilling its queue.
         turn = BURST_FRAMES
-    if turn:
-        turn_s = _reserve_turn(channel, units, node, peer.has_priority, now, end_s, turn)
+    if uses_sessions(channel) and extend_session(channel, units, node, peer_id, end_s, turn):
+        turn_s = end_s
+    elif turn:
+        if uses_sessions(channel):
+            is_contended = now < state.contended_until_s
+            gap = units.tuning.contended_gap if is_contended else units.tuning.session_gap
+            earliest_s += gap * channel.frame_time_s
+        turn_s = _reserve_turn(channel, units, node, peer.has_priority, now, earliest_s, turn)
     wait = min(0x1FFF, int((turn_s - end_s) / (WAIT_UNIT * channel.frame_time_s) + 0.5))
     header = ACK | peer.received_block << 2 | peer.is_rejected << 5 | peer.bitmap << 8
     for index in range(copy_count):

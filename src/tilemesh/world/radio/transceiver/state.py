@@ -36,6 +36,11 @@ CANCELLED: Final = int(SendOutcome.CANCELLED)
 SENSE_S: Final = 1.25 * TURNAROUND_S
 """Longer than the gap before an acknowledgement."""
 MAX_ATTEMPT_COUNT: Final = 8
+MAX_PROBE_COUNT: Final = 16
+"""Replaces that where sessions are used, since most attempts are then short probes."""
+MAX_SESSION_ATTEMPT_COUNT: Final = 4
+SESSION_CHANNEL_COUNT: Final = 9
+"""Sessions use the last channels. Of 16, no node listens on those."""
 LOAD_GAIN: Final = 0.08
 GRANT_COUNT: Final = 64
 
@@ -60,6 +65,11 @@ TRANSCEIVER: Final = np.dtype(
         ("sent_s", "f8"),
         ("heard_s", "f8"),
         ("home_channel", "i8"),
+        ("session_peer", "i8"),  # Plus 1, while the two are on their session channel.
+        ("is_session_sender", "?"),
+        ("last_sender", "i8"),
+        ("contended_until_s", "f8"),
+        ("session_end_s", "f8"),  # When the receiver grants no more turns, or the sender gives up.
         ("sensing_slot", "i8"),  # Plus 1.
         ("awaited_peer", "i8"),  # Plus 1, until the start of its answer is due.
         ("held_count", "i8"),
@@ -157,7 +167,7 @@ class Tuning(NamedTuple):
     """How long it keeps listening for the turns that it granted."""
     priority_debt: float = 10.0
     """The same as `turn_debt`, for a frame with priority."""
-    max_credit: float = 3.0
+    max_credit: float = 8.0
     """The sending time that it can save up."""
     probe_window: float = 5.0
     """From this window on, a probe precedes a long burst."""
@@ -168,6 +178,20 @@ class Tuning(NamedTuple):
     """How often a single frame is repeated before a probe precedes it."""
     short_burst: float = 0.55
     """A shorter burst needs no probe."""
+    session_length: float = 10.0
+    """After this long, a receiver grants no further turn in a session."""
+    session_gap: float = 1.5
+    """The least time until that sender's next turn, in which other senders can be heard."""
+    contended_gap: float = 5.0
+    """Replaces that while sessions have several senders."""
+    session_silence: float = 0.25
+    """After this long without a carrier, it ends the session."""
+    session_burst: float = 0.35
+    """A shorter burst needs no session."""
+    session_listening_ratio: float = 0.4
+    """Replaces `listening_ratio`, since a probe that finds the radio away costs little."""
+    session_window_factor: float = 2.0
+    """Widens the backoff, since a busy receiver is away for a whole session."""
     turn_factor: float = 1.15
     """A turn is this much longer than its frames, for retries."""
 
@@ -188,6 +212,11 @@ class Transceivers(NamedTuple):
 @compile_inner_kernel
 def get_bits(header: int, shift: int, count: int) -> int:
     return header >> shift & (1 << count) - 1
+
+
+@compile_inner_kernel
+def uses_sessions(channel: Channel) -> bool:
+    return channel.is_shared and len(channel.carrier_counts) > 1
 
 
 @compile_inner_kernel
