@@ -6,7 +6,7 @@ from tilemesh.nodes.tablet.store import MapLayout
 from tilemesh.protocol.geometry import CELL_UNKNOWN, TileGrid
 from tilemesh.viewer.floor_plan import Space, compute_floor_plan
 from tilemesh.viewer.floors import Floor, list_floors, list_region_tiles
-from tilemesh.viewer.tile_geometry import OBSTACLE
+from tilemesh.viewer.tile_geometry import FLOOR, IS_UNDERSIDE, OBSTACLE
 
 
 @pytest.mark.parametrize("origin_z", [0.0, -1.2])
@@ -105,3 +105,15 @@ def test_gap_in_the_floor_is_a_hole_only_amid_mapped_floor(pixels, expected_spac
     plan = building.compute_plan(1)
     assert np.all(plan.spaces[pixels] == expected_space)
     assert (plan.spaces == Space.HOLE).any() == (expected_space == Space.HOLE)
+
+
+def test_gap_in_a_sparsely_seen_floor_is_unknown():
+    """Every other row of pixels around the gap was seen only from below."""
+    building = BoxMap()
+    building.volume.crossings[15:26, 15:26:2, 6, FLOOR] = 0
+    building.volume.crossings[:, :, 5, IS_UNDERSIDE] = 1
+    building.volume.crossings[20:22, 20, 5:7, :] = 0
+    building.volume.crossings[20:22, 20, 5:7, OBSTACLE] = 1
+    plan = building.compute_plan(1)
+    assert np.all(plan.spaces[20:22, 20] == Space.UNKNOWN)
+    assert not (plan.spaces == Space.HOLE).any()

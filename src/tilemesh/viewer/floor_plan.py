@@ -16,7 +16,7 @@ from scipy import ndimage
 from tilemesh.kernels import compile_kernel
 from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED, TileGrid
 from tilemesh.viewer.floors import Floor, find_tile_range, list_layer_tiles
-from tilemesh.viewer.tile_geometry import PIXELS_PER_CELL
+from tilemesh.viewer.tile_geometry import FLOOR, IS_UNDERSIDE, PIXELS_PER_CELL
 from tilemesh.viewer.volume import Volume, find_run_end, probe_ceiling, probe_floor, refine_cells
 
 UPRIGHT_HEADROOM_M: Final = 1.8
@@ -33,6 +33,8 @@ _MAX_RISER_M: Final = 0.4
 """The largest step between neighbouring pixels of one walkable surface."""
 _RIM_PIXELS: Final = 2
 """A hole's edge is this far at most from the cells that rays have passed through."""
+_MIN_MAPPED_SHARE: Final = 0.8
+"""Of the deck within `_RIM_PIXELS` of a gap. Where less was seen, the gap is no evidence."""
 
 
 class Space(IntEnum):
@@ -91,8 +93,10 @@ def compute_floor_plan(volume: Volume, floor: Floor) -> FloorPlan:
     cells = refine_cells(np.ascontiguousarray(volume.cells[:, :, window]), crossings)
     spaces, elevation, headroom = _probe_pixels(cells, crossings, level, top, cell_m)
     _classify_off_level_surfaces(spaces, elevation)
-    slab_cells = cells[:, :, max(round(level) - 1, 0) : round(level) + 1]
-    _classify_unseen_gaps(spaces, elevation, (slab_cells == CELL_FREE).all(axis=2))
+    slab = np.s_[:, :, max(round(level) - 1, 0) : round(level) + 1]
+    is_top = (crossings[slab][..., FLOOR] > 0) & (crossings[slab][..., IS_UNDERSIDE] == 0)
+    has_top = np.asarray(is_top.any(axis=2))
+    _classify_unseen_gaps(spaces, elevation, (cells[slab] == CELL_FREE).all(axis=2), has_top)
     _widen_holes(spaces, elevation)
     is_walkable = np.isin(spaces, WALKABLE_SPACES)
     return FloorPlan(
@@ -121,12 +125,16 @@ def _classify_off_level_surfaces(spaces: NDArray[np.uint8], elevation: NDArray[n
 
 
 def _classify_unseen_gaps(
-    spaces: NDArray[np.uint8], elevation: NDArray[np.float32], is_seen_through: NDArray[np.bool_]
+    spaces: NDArray[np.uint8],
+    elevation: NDArray[np.float32],
+    is_seen_through: NDArray[np.bool_],
+    has_top: NDArray[np.bool_],
 ) -> None:
     """Mark as unknown the gaps in the floor that are more likely unseen than open.
 
     No ray gets through a small hole, so it shows only as a gap amid mapped floor. Rays also miss
-    single pixels, strips along walls, and corners.
+    single pixels, strips along walls, corners, and much of a floor that was seen only from afar.
+    `has_top` marks the pixels whose slab was seen from above.
     """
     is_drop, window = (spaces == Space.HOLE) | (elevation < -_SLAB_M), np.ones((3, 3), bool)
     is_open = is_drop & (is_seen_through | np.isfinite(elevation))
@@ -139,8 +147,15 @@ def _classify_unseen_gaps(
     is_floor = np.isin(spaces, WALKABLE_SPACES) | is_drop
     wall_counts = count_pixels(~ndimage.binary_erosion(is_floor))
     is_wide = count_pixels(ndimage.binary_erosion(is_gap, window[1:, 1:])) > 0
-    is_enclosed = np.where(is_wide, 2 * wall_counts <= count_pixels(is_gap), wall_counts == 0)
-    is_hole = is_enclosed & (count_pixels(is_gap) > 1)
+    gap_counts = count_pixels(is_gap)
+    is_enclosed = np.where(is_wide, 2 * wall_counts <= gap_counts, wall_counts == 0)
+    is_deck = (np.abs(elevation) <= _LEVEL_TOLERANCE_M) | (spaces == Space.UNKNOWN)
+    deck_share, top_share = (
+        ndimage.uniform_filter(is_counted.astype(np.float32), 2 * _RIM_PIXELS + 1)
+        for is_counted in (is_deck, is_deck & has_top)
+    )
+    sparse_counts = count_pixels(top_share < _MIN_MAPPED_SHARE * deck_share)
+    is_hole = is_enclosed & (gap_counts > 1) & (2 * sparse_counts <= gap_counts)
     spaces[is_gap & ~is_hole[gaps]] = Space.UNKNOWN
 
 
