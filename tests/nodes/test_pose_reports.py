@@ -1,5 +1,7 @@
 """Lost scouts and position uncertainty, with real nodes."""
 
+import math
+
 import pytest
 
 from tests.localization.flights import FULL_SENSOR, displace_scout
@@ -28,6 +30,23 @@ def test_lost_scout_writes_nothing_until_it_has_found_itself(start_swarm):
     assert 60 < swarm.now < 80
     assert not [t for t in list_write_times(swarm, scout) if start_s <= t < 60]
     assert swarm.get_node(scout).get_status()["samples"]["shed"] > 0
+
+
+def test_scout_keeps_its_samples_while_a_collapse_may_explain_its_conflicts(start_swarm):
+    swarm = start_swarm(*FULL_SENSOR, "duration_s=40")
+    swarm.run_for(12)
+    scout = swarm.get_node(swarm.scout_ids[0])
+    localizer, start_s = scout._context.platform.localizer, swarm.now
+    localizer.is_lost, localizer._search_s = True, math.inf
+    swarm.run_for(40)
+    suspended_tiles = {tile for tile, item in scout._evidence.pending.items() if item.is_suspended}
+    assert max(list_write_times(swarm, swarm.scout_ids[0]), default=0) <= start_s
+    assert suspended_tiles
+    assert scout.get_status()["samples"]["shed"] == 0
+    localizer._clear_conflicts()
+    swarm.run_for(20)
+    assert max(list_write_times(swarm, swarm.scout_ids[0])) > start_s + 40
+    assert scout.get_status()["is_drained"]
 
 
 def test_scout_that_stays_turned_never_writes_again(start_swarm):

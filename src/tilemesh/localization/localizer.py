@@ -104,7 +104,7 @@ class Localizer:
         self._position: Doubles | None = None
         self._frame_s = self._alert_s = self._search_s = self._sensing_s = 0.0
         self.is_correcting = self.is_lost = self._has_jumped = self._was_drift_shown = False
-        self._is_turned = False
+        self._is_turned = self._has_wrong_motion = False
         self.shift_count = 0
         """How often the pose has proved to be another, which invalidates the earlier samples."""
         self.correction_m, self.correction_rad = np.zeros(3), 0.0
@@ -130,9 +130,15 @@ class Localizer:
 
     def mark_lost(self, now: float) -> None:
         """Distrust all frames so far, so that only the shared map can verify the pose."""
-        self.is_lost, self._is_turned, self._conflict_s = True, True, 0.0
+        self.is_lost = self._is_turned = self._has_wrong_motion = True
+        self._conflict_s = 0.0
         self._search_s = now + _SEARCH_DELAY_S
         self.shift_count += 1
+
+    @property
+    def may_be_collapse(self) -> bool:
+        """The drone is lost only by conflicts with the map, which a changed building causes too."""
+        return self.is_lost and not self._has_wrong_motion
 
     def get_status(self) -> dict[str, Any]:
         return {
@@ -187,6 +193,7 @@ class Localizer:
         self._points["direction"][self._points["seen_s"] >= self._conflict_s] = -1
         self._search_s = now + _SEARCH_DELAY_S
         self._is_turned |= self._motion_check.is_turn
+        self._has_wrong_motion = True
 
     def _register_frame(self, now: float, frame: SensorFrame) -> None:
         state, covariance, position = self._state, self._covariance, np.array(frame.position, float)
@@ -289,8 +296,8 @@ class Localizer:
             self._clear_conflicts()
 
     def _clear_conflicts(self) -> None:
-        self.is_lost, self._is_turned, self._conflict_s = False, False, math.inf
-        self._conflict_scores = [0] * DIRECTION_COUNT
+        self.is_lost = self._is_turned = self._has_wrong_motion = False
+        self._conflict_s, self._conflict_scores = math.inf, [0] * DIRECTION_COUNT
         self.nbytes -= sum(view.nbytes for view in self._views.values())
         self._views.clear()
 

@@ -48,6 +48,8 @@ class PendingTile:
     """It was seen only on the way to the scout's own floor."""
     is_backlog: bool = False
     """It has evidence from before the end of an outage."""
+    is_suspended: bool = False
+    """Its write was due while the scout was lost, as it often is for seconds after a collapse."""
     replaces: list[DeltaId] = field(default_factory=list)
     """Refused deltas whose samples are back in the buffer."""
 
@@ -92,6 +94,9 @@ class Evidence:
         return self.delta_bytes + sum(map(self.get_buffered_bytes, self.pending))
 
     def is_worth_writing(self, pending: PendingTile) -> bool:
+        localizer = self._context.platform.localizer
+        if pending.is_suspended and localizer and localizer.may_be_collapse:
+            return False
         return self._keeps_redundant or pending.novelty_m2 >= pending.min_novelty_m2
 
     def add_frame(
@@ -115,7 +120,7 @@ class Evidence:
             if growth_m2 > 0:
                 pending.mean_seen_s += (now - pending.mean_seen_s) * growth_m2 / novelty_m2
             if growth_m2 >= _GROWTH_M2:
-                pending.grown_s = now
+                pending.grown_s, pending.is_suspended = now, False
             pending.novelty_m2, pending.is_transit = novelty_m2, is_transit
             pending.is_contradicted = self._store.is_contradicted(tile)
             if localizer and localizer.uncertainty_m > pending.uncertainty_m:
@@ -160,11 +165,14 @@ class Evidence:
 
     def fit_delta(self, tile: int, base_version: int, base: TileView) -> Delta | None:
         """Train on the tile's buffered samples; return None if `base` already predicts them."""
-        origin = self.pending.pop(tile, None)
-        if origin is None:
+        if (origin := self.pending.get(tile)) is None:
             return None
-        context = self._context
-        if context.platform.localizer and context.platform.localizer.is_lost:
+        context, localizer = self._context, self._context.platform.localizer
+        if localizer and localizer.may_be_collapse:
+            origin.is_suspended = True  # `add_frame` sheds the samples if the pose was wrong.
+            return None
+        del self.pending[tile]
+        if localizer and localizer.is_lost:
             self._sample_counts["shed"] += self._store.shed_samples(tile)
             return None
         samples = self._store.take_samples(tile)
