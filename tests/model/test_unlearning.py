@@ -131,23 +131,48 @@ def test_slab_on_the_floor_replaces_the_floor_in_the_same_cells():
     assert measure_area(state, (1, 1, 0.38), (3, 3, 0.6)) > 3.6
 
 
-@each_sensor
-@pytest.mark.parametrize("seed", range(3))
-def test_level_cameras_open_a_new_small_hole(sensor, seed):
+def create_slab_with_small_hole():
     edges = (0, 1.75, 2.25, 4)
     slab = [
         [(x, y, 0.65) for x in edges[i : i + 2] for y in edges[j : j + 2]]
         for i, j in np.ndindex(3, 3)
         if (i, j) != (1, 1)
     ]
-    scene = slab + create_sides(edges[1:3], edges[1:3], (0.35, 0.65))
+    return slab + create_sides(edges[1:3], edges[1:3], (0.35, 0.65))
+
+
+def measure_hole_radius(state):
+    """Return the distance from the hole's centre to the nearest centre of a floor patch."""
+    patches = list_patches(MODEL.build_view(state, Quality.GEOMETRY))
+    centers = patches.centers[patches.keys // (4 * CELL_COUNT) == 4, 1:] * GRID.cell_m
+    return np.abs(centers - 2).max(axis=1).min()
+
+
+@each_sensor
+@pytest.mark.parametrize("seed", range(3))
+def test_distant_cameras_open_a_small_hole(sensor, seed):
+    """From 4 m, the hole's far wall is one pixel high and gets the floor's normal."""
+    scene = create_slab_with_small_hole()
+    state = map_scene([create_floor(0.65)], None, [(x, y, 2.5) for x, y, _ in CORNERS])
+    positions = [
+        (2 + distance_m * np.cos(angle), 2 + distance_m * np.sin(angle), 1.8)
+        for angle in (0.2, 1.8, 3.4, 5)
+        for distance_m in (3.8, 4.1, 4.4)
+    ]
+    state = map_scene(scene, state, positions, seed=seed, pitches=(0,), **sensor)
+    assert measure_hole_radius(state) > 0.25
+    assert measure_area(state, (0, 0, 0.55), (4, 4, 0.8)) > 15
+
+
+@each_sensor
+@pytest.mark.parametrize("seed", range(3))
+def test_level_cameras_open_a_new_small_hole(sensor, seed):
+    scene = create_slab_with_small_hole()
     state = map_scene([create_floor(0.65)], None, [(x, y, 2.5) for x, y, _ in CORNERS])
     for index, (x, y) in enumerate([(2, -0.5), (4.5, 2.5), (1.5, 4.5), (-0.5, 2)]):
         options = {"seed": 10 * seed + index, "frame_count": 32, "pitches": (0,), **sensor}
         state = map_scene(scene, state, [(x, y, 2.0)], **options)
-    patches = list_patches(MODEL.build_view(state, Quality.GEOMETRY))
-    centers = patches.centers[patches.keys // (4 * CELL_COUNT) == 4, 1:] * GRID.cell_m
-    assert np.abs(centers - 2).max(axis=1).min() > 0.25
+    assert measure_hole_radius(state) > 0.25
     assert measure_area(state, (0, 0, 0.55), (4, 4, 0.8)) > 15
 
 
@@ -171,15 +196,16 @@ def test_rays_along_an_unseen_wall_do_not_free_its_cells():
 
 
 @each_sensor
-def test_three_distant_frames_remove_a_fallen_deck(sensor):
+@pytest.mark.parametrize("frame_count", [2, 3])
+def test_a_few_distant_frames_remove_a_fallen_deck(sensor, frame_count):
     state = map_scene([create_floor(1.15)], None, [(x, y, 2.6) for x, y, _ in CORNERS], **sensor)
     store, base = SampleStore(GRID), MODEL.build_view(state, Quality.GEOMETRY)
     store.record_view(0, base)
-    for scene in (create_floor(1.15), create_floor(-5)):
+    for scene, count in ((create_floor(1.15), 3), (create_floor(-5), frame_count)):
         frames = render_frames(
             [scene], [(-1.4, 2, 2.3)] * 3, frame_count=32, pitches=(0,), **sensor
         )
-        for index in range(3):
+        for index in range(count):
             store.add_frame(max(frames[32 * index :][:32], key=lambda frame: frame.rotation[0, 2]))
     payload = MODEL.fit_delta(store.take_samples(0), base).payload
     box = (0.5, 1, 1), (3.5, 3, 1.3)

@@ -10,7 +10,7 @@ import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
 
 from tilemesh.kernels import compile_kernel
-from tilemesh.model.field.layout import CELL_COUNT, PATCH_COUNT
+from tilemesh.model.field.layout import CELL_COUNT, FIRST_LEVEL_KEY, PATCH_COUNT
 from tilemesh.model.kernel import Bytes, Records, as_int
 from tilemesh.model.sampling.mapped_tile import IS_CHANGED
 from tilemesh.model.sampling.ray_votes import RETRACTION_SCORE
@@ -19,6 +19,8 @@ from tilemesh.protocol.geometry import TILE_CELLS
 _MIN_CHANGED_PATCH_COUNT: Final = 14
 """In a cell and the 26 around it. The overhang along one edge of a slab has fewer."""
 MIN_MISS_SCORE: Final = 6
+_LEVEL_MISS_SCORE: Final = 20
+"""Two frames. A deck is seen at a flat angle, so the third frame through it often has no vote."""
 _CELL_OPERATIONS: Final = 27 * 4
 _ADJACENT_CELLS: Final = sliding_window_view(
     np.pad(
@@ -41,13 +43,14 @@ def spread_contradictions(patches: Records, cell_flags: Bytes) -> tuple[int, int
         is_growing = False
         for index in range(len(patches)):
             record = patches[index]
-            if record["miss_score"] < MIN_MISS_SCORE or is_counted[index]:
+            if record["miss_score"] < MIN_MISS_SCORE:
                 continue
             cell = as_int(record["key"]) // PATCH_COUNT % CELL_COUNT
             if cell_flags[cell] & IS_CHANGED and record["miss_score"] < RETRACTION_SCORE:
                 record["miss_score"] = RETRACTION_SCORE
                 spread_count += 1
-            if record["miss_score"] >= RETRACTION_SCORE:
+            min_score = _LEVEL_MISS_SCORE if record["key"] >= FIRST_LEVEL_KEY else RETRACTION_SCORE
+            if record["miss_score"] >= min_score and not is_counted[index]:
                 is_counted[index] = is_growing = True
                 for other in _ADJACENT_CELLS[cell]:
                     counts[other] += 1

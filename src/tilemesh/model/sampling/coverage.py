@@ -18,6 +18,7 @@ from tilemesh.model.field.layout import (
     CELL_COUNT,
     CELL_UNITS,
     DIRECTION_COUNT,
+    FIRST_LEVEL_KEY,
     LAYER_TOLERANCE,
     NEIGHBORS,
     NO_SITE,
@@ -48,7 +49,7 @@ NOVELTY_SHARES: Final = np.array([1, 0.4, 0, 0, 0])
 
 CLASSIFY_OPERATIONS: Final = 400
 """Per patch, at three instructions an operation; see journal/evidence-age.md."""
-CLASSIFY_SETUP_OPERATIONS: Final = 10 * SITE_COUNT
+CLASSIFY_SETUP_OPERATIONS: Final = 12 * SITE_COUNT
 
 _UNKNOWN_DISTANCE_TOLERANCE: Final = 64
 _EDGE_MARGIN: Final = 36
@@ -60,12 +61,12 @@ _NOVELTY_MARGIN: Final = 60
 _BORDER_MARGIN: Final = 40
 _PERPENDICULAR_TOLERANCE: Final = 68
 _LEVEL_TOLERANCE: Final = 68
+_MAX_RECESS: Final = 100
 _ENCLOSING_SIDE_COUNT: Final = 3
 """A patch with level floor on this many sides may lie in a small hole."""
 _CONFIRMED_SCORE: Final = -8
-"""A floor patch with at most this `drop_score` is no hole. At the wall of a gap it needs twice
-that, since the noise of a long flight now and then gives one hit."""
-_FIRST_HORIZONTAL_KEY: Final = 4 * CELL_COUNT * PATCH_COUNT
+"""A floor patch at a wall with at most this `drop_score` is no hole. At the wall of a gap it needs
+twice that, since the noise of a long flight now and then gives one hit."""
 _SUPPORT_WEIGHT: Final = 8
 _PASS_MIN_SAMPLE_COUNTS: Final = (48, 12, 3, 0)
 """Patches with more samples are classified first, and then explain those with fewer."""
@@ -108,14 +109,20 @@ def _is_mapped(coverage: Shorts, sample: Record) -> bool:
 
 @compile_inline_kernel
 def _count_level_sides(coverage: Shorts, record: Record) -> int:
-    """Count the sides on which surface continues at a patch's distance; 0 on a step or a slope."""
+    """Count the sides on which surface continues at a patch's distance; 0 on a step or a slope.
+
+    A patch with drops may lie in a recess, since samples from a hole's wall pull it down.
+    """
     distance, level_count = as_int(record["distance"]), 0
     site, patch = divmod(as_int(record["key"]), PATCH_COUNT)
+    shift = _MAX_RECESS // 2 * as_int(record["drop_score"] > 0)
+    level, tolerance = (
+        distance + get_direction_sign(site // CELL_COUNT) * shift,
+        _LEVEL_TOLERANCE + shift,
+    )
     for step in range(U_DOWN, V_UP + 1):
         other = as_int(NEIGHBORS[site, step])
-        if other == NO_SITE or _has_patch(
-            coverage, other, patch, distance, as_int(_LEVEL_TOLERANCE)
-        ):
+        if other == NO_SITE or _has_patch(coverage, other, patch, level, tolerance):
             level_count += 1
         elif _has_patch(coverage, other, patch, distance, as_int(CELL_UNITS)):
             return 0
@@ -202,12 +209,12 @@ def _is_near_border(sample: Record, first_axis: int) -> bool:
 @compile_inline_kernel
 def _may_close_hole(mapped: Shorts, seen: Shorts, sample: Record) -> bool:
     """Return whether an unconfirmed floor patch fills a gap, has drops, or adjoins a wall."""
-    if sample["key"] < _FIRST_HORIZONTAL_KEY or sample["drop_score"] <= 2 * _CONFIRMED_SCORE:
+    if sample["key"] < FIRST_LEVEL_KEY or sample["drop_score"] <= 2 * _CONFIRMED_SCORE:
         return False
     is_enclosed = _count_level_sides(mapped, sample) >= _ENCLOSING_SIDE_COUNT
     if sample["drop_score"] <= _CONFIRMED_SCORE:
         return is_enclosed and _has_perpendicular_patch(seen, sample, as_int(-_EDGE_MARGIN))
-    if is_enclosed:
+    if is_enclosed and sample["drop_score"] >= 0:
         return True
     return _count_level_sides(seen, sample) >= 2 and (
         sample["drop_score"] > 0 or _has_perpendicular_patch(seen, sample, as_int(-_EDGE_MARGIN))
@@ -241,7 +248,7 @@ def _classify_patch(coverage: Shorts, observed: Shorts, sample: Record) -> int:
 @compile_kernel
 def classify_patches(patches: Records, mapped: Shorts) -> Bytes:
     classes, coverage, observed = np.empty(len(patches), np.uint8), mapped.copy(), mapped.copy()
-    seen = mapped.copy()
+    seen, holes = mapped.copy(), np.full_like(mapped, ABSENT)
     for index in range(len(patches)):
         sample = patches[index]
         _cover_sample(seen, sample)
@@ -261,8 +268,12 @@ def classify_patches(patches: Records, mapped: Shorts) -> Bytes:
                 continue
             if _is_mapped(mapped, sample):
                 classes[index] = MAPPED
-            elif sample["miss_score"] > 0 or _may_close_hole(mapped, seen, sample):
+            elif sample["miss_score"] > 0 or _is_mapped(holes, sample):
                 classes[index] = EXPLAINED
+            elif _may_close_hole(mapped, seen, sample):
+                classes[index] = EXPLAINED
+                if sample["drop_score"] >= RETRACTION_SCORE:  # It explains the next layer's copy.
+                    _cover_sample(holes, sample)
             else:
                 classes[index] = _classify_patch(coverage, observed, sample)
             if classes[index] <= SUPPORTED:

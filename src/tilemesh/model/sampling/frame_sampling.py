@@ -7,7 +7,6 @@ import math
 from typing import Final
 
 import numpy as np
-from numpy.typing import NDArray
 
 from tilemesh.kernels import compile_kernel
 from tilemesh.model.field.layout import (
@@ -23,6 +22,8 @@ from tilemesh.model.field.layout import (
 )
 from tilemesh.model.kernel import Bytes, Floats, Integers, Record, Records, as_int
 from tilemesh.model.sampling.depth_filter import filter_depth
+from tilemesh.model.sampling.openings import mark_openings
+from tilemesh.model.sampling.pixels import DIRECTION_BITS, MAX_DEPTH_CODE, NO_RETURN, Pixels
 from tilemesh.protocol.geometry import TILE_CELLS
 
 SAMPLE_DTYPE: Final = np.dtype(
@@ -43,16 +44,9 @@ SAMPLE_DTYPE: Final = np.dtype(
 )
 """The weighted mean of one or more samples in one patch."""
 
-Pixels = NDArray[np.uint16]
-"""Per pixel, its depth code above its sample's direction; 0 if it has no reading."""
-DIRECTION_BITS: Final = 3
-MAX_DEPTH_CODE: Final = 4096
-"""The depth code of the sensor's range."""
-NO_RETURN: Final = 7
-"""The direction of a packed pixel that is free up to the range."""
 MAX_CROSSED_TILES: Final = 96
 """Free space is recorded for this many tiles per frame."""
-PIXEL_OPERATIONS: Final = 265
+PIXEL_OPERATIONS: Final = 285
 STEP_OPERATIONS: Final = 24
 """Per step of a ray in `trace_free_space`."""
 
@@ -276,6 +270,7 @@ def extract_samples(
             _set_color(sample, color, row, column)
             sample["sample_count"], sample["miss_score"], sample["drop_score"] = 1, 0, 0
             sample_count += tiles[sample_count] >= 0
+    mark_openings(pixels, rotation, intrinsics, range_m / cell_m, noise)
     return _group_by_tile(samples[:sample_count], tiles[:sample_count])
 
 

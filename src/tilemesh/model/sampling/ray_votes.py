@@ -6,8 +6,9 @@ safe. Misses count only if the solid behind the patch is seen through as well, s
 can cross a quantized patch above the true surface. Scores are clamped, so that old votes can be
 outvoted.
 
-No level ray gets through a small hole in a slab: it ends on the hole's far wall. Such a *drop* goes
-into a separate score, because stairs and slopes cause drops too; `coverage` tells them apart.
+No level ray gets through a small hole in a slab: it ends on the hole's far wall. Such a *drop* is a
+wall below the patch, or an `OPENING`. It goes into a separate score, because stairs and slopes
+cause drops too; `coverage` tells them apart.
 
 Lengths are in cells. A `_Point` is an offset from the camera along a patch's axis, u and v. The
 rows of `camera` are its rotation (three), its grid position, (fx, fy, range) and (cx, cy, 0).
@@ -31,13 +32,15 @@ from tilemesh.model.field.layout import (
     get_direction_sign,
 )
 from tilemesh.model.kernel import Bytes, Floats, Records, Shorts, as_int
-from tilemesh.model.sampling.frame_sampling import (
+from tilemesh.model.sampling.mapped_tile import IS_CHANGED, measure_gap, scatter_patches
+from tilemesh.model.sampling.pixels import (
     DIRECTION_BITS,
+    DIRECTION_MASK,
     MAX_DEPTH_CODE,
     NO_RETURN,
+    OPENING,
     Pixels,
 )
-from tilemesh.model.sampling.mapped_tile import IS_CHANGED, measure_gap, scatter_patches
 from tilemesh.protocol.geometry import TILE_CELLS
 
 RETRACTION_SCORE: Final = 24
@@ -58,6 +61,8 @@ _FAR_PIXEL_WIDTH: Final = 0.21
 
 _CORE_HALF_WIDTH: Final = 0.18
 _HALF_WIDTH: Final = 0.25
+_OPENING_HALF_WIDTH: Final = 0.3
+"""Few rays enter a small hole, and the many hits on its rim outvote those that stray there."""
 _REACH: Final = 0.4
 """A mapped patch with surface this near to its centre is not worth a retraction."""
 _HALF_THICKNESS: Final = 0.32
@@ -69,7 +74,6 @@ _MIN_INCIDENCE_SINE: Final = 0.15
 """A thin sheet that is seen at a flatter angle is invisible, although it is there."""
 
 _Z_AXIS: Final = 2
-_DIRECTION_MASK: Final = (1 << DIRECTION_BITS) - 1
 _PATCH_OPERATIONS: Final = 45
 _RAY_OPERATIONS: Final = 45
 
@@ -122,11 +126,14 @@ def _score_ray(
     end: _Point, pixel: int, direction: int, center: _Point, is_mapped: bool, is_far: bool
 ) -> tuple[int, int]:
     """Return one ray's votes for the `miss_score` and the `drop_score` of a patch."""
-    end_direction, offset = pixel & _DIRECTION_MASK, _measure_lateral_offset(end, center, 1.0)
+    end_direction, offset = pixel & DIRECTION_MASK, _measure_lateral_offset(end, center, 1.0)
     share = center[0] / end[0]
     is_through = 0 < share < 1 and _measure_lateral_offset(end, center, share) <= _HALF_WIDTH
     is_horizontal, is_on_wall = direction >> 1 == _Z_AXIS, end_direction >> 1 < _Z_AXIS
     miss_vote = drop_vote = 0
+    if end_direction == OPENING:
+        is_inside = abs(end[0] - center[0]) <= _HALF_THICKNESS and offset <= _OPENING_HALF_WIDTH
+        return 0, _DROP_VOTE * (is_horizontal and is_inside)
     if abs(end[0] - center[0]) > _HALF_THICKNESS:
         miss_vote = _MISS_VOTE * is_through
     elif end_direction == direction or is_on_wall:
@@ -182,7 +189,7 @@ def _score_window(
 def _has_core_hit(pixels: Pixels, camera: Floats, direction: int, center: _Point) -> bool:
     row, column, _ = projection = _project_point(camera, direction >> 1, center)
     pixel = _get_nearest_pixel(pixels, projection)
-    if pixel == 0 or pixel & _DIRECTION_MASK != direction:
+    if pixel == 0 or pixel & DIRECTION_MASK != direction:
         return False
     end = _get_ray_end(camera, direction >> 1, pixel, int(row + 0.5), int(column + 0.5))
     return (

@@ -9,7 +9,7 @@ from tilemesh.model.field.layout import SITE_COUNT
 from tilemesh.model.kernel import Bytes, ChargeOperations, Floats, Records
 from tilemesh.model.sampling import mapped_tile, ray_votes
 from tilemesh.model.sampling.changed_cells import MIN_MISS_SCORE, spread_contradictions
-from tilemesh.model.sampling.frame_sampling import Pixels
+from tilemesh.model.sampling.pixels import Pixels
 from tilemesh.model.sampling.ray_votes import RETRACTION_SCORE
 from tilemesh.protocol.geometry import TileGrid, Vector
 

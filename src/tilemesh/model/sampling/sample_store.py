@@ -55,7 +55,7 @@ _MIN_CACHE_BYTES: Final = 80_000
 _RETRACTION_FACTOR: Final = 2
 """The novelty of a contradicted patch, relative to a new one."""
 _PHANTOM_FACTOR: Final = 10
-"""Added after many misses, or in a changed tile, so that even one patch is worth a write."""
+"""Added after many misses, in a hole or in a changed tile, so that one patch is worth a write."""
 _COVERAGE_OPERATIONS: Final = 2 * SITE_COUNT
 _SURFACE_TILE_COUNT: Final = 4
 """About the tiles in which a frame has samples and no free space."""
@@ -179,7 +179,9 @@ class SampleStore:
         classes = self._classify_patches(buffer.patches, mapped)
         patch_count = float(coverage.NOVELTY_SHARES.take(classes).sum())
         if contradicted_count := np.count_nonzero(is_contradicted):
-            phantom_count = np.count_nonzero(entry.patches["miss_score"] == MAX_SCORE)
+            is_phantom = entry.patches["miss_score"] == MAX_SCORE
+            is_phantom |= entry.patches["drop_score"] >= RETRACTION_SCORE
+            phantom_count = np.count_nonzero(is_phantom & is_contradicted)
             if entry.cell_flags.max() >= IS_CHANGED:
                 phantom_count = contradicted_count
             patch_count += int(
