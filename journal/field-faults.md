@@ -41,7 +41,7 @@ A case has 7 to 23 drones and costs 20 to 60 processor seconds.
 
 ## Reverted fixes
 
-Each plant reverts one fix on today's code, and `make test` requires the suite to notice.
+Each plant reverts one fix, and `make test` requires the suite to notice. The counts are from 67a45f8; at dc95b43 every plant was still caught.
 
 | Fault | Plant | Mix | Seeds that failed | Seen by |
 |---|---|---|---|---|
