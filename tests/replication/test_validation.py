@@ -31,6 +31,7 @@ MESSAGE_FACTORIES = {
     "member_that_is_no_voter": lambda log: create_append(
         log, configuration=create_state(log, members=(1, 2, 99)).configuration
     ),
+    "unknown_silent_voter": lambda log: replace(create_append(log), silent_ids=(99,)),
     "unknown_voter": lambda log: create_state(log, previous_voters=(Incarnation(99, 0, 0),)),
 }
 

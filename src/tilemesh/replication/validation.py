@@ -32,9 +32,11 @@ def is_valid_peer_message(
     if message.group >= len(context.placement.members) or message.term > own_term + _MAX_TERM_STEP:
         return False
     match message:
-        case Append(configuration=configuration, entries=entries):
-            return all(_is_valid_entry(context, message, entry) for entry in entries) and (
-                configuration is None or _is_valid_configuration(context, message, configuration)
+        case Append(configuration=configuration, entries=entries, silent_ids=silent_ids):
+            return (
+                all(_is_valid_entry(context, message, entry) for entry in entries)
+                and max(silent_ids, default=0) <= context.replica_count
+                and (not configuration or _is_valid_configuration(context, message, configuration))
             )
         case PeerState(configuration=configuration):
             return _is_valid_configuration(context, message, configuration)

@@ -272,6 +272,8 @@ class Group:
         self._election, self._vote, self._probe_s = None, _CLOSED_VOTE, now
         self.follower = self.follower or Follower(self._host, log, now, leader)
         self.follower.handle_append(now, append)
+        for replica in append.silent_ids:
+            self._host.peers.record_report(now, replica)
         if append.configuration:
             self._store_configuration(now, append.configuration)
         configuration = log.configuration
@@ -316,12 +318,14 @@ class Group:
     def _watch_leader(self, now: float, follower: Follower) -> None:
         if follower.has_lost_leader(now):
             self._drop_leader(now, follower.leader)
-            self._silent_leader = follower.leader if follower.is_leader_silent(now) else None
+            is_heard = now - self._host.mesh.get_last_heard(follower.leader) <= RECENT_CONTACT_S
+            self._silent_leader = None if is_heard else follower.leader
         elif now >= self._probe_s and (follower.asked_s < now or follower.needs_probe(now)):
             follower.asked_s = min(follower.asked_s, now)
-            is_busy = self._host.is_radio_busy()
-            timeout_s = self._host.peers.get_reply_timeout_s(follower.leader)
-            self._probe_s = now + (timeout_s if is_busy else _MIN_PROBE_INTERVAL_S)
+            peers, interval_s = self._host.peers, _MIN_PROBE_INTERVAL_S
+            if self._host.is_radio_busy():
+                interval_s = peers.get_reply_timeout_s(follower.leader)
+            self._probe_s = now + max(interval_s, peers.get_backoff_s(now - follower.asked_s))
             self._send_probe(now, follower.leader)
 
     def _drop_leader(self, now: float, leader: int) -> None:

@@ -37,7 +37,7 @@ _BATCH_INTERVAL_S: Final = 0.5
 _BUSY_BATCH_INTERVAL_S: Final = 2.0
 _MIN_COMMIT_NOTICE_DELAY_S: Final = 1.2
 _MAX_JOIN_DELAY_S: Final = 1.5
-_MAX_RETRY_INTERVAL_S: Final = 4.0
+_RECENT_FRAME_S: Final = 4.0
 _SUSPECT_RETRY_S: Final = 0.4
 """Many attempts tell loss from death."""
 _QUORUM_TIMEOUT_S: Final = 40.0
@@ -125,7 +125,9 @@ class Leader:
             self.followers[replica].set_role(role)
 
     def start_transfer(self, now: float, successor: int) -> None:
-        self._successor, self._transfer_end_s = successor, now + _TRANSFER_TIMEOUT_S
+        """The pending entries must commit first, which takes the slowest member's round trip."""
+        reply_s = max(self._host.peers.get_reply_timeout_s(v.node_id) for v in self._awaited)
+        self._successor, self._transfer_end_s = successor, now + _TRANSFER_TIMEOUT_S + 2 * reply_s
 
     def confirm_index(self, index: int, callback: Callable[[float], None]) -> bool:
         """Call back once `index` is applied, and confirmed by all in-sync members from now on."""
@@ -174,7 +176,8 @@ class Leader:
     def may_reply(self, now: float, replica: int) -> bool:
         """No successor would fare better in a congested mesh, so a route earns much more time."""
         progress = self.followers[replica]
-        is_overdue = now - max(progress.waiting_s, progress.replied_s) > _QUORUM_TIMEOUT_S
+        timeout_s = self._host.peers.scale_timeout(_QUORUM_TIMEOUT_S)
+        is_overdue = now - max(progress.waiting_s, progress.replied_s) > timeout_s
         is_absent = is_overdue or self._host.peers.is_down(now, replica)
         return not (is_absent and self.is_unresponsive(now, replica))
 
@@ -243,7 +246,9 @@ class Leader:
         release_s = self._release_batch(now)
         while batches := self._group_followers():
             for (next_index, last_index, *_), followers in batches.items():
-                self._send_append(now, followers, self._read_batch(next_index, last_index))
+                max_bytes = min(_BATCH_BYTES, *(self.followers[n].window_bytes for n in followers))
+                entries = self._read_batch(next_index, last_index, max_bytes)
+                self._send_append(now, followers, entries)
         for follower, progress in self.followers.items():
             is_unconfirmed = progress.replied_round == progress.sent_round < self._released_round
             if (
@@ -256,7 +261,7 @@ class Leader:
                 self._send_heartbeat(now, follower)
             else:
                 release_s = min(release_s, notice_s)
-        self._request_transfer()
+        self._request_transfer(now)
         return release_s
 
     def poll_followers(self, now: float, max_age_s: float) -> None:
@@ -286,14 +291,14 @@ class Leader:
         """Only an idle radio hurries, and no attempt follows one that is still queued."""
         peers, mesh, progress = self._host.peers, self._host.mesh, self.followers[follower]
         timeout_s, is_member = peers.get_reply_timeout_s(follower), progress.role is Role.MEMBER
-        is_heard = now - mesh.get_last_heard(follower) < _MAX_RETRY_INTERVAL_S
+        is_heard = now - mesh.get_last_heard(follower) < _RECENT_FRAME_S
         may_hurry = is_member and not self._host.is_radio_busy()
         if may_hurry and peers.is_suspected(now, follower):
             timeout_s = _SUSPECT_RETRY_S
         elif may_hurry and progress.is_retrying and is_heard:
             timeout_s = 2 * _SUSPECT_RETRY_S
-        elif not is_member or peers.is_down(now, follower):
-            timeout_s = max(timeout_s, min((now - progress.waiting_s) / 4, _MAX_RETRY_INTERVAL_S))
+        elif not may_hurry or peers.is_down(now, follower):
+            timeout_s = max(timeout_s, peers.get_backoff_s(now - progress.waiting_s))
         is_queued = mesh.is_queued(follower, ("append", self._log.group))
         return now - progress.timer_start_s > timeout_s and not is_queued
 
@@ -327,14 +332,14 @@ class Leader:
             and now - progress.waiting_s < _MAX_JOIN_DELAY_S
         )
 
-    def _request_transfer(self) -> None:
+    def _request_transfer(self, now: float) -> None:
         log = self._log
         if self._successor is not None and log.record.applied_index == log.last_index:
             # In the class of the appends, so that it follows the notice of the last commit.
             message = TransferLeadership(log.group, log.term)
             self._host.send_message(self._successor, message, TrafficClass.REPLICATION, priority=0)
             self._host.counters["transfers"] += 1
-            self._successor = None
+            self._successor, self._transfer_end_s = None, now + _TRANSFER_TIMEOUT_S
 
     def _release_batch(self, now: float) -> float:
         """Frames are dear, so a busy radio or an uncommitted batch delays the next."""
@@ -382,13 +387,15 @@ class Leader:
             and (is_invited or follower in configuration.list_voter_ids())
         )
 
-    def _read_batch(self, first_index: int, last_index: int) -> tuple[Entry[Any], ...]:
+    def _read_batch(
+        self, first_index: int, last_index: int, max_bytes: int
+    ) -> tuple[Entry[Any], ...]:
         last_index = min(last_index, first_index + _BATCH_ENTRY_COUNT - 1)
         entries: list[Entry[Any]] = []
         size_bytes = 0
         for _, entry in self._log.read_entries(first_index, last_index):
             size_bytes += self._log.estimate_entry_bytes(entry)
-            if entries and size_bytes > _BATCH_BYTES:
+            if entries and size_bytes > max_bytes:
                 break
             entries.append(entry)
         return tuple(entries)
@@ -418,6 +425,7 @@ class Leader:
         log, first = self._log, self.followers[followers[0]]
         self._round += 1
         has_configuration = self._needs_configuration(followers[0])
+        voter_ids = (voter.node_id for voter in log.configuration.voters if has_configuration)
         append = Append(
             log.group,
             log.term,
@@ -428,6 +436,7 @@ class Leader:
             self.committed_sequence,
             log.configuration if has_configuration else None,
             entries,
+            self._host.peers.list_silent_neighbours(now, voter_ids),
         )
         key = ("append", log.group)
         if entries:

@@ -81,6 +81,8 @@ class Append(GroupMessage, Generic[Command], frozen=True, tag=33):
     """Of the last configuration that was committed in this term."""
     configuration: Configuration | None
     entries: Annotated[tuple[Entry[Command], ...], msgspec.Meta(max_length=64)]
+    silent_ids: Annotated[tuple[Unsigned, ...], msgspec.Meta(max_length=MAX_VOTER_COUNT)] = ()
+    """With a configuration, the voters whose frames the leader has stopped hearing. Advisory."""
 
 
 class Heartbeat(GroupMessage, frozen=True, tag=43):

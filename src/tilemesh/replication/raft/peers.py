@@ -6,6 +6,7 @@ neighbour. Congestion removes none of them. Everything here is advisory.
 
 import math
 from collections import defaultdict
+from collections.abc import Iterable
 from dataclasses import dataclass
 from typing import Final
 
@@ -16,12 +17,15 @@ CONTACT_TIMEOUT_S: Final = 8.0
 """The least time for which a replica with signs of life may leave a group's requests unanswered."""
 
 _CONTACT_REPLY_TIMEOUT_COUNT: Final = 4
-_NEIGHBOUR_CONTACT_FACTOR: Final = 4
+_NEIGHBOUR_CONTACT_TIMEOUT_S: Final = 32.0
 """A route outlives its replica, but a replica whose frames arrive is only slow."""
 _MIN_REPLY_TIMEOUT_S: Final = 1.5
 _MAX_REPLY_TIMEOUT_S: Final = 12.0
 _REPLY_TIMEOUT_PER_HOP_S: Final = 1.2
 _MAX_PATH_TIMEOUT_S: Final = 4.0
+_CONGESTED_LOAD: Final = 0.25
+_BACKOFF_SHARE: Final = 0.25
+_MAX_BACKOFF_S: Final = 4.0
 _MIN_DOWN_ABSENCE_S: Final = 3.0
 _MISSED_BEACONS_S: Final = 4.8
 _CONTENTION_DELAY_FACTOR: Final = 2.0
@@ -53,6 +57,8 @@ class _Peer:
     """The first request since the last sign of life, if it is later than `alive_s`."""
     is_neighbour: bool = False
     unrouted_s: float = -math.inf
+    reported_s: float = -math.inf
+    """When another replica last found it silent, unless it has sent a message since."""
     loss_s: float = -math.inf
     """When it last answered only after a retry."""
     outage_s: float = 0.0
@@ -84,12 +90,16 @@ class Peers:
         peer = self._peers[replica]
         self._record_life(replica, self._mesh.get_last_heard(replica))
         self._record_life(replica, now)
-        peer.asked_s = math.inf
+        peer.asked_s, peer.reported_s = math.inf, -math.inf
         peer.is_neighbour = now - self._mesh.get_last_heard(replica) < _DIRECT_FRAME_AGE_S
 
     def record_request(self, now: float, replica: int) -> None:
         if not self._measure_outage(now, replica):
             self._peers[replica].asked_s = now
+
+    def record_report(self, now: float, replica: int) -> None:
+        """A neighbour of `replica` has lost it, so a route to it may only be waiting to expire."""
+        self._peers[replica].reported_s = self._peers[replica].unrouted_s = now
 
     def record_loss(self, now: float, replica: int) -> None:
         self._peers[replica].loss_s = now
@@ -110,13 +120,24 @@ class Peers:
         min_s, round_trip = max(_MIN_REPLY_TIMEOUT_S, path_s), self._peers[replica].round_trip
         return round_trip.get_timeout_s(min_s, _MAX_REPLY_TIMEOUT_S) if round_trip else min_s
 
+    def get_backoff_s(self, waiting_s: float) -> float:
+        """Return the least interval between retries of a request that is `waiting_s` old.
+
+        Lost replies give no round trip, so nothing else keeps retries from filling the radios.
+        """
+        return self.scale_timeout(min(_BACKOFF_SHARE * waiting_s, _MAX_BACKOFF_S))
+
+    def scale_timeout(self, timeout_s: float) -> float:
+        """Up to double `timeout_s` on a busy radio, where no other replica would be faster."""
+        return timeout_s * (1 + min(1.0, self._mesh.get_load() / _CONGESTED_LOAD) ** 2)
+
     def is_unresponsive(self, now: float, replica: int, waiting_s: float) -> bool:
         """Return whether to give up on a request that has been unanswered since `waiting_s`."""
         if now - waiting_s <= CONTACT_TIMEOUT_S:
             return False
         timeout_s = _CONTACT_REPLY_TIMEOUT_COUNT * self.get_reply_timeout_s(replica)
         if self._mesh.get_last_heard(replica) > waiting_s:
-            timeout_s = max(timeout_s, _NEIGHBOUR_CONTACT_FACTOR * CONTACT_TIMEOUT_S)
+            timeout_s = max(timeout_s, self.scale_timeout(_NEIGHBOUR_CONTACT_TIMEOUT_S))
         return now - waiting_s > timeout_s
 
     def measure_absence(self, now: float, replica: int) -> float:
@@ -137,6 +158,8 @@ class Peers:
         """Return whether `replica` should be asked for a reply, although none is needed."""
         absence_s = self.measure_absence(now, replica)
         timeout_s = _MISSED_BEACONS_S * (_WITNESS_DELAY_FACTOR if is_witness else 1)
+        if self._peers[replica].reported_s > self._mesh.get_last_heard(replica):
+            return True
         if not self._peers[replica].is_neighbour:
             return absence_s > 0
         return absence_s > timeout_s * (1 + _CONTENTION_DELAY_FACTOR * self._mesh.get_contention())
@@ -156,6 +179,10 @@ class Peers:
             and self.measure_absence(now, replica) > _MIN_DOWN_ABSENCE_S
         )
 
+    def list_silent_neighbours(self, now: float, replicas: Iterable[int]) -> tuple[int, ...]:
+        """Return those of `replicas` that are down by this radio's own evidence."""
+        return tuple(n for n in replicas if self._peers[n].is_neighbour and self.is_down(now, n))
+
     def is_gone(self, now: float, replica: int, *, is_witness: bool, is_needed: bool) -> bool:
         """Return whether `replica` should be replaced."""
         outage_s = self._measure_outage(now, replica) if replica in self._peers else 0
@@ -173,9 +200,10 @@ class Peers:
 
     def _get_silence_timeout_s(self, now: float, replica: int, attempt_count: float) -> float:
         """Queues delay replies but not frames, so a long round trip excuses only so much."""
-        attempt_s = min(self.get_reply_timeout_s(replica), _MAX_SILENCE_TIMEOUT_S)
-        peers = self._peers[replica], self._landed_peers
-        known_s = _OUTAGE_MARGIN * max(_recall_outage(peer, now) for peer in peers)
+        peer, attempt_s = self._peers[replica], self.get_reply_timeout_s(replica)
+        if peer.is_neighbour or self._mesh.estimate_cost(replica) == math.inf:
+            attempt_s = min(attempt_s, _MAX_SILENCE_TIMEOUT_S)
+        known_s = _OUTAGE_MARGIN * max(_recall_outage(p, now) for p in (peer, self._landed_peers))
         return (attempt_count - 1) * attempt_s + max(attempt_s, known_s)
 
     def _record_life(self, replica: int, alive_s: float) -> None:

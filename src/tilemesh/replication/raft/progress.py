@@ -7,9 +7,13 @@ from typing import Final, NamedTuple
 
 from tilemesh.replication.raft.messages import AppendReply, Incarnation
 
-_WINDOW_BYTES: Final = 6000
-"""Keeps a radio busy with a copy at 30% loss. On a slow link, more would expire in its queue."""
+_MAX_WINDOW_BYTES: Final = 6000
+"""Keeps a radio busy with a copy at 30% loss."""
+_MIN_WINDOW_BYTES: Final = 500
+"""On a congested path, more would expire in a queue before any batch is complete."""
 _WINDOW_BATCH_COUNT: Final = 24
+_WINDOW_ENTRY_COUNT: Final = 48
+"""More small entries would overflow a follower's buffer for reordered batches."""
 
 
 class Role(Enum):
@@ -62,6 +66,8 @@ class FollowerProgress:
     heartbeat_s: float = -math.inf
     replied_s: float = -math.inf
     advanced_s: float = -math.inf
+    window_bytes: int = _MAX_WINDOW_BYTES
+    """Shrinks with every batch that is lost, and grows with each that arrives."""
     in_flight: list[InflightAppend] = field(default_factory=list)
 
     @property
@@ -72,8 +78,11 @@ class FollowerProgress:
     def accepts_entries(self) -> bool:
         if self.probe_round is not None:
             return self.is_probe_due
-        in_flight_bytes = sum(batch.size_bytes for batch in self.in_flight)
-        return in_flight_bytes < _WINDOW_BYTES and len(self.in_flight) < _WINDOW_BATCH_COUNT
+        return not self.in_flight or (
+            sum(batch.size_bytes for batch in self.in_flight) < self.window_bytes
+            and len(self.in_flight) < _WINDOW_BATCH_COUNT
+            and self.sent_index - self.match_index < _WINDOW_ENTRY_COUNT
+        )
 
     @property
     def timer_start_s(self) -> float:
@@ -103,9 +112,13 @@ class FollowerProgress:
             self.first_request = None
         while self.in_flight and self.in_flight[0].last_index <= self.match_index:
             batch = self.in_flight.pop(0)
+            self.window_bytes = min(self.window_bytes + batch.size_bytes // 2, _MAX_WINDOW_BYTES)
             if batch.round == reply.round:
                 round_trip_s = now - batch.sent_s
         if self.probe_round is not None and reply.round >= self.probe_round:
+            if self.probe_round > self.min_round:  # The first probe only finds the log's end.
+                lost_bytes = sum(batch.size_bytes for batch in self.in_flight)
+                self.window_bytes = max(self.window_bytes - 3 * lost_bytes // 4, _MIN_WINDOW_BYTES)
             self.probe_round, self.next_index, self.sent_sequence = None, 0, self.sequence
             self.in_flight.clear()
         self.next_index = max(self.next_index, self.match_index + 1)

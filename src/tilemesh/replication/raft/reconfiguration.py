@@ -35,7 +35,8 @@ _MIN_LAG_TIMEOUT_S: Final = 0.25
 _LAG_CHECK_INTERVAL_S: Final = 0.1
 _DEFERRAL_S: Final = 1.0
 _COALESCING_S: Final = 3.0
-"""A change that blocks no commit waits this long for the rest of the target to be ready."""
+"""A change that blocks no commit waits this long for the rest of the target to be ready, or as
+long as the last change has taken."""
 
 
 class Target(NamedTuple):
@@ -59,6 +60,8 @@ class Reconfigurer:
         self._repaired_s = -math.inf
         self._stuck_s: dict[int, float] = {}
         self._sealed_s = math.inf
+        self._proposed_s, self._commit_delay_s = math.inf, 0.0
+        """When the last configuration was proposed, and how long it has been pending."""
         self._deferred_id: int | None = None
         self._lost_ids: set[int] = set()
         self._lost_s = self._changed_s = math.inf
@@ -84,7 +87,7 @@ class Reconfigurer:
             is_needed=self._leader.has_waiting_clients,
         ):
             return True
-        if progress and _is_stuck(now, progress):
+        if progress and self._is_stuck(now, progress):
             self._stuck_s[replica] = now
         return now - self._stuck_s.get(replica, -math.inf) < _STUCK_TIMEOUT_S
 
@@ -92,7 +95,9 @@ class Reconfigurer:
         log, leader, current = self._log, self._leader, self._log.configuration
         self._sealed_s = math.inf if current.allows_commits else min(self._sealed_s, now)
         if leader.is_configuration_pending:
+            self._commit_delay_s = now - self._proposed_s
             return
+        self._proposed_s = now
         is_degraded = len(current.in_sync) < MEMBER_COUNT or not current.allows_commits
         if is_degraded and set(self.target.members) - set(current.members):
             self._repaired_s = now
@@ -116,7 +121,8 @@ class Reconfigurer:
         is_urgent = (
             is_blocked and not is_idle_seal and (current.in_sync or leader.has_waiting_clients)
         )
-        if (is_urgent and proposal.in_sync) or is_complete or now - self._changed_s > _COALESCING_S:
+        is_due = now - self._changed_s > max(_COALESCING_S, self._commit_delay_s)
+        if (is_urgent and proposal.in_sync) or is_complete or is_due:
             self._host.counters["member_changes"] += len({*proposal.members} - {*current.members})
             leader.propose_configuration(proposal)
             self._changed_s = math.inf
@@ -234,7 +240,7 @@ class Reconfigurer:
     def _is_late(self, now: float, replica: int) -> bool:
         """Three replicas cannot outlast two losses, so they do not wait for the slowest."""
         leader, progress = self._leader, self._leader.followers[replica]
-        if leader.is_late(now, replica) or _is_stuck(now, progress):
+        if leader.is_late(now, replica) or self._is_stuck(now, progress):
             return True
         timeout_s = max(_MIN_LAG_TIMEOUT_S, 2 * self._host.peers.get_round_trip_s(replica))
         is_slow = now - progress.waiting_s > timeout_s and self._host.replica_count == MEMBER_COUNT
@@ -288,9 +294,9 @@ class Reconfigurer:
         other_ids = set(self._log.configuration.list_voter_ids()) - lost_ids - {self._host.node_id}
         return all(self._leader.followers[r].replied_s > self._lost_s for r in other_ids)
 
-
-def _is_stuck(now: float, progress: FollowerProgress) -> bool:
-    return not progress.can_store or now - progress.waiting_s > _STUCK_TIMEOUT_S
+    def _is_stuck(self, now: float, progress: FollowerProgress) -> bool:
+        timeout_s = self._host.peers.scale_timeout(_STUCK_TIMEOUT_S)
+        return not progress.can_store or now - progress.waiting_s > timeout_s
 
 
 def _deduplicate(replicas: Iterable[int]) -> tuple[int, ...]:

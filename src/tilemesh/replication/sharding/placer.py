@@ -67,6 +67,7 @@ _MIN_OVERLOAD_ENTRY_COUNT: Final = 5
 """A shard with fewer new entries during an overload is not its cause."""
 _MAX_LEADER_BACKLOG_COUNT: Final = 128
 _TRANSFER_INTERVAL_S: Final = 6.0
+_MAX_STEADY_S: Final = 20.0
 
 
 def _choose_cheapest(
@@ -88,6 +89,7 @@ class Placer:
         self._reconfigurer = reconfigurer
         self._center = context.placement.centers[log.group]
         self._planned_s = self._moved_s = self._transferred_s = -math.inf
+        self._blocked_s, self._steady_s = math.inf, -math.inf
         self._successor: int | None = None
         self._transfer_interval_s = _TRANSFER_INTERVAL_S / 2
         self._failed_s: dict[int, float] = {}
@@ -123,12 +125,21 @@ class Placer:
         if now - self._planned_s >= (_REPAIR_INTERVAL_S if is_urgent else _PLAN_INTERVAL_S):
             self._planned_s = now
             self._plan_target(now)
-        if now - self._transferred_s >= self._transfer_interval_s and self.leader.can_commit(now):
+        if self._check_steady(now) and now - self._transferred_s >= self._transfer_interval_s:
             successor = self._choose_successor(now)
             if successor is not None and not self.leader.is_configuration_pending:
                 self._transferred_s = now
                 self._transfer_interval_s *= 2  # Each attempt that fails has held up the writes.
                 self.leader.start_transfer(now, successor)
+
+    def _check_steady(self, now: float) -> bool:
+        """A transfer is another outage, so it waits for as long as the last one has taken."""
+        if self.leader.can_commit(now):
+            self._blocked_s = math.inf
+        else:
+            self._blocked_s = min(self._blocked_s, now)
+            self._steady_s = max(self._steady_s, now + min(now - self._blocked_s, _MAX_STEADY_S))
+        return now > self._steady_s
 
     def _is_unusable(self, now: float, replica: int) -> bool:
         """A member that has failed as one stays unusable until it replies, or for a while."""
@@ -141,12 +152,15 @@ class Placer:
         return is_held_down or self._reconfigurer.is_lost(now, replica)
 
     def _has_failed(self, now: float, member: int) -> bool:
-        """A silent member gets time to return, unless this leader has the only other copy."""
-        leader, in_sync = self.leader, self._log.configuration.in_sync
-        followers = [n for n in in_sync if n in leader.followers]
-        is_alone = len(followers) > 1 and all(leader.is_late(now, n) for n in followers)
+        """A silent member gets time to return, unless this leader has the only other copy, or
+        clients wait at a sealed log.
+        """
+        leader, configuration = self.leader, self._log.configuration
+        followers = [n for n in configuration.in_sync if n in leader.followers]
+        late_ids = [n for n in followers if leader.is_late(now, n)]
+        is_awaited = configuration.sealed_end is not None and leader.has_waiting_clients
         return (
-            (is_alone and member in followers)
+            (member in late_ids and (is_awaited or len(late_ids) == len(followers) > 1))
             or leader.is_unresponsive(now, member)
             or self._reconfigurer.is_lost(now, member)
         )
