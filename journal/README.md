@@ -19,6 +19,7 @@ and the bugs. An entry's figures describe the commit that was measured. The curr
 | | [pose-correction](pose-correction.md) | Correct drift with a Kalman filter over unbounded walls and slabs, once drift is shown |
 | | [bends-and-slopes](bends-and-slopes.md) | Use a wall only once it has proved straight, and check each frame against the last seconds |
 | | [straight-walls-and-lost-scouts](straight-walls-and-lost-scouts.md) | Mix in a filter with exactly straight walls, and give a lost scout no timeout |
+| | [small-turns](small-turns.md) | Notice a small turn from the azimuths of walls that two frames both see |
 | | [appearance](appearance.md) | Train as many features as texels, and send only blocks that pay for their bits |
 | | [appearance-redesign](appearance-redesign.md) | Keep colour samples in 3D; send markings first, and the rest once the map stops growing |
 | | [unlearning](unlearning.md) | Count rays against surface on the scout, and send only the retractions |

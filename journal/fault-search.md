@@ -73,3 +73,31 @@ After the work on hot shards and repairs, seeds 20,000 to 29,999 passed at `d6b8
 49,999 at `4778f07`, and seeds 50,000 to 59,999 at `fb9d72f`. Each set took six or eight such machines about
 15 minutes. These missions are too small for
 hot-shard placement, which the [independent check](independent-check.md) covers on real processes.
+
+## What the search injects and checks
+
+The search flies tiny missions (3 to 6 replicas, 3 to 5 scouts, 18 tiles, 75 s and a drain) in the simulator, with the real nodes. Run it from a checkout:
+
+```sh
+.venv/bin/python -m tests.faults.search --seeds 0:10000 --workers 16
+.venv/bin/python -m tests.faults.search --seeds 4711 --output runs/seed-4711   # one case, kept
+.venv/bin/python -m tests.faults.search --seeds 0:50 --plant skip_fsync        # must fail
+.venv/bin/python -m tests.faults.search --field --seeds 0:700                  # field conditions
+```
+
+A failure prints the command that reproduces it on the same commit. `make test` runs every mix and the planted bugs of `tests/faults/plants.py`.
+
+| | |
+|---|---|
+| Faults | Every kind above; a crash just before or after a commit; a disk that fails every sync for up to 30 s; one-way and flapping links; stalled applies with lost appends |
+| Frames | Loss up to 45%, bursts, duplication, reordering, 127-byte frames, 60 kbit/s |
+| Messages, end to end | Loss, lost acknowledgements, and duplicates and delays of up to 25 s that outlive restarts |
+| Clocks | Offsets of up to 20 s that change at each boot, rate errors of 2%, and clocks that restart from zero |
+| Merging | `max_base_age` from 0 to 16, with and without `send_redundant`, fetched and blank bases |
+| Checked at once | Two disks hold a delta, synced, when a replica acknowledges it; a sent delta never changes |
+| Checked afterwards | The audit; each payload was fitted on the base that it names; every sample is counted once; no node was stopped |
+| Progress | Within 400 s of the sensors' end, every delta has an outcome, every shard has three equal copies, and the tablet holds every acknowledged version |
+
+The search stays within [the guarantees](../docs/guarantees.md). It takes a second replica's disk only after the first loss has healed, except that two replicas of a healed swarm may fail at once. If a replica restarts while a destroyed one awaits replacement, a shard may need `tilemesh recover`, so that case is checked for everything but progress.
+
+With `--field`, the drones explore on the shared channel, and no fault is held back: attrition, double losses, slow members, losses at launch, power cuts and the loss of two floors. Some faults wait for the worst moment, such as a change of members. Every case must make progress and pass the [independent checker](../tests/independent/promises.md).

@@ -133,3 +133,29 @@ pass.
 - A first run showed only "Preparing" for about a minute. A line in every run would be wrong in all
   but the first, so a listener for Numba's compile event prints it. That event does not fire on a
   cache hit. On a busy host the line came after 1 s and the launch after 72 s.
+
+## The scorer's edge cases
+
+| Case | Rule |
+|---|---|
+| Area | Map triangles are divided until no edge exceeds 0.15 m, and each part counts with its area |
+| Floors | A floor extends from 5 cm below its level to 5 cm below the next. The top of the bounds is a boundary plane too |
+| Small floors | In a mesh, a floor with under 2% of the reference joins its smaller neighbour; the display shows `1+2` |
+| Outer walls | The horizontal bounding box of the geometry, cut to the bounds |
+| Outside the bounds | Not in the reference. Map surface there still counts toward precision |
+| No map on a floor | Precision is 0 |
+| No detail on a floor | Both detail scores are null, and condition 2 holds there |
+| A hole is seen | A sweep ray passes through its opening |
+| A hole is open | Most vertical probes through it hit no map surface, and at least one cell at the hole is not unknown. Probes extend 0.35 m above and below the level and keep 0.15 m from all true surface; a hole with room for no probe is not scored |
+| Path | Steps between the centres of cells that share a face, from the entrance's cell or a neighbour in its line of sight |
+| Seen to be free | A sweep ray entered the cell, and it holds no surface. Surface that lies on a face does not count |
+| A cell cut by a slab | With surface up to 0.1 m inside, any state is accepted. With deeper surface, free is false |
+| Rays | For a steered drone, those of the frames really taken. Under an autopilot, those of the planned frames, node faults ignored; those of the first sweep count even after `flight_time_s`. A ray with no return is free up to the sensor's range |
+| The tablet loses its disk | Only the views on its final disk are scored |
+| The run stops early | Every figure describes the map at that time, so surface still in transit lowers `final_recall` |
+
+## The cost of scoring field
+
+The scorer runs beside the mission at low priority, and forks workers while it lags. On 8 cores of an AMD EPYC,
+`tilemesh simulate field --set duration_s=240 --set drain_s=0` takes 14 s before launch, 15 s more until the first score,
+and 21 s after the flight.

@@ -75,3 +75,19 @@ it waits for the busiest worker, and nodes cannot move between workers. Speed ag
 
 So the air must be split by region, with the frames near a border given to both sides. An acknowledgement follows its frame after 0.2 ms, so the regions
 must be threads of one host. Each host should also build only its own part of the world.
+
+## Speed by driver and cores
+
+Mission seconds per wall second from the launch, without set-up and scoring, in one run each of seed 1 on an AMD EPYC virtual machine. The load grows while the drones launch, so a whole mission is slower. [The journal](simulation-speed.md) has the profile.
+
+| Command | Cores | Span | Mean | Last 20 s |
+|---|---|---|---|---|
+| `simulate field` | 1 | 60 s | 0.62 | 0.41 |
+| `simulate field` | 8 | 120 s | 2.0 | 1.3 |
+| `simulate field` | 32 | 140 s | 2.6 | 2.1 |
+| `run field` | 16 | 100 s | 1 | 1 |
+| `run field-demo` | 2 | 100 s | 1 | 1 |
+
+```sh
+.venv/bin/python benchmarks/simulation_speed.py field runs/speed --workers 8 --until 141   # --workers 0 times `run`
+```
