@@ -97,3 +97,18 @@ gains nothing: their error is at edges and clutter, of which those buildings hav
 
 Within 15 cm of a well-seen crease, rays that slip through fell from 4.5% to under 1%. The other rays
 pass at silhouettes and through patches that no scout saw, which the map does not invent.
+
+## Against central training and AVIF
+
+`python benchmarks/appearance_quality.py SCENARIO` measures the first sweep with no radio, against
+central training and image codecs. No row was used for pretraining, but all of them for tuning.
+
+| Scenario, step | True flat colour | Scouts | Central | Views, deltas per m² | AVIF at equal PSNR |
+|---|---|---|---|---|---|
+| Textured `demo`, 6 | 20.7 dB | 23.0 dB | 23.2 dB | 9, 12 B | 16 B |
+| Textured `demo`, 2 | 20.7 dB | 24.1 dB | 24.3 dB | 34, 48 B | 52 B |
+| Fire station, 2 | 20.0 dB | 20.8 dB | 21.2 dB | 39, 62 B | 25 B |
+| House, 2 | 24.9 dB | 24.6 dB | 25.4 dB | 23, 47 B | 13 B |
+| Desk, 2 | 13.5 dB | 12.7 dB | 12.7 dB | 14, 28 B (nominal) | |
+
+AVIF codes the texels of all scouts together. Reference points without surface count as grey.

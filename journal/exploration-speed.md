@@ -85,3 +85,18 @@ was explored in 175 s instead of 172 s, and the last relay landed at 173 s inste
 Passing on flown ways was not built. Ideal gossip of openings gains only 4 s, so followers would have
 to fly through space that they have not seen, where drift causes collisions. They also cannot pass
 the first drone, which needs about 90 s, and must then spread from one point. We estimate a gain of 15 s.
+
+## Times and collisions by building
+
+`python -m benchmarks.exploration SCENARIO --seeds ...` flies the real navigation, sensor and airframe
+on an ideal mesh. Times are medians, in mission seconds until every floor's surface and detail are seen.
+
+| Building | Seeds | Explored | Planned flight | Collisions |
+|---|---|---|---|---|
+| `field` | 11 to 15 | 175 | 128 | 1 of 1,200 |
+| `field`, `building.collapse=0`, with an experimental contact search | 21 to 24 | 290 | | 4 of 960 |
+| `office`: corridors, closed rooms, a basement and terrain, at any angle | 201 to 208 | 118 | 60 | 3 of 149 |
+| `windows`: the same, with open windows | 201 to 208 | 141 | 60 | 1 of 149 |
+| `home` | 201 to 208 | 71 | 35 | 2 of 80 |
+| `corridor`: winding, with walls that block the radio | 201 to 208 | 57 | 47 | 1 of 98 |
+| `railing`, `rebar`, `cables`: halls with 15 mm obstacles | 201 to 208 | | | 1 of 240 |

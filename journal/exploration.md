@@ -107,3 +107,15 @@ These are `tilemesh simulate` runs, the first two without the shared channel.
 
 `field-demo` was first usable at 4d5278a, after 135 s. At 7fe4806, seeds 7 to 11 were usable after 70,
 55, 90, 55 and 45 s, and explored after 36 to 42 s.
+
+## The rules of each activity
+
+| Activity | Rule |
+|---|---|
+| First goal | Every node computes the same stations and areas. Earlier drones go farther. In a tall building, a scout maps nothing before its own floor |
+| Transit | Follow a cost field over 4 m sectors. It is optimistic about unknown space, and avoids known walls and slabs |
+| Survey | Fly to the view that shows the most unknown space per metre. Space that another scout has seen counts nothing, and space nearer to its claim little |
+| Next goal | Claim the reachable sector with the most work per distance. Claims expire, so others take over a lost scout's area |
+| Outdoors | Open air that connects to the outside of the box is entered and left only through doors and windows, and comes last. A few scouts circle the building for other ways in. A ruin with an open side has no outdoors |
+| Thin obstacles | A return counts unless the pixels around it show it to be an outlier. After it has seen a bar or a cable, a drone flies only where its camera points |
+| Rest | Land when no goal is worth its flight, or the battery is nearly empty. New work makes a drone take off again |

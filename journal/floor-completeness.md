@@ -29,7 +29,7 @@ long obstacle halved complete. Crossing only roofed ones kept the leak and lost 
 ## The threshold
 
 On those runs, the share was at most 0.947 while recall was under 0.90, and at least 0.982 from 25 s
-after recall passed 0.98. A floor is complete from 0.975. [The tablet](../docs/tablet.md#measurements)
+after recall passed 0.98. A floor is complete from 0.975. [The tablet](viewer-field-use.md#latency-accuracy-and-freshness-of-the-page)
 has the figures on seeds that were not used here.
 
 A wing with no known connection to the explored part of its floor looks like the outside of an L-shaped

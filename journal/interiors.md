@@ -17,7 +17,7 @@ building, at a new angle, for each seed. Tuning used seeds 1 to 8.
 
 ## Result
 
-The figures for held-out seeds are in [the manual](../docs/exploration.md#figures). Offices still take
+The figures for held-out seeds are in [exploration-speed](exploration-speed.md#times-and-collisions-by-building). Offices still take
 about twice the planned flight. A 4 m sector holds parts of several rooms, so the shared table cannot
 say which door leads to the stairs, and each scout finds that out again. Open windows add
 about 20 s. In one of eight winding corridors, the last lane stayed unseen: it shared its sectors with

@@ -117,3 +117,24 @@ At 45 degrees and 4 m, `demo` failed in two independent ways.
 
 With both, three seeds were usable from 570 to 575 s. `final_recall` was 0.93 before and after, under
 its limit of 0.97; the cause was not investigated.
+
+## Missions with drift
+
+`tilemesh simulate SCENARIO --set sensor.pose_drift_m=0.02 --set sensor.yaw_drift_deg_min=1`:
+
+| Scenario | Runs | `pose_error_m.p90`, m | Usable from, s |
+|---|---|---|---|
+| `demo` | 5 | 0.12 to 0.15; uncorrected 0.52 | 55 to 80; uncorrected never |
+| `field-demo` | 8 | 0.15 to 0.17 | 75 to 105; one run never, with one slab hole closed |
+| `pollard`, first 190 to 270 s | 6 | 0.17 to 0.20 | 155 to 170 |
+| `field`, first 250 s | 1 | 0.24 | Not measured |
+| Explored halls, bent or with walls at odd angles | 2 | 0.23, 0.28 | Never, 40 |
+| Explored corridors of 60 m with bends | 2 | 0.27, 0.49 | Never |
+
+- The uncertainty shown covers the writer's true error in 96% or more of the deltas of these runs
+  (`benchmarks.pose_uncertainty`).
+- On one `pollard` map, a person's routes reach 99% of the targets that they reach without drift
+  (`benchmarks.viewer_accuracy`).
+- With exact poses, correction costs `demo` no time and under 0.001 of F-score (five seeds). The error is
+  the sensor's own 0.05 m in the 21 buildings of `tests/localization/buildings.py`.
+- `python -m benchmarks.localization` measures the error without a radio.

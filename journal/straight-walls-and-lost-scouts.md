@@ -32,7 +32,7 @@ p90 in metres, on the tuning seeds. Each row adds to those above it.
 
 On ten other seeds, before, after and at 71a136c: `pollard` 0.38, 0.25, 0.23; `demo` 0.19, 0.18, 0.14; the hall 0.21,
 0.17, 0.15. So `demo` keeps most of its loss without a shared map, though little in missions: on the six
-seeds above it had 0.12 to 0.16 m and was usable from 55 s. Of the [missions](../docs/localization.md#measurements), only
+seeds above it had 0.12 to 0.16 m and was usable from 55 s. Of the [missions](pose-correction.md#missions-with-drift), only
 `demo` and one `pollard` run were flown after the final rules for walls and for the search.
 
 Failed:

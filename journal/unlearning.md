@@ -142,3 +142,20 @@ The grazing margin cost a recorded room of 48 m² some free space: 40.3 m² are 
 space is traced along the same image rows in every frame, so a level camera leaves 80 cells just below its own height
 unknown. Staggering the rows from frame to frame gave 45.2 m². That was tried on this room alone, and is not adopted
 until its false free share has been measured.
+
+## The resulting rules
+
+A ray that ends on a patch votes for it, and one that passes through votes against it. Hidden and edge-on patches get
+no vote. Scores are clamped, so a few frames outvote surface of any age, and two remove a fallen deck. A ray that enters
+a small hole is recognized by its depth against the floor to its left and right in the same frame. Between writes, a scout asks the shards in
+sight whether the map contradicts what it has seen, and reads those tiles.
+
+| Event | The scout's next delta |
+|---|---|
+| Rays pass through a mapped patch, or end on the wall of a hole below it | Retracts the patch, unless it has moved since the base |
+| New surface covers a patch of the same site | Replaces the patch |
+| New surface stands in free cells | Makes the cells just behind it unknown |
+
+A delta carries its observation times, and a tile keeps the newest time of surface and of open space per cell. Times
+come from the scouts' clocks. No promise depends on them: a clock that is 10 s off misorders only evidence from within
+10 s of a change.

@@ -83,3 +83,41 @@ The latency benchmark took 42 and 55 s to decode every floor of `pollard`, where
 small matrix products took 1.85 s for three floors with OpenBLAS's default threads, and 0.08 s with one. The command
 line sets that limit, but a server started from Python did not inherit it. With the limit in the server's environment,
 decoding took 8.9 s (one run, at a load of 2 against 4 and 16).
+
+## Latency, accuracy and freshness of the page
+
+`python -m benchmarks.viewer_latency DIR --browsers 20` takes ten samples with 20 pages open on `pollard` (seed 903,
+200 s). This is the worse of two runs in headless Chromium without a GPU, on 32 AMD EPYC cores at a load of 4 to 21.
+
+| Latency | Median | Worst | Target |
+|---|---|---|---|
+| Opening the page | 0.59 s | 0.63 s | 2 s |
+| A person's route to the top floor | 0.55 s | 0.95 s | 1 s |
+| A drone's | 0.45 s | 0.93 s | 1 s |
+| A committed tile, to the plan | 0.28 s | 0.51 s | 1 s |
+| To the 3D view | 0.31 s | 0.52 s | 1 s |
+
+A picture takes 1 s, and a floor 2 s in Photo or 3D. After a start, routes and areas wait 9 s for decoding, and longer
+while kernels compile.
+
+`python -m benchmarks.viewer_accuracy DIR...` routes to 100 truly walkable targets on each floor. On `field-demo`
+without faults (seeds 911 to 920, 170 s), no route hit true surface or crossed a drop. Most misses are in unseen space.
+
+| Body | Targets reached | Worst floor | Floors under 95%, of 30 |
+|---|---|---|---|
+| Person, 0.5 x 1.5 m | 98.8% | 93% | 1 |
+| Person, 1.0 x 1.8 m | 99.5% | 97% | 0 |
+| Drone | 100% | 100% | 0 |
+
+Of the free pixels, 0.02% have no true floor. Of the widened hole pixels, 22% have one, and 0.11% of solid deck shows as
+a hole. **Measure** is within 0.125 m for 90 of 105 holes, and about 0.5 m for all.
+
+`python benchmarks/tablet_freshness.py DIR...`, on `field-demo`:
+
+| Check | Runs | Result |
+|---|---|---|
+| A partitioned floor shows "Cut off" | 5 | After 13 to 18 s |
+| From launch | 4 | "No contact" at once; "Cut off" after 20 to 36 s, within 17 s of a drone's first frame there |
+| It clears | Those 9 | 2 to 9 s after healing |
+| False alarms at 30% loss | 12 | None |
+| **Complete** | Those 12 | At a true recall of at least 0.92, and no later than 0.98 |
