@@ -101,3 +101,13 @@ A failure prints the command that reproduces it on the same commit. `make test` 
 The search stays within [the guarantees](../docs/guarantees.md). It takes a second replica's disk only after the first loss has healed, except that two replicas of a healed swarm may fail at once. If a replica restarts while a destroyed one awaits replacement, a shard may need `tilemesh recover`, so that case is checked for everything but progress.
 
 With `--field`, the drones explore on the shared channel, and no fault is held back: attrition, double losses, slow members, losses at launch, power cuts and the loss of two floors. Some faults wait for the worst moment, such as a change of members. Every case must make progress and pass the [independent checker](../tests/independent/promises.md).
+
+## What the consensus search injects
+
+`tests/replication/search.py` runs the service under random crashes (also at any sync), wipes,
+rollbacks, corruption, pauses, cut links, duplication and delays of up to 15 s, and checks every
+answer. Further mixes lose disks between an entry's commit and its apply, move replicas and destroy two
+members at once, let voters with old disks change sides in a partition, and interrupt repairs. The test suite runs a few
+seeds of each, and confirms that they catch every bug in `plants.py`.
+
+    python -m tests.replication.search 0 10000

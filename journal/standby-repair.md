@@ -41,3 +41,27 @@ In the first row, whole logs competed with the repairs for the same radios. Abou
 After a double loss, the standby lets writes resume, but the third member needs the whole log. A second
 standby would remove that at the cost of a fifth copy. A crash of more than about 12 s now causes a
 replacement, where one of 60 s did not.
+
+## The resulting repair rules
+
+A replica probes another when a client or a commit is waiting, when a neighbour's beacons stop, or when
+the mesh has no route to it. Congestion removes neither beacons nor routes. A route outlives its replica, so
+a leader that sends a configuration also names the neighbours that it has lost, and the voters probe those.
+
+Timeouts grow with each peer's measured round trip, and with the outages from which it has returned. Retries
+back off, and a follower that loses entries gets a smaller window and smaller batches.
+
+| A voter | Result |
+|---|---|
+| Is slow, but replies | Commits wait for it |
+| Leads, and shows no sign of life for a few seconds | Another member is elected, which seals the log |
+| Stays silent, or reports a full disk | It is replaced, a member under a seal. Without a spare replica, the voters become fewer |
+| Shows signs of life, but does not reply or makes no progress for 30 to 45 s, or twice that on a busy radio | The same |
+
+Writes resume on **three copies**. They go on with two only if no third replica is reachable, if the
+third copy takes too long (12 s for a long log, otherwise 40 s), or if the swarm has just three replicas.
+
+One witness is a **standby**: it receives and applies all but the end of the log, at a low priority.
+A repair therefore copies at most 24 kB, and leaves a complete log for `tilemesh replay`. The next
+standby, and the third member after a double loss, need the whole log, and wait for every second copy. A snapshot would usually be
+[larger than the log](standby-repair.md).

@@ -77,3 +77,16 @@ voters and nobody replaced dead ones. Now it needs a majority, and two missing v
 | Three new plants of the seal | One caught | A mix that interrupts repairs and hides their configurations catches all |
 | Commit before the leader's own configuration; a lagging member elected; a restarted member confirms | Not caught in 200 seeds, since they need two copies or a deposed leader that stays | Hasty seeds go on with two copies at once, leaders stay for 30 s, and the third member is cut off |
 | A tablet that forgets its vote | | Scripted: it needs a rollback beside the tablet's restart |
+
+## Outages in field missions
+
+These are simulated measurements, not promises. The targets are 10 s for the outage after one loss, and 30 s after a double loss.
+`python -m benchmarks.fault_missions failover` measures one fault.
+
+| Mission | Longest outage of any shard |
+|---|---|
+| `field-demo` with its packaged faults, 75 seeds | Median 14 s, at most 34 s |
+| `field-demo`, two of five replicas destroyed at a random time, 152 seeds | Median 24 s. About one in six exceeds 30 s, and three exceeded 57 s |
+| `field`, after the crash of its busiest leader | 55 to 85 s |
+
+Writes wait for a third copy, so the outage grows with [the log to copy](../docs/replication.md) and with the load on the radio.

@@ -73,3 +73,29 @@ transaction across two logs, and was not built.
 - **No heartbeat per group.** One per pair of replicas lists their shards, and any frame counts as a
   sign of life, so congestion looks like health. Fault-free runs had no election beyond the first one
   and the transfers, and no replacement.
+
+## The resulting placement rules
+
+The bounding box is bisected into one block of tiles per replica, floor by floor if that gives equal blocks.
+A tile never changes its shard.
+The first members are the replicas that are expected to land there. The first witnesses land early,
+near the entrance, so that they never share the members' pack.
+
+A shard is **dormant**, and sends nothing, until its first leader has landed, a scout asks for it, voters
+go missing, or the flight has taken too long. Until its first commit, any voter may lead it, so it
+outlasts all of its members. From then on, each leader moves its shard by what [the mesh](../docs/network.md) has learned:
+
+| What moves | To |
+|---|---|
+| The leadership | The landed replica nearest to the tiles: at once if it is among them, otherwise once the detour has cost as much as a move. From a saturated radio, to a member with spare air time. After an outage, a move waits as long again, at most 20 s |
+| Members | Neighbours of the leader on two other floors, if need be over two hops. `replication.placement = "same_floor"` does the opposite |
+| Witnesses | Nearby replicas, with at most three voters on two adjacent floors where the swarm allows it |
+
+While all members are within two adjacent floors, scouts keep their evidence, and the leader takes a
+landed replica on another floor. Writes wait at most 45 s for that, and not at all if no such replica can exist.
+
+A leader asks waiting scouts to pause, and tells them when it takes writes again.
+
+A new member catches up before it replaces an old one, which keeps its log. A client first asks the
+landed replica nearest to the tiles, and follows redirects. It stays with a leader through a timeout, and
+searches outward through all replicas, ever more slowly, only if no member answers.

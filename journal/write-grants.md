@@ -79,3 +79,14 @@ No grant expired in these runs, so the traffic class is unchanged.
 - **Every leader was limited to 8 grants/s.** It issued no grant while 8 of its bases were queued in
   the mesh. But a base stays queued for about 1 s, until its link acknowledgement, even on a free
   radio. That kept `pollard-dropout` from draining. The cap, `_MAX_QUEUED_BASE_COUNT`, is now 64.
+
+## The resulting rules
+
+A **grant** reserves a write, so that competing writers do not make each other's bases stale.
+A tile admits another writer only while the holder of its oldest grant could come last and still be
+within `max_base_age`. A delta without a grant is accepted under the same condition. Two of three
+grants go to the highest `write_priority`, and the third to the longest waiter. Grants live in the
+leader's memory and are advisory: losing them can cause a refusal, never a wrong merge.
+
+A write of only repeated evidence waits, for at most 20 s, while the leader has other nodes' writes to
+relay, such as a returning backlog.
