@@ -112,3 +112,21 @@ central training and image codecs. No row was used for pretraining, but all of t
 | Desk, 2 | 13.5 dB | 12.7 dB | 12.7 dB | 14, 28 B (nominal) | |
 
 AVIF codes the texels of all scouts together. Reference points without surface count as grey.
+
+## The resulting pipeline
+
+A site's texels form a *block*, with features at four levels: down to 0.25 m for chroma and 0.0625 m for luma.
+
+1. A scout averages colours in voxels. When a tile leaves its sight, it projects them onto the surface and trains the
+   features by gradient descent through a small frozen network.
+2. It sends only the blocks whose error reduction pays for their bits.
+3. Replicas take the evidence-weighted mean. Retracted surface loses its appearance.
+4. The tablet sharpens edges and fills gaps with a second network.
+
+| Blocks | Are written |
+|---|---|
+| In the operator's region | At once |
+| *Markings*: high contrast, as on signs and people | After their tile's geometry |
+| *Bulk*: all others | Once the tablet announces that the map has stopped growing, so they cannot delay geometry |
+
+The quantizer step grows with the site, so that the tablet can receive all of it in a few minutes.

@@ -121,3 +121,12 @@ search's 16 degrees resumes once it has contradicted nothing for 30 s, with a ra
   and scouts resumed up to 17 m off. The fit now only shows that the pose, and not the building, has changed.
 - The search then accepted wrong poses that aligned just over 35% of the wall points. A shift now needs 60%, and 3 s of frames.
 - The check doubles the host's time per frame with exact poses, from 0.05 to 0.10 ms.
+
+## The resulting landmarks
+
+| Landmark | Fixes | Used only if |
+|---|---|---|
+| Wall directions, at any angles | Yaw and its rate | The walls have proved straight, since a bend looks like a drifting yaw |
+| Tall walls, unbounded: a row of columns is one plane | Position across them | They have not proved bent |
+| Floors and ceilings, which repeat at each floor level | Height | They are level |
+| Any other plane, such as rubble, a ramp or a curved wall | The pose while it is in view | Always |

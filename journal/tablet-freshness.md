@@ -108,3 +108,18 @@ floor shows "No contact".
 
 On seed 901, up to 12 tiles of that floor were current from 18 to 26 s, while its drones were unheard. A tile is now stale
 until a drone has been heard on its floor, also on a floor that is only ever mapped from another.
+
+## The resulting states
+
+| State | View held | Condition |
+|---|---|---|
+| Current | Yes | Floor heard, not cut off, no newer version announced, two replicas in contact |
+| Stale | Yes | Otherwise |
+| Unavailable | No | Cut off, or a version is announced |
+| Not mapped yet | No | Its [shard](../docs/replication.md) has nothing |
+| No report yet | No | Its shard or floor was never heard. The floor shows "No contact" |
+
+A tile is cut off while its shard or its floor's scouts are silent, or its nearest scout is and no other has been there
+since. A drone is silent after 18 s; later with several hundred drones or a slower radio. A floor whose drones all fell
+silent stays cut off until one is heard there. One that was never heard is cut off once drones are missing: until then,
+they may still be on their way.
