@@ -93,7 +93,7 @@ def search_shift(
     min_score = max(_MIN_STAY_SHARE * best_score, math.sqrt(_MIN_STAY_ALIGNED_SHARE) * max_score)
     # A turn leaves nearby points aligned, so the evidence must exclude it.
     turn_scores = scores[np.abs(np.arange(len(scores)) - _HALF_YAW_COUNT) > _MAX_STAY_YAW_COUNT]
-    may_be_turned = is_turned and turn_scores.max() >= _MAX_TURN_SHARE * stay_score
+    may_be_turned = turn_scores.max() >= _MAX_TURN_SHARE * stay_score
     # Of thousands of shifts, zero is seldom the best by chance, even if few points overlap.
     if not may_be_turned and stay_score >= max(_MIN_STAY_SCORE, min(best_score, min_score)):
         return PoseShift(pivot, 0.0, np.array([0, 0, rise_m]))
