@@ -42,8 +42,8 @@ _STRAIGHT_RADIUS_SHARE: Final = 0.6
 _TENTATIVE_M: Final = 0.2
 _TENTATIVE_PROBABILITY: Final = 0.65
 """Enough to start a small correction between straight walls, which does exact poses little harm."""
-_MAX_TENTATIVE_JITTER_M: Final = 0.03
-"""More jitter than this often reaches `_TENTATIVE_PROBABILITY` without any drift."""
+_MAX_EARLY_JITTER_M: Final = 0.03
+"""With more jitter, exact poses often reach the thresholds below `_DRIFTING_PROBABILITY`."""
 _STOP_PROBABILITY: Final = 0.5
 _POINT_CAPACITY: Final = 1024
 _OBJECT_BYTES: Final = 38_000
@@ -257,8 +257,10 @@ class Localizer:
         is_significant = math.hypot(x, y, z) > radius_m
         min_probability = _LIKELY_PROBABILITY if is_significant else _DRIFTING_PROBABILITY
         is_small = _STRAIGHT_RADIUS_SHARE * radius_m < math.hypot(x, y, z) < _TENTATIVE_M
-        if is_straight and is_small and self._motion_check.noise[0] < _MAX_TENTATIVE_JITTER_M:
+        if is_straight and is_small:
             min_probability = _TENTATIVE_PROBABILITY
+        if self._motion_check.noise[0] > _MAX_EARLY_JITTER_M:
+            min_probability = _DRIFTING_PROBABILITY
         if probability > min_probability and math.hypot(x, y, z) > _MIN_CORRECTION_M:
             self.is_correcting = True
         elif probability < (EXACT_PROBABILITY if self._was_drift_shown else _STOP_PROBABILITY):
