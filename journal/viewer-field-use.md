@@ -77,6 +77,11 @@ Every scout had landed by 110 and 150 s, and they saw through 0 of 4,624 and 30 
 tablet cannot know of the collapse, but the flying flag in each keep-alive tells it that no scout is looking. A banner
 now says so, at no cost on the radio.
 
+That banner needs every scout to have landed, and the PDF had no such warning. On seed 941, two scouts still flew at 100 s
+while a tenth of each floor had had no scout near it for 50 to 63 s. The tablet now stores when a flying scout last
+reported from within 6 m of each tile. A flying scout anywhere on the floor would be simpler, but says nothing about the
+other end of it. A periodic patrol would find the change, and was not built: it costs flight time and air time in every mission.
+
 ## BLAS threads
 
 The latency benchmark took 42 and 55 s to decode every floor of `pollard`, where it had taken 9 s. The colour network's
