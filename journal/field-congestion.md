@@ -90,6 +90,47 @@ flying relay are old, so each hop is a detour. Share of such messages that the r
 
 Tables are now more frequent while costs change (1.3%), since an idle mesh must stay quiet.
 
+The rule of one detour first allowed 1 s a hop, and so dropped the tablet's subscriptions to upper shards: sequence
+numbers reach distant nodes irregularly. It now grows with the squared cost, and the replay loses 0.5%.
+
+## The upper shards decide the time
+
+On tuning seeds, the lower nine floors pass 0.9 within about 15 s of `explored_s`. An upper shard's first leader lands
+at 110 to 160 s. Its election among witnesses ten floors away takes 3 to 10 s, or up to 38 s if first voters have died.
+Its first configuration takes 7 to 17 s, and the tablet's two round trips to subscribe 13 to 23 s. Seeds 303 and 305 lose four and
+seven replicas, and are 15 to 30 s later than the others. Usable, in s, on seeds 303 to 306; ">" marks a run that was stopped:
+
+| Variant | 303 | 304 | 305 | 306 | MB |
+|---|---|---|---|---|---|
+| Appends every 2 s under contention | 235 | 190 | 220 | 205 | 30 to 43 |
+| **Every 1 s** | >210 | 220 | 215 | 210 | 34 to 37 |
+| Every 0.4 s | 225 | 200 | >230 | 205 | 33 to 42 |
+| Every 1 s, smaller gains and a shorter write delay | >235 | 205 | >210 | 200 | 34 to 46 |
+| Every 1 s, and all elections at 25 to 54 s | 230 | 200 | 240 | >210 | 34 to 46 |
+| Every 2 s, and elections 1.5 ranges before the station | >200 | 210 | >230 | 210 | 34 to 43 |
+| Every 1 s, and elections 2.5 ranges before it | 210 | 200 | >200 | 195 | 32 to 38 |
+
+One seed varies by 30 s between near-identical codes, so four seeds cannot rank these. We took 1 s for its median acknowledgement
+of 1.9 s in place of 2.4, and kept shards silent in flight. A subscription in one round trip is the next thing to build.
+
+## One channel, and 50% loss
+
+One channel delivers about 500 frames a second in all of `field`, and 60 to 90 in a small building. On `field`, it filled with
+vote requests, of which 30% arrived, and with scouts' reads of leaderless shards and their redirects. No upper shard elected a leader.
+
+| Change | `field`: deltas by 240 s | Random missions 705 and 717: usable, s | 701 and 710 |
+|---|---|---|---|
+| None | 940 | >285; 295 | Not by 420 s |
+| Retries and queries stretch up to 12 times on a saturated channel; rarer keep-alives | About 1,500 | 230; 400 | The same |
+| And the least gains count one channel as one radio; writes' timeouts stretch | | >220 (at 0.89); 145 | The same |
+| Those gains without the stretch | | >265; 165 | The same |
+
+A pause between a scout's batches gained nothing, and a stretch that starts at a lower load was worse. `field` stays far from
+usable on one channel (0.23 on average at 300 s): its first elections need a design that crosses no ten floors.
+
+At 50% loss the mesh has about 60% of its capacity, and the upper three floors were under 0.45 at 280 s. In the replay, none of seven
+changes to attempts, acknowledgement copies and session lengths moved the feed's 22% of lost messages by more than 6 points.
+
 ## What did not work
 
 - **Fair sessions.** Fifty saturating senders get 14.7 kB/s in place of 11.5, but Jain's index falls from 0.35 to 0.26, and 58 links

@@ -108,3 +108,12 @@ def test_tablet_polls_no_shard_whose_leader_reports(start_swarm):
     for subscription in swarm.get_node(TABLET_ID)._subscriptions.values():
         assert swarm.now - subscription.contact_s < 13
     assert len(swarm.list_deliveries(FeedStatus)) >= 4 * len(swarm.placement.members)
+
+
+def test_small_evidence_waits_longer_on_one_channel_than_on_sixteen(start_swarm):
+    times_s = []
+    for channel_count in 1, 16:
+        swarm = start_swarm(*TOWER, "radio.shared_channel=true", f"radio.channels={channel_count}")
+        scout = swarm.get_node(swarm.scout_ids[0])
+        times_s.append(find_write_time(scout, 0, PendingTile(0, 0, 0, 8)))
+    assert times_s[0] > 2 * times_s[1]

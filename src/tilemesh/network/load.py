@@ -11,6 +11,10 @@ BUSY_LOAD: Final = 0.3
 _CONTENDED_LOAD: Final = 0.25
 _STRETCH_LOAD: Final = 0.4
 _BUSY_FACTOR: Final = 3.0
+_SATURATED_LOAD: Final = 0.3
+_SATURATION_STEP: Final = 0.09
+_MAX_RETRY_FACTOR: Final = 12.0
+_RETRY_TIME_CONSTANT_S: Final = 6.0
 _TIME_CONSTANT_S: Final = 2.0
 _CHANNEL_GAIN: Final = 0.1
 _MIN_IDLE_CLASS_SHARE: Final = 0.02
@@ -28,6 +32,8 @@ class LoadMeter:
         """The busy share of this radio without the idle classes, or of its channels if higher."""
         self.contention = 0.0
         """From 0 to 1: how far fewer frames outweigh less latency. 0 where no frames collide."""
+        self.retry_factor = 1.0
+        """Stretches retries and queries while the channel itself is saturated."""
         self.idle_class_at = now
         """When the idle classes may next use this radio."""
         self._bytes_per_s, self._is_shared = radio.bytes_per_s, radio.shared_channel
@@ -56,3 +62,7 @@ class LoadMeter:
             self._updated_at, self._air_bytes = now, 0.0
             self.load = max(self._radio_load, self._channel_load)
             self.contention = self._is_shared * min(1.0, self.load / _CONTENDED_LOAD) ** 2
+            excess = max(0.0, self._channel_load - _SATURATED_LOAD) / _SATURATION_STEP
+            target = min(_MAX_RETRY_FACTOR, 1 + excess**2)
+            weight = 1 - math.exp(-elapsed_s / _RETRY_TIME_CONSTANT_S)
+            self.retry_factor += weight * (target - self.retry_factor)

@@ -308,6 +308,10 @@ class Mesh:
         """Return how far fewer frames outweigh less latency, from 0 to 1."""
         return self._context.load_meter.contention
 
+    def get_retry_factor(self) -> float:
+        """Return how much a saturated channel stretches retries and queries: 1 or more."""
+        return self._context.load_meter.retry_factor
+
     def get_last_heard(self, node_id: int) -> float:
         """Return when the neighbour `node_id` last sent a fresh frame; -inf if unknown."""
         link = self._table.links.get(node_id)

@@ -1,5 +1,6 @@
 """A scout's gateway: the relay with which it keeps a link open."""
 
+import math
 from collections.abc import Callable
 from typing import Final
 
@@ -32,7 +33,7 @@ class Attachment:
     ) -> None:
         self.gateway = NO_NODE
         self._table, self._neighbours = table, neighbours
-        self._send_notice = send_notice
+        self._send_notice, self._kept_alive_s = send_notice, -math.inf
         self._requests: dict[int, float] = {}
         """By relay that replies will come through, when this node last sent it a message."""
 
@@ -42,16 +43,26 @@ class Attachment:
     def run_maintenance(self, now: float) -> None:
         relays = [entry for entry in self._neighbours.entries.values() if entry.is_relay]
         best = min(relays, key=lambda entry: self._rank_gateway(now, entry), default=None)
-        self.gateway = best.node_id if best else NO_NODE
         if best is None:
+            self.gateway = NO_NODE
             return
-        link = self._table.get_link(self.gateway)
-        if link.is_established:
-            self._redirect_replies(now)
+        link = self._table.get_link(best.node_id)
+        if link.is_established or not self._has_working_gateway():
+            self.gateway = best.node_id
         if not link.is_established:
             link.open(now)
-        elif now - link.last_sent_at >= KEEP_ALIVE_INTERVAL_S:
+            return
+        self._redirect_replies(now)
+        # On a saturated channel the gateway changes often, and each change would cost a notice.
+        gap_s = KEEP_ALIVE_INTERVAL_S * (1 - 1 / self._table.context.load_meter.retry_factor)
+        if now >= max(link.last_sent_at + KEEP_ALIVE_INTERVAL_S, self._kept_alive_s + gap_s):
+            self._kept_alive_s = now
             self._send_notice(now, self.gateway, PacketKind.KEEP_ALIVE, b"")
+
+    def _has_working_gateway(self) -> bool:
+        link = self._table.links.get(self.gateway)
+        is_open = link is not None and link.is_established and not link.is_down
+        return is_open and self.gateway in self._neighbours.entries
 
     def _redirect_replies(self, now: float) -> None:
         """Tell each relay that may hold a reply, and is out of reach, of the new gateway."""
@@ -64,11 +75,11 @@ class Attachment:
                 self._send_notice(now, relay, PacketKind.KEEP_ALIVE, b"")
 
     def _rank_gateway(self, now: float, entry: NeighbourEntry) -> float:
-        link = self._table.links.get(entry.node_id)
+        link, meter = self._table.links.get(entry.node_id), self._table.context.load_meter
         return (
             entry.link_cost / HOP_COST
             + _SIGNAL_WEIGHT * entry.distance_m / self._neighbours.reach_m
-            + _HANDOVER_PENALTY * (entry.node_id != self.gateway)
+            + _HANDOVER_PENALTY * meter.retry_factor * (entry.node_id != self.gateway)
             + _UNOPENED_PENALTY * (link is None or not link.is_established)
             + _DOWN_PENALTY * (link is not None and link.is_down)
             + _CUT_OFF_PENALTY * (entry.costs[TABLET_ID] == UNREACHABLE)

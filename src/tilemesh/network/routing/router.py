@@ -26,8 +26,8 @@ _UNKNOWN_ROUTE_COST: Final = 3 * HOP_COST // 2
 _STARTUP_INTERVAL_COUNT: Final = 3
 _ROUTE_WAIT_S: Final = 3.0
 _LIVENESS_S: Final = 7.0
-_LIVENESS_PER_HOP_S: Final = 1.0
-"""A target whose sequence number is older may be dead, so a packet takes only one detour."""
+_LIVENESS_HOP_S: Final = 0.6
+"""Times the squared cost. With an older sequence number, a target gets only one detour."""
 
 # The penalties of a link are in hops.
 _HOP_DELAY_S: Final = 1.0
@@ -163,7 +163,7 @@ class Router:
         )
         if cost and cost >= packet.bound and self._node_id not in packet.detours:
             age_s = now - self._vector.get_advance_time(target)
-            is_alive = age_s < _LIVENESS_S + _LIVENESS_PER_HOP_S * own_cost / HOP_COST
+            is_alive = age_s < _LIVENESS_S + _LIVENESS_HOP_S * (own_cost / HOP_COST) ** 2
             if len(packet.detours) >= (MAX_DETOUR_COUNT if is_alive else 1):
                 return None
             packet.detours += (self._node_id,)

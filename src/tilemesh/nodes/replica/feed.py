@@ -93,8 +93,8 @@ class Feed:
             self._record_stored_versions(
                 now, subscription, request.stored_versions, is_rejected=False
             )
-            for tile in subscription.tiles:
-                self._record_version(now, subscription, tile)
+            for tile in subscription.tiles:  # These have waited for the subscription.
+                self._record_version(now - subscription.delay_s, subscription, tile)
         self._send_status(now, request.shard)
         self._reachable_s = self.deadline_s = now
 

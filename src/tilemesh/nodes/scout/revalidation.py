@@ -94,10 +94,11 @@ class Revalidator:
             return
         shard_tiles = defaultdict(list)
         recent_tiles, versions = self._recent_tiles - self._read_tiles, {}
-        self._recent_tiles, self._query_s = set(), now + _QUERY_INTERVAL_S
+        interval_s = _QUERY_INTERVAL_S * self._context.mesh.get_retry_factor()
+        self._recent_tiles, self._query_s = set(), now + interval_s
         if now >= self._version_query_s:  # Openings cannot wait for less load, since frames expire.
             load_factor = compute_load_factor(self._context.mesh.get_load())
-            self._version_query_s = now + _QUERY_INTERVAL_S * load_factor
+            self._version_query_s = now + interval_s * load_factor
             tiles = (self._seen_tiles - self._read_tiles) & self._versions.keys()
             versions = {tile: self._versions[tile] for tile in tiles}
             self._seen_tiles, self._read_tiles = set(), set()

@@ -260,6 +260,7 @@ class TileWriter(ABC, Generic[_Delta]):
         round_trip = self._round_trips[self._get_shard(write.tile)]
         backoff = 1 + 0.5 * min(write.timeout_count, 4) * self._context.platform.random.random()
         backoff *= max(1.0, _SLOW_RADIO_KBIT_S / self._context.plan.radio.bitrate_kbit_s)
+        backoff *= math.sqrt(self._context.mesh.get_retry_factor())
         write.deadline_s = now + backoff * round_trip.get_timeout_s(min_timeout_s, _MAX_TIMEOUT_S)
 
     def _handle_timeout(self, now: float, write: _Write[_Delta]) -> None:
@@ -296,9 +297,13 @@ class TileWriter(ABC, Generic[_Delta]):
 
     def _back_off(self, now: float, shard: int) -> None:
         """After many failed attempts the shard is congested or down, and more would not help."""
-        excess_count = self._directory.get_route(shard).timeout_count - _PROMPT_ATTEMPT_COUNT
+        factor = self._context.mesh.get_retry_factor()
+        excess_count = (
+            self._directory.get_route(shard).timeout_count - _PROMPT_ATTEMPT_COUNT / factor
+        )
         if excess_count > 0:
-            self._resume_s[shard] = now + min(excess_count * _RETRY_DELAY_S, _MAX_TIMEOUT_S)
+            pause_s = min(excess_count * _RETRY_DELAY_S, _MAX_TIMEOUT_S)
+            self._resume_s[shard] = now + min(factor * pause_s, _MAX_PAUSE_S)
 
     def _follow_leader(self, now: float, leader: int, redirect: Redirect) -> None:
         """Reads that are paused are dropped, so that they occupy no slot."""

@@ -17,12 +17,17 @@ from tilemesh.nodes.mesh_node import NodeContext
 from tilemesh.nodes.scout.evidence import MIN_NOVELTY_M2, PendingTile
 from tilemesh.nodes.scout.forecast import GainForecast
 from tilemesh.protocol.hardware import TrafficClass
+from tilemesh.protocol.mission import MissionPlan
 from tilemesh.replication.admission.grants import REDUNDANT_PRIORITY
 from tilemesh.replication.sharding.placement import LOCAL_DISTANCE, estimate_distance
 
 _DELAY_PER_TILE_S: Final = 0.08
 """Per tile that a replica's radio must serve, at 250 kbit/s: small sites have air time to spare."""
 _MIN_DELAY_S: Final = 1.5
+_RADIOS_PER_CHANNEL: Final = 4
+"""One shared channel counts as one replica's radio, and each further one as this many."""
+_MAX_CHANNEL_TILE_COUNT: Final = 200
+"""A larger site reuses its channels."""
 _FULL_TILE_COUNT: Final = 64
 """From this many tiles per replica on, the limits below take their second value."""
 _BATCH_GAINS_M2: Final = (0.75, 60.0)
@@ -82,12 +87,22 @@ class Batch(NamedTuple):
     """The largest gain first."""
 
 
+def _compute_tile_load(plan: MissionPlan) -> float:
+    """Return the tiles that one radio of 250 kbit/s would have to serve."""
+    tile_count, radio = plan.grid.tile_count, plan.radio
+    load = tile_count / plan.replica_count
+    if radio.shared_channel:
+        radio_count = 1 + _RADIOS_PER_CHANNEL * (radio.channels - 1)
+        load = max(load, min(tile_count / radio_count, _MAX_CHANNEL_TILE_COUNT))
+    return load * 250 / radio.bitrate_kbit_s
+
+
 class WriteSchedule:
     def __init__(self, context: NodeContext, forecast: GainForecast) -> None:
         self._context = context
         self._forecast = forecast
         plan = context.plan
-        load = plan.grid.tile_count / plan.replica_count * 250 / plan.radio.bitrate_kbit_s
+        load = _compute_tile_load(plan)
         self._delay_s = max(_MIN_DELAY_S, _DELAY_PER_TILE_S * load)
         self._batch_gain_m2, self._tile_gain_m2, self._transit_wait_s = (
             low + (high - low) * min(1.0, load / _FULL_TILE_COUNT) ** 3

@@ -59,7 +59,8 @@ class StallMonitor:
             self._surveys.pop(shard, None)
             return None
         survey = self._surveys.setdefault(shard, _Survey(contact_s or since_s))
-        reports = [r for t, r in survey.reports.values() if now - t < _REPORT_LIFETIME_S]
+        lifetime_s = _REPORT_LIFETIME_S * self._context.mesh.get_retry_factor()
+        reports = [r for t, r in survey.reports.values() if now - t < lifetime_s]
         if any(report.has_leader for report in reports):
             return None
         if now >= survey.next_s:
@@ -79,7 +80,8 @@ class StallMonitor:
     ) -> None:
         order = self._directory.list_search_order(shard)
         start = _SEARCH_COUNT * survey.count % len(order)
-        survey.next_s, survey.count = now + _SURVEY_INTERVAL_S, survey.count + 1
+        survey.next_s = now + _SURVEY_INTERVAL_S * self._context.mesh.get_retry_factor()
+        survey.count += 1
         replicas = {
             *order[start : start + _SEARCH_COUNT],
             *self._directory.get_route(shard).members,

@@ -177,7 +177,7 @@ class ShardSubscription:
         self._missed_poll_count += 1
         min_index = self._route.min_index
         destination = self._route.target
-        min_timeout_s = 2.0 + min(8.0, 0.8 * self._context.mesh.estimate_cost(destination))
+        min_timeout_s = 2.0 + min(8.0, 0.45 * self._context.mesh.estimate_cost(destination))
         self._poll_s = now + self._round_trip.get_timeout_s(min_timeout_s, _MAX_TIMEOUT_S)
         if min_index is None:
             request = ReadRequest(self.request_id, self._tiles[0], Quality.EVIDENCE, 0, None)

@@ -66,7 +66,8 @@ class Election:
             is_due = voter not in self.votes and now >= self._request_s.get(voter, now)
             if is_due and not self._host.mesh.is_queued(voter, key):
                 backoff_s = min((now - self._start_s) / 4, _MAX_RETRY_S)
-                self._request_s[voter] = now + max(peers.get_reply_timeout_s(voter), backoff_s)
+                timeout_s = peers.get_reply_timeout_s(voter) * self._host.mesh.get_retry_factor()
+                self._request_s[voter] = now + max(timeout_s, backoff_s)
                 peers.record_request(now, voter)
                 self._host.send_message(voter, self.request, key=key, priority=3)
 

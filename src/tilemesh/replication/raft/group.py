@@ -339,7 +339,8 @@ class Group:
         """
         host, configuration = self._host, self.log.configuration
         interval_s = _MIN_PROBE_INTERVAL_S + (now - self._leaderless_s) / 5
-        self._probe_s = now + min(interval_s, _MAX_PROBE_INTERVAL_S) * (1 if self.is_member else 2)
+        factor = host.mesh.get_retry_factor() * (1 if self.is_member else 2)
+        self._probe_s = now + factor * min(interval_s, _MAX_PROBE_INTERVAL_S)
         self._probe_count += 1
         voter_ids, members = configuration.list_voter_ids(), configuration.members
         destinations = {1 + (host.node_id + self._probe_count) % host.replica_count}
@@ -392,6 +393,7 @@ class Group:
         reply_s = statistics.median(map(self._host.peers.get_reply_timeout_s, voter_ids))
         timeout_s = max(_VOTE_TIMEOUT_S, 3 * reply_s)
         timeout_s += min(now - self._leaderless_s, 4 * _VOTE_TIMEOUT_S)
+        timeout_s *= math.sqrt(self._host.mesh.get_retry_factor())
         self._election_s = now + timeout_s * (1 + self._host.random.random())
 
     def _become_leader(self, *votes: Vote) -> None:

@@ -34,7 +34,7 @@ STANDBY_LAG_BYTES: Final = 24_000
 _BATCH_BYTES: Final = 2000
 _BATCH_ENTRY_COUNT: Final = 32
 _BATCH_INTERVAL_S: Final = 0.5
-_BUSY_BATCH_INTERVAL_S: Final = 2.0
+_BUSY_BATCH_INTERVAL_S: Final = 1.0
 _MIN_COMMIT_NOTICE_DELAY_S: Final = 1.2
 _MAX_JOIN_DELAY_S: Final = 1.5
 _RECENT_FRAME_S: Final = 4.0
@@ -299,8 +299,9 @@ class Leader:
             timeout_s = 2 * _SUSPECT_RETRY_S
         elif not may_hurry or peers.is_down(now, follower):
             timeout_s = max(timeout_s, peers.get_backoff_s(now - progress.waiting_s))
+        factor = 1.0 if is_member else mesh.get_retry_factor()
         is_queued = mesh.is_queued(follower, ("append", self._log.group))
-        return now - progress.timer_start_s > timeout_s and not is_queued
+        return now - progress.timer_start_s > timeout_s * factor and not is_queued
 
     def _get_notice_time(self, progress: FollowerProgress) -> float:
         """Return when a member is to be told of the commits since its last message."""
