@@ -48,6 +48,7 @@ and the bugs. An entry's figures describe the commit that was measured. The curr
 | | [in-sync-witnesses](in-sync-witnesses.md) | Commit on an in-sync set, let witnesses vote on its changes, and treat a restart as a new voter |
 | | [three-copies](three-copies.md) | Resume writes on three copies, keep an even count of voters, and seal the log after a loss |
 | | [quiet-consensus](quiet-consensus.md) | Keep a shard dormant until it is needed, and hold no election for congestion |
+| | [slow-links](slow-links.md) | Back off and shrink the window on slow links, and let leaders name the neighbours that they have lost |
 | | [standby-repair](standby-repair.md) | Repair from a lagging standby, since a snapshot is larger than the log |
 | | [replica-damage](replica-damage.md) | Checksum the format version, quarantine unknown files, and shrink the feed's cache under pressure |
 | | [write-grants](write-grants.md) | Admit the writers of a hot tile by advisory grants, on shared bases |

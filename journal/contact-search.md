@@ -52,3 +52,4 @@ Seeds 709, 723, 724 and 727 were reported with replicas out of contact. Placemen
 new runs, of which 724 passed, every surviving relay ended with at least three neighbours in true
 radio range, the tablet included. The longest link of the minimum spanning tree was 80, 63, 48 and 45%
 of the range. In 723 and 727, all replicas had landed by 38 s and never moved.
+[slow-links.md](slow-links.md) has the causes.
