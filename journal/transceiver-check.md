@@ -45,3 +45,26 @@ node code. The earlier allowance of 10% postponed transmissions is gone: a late 
 
 The two tests that replace `test_truncated_bag_is_refused` cover the same formats and more. The refusal
 remains for a bag with no intact message, and the frames of the others are compared with the room.
+
+## Sessions
+
+Sessions (dc95b43) were checked in the same way, by a model that had not written them. They break no rule. A session
+follows from the acknowledgement's `turn` and `wait`, its channel from the two ids, and its end from the transceiver's own
+clock and carrier sense. A sender in a session senses no carrier, which the rules leave to it.
+
+| Rule | New check | Result |
+|---|---|---|
+| Air time, turnaround, collisions | The 8 saturated radios, now on 1, 2 and 16 channels | Held |
+| Every retune is paid | The gaps between each radio's frames on two channels, and between an acknowledgement and its session | Held |
+| A transceiver knows only what it hears | Either end's frames are identical whether its peer crashes or is cut off in a session. It returns to its own channel | Held |
+
+The earlier tests did not cover the retune: they passed with a session that changed its channel at no cost. The new one fails.
+
+No assertion of dc95b43 or 9e827cf is weaker than before.
+
+| Test change | Finding |
+|---|---|
+| The mesh testbed applies `shadowing_m` | Stricter. It had ignored the option |
+| New arguments of `select_tiles` and `select_batch` | The assertions are the same |
+| `FakeMesh.get_contention` returns 0 | The message-level tests run as before. So only whole missions on a shared channel reach the longer batch interval and timeouts |
+| `field_faults.toml` cuts off three scouts, not one | The three include the one. On seeds 1 and 2, simulated, that one was destroyed before its return, and 1 delta was rebased; now 8 and 23 are. From 50 to 60 s the scouts submit 55 and 63 deltas in place of 90, so the replicas' loss meets less steady load, and a returning backlog |

@@ -74,12 +74,17 @@ class TracedAir:
         return Counter(report.outcome for report in self.list_events(node_id, SendReport))
 
 
-@pytest.mark.parametrize("shared_channel", [False, True])
-def test_all_that_a_transceiver_sends_is_a_frame_under_the_rules_of_the_air(shared_channel):
+@pytest.mark.parametrize(
+    ("shared_channel", "channel_count"), [(False, 2), (True, 1), (True, 2), (True, 16)]
+)
+def test_all_that_a_transceiver_sends_is_a_frame_under_the_rules_of_the_air(
+    shared_channel, channel_count
+):
     generator = random.Random(1)
     x_coordinates = [generator.uniform(0, 70) for _ in range(8)]
-    traced = TracedAir(*x_coordinates, loss=0.3, shared_channel=shared_channel)
-    channels = [n % 2 * shared_channel for n in traced.node_ids]
+    radio = {"loss": 0.3, "shared_channel": shared_channel, "channels": channel_count}
+    traced = TracedAir(*x_coordinates, **radio)
+    channels = [n % min(2, channel_count) * shared_channel for n in traced.node_ids]
     sent_counts = Counter()
     for node_id in traced.node_ids:
         traced.air.submit(node_id, [Tune(channels[node_id])], 0)
@@ -107,6 +112,9 @@ def test_all_that_a_transceiver_sends_is_a_frame_under_the_rules_of_the_air(shar
         assert air_bytes + sum(counters["received_bytes"].values()) <= (now + 0.1) * 31_250
         for reception in traced.list_events(node_id, Reception) if shared_channel else ():
             check_reception(traced, node_id, reception)
+        if shared_channel:
+            check_retunes(traced, node_id)
+    assert (max(signal[4] for signal in traced.signals) > 1) == (channel_count > 2)
     received = {
         int.from_bytes(reception.frame)
         for node_id in traced.node_ids
@@ -136,6 +144,53 @@ def check_reception(traced, node_id, reception):
             assert other_end_s < start_s + 1e-9 or other_start_s > end_s + 0.0002 - 1e-9
         elif other_channel == channel and min(other_end_s - start_s, end_s - other_start_s) > 1e-9:
             assert traced.links.get_link(other, node_id).distance_m >= 1.26 * link.distance_m
+
+
+def check_retunes(traced, node_id):
+    """Between its frames on two channels, a radio retunes, and then turns around if it sends."""
+    ends_s = {reception.t for reception in traced.list_events(node_id, Reception)}
+    signals = [s for s in traced.signals if s[0] == node_id or s[2] in ends_s]
+    for first, second in pairwise(sorted(signals, key=lambda signal: signal[1])):
+        deaf_s = 0.0002 * (first[4] != second[4])
+        deaf_s += 0.0002 * (second[0] == node_id and (first[0] != node_id or deaf_s > 0))
+        assert second[1] - first[2] > deaf_s - 1e-9
+
+
+def test_a_session_starts_after_a_retune_and_a_turnaround():
+    traced = TracedAir(0, 5, channels=16)
+    for _ in range(QUEUE_FRAMES):
+        traced.send_frame(0, 1)
+    traced.run_intervals(20)
+    signals = sorted(traced.signals, key=lambda signal: signal[1])
+    gaps_s = [second[1] - first[2] for first, second in pairwise(signals) if first[4] != second[4]]
+    assert traced.count_outcomes(0) == {SendOutcome.DELIVERED: QUEUE_FRAMES}
+    assert {signal[4] for signal in signals if signal[3] == 250} == {15}
+    assert min(gaps_s) > 0.0004 - 1e-9
+
+
+@pytest.mark.parametrize("node_id", [0, 1])
+def test_transceiver_in_a_session_cannot_tell_why_its_peer_is_silent(node_id):
+    """Node 0 sends to node 1, and node 2 sends to `node_id` as soon as the peer falls silent."""
+    peer_id = 1 - node_id
+
+    def trace_node(silence_peer):
+        traced = TracedAir(0, 5, 10, channels=16)
+        for _ in range(QUEUE_FRAMES):
+            traced.send_frame(0, 1)
+        radios = traced.air._channel.radios
+        while not (radios["channel"][:2].all() and radios["outgoing_count"][node_id]):
+            traced.air.advance(traced.air.now + STEP_S)
+        silence_peer(traced)
+        traced.send_frame(2, node_id, length=8)
+        traced.run_intervals(60)
+        assert traced.count_outcomes(2) == {SendOutcome.DELIVERED: 1}
+        assert radios["channel"][node_id] == 0
+        return traced.list_signals(node_id)
+
+    def cut_off_peer(traced):
+        traced.links.cut_pairs.update([(peer_id, node_id), (peer_id, 2)])
+
+    assert trace_node(cut_off_peer) == trace_node(lambda traced: traced.air.power_off(peer_id))
 
 
 def test_sender_cannot_tell_why_it_hears_nothing():
