@@ -64,3 +64,6 @@ up to 0.07 m worse than uncorrected, all in bent corridors. With the full drift 
 `field-demo` seed 931 warned at 183 s. Its scouts had landed after 60 to 100 s of frames with drift not ruled out, and
 the timeout of 180 s, after which more likely than not suffices, ran on while they saw nothing. It now counts sensing
 time. A sensor that sees almost no surface twice (under 0.05 anchors a second, against 0.17 or more for 8 x 8 pixels) gets 45 s.
+
+One of 14 further missions warned at 35 s: one of 19 scouts had passed 95% by chance, and then landed. The report now needs
+99.5%, while the correction still starts at 95%. The table above counts the flights that pass 95%.

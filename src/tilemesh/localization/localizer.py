@@ -31,6 +31,8 @@ EXACT_PROBABILITY: Final = 0.05
 """Below this probability of drift, the odometry counts as exact."""
 _DRIFTING_PROBABILITY: Final = 0.95
 """Above this probability, drift counts as shown."""
+_WARNING_PROBABILITY: Final = 0.995
+"""Higher, since one false alarm among all scouts makes the tablet warn."""
 _DECISION_TIMEOUT_S: Final = 180.0
 """Of sensing. Time on the ground gives no evidence."""
 _BLIND_TIMEOUT_S: Final = 45.0
@@ -126,7 +128,7 @@ class Localizer:
         """Whether drift is shown, or is more likely than not and the sensor cannot decide."""
         is_blind = self._drift.residual_count < _MIN_RESIDUAL_RATE_HZ * self._sensing_s
         is_undecidable = self._sensing_s > (_BLIND_TIMEOUT_S if is_blind else _DECISION_TIMEOUT_S)
-        return self.drift_probability > (0.5 if is_undecidable else _DRIFTING_PROBABILITY)
+        return self.drift_probability > (0.5 if is_undecidable else _WARNING_PROBABILITY)
 
     def mark_lost(self, now: float) -> None:
         """Distrust all frames so far, so that only the shared map can verify the pose."""
