@@ -123,3 +123,22 @@ A tile is cut off while its shard or its floor's scouts are silent, or its neare
 since. A drone is silent after 18 s; later with several hundred drones or a slower radio. A floor whose drones all fell
 silent stays cut off until one is heard there. One that was never heard is cut off once drones are missing: until then,
 they may still be on their way.
+
+## After the changes for congestion
+
+`field-demo`, seeds 1001 to 1024. Twelve missions without faults had no cut-off floor and no silent drone.
+
+| Partition | Seed | First frame there, s | "Cut off" after, s | Cleared after healing, s |
+|---|---|---|---|---|
+| Floor 1 from launch | 1013 | 6 | 19 | 3 |
+| Floor 2 from launch | 1011, 1012 | 22, 24 | 40, 41 | 2, 2 |
+| Floor 1 later | 1022, 1024 | | 18, 18 | 10, 5 |
+| Floor 2 later | 1021, 1023 | | 16, 17 | Not by the end, 20 s later |
+
+On seeds 1011 and 1012 the tablet's views and statuses are identical with and without the partition until 22 and 24 s. No
+rule can therefore say "Cut off" at 20 s without a false alarm. The page says what is known after 18 s: no contact since the
+launch, not reached yet or cut off.
+
+On seeds 1021 and 1023 every drone had left the floor in search of contact, so nothing could show that it had healed. The
+tablet now sends one scout to such a floor, and seed 1021 cleared after 31 s. On a later commit, seed 1023 had a relay at
+the floor's level that stayed in contact, and the warning ended after 35 s of the partition, when the scouts had left.

@@ -104,3 +104,18 @@ def test_only_a_flying_scout_on_its_floor_visits_the_priority_region():
     assert contacts.priority_visit_s is None
     record_position(contacts, 5, SCOUT, (8, 6, 4))
     assert contacts.priority_visit_s == 5
+
+
+def test_silent_floor_is_probed_only_while_no_drone_is_on_it():
+    contacts = ContactTable(PLAN, None)
+    for t in (1, 6):
+        record_position(contacts, t, SCOUT, (10, 10, 7))
+    contacts.record_silences(30)
+    assert (list(contacts.floor_silence_s), contacts.list_probe_tiles()) == ([2], [])
+    record_position(contacts, 31, SCOUT, (10, 10, 4))
+    (tile,) = contacts.list_probe_tiles()
+    assert math.dist(PLAN.grid.get_tile_center(tile), (10, 10, 7.5)) <= 6
+    for t in (36, 41):
+        record_position(contacts, t, SCOUT, (10, 10, 7))
+    record_position(contacts, 46, SCOUT, (10, 10, 4))
+    assert (contacts.floor_silence_s, contacts.list_probe_tiles()) == ({}, [])

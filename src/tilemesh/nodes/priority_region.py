@@ -81,6 +81,10 @@ class RegionDispatcher:
         self._task_ids = itertools.count(1 + math.ceil(10 * now))  # Differs after a restart.
         self._repeat_s = now
 
+    @property
+    def has_tasks(self) -> bool:
+        return bool(self._tasks)
+
     def mark_region(self, now: float, tiles: Collection[int]) -> None:
         """Replace the operator's region. An exploring swarm surveys it, again at each call."""
         self._marked_region = _enclose_tiles(self._plan.grid, tiles) if tiles else None

@@ -3,7 +3,7 @@
 
 from contextlib import suppress
 from functools import cached_property
-from typing import Any
+from typing import Any, Final
 
 from tilemesh.model.errors import MalformedDataError
 from tilemesh.model.field.views import TileView
@@ -18,6 +18,8 @@ from tilemesh.nodes.tablet.node import Tablet
 from tilemesh.protocol.hardware import Platform, SensorFrame
 from tilemesh.protocol.messages import Message
 from tilemesh.protocol.mission import MissionPlan
+
+_PROBE_INTERVAL_S: Final = 5.0
 
 
 class _NavigationMixin(MeshNode):
@@ -70,7 +72,7 @@ class ExploringReplica(_NavigationMixin, Replica):
 class ExploringTablet(_NavigationMixin, Tablet):
     def __init__(self, plan: MissionPlan, platform: Platform, now: float) -> None:
         super().__init__(plan, platform, now)
-        self._gaps = MapGaps(plan)
+        self._gaps, self._probe_s = MapGaps(plan), now
         for row in self._store.newest_views.values():
             with suppress(MalformedDataError):
                 self._record_view(row.tile, self._context.model.decode_view(row.data, row.quality))
@@ -78,6 +80,9 @@ class ExploringTablet(_NavigationMixin, Tablet):
     def poll(self, now: float) -> None:
         if tiles := self._gaps.pop_due_tiles(now):
             self._regions.add_tasks(now, tiles)
+        if now >= self._probe_s and not self._regions.has_tasks:
+            self._probe_s = now + _PROBE_INTERVAL_S
+            self._regions.add_tasks(now, self._contacts.list_probe_tiles()[:1])
         super().poll(now)
 
     def _record_view(self, tile: int, view: TileView) -> None:

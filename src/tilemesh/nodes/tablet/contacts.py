@@ -92,6 +92,20 @@ class ContactTable:
             and now - report.t <= self._timeout_s
         }
 
+    def list_probe_tiles(self) -> list[int]:
+        """Return the last visited tile of each silent floor that every drone has left.
+
+        Only a scout that flies there can show that its radio works again.
+        """
+        get_floor = self._plan.get_floor
+        occupied_floors = {get_floor(report.position[2]) for report in self.positions.values()}
+        tiles = []
+        for floor in sorted(self.floor_silence_s.keys() - occupied_floors):
+            is_on_floor = [get_floor(z) == floor for z in self._tile_centers[:, 2].tolist()]
+            if (visits_s := self.tile_visits * is_on_floor).any():
+                tiles.append(int(visits_s.argmax()))
+        return tiles
+
     def record_silences(self, now: float) -> None:
         """Update `floor_silence_s`, and `is_revisited` of each silent drone."""
         reports = list(self.positions.values())
