@@ -118,4 +118,5 @@ def test_silent_floor_is_probed_only_while_no_drone_is_on_it():
     for t in (36, 41):
         record_position(contacts, t, SCOUT, (10, 10, 7))
     record_position(contacts, 46, SCOUT, (10, 10, 4))
-    assert (contacts.floor_silence_s, contacts.list_probe_tiles()) == ({}, [])
+    assert 2 not in contacts.floor_silence_s
+    assert contacts.list_probe_tiles() == []

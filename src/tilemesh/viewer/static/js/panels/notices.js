@@ -49,7 +49,8 @@ function* listNotices() {
     status.tile_states.includes(TileState.CURRENT)
   ) {
     yield ["landed", "The scouts have landed, so changes go unseen. Priority sends them again."];
-  } else if (unobservedFloors.length) {
+  } else if (unobservedFloors.length && layout.is_exploring) {
+    // A planned flight returns by itself, so the age on each floor's button suffices there.
     const duration = formatDuration(Math.min(...agesS.filter(Boolean)));
     yield [
       "unobserved",
