@@ -159,3 +159,62 @@ sight whether the map contradicts what it has seen, and reads those tiles.
 A delta carries its observation times, and a tile keeps the newest time of surface and of open space per cell. Times
 come from the scouts' clocks. No promise depends on them: a clock that is 10 s off misorders only evidence from within
 10 s of a change.
+
+## The patches that kept returning to small holes
+
+`demo` seed 943 ended unusable: a hole of 0.5 m, seen almost only from 3.6 m or more, collected patches for two
+minutes. Three causes were found, the largest last.
+
+- **Too few votes.** A drop needed a wall normal, and a ray end 6.5 cm beyond a patch that is quantized to 9.4 cm. But
+  the pixels 0.7 m to the left and right share the frame's pose error, and against them a ray that enters the hole is
+  too long by up to ten standard deviations. Such a pixel now votes where its ray crosses the floor's plane.
+- **One contradicted patch was not worth a write.**
+- **Recessed patches were exempt.** Samples from the hole's wall average to a patch about 0.1 m below the deck, or in
+  the next layer. It failed the test for level surroundings, so it passed for a step, whatever its score.
+
+The table gives the share of the scoring's probes that are blocked, with no radio, in buildings whose 18 openings are
+all 0.5 m wide. Each row is on top of the last, and the seeds were used for tuning.
+
+| Change | Exploring flights, dirty sensor | Closed | Planned flights, at 60 and 180 s |
+|---|---|---|---|
+| Before | 15.9% | 6 of 72 | 10.9 and 2.9% (54 holes) |
+| Rays compared within their frame | 9.9% | 4 of 72 | 7.2 and 1.4% (54 holes) |
+| One patch in a hole is worth a write | 8.2% | 2 of 72 | |
+| Lower thresholds, and a reach of 0.15 m instead of 0.125 m; recessed patches count as level | 4.0% | 1 of 108 | 5.7 and 0.5% (108 holes) |
+| **Thresholds raised again; one core hit fills a gap; copies in the next layer are withheld** | 5.7% | 1 of 108 | |
+
+The last row gives some of the gain back, because every withheld patch of true floor is an unknown pixel. On three
+ordinary maps, the unknown share of the ground floor's walkable area was 2.3% before, 2.5% in the fourth row and 2.2%
+in the last. Without any withholding it is 1.5%, but 5 holes of 108 close. Ordinary buildings get 2 to 6% more deltas,
+and the fire station's scores did not change.
+
+What failed: a vote at the middle of the ray's path through the hole (13.1% against 9.9%), and dropping the samples of
+such rays (6.6% against 7.2%), which would also lose the floor of a shallow pit.
+
+## A collapse makes scouts lost
+
+On two floors of 64 m, a whole tile of fallen slab stayed for 56 s although a scout had contradicted it at once. A
+collapse conflicts with the map, so six of the scouts were lost for up to 20 s, and a lost scout shed each tile that
+came due. It now keeps them unless its depth images have shown a wrong motion. Keeping them always was not an option:
+a yaw error that ends by itself leaves no shift by which to discard them.
+
+Most other late points had exactly three frames through them, the last too flat or too distant to vote. So two frames
+now mark level surface as changed. Together, on the runs that showed the causes:
+
+| Run | Gone within 30 s | Pixels over a drop, walkable after 30 s |
+|---|---|---|
+| Two floors of 64 m, 40 drones | 97.8%, then 99.0% | 153, then 0 |
+| `field-demo`, floors 1 and 2 collapsing at 65 s | 96.1%, then 99.1% | 24, then 0 |
+
+On new seeds, simulated:
+
+| Run | Gone within 30 s | Pixels over a drop, walkable after 30 s |
+|---|---|---|
+| `field-demo`, one floor at 90 s or two at 65 s: the six of seeds 1321 to 1328 in which a scout saw it | 98.8%; 96.2% in the worst run | 15 of 17,946, all in one run; 11 stayed |
+| Two floors of 64 m, seed 1329 | 97.4% | 135 of 16,266; none stayed |
+
+Eight pixels in two runs were walkable again after being a hole; they were not examined. In the worst run, most of the
+late points lay in one tile, whose scout flew at the slab's own height. On seed 1329, nine scouts were lost for up to
+24 s, and a lost scout still writes nothing.
+
+`demo` seeds 943 and 1331 to 1354, and `pollard` seeds 1301 to 1303, stayed usable and ended with every hole open.

@@ -171,3 +171,28 @@ unknown. The planner was left unchanged: reaching them would take a route into u
 
 On the same maps, 0 to 0.32% of solid deck shows as a hole, 0.11% on average against a target of 0.1%. The seven areas
 that were examined are all within 1.5 m of an outer wall.
+
+## False holes, and what still misses
+
+Without the scouts' filter for small holes, two thirds of the false hole pixels disappear (17 instead of 51 on three
+replayed flights). It withholds a floor patch in a gap until a ray hits its core, and near outer walls few rays land.
+Such a gap cannot be told from a hole by itself, but by its surroundings: around every true hole of 0.5 m, at least 88%
+of the deck was mapped on both sides, and around the false ones at most 64%. Patches on the hole's wall do not separate
+them, since several true holes had none. So a gap is a hole only if 80% of the deck within 0.5 m was seen from above.
+On sixteen stored maps that halved the false pixels, from 0.11 to 0.05%, and no true small hole was lost.
+
+| `field-demo` seeds 1311 to 1320, 170 s | Targets reached | Worst floor | Routes with a defect |
+|---|---|---|---|
+| Person, 0.5 x 1.5 m | 98.9% | 92% | 2 of 2,966, at a drop |
+| Person, 1.0 x 1.8 m | 98.9% | 96% | 0 of 2,967 |
+| Drone | 100% | 99% | 1 of 2,999 hit true surface; not examined |
+
+Of their solid deck, 0.04% shows as a hole. On `pollard` at 220 s that is 0.07%, or 0.11% with the dirty sensor (one
+run each).
+
+One floor of 30 is again under 95% for a person of 0.5 m: 92 of 100 targets, and 96% of 600. About
+2% of a ground floor's walkable area is unknown, in corners and at the foot of slopes, and a quarter to two fifths of
+its level part was hit by no ray. With 100 targets, such a floor now and then falls below 95%.
+
+Two routes on seed 1312 pass exactly over the corner of a hole, between it and a column, where the map overhangs by two
+pixels. They are flagged. A tenfold penalty for ledges did not change them.
