@@ -140,7 +140,8 @@ rule can therefore say "Cut off" at 20 s without a false alarm. The page says wh
 launch, not reached yet or cut off.
 
 On seeds 1021 and 1023 every drone had left the floor in search of contact, so nothing could show that it had healed. The
-tablet now sends one scout to such a floor, and seed 1021 cleared after 31 s. On a later commit, seed 1023 had a relay at
+tablet now sends one scout to such a floor, and seeds 1021, 1025 and 1026 cleared after 31, 17 and 11 s.
+On a later commit, seed 1023 had a relay at
 the floor's level that stayed in contact, and the warning ended after 35 s of the partition, when the scouts had left.
 That run also announced two false changes, of 2 m² for 9 s and of 4 m² for 33 s, with no scout lost or corrected. The other
 18 runs announced none. The cause was not found.
