@@ -138,3 +138,14 @@ changes to attempts, acknowledgement copies and session lengths moved the feed's
   Four ways to shorten them only under contention did not trigger: one sender keeps the receiver, which then hears no other.
 - **Smaller least gains** (8 to 25 m² a batch in place of 60) sent 3 to 5 MB more, and were usable no earlier on four seeds.
 - **Rarer witness moves** changed nothing beyond the noise.
+
+## The resulting rules of medium access
+
+- Each node listens on one of the first seven channels, by its id. A sender backs off on its own
+  channel, and goes to the receiver's only to send.
+- Most senders to a relay cannot hear each other. So with several channels, only probes and short frames use
+  the receiver's. Their acknowledgement starts a **session**, in which both move to one of the last nine channels.
+- A sender declares its backlog, and the acknowledgement reserves its next turn. So busy senders are
+  served in turn, even if they cannot hear each other.
+- The backoff grows large only on a channel that is sensed to be busy, so loss alone does not slow it.
+- A radio that others send to listens for a time in proportion to what it has sent.

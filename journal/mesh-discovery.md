@@ -58,3 +58,13 @@ routes tripled the hops. In a stairwell one slab adds 15 m at once, so links age
 On 16 channels with shadowing, the first 50 s of that replay lost 29% of the messages, and beacons,
 which go out on every channel, were a quarter of the bytes. That was before the last bug in
 [medium access](medium-access.md) was fixed.
+
+## The resulting rules
+
+| Part | What holds |
+|---|---|
+| Links | Frames carry a keyed tag and are not encrypted. A challenge starts each session, so frames of earlier sessions are void |
+| Discovery | Relays beacon about every 2 s, and slower in a crowd. Each beacon carries the routing table on only some channels, so its cost per node is bounded |
+| Routes | A loop-free distance vector. A link costs more if it is lossy, or weak while an end moves. The radio's reach is learned from signal strengths |
+| Failures | A link fails after 2.5 s of unanswered frames, and a weak one in flight at its first silence. Its messages take detours that never revisit a relay, or wait briefly for a route |
+| Backpressure | A full relay blocks the class at the neighbour that fills it |
