@@ -243,3 +243,15 @@ def test_queued_reply_after_a_timeout_lets_the_scout_start_other_writes(start_sw
     assert route.timeout_count
     swarm.inject(write.target, scout_id, Unavailable(write.request.request_id, queued=True))
     assert not route.timeout_count
+
+
+def test_queries_become_rarer_while_the_leader_stays_busy(start_swarm):
+    swarm = start_swarm()
+    writer = swarm.get_node(swarm.scout_ids[0])._writer
+    swarm.wait_until(writer.list_deltas)
+    submit, delays_s = writer.list_deltas()[0].submit, []
+    write = writer._writes[submit.tile]
+    for now in 100, 120, 400:
+        writer.handle_message(now, write.target, Outcome(submit.delta_id, Status.BUSY, 0))
+        delays_s.append(write.deadline_s - now)
+    assert [delay_s - delays_s[0] for delay_s in delays_s] == pytest.approx([0, 5, 11])

@@ -47,6 +47,8 @@ _TIMEOUT_PER_HOP_S: Final = 0.5
 _SLOW_RADIO_KBIT_S: Final = 50.0
 """Below this bit rate, timeouts grow with the frame time, or retries would fill the radios."""
 _RETRY_DELAY_S: Final = 1.0
+_BUSY_SHARE: Final = 0.25
+"""Of the time for which the leader has been busy. Queries would otherwise fill a slow path."""
 _PROMPT_ATTEMPT_COUNT: Final = 4
 _MAX_PAUSE_S: Final = 60
 _QUEUED_RETRY_DELAY_S: Final = 7.0
@@ -69,6 +71,8 @@ class _Write(Generic[_Delta]):
     """No reply is awaited, so the deadline is that of the next transmission and not a timeout."""
     timeout_count: int = 0
     is_payload_sent: bool = False
+    busy_s: float = math.inf
+    """When the leader first answered that it is busy."""
     first_request: tuple[int, float] | None = None
     """The target and the time of the first transmission since the last reply."""
 
@@ -370,8 +374,9 @@ class TileWriter(ABC, Generic[_Delta]):
         self._record_answer(now, source, write)
         shard = self._get_shard(write.tile)
         if outcome.status == Status.BUSY:
-            write.is_answered = True
-            write.deadline_s = now + _RETRY_DELAY_S + self._round_trips[shard].smoothed_s
+            write.is_answered, write.busy_s = True, min(write.busy_s, now)
+            delay_s = min(_RETRY_DELAY_S + _BUSY_SHARE * (now - write.busy_s), _MAX_TIMEOUT_S)
+            write.deadline_s = now + delay_s + self._round_trips[shard].smoothed_s
         elif outcome.status == Status.UNKNOWN:
             if source == write.target and not self._context.mesh.is_queued(source, write.tile):
                 self._transmit(now, write, sends_payload=True)
