@@ -111,7 +111,7 @@ seven replicas, and are 15 to 30 s later than the others. Usable, in s, on seeds
 | Every 1 s, and elections 2.5 ranges before it | 210 | 200 | >200 | 195 | 32 to 38 |
 
 One seed varies by 30 s between near-identical codes, so four seeds cannot rank these. We took 1 s for its median acknowledgement
-of 1.9 s in place of 2.4, and kept shards silent in flight. A subscription in one round trip is the next thing to build.
+of 1.9 s in place of 2.4, and kept shards silent in flight.
 
 ## One channel, and 50% loss
 
@@ -131,8 +131,36 @@ usable on one channel (0.23 on average at 300 s): its first elections need a des
 At 50% loss the mesh has about 60% of its capacity, and the upper three floors were under 0.45 at 280 s. In the replay, none of seven
 changes to attempts, acknowledgement copies and session lengths moved the feed's 22% of lost messages by more than 6 points.
 
+## New seeds
+
+Seeds 1201 to 1205 at 8455816, simulated, each with a clean audit. Usable, in s, and `explored_s` for `field`:
+
+| Mission | 1201 | 1202 | 1203 | 1204 | 1205 |
+|---|---|---|---|---|---|
+| `field` | 195 (159) | 210 (183) | 215 (183) | 225 (178) | 200 (172) |
+| With 127-byte frames | Not by 330 | 235 | 240 | 320 | Not by 330 |
+| `pollard` | 160 | 165 | 160 | 160 | 155 |
+| `pollard` on 16 channels | 175 | 190 | 190 | 215 | 185 |
+
+Of `field`'s 37 MB on seed 1206, 20 MB were headers, acknowledgements, probes and beacons, 5.9 MB replication and 3.5 MB the feed.
+So the target of 22 MB needs fewer frames, not smaller payloads. Seed 1201 of `pollard` shed 0.2 million samples; we did not find out why.
+
+With 127-byte frames, one upper shard of seed 1205 took no writes from 164 to 256 s. Its leader was not the nearest replica, so it had
+not moved its witnesses from the entrance, and each of two elections took 22 to 32 s. Moving distant witnesses at once made that seed usable
+at 225 s, but not two others by 230 and 245 s. That proves little, so it is not in the product.
+
+## Why `field` is never detailed
+
+Seed 1206 flew to 620 s. After the map was usable, the scouts flew on over other scouts' areas, and read every tile that they saw:
+125,000 reads for 21,000 deltas, three quarters of them a scout's first of that tile. Bases took 33 of the 167 MB, and kept
+the busiest relays 70% busy, so the idle class that carries plain colour nearly stopped: 1,345 such views in all. Scouts wrote only 660
+appearance deltas. The likely reason, by reading, is that a full scout drops trained features before it drops cached views.
+The first thing to try is not to read a tile whose coverage is complete, unless the scout has seen an opening in it.
+
 ## What did not work
 
+- **A subscription that does not wait for the confirmed index.** Views left 1 to 2 s after the request arrived, but lost replies and
+  crossed statuses caused repeated subscriptions, and one run showed no gain. The confirmation belongs in the subscription itself.
 - **Fair sessions.** Fifty saturating senders get 14.7 kB/s in place of 11.5, but Jain's index falls from 0.35 to 0.26, and 58 links
   fail in 20 s, where none did. Sessions of four frames with reservations gave 0.82 and 7, but cost one link a fifth of its goodput.
   Four ways to shorten them only under contention did not trigger: one sender keeps the receiver, which then hears no other.
