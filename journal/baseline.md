@@ -42,3 +42,17 @@ The generator, planner, sensor and scorer were refactored later. For `pollard`, 
 give the same bytes for the building, all flights and 18 sensor frames. Both scorers were also given the same
 170 s of tablet views, and every sample and final score was identical. Mesh files are now read more exactly, which
 changed the sample tunnel's flight plan slightly; no comparison with `baseline` uses a mesh.
+
+## The baseline of `field` on the transceiver
+
+It is commit 8455816, the first on the transceiver with which `field` was flown to a usable map on real processes. It and 80554a7 ran
+`tilemesh run field --seed N --no-viewer --stop-when-usable --set duration_s=270 --set drain_s=0` alternately, on 32 AMD EPYC cores.
+Every run was valid, held 0.99 of real time or more, and had a clean audit.
+
+| Seed | 80554a7: worst recall at 270 s | MB by 270 s | 8455816: usable, s | Seen enough, s | MB by then | Acknowledgement p99, s | Simulated, s |
+|---|---|---|---|---|---|---|---|
+| 1201 | 0.00 | 88 | 255 | 175 | 53 | 37 | 195 |
+| 1202 | 0.13 | 84 | 210 | 188 | 35 | 14 | 210 |
+| 1203 | 0.06 | 87 | 210 | 185 | 34 | 7.0 | 215 |
+
+The host's other guests delayed the run of 255 s by 618 processor seconds, against 104 and 3. One run cannot tell that from chance.
