@@ -189,3 +189,39 @@ fixed window of 6 kB trades one target for the other. With 24 drones and five cl
 | 15 | 57% | 4.41 |
 
 A window that follows the round trip was not tried.
+
+## Full radios on the self-organizing mesh
+
+With shards by floor, the hot landing's tiles belong to three shards. On seed 1 at 19da06c, flown to 315 s, their members
+used 86%, 85% and 62% of their radios. But the tile with the most writers was none of theirs: it lay at the entrance.
+The cause was in the scouts, not in the transceiver. The busiest leader's radio was full throughout.
+
+- **Small gains waited longer than none.** Noise gives a hot tile a little novelty, which made it fresh evidence. That
+  waits up to 240 s for other scouts, and the tile's redundant samples waited with it. Transit evidence was sent
+  from 250 s on. With `send_redundant` no wait saves a write, so both are now redundant writes.
+- **One busy leader held a scout's whole window** of six redundant writes. Each neighbouring leader now has its own.
+- **Redundant evidence waits 2 s, not 5 s.** That also raises the load on the other floors: the swarm writes 420 deltas a
+  second in place of 250.
+
+A reduced mission has 4 floors, 16 replicas, 4 sweeping and 42 hotspot scouts. One run each, at about 105 to 125 s:
+
+| Change | Writes a second | The three hot leaders' radios, % |
+|---|---|---|
+| None | 43 | 99, 59, 36 |
+| A window per shard, and 2 s | 40 | 99, 57, 36 |
+| Small gains as redundant writes | 48 | 98, 59, 55 |
+| Both | 70 | 99, 96, 57 |
+
+`tilemesh simulate pollard-dropout --set duration_s=520 --set drain_s=0`, one run on seed 1, which was also the tuning seed:
+
+| Measure | Result | Target |
+|---|---|---|
+| Hot radios; oldest refused base | 89%; 1,615 versions | 80%; 24 |
+| Usable at | **440 s** | 430 s |
+| Drain | **None of 40 scouts in 120 s**; 5.2 of 20 MB were left after 110 s | 90 s |
+| `backlog_recall`; `final_recall` | 0.996; 1.000 | 0.95; 0.97 |
+
+**The run's validity depends on which tile is the hottest.** Five tiles had 36 writers each, and the lowest index counts.
+The members of the other two shards used 94% and 74%. The last has a member on floor 8, whose scouts are out of range, so
+another seed may be invalid. Followers that send the bases would move load to that member; this was not tried.
+The drain was not measured without these changes.

@@ -10,7 +10,7 @@ whether a real drone could have it. Each fix is a commit of its own, so that an 
 | A landing probed with a radius of 1 cm | A drone landed through a 3 cm crack | The whole sphere lands | A drone can perch on rubble or on the rim of a hole |
 | `color_psnr_db` left out unmapped points, and the flat PSNR did not | Read in the code | They count as mid-grey | Omitting half of the tiles scores as painting them grey |
 | `explored_s` counted replicas' frames | Read in the code | Scouts' frames only | |
-| `pollard-dropout` no longer checked that it was hard | Its limits were deleted with the held backlog | The fault has `min_base_age` and `min_radio_use` | It is not hard enough; see below |
+| `pollard-dropout` no longer checked that it was hard | Its limits were deleted with the held backlog | The fault has `min_base_age` and `min_radio_use` | It was not hard enough; see below |
 | The reference flight plan used the nodes' path search | Tuning exploration could change the reference | Each has its own, and `lint-imports` forbids the import | 2,000 random grids gave the nodes the same paths |
 | A quarantine renamed the WAL before its database | Read in the code: a crash in between leaves an earlier state that looks intact | The database goes first, and each rename is synced | |
 
@@ -45,6 +45,7 @@ they used 85 to 89%. Only two replicas of the swarm were above 70%. The check th
 lowered, and no traffic was added to meet it.
 
 That check took the shard's members at the end of the run, although members move. It now takes those at the return.
+The scouts' schedule [was the cause](dropouts.md#full-radios-on-the-self-organizing-mesh), and one run is now valid, at 89%.
 
 ## A test that never held
 

@@ -94,6 +94,30 @@ def test_transit_evidence_waits_for_an_idle_channel_despite_a_permit(start_swarm
     assert find_write_time(scout, shard, own) == own_s
 
 
+@pytest.mark.parametrize("send_redundant", ["false", "true"])
+def test_minor_evidence_waits_no_longer_than_redundant_evidence(start_swarm, send_redundant):
+    swarm = start_swarm(*TOWER, f"merge.send_redundant={send_redundant}")
+    schedule, tile = swarm.get_node(swarm.scout_ids[0])._schedule, swarm.placement.get_tiles(0)[0]
+    minor_class = WriteClass.REDUNDANT if send_redundant == "true" else WriteClass.FRESH
+    for pending, expected_class in [
+        (PendingTile(0, 0, 0, 0.16), minor_class),
+        (PendingTile(0, 0, 0, 9, is_transit=True), minor_class),
+        (PendingTile(0, 0, 0, 9), WriteClass.FRESH),
+        (PendingTile(0, 0, 0, 9, is_transit=True, is_contradicted=True), WriteClass.FRESH),
+    ]:
+        assert list(schedule.group_tiles({tile: pending})) == [(0, expected_class)]
+
+
+@pytest.mark.parametrize("is_neighbour", [False, True])
+def test_redundant_writes_to_one_neighbour_leave_room_for_another(start_swarm, is_neighbour):
+    swarm = start_swarm(*TOWER, "merge.send_redundant=true")
+    scout, write_class = swarm.get_node(swarm.scout_ids[0]), WriteClass.REDUNDANT
+    scout._mesh.get_relay = lambda node_id: is_neighbour or None
+    for tile in swarm.placement.get_tiles(0)[: write_class.window]:
+        scout._writer.start_read(0.0, tile, write_class, write_class.write_priority)
+    assert scout._writer.count_free_slots(1, write_class) == write_class.window * is_neighbour
+
+
 def test_tablet_polls_no_shard_whose_leader_reports(start_swarm):
     swarm = start_swarm("radio.loss=0", "duration_s=150", "building.textures=false")
     swarm.run_for(100)

@@ -111,12 +111,7 @@ class TileWriter(ABC, Generic[_Delta]):
 
     def count_active_writes(self, write_class: WriteClass) -> int:
         """Count the writes in `write_class`, except those stalled on an unreachable shard."""
-        return sum(
-            w.write_class is write_class
-            and w.timeout_count < 2
-            and self._get_shard(w.tile) not in self._resume_s
-            for w in self._writes.values()
-        )
+        return len(self._list_active_shards(write_class))
 
     def list_tiles(self) -> list[int]:
         return list(self._writes)
@@ -142,7 +137,7 @@ class TileWriter(ABC, Generic[_Delta]):
             return 0
         free_count = min(
             1 if is_silent else _MAX_BATCH_TILE_COUNT,
-            write_class.window - self.count_active_writes(write_class),
+            write_class.window - self._count_window_writes(shard, write_class),
             _MAX_WRITE_COUNT - len(self._writes),
         )
         return max(0, free_count)
@@ -203,6 +198,23 @@ class TileWriter(ABC, Generic[_Delta]):
                 self._handle_unavailable(now, source, message)
             case Redirect():
                 self._handle_redirect(now, source, message)
+
+    def _count_window_writes(self, shard: int, write_class: WriteClass) -> int:
+        """Each neighbouring leader has its own redundant window, so a busy one idles no other."""
+        if write_class is not WriteClass.REDUNDANT:
+            return self.count_active_writes(write_class)
+        window = self._get_window_key(shard)
+        return sum(self._get_window_key(s) == window for s in self._list_active_shards(write_class))
+
+    def _get_window_key(self, shard: int) -> int | None:
+        is_neighbour = self._context.mesh.get_relay(self._directory.get_route(shard).target)
+        return shard if is_neighbour else None
+
+    def _list_active_shards(self, write_class: WriteClass) -> list[int]:
+        """Return the shard of each write that `count_active_writes` counts."""
+        writes = (w for w in self._writes.values() if w.write_class is write_class)
+        shards = (self._get_shard(write.tile) for write in writes if write.timeout_count < 2)
+        return [shard for shard in shards if shard not in self._resume_s]
 
     def _needs_grant(self, *, is_rebase: bool) -> bool:
         return is_rebase or self._context.plan.send_redundant

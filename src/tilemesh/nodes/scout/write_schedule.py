@@ -45,7 +45,7 @@ _DEPLOYMENT_WAIT_FACTOR: Final = 12.0
 _MAX_TRANSIT_LOAD: Final = 0.12
 _BUSY_TRANSIT_FACTOR: Final = 5.0
 _COVERAGE_LIFETIME_S: Final = 20.0
-_REDUNDANT_WAIT_S: Final = 5.0
+_REDUNDANT_WAIT_S: Final = 2.0
 _SENSOR_STOPPED_S: Final = 5.0
 _LOW_MEMORY_S: Final = 5.0
 
@@ -123,7 +123,7 @@ class WriteSchedule:
             write_class, gain_m2 = WriteClass.FRESH, self._forecast.predict_gain(tile, pending)
             if pending.is_backlog:
                 write_class = WriteClass.BACKLOG
-            elif pending.novelty_m2 < MIN_NOVELTY_M2:
+            elif pending.novelty_m2 < MIN_NOVELTY_M2 or self._is_mostly_redundant(pending, gain_m2):
                 write_class, gain_m2 = WriteClass.REDUNDANT, 0.0
             groups[tile_shards[tile], write_class].append(Candidate(tile, gain_m2, pending))
         return groups
@@ -165,6 +165,11 @@ class WriteSchedule:
         is_probe = is_remote and coverage_age_s > _COVERAGE_LIFETIME_S
         tiles = [candidate.tile for candidate in candidates[: 1 if is_probe else None]]
         return Batch(shard, write_class, gain_m2, is_remote, tiles)
+
+    def _is_mostly_redundant(self, pending: PendingTile, gain_m2: float) -> bool:
+        """With `send_redundant`, waiting for other scouts saves no write, and blocks the tile."""
+        is_minor = pending.is_transit or gain_m2 < self._tile_gain_m2
+        return self._context.plan.send_redundant and is_minor and not pending.is_contradicted
 
     def _may_wait(self, now: float) -> bool:
         """A scout that has landed leaves the air to the others while they still find surface."""
