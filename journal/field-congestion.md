@@ -145,6 +145,10 @@ Seeds 1201 to 1205 at 8455816, simulated, each with a clean audit. Usable, in s,
 Of `field`'s 37 MB on seed 1206, 20 MB were headers, acknowledgements, probes and beacons, 5.9 MB replication and 3.5 MB the feed.
 So the target of 22 MB needs fewer frames, not smaller payloads. Seed 1201 of `pollard` shed 0.2 million samples; we did not find out why.
 
+`field-1000` (seed 1201, at 068f390) was explored at 281 s, and at 480 s had recalls of 0.94, 0.95, 0.91, 0.81, 0.64, 0.40 and 0.32 on its
+lower floors, and under 0.1 on the five others. It ran at 0.5 of real time with 10 workers. We did not trace it.
+`pollard-dropout` (seed 1, at d6208e0, until 460 s) was valid with hot radios at 87%, and usable at 430 s.
+
 With 127-byte frames, one upper shard of seed 1205 took no writes from 164 to 256 s. Its leader was not the nearest replica, so it had
 not moved its witnesses from the entrance, and each of two elections took 22 to 32 s. Moving distant witnesses at once made that seed usable
 at 225 s, but not two others by 230 and 245 s. That proves little, so it is not in the product.
