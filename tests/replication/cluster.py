@@ -264,8 +264,16 @@ class Cluster:
             self._record_frame(source, destination)
             self._record_frame(destination, source)
             self._copies.record_delivery(source, destination, message)
-            replica.service.handle_message(self.now + replica.clock_offset_s, source, message)
-            self._drive(replica)
+            try:
+                replica.service.handle_message(self.now + replica.clock_offset_s, source, message)
+            except PowerLossError:
+                self._handle_power_loss(destination)
+            else:
+                self._drive(replica)
+
+    def _handle_power_loss(self, node_id):
+        self.crash_replica(node_id)
+        self.on_power_loss(node_id)
 
     def _fire_timer(self, replica, timer_s):
         if timer_s == replica.timer_s:
@@ -290,8 +298,7 @@ class Cluster:
             if self.now >= replica.paused_until_s:
                 replica.service.poll(self.now + replica.clock_offset_s)
         except PowerLossError:
-            self.crash_replica(replica.node_id)
-            self.on_power_loss(replica.node_id)
+            self._handle_power_loss(replica.node_id)
             return
         replica.model.merges.clear()
         is_diverged = replica.service._diverged_shard is not None

@@ -32,6 +32,10 @@ def test_random_faults_break_no_promise():
     assert min(counts["applied"], counts["duplicates_suppressed"], counts["refused"]) > 50
 
 
+def test_power_loss_while_handling_a_message_breaks_no_promise():
+    assert run_seeds(7311722, 1)["crash_at_sync"] > 0
+
+
 def test_random_faults_during_repairs_break_no_promise(monkeypatch):
     """The thresholds are scaled to the search's short logs, and each replica in turn stalls."""
     has_entries = Shard._has_entries_to_apply
