@@ -98,7 +98,7 @@ A failure prints the command that reproduces it on the same commit. `make test` 
 | Checked afterwards | The audit; each payload was fitted on the base that it names; every sample is counted once; no node was stopped |
 | Progress | Within 400 s of the sensors' end, every delta has an outcome, every shard has three equal copies, and the tablet holds every acknowledged version |
 
-The search stays within [the guarantees](../docs/guarantees.md). It takes a second replica's disk only after the first loss has healed, except that two replicas of a healed swarm may fail at once. If a replica restarts while a destroyed one awaits replacement, a shard may need `tilemesh recover`, so that case is checked for everything but progress.
+The search stays within [the guarantees](../docs/guarantees.md). It takes a second replica's disk only after the first loss has healed, except that two replicas of a healed swarm may fail at once. If a replica restarts while a destroyed one awaits replacement, a shard may need `tilemesh recover`, so that case is checked for everything but progress. If a shard loses its quorum within 30 s of the tablet's destruction, [progress is checked on a second flight](independent-check.md#a-destroyed-tablet-is-a-lost-voter) in which the tablet returns.
 
 With `--field`, the drones explore on the shared channel, and no fault is held back: attrition, double losses, slow members, losses at launch, power cuts and the loss of two floors. Some faults wait for the worst moment, such as a change of members. Every case must make progress and pass the [independent checker](../tests/independent/promises.md).
 

@@ -56,4 +56,4 @@ and resumed after 36 s. Seed 9111 still needed 38 s for three copies: one surviv
 - **Three replicas and a destroyed tablet.** Fault search seeds 910005 and 910161 stall, as they did before these changes. In the first, one replica
   had been dropped, and the others restarted 7 s after the tablet's loss. In the second, a replica had been wiped and not yet renamed.
   Neither has a quorum. A rule that accepted the first would share only a restarted voter with another quorum. The search
-  does not count the tablet as a lost voter, so it demands progress there.
+  did not count the tablet as a lost voter, so it demanded progress there. [It now does](independent-check.md#a-destroyed-tablet-is-a-lost-voter).
