@@ -283,3 +283,71 @@ consensus search checks that every leader holds the committed entries. These tes
 - **One stall is open.** With crashes at any configuration, 1 of 450 further seeds never healed: the
   second fix exempts a shard that has had no in-sync members yet, and so has no data to lose. Without
   the exemption, that seed and 299 others heal; missions have not been measured that way.
+
+## The check at `068f390`
+
+After changes to the transceiver, routing, the consensus timers and the scouts' writes. No run broke a promise.
+**Two search seeds still fail the progress check,** both beyond the fault model.
+
+### Searches
+
+New seeds, for 16 minutes. Each worker took every third seed, so the upper end of a range has gaps.
+
+| Search | Seeds | Count | Acknowledged | Failed |
+|---|---|---|---|---|
+| Consensus | 7310000 to 7317750 | 7,179 | 404,933 applied | 7311722 |
+| Whole swarm | 7320000 to 7320444 | 444 | 69,797 | 7320175 |
+| `--field` | 7330000 to 7330164 | 126, of which 17 may need an operator and skip the progress check | 50,747 | **7330095** |
+| Whole swarm, new model: at most four replicas, and the tablet is destroyed | From 7350044 to 7361744 | 103 | 13,566 | **7351604** |
+
+| Seed | Cause | State |
+|---|---|---|
+| 7311722 | The test cluster caught its injected `PowerLossError` in `poll` only. A request to a dormant shard also syncs | The cluster is fixed, and the seed passes |
+| 7320175 | Three replicas. One was wiped 10 s after the tablet's destruction | Passes under the new model |
+| 7330095 | Two members were destroyed, at 29.0 and 35.2 s, and the third crashed at 35.8 s, before a seal. Its shard needs the operator, [as documented](../docs/replication.md#faults) | Still fails |
+| 7351604 | Of five voters, one was wiped at 6.9 s and the tablet destroyed at 7.0 s. A pause and a partition delayed the repair, and a third restarted at 42.7 s. That is after the new model's 30 s, which were not raised for this seed | Still fails |
+
+### Real processes
+
+The drones explore three floors on shared channels with 30% loss. Unless it is `field-demo`, a run has 16 to 22 drones, 15% duplication,
+15% reordering, `send_redundant` and `max_base_age` 2 or 4. In every run, scouts are also crashed, paused, wiped and cut off, and the tablet
+is rolled back, wiped and crashed. All 19 runs drained, and passed the audit and the 33 checks: 28,341 acknowledgements, 922 refusals and
+54,303 reads, 166 of them `unavailable`. Every fault hit a node.
+
+| Faults of replicas | Seeds | Acknowledged | Longest time in which a shard gave a waiting scout no outcome |
+|---|---|---|---|
+| 13 crashes and pauses, 9 s apart | 7340001; 7340011 | 1,453; 1,263 | 23 s; 23 s |
+| A leader wiped, and two rolled back, one as all others crash | 7340002; 7340012 | 1,621; 2,080 | 17 s; 16 s |
+| Four partitions, two one-way, with a crash and a wipe | 7340003; 7340013 | 1,160; 1,298 | 56 s; 46 s |
+| The leader and another replica destroyed at once, then a crash | 7340004; 7340014 | 1,896; 1,615 | 17 s; 16 s |
+| A leader destroyed and the next restarted, then another destroyed | 7340005; 7340015 | 1,893; 1,503 | 11 s; 11 s |
+| Two channels, 35% loss in bursts; leaders given 85% loss, paused and cut off | 7340006; 7340016 | 1,191; 1,417 | 23 s; 49 s |
+| 100 kbit/s; all nodes crash, then a wipe as all other replicas crash | 7340007; 7340017 | 1,374; 1,248 | 60 s; 50 s |
+| Leaders cut off nine times, then one destroyed | 7340008; 7340018 | 1,601; 1,062 | 33 s; 31 s |
+| `field-demo`: partitions; a destroy and a restart; disk losses | 7340021; 7340022; 7340023 | 1,429; 1,702; 1,535 | 36 s; 17 s; not measured |
+
+`d6208e0` changed the scouts' writes meanwhile, so the first four schedules ran again at `468341f`, on seeds 7340031 to 7340034. All drained
+and passed the audit and the 33 checks, with 6,628 acknowledgements. Their nodes stalled for 12 to 21% of the time, so they are invalid as
+measurements. The one with partitions had a `backlog_recall` of 0.892, under 0.95; the cause was not investigated. The searches were not repeated.
+
+### A destroyed tablet is a lost voter
+
+Seeds 910005 and 910161 stall, and the search's model was wrong. It treated the tablet as a client. Writes are promised to resume after
+a destroy and a restart only with five replicas, and the fault model has one lost disk at a time.
+
+| Seed | Voters | Why no quorum is left |
+|---|---|---|
+| 910005 | The tablet and two replicas, since the third had 95% loss and was dropped at 22.7 s | The tablet is destroyed at 23.8 s, and all replicas crash at 30.7 s. Two restarted voters of three may include an old disk |
+| 910161 | The tablet and three replicas, or two in one shard | A wiped replica is not yet named again in two shards, the other two restart, and the tablet is destroyed |
+
+`tilemesh recover` offers every shard of both runs, with no acknowledged delta lost. An odd count of voters costs availability here:
+with the dropped replica as a fourth voter, the three restarted replicas of 910005 would have been a quorum.
+
+| Option | Result |
+|---|---|
+| Hold these faults back | Rejected: the promises would no longer be checked there |
+| Skip the progress check whenever the tablet is destroyed | Rejected: it would hide a shard that never drops the tablet |
+| Count the quorum 30 s after the destruction, by the documented rule | Chosen. If it is gone, every other shard must have a leader, and the case must pass in full on a second flight in which the tablet returns after 100 s |
+
+No case or fault changed. The second flight was needed in 17 of the 103 seeds above. `test_lost_tablet.py` shows that the model still catches
+a tablet that is never dropped, and a quorum rule that waits for it.
