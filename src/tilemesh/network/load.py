@@ -8,7 +8,7 @@ from tilemesh.protocol.mission import RadioSpec
 BUSY_LOAD: Final = 0.3
 """From this load on, the idle classes nearly stop."""
 
-_CONTENDED_LOAD: Final = 0.25
+_CONGESTED_LOAD: Final = 0.25
 _STRETCH_LOAD: Final = 0.4
 _BUSY_FACTOR: Final = 3.0
 _SATURATED_LOAD: Final = 0.3
@@ -19,6 +19,11 @@ _TIME_CONSTANT_S: Final = 2.0
 _CHANNEL_GAIN: Final = 0.1
 _MIN_IDLE_CLASS_SHARE: Final = 0.02
 _IDLE_CLASS_BURST_BYTES: Final = 2_000
+
+
+def compute_congestion(load: float) -> float:
+    """Return from 0 to 1 how far `load` delays a reply."""
+    return min(1.0, load / _CONGESTED_LOAD) ** 2
 
 
 def compute_load_factor(load: float) -> float:
@@ -61,7 +66,7 @@ class LoadMeter:
             self._channel_load *= 1 - weight * (now - self._sensed_at > _TIME_CONSTANT_S)
             self._updated_at, self._air_bytes = now, 0.0
             self.load = max(self._radio_load, self._channel_load)
-            self.contention = self._is_shared * min(1.0, self.load / _CONTENDED_LOAD) ** 2
+            self.contention = self._is_shared * compute_congestion(self.load)
             excess = max(0.0, self._channel_load - _SATURATED_LOAD) / _SATURATION_STEP
             target = min(_MAX_RETRY_FACTOR, 1 + excess**2)
             weight = 1 - math.exp(-elapsed_s / _RETRY_TIME_CONSTANT_S)

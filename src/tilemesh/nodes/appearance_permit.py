@@ -42,7 +42,7 @@ class PermitIssuer:
 
     def __init__(self, plan: MissionPlan, mesh: Mesh, now: float) -> None:
         self._mesh = mesh
-        heights_m = [plan.grid.get_tile_center(tile)[2] for tile in range(plan.grid.tile_count)]
+        heights_m = plan.grid.compute_tile_centers()[:, 2].tolist()
         floors = np.searchsorted(plan.floor_levels_m[1:], heights_m)
         self._tile_floors = np.unique(floors, return_inverse=True)[1]
         self._tile_areas_m2 = np.zeros(plan.grid.tile_count)

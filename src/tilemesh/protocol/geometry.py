@@ -55,6 +55,9 @@ class TileGrid(msgspec.Struct, frozen=True):
         x, y, z = self.get_tile_index(tile)
         return self._to_world(x + 0.5, y + 0.5, z + 0.5)
 
+    def compute_tile_centers(self) -> NDArray[np.float64]:
+        return np.array([self.get_tile_center(tile) for tile in range(self.tile_count)])
+
     def _to_world(self, x: float, y: float, z: float) -> Vector:
         size, origin = self.tile_size_m, self.origin
         return origin[0] + x * size[0], origin[1] + y * size[1], origin[2] + z * size[2]

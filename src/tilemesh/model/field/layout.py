@@ -20,8 +20,10 @@ SITE_COUNT: Final = DIRECTION_COUNT * CELL_COUNT
 """A site's index is `direction * CELL_COUNT + cell`, with cells in [x, y, z] row-major order."""
 PATCH_COUNT: Final = 4
 """Patches per site. A patch's index is `2 * u_half + v_half`."""
-FIRST_LEVEL_KEY: Final = 4 * CELL_COUNT * PATCH_COUNT
-"""A patch's key is `site * PATCH_COUNT + patch`. Those from here on face up or down."""
+FIRST_LEVEL_DIRECTION: Final = 4
+FIRST_LEVEL_SITE: Final = FIRST_LEVEL_DIRECTION * CELL_COUNT
+FIRST_LEVEL_KEY: Final = FIRST_LEVEL_SITE * PATCH_COUNT
+"""From these on, surface faces up or down. A patch's key is `site * PATCH_COUNT + patch`."""
 NO_SITE: Final = SITE_COUNT
 """The neighbour beyond the tile. Dense arrays have one extra row for it, which stays zero."""
 ROW_COUNT: Final = SITE_COUNT + 1

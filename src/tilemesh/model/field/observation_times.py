@@ -17,6 +17,7 @@ from tilemesh.model.field.layout import (
     AXIS_UP,
     BIT_COUNTS,
     CELL_COUNT,
+    FIRST_LEVEL_SITE,
     NEIGHBORS,
     NO_SITE,
     PATCH_COUNT,
@@ -42,7 +43,6 @@ ORDERING_OPERATIONS: Final = 30 * ROW_COUNT
 
 _SOLID, _RETRACTED, _FREE = 0, 2, 4
 """Rows of a state's ticks. The first two kinds have one row for walls and one for level surface."""
-_FIRST_LEVEL_SITE: Final = 4 * CELL_COUNT
 _MIN_WALL_PATCH_COUNT: Final = 3
 """A narrower wall may be a post that stands between the rays of a free cell."""
 _MIN_SMALL_GAP_AGE_TICKS: Final = 30
@@ -127,7 +127,7 @@ def order_delta(
 
 def _locate_sites(sites: Integers) -> tuple[Integers, Integers]:
     """Return the row within a kind, and the column, of each site's tick."""
-    return (sites >= _FIRST_LEVEL_SITE).astype(np.int64), sites % CELL_COUNT
+    return (sites >= FIRST_LEVEL_SITE).astype(np.int64), sites % CELL_COUNT
 
 
 def _remove_surface_in_gaps(state: TileState, free_ticks: Ticks) -> TileState:
@@ -181,9 +181,7 @@ def _find_sites_in_gaps(
     gap_ticks = np.zeros(ROW_COUNT, np.uint16)
     for index, site in enumerate(sites):
         cell = site % CELL_COUNT
-        is_wide = (
-            site >= _FIRST_LEVEL_SITE or BIT_COUNTS[codes[site, MASK]] >= _MIN_WALL_PATCH_COUNT
-        )
+        is_wide = site >= FIRST_LEVEL_SITE or BIT_COUNTS[codes[site, MASK]] >= _MIN_WALL_PATCH_COUNT
         is_newer = cells[cell] == CELL_FREE and free_ticks[cell] >= site_ticks[index]
         if is_wide and is_newer and _is_gap(cells, site, free_ticks[cell] - site_ticks[index]):
             gap_ticks[site] = free_ticks[cell]

@@ -7,11 +7,11 @@ show it. The pixels to its left and right share its pose error, so against them 
 from typing import Final
 
 from tilemesh.kernels import compile_kernel
+from tilemesh.model.field.layout import FIRST_LEVEL_DIRECTION
 from tilemesh.model.kernel import Floats, as_int
 from tilemesh.model.sampling.pixels import (
     DIRECTION_BITS,
     DIRECTION_MASK,
-    FIRST_LEVEL_DIRECTION,
     MAX_DEPTH_CODE,
     OPENING,
     Pixels,

@@ -11,7 +11,6 @@ DIRECTION_BITS: Final = 3
 DIRECTION_MASK: Final = (1 << DIRECTION_BITS) - 1
 MAX_DEPTH_CODE: Final = 4096
 """The depth code of the sensor's range."""
-FIRST_LEVEL_DIRECTION: Final = 4
 OPENING: Final = 6
 """The direction of a pixel whose ray enters a small hole; see `openings`."""
 NO_RETURN: Final = 7

@@ -138,7 +138,6 @@ class NeighbourTable:
         contention = self._table.context.load_meter.contention
         probe_count = _PROBE_INTERVAL_COUNT + _BUSY_INTERVAL_COUNT * contention
         for node_id, entry in list(self.entries.items()):
-            link = self._table.links.get(node_id)
             share = self._update_cost(now, entry)
             missed_count = (now - entry.heard_at) / interval_s
             if (
@@ -149,6 +148,7 @@ class NeighbourTable:
                 continue
             if missed_count < probe_count and share < _MAX_SHARE:
                 continue
+            link = self._table.links.get(node_id)
             if self.is_landed and entry.is_landed and not (link and link.is_down):
                 self._table.get_link(node_id).request_answer(now)
             elif missed_count > _EXPIRY_INTERVAL_COUNT or share == _MAX_SHARE:

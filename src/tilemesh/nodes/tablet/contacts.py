@@ -33,12 +33,11 @@ class ContactTable:
         self.floor_silence_s = dict(status.floor_silence_s)
         self.joined_s = status.joined_s
         self.priority_visit_s = status.priority_visit_s
-        tile_count = plan.grid.tile_count
-        self.tile_visits = np.zeros(tile_count, VISIT_DTYPE)
+        self.tile_visits = np.zeros(plan.grid.tile_count, VISIT_DTYPE)
         self.tile_visits[: len(status.tile_visits) // 2] = np.frombuffer(
             status.tile_visits, VISIT_DTYPE
         )
-        self._tile_centers = np.array([plan.grid.get_tile_center(n) for n in range(tile_count)])
+        self._tile_centers = plan.grid.compute_tile_centers()
         self.gateways: dict[int, int] = {}
         """By scout, the relay that last reported it. It is not stored."""
         self._floor_heard_s = dict(status.floor_contact_s)

@@ -10,6 +10,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 from typing import Final
 
+from tilemesh.network.load import compute_congestion
 from tilemesh.network.mesh import Mesh
 from tilemesh.network.round_trip import RoundTripEstimator
 
@@ -23,7 +24,6 @@ _MIN_REPLY_TIMEOUT_S: Final = 1.5
 _MAX_REPLY_TIMEOUT_S: Final = 12.0
 _REPLY_TIMEOUT_PER_HOP_S: Final = 1.2
 _MAX_PATH_TIMEOUT_S: Final = 4.0
-_CONGESTED_LOAD: Final = 0.25
 _BACKOFF_SHARE: Final = 0.25
 _MAX_BACKOFF_S: Final = 4.0
 _MIN_DOWN_ABSENCE_S: Final = 3.0
@@ -129,7 +129,7 @@ class Peers:
 
     def scale_timeout(self, timeout_s: float) -> float:
         """Up to double `timeout_s` on a busy radio, where no other replica would be faster."""
-        return timeout_s * (1 + min(1.0, self._mesh.get_load() / _CONGESTED_LOAD) ** 2)
+        return timeout_s * (1 + compute_congestion(self._mesh.get_load()))
 
     def is_unresponsive(self, now: float, replica: int, waiting_s: float) -> bool:
         """Return whether to give up on a request that has been unanswered since `waiting_s`."""

@@ -90,7 +90,7 @@ def plan_shards(plan: MissionPlan) -> Placement:
     grid, replica_count = plan.grid, plan.replica_count
     if replica_count < MEMBER_COUNT:
         raise ValueError(f"replica_count is {replica_count}; a shard needs {MEMBER_COUNT} replicas")
-    centers = np.array([grid.get_tile_center(tile) for tile in range(grid.tile_count)])
+    centers = grid.compute_tile_centers()
     radio_centers = centers / plan.radio.range_m
     floors = np.array([plan.get_floor(z) for z in centers[:, 2]])
     radio_centers[:, 2] += _FLOOR_DISTANCE * floors
