@@ -61,7 +61,9 @@ def measure_centred_area(state, low, high):
 
 
 def measure_hole_cover(state):
-    return measure_centred_area(state, (1.2, 1.2, 1), (2.8, 2.8, 1.3))
+    """Return the area by triangle centres, and the clipped area in a smaller box."""
+    centred_m2 = measure_centred_area(state, (1.2, 1.2, 1), (2.8, 2.8, 1.3))
+    return centred_m2, measure_area(state, (1.3, 1.3, 1), (2.7, 2.7, 1.3))
 
 
 @each_sensor
@@ -69,18 +71,20 @@ def measure_hole_cover(state):
 def test_late_evidence_of_a_fallen_deck_leaves_the_hole_open(sensor, is_deck_mapped):
     state = write_store(observe(DECK, 10, **sensor), BLANK) if is_deck_mapped else BLANK
     state = write_store(observe(HOLED_DECK, 100, **sensor), state)
-    assert measure_hole_cover(state) == 0
+    assert measure_hole_cover(state) == (0, 0)
     merged = write_store(observe(DECK, 80, **sensor), state)
-    assert measure_hole_cover(merged) == measure_area(merged, (1.3, 1.3, 1), (2.7, 2.7, 1.3)) == 0
+    assert measure_hole_cover(merged) == (0, 0)
     assert (get_cells(merged)[3:5, 3:5, 1:3] == CELL_FREE).all()
-    assert measure_hole_cover(write_store(observe(DECK, 120, **sensor), state)) > 2.2
+    centred_m2, clipped_m2 = measure_hole_cover(write_store(observe(DECK, 120, **sensor), state))
+    assert centred_m2 > 2.2
+    assert clipped_m2 > 1.8
 
 
 def test_concurrent_deltas_leave_the_hole_open_in_either_order():
     deltas = [fit_delta(observe(*item), BLANK) for item in ((DECK, 80), (HOLED_DECK, 100))]
     for first, second in (deltas, deltas[::-1]):
         state = MODEL.merge_delta(MODEL.merge_delta(BLANK, *first), *second)
-        assert measure_hole_cover(state) == 0
+        assert measure_hole_cover(state) == (0, 0)
         assert measure_area(state, (0, 0, 1), (4, 4, 1.3)) > 9
 
 
@@ -90,8 +94,9 @@ def test_delta_of_old_and_new_evidence_is_ordered_by_part():
     crate = create_sides((1.6, 2.4), (1.6, 2.4), (2, 3))
     observe(crate, 200, [(x, y, 2.5) for x, y, _ in CORNERS], store, pitches=(0.6,))
     state = write_store(store, state)
-    assert measure_hole_cover(state) == 0
+    assert measure_hole_cover(state) == (0, 0)
     assert measure_centred_area(state, (1, 1, 2), (3, 3, 3)) > 1.5
+    assert measure_area(state, (1, 1, 2), (3, 3, 3)) > 1.2
 
 
 def test_old_frames_do_not_remove_newer_surface():
