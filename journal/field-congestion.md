@@ -138,6 +138,7 @@ Seeds 1201 to 1205 at 8455816, simulated, each with a clean audit. Usable, in s,
 | Mission | 1201 | 1202 | 1203 | 1204 | 1205 |
 |---|---|---|---|---|---|
 | `field` | 195 (159) | 210 (183) | 215 (183) | 225 (178) | 200 (172) |
+| `field` again at 9ed1321 | 195 (159) | 210 (183) | 235 (182) | 220 (179) | 205 (181) |
 | With 127-byte frames | Not by 330 | 235 | 240 | 320 | Not by 330 |
 | `pollard` | 160 | 165 | 160 | 160 | 155 |
 | `pollard` on 16 channels | 175 | 190 | 190 | 215 | 185 |
