@@ -33,6 +33,7 @@ RELEASED_RUNS = [
     ReleasedRun("run-0.1.0.tar.xz", 25, 117),
     # Explored and textured, with sensor errors and shared channels.
     ReleasedRun("run-second-release.tar.xz", 40, 298, 65),
+    ReleasedRun("run-third-release.tar.xz", 45, 229, 85),
 ]
 
 
