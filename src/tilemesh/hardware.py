@@ -30,7 +30,7 @@ from tilemesh.protocol.radio import (
 from tilemesh.runtime.deployment.udp_radio import UdpRadio
 from tilemesh.runtime.host import TELEMETRY_INTERVAL_S
 from tilemesh.runtime.line_files import LineWriter
-from tilemesh.runtime.mission import open_node_disk
+from tilemesh.runtime.node_files import claim_node_files, open_node_disk
 from tilemesh.runtime.node_platform import NodePlatform
 from tilemesh.runtime.processes.warm_up import load_node_kernels
 from tilemesh.runtime.radio_port import RadioPort
@@ -156,6 +156,7 @@ def run_node(
     node_id = names.index(name)
     if viewer is not None and node_id != TABLET_ID:
         raise ScenarioError(f"name is {name!r}; only the tablet can have a viewer")
+    claim_node_files(files, plan, (node_id,))
     load_node_kernels(plan)
     with ExitStack() as stack:
         if disk := open_node_disk(files, plan, node_id, use_fsync=True):
@@ -201,8 +202,9 @@ class _HardwareHost:
         while port.has_room() and (send := node.pop_transmission(platform.update_time())):
             port.reserve_slot(send)
             platform.radio_commands.append(send)
-        self._flush_history()
-        commands, platform.radio_commands = platform.radio_commands, []
+        commands: list[RadioCommand] = []
+        if self._flush_history():
+            commands, platform.radio_commands = platform.radio_commands, []
         events = self._exchange(commands)
         port.add_events(now := platform.update_time(), events)
         while (event := port.pop_event(now)) is not None:
@@ -227,7 +229,7 @@ class _HardwareHost:
         self._telemetry.lines.append(msgspec.json.encode(record))
         self._telemetry.flush()
 
-    def _flush_history(self) -> None:
+    def _flush_history(self) -> bool:
         self._history.lines += self._platform.records
         self._platform.records.clear()
-        self._history.flush()
+        return self._history.flush()

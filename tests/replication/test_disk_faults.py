@@ -91,7 +91,7 @@ def test_record_under_another_key_fails_its_checksum(cluster, client):
         list(store.read_log(database, 0))
 
 
-def test_database_with_a_damaged_page_is_erased_and_refilled(cluster, client, tmp_path):
+def test_database_with_a_damaged_page_is_kept_and_refilled(cluster, client, tmp_path):
     client.write_versions(3)
     follower = cluster.list_followers()[0]
     image = bytearray(cluster.replicas[follower].disk.create_image())
@@ -101,7 +101,8 @@ def test_database_with_a_damaged_page_is_erased_and_refilled(cluster, client, tm
     cluster.replicas[follower].disk = FileDisk(tmp_path / "node.sqlite")
     cluster.start_all()
     assert_all_replicas_are_intact(cluster, 3)
-    assert cluster.get_status(follower)["erasures"] == 1
+    assert cluster.get_status(follower)["quarantines"] == 1
+    assert (tmp_path / "node.sqlite.damaged").read_bytes()[4096:] == image[4096:]
 
 
 def test_follower_with_a_full_disk_is_no_second_copy(cluster, client):
@@ -180,7 +181,7 @@ def test_later_format_version_is_refused_and_left_alone():
     cluster.crash_replica(1)
     disk = cluster.replicas[1].disk
     disk.database.execute(f"PRAGMA user_version = {version}")
-    disk.database.execute(f"PRAGMA application_id = {store.compute_version_checksum(version)}")
+    disk.database.execute(f"PRAGMA application_id = {store.FORMAT.compute_checksum(version)}")
     disk.sync()
     image = disk.create_image()
     with pytest.raises(ValueError, match=f"format version {version}"):
@@ -209,7 +210,7 @@ def test_database_in_wal_mode_is_erased_at_any_page_size(tmp_path, page_bytes):
         store.create_tables(database)
         store.erase_database(database)
         assert not store.is_initialized(database)
-        assert store.is_structure_intact(database)
+        store.check_database(database)
 
 
 @pytest.mark.parametrize("term", [0, 1], ids=["unused", "used"])

@@ -66,7 +66,10 @@ class Disk(Protocol):
 
     @property
     def database(self) -> sqlite3.Connection:
-        """The connection. Callers never commit it, and never use `executescript`."""
+        """The connection. Callers never commit it, and never use `executescript`.
+
+        Raises `sqlite3.Error` while the file cannot be opened.
+        """
 
     def sync(self) -> None:
         """Commit and fsync. A crash discards all writes since the last `sync`.

@@ -4,6 +4,7 @@ Node ids are dense: 0 is the tablet, 1 to `replica_count` are replicas, and the 
 """
 
 import bisect
+import hashlib
 from typing import Final, Literal
 
 import msgspec
@@ -73,6 +74,11 @@ class MissionPlan(msgspec.Struct, frozen=True, kw_only=True):
     placement: Literal["across_floors", "same_floor"] = "across_floors"
     has_floor_shards: bool = True
     """False in a plan of version 2 or earlier, whose disks hold shards that span floors."""
+
+    @property
+    def mission_id(self) -> str:
+        """Tells the data of different missions apart, without revealing `key`."""
+        return hashlib.blake2s(self.key, digest_size=8, person=b"mission").hexdigest()
 
     def get_role(self, node_id: int) -> Role:
         if node_id == TABLET_ID:

@@ -57,10 +57,6 @@ class ReplicaContext:
     def database(self) -> sqlite3.Connection:
         return self._disk.database
 
-    @property
-    def has_messages(self) -> bool:
-        return bool(self._outbox)
-
     def is_radio_busy(self) -> bool:
         """While this holds, a `poll` does one apply or one grant: about one frame's air time.
 

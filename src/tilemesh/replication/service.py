@@ -7,6 +7,7 @@ repairs its records, and recovers from its peers.
 
 import math
 import sqlite3
+from contextlib import suppress
 from typing import Any, Final, NamedTuple
 
 from msgspec.structs import replace
@@ -31,7 +32,14 @@ from tilemesh.replication.raft.messages import (
 from tilemesh.replication.sharding.placement import LOCAL_DISTANCE, estimate_distance, rank_leaders
 from tilemesh.replication.sharding.shard import ClientMessage, Shard
 from tilemesh.replication.storage import store
-from tilemesh.replication.storage.records import CorruptRecordError
+from tilemesh.replication.storage.failures import (
+    DATABASE_ERRORS,
+    Failure,
+    copy_to_memory,
+    diagnose_failure,
+    drop_page_cache,
+)
+from tilemesh.replication.storage.owner import create_owner, read_owner
 from tilemesh.replication.storage.tiles import TileStore
 from tilemesh.replication.validation import is_valid_peer_message
 from tilemesh.replication.wire import CopyQuery, ForceRecovery, encode_message
@@ -76,12 +84,13 @@ class ReplicationService:
         self._write_failure_s = -math.inf
         self._shard_bytes = 0
         self._is_open = False
-        self._needs_erase = False
+        self._damaged_copy: sqlite3.Connection | None = None
+        """A quarantined database, until its intact records are synced to the new one."""
         self._diverged_shard: int | None = None
         self._now = now
         try:
             self._open_disk(now)
-        except sqlite3.Error as error:
+        except DATABASE_ERRORS as error:
             self._handle_disk_error(now, error)
 
     def handle_message(self, now: float, source: int, message: Message) -> None:
@@ -96,7 +105,7 @@ class ReplicationService:
                 self._handle_peer_message(now, source, message)
             elif source == TABLET_ID:
                 self._handle_operator_message(now, message)
-        except (sqlite3.Error, DivergedLogError) as error:
+        except (*DATABASE_ERRORS, DivergedLogError) as error:
             self._handle_disk_error(now, error)
 
     def poll(self, now: float) -> None:
@@ -113,7 +122,7 @@ class ReplicationService:
             self._context.flush(now)
             shard_bytes = sum(shard.nbytes for shard in self._shards.values())
             self._shard_bytes = shard_bytes + self._context.peers.nbytes
-        except sqlite3.Error as error:
+        except DATABASE_ERRORS as error:
             self._handle_disk_error(now, error)
 
     def get_deadline(self) -> float:
@@ -199,7 +208,7 @@ class ReplicationService:
         if self._is_readable(tile) and self._tiles.has_version(tile, version):
             try:
                 return self._tiles.load_state(tile, version)
-            except sqlite3.Error as error:
+            except DATABASE_ERRORS as error:
                 self._handle_disk_error(self._now, error)
         return None
 
@@ -283,17 +292,8 @@ class ReplicationService:
     def _open_disk(self, now: float) -> None:
         """A shard of the initial placement that the disk lacks starts with lost state."""
         context = self._context
-        try:
-            store.is_initialized(context.database)
-        except store.UnknownFormatError:
-            self._platform.disk.quarantine()
-            context.counters["quarantines"] += 1
+        self._replace_damaged_database()
         database = context.database
-        if self._needs_erase or not store.is_structure_intact(database):
-            store.erase_database(database)
-            context.counters["erasures"] += 1
-            context.sync_disk()
-            self._needs_erase = False
         if not store.is_initialized(database):
             store.create_tables(database)
         if self._diverged_shard is not None:
@@ -304,7 +304,27 @@ class ReplicationService:
             if 0 <= shard_id < len(context.placement.members):
                 self._open_shard(now, shard_id)
         context.sync_disk()
-        self._is_open, self._diverged_shard = True, None
+        self._is_open, self._diverged_shard, self._damaged_copy = True, None, None
+
+    def _replace_damaged_database(self) -> None:
+        """Quarantine the database if its damage is proven, and keep its intact records."""
+        context = self._context
+        database = context.database
+        try:
+            drop_page_cache(database)
+            store.check_database(database)
+        except DATABASE_ERRORS as error:
+            if diagnose_failure(error, database, store.check_database) is not Failure.DAMAGE:
+                raise
+            with suppress(*DATABASE_ERRORS):
+                copy = copy_to_memory(database)
+                is_own = read_owner(copy) == create_owner(context.plan, context.node_id)
+                if is_own and store.is_initialized(copy):
+                    self._damaged_copy = copy
+            self._platform.disk.quarantine()
+            context.counters["quarantines"] += 1
+        if self._damaged_copy:
+            store.salvage_records(self._damaged_copy, context.database)
 
     def _open_shard(self, now: float, shard_id: int) -> Shard:
         self._shards[shard_id] = Shard(self._context, shard_id, self._tiles, self._model, now)
@@ -326,14 +346,9 @@ class ReplicationService:
         self._shards, self._touched_shards, self._changed_tiles = {}, {}, set()
         self._tiles = TileStore(context.plan, self._platform, self._model)
         context.discard_unsynced()
-        is_unreadable = getattr(error, "sqlite_errorcode", 0) & 0xFF in (
-            sqlite3.SQLITE_CORRUPT,
-            sqlite3.SQLITE_NOTADB,
-        )
-        self._needs_erase |= is_unreadable
         if isinstance(error, DivergedLogError):
             self._diverged_shard = error.group
             context.counters["diverged_logs"] += 1
-        if not is_unreadable and not isinstance(error, CorruptRecordError | DivergedLogError):
+        if isinstance(error, sqlite3.OperationalError):
             self._write_failure_s = now
         self._tick_s = self._deadline_s = now + _REOPEN_DELAY_S

@@ -3,7 +3,6 @@
 It stores one record per shard in its own database, and never an entry.
 """
 
-import sqlite3
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from typing import Final
@@ -24,6 +23,7 @@ from tilemesh.replication.raft.messages import (
     Incarnation,
 )
 from tilemesh.replication.sharding.placement import plan_shards
+from tilemesh.replication.storage.failures import DATABASE_ERRORS
 from tilemesh.replication.storage.records import CorruptRecordError, RecordTable
 from tilemesh.replication.validation import is_valid_peer_message
 
@@ -85,7 +85,10 @@ class _WitnessLog(Log[Submit]):
 
 
 class WitnessService:
-    """A disk error restarts it from its records, as a crash would. The tablet repairs the disk."""
+    """A disk error restarts it from its records, as a crash would. The tablet repairs the disk.
+
+    It shares the connection with the map, so it leaves no write unsynced between two calls.
+    """
 
     def __init__(self, plan: MissionPlan, platform: Platform, mesh: Mesh, now: float) -> None:
         self._context = ReplicaContext(TABLET_ID, plan, platform, mesh)
@@ -99,28 +102,29 @@ class WitnessService:
         if not (self._is_open and is_valid and source <= context.replica_count):
             return
         context.peers.record_message(now, source)
-        with self._restart_on_error(), suppress(DivergedLogError):
-            group = group or self._open_group(now, message.group)
-            group.handle_message(now, source, message)
-            group.advance(now)
+        with self._restart_on_error():
+            with suppress(DivergedLogError):
+                group = group or self._open_group(now, message.group)
+                group.handle_message(now, source, message)
+                group.advance(now)
             context.flush(now)
 
     def poll(self, now: float) -> None:
         with self._restart_on_error():
             if not self._is_open:
+                self._context.restart_transaction()
                 self._open_disk(now)
             for group in self.groups.values():
                 group.run_timers(now)
-            if self._context.has_messages:
-                self._context.flush(now)
+            self._context.flush(now)
 
     @contextmanager
     def _restart_on_error(self) -> Iterator[None]:
         try:
             yield
-        except sqlite3.Error:
+        except DATABASE_ERRORS:
             self.groups, self._is_open = {}, False
-            self._context.renew_incarnation()
+            self._context.discard_unsynced()
 
     def _open_disk(self, now: float) -> None:
         context = self._context

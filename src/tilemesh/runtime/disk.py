@@ -1,61 +1,81 @@
 """A node's disk: one SQLite database in WAL mode, with one transaction open until `sync`."""
 
+import logging
 import os
 import sqlite3
+from collections.abc import Callable
 from contextlib import closing, suppress
 from itertools import count
 from pathlib import Path
 from typing import Final
 
+from tilemesh.replication.storage.failures import (
+    DATABASE_ERRORS,
+    Failure,
+    check_writable,
+    diagnose_failure,
+    read_schema,
+)
+
 _PAGE_BYTES: Final = 4096
 _MAX_CHECKPOINT_PAGES: Final = 1000
-_DAMAGE_CODES: Final = (
-    sqlite3.SQLITE_NOTADB,
-    sqlite3.SQLITE_CORRUPT,
-    sqlite3.SQLITE_ERROR,
-    sqlite3.SQLITE_READONLY,
-)
-"""The last two are for an unknown schema format and an unknown write version in the header."""
+_logger = logging.getLogger(__name__)
 
 
 class SqliteDisk:
-    def __init__(self, path: Path, flash_bytes: int | None, use_fsync: bool) -> None:
-        """Open or create the database. `flash_bytes` None means no limit.
+    def __init__(
+        self,
+        path: Path,
+        flash_bytes: int | None,
+        use_fsync: bool,
+        check_file: Callable[[], None] = lambda: None,
+    ) -> None:
+        """Open or create the database, after `check_file`. `flash_bytes` None means no limit.
 
-        A file that SQLite cannot open for writing because of its content is quarantined.
+        A file that SQLite cannot open for writing because of its content is quarantined. After
+        any other failure, each use of `database` tries again.
         """
         self._path, self._flash_bytes, self._use_fsync = path, flash_bytes, use_fsync
+        self._check_file = check_file
+        self._database: sqlite3.Connection | None = None
+        self._quarantined_bytes = 0
         try:
-            self._open_database()
-        except sqlite3.DatabaseError as error:
-            if error.sqlite_errorcode & 0xFF not in _DAMAGE_CODES:
-                raise
-            self.quarantine()
+            self._database = self._open_database()
+        except DATABASE_ERRORS as error:
+            _logger.warning("Cannot open %s, and will retry: %s", path, error)
+
+    @property
+    def database(self) -> sqlite3.Connection:
+        if self._database is None:
+            self._database = self._open_database()
+        return self._database
 
     def quarantine(self) -> None:
-        """Rename the database to the first unused of `NAME.damaged`, `NAME.damaged.1`, ..."""
         self.close()
-        names = (f"{self._path}.damaged{f'.{index}' if index else ''}" for index in count())
-        name = next(name for name in names if not Path(name).exists())
-        # Without its WAL, the database would open as an earlier state after a crash. A WAL without
-        # its database is harmless, since SQLite deletes it.
-        for suffix in ("", "-wal", "-shm"):
-            with suppress(FileNotFoundError):
-                Path(f"{self._path}{suffix}").rename(name + suffix)
-            if self._use_fsync:
-                sync_path(self._path.parent)
-        self._open_database()
+        self._database = None
+        quarantine_database(self._path, self._use_fsync)
 
-    def _open_database(self) -> None:
+    def _open_database(self) -> sqlite3.Connection:
+        self._check_file()
+        database = sqlite3.connect(self._path)
+        try:
+            self._configure_database(database)
+        except DATABASE_ERRORS as error:
+            with closing(database):
+                if diagnose_failure(error, database, read_schema) is not Failure.DAMAGE:
+                    raise
+            self.quarantine()
+            return self._open_database()
+        return database
+
+    def _configure_database(self, database: sqlite3.Connection) -> None:
         quarantined_paths = self._path.parent.glob(f"{self._path.name}.damaged*")
         self._quarantined_bytes = sum(path.stat().st_size for path in quarantined_paths)
-        self.database = sqlite3.connect(self._path)
-        execute = self.database.execute
+        execute = database.execute
         execute(f"PRAGMA synchronous = {'FULL' if self._use_fsync else 'OFF'}")
         execute(f"PRAGMA page_size = {_PAGE_BYTES}")
         execute("PRAGMA journal_mode = WAL")
-        # Only a write shows that SQLite has opened the file read-only.
-        self.database.executescript("BEGIN; PRAGMA user_version = 0; ROLLBACK")
+        check_writable(database)
         if self._flash_bytes is not None:
             # An eighth of the flash is left for the WAL, which is checkpointed at half of that.
             page_count = (self._flash_bytes - self._quarantined_bytes) // _PAGE_BYTES
@@ -72,11 +92,33 @@ class SqliteDisk:
 
     def close(self) -> None:
         """Close the database, which discards all writes since the last `sync`."""
-        self.database.close()
+        if self._database is not None:
+            self._database.close()
 
     def measure_size(self) -> int:
         paths = (self._path, Path(f"{self._path}-wal"))
         return self._quarantined_bytes + sum(path.stat().st_size for path in paths if path.exists())
+
+
+def quarantine_database(path: Path, use_fsync: bool = True) -> Path:
+    """Rename a closed database to the first unused of `NAME.damaged`, `NAME.damaged.1`, ...
+
+    Returns that path, or raises `sqlite3.OperationalError`.
+    """
+    names = (f"{path}.damaged{f'.{index}' if index else ''}" for index in count())
+    name = next(name for name in names if not Path(name).exists())
+    try:
+        # Without its WAL, the database would open as an earlier state after a crash. A WAL without
+        # its database is harmless, since SQLite deletes it.
+        for suffix in ("", "-wal", "-shm"):
+            with suppress(FileNotFoundError):
+                Path(f"{path}{suffix}").rename(name + suffix)
+            if use_fsync:
+                sync_path(path.parent)
+    except OSError as error:
+        raise sqlite3.OperationalError(f"cannot rename {path}: {error}") from error
+    _logger.warning("%s is damaged. It is kept as %s, and a new one replaces it.", path, name)
+    return Path(name)
 
 
 def sync_path(path: Path) -> None:

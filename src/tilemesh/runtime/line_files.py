@@ -1,5 +1,6 @@
 """Append-only JSON Lines files: history, telemetry and flight logs."""
 
+import logging
 import os
 from collections.abc import Iterable
 from pathlib import Path
@@ -10,6 +11,8 @@ from tilemesh.runtime.disk import sync_path
 from tilemesh.runtime.records import Telemetry
 from tilemesh.runtime.run_directory import RunDirectory, read_complete_lines
 
+_logger = logging.getLogger(__name__)
+
 
 class LineWriter:
     """Appends lines at each `flush`. Flushed lines survive SIGKILL; with fsync, a power cut."""
@@ -19,21 +22,38 @@ class LineWriter:
         self._use_fsync = use_fsync
         self.lines: list[bytes] = []
         """Lines that are not flushed yet, without terminators."""
+        self._retry_offset: int | None = None
+        """Where `lines` begin in the file, after a flush that may have written a part of them."""
+        self._is_failing = False
         if path.exists():  # A crash in the middle of an append leaves a torn line.
             os.truncate(path, _count_bytes(read_complete_lines(path)))
 
-    def flush(self) -> None:
+    def flush(self) -> bool:
+        """Return False if the disk is full or failing. The lines then wait for the next call."""
         if not self.lines:
-            return
-        with self._path.open("ab") as file:
-            is_new = file.tell() == 0
+            return True
+        try:
+            self._write_lines()
+        except OSError as error:
+            if not self._is_failing:
+                _logger.warning("Cannot write %s, and will retry: %s", self._path, error)
+            self._is_failing = True
+            return False
+        self.lines.clear()
+        self._retry_offset, self._is_failing = None, False
+        return True
+
+    def _write_lines(self) -> None:
+        with os.fdopen(os.open(self._path, os.O_WRONLY | os.O_CREAT, 0o666), "wb") as file:
+            if self._retry_offset is None:
+                self._retry_offset = file.seek(0, os.SEEK_END)
+            file.seek(self._retry_offset)
             file.write(b"\n".join(self.lines) + b"\n")
             if self._use_fsync:
                 file.flush()
                 os.fsync(file.fileno())
-                if is_new:  # fsync(2) of a file does not cover its directory entry.
+                if self._retry_offset == 0:  # fsync(2) does not cover a file's directory entry.
                     sync_path(self._path.parent)
-        self.lines.clear()
 
 
 def _count_bytes(lines: list[bytes]) -> int:

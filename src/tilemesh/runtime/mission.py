@@ -5,8 +5,9 @@ from contextlib import closing
 from pathlib import Path
 
 from tilemesh.nodes.factory import create_node, initialize_node_disk
-from tilemesh.protocol.mission import TABLET_ID, MissionPlan
+from tilemesh.protocol.mission import MissionPlan
 from tilemesh.runtime.disk import SqliteDisk
+from tilemesh.runtime.node_files import open_node_disk
 from tilemesh.runtime.options import RunOptions
 from tilemesh.runtime.radio_models import load_radio_model
 from tilemesh.runtime.run_directory import RunDirectory
@@ -57,14 +58,3 @@ class Mission:
 
     def open_disk(self, node_id: int, use_fsync: bool) -> SqliteDisk | None:
         return open_node_disk(self.directory, self.plan, node_id, use_fsync)
-
-
-def open_node_disk(
-    directory: RunDirectory, plan: MissionPlan, node_id: int, use_fsync: bool
-) -> SqliteDisk | None:
-    """Return None for a scout, which has no disk."""
-    if plan.get_role(node_id) == "scout":
-        return None
-    flash_bytes = None if node_id == TABLET_ID else plan.flash_bytes
-    path = directory.get_database_path(plan.get_node_name(node_id))
-    return SqliteDisk(path, flash_bytes, use_fsync)

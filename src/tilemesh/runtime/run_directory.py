@@ -26,6 +26,11 @@ from tilemesh.scenario.errors import ScenarioError
 from tilemesh.scenario.schema import Scenario
 
 DATABASE_NAME: Final = "node.sqlite"
+MISSION_STAMP_PREFIX: Final = "mission-"
+"""With the mission id, the name of an empty file in each directory that a planned node writes to.
+
+A plan that is copied over the directory replaces the databases, but leaves these files.
+"""
 _RUN_ENTRIES: Final = (
     "scenario.json",
     "plan.json",
@@ -122,8 +127,32 @@ class RunDirectory:
         return read_json(self.path / "scenario.json", Scenario)
 
     def read_plan(self) -> MissionPlan:
+        """Refuses a directory that also holds files of another mission."""
         path = self.path / "plan.json"
-        return read_versioned_json(path, MissionPlan, _PLAN_FORMAT_VERSION, _upgrade_plan)
+        plan = read_versioned_json(path, MissionPlan, _PLAN_FORMAT_VERSION, _upgrade_plan)
+        if foreign_path := next(self._find_foreign_files(plan), None):
+            raise ScenarioError(
+                f"{self.path} has the plan of mission {plan.mission_id}, but also files of another "
+                f"mission, such as {foreign_path.relative_to(self.path)}. Move the directory "
+                "elsewhere, and copy the planned one to this host again"
+            )
+        return plan
+
+    def stamp_plan(self, plan: MissionPlan) -> None:
+        """Record that each node of `plan` stamps a directory before it writes to it."""
+        (self.path / f"{MISSION_STAMP_PREFIX}{plan.mission_id}").touch()
+
+    def has_stamped_plan(self, plan: MissionPlan) -> bool:
+        return (self.path / f"{MISSION_STAMP_PREFIX}{plan.mission_id}").exists()
+
+    def _find_foreign_files(self, plan: MissionPlan) -> Iterator[Path]:
+        own_stamp = f"{MISSION_STAMP_PREFIX}{plan.mission_id}"
+        for pattern in ("history", "telemetry", "flights", "results", "nodes/*"):
+            stamps = self.path.glob(f"{pattern}/{MISSION_STAMP_PREFIX}*")
+            yield from (stamp for stamp in stamps if not stamp.name.startswith(own_stamp))
+        if self.has_stamped_plan(plan):  # Then only an earlier release leaves files unstamped.
+            paths = self.path.glob("telemetry/*.jsonl")
+            yield from (path for path in paths if not path.with_name(own_stamp).exists())
 
     def read_plan_version(self) -> int:
         return read_format_version(self.path / "plan.json")

@@ -1,71 +1,138 @@
-"""Writes the tablet's database, and replaces it when it is damaged.
+"""Writes the tablet's database, verifies it, and replaces it when its damage is proven.
 
-The replicas hold everything that is in it, so the feed fills a replacement again.
+Views wait in memory until a commit of them has succeeded, so a full or failing disk only delays
+them. No write stays in the open transaction between two calls, since the witness shares it.
 """
 
+import logging
 import sqlite3
-from collections.abc import Callable
+from contextlib import suppress
 from typing import Final
 
-from tilemesh.nodes.tablet.store import MapLayout, StoredView, SwarmStatus, TabletStore
+from tilemesh.nodes.tablet.store import (
+    FORMAT,
+    MapLayout,
+    StoredView,
+    SwarmStatus,
+    TabletStore,
+    check_database,
+)
 from tilemesh.protocol.hardware import Disk
 from tilemesh.protocol.messages import ViewId
+from tilemesh.replication.storage.failures import (
+    DATABASE_ERRORS,
+    Failure,
+    diagnose_failure,
+    drop_page_cache,
+)
 
 _CHECK_INTERVAL_S: Final = 15.0
+_LOAD_RETRY_COUNT: Final = 3
+_logger = logging.getLogger(__name__)
 
 
 class MapWriter:
     def __init__(self, disk: Disk, layout: MapLayout) -> None:
+        """Raises `sqlite3.Error` if the database cannot be read, and is not proven damaged."""
         self._disk, self._layout = disk, layout
         self.newest_views: dict[int, StoredView] = {}
         self.status: SwarmStatus | None = None
+        self.failure: Failure | None = None
+        """Why the last `sync` failed."""
         self.rebuild_count = 0
+        self._sequence = self._synced_sequence = 0
+        self._unsynced_views: list[StoredView] = []
+        self._synced_status: SwarmStatus | None = None
+        self._is_initialized = False
         self._check_s = 0.0
-        try:
-            self._store = TabletStore(disk.database)
-            self._store.check_structure()
-            self._store.initialize(layout)
-            self.newest_views = {view.tile: view for view in self._store.read_views()}
-            self.status = self._store.read_status()
-            self._sequence = self._store.read_last_sequence()
-            disk.sync()
-        except (sqlite3.DatabaseError, ValueError):
-            self.newest_views, self._sequence = {}, 0
-            self._rebuild_database()
+        for remaining_count in range(_LOAD_RETRY_COUNT, -1, -1):
+            try:
+                self._load_database()
+                break
+            except DATABASE_ERRORS as error:
+                if not remaining_count:
+                    raise
+                self._handle_error(error)
+        self.sync()
 
     def append_view(self, t: float, tile: int, view_id: ViewId, data: bytes) -> None:
         self._sequence += 1
         self.newest_views[tile] = view = StoredView(
             self._sequence, t, tile, view_id.version, view_id.digest, view_id.quality, data
         )
-        self._run_write(lambda: self._store.append_view(*view[1:], sequence=view.sequence))
+        self._unsynced_views.append(view)
 
     def append_status(self, status: SwarmStatus) -> None:
         self.status = status
-        self._run_write(lambda: self._store.append_status(status))
-        if status.t >= self._check_s:  # Appends alone never read the older pages.
+        if status.t >= self._check_s and not self.failure:
             self._check_s = status.t + _CHECK_INTERVAL_S
-            self._run_write(self._store.check_structure)
+            try:
+                self._verify_database(status.t)
+            except DATABASE_ERRORS as error:
+                self._handle_error(error)
 
     def sync(self) -> None:
-        self._run_write(self._disk.sync)
+        """Commit what has been appended, or set `failure` and keep it for the next call."""
+        if self._is_initialized and not self._unsynced_views and self.status is self._synced_status:
+            return
+        failure = self._write_changes()
+        if failure is Failure.DAMAGE:
+            failure = self._write_changes()
+        if failure:
+            newest_views = self.newest_views
+            self._unsynced_views = [v for v in self._unsynced_views if newest_views[v.tile] is v]
+            if not self.failure:
+                _logger.warning("The tablet cannot store the map, and will retry: %s.", failure)
+        self.failure = failure
 
-    def _run_write(self, write: Callable[[], None]) -> None:
+    def _load_database(self) -> None:
+        check_database(self._disk.database)
+        if FORMAT.read_version(self._disk.database):
+            store = TabletStore(self._disk.database)
+            self._sequence = store.read_last_sequence()
+            self.newest_views = {view.tile: view for view in store.read_views()}
+            self.status = self._synced_status = store.read_status()
+
+    def _verify_database(self, now: float) -> None:
+        """Appends alone never read the older pages."""
+        database = self._disk.database
+        drop_page_cache(database)
+        check_database(database)
+        store = TabletStore(database)
+        for view in list(self.newest_views.values()):
+            if view.sequence <= self._synced_sequence and not store.has_view(view):
+                # A running reader that has skipped the damaged row reads only later ones.
+                self._sequence += 1
+                self.newest_views[view.tile] = copy = view._replace(sequence=self._sequence, t=now)
+                self._unsynced_views += view, copy
+        self._is_initialized = False  # The layout has no checksum, so it is written again.
+
+    def _write_changes(self) -> Failure | None:
         try:
-            write()
-        except sqlite3.OperationalError:
-            raise  # A full or failing disk would not take a new database either.
-        except sqlite3.DatabaseError:
-            self._rebuild_database()
+            if not self._disk.database.in_transaction:  # After an error.
+                self._disk.sync()
+            store = TabletStore(self._disk.database)
+            if not self._is_initialized:
+                store.initialize(self._layout)
+            for view in self._unsynced_views:
+                store.append_view(*view[1:], sequence=view.sequence)
+            if self.status and self.status is not self._synced_status:
+                store.append_status(self.status)
+            self._disk.sync()
+        except DATABASE_ERRORS as error:
+            return self._handle_error(error)
+        self._unsynced_views, self._synced_status, self._is_initialized = [], self.status, True
+        self._synced_sequence = self._sequence
+        return None
 
-    def _rebuild_database(self) -> None:
-        """Views keep their sequences, by which running readers find what is new."""
-        self.rebuild_count += 1
-        self._disk.quarantine()
-        self._store = TabletStore(self._disk.database)
-        self._store.initialize(self._layout)
-        for view in self.newest_views.values():
-            self._store.append_view(*view[1:], sequence=view.sequence)
-        if self.status is not None:
-            self._store.append_status(self.status)
-        self._disk.sync()
+    def _handle_error(self, error: Exception) -> Failure:
+        """In a new database, views keep their sequences, by which readers find what is new."""
+        with suppress(sqlite3.Error):
+            failure = diagnose_failure(error, self._disk.database, check_database)
+            if failure is Failure.DAMAGE:
+                self._unsynced_views = sorted(self.newest_views.values())
+                self._synced_status, self._is_initialized = None, False
+                self._disk.quarantine()
+                self.rebuild_count += 1
+            return failure
+        return Failure.IO_ERROR

@@ -1,6 +1,5 @@
 """The tablet: subscribes to every shard and stores each view before anything can show it."""
 
-import hashlib
 import math
 from collections.abc import Sequence
 from typing import Any, Final
@@ -53,7 +52,7 @@ def create_map_layout(plan: MissionPlan) -> MapLayout:
         plan.entrance,
         tuple(int(shard) for shard in plan_shards(plan).tile_shards),
         SceneModel(plan.merge_rule).model_hash,
-        hashlib.blake2s(plan.key, digest_size=8, person=b"mission").hexdigest(),
+        plan.mission_id,
         tuple(plan.get_node_name(node_id) for node_id in range(1, plan.drone_count + 1)),
         compute_silence_timeout(plan),
         plan.site_offset,
@@ -92,7 +91,6 @@ class Tablet(MeshNode):
         self._regions = RegionDispatcher(plan, now, self._send_region)
         self._poses = PoseTable(plan, stored_status)
         self._pose_acks: dict[int, PoseAck] = {}
-        self._has_unsynced_writes = False
         self._tick_s = self._status_s = self._view_s = now
         self._recent_geometry_bytes = 0.0
         self._view_bytes = 0
@@ -104,6 +102,10 @@ class Tablet(MeshNode):
     def approve_recoveries(self, recovery_ids: Sequence[int]) -> None:
         """Recover the stalled shards that have one of `recovery_ids`. Callable from any thread."""
         self._stalls.approved_ids = frozenset(recovery_ids)
+
+    def get_storage_failure(self) -> str | None:
+        """Return why the tablet cannot store views at present. Callable from any thread."""
+        return self._store.failure
 
     def _handle_message(self, now: float, source: int, message: Message) -> None:
         match message:
@@ -138,10 +140,8 @@ class Tablet(MeshNode):
         self._witness.poll(now)
         if is_status_due := now >= self._status_s:
             self._store_status(now)
-        if self._has_unsynced_writes:
-            self._store.sync()
-            self._has_unsynced_writes = False
-        while is_status_due and self._pose_acks:
+        self._store.sync()
+        while is_status_due and self._pose_acks and not self._store.failure:
             self._context.send_message(now, *self._pose_acks.popitem(), TrafficClass.DELTA)
         if (priority_tiles := self._requested_priority_tiles) is not self._priority_tiles:
             self._priority_tiles = priority_tiles
@@ -166,10 +166,12 @@ class Tablet(MeshNode):
 
     def get_status(self) -> dict[str, Any]:
         is_current = all(s.pending_count == 0 for s in self._subscriptions.values())
+        is_current &= not self._store.failure
         return {
             **super().get_status(),
             "tile_count": len(self._views),
             "database_rebuilds": self._store.rebuild_count,
+            "storage_failure": self._store.failure,
             "view_bytes": self._view_bytes,
             "is_drained": is_current and self._tick_s - self._view_s > _DRAINED_AFTER_S,
         }
@@ -206,7 +208,6 @@ class Tablet(MeshNode):
         entry = self._views.create_entry(coded, view)
         self._views.store_entry(coded.tile, entry)
         self._store.append_view(now, coded.tile, entry.name, entry.data)
-        self._has_unsynced_writes = True
         record_read(self._context.platform, coded, view)
         self._permits.record_area(coded.tile, view.evidence)
         self._record_view(coded.tile, view)
@@ -242,4 +243,3 @@ class Tablet(MeshNode):
                 contacts.tile_visits.tobytes(),
             )
         )
-        self._has_unsynced_writes = True

@@ -4,19 +4,26 @@ The tablet node is the only writer. The viewer and the scorer open the same file
 Each view and status has a CRC-32, except in version 1. Readers skip those that fail it.
 """
 
+import functools
 import logging
 import sqlite3
 import zlib
 from collections.abc import Iterator
 from contextlib import closing
-from typing import Final, NamedTuple
+from typing import Any, Final, NamedTuple
 
 import msgspec
 
 from tilemesh.protocol.geometry import TileGrid, Vector
 from tilemesh.protocol.messages import Quality
+from tilemesh.replication.storage import failures
+from tilemesh.replication.storage.formats import DatabaseFormat
+from tilemesh.replication.storage.owner import OWNER, Owner, write_owner
+from tilemesh.replication.witness import VOTES
 
-FORMAT_VERSION: Final = 2
+FORMAT_VERSION: Final = 3
+"""Version 2 lacks the owner record and the index `view_tiles`."""
+FORMAT: Final = DatabaseFormat("tablet", FORMAT_VERSION, (1, 2))
 VISIT_DTYPE: Final = "<u2"
 
 _SCHEMA: Final = (
@@ -24,6 +31,12 @@ _SCHEMA: Final = (
     "CREATE TABLE IF NOT EXISTS views (sequence INTEGER PRIMARY KEY, t REAL, tile INTEGER,"
     " version INTEGER, digest INTEGER, quality INTEGER, data BLOB)",
     "CREATE TABLE IF NOT EXISTS statuses (t REAL PRIMARY KEY, value BLOB)",
+    # A second copy of each view's tile, which tells what a damaged row held.
+    "CREATE INDEX IF NOT EXISTS view_tiles ON views (sequence, tile)",
+)
+_ADD_CHECKSUMS: Final = (
+    "ALTER TABLE views ADD COLUMN checksum INTEGER",
+    "ALTER TABLE statuses ADD COLUMN checksum INTEGER",
 )
 
 
@@ -118,13 +131,11 @@ class TabletStore:
 
     def __init__(self, database: sqlite3.Connection) -> None:
         self._database = database
-        (version,) = database.execute("PRAGMA user_version").fetchone()
-        self._version: int = version
-        if version > FORMAT_VERSION:
-            raise ValueError(
-                f"tablet database has format version {version}; "
-                f"this release reads up to {FORMAT_VERSION}"
-            )
+        self._version = FORMAT.read_version(database)
+
+    @property
+    def _checksum_column(self) -> str:
+        return "CAST(checksum AS INTEGER)" if self._version >= 2 else "NULL"
 
     def check_structure(self) -> None:
         """Raise `sqlite3.DatabaseError` if a page is damaged."""
@@ -133,14 +144,12 @@ class TabletStore:
             raise sqlite3.DatabaseError(result)
 
     def initialize(self, layout: MapLayout) -> None:
-        """Create the tables, or migrate them from version 1."""
+        """Create the tables, or migrate them from an earlier version."""
         execute = self._database.execute
-        for statement in _SCHEMA:
+        for statement in _SCHEMA + (_ADD_CHECKSUMS if self._version < 2 else ()):
             execute(statement)
-        if self._version < 2:
-            execute("ALTER TABLE views ADD COLUMN checksum INTEGER")
-            execute("ALTER TABLE statuses ADD COLUMN checksum INTEGER")
-        execute(f"PRAGMA user_version = {FORMAT_VERSION}")
+        FORMAT.write_version(self._database)
+        write_owner(self._database, Owner(layout.mission_id, "tablet"))
         execute("INSERT OR REPLACE INTO layout VALUES (0, ?)", (msgspec.msgpack.encode(layout),))
         self._version = FORMAT_VERSION
 
@@ -156,7 +165,7 @@ class TabletStore:
     ) -> None:
         values = float(t), int(tile), int(version), int(digest), int(quality), data
         self._database.execute(
-            "INSERT INTO views VALUES (?, ?, ?, ?, ?, ?, ?, ?)",
+            "INSERT OR REPLACE INTO views VALUES (?, ?, ?, ?, ?, ?, ?, ?)",
             (sequence, *values, _compute_checksum(values)),
         )
 
@@ -178,33 +187,68 @@ class TabletStore:
 
         A tile whose newest view is damaged is omitted, since its older views were superseded.
         """
-        rows = self._database.execute(
-            "SELECT * FROM views WHERE sequence > ? ORDER BY sequence", (after_sequence,)
-        ).fetchall()
-        views, is_newest_intact = [], {}
-        for row in rows:
-            view = StoredView(*row[:7])
-            is_newest_intact[view.tile] = _is_intact(view[1:], *row[7:])
-            if is_newest_intact[view.tile]:
-                views.append(view._replace(quality=Quality(view.quality)))
+        rows = self._read_view_rows("sequence > ?", after_sequence)
+        views = {row[0]: _decode_view(row) for row in rows if _is_intact(row[1:7], row[7])}
+        tiles = {row[0]: row[2] for row in rows}
+        if self._version >= 3 and len(views) < len(rows):
+            query = "SELECT sequence, tile FROM views INDEXED BY view_tiles WHERE sequence > ?"
+            indexed_tiles = dict(self._database.execute(query, (after_sequence,)))
+            tiles = {n: tile if n in views else indexed_tiles.get(n) for n, tile in tiles.items()}
+        is_newest_intact = {tile: sequence in views for sequence, tile in tiles.items()}
         if damaged_tiles := [tile for tile, is_intact in is_newest_intact.items() if not is_intact]:
             logging.getLogger(__name__).warning(
                 "Tiles %s are damaged in the tablet's database, and are missing from the map "
                 "until the tablet has fetched them again.",
                 damaged_tiles,
             )
-        return (view for view in views if is_newest_intact[view.tile])
+        return (view for view in views.values() if is_newest_intact[view.tile])
+
+    def has_view(self, view: StoredView) -> bool:
+        """Return whether `view` is stored intact."""
+        rows = self._read_view_rows("sequence = ?", view.sequence)
+        return any(row[:7] == view and _is_intact(row[1:7], row[7]) for row in rows)
+
+    def _read_view_rows(self, condition: str, sequence: int) -> list[tuple[Any, ...]]:
+        """Damage can change the type of a value to text, which might not decode."""
+        return self._database.execute(
+            "SELECT sequence, CAST(t AS REAL), CAST(tile AS INTEGER), CAST(version AS INTEGER),"
+            " CAST(digest AS INTEGER), CAST(quality AS INTEGER), CAST(data AS BLOB),"
+            f" {self._checksum_column} FROM views WHERE {condition} ORDER BY sequence",
+            (sequence,),
+        ).fetchall()
 
     def read_status(self, at_s: float = float("inf")) -> SwarmStatus | None:
         """Return the last intact status at or before mission time `at_s`."""
-        query = "SELECT * FROM statuses WHERE t <= ? ORDER BY t DESC"
+        columns = f"CAST(t AS REAL), CAST(value AS BLOB), {self._checksum_column}"
+        query = f"SELECT {columns} FROM statuses WHERE t <= ? ORDER BY t DESC"
         with closing(self._database.execute(query, (at_s,))) as rows:
             value = next((row[1] for row in rows if _is_intact(row[:2], *row[2:])), None)
         return None if value is None else msgspec.msgpack.decode(value, type=SwarmStatus)
 
 
+def check_database(database: sqlite3.Connection) -> None:
+    """Raise one of `DATABASE_ERRORS` unless the header, the schema and all pages are intact."""
+    FORMAT.read_version(database)
+    failures.check_structure(database, _build_known_schema())
+
+
+@functools.cache
+def _build_known_schema() -> set[str]:
+    """Return the CREATE statements of all format versions, as SQLite stores them."""
+    schema = {VOTES.schema, OWNER.schema}
+    with closing(sqlite3.connect(":memory:")) as database:
+        for statement in _SCHEMA + _ADD_CHECKSUMS:
+            database.execute(statement)
+            schema |= failures.read_schema(database)
+    return schema
+
+
 def _compute_checksum(values: tuple[object, ...]) -> int:
     return zlib.crc32(msgspec.msgpack.encode(values))
+
+
+def _decode_view(row: tuple[Any, ...]) -> StoredView:
+    return StoredView(*row[:7])._replace(quality=Quality(row[5]))
 
 
 def _is_intact(values: tuple[object, ...], checksum: int | None = None) -> bool:

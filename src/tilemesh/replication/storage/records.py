@@ -3,9 +3,12 @@
 import sqlite3
 import zlib
 from collections.abc import Iterator
+from contextlib import suppress
 from typing import Final, Generic, TypeVar
 
 import msgspec
+
+from tilemesh.replication.storage.failures import DATABASE_ERRORS
 
 _CHECKSUM_BYTES: Final = 4
 
@@ -27,6 +30,7 @@ class RecordTable(Generic[Value]):
             f"CREATE TABLE {name} ({owner} INTEGER, {item}, record BLOB,"
             f" PRIMARY KEY ({owner}, {item}))"
         )
+        self._key_columns = f"{owner}, {item}"
         key = f"{owner} = ? AND {item}"
         self._insert = f"INSERT OR REPLACE INTO {name} VALUES (?, ?, ?)"
         self._select = f"SELECT CAST(record AS BLOB) FROM {name} WHERE {key} = ?"
@@ -65,6 +69,24 @@ class RecordTable(Generic[Value]):
     def delete_from(self, database: sqlite3.Connection, owner: int, first_item: int = 0) -> None:
         """Delete the items from `first_item` on. SQLite orders blobs after all integers."""
         database.execute(self._delete_from, (owner, first_item))
+
+    def copy_intact_records(
+        self, damaged: sqlite3.Connection, database: sqlite3.Connection
+    ) -> None:
+        """Copy each record that passes its checksum, and that the table or its index leads to."""
+        row_ids: set[int] = set()
+        for order in ("rowid", "rowid DESC", self._key_columns):
+            with suppress(*DATABASE_ERRORS):
+                rows = damaged.execute(f"SELECT rowid FROM {self._name} ORDER BY {order}")
+                row_ids.update(row_id for (row_id,) in rows)
+        query = f"SELECT * FROM {self._name} WHERE rowid = ?"
+        for row_id in sorted(row_ids):
+            try:
+                ((owner, item, record),) = damaged.execute(query, (row_id,))
+                value = self._decode(owner, item, record)
+            except (sqlite3.Error, ValueError, TypeError):
+                continue
+            self.write(database, owner, item, value)
 
     def _compute_checksum(self, owner: int, item: Item, data: bytes) -> bytes:
         key = f"{self._name} {owner} {item!r}".encode()

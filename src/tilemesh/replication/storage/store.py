@@ -5,7 +5,6 @@ whole mission. The readers raise `CorruptRecordError` for a record that fails it
 """
 
 import sqlite3
-import zlib
 from collections.abc import Iterator
 from contextlib import closing, suppress
 from typing import Final, NamedTuple
@@ -18,21 +17,19 @@ from tilemesh.protocol.messages import Status, Submit
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.replication.raft.messages import Configuration, Entry
 from tilemesh.replication.sharding.placement import plan_shards
+from tilemesh.replication.storage.failures import check_structure
+from tilemesh.replication.storage.formats import DatabaseFormat
+from tilemesh.replication.storage.formats import LaterFormatError as LaterFormatError
+from tilemesh.replication.storage.formats import UnknownFormatError as UnknownFormatError
+from tilemesh.replication.storage.owner import OWNER, create_owner, write_owner
 from tilemesh.replication.storage.records import CorruptRecordError, RecordTable
 from tilemesh.replication.storage.tile_records import TileRecord, get_restore_range, restore_state
 
-FORMAT_VERSION: Final = 4
-"""A configuration of version 3 has at most seven voters and no seal, and is otherwise the same."""
+FORMAT_VERSION: Final = 5
+"""Version 4 lacks the owner record. Version 3 also has at most seven voters, and no seal."""
 OLDEST_FORMAT_VERSION: Final = 2
 """The readers accept it too. Its shards had other tiles, so no replica can continue from it."""
-
-
-class LaterFormatError(ValueError):
-    """A later release wrote the database."""
-
-
-class UnknownFormatError(sqlite3.DatabaseError):
-    """The format version is neither this release's nor confirmed by its checksum."""
+FORMAT: Final = DatabaseFormat("replica", FORMAT_VERSION, (OLDEST_FORMAT_VERSION,))
 
 
 class ShardRecord(msgspec.Struct, array_like=True):
@@ -92,12 +89,13 @@ OUTCOMES: Final = RecordTable("outcomes", "shard", "delta_id", OutcomeRecord)
 TILES: Final = RecordTable("tiles", "tile", "version", TileRecord)
 OVERRIDES: Final = RecordTable("overrides", "shard", "slot", Override)
 """Written by `tilemesh recover`."""
-_TABLES: Final = (SHARDS, LOG, OUTCOMES, TILES, OVERRIDES)
+_TABLES: Final = (SHARDS, LOG, OUTCOMES, TILES, OVERRIDES, OWNER)
 
 
 def initialize_disk(disk: Disk, node_id: int, plan: MissionPlan) -> None:
     """Create the replica's shards before launch. An empty disk never means a new shard."""
     create_tables(disk.database)
+    write_owner(disk.database, create_owner(plan, node_id))
     placement = plan_shards(plan)
     for shard in placement.list_shards(node_id):
         record = ShardRecord(configuration=placement.create_configuration(shard))
@@ -110,8 +108,8 @@ def upgrade_disk(disk: Disk, node_id: int, plan: MissionPlan) -> None:
     database = disk.database
     (version,) = database.execute("PRAGMA user_version").fetchone()
     if version != OLDEST_FORMAT_VERSION:
-        if version != FORMAT_VERSION:
-            _write_version(database)
+        create_tables(database)
+        write_owner(database, create_owner(plan, node_id))
         return
     if any(read_shard_record(database, shard) != ShardRecord() for shard in list_shards(database)):
         raise ValueError(
@@ -126,50 +124,38 @@ def upgrade_disk(disk: Disk, node_id: int, plan: MissionPlan) -> None:
 def create_tables(database: sqlite3.Connection) -> None:
     for table in _TABLES:
         table.create(database)
-    _write_version(database)
-
-
-def _write_version(database: sqlite3.Connection) -> None:
-    database.execute(f"PRAGMA user_version = {FORMAT_VERSION}")
-    database.execute(f"PRAGMA application_id = {compute_version_checksum(FORMAT_VERSION)}")
-
-
-def compute_version_checksum(version: int) -> int:
-    """Every format after version 2 must store this, since SQLite's header has no checksum."""
-    return zlib.crc32(f"tilemesh replica {version}".encode()) >> 1
+    FORMAT.write_version(database)
 
 
 def is_initialized(database: sqlite3.Connection) -> bool:
     """Return False for an empty database; raise `LaterFormatError` or `UnknownFormatError`."""
-    (version,) = database.execute("PRAGMA user_version").fetchone()
-    (checksum,) = database.execute("PRAGMA application_id").fetchone()
-    is_confirmed = checksum == compute_version_checksum(version)
-    if OLDEST_FORMAT_VERSION <= version <= FORMAT_VERSION and is_confirmed:
-        return True
-    if version == OLDEST_FORMAT_VERSION and checksum == 0:
-        return True
-    if version == 0 and not database.execute("SELECT 1 FROM sqlite_schema").fetchall():
-        return False
-    if is_confirmed:
-        raise LaterFormatError(
-            f"replica database has format version {version}; "
-            f"this release reads up to {FORMAT_VERSION}"
-        )
-    raise UnknownFormatError(
-        f"the header has format version {version} without its checksum, and is probably damaged"
-    )
+    return FORMAT.read_version(database) > 0
 
 
-def is_structure_intact(database: sqlite3.Connection) -> bool:
-    """A damaged index can hide a record, which no checksum would show."""
-    expected = {table.schema.encode() for table in _TABLES} if is_initialized(database) else set()
-    try:
-        rows = database.execute("SELECT CAST(sql AS BLOB) FROM sqlite_schema WHERE sql NOT NULL")
-        if {schema for (schema,) in rows} != expected:
-            return False
-        return database.execute("PRAGMA integrity_check(1)").fetchall() == [("ok",)]
-    except UnicodeDecodeError:  # SQLite's error message quotes the damaged schema.
-        return False
+def check_database(database: sqlite3.Connection) -> None:
+    """Raise one of `DATABASE_ERRORS` unless the header, the schema and all pages are intact."""
+    FORMAT.read_version(database)
+    check_structure(database, {table.schema for table in _TABLES})
+
+
+def salvage_records(damaged: sqlite3.Connection, database: sqlite3.Connection) -> None:
+    """Copy the intact records that cannot be recomputed from `damaged` to the empty `database`.
+
+    Damaged pages may hide the end of a log, so every shard starts with lost state.
+    """
+    create_tables(database)
+    for table in _TABLES:
+        if table not in (OUTCOMES, TILES, OVERRIDES):
+            table.copy_intact_records(damaged, database)
+    for shard in SHARDS.list_owners(database):
+        _mark_state_lost(database, shard)
+
+
+def _mark_state_lost(database: sqlite3.Connection, shard: int) -> None:
+    """An applied index beyond the log's end marks the state as lost."""
+    with suppress(CorruptRecordError):
+        record = read_shard_record(database, shard)
+        SHARDS.write(database, shard, 0, msgspec.structs.replace(record, applied_index=2**32))
 
 
 def erase_database(database: sqlite3.Connection) -> None:
@@ -189,10 +175,7 @@ def archive_log(database: sqlite3.Connection, shard: int) -> None:
         for index, entry in read_entries(database, shard):
             LOG.write(database, ~shard, index, StoredEntry(entry.term, entry.command))
     LOG.delete_from(database, shard)
-    with suppress(CorruptRecordError):
-        record = read_shard_record(database, shard)
-        # An applied index beyond the log's end marks the state as lost.
-        SHARDS.write(database, shard, 0, msgspec.structs.replace(record, applied_index=1))
+    _mark_state_lost(database, shard)
 
 
 def list_shards(database: sqlite3.Connection) -> list[int]:

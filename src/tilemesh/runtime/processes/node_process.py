@@ -70,8 +70,8 @@ class NodeProcess:
 
     def _send_report(self, report_socket: socket.socket) -> None:
         host = self._host
-        host.history.flush()
-        batch, is_stopped = host.pop_commands(), host.violation is not None
+        batch = host.pop_commands() if host.history.flush() else None
+        is_stopped = host.violation is not None
         report = NodeReport(
             host.node_id, self._seed, host.wake_s, host.telemetry_s, batch, is_stopped
         )

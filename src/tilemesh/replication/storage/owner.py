@@ -1,0 +1,49 @@
+"""The record by which an SQLite database names its mission and its node."""
+
+import sqlite3
+from contextlib import suppress
+from typing import Final
+
+import msgspec
+
+from tilemesh.protocol.mission import MissionPlan
+from tilemesh.replication.storage.failures import read_schema
+from tilemesh.replication.storage.records import CorruptRecordError, RecordTable
+
+
+class ForeignDataError(ValueError):
+    """Another mission or another node wrote the database."""
+
+
+class Owner(msgspec.Struct, frozen=True, array_like=True):
+    mission_id: str
+    node_name: str
+
+    def __str__(self) -> str:
+        return f"{self.node_name} of mission {self.mission_id}"
+
+
+OWNER: Final = RecordTable("owner", "id", "slot", Owner)
+
+
+def create_owner(plan: MissionPlan, node_id: int) -> Owner:
+    return Owner(plan.mission_id, plan.get_node_name(node_id))
+
+
+def write_owner(database: sqlite3.Connection, owner: Owner) -> None:
+    OWNER.create(database)
+    OWNER.write(database, 0, 0, owner)
+
+
+def read_owner(database: sqlite3.Connection) -> Owner | None:
+    """Return None for a format without the record, or if the record fails its checksum."""
+    with suppress(CorruptRecordError):
+        if OWNER.schema in read_schema(database):
+            return OWNER.read(database, 0, 0)
+    return None
+
+
+def check_owner(database: sqlite3.Connection, expected: Owner) -> None:
+    """Raise `ForeignDataError` if the database names another owner."""
+    if (owner := read_owner(database)) not in (None, expected):
+        raise ForeignDataError(f"it belongs to {owner}, not to {expected}")

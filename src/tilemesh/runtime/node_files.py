@@ -1,0 +1,103 @@
+"""Checks before a node starts that its files are its own, writable and of a known format."""
+
+import os
+import sqlite3
+from contextlib import closing, suppress
+from functools import partial
+from pathlib import Path
+from typing import Final
+
+from tilemesh.nodes.tablet import store as tablet_store
+from tilemesh.protocol.mission import TABLET_ID, MissionPlan
+from tilemesh.replication.storage import store
+from tilemesh.replication.storage.failures import DATABASE_ERRORS, Failure, diagnose_failure
+from tilemesh.replication.storage.formats import LaterFormatError
+from tilemesh.replication.storage.owner import ForeignDataError, check_owner, create_owner
+from tilemesh.runtime.disk import SqliteDisk, connect_read_only, sync_path
+from tilemesh.runtime.run_directory import MISSION_STAMP_PREFIX, RunDirectory
+from tilemesh.scenario.errors import ScenarioError
+
+_FIRST_OWNED_VERSIONS: Final = {"tablet": 3, "replica": 5}
+"""By format, the first version that has the owner record."""
+
+
+def claim_node_files(directory: RunDirectory, plan: MissionPlan, node_ids: tuple[int, ...]) -> None:
+    """Stamp the nodes' directories with the mission id, or raise `ScenarioError`.
+
+    A failing disk is no reason to refuse, since its node tries again by itself.
+    """
+    directories = {directory.path / name for name in ("history", "telemetry", "flights", "results")}
+    for node_id in node_ids:
+        name = plan.get_node_name(node_id)
+        node_directory = directory.get_node_directory(name)
+        directories.add(node_directory)
+        line_paths = (
+            directory.get_history_path(name),
+            directory.get_telemetry_path(name),
+            directory.get_flight_log_path(name),
+        )
+        for path in (node_directory, *node_directory.glob("*.sqlite*"), *line_paths):
+            _check_permission(path)
+        with suppress(sqlite3.Error):
+            _check_database(directory, plan, node_id)
+    try:
+        for path in sorted(directories):
+            _check_permission(path)
+            path.mkdir(parents=True, exist_ok=True)
+            (path / f"{MISSION_STAMP_PREFIX}{plan.mission_id}").touch()
+            sync_path(path)
+    except OSError as error:
+        raise ScenarioError(f"cannot write to {directory.path}: {error}") from error
+
+
+def open_node_disk(
+    directory: RunDirectory, plan: MissionPlan, node_id: int, use_fsync: bool
+) -> SqliteDisk | None:
+    """Return None for a scout, which has no disk."""
+    if plan.get_role(node_id) == "scout":
+        return None
+    flash_bytes = None if node_id == TABLET_ID else plan.flash_bytes
+    path = directory.get_database_path(plan.get_node_name(node_id))
+    check_file = partial(_check_database, directory, plan, node_id)
+    return SqliteDisk(path, flash_bytes, use_fsync, check_file)
+
+
+def _check_permission(path: Path) -> None:
+    if os.access(path, os.F_OK) and not os.access(path, os.R_OK | os.W_OK):
+        raise ScenarioError(
+            f"no permission to write {path}; correct its mode, owner or mount, and start again"
+        )
+
+
+def _check_database(directory: RunDirectory, plan: MissionPlan, node_id: int) -> None:
+    """Raise `ScenarioError` for a foreign or later database, and `sqlite3.Error` if unreadable.
+
+    A damaged one passes, since its node sets it aside.
+    """
+    owner = create_owner(plan, node_id)
+    path = directory.get_database_path(owner.node_name)
+    database_format = tablet_store.FORMAT if node_id == TABLET_ID else store.FORMAT
+    first_owned_version = _FIRST_OWNED_VERSIONS[database_format.name]
+
+    def check_identity(database: sqlite3.Connection) -> None:
+        check_owner(database, owner)
+        version = database_format.read_version(database)
+        if 0 < version < first_owned_version and directory.has_stamped_plan(plan):
+            raise ForeignDataError("an earlier release wrote it, for another mission")
+
+    if not path.exists():
+        return
+    with closing(connect_read_only(path)) as database:
+        try:
+            check_identity(database)
+        except DATABASE_ERRORS as error:
+            failure = diagnose_failure(error, database, check_identity)
+            if failure is not Failure.DAMAGE:
+                raise
+        except LaterFormatError as error:
+            raise ScenarioError(f"{path}: {error}; start the release that wrote it") from error
+        except ForeignDataError as error:
+            raise ScenarioError(
+                f"{path}: {error}. Move {path.parent} elsewhere, and start again: "
+                "the node then fetches its data from the others"
+            ) from error
