@@ -5,7 +5,7 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from tilemesh.model.appearance.blocks import Appearance
+from tilemesh.model.appearance.blocks import CONFIDENCE_WEIGHTS, Appearance
 from tilemesh.model.appearance.model import AppearanceModel
 from tilemesh.model.codec import retraction_codec, time_codec
 from tilemesh.model.codec.sections import MAX_FRAMING_BYTES, Section, join_sections, split_sections
@@ -16,6 +16,7 @@ from tilemesh.model.field.merge import merge_codes
 from tilemesh.model.field.observation_times import DeltaTimes
 from tilemesh.model.field.site_codes import BLANK_CODES, DELTA_KIND, SiteCodes
 from tilemesh.model.field.tile_state import FORMAT_VERSION, TileState, compute_digest
+from tilemesh.model.field.view_difference import compute_view_difference
 from tilemesh.model.field.views import TileView
 from tilemesh.model.kernel import ChargeOperations, Integers, ignore_operations
 from tilemesh.model.merge_rules import load_merge_rule
@@ -36,6 +37,8 @@ _RETRACTION_CODING_OPERATIONS: Final = 80 * SITE_COUNT
 _RETRACTION_MERGE_OPERATIONS: Final = 60 * SITE_COUNT
 _GAP_REMOVAL_OPERATIONS: Final = 160 * SITE_COUNT
 _MAX_GEOMETRY_BYTES: Final = MAX_PAYLOAD_BYTES - MAX_FRAMING_BYTES - time_codec.MAX_SECTION_BYTES
+_VIEW_BLOCK_WEIGHTS: Final = CONFIDENCE_WEIGHTS[5]
+"""The least evidence that covers every level of a block. A full view omits the true evidence."""
 _VIEW_SECTIONS: Final = (Section.GEOMETRY, Section.APPEARANCE)
 _BLANK_VIEW: Final = TileView(Quality.EVIDENCE, BLANK_CODES)
 
@@ -133,7 +136,26 @@ class SceneModel:
 
     def merge_delta(self, state: TileState, base: TileView, payload: bytes) -> TileState:
         """Return the next version of `state`. `base` is the view that `payload` was fitted on."""
-        keys, remaining_base, codes, appearance, times = self.decode_delta(payload, base)
+        return self._merge_decoded(state, base, self.decode_delta(payload, base))
+
+    def merge_view(
+        self, state: TileState, ancestor: TileState, view: TileView, *, is_newer: bool
+    ) -> TileState:
+        """Return `state` with the difference of `view` from `ancestor`, an earlier `state`."""
+        base = TileView(Quality.EVIDENCE, self._build_geometry(ancestor, Quality.EVIDENCE))
+        keys, codes, times = compute_view_difference(
+            base, ancestor.tick_table, view, is_newer=is_newer
+        )
+        self._charge_operations(2 * _RETRACTION_CODING_OPERATIONS)
+        blocks = view.appearance.copy_blocks()
+        blocks["weights"] = np.minimum(blocks["weights"], _VIEW_BLOCK_WEIGHTS)
+        step = view.appearance.step
+        appearance = Appearance.from_blocks(step, blocks) if step else Appearance()
+        delta = DecodedDelta(keys, _BLANK_VIEW, codes, appearance, times)
+        return self._merge_decoded(state, base, delta)
+
+    def _merge_decoded(self, state: TileState, base: TileView, delta: DecodedDelta) -> TileState:
+        keys, remaining_base, codes, appearance, times = delta
         table, data = state.appearance, state.data
         if times is not None:
             self._charge_operations(observation_times.ORDERING_OPERATIONS)

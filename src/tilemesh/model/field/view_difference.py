@@ -1,0 +1,54 @@
+"""Turns a view into a delta on another view, to restore content whose deltas are lost.
+
+A view has no observation times. So the delta gets the earliest times that are possible, and
+evidence that was merged since keeps its effect.
+"""
+
+from typing import Final
+
+import numpy as np
+
+from tilemesh.model.field import retraction
+from tilemesh.model.field.layout import CELL_COUNT
+from tilemesh.model.field.observation_times import MAX_TICK, UNTIMED, DeltaTimes
+from tilemesh.model.field.site_codes import (
+    CONFIDENCE,
+    DELTA_KIND,
+    DISTANCE,
+    MASK,
+    QUANTIZER_STEPS,
+    SiteCodes,
+)
+from tilemesh.model.field.views import TileView
+from tilemesh.model.kernel import Integers, Records
+from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED, CELL_UNKNOWN
+
+_CONFIDENCE: Final = 1
+
+
+def compute_view_difference(
+    base: TileView, base_ticks: Records, view: TileView, *, is_newer: bool
+) -> tuple[Integers, SiteCodes, DeltaTimes]:
+    """Return the retracted keys of `base`, and the absolute codes and times of what `view` adds.
+
+    If `is_newer`, `view` is of a later version than `base`, and overrules it. Otherwise it is of
+    another history, and only fills what `base` has no evidence against.
+    """
+    codes, steps = view.codes.to_dense(), QUANTIZER_STEPS[:, DISTANCE:]
+    codes[:, MASK] &= ~base.codes.to_dense()[:, MASK]
+    sites = np.flatnonzero(codes[:, MASK])
+    values = codes[sites, DISTANCE:] * steps[view.quality].astype(np.int16)
+    delta_steps = steps[DELTA_KIND].astype(np.int16)
+    codes[sites, DISTANCE:] = (2 * values + delta_steps) // (2 * delta_steps)
+    codes[sites, CONFIDENCE] = _CONFIDENCE
+    is_freed = (view.codes.cells == CELL_FREE) & (base.codes.cells != CELL_FREE)
+    cells = np.where(is_freed, CELL_FREE, CELL_UNKNOWN).astype(np.uint8)
+    cells[sites % CELL_COUNT] = CELL_OCCUPIED
+    keys, cell_ticks = retraction.NO_KEYS, np.zeros(CELL_COUNT, np.int64)
+    if is_newer:
+        keys = np.setdiff1d(retraction.list_keys(base), retraction.list_keys(view), True)
+        cell_ticks = base_ticks.max(axis=0).astype(np.int64)
+    open_tick = max(UNTIMED, int(cell_ticks.max()))  # Late, so that a hole stays open.
+    site_ticks = np.minimum(cell_ticks[sites % CELL_COUNT] + 1, MAX_TICK)
+    times = DeltaTimes(site_ticks, np.full(np.count_nonzero(is_freed), open_tick), open_tick)
+    return keys, SiteCodes.from_dense(codes, cells), times

@@ -1,0 +1,55 @@
+"""A view restores what a state lacks, and never undoes evidence that was merged since."""
+
+import numpy as np
+import pytest
+
+from tests.model.test_observation_times import (
+    BLANK,
+    DECK,
+    HOLED_DECK,
+    measure_hole_cover,
+    observe,
+    write_store,
+)
+from tests.model.test_unlearning import CORNERS, MODEL, ROOM, create_box, get_cells, measure_area
+from tilemesh.protocol.messages import Quality
+
+each_quality = pytest.mark.parametrize("quality", [Quality.GEOMETRY, Quality.FULL])
+
+
+def merge_state(state, ancestor, viewed_state, quality=Quality.GEOMETRY, is_newer=True):
+    view = MODEL.build_view(viewed_state, quality)
+    return MODEL.merge_view(state, ancestor, view, is_newer=is_newer)
+
+
+@each_quality
+def test_view_restores_a_blank_tile(quality):
+    state = write_store(observe(HOLED_DECK, 100), BLANK)
+    restored = merge_state(BLANK, BLANK, state, quality)
+    assert np.array_equal(get_cells(restored), get_cells(state))
+    assert MODEL.measure_gain(*(MODEL.build_view(s, quality) for s in (state, restored))) < 0.1
+
+
+@each_quality
+def test_newer_view_opens_a_hole_and_adds_rubble(quality):
+    deck = write_store(observe(DECK, 10), BLANK)
+    holed_deck = write_store(observe(HOLED_DECK, 100), deck)
+    assert measure_hole_cover(merge_state(deck, deck, holed_deck, quality)) == (0, 0)
+
+    room = write_store(observe(ROOM, 10, CORNERS), BLANK)
+    rubble = create_box((1.2, 2.8), (1.2, 2.8), (0.15, 2.2))
+    state, box = write_store(observe(ROOM + rubble, 100, CORNERS), room), ((1, 1, 0.4), (3, 3, 2.4))
+    restored = merge_state(room, room, state, quality)
+    assert measure_area(restored, *box) > 0.95 * measure_area(state, *box) > 5
+
+
+def test_view_leaves_a_hole_open_that_was_merged_since():
+    deck = write_store(observe(DECK, 10), BLANK)
+    holed_deck = write_store(observe(HOLED_DECK, 20), BLANK)
+    assert measure_hole_cover(merge_state(holed_deck, BLANK, deck)) == (0, 0)
+
+
+def test_view_of_another_history_leaves_a_hole_open():
+    deck = write_store(observe(DECK, 10), BLANK)
+    holed_deck = write_store(observe(HOLED_DECK, 100), deck)
+    assert measure_hole_cover(merge_state(holed_deck, holed_deck, deck, is_newer=False)) == (0, 0)
