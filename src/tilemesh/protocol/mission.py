@@ -74,6 +74,12 @@ class MissionPlan(msgspec.Struct, frozen=True, kw_only=True):
     placement: Literal["across_floors", "same_floor"] = "across_floors"
     has_floor_shards: bool = True
     """False in a plan of version 2 or earlier, whose disks hold shards that span floors."""
+    node_hosts: tuple[int, ...] = ()
+    """By node id, the index of the computer that runs it. Empty if each node has its own."""
+
+    def get_host(self, node_id: int) -> int:
+        """Return a number that is equal for nodes that one computer's failure takes together."""
+        return self.node_hosts[node_id] if self.node_hosts else node_id
 
     @property
     def mission_id(self) -> str:

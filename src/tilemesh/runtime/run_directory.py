@@ -43,7 +43,7 @@ _RUN_ENTRIES: Final = (
     "trajectories",
 )
 
-_PLAN_FORMAT_VERSION: Final = 3
+_PLAN_FORMAT_VERSION: Final = 4
 
 _T = TypeVar("_T")
 
@@ -180,7 +180,10 @@ class RunDirectory:
 
 
 def _upgrade_plan(path: Path) -> dict[str, Any]:
-    document = read_json(path, dict[str, Any]) | {"has_floor_shards": False}
+    document = read_json(path, dict[str, Any])
+    if document.get("format_version") == 3:
+        return document
+    document |= {"has_floor_shards": False}
     if document.get("format_version") == 2:
         return document
     (entrance, _), *replicas = read_json(path, _PlanVersion1).stations
