@@ -131,3 +131,13 @@ def test_bad_hosts_file(tmp_path, text, message):
     (tmp_path / "hosts").write_text(text)
     with pytest.raises(ScenarioError, match=message):
         read_hosts(tmp_path / "hosts", 7)
+
+
+def test_only_the_owner_can_read_a_file_with_the_mission_key(tmp_path):
+    (tmp_path / "configs").mkdir()
+    (tmp_path / "configs/tablet.json").touch(0o644)
+    plan_deployment(create_world(), create_hosts(1), tmp_path, 600, create_options({}))
+    key = json.loads((tmp_path / "plan.json").read_text())["key"]
+    paths = [path for path in tmp_path.rglob("*.json") if key in path.read_text()]
+    assert len(paths) == 9
+    assert {path.stat().st_mode & 0o777 for path in paths} == {0o600}

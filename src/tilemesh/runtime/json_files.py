@@ -19,6 +19,13 @@ def write_json(path: Path, value: object) -> None:
     path.write_bytes(msgspec.json.format(msgspec.json.encode(value)) + b"\n")
 
 
+def write_private_json(path: Path, value: object) -> None:
+    """Write a new file that only its owner can read. Others may hold an existing one open."""
+    path.unlink(missing_ok=True)
+    path.touch(mode=0o600, exist_ok=False)
+    write_json(path, value)
+
+
 def read_json(path: Path, document_type: type[Document]) -> Document:
     try:
         return msgspec.json.decode(path.read_bytes(), type=document_type)

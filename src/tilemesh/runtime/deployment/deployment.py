@@ -21,7 +21,7 @@ from tilemesh.runtime.deployment.shared_air import bind_listener
 from tilemesh.runtime.disk import sync_path
 from tilemesh.runtime.faults.targets import LeaderLoads
 from tilemesh.runtime.flight_log import restore_position
-from tilemesh.runtime.json_files import read_versioned_json, write_json
+from tilemesh.runtime.json_files import read_versioned_json, write_private_json
 from tilemesh.runtime.mission import Mission
 from tilemesh.runtime.options import DEFAULT_OPTIONS, RunOptions
 from tilemesh.runtime.processes.launcher import bind_socket, run_nodes
@@ -88,7 +88,7 @@ def plan_deployment(
     config_directory = mission.directory.path / "configs"
     config_directory.mkdir(mode=0o700, exist_ok=True)  # Configs hold the mission key.
     for name, node_ids in groups.items():
-        write_json(
+        write_private_json(
             config_directory / f"{name}.json", msgspec.structs.replace(config, node_ids=node_ids)
         )
     return config
