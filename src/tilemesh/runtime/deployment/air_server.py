@@ -9,6 +9,7 @@ import numpy as np
 
 from tilemesh.protocol.geometry import Vector
 from tilemesh.protocol.radio import RadioEvent
+from tilemesh.runtime.deployment.shared_clock import ClockReading, SharedClock
 from tilemesh.runtime.deployment.stream import Stream, wait_for_input
 from tilemesh.runtime.processes.clock import MAX_LAG_S, WallClock
 from tilemesh.runtime.radio_port import CommandBatch
@@ -29,12 +30,14 @@ class AirRequest(msgspec.Struct, array_like=True):
     """Node ids with the seed of a boot, or with None for a radio that is switched off."""
     batches: list[tuple[int, CommandBatch]] = []
     positions: dict[int, Vector] = {}
+    clock: ClockReading | None = None
 
 
 class AirReply(msgspec.Struct, array_like=True):
     until_s: float
     radios: dict[str, tuple[list[RadioEvent], dict[str, Any] | None]] = {}
     """By the seed of a boot: its events, and from time to time its counters."""
+    clock: ClockReading | None = None
 
 
 @dataclass(slots=True, eq=False)
@@ -46,8 +49,8 @@ class _Client:
 
 
 class AirServer:
-    def __init__(self, air: Air, clock: WallClock) -> None:
-        self._air, self._clock = air, clock
+    def __init__(self, air: Air, clock: WallClock, shared_clock: SharedClock) -> None:
+        self._air, self._clock, self._shared_clock = air, clock, shared_clock
         self._positions = np.array(air.links.arrays.positions)
         air.links.get_positions = lambda t: self._positions
         self._local = _Client(None)
@@ -61,7 +64,7 @@ class AirServer:
 
     def add_client(self, stream: Stream[AirRequest]) -> None:
         self._clients[stream] = _Client(stream)
-        stream.send(AirReply(self._air.now))
+        stream.send(AirReply(self._air.now, clock=self._shared_clock.get_reading()))
 
     def stop(self) -> None:
         for client in [self._local, *self._clients.values()]:
@@ -76,7 +79,8 @@ class AirServer:
         while self._read_requests(until_s) and self._clock.get_lag(until_s) < MAX_LAG_S / 2:
             wait_for_input(self._clients)
         events, self._interval_count = self._air.advance(until_s), self._interval_count + 1
-        replies: dict[_Client, AirReply] = defaultdict(lambda: AirReply(until_s))
+        reading = self._shared_clock.get_reading()
+        replies: dict[_Client, AirReply] = defaultdict(lambda: AirReply(until_s, clock=reading))
         for node_id, (client, seed) in self._radios.items():
             has_counters = (self._interval_count + node_id) % _COUNTER_INTERVAL_COUNT == 0
             if has_counters or node_id in events:
@@ -97,6 +101,7 @@ class AirServer:
 
     def _apply_request(self, client: _Client, request: AirRequest) -> None:
         client.until_s, client.is_awaited = request.until_s, request.is_awaited
+        self._shared_clock.apply_reading(request.clock)
         for node_id, seed in request.power_changes:
             if node_id in self._radios and (seed or self._radios[node_id][0] is client):
                 self._power_off(node_id)

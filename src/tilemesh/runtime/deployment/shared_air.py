@@ -30,6 +30,7 @@ from tilemesh.runtime.deployment.air_server import (
     AirRequest,
     AirServer,
 )
+from tilemesh.runtime.deployment.shared_clock import SharedClock
 from tilemesh.runtime.deployment.stream import Stream, wait_for_input
 from tilemesh.runtime.processes.clock import MAX_LAG_S, WallClock
 from tilemesh.runtime.processes.messages import Address
@@ -41,6 +42,8 @@ _PROBE_INTERVAL_S: Final = 0.25
 _PROBE_COUNT: Final = 16
 """Ports per round: the lowest half of this always, and the others in turn."""
 _JOIN_TIMEOUT_S: Final = 10.0
+_CLOCK_TIMEOUT_S: Final = 2.0
+"""Wall seconds for which a host that starts after second 0 waits for another host's time."""
 _ACCEPT_COUNT: Final = 16
 _LOGGER: Final = logging.getLogger(__name__)
 
@@ -79,6 +82,7 @@ class SharedAir:
         clock: WallClock,
         get_positions: Callable[[float], Mapping[int, Vector]],
         *,
+        min_time_s: float,
         is_awaited: bool = True,
     ) -> None:
         """`lower_addresses` are those of the node ids below this host's lowest, in order.
@@ -87,12 +91,14 @@ class SharedAir:
         """
         self.stall_s = 0.0
         """The mission time for which the air went on without this host."""
-        self._server, self._key, self._listener = AirServer(air, clock), key, listener
+        self._shared_clock = SharedClock(clock, min_time_s)
+        self._server = AirServer(air, clock, self._shared_clock)
+        self._key, self._listener = key, listener
         self._addresses, self._clock, self._get_positions = lower_addresses, clock, get_positions
         self._is_awaited = is_awaited
         self._radios: dict[int, _Radio] = {}
         self._request = AirRequest()
-        self._now = self._replied_s = max(0.0, clock.get_time())
+        self._now = self._replied_s = 0.0
         self._remote: Stream[AirReply] | None = None
         self._remote_index = len(lower_addresses)
         self._probes: dict[int, Stream[AirReply]] = {}
@@ -104,6 +110,16 @@ class SharedAir:
         for stream in (self._remote, *self._probes.values(), *self._server.list_streams()):
             if stream is not None:
                 stream.close()
+
+    def synchronize_clock(self, has_other_hosts: bool = True) -> None:
+        """Call this before any node starts, while the mission time may still decrease."""
+        deadline_s = time.monotonic() + _CLOCK_TIMEOUT_S * has_other_hosts
+        while not self._shared_clock.is_synchronized and self._clock.get_time() > 0:
+            if time.monotonic() > deadline_s:
+                break
+            self.advance(0.0)
+            wait_for_input(())
+        self._now = max(0.0, self._clock.get_time())
 
     def power_on(self, node_id: int, seed: str) -> None:
         self._radios[node_id] = _Radio(seed)
@@ -133,6 +149,7 @@ class SharedAir:
         return _add_counters(radio.earlier_counters, radio.counters)
 
     def advance(self, until_s: float) -> dict[int, list[RadioEvent]]:
+        self._shared_clock.has_started |= until_s > 0
         self._find_air()
         request, self._request = self._request, AirRequest()
         request.until_s, request.is_awaited = until_s, self._is_awaited
@@ -155,6 +172,7 @@ class SharedAir:
         for reply in remote.receive():
             self._apply_reply(reply)
         self.stall_s += (request.until_s - self._now) * (self._replied_s >= request.until_s)
+        request.clock = self._shared_clock.get_reading()
         remote.send(request)
         while self._is_awaited and self._replied_s < request.until_s and not remote.is_closed:
             if self._clock.get_lag(request.until_s) > 0.75 * MAX_LAG_S:
@@ -168,6 +186,8 @@ class SharedAir:
 
     def _apply_reply(self, reply: AirReply) -> None:
         self._replied_s = reply.until_s
+        if self._remote is not None:
+            self._shared_clock.apply_reading(reply.clock)
         for radio in self._radios.values() if reply.radios else ():
             events, counters = reply.radios.get(radio.seed, ((), None))
             radio.events += events
@@ -186,7 +206,10 @@ class SharedAir:
                 else:
                     connection.close()
         for index, probe in sorted(self._probes.items()):
-            if probe.receive() and index < self._remote_index:
+            replies = probe.receive()
+            reading = replies[-1].clock if replies and index < self._remote_index else None
+            # An air that has yet to start takes this host's time from the probe first.
+            if reading and (reading.has_started or not self._shared_clock.has_started):
                 self._change_air(self._probes.pop(index), index)
             elif probe.is_closed or probe.received_count or probe.get_silence_s() > MAX_LAG_S:
                 self._probes.pop(index).close()
@@ -197,6 +220,7 @@ class SharedAir:
             for index in {index % self._remote_index for index in indices} - self._probes.keys():
                 self._probes[index] = probe = Stream(socket.socket(), self._key, AirReply)
                 probe.socket.connect_ex(self._addresses[index])
+                probe.send(AirRequest(is_awaited=False, clock=self._shared_clock.get_reading()))
 
     def _change_air(self, remote: Stream[AirReply] | None, index: int) -> None:
         if self._remote is not None:

@@ -12,6 +12,7 @@ from tilemesh.protocol.geometry import Vector
 from tilemesh.protocol.radio import RadioCommand, RadioEvent, Send
 from tilemesh.runtime.deployment.deployment import read_config, resolve_addresses
 from tilemesh.runtime.deployment.shared_air import SharedAir, bind_listener
+from tilemesh.runtime.deployment.shared_clock import read_min_time
 from tilemesh.runtime.processes.clock import WallClock
 from tilemesh.runtime.radio_port import RadioPort
 from tilemesh.runtime.software_transceiver import (
@@ -56,12 +57,14 @@ class UdpRadio:
             addresses[: self.node_id],
             self._clock,
             lambda t: {self.node_id: self._position},
+            min_time_s=read_min_time(directory, [plan.get_node_name(self.node_id)]),
             is_awaited=False,
         )
+        self._air.synchronize_clock()
         self._air.power_on(self.node_id, secrets.token_hex())
 
     def get_time(self) -> float:
-        """Return the mission time, which is negative before the planned start."""
+        """Return the mission time, which is negative before the launch."""
         return self._clock.get_time()
 
     def exchange(self, commands: list[RadioCommand], position: Vector) -> list[RadioEvent]:

@@ -18,7 +18,7 @@ Content = TypeVar("Content")
 
 MAX_DATAGRAM_BYTES: Final = 65_507
 _TAG_BYTES: Final = 8
-_FORMAT: Final = b"air-2"
+_FORMAT: Final = b"air-3"
 
 encode_message: Final = msgspec.msgpack.Encoder(enc_hook=np.generic.item).encode
 

@@ -22,6 +22,7 @@ from typing import Final, NamedTuple
 import msgspec
 
 from tilemesh.runtime.deployment.shared_air import SharedAir
+from tilemesh.runtime.deployment.shared_clock import read_min_time
 from tilemesh.runtime.faults.targets import LeaderLoads
 from tilemesh.runtime.line_files import TelemetryTail
 from tilemesh.runtime.mission import Mission
@@ -77,6 +78,7 @@ class Supervisor:
         self._shared_time = shared_time
         self._launcher_id = os.getppid()
         self._local_ids = list(sockets)
+        names = [mission.names[node_id] for node_id in sockets]
         self._children: dict[int, _Child] = {}
         self._paused_ids: set[int] = set()
         self._clock = WallClock(mission.options.speed or 1.0, peers and peers.start_unix_s)
@@ -87,11 +89,12 @@ class Supervisor:
             peers.lower_addresses,
             self._clock,
             lambda t: {n: mission.positions.get_position(n, t) for n in self._children},
+            min_time_s=read_min_time(mission.directory, names),
         )
         self._exchange = Exchange(self._shared_air or mission.air, mission.plan.key, sockets)
         leader_loads = peers.planned_leader_loads if peers else None
         self._control = MissionControl(mission, self, self._local_ids, leader_loads)
-        self._tail = TelemetryTail(mission.directory, (mission.names[n] for n in self._local_ids))
+        self._tail = TelemetryTail(mission.directory, names)
         self._pss_bytes: dict[int, int] = {}
         self._peak_pss_bytes = 0
         self._end_reason: EndReason | None = None
@@ -176,6 +179,7 @@ class Supervisor:
     def _start_mission(self) -> None:
         injector = self._control.injector
         if self._shared_air is not None:
+            self._shared_air.synchronize_clock(len(self._local_ids) < len(self._mission.node_ids))
             self._skip_to_clock()
             injector.skip_until(self._clock.get_time())
         for node_id in self._local_ids:
@@ -193,6 +197,7 @@ class Supervisor:
     def _skip_to_clock(self) -> None:
         interval_s = self._mission.host_interval_s
         self._now = max(self._now, round(self._clock.get_time() // interval_s * interval_s, 9))
+        self._shared_time.set_time(self._now)
 
     def _run_mission(self) -> EndReason:
         control, sample_order = self._control, cycle(self._local_ids)

@@ -1,0 +1,63 @@
+"""One mission time for all hosts of an air, whatever their system clocks say.
+
+Frames carry the air's time, and evidence is ordered by its observers' times, so hosts must agree.
+A host has *started* once its nodes have run past second 0. No node's time ever decreases:
+
+- Every host skips forward to the time of one that has started.
+- A host that has not started also goes back to any other's time, but not below `min_time_s`.
+"""
+
+import logging
+from collections.abc import Iterable
+from typing import Final, NamedTuple
+
+from tilemesh.runtime.line_files import TelemetryTail
+from tilemesh.runtime.processes.clock import MAX_LAG_S, WallClock
+from tilemesh.runtime.run_directory import RunDirectory
+
+_MAX_READING_AGE_S: Final = 0.1
+"""Wall seconds. A reading that is less far behind may only have been delayed."""
+_LOGGER: Final = logging.getLogger(__name__)
+
+
+class ClockReading(NamedTuple):
+    mission_s: float
+    has_started: bool
+
+
+def read_min_time(directory: RunDirectory, names: Iterable[str]) -> float:
+    """Return the last mission time that earlier boots of the nodes have recorded, or 0."""
+    records = TelemetryTail(directory, names).read_latest()
+    return max((record.t for record in records), default=0.0)
+
+
+class SharedClock:
+    def __init__(self, clock: WallClock, min_time_s: float) -> None:
+        self.has_started = False
+        self.is_synchronized = False
+        self._clock, self._min_time_s = clock, min_time_s
+        if min_time_s > max(0.0, clock.get_time()):
+            self._set_time(min_time_s)
+
+    def get_reading(self) -> ClockReading:
+        return ClockReading(self._clock.get_time(), self.has_started)
+
+    def apply_reading(self, reading: ClockReading | None) -> None:
+        if reading is None:
+            return
+        self.is_synchronized = True
+        mission_s = max(reading.mission_s, self._min_time_s)
+        lead_s = self._clock.get_lag(mission_s)
+        is_behind, is_ahead = lead_s < 0, lead_s > _MAX_READING_AGE_S
+        if (is_behind and reading.has_started) or (is_ahead and not self.has_started):
+            self._set_time(mission_s)
+
+    def _set_time(self, mission_s: float) -> None:
+        lead_s = self._clock.get_lag(mission_s)
+        self._clock.postpone(lead_s)
+        if abs(lead_s) > MAX_LAG_S:
+            _LOGGER.warning(
+                "Set the mission time to %.1f s, from which this host's clock differed by %+.1f s",
+                mission_s,
+                lead_s,
+            )
