@@ -60,6 +60,14 @@ class Links(NamedTuple):
     """The drones whose gateway is this node."""
     has_majority: bool = True
     """Whether a relay has routes to most replicas. A scout leaves that to any relay it hears."""
+    has_all_replicas: bool = False
+    """Whether a relay has routes to all replicas."""
+
+    @property
+    def has_farther_relay(self) -> bool:
+        """Whether a neighbour's route to the tablet may pass through this node."""
+        uplink_cost = self.uplink.tablet_cost if self.uplink else math.inf
+        return any(neighbour.tablet_cost > uplink_cost + 1.5 for neighbour in self.neighbours)
 
 
 class ContactSearch:

@@ -12,6 +12,7 @@ from tilemesh.exploration.pilot import Pilot
 from tilemesh.exploration.sector_table import SectorTable
 from tilemesh.exploration.sectors import has_rooms
 from tilemesh.exploration.station import StationApproach
+from tilemesh.exploration.station_return import StationReturn
 from tilemesh.exploration.survey import Survey
 from tilemesh.exploration.trail import Trail
 from tilemesh.model.kernel import ChargeOperations, Records
@@ -59,10 +60,11 @@ class Navigator:
         self._search = ContactSearch(plan, self._trail, generator, now)
         self._station: Vector | None = None
         self._approach: StationApproach | None = None
+        self._return: StationReturn | None = None
         if not is_scout:
-            self._station = (
-                position if is_landed else tuple(plan_first_goals(plan)[node_id].tolist())
-            )
+            station = tuple(plan_first_goals(plan)[node_id].tolist())
+            self._return = StationReturn(node_id, plan, station, now)
+            self._station = position if is_landed else station
         self._waypoint = (*position[:2], position[2] + is_landed * _TAKE_OFF_HEIGHT_M)
         self._airborne_s = self._needed_s = now
 
@@ -122,8 +124,7 @@ class Navigator:
         has_work = self._survey is not None and self._survey.poll_work(now)
         must_return = False
         if not (links.neighbours or self.is_relay):
-            return_s = estimate_flight_s(self._plan, position, search.contact_position)
-            reserve_s = _RETURN_FACTOR * float(return_s) + _RETURN_RESERVE_M / speed_m_s
+            reserve_s = self._estimate_reserve_s(position, search.contact_position)
             must_return = is_memory_low or not has_work or state.remaining_s < reserve_s
         if search.update(
             now,
@@ -137,9 +138,10 @@ class Navigator:
             self._station, self._needed_s = position, now
         elif has_work and self.is_relay:
             self._release_unused_station(now, links)
+        is_returning = self._restore_planned_station(now, links, state)
         if search.is_active:
             self._approach = None
-        has_task = self.is_flying if self.is_relay else has_work and not must_return
+        has_task = self.is_flying or is_returning if self.is_relay else has_work and not must_return
         if state.remaining_s > _LANDING_RESERVE_M / speed_m_s and (has_task or search.is_active):
             return None if self.is_flying else self._take_off(now, position, state)
         return self._land(position) if self.is_flying else None
@@ -172,11 +174,27 @@ class Navigator:
 
     def _release_unused_station(self, now: float, links: Links) -> None:
         """Let a scout explore again once no drone depends on it as a relay."""
-        uplink_cost = links.uplink.tablet_cost if links.uplink else math.inf
-        if links.attached_count or any(n.tablet_cost > uplink_cost + 1.5 for n in links.neighbours):
+        if links.attached_count or links.has_farther_relay:
             self._needed_s = now
         elif now > self._needed_s + _UNUSED_RELAY_TIMEOUT_S:
             self._station = self._approach = None
+
+    def _restore_planned_station(self, now: float, links: Links, state: FlightState) -> bool:
+        """Return whether a replica starts back. Its battery must also last for another search."""
+        planned, station = self._return, self._station
+        if (
+            planned
+            and station
+            and planned.check_due(now, station, links, is_flying=self.is_flying)
+            and state.remaining_s > self._estimate_reserve_s(station, planned.station)
+        ):
+            self._station = planned.station
+            return True
+        return False
+
+    def _estimate_reserve_s(self, start: Vector, end: Vector) -> float:
+        flight_s = float(estimate_flight_s(self._plan, start, end))
+        return _RETURN_FACTOR * flight_s + _RETURN_RESERVE_M / self._plan.navigation.speed_m_s
 
     def _take_off(self, now: float, position: Vector, state: FlightState) -> Command:
         self._pilot = self._create_pilot()

@@ -101,14 +101,16 @@ class Navigation:
 
     def _read_links(self) -> Links:
         mesh, replica_count = self._mesh, self._plan.replica_count
-        neighbours = mesh.list_neighbours()
+        neighbours, routed_count = mesh.list_neighbours(), 0
         if self._is_relay:
             costs = map(mesh.estimate_cost, range(1, replica_count + 1))
-            has_majority = 2 * sum(map(math.isfinite, costs)) > replica_count
+            routed_count = sum(map(math.isfinite, costs))
+            has_majority = 2 * routed_count > replica_count
         else:
             has_majority = any(neighbour.node_id != TABLET_ID for neighbour in neighbours)
         attached_count = self._reporter.count_attached_scouts()
-        return Links(neighbours, mesh.get_uplink(), attached_count, has_majority)
+        has_all_replicas = routed_count == replica_count
+        return Links(neighbours, mesh.get_uplink(), attached_count, has_majority, has_all_replicas)
 
     def _count_bytes(self) -> int:
         """A replica on the ground leaves the memory of its voxel map to its caches."""
