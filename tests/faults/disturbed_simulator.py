@@ -9,7 +9,6 @@ import msgspec
 
 from tests.faults.cases import FAULTS_END_S
 from tests.faults.fault_model import BoundedInjector, FieldInjector
-from tests.faults.lost_tablet import QuorumMonitor
 from tests.faults.online_checks import OnlineChecker
 from tests.replication.copies import stall_applies
 from tilemesh.nodes.factory import create_node
@@ -72,7 +71,6 @@ class DisturbedSimulator(Simulator):
         self.checker = OnlineChecker(self.mission)
         injector_class = FieldInjector if case.is_field else BoundedInjector
         self.control.injector = self.injector = injector_class(self, case)
-        self.quorum_monitor = QuorumMonitor(self)
         self.counts = Counter()
         self.nodes = {}
         self._case = case
@@ -95,7 +93,6 @@ class DisturbedSimulator(Simulator):
             and (self.now - outage.start_s) % outage.period_s < outage.period_s / 2
         }
         super().run_interval()
-        self.quorum_monitor.poll()
 
     def create_host(self, node_id, seed):
         host = super().create_host(node_id, seed)

@@ -9,7 +9,7 @@ Any number of nodes may crash, pause or be cut off at once. Only these are held 
 
 A double loss is an exception to the first two. If every shard is healed and has five voters, two
 replicas are destroyed at once, or one is destroyed and one restarted. Progress is then required.
-`lost_tablet.py` covers the tablet's destruction.
+The tablet's destruction is never held back, and excuses no stall.
 """
 
 from functools import partial

@@ -1,4 +1,6 @@
-"""A destroyed tablet excuses a stall only if the documented quorum was lost before the repair."""
+"""The tablet is a voter, and its destruction excuses no stall."""
+
+import dataclasses
 
 import pytest
 
@@ -16,32 +18,63 @@ def create_lost_tablet_case(kind, at_s, count):
     return Case(1, "everything", ONE_GROUP, merge={"send_redundant": True}, faults=faults)
 
 
-@pytest.mark.parametrize("seed", [910005, 910161])
-def test_promises_hold_and_writes_resume_if_the_tablet_returns(seed):
+@pytest.mark.parametrize("seed", [910005, 7320175])
+def test_promises_hold_and_writes_resume_without_the_tablet(seed):
     assert check_case(create_case(seed)).violations == []
 
 
-def test_wipe_before_the_repair_loses_the_quorum():
-    verdict = check_case(create_lost_tablet_case("wipe", 15.1, 1))
+def create_wipe_and_power_cut_case(at_s):
+    case = create_lost_tablet_case("wipe", at_s, 1)
+    power_cut = {
+        "kind": "crash",
+        "target": "replicas",
+        "at_s": at_s + 0.1,
+        "duration_s": 1,
+        "count": 3,
+    }
+    return dataclasses.replace(case, faults=[*case.faults, power_cut])
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="the tablet's disk and a replica's are lost within one repair, and the others restart",
+)
+def test_two_lost_disks_and_a_power_cut_leave_a_quorum():
+    assert check_case(create_wipe_and_power_cut_case(15.1)).violations == []
+
+
+@pytest.mark.parametrize("seed", [910161, 7351604])
+def test_two_lost_disks_break_no_promise_and_writes_resume_if_the_tablet_returns(seed):
+    case = create_case(seed)
+    assert [v for v in check_case(case).violations if not v.startswith("progress:")] == []
+    outage = {"kind": "crash", "duration_s": 100}
+    faults = [
+        fault | outage if (fault["kind"], fault["target"]) == ("destroy", "tablet") else fault
+        for fault in case.faults
+    ]
+    verdict = check_case(dataclasses.replace(case, faults=faults))
     assert verdict.violations == []
-    assert verdict.counts["quorums_lost_with_tablet"] == 1
+    assert not verdict.counts["progress_unchecked"]
 
 
-@pytest.mark.parametrize(("kind", "at_s", "count"), [("wipe", 55, 1), ("crash", 15.1, 3)])
+@pytest.mark.parametrize(
+    ("kind", "at_s", "count"), [("wipe", 15.1, 1), ("wipe", 55, 1), ("crash", 15.1, 3)]
+)
 def test_surviving_quorum_makes_progress_without_the_tablet(kind, at_s, count):
     verdict = check_case(create_lost_tablet_case(kind, at_s, count))
     assert verdict.violations == []
-    assert verdict.counts["quorums_lost_with_tablet"] == 0
 
 
 def test_tablet_that_stays_a_voter_is_caught(monkeypatch):
+    assert check_case(create_wipe_and_power_cut_case(55)).violations == []
     monkeypatch.setattr(Reconfigurer, "_are_losses_known", lambda *_: False)
-    violations = check_case(create_lost_tablet_case("wipe", 55, 1)).violations
+    violations = check_case(create_wipe_and_power_cut_case(55)).violations
     assert any(violation.startswith("progress:") for violation in violations)
 
 
 def test_election_that_waits_for_the_tablet_is_caught(monkeypatch):
-    def require_all_voters(voters, responders):
+    def require_all_voters(voters, responders, _):
         return all(voter.node_id in responders for voter in voters)
 
     monkeypatch.setattr(quorum, "is_quorum_of", require_all_voters)

@@ -8,7 +8,6 @@ from typing import NamedTuple
 from testbed.independent.observations import load_observations
 from testbed.missions.flights import list_violations
 from tests.faults.disturbed_simulator import DisturbedSimulator
-from tests.faults.lost_tablet import create_case_with_returning_tablet
 from tilemesh.evaluation.audit.run_audit import audit_history
 from tilemesh.evaluation.history import read_history
 from tilemesh.evaluation.parallel import limit_workers
@@ -46,25 +45,13 @@ def check_case(case, output_directory=None):
         violations = [*record.violations, *simulator.checker.violations, *audit.violations]
         violations += _check_samples(simulator)
         if not simulator.injector.may_need_operator:
-            stalls = [f"progress: {t}" for t in _check_progress(simulator, record, history)]
-            if stalls and simulator.quorum_monitor.shards_without_quorum:
-                simulator.counts["quorums_lost_with_tablet"] += 1
-                leaderless_shards = simulator.quorum_monitor.list_leaderless_shards()
-                stalls = [f"progress: shard {shard} has no leader" for shard in leaderless_shards]
-                stalls += _check_with_returning_tablet(case)
-            violations += stalls
+            violations += [f"progress: {t}" for t in _check_progress(simulator, record, history)]
         if case.is_field:
             observations = load_observations(directory.path)
             if simulator.injector.may_need_operator:
                 observations.checks_progress = False
             violations += list_violations(observations)
         return Verdict(case.seed, violations, _count_events(simulator, record, audit))
-
-
-def _check_with_returning_tablet(case):
-    verdict = check_case(create_case_with_returning_tablet(case))
-    unchecked = ["progress: not checked"] * verdict.counts["progress_unchecked"]
-    return [f"{text} (with a returning tablet)" for text in verdict.violations + unchecked]
 
 
 def _list_survivors(simulator, role):

@@ -79,7 +79,9 @@ HEALING_PLANTS = {
         quorum,
         "is_quorum",
         lambda configuration, responders: quorum.is_quorum_of(
-            configuration.voters, {responder.node_id: responder for responder in responders}
+            configuration.voters,
+            {responder.node_id: responder for responder in responders},
+            configuration.reserves,
         ),
     ),
     "outdated_candidate_elected": (Group, "is_outdated", lambda self, request: False),
@@ -92,7 +94,9 @@ HEALING_PLANTS = {
     "restarted_voter_counts_fully": (
         quorum,
         "is_quorum_of",
-        lambda voters, responders: 2 * sum(v.node_id in responders for v in voters) > len(voters),
+        lambda voters, responders, _: (
+            2 * sum(v.node_id in responders for v in voters) > len(voters)
+        ),
     ),
     "empty_disk_counts_as_intact": (quorum, "is_intact", lambda voter, responder: True),
 }

@@ -4,7 +4,8 @@ from tests.replication.clients import create_read, create_submit
 from tilemesh.nodes.replica.feed_schedule import FeedPriority
 from tilemesh.protocol.messages import ReadReply, Redirect, Unavailable
 from tilemesh.protocol.mission import TABLET_ID
-from tilemesh.replication.raft.messages import AppendReply
+from tilemesh.replication.raft.messages import Append, AppendReply
+from tilemesh.replication.wire import decode_message
 
 
 def test_stale_follower_answers_only_readers_that_have_seen_nothing_newer(cluster, client):
@@ -24,7 +25,8 @@ def test_index_that_the_tablet_needs_to_subscribe_precedes_other_shards_views(cl
     with mock.patch.object(leader.mesh, "send", wraps=leader.mesh.send) as send:
         cluster.send_message(TABLET_ID, leader.node_id, create_read(min_index=None))
         cluster.run_for(1)
-    (reply,) = (call for call in send.call_args_list if call.args[1] == TABLET_ID)
+    calls = (call for call in send.call_args_list if call.args[1] == TABLET_ID)
+    (reply,) = (call for call in calls if not isinstance(decode_message(call.args[2]), Append))
     assert reply.kwargs["priority"] > FeedPriority.GEOMETRY
 
 

@@ -63,5 +63,5 @@ def _is_valid_configuration(
         and bool(configuration.members)
         and set(configuration.in_sync) <= set(configuration.members) <= voter_ids
         and TABLET_ID not in configuration.members
-        and max(configuration.list_voter_ids()) <= context.replica_count
+        and max(configuration.list_participant_ids()) <= context.replica_count
     )

@@ -1,12 +1,13 @@
 """One replica's attempt to become the leader: a pre-vote, then a vote."""
 
+import math
 from typing import Final
 
 from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.replication.raft import quorum
 from tilemesh.replication.raft.host import Host
 from tilemesh.replication.raft.log import AnyLog
-from tilemesh.replication.raft.messages import Vote, VoteRequest
+from tilemesh.replication.raft.messages import Configuration, Vote, VoteRequest
 
 _MAX_RETRY_S: Final = 12.0
 
@@ -28,6 +29,16 @@ def has_sealed_entries(log: AnyLog) -> bool:
         return not configuration.in_sync
     term, index = configuration.sealed_end
     return index <= log.last_index and log.get_term(index) == term
+
+
+def list_recipient_ids(host: Host, configuration: Configuration) -> list[int]:
+    """Return the voters, and the reserves that have a route. The others may be gone for good."""
+    voter_ids = configuration.list_voter_ids()
+    return [
+        node_id
+        for node_id in configuration.list_participant_ids()
+        if node_id in voter_ids or host.mesh.estimate_cost(node_id) < math.inf
+    ]
 
 
 def create_vote(log: AnyLog, request: VoteRequest) -> Vote:
@@ -62,7 +73,7 @@ class Election:
     def send_requests(self, now: float) -> None:
         """Each voter is asked again after its own reply timeout, and later less often."""
         peers, key = self._host.peers, ("vote_request", self._log.group)
-        for voter in self._log.configuration.list_voter_ids():
+        for voter in list_recipient_ids(self._host, self._log.configuration):
             is_due = voter not in self.votes and now >= self._request_s.get(voter, now)
             if is_due and not self._host.mesh.is_queued(voter, key):
                 backoff_s = min((now - self._start_s) / 4, _MAX_RETRY_S)

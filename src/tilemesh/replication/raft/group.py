@@ -7,7 +7,7 @@ import math
 import statistics
 from typing import Any, Final
 
-from msgspec.structs import astuple, replace
+from msgspec.structs import astuple
 
 from tilemesh.replication.raft import election
 from tilemesh.replication.raft.election import Election
@@ -87,8 +87,7 @@ class Group:
         """Whether the group knows this replica only from before its last start."""
         if self.is_member:
             return not self._was_in_sync
-        configuration = self.log.configuration
-        voters = configuration.voters + configuration.previous_voters
+        voters = self.log.configuration.list_participants()
         return self.log.incarnation not in voters and (self._may_be_voter or self._is_voter())
 
     @property
@@ -201,7 +200,9 @@ class Group:
         elif self.follower and self.follower.is_reply_due:
             self.follower.send_reply()
         configuration = self.log.configuration
-        self._may_be_voter &= self.log.incarnation not in configuration.voters
+        self._may_be_voter &= (
+            self.log.incarnation not in configuration.voters + configuration.reserves
+        )
         if not self._was_in_sync and not configuration.previous_voters:
             self._was_in_sync = self.log.incarnation in configuration.list_in_sync_voters()
             self._host.counters["recoveries"] += self._was_in_sync
@@ -243,7 +244,7 @@ class Group:
         return self.follower is not None and self.log.incarnation in in_sync
 
     def _is_voter(self) -> bool:
-        return self._host.node_id in self.log.configuration.list_voter_ids()
+        return self._host.node_id in self.log.configuration.list_participant_ids()
 
     def _get_rank(self) -> int:
         configuration, own_id = self.log.configuration, self._host.node_id
@@ -279,7 +280,7 @@ class Group:
         configuration = log.configuration
         is_committed = configuration.version == (append.term, append.committed_sequence)
         if configuration.previous_voters and is_committed:
-            self._store_configuration(now, replace(configuration, previous_voters=()))
+            self._store_configuration(now, configuration.mark_committed())
 
     def _handle_heartbeat(self, now: float, leader: int, heartbeat: Heartbeat) -> None:
         group, term, index, previous_term, commit_index, sequence, nonce = astuple(heartbeat)

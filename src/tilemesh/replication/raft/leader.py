@@ -5,8 +5,6 @@ from collections import defaultdict
 from collections.abc import Callable, Mapping
 from typing import Any, Final, NamedTuple
 
-from msgspec.structs import replace
-
 from tilemesh.protocol.hardware import TrafficClass
 from tilemesh.replication.raft import quorum
 from tilemesh.replication.raft.host import Host
@@ -229,7 +227,7 @@ class Leader:
         ):
             self.committed_sequence, self._awaited = sequence, self._list_in_sync_followers()
             self.may_commit = log.configuration.allows_commits
-            log.store_configuration(replace(log.configuration, previous_voters=()))
+            log.store_configuration(log.configuration.mark_committed())
         if log.commit_index == log.last_index:
             return
         match_indices = (
@@ -385,7 +383,7 @@ class Leader:
         return (
             progress.sent_sequence < configuration.sequence
             and configuration.term == self._log.term
-            and (is_invited or follower in configuration.list_voter_ids())
+            and (is_invited or follower in configuration.list_participant_ids())
         )
 
     def _read_batch(

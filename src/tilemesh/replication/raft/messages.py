@@ -1,6 +1,6 @@
 """Configurations, log entries, and the messages between the replicas of one group."""
 
-from typing import Annotated, Final, Generic, TypeVar
+from typing import Annotated, Final, Generic, Self, TypeVar
 
 import msgspec
 
@@ -36,9 +36,13 @@ class Configuration(msgspec.Struct, frozen=True, array_like=True):
     """The members that store every committed entry. Empty until one can be committed."""
     voters: Voters
     previous_voters: Voters = ()
-    """Set until this configuration is known to be committed, if it changes the voters."""
+    """Set until this configuration is known to be committed, if it changes voters or reserves."""
     sealed_end: tuple[Unsigned, Unsigned] | None = None
     """If set, no entry commits, and none is committed after the one of this term and index."""
+    reserves: Voters = ()
+    """Former voters without a replacement. They break a tie between two halves of the voters."""
+    previous_reserves: Voters = ()
+    """The reserves of `previous_voters`."""
 
     @property
     def version(self) -> tuple[int, int]:
@@ -53,6 +57,16 @@ class Configuration(msgspec.Struct, frozen=True, array_like=True):
 
     def list_voter_ids(self) -> list[int]:
         return sorted({voter.node_id for voter in self.voters + self.previous_voters})
+
+    def list_participants(self) -> tuple[Incarnation, ...]:
+        """Return every incarnation that can count toward a quorum."""
+        return self.voters + self.reserves + self.previous_voters + self.previous_reserves
+
+    def list_participant_ids(self) -> list[int]:
+        return sorted({participant.node_id for participant in self.list_participants()})
+
+    def mark_committed(self) -> Self:
+        return msgspec.structs.replace(self, previous_voters=(), previous_reserves=())
 
     def list_in_sync_voters(self) -> list[Incarnation]:
         return [voter for voter in self.voters if voter.node_id in self.in_sync]

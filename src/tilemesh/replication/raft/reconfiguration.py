@@ -17,12 +17,12 @@ from tilemesh.replication.raft.host import Host
 from tilemesh.replication.raft.leader import Leader
 from tilemesh.replication.raft.log import AnyLog
 from tilemesh.replication.raft.messages import (
-    MAX_VOTER_COUNT,
     MEMBER_COUNT,
     Configuration,
     Incarnation,
 )
 from tilemesh.replication.raft.progress import FollowerProgress, Role
+from tilemesh.replication.raft.voter_selection import split_participants
 
 _STUCK_TIMEOUT_S: Final = 45.0
 """A replica that shows signs of life is replaced if it makes no progress for this long."""
@@ -79,6 +79,11 @@ class Reconfigurer:
     def is_lost(self, now: float, replica: int) -> bool:
         """Return whether `replica` should be replaced, or not be chosen."""
         progress = self._leader.followers.get(replica)
+        is_reserve = any(node.node_id == replica for node in self._log.configuration.reserves)
+        if is_reserve and not (progress and progress.replied_round):
+            return True
+        if is_reserve and self._leader.is_late(now, replica):
+            return True
         is_witness = progress is not None and progress.role is not Role.MEMBER
         if self._host.peers.is_gone(
             now,
@@ -164,7 +169,8 @@ class Reconfigurer:
     def _assign_roles(self) -> None:
         configuration, followers = self._log.configuration, self._leader.followers
         witnesses = self.target.witnesses
-        roles = dict.fromkeys((*configuration.list_voter_ids(), *witnesses), Role.WITNESS)
+        recipient_ids = election.list_recipient_ids(self._host, configuration)
+        roles = dict.fromkeys((*recipient_ids, *witnesses), Role.WITNESS)
         replicas = [witness for witness in witnesses if witness != TABLET_ID]
         if replicas and self._allows_standby:
             standby = max(replicas, key=lambda w: w in followers and followers[w].match_index)
@@ -182,25 +188,31 @@ class Reconfigurer:
         old_ids = [voter.node_id for voter in current.voters if voter.node_id != own_id]
         lost_ids = {replica for replica in old_ids if self.is_lost(now, replica)}
         are_losses_known = self._are_losses_known(now, lost_ids)
-        if are_losses_known and len(set(old_ids) - lost_ids) >= 2:
+        # The third voter is kept while it replies, even if it cannot store.
+        min_other_count = 1 if all(self._leader.is_late(now, r) for r in lost_ids) else 2
+        if are_losses_known and len(set(old_ids) - lost_ids) >= min_other_count:
             members = tuple(m for m in members if m in in_sync or m not in lost_ids)
         may_shrink = are_losses_known and lost_ids.isdisjoint(members)
         kept_ids = () if may_shrink else old_ids
-        candidates = (*self.target.members, *self.target.witnesses, *old_ids)
+        returned_ids = (r.node_id for r in current.reserves if not self.is_lost(now, r.node_id))
+        candidates = (*self.target.members, *self.target.witnesses, *old_ids, *returned_ids)
         witnesses = (
             r for r in candidates if r != own_id and r not in lost_ids and self._may_be_named(r)
         )
         voter_ids = _deduplicate((*members, *witnesses, *kept_ids))
         known = [voter for r in voter_ids if (voter := self._choose_incarnation(r, in_sync))]
-        voters = tuple(sorted(known[:MAX_VOTER_COUNT], key=lambda voter: voter.node_id))
+        voters, reserves = split_participants(known, current)
+        is_joint = (voters, reserves) != (current.voters, current.reserves)
         return Configuration(
             self._log.term,
             current.sequence + 1,
             (own_id, *sorted(set(members) - {own_id})),
             tuple(sorted(in_sync)),
             voters,
-            () if voters == current.voters else current.voters,
+            current.voters if is_joint else (),
             sealed_end,
+            reserves,
+            current.reserves if is_joint else (),
         )
 
     def _choose_members(self, now: float) -> _Members:
@@ -282,7 +294,7 @@ class Reconfigurer:
         members, witnesses = self.target
         is_in_sync = proposal.allows_commits and set(proposal.in_sync) == set(members)
         return is_in_sync and all(
-            self._leader.followers[replica].incarnation in proposal.voters
+            self._leader.followers[replica].incarnation in proposal.voters + proposal.reserves
             for replica in members[1:] + witnesses
         )
 

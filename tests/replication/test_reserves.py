@@ -1,0 +1,120 @@
+"""Voters that were dropped during an outage count again when they return."""
+
+import itertools
+
+import pytest
+
+from tests.replication.clients import Client
+from tests.replication.cluster import start_cluster
+from tilemesh.protocol.mission import TABLET_ID
+from tilemesh.replication.raft.messages import Incarnation
+from tilemesh.replication.raft.quorum import is_quorum_of
+
+REPAIR_S = 40
+
+
+def start_written_cluster(replica_count, seed=1):
+    cluster = start_cluster(replica_count, has_tablet=True, seed=seed)
+    Client(cluster).write_versions(2)
+    return cluster
+
+
+def start_outage(cluster, kind, node_ids):
+    for node_id in node_ids:
+        {"crash": cluster.crash_replica, "partition": cluster.isolate_replica}[kind](node_id)
+    cluster.run_for(REPAIR_S)
+
+
+def restart_nodes(cluster, node_ids):
+    for node_id in node_ids:
+        cluster.crash_replica(node_id)
+        cluster.start_replica(node_id)
+
+
+def assert_writes_resume(cluster, destroyed_ids):
+    cluster.run_for(REPAIR_S)
+    cluster.cut_links.clear()
+    for node_id in cluster.nodes.keys() - set(destroyed_ids):
+        if not cluster.nodes[node_id].service:
+            cluster.start_replica(node_id)
+    cluster.run_until(cluster.find_leader, 60)
+    assert Client(cluster).write_delta(50, base_version=2).version == 3
+
+
+@pytest.mark.parametrize("kind", ["crash", "partition"])
+@pytest.mark.parametrize("outages", [[[3], [0]], [[0], [3]], [[0, 3]], [[3]]], ids=str)
+@pytest.mark.parametrize("destroyed_id", [1, 2])
+def test_three_replicas_survive_one_loss_during_outages(kind, outages, destroyed_id):
+    cluster = start_written_cluster(3)
+    for node_ids in outages:
+        start_outage(cluster, kind, node_ids)
+    cluster.replace_disk(destroyed_id)
+    assert_writes_resume(cluster, [destroyed_id])
+
+
+@pytest.mark.parametrize("kind", ["crash", "partition"])
+@pytest.mark.parametrize("restarted_ids", [[2], [3], [2, 3]], ids=str)
+def test_loss_and_later_restart_during_an_outage_of_the_tablet(kind, restarted_ids):
+    cluster = start_written_cluster(3)
+    start_outage(cluster, kind, [TABLET_ID])
+    cluster.replace_disk(1)
+    cluster.run_for(REPAIR_S)
+    restart_nodes(cluster, restarted_ids)
+    assert_writes_resume(cluster, [1])
+
+
+def test_destroyed_tablet_and_power_cut_during_an_outage_of_a_replica():
+    cluster = start_written_cluster(3)
+    start_outage(cluster, "partition", [3])
+    cluster.replace_disk(TABLET_ID)
+    restart_nodes(cluster, cluster.replicas)
+    assert_writes_resume(cluster, [TABLET_ID])
+
+
+@pytest.mark.parametrize("kind", ["crash", "partition"])
+@pytest.mark.parametrize("destroyed_ids", [[1, 2], [2, 3], [1, 4]], ids=str)
+def test_five_replicas_survive_two_losses_during_two_outages(kind, destroyed_ids):
+    cluster = start_written_cluster(5)
+    start_outage(cluster, kind, [TABLET_ID, 5])
+    for node_id in destroyed_ids:
+        cluster.replace_disk(node_id)
+    assert_writes_resume(cluster, destroyed_ids)
+
+
+@pytest.mark.parametrize("wiped_id", [1, 2, 3])
+def test_wipe_beside_a_destroyed_tablet(wiped_id):
+    cluster = start_written_cluster(3)
+    cluster.replace_disk(TABLET_ID)
+    cluster.replace_disk(wiped_id)
+    assert_writes_resume(cluster, [TABLET_ID])
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="the lost and the restarted voter are two of three, and may have decided alone",
+)
+def test_loss_and_restart_within_one_repair_during_an_outage_of_the_tablet():
+    cluster = start_written_cluster(3)
+    start_outage(cluster, "partition", [TABLET_ID])
+    cluster.replace_disk(1)
+    restart_nodes(cluster, [2])
+    assert_writes_resume(cluster, [1])
+
+
+@pytest.mark.parametrize(
+    ("voter_count", "reserve_count"), [(v, r) for v in range(2, 7) for r in range(7 - v)]
+)
+def test_every_quorum_has_a_node_that_remembers_any_earlier_one(voter_count, reserve_count):
+    named = [Incarnation(node_id, 0, 0) for node_id in range(voter_count + reserve_count)]
+    fields = {"unchanged": (0, 0), "restarted": (0, 1), "wiped": (1, 1)}
+    earlier_sets, remembering_sets = set(), set()
+    for states in itertools.product([*fields, None], repeat=len(named)):
+        responders = {n: Incarnation(n, *fields[state]) for n, state in enumerate(states) if state}
+        if is_quorum_of(named[:voter_count], responders, named[voter_count:]):
+            earlier_sets.add(frozenset(responders))
+            intact_ids = frozenset(n for n in responders if states[n] != "wiped")
+            old_ids = [n for n in responders if states[n] == "restarted" and "wiped" not in states]
+            remembering_sets |= {intact_ids, *(intact_ids - {old_id} for old_id in old_ids)}
+    assert earlier_sets
+    assert all(a & b for a, b in itertools.product(earlier_sets, remembering_sets))
