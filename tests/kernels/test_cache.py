@@ -128,6 +128,15 @@ def test_truncated_file_is_recompiled_and_an_unused_one_is_removed(directory):
     assert (result, is_hit, sorted(new_files)) == (6, False, sorted(files))
 
 
+def test_damaged_machine_code_is_recompiled(directory):
+    for path in call_kernel()[2]:
+        content = bytearray(path.read_bytes())
+        content[content.index(b"\x7fELF") + 12] ^= 1  # Padding, so that loading it cannot crash.
+        path.write_bytes(content)
+    assert call_kernel()[:2] == (6, False)
+    assert call_kernel()[:2] == (6, True)
+
+
 def test_no_module_bypasses_compile_kernel(pytestconfig):
     pattern = re.compile(r"\b(njit|jit|jitclass|cfunc|guvectorize)\b|numba.*\bvectorize\b")
     paths = [

@@ -4,11 +4,13 @@ Numba's own cache expires only when the kernel's file changes, although a kernel
 and kernels of other files. Its numbered files can also be mixed up by concurrent processes.
 """
 
+import gzip
 import os
 import pickle
 import sys
 import tempfile
 import time
+import zlib
 from contextlib import suppress
 from pathlib import Path
 from typing import Any, Final
@@ -41,9 +43,9 @@ class KernelCache(FunctionCache):
         target_context.refresh()
         path = self._get_path(sig, target_context.codegen(), _DIGESTS)
         try:
-            payload = pickle.loads(path.read_bytes())
+            payload = pickle.loads(gzip.decompress(path.read_bytes()))
             os.utime(path)
-        except (OSError, EOFError, pickle.UnpicklingError):
+        except (OSError, EOFError, zlib.error):
             return None
         return self._impl.rebuild(target_context, payload)
 
@@ -52,11 +54,15 @@ class KernelCache(FunctionCache):
         # The paths differ if a constant was reassigned after its digest was taken.
         if path != self._get_path(sig, data.codegen, {}) or not self._impl.check_cachable(data):
             return
-        self._directory.mkdir(parents=True, exist_ok=True)
-        with tempfile.NamedTemporaryFile(dir=self._directory, suffix=".nbt", delete=False) as file:
-            file.write(serialize.dumps(self._impl.reduce(data)))  # type: ignore[no-untyped-call]
-        Path(file.name).replace(path)
-        self._remove_superseded_files()
+        payload = serialize.dumps(self._impl.reduce(data))  # type: ignore[no-untyped-call]
+        with suppress(OSError):  # On a full disk, the next process compiles the kernel again.
+            self._directory.mkdir(parents=True, exist_ok=True)
+            descriptor, temporary_name = tempfile.mkstemp(".nbt", dir=self._directory)
+            with os.fdopen(descriptor, "wb") as file:
+                # For gzip's CRC-32: neither pickle nor LLVM detects damaged machine code.
+                file.write(gzip.compress(payload, compresslevel=0))
+            Path(temporary_name).replace(path)
+            self._remove_superseded_files()
 
     def _get_path(self, signature: Any, codegen: Any, digests: Digests) -> Path:
         argument_types, _ = sigutils.normalize_signature(signature)  # type: ignore[no-untyped-call]
