@@ -23,6 +23,7 @@ from tilemesh.runtime.faults.targets import LeaderLoads
 from tilemesh.runtime.flight_log import restore_position
 from tilemesh.runtime.json_files import read_versioned_json, write_private_json
 from tilemesh.runtime.mission import Mission
+from tilemesh.runtime.node_files import claim_node_files
 from tilemesh.runtime.options import DEFAULT_OPTIONS, RunOptions
 from tilemesh.runtime.processes.launcher import bind_socket, run_nodes
 from tilemesh.runtime.processes.messages import Address
@@ -70,6 +71,7 @@ def plan_deployment(
                 "and `simulate`, since no host knows the positions of the other hosts' drones"
             )
     mission.create_directory()
+    mission.directory.stamp_plan(plan)
     node_hosts = tuple(assign_hosts(plan, len(hosts)))
     groups = {
         f"host-{index}": tuple(n for n in mission.node_ids if node_hosts[n] == index)
@@ -126,13 +128,12 @@ def run_config(path: Path, world: World, options: RunOptions = DEFAULT_OPTIONS) 
     mission = Mission(world, plan, directory.path, replace(options, speed=config.speed))
     addresses = resolve_addresses(config)
     raise_open_file_limit()
+    claim_node_files(directory, plan, config.node_ids)
     # Binding comes first: it fails if these nodes are already running.
     sockets = {
         n: bind_socket((config.hosts[config.node_hosts[n]].bind_address, addresses[n][1]))
         for n in config.node_ids
     }
-    for name in ("history", "telemetry", "flights", "results"):
-        (directory.path / name).mkdir(exist_ok=True)
     _sync_files(mission, config)
     for node_id in config.node_ids:
         restore_position(mission, node_id, mission.positions.set_leg)
@@ -168,7 +169,6 @@ def _sync_files(mission: Mission, config: NodeConfig) -> None:
     paths = [root.parent, root, *root.iterdir(), *(root / "configs").iterdir()]
     for node_id in config.node_ids:
         node_directory = mission.directory.get_node_directory(mission.names[node_id])
-        node_directory.mkdir(parents=True, exist_ok=True)
         paths += [node_directory, *node_directory.iterdir()]
     for path in paths:
         sync_path(path)
