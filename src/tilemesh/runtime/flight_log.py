@@ -3,30 +3,35 @@
 It is the drone's physical state across restarts, and the scorer's source of the frames taken.
 """
 
+import logging
 from collections.abc import Callable
-from typing import cast
 
 import msgspec
 
 from tilemesh.runtime.line_files import LineWriter
 from tilemesh.runtime.mission import Mission
-from tilemesh.runtime.run_directory import RunDirectory, read_records
+from tilemesh.runtime.run_directory import RunDirectory, read_complete_lines
 from tilemesh.world.motion.drone import Drone, FlightRecord
 from tilemesh.world.motion.steering import Kinematics, Leg
 from tilemesh.world.world import World
 
 LegPublisher = Callable[[int, Leg], None]
+_logger = logging.getLogger(__name__)
 
 
 def read_legs(world: World, directory: RunDirectory, node_id: int, name: str) -> list[Leg]:
     """Return a drone's legs from its launch on. A node that does not steer has none."""
     if not world.is_steered(node_id):
         return []
-    records = read_records(
-        directory.get_flight_log_path(name), cast("type[FlightRecord]", FlightRecord)
-    )
-    legs = (record for record in records if isinstance(record, Leg))
-    return [Kinematics(world).create_launch_leg(node_id), *legs]
+    path, decoder = directory.get_flight_log_path(name), msgspec.json.Decoder(FlightRecord)
+    legs = [Kinematics(world).create_launch_leg(node_id)]
+    for line_number, line in enumerate(read_complete_lines(path), 1):
+        try:
+            if isinstance(record := decoder.decode(line), Leg):
+                legs.append(record)
+        except (msgspec.DecodeError, UnicodeDecodeError) as error:
+            _logger.warning("Skipping the damaged line %d of %s: %s", line_number, path, error)
+    return legs
 
 
 def restore_position(mission: Mission, node_id: int, publish_leg: LegPublisher) -> list[Leg]:

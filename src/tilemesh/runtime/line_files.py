@@ -25,8 +25,8 @@ class LineWriter:
         self._retry_offset: int | None = None
         """Where `lines` begin in the file, after a flush that may have written a part of them."""
         self._is_failing = False
-        if path.exists():  # A crash in the middle of an append leaves a torn line.
-            os.truncate(path, _count_bytes(read_complete_lines(path)))
+        if path.exists():
+            _remove_torn_tail(path)
 
     def flush(self) -> bool:
         """Return False if the disk is full or failing. The lines then wait for the next call."""
@@ -54,6 +54,18 @@ class LineWriter:
                 os.fsync(file.fileno())
                 if self._retry_offset == 0:  # fsync(2) does not cover a file's directory entry.
                     sync_path(self._path.parent)
+
+
+def _remove_torn_tail(path: Path) -> None:
+    """A crash in an append leaves a torn line. Whole lines after a zero byte are quarantined."""
+    size_bytes = _count_bytes(read_complete_lines(path))
+    with path.open("r+b") as file:
+        file.seek(size_bytes)
+        if b"\n" in (tail := file.read()):
+            with Path(f"{path}.damaged").open("ab") as quarantine:
+                quarantine.write(tail)
+            _logger.warning("%s is damaged. Its last lines are kept in %s.", path, quarantine.name)
+        file.truncate(size_bytes)
 
 
 def _count_bytes(lines: list[bytes]) -> int:
