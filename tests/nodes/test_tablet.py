@@ -31,6 +31,7 @@ class ViewSource:
 
     def send_view(self, coded, index=2**31):
         self.swarm.inject(1, TABLET_ID, FeedViews(0, index, False, (coded,)))
+        self.swarm.get_node(TABLET_ID)._store.sync()
 
     def list_stored(self):
         return [(view.version, view.quality) for view in self.swarm.read_tablet_views()]

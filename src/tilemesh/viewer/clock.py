@@ -16,6 +16,8 @@ class LiveClock:
 
     def __init__(self) -> None:
         self.has_ended = False
+        self.storage_failure: str | None = None
+        """Why the tablet node could not store views at its last report."""
         self.speed = 0.0
         """Mission seconds per wall second over the last reports."""
         self._samples = deque([(-math.inf, 0.0)], maxlen=_SAMPLE_COUNT)

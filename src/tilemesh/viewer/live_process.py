@@ -19,7 +19,9 @@ _NICENESS: Final = 5
 def _follow_parent(clock: LiveClock, connections: Sized) -> None:
     for line in sys.stdin:
         if line.strip():
-            clock.set_time(float(line))
+            t, _, storage_failure = line.strip().partition(" ")
+            clock.set_time(float(t))
+            clock.storage_failure = storage_failure or None
         elif connections:
             clock.has_ended = True
         else:

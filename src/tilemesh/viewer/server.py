@@ -43,11 +43,13 @@ class LiveViewer:
         endpoint: Endpoint,
         run_id: str,
         approve_recoveries: Callable[[Sequence[int]], None],
+        get_storage_failure: Callable[[], str | None],
     ) -> None:
         self._annotations = AnnotationStore(tablet_directory)
         self._set_priority_tiles = set_priority_tiles
         self._approve_recoveries = approve_recoveries
         self._get_time = get_time
+        self._get_storage_failure = get_storage_failure
         self._priority_record: object = None
         self._is_stopping = threading.Event()
         self._has_mission_ended = False
@@ -71,7 +73,7 @@ class LiveViewer:
                 with suppress(BrokenPipeError, subprocess.TimeoutExpired):
                     self._run_ticks(process.stdin)
                     if self._has_mission_ended:
-                        process.stdin.write(f"{self._get_time()}\n\n".encode())
+                        process.stdin.write(f"{self._format_tick()}\n\n".encode())
                         process.wait(_FINAL_MAP_DURATION_S)
                 process.kill()
             if self._is_stopping.wait(_RESTART_DELAY_S):
@@ -81,8 +83,12 @@ class LiveViewer:
         pipe.write(json.dumps(self._settings).encode() + b"\n")
         while not self._is_stopping.is_set():
             self._apply_annotations()
-            pipe.write(f"{self._get_time()}\n".encode())
+            pipe.write(f"{self._format_tick()}\n".encode())
             self._is_stopping.wait(_TICK_S)
+
+    def _format_tick(self) -> str:
+        """A storage failure follows the time, since the database cannot carry it."""
+        return f"{self._get_time()} {self._get_storage_failure() or ''}"
 
     def _apply_annotations(self) -> None:
         try:
@@ -105,6 +111,7 @@ def start_live_viewer(
     token: str | None = None,
     run_id: str = "",
     approve_recoveries: Callable[[Sequence[int]], None] = lambda _: None,
+    get_storage_failure: Callable[[], str | None] = lambda: None,
 ) -> LiveViewer:
     """Serve the live map without blocking. The callbacks are called from a background thread.
 
@@ -117,6 +124,7 @@ def start_live_viewer(
         Endpoint(host, port, token),
         run_id,
         approve_recoveries,
+        get_storage_failure,
     )
 
 
@@ -141,6 +149,7 @@ def create_viewer_hook(endpoint: Endpoint, run_id: str = "") -> TabletHook:
             token,
             run_id,
             tablet.approve_recoveries,
+            tablet.get_storage_failure,
         ).stop
 
     return start_viewer

@@ -85,6 +85,8 @@ class Status(ApiModel):
     """Mission time in seconds."""
     is_receiving: bool
     """False for a finished run, and while the tablet node is not responding."""
+    storage_failure: str | None
+    """Why the tablet cannot store updates, such as a full disk. It retries by itself."""
     has_ended: bool
     speed: float
     """Mission seconds per wall second, with which a client continues `t` during an outage."""
@@ -183,6 +185,7 @@ def get_status(
         mission_id=tablet_map.mission_id,
         t=snapshot.t,
         is_receiving=clock is not None and clock.is_running(),
+        storage_failure=clock.storage_failure if clock else None,
         has_ended=clock is None or clock.has_ended,
         speed=clock.speed if clock else 0,
         tile_versions=[view.version if view else 0 for view in views],

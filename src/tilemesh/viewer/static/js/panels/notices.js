@@ -22,6 +22,13 @@ function* listNotices() {
     yield ["error", "The tablet's radio is not responding. The map is frozen."];
   }
   if (!status) return;
+  if (status.storage_failure) {
+    yield [
+      "error",
+      `The tablet cannot store updates: ${status.storage_failure}. ` +
+        "The map is frozen until that is corrected.",
+    ];
+  }
   if (status.cut_off_floors.length) {
     const floors = formatFloors(status.cut_off_floors);
     const duration = formatDuration(status.t - status.cut_off_since_s);

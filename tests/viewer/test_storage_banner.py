@@ -1,0 +1,32 @@
+"""The page stays up while the tablet cannot store, and says why."""
+
+import dataclasses
+
+from playwright.sync_api import expect
+
+from testbed.browser import TIMEOUT_S, is_serving, wait_until
+from tilemesh.replication.storage.failures import Failure
+from tilemesh.viewer.archive import find_tablet_directory
+from tilemesh.viewer.endpoint import create_endpoint
+from tilemesh.viewer.server import start_live_viewer
+
+
+def test_banner_names_a_storage_failure_until_it_ends(browser, run_directory):
+    endpoint, failures = create_endpoint(), [Failure.FULL_DISK]
+    viewer = start_live_viewer(
+        find_tablet_directory(run_directory),
+        print,
+        lambda: 1.0,
+        *dataclasses.astuple(endpoint),
+        get_storage_failure=lambda: failures[-1],
+    )
+    try:
+        wait_until(lambda: is_serving(endpoint.url))
+        with browser.new_page() as page:
+            page.goto(endpoint.url)
+            banner = page.get_by_text("The tablet cannot store updates: the disk is full.")
+            expect(banner).to_be_visible(timeout=TIMEOUT_S * 1000)
+            failures.append(None)
+            expect(banner).to_have_count(0, timeout=TIMEOUT_S * 1000)
+    finally:
+        viewer.stop()
