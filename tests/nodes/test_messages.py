@@ -10,6 +10,7 @@ from tilemesh.nodes.batching_mesh import BatchingMesh
 from tilemesh.nodes.feed_messages import FeedViews
 from tilemesh.nodes.mesh_node import _DECODER
 from tilemesh.nodes.navigation.messages import Gossip
+from tilemesh.protocol.marker_messages import MarkerRecord, MarkerRequest, MarkerSummary
 from tilemesh.protocol.messages import MAX_PAYLOAD_BYTES, Outcome, Status, Submit
 from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.replication.raft.messages import GroupMessage
@@ -49,9 +50,23 @@ def test_only_coded_deltas_coded_views_and_tables_of_flags_are_opaque():
         "Opening.mask",
         *sector_tables,
     }
-    assert set(opaque) == {"Submit.payload", "CodedView.data", *tables}
+    marker_fields = {"MarkerRecord.key", "MarkerRecord.data", "MarkerSummary.digest"}
+    marker_fields |= {"MarkerRequest.after_key", "MarkerSummary.after_key"}
+    assert set(opaque) == {"Submit.payload", "CodedView.data", *tables, *marker_fields}
     assert opaque["Submit.payload"].max_length == MAX_PAYLOAD_BYTES
     assert opaque["CodedView.data"].max_length == MAX_PAYLOAD_BYTES
+
+
+def test_marker_record_from_a_scout_is_stored_nowhere(start_swarm):
+    swarm = start_swarm()
+    swarm.run_for(10)
+    scout_id, records = swarm.scout_ids[0], (MarkerRecord(b"scout", 1, b"pixels"),)
+    swarm.inject(scout_id, TABLET_ID, MarkerSummary(b"", b"", records))
+    swarm.inject(scout_id, 1, MarkerRequest(records, None))
+    swarm.inject(TABLET_ID, 1, MarkerRequest((MarkerRecord(b"tablet", 1, b"victim"),), None))
+    backup = swarm.get_node(TABLET_ID).marker_backup
+    swarm.wait_until(lambda: backup.state.copied_records)
+    assert list(backup.state.records) == [b"tablet"]
 
 
 def test_frame_as_a_payload_is_neither_applied_nor_stored(start_swarm):

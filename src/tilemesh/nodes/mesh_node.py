@@ -20,6 +20,7 @@ from tilemesh.nodes.position_reporter import PositionReporter
 from tilemesh.nodes.priority_region import PriorityRegion, TaskStatus
 from tilemesh.nodes.revalidation_messages import REVALIDATION_MESSAGE_TYPES
 from tilemesh.protocol.hardware import Platform, SensorFrame, TrafficClass
+from tilemesh.protocol.marker_messages import MarkerRequest, MarkerSummary
 from tilemesh.protocol.messages import Message
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.protocol.radio import Send, SendReport
@@ -38,6 +39,8 @@ _DECODER: Final = msgspec.msgpack.Decoder(
             *NAVIGATION_MESSAGE_TYPES,
             PriorityRegion,
             TaskStatus,
+            MarkerRequest,
+            MarkerSummary,
         ),
     )
 )

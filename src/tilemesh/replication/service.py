@@ -16,9 +16,11 @@ from tilemesh.model.field.tile_state import TileState
 from tilemesh.model.scene_model import SceneModel
 from tilemesh.network.mesh import Mesh
 from tilemesh.protocol.hardware import Platform, TrafficClass
+from tilemesh.protocol.marker_messages import MarkerRequest
 from tilemesh.protocol.messages import Message, Redirect
 from tilemesh.protocol.mission import TABLET_ID, MissionPlan
 from tilemesh.replication.context import ReplicaContext
+from tilemesh.replication.marker_copies import MarkerCopies
 from tilemesh.replication.raft.log import DivergedLogError
 from tilemesh.replication.raft.messages import (
     Append,
@@ -76,6 +78,7 @@ class ReplicationService:
         self._context = ReplicaContext(node_id, plan, platform, mesh)
         self._platform = platform
         self._model = model
+        self._markers = MarkerCopies(self._context)
         self._tiles = TileStore(plan, platform, model)
         self._shards: dict[int, Shard] = {}
         self._touched_shards: dict[int, Shard] = {}
@@ -103,6 +106,8 @@ class ReplicationService:
                 self._handle_request(now, source, message)
             elif source <= self._context.replica_count and isinstance(message, GroupMessage):
                 self._handle_peer_message(now, source, message)
+            elif source == TABLET_ID and isinstance(message, MarkerRequest):
+                self._markers.handle_request(message, can_store=self._can_store(now))
             elif source == TABLET_ID:
                 self._handle_operator_message(now, message)
         except (*DATABASE_ERRORS, DivergedLogError) as error:
@@ -218,6 +223,9 @@ class ReplicationService:
         tiles, self._changed_tiles = sorted(self._changed_tiles), set()
         return tiles
 
+    def _can_store(self, now: float) -> bool:
+        return now - self._write_failure_s >= _WRITE_RETRY_DELAY_S
+
     def _is_readable(self, tile: int) -> bool:
         shard = self._shards.get(self._context.placement.tile_shards[tile])
         return shard is not None and shard.is_readable
@@ -255,7 +263,7 @@ class ReplicationService:
             self._context.counters["invalid_messages"] += 1
             return
         self._context.peers.record_message(now, source)
-        self._context.can_store = now - self._write_failure_s >= _WRITE_RETRY_DELAY_S
+        self._context.can_store = self._can_store(now)
         if isinstance(message, Append) and not self._context.can_store:
             message = replace(message, entries=())
         if shard is None and isinstance(message, Append | Heartbeat | VoteRequest):
@@ -281,6 +289,7 @@ class ReplicationService:
                 return
 
     def _run_timers(self, now: float) -> None:
+        self._markers.run_timer(now)
         shards = self._shards.values()
         for shard in shards:
             shard.run_timers(now)

@@ -22,12 +22,14 @@ from tilemesh.nodes.priority_region import PriorityRegion, RegionDispatcher, Tas
 from tilemesh.nodes.shard_directory import ShardDirectory
 from tilemesh.nodes.tablet.contacts import ContactTable
 from tilemesh.nodes.tablet.map_writer import MapWriter
+from tilemesh.nodes.tablet.marker_backup import MarkerBackup
 from tilemesh.nodes.tablet.pose_table import PoseTable
 from tilemesh.nodes.tablet.stalls import StallMonitor
 from tilemesh.nodes.tablet.store import MapLayout, SwarmStatus
 from tilemesh.nodes.tablet.subscription import ShardSubscription
 from tilemesh.nodes.view_cache import CachedView, ViewCache, record_read
 from tilemesh.protocol.hardware import Platform, TrafficClass
+from tilemesh.protocol.marker_messages import MarkerSummary
 from tilemesh.protocol.messages import CodedView, Message, ReadReply, Redirect, ViewId
 from tilemesh.protocol.mission import TABLET_ID, MissionPlan
 from tilemesh.replication.raft.messages import GroupMessage
@@ -89,6 +91,7 @@ class Tablet(MeshNode):
         self._contacts = ContactTable(plan, stored_status)
         self._priority_tiles = self._requested_priority_tiles = frozenset[int]()
         self._regions = RegionDispatcher(plan, now, self._send_region)
+        self.marker_backup = MarkerBackup(context)
         self._poses = PoseTable(plan, stored_status)
         self._pose_acks: dict[int, PoseAck] = {}
         self._tick_s = self._status_s = self._view_s = now
@@ -124,6 +127,8 @@ class Tablet(MeshNode):
                 self._stalls.handle_report(now, source, message)
             case PoseReport():
                 self._pose_acks[source] = self._poses.record_report(now, source, message)
+            case MarkerSummary():
+                self.marker_backup.handle_summary(now, source, message)
             case TaskStatus():
                 self._regions.handle_status(now, source, message)
             case PositionBatch():
@@ -137,6 +142,7 @@ class Tablet(MeshNode):
             return
         self._tick_s = now + _TICK_S
         self._permits.poll(now)
+        self.marker_backup.poll(now)
         self._witness.poll(now)
         if is_status_due := now >= self._status_s:
             self._store_status(now)

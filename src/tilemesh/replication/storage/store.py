@@ -13,6 +13,7 @@ import msgspec
 
 from tilemesh.model.field.tile_state import TileState
 from tilemesh.protocol.hardware import Disk
+from tilemesh.protocol.marker_messages import MarkerRecord
 from tilemesh.protocol.messages import Status, Submit
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.replication.raft.messages import Configuration, Entry
@@ -89,7 +90,8 @@ OUTCOMES: Final = RecordTable("outcomes", "shard", "delta_id", OutcomeRecord)
 TILES: Final = RecordTable("tiles", "tile", "version", TileRecord)
 OVERRIDES: Final = RecordTable("overrides", "shard", "slot", Override)
 """Written by `tilemesh recover`."""
-_TABLES: Final = (SHARDS, LOG, OUTCOMES, TILES, OVERRIDES, OWNER)
+MARKERS: Final = RecordTable("markers", "slot", "key", MarkerRecord)
+_TABLES: Final = (SHARDS, LOG, OUTCOMES, TILES, OVERRIDES, MARKERS, OWNER)
 
 
 def initialize_disk(disk: Disk, node_id: int, plan: MissionPlan) -> None:

@@ -1,0 +1,141 @@
+"""Keeps the operator's markers on three replicas, and fetches those that the tablet has lost.
+
+The tablet learns what a replica holds only from its digest. If that matches no set that the tablet
+expects, it reads all of that replica's records.
+"""
+
+import math
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+from typing import Final, NamedTuple
+
+from tilemesh.network.mesh import Relay
+from tilemesh.nodes.mesh_node import NodeContext
+from tilemesh.protocol.hardware import TrafficClass
+from tilemesh.protocol.marker_messages import (
+    SUMMARY_INTERVAL_S,
+    MarkerRecord,
+    MarkerRequest,
+    MarkerSummary,
+    compute_digest,
+    take_page,
+)
+from tilemesh.protocol.mission import TABLET_ID
+
+_COPY_COUNT: Final = 3
+_RETRY_INTERVAL_S: Final = 2.0
+_HOLDER_TIMEOUT_S: Final = 4 * SUMMARY_INTERVAL_S
+
+_Records = dict[bytes, MarkerRecord]
+
+
+class BackupState(NamedTuple):
+    records: Mapping[bytes, MarkerRecord]
+    """By key, the newest record of the tablet and of all replicas that it has heard."""
+    copied_records: frozenset[MarkerRecord]
+    """Those that a replica has confirmed recently, on another host if the plan has one."""
+
+
+@dataclass
+class _Holder:
+    progress_s: float
+    """When it was chosen, or last stored a page or held every record."""
+    confirmed_s: float = -math.inf
+    request_s: float = -math.inf
+    """When the next request is due."""
+    records: _Records = field(default_factory=dict)
+    sent_records: _Records = field(default_factory=dict)
+    after_key: bytes | None = None
+    """While its records are being read, the last key so far."""
+
+
+class MarkerBackup:
+    """Another thread may assign `stored_records` and read `state`."""
+
+    def __init__(self, context: NodeContext) -> None:
+        self.stored_records: Mapping[bytes, MarkerRecord] = {}
+        self.state = BackupState({}, frozenset())
+        self.mission_id = context.plan.mission_id
+        self._context = context
+        self._records: _Records = {}
+        self._holders: dict[int, _Holder] = {}
+
+    def handle_summary(self, now: float, source: int, summary: MarkerSummary) -> None:
+        if not TABLET_ID < source <= self._context.plan.replica_count:
+            return
+        holder = self._holders.setdefault(source, _Holder(now))
+        page = {record.key: record for record in summary.records}
+        self._merge_records(page)
+        if holder.after_key is not None and summary.after_key == holder.after_key:
+            # After the last page, the read starts again unless the digest matches.
+            holder.records = holder.records | page if page else {}
+            holder.after_key, holder.request_s = max(page, default=b""), now
+        for records in (self._records, holder.records | holder.sent_records, holder.records):
+            if compute_digest(records[key] for key in sorted(records)) == summary.digest:
+                if records != holder.records or records is self._records:
+                    holder.progress_s = holder.request_s = now
+                holder.records, holder.after_key, holder.confirmed_s = dict(records), None, now
+                return
+        if holder.after_key is None:
+            holder.records, holder.after_key = {}, b""
+
+    def poll(self, now: float) -> None:
+        self._merge_records(self.stored_records)
+        if self._records:
+            self._choose_holders(now)
+        for node_id, holder in self._holders.items():
+            if now >= holder.request_s:
+                self._send_request(now, node_id, holder)
+        self.state = BackupState(dict(self._records), self._list_copied_records(now))
+
+    def _merge_records(self, records: Mapping[bytes, MarkerRecord]) -> None:
+        for key, record in records.items():
+            if record.supersedes(self._records.get(key)):
+                self._records[key] = record
+
+    def _choose_holders(self, now: float) -> None:
+        """Spread the copies over hosts and floors, away from the tablet. No copy is deleted."""
+        plan, holders = self._context.plan, self._holders
+        hosts, floors = {plan.get_host(TABLET_ID)}, {plan.get_floor(plan.entrance[2])}
+
+        def get_rank(relay: Relay) -> tuple[bool, bool, bool, bool, float]:
+            holder = holders.get(relay.node_id)
+            return (
+                holder is not None and now - holder.progress_s > _HOLDER_TIMEOUT_S,
+                plan.get_host(relay.node_id) in hosts,
+                plan.get_floor(relay.position[2]) in floors,
+                holder is None,
+                relay.cost,
+            )
+
+        relays = [
+            relay
+            for relay in self._context.mesh.list_relays()
+            if TABLET_ID < relay.node_id <= plan.replica_count and relay.cost < math.inf
+        ]
+        for _ in range(min(_COPY_COUNT, len(relays))):
+            relays.remove(relay := min(relays, key=get_rank))
+            holders.setdefault(relay.node_id, _Holder(now))
+            hosts.add(plan.get_host(relay.node_id))
+            floors.add(plan.get_floor(relay.position[2]))
+
+    def _send_request(self, now: float, node_id: int, holder: _Holder) -> None:
+        missing = (r for key, r in self._records.items() if r != holder.records.get(key))
+        page = take_page(missing) if holder.after_key is None else ()
+        if page or holder.after_key is not None:
+            holder.sent_records = {record.key: record for record in page}
+            is_failing = page and now - holder.progress_s > _HOLDER_TIMEOUT_S
+            holder.request_s = now + (SUMMARY_INTERVAL_S if is_failing else _RETRY_INTERVAL_S)
+            request, traffic_class = MarkerRequest(page, holder.after_key), TrafficClass.REPLICATION
+            self._context.send_message(now, node_id, request, traffic_class, key="markers")
+
+    def _list_copied_records(self, now: float) -> frozenset[MarkerRecord]:
+        plan = self._context.plan
+        replica_ids = range(1, plan.replica_count + 1) if self._holders else ()
+        remote_ids = [n for n in replica_ids if plan.get_host(n) != plan.get_host(TABLET_ID)]
+        return frozenset(
+            record
+            for holder in filter(None, map(self._holders.get, remote_ids or replica_ids))
+            if now - holder.confirmed_s <= _HOLDER_TIMEOUT_S
+            for record in holder.records.values()
+        )
