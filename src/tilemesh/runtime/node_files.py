@@ -11,13 +11,15 @@ from tilemesh.nodes.tablet import store as tablet_store
 from tilemesh.protocol.mission import TABLET_ID, MissionPlan
 from tilemesh.replication.storage import store
 from tilemesh.replication.storage.failures import DATABASE_ERRORS, Failure, diagnose_failure
-from tilemesh.replication.storage.formats import LaterFormatError
+from tilemesh.replication.storage.formats import DatabaseFormat, LaterFormatError
 from tilemesh.replication.storage.owner import ForeignDataError, check_owner, create_owner
 from tilemesh.runtime.disk import SqliteDisk, connect_read_only, sync_path
 from tilemesh.runtime.run_directory import MISSION_STAMP_PREFIX, RunDirectory
 from tilemesh.scenario.errors import ScenarioError
 
-_FIRST_OWNED_VERSIONS: Final = {"tablet": 3, "replica": 5}
+ANNOTATIONS_NAME: Final = "annotations.sqlite"
+ANNOTATIONS_FORMAT: Final = DatabaseFormat("annotations", 4, (1, 2, 3))
+_FIRST_OWNED_VERSIONS: Final = {"tablet": 3, "replica": 5, "annotations": 4}
 """By format, the first version that has the owner record."""
 
 
@@ -40,6 +42,10 @@ def claim_node_files(directory: RunDirectory, plan: MissionPlan, node_ids: tuple
             _check_permission(path)
         with suppress(sqlite3.Error):
             _check_database(directory, plan, node_id)
+        with suppress(sqlite3.Error):
+            _check_file(
+                directory, plan, node_id, node_directory / ANNOTATIONS_NAME, ANNOTATIONS_FORMAT
+            )
     try:
         for path in sorted(directories):
             _check_permission(path)
@@ -70,13 +76,23 @@ def _check_permission(path: Path) -> None:
 
 
 def _check_database(directory: RunDirectory, plan: MissionPlan, node_id: int) -> None:
+    path = directory.get_database_path(plan.get_node_name(node_id))
+    database_format = tablet_store.FORMAT if node_id == TABLET_ID else store.FORMAT
+    _check_file(directory, plan, node_id, path, database_format)
+
+
+def _check_file(
+    directory: RunDirectory,
+    plan: MissionPlan,
+    node_id: int,
+    path: Path,
+    database_format: DatabaseFormat,
+) -> None:
     """Raise `ScenarioError` for a foreign or later database, and `sqlite3.Error` if unreadable.
 
     A damaged one passes, since its node sets it aside.
     """
     owner = create_owner(plan, node_id)
-    path = directory.get_database_path(owner.node_name)
-    database_format = tablet_store.FORMAT if node_id == TABLET_ID else store.FORMAT
     first_owned_version = _FIRST_OWNED_VERSIONS[database_format.name]
 
     def check_identity(database: sqlite3.Connection) -> None:

@@ -1,35 +1,25 @@
 """The operator's markers, priority region and recoveries. A write is on disk when it returns."""
 
 import dataclasses
-import sqlite3
+import math
+import secrets
 import uuid
-from collections.abc import Iterator
-from contextlib import closing, contextmanager
+from collections.abc import Iterable, Set
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any, Final, Literal
+from typing import Any, Final, Literal, NamedTuple
 
 import msgspec
 
 from tilemesh.protocol.geometry import Vector
+from tilemesh.protocol.marker_messages import MarkerRecord
+from tilemesh.runtime.node_files import ANNOTATIONS_NAME
+from tilemesh.viewer.annotation_file import AnnotationFile, Content, derive_key
 
 MAX_MARKER_COUNT: Final = 1000
-DATABASE_NAME: Final = "annotations.sqlite"
-
-_MIGRATIONS: Final = (
-    (
-        "CREATE TABLE markers (id INTEGER PRIMARY KEY AUTOINCREMENT, t REAL, floor INTEGER,"
-        " x REAL, y REAL, z REAL, kind TEXT, text TEXT)",
-        "CREATE TABLE priority_region (id INTEGER PRIMARY KEY CHECK (id = 0), value BLOB)",
-    ),
-    (
-        "ALTER TABLE markers ADD COLUMN revision INTEGER NOT NULL DEFAULT 1",
-        "ALTER TABLE markers ADD COLUMN idempotency_key TEXT",
-    ),
-    ("CREATE TABLE recoveries (id INTEGER PRIMARY KEY)",),
-)
-"""Element N upgrades format version N. Only writes upgrade, so a read-only run stays readable."""
-FORMAT_VERSION: Final = len(_MIGRATIONS)
+DATABASE_NAME: Final = ANNOTATIONS_NAME
+_NUMBERS_PER_S: Final = 100
+"""Ids and revisions that are reserved for each mission second before a start of the tablet."""
 
 MarkerKind = Literal["victim", "hazard", "note"]
 
@@ -47,10 +37,21 @@ class Marker:
     """Increases with every change."""
 
 
+class MarkerList(NamedTuple):
+    markers: list[Marker]
+    uncopied_ids: list[int]
+    """Of the markers whose current revision no replica is known to hold."""
+    is_damaged: bool
+
+
 class RevisionConflictError(Exception):
     def __init__(self, marker: Marker, revision: int) -> None:
         super().__init__(f"marker {marker.id} has revision {marker.revision}, not {revision}")
         self.marker = marker
+
+
+class DeletedMarkerError(Exception):
+    """The marker that an idempotency key added has been deleted."""
 
 
 @dataclass(frozen=True)
@@ -66,12 +67,19 @@ class PriorityRegion:
 class AnnotationStore:
     """Safe across threads and processes. The file is created by the first write."""
 
-    def __init__(self, tablet_directory: Path) -> None:
+    def __init__(self, tablet_directory: Path, mission_id: str | None = None) -> None:
+        """Every method raises `ForeignDataError` if the file is not of `mission_id`."""
         self.directory = tablet_directory
-        self._path = tablet_directory / DATABASE_NAME
+        self._file = AnnotationFile(tablet_directory / DATABASE_NAME, mission_id)
 
     def read_markers(self) -> list[Marker]:
-        return [_decode_marker(row) for row in self._read_rows("SELECT * FROM markers")]
+        return self.read_marker_list().markers
+
+    def read_marker_list(self) -> MarkerList:
+        content = self._file.read_content()
+        markers, copied = _list_markers(content.records.values()), content.settings.copied_revisions
+        uncopied_ids = [marker.id for marker in markers if copied.get(marker.id) != marker.revision]
+        return MarkerList(markers, uncopied_ids, content.needs_repair or self._file.was_repaired())
 
     def add_marker(
         self,
@@ -83,35 +91,43 @@ class AnnotationStore:
         idempotency_key: str | None = None,
     ) -> Marker:
         """If a marker was already added with `idempotency_key`, return it unchanged."""
-        with self._open_transaction() as database:
-            statement = "SELECT * FROM markers WHERE idempotency_key = ?"
-            if row := database.execute(statement, (idempotency_key,)).fetchone():
-                return _decode_marker(row)
-            if database.execute("SELECT count(*) FROM markers").fetchone()[0] >= MAX_MARKER_COUNT:
+        key = derive_key(idempotency_key or secrets.token_hex())
+        with self._file.edit_content() as content:
+            if record := content.records.get(key):
+                if marker := _decode_marker(record):
+                    return marker
+                raise DeletedMarkerError(f"marker {_decode_id(record)} has been deleted")
+            if len(_list_markers(content.records.values())) >= MAX_MARKER_COUNT:
                 raise ValueError(f"the limit of {MAX_MARKER_COUNT} markers is reached")
-            cursor = database.execute(
-                "INSERT INTO markers VALUES (NULL, ?, ?, ?, ?, ?, ?, ?, 1, ?)",
-                (t, floor, *position, kind, text, idempotency_key),
-            )
-        assert cursor.lastrowid is not None
-        return Marker(cursor.lastrowid, t, floor, position, kind, text)
+            revision = content.settings.min_revision + 1
+            marker = Marker(_get_next_id(content), t, floor, position, kind, text, revision)
+            # With version 0, a retry on a wiped tablet loses against every earlier record.
+            content.records[key] = _encode_record(key, 0, dataclasses.astuple(marker))
+        return marker
 
     def update_marker(self, marker_id: int, revision: int | None = None, **changes: Any) -> bool:
         """Replace the `Marker` fields in `changes`, and return whether the marker exists."""
-        with self._open_transaction() as database:
-            if marker := _read_revision(database, marker_id, revision):
-                marker = dataclasses.replace(marker, **changes)
-                database.execute(
-                    "UPDATE markers SET floor = ?, x = ?, y = ?, z = ?, kind = ?, text = ?,"
-                    " revision = revision + 1 WHERE id = ?",
-                    (marker.floor, *marker.position, marker.kind, marker.text, marker_id),
-                )
-        return marker is not None
+        return self._replace_marker(marker_id, revision, changes)
 
     def delete_marker(self, marker_id: int, revision: int | None = None) -> None:
-        with self._open_transaction() as database:
-            if _read_revision(database, marker_id, revision):
-                database.execute("DELETE FROM markers WHERE id = ?", (marker_id,))
+        self._replace_marker(marker_id, revision, None)
+
+    def reserve_numbers(self, start_s: float) -> None:
+        """Skip the ids and revisions that a lost disk may have issued before `start_s`."""
+        if (number := math.ceil(start_s) * _NUMBERS_PER_S) > 0:
+            with self._file.edit_content() as (_, settings, _):
+                settings.min_id = max(settings.min_id, number)
+                settings.min_revision = max(settings.min_revision, number)
+
+    def merge_records(
+        self, records: Iterable[MarkerRecord], copied_records: Set[MarkerRecord]
+    ) -> dict[bytes, MarkerRecord]:
+        """Store what the swarm's `records` add, and which are on replicas. Return all records."""
+        records, content = list(records), self._file.read_content()
+        if _merge_content(content, records, copied_records) or content.needs_repair:
+            with self._file.edit_content() as content:
+                _merge_content(content, records, copied_records)
+        return content.records
 
     def read_priority_region(self) -> PriorityRegion | None:
         record = self.read_priority_record()
@@ -119,63 +135,80 @@ class AnnotationStore:
 
     def read_priority_record(self) -> dict[str, Any] | None:
         """Return the region's fields, and a `write_id` that differs if it was marked again."""
-        rows = self._read_rows("SELECT value FROM priority_region")
-        return msgspec.json.decode(rows[0][0]) if rows else None
+        return self._file.read_content().settings.priority_region
 
     def write_priority_region(self, region: PriorityRegion | None) -> None:
-        with self._open_transaction() as database:
-            statement = "INSERT OR REPLACE INTO priority_region VALUES (0, ?)"
-            record = region and dataclasses.asdict(region) | {"write_id": uuid.uuid4()}
-            database.execute(statement, (msgspec.json.encode(record),))
+        record = dataclasses.asdict(region) | {"write_id": uuid.uuid4()} if region else None
+        with self._file.edit_content() as content:
+            content.settings.priority_region = record
 
     def read_recovery_ids(self) -> list[int]:
-        return [row[0] for row in self._read_rows("SELECT id FROM recoveries", min_version=3)]
+        return self._file.read_content().settings.recovery_ids
 
     def add_recovery_id(self, recovery_id: int) -> None:
-        with self._open_transaction() as database:
-            database.execute("INSERT OR IGNORE INTO recoveries VALUES (?)", (recovery_id,))
+        with self._file.edit_content() as content:
+            content.settings.recovery_ids = sorted({*content.settings.recovery_ids, recovery_id})
 
-    def _read_rows(self, statement: str, min_version: int = 1) -> list[sqlite3.Row]:
-        if not self._path.exists():
-            return []
-        with closing(sqlite3.connect(self._path)) as database:
-            has_table = self._read_version(database) >= min_version
-            return database.execute(statement).fetchall() if has_table else []
-
-    @contextmanager
-    def _open_transaction(self) -> Iterator[sqlite3.Connection]:
-        with closing(sqlite3.connect(self._path)) as database:
-            # With a rollback journal, only EXTRA makes a commit survive a power loss.
-            database.execute("PRAGMA synchronous = EXTRA")
-            with database:
-                database.execute("BEGIN IMMEDIATE")
-                for version in range(self._read_version(database), FORMAT_VERSION):
-                    for statement in _MIGRATIONS[version]:
-                        database.execute(statement)
-                    database.execute(f"PRAGMA user_version = {version + 1}")
-                yield database
-
-    def _read_version(self, database: sqlite3.Connection) -> int:
-        version: int = database.execute("PRAGMA user_version").fetchone()[0]
-        if version > FORMAT_VERSION:
-            raise ValueError(
-                f"{self._path} has format version {version}; "
-                f"this release reads up to {FORMAT_VERSION}"
-            )
-        return version
+    def _replace_marker(
+        self, marker_id: int, revision: int | None, changes: dict[str, Any] | None
+    ) -> bool:
+        """Delete it if `changes` is None. Raises RevisionConflictError for another `revision`."""
+        with self._file.edit_content() as content:
+            for key, record in content.records.items():
+                if (marker := _decode_marker(record)) and marker.id == marker_id:
+                    if revision is not None and revision != marker.revision:
+                        raise RevisionConflictError(marker, revision)
+                    _write_revision(content, key, marker, changes)
+                    return True
+        return False
 
 
-def _decode_marker(row: sqlite3.Row) -> Marker:
-    marker_id, t, floor, x, y, z, kind, text, *revision = row[:9]  # Format version 1 has 8 columns.
-    return Marker(marker_id, t, floor, (x, y, z), kind, text, *revision)
+def _encode_record(key: bytes, version: int, fields: tuple[Any, ...]) -> MarkerRecord:
+    return MarkerRecord(key, version, msgspec.msgpack.encode(fields))
 
 
-def _read_revision(
-    database: sqlite3.Connection, marker_id: int, revision: int | None
-) -> Marker | None:
-    """Raises RevisionConflictError if `revision` is given and the marker has another."""
-    row = database.execute("SELECT * FROM markers WHERE id = ?", (marker_id,)).fetchone()
-    marker = _decode_marker(row) if row else None
-    if marker and revision is not None and revision != marker.revision:
-        raise RevisionConflictError(marker, revision)
-    return marker
+def _decode_id(record: MarkerRecord) -> int:
+    return int(msgspec.msgpack.decode(record.data)[0])
+
+
+def _decode_marker(record: MarkerRecord) -> Marker | None:
+    """Return None for a tombstone."""
+    marker_id, *fields = msgspec.msgpack.decode(record.data)
+    if not fields:
+        return None
+    t, floor, position, kind, text, revision = fields
+    return Marker(marker_id, t, floor, tuple(position), kind, text, revision)
+
+
+def _list_markers(records: Iterable[MarkerRecord]) -> list[Marker]:
+    return sorted(filter(None, map(_decode_marker, records)), key=lambda marker: marker.id)
+
+
+def _get_next_id(content: Content) -> int:
+    return max([content.settings.min_id, *map(_decode_id, content.records.values())]) + 1
+
+
+def _write_revision(
+    content: Content, key: bytes, marker: Marker, changes: dict[str, Any] | None
+) -> None:
+    revision = max(marker.revision, content.settings.min_revision) + 1
+    fields = dataclasses.astuple(dataclasses.replace(marker, **changes or {}, revision=revision))
+    content.records[key] = _encode_record(key, revision, fields[:1] if changes is None else fields)
+
+
+def _merge_content(
+    content: Content, records: list[MarkerRecord], copied_records: Set[MarkerRecord]
+) -> bool:
+    """Return whether `content` has changed."""
+    newer_records = {r.key: r for r in records if r.supersedes(content.records.get(r.key))}
+    keys = {_decode_id(record): key for key, record in content.records.items()}
+    content.settings.min_id = _get_next_id(content) - 1  # A superseded retry takes its id along.
+    content.records.update(newer_records)
+    for key, record in newer_records.items():
+        # Two markers share an id only if `_NUMBERS_PER_S` was exceeded, or the clock went back.
+        if (marker := _decode_marker(record)) and keys.setdefault(marker.id, key) != key:
+            _write_revision(content, key, marker, {"id": _get_next_id(content)})
+    copied_markers = _list_markers(filter(copied_records.__contains__, content.records.values()))
+    previous_revisions = content.settings.copied_revisions
+    content.settings.copied_revisions = {marker.id: marker.revision for marker in copied_markers}
+    return bool(newer_records) or content.settings.copied_revisions != previous_revisions

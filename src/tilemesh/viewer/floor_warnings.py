@@ -29,6 +29,8 @@ def list_floor_warnings(tablet_map: TabletMap, snapshot: Snapshot, floor: Floor)
         )
     if not trust.can_save:
         warnings.append("Fewer than two replicas are in contact, so nothing new can be saved.")
+    if tablet_map.annotations.read_marker_list().is_damaged:
+        warnings.append("The markers' file was damaged, so markers may be missing.")
     if floor.index in trust.unheard_floors:
         warnings.append("No drone has been heard from this floor: not reached yet, or cut off.")
     warnings += (

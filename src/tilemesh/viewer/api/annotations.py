@@ -23,6 +23,9 @@ _LINE_BREAKS: Final = str.maketrans("\v\f\x85", "\n\n\n")
 _CONFLICT_RESPONSES: Final[dict[int | str, dict[str, Any]]] = {
     409: {"model": Marker, "description": "`revision` is outdated. The body is the current marker"}
 }
+_DELETED_RESPONSES: Final[dict[int | str, dict[str, Any]]] = {
+    410: {"description": "The marker of this `Idempotency-Key` has been deleted"}
+}
 
 router = APIRouter(tags=["annotations"])
 MarkerId = Annotated[int, Path(ge=1, lt=2**63)]
@@ -68,7 +71,7 @@ def list_markers(tablet_map: MapDependency) -> list[Marker]:
     return tablet_map.annotations.read_markers()
 
 
-@router.post("/markers", status_code=201)
+@router.post("/markers", status_code=201, responses=_DELETED_RESPONSES)
 def add_marker(
     tablet_map: MapDependency,
     snapshot: SnapshotDependency,

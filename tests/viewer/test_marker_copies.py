@@ -1,0 +1,119 @@
+"""Saved markers outlast the tablet's disk, and no request reaches another marker."""
+
+import random
+import shutil
+
+import pytest
+
+from tests.nodes.swarm import Swarm
+from tilemesh.protocol.mission import TABLET_ID
+from tilemesh.viewer.annotations import DATABASE_NAME, AnnotationStore, DeletedMarkerError
+
+
+class MarkerSwarm(Swarm):
+    """Does in mission time what the live viewer does in wall time."""
+
+    def __init__(self, path, *overrides):
+        settings = "duration_s=900", "sensor.rate_hz=0.1", "swarm.drones=6", "swarm.replicas=5"
+        super().__init__(path, *settings, *overrides)
+        directory = self.mission.directory.get_node_directory("tablet")
+        self.store = AnnotationStore(directory, self.plan.mission_id)
+        self.path = directory / DATABASE_NAME
+
+    def add_marker(self, text, key=None):
+        return self.store.add_marker(self.now, 0, (4.0, 4.0, 0.0), "victim", text, key)
+
+    def exchange_until(self, is_done, timeout_s=120):
+        end_s = self.now + timeout_s
+        while True:
+            backup = self.get_node(TABLET_ID).marker_backup
+            records, copied_records = backup.state
+            backup.stored_records = self.store.merge_records(records.values(), copied_records)
+            if is_done():
+                return
+            assert self.now < end_s
+            self.run_for(1)
+
+    def exchange_for(self, duration_s):
+        end_s = self.now + duration_s
+        self.exchange_until(lambda: self.now >= end_s)
+
+    def wait_for_copies(self):
+        self.exchange_until(lambda: not self.store.read_marker_list().uncopied_ids)
+
+    def replace_tablet_disk(self, earlier_path=None):
+        self.path.unlink()
+        if earlier_path:
+            shutil.copy(earlier_path, self.path)
+        self.restart_node(TABLET_ID, wipes_disk=True)
+        self.store.reserve_numbers(self.now)
+
+
+@pytest.fixture
+def swarm(tmp_path):
+    swarm = MarkerSwarm(tmp_path / "run")
+    yield swarm
+    swarm.close()
+
+
+@pytest.mark.parametrize("is_rollback", [False, True], ids=["wipe", "rollback"])
+def test_markers_edits_and_deletions_outlast_the_tablets_disk(swarm, tmp_path, is_rollback):
+    generator = random.Random(is_rollback)
+    markers = [swarm.add_marker("助" * generator.choice([0, 20, 500])) for _ in range(25)]
+    earlier_path = shutil.copy(swarm.path, tmp_path / "earlier")
+    for marker in generator.sample(markers, 8):
+        swarm.store.update_marker(marker.id, text="edited", kind="hazard")
+    for marker in generator.sample(markers, 8):
+        swarm.store.delete_marker(marker.id)
+    swarm.add_marker("last")
+    expected = swarm.store.read_markers()
+    swarm.wait_for_copies()
+    swarm.replace_tablet_disk(earlier_path if is_rollback else None)
+    assert swarm.store.read_markers() != expected
+    swarm.exchange_until(lambda: swarm.store.read_markers() == expected)
+
+
+def test_marker_counts_as_uncopied_while_no_replica_is_in_reach(swarm):
+    first = swarm.add_marker("first")
+    swarm.wait_for_copies()
+    swarm.accept_delivery = lambda envelope: TABLET_ID not in envelope[1:3]
+    second = swarm.add_marker("second")
+    swarm.exchange_for(5)
+    assert swarm.store.read_marker_list().uncopied_ids == [second.id]
+    swarm.exchange_for(25)
+    assert swarm.store.read_marker_list().uncopied_ids == [first.id, second.id]
+    swarm.accept_delivery = lambda envelope: True
+    swarm.wait_for_copies()
+
+
+def test_copies_move_on_while_their_replicas_are_lost_one_by_one(swarm):
+    marker = swarm.add_marker("trapped")
+    swarm.wait_for_copies()
+    for node_id in list(swarm.get_node(TABLET_ID).marker_backup._holders)[:3]:
+        swarm.simulator.kill_node(node_id)
+        swarm.exchange_for(45)
+    swarm.replace_tablet_disk()
+    swarm.exchange_until(lambda: swarm.store.read_markers() == [marker])
+
+
+def test_requests_from_before_a_wipe_change_no_other_marker_and_add_none(swarm):
+    note, deleted = swarm.add_marker("note", "a"), swarm.add_marker("mistake", "b")
+    swarm.store.delete_marker(deleted.id)
+    swarm.wait_for_copies()
+    swarm.replace_tablet_disk()
+    victim = swarm.add_marker("victim")
+    swarm.store.delete_marker(note.id, note.revision)
+    retries = [swarm.add_marker("note", "a"), swarm.add_marker("mistake", "b")]
+    swarm.exchange_until(lambda: swarm.store.read_markers() == [note, victim])
+    with pytest.raises(DeletedMarkerError):
+        swarm.add_marker("mistake", "b")
+    assert swarm.add_marker("next").id > retries[1].id
+
+
+def test_two_markers_with_one_id_are_both_kept(tmp_path):
+    stores = [AnnotationStore(tmp_path / name) for name in ("old", "new")]
+    for store in stores:
+        store.directory.mkdir()
+        store.add_marker(0, 0, (1, 1, 0), "victim", store.directory.name)
+    stores[1].merge_records(stores[0].merge_records([], set()).values(), set())
+    assert [(m.id, m.text) for m in stores[1].read_markers()] == [(1, "new"), (2, "old")]
