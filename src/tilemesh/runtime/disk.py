@@ -3,8 +3,8 @@
 import logging
 import os
 import sqlite3
-from collections.abc import Callable
-from contextlib import closing, suppress
+from collections.abc import Callable, Iterator
+from contextlib import closing, contextmanager, suppress
 from itertools import count
 from pathlib import Path
 from typing import Final
@@ -39,6 +39,7 @@ class SqliteDisk:
         self._check_file = check_file
         self._database: sqlite3.Connection | None = None
         self._quarantined_bytes = 0
+        self._inodes: dict[str, int] = {}
         try:
             self._database = self._open_database()
         except DATABASE_ERRORS as error:
@@ -76,6 +77,7 @@ class SqliteDisk:
         execute(f"PRAGMA page_size = {_PAGE_BYTES}")
         execute("PRAGMA journal_mode = WAL")
         check_writable(database)
+        self._inodes = self._read_inodes()
         if self._flash_bytes is not None:
             # An eighth of the flash is left for the WAL, which is checkpointed at half of that.
             page_count = (self._flash_bytes - self._quarantined_bytes) // _PAGE_BYTES
@@ -88,7 +90,37 @@ class SqliteDisk:
 
     def sync(self) -> None:
         self.database.commit()
+        if self._read_inodes() != self._inodes:
+            self._restore_files()
+            raise sqlite3.OperationalError(f"{self._path} was deleted or replaced while in use")
         self.database.execute("BEGIN")
+
+    def _read_inodes(self) -> dict[str, int]:
+        """By suffix. SQLite goes on writing to files that no longer have a name."""
+        inodes = {}
+        for suffix in ("", "-wal"):
+            with _convert_os_error(), suppress(FileNotFoundError):
+                inodes[suffix] = Path(f"{self._path}{suffix}").stat().st_ino
+        return inodes
+
+    def _restore_files(self) -> None:
+        """Store the open database under its name again, since it may be the last copy."""
+        path, copy_path = self._path, Path(f"{self._path}.restored")
+        with _convert_os_error():
+            path.parent.mkdir(parents=True, exist_ok=True)
+            with closing(sqlite3.connect(copy_path)) as copy:
+                self.database.backup(copy)
+            is_replaced = self._read_inodes().get("") not in (None, self._inodes[""])
+            self.close()
+            self._database = None
+            if is_replaced:
+                self._check_file()
+                quarantine_database(path, self._use_fsync)
+            for suffix in ("-wal", "-shm"):
+                Path(f"{path}{suffix}").unlink(missing_ok=True)
+            copy_path.replace(path)
+            sync_path(path.parent)
+        _logger.warning("%s was deleted or replaced while in use, and has been restored.", path)
 
     def close(self) -> None:
         """Close the database, which discards all writes since the last `sync`."""
@@ -107,7 +139,7 @@ def quarantine_database(path: Path, use_fsync: bool = True) -> Path:
     """
     names = (f"{path}.damaged{f'.{index}' if index else ''}" for index in count())
     name = next(name for name in names if not Path(name).exists())
-    try:
+    with _convert_os_error():
         # Without its WAL, the database would open as an earlier state after a crash. A WAL without
         # its database is harmless, since SQLite deletes it.
         for suffix in ("", "-wal", "-shm"):
@@ -115,10 +147,17 @@ def quarantine_database(path: Path, use_fsync: bool = True) -> Path:
                 Path(f"{path}{suffix}").rename(name + suffix)
             if use_fsync:
                 sync_path(path.parent)
-    except OSError as error:
-        raise sqlite3.OperationalError(f"cannot rename {path}: {error}") from error
     _logger.warning("%s is damaged. It is kept as %s, and a new one replaces it.", path, name)
     return Path(name)
+
+
+@contextmanager
+def _convert_os_error() -> Iterator[None]:
+    """Nodes expect only `sqlite3.Error` from their disk."""
+    try:
+        yield
+    except OSError as error:
+        raise sqlite3.OperationalError(str(error)) from error
 
 
 def sync_path(path: Path) -> None:
