@@ -89,6 +89,35 @@ def test_damaged_tile_number_does_not_expose_the_previous_view(path):
     assert read_versions(path) == {71: 3}
 
 
+def test_damaged_page_costs_a_starting_tablet_only_the_views_on_it(path):
+    with open_disk(path) as disk:
+        writer = MapWriter(disk, LAYOUT)
+        for version, tile in itertools.product((4, 5), range(72)):
+            store_version(writer, version, tile, version)
+        root_pages = dict(disk.database.execute("SELECT name, rootpage FROM sqlite_schema"))
+    image = path.read_bytes()
+    essential_pages = {root_pages[name] for name in ("views", "owner", "sqlite_autoindex_owner_1")}
+    for page in set(range(2, len(image) // 4096 + 1)) - essential_pages:
+        path.write_bytes(image)
+        flip_bit(path, 4096 * (page - 1), 6)
+        with open_disk(path) as disk:
+            assert MapWriter(disk, LAYOUT).rebuild_count == 1
+        versions = read_versions(path)
+        assert set(versions.values()) == {5}
+        assert len(versions) >= 72 - 4096 // 200
+
+
+def test_tablet_that_cannot_open_its_disk_starts_once_it_can(start_swarm):
+    swarm = start_swarm()
+    swarm.wait_until(lambda: len(swarm.read_tablet_views()) > 5)
+    views = swarm.read_tablet_views()
+    with fail_calls("open", range(10**9)):
+        swarm.restart_node(TABLET_ID)
+        swarm.run_for(5)
+    swarm.drain()
+    assert swarm.read_tablet_views()[: len(views)] == views
+
+
 @pytest.mark.parametrize("bit", [0, 7])
 def test_tablet_starts_with_any_damaged_byte_of_its_schema(path, bit):
     image = path.read_bytes()

@@ -13,8 +13,9 @@ The host reads no clock. At each exchange with the transceiver, a driver calls `
 """
 
 import math
+import sqlite3
 import traceback
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping
 from typing import Any, Final
 
 import msgspec
@@ -34,6 +35,7 @@ FRAME_OPERATION_COUNT: Final = 5_000
 """Charged for each frame that a node sends or receives."""
 _SENSOR_PIXEL_BYTES: Final = 7
 _MIN_POLL_INTERVAL_S: Final = 0.001
+_START_RETRY_DELAY_S: Final = 1.0
 
 
 class NodeHost:
@@ -88,15 +90,17 @@ class NodeHost:
         self._platform = NodePlatform(name, seed, disk, carrier, self._operation_time_s)
         self._platform.now = now
         self._close_hook: Callable[[bool], None] | None = None
+        self._get_time: Callable[[], float] | None = None
+        self._has_node = False
         try:
-            self.node: Node = mission.node_factory(node_id, plan, self._platform, now)
-            self._finish_call(now)
+            self._create_node(now)
         except Exception as error:
             self._stop(now, error)
 
     def run_tablet_hook(self, get_time: Callable[[], float]) -> None:
-        hook = self._mission.options.tablet_hook
-        if hook is not None and not self._has_limits and self.violation is None:
+        """The hook waits for a tablet that cannot read its disk yet."""
+        hook, self._get_time = self._mission.options.tablet_hook, get_time
+        if hook is not None and not self._has_limits and self.violation is None and self._has_node:
             directory = self._mission.directory.get_node_directory(self._name)
             self._close_hook = hook(self.node, directory, get_time)
 
@@ -126,11 +130,13 @@ class NodeHost:
             self.wake_s = math.inf
             return
         try:
+            if now >= self._blocked_until and not self._has_node:
+                self._create_node(now)
             if now >= self._blocked_until:
                 self._release_output(now)
                 self._run_cycle(now)
             if self.telemetry_s <= now:
-                self._write_telemetry(now, self.node.get_status())
+                self._write_telemetry(now, self._get_node_status())
         except Exception as error:
             self._stop(now, error)
             return
@@ -149,7 +155,7 @@ class NodeHost:
         if self.violation is None:
             self._release_records()
             try:
-                self._write_telemetry(now, self.node.get_status())
+                self._write_telemetry(now, self._get_node_status())
             except Exception as error:
                 self._stop(now, error)
         self.close(has_mission_ended=True)
@@ -163,6 +169,22 @@ class NodeHost:
         if self._disk is not None:
             self._disk.close()
         self._close_hook = self._disk = None
+
+    def _create_node(self, now: float) -> None:
+        """If the node cannot read its disk, the next attempt follows a delay."""
+        mission, self._platform.now = self._mission, now
+        try:
+            self.node: Node = mission.node_factory(self.node_id, mission.plan, self._platform, now)
+        except sqlite3.Error:
+            self._blocked_until = now + _START_RETRY_DELAY_S
+            return
+        self._has_node = True
+        self._finish_call(now)
+        if self._get_time is not None:
+            self.run_tablet_hook(self._get_time)
+
+    def _get_node_status(self) -> Mapping[str, Any]:
+        return self.node.get_status() if self._has_node else {"is_drained": False}
 
     def _run_cycle(self, now: float) -> None:
         """Continue the cycle until it ends or a call blocks the node."""

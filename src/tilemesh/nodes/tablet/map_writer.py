@@ -6,7 +6,7 @@ them. No write stays in the open transaction between two calls, since the witnes
 
 import logging
 import sqlite3
-from contextlib import suppress
+from contextlib import closing, suppress
 from typing import Final
 
 from tilemesh.nodes.tablet.store import (
@@ -22,9 +22,11 @@ from tilemesh.protocol.messages import ViewId
 from tilemesh.replication.storage.failures import (
     DATABASE_ERRORS,
     Failure,
+    copy_to_memory,
     diagnose_failure,
     drop_page_cache,
 )
+from tilemesh.replication.storage.owner import Owner, read_owner
 
 _CHECK_INTERVAL_S: Final = 15.0
 _LOAD_RETRY_COUNT: Final = 3
@@ -93,6 +95,15 @@ class MapWriter:
             self.newest_views = {view.tile: view for view in store.read_views()}
             self.status = self._synced_status = store.read_status()
 
+    def _salvage_database(self) -> None:
+        """The swarm may be gone, so the intact views may be the last copies."""
+        with suppress(*DATABASE_ERRORS), closing(copy_to_memory(self._disk.database)) as copy:
+            if read_owner(copy) == Owner(self._layout.mission_id, "tablet"):
+                store = TabletStore(copy)
+                self.newest_views = store.salvage_newest_views()
+                self._sequence = max((v.sequence for v in self.newest_views.values()), default=0)
+                self.status = store.read_status()
+
     def _verify_database(self, now: float) -> None:
         """Appends alone never read the older pages."""
         database = self._disk.database
@@ -130,6 +141,8 @@ class MapWriter:
         with suppress(sqlite3.Error):
             failure = diagnose_failure(error, self._disk.database, check_database)
             if failure is Failure.DAMAGE:
+                if not self.newest_views:
+                    self._salvage_database()
                 self._unsynced_views = sorted(self.newest_views.values())
                 self._synced_status, self._is_initialized = None, False
                 self._disk.quarantine()

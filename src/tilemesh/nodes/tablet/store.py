@@ -9,7 +9,7 @@ import logging
 import sqlite3
 import zlib
 from collections.abc import Iterator
-from contextlib import closing
+from contextlib import closing, suppress
 from typing import Any, Final, NamedTuple
 
 import msgspec
@@ -203,6 +203,22 @@ class TabletStore:
             )
         return (view for view in views.values() if is_newest_intact[view.tile])
 
+    def salvage_newest_views(self) -> dict[int, StoredView]:
+        """Return, by tile, the newest views that are intact in a database with damaged pages."""
+        sequences: dict[int, int] = {}
+        for source in ("NOT INDEXED", "INDEXED BY view_tiles"):
+            with suppress(*failures.DATABASE_ERRORS, TypeError):
+                query = f"SELECT sequence, CAST(tile AS INTEGER) FROM views {source}"
+                for sequence, tile in self._database.execute(query).fetchall():
+                    sequences[tile] = max(sequence, sequences.get(tile, 0))
+        views = {}
+        for tile, sequence in sequences.items():
+            with suppress(*failures.DATABASE_ERRORS):
+                for row in self._read_view_rows("sequence = ?", sequence):
+                    if row[2] == tile and _is_intact(row[1:7], row[7]):
+                        views[tile] = _decode_view(row)
+        return views
+
     def has_view(self, view: StoredView) -> bool:
         """Return whether `view` is stored intact."""
         rows = self._read_view_rows("sequence = ?", view.sequence)
@@ -252,4 +268,4 @@ def _decode_view(row: tuple[Any, ...]) -> StoredView:
 
 
 def _is_intact(values: tuple[object, ...], checksum: int | None = None) -> bool:
-    return checksum is None or checksum == _compute_checksum(values)
+    return None not in values if checksum is None else checksum == _compute_checksum(values)
