@@ -4,7 +4,6 @@ Missions fork, so call `run_mission` and `evaluate_mission` before starting thre
 """
 
 import math
-import secrets
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import cached_property
@@ -186,7 +185,7 @@ def run_mission(
             viewer_url=endpoint.url if endpoint else None,
             on_progress=on_progress,
         )
-        hook = create_viewer_hook(endpoint, secrets.token_hex(8)) if endpoint else None
+        hook = create_viewer_hook(endpoint, is_simulated=mode == "simulate") if endpoint else None
         workers = workers or choose_worker_count(count_usable_cores(), scenario.swarm.drones)
         options = RunOptions(speed=speed, worker_count=workers, monitor=monitor, tablet_hook=hook)
         run = (launch if mode == "run" else simulate)(world, directory.path, options)

@@ -2,12 +2,17 @@
 
 import random
 import shutil
+from contextlib import contextmanager
 
+import httpx
 import pytest
 
+from testbed.browser import TIMEOUT_S, is_serving, wait_until
 from tests.nodes.swarm import Swarm
 from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.viewer.annotations import DATABASE_NAME, AnnotationStore, DeletedMarkerError
+from tilemesh.viewer.endpoint import create_endpoint
+from tilemesh.viewer.server import create_viewer_hook
 
 
 class MarkerSwarm(Swarm):
@@ -28,7 +33,8 @@ class MarkerSwarm(Swarm):
         while True:
             backup = self.get_node(TABLET_ID).marker_backup
             records, copied_records = backup.state
-            backup.stored_records = self.store.merge_records(records.values(), copied_records)
+            backup.stored_records = self.store.read_records()
+            self.store.merge_records(records.values(), copied_records)
             if is_done():
                 return
             assert self.now < end_s
@@ -110,10 +116,40 @@ def test_requests_from_before_a_wipe_change_no_other_marker_and_add_none(swarm):
     assert swarm.add_marker("next").id > retries[1].id
 
 
+@contextmanager
+def serve_tablet(swarm):
+    endpoint, tablet = create_endpoint(), swarm.get_node(TABLET_ID)
+    stop_viewer = create_viewer_hook(endpoint)(tablet, swarm.path.parent, lambda: swarm.now)
+    try:
+        swarm.run_for(1)
+        wait_until(lambda: is_serving(endpoint.url))
+        with httpx.Client(base_url=endpoint.url, timeout=TIMEOUT_S, trust_env=False) as client:
+            yield client
+    finally:
+        stop_viewer(False)
+
+
+def test_live_server_copies_a_marker_and_serves_it_again_after_a_wipe(swarm):
+    def read_status():
+        swarm.run_for(0.25)
+        return client.get("/api/status").json()
+
+    body = {"floor": 0, "position": [4, 4, 0], "kind": "victim"}
+    with serve_tablet(swarm) as client:
+        first = client.post("/api/markers", json=body).json()
+        assert client.get("/api/status").json()["uncopied_marker_ids"] == [first["id"]]
+        wait_until(lambda: not read_status()["uncopied_marker_ids"])
+    swarm.path.unlink()
+    swarm.restart_node(TABLET_ID, wipes_disk=True)
+    with serve_tablet(swarm) as client:
+        second = client.post("/api/markers", json=body).json()
+        wait_until(lambda: read_status()["markers"] == [first, second])
+
+
 def test_two_markers_with_one_id_are_both_kept(tmp_path):
     stores = [AnnotationStore(tmp_path / name) for name in ("old", "new")]
     for store in stores:
         store.directory.mkdir()
         store.add_marker(0, 0, (1, 1, 0), "victim", store.directory.name)
-    stores[1].merge_records(stores[0].merge_records([], set()).values(), set())
+    stores[1].merge_records(stores[0].read_records().values(), set())
     assert [(m.id, m.text) for m in stores[1].read_markers()] == [(1, "new"), (2, "old")]

@@ -246,3 +246,78 @@ def test_priority_region_ignores_a_double_tap_and_can_be_restored(tablet):
     tablet.wait_for_state("state.status.priority_region.tiles.length === 4")
     tablet.press_button("Undo")
     wait_until(lambda: tablet.fetch_json("priority-region")["tiles"] == [0, 1])
+
+
+def test_retry_does_not_restore_a_marker_that_was_deleted(tablet):
+    type_note(tablet, "mistake", (4, 4, 0))
+    drop_next_reply(tablet)
+    tablet.press_button("Save")
+    expect(tablet.page.locator(".problem")).to_contain_text("no connection")
+    (marker,) = tablet.fetch_json("markers")
+    tablet.context.request.delete(f"{tablet.url}api/markers/{marker['id']}")
+    with tablet.page.expect_response(lambda response: response.request.method == "POST") as retry:
+        tablet.press_button("Save")
+    assert (retry.value.status, list_texts(tablet)) == (410, [])
+    expect(tablet.page.locator(".problem")).to_contain_text("deleted")
+    save_note(tablet)
+    assert list_texts(tablet) == ["mistake"]
+
+
+def test_retry_after_another_edit_repeats_no_word(tablet):
+    type_note(tablet, "two men", (4, 4, 0))
+    save_note(tablet)
+    tablet.page.locator(".row").tap()
+    type_note(tablet, "two men, calm")
+    drop_next_reply(tablet)
+    tablet.press_button("Save")
+    expect(tablet.page.locator(".problem")).to_contain_text("no connection")
+    (marker,) = tablet.fetch_json("markers")
+    change = {"kind": "victim", "text": "two men, calm, one child"}
+    tablet.context.request.put(f"{tablet.url}api/markers/{marker['id']}", data=change)
+    type_note(tablet, "Urgent: two men, calm")
+    tablet.press_button("Save")
+    expect(tablet.page.locator(".problem")).to_contain_text("save again")
+    assert tablet.page.locator("textarea").input_value() == "Urgent: two men, calm, one child"
+
+
+def test_double_tap_moves_a_marker_and_starts_no_other(tablet):
+    type_note(tablet, "trapped", (4, 4, 0))
+    save_note(tablet)
+    tablet.page.locator(".row").tap()
+    tablet.press_button("Move")
+    point = dict(zip("xy", tablet.get_screen_point((12, 8, 0)), strict=True))
+    session, start_s = tablet.context.new_cdp_session(tablet.page), time.time() + 1
+    for index, (kind, points) in enumerate(2 * [("touchStart", [point]), ("touchEnd", [])]):
+        event = {"type": kind, "touchPoints": points, "timestamp": start_s + 0.06 * index}
+        session.send("Input.dispatchTouchEvent", event)
+    expect(tablet.page.locator("#unsaved")).to_have_text("1 marker not saved")
+    save_note(tablet)
+    markers = tablet.fetch_json("markers")
+    assert [(m["text"], round(m["position"][0])) for m in markers] == [("trapped", 12)]
+
+
+@pytest.mark.parametrize("kind", ["Victim", "Hazard"])
+def test_draft_without_a_note_survives_a_reload(tablet, kind):
+    tablet.tap_position((4, 4, 0))
+    tablet.press_button(kind, group="floor 0")
+    tablet.load_page()
+    assert tablet.page.locator("textarea").count() == 1
+    save_note(tablet)
+    assert [marker["kind"] for marker in tablet.fetch_json("markers")] == [kind.lower()]
+
+
+def test_draft_keeps_its_marker_when_the_finished_run_is_viewed(tablet):
+    type_note(tablet, "trapped", (4, 4, 0))
+    save_note(tablet)
+    tablet.page.locator(".row").tap()
+    type_note(tablet, "trapped, conscious")
+    layout, status = (tablet.fetch_json(name) for name in ("layout", "status"))
+    for name, body in (("layout", layout), ("status", status)):
+        body["mission_id"] += "0123-finished"
+        tablet.page.route(f"**/api/{name}?*", lambda route, _, b=body: route.fulfill(json=b))
+    tablet.load_page()
+    tablet.press_button("Markers")
+    assert "floor 0" in tablet.page.locator(".draft").inner_text()
+    tablet.page.locator(".draft").tap()
+    save_note(tablet)
+    assert list_texts(tablet) == ["trapped, conscious"]

@@ -119,15 +119,17 @@ class AnnotationStore:
                 settings.min_id = max(settings.min_id, number)
                 settings.min_revision = max(settings.min_revision, number)
 
+    def read_records(self) -> dict[bytes, MarkerRecord]:
+        return self._file.read_content().records
+
     def merge_records(
         self, records: Iterable[MarkerRecord], copied_records: Set[MarkerRecord]
-    ) -> dict[bytes, MarkerRecord]:
-        """Store what the swarm's `records` add, and which are on replicas. Return all records."""
+    ) -> None:
+        """Store what the swarm's `records` add, and which records are on replicas."""
         records, content = list(records), self._file.read_content()
         if _merge_content(content, records, copied_records) or content.needs_repair:
             with self._file.edit_content() as content:
                 _merge_content(content, records, copied_records)
-        return content.records
 
     def read_priority_region(self) -> PriorityRegion | None:
         record = self.read_priority_record()

@@ -16,7 +16,7 @@ from fastapi.responses import JSONResponse
 from fastapi.staticfiles import StaticFiles
 
 from tilemesh.viewer.access import AccessMiddleware
-from tilemesh.viewer.annotations import RevisionConflictError
+from tilemesh.viewer.annotations import DeletedMarkerError, RevisionConflictError
 from tilemesh.viewer.api import (
     annotations,
     downloads,
@@ -30,6 +30,7 @@ from tilemesh.viewer.archive import find_tablet_directory
 from tilemesh.viewer.batching import BatchingMiddleware
 from tilemesh.viewer.clock import LiveClock
 from tilemesh.viewer.endpoint import Endpoint, open_listener
+from tilemesh.viewer.server import read_run_id
 from tilemesh.viewer.tablet_map import TabletMap
 
 
@@ -66,6 +67,10 @@ def create_app(tablet_map: TabletMap, endpoint: Endpoint, clock: LiveClock | Non
     def describe_conflict(_: Request, error: RevisionConflictError) -> JSONResponse:
         return JSONResponse({"detail": str(error), **dataclasses.asdict(error.marker)}, 409)
 
+    @app.exception_handler(DeletedMarkerError)
+    def describe_deletion(_: Request, error: DeletedMarkerError) -> JSONResponse:
+        return JSONResponse({"detail": str(error)}, 410)
+
     @app.exception_handler(sqlite3.Error)
     def describe_storage_error(_: Request, error: sqlite3.Error) -> JSONResponse:
         return JSONResponse({"detail": f"the tablet's storage failed: {error}"}, 503)
@@ -96,8 +101,8 @@ def open_server(
 def serve_run(run_directory: Path, endpoint: Endpoint, on_ready: Callable[[], None]) -> None:
     """Serve a finished run until SIGINT. `on_ready` is called once connections are accepted."""
     tablet_directory = find_tablet_directory(run_directory)
-    # plan.json is written once, so an open page reloads for another run but not for the same one.
-    run_id = f"{(run_directory / 'plan.json').stat().st_mtime_ns:x}"
+    # It extends the live mission's id, so an open page reloads and keeps its drafts.
+    run_id = f"{read_run_id(tablet_directory)}-finished"
     with open_server(tablet_directory, endpoint, None, run_id) as (server, listener):
         on_ready()
         server.run([listener])

@@ -13,6 +13,7 @@ from dataclasses import astuple
 from pathlib import Path
 from typing import IO, Final, cast
 
+from tilemesh.nodes.tablet.marker_backup import MarkerBackup
 from tilemesh.nodes.tablet.node import Tablet
 from tilemesh.protocol.hardware import Node
 from tilemesh.runtime.options import TabletHook
@@ -44,8 +45,13 @@ class LiveViewer:
         run_id: str,
         approve_recoveries: Callable[[Sequence[int]], None],
         get_storage_failure: Callable[[], str | None],
+        marker_backup: MarkerBackup | None,
     ) -> None:
-        self._annotations = AnnotationStore(tablet_directory)
+        mission_id = marker_backup.mission_id if marker_backup else None
+        self._annotations = AnnotationStore(tablet_directory, mission_id)
+        self._marker_backup = marker_backup
+        self._unreserved_s = get_time()
+        """The start of this boot, until its marker ids are reserved."""
         self._set_priority_tiles = set_priority_tiles
         self._approve_recoveries = approve_recoveries
         self._get_time = get_time
@@ -82,6 +88,7 @@ class LiveViewer:
     def _run_ticks(self, pipe: IO[bytes]) -> None:
         pipe.write(json.dumps(self._settings).encode() + b"\n")
         while not self._is_stopping.is_set():
+            self._exchange_markers()
             self._apply_annotations()
             pipe.write(f"{self._format_tick()}\n".encode())
             self._is_stopping.wait(_TICK_S)
@@ -89,6 +96,18 @@ class LiveViewer:
     def _format_tick(self) -> str:
         """A storage failure follows the time, since the database cannot carry it."""
         return f"{self._get_time()} {self._get_storage_failure() or ''}"
+
+    def _exchange_markers(self) -> None:
+        if (backup := self._marker_backup) is None:
+            return
+        try:
+            backup.stored_records = self._annotations.read_records()
+            self._annotations.reserve_numbers(self._unreserved_s)
+            self._unreserved_s = 0.0
+            records, copied_records = backup.state
+            self._annotations.merge_records(records.values(), copied_records)
+        except sqlite3.Error as error:
+            _logger.warning("cannot store the markers' copies: %s", error)
 
     def _apply_annotations(self) -> None:
         try:
@@ -112,6 +131,7 @@ def start_live_viewer(
     run_id: str = "",
     approve_recoveries: Callable[[Sequence[int]], None] = lambda _: None,
     get_storage_failure: Callable[[], str | None] = lambda: None,
+    marker_backup: MarkerBackup | None = None,
 ) -> LiveViewer:
     """Serve the live map without blocking. The callbacks are called from a background thread.
 
@@ -125,14 +145,19 @@ def start_live_viewer(
         run_id,
         approve_recoveries,
         get_storage_failure,
+        marker_backup,
     )
 
 
-def create_viewer_hook(endpoint: Endpoint, run_id: str = "") -> TabletHook:
+def read_run_id(tablet_directory: Path) -> str:
+    """plan.json is written once, so its time tells runs apart, and no run file need hold an id."""
+    return f"{(tablet_directory.parent.parent / 'plan.json').stat().st_mtime_ns:x}"
+
+
+def create_viewer_hook(endpoint: Endpoint, *, is_simulated: bool = False) -> TabletHook:
     """Return the `RunOptions.tablet_hook` that serves the live page at `endpoint`.
 
-    Simulations of one seed share their mission key. `run_id` lets a browser tell them apart, and
-    is stored in no run file.
+    Simulations of one seed share their mission key, so their run id extends the mission id.
     """
 
     def start_viewer(
@@ -147,9 +172,10 @@ def create_viewer_hook(endpoint: Endpoint, run_id: str = "") -> TabletHook:
             host,
             port,
             token,
-            run_id,
+            read_run_id(directory) if is_simulated else "",
             tablet.approve_recoveries,
             tablet.get_storage_failure,
+            tablet.marker_backup,
         ).stop
 
     return start_viewer

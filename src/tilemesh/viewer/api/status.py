@@ -119,6 +119,10 @@ class Status(ApiModel):
     """The names of the drones that the tablet has never heard."""
     stalled_regions: list[StalledRegion]
     markers: list[Marker]
+    uncopied_marker_ids: list[int]
+    """The markers whose current revision no replica in contact has confirmed."""
+    may_lack_markers: bool
+    """The markers' file was damaged."""
     priority_region: PriorityRegion | None
     priority_visit_s: float | None
     """When a flying scout was last heard at a priority region; compare it with the region's `t`."""
@@ -181,6 +185,7 @@ def get_status(
     trust = tablet_map.get_trust(snapshot)
     views = [snapshot.views.get(tile) for tile in range(tablet_map.grid.tile_count)]
     observed_s = list_observation_times(tablet_map.grid, snapshot)
+    marker_list = tablet_map.annotations.read_marker_list()
     return Status(
         mission_id=tablet_map.mission_id,
         t=snapshot.t,
@@ -209,7 +214,9 @@ def get_status(
         ],
         unheard_drones=trust.roster.unheard_names,
         stalled_regions=list_stalled_regions(tablet_map, snapshot),
-        markers=tablet_map.annotations.read_markers(),
+        markers=marker_list.markers,
+        uncopied_marker_ids=marker_list.uncopied_ids,
+        may_lack_markers=marker_list.is_damaged,
         priority_region=tablet_map.annotations.read_priority_region(),
         priority_visit_s=snapshot.status.priority_visit_s if snapshot.status else None,
     )

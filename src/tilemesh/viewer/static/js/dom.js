@@ -3,6 +3,21 @@
 const DOUBLE_TAP_MS = 500;
 const DOUBLE_TAP_PX = 24;
 
+function isRepeatedTap(event, previous) {
+  return (
+    previous &&
+    event.timeStamp - previous.timeStamp < DOUBLE_TAP_MS &&
+    Math.hypot(event.x - previous.x, event.y - previous.y) < DOUBLE_TAP_PX
+  );
+}
+
+let lastReleases = [];
+
+/** Returns whether the newest tap is the second of a double tap. */
+export function isDoubleTap() {
+  return Boolean(isRepeatedTap(...lastReleases));
+}
+
 /** Drops the second tap of a double tap if another button has appeared under the finger. */
 export function ignoreRepeatedTaps() {
   let previous = null;
@@ -10,14 +25,13 @@ export function ignoreRepeatedTaps() {
     if (!event.detail) return; // From the keyboard or a script.
     const { timeStamp, clientX: x, clientY: y } = event;
     const label = event.target.closest("button")?.textContent;
-    const isRepeated =
-      previous &&
-      timeStamp - previous.timeStamp < DOUBLE_TAP_MS &&
-      Math.hypot(x - previous.x, y - previous.y) < DOUBLE_TAP_PX;
+    const isRepeated = isRepeatedTap(event, previous);
     if (isRepeated && label && label !== previous.label) event.stopPropagation();
     else previous = { timeStamp, x, y, label };
   };
   document.addEventListener("click", checkTap, { capture: true });
+  const recordRelease = (event) => (lastReleases = [event, lastReleases[0]]);
+  document.addEventListener("pointerup", recordRelease, { capture: true });
 }
 
 export function getElement(id) {

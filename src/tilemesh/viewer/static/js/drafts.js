@@ -8,10 +8,11 @@
 
 import { fetchJson, sendRequest } from "./api.js";
 import { state } from "./store.js";
-import { mergeTexts } from "./text_merge.js";
+import { containsEdit, mergeTexts } from "./text_merge.js";
 
 const STORAGE_PREFIX = "tilemesh.draft.1.";
 const SAVE_TIMEOUT_MS = 15_000;
+const DEFAULT_KIND = "victim";
 
 function createKey() {
   // `randomUUID` requires HTTPS on any address but loopback.
@@ -30,18 +31,19 @@ function encodeContent(marker) {
 
 /** `base` is the marker to edit, or null for a new marker at `point`. */
 export function createDraft(base, point) {
-  const content = getContent(base ?? { ...point, kind: "victim", text: "" });
+  const content = getContent(base ?? { ...point, kind: DEFAULT_KIND, text: "" });
   return { ...content, key: createKey(), base, attempts: [], problem: null };
 }
 
 export function hasChanges(draft) {
   if (draft.attempts.length) return true;
-  return draft.base ? encodeContent(draft) !== encodeContent(draft.base) : draft.text !== "";
+  if (draft.base) return encodeContent(draft) !== encodeContent(draft.base);
+  return draft.text !== "" || draft.kind !== DEFAULT_KIND;
 }
 
 /** Each draft has its own entry, so that tabs do not overwrite each other's. */
 export function storeDraft(draft) {
-  if (!hasChanges(draft)) return removeDraft(draft);
+  if (draft.base && !hasChanges(draft)) return removeDraft(draft);
   localStorage.setItem(draft.key, JSON.stringify({ missionId: state.layout.mission_id, draft }));
 }
 
@@ -52,7 +54,8 @@ export function removeDraft(draft) {
 /** A draft of another mission keeps its text, but its position and its base do not apply. */
 function decodeDraft(value) {
   const { missionId, draft } = JSON.parse(value);
-  if (missionId === state.layout.mission_id) return draft;
+  // The id of a finished run extends that of its live mission.
+  if (state.layout.mission_id.startsWith(missionId)) return draft;
   const problem = "This note is from an earlier mission or replay. Tap its position on the map.";
   return { ...draft, floor: null, position: null, base: null, attempts: [], problem };
 }
@@ -74,17 +77,15 @@ export function watchOtherTabs(callback) {
 /** Returns the marker that the tablet holds after the request, or null if it has been deleted. */
 async function sendContent({ key, base }, content) {
   const options = { method: "POST", body: content, timeoutMs: SAVE_TIMEOUT_MS };
-  if (!base) return fetchJson("markers", { ...options, headers: { "Idempotency-Key": key } });
-  const { id, revision } = base;
-  // A tablet that has lost its disk can give the same id and revision to another marker.
-  const listed = state.status.markers.find((marker) => marker.id === id);
-  if (listed && listed.t !== base.t) return null;
   try {
+    const headers = { "Idempotency-Key": key };
+    if (!base) return await fetchJson("markers", { ...options, headers });
+    const { id, revision } = base;
     const body = { ...content, revision };
     await sendRequest(`markers/${id}`, { ...options, method: "PUT", body });
     return { ...base, ...content, revision: revision + 1 };
   } catch (error) {
-    if (error.status === 404) return null;
+    if (error.status === 404 || error.status === 410) return null;
     if (error.status === 409) return error.body;
     throw error;
   }
@@ -105,7 +106,13 @@ function rebaseDraft(draft, marker) {
   const [x, y] = remote.position.map((value) => value.toFixed(1));
   mergeFields(["floor", "position"], `They moved it to floor ${remote.floor}, x ${x}, y ${y} m`);
   mergeFields(["kind"], `They made it a ${remote.kind}`);
-  draft.text = mergeTexts(base?.text ?? null, getContent(draft).text, remote.text);
+  // If the other edit followed an attempt whose reply was lost, both continue that attempt.
+  const sentTexts = draft.attempts.map((attempt) => JSON.parse(attempt).text);
+  const sharedText =
+    base && marker.revision <= draft.base.revision + 1
+      ? undefined
+      : sentTexts.findLast((text) => containsEdit(remote.text, base?.text ?? "", text));
+  draft.text = mergeTexts(sharedText ?? base?.text ?? null, getContent(draft).text, remote.text);
   Object.assign(draft, { base: marker, attempts: [] });
   return differences;
 }
@@ -117,12 +124,15 @@ export async function submitDraft(draft) {
   storeDraft(draft);
   let marker = await sendContent(draft, content);
   const stored = marker && encodeContent(marker);
-  if (stored !== encoded && draft.attempts.includes(stored)) {
+  // Revisions skip numbers after the tablet's restart, so the base itself can be a conflict.
+  const ownContents = [...draft.attempts, draft.base && encodeContent(draft.base)];
+  if (marker && stored !== encoded && ownContents.includes(stored)) {
     draft.base = marker;
     marker = await sendContent(draft, content);
   }
   if (!marker) {
-    draft.base = null;
+    removeDraft(draft); // The tablet never adds a second marker for one key.
+    Object.assign(draft, { base: null, key: createKey() });
     throw new Error("someone else has deleted it. Save again to keep your text as a new marker");
   }
   if (encodeContent(marker) !== encoded) {

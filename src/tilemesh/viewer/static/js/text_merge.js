@@ -20,6 +20,16 @@ function findEdit(base, edited) {
   return { start, end: base.length - suffixCount, words };
 }
 
+/** Returns whether `text` has the words that `editedText` added, after the same word as there. */
+export function containsEdit(text, baseText, editedText) {
+  const [words, base, edited] = [text, baseText, editedText].map((t) => ["", ...splitWords(t)]);
+  const edit = findEdit(base, edited);
+  const phrase = [base[edit.start - 1], ...edit.words];
+  const countMatches = (all) =>
+    all.filter((_, start) => phrase.every((word, index) => all[start + index] === word)).length;
+  return edit.words.length > 0 && countMatches(words) > countMatches(base);
+}
+
 /** If `baseText` is null, the base is the beginning that both texts share. */
 export function mergeTexts(baseText, localText, remoteText) {
   const [local, remote] = [localText, remoteText].map(splitWords);

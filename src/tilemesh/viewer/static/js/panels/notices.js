@@ -45,6 +45,9 @@ function* listNotices() {
         "An update needs two copies, so nothing new can be saved.",
     ];
   }
+  if (status.may_lack_markers) {
+    yield ["error", "The markers' file was damaged, so markers may be missing."];
+  }
   const agesS = status.floor_observed_s.map((t) => getUnobservedAge([t]));
   const unobservedFloors = [...agesS.keys()].filter((floor) => agesS[floor]);
   const scouts = status.drones.filter((drone) => !drone.is_relay && drone.is_recent);

@@ -1,7 +1,14 @@
 // Adds, edits, moves and deletes markers. Drafts are listed until they are saved or cancelled.
 
 import { runAction, sendRequest } from "../api.js";
-import { createElement, createHint, createStack, getElement, updateChildren } from "../dom.js";
+import {
+  createElement,
+  createHint,
+  createStack,
+  getElement,
+  isDoubleTap,
+  updateChildren,
+} from "../dom.js";
 import {
   createDraft,
   hasChanges,
@@ -53,17 +60,24 @@ export class MarkerTool {
   /** A tap positions a new marker until it has a note. After that it saves it, and starts the next. */
   handlePick({ floor, position }) {
     const draft = this.#openedDraft;
-    if (draft && (this.#isMoving || !draft.position || !(draft.base || hasChanges(draft)))) {
+    if (draft && isDoubleTap()) return;
+    const isBlank = draft && !draft.base && !draft.text && !draft.attempts.length;
+    if (draft && (this.#isMoving || !draft.position || isBlank)) {
       storeDraft(Object.assign(draft, { floor, position, problem: null }));
       return this.#openDraft(draft);
     }
     this.#openDraft(createDraft(null, { floor, position }));
+    storeDraft(this.#openedDraft);
     if (draft && !draft.base && !draft.attempts.length) this.#saveDraft(draft);
   }
 
   /** Closes the editor if `draft` is null. The previous draft is kept if it has changes. */
   #openDraft(draft) {
-    if (this.#openedDraft && !hasChanges(this.#openedDraft)) this.#drafts.delete(this.#openedDraft);
+    const previous = this.#openedDraft;
+    if (previous && previous !== draft && !hasChanges(previous)) {
+      this.#drafts.delete(previous);
+      removeDraft(previous);
+    }
     [this.#openedDraft, this.#isMoving] = [draft, false];
     if (draft) this.#drafts.add(draft);
     if (draft?.position) showPoint(draft);
@@ -102,7 +116,10 @@ export class MarkerTool {
     // The draft also has changes if the operator has typed on since the request was sent.
     if (this.#drafts.has(draft) && hasChanges(draft)) storeDraft(draft);
     else this.#discardDraft(draft);
-    if (draft === this.#openedDraft) this.#renderEditor();
+    if (draft === this.#openedDraft) {
+      updateState({ draftKey: draft.key });
+      this.#renderEditor();
+    }
     this.#renderList();
     refreshStatus();
   }
@@ -154,7 +171,10 @@ export class MarkerTool {
     );
     const markerRows = (state.status?.markers ?? []).map((marker) => {
       const { id, kind, floor, t } = marker;
-      const title = `${MARKER_KINDS[kind].label} ${id} · floor ${floor} · ${formatClock(t)}`;
+      const isUncopied = state.layout.is_live && state.status.uncopied_marker_ids.includes(id);
+      const title =
+        `${MARKER_KINDS[kind].label} ${id} · floor ${floor} · ${formatClock(t)}` +
+        (isUncopied ? " · no copy on a drone yet" : "");
       return createRow(marker, title, { className: "row", onclick: () => this.#openMarker(id) });
     });
     updateChildren(this.#list, ...draftRows, ...markerRows.reverse());
