@@ -191,6 +191,9 @@ class FakeModel:
     def encode_view(self, view, reference=None):
         return view.state.to_bytes()
 
+    def decode_view(self, data, quality):
+        return FakeView(FakeState.from_bytes(data))
+
     def merge_delta(self, state, base, payload):
         if len(payload) < PAYLOAD.size:
             raise MalformedDataError("payload is too short")

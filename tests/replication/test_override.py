@@ -1,13 +1,16 @@
 import json
+import sqlite3
+from unittest.mock import ANY
 
 import pytest
 from typer.testing import CliRunner
 
-from tests.replication.clients import Client, create_submit
+from tests.replication.clients import Client, create_read, create_submit
 from tests.replication.cluster import start_cluster
 from tests.replication.fakes import flip_bit
 from tilemesh.cli.main import app
-from tilemesh.protocol.messages import Status
+from tilemesh.protocol.messages import Outcome, Status
+from tilemesh.protocol.versions import remove_epoch, replace_epoch
 from tilemesh.replication.sharding.override import diagnose_shard, write_override
 from tilemesh.replication.storage import store
 from tilemesh.runtime.disk import SqliteDisk
@@ -18,8 +21,12 @@ from tilemesh.scenario.errors import ScenarioError
 def override_shard(cluster, gone=()):
     databases = {n: r.disk.database for n, r in cluster.replicas.items() if n not in gone}
     diagnosis = diagnose_shard(cluster.plan, 0, databases)
-    write_override(databases[diagnosis.survivor], 0)
+    write_override(databases[diagnosis.survivor], diagnosis)
     cluster.replicas[diagnosis.survivor].disk.sync()
+
+
+def list_versions(cluster):
+    return [r.service.get_tile_version(0) for r in cluster.replicas.values() if r.service]
 
 
 def move_to_directory(cluster, path, gone=()):
@@ -60,8 +67,9 @@ def test_override_restores_three_copies(faults, restarts_survivor):
     assert cluster.find_leader() is None
     override_shard(cluster, gone)
     cluster.run_until(cluster.is_healthy, 15)
-    assert client.write_delta(2).version == 3
-    assert client.write_delta(3, base_version=3).version == 4
+    version = replace_epoch(3, survivor)
+    assert client.write_delta(2) == Outcome(ANY, Status.APPLIED, version)
+    assert client.write_delta(3, base_version=version).version == version + 1
 
 
 def test_override_is_void_once_the_shard_has_made_progress(cluster, client):
@@ -73,7 +81,7 @@ def test_override_is_void_once_the_shard_has_made_progress(cluster, client):
     assert cluster.list_infos()[leader].leader is None
 
 
-def test_member_with_entries_that_the_override_dropped_takes_the_survivors_log(cluster, client):
+def test_member_that_was_cut_off_restores_its_deltas_once(cluster, client):
     survivor, other = cluster.list_followers()
     cluster.isolate_replica(survivor)
     client.write_versions(3)
@@ -86,7 +94,99 @@ def test_member_with_entries_that_the_override_dropped_takes_the_survivors_log(c
     assert cluster.get_status(other)["diverged_logs"] == 1
     assert len(list(store.read_log(cluster.replicas[other].disk.database, ~0))) == 3
     assert cluster.is_healthy()
-    assert [replica.service.get_tile_version(0) for replica in cluster.replicas.values()] == [0] * 3
+    assert list_versions(cluster) == [replace_epoch(3, survivor)] * 3
+    for node_id in cluster.replicas:
+        cluster.crash_replica(node_id)
+    cluster.start_all().run_for(40)
+    assert list_versions(cluster) == [replace_epoch(3, survivor)] * 3
+
+
+def test_override_that_an_idle_shard_did_not_need_expires(cluster):
+    leader = cluster.find_leader()
+    override_shard(cluster, gone=cluster.list_followers())
+    cluster.run_for(40)
+    cluster.isolate_replica(leader)
+    cluster.run_for(60)
+    assert cluster.get_group(leader).log.configuration.members != (leader,)
+
+
+def test_concurrent_overrides_keep_the_log():
+    cluster = start_cluster(replica_count=5)
+    client, survivors = Client(cluster), cluster.list_followers()
+    client.write_versions(3)
+    for node_id in cluster.replicas.keys() - survivors:
+        cluster.replace_disk(node_id)
+    cluster.run_for(30)
+    cluster.allows_divergence = True
+    for survivor in survivors:
+        cluster.get_group(survivor).force_leadership(cluster.now)
+    cluster.run_for(30)
+    assert list(map(remove_epoch, list_versions(cluster))) == [3, 3]
+    assert client.write_delta(3, list_versions(cluster)[0]).status == Status.APPLIED
+
+
+def test_reader_of_a_lost_version_reads_and_writes_again():
+    cluster = start_cluster(replica_count=5)
+    client, survivor = Client(cluster), cluster.list_followers()[0]
+    cluster.isolate_replica(survivor)
+    cluster.run_for(40)
+    client.write_versions(3)
+    for member in cluster.get_configuration().members:
+        cluster.replace_disk(member)
+    cluster.cut_links.clear()
+    cluster.allows_divergence = True
+    cluster.get_group(survivor).force_leadership(cluster.now)
+    cluster.run_until(cluster.find_leader, 60)
+    cluster.run_for(2)
+    (reply,) = client.send_request(cluster.find_leader(), create_read(min_version=3, min_index=4))
+    assert reply.view.version == replace_epoch(0, survivor)
+    assert client.write_delta(3, base_version=3).status == Status.STALE_BASE
+    assert client.write_delta(4, reply.view.version).version == reply.view.version + 1
+
+
+def test_shard_passes_the_epoch_of_a_recovery_that_only_a_reader_has_seen(cluster, client):
+    client.write_versions(3)
+    request = create_read(min_version=replace_epoch(1, 8))
+    client.send_request(cluster.find_leader(), request, wait_s=40)
+    (reply,) = client.send_request(cluster.find_leader(), request)
+    assert reply.view.version > request.min_version
+    assert remove_epoch(reply.view.version) == 3
+
+
+def test_command_refuses_while_a_member_runs_on_another_host(tmp_path):
+    cluster = start_cluster(replica_count=5)
+    local, remote, _ = cluster.get_configuration().members
+    directory, get_name = move_to_directory(cluster, tmp_path), cluster.plan.get_node_name
+    for name in ("configs", "telemetry"):
+        (tmp_path / name).mkdir()
+    directory.get_telemetry_path(get_name(local)).touch()
+    lost_options = [f"--lost={get_name(n)}" for n in cluster.replicas.keys() - {local, remote}]
+    command = ["recover", str(tmp_path), "--yes", *lost_options]
+
+    refused = CliRunner().invoke(app, command)
+    assert refused.exit_code == 1
+    assert f"{get_name(remote)} runs on another host" in refused.output
+    assert "takes over" not in refused.output
+    accepted = CliRunner().invoke(app, [*command, f"--lost={get_name(remote)}"])
+    assert accepted.exit_code == 0
+    assert f"{get_name(local)} takes over" in accepted.output
+    assert "100 scouts on other hosts are NOT counted" in accepted.output
+
+
+def test_command_refuses_while_a_members_disk_cannot_be_opened(tmp_path, monkeypatch):
+    move_to_directory(start_cluster(replica_count=5), tmp_path, gone=(3, 4, 5))
+    open_database = RunDirectory.open_database
+
+    def open_other_database(directory, name):
+        if name == "replica-002":
+            raise sqlite3.OperationalError("unable to open database file")
+        return open_database(directory, name)
+
+    monkeypatch.setattr(RunDirectory, "open_database", open_other_database)
+    result = CliRunner().invoke(app, ["recover", str(tmp_path), "--yes"])
+    assert result.exit_code == 1
+    assert "replica-002 cannot be read (unable to open database file)" in result.output
+    assert "takes over" not in result.output
 
 
 def test_command_states_the_loss_before_it_changes_a_running_replica(tmp_path):
@@ -114,7 +214,8 @@ def test_command_states_the_loss_before_it_changes_a_running_replica(tmp_path):
     cluster.allows_divergence = True
     assert CliRunner().invoke(app, ["recover", str(tmp_path), "--yes"]).exit_code == 0
     cluster.run_until(cluster.is_healthy, 15)
-    assert client.write_delta(7, base_version=1).version == 2
+    version = replace_epoch(1, survivor)
+    assert client.write_delta(7, base_version=version).version == version + 1
 
 
 @pytest.mark.parametrize(

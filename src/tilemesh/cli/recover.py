@@ -1,13 +1,15 @@
 """`tilemesh recover`: the operator's override for a shard that cannot heal itself."""
 
 import sqlite3
+from collections import defaultdict
 from contextlib import closing, suppress
-from typing import TYPE_CHECKING, Annotated
+from typing import TYPE_CHECKING, Annotated, Any
 
 import typer
 
 from tilemesh.cli.arguments import RunPath
 from tilemesh.protocol.mission import TABLET_ID, MissionPlan
+from tilemesh.protocol.versions import get_epoch
 from tilemesh.scenario.errors import ScenarioError
 
 if TYPE_CHECKING:
@@ -23,7 +25,7 @@ def recover_shards(
     ] = None,
     lost_names: Annotated[
         list[str] | None,
-        typer.Option("--lost", metavar="NAME", help="A replica that is gone for good. Repeatable."),
+        typer.Option("--lost", metavar="NAME", help="A node to continue without. Repeatable."),
     ] = None,
     is_confirmed: Annotated[bool, typer.Option("--yes", help="Do not ask.")] = False,
 ) -> None:
@@ -38,20 +40,36 @@ def recover_shards(
             f"{path}/plan.json has format version 1, so the disks name no voters; "
             "recover this mission with the release that began it"
         )
-    diagnoses = _diagnose_shards(directory, plan, shard, lost_names or [])
+    disk_names, unread_reasons = _classify_disks(directory, plan, lost_names or [])
+    diagnoses = _diagnose_shards(directory, plan, shard, disk_names, set(unread_reasons))
     if shard is not None and not (diagnoses[0].lost_count or diagnoses[0].is_stalled):
         raise ScenarioError(
             f"no member or witness of shard {shard} is gone or empty; name one that is with --lost"
         )
-    overrides = {}
+    overrides, failed_shards, acknowledgements = {}, [], _read_acknowledgements(directory, plan)
     for diagnosis in diagnoses:
         if diagnosis.lost_count or diagnosis.is_stalled:
-            typer.echo(_describe_members(plan, diagnosis))
-        if diagnosis.survivor is None:
-            typer.echo("  No member has a disk, so the shard cannot be recovered.")
-        elif diagnosis.is_stalled or shard is not None:
-            name = overrides[diagnosis] = plan.get_node_name(diagnosis.survivor)
-            typer.echo(_describe_loss(directory, plan, diagnosis, name))
+            typer.echo(_describe_members(plan, diagnosis, unread_reasons))
+        is_selected = diagnosis.is_stalled or shard is not None
+        unread_names = [plan.get_node_name(m) for m in diagnosis.members if m in diagnosis.unread]
+        if is_selected and unread_names:
+            typer.echo(
+                f"  Refused, since {' and '.join(unread_names)} may hold more deltas. Recover from "
+                "the tablet, which asks every replica, or name each with --lost to continue "
+                "without it."
+            )
+            failed_shards.append(diagnosis.shard)
+        elif diagnosis.survivor is None and not unread_names:
+            typer.echo("  No disk here holds any of its log, so the shard cannot be recovered.")
+            failed_shards.append(diagnosis.shard)
+        elif is_selected and diagnosis.survivor is not None:
+            overrides[diagnosis] = disk_names[diagnosis.survivor]
+            typer.echo(
+                f"  It will continue from the {diagnosis.last_index} log entries of "
+                f"{overrides[diagnosis]}."
+            )
+            records = acknowledgements[diagnosis.shard]
+            typer.echo(_describe_loss(directory, plan, diagnosis.shard, disk_names, records))
         elif diagnosis.lost_count:
             typer.echo(
                 "  It can heal by itself, once the others run and reach each other. If one of them "
@@ -61,47 +79,112 @@ def recover_shards(
         typer.echo("Nothing was changed.")
     elif not is_confirmed:
         typer.confirm("Accept this loss?", abort=True)
-    failed_shards = [diagnosis.shard for diagnosis in diagnoses if diagnosis.survivor is None]
     for diagnosis, name in overrides.items():
+        versions = (record.get("version", 0) for record in acknowledgements[diagnosis.shard])
+        client_epoch = get_epoch(max(versions, default=0))
         try:
             with closing(sqlite3.connect(directory.get_database_path(name))) as database, database:
-                write_override(database, diagnosis.shard)
+                write_override(database, diagnosis, client_epoch)
         except sqlite3.Error as error:
             typer.echo(f"Shard {diagnosis.shard}: cannot write to the disk of {name}: {error}.")
             failed_shards.append(diagnosis.shard)
         else:
-            typer.echo(f"Shard {diagnosis.shard}: {name} takes over now, or at its next start.")
+            typer.echo(
+                f"Shard {diagnosis.shard}: {name} takes over now, or at its next start, "
+                "unless the shard heals first."
+            )
     if failed_shards:
         typer.echo(f"Shards NOT recovered: {', '.join(map(str, sorted(failed_shards)))}.")
         raise typer.Exit(1)
 
 
-def _diagnose_shards(
-    directory: "RunDirectory", plan: MissionPlan, shard: int | None, lost_names: list[str]
-) -> list["ShardDiagnosis"]:
+def _is_remote(directory: "RunDirectory", name: str) -> bool:
+    """Each host of a planned mission has the launch disks of all nodes, but only its own run."""
+    return (directory.path / "configs").is_dir() and not directory.get_telemetry_path(name).exists()
+
+
+def _classify_disks(
+    directory: "RunDirectory", plan: MissionPlan, lost_names: list[str]
+) -> tuple[dict[int, str], dict[int, str]]:
+    """Return, by node id, the names of the readable disks, and why others cannot be read."""
     from tilemesh.evaluation.audit.replica_logs import list_replica_disks
+
+    node_ids = {plan.get_node_name(n): n for n in range(TABLET_ID, plan.replica_count + 1)}
+    if unknown_names := sorted(set(lost_names) - node_ids.keys()):
+        raise ScenarioError(f"--lost {unknown_names[0]} names no replica of this mission")
+    list_replica_disks(directory, plan)  # It refuses a later format.
+    disk_names, unread_reasons = {}, {}
+    for name, node_id in node_ids.items():
+        if name in lost_names:
+            continue
+        if _is_remote(directory, name):
+            unread_reasons[node_id] = "runs on another host"
+        elif directory.get_database_path(name).exists():
+            if failure := _find_read_failure(directory, plan, node_id):
+                unread_reasons[node_id] = f"cannot be read ({failure})"
+            else:
+                disk_names[node_id] = name
+    return disk_names, unread_reasons
+
+
+def _find_read_failure(directory: "RunDirectory", plan: MissionPlan, node_id: int) -> str | None:
+    """Return why a disk cannot be read. Proven damage is left to the diagnosis."""
+    from tilemesh.replication.storage import failures, owner
+
+    def check_pages(database: sqlite3.Connection) -> None:
+        failures.check_structure(database, failures.read_schema(database))
+
+    try:
+        with closing(directory.open_database(plan.get_node_name(node_id))) as database:
+            try:
+                check_pages(database)
+                owner.check_owner(database, owner.create_owner(plan, node_id))
+            except failures.DATABASE_ERRORS as error:
+                failure = failures.diagnose_failure(error, database, check_pages)
+                return None if failure is failures.Failure.DAMAGE else failure
+    except (sqlite3.Error, owner.ForeignDataError) as error:
+        return str(error)
+    return None
+
+
+def _diagnose_shards(
+    directory: "RunDirectory",
+    plan: MissionPlan,
+    shard: int | None,
+    disk_names: dict[int, str],
+    unread_ids: set[int],
+) -> list["ShardDiagnosis"]:
     from tilemesh.replication.sharding.override import diagnose_shard
     from tilemesh.replication.sharding.placement import plan_shards
 
     shards = range(len(plan_shards(plan).members))
     if shard is not None and shard not in shards:
         raise ScenarioError(f"--shard is {shard}; expected 0 to {shards[-1]}")
-    replicas = {plan.get_node_name(n): n for n in range(1, plan.replica_count + 1)}
-    if unknown_names := sorted(set(lost_names) - replicas.keys()):
-        raise ScenarioError(f"--lost {unknown_names[0]} names no replica of this mission")
-    names = {
-        replicas[name]: name
-        for name in list_replica_disks(directory, plan)
-        if name not in lost_names
-    }
-    with directory.open_databases(names | {TABLET_ID: "tablet"}) as databases:
+    with directory.open_databases(disk_names) as databases:
         selected_shards = shards if shard is None else [shard]
-        return [diagnose_shard(plan, selected, databases) for selected in selected_shards]
+        return [diagnose_shard(plan, each, databases, unread_ids) for each in selected_shards]
 
 
-def _describe_members(plan: MissionPlan, diagnosis: "ShardDiagnosis") -> str:
+def _read_acknowledgements(
+    directory: "RunDirectory", plan: MissionPlan
+) -> dict[int, list[dict[str, Any]]]:
+    """Return the history's records of acknowledgements, by shard."""
+    from tilemesh.replication.sharding.placement import plan_shards
+
+    tile_shards, records = plan_shards(plan).tile_shards, defaultdict(list)
+    for client in directory.list_clients():
+        for record in directory.read_history(client):
+            if record["event"] == "ack":
+                records[tile_shards[record["tile"]]].append(record)
+    return records
+
+
+def _describe_members(
+    plan: MissionPlan, diagnosis: "ShardDiagnosis", unread_reasons: dict[int, str]
+) -> str:
     states = (
-        dict.fromkeys(diagnosis.gone, "is gone")
+        unread_reasons
+        | dict.fromkeys(diagnosis.gone, "is gone")
         | dict.fromkeys(diagnosis.empty, "is empty or damaged")
         | dict.fromkeys(diagnosis.restarted, "has restarted")
     )
@@ -116,25 +199,30 @@ def _describe_members(plan: MissionPlan, diagnosis: "ShardDiagnosis") -> str:
 
 
 def _describe_loss(
-    directory: "RunDirectory", plan: MissionPlan, diagnosis: "ShardDiagnosis", survivor_name: str
+    directory: "RunDirectory",
+    plan: MissionPlan,
+    shard: int,
+    disk_names: dict[int, str],
+    acknowledgements: list[dict[str, Any]],
 ) -> str:
     from tilemesh.replication.sharding.placement import plan_shards
-    from tilemesh.replication.storage.store import read_log
+    from tilemesh.replication.storage.archives import list_archives, read_intact_entries
 
-    tiles = set(plan_shards(plan).get_tiles(diagnosis.shard))
-    missing = {
-        record["delta"]: record["tile"]
-        for client in directory.list_clients()
-        for record in directory.read_history(client)
-        if record["event"] == "ack" and record["tile"] in tiles
-    }
-    with closing(directory.open_database(survivor_name)) as database, suppress(sqlite3.Error):
-        for delta in read_log(database, diagnosis.shard):
-            missing.pop(str(delta.submit.delta_id), None)
+    missing = {record["delta"]: record["tile"] for record in acknowledgements}
+    with directory.open_databases(disk_names) as databases:
+        for database in (databases[n] for n in databases.keys() - {TABLET_ID}):
+            with suppress(sqlite3.Error, UnicodeDecodeError):
+                for key in (shard, *list_archives(database, shard)):
+                    for _, entry in read_intact_entries(database, key):
+                        if entry.command:
+                            missing.pop(str(entry.command.delta_id), None)
+    scouts = map(plan.get_node_name, range(plan.replica_count + 1, plan.drone_count + 1))
+    remote_count = sum(_is_remote(directory, name) for name in scouts)
     return (
-        f"  It will continue from the {diagnosis.last_index} log entries of {survivor_name}.\n"
-        "  May be lost: every delta that only the other members stored. The history here has "
+        "  May be lost: every delta that only the lost replicas stored. The history here has "
         f"{len(missing)} such acknowledged deltas, on {len(set(missing.values()))} of the "
-        f"shard's {len(tiles)} tiles.\n"
-        "  Their version numbers will be used again. Members that are gone must never be started."
+        f"shard's {len(plan_shards(plan).get_tiles(shard))} tiles."
+        + f" The deltas of {remote_count} scouts on other hosts are NOT counted."
+        * (remote_count > 0)
+        + "\n  A lost replica that returns restores its deltas, and the tablet what it shows."
     )

@@ -118,6 +118,28 @@ class Submit(Message, frozen=True, tag=6):
     model_hash: Unsigned
     payload: Payload
 
+    @property
+    def payload_bytes(self) -> int:
+        return len(self.payload)
+
+
+class RestoredDelta(Submit, frozen=True, tag=9):
+    """A log command: a delta that a superseded log has applied, within the age limit."""
+
+    base: Payload
+    """The view that the delta was fitted on, coded whole."""
+
+    @property
+    def payload_bytes(self) -> int:
+        return len(self.payload) + len(self.base)
+
+
+class RestoredView(Submit, frozen=True, tag=10):
+    """A log command: `payload` is the tablet's view of `base_version`, of an earlier epoch."""
+
+
+Restored = RestoredDelta | RestoredView
+
 
 class OutcomeQuery(Message, frozen=True, tag=7):
     """Asks for the outcome of a delta without sending its payload."""

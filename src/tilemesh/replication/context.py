@@ -106,6 +106,12 @@ class ReplicaContext:
         with suppress(sqlite3.Error):  # `restart_transaction` tries again.
             self.database.rollback()
 
+    def release_snapshot(self) -> None:
+        """End a transaction that has only read, so that the next sees another process's writes."""
+        if self.database.total_changes == self._synced_change_count:
+            self.database.rollback()
+            self.database.execute("BEGIN")
+
     def restart_transaction(self) -> None:
         self.database.rollback()
         self._disk.sync()

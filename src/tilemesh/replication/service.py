@@ -33,7 +33,7 @@ from tilemesh.replication.raft.messages import (
 )
 from tilemesh.replication.sharding.placement import LOCAL_DISTANCE, estimate_distance, rank_leaders
 from tilemesh.replication.sharding.shard import ClientMessage, Shard
-from tilemesh.replication.storage import store
+from tilemesh.replication.storage import archives, store
 from tilemesh.replication.storage.failures import (
     DATABASE_ERRORS,
     Failure,
@@ -44,7 +44,13 @@ from tilemesh.replication.storage.failures import (
 from tilemesh.replication.storage.owner import create_owner, read_owner
 from tilemesh.replication.storage.tiles import TileStore
 from tilemesh.replication.validation import is_valid_peer_message
-from tilemesh.replication.wire import CopyQuery, ForceRecovery, encode_message
+from tilemesh.replication.wire import (
+    CopyQuery,
+    ForceRecovery,
+    RestoreReply,
+    RestoreRequest,
+    encode_message,
+)
 
 _IDLE_TICK_S: Final = 0.5
 _BUSY_TICK_S: Final = 0.2
@@ -63,6 +69,7 @@ class ShardInfo(NamedTuple):
     leader: int | None
     members: tuple[int, ...]
     applied_index: int
+    """Offset by the epoch; see `protocol.versions`."""
 
 
 class ReplicationService:
@@ -108,6 +115,10 @@ class ReplicationService:
                 self._handle_peer_message(now, source, message)
             elif source == TABLET_ID and isinstance(message, MarkerRequest):
                 self._markers.handle_request(message, can_store=self._can_store(now))
+            elif isinstance(message, RestoreRequest | RestoreReply):
+                if source <= self._context.replica_count and message.shard in self._shards:
+                    shard = self._touched_shards[message.shard] = self._shards[message.shard]
+                    shard.handle_restore(now, source, message)
             elif source == TABLET_ID:
                 self._handle_operator_message(now, message)
         except (*DATABASE_ERRORS, DivergedLogError) as error:
@@ -188,7 +199,7 @@ class ReplicationService:
             group.is_connected(now),
             group.get_live_leader(now),
             shard.log.configuration.members,
-            shard.log.record.applied_index,
+            shard.log.client_index,
         )
 
     def create_redirect(self, shard_id: int) -> Redirect:
@@ -245,6 +256,7 @@ class ReplicationService:
 
     def _handle_operator_message(self, now: float, message: Message) -> None:
         if isinstance(message, CopyQuery) and (shard := self._shards.get(message.shard)):
+            shard.group.record_client_epoch(now, message.epoch)
             self._context.send_message(
                 TABLET_ID, shard.create_report(), key=("copy", message.shard)
             )
@@ -257,9 +269,7 @@ class ReplicationService:
 
     def _handle_peer_message(self, now: float, source: int, message: GroupMessage) -> None:
         shard = self._shards.get(message.group)
-        if not is_valid_peer_message(
-            self._context, source, message, shard.log.term if shard else 0
-        ):
+        if not is_valid_peer_message(self._context, source, message):
             self._context.counters["invalid_messages"] += 1
             return
         self._context.peers.record_message(now, source)
@@ -306,7 +316,7 @@ class ReplicationService:
         if not store.is_initialized(database):
             store.create_tables(database)
         if self._diverged_shard is not None:
-            store.archive_log(database, self._diverged_shard)
+            archives.archive_log(database, self._diverged_shard)
         store.upgrade_disk(self._platform.disk, context.node_id, context.plan)
         shard_ids = {*context.placement.list_shards(context.node_id), *store.list_shards(database)}
         for shard_id in sorted(shard_ids):

@@ -9,6 +9,7 @@ from typing import Final
 from tilemesh.protocol.messages import Submit
 from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.replication.context import ReplicaContext
+from tilemesh.replication.raft.epochs import TERM_LIMIT
 from tilemesh.replication.raft.messages import (
     Append,
     AppendReply,
@@ -20,16 +21,11 @@ from tilemesh.replication.raft.messages import (
     Vote,
 )
 
-_MAX_TERM_STEP: Final = 2**24
-"""More than any mission's elections, and far from 2**32, beyond which no term can be sent."""
 _MAX_SEQUENCE: Final = 2**30
 
 
-def is_valid_peer_message(
-    context: ReplicaContext, source: int, message: GroupMessage, own_term: int
-) -> bool:
-    """`own_term` is 0 if this replica does not hold the shard."""
-    if message.group >= len(context.placement.members) or message.term > own_term + _MAX_TERM_STEP:
+def is_valid_peer_message(context: ReplicaContext, source: int, message: GroupMessage) -> bool:
+    if message.group >= len(context.placement.members) or message.term >= TERM_LIMIT:
         return False
     match message:
         case Append(configuration=configuration, entries=entries, silent_ids=silent_ids):

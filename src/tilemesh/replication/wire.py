@@ -2,11 +2,12 @@
 
 import functools
 import operator
-from typing import Final
+from typing import Annotated, Final
 
 import msgspec
 
 from tilemesh.protocol.messages import (
+    DeltaId,
     Message,
     Outcome,
     OutcomeQuery,
@@ -14,6 +15,7 @@ from tilemesh.protocol.messages import (
     ReadRequest,
     Redirect,
     Release,
+    Restored,
     Submit,
     Unavailable,
     Unsigned,
@@ -31,11 +33,17 @@ from tilemesh.replication.raft.messages import (
     VoteRequest,
 )
 
+MAX_RESTORE_COUNT: Final = 24
+RESTORE_BATCH_BYTES: Final = 1500
+"""A `RestoreRequest` takes no further command once its payloads have this size."""
+
 
 class CopyQuery(Message, frozen=True, tag=40):
     """The tablet asks a replica what it has of a shard that does not answer."""
 
     shard: Unsigned
+    epoch: Unsigned = 0
+    """The highest of the shard that the tablet knows of."""
 
 
 class CopyReport(Message, frozen=True, tag=41):
@@ -54,6 +62,29 @@ class ForceRecovery(Message, frozen=True, tag=42):
     report: CopyReport
 
 
+class RestoreReply(Message, frozen=True, tag=61):
+    """Sent once the request's commands are committed and applied."""
+
+    shard: Unsigned
+    request_id: Unsigned
+    versions: tuple[Unsigned, ...]
+    """For each of the request's delta ids and then its commands; 0 if it is not applied."""
+
+
+class RestoreRequest(Message, frozen=True, tag=60):
+    """Asks a leader of `epoch` to apply `commands`, and whether it has applied `delta_ids`."""
+
+    shard: Unsigned
+    request_id: Unsigned
+    epoch: Unsigned
+    delta_ids: Annotated[tuple[DeltaId, ...], msgspec.Meta(max_length=MAX_RESTORE_COUNT)]
+    commands: Annotated[tuple[Restored, ...], msgspec.Meta(max_length=MAX_RESTORE_COUNT)]
+
+    def is_answered_by(self, reply: RestoreReply) -> bool:
+        version_count = len(self.delta_ids) + len(self.commands)
+        return (reply.request_id, len(reply.versions)) == (self.request_id, version_count)
+
+
 MESSAGE_TYPES: Final = (
     ReadRequest,
     ReadReply,
@@ -63,7 +94,7 @@ MESSAGE_TYPES: Final = (
     Submit,
     OutcomeQuery,
     Outcome,
-    Append[Submit],
+    Append[Submit | Restored],
     AppendReply,
     Heartbeat,
     VoteRequest,
@@ -74,6 +105,8 @@ MESSAGE_TYPES: Final = (
     CopyQuery,
     CopyReport,
     ForceRecovery,
+    RestoreRequest,
+    RestoreReply,
 )
 
 _ENCODER: Final = msgspec.msgpack.Encoder()

@@ -98,7 +98,7 @@ class WitnessService:
 
     def handle_message(self, now: float, source: int, message: GroupMessage) -> None:
         context, group = self._context, self.groups.get(message.group)
-        is_valid = is_valid_peer_message(context, source, message, group.log.term if group else 0)
+        is_valid = is_valid_peer_message(context, source, message)
         if not (self._is_open and is_valid and source <= context.replica_count):
             return
         context.peers.record_message(now, source)

@@ -13,6 +13,7 @@ from pathlib import Path
 
 from tilemesh.model.scene_model import SceneModel
 from tilemesh.nodes.tablet.store import StoredView, SwarmStatus, TabletStore
+from tilemesh.protocol.versions import remove_epoch
 from tilemesh.runtime.run_directory import DATABASE_NAME, RunDirectory
 from tilemesh.runtime.tablet_views import TABLET_NAME, check_model
 
@@ -32,9 +33,18 @@ class Snapshot:
         view = self.views.get(tile)
         return view.version if view else 0
 
+    def is_mapped(self, tile: int) -> bool:
+        """After a recovery, a tile without any delta has a version and a blank view too."""
+        return remove_epoch(self.get_version(tile)) > 0
+
     def get_sequence(self, tile: int) -> int:
         view = self.views.get(tile)
         return view.sequence if view else 0
+
+
+def _get_content_key(view: StoredView) -> tuple[int, int]:
+    """A recovery gives the same content a version of another epoch."""
+    return remove_epoch(view.version), view.digest
 
 
 def find_tablet_directory(run_directory: Path) -> Path:
@@ -103,7 +113,8 @@ class MapArchive:
         if added := self._views[self._applied_count : view_count]:
             views, written_s = dict(self._newest_views), dict(self._written_s)
             for view in filter(lambda view: view.version > 0, added):
-                if view.tile not in views or view.version > views[view.tile].version:
+                held = views.get(view.tile)
+                if held is None or _get_content_key(view) != _get_content_key(held):
                     written_s[view.tile] = view.t
                 views[view.tile] = view
             self._newest_views, self._written_s = views, written_s

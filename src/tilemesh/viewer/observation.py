@@ -24,7 +24,7 @@ def list_observation_times(grid: TileGrid, snapshot: Snapshot) -> list[float | N
     visits_s = np.frombuffer(visits, VISIT_DTYPE).tolist() or [0] * grid.tile_count
     times_s: list[float | None] = [None] * grid.tile_count
     for tile, view in snapshot.views.items():
-        if view.quality != Quality.EVIDENCE:
+        if view.quality != Quality.EVIDENCE and snapshot.is_mapped(tile):
             times_s[tile] = visits_s[tile] or snapshot.written_s.get(tile, view.t)
     return times_s
 

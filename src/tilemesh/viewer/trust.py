@@ -98,7 +98,7 @@ def assess_tiles(layout: MapLayout, snapshot: Snapshot) -> Trust:
     outdated_tiles = {*status.outdated_tiles, *trust.cut_off_tiles}
     can_save = trust.can_save
     for tile, shard in enumerate(layout.tile_shards):
-        if tile in snapshot.views:
+        if snapshot.is_mapped(tile):
             is_answering = snapshot.t - shard_contact_s.get(shard, -math.inf) <= _SHARD_STALE_S
             is_in_contact = is_answering and tile not in unheard_tiles
             is_current = can_save and is_in_contact and tile not in outdated_tiles

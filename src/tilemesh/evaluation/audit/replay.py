@@ -5,6 +5,7 @@ stale delta stores a tile that this replay does not reproduce.
 """
 
 from collections.abc import Iterator, Mapping, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Final
@@ -17,8 +18,9 @@ from tilemesh.model.errors import MalformedDataError
 from tilemesh.model.field.tile_state import TileState
 from tilemesh.model.field.views import TileView
 from tilemesh.model.scene_model import SceneModel
-from tilemesh.protocol.messages import Quality, Submit
+from tilemesh.protocol.messages import Quality, Restored, RestoredDelta, RestoredView, Submit
 from tilemesh.protocol.mission import MissionPlan
+from tilemesh.protocol.versions import get_epoch, remove_epoch, replace_epoch
 from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.runtime.tablet_views import check_model
 
@@ -46,9 +48,22 @@ class ReplayResult:
 
 
 class TileReplay:
-    """Every version of one tile that a sequence of log entries produces."""
+    """Every version of one tile that a sequence of log entries produces.
 
-    def __init__(self, model: SceneModel, max_base_age: int, submits: Sequence[Submit]) -> None:
+    Its lists and `get_view` take versions without their epochs.
+    """
+
+    def __init__(
+        self,
+        model: SceneModel,
+        max_base_age: int,
+        submits: Sequence[Submit],
+        epoch_starts: Mapping[int, int] | None = None,
+    ) -> None:
+        """See `TileLog` for `epoch_starts`."""
+        self.epoch_starts = epoch_starts or {0: 0}
+        self.applied_epochs: list[int] = []
+        """Of each of `applied`."""
         self._model = model
         self._views: dict[tuple[int, Quality], TileView] = {}
         self.submits = submits
@@ -58,30 +73,55 @@ class TileReplay:
         """`applied[version - 1]` created that version."""
         self.prefix_versions = [0]
         """Indexed by entry count: the version after that many entries."""
-        decided = set()
-        for submit in submits:
-            is_acceptable = (
-                submit.delta_id not in decided
-                and 0 <= len(self.applied) - submit.base_version <= max_base_age
-                and submit.model_hash in model.accepted_hashes
-            )
+        decided, applied_ids = set(), set()
+        for count, submit in enumerate(submits):
+            epoch = max(epoch for epoch, start in self.epoch_starts.items() if start <= count)
+            if isinstance(submit, Restored):
+                is_acceptable = submit.delta_id not in applied_ids
+            else:
+                is_acceptable = (
+                    submit.delta_id not in decided
+                    and get_epoch(submit.base_version) == epoch
+                    and 0 <= len(self.applied) - remove_epoch(submit.base_version) <= max_base_age
+                )
             decided.add(submit.delta_id)
-            if is_acceptable:
-                self._apply_delta(submit)
+            if is_acceptable and submit.model_hash in model.accepted_hashes:
+                with suppress(MalformedDataError):
+                    self.states.append(self._merge_command(submit))
+                    self.applied.append(submit)
+                    self.applied_epochs.append(epoch)
+                    applied_ids.add(submit.delta_id)
             self.prefix_versions.append(len(self.applied))
+
+    def has_version(self, version: int) -> bool:
+        """Return whether the entries produce `version`, which includes its epoch."""
+        epoch = get_epoch(version)
+        return epoch in self.epoch_starts and remove_epoch(version) <= self._find_epoch_end(epoch)
 
     def get_view(self, version: int, quality: Quality) -> TileView:
         if (version, quality) not in self._views:
             self._views[version, quality] = self._model.build_view(self.states[version], quality)
         return self._views[version, quality]
 
-    def _apply_delta(self, submit: Submit) -> None:
-        base = self.get_view(submit.base_version, submit.base_quality)
-        try:
-            self.states.append(self._model.merge_delta(self.states[-1], base, submit.payload))
-        except MalformedDataError:
-            return
-        self.applied.append(submit)
+    def _find_epoch_end(self, epoch: int) -> int:
+        """Return the last version so far that precedes every later epoch than `epoch`."""
+        counts = (count for later, count in self.epoch_starts.items() if later > epoch)
+        return self.prefix_versions[min([*counts, len(self.prefix_versions) - 1])]
+
+    def _merge_command(self, submit: Submit) -> TileState:
+        model, state, quality = self._model, self.states[-1], submit.base_quality
+        base_epoch, base_version = get_epoch(submit.base_version), remove_epoch(submit.base_version)
+        if isinstance(submit, RestoredDelta):
+            return model.merge_delta(state, model.decode_view(submit.base, quality), submit.payload)
+        if not isinstance(submit, RestoredView):
+            return model.merge_delta(state, self.get_view(base_version, quality), submit.payload)
+        end_version, has_epoch = self._find_epoch_end(base_epoch), base_epoch in self.epoch_starts
+        if has_epoch and base_version < end_version:
+            return state
+        view, is_newer = model.decode_view(submit.payload, quality), base_version > end_version
+        return model.merge_view(
+            state, self.states[end_version], view, is_newer=has_epoch and is_newer
+        )
 
 
 class TileReplays:
@@ -98,9 +138,10 @@ class TileReplays:
                 replay
                 for replay in self.replays.values()
                 if replay.submits[: len(log.submits)] == log.submits
+                and replay.epoch_starts == log.epoch_starts
             )
             self.replays[name] = next(shared, None) or TileReplay(
-                model, plan.max_base_age, log.submits
+                model, plan.max_base_age, log.submits, log.epoch_starts
             )
 
     def get_version(self, name: str) -> int:
@@ -141,7 +182,7 @@ def replay_run(path: str | Path) -> ReplayResult:
             AppliedDelta(
                 name,
                 tile,
-                version,
+                replace_epoch(version, replay.applied_epochs[version - 1]),
                 str(submit.delta_id),
                 submit.base_version,
                 submit.sample_count,

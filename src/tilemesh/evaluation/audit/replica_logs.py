@@ -2,7 +2,7 @@
 
 import sqlite3
 import zlib
-from collections import defaultdict
+from collections import Counter, defaultdict
 from contextlib import closing
 from dataclasses import dataclass, field
 from typing import Final, Self
@@ -12,7 +12,9 @@ import msgspec
 from tilemesh.evaluation.parallel import map_in_workers
 from tilemesh.protocol.messages import Submit
 from tilemesh.protocol.mission import MissionPlan
-from tilemesh.replication.storage import store
+from tilemesh.replication.raft.epochs import get_term_epoch
+from tilemesh.replication.raft.messages import Entry
+from tilemesh.replication.storage import archives, store
 from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.scenario.errors import ScenarioError
 
@@ -31,12 +33,19 @@ class TileLog:
     """The term and the index of the last entry in the shard's log."""
     stored: store.StoredTile | None = None
     shard: int = 0
+    epoch_starts: dict[int, int] = field(default_factory=lambda: {0: 0})
+    """For each epoch of the shard's log, how many of `submits` precede it."""
+    applied_epoch: int = 0
 
 
 @dataclass
 class ReplicaLogs:
     tiles: dict[int, dict[str, TileLog]] = field(default_factory=lambda: defaultdict(dict))
     """By tile, then by replica name."""
+    archives: dict[int, list[TileLog]] = field(default_factory=lambda: defaultdict(list))
+    """By tile."""
+    epochs: Counter[int] = field(default_factory=Counter)
+    """By shard, the highest that a replica has applied."""
     past_members: dict[int, set[int]] = field(default_factory=lambda: defaultdict(set))
     """By shard, the node ids that have been in sync. Disks of version 2 name none."""
     rebuilding: set[tuple[str, int]] = field(default_factory=set)
@@ -54,6 +63,19 @@ class ReplicaLogs:
         self.rebuilding |= other.rebuilding
         self.replica_count += other.replica_count
         self.errors |= other.errors
+        self.epochs |= other.epochs
+        for tile, archived_logs in other.archives.items():
+            self.archives[tile] += archived_logs
+
+    def split_logs(self, tile: int) -> tuple[dict[str, TileLog], list[TileLog]]:
+        """Return the current logs of `tile` by replica name, and the superseded ones."""
+        current, superseded = {}, list(self.archives.get(tile, ()))
+        for name, log in self.tiles.get(tile, {}).items():
+            if self.epochs[log.shard] in (log.applied_epoch, max(log.epoch_starts)):
+                current[name] = log
+            else:
+                superseded.append(log)
+        return current, superseded
 
 
 def list_replica_disks(directory: RunDirectory, plan: MissionPlan) -> list[str]:
@@ -99,6 +121,32 @@ def _read_replica(directory: RunDirectory, name: str) -> ReplicaLogs:
     return logs
 
 
+def _find_last_epoch(entries: list[tuple[int, Entry[Submit]]]) -> int:
+    return get_term_epoch(entries[-1][1].term) if entries else 0
+
+
+def _group_entries(
+    shard: int, entries: list[tuple[int, Entry[Submit]]], applied_index: int
+) -> dict[int, TileLog]:
+    epoch, applied_epoch = 0, _find_last_epoch(entries[:applied_index])
+    tile_logs = {
+        tile: TileLog(
+            log_end=(entries[-1][1].term, len(entries)), shard=shard, applied_epoch=applied_epoch
+        )
+        for tile in {entry.command.tile for _, entry in entries if entry.command}
+    }
+    for index, entry in entries:
+        if get_term_epoch(entry.term) != epoch:
+            epoch = get_term_epoch(entry.term)
+            for tile_log in tile_logs.values():
+                tile_log.epoch_starts[epoch] = len(tile_log.submits)
+        if entry.command:
+            tile_log = tile_logs[entry.command.tile]
+            tile_log.submits.append(entry.command)
+            tile_log.committed_count += index <= applied_index
+    return tile_logs
+
+
 def _read_disk(database: sqlite3.Connection, name: str, logs: ReplicaLogs) -> dict[int, TileLog]:
     tile_logs: dict[int, TileLog] = defaultdict(TileLog)
     for shard in store.list_shards(database):
@@ -107,13 +155,12 @@ def _read_disk(database: sqlite3.Connection, name: str, logs: ReplicaLogs) -> di
             logs.rebuilding.add((name, shard))
         logs.past_members[shard].update(record.past_members)
         entries = list(store.read_entries(database, shard))
-        for index, entry in entries:
-            if entry.command:
-                tile_log = tile_logs[entry.command.tile]
-                tile_log.shard = shard
-                tile_log.submits.append(entry.command)
-                tile_log.committed_count += index <= record.applied_index
-                tile_log.log_end = (entries[-1][1].term, len(entries))
+        tile_logs.update(_group_entries(shard, entries, record.applied_index))
+        logs.epochs[shard] = _find_last_epoch(entries[: record.applied_index])
+        for key in archives.list_archives(database, shard):
+            entries = list(archives.read_intact_entries(database, key))
+            for tile, tile_log in _group_entries(shard, entries, 0).items():
+                logs.archives[tile].append(tile_log)
     for stored in store.read_tiles(database):
         tile_logs[stored.tile].stored = stored
     return tile_logs

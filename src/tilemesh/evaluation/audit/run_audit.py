@@ -87,8 +87,11 @@ class _Auditor:
             return [(5, f"a record names tile {tile}, which is outside the grid")], 0
         events: list[HistoryEvent] = list(self._history.tile_events.get(tile, ()))
         events += map(self._convert_stored_view, self._tablet_views.get(tile, ()))
+        logs, superseded_logs = self.logs.split_logs(tile)
+        named_logs = {str(index): log for index, log in enumerate(superseded_logs)}
         audit = TileAudit(
-            TileReplays(self._model, self._plan, tile, self.logs.tiles.get(tile, {})),
+            TileReplays(self._model, self._plan, tile, logs),
+            list(TileReplays(self._model, self._plan, tile, named_logs).replays.values()),
             self._empty_replay,
             events,
             self._plan.max_base_age,

@@ -7,7 +7,8 @@ from typing import Final
 
 from tilemesh.evaluation.audit.replay import TileReplay, TileReplays, format_digest
 from tilemesh.evaluation.history import AckEvent, HistoryEvent, ReadEvent, RefuseEvent, SubmitEvent
-from tilemesh.protocol.messages import Status
+from tilemesh.protocol.messages import Restored, RestoredView, Status
+from tilemesh.protocol.versions import get_epoch, remove_epoch
 
 Violation = tuple[int, str]
 """The number of the promise, and what broke it."""
@@ -21,6 +22,7 @@ class TileAudit:
     def __init__(
         self,
         replays: TileReplays,
+        superseded_replays: Sequence[TileReplay],
         empty_replay: TileReplay,
         events: Sequence[HistoryEvent],
         max_base_age: int,
@@ -28,6 +30,7 @@ class TileAudit:
     ) -> None:
         """`list_lost_disks(t)` names the shard's members that lost their disk after time `t`."""
         self._replays = replays
+        self._superseded_replays = superseded_replays
         self._events = events
         self._max_base_age = max_base_age
         self._list_lost_disks = list_lost_disks
@@ -71,6 +74,13 @@ class TileAudit:
                 return replay, version
         return empty_replay, 0
 
+    def _list_replays(self, version: int) -> list[TileReplay]:
+        """Return the replays that produce `version`. A recovery may have superseded their logs."""
+        count = remove_epoch(version)
+        is_current = count == 0 or (count <= self._version and self._replay.has_version(version))
+        superseded = [replay for replay in self._superseded_replays if replay.has_version(version)]
+        return [self._replay] * is_current + superseded
+
     def _check_agreement(self) -> Iterator[Violation]:
         for name in self._replays.logs:
             pairs = zip(self._replays.list_applied(name), self._committed, strict=False)
@@ -83,14 +93,20 @@ class TileAudit:
         for submit in self._committed:
             delta, tile = str(submit.delta_id), submit.tile
             submission = self._submits.get(delta)
-            if submission is None:
+            if isinstance(submit, RestoredView):
+                if submit.base_version not in self._read_versions:
+                    yield (
+                        5,
+                        f"tile {tile} has merged version {submit.base_version}, which nobody read",
+                    )
+            elif submission is None:
                 yield 5, f"delta {delta} of tile {tile} was applied, but no client submitted it"
             elif (submission.base_version, submission.sample_count) != (
                 submit.base_version,
                 submit.sample_count,
             ):
                 yield 2, f"{_describe_delta(submission)} differs between the log and its submission"
-            if delta in self._refusals:
+            if delta in self._refusals and delta not in self._restored_ids:
                 yield 4, f"delta {delta} of tile {tile} was refused, but also applied"
 
     def _check_copies(self, ack: AckEvent) -> Iterator[Violation]:
@@ -114,13 +130,27 @@ class TileAudit:
         applied = self._replay.applied[: self._version]
         return {str(submit.delta_id): version for version, submit in enumerate(applied, 1)}
 
+    @cached_property
+    def _read_versions(self) -> set[int]:
+        return {e.version for e in self._events if isinstance(e, ReadEvent) and e.status == "ok"}
+
+    @cached_property
+    def _restored_ids(self) -> set[str]:
+        """Their scouts may have had their outcomes from another epoch."""
+        applied = self._replay.applied[: self._version]
+        return {str(submit.delta_id) for submit in applied if isinstance(submit, Restored)}
+
     def _check_ack(self, ack: AckEvent) -> Iterator[Violation]:
         submit, version = self._submits.get(ack.delta), self._applied_versions.get(ack.delta)
+        is_restored = ack.delta in self._restored_ids
         if submit is None:
             yield 2, f"{_describe_delta(ack)} was acknowledged, but never submitted"
-        elif (age := ack.version - 1 - submit.base_version) > self._max_base_age:
-            yield 4, f"{_describe_delta(ack)} was acknowledged on a base {age} versions old"
-        if version != ack.version:
+        elif not is_restored or get_epoch(ack.version) == get_epoch(submit.base_version):
+            age = remove_epoch(ack.version) - 1 - remove_epoch(submit.base_version)
+            if age > self._max_base_age:
+                yield 4, f"{_describe_delta(ack)} was acknowledged on a base {age} versions old"
+        is_match = version == remove_epoch(ack.version) and self._list_replays(ack.version)
+        if not (is_match or is_restored):
             outcome = "does not apply it" if version is None else f"applies it as version {version}"
             yield (
                 2,
@@ -132,7 +162,7 @@ class TileAudit:
         submit, name = self._submits.get(refusal.delta), _describe_delta(refusal)
         if refusal.reason not in _REFUSAL_REASONS:
             yield 4, f"{name} was refused without a final reason: {refusal.reason!r}"
-        if refusal.version > self._version:
+        if not self._list_replays(refusal.version):
             yield 5, f"{name} was refused at version {refusal.version}, which no log produces"
         if submit is None:
             yield 2, f"{name} was refused, but never submitted"
@@ -145,7 +175,8 @@ class TileAudit:
         """Evidence may move to a new delta only from a refused one, and only once."""
         counts = Counter(old for submit in self._submits.values() for old in submit.replaces)
         for old, count in counts.items():
-            if old not in self._refusals or old in self._applied_versions:
+            is_applied = old in self._applied_versions and old not in self._restored_ids
+            if old not in self._refusals or is_applied:
                 yield 2, f"the evidence of delta {old} was submitted again without a final refusal"
             if count > 1:
                 yield 2, f"the evidence of delta {old} was submitted again in {count} deltas"
@@ -177,20 +208,23 @@ class TileAudit:
 
     def _check_base(self, submit: SubmitEvent) -> Iterator[Violation]:
         version, quality = submit.base_version, submit.base_quality
-        if quality is None or not 0 <= version <= self._version:
+        if quality is None or not (replays := self._list_replays(version)):
             return
-        if submit.base_digest != format_digest(self._replay.get_view(version, quality)):
+        views = (replay.get_view(remove_epoch(version), quality) for replay in replays)
+        if submit.base_digest not in set(map(format_digest, views)):
             yield 4, f"{_describe_delta(submit)} was not fitted on its base, version {version}"
 
     def _check_read(self, read: ReadEvent) -> Iterator[Violation]:
         description = f"{read.node} read tile {read.tile} at version {read.version}"
+        replays, count = self._list_replays(read.version), remove_epoch(read.version)
+        matches = [r for r in replays if format_digest(r.states[count]) == read.digest]
         if read.digest is None or read.quality is None or read.view_digest is None:
             yield 3, f"{description} without a digest, quality or view_digest"
-        elif not 0 <= read.version <= self._version:
+        elif not replays:
             yield 5, f"{description}, which no log produces"
-        elif read.digest != format_digest(self._replay.states[read.version]):
+        elif not matches:
             yield 5, f"{description} with digest {read.digest}, which the log does not produce"
-        elif read.view_digest != format_digest(self._replay.get_view(read.version, read.quality)):
+        elif read.view_digest != format_digest(matches[0].get_view(count, read.quality)):
             yield 5, f"{description} and decoded content that the log does not produce"
 
 

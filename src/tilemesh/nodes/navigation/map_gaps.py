@@ -38,6 +38,7 @@ class MapGaps:
         (width, depth, height), (x, y, z) = plan.grid.shape, TILE_CELLS
         self._cells = np.zeros((width, x, depth, y, height, z), np.uint8)
         self._round_counts = np.zeros(plan.grid.shape, np.uint8)
+        self._epochs = np.zeros(plan.grid.shape, np.uint16)
         self._removed_counts = np.zeros(plan.grid.shape, np.int32)
         self._change_due_s = np.zeros(plan.grid.shape)
         """Per tile, from when a change can cause another survey."""
@@ -51,6 +52,12 @@ class MapGaps:
         self._removed_counts[x, y, z] += np.sum((known == CELL_OCCUPIED) & (cells == CELL_FREE))
         self._removed_counts[x, y, z] -= np.sum((known == CELL_FREE) & (cells == CELL_OCCUPIED))
         known[:] = cells
+
+    def record_epoch(self, tile: int, epoch: int) -> None:
+        """A recovery may have lost what earlier rounds saved, so the tile gets its rounds again."""
+        index = self._grid.get_tile_index(tile)
+        if epoch > self._epochs[index]:
+            self._epochs[index], self._round_counts[index] = epoch, 0
 
     def pop_due_tiles(self, now: float) -> list[int]:
         """Return the tiles to explore again now."""

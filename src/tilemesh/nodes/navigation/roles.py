@@ -18,6 +18,7 @@ from tilemesh.nodes.tablet.node import Tablet
 from tilemesh.protocol.hardware import Platform, SensorFrame
 from tilemesh.protocol.messages import Message
 from tilemesh.protocol.mission import MissionPlan
+from tilemesh.protocol.versions import get_epoch
 
 _PROBE_INTERVAL_S: Final = 5.0
 
@@ -87,3 +88,5 @@ class ExploringTablet(_NavigationMixin, Tablet):
 
     def _record_view(self, tile: int, view: TileView) -> None:
         self._gaps.record_cells(tile, view.cells)
+        if name := self._views.get_name(tile):
+            self._gaps.record_epoch(tile, get_epoch(name.version))

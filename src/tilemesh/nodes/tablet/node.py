@@ -27,6 +27,7 @@ from tilemesh.nodes.tablet.pose_table import PoseTable
 from tilemesh.nodes.tablet.stalls import StallMonitor
 from tilemesh.nodes.tablet.store import MapLayout, SwarmStatus
 from tilemesh.nodes.tablet.subscription import ShardSubscription
+from tilemesh.nodes.tablet.view_restorer import ViewRestorer
 from tilemesh.nodes.view_cache import CachedView, ViewCache, record_read
 from tilemesh.protocol.hardware import Platform, TrafficClass
 from tilemesh.protocol.marker_messages import MarkerSummary
@@ -34,7 +35,7 @@ from tilemesh.protocol.messages import CodedView, Message, ReadReply, Redirect, 
 from tilemesh.protocol.mission import TABLET_ID, MissionPlan
 from tilemesh.replication.raft.messages import GroupMessage
 from tilemesh.replication.sharding.placement import plan_shards
-from tilemesh.replication.wire import CopyReport
+from tilemesh.replication.wire import CopyReport, RestoreReply
 from tilemesh.replication.witness import WitnessService
 
 _TICK_S: Final = 0.25
@@ -87,7 +88,8 @@ class Tablet(MeshNode):
             for shard in range(len(context.placement.members))
             if len(context.placement.get_tiles(shard))
         }
-        self._stalls = StallMonitor(context, directory)
+        self._stalls = StallMonitor(context, directory, self._views)
+        self._restorer = ViewRestorer(context, directory, self._views)
         self._contacts = ContactTable(plan, stored_status)
         self._priority_tiles = self._requested_priority_tiles = frozenset[int]()
         self._regions = RegionDispatcher(plan, now, self._send_region)
@@ -125,6 +127,9 @@ class Tablet(MeshNode):
                 self._witness.handle_message(now, source, message)
             case CopyReport():
                 self._stalls.handle_report(now, source, message)
+            case RestoreReply() if message.shard in self._subscriptions:
+                merged_tiles = self._restorer.handle_reply(message)
+                self._subscriptions[message.shard].request_views(now, merged_tiles)
             case PoseReport():
                 self._pose_acks[source] = self._poses.record_report(now, source, message)
             case MarkerSummary():
@@ -144,6 +149,7 @@ class Tablet(MeshNode):
         self._permits.poll(now)
         self.marker_backup.poll(now)
         self._witness.poll(now)
+        self._restorer.poll(now)
         if is_status_due := now >= self._status_s:
             self._store_status(now)
         self._store.sync()
@@ -172,7 +178,7 @@ class Tablet(MeshNode):
 
     def get_status(self) -> dict[str, Any]:
         is_current = all(s.pending_count == 0 for s in self._subscriptions.values())
-        is_current &= not self._store.failure
+        is_current &= not (self._store.failure or self._restorer.list_deferred_tiles())
         return {
             **super().get_status(),
             "tile_count": len(self._views),
@@ -199,7 +205,8 @@ class Tablet(MeshNode):
             self._recent_geometry_bytes += min(count_view_bytes(batch.views), max_bytes)
         subscription, *others = {self._find_subscription(coded.tile) for coded in batch.views}
         if subscription is not None and not others and subscription.accepts_index(batch.index):
-            rejected_tiles = [view.tile for view in batch.views if not self._store_view(now, view)]
+            views = [view for view in batch.views if not self._restorer.defer_view(view)]
+            rejected_tiles = [view.tile for view in views if not self._store_view(now, view)]
             subscription.record_batch(now, batch, rejected_tiles)
             self._stalls.record_index(batch.views[0].tile, batch.index)
 
@@ -230,6 +237,7 @@ class Tablet(MeshNode):
             self._stalls.poll_shard(now, n, s.contact_s, s.awake_s)
             for n, s in subscriptions.items()
         )
+        outdated_tiles = {tile for s in subscriptions.values() for tile in s.outdated_tiles}
         self._store.append_status(
             SwarmStatus(
                 now,
@@ -237,7 +245,7 @@ class Tablet(MeshNode):
                     subscriptions[shard].contact_s if shard in subscriptions else None
                     for shard in range(len(self._context.placement.members))
                 ],
-                sorted(tile for s in subscriptions.values() for tile in s.outdated_tiles),
+                sorted(outdated_tiles.union(self._restorer.list_deferred_tiles())),
                 list(contacts.positions.values()),
                 contacts.floor_contact_s,
                 contacts.joined_s,

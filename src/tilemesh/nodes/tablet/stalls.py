@@ -9,7 +9,11 @@ from typing import Final
 from tilemesh.nodes.mesh_node import NodeContext
 from tilemesh.nodes.shard_directory import ShardDirectory
 from tilemesh.nodes.tablet.store import ShardStall
+from tilemesh.nodes.tablet.view_restorer import find_held_epoch
+from tilemesh.nodes.view_cache import ViewCache
 from tilemesh.protocol.hardware import TrafficClass
+from tilemesh.protocol.versions import get_epoch, remove_epoch
+from tilemesh.replication.raft.epochs import get_term_epoch
 from tilemesh.replication.wire import CopyQuery, CopyReport, ForceRecovery, encode_message
 
 _SILENCE_S: Final = 30.0
@@ -33,7 +37,8 @@ class _Survey:
 
 
 class StallMonitor:
-    def __init__(self, context: NodeContext, directory: ShardDirectory) -> None:
+    def __init__(self, context: NodeContext, directory: ShardDirectory, views: ViewCache) -> None:
+        self._views = views
         self._context = context
         self._directory = directory
         self._surveys: dict[int, _Survey] = {}
@@ -88,8 +93,14 @@ class StallMonitor:
         }
         for report in reports:
             replicas.update((report.sender.node_id, *report.configuration.list_voter_ids()))
+        epoch = max(
+            find_held_epoch(self._views, self._context.placement.get_tiles(shard)),
+            get_epoch(self._directory.get_route(shard).min_index or 0),
+            *(get_term_epoch(report.configuration.term) for report in reports),
+        )
+        query = CopyQuery(shard, epoch)
         for replica in sorted(replicas.intersection(order)):
-            self._context.send_message(now, replica, CopyQuery(shard), TrafficClass.CONTROL)
+            self._context.send_message(now, replica, query, TrafficClass.CONTROL)
 
     def _describe_stall(
         self, shard: int, since_s: float, reports: list[CopyReport]
@@ -98,6 +109,9 @@ class StallMonitor:
         in_sync, get_name = configuration.list_in_sync_voters(), self._context.plan.get_node_name
         best = max(reports, key=lambda r: (r.sender in in_sync, r.log_end, -r.sender.node_id))
         silent_ids = set(configuration.members) - {report.sender.node_id for report in reports}
+        names = filter(None, map(self._views.get_name, self._context.placement.get_tiles(shard)))
+        held_count = sum(remove_epoch(name.version) for name in names)  # It outlasts a restart.
+        seen_count = max(held_count, remove_epoch(self._seen_indices.get(shard, 0)))
         stall = ShardStall(
             shard=shard,
             since_s=since_s,
@@ -105,7 +119,8 @@ class StallMonitor:
             survivor=get_name(best.sender.node_id),
             entry_count=best.log_end[1],
             is_survivor_current=best.sender in in_sync,
-            lost_entry_count=max(0, self._seen_indices.get(shard, 0) - best.log_end[1]),
-            recovery_id=zlib.crc32(encode_message(best)),
+            lost_entry_count=max(0, seen_count - best.log_end[1]),
+            # With `since_s`, an approval that was not needed is void in a later stall.
+            recovery_id=zlib.crc32(encode_message(best) + str(since_s).encode()),
         )
         return stall, best

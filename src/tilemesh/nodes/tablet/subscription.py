@@ -17,10 +17,12 @@ from tilemesh.nodes.feed_messages import (
 )
 from tilemesh.nodes.mesh_node import NodeContext
 from tilemesh.nodes.shard_directory import ShardDirectory
+from tilemesh.nodes.tablet.view_restorer import find_held_epoch
 from tilemesh.nodes.view_cache import ViewCache
 from tilemesh.protocol.hardware import TrafficClass
 from tilemesh.protocol.messages import Message, Quality, ReadRequest, Redirect, ViewId
 from tilemesh.protocol.stations import estimate_flight_s
+from tilemesh.protocol.versions import remove_epoch, replace_epoch
 
 _SILENCE_S: Final = 1.5 * STATUS_INTERVAL_S
 """The tablet polls only a shard whose leader has sent no status for this long."""
@@ -102,7 +104,15 @@ class ShardSubscription:
     def record_confirmed_index(self, now: float, index: int) -> None:
         if self._route.min_index is None:
             self._restart(now)
-        self._directory.record_index(self._shard, index)
+        epoch = find_held_epoch(self._views, self._tiles)
+        self._directory.record_index(self._shard, max(index, replace_epoch(0, epoch)))
+
+    def request_views(self, now: float, tiles: list[int]) -> None:
+        """Report what is held of `tiles`, so that the leader sends their latest views whole."""
+        if tiles:
+            self._unreported_tiles |= dict.fromkeys(tiles)
+            self.outdated_tiles.update(tiles)
+            self._ack_s = now
 
     def accepts_index(self, index: int) -> bool:
         """Return whether state at log `index` is as new as any that an earlier boot has read."""
@@ -113,6 +123,8 @@ class ShardSubscription:
         self._missed_poll_count = min(self._missed_poll_count, 1)  # The path is only slow.
         if self._is_subscribed:
             self._poll_s = max(self._poll_s, now + STATUS_INTERVAL_S)
+        epoch_index = batch.index - remove_epoch(batch.index)
+        self._route.min_index = max(self._route.min_index or 0, epoch_index)
         self._sequences.append(batch.sequence)
         self._has_new_batch = True
         self._rejected_tiles += rejected_tiles

@@ -7,11 +7,13 @@ That the entry is committed is not enough: its other holders may have lost their
 
 import math
 from collections import Counter
+from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Final
 
 from tilemesh.protocol.messages import DeltaId, Outcome, OutcomeQuery, ReadRequest, Status, Submit
 from tilemesh.protocol.mission import TABLET_ID
+from tilemesh.protocol.versions import get_epoch, replace_epoch
 from tilemesh.replication.admission.grants import Grants
 from tilemesh.replication.context import ReplicaContext
 from tilemesh.replication.sharding.placer import Placer
@@ -20,6 +22,7 @@ from tilemesh.replication.sharding.state_machine import StateMachine
 from tilemesh.replication.storage.shard_log import ShardLog
 from tilemesh.replication.storage.store import OutcomeRecord
 from tilemesh.replication.storage.tiles import TileStore
+from tilemesh.replication.wire import RestoreReply, RestoreRequest
 
 _MAX_PENDING_COUNT: Final = 48
 _MAX_PENDING_COUNT_FOR_GRANTS: Final = 32
@@ -56,6 +59,7 @@ class WriteServer:
         reads: ReadServer,
     ) -> None:
         self._context = context
+        self._log = log
         self.leader = placer.leader
         self._placer = placer
         self._machine = machine
@@ -99,7 +103,7 @@ class WriteServer:
         elif pending is not None:
             pending.client = client
             self._send_outcome(client, delta, Status.BUSY)
-        elif self.is_held(now, client):
+        elif self.is_held(now, client) or get_epoch(delta.base_version) > self._machine.epoch:
             self._send_outcome(client, delta, Status.BUSY)
         elif isinstance(delta, OutcomeQuery):
             status = Status.UNKNOWN if self._can_accept(client, delta) else Status.BUSY
@@ -110,6 +114,32 @@ class WriteServer:
             self.leader.propose_command(delta)
         else:
             self._send_outcome(client, delta, Status.BUSY)
+
+    def handle_restore(
+        self, request: RestoreRequest, send_reply: Callable[[float, RestoreReply], None]
+    ) -> None:
+        """Ignore `request` if it cannot be taken now; its sender repeats it."""
+        command_ids = tuple(command.delta_id for command in request.commands)
+        if (
+            request.epoch != self._machine.epoch
+            or request.epoch != self._log.epoch
+            or len(self._pending) >= self._limit_count(_MAX_PENDING_COUNT)
+            or self.leader.is_transferring
+            or not self._pending.keys().isdisjoint(command_ids)
+        ):
+            return
+        for command in request.commands:
+            if not self._find_applied_version(command.delta_id):
+                self._add_pending(command, None)
+                self.leader.propose_command(command)
+                self._context.counters["restored"] += 1
+        request_id, delta_ids = request.request_id, request.delta_ids + command_ids
+
+        def reply(now: float) -> None:
+            versions = tuple(map(self._find_applied_version, delta_ids))
+            send_reply(now, RestoreReply(self._log.group, request_id, versions))
+
+        self.leader.confirm_index(self._log.last_index, reply)
 
     def handle_applied(self, submit: Submit, outcome: OutcomeRecord) -> None:
         pending = self._pending.pop(submit.delta_id, None)
@@ -162,6 +192,10 @@ class WriteServer:
                 send_unavailable(self._context, scout, request, is_queued=True)
         self._unanswered.clear()
 
+    def _find_applied_version(self, delta_id: DeltaId) -> int:
+        outcome = self._machine.find_outcome(delta_id)
+        return outcome.version if outcome and outcome.status == Status.APPLIED else 0
+
     def _limit_count(self, max_count: int) -> int:
         return min(max_count, _LOW_MEMORY_COUNT) if self._context.is_memory_low else max_count
 
@@ -213,6 +247,8 @@ class WriteServer:
     ) -> None:
         if version is None or status != Status.APPLIED:
             version = self._versions[delta.tile]
+        if status == Status.APPLIED:  # See `ShardLog.is_epoch_applied`.
+            version = replace_epoch(version, self._log.epoch)
         is_final = status not in (Status.BUSY, Status.UNKNOWN)
         self._context.send_message(
             client, Outcome(delta.delta_id, status, version), key=(delta.delta_id, is_final)

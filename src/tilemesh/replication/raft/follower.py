@@ -16,7 +16,9 @@ _BUFFERED_OBJECT_BYTES: Final = 400
 
 
 class Follower:
-    def __init__(self, host: Host, log: AnyLog, now: float, leader: int) -> None:
+    def __init__(
+        self, host: Host, log: AnyLog, now: float, leader: int, leader_commit_index: int
+    ) -> None:
         self._host = host
         self._log = log
         self.leader = leader
@@ -27,6 +29,9 @@ class Follower:
         """A client has looked for the leader here since `contact_s`."""
         self.match_index = log.commit_index
         """The log is known to equal the leader's up to this index."""
+        if log.is_superseded(log.commit_index):
+            # Only a guess, which the next append checks. It is too low to confirm any entry.
+            self.match_index = max(0, min(log.commit_index, leader_commit_index - 1))
         self.is_reply_due = False
         self.nbytes = 0
         self._round = self._committed_sequence = 0
@@ -94,18 +99,33 @@ class Follower:
     def _store_entries(self, append: Append[Any]) -> bool:
         """Return False if the log lacks the entry that precedes those of `append`."""
         log, index = self._log, append.previous_index
-        if not log.has_entry(index, append.previous_term):
+        if not self._has_entry(index, append.previous_term):
             return False
         for index, entry in enumerate(append.entries, append.previous_index + 1):
-            if log.has_entry(index, entry.term):
+            if self._has_entry(index, entry.term):
                 self._host.counters["duplicate_entries"] += 1
                 continue
+            if index > log.last_index + 1 or log.is_superseded(index):
+                return False
             if index <= log.last_index:
                 log.truncate_entries(index)
             log.append_entry(entry)
         self.match_index = max(self.match_index, index)
         log.advance_commit(min(append.commit_index, self.match_index))
         return True
+
+    def _has_entry(self, index: int, term: int) -> bool:
+        """A contradicted entry of an earlier epoch may be acknowledged, so it is archived.
+
+        That waits for a configuration of this epoch: an earlier one may name this log in sync.
+        """
+        log = self._log
+        if not log.is_superseded(index) or log.get_term(index) == term:
+            return log.has_entry(index, term)
+        if self._host.can_store and not log.is_configuration_superseded:
+            log.archive_entries(index)
+            self.match_index = min(self.match_index, log.last_index)
+        return False
 
     def _buffer_append(self, append: Append[Any]) -> None:
         size_bytes = self._count_bytes(append)

@@ -9,8 +9,10 @@ from typing import Any, Final
 
 from msgspec.structs import astuple
 
+from tilemesh.protocol.versions import EPOCH_COUNT
 from tilemesh.replication.raft import election
 from tilemesh.replication.raft.election import Election
+from tilemesh.replication.raft.epochs import TERM_LIMIT, choose_epoch_term, get_term_epoch
 from tilemesh.replication.raft.follower import RECENT_CONTACT_S, Follower
 from tilemesh.replication.raft.host import Host
 from tilemesh.replication.raft.leader import Leader
@@ -40,8 +42,9 @@ _SLOW_VOTE_TIMEOUT_S: Final = 15.0
 _WITNESS_DEFERRAL_S: Final = 40.0
 _MIN_PROBE_INTERVAL_S: Final = 1.0
 _MAX_PROBE_INTERVAL_S: Final = 8.0
-_OVERRIDE_STEP: Final = 1000
-"""More terms and configurations than the replicas that were declared lost can have used."""
+_ANNOUNCEMENT_INTERVAL_S: Final = 3.0
+_LATER_EPOCH_TIMEOUT_S: Final = 30.0
+"""A leader waits this long to be deposed by a later epoch that a client has named."""
 
 
 class Group:
@@ -59,6 +62,9 @@ class Group:
         self._was_in_sync = False
         self._leaderless_s = math.inf
         self._probe_count = 0
+        self._announcement_s = now
+        self._client_epoch, self._client_epoch_s = 0, math.inf
+        """The highest epoch that a client has named, and when it first did."""
         if self.is_dormant:
             self._election_s = self._probe_s = math.inf
         else:
@@ -162,7 +168,11 @@ class Group:
         if self.leader and self.reconfigurer:
             self.reconfigurer.poll(now)
             self.leader.run_timers(now)
+            self._announce_epoch(now, self.leader)
             self._check_quorum(now, self.leader)
+            is_overdue = now - self._client_epoch_s > _LATER_EPOCH_TIMEOUT_S
+            if self._client_epoch > self.log.epoch and is_overdue and self.is_connected(now):
+                self._start_election(now, is_pre_vote=False, begins_epoch=True)
             return
         if not (self.is_member or self.is_recovering or election.is_eligible(self.log)):
             return
@@ -204,19 +214,25 @@ class Group:
             self.log.incarnation not in configuration.voters + configuration.reserves
         )
         if not self._was_in_sync and not configuration.previous_voters:
-            self._was_in_sync = self.log.incarnation in configuration.list_in_sync_voters()
+            is_named = self.log.incarnation in configuration.list_in_sync_voters()
+            self._was_in_sync = is_named and not self.log.is_configuration_superseded
             self._host.counters["recoveries"] += self._was_in_sync
         return deadline_s
 
     def force_leadership(self, now: float) -> None:
         """The operator's override: declare every other voter lost, and continue from this log."""
-        log, members = self.log, (self._host.node_id,)
-        self._enter_term(now, log.term + _OVERRIDE_STEP)
-        sequence = log.configuration.sequence + _OVERRIDE_STEP
-        log.store_configuration(
-            Configuration(log.term, sequence, members, members, (log.incarnation,))
-        )
+        log, members, term = self.log, (self._host.node_id,), self._choose_epoch_term()
+        if term >= TERM_LIMIT:
+            return
+        self._enter_term(now, term)
+        sequence = max(term, log.configuration.sequence + 1)  # Clients compare only sequences.
+        log.store_configuration(Configuration(term, sequence, members, members, (log.incarnation,)))
         self._start_election(now, is_pre_vote=False)
+
+    def record_client_epoch(self, now: float, epoch: int) -> None:
+        """A client has seen `epoch`, and accepts no version of an earlier one."""
+        if max(self._client_epoch, self.log.epoch) < epoch < EPOCH_COUNT - self._host.replica_count:
+            self._client_epoch, self._client_epoch_s = epoch, now
 
     def forget_votes(self) -> None:
         """No leader updates a former voter, so it must not count for an old configuration."""
@@ -224,6 +240,20 @@ class Group:
 
     def is_outdated(self, request: VoteRequest) -> bool:
         return request.configuration_version < self.log.configuration.version
+
+    def _choose_epoch_term(self) -> int:
+        known_epoch = max(self.log.epoch, self._client_epoch)
+        return choose_epoch_term(known_epoch, self._host.node_id, self._host.replica_count)
+
+    def _announce_epoch(self, now: float, leader: Leader) -> None:
+        """Any replica may hold a log of an earlier epoch, or still serve it with others."""
+        host = self._host
+        if self.log.epoch and now >= self._announcement_s and leader.may_commit:
+            self._announcement_s = now + _ANNOUNCEMENT_INTERVAL_S * host.mesh.get_retry_factor()
+            others = set(range(1, host.replica_count + 1)) - {host.node_id, *leader.followers}
+            if routed := sorted(n for n in others if host.mesh.estimate_cost(n) < math.inf):
+                self._probe_count += 1
+                self._send_state(routed[self._probe_count % len(routed)])
 
     def _awaits_candidate(self, now: float) -> bool:
         """Return whether a better candidate is alive, and may only be waiting for slow voters."""
@@ -263,6 +293,7 @@ class Group:
     def _enter_term(self, now: float, term: int) -> None:
         self._clear_role(now, _RESTART_DELAY_S + self._host.random.random())
         self._vote = None
+        self._was_in_sync &= get_term_epoch(term) == self.log.epoch
         self.log.record.term = term
         self.log.save_record()
 
@@ -271,7 +302,7 @@ class Group:
         if self.leader or (self.follower and self.follower.leader != leader):
             raise DivergedLogError(log.group, f"term {log.term} has two leaders")
         self._election, self._vote, self._probe_s = None, _CLOSED_VOTE, now
-        self.follower = self.follower or Follower(self._host, log, now, leader)
+        self.follower = self.follower or Follower(self._host, log, now, leader, append.commit_index)
         self.follower.handle_append(now, append)
         for replica in append.silent_ids:
             self._host.peers.record_report(now, replica)
@@ -382,9 +413,15 @@ class Group:
             for member in set(self.log.configuration.members) - {self._host.node_id}:
                 self._send_state(member)
 
-    def _start_election(self, now: float, *, is_pre_vote: bool) -> None:
+    def _start_election(self, now: float, *, is_pre_vote: bool, begins_epoch: bool = False) -> None:
+        term = self.log.term + 1
+        if begins_epoch or get_term_epoch(term) != get_term_epoch(self.log.configuration.term):
+            term = self._choose_epoch_term()
+        if term >= TERM_LIMIT:
+            self._election = None
+            return
         if not is_pre_vote:
-            self._enter_term(now, self.log.term + 1)
+            self._enter_term(now, term)
             self._vote, self._voted_s, self._probe_s = _CLOSED_VOTE, now, now + _VOTE_TIMEOUT_S
         self._election = Election(
             self._host, self.log, self._leaderless_s, self._silent_leader, is_pre_vote=is_pre_vote

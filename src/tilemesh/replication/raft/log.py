@@ -9,6 +9,7 @@ from typing import Any, Final, Generic, Protocol
 
 from msgspec.structs import replace
 
+from tilemesh.replication.raft.epochs import get_term_epoch
 from tilemesh.replication.raft.messages import Command, Configuration, Entry, Incarnation
 
 _BACKLOG_COUNT: Final = 24
@@ -17,7 +18,7 @@ _COPY_ID_LIMIT: Final = 2**16
 
 
 class DivergedLogError(Exception):
-    """The leader contradicts this log: only after an override, or with two old disks at once."""
+    """The leader contradicts this log within one epoch: only with two old disks at once."""
 
     def __init__(self, group: int, cause: str) -> None:
         super().__init__(f"group {group} has diverged: {cause}")
@@ -65,9 +66,22 @@ class Log(ABC, Generic[Command]):
     @abstractmethod
     def _delete_entries(self, first_index: int) -> None: ...
 
+    def archive_entries(self, first_index: int) -> None:
+        """Keep a copy of the log, and delete at least the entries from `first_index` on."""
+        raise DivergedLogError(self.group, f"entry {first_index} cannot be archived")
+
     @property
     def term(self) -> int:
         return self.record.term
+
+    @property
+    def epoch(self) -> int:
+        return get_term_epoch(self.record.term)
+
+    @property
+    def is_configuration_superseded(self) -> bool:
+        """Whether the configuration is of an earlier epoch than the term."""
+        return get_term_epoch(self.configuration.term) < self.epoch
 
     @property
     def configuration(self) -> Configuration:
@@ -107,6 +121,13 @@ class Log(ABC, Generic[Command]):
 
     def get_term(self, index: int) -> int:
         return self._terms[bisect.bisect_right(self._term_starts, index) - 1]
+
+    def list_epochs(self) -> set[int]:
+        return set(map(get_term_epoch, self._terms))
+
+    def is_superseded(self, index: int) -> bool:
+        """Return whether entry `index` is of an earlier epoch, so that the leader may lack it."""
+        return 0 < index <= self.last_index and get_term_epoch(self.get_term(index)) < self.epoch
 
     def estimate_bytes_after(self, index: int) -> int:
         return _MARK_BYTES * (len(self._marks) - bisect.bisect_right(self._marks, index))

@@ -5,23 +5,27 @@ finds it, it makes itself the only voter, and then recruits new members and witn
 """
 
 import sqlite3
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from contextlib import suppress
 from dataclasses import dataclass
 from typing import NamedTuple
 
 from tilemesh.protocol.mission import TABLET_ID, MissionPlan
 from tilemesh.replication.raft import quorum
+from tilemesh.replication.raft.epochs import get_term_epoch
 from tilemesh.replication.raft.messages import Configuration, Incarnation
 from tilemesh.replication.sharding.placement import plan_shards
-from tilemesh.replication.storage import store
+from tilemesh.replication.storage import archives, store
 from tilemesh.replication.witness import VOTES, WitnessRecord
 
 
 @dataclass(frozen=True)
 class ShardDiagnosis:
     shard: int
+    configuration_version: tuple[int, int]
     members: tuple[int, ...]
+    unread: tuple[int, ...]
+    """Voters whose disks cannot be read here. They are taken to be unchanged."""
     gone: tuple[int, ...]
     """Voters without a disk."""
     empty: tuple[int, ...]
@@ -51,6 +55,11 @@ class _Copy(NamedTuple):
     """Of each entry, from index 0."""
     record: store.ShardRecord | WitnessRecord | None
     """None if it is missing, or if it or the log is damaged."""
+    has_archive: bool = False
+
+    @property
+    def has_entries(self) -> bool:
+        return self.has_archive or len(self.terms) > 1
 
     @property
     def log_end(self) -> tuple[int, int]:
@@ -58,9 +67,12 @@ class _Copy(NamedTuple):
 
 
 def diagnose_shard(
-    plan: MissionPlan, shard: int, databases: Mapping[int, sqlite3.Connection]
+    plan: MissionPlan,
+    shard: int,
+    databases: Mapping[int, sqlite3.Connection],
+    unread_ids: Collection[int] = (),
 ) -> ShardDiagnosis:
-    """`databases` holds the disk of every replica that still exists and the tablet's, by id."""
+    """`databases` holds the disk of every node that still exists, except `unread_ids`, by id."""
     copies = {n: _read_copy(n, database, shard) for n, database in databases.items()}
     records = {replica: copy.record for replica, copy in copies.items() if copy.record}
     configuration: Configuration = max(
@@ -74,18 +86,23 @@ def diagnose_shard(
         n: Incarnation(n, c.record.copy_id, c.record.nonce) if c.record else Incarnation(n, -1, 0)
         for n, c in copies.items()
     }
+    participants = reversed(configuration.list_participants())
+    unread = {node.node_id: node for node in participants if node.node_id in unread_ids}
+    responders |= unread
     present = [voter for voter in configuration.voters if voter.node_id in copies]
     intact = [voter for voter in present if quorum.is_intact(voter, responders[voter.node_id])]
     empty = tuple(voter.node_id for voter in present if voter not in intact)
     survivor = max(
-        (r for r, copy in copies.items() if r in configuration.members or copy.log_end[1]),
+        (r for r, copy in copies.items() if r in configuration.members or copy.has_entries),
         key=lambda r: (copies[r].log_end, r not in empty, r in configuration.members),
         default=None,
     )
     return ShardDiagnosis(
         shard,
+        configuration.version,
         configuration.members,
-        gone=tuple(voter.node_id for voter in configuration.voters if voter not in present),
+        unread=tuple(unread),
+        gone=tuple(v.node_id for v in configuration.voters if v.node_id not in responders),
         empty=empty,
         restarted=tuple(voter.node_id for voter in intact if voter != responders[voter.node_id]),
         survivor=survivor,
@@ -117,21 +134,30 @@ def _has_complete_log(
     )
 
 
-def write_override(database: sqlite3.Connection, shard: int) -> None:
+def write_override(
+    database: sqlite3.Connection, diagnosis: ShardDiagnosis, client_epoch: int = 0
+) -> None:
     """Write the override to the survivor's database. The caller commits."""
     if not store.is_initialized(database):
         store.create_tables(database)
-    record = store.SHARDS.read(database, shard, 0)
-    store.OVERRIDES.write(database, shard, 0, store.Override(record.applied_index if record else 0))
+    record = store.SHARDS.read(database, diagnosis.shard, 0) or store.ShardRecord()
+    version = diagnosis.configuration_version
+    override = store.Override(
+        record.applied_index, version, max(client_epoch, get_term_epoch(version[0]))
+    )
+    store.OVERRIDES.write(database, diagnosis.shard, 0, override)
 
 
-def pop_override(database: sqlite3.Connection, shard: int, applied_index: int) -> bool:
-    """Consume the override. It is void if the shard has made progress since it was written."""
-    override = store.OVERRIDES.read(database, shard, 0)
-    if override is None:
-        return False
-    store.OVERRIDES.delete(database, shard, 0)
-    return override.applied_index == applied_index
+def is_override_valid(override: store.Override, node_id: int, record: store.ShardRecord) -> bool:
+    """It is void if the shard has applied entries, been repaired or been recovered since."""
+    configuration, version = record.configuration, override.configuration_version
+    is_repaired = (
+        configuration.version > version
+        and configuration.allows_commits
+        and configuration.members[0] != node_id
+    )
+    is_recovered = get_term_epoch(configuration.term) > get_term_epoch(version[0])
+    return override.applied_index == record.applied_index and not (is_repaired or is_recovered)
 
 
 def _read_copy(node_id: int, database: sqlite3.Connection, shard: int) -> _Copy:
@@ -142,5 +168,6 @@ def _read_copy(node_id: int, database: sqlite3.Connection, shard: int) -> _Copy:
             return _Copy(terms, VOTES.read(database, shard, 0))
         if shard in store.list_shards(database):
             terms.extend(entry.term for _, entry in store.read_entries(database, shard))
-            return _Copy(terms, store.read_shard_record(database, shard))
+            has_archive = bool(archives.list_archives(database, shard))
+            return _Copy(terms, store.read_shard_record(database, shard), has_archive)
     return _Copy(terms, None)

@@ -18,7 +18,8 @@ class ReadServer:
         """Return whether this replica has applied everything that the reader has seen."""
         return (
             request.min_index is not None
-            and request.min_index <= self._log.record.applied_index
+            and self._log.is_epoch_applied
+            and request.min_index <= self._log.client_index
             and request.min_version <= self._tiles.versions[request.tile]
         )
 
@@ -34,7 +35,7 @@ class ReadServer:
         is_tablet = reader == TABLET_ID
         self._context.send_message(
             reader,
-            ReadReply(request.request_id, self._log.record.applied_index, view),
+            ReadReply(request.request_id, self._log.client_index, view),
             TrafficClass.FEED if is_tablet else TrafficClass.BASE,
             key=("read", request.tile),
             priority=3 if is_tablet else 2 if request.write_priority else 1,

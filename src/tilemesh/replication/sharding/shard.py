@@ -8,19 +8,23 @@ from typing import Final
 import msgspec
 
 from tilemesh.model.scene_model import SceneModel
+from tilemesh.protocol.hardware import TrafficClass
 from tilemesh.protocol.messages import OutcomeQuery, ReadRequest, Redirect, Release, Status, Submit
 from tilemesh.protocol.mission import TABLET_ID
+from tilemesh.protocol.versions import get_epoch
 from tilemesh.replication.admission.writes import WriteServer
 from tilemesh.replication.context import ReplicaContext
 from tilemesh.replication.raft.group import Group
+from tilemesh.replication.restore.restorer import Restorer
 from tilemesh.replication.sharding.launch import Dormancy
-from tilemesh.replication.sharding.override import pop_override
+from tilemesh.replication.sharding.override import is_override_valid
 from tilemesh.replication.sharding.placer import Placer
 from tilemesh.replication.sharding.reads import ReadServer, send_unavailable
 from tilemesh.replication.sharding.state_machine import StateMachine
 from tilemesh.replication.storage.shard_log import ShardLog
+from tilemesh.replication.storage.store import OVERRIDES
 from tilemesh.replication.storage.tiles import TileStore
-from tilemesh.replication.wire import CopyReport
+from tilemesh.replication.wire import CopyReport, RestoreReply, RestoreRequest
 
 ClientMessage = ReadRequest | Submit | OutcomeQuery | Release
 
@@ -37,6 +41,8 @@ _MAX_PAUSED_COUNT: Final = 64
 _RATE_WINDOW_S: Final = 20
 _OVERRIDE_DELAY_S: Final = 12.0
 """A shard is given this long to find a leader by itself."""
+_OVERRIDE_LIFETIME_S: Final = 30.0
+"""A shard that is connected this much later did not need it. Earlier, a loss may be undetected."""
 _OVERRIDE_CHECK_INTERVAL_S: Final = 3.0
 _FIXED_BYTES: Final = 6500
 _MAX_DEFERRED_COUNT: Final = 24
@@ -57,13 +63,15 @@ class Shard:
             Dormancy(context, shard, self.log.configuration, now) if self.group.is_dormant else None
         )
         self._reads = ReadServer(context, self.log, tiles)
+        self._restorer = Restorer(context, self.log, model)
         self._writes: WriteServer | None = None
         self._deferred_reads: dict[tuple[int, int], ReadRequest] = {}
         """By client and tile."""
         self._paused_s: dict[int, float] = {}
         """By scout, when it was last told to wait."""
         self._placer: Placer | None = None
-        self._override_check_s = now + _OVERRIDE_DELAY_S
+        self._connected_s = self._override_check_s = now
+        self._override_seen_s = math.inf
         self._applied_counts: deque[list[int]] = deque(maxlen=_RATE_WINDOW_S)
         """[second, deltas applied in it]."""
 
@@ -73,13 +81,14 @@ class Shard:
         return (
             _FIXED_BYTES
             + self.group.nbytes
+            + self._restorer.nbytes
             + write_bytes
             + _READ_BYTES * (len(self._deferred_reads) + len(self._paused_s) // 4)
         )
 
     @property
     def is_readable(self) -> bool:
-        return not self.group.is_recovering and self.group.is_member
+        return not self.group.is_recovering and self.group.is_member and self.log.is_epoch_applied
 
     @property
     def has_writers(self) -> bool:
@@ -105,6 +114,12 @@ class Shard:
         return CopyReport(log.group, log.incarnation, log.configuration, log.end, has_leader)
 
     def handle_request(self, now: float, client: int, request: ClientMessage) -> None:
+        if isinstance(request, ReadRequest):
+            self.group.record_client_epoch(
+                now, get_epoch(max(request.min_version, request.min_index or 0))
+            )
+        elif not isinstance(request, Release):
+            self.group.record_client_epoch(now, get_epoch(request.base_version))
         if self._dormancy and client != TABLET_ID:
             self._dormancy.record_client(now)
             self.run_timers(now)
@@ -126,6 +141,17 @@ class Shard:
             redirect = self.create_redirect(now)
             self._context.send_message(client, redirect, key=("redirect", self.log.group))
 
+    def handle_restore(
+        self, now: float, source: int, message: RestoreRequest | RestoreReply
+    ) -> None:
+        tiles = self._context.placement.get_tiles(self.log.group)
+        if isinstance(message, RestoreReply):
+            self._restorer.handle_reply(now, message)
+        elif (writes := self._get_write_server()) and all(
+            c.tile in tiles for c in message.commands
+        ):
+            writes.handle_restore(message, lambda t, reply: self._send_restore(t, source, reply))
+
     def run_timers(self, now: float) -> None:
         group = self.group
         if self._dormancy and group.is_dormant:
@@ -142,10 +168,7 @@ class Shard:
                 self._announce_leadership(self._paused_s)
                 self._paused_s.clear()
                 placer.leader.has_paused_clients = False
-        if group.is_connected(now):
-            self._override_check_s = now + _OVERRIDE_DELAY_S
-        elif now >= self._override_check_s:
-            self._check_override(now)
+        self._check_override(now)
         if self._writes:
             self._context.counters["expired_grants"] += self._writes.grants.expire_writers(now)
 
@@ -160,9 +183,12 @@ class Shard:
         is_applying = self._has_entries_to_apply()
         if is_applying:
             self._apply_entries(now, changed_tiles)
+        if restore_request := self._restorer.poll(now):
+            self._send_restore(now, self._choose_restore_target(now), restore_request)
         if leader:
             leader.run_confirmations(now)
             due_s = min(due_s, leader.send_entries(now))
+        due_s = min(due_s, max(now, self._restorer.deadline_s))
         if writes and writes.grants and is_applying and self._context.is_radio_busy():
             return now
         if writes:
@@ -178,10 +204,44 @@ class Shard:
         return self.log.unapplied_count > 0
 
     def _check_override(self, now: float) -> None:
+        if is_connected := self.group.is_connected(now):
+            self._connected_s = now
+        if now < self._override_check_s:
+            return
+        context, log = self._context, self.log
         self._override_check_s = now + _OVERRIDE_CHECK_INTERVAL_S
-        self._context.sync_disk()  # Only a new transaction sees another process's write.
-        if pop_override(self._context.database, self.log.group, self.log.record.applied_index):
+        context.release_snapshot()
+        override = OVERRIDES.read(context.database, log.group, 0)
+        context.release_snapshot()  # A write in a snapshot that `recover` has outdated would fail.
+        self._override_seen_s = min(self._override_seen_s, now) if override else math.inf
+        if override is None:
+            return
+        is_expired = is_connected and now - self._override_seen_s > _OVERRIDE_LIFETIME_S
+        if not is_expired and is_override_valid(override, context.node_id, log.record):
+            if now - self._connected_s < _OVERRIDE_DELAY_S:
+                due_s = self._connected_s + _OVERRIDE_DELAY_S
+                self._override_check_s = min(self._override_check_s, due_s)
+                return
+            self.group.record_client_epoch(now, override.known_epoch)
             self.group.force_leadership(now)
+        OVERRIDES.delete(context.database, log.group, 0)
+
+    def _choose_restore_target(self, now: float) -> int:
+        """Only a member watches the leader, so the others try each member in turn."""
+        leader, attempt_count = self.group.get_live_leader(now), self._restorer.attempt_count
+        if leader and (self.group.is_member or attempt_count % 2):
+            return leader
+        members = self.log.configuration.members
+        return members[(attempt_count - 1) // 2 % len(members)]
+
+    def _send_restore(
+        self, now: float, destination: int, message: RestoreRequest | RestoreReply
+    ) -> None:
+        if destination == self._context.node_id:
+            self.handle_restore(now, destination, message)
+        else:
+            key = type(message).__name__, self.log.group
+            self._context.send_message(destination, message, TrafficClass.DELTA, key=key)
 
     def _get_placer(self) -> Placer | None:
         leader, reconfigurer = self.group.leader, self.group.reconfigurer
@@ -238,8 +298,7 @@ class Shard:
 
     def _handle_read(self, now: float, reader: int, request: ReadRequest) -> None:
         leader = self.group.leader
-        # A reader can be ahead of the leader's log after an override.
-        if leader and (request.min_index is None or request.min_index > self.log.last_index):
+        if leader and request.min_index is None:
             index = leader.max_commit_index
             bounded = msgspec.structs.replace(request, min_index=index)
             if not leader.confirm_index(

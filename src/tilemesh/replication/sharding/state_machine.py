@@ -8,10 +8,10 @@ from collections.abc import Iterator
 
 import msgspec
 
-from tilemesh.model.errors import MalformedDataError
 from tilemesh.model.scene_model import SceneModel
-from tilemesh.protocol.messages import DeltaId, OutcomeQuery, Status, Submit
+from tilemesh.protocol.messages import DeltaId, OutcomeQuery, Restored, Status, Submit
 from tilemesh.replication.context import ReplicaContext
+from tilemesh.replication.sharding.commands import merge_command
 from tilemesh.replication.storage import store
 from tilemesh.replication.storage.records import CorruptRecordError
 from tilemesh.replication.storage.shard_log import ShardLog
@@ -30,6 +30,8 @@ class StateMachine:
         self._model = model
         if log.is_repaired or not self._is_state_intact():
             self._reset_state()
+        self._set_epoch()
+        log.on_reset = self._reset_state
 
     def find_outcome(self, delta_id: DeltaId) -> OutcomeRecord | None:
         return store.OUTCOMES.read(self._context.database, self._log.group, _encode_id(delta_id))
@@ -51,12 +53,17 @@ class StateMachine:
         last_index = min(self._log.commit_index, record.applied_index + max_count)
         for index, entry in self._log.read_entries(record.applied_index + 1, last_index):
             record.applied_index = index
+            if self._log.applied_epoch != self.epoch:
+                self._set_epoch()
             if isinstance(entry.command, Submit):
                 yield index, entry.command, self._apply_delta(index, entry.command)
         self._log.save_record()
 
     def _apply_delta(self, index: int, submit: Submit) -> OutcomeRecord:
         outcome = self.get_final_outcome(submit)
+        if isinstance(submit, Restored) and outcome and outcome.status != Status.APPLIED:
+            self._log.record.outcome_count -= outcome.index > 0
+            outcome = None  # It brings the base for lack of which this log has refused it.
         if outcome is not None and outcome.index > 0:
             self._context.counters["duplicates_suppressed"] += 1
             return outcome
@@ -68,20 +75,14 @@ class StateMachine:
         return outcome
 
     def _merge_delta(self, submit: Submit) -> Status:
-        tiles, tile = self._tiles, submit.tile
-        if submit.model_hash not in self._model.accepted_hashes:
-            return Status.WRONG_MODEL
-        if submit.base_version > tiles.versions[tile]:
-            return Status.MALFORMED
-        _, base = tiles.load_view(tile, submit.base_version, submit.base_quality)
-        state = tiles.load_state(tile, tiles.versions[tile])
-        try:
-            state = self._model.merge_delta(state, base, submit.payload)
-        except MalformedDataError:
-            return Status.MALFORMED
-        tiles.store_state(tile, state)
-        self._log.record.version_count += 1
-        return Status.APPLIED
+        status = merge_command(self._model, self._tiles, self._log.list_epochs(), submit)
+        self._log.record.version_count += status == Status.APPLIED
+        return status
+
+    def _set_epoch(self) -> None:
+        self.epoch = self._log.applied_epoch
+        for tile in self._context.placement.get_tiles(self._log.group):
+            self._tiles.set_epoch(tile, self.epoch)
 
     def _is_state_intact(self) -> bool:
         shard, record = self._log.group, self._log.record
@@ -100,6 +101,7 @@ class StateMachine:
         store.OUTCOMES.delete_from(self._context.database, shard)
         record.applied_index = record.outcome_count = record.version_count = 0
         self._log.save_record()
+        self._set_epoch()
         self._context.counters["state_resets"] += 1
 
 

@@ -1,13 +1,15 @@
 """A shard's consensus state in the replica's database."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Final
 
 from tilemesh.protocol.messages import Submit
+from tilemesh.protocol.versions import EPOCH_STRIDE
 from tilemesh.replication.context import ReplicaContext
+from tilemesh.replication.raft.epochs import get_term_epoch
 from tilemesh.replication.raft.log import Log
 from tilemesh.replication.raft.messages import Entry, Incarnation
-from tilemesh.replication.storage import store
+from tilemesh.replication.storage import archives, store
 from tilemesh.replication.storage.records import CorruptRecordError
 from tilemesh.replication.storage.store import ShardRecord
 
@@ -21,6 +23,10 @@ class ShardLog(Log[Submit]):
         """Load and verify the log. It ends before its first corrupt entry."""
         super().__init__(shard, context.random)
         database = self._database = context.database
+        self._counters = context.counters
+        self.archive_count = len(archives.list_archives(database, shard))
+        self.on_reset: Callable[[], None] = lambda: None
+        """Called when applied entries have been deleted."""
         self.is_repaired = is_lost = False
         try:
             self.record = store.read_shard_record(database, shard)
@@ -44,6 +50,22 @@ class ShardLog(Log[Submit]):
         self.record.nonce = context.nonce
         self.save_record()
 
+    @property
+    def applied_epoch(self) -> int:
+        return get_term_epoch(self.get_term(self.record.applied_index))
+
+    @property
+    def is_epoch_applied(self) -> bool:
+        """Until then no state may be read, since a recovery commits entries of the earlier epoch
+        whose versions the other voters may have given to other deltas.
+        """
+        return self.applied_epoch == self.epoch
+
+    @property
+    def client_index(self) -> int:
+        """The applied index as clients see it, which grows through recoveries."""
+        return self.applied_epoch * EPOCH_STRIDE + self.record.applied_index
+
     def save_record(self) -> None:
         record = self.record
         record.past_members = tuple(sorted({*record.past_members, *record.configuration.in_sync}))
@@ -62,7 +84,21 @@ class ShardLog(Log[Submit]):
             yield index, store.convert_entry(entry)
 
     def estimate_entry_bytes(self, entry: Entry[Submit]) -> int:
-        return _ENTRY_OVERHEAD_BYTES + (len(entry.command.payload) if entry.command else 0)
+        return _ENTRY_OVERHEAD_BYTES + (entry.command.payload_bytes if entry.command else 0)
+
+    def archive_entries(self, first_index: int) -> None:
+        """If a committed entry is deleted, the log starts from nothing, as a new copy."""
+        is_committed = first_index <= self.commit_index
+        entries = self.read_entries(1 if is_committed else first_index, self.last_index)
+        if any(entry.command for _, entry in entries):
+            archives.create_archive(self._database, self.group)
+            self.archive_count += 1
+            self._counters["diverged_logs"] += 1
+        if is_committed:
+            first_index, self.commit_index, self.record.has_lost_state = 1, 0, True
+            self.renew_copy_id()
+            self.on_reset()
+        self.truncate_entries(first_index)
 
     def _write_entry(self, index: int, entry: Entry[Submit]) -> None:
         store.LOG.write(

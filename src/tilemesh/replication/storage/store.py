@@ -14,7 +14,7 @@ import msgspec
 from tilemesh.model.field.tile_state import TileState
 from tilemesh.protocol.hardware import Disk
 from tilemesh.protocol.marker_messages import MarkerRecord
-from tilemesh.protocol.messages import Status, Submit
+from tilemesh.protocol.messages import Restored, Status, Submit
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.replication.raft.messages import Configuration, Entry
 from tilemesh.replication.sharding.placement import plan_shards
@@ -56,7 +56,7 @@ class _MembershipChange(msgspec.Struct, array_like=True, tag=32):
 
 class StoredEntry(NamedTuple):
     term: int
-    command: Submit | _MembershipChange | None
+    command: Submit | Restored | _MembershipChange | None
 
 
 class OutcomeRecord(msgspec.Struct, frozen=True, array_like=True):
@@ -69,6 +69,10 @@ class OutcomeRecord(msgspec.Struct, frozen=True, array_like=True):
 class Override(msgspec.Struct, frozen=True, array_like=True):
     applied_index: int
     """The shard's applied index when the operator decided."""
+    configuration_version: tuple[int, int] = (0, 0)
+    """Of the survivor at that time. Version 4 lacks this field and the next."""
+    known_epoch: int = 0
+    """The highest on any disk or in any history that the command has read."""
 
 
 class StoredTile(NamedTuple):
@@ -150,10 +154,10 @@ def salvage_records(damaged: sqlite3.Connection, database: sqlite3.Connection) -
         if table not in (OUTCOMES, TILES, OVERRIDES):
             table.copy_intact_records(damaged, database)
     for shard in SHARDS.list_owners(database):
-        _mark_state_lost(database, shard)
+        mark_state_lost(database, shard)
 
 
-def _mark_state_lost(database: sqlite3.Connection, shard: int) -> None:
+def mark_state_lost(database: sqlite3.Connection, shard: int) -> None:
     """An applied index beyond the log's end marks the state as lost."""
     with suppress(CorruptRecordError):
         record = read_shard_record(database, shard)
@@ -168,16 +172,6 @@ def erase_database(database: sqlite3.Connection) -> None:
         # A backup into a database in WAL mode fails unless the page sizes are equal.
         empty_database.execute(f"PRAGMA page_size = {page_bytes}")
         empty_database.backup(database)
-
-
-def archive_log(database: sqlite3.Connection, shard: int) -> None:
-    """Start `shard` from nothing. `read_log(database, ~shard)` reads the last archived log."""
-    LOG.delete_from(database, ~shard)
-    with suppress(CorruptRecordError):
-        for index, entry in read_entries(database, shard):
-            LOG.write(database, ~shard, index, StoredEntry(entry.term, entry.command))
-    LOG.delete_from(database, shard)
-    _mark_state_lost(database, shard)
 
 
 def list_shards(database: sqlite3.Connection) -> list[int]:

@@ -35,15 +35,23 @@ def _get_words(data: bytes, min_bytes: int) -> NDArray[np.uint16]:
 
 
 def create_record(version: int, previous_data: bytes, data: bytes) -> TileRecord:
+    record = create_difference(previous_data, data)
+    if version % SNAPSHOT_INTERVAL:
+        return record
+    return TileRecord(record.difference, create_snapshot(data).snapshot)
+
+
+def create_difference(previous_data: bytes, data: bytes) -> TileRecord:
     xors = _get_words(previous_data, len(data)) ^ _get_words(data, len(previous_data))
     indices = np.flatnonzero(xors != 0)
-    difference = indices.astype(_WORD_DTYPE).tobytes() + xors[indices].tobytes()
-    if version % SNAPSHOT_INTERVAL:
-        return TileRecord(difference, b"")
+    return TileRecord(indices.astype(_WORD_DTYPE).tobytes() + xors[indices].tobytes(), b"")
+
+
+def create_snapshot(data: bytes) -> TileRecord:
     compressor = zlib.compressobj(
         1, wbits=_COMPRESSION_WINDOW_BITS, memLevel=_COMPRESSION_MEMORY_LEVEL
     )
-    return TileRecord(difference, compressor.compress(data) + compressor.flush())
+    return TileRecord(b"", compressor.compress(data) + compressor.flush())
 
 
 def apply_differences(data: bytes, records: Iterable[TileRecord]) -> bytes:

@@ -26,7 +26,7 @@ class StalledRegion(ApiModel):
     maximum: Vector
     since_s: float
     silent_members: list[str]
-    """Destroyed or cut off. If they are only cut off, a recovery loses what they saved since."""
+    """Destroyed or cut off. If they are only cut off, their deltas are restored on their return."""
     survivor: str
     """The replica from whose `entry_count` log entries a recovery continues."""
     entry_count: int

@@ -17,8 +17,8 @@ function* describeLoss(region) {
   else if (region.is_survivor_current) yield "It had every update when the region stalled.";
   else yield "It may lack later updates, which will then be lost.";
   const others = silentMembers.length ? silentMembers.join(" and ") : "other drones";
-  yield `If ${others} are only out of range, whatever they have saved since will be lost too.`;
-  yield "The tablet keeps what it shows now.";
+  yield `What only ${others} have saved will be lost, unless they come back into range.`;
+  yield "The tablet keeps what it shows now. Mark the region as Priority to map the rest again.";
   if (!state.status.can_save) yield "One replica cannot store two copies, so saving will not resume.";
 }
 

@@ -1,0 +1,21 @@
+"""Epochs as ranges of terms; see `protocol.versions`.
+
+Only one replica may begin a given epoch, so recoveries that know nothing of each other never share
+a term. Within an epoch, every leader is elected under a configuration of that epoch.
+"""
+
+from typing import Final
+
+from tilemesh.protocol.versions import EPOCH_COUNT
+
+TERMS_PER_EPOCH: Final = 2**16
+TERM_LIMIT: Final = EPOCH_COUNT * TERMS_PER_EPOCH
+
+
+def get_term_epoch(term: int) -> int:
+    return term // TERMS_PER_EPOCH
+
+
+def choose_epoch_term(known_epoch: int, node_id: int, replica_count: int) -> int:
+    """Return the first term of the first epoch after `known_epoch` that `node_id` may begin."""
+    return TERMS_PER_EPOCH * (known_epoch + 1 + (node_id - known_epoch - 1) % replica_count)

@@ -1,0 +1,138 @@
+"""Offers the deltas of one replica's superseded logs to the leader of their shard.
+
+A log is superseded if it is archived, or if it ends before the shard's epoch. The restorer asks
+which deltas the leader lacks, replays their tiles, and sends each with its base, in the tile's
+order. It stores no progress: it starts again after a restart, and in each new epoch, since another
+recovery may have dropped the restored deltas. Outcome records make a repetition harmless.
+"""
+
+import math
+from array import array
+from collections.abc import Generator
+from itertools import islice
+from typing import Final
+
+from tilemesh.model.scene_model import SceneModel
+from tilemesh.protocol.messages import DeltaId, Restored, Submit
+from tilemesh.replication.context import ReplicaContext
+from tilemesh.replication.raft.epochs import get_term_epoch
+from tilemesh.replication.raft.messages import Entry
+from tilemesh.replication.restore.tile_replay import TileReplay
+from tilemesh.replication.storage.archives import list_archives, read_intact_entries
+from tilemesh.replication.storage.shard_log import ShardLog
+from tilemesh.replication.wire import (
+    MAX_RESTORE_COUNT,
+    RESTORE_BATCH_BYTES,
+    RestoreReply,
+    RestoreRequest,
+)
+
+_CATCH_UP_DELAY_S: Final = 10.0
+"""A member whose log the leader merely extends has usually reached the new epoch by then."""
+_MIN_TIMEOUT_S: Final = 4.0
+_MAX_TIMEOUT_S: Final = 20.0
+_COMMAND_BYTES: Final = 400
+
+_Job = Generator[RestoreRequest | None, None, None]
+"""Yields None after a step of computation, and resumes after a request once that is answered."""
+
+
+class Restorer:
+    def __init__(self, context: ReplicaContext, log: ShardLog, model: SceneModel) -> None:
+        self._context = context
+        self._log = log
+        self._model = model
+        self._job_key = 0, 0
+        """The log's epoch and archive count for which the job was started."""
+        self._job: _Job | None = None
+        self._job_bytes = 0
+        self._request: RestoreRequest | None = None
+        self._reply_versions: tuple[int, ...] = ()
+        self._batch: list[Restored] = []
+        self.attempt_count = 0
+        self.deadline_s = math.inf
+
+    @property
+    def nbytes(self) -> int:
+        if self._job is None:
+            return 0
+        return self._job_bytes + self._count_batch_bytes() + MAX_RESTORE_COUNT * _COMMAND_BYTES
+
+    def poll(self, now: float) -> RestoreRequest | None:
+        """Do one step, and return a request if one is to be sent to the leader."""
+        job_key = self._log.epoch, self._log.archive_count
+        if job_key != self._job_key:
+            self.deadline_s = now + _CATCH_UP_DELAY_S * (job_key[1] == self._job_key[1])
+            self._job_key, self._job, self._request = job_key, self._restore_logs(), None
+        if self._job is None or now < self.deadline_s:
+            return None
+        try:
+            self._request = self._request or next(self._job)
+        except StopIteration:
+            self._job, self.deadline_s = None, math.inf
+        if self._request:
+            self.attempt_count += 1
+            timeout_s = min(_MIN_TIMEOUT_S * self.attempt_count, _MAX_TIMEOUT_S)
+            self.deadline_s = now + timeout_s * self._context.mesh.get_retry_factor()
+        return self._request
+
+    def handle_reply(self, now: float, reply: RestoreReply) -> None:
+        if self._request and self._request.is_answered_by(reply):
+            self._request, self._reply_versions = None, reply.versions
+            self.attempt_count, self.deadline_s = 0, now
+
+    def _restore_logs(self) -> _Job:
+        log, self._batch = self._log, []
+        is_superseded = get_term_epoch(log.end[0]) < log.epoch
+        for key in list_archives(self._context.database, log.group) + [log.group] * is_superseded:
+            yield from self._restore_log(key)
+            yield from self._send_batch()
+
+    def _restore_log(self, key: int) -> _Job:
+        entry_tiles, epochs, incomplete_tiles = array("i"), {0}, set[int]()
+        is_missing = bytearray()
+        """Like `entry_tiles`, by index - 1."""
+        while entries := self._read_entries(key, len(entry_tiles) + 1, MAX_RESTORE_COUNT):
+            delta_ids = tuple(entry.command.delta_id for entry in entries if entry.command)
+            yield self._create_request(delta_ids, ())
+            versions = dict(zip(delta_ids, self._reply_versions, strict=True))
+            for entry in entries:
+                epochs.add(get_term_epoch(entry.term))
+                entry_tiles.append(entry.command.tile if entry.command else -1)
+                is_missing.append(bool(entry.command and not versions[entry.command.delta_id]))
+                if is_missing[-1]:
+                    incomplete_tiles.add(entry_tiles[-1])
+            self._job_bytes = 5 * len(entry_tiles) + 80 * len(incomplete_tiles)
+        table_bytes = self._job_bytes
+        for tile in sorted(incomplete_tiles):
+            replay = TileReplay(self._model, self._context.plan.max_base_age, epochs)
+            for index in (i for i, other in enumerate(entry_tiles, 1) if other == tile):
+                entries = self._read_entries(key, index, 1)
+                if not entries or (submit := entries[0].command) is None:
+                    break  # The record has become corrupt, so later bases would be wrong.
+                is_applied = replay.apply_command(get_term_epoch(entries[0].term), submit)
+                if is_applied and is_missing[index - 1]:
+                    self._batch.append(replay.attach_base(submit))
+                self._job_bytes = table_bytes + replay.nbytes
+                is_full = self._count_batch_bytes() >= RESTORE_BATCH_BYTES
+                if is_full or len(self._batch) == MAX_RESTORE_COUNT:
+                    yield from self._send_batch()
+                yield None
+
+    def _read_entries(self, key: int, first_index: int, max_count: int) -> list[Entry[Submit]]:
+        rows = read_intact_entries(self._context.database, key, first_index)
+        return [entry for _, entry in islice(rows, max_count)]
+
+    def _send_batch(self) -> _Job:
+        if self._batch:
+            yield self._create_request((), tuple(self._batch))
+            self._batch = []
+
+    def _count_batch_bytes(self) -> int:
+        return sum(command.payload_bytes for command in self._batch)
+
+    def _create_request(
+        self, delta_ids: tuple[DeltaId, ...], commands: tuple[Restored, ...]
+    ) -> RestoreRequest:
+        request_id = self._context.random.getrandbits(32)
+        return RestoreRequest(self._log.group, request_id, self._log.epoch, delta_ids, commands)

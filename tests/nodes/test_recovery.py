@@ -1,0 +1,76 @@
+"""The map, the scouts and the audit after the operator's recovery, on real nodes."""
+
+import numpy as np
+
+from tests.nodes.test_stalls import read_stalls
+from tilemesh.evaluation.audit.run_audit import audit_run
+from tilemesh.protocol.geometry import CELL_UNKNOWN
+from tilemesh.protocol.messages import RestoredDelta
+from tilemesh.protocol.mission import TABLET_ID
+from tilemesh.replication.wire import RestoreRequest
+
+SWARM = ("swarm.replicas=5", "swarm.drones=9", "merge.send_redundant=true")
+
+
+def approve_stalls(swarm):
+    stalls = read_stalls(swarm)
+    swarm.get_node(TABLET_ID).approve_recoveries([stall.recovery_id for stall in stalls])
+    return stalls
+
+
+def measure_tablet_tiles(swarm):
+    """Return the known cells, the surface and the textured blocks of each tile."""
+    rows = {row.tile: row for row in swarm.read_tablet_views()}
+    views = {tile: swarm.model.decode_view(row.data, row.quality) for tile, row in rows.items()}
+    return {
+        tile: np.array(
+            [
+                np.count_nonzero(view.cells != CELL_UNKNOWN),
+                view.evidence,
+                np.count_nonzero(view.appearance.copy_blocks()["weights"][:, 0]),
+            ]
+        )
+        for tile, view in views.items()
+    }
+
+
+def test_recovery_that_loses_deltas_keeps_the_map_and_takes_writes(start_swarm):
+    swarm = start_swarm(*SWARM, "duration_s=210")
+    swarm.run_for(45)
+    statuses = [
+        s for n in swarm.replica_ids for s in swarm.get_node(n).get_status()["shards"].values()
+    ]
+    for member in max(statuses, key=lambda status: status["applied_index"])["members"]:
+        swarm.simulator.kill_node(member)
+    swarm.run_for(55)
+    expected = measure_tablet_tiles(swarm)
+    lossy_shards = {stall.shard for stall in approve_stalls(swarm) if stall.lost_entry_count}
+    assert lossy_shards
+    swarm.run_for(50)
+    new_tiles = {ack["tile"] for ack in swarm.read_history("ack") if ack["t"] > 100}
+    assert lossy_shards <= {swarm.placement.tile_shards[t] for t in new_tiles & expected.keys()}
+
+    swarm.restart_node(TABLET_ID, wipes_disk=True)
+    swarm.run_for(60)
+    measured = measure_tablet_tiles(swarm)
+    assert [tile for tile in expected if (measured[tile] < 0.9 * expected[tile]).any()] == []
+    reads = [read for read in swarm.read_history("read") if read["status"] == "ok"]
+    contents = {(read["tile"], read["version"], read["digest"]) for read in reads}
+    assert len(contents) == len({content[:2] for content in contents})
+
+
+def test_recovery_during_a_partition_loses_nothing(start_swarm):
+    swarm = start_swarm(*SWARM, "duration_s=150")
+    swarm.run_for(30)
+    side = {TABLET_ID, 1, 2, 6, 7}
+    swarm.accept_delivery = lambda e: (e.source in side) == (e.destination in side)
+    swarm.run_for(70)
+    assert approve_stalls(swarm)
+    swarm.run_for(30)
+    swarm.accept_delivery = lambda envelope: True
+    swarm.run_for(20)
+    swarm.drain()
+    commands = [c for e in swarm.list_deliveries(RestoreRequest) for c in e.message.commands]
+    restored_ids = {str(c.delta_id) for c in commands if isinstance(c, RestoredDelta)}
+    assert len(restored_ids & {ack["delta"] for ack in swarm.read_history("ack")}) > 20
+    assert audit_run(swarm.mission.directory.path).violations == []
