@@ -63,6 +63,10 @@ class FakeDisk:
         self.database.execute("BEGIN")
         self.on_sync()
 
+    def quarantine(self):
+        self.database = sqlite3.connect(":memory:")
+        self.database.execute("BEGIN")
+
     def drop_unsynced(self):
         self.syncs_until_power_loss = math.inf
         self.database.rollback()
