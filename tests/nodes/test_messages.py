@@ -52,9 +52,10 @@ def test_only_coded_deltas_coded_views_and_tables_of_flags_are_opaque():
     }
     marker_fields = {"MarkerRecord.key", "MarkerRecord.data", "MarkerSummary.digest"}
     marker_fields |= {"MarkerRequest.after_key", "MarkerSummary.after_key"}
-    assert set(opaque) == {"Submit.payload", "CodedView.data", *tables, *marker_fields}
-    assert opaque["Submit.payload"].max_length == MAX_PAYLOAD_BYTES
-    assert opaque["CodedView.data"].max_length == MAX_PAYLOAD_BYTES
+    payloads = {"Submit.payload", "CodedView.data"}
+    payloads |= {"RestoredDelta.payload", "RestoredDelta.base", "RestoredView.payload"}
+    assert set(opaque) == {*payloads, *tables, *marker_fields}
+    assert {opaque[name].max_length for name in payloads} == {MAX_PAYLOAD_BYTES}
 
 
 def test_marker_record_from_a_scout_is_stored_nowhere(start_swarm):
