@@ -18,9 +18,9 @@ from tests.runtime.fakes import (
     wait_until,
 )
 from tilemesh.protocol.radio import EVERY_NODE
+from tilemesh.replication.sharding.placement import plan_shards
 from tilemesh.runtime.deployment.collection import collect_run
 from tilemesh.runtime.deployment.deployment import plan_deployment, read_config, run_config
-from tilemesh.runtime.deployment.host_assignment import list_colocated_shards
 from tilemesh.runtime.deployment.hosts_file import Host, read_hosts
 from tilemesh.runtime.mission import Mission
 from tilemesh.runtime.processes.process_tools import fork_process
@@ -45,7 +45,8 @@ def test_hosts_fly_one_mission_with_a_restart_and_are_collected(tmp_path):
     warm_kernels(Mission(world, world.create_mission_plan(b""), tmp_path, options))
     config = plan_deployment(world, create_hosts(3), tmp_path / "plan", 1, options)
     plan = RunDirectory(tmp_path / "plan").read_plan()
-    assert not list_colocated_shards(plan, config.node_hosts)
+    assert plan.node_hosts == config.node_hosts
+    assert all(len(set(map(plan.get_host, members))) == 3 for members in plan_shards(plan).members)
     copies = [shutil.copytree(tmp_path / "plan", tmp_path / f"copy-{i}") for i in range(4)]
     process_ids = [start_host(index, copies[index]) for index in range(3)]
 

@@ -41,7 +41,7 @@ def plan_hosts(
     scenario = load_scenario(source, overrides or (), seed)
     from tilemesh.evaluation.extensions import check_extensions
     from tilemesh.runtime.deployment.deployment import plan_deployment
-    from tilemesh.runtime.deployment.host_assignment import list_colocated_shards
+    from tilemesh.runtime.deployment.host_assignment import list_host_warnings
     from tilemesh.runtime.deployment.hosts_file import read_hosts
     from tilemesh.runtime.options import RunOptions
     from tilemesh.runtime.run_directory import RunDirectory
@@ -53,12 +53,8 @@ def plan_hosts(
     directory.check_unused()
     world = build_world(scenario)
     config = plan_deployment(world, hosts, directory.path, start_in_s, RunOptions(speed=speed))
-    if shards := list_colocated_shards(directory.read_plan(), config.node_hosts):
-        typer.echo(
-            f"warning: {len(shards)} shards have two replicas on one host, and would not survive "
-            "the loss of its disk; list more hosts",
-            err=True,
-        )
+    for warning in list_host_warnings(directory.read_plan()):
+        typer.echo(f"warning: {warning}", err=True)
     start = time.strftime("%Y-%m-%d %H:%M:%S %Z", time.localtime(config.start_unix_s))
     if scenario.building.kind == "site":
         typer.echo(

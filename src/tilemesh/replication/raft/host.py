@@ -8,6 +8,7 @@ from typing import Any, Protocol
 from tilemesh.network.mesh import Mesh
 from tilemesh.protocol.hardware import TrafficClass
 from tilemesh.protocol.messages import Message
+from tilemesh.protocol.mission import MissionPlan
 from tilemesh.replication.raft.messages import Append
 from tilemesh.replication.raft.peers import Peers
 
@@ -16,6 +17,7 @@ class Host(Protocol):
     """No message leaves before the writes that preceded it are synced."""
 
     node_id: int
+    plan: MissionPlan
     replica_count: int
     mesh: Mesh
     peers: Peers

@@ -2,7 +2,8 @@
 
 Without a new target, it adds members that have caught up, and names the new incarnations of voters
 that have restarted. When an in-sync member is late, it seals the log until three copies exist
-again, or until waiting for the third has become pointless.
+again, or until waiting for the third has become pointless. The seal stays for as long as all
+copies would share one of several hosts.
 """
 
 import math
@@ -22,7 +23,7 @@ from tilemesh.replication.raft.messages import (
     Incarnation,
 )
 from tilemesh.replication.raft.progress import FollowerProgress, Role
-from tilemesh.replication.raft.voter_selection import split_participants
+from tilemesh.replication.raft.voter_selection import has_several_hosts, split_participants
 
 _STUCK_TIMEOUT_S: Final = 45.0
 """A replica that shows signs of life is replaced if it makes no progress for this long."""
@@ -201,7 +202,7 @@ class Reconfigurer:
         )
         voter_ids = _deduplicate((*members, *witnesses, *kept_ids))
         known = [voter for r in voter_ids if (voter := self._choose_incarnation(r, in_sync))]
-        voters, reserves = split_participants(known, current)
+        voters, reserves = split_participants(self._host.plan, known, members, current)
         is_joint = (voters, reserves) != (current.voters, current.reserves)
         return Configuration(
             self._log.term,
@@ -218,16 +219,35 @@ class Reconfigurer:
     def _choose_members(self, now: float) -> _Members:
         current, target, leader = self._log.configuration, self.target, self._leader
         own_id, *others = _deduplicate(target.members + current.members)
-        in_sync = (own_id, *(m for m in others if self._is_in_sync(now, m)))[:MEMBER_COUNT]
-        if len(in_sync) == MEMBER_COUNT or (in_sync[1:] and self._allows_two_copies(now, in_sync)):
+        in_sync = self._select_copies([m for m in others if self._is_in_sync(now, m)])
+        if self._has_enough_hosts(in_sync) and (
+            len(in_sync) == MEMBER_COUNT or (in_sync[1:] and self._allows_two_copies(now, in_sync))
+        ):
             lagging = sorted(current.members, key=lambda member: member not in target.members)
             return _Members(_deduplicate((*in_sync, *lagging))[:MEMBER_COUNT], in_sync, None)
         followers = sorted(set(current.members) - {own_id}, key=lambda m: leader.is_late(now, m))
         members = (own_id, *followers)[:MEMBER_COUNT]
         if not current.in_sync:
             return _Members(members, (), None)
+        if not self._has_enough_hosts((own_id, *set(members).intersection(current.in_sync))):
+            members = self._select_copies([m for m in followers if m in current.in_sync])
         in_sync = tuple(m for m in members if m == own_id or m in current.in_sync)
         return _Members(members, in_sync, self._find_sealed_end())
+
+    def _select_copies(self, followers: list[int]) -> tuple[int, ...]:
+        """Return this replica and the first two of `followers`, with one of another host if any."""
+        plan, own_id = self._host.plan, self._host.node_id
+        remote_ids = [n for n in followers if plan.get_host(n) != plan.get_host(own_id)]
+        return _deduplicate((own_id, *remote_ids[:1], *followers))[:MEMBER_COUNT]
+
+    def _has_enough_hosts(self, in_sync: tuple[int, ...]) -> bool:
+        """One of several hosts suffices only from an operator's recovery until another is found."""
+        plan, current = self._host.plan, self._log.configuration
+        if has_several_hosts(plan, in_sync):
+            return True
+        is_recovered = current.in_sync and not has_several_hosts(plan, current.in_sync)
+        replica_ids = self.target.members if is_recovered else range(1, plan.replica_count + 1)
+        return not has_several_hosts(plan, replica_ids)
 
     def _find_sealed_end(self) -> tuple[int, int]:
         """Return the earliest entry of which this leader knows that no later one is committed."""

@@ -3,9 +3,10 @@
 No choice here affects safety. See journal/outage-shrank-the-voters.md for the alternatives.
 """
 
-from collections.abc import Sequence
+from collections import Counter
+from collections.abc import Collection, Iterable, Sequence
 
-from tilemesh.protocol.mission import TABLET_ID
+from tilemesh.protocol.mission import TABLET_ID, MissionPlan
 from tilemesh.replication.raft.messages import (
     MAX_VOTER_COUNT,
     MEMBER_COUNT,
@@ -16,7 +17,10 @@ from tilemesh.replication.raft.messages import (
 
 
 def split_participants(
-    candidates: Sequence[Incarnation], current: Configuration
+    plan: MissionPlan,
+    candidates: Sequence[Incarnation],
+    members: Collection[int],
+    current: Configuration,
 ) -> tuple[Voters, Voters]:
     """Return the voters and the reserves that follow `current`. `candidates` has the best first.
 
@@ -31,7 +35,33 @@ def split_participants(
         # Both replicas must confirm each entry anyway, and three voters tolerate no restart beside
         # a loss. As one of two reserves, the tablet only helps the third replica to break a tie.
         voter_ids.remove(TABLET_ID)
+    voter_ids = balance_hosts(plan, voter_ids, members)
     return (
         tuple(by_id[node_id] for node_id in sorted(voter_ids)),
         tuple(by_id[node_id] for node_id in sorted(by_id.keys() - voter_ids)),
     )
+
+
+def has_several_hosts(plan: MissionPlan, node_ids: Iterable[int]) -> bool:
+    hosts = map(plan.get_host, node_ids)
+    first_host = next(hosts, None)
+    return any(host != first_host for host in hosts)
+
+
+def find_critical_host(plan: MissionPlan, voter_ids: Collection[int]) -> int | None:
+    """Return a host that has at least half of `voter_ids`, so that its loss leaves no majority."""
+    ((host, count),) = Counter(map(plan.get_host, voter_ids)).most_common(1)
+    return host if 2 * count >= len(voter_ids) else None
+
+
+def balance_hosts(
+    plan: MissionPlan, voter_ids: Sequence[int], members: Collection[int]
+) -> list[int]:
+    """Omit the last witnesses on critical hosts, provided that no host is critical afterwards."""
+    kept_ids = list(voter_ids)
+    while (host := find_critical_host(plan, kept_ids)) is not None:
+        witnesses = [n for n in kept_ids if plan.get_host(n) == host and n not in members]
+        if not witnesses:
+            return list(voter_ids)
+        kept_ids.remove(witnesses[-1])
+    return kept_ids

@@ -1,4 +1,4 @@
-"""The tiles of each shard and its first voters: a function of the bounding box and the entrance.
+"""The tiles of each shard and its first voters: a function of the mission plan.
 
 Every tile belongs to one shard for the whole mission. The voters change later, by consensus.
 """
@@ -131,6 +131,12 @@ def is_crowded(floors: Iterable[int], floor: int) -> bool:
     return 2 * (1 + counts[floor] + max(counts[floor - 1], counts[floor + 1])) >= MAX_VOTER_COUNT
 
 
+def count_host_excess(plan: MissionPlan, voter_ids: Iterable[int], node_id: int) -> int:
+    """Return by how many voters `node_id` would take its host past a minority of a full group."""
+    host_count = 1 + sum(plan.get_host(voter) == plan.get_host(node_id) for voter in voter_ids)
+    return max(0, host_count - (MAX_VOTER_COUNT - 1) // 2)
+
+
 def count_useful_voters(floors: Sequence[int]) -> int:
     """Return how many of the voters on `floors` to keep: not a last one that alone crowds them."""
     are_crowded = [is_crowded(floors[:index], floor) for index, floor in enumerate(floors)]
@@ -174,10 +180,15 @@ def _choose_voters(
     chosen = [leader]
 
     def rank_member(index: int) -> tuple[int, ...]:
-        return any(floors[index] == floors[member] for member in chosen), distances[index]
+        return (
+            any(plan.get_host(index + 1) == plan.get_host(member + 1) for member in chosen),
+            any(floors[index] == floors[member] for member in chosen),
+            distances[index],
+        )
 
     def rank_witness(index: int) -> tuple[int, ...]:
         return (
+            count_host_excess(plan, (voter + 1 for voter in chosen), index + 1),
             is_crowded((floors[voter] for voter in chosen), floors[index]),
             abs(floors[index] - entrance_floor),
             duties[index],

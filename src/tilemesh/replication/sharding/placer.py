@@ -1,8 +1,8 @@
 """The leader's choice of its shard's members, witnesses and successor, from what the mesh knows.
 
 The leadership moves to the landed replica nearest to the shard's tiles. That leader then takes
-nearby members on other floors, and witnesses of which no two adjacent floors hold half.
-Costs are in radio ranges. No choice here affects safety.
+nearby members on other floors and hosts, and witnesses of which neither two adjacent floors nor
+one host hold half. Costs are in radio ranges. No choice here affects safety.
 """
 
 import math
@@ -17,6 +17,7 @@ from tilemesh.replication.raft.messages import MAX_VOTER_COUNT, MEMBER_COUNT
 from tilemesh.replication.raft.reconfiguration import Reconfigurer, Target
 from tilemesh.replication.sharding.placement import (
     LOCAL_DISTANCE,
+    count_host_excess,
     count_useful_voters,
     estimate_distance,
     is_crowded,
@@ -46,6 +47,9 @@ _MAX_COPY_COST: Final = 1.5
 """Below `_FLOOR_COST`, so that even a long log ends up on three floors."""
 _COPY_BYTES_PER_COST: Final = 100_000
 _FROZEN_COST: Final = 1000.0
+_SHARED_HOST_COST: Final = 10.0
+_CRITICAL_HOST_COST: Final = 1.5 * _FROZEN_COST
+"""For all members, or half of the voters, on one host. Only a replica that is down costs more."""
 _SPREAD_COST: Final = 0.05
 """Breaks ties differently for each shard."""
 
@@ -225,9 +229,12 @@ class Placer:
                 {n: located[n] for n in (*chosen, replica) if n in located}
             )
             incumbents = self._log.configuration.members + previous.members * (not is_repairing)
+            hosts, host = set(map(context.plan.get_host, chosen)), context.plan.get_host(replica)
             return (
                 link_costs[replica]
                 + move_cost * (replica not in incumbents)
+                + _SHARED_HOST_COST * (host in hosts)
+                + _CRITICAL_HOST_COST * (hosts == {host} and len(chosen) == MEMBER_COUNT - 1)
                 + 2 * _FROZEN_COST * is_down
                 + _FROZEN_COST * is_packed
                 + _FLYING_RECRUIT_COST
@@ -243,6 +250,7 @@ class Placer:
             return (
                 link_costs[replica]
                 + move_cost * (replica not in previous.members + previous.witnesses)
+                + _CRITICAL_HOST_COST * count_host_excess(context.plan, chosen, replica)
                 + _CROWDING_COST * is_crowded([floors[voter] for voter in chosen], floors[replica])
                 + (replica != TABLET_ID and self._compute_copy_cost(replica, is_repairing=False))
             )

@@ -62,6 +62,9 @@ def plan_deployment(
 ) -> NodeConfig:
     """Write a run directory with initialized disks and configs; return host 0's config."""
     plan = world.create_mission_plan(secrets.token_bytes(32))
+    node_hosts = tuple(assign_hosts(plan, len(hosts)))
+    if world.scenario.building.kind != "site":  # There, each node runs on its own drone.
+        plan = msgspec.structs.replace(plan, node_hosts=node_hosts)
     mission = Mission(world, plan, output_directory, options)
     for index, fault in enumerate(world.scenario.faults):
         is_drawn_by_floor = fault.floors and fault.kind not in ("partition", "collapse")
@@ -72,7 +75,6 @@ def plan_deployment(
             )
     mission.create_directory()
     mission.directory.stamp_plan(plan)
-    node_hosts = tuple(assign_hosts(plan, len(hosts)))
     groups = {
         f"host-{index}": tuple(n for n in mission.node_ids if node_hosts[n] == index)
         for index in range(len(hosts))
@@ -120,7 +122,10 @@ def run_config(path: Path, world: World, options: RunOptions = DEFAULT_OPTIONS) 
     config, directory = read_config(path)
     plan = directory.read_plan()
     flight_error_m = abs(_compute_flight_checksum(world) - config.flight_checksum_m)
-    if world.create_mission_plan(plan.key) != plan or flight_error_m > _FLIGHT_TOLERANCE_M:
+    rebuilt = msgspec.structs.replace(
+        world.create_mission_plan(plan.key), node_hosts=plan.node_hosts
+    )
+    if rebuilt != plan or flight_error_m > _FLIGHT_TOLERANCE_M:
         raise ScenarioError(
             f"this host derives other flights from {directory.path}/scenario.json; all hosts "
             "need the same release of Tilemesh, building file and processor family"

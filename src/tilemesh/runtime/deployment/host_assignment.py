@@ -1,11 +1,16 @@
 """The assignment of nodes to hosts, which separates each shard's replicas where it can."""
 
 from collections import Counter
-from collections.abc import Sequence
 from itertools import permutations
 from typing import Final
 
-from tilemesh.protocol.mission import MissionPlan
+from tilemesh.protocol.mission import TABLET_ID, MissionPlan
+from tilemesh.replication.raft.messages import MAX_VOTER_COUNT
+from tilemesh.replication.raft.voter_selection import (
+    balance_hosts,
+    find_critical_host,
+    has_several_hosts,
+)
 from tilemesh.replication.sharding.placement import plan_shards
 
 _MEMBER_WEIGHT: Final = 1000
@@ -23,13 +28,30 @@ def assign_hosts(plan: MissionPlan, host_count: int) -> list[int]:
     return node_hosts
 
 
-def list_colocated_shards(plan: MissionPlan, node_hosts: Sequence[int]) -> list[int]:
-    """Return the shards that have two initial members on one host."""
-    return [
-        shard
-        for shard, members in enumerate(plan_shards(plan).members)
-        if len({node_hosts[member] for member in members}) < len(members)
-    ]
+def list_host_warnings(plan: MissionPlan) -> list[str]:
+    """Describe what the loss of one host would cost beyond a single crash."""
+    placement = plan_shards(plan)
+    shards = range(len(placement.members))
+    if not has_several_hosts(plan, range(1, plan.replica_count + 1)):
+        return [
+            f"all {len(shards)} shards have more than two replicas on one host, so the loss of "
+            "its disk loses the map; list at least three hosts"
+        ]
+    critical_count = launch_count = 0
+    for configuration in map(placement.create_configuration, shards):
+        voter_ids = configuration.list_voter_ids()
+        launch_count += find_critical_host(plan, voter_ids) is not None
+        voter_ids = list(dict.fromkeys((*voter_ids, TABLET_ID)))[:MAX_VOTER_COUNT]
+        voter_ids = balance_hosts(plan, voter_ids, configuration.members)
+        critical_count += find_critical_host(plan, voter_ids) is not None
+    if critical_count or launch_count:
+        condition = "" if critical_count else " before their first election"
+        return [
+            f"{critical_count or launch_count} shards have at least half of their voters on one "
+            f"host, so its failure{condition} stops their writes until it is restarted; "
+            "list more hosts"
+        ]
+    return []
 
 
 def _color_replicas(plan: MissionPlan, host_count: int) -> dict[int, int]:
@@ -50,4 +72,6 @@ def _color_replicas(plan: MissionPlan, host_count: int) -> dict[int, int]:
             conflict_counts[host] += peers[replica][peer]
         loads = Counter([0, *hosts.values()])
         hosts[replica] = min(range(host_count), key=lambda h: (conflict_counts[h], loads[h]))
-    return dict(sorted(hosts.items()))
+    # The tablet votes too, so its host gets the fewest replicas.
+    offset = min(range(host_count), key=Counter(hosts.values()).__getitem__)
+    return {replica: (host - offset) % host_count for replica, host in sorted(hosts.items())}
