@@ -22,6 +22,8 @@ a dropped one was of no use when it returned to a shard that had lost its quorum
   of the reserves are a majority. A reserve that replies becomes a voter again.
 - Three voters of which one is silent now shrink to two. They used to stay three, which needed both survivors and allowed
   neither to restart.
+- Only as many reserves as voters are kept, the latest ones. We first kept all, and seed 8801511 of the consensus search stalled:
+  five of six reserves were gone for good, so nobody could show that they had not decided with one of the two restarted voters.
 - When one of three replicas is silent, the tablet becomes a reserve beside it. Its vote with one replica could commit no entry.
 - Of an even count of voters without reserves, half that have not restarted are a quorum if one more replies, even from an empty
   disk. So a wipe beside a destroyed tablet heals. Our first form of that rule accepted any half. On paper, two wipes during one
@@ -47,7 +49,8 @@ We give up the second, which needs three faults, two of them within seconds. It 
 
 The same argument is the price of the reserves. Since half of the voters can decide with them, a restarted voter needs a reserve or
 another voter to vouch for it. With three replicas, if the tablet and one replica are both gone for good, a restart now needs the
-operator's recovery. Before, that depended on the order of the two losses.
+operator's recovery. Before, that depended on the order of the two losses. And once the tablet is gone for good, a replica that was
+cut off no longer makes up for one that was destroyed meanwhile.
 
 Seeds 910161 and 7351604 of the fault search still stall: the tablet is destroyed and a replica wiped within one repair, and other
 replicas restart. We could take the empty disk as proof that no other is old. But a node may have been wiped long after the shard
@@ -55,6 +58,6 @@ went on without it, so that would let a single rollback fork the log. The search
 
 ## Tests
 
-`tests/replication/test_reserves.py`: 22 of its 32 fault sequences stalled before the fix. It also checks, for every state of up to
+`tests/replication/test_reserves.py`: 22 of its first 32 fault sequences stalled before the fix. It also checks, for every state of up to
 six nodes, that any two quorums share a node that remembers. `tests/faults/test_lost_tablet.py` now requires progress of seeds
 910005 and 7320175, and of a wipe 0.1 s after the tablet's destruction.

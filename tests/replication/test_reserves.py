@@ -81,6 +81,17 @@ def test_five_replicas_survive_two_losses_during_two_outages(kind, destroyed_ids
     assert_writes_resume(cluster, destroyed_ids)
 
 
+@pytest.mark.parametrize(("destroyed_ids", "silent_id"), [([5, 4, 3], 0), ([5, 4, 0], 3)])
+def test_earlier_losses_do_not_make_an_outage_and_a_power_cut_permanent(destroyed_ids, silent_id):
+    cluster = start_written_cluster(5)
+    for node_id in destroyed_ids:
+        cluster.replace_disk(node_id)
+        cluster.run_for(REPAIR_S)
+    start_outage(cluster, "partition", [silent_id])
+    restart_nodes(cluster, [1, 2])
+    assert_writes_resume(cluster, destroyed_ids)
+
+
 @pytest.mark.parametrize("wiped_id", [1, 2, 3])
 def test_wipe_beside_a_destroyed_tablet(wiped_id):
     cluster = start_written_cluster(3)

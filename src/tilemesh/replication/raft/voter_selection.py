@@ -24,7 +24,8 @@ def split_participants(
 ) -> tuple[Voters, Voters]:
     """Return the voters and the reserves that follow `current`. `candidates` has the best first.
 
-    A node of `current` is dismissed only if `MAX_VOTER_COUNT` others precede it.
+    The reserves are the most recently dropped voters. They never outnumber the voters: two voters
+    survive no restart if most of their reserves are gone for good.
     """
     by_id: dict[int, Incarnation] = {}
     for node in (*candidates, *current.voters, *current.reserves):
@@ -36,10 +37,8 @@ def split_participants(
         # a loss. As one of two reserves, the tablet only helps the third replica to break a tie.
         voter_ids.remove(TABLET_ID)
     voter_ids = balance_hosts(plan, voter_ids, members)
-    return (
-        tuple(by_id[node_id] for node_id in sorted(voter_ids)),
-        tuple(by_id[node_id] for node_id in sorted(by_id.keys() - voter_ids)),
-    )
+    reserves = tuple(node for node in by_id.values() if node.node_id not in voter_ids)
+    return tuple(by_id[node_id] for node_id in sorted(voter_ids)), reserves[: len(voter_ids)]
 
 
 def has_several_hosts(plan: MissionPlan, node_ids: Iterable[int]) -> bool:
