@@ -77,7 +77,7 @@ def load_mesh_building(
         building,
         entrance=convert_to_vector(entrance),
         notes=(*building.notes, *_describe_space(section, survey, space)),
-        warnings=(*building.warnings, *omissions),
+        warnings=(*building.warnings, *omissions, *_describe_omitted_decks(building, survey)),
     )
 
 
@@ -155,6 +155,14 @@ def _describe_space(
         )
     if (area_m2 := survey.measure_unreachable_area()) >= MIN_ROOM_AREA_M2:
         yield f"{area_m2:,.0f} m2 of interior floor have no opening for a drone (swarm.radius_m)"
+
+
+def _describe_omitted_decks(building: Building, survey: FloorSurvey) -> Iterator[str]:
+    for level_m in sorted(survey.find_omitted_decks(building.floor_levels_m)):
+        yield (
+            f"the deck at z = {level_m + building.site_offset[2]:.2f} may be on no floor's plan; "
+            "add that level to building.floor_levels_m"
+        )
 
 
 def _describe_cut_space(building: Building, caster: RayCaster, box: FloatArray) -> Iterator[str]:

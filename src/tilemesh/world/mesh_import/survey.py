@@ -4,10 +4,12 @@ Vertical lines through the mesh, the same in every run, sample each surface even
 both sides of a face. Winding decides only about space that no drone can reach.
 """
 
+from collections.abc import Sequence
 from typing import Final, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
+from scipy import ndimage
 
 from tilemesh.graphics.triangles import compute_area_vectors
 from tilemesh.scenario.errors import ScenarioError
@@ -39,6 +41,17 @@ _MAX_PLATFORM_HEIGHT_M: Final = 2.0
 """A surface this near to a floor, under the same ceiling, belongs to that floor."""
 _MIN_FLOOR_SHARE: Final = 0.15
 """Of the largest floor's area. Smaller platforms are stair landings or furniture."""
+_MIN_DECK_AREA_M2: Final = 20.0
+"""Of one connected surface. Smaller ones are landings or the tops of objects."""
+_MAX_DECK_GRADE: Final = 0.065
+_MAX_TILTED_GRADE: Final = 0.3
+_MIN_TILTED_SHARE: Final = 0.1
+"""Of the plan area of all decks. A smaller surface above `_MAX_DECK_GRADE` is a ramp."""
+_MAX_DECK_OFFSET_M: Final = 1.2
+"""A floor's plan may not show a deck that is further above or below its level."""
+_MIN_PARAPET_M: Final = 0.75
+_STEP_RANGE_M: Final = (0.25, 0.5)
+"""Limits the height of the voxels whose adjacency connects the samples of a walkable surface."""
 
 
 class _Gaps(NamedTuple):
@@ -116,6 +129,11 @@ class FloorSurvey:
             is_wide &= caster.cast(probes + step, (0, 0, -1), lifts_m + _FLOOR_THICKNESS_M)[1] >= 0
         self.probes: FloatArray = probes[is_wide]
         self._heights_m, self._headrooms_m = points[is_wide, 2], headrooms_m[is_wide]
+        self._caster, self._points = caster, points[is_wide]
+        grades = _measure_grades(caster, probes)
+        walkways = np.zeros(len(points), np.int32)
+        walkways[grades <= 1] = self._label_surfaces(points[grades <= 1])
+        self._grades, self._walkways = grades[is_wide], walkways[is_wide]
         self._is_solid = gaps.is_solid[has_headroom][is_wide]
         self._is_open = np.isinf(self._headrooms_m) & ~_find_enclosed(caster, self.probes)
         self.is_reachable = np.ones(len(self.probes), np.bool_)
@@ -142,7 +160,7 @@ class FloorSurvey:
         return ground_z if is_foundation else None
 
     def find_floor_levels(self) -> tuple[float, ...]:
-        """Return the heights of the large floors, of cellars, and of a missing ground slab."""
+        """Return the heights of the large floors, of cellars and decks, and of a missing slab."""
         is_floor = self.is_reachable | (self._headrooms_m >= _UPRIGHT_HEADROOM_M)
         samples = np.flatnonzero(is_floor & self._select_indoors())
         samples = samples[np.argsort(self._heights_m[samples])]
@@ -171,7 +189,52 @@ class FloorSurvey:
             lowest_height_m >= _MAX_PLATFORM_HEIGHT_M and self._find_ground_surface() is None
         ):
             levels_m.append(self.find_ground())
+        levels_m += self.find_omitted_decks(levels_m)
         return tuple(sorted(round(level_m, 3) + 0.0 for level_m in levels_m))
+
+    def find_omitted_decks(self, levels_m: Sequence[float]) -> list[float]:
+        """Return the levels that split levels, mezzanines and roof decks need beside `levels_m`."""
+        is_deck = self._select_indoors() | self._select_roof_decks()
+        is_deck &= self.is_reachable & (self._headrooms_m >= _UPRIGHT_HEADROOM_M)
+        is_deck &= self._grades <= _MAX_TILTED_GRADE
+        min_count = _MIN_DECK_AREA_M2 / self._sample_m2
+        min_tilted_count = _MIN_TILTED_SHARE * len(np.unique(self._points[is_deck, 0]))
+        shares = 1 / np.where(
+            self._grades <= _MAX_DECK_GRADE, min_count, max(min_count, min_tilted_count)
+        )
+        decks_m: list[float] = []
+        while True:
+            offsets_m = np.abs(self._heights_m[:, None] - [*levels_m, *decks_m])
+            is_deck &= (offsets_m > _MAX_DECK_OFFSET_M).all(axis=1)
+            labels = self._label_surfaces(self._points[is_deck])
+            sizes = np.bincount(labels, shares[is_deck], minlength=1)
+            if sizes.max() < 1:
+                return decks_m
+            heights_m = self._heights_m[is_deck][labels == sizes.argmax()]
+            decks_m.append(float(np.quantile(heights_m, 0.5, method="lower")))
+
+    def _select_roof_decks(self) -> NDArray[np.bool_]:
+        """Select the open surfaces above a room that have a parapet or a way indoors."""
+        is_indoors = self._select_indoors()
+        is_above_room = np.isin(self._points[:, 0], self._points[is_indoors, 0])
+        has_parapet = _find_enclosed(self._caster, np.add(self._points, (0, 0, _MIN_PARAPET_M)))
+        # The floor of a penthouse, or a roof under eaves, is no way down.
+        lowest_m = np.full(self._walkways.max(initial=0) + 1, np.inf)
+        np.minimum.at(lowest_m, self._walkways[is_indoors], self._heights_m[is_indoors])
+        has_access = lowest_m[self._walkways] < self._heights_m - _MAX_DECK_OFFSET_M
+        is_flat_roof = self._is_open & is_above_room & (self._grades <= _MAX_DECK_GRADE)
+        return np.asarray(is_flat_roof & (has_parapet | has_access))
+
+    def _label_surfaces(self, points: FloatArray) -> NDArray[np.int32]:
+        """Return a label for each of `points`, equal for those that small steps connect."""
+        if not len(points):
+            return np.zeros(0, np.int32)
+        width_m = max(1.5 * self._sample_m2**0.5, _STEP_RANGE_M[0])
+        voxel_m = width_m, width_m, min(width_m, _STEP_RANGE_M[1])
+        voxels = ((points - points.min(axis=0)) / voxel_m).astype(int)
+        is_surface = np.zeros(voxels.max(axis=0) + 1, np.bool_)
+        is_surface[tuple(voxels.T)] = True
+        return np.asarray(ndimage.label(is_surface, np.ones((3, 3, 3)))[0][tuple(voxels.T)])
 
     def find_lowest_reachable_surface(self) -> float:
         return float(self._heights_m[self.is_reachable].min(initial=np.inf))
@@ -199,6 +262,14 @@ def measure_covered_area(caster: RayCaster, box: FloatArray, max_z: float) -> fl
     origins[:, 2] = max_z
     is_covered &= caster.cast(origins, (0, 0, 1))[1] >= 0
     return float(is_covered.mean() * np.ptp(box, axis=0)[:2].prod())
+
+
+def _measure_grades(caster: RayCaster, probes: FloatArray) -> FloatArray:
+    """Return the rise per run of the face below each of `probes`."""
+    building = caster.building
+    faces = building.faces[caster.cast(probes, (0, 0, -1))[1]]
+    x, y, z = np.abs(compute_area_vectors(building.vertices[faces].astype(np.float64))).T
+    return np.asarray(np.tan(np.arctan2(np.hypot(x, y), z)))
 
 
 def _sample_points(box: FloatArray) -> FloatArray:
