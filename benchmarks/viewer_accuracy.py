@@ -16,7 +16,7 @@ from pathlib import Path
 
 import numpy as np
 
-from benchmarks.walkable_space import RAY_OFFSET_M, list_reachable_points
+from testbed.walkable_space import RAY_OFFSET_M, list_reachable_points
 from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.viewer.archive import find_tablet_directory
 from tilemesh.viewer.floor_plan import UPRIGHT_HEADROOM_M, Space

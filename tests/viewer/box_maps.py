@@ -7,6 +7,7 @@ import numpy as np
 from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED, CELL_UNKNOWN, TileGrid
 from tilemesh.viewer.floor_plan import Space, compute_floor_plan
 from tilemesh.viewer.floors import Floor
+from tilemesh.viewer.readiness import assess_readiness
 from tilemesh.viewer.routing import BodySize, Hazard, RoutePlanner
 from tilemesh.viewer.tile_geometry import OBSTACLE, rasterize_crossings
 from tilemesh.viewer.volume import Volume
@@ -15,7 +16,7 @@ SIZE_M = 12
 ENTRANCE = (1.25, 1.25, 1.25)
 PERSON = BodySize("person", 0.5, 1.5)
 DRONE = BodySize("drone", 0.5, 0.5)
-FLOORS = [Floor(index, 3.0 * index, 3.0 * index + 3, range(0)) for index in range(2)]
+FLOORS = [Floor(0, 0.0, 3.0, range(0)), Floor(1, 3.0, 6.0, range(0), lower_level_m=0.0)]
 
 
 class BoxMap:
@@ -34,15 +35,23 @@ class BoxMap:
     def add_box(self, minimum, maximum):
         self.volume.cells[self._get_cells(minimum, maximum)] = CELL_OCCUPIED
         (x0, y0, z0), (x1, y1, z1) = (np.array([minimum, maximum]) - self.grid.origin) / 0.5
-        for z in (z0, z1):
+        for z, faces in ((z0, [(0, 2, 1), (0, 3, 2)]), (z1, [(0, 1, 2), (0, 2, 3)])):
             vertices = np.array([(x0, y0, z), (x1, y0, z), (x1, y1, z), (x0, y1, z)])
-            faces = np.array([(0, 1, 2), (0, 2, 3)], np.int32)
-            rasterize_crossings(vertices, faces, self.volume.cells, self.volume.crossings)
+            indices = np.array(faces, np.int32)
+            rasterize_crossings(vertices, indices, self.volume.cells, self.volume.crossings)
         # The scene model gives the sides of a box one face for each pixel.
         pixels = np.s_[int(2 * x0) : math.ceil(2 * x1), int(2 * y0) : math.ceil(2 * y1)]
         for layer in range(int(z0), math.ceil(z1)):
             codes = self.volume.crossings[pixels][:, :, layer, OBSTACLE]
             np.maximum(codes, 1 + round(254 * min(z1 - layer, 1)), out=codes)
+
+    def add_face(self, *corners):
+        """Add a triangle whose `corners` are counter-clockwise as seen from its open side."""
+        vertices, faces = (
+            (np.array(corners) - self.grid.origin) / 0.5,
+            np.array([(0, 1, 2)], np.int32),
+        )
+        rasterize_crossings(vertices, faces, self.volume.cells, self.volume.crossings)
 
     def add_wall(self, x, door_y=0.0, door_width_m=0.0):
         self.add_box((x, 0, 0), (x + 0.5, door_y, 2.9))
@@ -74,7 +83,11 @@ class BoxMap:
         return planner.find_route(ENTRANCE, self.compute_plan(floor), x, y, hazards, z)
 
     def list_reachable_floors(self):
-        return RoutePlanner(self.volume, PERSON).list_reachable_floors(ENTRANCE, FLOORS)
+        interiors = {
+            floor: assess_readiness(self.volume, self.compute_plan(floor.index), ENTRANCE).is_inside
+            for floor in FLOORS
+        }
+        return RoutePlanner(self.volume, PERSON).list_reachable_floors(ENTRANCE, interiors)
 
     def _get_cells(self, minimum, maximum):
         low, high = (np.array([minimum, maximum]) - self.grid.origin) / 0.5

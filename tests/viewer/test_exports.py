@@ -29,6 +29,7 @@ from tilemesh.viewer.annotations import AnnotationStore
 from tilemesh.viewer.archive import find_tablet_directory
 from tilemesh.viewer.exports import export_map, write_export
 from tilemesh.viewer.exports.content import ExportContent
+from tilemesh.viewer.exports.occupancy_maps import mark_drivable_pixels
 from tilemesh.viewer.exports.printed_spaces import draw_spaces
 from tilemesh.viewer.floor_plan import Space
 from tilemesh.viewer.tablet_map import TabletMap
@@ -190,12 +191,16 @@ def test_ros_maps_classify_pixels_as_the_plan_does(run_directory, tablet_map, tm
         magic, size, _, pixels = (tmp_path / description["image"]).read_bytes().split(b"\n", 3)
         assert (magic, size) == (b"P5", b"80 64")
         occupancy = 1 - np.frombuffer(pixels, np.uint8).reshape(64, 80)[::-1].T / 255
-        spaces = tablet_map.get_floor_plan(tablet_map.archive.read_snapshot(25), floor).spaces
+        plan = tablet_map.get_floor_plan(tablet_map.archive.read_snapshot(25), floor)
+        spaces = plan.spaces
         assert {Space.FREE, Space.BLOCKED, Space.UNKNOWN} <= set(spaces.flat)
         is_free = occupancy < description["free_thresh"]
         is_occupied = occupancy > description["occupied_thresh"]
-        assert np.array_equal(is_free, np.isin(spaces, (Space.FREE, Space.LOW)))
-        assert np.array_equal(~is_free & ~is_occupied, spaces == Space.UNKNOWN)
+        assert np.array_equal(is_free, mark_drivable_pixels(plan))
+        is_floor = np.isin(spaces, (Space.FREE, Space.LOW))
+        assert not is_free[~is_floor].any()
+        assert is_free[is_floor].mean() > 0.8
+        assert np.array_equal(is_occupied, ~is_free & (spaces != Space.UNKNOWN))
 
 
 def test_note_that_yaml_1_2_would_read_as_a_number_is_quoted(run_directory, tmp_path):

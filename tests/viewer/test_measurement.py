@@ -16,7 +16,7 @@ def test_hole_and_ledge_are_measured_between_mapped_edges(error_m):
     hole = resolve_ends(building, 4 - error_m, 5 + error_m)
     assert [end.position[0] for end in hole] == pytest.approx([4, 5], abs=0.02)
     ledge = resolve_ends(building, 5 + error_m, 7 - error_m)
-    assert [end.position[0] for end in ledge] == pytest.approx([5, 7], abs=0.02)
+    assert [end.position[0] for end in ledge] == pytest.approx([5.125, 6.875], abs=0.02)
 
 
 def test_drop_is_measured_to_its_bottom_or_to_the_last_known_cell():
@@ -32,3 +32,9 @@ def test_drop_is_measured_to_its_bottom_or_to_the_last_known_cell():
 def test_taps_on_plain_floor_keep_their_position():
     for x_values in [(0.01, 11.99), (3, 3)]:
         assert tuple(end.position[0] for end in resolve_ends(BoxMap(), *x_values)) == x_values
+
+
+def test_tap_on_unknown_ground_is_no_surface():
+    building = BoxMap()
+    building.erase_box((4, 6, 0), (6, 8, 6))
+    assert [end.kind for end in resolve_ends(building, 2, 5)] == ["surface", "unknown"]

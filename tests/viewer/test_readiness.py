@@ -67,3 +67,14 @@ def test_entrance_is_no_opening():
     box_map.add_wall(1, door_y=1, door_width_m=2)
     box_map.erase_box((0, 0, 0), (1, 12, 6))
     assert assess_ground_floor(box_map).openings == []
+
+
+@pytest.mark.parametrize(("wall_top_m", "is_complete"), [(4.2, True), (6, False)])
+def test_sky_is_no_missing_ceiling_on_a_roof_deck(wall_top_m, is_complete):
+    box_map = BoxMap()
+    box_map.erase_box((0, 0, 5.5), (12, 12, 6))
+    for offset_m in (0, 11.5):
+        box_map.add_box((offset_m, 0, 3), (offset_m + 0.5, 12, wall_top_m))
+        box_map.add_box((0, offset_m, 3), (12, offset_m + 0.5, wall_top_m))
+    readiness = assess_readiness(box_map.volume, box_map.compute_plan(1), ENTRANCE)
+    assert readiness.is_complete == is_complete

@@ -88,7 +88,7 @@ def test_bridge_between_two_holes_is_closed_or_flagged_unless_it_is_wide(width_m
 def test_ledge_along_a_wall_and_narrow_open_stairs_are_flagged():
     building = BoxMap(openings=[(2, 8, 9.5, 10), (0.5, 4, 12, 5)])
     building.add_stairs(2, 8, 10)
-    assert building.find_route(PERSON, 1, 10, 2).ledge[0] == 0.25
+    assert building.find_route(PERSON, 1, 10, 2).ledge[:2] == (0.5, 5.5)
     building = BoxMap(openings=[(2, 7, 9, 11)])
     building.add_stairs(2, 8.5, 9.5)
     assert 8.5 < building.find_route(PERSON, 1, 10, 2).ledge[1] < 9.5
@@ -119,8 +119,46 @@ def test_target_far_above_every_surface_has_no_route():
 def test_hazard_covers_every_surface_of_its_floor():
     building = BoxMap(openings=[(2, 8, 9.5, 10)])
     building.add_stairs(2, 8, 10)
-    hazards = {7: Hazard((8, 9, 0.15), FLOORS[0]), 8: Hazard((3, 9, 3.15), FLOORS[1])}
+    hazards = {7: Hazard((8, 9, 0.15), FLOORS[0]), 8: Hazard((1.25, 1.25, 3.15), FLOORS[1])}
     assert building.find_route(PERSON, 1, 10, 2, hazards).hazards == [7]
+
+
+@pytest.mark.parametrize("opening_x", [2, 5], ids=["open", "covered"])
+def test_hazard_covers_the_stairs_below_its_floor(opening_x):
+    building = BoxMap(openings=[(opening_x, 8, 9.5, 10)])
+    building.add_stairs(2, 8, 10)
+    hazards = {8: Hazard((3, 9, 3.15), FLOORS[1])}
+    assert building.find_route(replace(PERSON, height_m=1), 1, 10, 2, hazards).hazards == [8]
+
+
+@pytest.mark.parametrize("corridor_x", [(0, 2), (9.5, 12)], ids=["start", "target"])
+def test_width_includes_a_corridor_at_either_end(corridor_x):
+    building = BoxMap()
+    building.add_box((corridor_x[0], 0, 0), (corridor_x[1], 1, 2.9))
+    building.add_box((corridor_x[0], 2, 0), (corridor_x[1], 3, 2.9))
+    assert building.find_route(PERSON, 0, 9.9, 1.5).tightest.width_m == 1
+
+
+def test_floor_is_not_reachable_if_the_stairs_end_on_a_landing():
+    building = BoxMap(openings=[(0, 6, 12, 12)])
+    building.add_stairs(2, 8, 10)
+    building.add_box((9.5, 8, 2.85), (11, 10, 3.15))
+    assert building.list_reachable_floors() == [0]
+
+
+@pytest.mark.parametrize(("door_width_m", "expected"), [(0, []), (1, [0])])
+def test_ground_outside_does_not_make_a_floor_reachable(door_width_m, expected):
+    building = BoxMap(openings=[(0, 0, 5, 12)])
+    building.add_wall(5, door_y=5, door_width_m=door_width_m)
+    building.volume.cells[:10, :, -1] = CELL_FREE
+    building.volume.crossings[:20, :, -1] = 0
+    assert building.list_reachable_floors() == expected
+
+
+def test_route_does_not_begin_beyond_a_crevice_beside_the_start():
+    building = BoxMap()
+    building.erase_box((1.5, 0, 0), (2, 12, 0.5))
+    assert building.find_route(PERSON, 0, 10, 3).reason == "no_connection"
 
 
 @pytest.mark.parametrize(("distance_m", "expected"), [(0.5, [7]), (1.2, [7]), (1.5, [])])
@@ -298,7 +336,7 @@ def test_landing_that_the_plan_shows_as_a_drop_has_a_route_and_a_rim_has_none():
 def test_wall_blocks_the_pixel_whose_centre_is_behind_it(
     x, y_range, is_next_cell_occupied, expected_pixel
 ):
-    cells, crossings = np.full((3, 3, 1), CELL_FREE, np.uint8), np.zeros((6, 6, 1, 4), np.uint8)
+    cells, crossings = np.full((3, 3, 1), CELL_FREE, np.uint8), np.zeros((6, 6, 1, 5), np.uint8)
     cells[1 : 2 + is_next_cell_occupied, 1] = CELL_OCCUPIED
     vertices = np.array([(x, y_range[0], 0), (x, y_range[0], 0.5), (x, y_range[1], 0)], float)
     rasterize_crossings(vertices, np.array([(0, 1, 2)], np.int32), cells, crossings)

@@ -15,8 +15,9 @@ from scipy import ndimage
 
 from tilemesh.kernels import compile_kernel
 from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED, TileGrid
+from tilemesh.viewer.drops import MIN_DROP_M, mark_rims, open_shafts
 from tilemesh.viewer.floors import Floor, find_tile_range, list_layer_tiles
-from tilemesh.viewer.tile_geometry import FLOOR, IS_UNDERSIDE, PIXELS_PER_CELL
+from tilemesh.viewer.tile_geometry import FLOOR, IS_UNDERSIDE, OBSTACLE, PIXELS_PER_CELL
 from tilemesh.viewer.volume import Volume, find_run_end, probe_ceiling, probe_floor, refine_cells
 
 UPRIGHT_HEADROOM_M: Final = 1.8
@@ -27,6 +28,8 @@ _SLAB_M: Final = 0.5
 """Occupied cells this near to a floor level may be the slab, and so are no obstacle."""
 _MAX_DESCENT_M: Final = 1.5
 """A ramp or stairs further below the floor's level show as a drop."""
+_SHAFT_DEPTH_M: Final = 1.0
+"""The evidence of a hole lies up to this far below its surface."""
 MAX_ROOM_HEIGHT_M: Final = 3.0
 """Space further above the floor's level, such as a roof or a gallery, does not decide a pixel."""
 _MAX_RISER_M: Final = 0.4
@@ -35,6 +38,7 @@ _RIM_PIXELS: Final = 2
 """A hole's edge is this far at most from the cells that rays have passed through."""
 _MIN_MAPPED_SHARE: Final = 0.8
 """Of the deck within `_RIM_PIXELS` of a gap. Where less was seen, the gap is no evidence."""
+_NEIGHBORS: Final = np.ones((3, 3), bool)
 
 
 class Space(IntEnum):
@@ -77,7 +81,7 @@ def list_source_tiles(grid: TileGrid, floor: Floor) -> range:
 
 
 def _get_probe_interval(floor: Floor) -> tuple[float, float]:
-    return floor.level_m - _MAX_DESCENT_M, floor.top_m + UPRIGHT_HEADROOM_M
+    return floor.level_m - _MAX_DESCENT_M - _SHAFT_DEPTH_M, floor.top_m + UPRIGHT_HEADROOM_M
 
 
 def compute_floor_plan(volume: Volume, floor: Floor) -> FloorPlan:
@@ -91,13 +95,18 @@ def compute_floor_plan(volume: Volume, floor: Floor) -> FloorPlan:
     )
     crossings = np.ascontiguousarray(volume.crossings[:, :, window])
     cells = refine_cells(np.ascontiguousarray(volume.cells[:, :, window]), crossings)
-    spaces, elevation, headroom = _probe_pixels(cells, crossings, level, top, cell_m)
+    crossings = open_shafts(cells, crossings, cell_m)
+    first = max(math.floor(level - _MAX_DESCENT_M / cell_m + 1e-6), 0)
+    spaces, elevation, headroom = _probe_pixels(
+        np.ascontiguousarray(cells[:, :, first:]),
+        np.ascontiguousarray(crossings[:, :, first:]),
+        level - first,
+        top - first,
+        cell_m,
+    )
     _classify_off_level_surfaces(spaces, elevation)
-    slab = np.s_[:, :, max(round(level) - 1, 0) : round(level) + 1]
-    is_top = (crossings[slab][..., FLOOR] > 0) & (crossings[slab][..., IS_UNDERSIDE] == 0)
-    has_top = np.asarray(is_top.any(axis=2))
-    _classify_unseen_gaps(spaces, elevation, (cells[slab] == CELL_FREE).all(axis=2), has_top)
-    _widen_holes(spaces, elevation)
+    _mark_drops(spaces, elevation, cells, crossings, level, cell_m)
+    _limit_headroom(spaces, elevation, headroom)
     is_walkable = np.isin(spaces, WALKABLE_SPACES)
     return FloorPlan(
         floor,
@@ -108,6 +117,10 @@ def compute_floor_plan(volume: Volume, floor: Floor) -> FloorPlan:
     )
 
 
+def mark_level_pixels(elevation_m: NDArray[np.float32]) -> NDArray[np.bool_]:
+    return np.abs(elevation_m) <= _LEVEL_TOLERANCE_M
+
+
 def _classify_off_level_surfaces(spaces: NDArray[np.uint8], elevation: NDArray[np.float32]) -> None:
     """Separate slopes, which small steps connect to a floor, from obstacles' tops and drops."""
     # Even rows and columns are pixels; the elements between them are the steps that join them.
@@ -116,12 +129,57 @@ def _classify_off_level_surfaces(spaces: NDArray[np.uint8], elevation: NDArray[n
     graph[1::2, ::2] = np.abs(np.diff(elevation, axis=0)) <= _MAX_RISER_M
     graph[::2, 1::2] = np.abs(np.diff(elevation, axis=1)) <= _MAX_RISER_M
     components = ndimage.label(graph)[0][::2, ::2]
-    is_level = np.abs(elevation) <= _LEVEL_TOLERANCE_M
+    is_level = mark_level_pixels(elevation)
     is_connected = np.isin(components, components[is_level])
     is_off_level = np.isfinite(elevation) & ~is_level
     spaces[is_off_level & is_connected & (spaces == Space.FREE)] = Space.SLOPE
     spaces[is_off_level & ~is_connected & (elevation > 0)] = Space.BLOCKED
     spaces[is_off_level & ~is_connected & (elevation < 0)] = Space.HOLE
+
+
+def _mark_drops(
+    spaces: NDArray[np.uint8],
+    elevation: NDArray[np.float32],
+    cells: NDArray[np.uint8],
+    crossings: NDArray[np.uint8],
+    level: float,
+    cell_m: float,
+) -> None:
+    """Mark each drop as a hole, and its rim too, since the surface overhangs edges by a pixel."""
+    is_walkable = np.isin(spaces, WALKABLE_SPACES)
+    floors = np.where(is_walkable, level + elevation.astype(np.float64) / cell_m, np.nan)
+    is_rim, is_unseen_rim, is_drop = mark_rims(cells, crossings, floors, cell_m)
+    # A gap is judged at the height of the nearest walkable pixel, which differs on a slope.
+    distances, nearest = ndimage.distance_transform_cdt(~is_walkable, return_indices=True)
+    is_near = (distances >= 0) & (distances <= _RIM_PIXELS)
+    decks = np.where(is_near, floors[tuple(nearest)], level)
+    x, y = np.indices((*spaces.shape, 1), sparse=True)[:2]
+    layers = (np.rint(decks).astype(int)[..., None] + np.arange(-3, 1)).clip(0, cells.shape[2] - 1)
+    slab = x, y, layers[..., -2:]
+    is_void = (cells[x, y, layers] == CELL_FREE) & (layers + 1 <= decks[..., None])
+    is_unseen = is_near & np.isnan(elevation) & ~is_void.any(axis=2)
+    spaces[is_unseen & (spaces == Space.HOLE)] = Space.UNKNOWN
+    is_top = (crossings[slab][..., FLOOR] > 0) & (crossings[slab][..., IS_UNDERSIDE] == 0)
+    is_seen_through = is_drop | (cells[slab] == CELL_FREE).all(axis=2)
+    rises_m = (elevation - (decks - level) * cell_m).astype(np.float32)
+    _classify_unseen_gaps(spaces, rises_m, is_seen_through, np.asarray(is_top.any(axis=2)))
+    is_gap = (spaces == Space.UNKNOWN) & ~(rises_m >= -MIN_DROP_M)
+    is_shaft = ndimage.binary_dilation(is_drop & is_gap, _NEIGHBORS, _RIM_PIXELS, mask=is_gap)
+    spaces[is_shaft] = Space.HOLE
+    is_rim |= ndimage.binary_dilation(spaces == Space.HOLE, _NEIGHBORS)
+    spaces[is_unseen_rim] = Space.UNKNOWN
+    spaces[is_rim & is_walkable] = Space.HOLE
+
+
+def _limit_headroom(
+    spaces: NDArray[np.uint8], elevation: NDArray[np.float32], headroom: NDArray[np.float32]
+) -> None:
+    """Measure `headroom` from the highest adjacent ground, since the model rounds off each step."""
+    is_walkable = np.isin(spaces, WALKABLE_SPACES)
+    highest_m = ndimage.maximum_filter(np.where(is_walkable, elevation, -np.inf), 3)
+    headroom -= np.where(highest_m - elevation <= _MAX_RISER_M, highest_m - elevation, 0)
+    spaces[is_walkable & (headroom < UPRIGHT_HEADROOM_M)] = Space.LOW
+    spaces[is_walkable & (headroom < _CRAWL_HEADROOM_M)] = Space.BLOCKED
 
 
 def _classify_unseen_gaps(
@@ -134,9 +192,10 @@ def _classify_unseen_gaps(
 
     No ray gets through a small hole, so it shows only as a gap amid mapped floor. Rays also miss
     single pixels, strips along walls, corners, and much of a floor that was seen only from afar.
-    `has_top` marks the pixels whose slab was seen from above.
+    `elevation` is above the surrounding deck. `has_top` marks the pixels whose slab was seen from
+    above.
     """
-    is_drop, window = (spaces == Space.HOLE) | (elevation < -_SLAB_M), np.ones((3, 3), bool)
+    is_drop, window = spaces == Space.HOLE, _NEIGHBORS
     is_open = is_drop & (is_seen_through | np.isfinite(elevation))
     is_gap = is_drop & ~ndimage.binary_dilation(is_open, window, _RIM_PIXELS, mask=is_drop)
     gaps, gap_count = ndimage.label(is_gap)
@@ -149,7 +208,7 @@ def _classify_unseen_gaps(
     is_wide = count_pixels(ndimage.binary_erosion(is_gap, window[1:, 1:])) > 0
     gap_counts = count_pixels(is_gap)
     is_enclosed = np.where(is_wide, 2 * wall_counts <= gap_counts, wall_counts == 0)
-    is_deck = (np.abs(elevation) <= _LEVEL_TOLERANCE_M) | (spaces == Space.UNKNOWN)
+    is_deck = mark_level_pixels(elevation) | (spaces == Space.UNKNOWN)
     deck_share, top_share = (
         ndimage.uniform_filter(is_counted.astype(np.float32), 2 * _RIM_PIXELS + 1)
         for is_counted in (is_deck, is_deck & has_top)
@@ -157,14 +216,6 @@ def _classify_unseen_gaps(
     sparse_counts = count_pixels(top_share < _MIN_MAPPED_SHARE * deck_share)
     is_hole = is_enclosed & (gap_counts > 1) & (2 * sparse_counts <= gap_counts)
     spaces[is_gap & ~is_hole[gaps]] = Space.UNKNOWN
-
-
-def _widen_holes(spaces: NDArray[np.uint8], elevation: NDArray[np.float32]) -> None:
-    """Mark the floor next to a drop as a hole, since the surface overhangs edges by a pixel."""
-    is_drop = (spaces == Space.HOLE) | (elevation < -_SLAB_M)
-    is_rim = ndimage.binary_dilation(is_drop, np.ones((3, 3), bool))
-    is_floor = np.isin(spaces, (Space.FREE, Space.LOW)) & (np.abs(elevation) <= _LEVEL_TOLERANCE_M)
-    spaces[is_rim & is_floor] = Space.HOLE
 
 
 @compile_kernel(nogil=True)
@@ -214,6 +265,8 @@ def _probe_run(
     slab = _SLAB_M / cell_m
     first, stop = max(math.ceil(level + slab / 2), 0), max(math.floor(top - slab), 0)
     has_obstacle = (column[first:stop] == CELL_OCCUPIED).any()
+    # Under a split level that range can be empty, and a vertical face tells a wall from a slab.
+    has_obstacle |= first < len(line) and line[first, OBSTACLE] > 0 and line[first, FLOOR] == 0
     unsupported = Space.BLOCKED.value if has_obstacle else Space.UNKNOWN.value
     if layer < 0:
         return unsupported, math.nan, 0.0

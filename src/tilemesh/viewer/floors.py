@@ -16,14 +16,20 @@ class Floor:
     """The next floor's level, or the top of the grid."""
     layers: range
     """The z indices of the tiles that hold this floor's space."""
+    lower_level_m: float = math.inf
+    """The previous floor's level, if there is one."""
 
 
 def list_floors(layout: MapLayout) -> list[Floor]:
     grid, levels = layout.grid, layout.floor_levels_m
     tops = [*levels[1:], grid.origin[2] + grid.shape[2] * grid.tile_size_m[2]]
     return [
-        Floor(index, level, top, find_tile_range(grid, 2, level, max(level, top - grid.cell_m)))
-        for index, (level, top) in enumerate(zip(levels, tops, strict=True))
+        Floor(
+            index, level, top, find_tile_range(grid, 2, level, max(level, top - grid.cell_m)), lower
+        )
+        for index, (level, top, lower) in enumerate(
+            zip(levels, tops, [math.inf, *levels[:-1]], strict=True)
+        )
     ]
 
 

@@ -10,9 +10,9 @@ from typing import Final, Literal
 import numpy as np
 from numpy.typing import NDArray
 
-from tilemesh.protocol.geometry import Vector
+from tilemesh.protocol.geometry import CELL_UNKNOWN, Vector
 from tilemesh.viewer.floor_plan import FloorPlan, Space
-from tilemesh.viewer.tile_geometry import PIXELS_PER_CELL
+from tilemesh.viewer.tile_geometry import CROSSING_STEPS, PIXELS_PER_CELL, WALL_BOTTOM
 from tilemesh.viewer.volume import Volume, probe_floor
 
 _LEVEL_TOLERANCE_M: Final = 0.35
@@ -26,8 +26,9 @@ _SAMPLE_COUNT: Final = 73
 @dataclass(frozen=True)
 class MeasurementEnd:
     position: Vector
-    kind: Literal["surface", "edge", "bottom", "unmapped_bottom"]
-    """With "unmapped_bottom", `position` is the lowest known free point of a drop."""
+    kind: Literal["surface", "edge", "bottom", "unmapped_bottom", "unknown"]
+    """With "unmapped_bottom", `position` is the lowest known point of a drop. With "unknown",
+    nothing is mapped at the tap, and `position` is the tap itself."""
 
 
 def resolve_end(volume: Volume, plan: FloorPlan, tap: Vector, other_tap: Vector) -> MeasurementEnd:
@@ -38,11 +39,17 @@ def resolve_end(volume: Volume, plan: FloorPlan, tap: Vector, other_tap: Vector)
     offsets = np.linspace(-_FLOOR_SNAP_PIXELS, _FLOOR_SNAP_PIXELS, _SAMPLE_COUNT)
     ends = [_probe_point(volume, plan, tap[:2] + o * plan.pixel_m * direction) for o in offsets]
     tapped = ends[_SAMPLE_COUNT // 2]
+    if tapped.kind == "unknown":
+        return tapped
     limit = _FLOOR_SNAP_PIXELS if tapped.kind == "surface" else _HOLE_SNAP_PIXELS
-    is_drop = np.array([end.kind != "surface" for end in ends])
-    edges = [i + is_drop[i] for i in np.flatnonzero(np.diff(is_drop)) if abs(offsets[i]) <= limit]
+    is_drop = np.array([end.kind in ("bottom", "unmapped_bottom") for end in ends])
+    edges = [i for i in np.flatnonzero(np.diff(is_drop)) if abs(offsets[i]) <= limit]
     if edges:
-        return MeasurementEnd(ends[min(edges, key=lambda i: abs(offsets[i]))].position, "edge")
+        index = min(edges, key=lambda i: abs(offsets[i]))
+        if is_drop[index]:
+            # The mapped surface overhangs, so a ledge ends at its last probe line.
+            index = np.searchsorted(offsets[:-1], offsets[index] + 0.51)
+        return MeasurementEnd(ends[index].position, "edge")
     return tapped
 
 
@@ -50,13 +57,25 @@ def _probe_point(volume: Volume, plan: FloorPlan, point: NDArray[np.float64]) ->
     grid, level_m, (x_m, y_m) = volume.grid, plan.floor.level_m, point.tolist()
     pixel = (point - grid.origin[:2]) // plan.pixel_m
     i, j = np.clip(pixel, 0, np.subtract(plan.spaces.shape, 1)).astype(int)
+    if plan.spaces[i, j] == Space.UNKNOWN:
+        return MeasurementEnd((x_m, y_m, level_m), "unknown")
     if plan.spaces[i, j] != Space.HOLE:
         return MeasurementEnd((x_m, y_m, level_m + float(plan.elevation_m[i, j])), "surface")
     column = volume.cells[i // PIXELS_PER_CELL, j // PIXELS_PER_CELL]
     layer = min(int((level_m + _LEVEL_TOLERANCE_M - grid.origin[2]) / grid.cell_m), len(column) - 1)
-    floor, free_layer = probe_floor(column, volume.crossings[i, j], layer, 0)
-    z_m = grid.origin[2] + (free_layer if math.isnan(floor) else floor) * grid.cell_m
+    line = volume.crossings[i, j]
+    floor, free_layer = probe_floor(column, line, layer, 0)
     if math.isnan(floor):
-        return MeasurementEnd((x_m, y_m, z_m), "unmapped_bottom")
+        # No cell of a narrow shaft is free, and it is open as far as its wall was seen.
+        bottom = float(free_layer)
+        for layer in range(free_layer - 1, -1, -1):
+            if column[layer] == CELL_UNKNOWN:
+                break
+            if code := int(line[layer, WALL_BOTTOM]):
+                bottom = layer + (code - 1) / CROSSING_STEPS
+        return MeasurementEnd(
+            (x_m, y_m, min(grid.origin[2] + bottom * grid.cell_m, level_m)), "unmapped_bottom"
+        )
+    z_m = grid.origin[2] + floor * grid.cell_m
     is_rim = z_m >= level_m - _LEVEL_TOLERANCE_M
     return MeasurementEnd((x_m, y_m, z_m), "surface" if is_rim else "bottom")

@@ -5,6 +5,7 @@ into it and it does not lie behind a finished side of the building. Sealed space
 inside of a car or the ground behind an outer wall, counts neither way.
 """
 
+import math
 from dataclasses import dataclass
 from typing import Final, NamedTuple
 
@@ -34,6 +35,8 @@ _OPENING_DEPTH_M: Final = 4.0
 _MIN_OPENING_AREA_M2: Final = 2.0
 """Less unknown space behind an opening lowers the explored share, but is not marked."""
 _MAX_DOOR_WIDTH_M: Final = 2.0
+_MAX_ROOFED_SHARE: Final = 0.1
+"""Of a roof deck, for the heads of its stairwells."""
 _OUTLINE_SPACING_CELLS: Final = 2
 _NEIGHBOURS: Final = np.ones((3, 3), bool)
 
@@ -64,6 +67,8 @@ class Readiness:
     unexplored_area_m2: float
     openings: list[Opening]
     areas: FloorAreas
+    is_inside: Mask
+    """The columns that `areas` counts."""
 
     @property
     def is_complete(self) -> bool:
@@ -88,8 +93,9 @@ def assess_readiness(volume: Volume, plan: FloorPlan, entrance: Vector) -> Readi
     is_structure = columns.is_roofed | columns.is_blocked
     if plan.floor.level_m > entrance[2] + UPRIGHT_HEADROOM_M:
         is_structure |= _measure_pixel_shares(plan, *WALKABLE_SPACES) > 0
-    areas = _measure_areas(plan, is_structure & columns.is_mapped, cell_m)
-    unmapped = Readiness(0.0, is_unknown.size * cell_m**2, [], areas)
+    is_enclosed = _mark_enclosed_columns(is_structure & columns.is_mapped, cell_m)
+    areas = _measure_areas(plan, is_enclosed * cell_m**2)
+    unmapped = Readiness(0.0, is_unknown.size * cell_m**2, [], areas, is_enclosed)
     if not is_structure.any():
         return unmapped
     hull = _compute_hull(is_structure)
@@ -122,15 +128,19 @@ def assess_readiness(volume: Volume, plan: FloorPlan, entrance: Vector) -> Readi
         float(unexplored_count * cell_m**2),
         _list_openings(volume.grid, plan.floor.level_m, is_frontier, is_unexplored),
         areas,
+        is_enclosed,
     )
 
 
-def _measure_areas(plan: FloorPlan, is_structure: Mask, cell_m: float) -> FloorAreas:
-    """Count what `is_structure` encloses once its doors are closed, which includes holes."""
+def _mark_enclosed_columns(is_structure: Mask, cell_m: float) -> Mask:
+    """Mark what `is_structure` encloses once its doors are closed, which includes holes."""
     radius = max(1, round(_MAX_DOOR_WIDTH_M / 2 / cell_m))
     is_grown = ndimage.maximum_filter(np.pad(is_structure, radius), 2 * radius + 1)
     is_inside = ndimage.minimum_filter(ndimage.binary_fill_holes(is_grown), 2 * radius + 1)
-    column_m2 = is_inside[radius:-radius, radius:-radius] * cell_m**2
+    return np.asarray(is_inside[radius:-radius, radius:-radius])
+
+
+def _measure_areas(plan: FloorPlan, column_m2: NDArray[np.floating]) -> FloorAreas:
     mapped_spaces = [space for space in Space if space != Space.UNKNOWN]
     return FloorAreas(
         *(
@@ -168,6 +178,7 @@ def _probe_columns(volume: Volume, plan: FloorPlan) -> _Columns:
     is_above_free = np.logical_or.accumulate(cells == CELL_FREE, axis=2)
     is_free, is_unseen = room_cells == CELL_FREE, room_cells == CELL_UNKNOWN
     lacks_ceiling = (is_free[:, :, :-1] & is_unseen[:, :, 1:]).any(axis=2)
+    lacks_ceiling &= not _is_roof_deck(volume, plan)
     # The ceiling is half of a column's surface, and all of it over a hole.
     unknown_shares = np.maximum(
         is_unseen.any(axis=2) * _measure_pixel_shares(plan, Space.UNKNOWN),
@@ -181,6 +192,16 @@ def _probe_columns(volume: Volume, plan: FloorPlan) -> _Columns:
         (is_above_free & (cells == CELL_OCCUPIED)).any(axis=2),
         (is_unseen & ndimage.binary_dilation(is_free)).any(axis=2),
     )
+
+
+def _is_roof_deck(volume: Volume, plan: FloorPlan) -> bool:
+    """Return whether `plan` is of a top floor with hardly any wall or ceiling above head height."""
+    grid, floor = volume.grid, plan.floor
+    if floor.index == 0 or floor.top_m < grid.origin[2] + grid.shape[2] * grid.tile_size_m[2]:
+        return False
+    layer = math.ceil((floor.level_m + UPRIGHT_HEADROOM_M - grid.origin[2]) / grid.cell_m)
+    tall_count = (volume.cells[:, :, layer:] == CELL_OCCUPIED).any(axis=2).sum()
+    return bool(tall_count < _MAX_ROOFED_SHARE * _measure_pixel_shares(plan, Space.FREE).sum())
 
 
 def _compute_hull(mask: Mask) -> ConvexHull:

@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 
 from tilemesh.kernels import compile_kernel
 from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED
+from tilemesh.viewer.drops import has_drop, has_unseen_gap
 from tilemesh.viewer.tile_geometry import PIXELS_PER_CELL
 from tilemesh.viewer.volume import find_run_end, probe_ceiling, probe_floor, probe_obstacle
 
@@ -88,7 +89,7 @@ def build_graph(
     spacing_m = cell_m / (PIXELS_PER_CELL if is_walking else 1)
     if is_walking:
         floors, ceilings, obstacles = _find_surfaces(cells, crossings, cell_m)
-        _bridge_cracks(cells, floors, ceilings, cell_m)
+        _bridge_cracks(cells, crossings, floors, ceilings, cell_m)
         links, is_rough = _link_nodes(floors, True)
         rough_nodes = np.column_stack(np.unravel_index(np.flatnonzero(is_rough), floors.shape))
         for _ in range(_FILTER_PASS_COUNT):
@@ -150,6 +151,7 @@ def _find_surfaces(
 @compile_kernel(nogil=True)
 def _bridge_cracks(
     cells: NDArray[np.uint8],
+    crossings: NDArray[np.uint8],
     floors: NDArray[np.float32],
     ceilings: NDArray[np.float32],
     cell_m: float,
@@ -173,7 +175,8 @@ def _bridge_cracks(
         if not math.isnan(floor):
             layer = int(floor / cell_m)
             top_m = (find_run_end(cells[x, y], layer + 1) + 1) * cell_m
-            if cells[x, y, layer] == CELL_OCCUPIED and top_m >= ceilings[x, y, z]:
+            is_solid = cells[x, y, layer] == CELL_OCCUPIED and top_m >= ceilings[x, y, z]
+            if is_solid and not has_drop(cells, crossings, x, y, floor / cell_m, cell_m):
                 floors[x, y, z] = floor
 
 
@@ -310,7 +313,7 @@ def _unlink_low_openings(
 def mark_drop_edges(
     graph: RouteGraph, cells: NDArray[np.uint8], crossings: NDArray[np.uint8]
 ) -> NDArray[np.uint8]:
-    """Set bit m of a person's node if the probe line at move m passes the floor into free space."""
+    """Set bit m of a person's node if the pixel at move m is a drop, or lies above free space."""
     floors, links, cell_m = graph.floors, graph.links, graph.spacing_m * PIXELS_PER_CELL
     edges = np.zeros(floors.shape, np.uint8)
     for x, y, z in np.ndindex(floors.shape):
@@ -321,6 +324,8 @@ def mark_drop_edges(
                 continue
             i, j = x + _MOVE_OFFSETS[move, 0], y + _MOVE_OFFSETS[move, 1]
             if 0 <= i < floors.shape[0] and 0 <= j < floors.shape[1]:
+                if has_drop(cells, crossings, i, j, float(floors[x, y, z]) / cell_m, cell_m):
+                    edges[x, y, z] |= 1 << move
                 column = cells[i, j]
                 layer = min(int(floors[x, y, z] / cell_m) + 1, len(column) - 1)
                 floor, free_layer = probe_floor(column, crossings[i, j], layer, layer - 3)
@@ -335,6 +340,35 @@ def mark_drop_edges(
                 if not (is_crack or (is_at_wall and column[layer - 1] == CELL_OCCUPIED)):
                     edges[x, y, z] |= 1 << move
     return edges
+
+
+@compile_kernel(nogil=True)
+def mark_unseen_edges(
+    graph: RouteGraph, cells: NDArray[np.uint8], crossings: NDArray[np.uint8]
+) -> NDArray[np.bool_]:
+    """Mark a person's nodes beside unseen ground that is large enough to be a drop."""
+    floors, cell_m = graph.floors, graph.spacing_m * PIXELS_PER_CELL
+    is_edge = np.zeros(floors.shape, np.bool_)
+    for x, y, z in np.ndindex(floors.shape):
+        for move in range(0 if math.isnan(floors[x, y, z]) else UP):
+            if graph.links[x, y, z, move] == NO_LINK:
+                i, j = x + _MOVE_OFFSETS[move, 0], y + _MOVE_OFFSETS[move, 1]
+                is_edge[x, y, z] |= has_unseen_gap(
+                    cells, crossings, i, j, float(floors[x, y, z]) / cell_m
+                )
+    return is_edge
+
+
+@compile_kernel(nogil=True)
+def dilate_nodes(is_marked: NDArray[np.bool_], links: NDArray[np.int8]) -> NDArray[np.bool_]:
+    """Return the marked nodes and those that are linked to one."""
+    dilated = is_marked.copy()
+    for x, y, z in np.ndindex(is_marked.shape):
+        for move in range(UP if is_marked[x, y, z] else 0):
+            dx, dy, dz = _MOVE_OFFSETS[move, 0], _MOVE_OFFSETS[move, 1], links[x, y, z, move]
+            if dz != NO_LINK:
+                dilated[x + dx, y + dy, z + dz] = True
+    return dilated
 
 
 @compile_kernel(nogil=True)
@@ -476,6 +510,22 @@ def mark_anchors(
                 if dz == NO_LINK or not previous[x + dx, y + dy, z + dz]:
                     is_anchor[x, y, z] = False
     return is_anchor.ravel()
+
+
+@compile_kernel(nogil=True)
+def measure_chord(graph: RouteGraph, x: int, y: int, z: int) -> int:
+    """Return the length, in nodes, of the shortest of the four lines of links through a node."""
+    length = float(_MAX_SIZE)
+    for move in (PLUS_X, PLUS_Y, PLUS_XY, PLUS_XY + 1):
+        node_count = 1
+        for half in (move, move ^ 2):
+            i, j, k = x, y, z
+            while graph.links[i, j, k, half] != NO_LINK and node_count < length:
+                k += graph.links[i, j, k, half]
+                i, j = i + _MOVE_OFFSETS[half, 0], j + _MOVE_OFFSETS[half, 1]
+                node_count += 1
+        length = min(length, node_count * math.sqrt(1 + (move >= PLUS_XY)))
+    return int(length)
 
 
 @compile_kernel(nogil=True)

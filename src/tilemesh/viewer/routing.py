@@ -13,17 +13,22 @@ from numpy.typing import NDArray
 from scipy import ndimage
 from scipy.spatial import KDTree
 
-from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED, Vector
+from tilemesh.protocol.geometry import CELL_FREE, Vector
+from tilemesh.viewer.drops import open_shafts
 from tilemesh.viewer.floor_plan import WALKABLE_SPACES, FloorPlan, Space
 from tilemesh.viewer.floors import Floor
+from tilemesh.viewer.route_ends import mark_beyond_slabs, mark_beyond_walls
 from tilemesh.viewer.route_graph import (
     Footprint,
     build_graph,
+    dilate_nodes,
     mark_anchors,
     mark_bridges,
     mark_drop_edges,
     mark_squeezes,
+    mark_unseen_edges,
     measure_body,
+    measure_chord,
     measure_squares,
     weigh_edge_extensions,
 )
@@ -38,11 +43,14 @@ HAZARD_RADIUS_M: Final = 1.0
 _HAZARD_HEIGHT_M: Final = 2.0
 _HAZARD_PENALTY: Final = 8000
 _LEDGE_PENALTY: Final = 100
+_MARGIN_PENALTY: Final = 30
 _SQUEEZE_PENALTY: Final = 20
 _ROUGH_PENALTY: Final = 6
 """The detour, in moves, that avoids one move by a hazard, a drop or a wall, or on rough ground."""
 _MAX_EDGE_WEIGHT: Final = 16
 """Keeps the penalty of an edge's extension below that of a hazard on a fine grid."""
+_LEDGE_DISTANCE_M: Final = 0.5
+"""From a person's centre to the last pixel before a drop, which may overhang the true edge."""
 _CLOSED_BRIDGE_M: Final = 1.0
 _FLAGGED_BRIDGE_M: Final = 1.5
 """Mapped widths between two drops. The mapped surface overhangs each edge by up to 0.25 m."""
@@ -59,6 +67,9 @@ _MAX_TAP_HEIGHT_M: Final = 2.0
 """A target on a wall or an object belongs to the surface this far below it."""
 _MAX_DESCENT_M: Final = 1.6
 """A tap on a drop selects a surface this far below the floor's level, such as a half landing."""
+_MIN_REACHED_M2: Final = 20.0
+_MIN_REACHED_SHARE: Final = 0.5
+"""A route that reaches less than both of a floor's level ground ends on a landing."""
 _HOVER_HEIGHT_M: Final = 1.0
 _VERTICAL_WEIGHT: Final = 10.0
 """Makes the closest reachable point prefer the target's floor to the point directly below it."""
@@ -101,7 +112,10 @@ DEFAULT_PERSON: Final = BodySize("person", 0.5, 1.5)
 
 @dataclass(frozen=True)
 class Hazard:
-    """A plan cannot tell stacked surfaces apart, so a hazard covers the whole height of `floor`."""
+    """A plan cannot tell stacked surfaces apart, so a hazard covers the whole height of `floor`.
+
+    It also covers the stairs and slopes of the storey below, and the ground under an opening.
+    """
 
     position: Vector
     floor: Floor
@@ -145,6 +159,8 @@ class _Query:
     is_on_plan: bool
     """The target is on the surface that `plan` shows, and not on another one above or below."""
     penalties: NDArray[np.uint16]
+    tap_z_m: float | None
+    """The height of a target off the plan's surface, from which no slab may separate a goal."""
 
 
 def load_route_kernels() -> None:
@@ -156,11 +172,13 @@ def load_route_kernels() -> None:
     mark_bridges(graph, mark_drop_edges(graph, pixels, crossings), 1.0)
     mark_squeezes(graph, cells, Footprint(1, 0), 1.0)
     weigh_edge_extensions(graph, 1)
+    dilate_nodes(mark_unseen_edges(graph, pixels, crossings), graph.links)
     graph = build_graph(cells, crossings, 1.0, 1.0, is_walking=False)
     nodes, footprint = np.zeros(1, np.int64), Footprint(1, 0)
     is_open = mark_anchors(graph, footprint, np.ones((1, 1), bool))
     search_paths(graph, footprint, nodes, nodes, is_open, np.zeros(1, np.uint16), is_open)
     measure_body(graph, 0, 0, 0, footprint)
+    measure_chord(graph, 0, 0, 0)
 
 
 class RoutePlanner:
@@ -170,8 +188,9 @@ class RoutePlanner:
         self._grid, self._cells, self._body = volume.grid, volume.cells, body
         cell_m, is_walking = float(self._grid.cell_m), body.traveler == "person"
         cells = refine_cells(volume.cells, volume.crossings) if is_walking else volume.cells
-        graph = build_graph(cells, volume.crossings, cell_m, body.height_m, is_walking)
-        self._graph = graph
+        crossings = open_shafts(cells, volume.crossings, cell_m) if is_walking else volume.crossings
+        graph = build_graph(cells, crossings, cell_m, body.height_m, is_walking)
+        self._graph, self._crossings = graph, crossings
         self._footprint = self._create_footprint(
             max(1, math.ceil(body.width_m / graph.spacing_m - 1e-6))
         )
@@ -180,25 +199,30 @@ class RoutePlanner:
         self._penalties = np.zeros(graph.sizes.size, np.uint16)
         self._height_offset_m = math.ceil(body.height_m / cell_m - 1e-6) * cell_m / 2
         if is_walking:
-            self._weigh_ground(mark_drop_edges(graph, cells, volume.crossings))
+            self._weigh_ground(cells, crossings)
             self._height_offset_m = 0.0
         is_allowed = np.ones(graph.sizes.shape[:2], bool)
         self._is_open = mark_anchors(self._graph, self._footprint, is_allowed)
 
-    def _weigh_ground(self, edges: NDArray[np.uint8]) -> None:
+    def _weigh_ground(self, cells: NDArray[np.uint8], crossings: NDArray[np.uint8]) -> None:
         """Close each narrow bridge between two drops, and set `_is_ledge` and `_penalties`."""
         graph, side = self._graph, self._footprint.side
-        is_node = graph.sizes > 0
+        is_node, edges = graph.sizes > 0, mark_drop_edges(graph, cells, crossings)
         if not self._body.crosses_bridges:
             is_node &= graph.is_rough | ~mark_bridges(graph, edges, _CLOSED_BRIDGE_M)
             self._graph = graph = graph._replace(sizes=measure_squares(is_node, graph.links))
         is_inner = is_node & ~mark_bridges(graph, edges, _FLAGGED_BRIDGE_M) & (edges == 0)
-        self._is_ledge = measure_squares(is_inner, graph.links).ravel() < side
+        is_at_edge = measure_squares(is_inner, graph.links).ravel() < side
+        is_margin = (edges > 0) | mark_unseen_edges(graph, cells, crossings)
+        for _ in range(math.ceil(_LEDGE_DISTANCE_M / graph.spacing_m - side / 2 - 1e-6)):
+            is_margin = dilate_nodes(is_margin, graph.links)
+        self._is_ledge = measure_squares(is_inner & ~is_margin, graph.links).ravel() < side
         flat_sizes = measure_squares(is_node & ~graph.is_rough, graph.links).ravel()
         self._penalties[flat_sizes < side] = _ROUGH_PENALTY
         is_squeeze = mark_squeezes(graph, self._cells, self._footprint, self._body.height_m)
         self._penalties[is_squeeze.ravel()] = _SQUEEZE_PENALTY
-        self._penalties[self._is_ledge] = _LEDGE_PENALTY
+        self._penalties[self._is_ledge] += _MARGIN_PENALTY
+        self._penalties[is_at_edge] = _MARGIN_PENALTY + _LEDGE_PENALTY
         weights = weigh_edge_extensions(graph, side).ravel()
         self._penalties += np.minimum(weights, _MAX_EDGE_WEIGHT) * 3 * _LEDGE_PENALTY
 
@@ -222,8 +246,11 @@ class RoutePlanner:
                 np.array(hazard.position), self._hazard_radius_m, self._footprint
             )
             positions = self._get_positions(nodes, self._footprint)
-            penalties[nodes[self._is_near_hazard(positions, hazard)]] = _HAZARD_PENALTY
-        query = _Query(start_m, plan, target_m, is_on_plan, penalties)
+            is_near = self._is_near_hazard(positions, self._graph.headrooms.flat[nodes], hazard)
+            penalties[nodes[is_near]] = _HAZARD_PENALTY
+        plan_m = plan.floor.level_m + float(plan.elevation_m[self._get_pixels(plan, target_m)])
+        is_at_plan = z_m is None or abs(z_m - plan_m) <= _FOOT_TOLERANCE_M / 2
+        query = _Query(start_m, plan, target_m, is_on_plan, penalties, None if is_at_plan else z_m)
         reason, goal, parents = self._search_target(query, self._footprint, self._is_open)
         if reason:
             return Route(reason, closest_point=self._find_closest(parents, query.target_m))
@@ -234,30 +261,47 @@ class RoutePlanner:
         passages = [self._measure_passage(node) for node in path]
         points = [passage.position for passage in passages]
         exposed_m = np.vstack([self._get_positions(np.array(path), self._footprint), target_m])
+        headrooms_m = self._graph.headrooms.flat[[*path, goal]]
         return Route(
             points=points,
             length_m=sum(itertools.starmap(math.dist, itertools.pairwise(points))),
             tightest=self._find_tightest(query, passages),
             min_headroom_m=min(passage.headroom_m for passage in passages),
             tiles=self._list_tiles(points),
-            hazards=[key for key in hazards if self._is_near_hazard(exposed_m, hazards[key]).any()],
+            hazards=[
+                key
+                for key in hazards
+                if self._is_near_hazard(exposed_m, headrooms_m, hazards[key]).any()
+            ],
             ledge=next(itertools.compress(points, self._is_ledge[path]), None),
         )
 
-    def list_reachable_floors(self, start_m: Vector, floors: list[Floor]) -> list[int]:
-        """Return the indices of the `floors` at whose level a route from `start_m` can end."""
+    def list_reachable_floors(
+        self, start_m: Vector, interiors: Mapping[Floor, NDArray[np.bool_]]
+    ) -> list[int]:
+        """Return the indices of the floors onto whose level ground a route from `start_m` leads.
+
+        `interiors` marks each floor's columns of cells that are inside the building.
+        """
         is_open = self._is_open
         sources = self._find_sources(start_m, self._footprint, is_open)
         is_goal = np.zeros_like(is_open)
         _, parents = search_paths(
             self._graph, self._footprint, *sources, is_open, self._penalties, is_goal
         )
-        z_m = self._graph.floors.ravel()[parents >= 0] + self._grid.origin[2]
-        return [
-            floor.index
-            for floor in floors
-            if (np.abs(z_m - floor.level_m) <= _FOOT_TOLERANCE_M / 2).any()
-        ]
+        nodes = np.flatnonzero(is_open)
+        z_m = self._graph.floors.ravel()[nodes] + self._grid.origin[2]
+        indices = []
+        for floor, is_inside in interiors.items():
+            level_nodes = nodes[np.abs(z_m - floor.level_m) <= _FOOT_TOLERANCE_M / 2]
+            x, y, _ = np.unravel_index(level_nodes, self._graph.sizes.shape)
+            level_nodes = level_nodes[is_inside[x // PIXELS_PER_CELL, y // PIXELS_PER_CELL]]
+            min_count = min(
+                _MIN_REACHED_M2 / self._graph.spacing_m**2, _MIN_REACHED_SHARE * len(level_nodes)
+            )
+            if np.count_nonzero(parents[level_nodes] >= 0) > min_count:
+                indices.append(floor.index)
+        return indices
 
     def _locate_target(
         self, plan: FloorPlan, x_m: float, y_m: float, z_m: float | None
@@ -275,6 +319,9 @@ class RoutePlanner:
             # hole's rim at the floor's own level is no target.
             top_m = plan_m + _FOOT_TOLERANCE_M / 2 * (-1 if plan.spaces[pixel] == Space.HOLE else 1)
             candidates_m = floors_m[(floors_m <= top_m) & (floors_m >= plan_m - _MAX_DESCENT_M)]
+            if not len(candidates_m):  # The rim of a ramp or of stairs.
+                is_above = floors_m > plan_m + _FOOT_TOLERANCE_M / 2
+                candidates_m = floors_m[is_above & (floors_m <= plan_m + _MAX_DESCENT_M)]
             return np.array([x_m, y_m, max(candidates_m, default=plan_m)]), not len(candidates_m)
         if z_m is not None and not is_at_plan:
             is_below = (floors_m <= z_m + _FOOT_TOLERANCE_M) & (floors_m >= z_m - _MAX_TAP_HEIGHT_M)
@@ -345,11 +392,16 @@ class RoutePlanner:
                 is_walkable = (np.abs(rises_m) <= _FOOT_TOLERANCE_M).any(axis=-1)
             is_goal = is_walkable.all(axis=0) & (np.abs(offsets[:, 2]) <= _FOOT_TOLERANCE_M)
         elif not query.is_on_plan:
-            is_goal = np.abs(offsets[:, 2]) <= _HOVER_HEIGHT_M
+            depth_m = _HOVER_HEIGHT_M * (1 if query.tap_z_m is None else 2)
+            is_goal = (offsets[:, 2] >= -depth_m) & (offsets[:, 2] <= _HOVER_HEIGHT_M)
         else:
             z_m = target_m[2] + offsets[:, 2]
             is_goal = z_m - self._height_offset_m >= plan.floor.level_m
             is_goal &= z_m + self._height_offset_m <= plan.floor.top_m
+        if query.tap_z_m is not None:
+            is_goal &= ~mark_beyond_slabs(
+                self._grid, self._crossings, target_m + offsets, query.tap_z_m
+            )
         goals = nodes[is_goal]
         penalties = np.maximum(query.penalties[goals], _ROUGH_PENALTY)
         return goals[np.lexsort((np.linalg.norm(offsets[is_goal], axis=1), penalties))]
@@ -358,29 +410,31 @@ class RoutePlanner:
         self, start_m: Vector, footprint: Footprint, is_open: NDArray[np.bool_]
     ) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
         """Return the anchors near `start_m` with no obstacle in between, and their costs."""
-        grid = self._grid
         nodes = self._list_nodes(np.array(start_m), _START_RADIUS_M, footprint)
         nodes = nodes[is_open[nodes]]
         positions = self._get_positions(nodes, footprint)
         distances_m = np.linalg.norm(positions - start_m, axis=1)
-        start = (np.array(start_m) - grid.origin) / grid.cell_m
-        ends = (positions - grid.origin) / grid.cell_m + (0, 0, 1.5 * self._graph.is_walking)
-        fractions = np.linspace(0, 1, 4 * math.ceil(_START_RADIUS_M / grid.cell_m))[:, None, None]
-        samples = np.floor(start + fractions * (ends - start)).astype(int)
-        samples = np.clip(samples, 0, np.array(self._cells.shape) - 1)
-        is_solid = self._cells[samples[..., 0], samples[..., 1], samples[..., 2]] == CELL_OCCUPIED
-        is_solid &= (samples != samples[0]).any(axis=2)
-        is_source = (distances_m <= _START_RADIUS_M) & ~is_solid.any(axis=0)
+        ends_m = np.add(positions, (0, 0, 1.5 * self._grid.cell_m * self._graph.is_walking))
+        is_source = ~mark_beyond_walls(self._grid, self._cells, self._crossings, start_m, ends_m)
+        is_source &= distances_m <= _START_RADIUS_M
         is_source &= distances_m <= distances_m[is_source].min(initial=np.inf) + _START_SPREAD_M
+        ranges_m = np.linalg.norm((positions - start_m)[:, :2], axis=1)
+        is_source &= ranges_m <= ranges_m[is_source].min(initial=np.inf) + _START_SPREAD_M
         costs = distances_m[is_source] / self._graph.spacing_m * _START_COST * COST_PER_MOVE
         return nodes[is_source], costs.astype(np.int64)
 
-    def _is_near_hazard(self, positions: NDArray[np.float64], hazard: Hazard) -> NDArray[np.bool_]:
+    def _is_near_hazard(
+        self, positions: NDArray[np.float64], headrooms_m: NDArray[np.float32], hazard: Hazard
+    ) -> NDArray[np.bool_]:
         dx, dy, dz = (positions - hazard.position).T
         dz = dz - self._height_offset_m
         is_level = (dz > -self._body.height_m) & (dz <= _HAZARD_HEIGHT_M)
         z_m = positions[:, 2] + _FOOT_TOLERANCE_M / 2 * self._graph.is_walking
         is_level |= (z_m >= hazard.floor.level_m) & (z_m < hazard.floor.top_m)
+        if self._graph.is_walking:
+            is_climbing = z_m > hazard.floor.lower_level_m + _FOOT_TOLERANCE_M
+            is_under_opening = positions[:, 2] + headrooms_m > hazard.floor.level_m
+            is_level |= (z_m < hazard.floor.level_m) & (is_climbing | is_under_opening)
         return np.asarray(is_level & (np.hypot(dx, dy) < self._hazard_radius_m))
 
     def _list_nodes(
@@ -415,14 +469,14 @@ class RoutePlanner:
         return np.asarray(local.T + self._grid.origin)
 
     def _measure_passage(self, node: int) -> Passage:
-        """The width is the body's own."""
+        """The width is that of the free space across `node`, and at least the body's."""
         graph, footprint = self._graph, self._footprint
         x, y, z = map(int, np.unravel_index(node, graph.sizes.shape))
         floor_m, headroom_m = measure_body(graph, x, y, z, footprint)
         x_m, y_m = ((index + footprint.side / 2) * graph.spacing_m for index in (x, y))
         return Passage(
             _round_position(np.add((x_m, y_m, floor_m + self._height_offset_m), self._grid.origin)),
-            footprint.span * graph.spacing_m,
+            max(footprint.span, measure_chord(graph, x, y, z)) * graph.spacing_m,
             math.floor(headroom_m * 1000 + 0.01) / 1000,
         )
 
@@ -458,7 +512,9 @@ class RoutePlanner:
         index = bisect.bisect(spans, False, key=lambda span: find_obstruction(span) is not None)
         passage = find_obstruction(spans[index]) if index < len(spans) else None
         passage = passage or min(passages, key=lambda passage: passage.headroom_m)
-        return replace(passage, width_m=(self._footprint.span + index) * graph.spacing_m)
+        passage = replace(passage, width_m=(self._footprint.span + index) * graph.spacing_m)
+        # A wider body may start beyond the route's first points, or stop before its last ones.
+        return min([passage, *passages], key=lambda passage: passage.width_m)
 
     def _list_tiles(self, points: list[Vector]) -> list[int]:
         grid, width_m = self._grid, self._footprint.span * self._graph.spacing_m

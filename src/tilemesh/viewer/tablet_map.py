@@ -39,7 +39,7 @@ class TabletMap:
     def __init__(self, tablet_directory: Path, run_id: str = "") -> None:
         """`run_id` distinguishes runs that share a mission key, as simulations of one seed do."""
         self.archive = MapArchive(tablet_directory)
-        self.annotations = AnnotationStore(tablet_directory)
+        self.annotations = AnnotationStore(tablet_directory, self.archive.layout.mission_id)
         self.layout = self.archive.layout
         self.mission_id = self.layout.mission_id + run_id
         self.grid = self.layout.grid
@@ -121,7 +121,10 @@ class TabletMap:
         cached_sequences, floors = self._reachable_floors
         if sequences != cached_sequences:
             planner = self._get_planner(snapshot, DEFAULT_PERSON)
-            floors = planner.list_reachable_floors(self.layout.entrance, self.floors)
+            interiors = {
+                floor: self.get_readiness(snapshot, floor).is_inside for floor in self.floors
+            }
+            floors = planner.list_reachable_floors(self.layout.entrance, interiors)
             self._reachable_floors = sequences, floors
         return floors
 

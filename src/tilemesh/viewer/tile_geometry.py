@@ -22,12 +22,12 @@ TILE_CROSSINGS: Final = (
 )
 CROSSING_STEPS: Final = 254
 """A crossing is 0 (none) or 1 plus its height within the cell, in steps of 1/254 of a cell."""
-CROSSING_CHANNELS: Final = range(4)
-CEILING, FLOOR, OBSTACLE, IS_UNDERSIDE = CROSSING_CHANNELS
-"""Within one cell, CEILING and FLOOR are the lowest and highest surface on a probe line. If the
-line meets none, CEILING is the cell's lowest surface. OBSTACLE is the pixel's highest surface,
-which includes the vertical faces that pass between probe lines. IS_UNDERSIDE is 1 if FLOOR was
-seen from below."""
+CROSSING_CHANNELS: Final = range(5)
+CEILING, FLOOR, OBSTACLE, IS_UNDERSIDE, WALL_BOTTOM = CROSSING_CHANNELS
+"""Within one cell, FLOOR is the highest surface on a probe line, and IS_UNDERSIDE is 1 if it was
+seen from below. CEILING and OBSTACLE are the pixel's lowest and highest surface, which includes the
+vertical faces that pass between probe lines. If the line meets no surface, CEILING is the cell's
+lowest. WALL_BOTTOM is the lower edge of the vertical faces that point at the pixel."""
 _INSET_CELLS: Final = 0.5 / PIXELS_PER_CELL
 """A face is an obstacle in the first pixel whose centre is on its solid side."""
 _NOMINAL_CELL_M: Final = 0.5
@@ -113,6 +113,14 @@ def _record_extents(
             codes = crossings[x - x % PIXELS_PER_CELL + i, y - y % PIXELS_PER_CELL + j, layer]
             if not codes[FLOOR]:
                 codes[CEILING] = min(codes[CEILING] or bottom, bottom)
+        normal_z = (b[0] - a[0]) * (c[1] - a[1]) - (c[0] - a[0]) * (b[1] - a[1])
+        if math.hypot(normal_x, normal_y) > abs(normal_z):
+            crossings[x, y, layer, CEILING] = min(crossings[x, y, layer, CEILING], bottom)
+            x = math.floor((center_x - normal_x * scale) * PIXELS_PER_CELL)
+            y = math.floor((center_y - normal_y * scale) * PIXELS_PER_CELL)
+            if 0 <= x < crossings.shape[0] and 0 <= y < crossings.shape[1]:
+                codes = crossings[x, y, layer]
+                codes[WALL_BOTTOM] = min(codes[WALL_BOTTOM] or bottom, bottom)
 
 
 @compile_kernel(nogil=True)

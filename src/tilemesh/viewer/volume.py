@@ -36,7 +36,9 @@ from tilemesh.viewer.tile_geometry import (
 )
 
 _SLAB_CELLS: Final = 0.5
-"""The assumed thickness of a slab or a flight of stairs that was seen only from below."""
+"""The assumed thickness of a slab or a flight of stairs that was seen from one side only."""
+_MIN_SHEET_CELLS: Final = 0.05
+"""Crossings that are nearer to each other are the same side of a slab."""
 
 
 class Volume:
@@ -126,9 +128,19 @@ def probe_floor(
 @compile_kernel(nogil=True)
 def probe_ceiling(column: NDArray[np.uint8], line: NDArray[np.uint8], end_layer: int) -> float:
     """Return the height up to which a run of free cells that stops at `end_layer` is open."""
-    if end_layer < len(column) and column[end_layer] == CELL_OCCUPIED and line[end_layer, CEILING]:
-        return float(end_layer + (line[end_layer, CEILING] - 1) / CROSSING_STEPS)
-    return float(end_layer)
+    last = line[end_layer - 1]
+    if last[FLOOR] | last[OBSTACLE] and last[CEILING] > CROSSING_STEPS // 2:
+        # A surface just below a cell's face belongs to the cell above, and leaves this one free.
+        return float(end_layer - 1 + (last[CEILING] - 1) / CROSSING_STEPS)
+    if end_layer == len(column) or column[end_layer] != CELL_OCCUPIED:
+        return float(end_layer)
+    codes = line[end_layer]
+    height = end_layer + max(codes[CEILING] - 1, 0) / CROSSING_STEPS
+    if codes[FLOOR] and not codes[IS_UNDERSIDE]:
+        top = end_layer + (codes[FLOOR] - 1) / CROSSING_STEPS
+        if top - height < _MIN_SHEET_CELLS:
+            return float(min(end_layer, top - _SLAB_CELLS))
+    return float(height)
 
 
 @compile_kernel(nogil=True)

@@ -6,23 +6,18 @@ from typing import Final
 
 import numpy as np
 import yaml
+from numpy.typing import NDArray
 from PIL import Image
+from scipy import ndimage
 
 from tilemesh.viewer.exports.content import ExportContent
-from tilemesh.viewer.floor_plan import Space
+from tilemesh.viewer.floor_plan import WALKABLE_SPACES, FloorPlan, Space, mark_level_pixels
 
 _FREE: Final = 254
 _OCCUPIED: Final = 0
 _UNKNOWN: Final = 205
-_GRAY_LEVELS: Final = {
-    Space.UNKNOWN: _UNKNOWN,
-    Space.FREE: _FREE,
-    Space.BLOCKED: _OCCUPIED,
-    Space.HOLE: _OCCUPIED,
-    Space.LOW: _FREE,
-    Space.SLOPE: _OCCUPIED,
-}
-"""For a ground robot, which fits under a low ceiling and cannot be assumed to climb stairs."""
+_MAX_WHEEL_STEP_M: Final = 0.1
+"""The most by which the ground rises within 3 x 3 pixels of a free one."""
 
 
 class _Dumper(yaml.SafeDumper):
@@ -34,14 +29,33 @@ _Dumper.add_implicit_resolver(
 )
 
 
+def mark_drivable_pixels(plan: FloorPlan) -> NDArray[np.bool_]:
+    """Mark the ground for a robot, which fits under a low ceiling and climbs no step or slope."""
+    is_walkable = np.isin(plan.spaces, WALKABLE_SPACES)
+    # The model spreads a kerb's height over the pixels on both sides of it.
+    highest_m = ndimage.maximum_filter(np.where(is_walkable, plan.elevation_m, -np.inf), 3)
+    lowest_m = ndimage.minimum_filter(np.where(is_walkable, plan.elevation_m, np.inf), 3)
+    is_step = highest_m - lowest_m > _MAX_WHEEL_STEP_M
+    is_smooth = is_walkable & ~is_step & mark_level_pixels(plan.elevation_m)
+    if not is_smooth.any():
+        return np.asarray(is_smooth)
+    # Steps surround the top of a low obstacle and the bottom of a trench.
+    offsets_m = np.abs(
+        plan.elevation_m - np.quantile(plan.elevation_m[is_smooth], 0.5, method="lower")
+    )
+    is_floor = is_smooth & (offsets_m <= _MAX_WHEEL_STEP_M)
+    return np.asarray(ndimage.binary_propagation(is_floor, mask=is_smooth))
+
+
 def write_occupancy_maps(content: ExportContent, path: Path) -> None:
     """The first floor takes the name of `path`; the others add `_floorNN` to it."""
-    gray_levels = np.array([_GRAY_LEVELS[space] for space in Space], np.uint8)
     origin = content.map.grid.origin
     for floor in content.floors:
         stem = path.stem if floor is content.floors[0] else f"{path.stem}_floor{floor.index:02d}"
         plan = content.map.get_floor_plan(content.snapshot, floor)
-        Image.fromarray(gray_levels[plan.spaces].T[::-1]).save(path.with_name(f"{stem}.pgm"))
+        gray_levels = np.where(plan.spaces == Space.UNKNOWN, _UNKNOWN, _OCCUPIED).astype(np.uint8)
+        gray_levels[mark_drivable_pixels(plan)] = _FREE
+        Image.fromarray(gray_levels.T[::-1]).save(path.with_name(f"{stem}.pgm"))
         description = {
             "image": f"{stem}.pgm",
             "mode": "trinary",

@@ -16,6 +16,7 @@ const END_HINTS = {
   edge: "Measured from the hole's mapped edge, which is inside the red area.",
   bottom: "Measured to the bottom of the drop.",
   unmapped_bottom: "The bottom of the drop is not mapped, so it may be deeper.",
+  unknown: "Nothing is mapped at a tapped point, so its height is unknown.",
 };
 
 function createResult([first, second]) {
@@ -23,14 +24,15 @@ function createResult([first, second]) {
   if (first.error) return createCard("warning", "Measuring failed", createHint(first.error));
   if (!first.kind) return createCard("", "Measuring…");
   const kinds = [...new Set([first.kind, second.kind])];
+  const isUnknown = kinds.includes("unknown");
   const bound = kinds.includes("unmapped_bottom") ? "at least " : "";
   const [dx, dy, dz] = first.position.map((value, axis) => second.position[axis] - value);
   return createCard(
-    "",
+    isUnknown ? "warning" : "",
     `Distance: ${bound}${formatLength(Math.hypot(dx, dy, dz))}`,
     createDefinitionList({
       Horizontal: formatLength(Math.hypot(dx, dy)),
-      Vertical: bound + formatLength(Math.abs(dz)),
+      Vertical: isUnknown ? "Unknown" : bound + formatLength(Math.abs(dz)),
     }),
     ...kinds.map((kind) => END_HINTS[kind] && createHint(END_HINTS[kind])),
   );
@@ -53,6 +55,11 @@ export function createMeasureTool() {
   watchState(["measurement"], () => {
     const clearButton = createButton("Clear", () => updateState({ measurement: [] }));
     updateChildren(panel, createResult(state.measurement), state.measurement.length && clearButton);
+  });
+  let { atS } = state;
+  watchState(["atS"], () => {
+    if (atS !== state.atS) updateState({ measurement: [] });
+    atS = state.atS;
   });
   const handlePick = (point) => {
     const taps = state.measurement.length === 1 ? [...state.measurement, point] : [point];

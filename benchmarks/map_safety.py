@@ -1,0 +1,53 @@
+"""Counts the tablet's unsafe answers and false alarms on seeded buildings with hazards.
+
+python -m benchmarks.map_safety OUTPUT_DIRECTORY [--first-seed N] [--count N] [--jobs N]
+
+A run that OUTPUT_DIRECTORY already holds is checked again without a new flight.
+"""
+
+import argparse
+import functools
+import math
+from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
+
+from testbed.hazard_buildings import create_scenario
+from testbed.map_safety import count_findings
+from tilemesh import api
+
+
+def check_building(seed, output_directory, times_s, route_count):
+    directory = output_directory / str(seed)
+    if not (directory / "run").exists():
+        directory.mkdir(parents=True, exist_ok=True)
+        api.run_mission(create_scenario(directory, seed), directory / "run", workers=1)
+    return count_findings(directory / "run", times_s, route_count)
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("output_directory", type=Path)
+    parser.add_argument("--first-seed", type=int, default=1000)
+    parser.add_argument("--count", type=int, default=100)
+    parser.add_argument("--at-s", type=float, nargs="+", default=[20, 40, math.inf])
+    parser.add_argument("--route-count", type=int, default=60, help="for each building and time")
+    parser.add_argument("--jobs", type=int, default=4)
+    arguments = parser.parse_args()
+    check = functools.partial(
+        check_building,
+        output_directory=arguments.output_directory,
+        times_s=arguments.at_s,
+        route_count=arguments.route_count,
+    )
+    seeds = range(arguments.first_seed, arguments.first_seed + arguments.count)
+    with ProcessPoolExecutor(arguments.jobs) as executor:
+        runs = list(executor.map(check, seeds))
+    totals = [sum((run[at_s] for run in runs), Counter()) for at_s in arguments.at_s]
+    print(f"{'at_s':50}", *(f"{at_s:8g}" for at_s in arguments.at_s))
+    for name in sorted({name for run in runs for counts in run.values() for name in counts}):
+        print(f"{name:50}", *(f"{total[name]:8}" for total in totals))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,166 @@
+"""Finds the edges of a surface beyond which a person would fall, for plans and routes alike.
+
+Each test is relative to the surface on which the person stands, whatever its floor's level.
+Heights are in cells above the first layer.
+"""
+
+import math
+from typing import Final
+
+import numpy as np
+from numpy.typing import NDArray
+
+from tilemesh.kernels import compile_kernel
+from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED
+from tilemesh.viewer.tile_geometry import CROSSING_STEPS, FLOOR, IS_UNDERSIDE, WALL_BOTTOM
+from tilemesh.viewer.volume import probe_floor
+
+MIN_DROP_M: Final = 0.5
+_MIN_WALL_DEPTH_M: Final = 0.15
+"""A wall that continues this far below the floor around a gap is the side of a hole."""
+_MIN_CRACK_NEIGHBOR_COUNT: Final = 7
+"""The mesh is not watertight: a probe line amid this many pixels of floor may pass a crack."""
+_FLOOR_REACH_CELLS: Final = 0.25
+"""A floor this near to the cell above can occupy that cell too."""
+_ROOM_PIXELS: Final = 3
+"""A wall that was seen from a room has a free cell within this distance."""
+
+
+@compile_kernel(nogil=True)
+def has_drop(
+    cells: NDArray[np.uint8],
+    crossings: NDArray[np.uint8],
+    x: int,
+    y: int,
+    floor: float,
+    cell_m: float,
+) -> bool:
+    """Return whether the pixel (x, y) is lower ground or a shaft beside a surface at `floor`.
+
+    Every cell of a narrow shaft holds some of its wall, so only that wall shows the shaft.
+    """
+    column, line, step = cells[x, y], crossings[x, y], MIN_DROP_M / cell_m
+    layer = int(floor) + 1
+    layer += layer < len(column) and column[layer] != CELL_FREE
+    if layer >= len(column) or column[layer] != CELL_FREE:
+        return False
+    surface = probe_floor(column, line, layer, 0)[0]
+    if surface >= floor - step:
+        return False
+    has_bottom = not (math.isnan(surface) or math.isnan(_find_top(line, surface - 0.1, floor)))
+    # A riser ends at the tread below, and the side of a hole continues under all its neighbours.
+    lowest_floor, neighbor_count = floor, 0
+    for i in _list_window(x, 1, cells.shape[0]):
+        for j in _list_window(y, 1, cells.shape[1]):
+            top = _find_top(crossings[i, j], floor - step, floor + step)
+            if not math.isnan(top):
+                lowest_floor, neighbor_count = min(top, lowest_floor), neighbor_count + 1
+    if has_bottom and neighbor_count < _MIN_CRACK_NEIGHBOR_COUNT:
+        return True
+    return _has_wall_below(line, lowest_floor, _MIN_WALL_DEPTH_M, cell_m)
+
+
+@compile_kernel(nogil=True)
+def _has_wall_below(line: NDArray[np.uint8], floor: float, depth_m: float, cell_m: float) -> bool:
+    """Return whether a wall that faces the pixel of `line` reaches `depth_m` below `floor`.
+
+    A wall that also rises above `floor` is that of two storeys, whose foot may be unseen.
+    """
+    step = MIN_DROP_M / cell_m
+    is_below = _has_wall(line, floor - 1.5 * step, floor - depth_m / cell_m)
+    return is_below and not _has_wall(line, floor + 1.5 * step, floor + 3 * step)
+
+
+@compile_kernel(nogil=True)
+def open_shafts(
+    cells: NDArray[np.uint8], crossings: NDArray[np.uint8], cell_m: float
+) -> NDArray[np.uint8]:
+    """Return `crossings` without the surface that overhangs the wall of a narrow shaft.
+
+    That surface can close the shaft. A wall of the storey below differs by its ceiling, or by the
+    free cells from which it was seen.
+    """
+    opened, step = crossings.copy(), MIN_DROP_M / cell_m
+    for x, y, z in np.ndindex(cells.shape):
+        if not crossings[x, y, z, FLOOR] or crossings[x, y, z, IS_UNDERSIDE]:
+            continue
+        line, floor = crossings[x, y], z + (crossings[x, y, z, FLOOR] - 1) / CROSSING_STEPS
+        if _has_wall_below(line, floor, 0.9 * MIN_DROP_M, cell_m):
+            first = max(int(floor - 3 * step), 0)
+            is_room = line[first:z, FLOOR].any()
+            for i in _list_window(x, _ROOM_PIXELS, cells.shape[0]):
+                for j in _list_window(y, _ROOM_PIXELS, cells.shape[1]):
+                    is_room |= (cells[i, j, first:z] == CELL_FREE).any()
+            if not is_room:
+                opened[x, y, z, FLOOR] = 0
+    return opened
+
+
+@compile_kernel(nogil=True)
+def _list_window(center: int, radius: int, size: int) -> range:
+    return range(max(center - radius, 0), min(center + radius + 1, size))
+
+
+@compile_kernel(nogil=True)
+def _find_top(line: NDArray[np.uint8], low: float, high: float) -> float:
+    """Return the highest surface that faces up between `low` and `high`, or NaN."""
+    for layer in range(min(int(high), len(line) - 1), max(int(low), 0) - 1, -1):
+        height = layer + (line[layer, FLOOR] - 1) / CROSSING_STEPS
+        if line[layer, FLOOR] and not line[layer, IS_UNDERSIDE] and low <= height <= high:
+            return float(height)
+    return math.nan
+
+
+@compile_kernel(nogil=True)
+def has_unseen_gap(
+    cells: NDArray[np.uint8], crossings: NDArray[np.uint8], x: int, y: int, floor: float
+) -> bool:
+    """Return whether (x, y) is in a gap of a surface at `floor` that could hide a hole.
+
+    The overhang can leave two pixels of a hole. Along a wall, rays miss a whole strip of pixels.
+    """
+    if not (0 <= x < cells.shape[0] and 0 <= y < cells.shape[1]):
+        return False
+    layer = int(floor + _FLOOR_REACH_CELLS)
+    ground, body = slice(max(int(floor) - 1, 0), layer + 3), slice(layer + 1, layer + 3)
+    if crossings[x, y, ground, FLOOR].any() or (cells[x, y, body] == CELL_OCCUPIED).any():
+        return False
+    gap_count, is_at_wall = 0, min(x, y, cells.shape[0] - 1 - x, cells.shape[1] - 1 - y) == 0
+    for i in _list_window(x, 1, cells.shape[0]):
+        for j in _list_window(y, 1, cells.shape[1]):
+            is_wall = bool((cells[i, j, body] == CELL_OCCUPIED).any())
+            is_at_wall |= is_wall
+            gap_count += not (is_wall or crossings[i, j, ground, FLOOR].any())
+    return gap_count > (3 if is_at_wall else 1)
+
+
+@compile_kernel(nogil=True)
+def _has_wall(line: NDArray[np.uint8], low: float, high: float) -> bool:
+    """Return whether a wall faces the pixel below `high`, in the cell of `low` or above."""
+    for layer in range(max(int(low), 0), min(int(high) + 1, len(line))):
+        code = line[layer, WALL_BOTTOM]
+        if code and layer + (code - 1) / CROSSING_STEPS <= high:
+            return True
+    return False
+
+
+@compile_kernel(nogil=True)
+def mark_rims(
+    cells: NDArray[np.uint8],
+    crossings: NDArray[np.uint8],
+    floors: NDArray[np.float64],
+    cell_m: float,
+) -> NDArray[np.bool_]:
+    """Return the pixels of `floors` beside a drop, those beside an unseen gap, and the drops."""
+    marks = np.zeros((3, *floors.shape), np.bool_)
+    for x, y in np.ndindex(floors.shape):
+        if math.isnan(floors[x, y]):
+            continue
+        for i in _list_window(x, 1, floors.shape[0]):
+            for j in _list_window(y, 1, floors.shape[1]):
+                if abs(floors[i, j] - floors[x, y]) * cell_m <= MIN_DROP_M:
+                    continue
+                if has_drop(cells, crossings, i, j, float(floors[x, y]), cell_m):
+                    marks[0, x, y] = marks[2, i, j] = True
+                marks[1, x, y] |= has_unseen_gap(cells, crossings, i, j, float(floors[x, y]))
+    return marks

@@ -1,0 +1,143 @@
+"""Seeded buildings with shafts, trenches, holes, slopes, rails, beams, split levels and roof decks.
+
+Each is a hall of 18 x 12 m, made of boxes at random sizes, and turned and shifted against the grid.
+"""
+
+import itertools
+
+import numpy as np
+import trimesh
+
+from tilemesh import api
+
+LAYOUTS = ("dock", "sloping deck", "split level", "roof deck")
+LENGTH_M, WIDTH_M = 18, 12
+RAMP_WIDTH_M = 2.4
+
+
+def get_layout(seed):
+    return LAYOUTS[seed % len(LAYOUTS)]
+
+
+def create_box(x0, y0, z0, x1, y1, z1, rise_m=0.0):
+    """Return a box whose end at `x1` is lifted by `rise_m`."""
+    box = trimesh.creation.box(bounds=[(x0, y0, z0), (x1, y1, z1)])
+    box.vertices[:, 2] += rise_m * (box.vertices[:, 0] - x0) / (x1 - x0)
+    return box
+
+
+def create_deck(outline, bottom_m, level_m, holes):
+    """Return the boxes that fill the rectangle `outline` around the rectangles in `holes`."""
+    boxes = []
+    for x0, x1 in itertools.pairwise(sorted({x for item in (outline, *holes) for x in item[::2]})):
+        cuts = sorted(hole[1::2] for hole in holes if hole[0] <= x0 and x1 <= hole[2])
+        ys = [outline[1], *itertools.chain(*cuts), outline[3]]
+        spans = zip(ys[::2], ys[1::2], strict=True)
+        boxes += [create_box(x0, y0, bottom_m, x1, y1, level_m) for y0, y1 in spans if y0 < y1]
+    return boxes
+
+
+def create_walls(height_m):
+    """Return four walls, with a door at x = 0."""
+    return [
+        create_box(-0.2, -0.2, 0, LENGTH_M + 0.2, 0, height_m),
+        create_box(-0.2, WIDTH_M, 0, LENGTH_M + 0.2, WIDTH_M + 0.2, height_m),
+        create_box(LENGTH_M, 0, 0, LENGTH_M + 0.2, WIDTH_M, height_m),
+        create_box(-0.2, 0, 0, 0, 5, height_m),
+        create_box(-0.2, 7, 0, 0, WIDTH_M, height_m),
+        create_box(-0.2, 5, 2.1, 0, 7, height_m),
+    ]
+
+
+def create_roof(height_m):
+    return create_box(-0.2, -0.2, height_m, LENGTH_M + 0.2, WIDTH_M + 0.2, height_m + 0.2)
+
+
+def draw_holes(random, xs, ys):
+    """Return a hole of 0.5 to 1.2 m, or a trench, near each corner of the lattice `xs` by `ys`."""
+    holes = []
+    for corner in itertools.product(xs, ys):
+        size_m = np.full(
+            2, random.choice([0.5, random.uniform(0.5, 0.8), random.uniform(0.8, 1.2)])
+        )
+        if random.random() < 0.25:
+            size_m[random.integers(2)] = random.uniform(1.2, 1.8)
+        low = corner + random.uniform(0, 0.5, 2)
+        holes.append((*low, *(low + size_m)))
+    return holes
+
+
+def draw_dock(random):
+    """Return the boxes and levels of a hall with a dock, a kerb, a rail, a beam and a low slab."""
+    dock_m, ceiling_m = random.uniform(0.7, 1.4), random.uniform(3.4, 4.2)
+    x, kerb_m = random.uniform(1, 1.5), random.uniform(0.18, 0.3)
+    slab_m, soffit_m = random.uniform(1.0, 1.7), random.uniform(1.7, 2.2)
+    beam_x, beam_m = random.uniform(9.5, 10.5), soffit_m - random.uniform(0.3, 0.5)
+    tube_m = random.uniform(0.04, 0.1)
+    boxes = [
+        *create_walls(ceiling_m),
+        create_roof(ceiling_m),
+        create_box(14, 0, 0, LENGTH_M, WIDTH_M, dock_m),
+        create_box(7, 0, -0.25, 14, RAMP_WIDTH_M, 0, dock_m),
+        create_box(x, 0.5, 0, x + 3, 0.5 + random.uniform(0.5, 1), kerb_m),
+        create_box(4.5, 9.5, slab_m, 7.5, WIDTH_M, slab_m + random.uniform(0.2, 0.5)),
+        create_box(8.5, 9.5, soffit_m, 12, WIDTH_M, soffit_m + 0.2),
+        create_box(beam_x, 9.5, beam_m, beam_x + random.uniform(0.15, 0.4), WIDTH_M, soffit_m),
+        *(create_box(0, 10, z, 3.5, 10 + tube_m, z + tube_m) for z in (0.5, 1.05)),
+    ]
+    return boxes, [0, dock_m]
+
+
+def draw_upper_deck(random, has_roof):
+    level_m, thickness_m = random.uniform(2.7, 3.4), random.uniform(0.15, 0.4)
+    top_m = level_m + (2.8 if has_roof else random.uniform(0.8, 1.3))
+    holes = [(4, 0, 14, RAMP_WIDTH_M), *draw_holes(random, (2, 5.8, 9.6, 13.4), (4.2, 8))]
+    boxes = [
+        *create_walls(top_m),
+        *[create_roof(top_m)] * has_roof,
+        create_box(3, 0, -0.2, 14, RAMP_WIDTH_M, 0, level_m),
+        *create_deck((0, 0, LENGTH_M, WIDTH_M), level_m - thickness_m, level_m, holes),
+    ]
+    return boxes, [0, level_m]
+
+
+def draw_split_level(random):
+    rise_m = random.uniform(1.3, 1.9)
+    top_m = 2 * rise_m
+    boxes = [
+        *create_walls(top_m + 2.7),
+        create_roof(top_m + 2.7),
+        create_box(6, 0, -0.25, 13, RAMP_WIDTH_M, 0, rise_m),
+        create_box(13, 0, 0, LENGTH_M, WIDTH_M, rise_m),
+        create_box(6, WIDTH_M - RAMP_WIDTH_M, top_m - 0.25, 13, WIDTH_M, top_m, -rise_m),
+        *create_deck((0, 0, 6, WIDTH_M), top_m - 0.25, top_m, draw_holes(random, [1.5], (2, 6))),
+    ]
+    return boxes, [0, rise_m, top_m]
+
+
+def create_scenario(directory, seed):
+    """Write the building of `seed` into `directory`, and return its scenario."""
+    random, layout = np.random.default_rng(seed), get_layout(seed)
+    if layout == "dock":
+        boxes, levels_m = draw_dock(random)
+    elif layout == "split level":
+        boxes, levels_m = draw_split_level(random)
+    else:
+        boxes, levels_m = draw_upper_deck(random, has_roof=layout == "sloping deck")
+    outline = (*-random.uniform((3.5, 0.5), (4, 1)), LENGTH_M + 0.5, WIDTH_M + 0.5)
+    depth_m = random.uniform(1, 3)
+    boxes += create_deck(outline, -depth_m, 0, draw_holes(random, (2.5, 6.3, 10.1), (3.6, 7)))
+    boxes += create_deck(outline, -depth_m - 0.2, -depth_m, [])
+    transform = trimesh.transformations.rotation_matrix(
+        random.choice([0, *random.uniform(0, 2 * np.pi, 2)]), (0, 0, 1)
+    )
+    transform[2, 0] = random.uniform(0.03, 0.15) * (layout == "sloping deck")
+    trimesh.util.concatenate(boxes).apply_transform(transform).export(directory / "site.ply")
+    entrance = (transform @ (-2, 6, 1, 1))[:3].tolist()
+    (directory / "site.toml").write_text(
+        f"duration_s = 70\ndrain_s = 20\n"
+        f"[swarm]\ndrones = {6 + 2 * len(levels_m)}\nhotspot_drones = 0\n"
+        f'[building]\nkind = "mesh"\npath = "site.ply"\nup_axis = "z"\nscale = 1\n'
+        f"entrance = {entrance}\n"
+    )
+    return api.load_scenario(directory / "site.toml", seed=seed)

@@ -1,0 +1,172 @@
+"""Compares the tablet's plans, ROS maps and routes with ray casts into the true building."""
+
+from collections import Counter
+
+import numpy as np
+from numpy.lib.stride_tricks import sliding_window_view
+
+from testbed.walkable_space import RAY_OFFSET_M, list_reachable_points
+from tilemesh.graphics.triangles import compute_area_vectors
+from tilemesh.runtime.run_directory import RunDirectory
+from tilemesh.viewer.archive import find_tablet_directory
+from tilemesh.viewer.exports.occupancy_maps import mark_drivable_pixels
+from tilemesh.viewer.floor_plan import WALKABLE_SPACES, Space
+from tilemesh.viewer.routing import DEFAULT_PERSON
+from tilemesh.viewer.tablet_map import TabletMap
+from tilemesh.world.raycast import RayCaster
+from tilemesh.world.world import load_building
+
+LIFT_M = 0.45
+"""Rays start this far above a mapped floor."""
+DROP_M = 0.65
+KERB_M = 0.15
+HEADROOM_TOLERANCE_M = 0.15
+PIXEL_M = 0.25
+LEDGE_M = 0.5 - PIXEL_M / 2
+"""The stated distance from drops, less the rounding of an edge to pixels."""
+ANGLES = np.arange(16) * np.pi / 8
+DIRECTIONS = np.column_stack([np.cos(ANGLES), np.sin(ANGLES), 0 * ANGLES])
+
+
+def measure_distances(caster, points, direction, lift_m=LIFT_M):
+    return caster.cast(points + RAY_OFFSET_M + (0, 0, lift_m), direction)[0]
+
+
+def measure_depths(caster, points):
+    return measure_distances(caster, points, (0, 0, -1)) - LIFT_M
+
+
+def measure_headrooms(caster, points):
+    return sum(measure_distances(caster, points, (0, 0, z)) for z in (-1, 1))
+
+
+def mark_wall_points(caster, points):
+    """Mark the `points` just inside a wall, from which vertical rays pass through the slab."""
+    normals = compute_area_vectors(caster.building.vertices[caster.building.faces].astype(float))
+    hits = [caster.cast(points + RAY_OFFSET_M + (0, 0, LIFT_M), d, PIXEL_M)[1] for d in DIRECTIONS]
+    return np.any(
+        [
+            (faces >= 0) & (normals[faces] @ d > 0)
+            for faces, d in zip(hits, DIRECTIONS, strict=True)
+        ],
+        axis=0,
+    )
+
+
+def mark_drops(caster, points, direction, distance_m):
+    """Mark the `points` from which a free move of `distance_m` ends over a drop."""
+    is_open = measure_distances(caster, points, direction) > distance_m
+    return is_open & (measure_depths(caster, points + direction * distance_m) > DROP_M)
+
+
+def mark_near_drops(caster, points, radius_m):
+    distances_m = np.arange(radius_m, 0, -PIXEL_M / 2)
+    marks = [mark_drops(caster, points, d, r) for d in DIRECTIONS for r in distances_m]
+    return np.any(marks, axis=0)
+
+
+def check_plan(caster, plan, origin):
+    """Return the true surface points, or the pixels' positions, by the name of their count."""
+    x, y = (np.indices(plan.spaces.shape) + 0.5) * plan.pixel_m
+    positions = np.stack([x + origin[0], y + origin[1], plan.floor.level_m + plan.elevation_m], -1)
+    is_walkable, is_drivable = np.isin(plan.spaces, WALKABLE_SPACES), mark_drivable_pixels(plan)
+    is_walkable[is_walkable] = ~mark_wall_points(caster, positions[is_walkable])
+    points = positions[is_walkable]
+    depths_m = measure_depths(caster, points)
+    true_z = np.full(x.shape, np.nan)
+    true_z[is_walkable] = points[:, 2] - depths_m.clip(max=10)
+    windows = sliding_window_view(np.pad(true_z, 2, constant_values=np.nan), (5, 5))
+    is_flat = (np.ptp(windows, axis=(2, 3)) < 0.02) & (np.abs(true_z - plan.floor.level_m) < 0.16)
+    true_z[~is_drivable] = np.nan
+    is_marked = np.isin(plan.spaces, (Space.HOLE, Space.BLOCKED))
+    is_edge, is_kerb = np.zeros(len(points), bool), np.zeros_like(is_walkable)
+    for direction in DIRECTIONS[::4].round().astype(int):
+        shift = -direction[:2]
+        is_unmarked = ~np.roll(is_marked, shift, (0, 1))[is_walkable]
+        is_edge |= is_unmarked & mark_drops(caster, points, direction, plan.pixel_m)
+        is_kerb |= true_z - np.roll(true_z, shift, (0, 1)) > KERB_M
+    excess_m = plan.headroom_m[is_walkable] - measure_headrooms(caster, points)
+    return {
+        "walkable pixels": points,
+        "unsafe: walkable pixel over a drop": points[depths_m > DROP_M],
+        "unsafe: walkable pixel beside an unmarked drop": points[is_edge],
+        "unsafe: pixel overstates its headroom": points[excess_m > HEADROOM_TOLERANCE_M],
+        "drivable pixels": positions[is_drivable],
+        "unsafe: kerb between drivable pixels": positions[is_kerb],
+        "false alarm: flat pixel is not drivable": positions[is_flat & ~is_drivable],
+    }
+
+
+def check_decks(caster, plans, origin, points):
+    """Look up the walkable `points` that are clear of drops, on the plan that shows them best."""
+    points = points[~mark_near_drops(caster, points, 3 * PIXEL_M)]
+    pixels = tuple(((points - origin)[:, :2] // plans[0].pixel_m).astype(int).T)
+    spaces = np.array([plan.spaces[pixels] for plan in plans])
+    errors_m = np.abs([p.floor.level_m + p.elevation_m[pixels] - points[:, 2] for p in plans])
+    is_shown = (np.isin(spaces, WALKABLE_SPACES) & (errors_m < LIFT_M)).any(axis=0)
+    is_red = np.choose(errors_m.argmin(axis=0), spaces) == Space.HOLE
+    return {
+        "true floor points": points,
+        "false alarm: true floor is walkable on no plan": points[~is_shown],
+        "false alarm: true floor is red": points[~is_shown & is_red],
+    }
+
+
+def check_route(caster, route):
+    """Return the points of `route` by the name of their count."""
+    points = np.array(route.points)
+    ranges_m = np.array([measure_distances(caster, points, d, lift_m=0.9) for d in DIRECTIONS])
+    widths_m = sum(np.split(ranges_m, 2)).min(axis=0)
+    steps = np.diff(points, axis=0, append=points[-1:] + RAY_OFFSET_M)
+    lifts_m = np.arange(DROP_M, DEFAULT_PERSON.height_m - HEADROOM_TOLERANCE_M, 0.03)
+    hits = [caster.cast(np.add(points, (0, 0, lift_m)), steps, 1.0)[1] >= 0 for lift_m in lifts_m]
+    marks = {
+        "unsafe: route over a drop": measure_depths(caster, points) > DROP_M,
+        "unsafe: route beside a drop with no warning": (
+            mark_near_drops(caster, points, LEDGE_M) & (route.ledge is None)
+        ),
+        "unsafe: route through a surface": np.any(hits, axis=0),
+        "unsafe: route overstates its headroom": (
+            route.min_headroom_m > measure_headrooms(caster, points) + HEADROOM_TOLERANCE_M
+        ),
+        "unsafe: route overstates its width": route.tightest.width_m > widths_m + PIXEL_M,
+    }
+    findings = {name: points[mark] for name, mark in marks.items()}
+    if route.ledge is not None and not mark_near_drops(caster, points, 1.0).any():
+        findings["false alarm: warning with no drop within 1 m"] = np.array([route.ledge])
+    return findings
+
+
+def list_findings(run_directory, times_s, route_count):
+    """Yield (at_s, name, positions). A route counts once, at its first such position."""
+    caster = RayCaster(load_building(RunDirectory(run_directory).read_scenario()))
+    tablet_map = TabletMap(find_tablet_directory(run_directory))
+    origin, random = tablet_map.grid.origin, np.random.default_rng(0)
+    points = list_reachable_points(caster, DEFAULT_PERSON.width_m, DEFAULT_PERSON.height_m)
+    wall_counts = np.isfinite([measure_distances(caster, points, d) for d in DIRECTIONS]).sum(
+        axis=0
+    )
+    points = random.permutation(points[wall_counts > len(DIRECTIONS) / 2])[:5000]
+    for at_s in times_s:
+        snapshot = tablet_map.archive.read_snapshot(at_s)
+        plans = [tablet_map.get_floor_plan(snapshot, floor) for floor in tablet_map.floors]
+        findings = [check_plan(caster, plan, origin) for plan in plans]
+        findings.append(check_decks(caster, plans, origin, points))
+        for start, target in points[: 2 * route_count].reshape(-1, 2, 3):
+            floor = min(tablet_map.floors, key=lambda floor: abs(floor.level_m - target[2]))
+            start_m = tuple(np.add(start, (0, 0, 1)))
+            route = tablet_map.find_route(
+                snapshot, DEFAULT_PERSON, floor, *target[:2], start=start_m, z_m=target[2]
+            )
+            findings.append({"false alarm: no route" if route.reason else "routes": target[None]})
+            if not route.reason:
+                findings.append({k: v[:1] for k, v in check_route(caster, route).items()})
+        yield from ((at_s, *item) for finding in findings for item in finding.items())
+
+
+def count_findings(run_directory, times_s, route_count):
+    """Return a Counter for each of `times_s`."""
+    counts = {at_s: Counter() for at_s in times_s}
+    for at_s, name, positions in list_findings(run_directory, times_s, route_count):
+        counts[at_s][name] += len(positions)
+    return counts

@@ -1,0 +1,67 @@
+"""Shafts, holes in slopes and open edges, on the plan and on routes."""
+
+import numpy as np
+import pytest
+
+from tests.viewer.box_maps import PERSON, BoxMap
+from tilemesh.viewer.floor_plan import WALKABLE_SPACES, Space
+from tilemesh.viewer.measurement import resolve_end
+
+
+def build_shaft(open_pixels, has_wall=True):
+    """Return solid ground with a shaft from (5, 5) to (5.5, 5.5), in which no cell is free."""
+    building = BoxMap(origin_z=-1.5)
+    building.volume.crossings[:, :, :3] = 0
+    building.volume.crossings[open_pixels][..., 3, :] = 0
+    for y in (5, 5.25) * has_wall:
+        for z in (-0.75, -0.5, -0.25):
+            building.add_face((5, y, z), (5, y + 0.25, z), (5, y, z + 0.25))
+    return building
+
+
+@pytest.mark.parametrize(
+    "open_pixels",
+    [np.s_[20:22, 20:22], np.s_[20, 20], np.s_[:0]],
+    ids=["open", "overhung", "closed"],
+)
+def test_shaft_is_red_and_a_route_beside_it_is_flagged(open_pixels):
+    building = build_shaft(open_pixels)
+    assert (building.compute_plan(0).spaces[20:22, 20:22] == Space.HOLE).all()
+    building.add_box((4, 0, 0), (7, 5, 2.9))
+    building.add_box((4, 6.25, 0), (7, 12, 2.9))
+    assert building.find_route(PERSON, 0, 10, 6).ledge is not None
+
+
+def test_shaft_is_at_least_as_deep_as_its_mapped_wall():
+    building = build_shaft(np.s_[20:23, 20:23])
+    end = resolve_end(building.volume, building.compute_plan(0), (5.2, 5.3, 0), (5.2, 3, 0))
+    assert (end.kind, end.position[2]) == ("unmapped_bottom", pytest.approx(-0.75, abs=0.01))
+
+
+def test_unseen_gap_has_an_unknown_rim_and_routes_keep_away():
+    building = build_shaft(np.s_[20:22, 20:22], has_wall=False)
+    assert (building.compute_plan(0).spaces[19:23, 19:23] == Space.UNKNOWN).all()
+    route = building.find_route(PERSON, 0, 4.7, 5.25)
+    offsets_m = np.abs(np.array(route.points)[:, :2] - 5.25).max(axis=1) - 0.25
+    assert (offsets_m.min(), route.ledge) == (0.75, None)
+
+
+def test_open_edge_of_a_raised_deck_is_red_and_its_stairs_are_not():
+    building = BoxMap(openings=[(0, 0, 12, 12)])
+    building.add_box((8, 0, 0), (12, 12, 0.95))
+    for step in range(3):
+        building.add_box((6.5 + step / 2, 0, 0), (7 + step / 2, 3, 0.35 + 0.2 * step))
+    spaces = building.compute_plan(0).spaces
+    assert (spaces[31:34, 14:].T == (Space.FREE, Space.HOLE, Space.SLOPE)).all()
+    assert np.isin(spaces[:, :10], WALKABLE_SPACES).all()
+
+
+def test_hole_in_a_slope_is_widened_like_one_in_a_floor():
+    building = BoxMap(openings=[(2, 4, 9.5, 10)])
+    for x, y in np.ndindex(5, 12):
+        if (x, y) != (2, 6):
+            low = np.array([7 + x / 2, 4 + y / 2, 2.05 + 0.2 * x])
+            building.add_box(low, np.add(low, (0.5, 0.5, 0.1)))
+    spaces = building.compute_plan(1).spaces
+    assert (spaces[31:35, 27:31] == Space.HOLE).all()
+    assert (spaces[31:34, 26] == Space.SLOPE).all()

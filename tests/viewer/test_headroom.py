@@ -1,0 +1,34 @@
+"""Headroom is a lower bound, on the plan and on routes."""
+
+import numpy as np
+import pytest
+
+from tests.viewer.box_maps import PERSON, BoxMap
+from tilemesh.protocol.geometry import CELL_FREE
+from tilemesh.viewer.tile_geometry import CEILING, FLOOR
+
+
+def test_underside_at_the_top_of_a_free_cell_is_the_ceiling():
+    building = BoxMap()
+    building.add_box((6, 0, 1.47), (8, 12, 1.92))
+    building.volume.cells[12:16, :, 2] = CELL_FREE
+    assert building.compute_plan(0).headroom_m[28, 20] == pytest.approx(1.32, abs=0.01)
+    assert building.find_route(PERSON, 0, 10, 3).reason == "no_connection"
+
+
+def test_top_of_a_slab_is_no_ceiling():
+    building = BoxMap()
+    building.add_box((6, 0, 1.55), (8, 12, 1.92))
+    slab = building.volume.crossings[24:32, :, 3]
+    slab[..., CEILING] = slab[..., FLOOR]
+    assert 1.3 < building.compute_plan(0).headroom_m[28, 20] <= 1.4
+    assert building.find_route(PERSON, 0, 10, 3).reason == "no_connection"
+
+
+def test_beam_between_probe_lines_lowers_the_ceiling_of_its_cell():
+    building = BoxMap()
+    building.add_box((5, 0, 1.95), (8, 12, 2.9))
+    for y in np.arange(0, 12, 0.25):
+        building.add_face((6.2, y, 1.55), (6.2, y, 1.95), (6.2, y + 0.25, 1.55))
+    assert building.compute_plan(0).headroom_m[25] == pytest.approx(1.4, abs=0.01)
+    assert building.find_route(PERSON, 0, 10, 3).reason == "no_connection"

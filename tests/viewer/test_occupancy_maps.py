@@ -1,0 +1,44 @@
+"""A ROS map is free only where a wheel can roll."""
+
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+from PIL import Image
+
+from tests.viewer.box_maps import FLOORS, BoxMap
+from tilemesh.viewer.exports.occupancy_maps import write_occupancy_maps
+
+
+def export_free_pixels(building, floor, directory):
+    content = SimpleNamespace(
+        map=SimpleNamespace(
+            grid=building.grid, get_floor_plan=lambda *_: building.compute_plan(floor)
+        ),
+        floors=[FLOORS[floor]],
+        snapshot=None,
+        create_metadata=lambda _: {},
+    )
+    write_occupancy_maps(content, directory / "map.pgm")
+    return np.asarray(Image.open(directory / "map.pgm"))[::-1].T == 254
+
+
+@pytest.mark.parametrize(
+    ("step_m", "is_free"), [(-0.25, False), (-0.12, False), (0.12, False), (0.04, True)]
+)
+def test_trench_and_kerb_are_occupied_and_a_sill_is_free(tmp_path, step_m, is_free):
+    building = BoxMap(openings=[(4, 2, 6, 8)])
+    building.add_box((4, 2, 2.6), (6, 8, 3.15 + step_m))
+    free = export_free_pixels(building, 1, tmp_path)
+    assert (free[15:25, 7:33] == is_free).all()
+    free[15:25, 7:33] = True
+    assert free.all()
+
+
+def test_stairs_are_occupied_and_floor_is_free_under_a_low_ceiling(tmp_path):
+    building = BoxMap()
+    building.add_stairs(2, 8, 10)
+    building.add_box((2, 2, 1.4), (4, 4, 3))
+    free = export_free_pixels(building, 0, tmp_path)
+    assert not free[8:38, 32:40].any()
+    assert free[8:16, 8:16].all()
