@@ -6,7 +6,7 @@ import msgspec
 import numpy as np
 import pytest
 
-from tests.model.scenes import GRID, create_floor, measure_triangles, render_frames
+from tests.model.scenes import GRID, create_floor, render_frames
 from tests.model.test_unlearning import (
     CORNERS,
     MODEL,
@@ -17,6 +17,7 @@ from tests.model.test_unlearning import (
     each_sensor,
     get_cells,
     measure_area,
+    measure_centred_area,
 )
 from tilemesh.model.codec.sections import Section, join_sections, split_sections
 from tilemesh.model.errors import MalformedDataError
@@ -50,14 +51,8 @@ def fit_delta(store, state):
 
 
 def write_store(store, state):
-    return MODEL.merge_delta(state, *fit_delta(store, state))
-
-
-def measure_centred_area(state, low, high):
-    """Return the area of the triangles whose centres are in a box."""
-    centers, area_vectors = measure_triangles(MODEL, state)
-    is_inside = ((centers > low) & (centers < high)).all(axis=1)
-    return np.linalg.norm(area_vectors[is_inside], axis=1).sum()
+    base, payload = fit_delta(store, state)
+    return MODEL.merge_delta(state, base, payload) if payload else state
 
 
 def measure_hole_cover(state):

@@ -56,6 +56,13 @@ def measure_area(state, low=(0.6, 0, 0.4), high=(3.4, 4, 2.6)):
     return np.linalg.norm(measure_triangles(MODEL, state)[1], axis=1) @ shares
 
 
+def measure_centred_area(state, low=(0.6, 0, 0.4), high=(3.4, 4, 2.6)):
+    """Return the area of the triangles whose centres are in a box."""
+    centers, area_vectors = measure_triangles(MODEL, state)
+    is_inside = ((centers > low) & (centers < high)).all(axis=1)
+    return np.linalg.norm(area_vectors[is_inside], axis=1).sum()
+
+
 def get_cells(state):
     return MODEL.build_view(state, Quality.GEOMETRY).cells
 
@@ -103,7 +110,8 @@ def test_hidden_surface_stays():
 
 
 @each_sensor
-def test_thin_wall_post_and_slope_survive_grazing_rays(sensor):
+@pytest.mark.parametrize("measure_area", [measure_area, measure_centred_area])
+def test_thin_wall_post_and_slope_survive_grazing_rays(sensor, measure_area):
     post = create_box((1.03, 1.09), (2.03, 2.09), (0.15, 2.85))
     slope = [(x, y, 0.15 + 0.4 * y) for x in (2.6, 3.6) for y in (0, 3)]
     scene = [*ROOM, [(2.1, y, z) for y in (1, 3) for z in (0, 3)], *post, slope]

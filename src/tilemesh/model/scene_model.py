@@ -8,19 +8,32 @@ import numpy as np
 from tilemesh.model.appearance.blocks import CONFIDENCE_WEIGHTS, Appearance
 from tilemesh.model.appearance.model import AppearanceModel
 from tilemesh.model.codec import retraction_codec, time_codec
-from tilemesh.model.codec.sections import MAX_FRAMING_BYTES, Section, join_sections, split_sections
+from tilemesh.model.codec.cell_set_codec import decode_cell_set, encode_cell_set
+from tilemesh.model.codec.sections import (
+    MAX_FRAMING_BYTES,
+    THIN_SECTION_BYTES,
+    Section,
+    join_sections,
+    split_sections,
+)
 from tilemesh.model.codec.tile_codec import NO_REFERENCE, Codec, Content
 from tilemesh.model.field import observation_times, retraction, training, views
-from tilemesh.model.field.layout import SITE_COUNT
+from tilemesh.model.field.cell_sets import (
+    CellSet,
+    convert_to_mask,
+    create_cell_set,
+)
+from tilemesh.model.field.layout import PATCH_COUNT, SITE_COUNT
 from tilemesh.model.field.merge import merge_codes
 from tilemesh.model.field.observation_times import DeltaTimes
 from tilemesh.model.field.site_codes import BLANK_CODES, DELTA_KIND, SiteCodes
-from tilemesh.model.field.tile_state import FORMAT_VERSION, TileState, compute_digest
+from tilemesh.model.field.tile_state import FORMAT_VERSION, TIMED_VERSION, TileState, compute_digest
 from tilemesh.model.field.view_difference import compute_view_difference
 from tilemesh.model.field.views import TileView
 from tilemesh.model.kernel import ChargeOperations, Integers, ignore_operations
 from tilemesh.model.merge_rules import load_merge_rule
 from tilemesh.model.sampling import coverage, mapped_tile
+from tilemesh.model.sampling.thin_returns import list_thin_patch_cells
 from tilemesh.model.sampling.tile_samples import TileSamples
 from tilemesh.model.surface import extraction
 from tilemesh.model.surface.extraction import Surface
@@ -36,10 +49,11 @@ _MERGE_SETUP_OPERATIONS: Final = 70 * SITE_COUNT
 _RETRACTION_CODING_OPERATIONS: Final = 80 * SITE_COUNT
 _RETRACTION_MERGE_OPERATIONS: Final = 60 * SITE_COUNT
 _GAP_REMOVAL_OPERATIONS: Final = 160 * SITE_COUNT
-_MAX_GEOMETRY_BYTES: Final = MAX_PAYLOAD_BYTES - MAX_FRAMING_BYTES - time_codec.MAX_SECTION_BYTES
+_MAX_GEOMETRY_BYTES: Final = (
+    MAX_PAYLOAD_BYTES - MAX_FRAMING_BYTES - THIN_SECTION_BYTES - time_codec.MAX_SECTION_BYTES
+)
 _VIEW_BLOCK_WEIGHTS: Final = CONFIDENCE_WEIGHTS[5]
 """The least evidence that covers every level of a block. A full view omits the true evidence."""
-_VIEW_SECTIONS: Final = (Section.GEOMETRY, Section.APPEARANCE)
 _BLANK_VIEW: Final = TileView(Quality.EVIDENCE, BLANK_CODES)
 
 
@@ -57,6 +71,7 @@ class DecodedDelta(NamedTuple):
     codes: SiteCodes
     appearance: Appearance
     times: DeltaTimes | None
+    thin_cells: CellSet
 
 
 class SceneModel:
@@ -75,9 +90,14 @@ class SceneModel:
         self.appearance = AppearanceModel(self._weights, charge_operations)
         name = f"{self._weights.digest} {merge_rule}"
         textured_name = f"{name} {self._weights.appearance_digest}"
-        names = f"{textured_name} {FORMAT_VERSION}", textured_name, name
+        names = (
+            f"{textured_name} {FORMAT_VERSION}",
+            f"{textured_name} {TIMED_VERSION}",
+            textured_name,
+            name,
+        )
         self.accepted_hashes = tuple(compute_digest(item.encode()) for item in names)
-        """Also those of the releases whose deltas had no observation times, or no appearance."""
+        """Also those of the releases without thin cells, observation times or appearance."""
         self.model_hash = self.accepted_hashes[0]
 
     def create_state(self) -> TileState:
@@ -96,6 +116,7 @@ class SceneModel:
             sections[Section.GEOMETRY] = self._codec.encode(
                 content, _get_content(remaining_base), _MAX_GEOMETRY_BYTES
             )
+        sections[Section.THIN_CELLS] = encode_cell_set(self._fit_thin_cells(samples, codes, base))
         if len(keys) or len(blocked_keys):
             self._charge_operations(_RETRACTION_CODING_OPERATIONS)
             sections[Section.RETRACTION] = retraction_codec.encode_retraction(
@@ -132,7 +153,8 @@ class SceneModel:
         times = None
         if Section.TIMES in sections:
             times = time_codec.decode_times(sections[Section.TIMES], codes, len(keys) > 0)
-        return DecodedDelta(keys, base, codes, appearance, times)
+        thin_cells = decode_cell_set(sections.get(Section.THIN_CELLS, b""))
+        return DecodedDelta(keys, base, codes, appearance, times, thin_cells)
 
     def merge_delta(self, state: TileState, base: TileView, payload: bytes) -> TileState:
         """Return the next version of `state`. `base` is the view that `payload` was fitted on."""
@@ -142,7 +164,8 @@ class SceneModel:
         self, state: TileState, ancestor: TileState, view: TileView, *, is_newer: bool
     ) -> TileState:
         """Return `state` with the difference of `view` from `ancestor`, an earlier `state`."""
-        base = TileView(Quality.EVIDENCE, self._build_geometry(ancestor, Quality.EVIDENCE))
+        geometry = self._build_geometry(ancestor, Quality.EVIDENCE)
+        base = TileView(Quality.EVIDENCE, geometry, thin_cells=ancestor.thin_cells)
         keys, codes, times = compute_view_difference(
             base, ancestor.tick_table, view, is_newer=is_newer
         )
@@ -151,11 +174,15 @@ class SceneModel:
         blocks["weights"] = np.minimum(blocks["weights"], _VIEW_BLOCK_WEIGHTS)
         step = view.appearance.step
         appearance = Appearance.from_blocks(step, blocks) if step else Appearance()
-        delta = DecodedDelta(keys, _BLANK_VIEW, codes, appearance, times)
+        delta = DecodedDelta(keys, _BLANK_VIEW, codes, appearance, times, view.thin_cells)
         return self._merge_decoded(state, base, delta)
 
     def _merge_decoded(self, state: TileState, base: TileView, delta: DecodedDelta) -> TileState:
-        keys, remaining_base, codes, appearance, times = delta
+        keys, remaining_base, codes, appearance, times, thin_cells = delta
+        # The votes of a scout that did not know a cell to be thin are too weak for a retraction.
+        if unknown_cells := state.thin_cells & ~base.thin_cells:
+            keys = keys[~retraction.find_thin_sites(keys // PATCH_COUNT, unknown_cells)]
+        state = replace(state, thin_cells=state.thin_cells | thin_cells)
         table, data = state.appearance, state.data
         if times is not None:
             self._charge_operations(observation_times.ORDERING_OPERATIONS)
@@ -173,27 +200,39 @@ class SceneModel:
         if appearance or (table and has_removals):
             geometry = self._build_geometry(state, Quality.EVIDENCE)
             table = self.appearance.merge_delta(table, geometry, appearance)
-        return replace(state, appearance=table)
+        return replace(state, appearance=table, thin_cells=state.thin_cells | thin_cells)
 
     def build_view(self, state: TileState, quality: Quality) -> TileView:
         codes = self._build_geometry(state, quality)
         appearance = self.appearance.build_view(state.appearance, codes, quality)
-        return TileView(Quality(quality), codes, appearance)
+        thin_cells = state.thin_cells if quality == Quality.GEOMETRY else 0
+        return TileView(Quality(quality), codes, appearance, thin_cells)
 
     def encode_view(self, view: TileView, reference: TileView | None = None) -> bytes:
         appearance = self.appearance.encode_view(view, reference)
         max_bytes = MAX_PAYLOAD_BYTES - MAX_FRAMING_BYTES - len(appearance)
+        sections = {Section.APPEARANCE: appearance}
+        if view.quality == Quality.GEOMETRY:
+            changed_cells = view.thin_cells ^ (reference or _BLANK_VIEW).thin_cells
+            sections[Section.THIN_CELLS] = encode_cell_set(changed_cells)
+            max_bytes -= THIN_SECTION_BYTES
         geometry = self._codec.encode(_get_content(view), _get_content(reference), max_bytes)
-        return join_sections({Section.GEOMETRY: geometry, Section.APPEARANCE: appearance})
+        return join_sections({Section.GEOMETRY: geometry, **sections})
 
     def decode_view(
         self, data: bytes, quality: Quality, reference: TileView | None = None
     ) -> TileView:
-        sections = split_sections(data, _VIEW_SECTIONS[: 1 + (quality != Quality.GEOMETRY)])
+        has_thin_cells = quality == Quality.GEOMETRY
+        extra_section = Section.THIN_CELLS if has_thin_cells else Section.APPEARANCE
+        sections = split_sections(data, (Section.GEOMETRY, extra_section))
         geometry = sections.get(Section.GEOMETRY, b"")
         codes = self._codec.decode(geometry, quality, _get_content(reference))
         view, section = TileView(Quality(quality), codes), sections.get(Section.APPEARANCE, b"")
-        return TileView(view.quality, codes, self.appearance.decode_view(section, view, reference))
+        appearance = self.appearance.decode_view(section, view, reference)
+        thin_cells = decode_cell_set(sections.get(Section.THIN_CELLS, b""))
+        if has_thin_cells and reference:
+            thin_cells ^= reference.thin_cells
+        return TileView(view.quality, codes, appearance, thin_cells)
 
     def measure_gain(self, view: TileView, reference: TileView | None) -> float:
         """Return the nominal m2 of new or corrected surface for a reader that holds `reference`."""
@@ -207,6 +246,17 @@ class SceneModel:
         codes = views.build_view(state, quality).codes
         self._charge_operations(400 * codes.site_count + 16 * SITE_COUNT)
         return codes
+
+    def _fit_thin_cells(self, samples: TileSamples, codes: SiteCodes, base: TileView) -> CellSet:
+        """Return the new thin cells that hold a patch of the delta's `codes` or of `base`."""
+        if not samples.thin_cells:
+            return 0
+        thin_cells, thin_mask = 0, convert_to_mask(samples.thin_cells)
+        for kind, site_codes in (Content(DELTA_KIND, codes), _get_content(base)):
+            patches = mapped_tile.list_view_patches(site_codes.to_dense(), int(kind))
+            thin_cells |= create_cell_set(list_thin_patch_cells(patches, thin_mask))
+            self._charge_operations(4 * SITE_COUNT + 30 * len(patches))
+        return thin_cells & ~base.thin_cells
 
     def _fit_codes(
         self, samples: TileSamples, base: TileView, keep_redundant: bool

@@ -7,11 +7,15 @@ import numpy as np
 
 from tilemesh.model.appearance.blocks import Appearance, list_blocks
 from tilemesh.model.appearance.store import AppearanceStore
+from tilemesh.model.field.cell_sets import (
+    convert_to_mask,
+)
 from tilemesh.model.field.layout import CELL_COUNT
 from tilemesh.model.field.tile_state import TileState
 from tilemesh.model.sampling.changed_cells import spread_contradictions
 from tilemesh.model.sampling.mapped_tile import list_view_patches
 from tilemesh.model.sampling.sample_store import SampleStore, TileSamples
+from tilemesh.model.sampling.thin_returns import list_thin_patch_cells
 from tilemesh.model.sampling.tile_borders import mark_duplicates
 from tilemesh.model.scene_model import SceneModel
 from tilemesh.protocol.geometry import TileGrid
@@ -65,7 +69,8 @@ def load_surface_kernels() -> None:
     patches = list_view_patches(view.codes.to_dense(), int(view.quality))
     retraction = TileSamples(retracted_patches=patches)
     model.merge_delta(state, view, model.fit_delta(retraction, view).payload)
-    spread_contradictions(patches, np.zeros(CELL_COUNT, np.uint8))
+    spread_contradictions(patches, np.zeros(CELL_COUNT, np.uint8), convert_to_mask(0))
+    list_thin_patch_cells(patches, convert_to_mask(0))
     mark_duplicates(TileSamples().patches, patches, TileSamples().patches, 0)
 
 

@@ -92,7 +92,7 @@ def collect_examples(building_index: int) -> Examples:
     examples = Examples()
     for write in swarm.run_until(world.flight_plan.sweep_end_s):
         if write.payload:
-            _, base, codes, _, _ = model.decode_delta(write.payload, write.base)
+            _, base, codes, *_ = model.decode_delta(write.payload, write.base)
             reference = Content(base.quality, base.codes)
             examples.contents.append((Content(DELTA_KIND, codes), reference))
     for versions in swarm.versions.values():

@@ -12,8 +12,13 @@ from typing import Final, TypeVar
 import msgspec
 
 from tilemesh.model.errors import MalformedDataError
+from tilemesh.model.field.cell_sets import (
+    CELL_SET_BYTES,
+)
 
 MAX_FRAMING_BYTES: Final = 13
+THIN_SECTION_BYTES: Final = CELL_SET_BYTES + 3
+"""The most that `Section.THIN_CELLS` adds to a payload, with its framing."""
 
 _MIN_MAP_HEADER: Final = 0x80
 _SECTION_LIMIT: Final = 0x40
@@ -28,6 +33,7 @@ class Section(IntEnum):
     RETRACTION = 1
     APPEARANCE = 2
     TIMES = 3
+    THIN_CELLS = 4
 
 
 def join_sections(sections: Mapping[Section, bytes]) -> bytes:

@@ -5,6 +5,7 @@ of each kind per cell. Times are *ticks* of the observer's clock, and 0 means ne
 wins a tie, so that a hole stays open.
 """
 
+from dataclasses import replace
 from typing import Final, NamedTuple
 
 import numpy as np
@@ -95,6 +96,7 @@ def order_delta(
 
     held_cells = _list_cell_states(state.table["keys"], state.table["free_cells"])
     is_stale = _find_sites_in_gaps(sites, dense, times.site_ticks, held_cells, ticks[_FREE])
+    is_stale &= ~retraction.find_thin_sites(sites, state.thin_cells)
     is_stale |= ticks[_RETRACTED:][_locate_sites(sites)] >= times.site_ticks
     dense[sites[is_stale]] = 0
     cells[sites[is_stale] % CELL_COUNT] = CELL_UNKNOWN
@@ -119,7 +121,7 @@ def order_delta(
     rows = _locate_sites(patch_keys // PATCH_COUNT)
     np.maximum.at(ticks[_RETRACTED:], rows, np.uint16(times.retraction_tick))
     return (
-        TileState(state.data, state.appearance, ticks.tobytes()),
+        replace(state, ticks=ticks.tobytes()),
         np.concatenate([patch_keys, blocked_keys]),
         SiteCodes.from_dense(dense, cells),
     )
@@ -136,6 +138,7 @@ def _remove_surface_in_gaps(state: TileState, free_ticks: Ticks) -> TileState:
     sites, cells = view.codes.sites, np.where(free_ticks, np.uint8(CELL_FREE), view.codes.cells)
     site_ticks = state.tick_table[_SOLID:][_locate_sites(sites)].astype(np.int64)
     is_stale = _find_sites_in_gaps(sites, view.codes.to_dense(), site_ticks, cells, free_ticks)
+    is_stale &= ~retraction.find_thin_sites(sites, state.thin_cells)
     keys = retraction.list_keys(view)
     return retraction.retract_from_state(
         state, view, keys[np.isin(keys // PATCH_COUNT, sites[is_stale])]

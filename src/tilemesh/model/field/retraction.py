@@ -9,14 +9,21 @@ from dataclasses import replace
 from typing import Final
 
 import numpy as np
+from numpy.typing import NDArray
 
 from tilemesh.kernels import compile_kernel
+from tilemesh.model.field.cell_sets import (
+    CellSet,
+    convert_to_mask,
+    create_cell_set,
+)
 from tilemesh.model.field.layout import (
     AXIS_DOWN,
     AXIS_UP,
     BIT_COUNTS,
     CELL_COUNT,
     CELL_UNITS,
+    FIRST_LEVEL_SITE,
     LAYER_TOLERANCE,
     MAX_DISTANCE,
     NEIGHBORS,
@@ -78,7 +85,15 @@ def retract_from_state(state: TileState, base: TileView, keys: Integers) -> Tile
     _copy_observed_entries(*table, new["keys"], new["features"], new["weights"])
     new["free_cells"] = old["free_cells"]
     new["free_cells"][keys[keys >= FIRST_CELL_KEY] - FIRST_CELL_KEY] = 0
-    return replace(state, data=new.tobytes())
+    wall_sites = new["keys"][(new["keys"] >= 0) & (new["keys"] < FIRST_LEVEL_SITE)]
+    emptied_cells = create_cell_set(keys[keys < FIRST_CELL_KEY] // PATCH_COUNT % CELL_COUNT)
+    emptied_cells &= ~create_cell_set(wall_sites % CELL_COUNT)
+    return replace(state, data=new.tobytes(), thin_cells=state.thin_cells & ~emptied_cells)
+
+
+def find_thin_sites(sites: Integers, thin_cells: CellSet) -> NDArray[np.bool_]:
+    """Flag the wall `sites` in `thin_cells`."""
+    return np.logical_and(sites < FIRST_LEVEL_SITE, convert_to_mask(thin_cells)[sites % CELL_COUNT])
 
 
 @compile_kernel

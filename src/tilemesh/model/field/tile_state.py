@@ -16,12 +16,18 @@ import numpy as np
 from tilemesh.kernels import compile_kernel
 from tilemesh.model.appearance import hash_table
 from tilemesh.model.errors import MalformedDataError
+from tilemesh.model.field.cell_sets import (
+    CELL_SET_BYTES,
+    CellSet,
+)
 from tilemesh.model.field.layout import CELL_COUNT, MAX_DISTANCE, MAX_SITES, PATCH_COUNT, SITE_COUNT
 from tilemesh.model.field.patch_grid import sum_weights
 from tilemesh.model.kernel import Bytes, Records, Shorts
 
-FORMAT_VERSION: Final = 2
-"""Of a state that has observation times. One without them, such as a blank one, has version 1."""
+FORMAT_VERSION: Final = 3
+"""Of a state that has thin cells. A state is stored in the lowest version that holds it."""
+TIMED_VERSION: Final = 2
+"""Of a state that has observation times."""
 _UNTIMED_VERSION: Final = 1
 _VERSION_BYTES: Final = 2
 SLOT_COUNT: Final = MAX_SITES
@@ -61,6 +67,8 @@ class TileState:
     """See `appearance.hash_table`. In the stored form it comes last."""
     ticks: bytes = b""
     """See `observation_times`."""
+    thin_cells: CellSet = 0
+    """See `sampling.thin_returns`. In the stored form they follow `ticks`."""
 
     @staticmethod
     def create_blank() -> "TileState":
@@ -75,13 +83,15 @@ class TileState:
                 f"a tile state has at least {STATE_DTYPE.itemsize} bytes, not {len(data)}"
             )
         version = int.from_bytes(data[:_VERSION_BYTES], "little")
-        if version not in (_UNTIMED_VERSION, FORMAT_VERSION):
+        if version not in (_UNTIMED_VERSION, TIMED_VERSION, FORMAT_VERSION):
             raise MalformedDataError(f"tile state has format {version}, not {FORMAT_VERSION}")
-        tick_bytes, rest = _TICK_BYTES * (version == FORMAT_VERSION), data[STATE_DTYPE.itemsize :]
+        tick_bytes, rest = _TICK_BYTES * (version >= TIMED_VERSION), data[STATE_DTYPE.itemsize :]
+        appearance_offset = tick_bytes + CELL_SET_BYTES * (version == FORMAT_VERSION)
         state = TileState(
             _set_version(data[: STATE_DTYPE.itemsize], _UNTIMED_VERSION),
-            hash_table.parse_table(bytes(rest[tick_bytes:])),
+            hash_table.parse_table(bytes(rest[appearance_offset:])),
             bytes(rest[:tick_bytes]).ljust(tick_bytes, b"\0"),
+            int.from_bytes(rest[tick_bytes:appearance_offset], "little"),
         )
         table = state.table
         if not _are_entries_valid(table["keys"], table["features"]):
@@ -89,7 +99,10 @@ class TileState:
         return state
 
     def to_bytes(self) -> bytes:
-        data = _set_version(self.data, FORMAT_VERSION) if self.ticks else self.data
+        if self.thin_cells:
+            data = _set_version(self.data, FORMAT_VERSION) + self.tick_table.tobytes()
+            return data + self.thin_cells.to_bytes(CELL_SET_BYTES, "little") + self.appearance
+        data = _set_version(self.data, TIMED_VERSION) if self.ticks else self.data
         return data + self.ticks + self.appearance
 
     def matches(self, data: bytes) -> bool:

@@ -8,6 +8,10 @@ import numpy as np
 from tilemesh.kernels import compile_kernel
 from tilemesh.model.appearance.blocks import NO_APPEARANCE, Appearance
 from tilemesh.model.field import patch_grid
+from tilemesh.model.field.cell_sets import (
+    CELL_SET_BYTES,
+    CellSet,
+)
 from tilemesh.model.field.layout import (
     AXIS_DOWN,
     AXIS_UP,
@@ -53,6 +57,8 @@ class TileView:
     codes: SiteCodes
     appearance: Appearance = NO_APPEARANCE
     """Its evidence at `Quality.EVIDENCE`, and its features at `Quality.FULL`."""
+    thin_cells: CellSet = 0
+    """Those of the state at `Quality.GEOMETRY`, on which scouts vote; otherwise none."""
 
     @property
     def cells(self) -> Bytes:
@@ -62,7 +68,10 @@ class TileView:
     @property
     def digest(self) -> int:
         step = bytes([self.appearance.step]) if self.appearance else b""
-        return compute_digest(bytes([self.quality]) + self.codes.data + step + self.appearance.data)
+        data = bytes([self.quality]) + self.codes.data + step + self.appearance.data
+        if self.thin_cells:
+            data += self.thin_cells.to_bytes(CELL_SET_BYTES, "little")
+        return compute_digest(data)
 
     @property
     def nbytes(self) -> int:

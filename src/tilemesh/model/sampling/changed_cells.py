@@ -10,10 +10,14 @@ import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
 
 from tilemesh.kernels import compile_kernel
+from tilemesh.model.field.cell_sets import (
+    CellMask,
+)
 from tilemesh.model.field.layout import CELL_COUNT, FIRST_LEVEL_KEY, PATCH_COUNT
 from tilemesh.model.kernel import Bytes, Records, as_int
 from tilemesh.model.sampling.mapped_tile import IS_CHANGED
 from tilemesh.model.sampling.ray_votes import RETRACTION_SCORE
+from tilemesh.model.sampling.thin_returns import is_thin_patch
 from tilemesh.protocol.geometry import TILE_CELLS
 
 _MIN_CHANGED_PATCH_COUNT: Final = 14
@@ -32,8 +36,10 @@ _ADJACENT_CELLS: Final = sliding_window_view(
 
 
 @compile_kernel
-def spread_contradictions(patches: Records, cell_flags: Bytes) -> tuple[int, int]:
-    """Flag the changed cells, and contradict the missed `patches` in them.
+def spread_contradictions(
+    patches: Records, cell_flags: Bytes, thin_mask: CellMask
+) -> tuple[int, int]:
+    """Flag the changed cells, and contradict the missed `patches` in them, except thin ones.
 
     Return the number of those patches, and the operations.
     """
@@ -43,7 +49,7 @@ def spread_contradictions(patches: Records, cell_flags: Bytes) -> tuple[int, int
         is_growing = False
         for index in range(len(patches)):
             record = patches[index]
-            if record["miss_score"] < MIN_MISS_SCORE:
+            if record["miss_score"] < MIN_MISS_SCORE or is_thin_patch(record, thin_mask):
                 continue
             cell = as_int(record["key"]) // PATCH_COUNT % CELL_COUNT
             if cell_flags[cell] & IS_CHANGED and record["miss_score"] < RETRACTION_SCORE:

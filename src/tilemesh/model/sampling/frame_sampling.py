@@ -154,7 +154,7 @@ def _select_plane(
 
 
 @compile_kernel
-def _rotate_vector(rotation: Floats, x: float, y: float, z: float) -> tuple[float, float, float]:
+def rotate_vector(rotation: Floats, x: float, y: float, z: float) -> tuple[float, float, float]:
     return (
         rotation[0, 0] * x + rotation[0, 1] * y + rotation[0, 2] * z,
         rotation[1, 0] * x + rotation[1, 1] * y + rotation[1, 2] * z,
@@ -179,7 +179,7 @@ def _locate_coordinate(coordinate: float, cell_count: int) -> tuple[int, float]:
 
 
 @compile_kernel
-def _locate_sample(
+def locate_sample(
     sample: Record, point: tuple[float, float, float], direction: int, shape: tuple[int, int, int]
 ) -> int:
     """Set the key and position of `sample`, and return its tile or -1."""
@@ -245,7 +245,7 @@ def extract_samples(
                 pixels[row, column] = _pack_pixel(1 / math.sqrt(x * x + y * y + 1), NO_RETURN)
             if not 0 < depth_m < np.inf:
                 continue
-            ray = _rotate_vector(rotation, x, y, 1.0)
+            ray = rotate_vector(rotation, x, y, 1.0)
             inverse_depth, column_slope, row_slope = _select_plane(planes, row, column, noise)
             sample = samples[sample_count]
             if inverse_depth > 0:
@@ -253,7 +253,7 @@ def extract_samples(
                 depth_m += max(-limit_m, min(limit_m, 1 / inverse_depth - depth_m))
                 slope_x, slope_y = column_slope * fx, row_slope * fy
                 normal_z = slope_x * x + slope_y * y - inverse_depth
-                normal = _rotate_vector(rotation, -slope_x, -slope_y, normal_z)
+                normal = rotate_vector(rotation, -slope_x, -slope_y, normal_z)
                 sample["weight"] = 2 if depth_m * noise < _PRECISE_NOISE_CELLS * cell_m else 1
             else:
                 normal = (-ray[0], -ray[1], -ray[2])
@@ -266,7 +266,7 @@ def extract_samples(
             )
             direction = classify_normal(normal)
             pixels[row, column] = _pack_pixel(depth_m / range_m, direction)
-            tiles[sample_count] = _locate_sample(sample, point, direction, shape)
+            tiles[sample_count] = locate_sample(sample, point, direction, shape)
             _set_color(sample, color, row, column)
             sample["sample_count"], sample["miss_score"], sample["drop_score"] = 1, 0, 0
             sample_count += tiles[sample_count] >= 0
@@ -326,7 +326,7 @@ def trace_free_space(
         for column in range(stride // 2, depth.shape[1], stride):
             if not depth[row, column] > 0:
                 continue
-            dx, dy, dz = _rotate_vector(rotation, (column - cx) / fx, (row - cy) / fy, 1.0)
+            dx, dy, dz = rotate_vector(rotation, (column - cx) / fx, (row - cy) / fy, 1.0)
             norm = math.sqrt(dx * dx + dy * dy + dz * dz)
             length_cells = (
                 depth[row, column] * norm * (1 - _DEPTH_MARGIN) / cell_m - _HIT_MARGIN_CELLS

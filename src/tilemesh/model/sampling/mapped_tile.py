@@ -6,6 +6,9 @@ from typing import Final
 import numpy as np
 
 from tilemesh.kernels import compile_inline_kernel, compile_kernel
+from tilemesh.model.field.cell_sets import (
+    CellSet,
+)
 from tilemesh.model.field.layout import (
     AXIS_DOWN,
     AXIS_UP,
@@ -47,6 +50,7 @@ class MappedTile:
     """The sides of each cell that the scout's rays have crossed, and the two flags."""
     retraction_tick: int = UNTIMED
     """Of the latest frame that voted against a contradicted patch."""
+    thin_cells: CellSet = 0
 
     @property
     def nbytes(self) -> int:

@@ -9,6 +9,9 @@ from typing import Final, NamedTuple
 import numpy as np
 
 from tilemesh.kernels import compile_inline_kernel, compile_kernel
+from tilemesh.model.field.cell_sets import (
+    CellSet,
+)
 from tilemesh.model.field.layout import CELL_COUNT
 from tilemesh.model.field.observation_times import UNTIMED
 from tilemesh.model.kernel import ChargeOperations, Records, as_int
@@ -28,6 +31,7 @@ class PackedSamples(NamedTuple):
     sample_count: int
     retracted_patches: Records
     retraction_tick: int
+    thin_cells: CellSet
 
     @property
     def nbytes(self) -> int:
@@ -56,7 +60,7 @@ def _round_patches(patches: Records) -> Records:
 def pack_samples(samples: TileSamples, charge_operations: ChargeOperations) -> PackedSamples:
     data = pack_records(samples.free_cells, _round_patches(samples.patches), charge_operations)
     retraction = samples.retracted_patches, samples.retraction_tick
-    return PackedSamples(data, samples.sample_count, *retraction)
+    return PackedSamples(data, samples.sample_count, *retraction, samples.thin_cells)
 
 
 def unpack_samples(packed: PackedSamples, charge_operations: ChargeOperations) -> TileSamples:

@@ -14,4 +14,4 @@ MAX_DEPTH_CODE: Final = 4096
 OPENING: Final = 6
 """The direction of a pixel whose ray enters a small hole; see `openings`."""
 NO_RETURN: Final = 7
-"""The direction of a pixel that is free up to the range."""
+"""The direction of a pixel that is free up to the range, or up to an isolated return."""

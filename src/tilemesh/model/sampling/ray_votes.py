@@ -10,8 +10,12 @@ No level ray gets through a small hole in a slab: it ends on the hole's far wall
 wall below the patch, or an `OPENING`. It goes into a separate score, because stairs and slopes
 cause drops too; `coverage` tells them apart.
 
+A frame often misses a bar that is there. So against a patch in a thin cell, it counts only by the
+probability that it would have hit a bar, and one hit cancels all earlier misses.
+
 Lengths are in cells. A `_Point` is an offset from the camera along a patch's axis, u and v. The
-rows of `camera` are its rotation (three), its grid position, (fx, fy, range) and (cx, cy, 0).
+rows of `camera` are its rotation (three), its grid position, (fx, fy, range) and (cx, cy, moved).
+`moved` is 0 if the frame repeats the rays of an earlier one, and else 1.
 """
 
 from typing import Final
@@ -19,6 +23,9 @@ from typing import Final
 import numpy as np
 
 from tilemesh.kernels import compile_inline_kernel, compile_kernel
+from tilemesh.model.field.cell_sets import (
+    CellMask,
+)
 from tilemesh.model.field.layout import (
     CELL_COUNT,
     CELL_POSITIONS,
@@ -41,6 +48,7 @@ from tilemesh.model.sampling.pixels import (
     OPENING,
     Pixels,
 )
+from tilemesh.model.sampling.thin_returns import is_thin_patch
 from tilemesh.protocol.geometry import TILE_CELLS
 
 RETRACTION_SCORE: Final = 24
@@ -53,6 +61,10 @@ _MAX_FRAME_SCORE: Final = 10
 _HIT_VOTE: Final = -20
 _MISS_VOTE: Final = 3
 """A hit outweighs several misses, so that a thin post keeps its patches."""
+_THIN_VOTE_PIXEL_WIDTH: Final = 0.19
+"""A frame's vote against a thin patch is this over the width of a pixel there, rounded down. So a
+bar of 20 mm is expected to be hit at least 5 times before its score rises from 0 to a retraction,
+and 8 times from `_MIN_SCORE`."""
 _COVER_VOTE: Final = 6
 _DROP_VOTE: Final = 8
 _CORE_HIT_VOTES: Final = np.array([-8, -3])
@@ -185,6 +197,37 @@ def _score_window(
     )
 
 
+@compile_kernel
+def _score_thin_patch(
+    pixels: Pixels, camera: Floats, direction: int, center: _Point, is_mapped: bool
+) -> tuple[int, int]:
+    """Return a frame's vote for the `miss_score` of a thin patch, and the count of rays tested."""
+    axis, (height, width) = direction >> 1, pixels.shape
+    row, column, depth = projection = _project_point(camera, axis, center)
+    radius = min(_REACH * camera[4, 0] / depth, width) + 1
+    ray_count = hit_weight = 0
+    for i in range(max(0, int(row - radius + 1)), min(height, int(row + radius) + 1)):
+        for j in range(max(0, int(column - radius + 1)), min(width, int(column + radius) + 1)):
+            pixel = as_int(pixels[i, j])
+            ray_count += 1
+            if pixel == 0 or abs(_get_depth(camera, pixel) - depth) > _REACH + _HALF_THICKNESS:
+                continue
+            end = _get_ray_end(camera, axis, pixel, i, j)
+            is_in_range = end[0] ** 2 + end[1] ** 2 + end[2] ** 2 < (camera[4, 2] - _REACH) ** 2
+            is_isolated = pixel & DIRECTION_MASK == NO_RETURN and is_in_range
+            if is_isolated:
+                pixel += direction - NO_RETURN
+            if _score_ray(end, pixel, direction, center, is_mapped, False)[0] < 0:
+                hit_weight += 1 if is_isolated else 2  # One isolated return may be an outlier.
+            if hit_weight >= 2:
+                return _MIN_SCORE - MAX_SCORE, ray_count
+    is_in_image = min(row, column, height - 1 - row, width - 1 - column) >= radius - 1
+    overshoot = _get_depth(camera, _get_nearest_pixel(pixels, projection)) - depth
+    if not (is_in_image and overshoot > _REACH and camera[5, 2]):
+        return 0, ray_count
+    return int(_THIN_VOTE_PIXEL_WIDTH * camera[4, 0] / depth), ray_count
+
+
 @compile_inline_kernel
 def _has_core_hit(pixels: Pixels, camera: Floats, direction: int, center: _Point) -> bool:
     row, column, _ = projection = _project_point(camera, direction >> 1, center)
@@ -225,6 +268,7 @@ def _add_votes(score: int, votes: int) -> int:
 def vote_on_patches(
     patches: Records,
     cell_flags: Bytes,
+    thin_mask: CellMask,
     is_mapped: bool,
     pixels: Pixels,
     camera: Floats,
@@ -258,6 +302,12 @@ def vote_on_patches(
         row, column, depth = projection = _project_point(camera, axis, center)
         pixel = _get_nearest_pixel(pixels, projection)
         if pixel == 0 or abs(record["distance"]) > MAX_DISTANCE:
+            continue
+        if is_thin_patch(record, thin_mask):
+            miss_votes, count = _score_thin_patch(pixels, camera, direction, center, is_mapped)
+            record["miss_score"] = miss_score = _add_votes(as_int(record["miss_score"]), miss_votes)
+            max_score = max(max_score, miss_score * (miss_votes > 0))
+            ray_count += 2 + count // 4  # Most rays fail the depth test.
             continue
         end = _get_ray_end(camera, axis, pixel, int(row + 0.5), int(column + 0.5))
         is_far, is_behind = depth > _FAR_PIXEL_WIDTH * camera[4, 0], sign * center[0] > 0

@@ -1,10 +1,14 @@
 """A scout's latest depth images. It reads a view after it has seen the tile, so they vote late."""
 
+import math
 from collections import deque
 from typing import Final, NamedTuple
 
 import numpy as np
 
+from tilemesh.model.field.cell_sets import (
+    CellMask,
+)
 from tilemesh.model.field.layout import SITE_COUNT
 from tilemesh.model.kernel import Bytes, ChargeOperations, Floats, Records
 from tilemesh.model.sampling import mapped_tile, ray_votes
@@ -16,6 +20,9 @@ from tilemesh.protocol.geometry import TileGrid, Vector
 MAX_FRAME_COUNT: Final = 32
 
 _OBJECT_BYTES: Final = 900
+_MIN_TRANSLATION_CELLS: Final = 0.4
+_MIN_ROTATION: Final = 0.1
+"""A camera has moved once its position, or an element of its rotation, has changed this much."""
 
 Camera = tuple[Vector, Floats, tuple[float, float, float, float]]
 """The position in cells, the rotation and the intrinsics."""
@@ -34,6 +41,7 @@ class RecentFrames:
         self._grid = grid
         self._charge_operations = charge_operations
         self._frames: deque[_Frame] = deque()
+        self._moved_camera: Floats | None = None
         self.nbytes = 0
 
     def add_frame(
@@ -43,7 +51,14 @@ class RecentFrames:
             self.evict_frame()
         position, rotation, (fx, fy, cx, cy) = camera
         rows = [*rotation.tolist(), position, (fx, fy, range_m / self._grid.cell_m), (cx, cy, 0)]
-        self._frames.append(_Frame(pixels, np.array(rows, np.float32), tiles, tick))
+        current, previous = np.array(rows, np.float32), self._moved_camera
+        if (
+            previous is None
+            or math.dist(current[3], previous[3]) >= _MIN_TRANSLATION_CELLS
+            or np.abs(current[:3] - previous[:3]).max() >= _MIN_ROTATION
+        ):
+            current[5, 2], self._moved_camera = 1, current
+        self._frames.append(_Frame(pixels, current, tiles, tick))
         self.nbytes += pixels.nbytes + _OBJECT_BYTES
 
     def evict_frame(self) -> bool:
@@ -53,12 +68,14 @@ class RecentFrames:
         self.nbytes -= self._frames.popleft().pixels.nbytes + _OBJECT_BYTES
         return True
 
-    def add_latest_votes(self, tile: int, patches: Records, cell_flags: Bytes) -> int:
+    def add_latest_votes(
+        self, tile: int, patches: Records, cell_flags: Bytes, thin_mask: CellMask
+    ) -> int:
         """Add the votes of the latest frame, and return the highest score that it raises."""
-        return self._add_votes(self._frames[-1], tile, patches, cell_flags)
+        return self._add_votes(self._frames[-1], tile, patches, cell_flags, thin_mask)
 
     def replay_votes(
-        self, tile: int, patches: Records, previous: Records, cell_flags: Bytes
+        self, tile: int, patches: Records, previous: Records, cell_flags: Bytes, thin_mask: CellMask
     ) -> int:
         """Score `patches` by all frames, and by their scores in `previous`, which may be them.
 
@@ -70,20 +87,23 @@ class RecentFrames:
         for frame in self._frames:
             if (
                 tile in frame.tiles
-                and self._add_votes(frame, tile, patches, cell_flags) >= RETRACTION_SCORE
+                and self._add_votes(frame, tile, patches, cell_flags, thin_mask) >= RETRACTION_SCORE
             ):
                 tick = frame.tick
         mapped_tile.inherit_scores(patches, previous)
         self._charge_operations(2 * SITE_COUNT + 16 * (len(patches) + len(previous)))
         return tick
 
-    def _add_votes(self, frame: _Frame, tile: int, patches: Records, cell_flags: Bytes) -> int:
+    def _add_votes(
+        self, frame: _Frame, tile: int, patches: Records, cell_flags: Bytes, thin_mask: CellMask
+    ) -> int:
         if len(patches) == 0:
             return 0
         is_mapped = patches.dtype == mapped_tile.PATCH_DTYPE
         max_score, operation_count = ray_votes.vote_on_patches(
             patches,
             cell_flags,
+            thin_mask,
             is_mapped,
             frame.pixels,
             frame.camera,
@@ -91,7 +111,7 @@ class RecentFrames:
         )
         self._charge_operations(operation_count)
         if is_mapped and max_score >= MIN_MISS_SCORE:
-            spread_count, operation_count = spread_contradictions(patches, cell_flags)
+            spread_count, operation_count = spread_contradictions(patches, cell_flags, thin_mask)
             self._charge_operations(operation_count)
             max_score = max(max_score, RETRACTION_SCORE * (spread_count > 0))
         return max_score

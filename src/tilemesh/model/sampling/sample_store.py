@@ -13,6 +13,11 @@ import numpy as np
 from numpy.typing import NDArray
 from scipy import ndimage
 
+from tilemesh.model.field.cell_sets import (
+    CellMask,
+    convert_to_mask,
+    create_cell_set,
+)
 from tilemesh.model.field.layout import (
     CELL_COUNT,
     FREE_CELL_AREA_M2,
@@ -35,6 +40,7 @@ from tilemesh.model.sampling import (
     coverage,
     frame_sampling,
     mapped_tile,
+    thin_returns,
     tile_borders,
     tile_samples,
 )
@@ -141,7 +147,12 @@ class SampleStore:
             self._charge_operations(
                 depth.size * frame_sampling.PIXEL_OPERATIONS + len(samples) * RECORD_OPERATIONS
             )
+            self._add_thin_returns(thin_returns.find_thin_returns(pixels, *camera, *limits))
+            self._charge_operations(depth.size * thin_returns.PIXEL_OPERATIONS)
             if row == column == 0:
+                thin_returns.restore_isolated_returns(
+                    pixels, np.array(frame.depth[::step, ::step], np.float32, order="C"), limits[0]
+                )
                 crossed_tiles = self._add_free_space(
                     *frame_sampling.trace_free_space(depth, *camera, *limits), changed_tiles
                 )
@@ -162,7 +173,7 @@ class SampleStore:
         for tile in visible_tiles:
             if tile in self:
                 self._recent_frames.add_latest_votes(
-                    tile, self._open_buffer(tile).patches, _NO_FLAGS
+                    tile, self._open_buffer(tile).patches, _NO_FLAGS, self._build_thin_mask(tile)
                 )
                 self._mark_border_duplicates(tile)
                 changed_tiles[tile] = None
@@ -187,6 +198,10 @@ class SampleStore:
             patch_count += int(
                 _RETRACTION_FACTOR * contradicted_count + _PHANTOM_FACTOR * phantom_count
             )
+        if buffer.thin_cells:
+            thin_mask = convert_to_mask(buffer.thin_cells)
+            cells = create_cell_set(thin_returns.list_thin_patch_cells(entry.patches, thin_mask))
+            patch_count += (cells & ~entry.thin_cells).bit_count()
         free_count = int(np.count_nonzero(buffer.free_cells))
         return PATCH_AREA_M2 * patch_count + FREE_CELL_AREA_M2 * free_count
 
@@ -222,7 +237,11 @@ class SampleStore:
         """
         entry = self._cache.open_tile(tile)
         patches = mapped_tile.list_view_patches(view.codes.to_dense(), int(view.quality))
-        tick = self._recent_frames.replay_votes(tile, patches, entry.patches, entry.cell_flags)
+        entry.thin_cells = view.thin_cells
+        thin_mask = self._build_thin_mask(tile)
+        tick = self._recent_frames.replay_votes(
+            tile, patches, entry.patches, entry.cell_flags, thin_mask
+        )
         entry.retraction_tick = max(entry.retraction_tick, tick)
         self._cache.replace_patches(entry, patches)
         mapped, is_contradicted = self._build_coverage(entry)
@@ -234,8 +253,9 @@ class SampleStore:
         )
         flags[is_known] |= IS_KNOWN
         buffer.free_cells[is_known] = 0
+        buffer.thin_cells &= ~view.thin_cells
         self._charge_operations(12 * SITE_COUNT + 20 * len(patches))
-        self._recent_frames.replay_votes(tile, buffer.patches, buffer.patches, _NO_FLAGS)
+        self._recent_frames.replay_votes(tile, buffer.patches, buffer.patches, _NO_FLAGS, thin_mask)
         dropped_count = 0
         if not self._keep_redundant:
             classes = self._classify_patches(buffer.patches, mapped)
@@ -256,6 +276,7 @@ class SampleStore:
         is_free = entry.cell_flags[cells] & ALL_SIDES == ALL_SIDES
         samples.retraction_tick = entry.retraction_tick
         samples.free_cells[cells] = is_free * entry.retraction_tick
+        entry.thin_cells |= samples.thin_cells
         added_patches = samples.patches[classes <= coverage.SUPPORTED]
         patches = mapped_tile.append_patches(entry.patches[~is_contradicted], added_patches)
         self._cache.replace_patches(entry, patches)
@@ -271,6 +292,8 @@ class SampleStore:
         self._cache.replace_patches(entry, patches)
         buffer = self._open_buffer(tile)
         entry.retraction_tick = max(entry.retraction_tick, samples.retraction_tick)
+        entry.thin_cells &= ~samples.thin_cells
+        buffer.thin_cells |= samples.thin_cells
         np.maximum(buffer.free_cells, samples.free_cells, out=buffer.free_cells)
         patches = tile_samples.coalesce_samples(buffer.patches, samples.patches, MAX_WEIGHT)
         self._replace_patches(buffer, patches, samples.sample_count)
@@ -316,6 +339,17 @@ class SampleStore:
         )
         return crossed_tiles
 
+    def _add_thin_returns(self, indices: Integers) -> None:
+        """Buffer the new thin cells among `indices`, which `find_thin_returns` has returned."""
+        for index in np.unique(indices).tolist():
+            tile, cell = divmod(index, CELL_COUNT)
+            if not self._cache.open_tile(tile).thin_cells >> cell & 1:
+                self._open_buffer(tile).thin_cells |= 1 << cell
+
+    def _build_thin_mask(self, tile: int) -> CellMask:
+        buffer = self._buffers.get(tile) or self._packed_buffers.get(tile) or _NO_SAMPLES
+        return convert_to_mask(self._cache.open_tile(tile).thin_cells | buffer.thin_cells)
+
     def _add_samples(self, tile: int, samples: Records) -> bool:
         """Buffer the samples that the map does not make redundant; return False if none."""
         if not self._keep_redundant:
@@ -334,10 +368,10 @@ class SampleStore:
             entry = self._cache.open_tile(tile)
             if self._tick > entry.retraction_tick + _CHANGE_LIFETIME_TICKS:
                 entry.cell_flags %= IS_CHANGED
-            if (
-                self._recent_frames.add_latest_votes(tile, entry.patches, entry.cell_flags)
-                >= RETRACTION_SCORE
-            ):
+            max_score = self._recent_frames.add_latest_votes(
+                tile, entry.patches, entry.cell_flags, self._build_thin_mask(tile)
+            )
+            if max_score >= RETRACTION_SCORE:
                 entry.retraction_tick = self._tick
                 self._open_buffer(tile)
                 changed_tiles[tile] = None

@@ -5,6 +5,9 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
+from tilemesh.model.field.cell_sets import (
+    CellSet,
+)
 from tilemesh.model.field.layout import CELL_COUNT
 from tilemesh.model.kernel import ChargeOperations, Records
 from tilemesh.model.sampling.mapped_tile import PATCH_DTYPE, MappedTile
@@ -20,6 +23,7 @@ _UNMAPPED: Final = MappedTile()
 class _PackedTile(NamedTuple):
     data: bytes
     retraction_tick: int
+    thin_cells: CellSet
 
     @property
     def nbytes(self) -> int:
@@ -58,6 +62,7 @@ class MappedTileCache:
                 packed.data, CELL_COUNT, PATCH_DTYPE, self._charge_operations
             )
             entry.cell_flags[:], entry.retraction_tick = flags, packed.retraction_tick
+            entry.thin_cells = packed.thin_cells
         self._open_bytes += entry.nbytes
         self._enforce_limits()
         return entry
@@ -89,7 +94,9 @@ class MappedTileCache:
         for name in ("miss_score", "drop_score"):  # Votes in favour are not worth their bytes.
             patches[name] = np.maximum(patches[name], 0)
         data = pack_records(entry.cell_flags, patches, self._charge_operations)
-        self._packed_tiles[tile] = packed = _PackedTile(data, entry.retraction_tick)
+        self._packed_tiles[tile] = packed = _PackedTile(
+            data, entry.retraction_tick, entry.thin_cells
+        )
         self._packed_bytes += packed.nbytes
 
     def _evict_packed_tile(self) -> None:

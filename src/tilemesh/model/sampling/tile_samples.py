@@ -7,6 +7,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from tilemesh.kernels import compile_kernel
+from tilemesh.model.field.cell_sets import (
+    CellSet,
+)
 from tilemesh.model.field.layout import (
     CELL_COUNT,
     MAX_WEIGHT,
@@ -44,6 +47,8 @@ class TileSamples:
     retracted_patches: Records = field(default_factory=lambda: NO_PATCHES)
     """The mapped patches that the scout has seen through."""
     retraction_tick: int = UNTIMED
+    thin_cells: CellSet = 0
+    """The cells with thin returns that the map does not have as thin; see `thin_returns`."""
 
     @property
     def nbytes(self) -> int:
@@ -52,7 +57,8 @@ class TileSamples:
 
     @property
     def is_empty(self) -> bool:
-        return len(self.patches) == len(self.retracted_patches) == 0 and not self.free_cells.any()
+        patch_count = len(self.patches) + len(self.retracted_patches)
+        return not (patch_count or self.thin_cells or self.free_cells.any())
 
     def select_patches(self, is_selected: NDArray[np.bool_]) -> "TileSamples":
         """Return the selected patches. They get the samples that saturated counts do not show."""
