@@ -71,6 +71,8 @@ _CONFLICT_TIMEOUT_S: Final = 30.0
 _SEARCH_DELAY_S: Final = 3.0
 """The frames of a shorter time look in too few directions to fix a pose."""
 _MIN_CONFLICT_COUNT: Final = 2
+_CERTAIN_WRONG_MOTION_COUNT: Final = 2
+"""A collapse can look like one wrong motion. An error that ends by itself shows two."""
 _MAX_VIEW_BYTES: Final = 28_000
 _JUMP_SIGMA_M: Final = 0.25
 """The error of assuming that the drone kept its velocity while the odometry jumped."""
@@ -106,7 +108,7 @@ class Localizer:
         self._position: Doubles | None = None
         self._frame_s = self._alert_s = self._search_s = self._sensing_s = 0.0
         self.is_correcting = self.is_lost = self._has_jumped = self._was_drift_shown = False
-        self._is_turned = self._has_wrong_motion = False
+        self._is_turned, self._wrong_motion_count = False, 0
         self.shift_count = 0
         """How often the pose has proved to be another, which invalidates the earlier samples."""
         self.correction_m, self.correction_rad = np.zeros(3), 0.0
@@ -132,7 +134,8 @@ class Localizer:
 
     def mark_lost(self, now: float) -> None:
         """Distrust all frames so far, so that only the shared map can verify the pose."""
-        self.is_lost = self._is_turned = self._has_wrong_motion = True
+        self.is_lost = self._is_turned = True
+        self._wrong_motion_count = _CERTAIN_WRONG_MOTION_COUNT
         self._conflict_s = 0.0
         self._search_s = now + _SEARCH_DELAY_S
         self.shift_count += 1
@@ -140,7 +143,12 @@ class Localizer:
     @property
     def may_be_collapse(self) -> bool:
         """The drone is lost only by conflicts with the map, which a changed building causes too."""
-        return self.is_lost and not self._has_wrong_motion
+        return self.is_lost and not self._wrong_motion_count
+
+    @property
+    def may_be_false_alarm(self) -> bool:
+        """The drone is lost, but if its pose proves right, it has been right all the time."""
+        return self.is_lost and self._wrong_motion_count < _CERTAIN_WRONG_MOTION_COUNT
 
     def get_status(self) -> dict[str, Any]:
         return {
@@ -189,13 +197,18 @@ class Localizer:
             )
             self._charge_operations(pose_filter.UPDATE_OPERATIONS * count)
 
+    def verify_pose(self, now: float) -> None:
+        """End a false alarm by the recorded views, once no frame starts a search any more."""
+        if self.is_lost and now > max(self._search_s, self._frame_s + _SEARCH_DELAY_S):
+            self._search_pose(allows_shift=False)
+
     def _handle_wrong_motion(self, now: float, trusted_s: float) -> None:
         """Become lost, and discard the doubtful points, whose error differs from the next ones'."""
         self.is_lost, self._conflict_s = True, min(self._conflict_s, trusted_s + _EPSILON_S)
         self._points["direction"][self._points["seen_s"] >= self._conflict_s] = -1
         self._search_s = now + _SEARCH_DELAY_S
         self._is_turned |= self._motion_check.is_turn
-        self._has_wrong_motion = True
+        self._wrong_motion_count += 1
 
     def _register_frame(self, now: float, frame: SensorFrame) -> None:
         state, covariance, position = self._state, self._covariance, np.array(frame.position, float)
@@ -300,7 +313,8 @@ class Localizer:
             self._clear_conflicts()
 
     def _clear_conflicts(self) -> None:
-        self.is_lost = self._is_turned = self._has_wrong_motion = False
+        self.is_lost = self._is_turned = False
+        self._wrong_motion_count = 0
         self._conflict_s, self._conflict_scores = math.inf, [0] * DIRECTION_COUNT
         self.nbytes -= sum(view.nbytes for view in self._views.values())
         self._views.clear()
@@ -314,7 +328,7 @@ class Localizer:
             del views[next(iter(views))]
         self.nbytes += view_bytes
 
-    def _search_pose(self) -> None:
+    def _search_pose(self, *, allows_shift: bool = True) -> None:
         assert self._position is not None
         self._charge_operations(relocalization.SEARCH_OPERATIONS * (1 + len(self._views)))
         shift = relocalization.search_shift(
@@ -324,6 +338,8 @@ class Localizer:
         if shift is None:
             return
         if shift.yaw_rad or shift.translation.any():
+            if not allows_shift:
+                return
             lever = self._position + self.correction_m - shift.pivot
             turn_m = compute_yaw_rotation(shift.yaw_rad) @ lever - lever
             self._shift_pose(turn_m + shift.translation, shift.yaw_rad)

@@ -128,6 +128,10 @@ class SceneModel:
             samples.retraction_tick,
         )
         sections[Section.TIMES] = time_codec.encode_times(times, Section.RETRACTION in sections)
+        if sections[Section.TIMES]:
+            sections[Section.RETRACTION_TIMES] = time_codec.encode_patch_ticks(
+                keys, samples.retracted_patches, samples.retraction_ticks
+            )
         payload = join_sections(sections)
         if len(payload) > MAX_PAYLOAD_BYTES:
             if len(keys):  # The scout finds the other half again after its next read.
@@ -153,6 +157,8 @@ class SceneModel:
         times = None
         if Section.TIMES in sections:
             times = time_codec.decode_times(sections[Section.TIMES], codes, len(keys) > 0)
+            if data := sections.get(Section.RETRACTION_TIMES):
+                times = times._replace(patch_ticks=time_codec.decode_patch_ticks(data, keys))
         thin_cells = decode_cell_set(sections.get(Section.THIN_CELLS, b""))
         return DecodedDelta(keys, base, codes, appearance, times, thin_cells)
 

@@ -38,6 +38,7 @@ def load_geometry_kernels() -> None:
     base = model.build_view(model.create_state(), Quality.GEOMETRY)
     model.encode_view(base)
     store, _ = _sample_frame(model)
+    store.evict_cache_entry()  # The frame goes into the crossing log.
     store.record_view(0, base)
     store.restore_samples(0, store.take_samples(0))
     store.get_novelty(0)

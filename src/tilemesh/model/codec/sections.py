@@ -34,6 +34,7 @@ class Section(IntEnum):
     APPEARANCE = 2
     TIMES = 3
     THIN_CELLS = 4
+    RETRACTION_TIMES = 5
 
 
 def join_sections(sections: Mapping[Section, bytes]) -> bytes:

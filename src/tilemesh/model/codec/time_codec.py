@@ -13,9 +13,11 @@ import numpy as np
 from tilemesh.kernels import compile_kernel
 from tilemesh.model.codec.sections import decode_msgpack
 from tilemesh.model.errors import MalformedDataError
-from tilemesh.model.field.observation_times import MAX_TICK, UNTIMED, DeltaTimes
+from tilemesh.model.field.layout import CELL_COUNT, PATCH_COUNT
+from tilemesh.model.field.observation_times import MAX_TICK, UNTIMED, DeltaTimes, Ticks
+from tilemesh.model.field.retraction import FIRST_CELL_KEY
 from tilemesh.model.field.site_codes import SiteCodes
-from tilemesh.model.kernel import Integers
+from tilemesh.model.kernel import Integers, Records
 from tilemesh.protocol.geometry import CELL_FREE
 
 _MIN_SPAN_TICKS: Final = 24
@@ -46,6 +48,29 @@ def decode_times(data: bytes, codes: SiteCodes, has_retraction: bool) -> DeltaTi
         raise MalformedDataError(f"observation times do not fit a delta of {item_count} items")
     ticks = np.repeat(np.cumsum(values[::2]).clip(UNTIMED, MAX_TICK), lengths)
     return DeltaTimes(ticks[: codes.site_count], ticks[codes.site_count :][:free_count], ticks[-1])
+
+
+def encode_patch_ticks(keys: Integers, patches: Records, ticks: Ticks | None) -> bytes:
+    """Code the `ticks` of the retracted `patches` among `keys`; return no bytes without any.
+
+    The section is a MessagePack array with one tick per cell, as the change from the previous one.
+    """
+    if ticks is None or len(keys) == 0:
+        return b""
+    cell_ticks = np.zeros(CELL_COUNT, np.int64)
+    np.maximum.at(cell_ticks, patches["key"] // PATCH_COUNT % CELL_COUNT, ticks)
+    cells = np.unique(keys // PATCH_COUNT % CELL_COUNT)
+    return msgspec.msgpack.encode(np.diff(cell_ticks[cells], prepend=0).tolist())
+
+
+def decode_patch_ticks(data: bytes, keys: Integers) -> Integers:
+    """Return the tick of each patch among the retracted `keys`."""
+    values = decode_msgpack(data, list[int])
+    cells = keys[keys < FIRST_CELL_KEY] // PATCH_COUNT % CELL_COUNT
+    cells, indices = np.unique(cells, return_inverse=True)
+    if not 0 < len(values) == len(cells) or max(map(abs, values)) > MAX_TICK:
+        raise MalformedDataError(f"retraction times do not fit a retraction in {len(cells)} cells")
+    return np.asarray(np.cumsum(values).clip(UNTIMED, MAX_TICK)[indices])
 
 
 def _find_runs(ticks: Integers, select_tick: np.ufunc) -> list[tuple[int, int]]:

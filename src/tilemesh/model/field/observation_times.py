@@ -55,6 +55,8 @@ class DeltaTimes(NamedTuple):
     free_ticks: Integers
     """For the delta's sites and for its free cells, each in ascending order of index."""
     retraction_tick: int
+    patch_ticks: Integers | None = None
+    """For the retracted patches, if the evidence against some precedes `retraction_tick`."""
 
 
 def convert_to_tick(time_s: float | None) -> int:
@@ -88,7 +90,12 @@ def order_delta(
     sites, dense, cells = codes.sites, codes.to_dense(), codes.cells.copy()
     patch_keys = keys[keys < FIRST_CELL_KEY]
     rows = _locate_sites(patch_keys // PATCH_COUNT)
-    patch_keys = patch_keys[ticks[_SOLID:][rows] <= times.retraction_tick]
+    patch_ticks, solid_ticks = np.full(len(patch_keys), times.retraction_tick), ticks[_SOLID:][rows]
+    if times.patch_ticks is not None:
+        # A site's tick is rounded down, and the row of walls also dates newly blocked cells.
+        patch_ticks, is_late = times.patch_ticks, times.patch_ticks < times.retraction_tick
+        solid_ticks = np.maximum(solid_ticks, ticks[_SOLID, rows[1]] * is_late)
+    patch_keys, patch_ticks = (a[solid_ticks <= patch_ticks] for a in (patch_keys, patch_ticks))
 
     free_cells = np.flatnonzero(cells == CELL_FREE)
     is_current = ticks[_SOLID : _SOLID + 2, free_cells].max(axis=0) <= times.free_ticks
@@ -119,7 +126,7 @@ def order_delta(
     np.maximum(ticks[_FREE], new_free_ticks, out=ticks[_FREE])
     np.maximum.at(ticks[_SOLID:], _locate_sites(sites), site_ticks.astype(np.uint16))
     rows = _locate_sites(patch_keys // PATCH_COUNT)
-    np.maximum.at(ticks[_RETRACTED:], rows, np.uint16(times.retraction_tick))
+    np.maximum.at(ticks[_RETRACTED:], rows, patch_ticks.astype(np.uint16))
     return (
         replace(state, ticks=ticks.tobytes()),
         np.concatenate([patch_keys, blocked_keys]),

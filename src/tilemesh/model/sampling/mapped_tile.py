@@ -40,7 +40,7 @@ IS_KNOWN: Final = 0x40
 """The view has the cell as free or occupied."""
 IS_CHANGED: Final = 0x80
 """See `changed_cells`."""
-_OBJECT_BYTES: Final = 560
+_OBJECT_BYTES: Final = 590
 
 
 @dataclass(slots=True)

@@ -13,7 +13,7 @@ from tilemesh.model.field.cell_sets import (
     CellSet,
 )
 from tilemesh.model.field.layout import CELL_COUNT
-from tilemesh.model.field.observation_times import UNTIMED
+from tilemesh.model.field.observation_times import UNTIMED, Ticks
 from tilemesh.model.kernel import ChargeOperations, Records, as_int
 from tilemesh.model.sampling.frame_sampling import SAMPLE_DTYPE
 from tilemesh.model.sampling.packing import pack_records, unpack_records
@@ -23,7 +23,7 @@ _POSITION_STEP: Final = 8
 _LUMA_STEP: Final = 8
 _CHROMA_STEP: Final = 4
 _TICK_STEP: Final = 4
-_OBJECT_BYTES: Final = 240
+_OBJECT_BYTES: Final = 290
 
 
 class PackedSamples(NamedTuple):
@@ -32,10 +32,14 @@ class PackedSamples(NamedTuple):
     retracted_patches: Records
     retraction_tick: int
     thin_cells: CellSet
+    retraction_ticks: Ticks | None
+    crossings: bytes
 
     @property
     def nbytes(self) -> int:
-        return len(self.data) + self.retracted_patches.nbytes + _OBJECT_BYTES
+        tick_bytes = 0 if self.retraction_ticks is None else self.retraction_ticks.nbytes
+        retraction_bytes = self.retracted_patches.nbytes + tick_bytes + len(self.crossings)
+        return len(self.data) + retraction_bytes + _OBJECT_BYTES
 
 
 @compile_inline_kernel
@@ -59,8 +63,15 @@ def _round_patches(patches: Records) -> Records:
 
 def pack_samples(samples: TileSamples, charge_operations: ChargeOperations) -> PackedSamples:
     data = pack_records(samples.free_cells, _round_patches(samples.patches), charge_operations)
-    retraction = samples.retracted_patches, samples.retraction_tick
-    return PackedSamples(data, samples.sample_count, *retraction, samples.thin_cells)
+    return PackedSamples(
+        data,
+        samples.sample_count,
+        samples.retracted_patches,
+        samples.retraction_tick,
+        samples.thin_cells,
+        samples.retraction_ticks,
+        samples.crossings,
+    )
 
 
 def unpack_samples(packed: PackedSamples, charge_operations: ChargeOperations) -> TileSamples:

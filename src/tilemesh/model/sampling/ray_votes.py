@@ -55,7 +55,7 @@ RETRACTION_SCORE: Final = 24
 """A mapped patch with this `miss_score` or `drop_score` is contradicted."""
 MAX_SCORE: Final = 64
 
-_MIN_SCORE: Final = -16
+MIN_SCORE: Final = -16
 _MAX_FRAME_SCORE: Final = 10
 """The rays of one frame share its pose error, so no single frame decides."""
 _HIT_VOTE: Final = -20
@@ -64,7 +64,7 @@ _MISS_VOTE: Final = 3
 _THIN_VOTE_PIXEL_WIDTH: Final = 0.19
 """A frame's vote against a thin patch is this over the width of a pixel there, rounded down. So a
 bar of 20 mm is expected to be hit at least 5 times before its score rises from 0 to a retraction,
-and 8 times from `_MIN_SCORE`."""
+and 8 times from `MIN_SCORE`."""
 _COVER_VOTE: Final = 6
 _DROP_VOTE: Final = 8
 _CORE_HIT_VOTES: Final = np.array([-8, -3])
@@ -220,7 +220,7 @@ def _score_thin_patch(
             if _score_ray(end, pixel, direction, center, is_mapped, False)[0] < 0:
                 hit_weight += 1 if is_isolated else 2  # One isolated return may be an outlier.
             if hit_weight >= 2:
-                return _MIN_SCORE - MAX_SCORE, ray_count
+                return MIN_SCORE - MAX_SCORE, ray_count
     is_in_image = min(row, column, height - 1 - row, width - 1 - column) >= radius - 1
     overshoot = _get_depth(camera, _get_nearest_pixel(pixels, projection)) - depth
     if not (is_in_image and overshoot > _REACH and camera[5, 2]):
@@ -261,7 +261,7 @@ def _measure_sheet(coverage: Shorts, site: int, patch: int, center: _Point) -> t
 
 @compile_inline_kernel
 def _add_votes(score: int, votes: int) -> int:
-    return max(_MIN_SCORE, min(MAX_SCORE, score + min(votes, _MAX_FRAME_SCORE)))
+    return max(MIN_SCORE, min(MAX_SCORE, score + min(votes, _MAX_FRAME_SCORE)))
 
 
 @compile_kernel

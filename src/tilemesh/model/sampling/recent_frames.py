@@ -2,6 +2,7 @@
 
 import math
 from collections import deque
+from collections.abc import Callable
 from typing import Final, NamedTuple
 
 import numpy as np
@@ -37,7 +38,14 @@ class _Frame(NamedTuple):
 
 
 class RecentFrames:
-    def __init__(self, grid: TileGrid, charge_operations: ChargeOperations) -> None:
+    def __init__(
+        self,
+        grid: TileGrid,
+        charge_operations: ChargeOperations,
+        handle_eviction: Callable[[Pixels, Floats, tuple[int, ...], int], None],
+    ) -> None:
+        """`handle_eviction` gets the pixels, camera, tiles and tick of each dropped frame."""
+        self._handle_eviction = handle_eviction
         self._grid = grid
         self._charge_operations = charge_operations
         self._frames: deque[_Frame] = deque()
@@ -65,7 +73,9 @@ class RecentFrames:
         """Drop the oldest frame; return False if there is none."""
         if not self._frames:
             return False
-        self.nbytes -= self._frames.popleft().pixels.nbytes + _OBJECT_BYTES
+        frame = self._frames.popleft()
+        self.nbytes -= frame.pixels.nbytes + _OBJECT_BYTES
+        self._handle_eviction(*frame)
         return True
 
     def add_latest_votes(

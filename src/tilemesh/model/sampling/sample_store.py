@@ -31,6 +31,7 @@ from tilemesh.model.field.views import TileView
 from tilemesh.model.kernel import (
     Bytes,
     ChargeOperations,
+    Floats,
     Integers,
     Records,
     Shorts,
@@ -44,8 +45,10 @@ from tilemesh.model.sampling import (
     tile_borders,
     tile_samples,
 )
+from tilemesh.model.sampling.crossing_log import CrossingLog
 from tilemesh.model.sampling.mapped_tile import ALL_SIDES, IS_CHANGED, IS_KNOWN, MappedTile
 from tilemesh.model.sampling.packed_samples import PackedSamples, pack_samples, unpack_samples
+from tilemesh.model.sampling.pixels import Pixels
 from tilemesh.model.sampling.ray_votes import MAX_SCORE, RETRACTION_SCORE
 from tilemesh.model.sampling.recent_frames import RecentFrames
 from tilemesh.model.sampling.tile_cache import MappedTileCache
@@ -100,7 +103,8 @@ class SampleStore:
         """The least recently used first."""
         self._packed_buffers: dict[int, PackedSamples] = {}
         self._cache = MappedTileCache(charge_operations)
-        self._recent_frames = RecentFrames(grid, charge_operations)
+        self._crossings = CrossingLog(grid, charge_operations)
+        self._recent_frames = RecentFrames(grid, charge_operations, self._log_crossings)
         self._buffer_bytes = _TABLE_BYTES
         self._tick = UNTIMED
         self.sample_count = 0
@@ -110,7 +114,8 @@ class SampleStore:
 
     @property
     def nbytes(self) -> int:
-        return self._buffer_bytes + self._cache.nbytes + self._recent_frames.nbytes
+        ray_bytes = self._recent_frames.nbytes + self._crossings.nbytes
+        return self._buffer_bytes + self._cache.nbytes + ray_bytes
 
     def list_tiles(self) -> list[int]:
         return [*self._buffers, *self._packed_buffers]
@@ -230,6 +235,15 @@ class SampleStore:
         patches = self._cache.get_open_patches(tile)
         return bool(len(patches) and patches["miss_score"].max() >= RETRACTION_SCORE)
 
+    def contradicts_view(self, tile: int, view: TileView) -> bool:
+        """Return whether the held or the expired frames see through surface of `view`."""
+        patches = mapped_tile.list_view_patches(view.codes.to_dense(), int(view.quality))
+        thin_mask = convert_to_mask(view.thin_cells)
+        self._recent_frames.replay_votes(tile, patches, patches, _NO_FLAGS.copy(), thin_mask)
+        buffered = self._open_buffer(tile).patches if tile in self else _NO_SAMPLES.patches
+        self._crossings.contradict_patches(tile, patches, mapped_tile.NO_PATCHES, buffered)
+        return bool(self._build_coverage(MappedTile(patches))[1].any())
+
     def record_view(self, tile: int, view: TileView) -> int:
         """Replace what is known to be mapped, and return the count of samples that this drops.
 
@@ -243,15 +257,17 @@ class SampleStore:
             tile, patches, entry.patches, entry.cell_flags, thin_mask
         )
         entry.retraction_tick = max(entry.retraction_tick, tick)
+        buffer, flags = self._open_buffer(tile), entry.cell_flags
+        self._crossings.contradict_patches(tile, patches, entry.patches, buffer.patches)
         self._cache.replace_patches(entry, patches)
         mapped, is_contradicted = self._build_coverage(entry)
-        buffer, flags = self._open_buffer(tile), entry.cell_flags
         is_known = view.codes.cells != CELL_UNKNOWN
         # A cell that has become unknown again is free only if new rays cross it.
         flags[~is_known & (flags % IS_CHANGED >= ALL_SIDES) & (buffer.free_cells == 0)] &= (
             IS_CHANGED
         )
         flags[is_known] |= IS_KNOWN
+        flags[buffer.free_cells > 0] |= ALL_SIDES  # The entry may have been evicted since.
         buffer.free_cells[is_known] = 0
         buffer.thin_cells &= ~view.thin_cells
         self._charge_operations(12 * SITE_COUNT + 20 * len(patches))
@@ -262,8 +278,10 @@ class SampleStore:
             kept = buffer.select_patches(classes != coverage.MAPPED)
             dropped_count = buffer.sample_count - kept.sample_count
             self._replace_patches(buffer, kept.patches, -dropped_count)
-        if buffer.is_empty and not is_contradicted.any():
-            self._close_buffer(tile)
+        if not is_contradicted.any():
+            self._crossings.take_entry(tile)
+            if buffer.is_empty:
+                self._close_buffer(tile)
         return dropped_count
 
     def take_samples(self, tile: int) -> TileSamples:
@@ -274,8 +292,14 @@ class SampleStore:
         samples.retracted_patches = entry.patches[is_contradicted]
         cells = samples.retracted_patches["key"] // PATCH_COUNT % CELL_COUNT
         is_free = entry.cell_flags[cells] & ALL_SIDES == ALL_SIDES
-        samples.retraction_tick = entry.retraction_tick
-        samples.free_cells[cells] = is_free * entry.retraction_tick
+        ticks = np.full(len(cells), entry.retraction_tick, np.uint16)
+        crossing_ticks = self._crossings.find_cell_ticks(tile, samples.retracted_patches)
+        if (is_late := crossing_ticks[cells] > 0).any():
+            ticks[is_late] = crossing_ticks[cells[is_late]]
+            samples.retraction_ticks = ticks
+        samples.retraction_tick = int(ticks.max(initial=entry.retraction_tick))
+        samples.free_cells[cells] = is_free * ticks
+        samples.crossings = self._crossings.take_entry(tile)
         entry.thin_cells |= samples.thin_cells
         added_patches = samples.patches[classes <= coverage.SUPPORTED]
         patches = mapped_tile.append_patches(entry.patches[~is_contradicted], added_patches)
@@ -286,6 +310,7 @@ class SampleStore:
         """Undo `take_samples`, coalescing `samples` with what was buffered since."""
         if samples.is_empty:
             return
+        self._crossings.restore_entry(tile, samples.crossings)
         entry = self._cache.open_tile(tile)
         patches = entry.patches[~np.isin(entry.patches["key"], samples.patches["key"])]
         patches = mapped_tile.append_patches(patches, samples.retracted_patches)
@@ -318,9 +343,17 @@ class SampleStore:
     def shed_samples(self, tile: int) -> int:
         """Drop the buffer of `tile` and return its sample count. Later frames can refill it."""
         samples = self._close_buffer(tile)
+        self._crossings.take_entry(tile)
         if tile in self._cache:
             self._cache.open_tile(tile).cell_flags[samples.free_cells != 0] = 0
         return samples.sample_count
+
+    def _log_crossings(
+        self, pixels: Pixels, camera: Floats, tiles: Sequence[int], tick: int
+    ) -> None:
+        """Keep an expired frame's evidence on those of `tiles` that await a write."""
+        tiles = [tile for tile in tiles if tile in self]
+        self._crossings.add_frame(pixels, camera, tiles, tick)
 
     def _add_free_space(
         self, sides: Bytes, tiles: Integers, step_count: int, changed_tiles: dict[int, None]

@@ -27,7 +27,7 @@ FRAME_WEIGHT_LIMIT: Final = 3
 RECORD_OPERATIONS: Final = 50
 """Per sample in `coalesce_samples`."""
 
-_OBJECT_BYTES: Final = 560
+_OBJECT_BYTES: Final = 610
 _MAX_SAMPLE_COUNT: Final = np.iinfo(SAMPLE_DTYPE["sample_count"]).max
 _SUM_DTYPE: Final = np.dtype(
     [(name, np.int32) for name in (*(SAMPLE_DTYPE.names or ()), "mean_weight")]
@@ -49,6 +49,10 @@ class TileSamples:
     retraction_tick: int = UNTIMED
     thin_cells: CellSet = 0
     """The cells with thin returns that the map does not have as thin; see `thin_returns`."""
+    retraction_ticks: Ticks | None = None
+    """For each of `retracted_patches`, if the evidence against some precedes `retraction_tick`."""
+    crossings: bytes = b""
+    """The tile's entry of the `CrossingLog`, which is needed again for another base."""
 
     @property
     def nbytes(self) -> int:
@@ -58,7 +62,7 @@ class TileSamples:
     @property
     def is_empty(self) -> bool:
         patch_count = len(self.patches) + len(self.retracted_patches)
-        return not (patch_count or self.thin_cells or self.free_cells.any())
+        return not (patch_count or self.thin_cells or self.crossings or self.free_cells.any())
 
     def select_patches(self, is_selected: NDArray[np.bool_]) -> "TileSamples":
         """Return the selected patches. They get the samples that saturated counts do not show."""

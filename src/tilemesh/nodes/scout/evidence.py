@@ -5,7 +5,7 @@ buffered, beside their delta, until that delta is acknowledged, so that it can b
 """
 
 from collections.abc import Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import Final
 
 import numpy as np
@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 from tilemesh.model.field.views import TileView
 from tilemesh.model.kernel import Shorts
 from tilemesh.model.sampling.packed_samples import PackedSamples, pack_samples, unpack_samples
-from tilemesh.model.sampling.sample_store import SampleObserver, SampleStore
+from tilemesh.model.sampling.sample_store import SampleObserver, SampleStore, TileSamples
 from tilemesh.nodes.mesh_node import NodeContext
 from tilemesh.nodes.pose_reporter import PoseReporter
 from tilemesh.nodes.scout.delta_ledger import DeltaLedger, FrozenDelta
@@ -26,7 +26,7 @@ MIN_NOVELTY_M2: Final = 0.15
 
 _MIN_BACKLOG_NOVELTY_M2: Final = 0.01
 """Any new patch. No more will be seen, since the scout left the tile long ago."""
-_PENDING_TILE_BYTES: Final = 450
+_PENDING_TILE_BYTES: Final = 460
 _GROWTH_M2: Final = 0.25
 
 
@@ -50,6 +50,8 @@ class PendingTile:
     """It has evidence from before the end of an outage."""
     is_suspended: bool = False
     """Its write was due while the scout was lost, as it often is for seconds after a collapse."""
+    needs_read: bool = False
+    """Its evidence has been compared only with a cached base, which may be outdated."""
     replaces: list[DeltaId] = field(default_factory=list)
     """Refused deltas whose samples are back in the buffer."""
 
@@ -62,6 +64,7 @@ class PendingTile:
 class Delta(FrozenDelta):
     samples: PackedSamples
     origin: PendingTile
+    has_cached_base: bool
 
 
 class Evidence:
@@ -94,10 +97,10 @@ class Evidence:
         return self.delta_bytes + sum(map(self.get_buffered_bytes, self.pending))
 
     def is_worth_writing(self, pending: PendingTile) -> bool:
-        localizer = self._context.platform.localizer
-        if pending.is_suspended and localizer and localizer.may_be_collapse:
+        if pending.is_suspended and self._awaits_pose(pending):
             return False
-        return self._keeps_redundant or pending.novelty_m2 >= pending.min_novelty_m2
+        is_novel = pending.novelty_m2 >= pending.min_novelty_m2
+        return self._keeps_redundant or pending.needs_read or is_novel
 
     def add_frame(
         self, now: float, frame: SensorFrame, observer: SampleObserver | None, is_transit: bool
@@ -108,6 +111,9 @@ class Evidence:
             self._sample_counts["shed"] += self._store.sample_count
             self._store, self._shift_count = self._create_store(), localizer.shift_count
             self.pending.clear()
+        if localizer and localizer.is_lost and not localizer.may_be_false_alarm:
+            for tile in [tile for tile, pending in self.pending.items() if pending.is_suspended]:
+                self._shed_tile(tile)
         counts = self._store.add_frame(frame, observer, now)
         self._sample_counts["observed"] += counts.observed
         self._sample_counts["redundant"] += counts.redundant
@@ -131,13 +137,17 @@ class Evidence:
         """Drop the buffered samples that `view` makes redundant, and check it against frames."""
         if localizer := self._context.platform.localizer:
             localizer.record_view(tile, view)
+            localizer.verify_pose(now)
         self._sample_counts["redundant"] += self._store.record_view(tile, view)
         if tile in self._store:
             pending = self.pending.setdefault(tile, PendingTile(now, now, now))
-            pending.novelty_m2 = self._store.get_novelty(tile)
+            pending.novelty_m2, pending.needs_read = self._store.get_novelty(tile), False
             pending.is_contradicted = self._store.is_contradicted(tile)
         else:
             self.pending.pop(tile, None)
+
+    def contradicts_view(self, tile: int, view: TileView) -> bool:
+        return self._store.contradicts_view(tile, view)
 
     def estimate_surface(self, tile: int) -> Shorts:
         return self._store.estimate_surface(tile)
@@ -159,25 +169,28 @@ class Evidence:
             self.pending,
             key=lambda t: self.pending[t].novelty_m2 / (1 + self.get_buffered_bytes(t)),
         )
-        del self.pending[tile]
-        self._sample_counts["shed"] += self._store.shed_samples(tile)
+        self._shed_tile(tile)
         return True
 
-    def fit_delta(self, tile: int, base_version: int, base: TileView) -> Delta | None:
+    def fit_delta(
+        self, tile: int, base_version: int, base: TileView, *, is_cached: bool = False
+    ) -> Delta | None:
         """Train on the tile's buffered samples; return None if `base` already predicts them."""
         if (origin := self.pending.get(tile)) is None:
             return None
         context, localizer = self._context, self._context.platform.localizer
-        if localizer and localizer.may_be_collapse:
+        if self._awaits_pose(origin):
             origin.is_suspended = True  # `add_frame` sheds the samples if the pose was wrong.
             return None
-        del self.pending[tile]
         if localizer and localizer.is_lost:
-            self._sample_counts["shed"] += self._store.shed_samples(tile)
+            self._shed_tile(tile)
             return None
+        del self.pending[tile]
         samples = self._store.take_samples(tile)
         fitted = context.model.fit_delta(samples, base, self._keeps_redundant)
         if not fitted.payload:
+            if is_cached:
+                self._requeue_crossings(tile, origin, samples.crossings)
             self._sample_counts["redundant"] += samples.sample_count
             return None
         self._pose_reporter.record_write(tile, origin.uncertainty_m)
@@ -185,9 +198,15 @@ class Evidence:
             tile, base_version, base, fitted.sample_count, fitted.payload
         )
         packed = pack_samples(samples, context.platform.charge_operations)
-        delta = Delta(submit, base.digest, packed.nbytes, packed, origin)
+        delta = Delta(submit, base.digest, packed.nbytes, packed, origin, is_cached)
         self._count_delta(delta, 1)
         return delta
+
+    def _requeue_crossings(self, tile: int, origin: PendingTile, crossings: bytes) -> None:
+        """Schedule a read, since the scout may have seen through surface newer than its base."""
+        self._store.restore_samples(tile, TileSamples(crossings=crossings))
+        pending = self.pending.setdefault(tile, replace(origin, novelty_m2=0.0, replaces=[]))
+        pending.is_backlog = pending.needs_read = True
 
     def _requeue_samples(self, delta: Delta) -> None:
         """Coalesce the samples of a refused delta with the tile's buffer."""
@@ -218,9 +237,25 @@ class Evidence:
             self._sample_counts["applied"] += submit.sample_count
             self._sample_counts["redundant"] += delta.samples.sample_count - submit.sample_count
             self._count_delta(delta, -1)
+            if delta.has_cached_base and outcome.version != submit.base_version + 1:
+                self._requeue_crossings(submit.tile, delta.origin, delta.samples.crossings)
             return
         delta.origin.replaces = [submit.delta_id]
         self._requeue_samples(delta)
+
+    def _awaits_pose(self, pending: PendingTile) -> bool:
+        """Return whether a lost scout keeps the samples of `pending` until it knows its pose.
+
+        After a wrong motion it keeps only those that it may not see again, or that show a hazard.
+        """
+        if (localizer := self._context.platform.localizer) is None:
+            return False
+        is_critical = pending.is_backlog or pending.is_contradicted
+        return localizer.may_be_collapse or (is_critical and localizer.may_be_false_alarm)
+
+    def _shed_tile(self, tile: int) -> None:
+        del self.pending[tile]
+        self._sample_counts["shed"] += self._store.shed_samples(tile)
 
     def _create_store(self) -> SampleStore:
         plan, platform = self._context.plan, self._context.platform

@@ -43,9 +43,6 @@ class GeometryWriter(TileWriter[Delta]):
         pending = self._evidence.pending.get(tile)
         return self._forecast.predict_gain(tile, pending) if pending else 0.0
 
-    def load_cached_base(self, tile: int) -> tuple[int, TileView] | None:
-        return self._reader.load_cached_base(tile)
-
     def start_write(self, now: float, tile: int, write_class: WriteClass) -> None:
         pending = self._evidence.pending[tile]
         needs_grant = self._needs_grant(is_rebase=bool(pending.replaces))
@@ -57,6 +54,18 @@ class GeometryWriter(TileWriter[Delta]):
     def query_outcome(self, now: float, delta: Delta, write_class: WriteClass) -> None:
         self._evidence.record_submit(delta)
         super().query_outcome(now, delta, write_class)
+
+    def write_on_cached_base(self, now: float, tile: int) -> bool:
+        """Save the download of the base; return False if a read is needed, as for a retraction."""
+        evidence, pending = self._evidence, self._evidence.pending[tile]
+        if pending.replaces or pending.is_contradicted or pending.needs_read:
+            return False
+        base = self._reader.load_cached_base(tile)
+        if base is None or evidence.contradicts_view(tile, base[1]):
+            return False
+        if delta := evidence.fit_delta(tile, *base, is_cached=True):
+            self.query_outcome(now, delta, WriteClass.BACKLOG)
+        return True
 
     def _fit_delta(self, now: float, tile: int, version: int, base: TileView) -> Delta | None:
         self._revalidator.record_read(tile, version)

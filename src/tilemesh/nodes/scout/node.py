@@ -212,14 +212,5 @@ class Scout(MeshNode):
                 writer.start_read(now, tile, write_class)
 
     def _start_write(self, now: float, tile: int, write_class: WriteClass) -> None:
-        """Backlog is fitted on its cached base, which saves the download if it is still valid."""
-        is_rebase = bool(self._evidence.pending[tile].replaces)
-        base = (
-            self._writer.load_cached_base(tile)
-            if write_class is WriteClass.BACKLOG and not is_rebase
-            else None
-        )
-        if base is None:
+        if not (write_class is WriteClass.BACKLOG and self._writer.write_on_cached_base(now, tile)):
             self._writer.start_write(now, tile, write_class)
-        elif delta := self._evidence.fit_delta(tile, *base):
-            self._writer.query_outcome(now, delta, write_class)
