@@ -1,5 +1,6 @@
 """When a scout writes, and what it learns of a shard's coverage."""
 
+import itertools
 import math
 
 import numpy as np
@@ -121,6 +122,7 @@ def test_redundant_writes_to_one_neighbour_leave_room_for_another(start_swarm, i
 def test_tablet_polls_no_shard_whose_leader_reports(start_swarm):
     swarm = start_swarm("radio.loss=0", "duration_s=150", "building.textures=false")
     swarm.run_for(100)
+    earlier_statuses = swarm.list_deliveries(FeedStatus)
     swarm.deliveries.clear()
     swarm.run_for(45)
     requests = [
@@ -131,7 +133,11 @@ def test_tablet_polls_no_shard_whose_leader_reports(start_swarm):
     assert all(isinstance(m, FeedAck) and not m.requests_status for m in requests)
     for subscription in swarm.get_node(TABLET_ID)._subscriptions.values():
         assert swarm.now - subscription.contact_s < 13
-    assert len(swarm.list_deliveries(FeedStatus)) >= 4 * len(swarm.placement.members)
+    for shard in range(len(swarm.placement.members)):
+        times_s = [e.t for e in earlier_statuses if e.message.shard == shard][-1:]
+        times_s += [e.t for e in swarm.list_deliveries(FeedStatus) if e.message.shard == shard]
+        assert len(times_s) >= 4
+        assert max(b - a for a, b in itertools.pairwise([*times_s, swarm.now])) < 12.5
 
 
 def test_small_evidence_waits_longer_on_one_channel_than_on_sixteen(start_swarm):
