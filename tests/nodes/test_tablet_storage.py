@@ -6,6 +6,7 @@ import sqlite3
 from contextlib import closing
 
 import pytest
+from msgspec.structs import replace
 
 from tests.disk_calls import PROTOTYPES, fail_calls
 from tests.replication.fakes import create_plan, flip_bit
@@ -16,7 +17,8 @@ from tilemesh.nodes.tablet.store import SwarmStatus, TabletStore
 from tilemesh.protocol.messages import Quality, ViewId
 from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.replication.witness import initialize_witness
-from tilemesh.runtime.disk import SqliteDisk
+from tilemesh.runtime.disk import SqliteDisk, quarantine_database
+from tilemesh.viewer.archive import MapArchive
 
 PLAN = create_plan(tile_count=100)
 LAYOUT = create_map_layout(PLAN)
@@ -165,3 +167,24 @@ def test_failed_commit_of_a_vote_loses_no_view(start_swarm):
     assert any(failures)
     tablet._store.sync()
     assert swarm.read_tablet_map()[0][0] == 10**6
+
+
+@pytest.mark.parametrize("mission_id", [LAYOUT.mission_id, "other"], ids=["same key", "other key"])
+def test_reader_does_not_mix_in_a_run_that_replaces_its_own(path, mission_id):
+    with closing(MapArchive(path.parent)) as archive:
+        assert len(archive.read_snapshot().views) == 2
+        quarantine_database(path)
+        with open_disk(path) as disk:
+            writer = MapWriter(disk, replace(LAYOUT, mission_id=mission_id))
+            for tile in range(9):
+                store_version(writer, 1, tile, 1)
+        with pytest.raises(sqlite3.OperationalError, match="now holds another run"):
+            archive.read_snapshot()
+
+
+def test_reader_serves_its_views_while_a_new_database_cannot_be_written(path):
+    with closing(MapArchive(path.parent)) as archive, open_disk(path) as disk:
+        snapshot = archive.read_snapshot()
+        disk.quarantine()
+        disk.sync()
+        assert archive.read_snapshot() == snapshot

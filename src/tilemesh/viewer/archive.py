@@ -7,13 +7,15 @@ import bisect
 import math
 import sqlite3
 import threading
-from contextlib import suppress
+from contextlib import closing, suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 
 from tilemesh.model.scene_model import SceneModel
 from tilemesh.nodes.tablet.store import StoredView, SwarmStatus, TabletStore
 from tilemesh.protocol.versions import remove_epoch
+from tilemesh.replication.storage.failures import DATABASE_ERRORS
+from tilemesh.runtime.disk import connect_read_only
 from tilemesh.runtime.run_directory import DATABASE_NAME, RunDirectory
 from tilemesh.runtime.tablet_views import TABLET_NAME, check_model
 
@@ -68,21 +70,29 @@ class MapArchive:
         """By tile, among the first `_applied_count` of `_views`. Replaced, never modified."""
         self._written_s: dict[int, float] = {}
         self._applied_count = 0
+        self._last_status: SwarmStatus | None = None
+        self._is_superseded = False
         try:
             self._open_database()
             self._store.check_structure()
             self.layout = self._store.read_layout()
-        except sqlite3.Error as error:
+            self._read_changes()
+        except DATABASE_ERRORS as error:
             raise ValueError(f"cannot read the tablet database {path}: {error}") from error
 
     def read_snapshot(self, at_s: float = math.inf) -> Snapshot:
         """Return the map at `at_s`, or at the last recorded time if that is earlier."""
         with self._lock:
-            with suppress(FileNotFoundError):
-                if self._path.stat().st_ino != self._inode:  # The tablet replaced a damaged file.
-                    self._open_database()
-            last_status = self._store.read_status()
-            self._views += self._store.read_views(self._views[-1].sequence if self._views else 0)
+            # While the tablet replaces a damaged file, the views in memory are served.
+            with suppress(FileNotFoundError, *DATABASE_ERRORS):
+                if self._path.stat().st_ino != self._inode:
+                    self._follow_replacement()
+                self._read_changes()
+            if self._is_superseded:
+                raise sqlite3.OperationalError(
+                    f"{self._path} now holds another run; start the viewer again"
+                )
+            last_status = self._last_status
             end_s = max(
                 self._views[-1].t if self._views else 0.0, last_status.t if last_status else 0.0
             )
@@ -99,6 +109,23 @@ class MapArchive:
 
     def close(self) -> None:
         self._database.close()
+
+    def _read_changes(self) -> None:
+        """The status is read first, so that it never vouches for a view that is not yet read."""
+        status = self._store.read_status()
+        self._views += self._store.read_views(self._views[-1].sequence if self._views else 0)
+        self._last_status = status
+
+    def _follow_replacement(self) -> None:
+        """A rebuilt database has the same layout, and its views keep their sequences."""
+        with closing(connect_read_only(self._path)) as database:
+            store, known_views = TabletStore(database), {v.sequence: v for v in self._views}
+            self._is_superseded |= store.read_layout() != self.layout or any(
+                known_views.get(view.sequence, view) != view for view in store.read_views()
+            )
+            is_complete = store.read_last_sequence() >= max(known_views, default=0)
+        if is_complete and not self._is_superseded:
+            self._open_database()
 
     def _open_database(self) -> None:
         inode = self._path.stat().st_ino
