@@ -114,3 +114,8 @@ def test_database_without_permission_is_refused(directories, assert_refused, mon
     # File modes do not restrict root, who may be running the tests.
     monkeypatch.setattr(os, "access", lambda target, mode: target != path or not mode & os.W_OK)
     assert_refused(directories[0], name, "no permission to write .*node.sqlite")
+
+
+def test_installation_with_other_weights_is_refused(directories, assert_refused, monkeypatch):
+    monkeypatch.setattr("tilemesh.model.scene_model.compute_digest", lambda _: 0xBAD)
+    assert_refused(directories[0], "replica-001", "this installation has model 00000bad")

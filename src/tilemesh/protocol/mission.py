@@ -76,6 +76,8 @@ class MissionPlan(msgspec.Struct, frozen=True, kw_only=True):
     """False in a plan of version 2 or earlier, whose disks hold shards that span floors."""
     node_hosts: tuple[int, ...] = ()
     """By node id, the index of the computer that runs it. Empty if each node has its own."""
+    model_hash: int | None = None
+    """Of the weights that every host must have. Only `tilemesh plan` sets it."""
 
     def get_host(self, node_id: int) -> int:
         """Return a number that is equal for nodes that one computer's failure takes together."""

@@ -7,6 +7,7 @@ from functools import partial
 from pathlib import Path
 from typing import Final
 
+from tilemesh.model.scene_model import SceneModel
 from tilemesh.nodes.tablet import store as tablet_store
 from tilemesh.protocol.mission import TABLET_ID, MissionPlan
 from tilemesh.replication.storage import store
@@ -28,6 +29,7 @@ def claim_node_files(directory: RunDirectory, plan: MissionPlan, node_ids: tuple
 
     A failing disk is no reason to refuse, since its node tries again by itself.
     """
+    _check_model(plan)
     directories = {directory.path / name for name in ("history", "telemetry", "flights", "results")}
     for node_id in node_ids:
         name = plan.get_node_name(node_id)
@@ -66,6 +68,16 @@ def open_node_disk(
     path = directory.get_database_path(plan.get_node_name(node_id))
     check_file = partial(_check_database, directory, plan, node_id)
     return SqliteDisk(path, flash_bytes, use_fsync, check_file)
+
+
+def _check_model(plan: MissionPlan) -> None:
+    """A replica with other weights would count as a copy of deltas that it refuses to apply."""
+    model_hash = SceneModel(plan.merge_rule).model_hash
+    if plan.model_hash not in (None, model_hash):
+        raise ScenarioError(
+            f"the mission was planned with model {plan.model_hash:08x}, but this installation has "
+            f"model {model_hash:08x}; all hosts need the same release and weights"
+        )
 
 
 def _check_permission(path: Path) -> None:

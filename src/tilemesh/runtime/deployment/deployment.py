@@ -13,6 +13,7 @@ from typing import Annotated, Final
 
 import msgspec
 
+from tilemesh.model.scene_model import SceneModel
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.replication.sharding.placement import plan_shards
 from tilemesh.runtime.deployment.host_assignment import assign_hosts
@@ -62,6 +63,7 @@ def plan_deployment(
 ) -> NodeConfig:
     """Write a run directory with initialized disks and configs; return host 0's config."""
     plan = world.create_mission_plan(secrets.token_bytes(32))
+    plan = msgspec.structs.replace(plan, model_hash=SceneModel(plan.merge_rule).model_hash)
     node_hosts = tuple(assign_hosts(plan, len(hosts)))
     if world.scenario.building.kind != "site":  # There, each node runs on its own drone.
         plan = msgspec.structs.replace(plan, node_hosts=node_hosts)
@@ -123,7 +125,7 @@ def run_config(path: Path, world: World, options: RunOptions = DEFAULT_OPTIONS) 
     plan = directory.read_plan()
     flight_error_m = abs(_compute_flight_checksum(world) - config.flight_checksum_m)
     rebuilt = msgspec.structs.replace(
-        world.create_mission_plan(plan.key), node_hosts=plan.node_hosts
+        world.create_mission_plan(plan.key), node_hosts=plan.node_hosts, model_hash=plan.model_hash
     )
     if rebuilt != plan or flight_error_m > _FLIGHT_TOLERANCE_M:
         raise ScenarioError(
