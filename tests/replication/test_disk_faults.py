@@ -56,7 +56,8 @@ def test_damaged_record_is_repaired_at_start(cluster, client, table, damage):
     damage_table(cluster.replicas[leader].disk, table, damage)
     cluster.start_all()
     assert_all_replicas_are_intact(cluster, 3)
-    assert cluster.get_status(leader)["state_resets"] == 1
+    repair = "fetched_entries" if (table, damage) == ("log", "changed") else "state_resets"
+    assert cluster.get_status(leader)[repair] == 1
     assert client.write_delta(2).version == 3
 
 

@@ -31,6 +31,7 @@ from tilemesh.replication.raft.messages import (
     TransferLeadership,
     VoteRequest,
 )
+from tilemesh.replication.sharding.gap_repair import LogRepairedError
 from tilemesh.replication.sharding.placement import LOCAL_DISTANCE, estimate_distance, rank_leaders
 from tilemesh.replication.sharding.shard import ClientMessage, Shard
 from tilemesh.replication.storage import archives, store
@@ -42,6 +43,7 @@ from tilemesh.replication.storage.failures import (
     drop_page_cache,
 )
 from tilemesh.replication.storage.owner import create_owner, read_owner
+from tilemesh.replication.storage.scrubber import Scrubber
 from tilemesh.replication.storage.tiles import TileStore
 from tilemesh.replication.validation import is_valid_peer_message
 from tilemesh.replication.wire import (
@@ -87,6 +89,7 @@ class ReplicationService:
         self._model = model
         self._markers = MarkerCopies(self._context)
         self._tiles = TileStore(plan, platform, model)
+        self._scrubber = Scrubber(self._context, now)
         self._shards: dict[int, Shard] = {}
         self._touched_shards: dict[int, Shard] = {}
         self._changed_tiles: set[int] = set()
@@ -121,7 +124,7 @@ class ReplicationService:
                     shard.handle_restore(now, source, message)
             elif source == TABLET_ID:
                 self._handle_operator_message(now, message)
-        except (*DATABASE_ERRORS, DivergedLogError) as error:
+        except (*DATABASE_ERRORS, DivergedLogError, LogRepairedError) as error:
             self._handle_disk_error(now, error)
 
     def poll(self, now: float) -> None:
@@ -279,7 +282,7 @@ class ReplicationService:
         if shard is None and isinstance(message, Append | Heartbeat | VoteRequest):
             shard = self._open_shard(now, message.group)
         if shard:
-            shard.group.handle_message(now, source, message)
+            shard.handle_peer_message(now, source, message)
             self._touched_shards[message.group] = shard
         elif isinstance(message, Probe):  # The sender may follow an earlier incarnation.
             configuration = self._context.placement.create_configuration(message.group)
@@ -303,6 +306,7 @@ class ReplicationService:
         shards = self._shards.values()
         for shard in shards:
             shard.run_timers(now)
+        self._scrubber.verify_next_records(now, (shard.log for shard in shards))
         self._touched_shards.update(self._shards)
         self._context.led_count = max(1, sum(shard.group.leader is not None for shard in shards))
         is_busy = any(shard.has_writers or shard.group.is_leader_overdue for shard in shards)
@@ -364,6 +368,7 @@ class ReplicationService:
         self._hand_over_shards(now)
         self._shards, self._touched_shards, self._changed_tiles = {}, {}, set()
         self._tiles = TileStore(context.plan, self._platform, self._model)
+        self._scrubber = Scrubber(context, now)
         context.discard_unsynced()
         if isinstance(error, DivergedLogError):
             self._diverged_shard = error.group

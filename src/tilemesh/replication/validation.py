@@ -20,6 +20,7 @@ from tilemesh.replication.raft.messages import (
     Probe,
     Vote,
 )
+from tilemesh.replication.wire import GapQuery, GapReply
 
 _MAX_SEQUENCE: Final = 2**30
 
@@ -34,6 +35,10 @@ def is_valid_peer_message(context: ReplicaContext, source: int, message: GroupMe
                 and max(silent_ids, default=0) <= context.replica_count
                 and (not configuration or _is_valid_configuration(context, message, configuration))
             )
+        case GapQuery(gap=gap):
+            return 0 < gap.first_index < gap.end_index
+        case GapReply(entries=entries):
+            return all(_is_valid_entry(context, message, entry) for entry in entries)
         case PeerState(configuration=configuration):
             return _is_valid_configuration(context, message, configuration)
         case AppendReply(sender=sender) | Vote(sender=sender) | Probe(restarted=sender):

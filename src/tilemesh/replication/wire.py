@@ -24,6 +24,8 @@ from tilemesh.replication.raft.messages import (
     Append,
     AppendReply,
     Configuration,
+    Entry,
+    GroupMessage,
     Heartbeat,
     Incarnation,
     PeerState,
@@ -85,6 +87,24 @@ class RestoreRequest(Message, frozen=True, tag=60):
         return (reply.request_id, len(reply.versions)) == (self.request_id, version_count)
 
 
+class LogGap(msgspec.Struct, frozen=True, array_like=True):
+    """Corrupt or missing entries of a log, and the intact one at `end_index` that follows them."""
+
+    first_index: Unsigned
+    end_index: Unsigned
+    end_term: Unsigned
+
+
+class GapQuery(GroupMessage, frozen=True, tag=70):
+    gap: LogGap
+
+
+class GapReply(GroupMessage, frozen=True, tag=71):
+    gap: LogGap
+    entries: tuple[Entry[Submit | Restored], ...]
+    """The gap's last entries, the last first. A leader that lacks its end entry sends none."""
+
+
 MESSAGE_TYPES: Final = (
     ReadRequest,
     ReadReply,
@@ -105,6 +125,8 @@ MESSAGE_TYPES: Final = (
     CopyQuery,
     CopyReport,
     ForceRecovery,
+    GapQuery,
+    GapReply,
     RestoreRequest,
     RestoreReply,
 )

@@ -33,6 +33,7 @@ class Follower:
             # Only a guess, which the next append checks. It is too low to confirm any entry.
             self.match_index = max(0, min(log.commit_index, leader_commit_index - 1))
         self.is_reply_due = False
+        self._reported_can_store = True
         self.nbytes = 0
         self._round = self._committed_sequence = 0
         self._early_appends: dict[int, Append[Any]] = {}
@@ -45,7 +46,8 @@ class Follower:
         self.contact_s, self.asked_s, self.has_waiting_client = now, math.inf, False
         self._round = max(self._round, append.round)
         self._committed_sequence = max(self._committed_sequence, append.committed_sequence)
-        self.is_reply_due |= append.round > 0
+        # The leader of an idle group asks nothing, and would take the disk for full for ever.
+        self.is_reply_due |= append.round > 0 or self._host.can_store > self._reported_can_store
         if not self._store_entries(append):
             self._buffer_append(append)
             return
@@ -79,7 +81,7 @@ class Follower:
 
     def send_reply(self) -> None:
         log, configuration = self._log, self._log.configuration
-        self.is_reply_due = False
+        self.is_reply_due, self._reported_can_store = False, self._host.can_store
         sequence = configuration.sequence if configuration.term == log.term else 0
         is_current = sequence >= max(1, self._committed_sequence)
         reply = AppendReply(

@@ -15,16 +15,19 @@ from tilemesh.protocol.versions import get_epoch
 from tilemesh.replication.admission.writes import WriteServer
 from tilemesh.replication.context import ReplicaContext
 from tilemesh.replication.raft.group import Group
+from tilemesh.replication.raft.messages import Append, GroupMessage, Heartbeat
 from tilemesh.replication.restore.restorer import Restorer
+from tilemesh.replication.sharding.gap_repair import GapRepair
 from tilemesh.replication.sharding.launch import Dormancy
 from tilemesh.replication.sharding.override import is_override_valid
 from tilemesh.replication.sharding.placer import Placer
 from tilemesh.replication.sharding.reads import ReadServer, send_unavailable
 from tilemesh.replication.sharding.state_machine import StateMachine
+from tilemesh.replication.storage.records import CorruptRecordError
 from tilemesh.replication.storage.shard_log import ShardLog
 from tilemesh.replication.storage.store import OVERRIDES
 from tilemesh.replication.storage.tiles import TileStore
-from tilemesh.replication.wire import CopyReport, RestoreReply, RestoreRequest
+from tilemesh.replication.wire import CopyReport, GapQuery, GapReply, RestoreReply, RestoreRequest
 
 ClientMessage = ReadRequest | Submit | OutcomeQuery | Release
 
@@ -64,6 +67,7 @@ class Shard:
         )
         self._reads = ReadServer(context, self.log, tiles)
         self._restorer = Restorer(context, self.log, model)
+        self._gap_repair = GapRepair(context, self.log, now)
         self._writes: WriteServer | None = None
         self._deferred_reads: dict[tuple[int, int], ReadRequest] = {}
         """By client and tile."""
@@ -81,6 +85,7 @@ class Shard:
         return (
             _FIXED_BYTES
             + self.group.nbytes
+            + self._machine.outcomes.nbytes
             + self._restorer.nbytes
             + write_bytes
             + _READ_BYTES * (len(self._deferred_reads) + len(self._paused_s) // 4)
@@ -152,8 +157,20 @@ class Shard:
         ):
             writes.handle_restore(message, lambda t, reply: self._send_restore(t, source, reply))
 
+    def handle_peer_message(self, now: float, source: int, message: GroupMessage) -> None:
+        if isinstance(message, GapQuery):
+            self._gap_repair.handle_query(source, message, is_leader=bool(self.group.leader))
+        elif isinstance(message, GapReply):
+            self._gap_repair.handle_reply(now, source, message)
+        elif self.log.gap and isinstance(message, Append | Heartbeat):
+            if message.term >= self.log.term:  # Its entries would replace those after the gap.
+                self._gap_repair.leader = source
+        else:
+            self.group.handle_message(now, source, message)
+
     def run_timers(self, now: float) -> None:
         group = self.group
+        self._gap_repair.send_query(now)
         if self._dormancy and group.is_dormant:
             if not self._dormancy.is_over(now):
                 return
@@ -175,6 +192,8 @@ class Shard:
     def advance(self, now: float, changed_tiles: set[int]) -> float:
         """Do the work that has become possible, and return when more of it is due."""
         due_s = self.group.advance(now)
+        if self.group.leader:
+            self.log.discard_gaps()
         writes, leader = self._get_write_server(), self.group.leader
         if self._deferred_reads and not self.group.is_candidate:
             reads, self._deferred_reads = self._deferred_reads, {}
@@ -211,7 +230,11 @@ class Shard:
         context, log = self._context, self.log
         self._override_check_s = now + _OVERRIDE_CHECK_INTERVAL_S
         context.release_snapshot()
-        override = OVERRIDES.read(context.database, log.group, 0)
+        try:
+            override = OVERRIDES.read(context.database, log.group, 0)
+        except CorruptRecordError:  # No restart would repair it. The operator must decide again.
+            OVERRIDES.delete(context.database, log.group, 0)
+            return
         context.release_snapshot()  # A write in a snapshot that `recover` has outdated would fail.
         self._override_seen_s = min(self._override_seen_s, now) if override else math.inf
         if override is None:

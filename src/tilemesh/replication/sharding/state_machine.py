@@ -6,13 +6,11 @@ whose acknowledgement was lost would be told to rebase evidence that is already 
 
 from collections.abc import Iterator
 
-import msgspec
-
 from tilemesh.model.scene_model import SceneModel
 from tilemesh.protocol.messages import DeltaId, OutcomeQuery, Restored, Status, Submit
 from tilemesh.replication.context import ReplicaContext
 from tilemesh.replication.sharding.commands import merge_command
-from tilemesh.replication.storage import store
+from tilemesh.replication.storage.outcomes import OutcomeStore
 from tilemesh.replication.storage.records import CorruptRecordError
 from tilemesh.replication.storage.shard_log import ShardLog
 from tilemesh.replication.storage.store import OutcomeRecord
@@ -28,13 +26,14 @@ class StateMachine:
         self._log = log
         self._tiles = tiles
         self._model = model
+        self.outcomes = OutcomeStore(context.database, log.group, context.plan.drone_count)
         if log.is_repaired or not self._is_state_intact():
             self._reset_state()
         self._set_epoch()
         log.on_reset = self._reset_state
 
     def find_outcome(self, delta_id: DeltaId) -> OutcomeRecord | None:
-        return store.OUTCOMES.read(self._context.database, self._log.group, _encode_id(delta_id))
+        return self.outcomes.find_outcome(delta_id)
 
     def check_age(self, delta: Submit | OutcomeQuery) -> OutcomeRecord | None:
         """Versions only grow, so a refusal from any committed state is final."""
@@ -69,8 +68,7 @@ class StateMachine:
             return outcome
         status = self._merge_delta(submit) if outcome is None else outcome.status
         outcome = OutcomeRecord(status, self._tiles.versions[submit.tile], index)
-        database, shard = self._context.database, self._log.group
-        store.OUTCOMES.write(database, shard, _encode_id(submit.delta_id), outcome)
+        self.outcomes.write_outcome(submit.delta_id, outcome)
         self._log.record.outcome_count += 1
         return outcome
 
@@ -89,7 +87,7 @@ class StateMachine:
         try:
             versions = map(self._tiles.load_version, self._context.placement.get_tiles(shard))
             version_count = sum(versions)
-            outcome_count = sum(1 for _ in store.OUTCOMES.scan(self._context.database, shard))
+            outcome_count = self.outcomes.load_digests()
         except CorruptRecordError:
             return False
         return (version_count, outcome_count) == (record.version_count, record.outcome_count)
@@ -98,12 +96,8 @@ class StateMachine:
         record, shard = self._log.record, self._log.group
         for tile in self._context.placement.get_tiles(shard):
             self._tiles.delete_tile(tile)
-        store.OUTCOMES.delete_from(self._context.database, shard)
+        self.outcomes.delete_outcomes()
         record.applied_index = record.outcome_count = record.version_count = 0
         self._log.save_record()
         self._set_epoch()
         self._context.counters["state_resets"] += 1
-
-
-def _encode_id(delta_id: DeltaId) -> bytes:
-    return msgspec.msgpack.encode(delta_id)

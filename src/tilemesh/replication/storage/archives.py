@@ -20,10 +20,10 @@ def list_archives(database: sqlite3.Connection, shard: int) -> list[int]:
 
 
 def create_archive(database: sqlite3.Connection, shard: int) -> None:
-    """Copy the log of `shard` to a new archive."""
+    """Copy the intact entries of `shard` to a new archive."""
     key = min(list_archives(database, shard), default=~shard + _SHARD_LIMIT) - _SHARD_LIMIT
-    for index, entry in read_intact_entries(database, shard):
-        store.LOG.write(database, key, index, store.StoredEntry(entry.term, entry.command))
+    for index, entry in store.LOG.scan_intact_backwards(database, shard):
+        store.LOG.write(database, key, index, entry)
 
 
 def archive_log(database: sqlite3.Connection, shard: int) -> None:

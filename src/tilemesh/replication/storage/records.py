@@ -1,5 +1,6 @@
 """Checksummed records in SQLite. SQLite itself does not detect a changed value."""
 
+import math
 import sqlite3
 import zlib
 from collections.abc import Iterator
@@ -34,9 +35,11 @@ class RecordTable(Generic[Value]):
         key = f"{owner} = ? AND {item}"
         self._insert = f"INSERT OR REPLACE INTO {name} VALUES (?, ?, ?)"
         self._select = f"SELECT CAST(record AS BLOB) FROM {name} WHERE {key} = ?"
-        self._scan = (
-            f"SELECT {item}, CAST(record AS BLOB) FROM {name} WHERE {key} >= ? ORDER BY {item}"
-        )
+        select = f"SELECT {item}, CAST(record AS BLOB) FROM {name} WHERE {key}"
+        self._scan = f"{select} >= ? ORDER BY {item}"
+        self._scan_backwards = f"{select} <= ? ORDER BY {item} DESC"
+        self._select_next = f"{select} > ? ORDER BY {item} LIMIT 1"
+        self._select_items = f"SELECT CAST({item} AS BLOB) FROM {name} WHERE {key} BETWEEN ? AND ?"
         self._select_owners = f"SELECT DISTINCT {owner} FROM {name} ORDER BY {owner}"
         self._delete_from = f"DELETE FROM {name} WHERE {key} >= ?"
         self._delete = f"DELETE FROM {name} WHERE {key} = ?"
@@ -59,6 +62,27 @@ class RecordTable(Generic[Value]):
         for item, record in database.execute(self._scan, (owner, first_item)):
             yield item, self._decode(owner, item, record)
 
+    def scan_intact_backwards(
+        self, database: sqlite3.Connection, owner: int, last_item: float = math.inf
+    ) -> Iterator[tuple[int, Value]]:
+        """Yield the integer items up to `last_item` that pass their checksum, the last first."""
+        for item, record in database.execute(self._scan_backwards, (owner, last_item)):
+            with suppress(CorruptRecordError):
+                yield item, self._decode(owner, item, record)
+
+    def verify_records(self, database: sqlite3.Connection, owner: int) -> Iterator[int]:
+        """Yield the size of each record once it is verified. The table may change meanwhile."""
+        row = database.execute(self._select_next, (owner, -math.inf)).fetchone()
+        while row is not None:
+            self._decode(owner, *row)
+            yield len(row[1])
+            row = database.execute(self._select_next, (owner, row[0])).fetchone()
+
+    def list_items(self, database: sqlite3.Connection, owner: int, prefix: bytes) -> list[bytes]:
+        """Return the items in which a byte below 255 follows `prefix`."""
+        rows = database.execute(self._select_items, (owner, prefix, prefix + b"\xff"))
+        return [item for (item,) in rows]
+
     def list_owners(self, database: sqlite3.Connection) -> list[int]:
         rows = database.execute(self._select_owners)
         return [owner for (owner,) in rows if isinstance(owner, int)]
@@ -66,9 +90,9 @@ class RecordTable(Generic[Value]):
     def delete(self, database: sqlite3.Connection, owner: int, item: Item) -> None:
         database.execute(self._delete, (owner, item))
 
-    def delete_from(self, database: sqlite3.Connection, owner: int, first_item: int = 0) -> None:
-        """Delete the items from `first_item` on. SQLite orders blobs after all integers."""
-        database.execute(self._delete_from, (owner, first_item))
+    def delete_from(self, database: sqlite3.Connection, owner: int, first_item: int = 0) -> int:
+        """Delete and count the items from `first_item` on. SQLite orders blobs after integers."""
+        return database.execute(self._delete_from, (owner, first_item)).rowcount
 
     def copy_intact_records(
         self, damaged: sqlite3.Connection, database: sqlite3.Connection

@@ -12,6 +12,7 @@ from tilemesh.replication.raft.messages import Entry, Incarnation
 from tilemesh.replication.storage import archives, store
 from tilemesh.replication.storage.records import CorruptRecordError
 from tilemesh.replication.storage.store import ShardRecord
+from tilemesh.replication.wire import LogGap
 
 _ENTRY_OVERHEAD_BYTES: Final = 32
 
@@ -20,7 +21,11 @@ class ShardLog(Log[Submit]):
     record: ShardRecord
 
     def __init__(self, context: ReplicaContext, shard: int) -> None:
-        """Load and verify the log. It ends before its first corrupt entry."""
+        """Load and verify the log. It ends before its first corrupt entry.
+
+        Intact entries after that one stay on the disk, behind a `gap`. Until the gap is filled, the
+        replica acts as a new copy, but its record keeps the id of the complete one.
+        """
         super().__init__(shard, context.random)
         database = self._database = context.database
         self._counters = context.counters
@@ -33,13 +38,14 @@ class ShardLog(Log[Submit]):
         except CorruptRecordError:
             configuration = context.placement.create_configuration(shard)
             self.record, is_lost = ShardRecord(configuration=configuration), True
-        try:
-            for _, entry in store.read_entries(database, shard):
-                self._index_entry(entry)
-        except CorruptRecordError:
-            self.is_repaired = True
-        if self.is_repaired or self.record.applied_index > self.last_index:
-            self._delete_entries(self.last_index + 1)
+        for _, entry in archives.read_intact_entries(database, shard):
+            self._index_entry(entry)
+        self.gap = None
+        last_intact_index, _ = next(store.LOG.scan_intact_backwards(database, shard), (0, None))
+        if last_intact_index > self.last_index:
+            self.gap = self.find_last_gap(last_intact_index)
+        has_corrupt_end = store.LOG.delete_from(database, shard, last_intact_index + 1) > 0
+        if has_corrupt_end or self.record.applied_index > last_intact_index:
             self.is_repaired = is_lost = True
         self.record.term = max(self.record.term, self.end[0])
         self.advance_commit(min(self.record.applied_index, self.last_index))
@@ -47,6 +53,10 @@ class ShardLog(Log[Submit]):
         if is_lost:
             self.record.has_lost_state = True
             self.renew_copy_id()
+        elif self.gap:
+            copy_id = self.record.copy_id
+            self.renew_copy_id()
+            self.record.copy_id = copy_id
         self.record.nonce = context.nonce
         self.save_record()
 
@@ -78,10 +88,39 @@ class ShardLog(Log[Submit]):
         self, first_index: int, last_index: int
     ) -> Iterator[tuple[int, Entry[Submit]]]:
         for index in range(first_index, last_index + 1):
-            entry = store.LOG.read(self._database, self.group, index)
-            if entry is None:
-                raise CorruptRecordError(f"entry {index} of shard {self.group} is missing")
-            yield index, store.convert_entry(entry)
+            yield index, self.read_entry(index)
+
+    def read_entry(self, index: int) -> Entry[Submit]:
+        entry = store.LOG.read(self._database, self.group, index)
+        if entry is None:
+            raise CorruptRecordError(f"entry {index} of shard {self.group} is missing")
+        return store.convert_entry(entry)
+
+    def find_last_gap(self, intact_index: int) -> LogGap | None:
+        """Return the last gap before the intact entry at `intact_index`."""
+        end_index, end_term = intact_index + 1, 0
+        entries = store.LOG.scan_intact_backwards(self._database, self.group, intact_index)
+        for index, entry in entries:
+            if index < end_index - 1:
+                return LogGap(index + 1, end_index, end_term)
+            end_index, end_term = index, entry.term
+        return LogGap(1, end_index, end_term) if end_index > 1 else None
+
+    def discard_entries(self, first_index: int, leader_term: int) -> None:
+        """Give up the entries from a gap at `first_index` on, since a leader lacks them."""
+        assert self.gap is not None
+        is_superseded = get_term_epoch(self.gap.end_term) < get_term_epoch(leader_term)
+        if is_superseded or first_index <= self.record.applied_index:
+            archives.create_archive(self._database, self.group)
+        self._delete_entries(first_index)
+        self.gap = None
+        self.record.has_lost_state, self.record.copy_id = True, self.incarnation.copy_id
+        self.on_reset()
+
+    def discard_gaps(self) -> None:
+        """A replica that is elected despite a gap continues from the entries before it."""
+        if self.gap:
+            self.discard_entries(self.last_index + 1, self.term)
 
     def estimate_entry_bytes(self, entry: Entry[Submit]) -> int:
         return _ENTRY_OVERHEAD_BYTES + (entry.command.payload_bytes if entry.command else 0)
@@ -101,6 +140,7 @@ class ShardLog(Log[Submit]):
         self.truncate_entries(first_index)
 
     def _write_entry(self, index: int, entry: Entry[Submit]) -> None:
+        self.discard_gaps()
         store.LOG.write(
             self._database, self.group, index, store.StoredEntry(entry.term, entry.command)
         )

@@ -1,0 +1,121 @@
+"""A failed disk call changes no stored byte, so it must cost no replica its database."""
+
+import errno
+import itertools
+import sqlite3
+from contextlib import closing
+
+import pytest
+
+from tests.disk_calls import PROTOTYPES, fail_calls
+from tests.replication.fakes import flip_bit
+from tests.replication.test_disk_faults import FileDisk, assert_all_replicas_are_intact
+from tilemesh.replication.storage import store
+from tilemesh.replication.storage.failures import Failure, diagnose_failure
+from tilemesh.runtime.disk import connect_read_only
+
+
+@pytest.fixture
+def paths(cluster, client, tmp_path):
+    """Stop the replicas after three deltas, and store their disks in files."""
+    client.write_versions(3)
+    cluster.run_for(2)
+    paths = {node_id: tmp_path / f"{node_id}.sqlite" for node_id in cluster.replicas}
+    for node_id, path in paths.items():
+        cluster.crash_replica(node_id)
+        path.write_bytes(cluster.replicas[node_id].disk.create_image())
+        cluster.replicas[node_id].disk = FileDisk(path)
+    cluster.start_all().run_until(cluster.is_healthy, 30)
+    return paths
+
+
+def restart_from_files(cluster, paths):
+    for node_id, path in paths.items():
+        cluster.crash_replica(node_id)
+        cluster.replicas[node_id].disk.close()
+        cluster.replicas[node_id].disk = FileDisk(path)
+    cluster.start_all()
+
+
+def assert_nothing_was_discarded(cluster, directory):
+    assert not list(directory.glob("*.damaged*"))
+    assert cluster.sum_counter("state_resets") == 0
+    for replica in cluster.replicas.values():
+        assert len(list(store.read_log(replica.disk.database, 0))) == 3
+        assert store.read_shard_record(replica.disk.database, 0).copy_id == 0
+
+
+@pytest.mark.parametrize("name", PROTOTYPES)
+def test_each_call_of_a_restart_may_fail(cluster, paths, tmp_path, name):
+    for index in itertools.count():
+        with fail_calls(name, {index}) as failures:
+            restart_from_files(cluster, {1: paths[1]})
+        cluster.run_until(cluster.is_healthy, 30)
+        assert_nothing_was_discarded(cluster, tmp_path)
+        if not any(failures):
+            break
+    assert index > 0
+
+
+@pytest.mark.parametrize("step", [1, 2, 7, 19])
+@pytest.mark.parametrize(
+    ("name", "error_number"),
+    [("pread", errno.EIO), ("pwrite", errno.EIO), ("pwrite", errno.ENOSPC), ("open", errno.EACCES)],
+)
+def test_calls_may_fail_on_all_replicas_at_once(
+    cluster, client, paths, tmp_path, name, error_number, step
+):
+    with fail_calls(name, range(0, 10**9, step), error_number) as failures:
+        restart_from_files(cluster, paths)
+        cluster.run_for(10)
+    assert any(failures)
+    cluster.run_until(cluster.is_healthy, 60)
+    assert_nothing_was_discarded(cluster, tmp_path)
+    assert client.write_delta(3, base_version=3).version == 4
+
+
+@pytest.mark.parametrize("expected", [Failure.FULL_DISK, Failure.LOCK, Failure.PERMISSION])
+def test_failed_write_is_diagnosed(tmp_path, expected):
+    path = tmp_path / "node.sqlite"
+    with closing(sqlite3.connect(path)) as other:
+        other.execute("CREATE TABLE rows (data)")
+        is_read_only = expected is Failure.PERMISSION
+        with closing(connect_read_only(path) if is_read_only else sqlite3.connect(path, 0)) as own:
+            own.execute("PRAGMA max_page_count = 2")
+            if expected is Failure.LOCK:
+                other.execute("BEGIN EXCLUSIVE")
+            with pytest.raises(sqlite3.Error) as raised:
+                own.execute("INSERT INTO rows VALUES (zeroblob(9000))")
+            assert diagnose_failure(raised.value, own, lambda _: None) is expected
+
+
+@pytest.mark.parametrize("name", ["tiles", "sqlite_autoindex_log_1"])
+def test_log_outlasts_a_damaged_page_without_any_peer(cluster, paths, name, caplog):
+    for node_id in paths:
+        cluster.crash_replica(node_id)
+    disk = cluster.replicas[1].disk
+    root_pages = dict(disk.database.execute("SELECT name, rootpage FROM sqlite_schema"))
+    disk.close()
+    image = bytearray(paths[1].read_bytes())
+    image[4096 * (root_pages[name] - 1)] ^= 0x20
+    paths[1].write_bytes(image)
+    cluster.replicas[1].disk = disk = FileDisk(paths[1])
+    cluster.start_replica(1)
+    assert "1.sqlite is damaged. It is kept as" in caplog.text
+    assert len(list(store.read_log(disk.database, 0))) == 3
+    assert store.read_shard_record(disk.database, 0).has_lost_state
+    assert_all_replicas_are_intact(cluster.start_all(), 3)
+
+
+@pytest.mark.parametrize("bit", [0, 7])
+def test_replica_starts_with_any_damaged_byte_of_its_schema(cluster, tmp_path, bit):
+    replica, path = cluster.replicas[1], tmp_path / "node.sqlite"
+    image = replica.disk.create_image()
+    for offset in range(int.from_bytes(image[105:107]), 4096):  # The cells of the first page.
+        path.write_bytes(image)
+        flip_bit(path, offset, bit)
+        with closing(FileDisk(path)) as replica.disk:
+            cluster.start_replica(1)
+        assert cluster.get_status(1)["shards"], offset
+        for file_path in tmp_path.iterdir():
+            file_path.unlink()
