@@ -46,3 +46,15 @@ takes about 650, or 30% on top of packed samples, and that scout sheds none.
 A late read still retracts no walls, so the sides of a fallen car stay until a scout looks again.
 
 `tests/model/test_late_reads.py` and `tests/nodes/test_late_retraction.py` show it.
+
+## Late evidence closed small holes
+
+The manual had this as a limit. Where a deck was first mapped with its hole, only a square of four free cells refuted older
+floor. A backlog from before the fall closed all 60 random holes of 0.5 to 1 m, and 14 of 20 of 1.3 m.
+
+A scout now names the cells in which it adds floor to an enclosed gap of its base that has a rim or a free cell. The replica
+merges those sites only if they are newer than the walls there. None of the 80 holes closed. Rejecting older floor in every
+enclosed gap was not built, since unseen specks would stay and be drawn as holes. In a sweep of `demo`, all changes together
+raised the deltas from 5.3 to 5.5 a tile and their bytes from 294 to 329.
+
+Two deltas on the same base name no hole, so the older one still closes it until a scout looks again.

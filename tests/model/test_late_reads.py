@@ -95,6 +95,56 @@ def test_air_crossed_before_a_collapse_does_not_retract_the_fallen_slab():
     assert measure_deck_area(state, 0.65) >= slab_m2
 
 
+@each_sensor
+@pytest.mark.parametrize("camera_height_m", [1.3, -1.5])
+@pytest.mark.parametrize("seed", range(4))
+def test_late_evidence_leaves_a_small_hole_in_an_unmapped_deck_open(sensor, camera_height_m, seed):
+    z, x, y, size_m = np.random.default_rng(seed).uniform((0.6, 1, 1, 0.5), (1.6, 1.5, 1.5, 1))
+    deck, box = [create_floor(z), create_floor(z - 0.3)], ((x, y, 0), (x + size_m, y + size_m, 3))
+    store = observe_from_circle(create_holed_deck(z, x, y, size_m), 100, z + 1.3, **sensor)
+    state = write_store(store, BLANK)
+    older_m2, newer_m2 = (
+        measure_area(write_store(store, state), *box) - measure_area(state, *box)
+        for store in (
+            observe_from_circle(deck, t, z + camera_height_m, **sensor) for t in (80, 120)
+        )
+    )
+    assert older_m2 < 0.2 * size_m**2
+    assert newer_m2 > 0.35 * size_m**2
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="noise cancels the crossings of a small hole"
+)
+def test_new_hole_of_half_a_metre_is_opened_after_its_frames_expire():
+    for seed in range(12):
+        z, x, y = np.random.default_rng(seed).uniform((0.6, 1, 1), (1.6, 1.5, 1.5))
+        state = write_store(observe_from_circle([create_floor(z)], 10, z + 1.3), BLANK)
+        store = observe_from_circle(create_holed_deck(z, x, y, 0.5), 100, z + 1.3)
+        store.record_view(0, MODEL.build_view(state, Quality.GEOMETRY))
+        assert len(store.take_samples(0).retracted_patches) >= 2
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="an EVIDENCE base has no distances to vote on"
+)
+def test_fallen_deck_is_retracted_on_a_blank_base():
+    state, store = write_store(observe(DECK, 10), BLANK), observe([create_floor(-9)], 100)
+    base = MODEL.build_view(state, Quality.EVIDENCE)
+    store.record_view(0, base)
+    assert len(store.take_samples(0).retracted_patches) > 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="neither delta's base has the hole")
+def test_concurrent_deltas_leave_a_small_hole_open():
+    state = BLANK
+    for scene, time_s in (create_holed_deck(1.15, 1.3, 1.3, 0.9), 100), (DECK, 80):
+        state = MODEL.merge_delta(
+            state, *fit_delta(observe_from_circle(scene, time_s, 2.45), BLANK)
+        )
+    assert measure_area(state, (1.55, 1.55, 1), (1.95, 1.95, 1.3)) == 0
+
+
 def test_refused_late_retraction_is_fitted_again():
     state = write_store(observe(DECK, 10), BLANK)
     store = observe_from_circle([create_floor(-9)], 100, 2.5)

@@ -10,14 +10,14 @@ from tilemesh.model.appearance.model import AppearanceModel
 from tilemesh.model.codec import retraction_codec, time_codec
 from tilemesh.model.codec.cell_set_codec import decode_cell_set, encode_cell_set
 from tilemesh.model.codec.sections import (
+    CELL_SECTION_BYTES,
     MAX_FRAMING_BYTES,
-    THIN_SECTION_BYTES,
     Section,
     join_sections,
     split_sections,
 )
 from tilemesh.model.codec.tile_codec import NO_REFERENCE, Codec, Content
-from tilemesh.model.field import observation_times, retraction, training, views
+from tilemesh.model.field import observation_times, retraction, small_holes, training, views
 from tilemesh.model.field.cell_sets import (
     CellSet,
     convert_to_mask,
@@ -49,9 +49,7 @@ _MERGE_SETUP_OPERATIONS: Final = 70 * SITE_COUNT
 _RETRACTION_CODING_OPERATIONS: Final = 80 * SITE_COUNT
 _RETRACTION_MERGE_OPERATIONS: Final = 60 * SITE_COUNT
 _GAP_REMOVAL_OPERATIONS: Final = 160 * SITE_COUNT
-_MAX_GEOMETRY_BYTES: Final = (
-    MAX_PAYLOAD_BYTES - MAX_FRAMING_BYTES - THIN_SECTION_BYTES - time_codec.MAX_SECTION_BYTES
-)
+_MAX_GEOMETRY_BYTES: Final = MAX_PAYLOAD_BYTES - MAX_FRAMING_BYTES - time_codec.MAX_SECTION_BYTES
 _VIEW_BLOCK_WEIGHTS: Final = CONFIDENCE_WEIGHTS[5]
 """The least evidence that covers every level of a block. A full view omits the true evidence."""
 _BLANK_VIEW: Final = TileView(Quality.EVIDENCE, BLANK_CODES)
@@ -129,6 +127,7 @@ class SceneModel:
         )
         sections[Section.TIMES] = time_codec.encode_times(times, Section.RETRACTION in sections)
         if sections[Section.TIMES]:
+            sections[Section.CLOSED_HOLES] = encode_cell_set(self._find_closed_holes(codes, base))
             sections[Section.RETRACTION_TIMES] = time_codec.encode_patch_ticks(
                 keys, samples.retracted_patches, samples.retraction_ticks
             )
@@ -138,7 +137,7 @@ class SceneModel:
                 half = samples.retracted_patches[: len(samples.retracted_patches) // 2]
                 samples = replace(samples, retracted_patches=half)
                 return self.fit_delta(samples, base, keep_redundant)
-            sections[Section.RETRACTION] = b""
+            sections = {Section.GEOMETRY: sections[Section.GEOMETRY]}
             sections[Section.TIMES] = time_codec.encode_times(times, has_retraction=False)
             payload = join_sections(sections)
         return FittedDelta(payload, kept.sample_count, samples.sample_count - kept.sample_count)
@@ -157,6 +156,8 @@ class SceneModel:
         times = None
         if Section.TIMES in sections:
             times = time_codec.decode_times(sections[Section.TIMES], codes, len(keys) > 0)
+            hole_cells = decode_cell_set(sections.get(Section.CLOSED_HOLES, b""))
+            times = times._replace(hole_cells=hole_cells)
             if data := sections.get(Section.RETRACTION_TIMES):
                 times = times._replace(patch_ticks=time_codec.decode_patch_ticks(data, keys))
         thin_cells = decode_cell_set(sections.get(Section.THIN_CELLS, b""))
@@ -221,7 +222,7 @@ class SceneModel:
         if view.quality == Quality.GEOMETRY:
             changed_cells = view.thin_cells ^ (reference or _BLANK_VIEW).thin_cells
             sections[Section.THIN_CELLS] = encode_cell_set(changed_cells)
-            max_bytes -= THIN_SECTION_BYTES
+            max_bytes -= CELL_SECTION_BYTES
         geometry = self._codec.encode(_get_content(view), _get_content(reference), max_bytes)
         return join_sections({Section.GEOMETRY: geometry, **sections})
 
@@ -252,6 +253,12 @@ class SceneModel:
         codes = views.build_view(state, quality).codes
         self._charge_operations(400 * codes.site_count + 16 * SITE_COUNT)
         return codes
+
+    def _find_closed_holes(self, codes: SiteCodes, base: TileView) -> CellSet:
+        self._charge_operations(small_holes.SITE_OPERATIONS * codes.site_count + 8 * SITE_COUNT)
+        return create_cell_set(
+            small_holes.find_closed_holes(codes.to_dense(), base.codes.to_dense(), base.codes.cells)
+        )
 
     def _fit_thin_cells(self, samples: TileSamples, codes: SiteCodes, base: TileView) -> CellSet:
         """Return the new thin cells that hold a patch of the delta's `codes` or of `base`."""

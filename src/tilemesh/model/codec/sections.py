@@ -17,8 +17,8 @@ from tilemesh.model.field.cell_sets import (
 )
 
 MAX_FRAMING_BYTES: Final = 13
-THIN_SECTION_BYTES: Final = CELL_SET_BYTES + 3
-"""The most that `Section.THIN_CELLS` adds to a payload, with its framing."""
+CELL_SECTION_BYTES: Final = CELL_SET_BYTES + 3
+"""The most that a section with a set of cells adds to a payload, with its framing."""
 
 _MIN_MAP_HEADER: Final = 0x80
 _SECTION_LIMIT: Final = 0x40
@@ -35,6 +35,7 @@ class Section(IntEnum):
     TIMES = 3
     THIN_CELLS = 4
     RETRACTION_TIMES = 5
+    CLOSED_HOLES = 6
 
 
 def join_sections(sections: Mapping[Section, bytes]) -> bytes:

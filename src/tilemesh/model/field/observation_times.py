@@ -10,9 +10,11 @@ from typing import Final, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
+from scipy import ndimage
 
 from tilemesh.kernels import compile_kernel
 from tilemesh.model.field import retraction
+from tilemesh.model.field.cell_sets import CellSet, convert_to_mask
 from tilemesh.model.field.layout import (
     AXIS_DOWN,
     AXIS_UP,
@@ -32,7 +34,7 @@ from tilemesh.model.field.site_codes import MASK, SiteCodes
 from tilemesh.model.field.tile_state import TileState
 from tilemesh.model.field.views import TileView, build_view
 from tilemesh.model.kernel import Bytes, Integers, Records, as_int
-from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED, CELL_UNKNOWN
+from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED, CELL_UNKNOWN, TILE_CELLS
 from tilemesh.protocol.messages import Quality
 
 Ticks = NDArray[np.uint16]
@@ -57,6 +59,8 @@ class DeltaTimes(NamedTuple):
     retraction_tick: int
     patch_ticks: Integers | None = None
     """For the retracted patches, if the evidence against some precedes `retraction_tick`."""
+    hole_cells: CellSet = 0
+    """Level sites here close a small hole of the base, so they must be newer than its evidence."""
 
 
 def convert_to_tick(time_s: float | None) -> int:
@@ -105,6 +109,11 @@ def order_delta(
     is_stale = _find_sites_in_gaps(sites, dense, times.site_ticks, held_cells, ticks[_FREE])
     is_stale &= ~retraction.find_thin_sites(sites, state.thin_cells)
     is_stale |= ticks[_RETRACTED:][_locate_sites(sites)] >= times.site_ticks
+    if times.hole_cells:
+        is_in_hole = convert_to_mask(times.hole_cells)[sites % CELL_COUNT] & (
+            sites >= FIRST_LEVEL_SITE
+        )
+        is_stale |= is_in_hole & (_find_hole_ticks(ticks)[sites % CELL_COUNT] >= times.site_ticks)
     dense[sites[is_stale]] = 0
     cells[sites[is_stale] % CELL_COUNT] = CELL_UNKNOWN
     sites, site_ticks = sites[~is_stale], times.site_ticks[~is_stale]
@@ -137,6 +146,12 @@ def order_delta(
 def _locate_sites(sites: Integers) -> tuple[Integers, Integers]:
     """Return the row within a kind, and the column, of each site's tick."""
     return (sites >= FIRST_LEVEL_SITE).astype(np.int64), sites % CELL_COUNT
+
+
+def _find_hole_ticks(ticks: Records) -> Ticks:
+    """Return, for each cell, the newest tick of its free space and of the walls around it."""
+    wall_ticks = ndimage.maximum_filter(ticks[_SOLID].reshape(TILE_CELLS), (5, 5, 3))
+    return np.asarray(np.maximum(wall_ticks.ravel(), ticks[_FREE]))
 
 
 def _remove_surface_in_gaps(state: TileState, free_ticks: Ticks) -> TileState:
