@@ -139,12 +139,14 @@ class RecoverySearch(FaultSearch):
         }
 
     def _check_progress(self):
-        """Only a destruction may call for another recovery."""
+        """Only a destruction, or the restart of a sole voter, may call for another recovery."""
         cluster = self.cluster
         cluster.run_for(90)
         for shard in self.shards:
-            if self.destroyed and cluster.find_leader(shard) is None:
-                groups = cluster.list_groups(shard)
+            groups = cluster.list_groups(shard)
+            newest = max((g.log.configuration for g in groups.values()), key=lambda c: c.version)
+            has_sole_voter = len(newest.list_participant_ids()) == 1
+            if (self.destroyed or has_sole_voter) and cluster.find_leader(shard) is None:
                 survivor = max(groups.keys() & cluster.replicas, key=lambda n: groups[n].log.end)
                 self._force_recovery(survivor, shard, groups[survivor].log.epoch)
         super()._check_progress()

@@ -10,6 +10,7 @@ from tests.replication.cluster import start_cluster
 from tests.replication.fakes import flip_bit
 from tilemesh.cli.main import app
 from tilemesh.protocol.messages import Outcome, Status
+from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.protocol.versions import remove_epoch, replace_epoch
 from tilemesh.replication.sharding.override import diagnose_shard, write_override
 from tilemesh.replication.storage import store
@@ -110,14 +111,47 @@ def test_override_that_an_idle_shard_did_not_need_expires(cluster):
     assert cluster.get_group(leader).log.configuration.members != (leader,)
 
 
-def test_concurrent_overrides_keep_the_log():
-    cluster = start_cluster(replica_count=5)
+def stall_cluster():
+    """Return a cluster of which two members and the tablet are left, its client, and those two."""
+    cluster = start_cluster(replica_count=5, has_tablet=True)
     client, survivors = Client(cluster), cluster.list_followers()
     client.write_versions(3)
     for node_id in cluster.replicas.keys() - survivors:
         cluster.replace_disk(node_id)
+    cluster.crash_replica(TABLET_ID)
+    cluster.start_replica(TABLET_ID)
     cluster.run_for(30)
+    assert cluster.find_leader() is None
     cluster.allows_divergence = True
+    return cluster, client, survivors
+
+
+def test_survivor_that_is_rolled_back_to_its_takeover_catches_up():
+    cluster, client, (survivor, _) = stall_cluster()
+    cluster.get_group(survivor).force_leadership(cluster.now)
+    cluster.replicas[survivor].disk.sync()
+    image = cluster.replicas[survivor].disk.create_image()
+    cluster.run_for(30)
+    version = client.write_delta(3, list_versions(cluster)[0]).version
+    cluster.replace_disk(survivor, image)
+    cluster.isolate_replica(survivor)
+    cluster.start_replica(survivor)
+    cluster.run_for(20)
+    assert not cluster.get_group(survivor).leader
+    cluster.cut_links.clear()
+    cluster.run_for(40)
+    assert list_versions(cluster) == [version] * 2
+    assert cluster.sum_counter("diverged_logs") == 0
+
+
+def test_command_recovers_once_the_tablet_is_named_as_lost(tmp_path):
+    move_to_directory(start_cluster(has_tablet=True), tmp_path, gone=(1,))
+    result = CliRunner().invoke(app, ["recover", str(tmp_path), "--yes", "--lost=tablet"])
+    assert (result.exit_code, "takes over" in result.output) == (0, True)
+
+
+def test_concurrent_overrides_keep_the_log():
+    cluster, client, survivors = stall_cluster()
     for survivor in survivors:
         cluster.get_group(survivor).force_leadership(cluster.now)
     cluster.run_for(30)

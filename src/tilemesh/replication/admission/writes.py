@@ -103,7 +103,7 @@ class WriteServer:
         elif pending is not None:
             pending.client = client
             self._send_outcome(client, delta, Status.BUSY)
-        elif self.is_held(now, client) or get_epoch(delta.base_version) > self._machine.epoch:
+        elif self.is_held(now, client) or get_epoch(delta.base_version) != self._log.epoch:
             self._send_outcome(client, delta, Status.BUSY)
         elif isinstance(delta, OutcomeQuery):
             status = Status.UNKNOWN if self._can_accept(client, delta) else Status.BUSY

@@ -16,6 +16,9 @@ from tilemesh.replication.raft.messages import Configuration, Incarnation
 
 def is_quorum(configuration: Configuration, responders: Collection[Incarnation]) -> bool:
     by_id = {responder.node_id: responder for responder in responders}
+    if len(configuration.list_participant_ids()) == 1:
+        # The survivor of a recovery. After a restart its disk may be old, and no other can tell.
+        return configuration.voters[0] in responders
     return is_quorum_of(configuration.voters, by_id, configuration.reserves) and (
         not configuration.previous_voters
         or is_quorum_of(configuration.previous_voters, by_id, configuration.previous_reserves)
