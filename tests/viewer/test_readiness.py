@@ -78,3 +78,13 @@ def test_sky_is_no_missing_ceiling_on_a_roof_deck(wall_top_m, is_complete):
         box_map.add_box((0, offset_m, 3), (12, offset_m + 0.5, wall_top_m))
     readiness = assess_readiness(box_map.volume, box_map.compute_plan(1), ENTRANCE)
     assert readiness.is_complete == is_complete
+
+
+@pytest.mark.parametrize(("mapped_x", "is_complete"), [(9.5, True), (7, False)])
+def test_air_beyond_a_parapet_is_no_opening_and_unmapped_roof_is_one(mapped_x, is_complete):
+    box_map = BoxMap()
+    box_map.add_box((9, 0, 3), (9.5, 12, 4.2))
+    box_map.erase_box((0, 0, 5.5), (12, 12, 6))
+    box_map.erase_box((mapped_x, 0, 0), (12, 12, 6))
+    readiness = assess_readiness(box_map.volume, box_map.compute_plan(1), ENTRANCE)
+    assert (readiness.is_complete, not readiness.openings) == (is_complete, is_complete)

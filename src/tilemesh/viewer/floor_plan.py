@@ -266,7 +266,8 @@ def _probe_run(
     first, stop = max(math.ceil(level + slab / 2), 0), max(math.floor(top - slab), 0)
     has_obstacle = (column[first:stop] == CELL_OCCUPIED).any()
     # Under a split level that range can be empty, and a vertical face tells a wall from a slab.
-    has_obstacle |= first < len(line) and line[first, OBSTACLE] > 0 and line[first, FLOOR] == 0
+    if first < len(column) and column[first] == CELL_OCCUPIED:
+        has_obstacle |= line[first, OBSTACLE] > 0 and line[first, FLOOR] == 0
     unsupported = Space.BLOCKED.value if has_obstacle else Space.UNKNOWN.value
     if layer < 0:
         return unsupported, math.nan, 0.0

@@ -88,10 +88,11 @@ class _Columns(NamedTuple):
 def assess_readiness(volume: Volume, plan: FloorPlan, entrance: Vector) -> Readiness:
     """`volume` must be the one from which `plan` was computed."""
     cell_m = volume.grid.cell_m
-    columns = _probe_columns(volume, plan)
+    is_roof_deck = _is_roof_deck(volume, plan)
+    columns = _probe_columns(volume, plan, is_roof_deck)
     is_unknown = columns.unknown_shares > 0.5
     is_structure = columns.is_roofed | columns.is_blocked
-    if plan.floor.level_m > entrance[2] + UPRIGHT_HEADROOM_M:
+    if is_roof_deck or plan.floor.level_m > entrance[2] + UPRIGHT_HEADROOM_M:
         is_structure |= _measure_pixel_shares(plan, *WALKABLE_SPACES) > 0
     is_enclosed = _mark_enclosed_columns(is_structure & columns.is_mapped, cell_m)
     areas = _measure_areas(plan, is_enclosed * cell_m**2)
@@ -104,6 +105,10 @@ def assess_readiness(volume: Volume, plan: FloorPlan, entrance: Vector) -> Readi
 
     is_passable = columns.is_mapped & ~columns.is_blocked & ~is_unknown
     is_low_obstacle = columns.is_blocked & columns.has_free_cell
+    if is_roof_deck:
+        # The air beyond a parapet or the roof's edge leads nowhere.
+        is_passable &= _measure_pixel_shares(plan, *WALKABLE_SPACES) > 0
+        is_low_obstacle &= is_interior
     is_open = _grow_mask(is_passable & is_interior, is_passable, _HULL_MARGIN_M / cell_m)
     is_open = _grow_mask(is_open, is_low_obstacle, _HULL_MARGIN_M / cell_m)
     if not is_open.any():
@@ -167,7 +172,7 @@ def _measure_pixel_shares(plan: FloorPlan, *spaces: Space) -> NDArray[np.float64
     return np.asarray(np.isin(plan.spaces, spaces).reshape(shape).mean(axis=(1, 3)))
 
 
-def _probe_columns(volume: Volume, plan: FloorPlan) -> _Columns:
+def _probe_columns(volume: Volume, plan: FloorPlan, is_roof_deck: bool) -> _Columns:
     grid, floor = volume.grid, plan.floor
     room_top_m = min(floor.top_m, floor.level_m + MAX_ROOM_HEIGHT_M)
     first, room_stop, stop = (
@@ -178,7 +183,7 @@ def _probe_columns(volume: Volume, plan: FloorPlan) -> _Columns:
     is_above_free = np.logical_or.accumulate(cells == CELL_FREE, axis=2)
     is_free, is_unseen = room_cells == CELL_FREE, room_cells == CELL_UNKNOWN
     lacks_ceiling = (is_free[:, :, :-1] & is_unseen[:, :, 1:]).any(axis=2)
-    lacks_ceiling &= not _is_roof_deck(volume, plan)
+    lacks_ceiling &= not is_roof_deck
     # The ceiling is half of a column's surface, and all of it over a hole.
     unknown_shares = np.maximum(
         is_unseen.any(axis=2) * _measure_pixel_shares(plan, Space.UNKNOWN),
