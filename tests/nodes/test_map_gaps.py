@@ -4,7 +4,7 @@ import numpy as np
 
 from tests.exploration.swarm import create_plan
 from tilemesh.nodes.navigation.map_gaps import MapGaps
-from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED, TILE_CELLS
+from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED, CELL_UNKNOWN, TILE_CELLS
 
 
 def list_rounds(missing_tiles, sealed_tiles=()):
@@ -40,3 +40,16 @@ def test_fallen_slab_is_requested_with_its_surroundings_and_the_floor_below():
     expected = [plan.grid.get_tile_id(2 + x, 2 + y, z) for z, y, x in np.ndindex(2, 3, 3)]
     assert gaps.pop_due_tiles(5) == expected
     assert gaps.pop_due_tiles(10) == []
+
+
+def test_bay_behind_a_narrow_opening_is_requested():
+    gaps = MapGaps(create_plan((8, 8, 1)))
+    for tile in range(64):
+        cells = np.full(TILE_CELLS, CELL_OCCUPIED, np.uint8)
+        cells[:, :, 1:-1] = CELL_FREE
+        if tile == 0:
+            cells[:] = CELL_OCCUPIED
+            cells[:7, :7] = CELL_UNKNOWN
+            cells[7, 3:5, 3:5] = CELL_FREE
+        gaps.record_cells(tile, cells)
+    assert [tiles for now in range(600) if (tiles := gaps.pop_due_tiles(now))] == [[0]] * 2

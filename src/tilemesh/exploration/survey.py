@@ -18,6 +18,7 @@ from tilemesh.exploration.deployment import is_perimeter_scout, plan_first_goals
 from tilemesh.exploration.pilot import Pilot
 from tilemesh.exploration.sector_table import SectorTable
 from tilemesh.exploration.sectors import (
+    COMPLETE,
     ENTERED,
     OUTDOOR_COMPLETE,
     QUADRANTS,
@@ -173,12 +174,16 @@ class Survey:
     def _approach_goal(self, pilot: Pilot, now: float, tree: Records, goal: int) -> int:
         """Return a node that shows more of `goal` or leads to it, or -1 if the goal is finished."""
         flags, speed_m_s = self._table.flags, self._plan.navigation.speed_m_s
+        is_assigned = len(self._table.reopened_sectors) > 0
         if self._is_outdoor_goal:
             if flags[goal] & OUTDOOR_COMPLETE:
                 return -1
+        elif is_assigned:
+            # A strip of the sector on this side of a wall has no frontier, and looks finished.
+            if flags[goal] & COMPLETE:
+                return -1
         elif is_finished(int(flags[goal])) and not self.is_deploying:
             return -1
-        is_assigned = len(self._table.reopened_sectors) > 0
         if not is_assigned and self._yields_goal(now, goal):
             return -1
         timeout_s = _NEAR_GOAL_FLIGHT_M / speed_m_s

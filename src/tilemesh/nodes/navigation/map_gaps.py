@@ -25,6 +25,7 @@ _ROUND_FLIGHT_M: Final = 60.0
 _MAX_ROUND_COUNT: Final = 2
 """Per tile, since some frontiers cannot be resolved."""
 _MIN_FRONTIER_CELLS: Final = 6
+_MIN_BAY_CELLS: Final = 2
 _MAX_GAP_SHARE: Final = 0.3
 """With more, the map has stopped growing because of an outage."""
 _MIN_REMOVED_CELLS: Final = 12
@@ -84,20 +85,29 @@ class MapGaps:
         if self._known_counts[-1] >= _QUIET_GROWTH * self._known_counts[0]:
             return []
         self._check_s, self._known_counts = now + self._round_s, deque([0], _QUIET_CHECK_COUNT)
-        is_gap = self._find_gaps() & (self._round_counts < _MAX_ROUND_COUNT)
+        is_gap, is_bay = self._find_gaps() & (self._round_counts < _MAX_ROUND_COUNT)
         if is_gap.mean() > _MAX_GAP_SHARE:
             return []
+        is_gap |= is_bay
         self._round_counts += is_gap
         return list(map(int, np.flatnonzero(is_gap.T)))
 
     def _find_gaps(self) -> Mask:
-        """Return the tiles where free space opens into a large unknown one, and those behind."""
+        """Return two masks of tiles: the gaps with the unknown tiles behind them, and the bays.
+
+        At a gap, free space opens widely into unknown space. A bay is a mostly unknown tile of the
+        building with a narrow opening, as behind a parked car.
+        """
         tiled, tile_axes = self._cells, (1, 3, 5)
         cells = tiled.reshape(np.multiply(self._grid.shape, TILE_CELLS))
         is_open = (cells == CELL_UNKNOWN) & ~ndimage.binary_dilation(cells == CELL_OCCUPIED)
         has_surface = (tiled == CELL_OCCUPIED).any(axis=tile_axes, keepdims=True)
         is_free = ((tiled == CELL_FREE) & has_surface).reshape(cells.shape)
         frontier = is_open & ndimage.binary_dilation(is_free)
-        is_gap = frontier.reshape(tiled.shape).sum(axis=tile_axes) >= _MIN_FRONTIER_CELLS
+        frontier_counts = frontier.reshape(tiled.shape).sum(axis=tile_axes)
+        is_gap = frontier_counts >= _MIN_FRONTIER_CELLS
         is_unknown = (tiled == CELL_UNKNOWN).mean(axis=tile_axes) > 0.5
-        return np.asarray(ndimage.binary_dilation(is_gap, np.ones((3, 3, 1)), 2, is_unknown))
+        is_bay = is_unknown & has_surface.squeeze(tile_axes) & (frontier_counts >= _MIN_BAY_CELLS)
+        return np.stack(
+            [ndimage.binary_dilation(is_gap, np.ones((3, 3, 1)), 2, is_unknown), is_bay]
+        )
