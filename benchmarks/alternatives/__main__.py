@@ -14,7 +14,7 @@ import msgspec
 from benchmarks.alternatives.model_averaging import ModelAveraging
 from benchmarks.alternatives.runner import AlternativeReport, run_system
 from benchmarks.alternatives.voxel_streaming import VoxelStreaming
-from tilemesh.evaluation.scoring.visibility import CRASH_KINDS
+from tilemesh.runtime.records import CRASH_KINDS
 from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.scenario.loader import load_scenario

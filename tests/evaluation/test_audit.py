@@ -57,9 +57,11 @@ def edit_log(directory, name, edit):
     pytest.fail("no tile has two deltas")
 
 
-def remove_disks(directory, names):
+def erase_logs(directory, names):
+    """The disks remain, since a directory that lacks one gets no verdict."""
     for name in names:
-        directory.get_database_path(name).unlink()
+        with open_disk(directory, name) as database:
+            database.executescript("DELETE FROM log; DELETE FROM tiles")
 
 
 def is_read(record):
@@ -157,13 +159,13 @@ def test_single_copy_needs_a_later_disk_loss(run_copy):
         )
         run_copy.write_run(replace(run_copy.read_run(), faults=(fault,)))
 
-    remove_disks(run_copy, REPLICAS[:2])
+    erase_logs(run_copy, REPLICAS[:2])
     assert_violation(run_copy, 1, "is only on replica-003")
     record_loss(at_s=1)
     assert_violation(run_copy, 1, "is only on replica-003")
     record_loss(at_s=500)
     assert audit_run(run_copy.path).violations == []
-    remove_disks(run_copy, REPLICAS[2:])
+    erase_logs(run_copy, REPLICAS[2:])
     assert_violation(run_copy, 1, "on no replica")
 
 

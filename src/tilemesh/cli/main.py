@@ -45,6 +45,6 @@ app.command("sweep")(sweep_parameters)
 def main() -> None:
     try:
         app()
-    except ScenarioError as error:
+    except (ScenarioError, OSError) as error:
         typer.echo(f"error: {error}", err=True)
         sys.exit(2)

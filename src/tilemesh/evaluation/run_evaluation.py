@@ -9,7 +9,8 @@ import numpy as np
 import trimesh
 from msgspec.structs import replace
 
-from tilemesh.evaluation.audit.run_audit import audit_history
+from tilemesh.evaluation.audit.completeness import IncompleteRunError
+from tilemesh.evaluation.audit.run_audit import AuditResult, audit_history
 from tilemesh.evaluation.history import read_history
 from tilemesh.evaluation.reports.bottleneck import find_bottleneck
 from tilemesh.evaluation.reports.html_report import write_html_report
@@ -24,7 +25,7 @@ from tilemesh.evaluation.trajectories import write_trajectories
 from tilemesh.model.errors import MalformedDataError
 from tilemesh.model.scene_model import SceneModel
 from tilemesh.protocol.mission import MissionPlan
-from tilemesh.runtime.json_files import read_versioned_json, write_json
+from tilemesh.runtime.json_files import read_versioned_json, replace_file, write_json
 from tilemesh.runtime.records import RunRecord
 from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.runtime.tablet_views import TABLET_NAME, check_model, read_tablet_views
@@ -40,7 +41,7 @@ def evaluate_run(path: str | Path) -> Report:
     """Score and audit a run from its files alone."""
     directory = RunDirectory(path)
     check_has_model(directory.read_scenario(), "score against")
-    directory.read_run()  # Refuses an incomplete directory before the expensive steps.
+    run = directory.read_run()  # Refuses an incomplete directory before the expensive steps.
     plan = directory.read_plan()
     check_model(directory, SceneModel(plan.merge_rule))
     world = build_world(directory.read_scenario())
@@ -48,7 +49,8 @@ def evaluate_run(path: str | Path) -> Report:
         # Releases differ in the readings that they count as stray, and so in the bounds.
         world.grid = plan.grid
     _check_world(world, plan, directory)
-    return finish_evaluation(TabletScorer(create_run_truth(world, directory), directory), directory)
+    truth = create_run_truth(world, directory, list_outages(plan, run))
+    return finish_evaluation(TabletScorer(truth, directory), directory)
 
 
 def finish_evaluation(tablet: TabletScorer, directory: RunDirectory) -> Report:
@@ -64,7 +66,12 @@ def finish_evaluation(tablet: TabletScorer, directory: RunDirectory) -> Report:
     scorer = tablet.scorer
     scores = scorer.finish(run.end_s, sensor_end_s, list_outages(plan, run))
     history, nodes = read_history(directory), read_node_series(directory, plan)
-    audit = audit_history(directory, history)
+    try:
+        audit: AuditResult | IncompleteRunError = audit_history(directory, history)
+    except IncompleteRunError as error:
+        if run.valid and not run.outages:
+            raise
+        audit = error  # The map of a mission that lost a host can still be scored.
     delta_times_s = list_stage_times(history, read_tablet_views(directory).views)
     timeline = Timeline(plan, run.end_s, nodes, delta_times_s)
     report = build_report(
@@ -73,7 +80,7 @@ def finish_evaluation(tablet: TabletScorer, directory: RunDirectory) -> Report:
     if report.roofline:
         bottleneck = find_bottleneck(report, report.roofline, plan, scorer.samples)
         report = replace(report, roofline=replace(report.roofline, **bottleneck._asdict()))
-    (directory.path / SCORES_NAME).write_bytes(msgspec.json.Encoder().encode_lines(scorer.samples))
+    replace_file(directory.path / SCORES_NAME, msgspec.json.Encoder().encode_lines(scorer.samples))
     _write_truth(scorer.truth, directory.path)
     write_trajectories(scorer.truth.world, plan, run, directory)
     write_json(directory.path / REPORT_NAME, report)
@@ -87,6 +94,10 @@ def read_report(directory: RunDirectory) -> Report:
 
 def _check_world(world: World, plan: MissionPlan, directory: RunDirectory) -> None:
     """Refuse to score a run against a building or a flight plan other than the one it flew."""
+    if directory.read_run().building_digest not in (None, world.building.compute_digest()):
+        raise ScenarioError(
+            f"{world.scenario.building.path} has changed since {directory.path} was flown"
+        )
     rebuilt, flown = (
         [*item.grid.shape, *item.grid.origin, *item.entrance, *item.floor_levels_m]
         for item in (world.create_mission_plan(plan.key), plan)
@@ -123,6 +134,6 @@ def _write_truth(truth: GroundTruth, output_directory: Path) -> None:
         "reference.ply": trimesh.PointCloud(reference.positions, reference.colors),  # type: ignore[no-untyped-call]
     }
     for name, mesh in meshes.items():
-        mesh.export(output_directory / name)  # type: ignore[no-untyped-call]
+        replace_file(output_directory / name, mesh.export(None, "ply"))  # type: ignore[no-untyped-call]
     targets = [{"points": t.points.tolist(), "bits": t.bits.tolist()} for t in truth.targets]
-    (output_directory / "targets.json").write_bytes(msgspec.json.encode(targets))
+    replace_file(output_directory / "targets.json", msgspec.json.encode(targets))

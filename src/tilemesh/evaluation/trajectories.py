@@ -9,6 +9,7 @@ import numpy as np
 from tilemesh.evaluation.parallel import map_in_workers
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.runtime.flight_log import read_legs
+from tilemesh.runtime.json_files import replace_file
 from tilemesh.runtime.records import RunRecord
 from tilemesh.runtime.reported_poses import (
     TRAJECTORY_HEADER,
@@ -41,7 +42,8 @@ def write_trajectories(
             round(t, 6): format_pose(t, motion.get_position(t), motion.get_yaw(t)) + "\n"
             for t, motion in samples
         }
-        directory.get_trajectory_path(name).write_text(TRAJECTORY_HEADER + "".join(rows.values()))
+        text = TRAJECTORY_HEADER + "".join(rows.values())
+        replace_file(directory.get_trajectory_path(name), text.encode())
 
     list(map_in_workers(write_trajectory, range(1, plan.drone_count + 1), chunk_size=32))
 

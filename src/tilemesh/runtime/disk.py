@@ -169,8 +169,24 @@ def sync_path(path: Path) -> None:
         os.close(descriptor)
 
 
-def connect_read_only(path: Path) -> sqlite3.Connection:
-    return sqlite3.connect(f"{path.as_uri()}?mode=ro", uri=True)
+def connect_read_only(path: Path, *, check_same_thread: bool = True) -> sqlite3.Connection:
+    """Open a database in WAL mode, also where SQLite cannot create its `-wal` and `-shm` files.
+
+    A database that lacks either file has no writer, and so needs no lock.
+    """
+
+    def connect(options: str) -> sqlite3.Connection:
+        uri = f"{path.as_uri()}?{options}"
+        return sqlite3.connect(uri, uri=True, check_same_thread=check_same_thread)
+
+    has_wal, has_index = (Path(f"{path}{suffix}").exists() for suffix in ("-wal", "-shm"))
+    if os.access(path.parent, os.W_OK) or (has_wal and has_index):
+        return connect("mode=ro")
+    if not has_wal:
+        return connect("mode=ro&immutable=1")
+    database = connect("mode=ro&vfs=unix-none")
+    database.execute("PRAGMA locking_mode = EXCLUSIVE")  # Keeps the WAL's index in memory.
+    return database
 
 
 def copy_database(source: Path, destination: Path) -> None:

@@ -1,11 +1,14 @@
 """Typed JSON files. Any failure to read one is a `ScenarioError` that names the file."""
 
+import os
 from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
 from typing import Any, TypeVar
 
 import msgspec
 
+from tilemesh.runtime.disk import sync_path
 from tilemesh.scenario.errors import ScenarioError
 
 Document = TypeVar("Document")
@@ -15,8 +18,24 @@ class _Header(msgspec.Struct):
     format_version: int = 1
 
 
+def replace_file(path: Path, data: bytes) -> None:
+    """Write `path` atomically, and keep its mode. A kill or a full disk leaves the earlier file."""
+    temporary_path = path.with_name(f".{path.name}.{os.getpid()}.partial")
+    is_replacement = path.exists()
+    try:
+        temporary_path.touch(path.stat().st_mode if is_replacement else 0o666)
+        temporary_path.write_bytes(data)
+        if is_replacement:
+            sync_path(temporary_path)
+        temporary_path.replace(path)
+    except BaseException:
+        with suppress(OSError):
+            temporary_path.unlink()
+        raise
+
+
 def write_json(path: Path, value: object) -> None:
-    path.write_bytes(msgspec.json.format(msgspec.json.encode(value)) + b"\n")
+    replace_file(path, msgspec.json.format(msgspec.json.encode(value)) + b"\n")
 
 
 def write_private_json(path: Path, value: object) -> None:

@@ -58,14 +58,32 @@ class LineWriter:
 
 def _remove_torn_tail(path: Path) -> None:
     """A crash in an append leaves a torn line. Whole lines after a zero byte are quarantined."""
+    size_bytes, tail = _split_tail(path)
+    if b"\n" in tail:
+        with get_quarantine_path(path).open("ab") as quarantine:
+            quarantine.write(tail)
+        _logger.warning("%s is damaged. Its last lines are kept in %s.", path, quarantine.name)
+    os.truncate(path, size_bytes)
+
+
+def get_quarantine_path(path: Path) -> Path:
+    return Path(f"{path}.damaged")
+
+
+def read_damaged_tail(path: Path) -> bytes:
+    """Return the lines that readers of `path` miss because of damage, quarantined or not."""
+    quarantine_path = get_quarantine_path(path)
+    quarantined = quarantine_path.read_bytes() if quarantine_path.exists() else b""
+    tail = _split_tail(path)[1] if path.exists() else b""
+    return quarantined + (tail if b"\n" in tail else b"")
+
+
+def _split_tail(path: Path) -> tuple[int, bytes]:
+    """Return the size of the complete lines, and the bytes after them."""
     size_bytes = _count_bytes(read_complete_lines(path))
-    with path.open("r+b") as file:
+    with path.open("rb") as file:
         file.seek(size_bytes)
-        if b"\n" in (tail := file.read()):
-            with Path(f"{path}.damaged").open("ab") as quarantine:
-                quarantine.write(tail)
-            _logger.warning("%s is damaged. Its last lines are kept in %s.", path, quarantine.name)
-        file.truncate(size_bytes)
+        return size_bytes, file.read()
 
 
 def _count_bytes(lines: list[bytes]) -> int:

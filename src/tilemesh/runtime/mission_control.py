@@ -3,6 +3,8 @@
 from collections.abc import Collection, Iterable
 from typing import Any, Final, Literal
 
+from tilemesh.protocol.mission import TABLET_ID
+from tilemesh.runtime.delivery import DeliveryTracker
 from tilemesh.runtime.faults.events import list_fault_events
 from tilemesh.runtime.faults.injector import Driver, FaultInjector
 from tilemesh.runtime.faults.targets import LeaderLoads
@@ -32,6 +34,7 @@ class MissionControl:
         self._fault_times_s = [fault.at_s for _, fault in list_fault_events(mission.scenario)]
         self._violations: dict[str, str] = {}
         self._drained_since_s: float | None = None
+        self._delivery = DeliveryTracker(mission.directory, mission.plan)
 
     def add_telemetry(self, records: Iterable[Telemetry]) -> None:
         for record in records:
@@ -79,6 +82,7 @@ class MissionControl:
             end_s=round(end_s, 3),
             end_reason=end_reason,
             station_checksum_m=self._mission.world.compute_station_checksum(),
+            building_digest=self._mission.world.building.compute_digest(),
             faults=(*begun, *unreached),
             collisions=tuple(self.injector.collisions),
         )
@@ -93,7 +97,7 @@ class MissionControl:
         }
 
     def _is_drained(self, now: float) -> bool:
-        """Return whether no fault is to begin, all clients are done and all shards agree."""
+        """Return whether no fault is to begin, all nodes are done and the tablet has all."""
         scenario = self._mission.scenario
         timeout_s = scenario.duration_s + scenario.drain_s
         if any(now < at_s <= timeout_s for at_s in self._fault_times_s):
@@ -110,7 +114,10 @@ class MissionControl:
             for shard, status in record.status.get("shards", {}).items():
                 shards.setdefault(shard, {})[node_id] = status
         replica_ids = set(range(1, self._mission.plan.replica_count + 1)) - self.injector.lost_ids
-        return all(_is_shard_converged(statuses, replica_ids) for statuses in shards.values())
+        if not all(_is_shard_converged(statuses, replica_ids) for statuses in shards.values()):
+            return False
+        # Nodes that are out of contact all look idle. Only their histories show what is missing.
+        return TABLET_ID in self.injector.lost_ids or self._delivery.is_complete(now)
 
 
 def _describe_missed_fault(record: FaultRecord) -> str:

@@ -1,5 +1,7 @@
 """The records that drivers store in a run directory. `FORMAT_VERSION` covers all of them."""
 
+import math
+from collections.abc import Iterable
 from typing import Any, Final, Literal
 
 import msgspec
@@ -9,6 +11,11 @@ from tilemesh.protocol.geometry import Vector
 FORMAT_VERSION: Final = 1
 
 EndReason = Literal["drained", "timeout", "stopped", "interrupted"]
+
+CRASH_KINDS: Final = frozenset({"crash", "destroy", "wipe", "rollback"})
+"""The faults that kill a node, and so discard what it holds in memory."""
+_MAX_OUTAGE_SKEW_S: Final = 3.0
+"""The nodes of one host write their last records at different times."""
 
 
 class Counters(msgspec.Struct, kw_only=True):
@@ -78,6 +85,32 @@ class CollisionRecord(msgspec.Struct, frozen=True):
     position: Vector
 
 
+class OutageRecord(msgspec.Struct, frozen=True):
+    """A period without a record of a node, which no fault of the scenario explains."""
+
+    node: str
+    kind: Literal["crash", "pause"]
+    """`pause` if the node lost no memory: the same boot continued, or the first began late."""
+    at_s: float
+    end_s: float | None
+    """None if the node never returned."""
+
+
+def describe_outages(outages: Iterable[OutageRecord]) -> list[str]:
+    """Return one clause for each group of nodes that were down together."""
+    groups: dict[tuple[float, float], list[str]] = {}
+    for outage in outages:
+        period = outage.at_s, -_MAX_OUTAGE_SKEW_S if outage.end_s is None else outage.end_s
+        period = next((p for p in groups if math.dist(p, period) < _MAX_OUTAGE_SKEW_S), period)
+        groups.setdefault(period, []).append(outage.node)
+    return [
+        f"{', '.join(names)} stopped at {at_s:.0f} s and never returned"
+        if end_s < 0
+        else f"{', '.join(names)} did not run from {at_s:.0f} to {end_s:.0f} s"
+        for (at_s, end_s), names in sorted(groups.items())
+    ]
+
+
 class RunRecord(msgspec.Struct, frozen=True, kw_only=True):
     """`run.json`, written when the mission has ended."""
 
@@ -101,6 +134,10 @@ class RunRecord(msgspec.Struct, frozen=True, kw_only=True):
     worst_stall_share: float = 0
     station_checksum_m: float | None = None
     """Shows whether the scenario still gives the flight plan of this run."""
+    building_digest: str | None = None
+    """Shows whether a mesh or a recording is still the one of this run."""
+    outages: tuple[OutageRecord, ...] = ()
+    """Only in a collected run."""
 
     def get_end_time(self, name: str) -> float:
         """Return when the node was destroyed, or else `end_s`."""
@@ -110,7 +147,7 @@ class RunRecord(msgspec.Struct, frozen=True, kw_only=True):
         )
 
     def list_faults_and_collisions(self) -> list[FaultRecord]:
-        """Return the faults, and each collision as a `destroy` with an `index` of -1."""
+        """Return the faults, and with an `index` of -1 each collision (`destroy`) and outage."""
         collisions = (
             FaultRecord(
                 index=-1,
@@ -122,4 +159,10 @@ class RunRecord(msgspec.Struct, frozen=True, kw_only=True):
             )
             for item in self.collisions
         )
-        return [*self.faults, *collisions]
+        outages = (
+            FaultRecord(
+                index=-1, kind=o.kind, target="drones", at_s=o.at_s, end_s=o.end_s, nodes=(o.node,)
+            )
+            for o in self.outages
+        )
+        return [*self.faults, *collisions, *outages]

@@ -7,6 +7,7 @@ import msgspec
 
 from tilemesh.protocol.geometry import Vector
 from tilemesh.protocol.hardware import FlightPhase, FlightState, SensorFrame
+from tilemesh.runtime.json_files import replace_file
 from tilemesh.runtime.line_files import LineWriter
 from tilemesh.runtime.run_directory import RunDirectory, read_complete_lines
 from tilemesh.world.arrays import convert_to_vector
@@ -51,5 +52,5 @@ def write_reported_trajectory(directory: RunDirectory, name: str) -> bool:
     if rows := read_complete_lines(directory.get_pose_log_path(name)):
         path = directory.get_trajectory_path(name)
         path.parent.mkdir(exist_ok=True)
-        path.write_bytes(TRAJECTORY_HEADER.encode() + b"\n".join(rows) + b"\n")
+        replace_file(path, TRAJECTORY_HEADER.encode() + b"\n".join(rows) + b"\n")
     return bool(rows)

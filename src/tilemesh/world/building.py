@@ -1,5 +1,6 @@
 """The true geometry of a site. Node code has no access to it."""
 
+import hashlib
 from dataclasses import dataclass
 
 import numpy as np
@@ -53,3 +54,12 @@ class Building:
     """The centres of the painted human figures."""
     targets: tuple[Target, ...] = ()
     """As at the launch: a collapse can remove or bury the surface of some."""
+
+    def compute_digest(self) -> str | None:
+        """Identify the content of a mesh or a recording. The scenario identifies any other."""
+        if self.generated:
+            return None
+        digest = hashlib.blake2s(digest_size=16)
+        for array in (self.vertices, self.faces, self.face_colors):
+            digest.update(array.tobytes())
+        return digest.hexdigest()

@@ -12,6 +12,7 @@ from typing import Final
 
 import msgspec
 
+from tilemesh.evaluation.audit.completeness import check_disks
 from tilemesh.evaluation.audit.replica_logs import TileLog, read_replica_logs
 from tilemesh.evaluation.parallel import map_in_workers
 from tilemesh.model.errors import MalformedDataError
@@ -173,6 +174,7 @@ def replay_run(path: str | Path) -> ReplayResult:
     """Replay every replica's log, and compare the result with that replica's stored tiles."""
     directory = RunDirectory(path)
     plan = directory.read_plan()
+    check_disks(directory, plan)
     logs, model = read_replica_logs(directory, plan), SceneModel(plan.merge_rule)
     check_model(directory, model)
 

@@ -4,10 +4,16 @@ import sqlite3
 from dataclasses import dataclass
 from operator import itemgetter
 from pathlib import Path
-from typing import Final
 
 from msgspec.structs import replace
 
+from tilemesh.evaluation.audit.completeness import (
+    check_boots,
+    check_disks,
+    check_histories,
+    check_unchanged,
+    list_disk_losses,
+)
 from tilemesh.evaluation.audit.replay import TILES_PER_TASK, TileReplay, TileReplays, format_digest
 from tilemesh.evaluation.audit.replica_logs import read_replica_logs
 from tilemesh.evaluation.audit.tile_audit import TileAudit, Violation
@@ -18,8 +24,6 @@ from tilemesh.model.scene_model import SceneModel
 from tilemesh.nodes.tablet.store import StoredView
 from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.runtime.tablet_views import check_model, group_views_by_tile, read_tablet_views
-
-_DISK_LOSS_KINDS: Final = {"destroy", "wipe", "rollback"}
 
 
 @dataclass(frozen=True)
@@ -37,7 +41,8 @@ class AuditResult:
 def audit_run(path: str | Path) -> AuditResult:
     """Audit a run directory. This needs neither the building nor the scores."""
     directory = RunDirectory(path)
-    return audit_history(directory, read_history(directory))
+    with check_unchanged(directory):
+        return audit_history(directory, read_history(directory))
 
 
 def audit_history(directory: RunDirectory, history: History) -> AuditResult:
@@ -66,12 +71,14 @@ class _Auditor:
         self._model = SceneModel(plan.merge_rule)
         check_model(directory, self._model)
         self._empty_replay = TileReplay(self._model, plan.max_base_age, ())
+        check_disks(directory, plan)
+        check_histories(directory, plan)
         self.logs = read_replica_logs(directory, plan)
+        logs = (log for tile_logs in self.logs.tiles.values() for log in tile_logs.values())
+        check_boots(directory, plan, history, (s.delta_id for log in logs for s in log.submits))
         self.read_errors: list[Violation] = [(2, error) for error in self.logs.errors.values()]
         self.read_errors += [(3, f"incomplete record in {error}") for error in history.malformed]
-        has_ended = (directory.path / "run.json").exists()
-        faults = directory.read_run().list_faults_and_collisions() if has_ended else []
-        self._disk_losses = [fault for fault in faults if fault.kind in _DISK_LOSS_KINDS]
+        self._disk_losses = list_disk_losses(directory)
         self._tablet_views: dict[int, list[StoredView]] = {}
         try:
             self._tablet_views = group_views_by_tile(read_tablet_views(directory).views)

@@ -9,12 +9,11 @@ import numpy as np
 from tilemesh.evaluation.reports.node_series import NodeSeries, find_shard_voters
 from tilemesh.evaluation.scoring.frame_sources import PlannedFrames
 from tilemesh.evaluation.scoring.thresholds import TOLERANCE_M
-from tilemesh.evaluation.scoring.visibility import CRASH_KINDS
 from tilemesh.evaluation.trajectories import read_positions
 from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.replication.sharding.override import diagnose_shard
 from tilemesh.runtime.radio_models import Link, RadioSite, load_radio_model
-from tilemesh.runtime.records import RunRecord
+from tilemesh.runtime.records import CRASH_KINDS, RunRecord
 from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.world.arrays import FloatArray, convert_to_vector
 from tilemesh.world.world import World

@@ -21,6 +21,7 @@ from tilemesh.evaluation.reports.timeline import STAGES, Timeline
 from tilemesh.evaluation.scoring import thresholds
 from tilemesh.evaluation.scoring.scorer import Scorer
 from tilemesh.evaluation.scoring.scores import FLOOR_MEASURES
+from tilemesh.runtime.json_files import replace_file
 from tilemesh.scenario.schema import Scenario
 
 _LISTED_COUNT: Final = 10
@@ -65,9 +66,9 @@ def write_html_report(
     coverage = _render_png(charts.draw_coverage(report, scorer))
     comparison = _render_png(draw_comparison(scorer))
     close_ups = _render_png(draw_close_ups(scorer))
-    (output_directory / "close-ups.png").write_bytes(close_ups)
-    (output_directory / "coverage.png").write_bytes(coverage)
-    (output_directory / "map.png").write_bytes(comparison)
+    replace_file(output_directory / "close-ups.png", close_ups)
+    replace_file(output_directory / "coverage.png", coverage)
+    replace_file(output_directory / "map.png", comparison)
     title = f"Tilemesh: {report.scenario}, seed {report.seed}"
     scenario = scorer.truth.world.scenario
     report_json = msgspec.json.format(msgspec.json.encode(report)).decode()
@@ -92,7 +93,7 @@ def write_html_report(
         "<h2>All figures</h2><details><summary>report.json</summary>",
         f"{_format_element('pre', report_json)}</details></html>\n",
     ]
-    (output_directory / "report.html").write_text("\n".join(parts), encoding="utf-8")
+    replace_file(output_directory / "report.html", "\n".join(parts).encode())
 
 
 def _render_png(figure: Figure) -> bytes:

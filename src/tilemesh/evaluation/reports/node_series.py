@@ -76,14 +76,12 @@ def _read_series(directory: RunDirectory, plan: MissionPlan, node_id: int) -> No
     name = plan.get_node_name(node_id)
     times_s, gauges = [0.0], [(0, 0, 0, 0, 0)]
     corrections_m = [(0, 0, 0)]
-    offset = np.zeros((4, len(AIR_CLASSES)))
-    totals = [offset]
+    totals = [np.zeros((4, len(AIR_CLASSES)))]
+    boot_totals: dict[int, NDArray[np.float64]] = {}  # Boots overlap if a replaced host resumes.
     final_records: dict[int, Telemetry] = {}
     shard_writable_s = {}
     shard_voters: dict[int, dict[_Voters, float]] = {}
     for record in directory.read_telemetry(name):
-        if record.boot not in final_records:
-            offset = totals[-1]
         final_records[record.boot] = record
         counters, status = record.counters, record.status
         for shard, state in status.get("shards", {}).items():
@@ -102,7 +100,10 @@ def _read_series(directory: RunDirectory, plan: MissionPlan, node_id: int) -> No
         )
         times_s.append(record.t)
         corrections_m.append(status.get("pose", {}).get("correction_m", (0, 0, 0)))
-        totals.append(offset + [[column.get(key, 0) for key in AIR_CLASSES] for column in columns])
+        boot_totals[record.boot] = np.array(
+            [[c.get(key, 0) for key in AIR_CLASSES] for c in columns]
+        )
+        totals.append(sum(boot_totals.values(), totals[0]))
         queued_bytes = sum(q["local_bytes"] + q["relayed_bytes"] for q in queues.values())
         buffer_bytes = queued_bytes, status.get("outbox_bytes", 0), status.get("backlog_bytes", 0)
         operation_count = sum(item.counters.operations for item in final_records.values())

@@ -9,6 +9,7 @@ from typing import Any, Final, Literal
 import msgspec
 import numpy as np
 
+from tilemesh.evaluation.audit.completeness import IncompleteRunError
 from tilemesh.evaluation.audit.run_audit import AuditResult
 from tilemesh.evaluation.history import History
 from tilemesh.evaluation.reports import diagnosis, dropouts
@@ -36,7 +37,7 @@ from tilemesh.evaluation.scoring.thresholds import (
 )
 from tilemesh.model.field.tile_state import MODEL_BYTES_PER_TILE
 from tilemesh.protocol.mission import TABLET_ID, MissionPlan
-from tilemesh.runtime.records import FaultRecord, RunRecord
+from tilemesh.runtime.records import FaultRecord, RunRecord, describe_outages
 from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.scenario.schema import Scenario
 
@@ -75,7 +76,7 @@ class Report(FinalScores, frozen=True, kw_only=True):
     no_loss_failures: tuple[str, ...] = ()
     """The limits that `final_recall` and `backlog_recall` miss; always derived from those two."""
     notes: tuple[str, ...]
-    """What was inferred about the building, and the flight planner's warnings."""
+    """What was inferred about the building, the flight planner's warnings, and outages."""
     mode: Literal["run", "simulate"]
     speed: float
     end_s: float
@@ -121,6 +122,8 @@ class Report(FinalScores, frozen=True, kw_only=True):
     air_bytes_at_usable: dict[str, int] | None = None
     """By traffic class, and their `total`."""
     cut_off_nodes: tuple[str, ...] = ()
+    is_audited: bool = True
+    """False for an invalid run that lacks records, such as those of a lost host."""
 
     def __post_init__(self) -> None:
         msgspec.structs.force_setattr(self, "no_loss_failures", _list_no_loss_failures(self))
@@ -140,7 +143,7 @@ def build_report(
     score_samples: Sequence[ScoreSample],
     history: History,
     timeline: Timeline,
-    audit: AuditResult,
+    audit: AuditResult | IncompleteRunError,
 ) -> Report:
     world, scenario = truth.world, truth.world.scenario
     nodes = timeline.nodes
@@ -156,6 +159,8 @@ def build_report(
         if fault.min_base_age or fault.min_radio_use:
             summary = summarize_dropout([f for f in run.faults if f.index == index], score_samples)
             invalid_reasons += tuple(dropouts.list_invalid_reasons(fault, summary))
+    if isinstance(audit, IncompleteRunError):
+        invalid_reasons += (f"it cannot be audited, since {audit.reason}",)
     air_bytes = np.sum([node.sent_bytes[-1] for node in nodes], axis=0)
     full_disks = diagnosis.list_full_disks(nodes, plan.flash_bytes)
     cut_off_nodes = (
@@ -174,12 +179,14 @@ def build_report(
         seed=scenario.seed,
         valid=run.valid and not invalid_reasons,
         invalid_reasons=invalid_reasons,
-        violations=(*run.violations, *audit.violations),
+        violations=(*run.violations, *(audit.violations if isinstance(audit, AuditResult) else ())),
+        is_audited=isinstance(audit, AuditResult),
         notes=(
             *world.building.notes,
             *world.building.warnings,
             *world.flight_plan.warnings,
             *dropouts.list_backlog_notes(scenario, run.faults, nodes),
+            *(f"{text}." for text in describe_outages(run.outages)),
         ),
         mode=run.mode,
         speed=run.speed,
@@ -188,7 +195,7 @@ def build_report(
         process_count=run.process_count,
         tile_count=plan.grid.tile_count,
         model_bytes=plan.grid.tile_count * MODEL_BYTES_PER_TILE,
-        parameter_bytes=audit.parameter_bytes,
+        parameter_bytes=audit.parameter_bytes if isinstance(audit, AuditResult) else None,
         deltas=_count_deltas(history, statuses),
         samples=_count_samples(run, nodes),
         ack_latency_s=summarize_latencies(latency_s for _, latency_s in latencies),

@@ -135,7 +135,9 @@ def _describe_pose_error(report: Report) -> Iterator[str]:
 
 
 def _describe_audit(report: Report) -> Iterator[str]:
-    if not report.violations:
+    if not report.is_audited:
+        yield "The promises were not audited, since records are missing."
+    elif not report.violations:
         limits = "" if report.full_disks else ", and no node exceeded a limit"
         yield f"The audit found no broken promise{limits}."
 

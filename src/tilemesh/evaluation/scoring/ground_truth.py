@@ -166,9 +166,11 @@ class GroundTruth:
         return float(times_s[index]) if index < len(times_s) else math.inf
 
 
-def create_run_truth(world: World, directory: RunDirectory) -> GroundTruth:
+def create_run_truth(
+    world: World, directory: RunDirectory, outages: Sequence[Outage] = ()
+) -> GroundTruth:
     """Return the truth for the run in `directory`, which need not have started."""
-    return GroundTruth(world, visibility=Visibility(world, LoggedFrames(world, directory)))
+    return GroundTruth(world, visibility=Visibility(world, LoggedFrames(world, directory), outages))
 
 
 def _find_quantile(times_s: NDArray[np.float32], share: float) -> float:

@@ -17,11 +17,10 @@ from tilemesh.evaluation.scoring.lattice import count_cubes, create_cell_lattice
 from tilemesh.evaluation.scoring.point_set import PointSet, create_voxel_lattice
 from tilemesh.evaluation.scoring.ray_tracing import RayTracer, Trace
 from tilemesh.runtime.faults.events import list_fault_events
+from tilemesh.runtime.records import CRASH_KINDS
 from tilemesh.world.building import SlabHole
 from tilemesh.world.world import World
 
-CRASH_KINDS: Final = frozenset({"crash", "destroy", "wipe", "rollback"})
-"""The faults that kill a node, and so discard what it holds in memory."""
 _MAX_TASK_FRAME_COUNT: Final = 400
 _MIN_RAYS_PER_WORKER: Final = 4_000_000
 _MAX_CHUNK_COUNT: Final = 8
@@ -63,7 +62,10 @@ class Visibility:
     drone and epoch, so that the drones that a fault hit can be identified after tracing.
     """
 
-    def __init__(self, world: World, frames: PlannedFrames | None = None) -> None:
+    def __init__(
+        self, world: World, frames: PlannedFrames | None = None, outages: Sequence[Outage] = ()
+    ) -> None:
+        """`outages` must include those that the scenario does not schedule."""
         self._world, building = world, world.building
         self.frames = frames or PlannedFrames(world)
         faults = [f for _, f in list_fault_events(world.scenario) if f.kind != "destroy"]
@@ -78,9 +80,12 @@ class Visibility:
         self.hole_seen_s = np.full(len(self._holes), np.inf, dtype=np.float32)
         self._tracer = RayTracer(building.bounds, self.cells, self._holes)
         self._point_offset = len(self._holes) + len(self.crossed_s)
-        self._epoch_starts_s = sorted(
-            {0.0, *(f.at_s for f in faults), *(f.at_s + f.duration_s for f in faults)}
-        )
+        starts_s = {0.0, *(f.at_s for f in faults), *(f.at_s + f.duration_s for f in faults)}
+        temporary = [outage for outage in outages if math.isfinite(outage.end_s)]
+        self._epoch_starts_s = {
+            n: sorted(starts_s.union(*((o.start_s, o.end_s) for o in temporary if o.node_id == n)))
+            for n in world.flight_plan.flights
+        }
         self._chunks: dict[tuple[int, int], list[_Chunk]] = defaultdict(list)
         self._scouts = {
             node_id: flight
@@ -155,7 +160,7 @@ class Visibility:
         for (node_id, epoch), chunks in self._chunks.items():
             if get_role(node_id) != "scout":
                 continue
-            start_s = self._epoch_starts_s[epoch]
+            start_s = self._epoch_starts_s[node_id][epoch]
             last_s = np.float32(min(end_s, self.frames.times_s[node_id].max(initial=-math.inf)))
             down_times_s = [
                 o.start_s
@@ -189,7 +194,7 @@ class Visibility:
 
     def _list_tasks(self, node_id: int, times_s: NDArray[np.float64]) -> Iterator[_Task]:
         """Yield tasks for the frames of `times_s` that are not traced yet."""
-        epoch_ends = [*np.searchsorted(times_s, self._epoch_starts_s[1:]), len(times_s)]
+        epoch_ends = [*np.searchsorted(times_s, self._epoch_starts_s[node_id][1:]), len(times_s)]
         start = self._traced_counts[node_id]
         for epoch, epoch_end in enumerate(epoch_ends):
             while start < epoch_end:

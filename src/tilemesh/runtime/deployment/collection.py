@@ -1,24 +1,54 @@
 """Merges the hosts' copies of a planned run directory into one ordinary run directory."""
 
 import shutil
+import stat
 import statistics
-from collections.abc import Sequence
+import tempfile
+from collections.abc import Callable, Sequence
+from operator import attrgetter
 from pathlib import Path
+from typing import Final
 
 import msgspec
+from msgspec.structs import replace
 
-from tilemesh.runtime.json_files import read_versioned_json
-from tilemesh.runtime.records import FORMAT_VERSION, RunRecord
+from tilemesh.protocol.mission import MissionPlan
+from tilemesh.runtime.deployment.node_records import (
+    decode_boot_line,
+    find_outages,
+    merge_lines,
+    read_boot_times,
+    select_last_source,
+)
+from tilemesh.runtime.host_results import read_host_results
+from tilemesh.runtime.line_files import get_quarantine_path, read_damaged_tail
+from tilemesh.runtime.records import OutageRecord, RunRecord, describe_outages
 from tilemesh.runtime.reported_poses import write_reported_trajectory
-from tilemesh.runtime.run_directory import RunDirectory, read_complete_lines
+from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.scenario.errors import ScenarioError
+from tilemesh.world.motion.drone import Capture, FlightRecord
+
+_decode_flight_record: Final = msgspec.json.Decoder(FlightRecord).decode
+
+
+def _read_flight_time(line: bytes) -> float:
+    record = _decode_flight_record(line)
+    return float(record.t if isinstance(record, Capture) else record.start_s)
+
+
+_TIME_READERS: Final[dict[Callable[[RunDirectory, str], Path], Callable[[bytes], float]]] = {
+    RunDirectory.get_history_path: lambda line: decode_boot_line(line).t,
+    RunDirectory.get_telemetry_path: lambda line: decode_boot_line(line).t,
+    RunDirectory.get_flight_log_path: _read_flight_time,
+    RunDirectory.get_pose_log_path: lambda line: float(line.partition(b",")[0]),
+}
 
 
 def collect_run(source_paths: Sequence[Path], output_directory: Path) -> RunRecord | None:
-    """Create `output_directory` from the sources, which stay unchanged.
+    """Create `output_directory` from the sources, which stay unchanged and may be in any order.
 
-    A node may appear in several sources if its host was replaced. Its history then holds the
-    boots of all of them, and its disk is that of its last boot. A site whose nodes all used the
+    A node may appear in several sources if its host was replaced or restored. Its files then hold
+    the records of all of them, and its disk is that of the last. A site whose nodes all used the
     hardware API has no record.
     """
     sources = [RunDirectory(path) for path in source_paths]
@@ -26,86 +56,129 @@ def collect_run(source_paths: Sequence[Path], output_directory: Path) -> RunReco
     for source in sources:
         if source.read_plan() != plan:
             raise ScenarioError(f"{source.path} and {sources[0].path} are from different plans")
-    paths = [path for source in sources for path in source.path.glob("results/*.json")]
-    named_results = [
-        (path.stem, read_versioned_json(path, RunRecord, FORMAT_VERSION)) for path in paths
-    ]
-    results = dict(sorted(named_results, key=lambda pair: pair[1].end_s))
-    if not results and scenario.building.kind != "site":
-        raise ScenarioError("no source has a file in results/: no host has finished the mission")
-    output = RunDirectory(output_directory)
-    output.create(scenario, plan)
-    names = [plan.get_node_name(node_id) for node_id in range(plan.drone_count + 1)]
-    missing_names = [name for name in names if not _collect_node(name, sources, output)]
-    if not results:
-        return None
-    record = _merge_records(results, missing_names)
-    violations = [
-        boot.violation.partition("\n")[0]
-        for name in names
-        for boot in output.read_final_telemetry(name)
-        if boot.violation is not None
-    ]
-    record = msgspec.structs.replace(record, violations=tuple(violations))
-    output.write_run(record)
+    results = read_host_results(sources)
+    output, record = RunDirectory(output_directory), None
+    output.check_unused()
+    try:
+        output.path.mkdir(parents=True, exist_ok=True)
+        with tempfile.TemporaryDirectory(dir=output.path, prefix=".collect-") as staging_path:
+            staging = RunDirectory(staging_path)
+            staging.create(scenario, plan)
+            for node_id in range(plan.drone_count + 1):
+                _collect_node(plan.get_node_name(node_id), sources, staging)
+            if results or scenario.building.kind != "site":
+                staging.write_run(record := _create_record(staging, plan, results))
+            # No command reads a directory before it has plan.json.
+            for path in sorted(staging.path.iterdir(), key=lambda path: path.name == "plan.json"):
+                path.rename(output.path / path.name)
+    except OSError as error:
+        raise ScenarioError(f"cannot collect into {output.path}: {error}") from error
     return record
 
 
-def _collect_node(name: str, sources: Sequence[RunDirectory], output: RunDirectory) -> bool:
-    """Copy one node's files, and return whether any source has run it."""
-    end_times_s = {source: _find_last_record_time(source, name) for source in sources}
-    ordered = sorted(sources, key=end_times_s.__getitem__)
-    for get_path in (RunDirectory.get_history_path, RunDirectory.get_telemetry_path):
-        if lines := _merge_boots([get_path(source, name) for source in ordered]):
+def _collect_node(name: str, sources: Sequence[RunDirectory], output: RunDirectory) -> None:
+    for get_path, read_time in _TIME_READERS.items():
+        paths = [get_path(source, name) for source in sources]
+        if lines := merge_lines(paths, read_time):
             get_path(output, name).write_bytes(b"\n".join(lines) + b"\n")
-    if end_times_s[ordered[-1]] < 0:
-        return False
-    for get_path in (RunDirectory.get_flight_log_path, RunDirectory.get_pose_log_path):
-        if get_path(ordered[-1], name).exists():
-            shutil.copy(get_path(ordered[-1], name), get_path(output, name))
+        if damaged_data := b"".join(sorted(set(map(read_damaged_tail, paths)))):
+            get_quarantine_path(get_path(output, name)).write_bytes(damaged_data)
     write_reported_trajectory(output, name)
-    if ordered[-1].get_node_directory(name).exists():
-        shutil.copytree(ordered[-1].get_node_directory(name), output.get_node_directory(name))
-    return True
+    source = select_last_source(sources, name)
+    if source is not None and source.get_node_directory(name).exists():
+        _copy_writable(source.get_node_directory(name), output.get_node_directory(name))
 
 
-def _find_last_record_time(source: RunDirectory, name: str) -> float:
-    """Return -1 if `source` has no record. A power cut can erase telemetry, which is not synced."""
-    times_s = [record.t for record in source.read_telemetry(name)]
-    times_s += [record["t"] for record in source.read_history(name)]
-    return max(times_s, default=-1)
+def _copy_writable(source: Path, destination: Path) -> None:
+    """Unlike `shutil.copytree`, do not copy the write protection of a backup."""
+    if source.is_dir():
+        destination.mkdir()
+        for path in source.iterdir():
+            _copy_writable(path, destination / path.name)
+    else:
+        shutil.copy(source, destination)
+        destination.chmod(source.stat().st_mode | stat.S_IWUSR)
 
 
-class _BootLine(msgspec.Struct):
-    boot: int
-
-
-def _merge_boots(paths: Sequence[Path]) -> list[bytes]:
-    """Return the lines of all boots. Of two copies of one boot, the later path's is used."""
-    boots: dict[int, list[bytes]] = {}
-    for path in paths:
-        copies: dict[int, list[bytes]] = {}
-        for line in read_complete_lines(path):
-            copies.setdefault(msgspec.json.decode(line, type=_BootLine).boot, []).append(line)
-        boots |= copies
-    return [line for lines in boots.values() for line in lines]
-
-
-def _merge_records(results: dict[str, RunRecord], missing_names: list[str]) -> RunRecord:
-    records = list(results.values())
-    reasons = [f"{name}: {text}" for name, r in results.items() for text in r.invalid_reasons]
-    if missing_names:
+def _create_record(
+    directory: RunDirectory, plan: MissionPlan, results: dict[str, list[RunRecord]]
+) -> RunRecord:
+    names = map(plan.get_node_name, range(plan.drone_count + 1))
+    node_boots = {name: read_boot_times(directory, name) for name in names}
+    last_times_s = [times_s[-1] for boots in node_boots.values() for times_s in boots]
+    if not last_times_s and not results:
+        raise ScenarioError("no source has a record of any node: the mission has not been flown")
+    scenario = directory.read_scenario()
+    last_s = min(max(last_times_s, default=0.0), scenario.duration_s + scenario.drain_s)
+    record = _merge_results(results, last_s)
+    violations = []
+    outages: list[OutageRecord] = []
+    for name, boots in node_boots.items():
+        final_records = directory.read_final_telemetry(name)
+        violations += [r.violation.partition("\n")[0] for r in final_records if r.violation]
+        is_stopped = final_records and final_records[-1].violation
+        until_s = final_records[-1].t if is_stopped else record.end_s
+        outages += find_outages(name, boots, record, until_s)
+    reasons = [*record.invalid_reasons]
+    reasons += describe_outages(o for o in outages if o.end_s is None and node_boots[o.node])
+    if missing_names := [name for name, boots in node_boots.items() if not boots]:
         reasons.append(
             f"no source has run {len(missing_names)} of the nodes, such as {missing_names[0]}"
         )
-    process_counts = [record.process_count for record in records]
-    return msgspec.structs.replace(
-        max(records, key=lambda record: record.end_s),
+    return replace(
+        record,
         valid=not reasons,
         invalid_reasons=tuple(reasons),
+        violations=tuple(violations),
+        outages=tuple(outages),
+    )
+
+
+def _merge_results(results: dict[str, list[RunRecord]], last_s: float) -> RunRecord:
+    """`results` has each start of each config. `last_s` is the time of the nodes' last record."""
+    records = [record for starts in results.values() for record in starts]
+    reasons = [
+        f"{name}: {text}"
+        for name, starts in results.items()
+        for record in starts
+        for text in record.invalid_reasons
+    ]
+    finished = [record for record in records if record.end_reason != "interrupted"]
+    if finished:  # A host that resumed after the end of the mission states a later `end_s`.
+        base = min(finished, key=attrgetter("end_s"))
+    else:
+        base = _create_interrupted_record(records, last_s)
+        reasons.append(f"no host finished the mission, whose records end at {base.end_s:.1f} s")
+    base = replace(base, invalid_reasons=tuple(dict.fromkeys(reasons)))
+    if not records:
+        return base
+    process_counts = [starts[-1].process_count for starts in results.values()]
+    stall_shares = [
+        sum(record.mean_stall_share * record.end_s for record in starts) / (starts[-1].end_s or 1)
+        for starts in results.values()
+    ]
+    return replace(
+        base,
         collisions=tuple({item.node: item for r in records for item in r.collisions}.values()),
         process_count=sum(process_counts),
-        peak_pss_bytes=sum(record.peak_pss_bytes for record in records),
-        mean_stall_share=statistics.fmean([r.mean_stall_share for r in records], process_counts),
+        peak_pss_bytes=sum(max(r.peak_pss_bytes for r in starts) for starts in results.values()),
+        mean_stall_share=statistics.fmean(stall_shares, process_counts),
         worst_stall_share=max(record.worst_stall_share for record in records),
+    )
+
+
+def _create_interrupted_record(records: Sequence[RunRecord], last_s: float) -> RunRecord:
+    if records:
+        latest = max(records, key=attrgetter("end_s"))
+        return replace(latest, end_s=max(latest.end_s, last_s))
+    return RunRecord(
+        mode="run",
+        speed=0.0,
+        valid=False,
+        invalid_reasons=(),
+        violations=(),
+        process_count=0,
+        end_s=last_s,
+        end_reason="interrupted",
+        faults=(),
     )

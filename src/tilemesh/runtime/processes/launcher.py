@@ -17,6 +17,7 @@ from multiprocessing.connection import Connection, Pipe
 from pathlib import Path
 from typing import Final
 
+from tilemesh.runtime.host_results import find_unused_result_path
 from tilemesh.runtime.json_files import write_json
 from tilemesh.runtime.line_files import TelemetryTail
 from tilemesh.runtime.mission import Mission
@@ -72,7 +73,7 @@ def run_nodes(
         signal.signal(signal.SIGINT, signal.SIG_IGN)
         connection.close()
         record = Supervisor(mission, sockets, peers, clock, supervisor_connection).run()
-        write_json(record_path, record)
+        write_json(find_unused_result_path(record_path), record)
         with contextlib.suppress(ConnectionError):
             supervisor_connection.send(record)
 

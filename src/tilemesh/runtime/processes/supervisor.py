@@ -43,7 +43,9 @@ from tilemesh.runtime.records import EndReason, RunRecord
 from tilemesh.world.radio.links import LinkFault
 
 _SAMPLE_INTERVAL_S: Final = 0.5
-"""Wall seconds between reads of the telemetry and of the memory use."""
+"""Wall seconds between reads of the memory use."""
+_TELEMETRY_READ_INTERVAL_S: Final = 0.5
+"""In mission seconds, like the age from which `MissionControl` rejects a record."""
 _SHUTDOWN_TIMEOUT_S: Final = 10.0
 
 
@@ -201,7 +203,7 @@ class Supervisor:
 
     def _run_mission(self) -> EndReason:
         control, sample_order = self._control, cycle(self._local_ids)
-        next_sample_wall_s = 0.0
+        next_sample_wall_s = next_read_s = 0.0
         while True:
             until_s = round(self._now + self._mission.host_interval_s, 9)
             if end_reason := self._receive_end_reason(max(0.0, -self._clock.get_lag(until_s))):
@@ -210,8 +212,10 @@ class Supervisor:
             if time.monotonic() >= next_sample_wall_s:
                 next_sample_wall_s = time.monotonic() + _SAMPLE_INTERVAL_S
                 self._reap_children()
-                control.add_telemetry(self._tail.read_latest())
                 self._measure_memory([next(sample_order)])
+            if self._now >= next_read_s:
+                next_read_s = self._now + _TELEMETRY_READ_INTERVAL_S
+                control.add_telemetry(self._tail.read_latest())
             if end_reason := control.get_end_reason(self._now):
                 return end_reason
 

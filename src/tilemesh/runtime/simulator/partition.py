@@ -99,7 +99,9 @@ class Partition:
         self.now = until_s
         if request.is_exchange:
             self.output.batches = [
-                (n, b) for n, host in hosts.items() if (b := host.pop_commands())
+                (node_id, batch)
+                for node_id, host in hosts.items()
+                if host.history.flush() and (batch := host.pop_commands())
             ]
         if request.is_final:
             self.close()

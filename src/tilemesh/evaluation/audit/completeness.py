@@ -1,0 +1,135 @@
+"""Refuses a directory that lacks records, since no verdict on it would be true."""
+
+import sqlite3
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import closing, contextmanager
+from typing import Final
+
+from tilemesh.evaluation.history import History
+from tilemesh.protocol.messages import DeltaId
+from tilemesh.protocol.mission import MissionPlan
+from tilemesh.replication.storage.failures import (
+    DATABASE_ERRORS,
+    Failure,
+    diagnose_failure,
+    read_schema,
+)
+from tilemesh.runtime.host_results import read_host_results
+from tilemesh.runtime.line_files import read_damaged_tail
+from tilemesh.runtime.records import CRASH_KINDS, FaultRecord, RunRecord
+from tilemesh.runtime.run_directory import RunDirectory
+from tilemesh.scenario.errors import ScenarioError
+
+_DISK_LOSS_KINDS: Final = {"destroy", "wipe", "rollback"}
+
+
+class IncompleteRunError(ScenarioError):
+    def __init__(self, directory: RunDirectory, reason: str) -> None:
+        super().__init__(f"{directory.path} is incomplete: {reason}")
+        self.reason = reason
+
+
+def list_disk_losses(directory: RunDirectory) -> list[FaultRecord]:
+    return [fault for fault in _list_faults(directory) if fault.kind in _DISK_LOSS_KINDS]
+
+
+def check_disks(directory: RunDirectory, plan: MissionPlan) -> None:
+    """Each disk that no fault removed must be readable. A damaged one is left to the verdict."""
+    losses = list_disk_losses(directory)
+    for node_id in range(plan.replica_count + 1):
+        name = plan.get_node_name(node_id)
+        path = directory.get_database_path(name).relative_to(directory.path)
+        if not directory.get_database_path(name).exists():
+            if not _is_last_event(directory, name, losses):
+                raise IncompleteRunError(directory, f"{path} is missing")
+        elif (failure := _find_read_failure(directory, name)) not in (None, Failure.DAMAGE):
+            raise IncompleteRunError(directory, f"{path} cannot be read: {failure}")
+
+
+def check_histories(directory: RunDirectory, plan: MissionPlan) -> None:
+    if not (directory.path / "history").is_dir():
+        raise IncompleteRunError(directory, "history/ is missing")
+    has_ended, faults = bool(_read_records(directory)), _list_faults(directory)
+    if not has_ended and any(f.kind in _DISK_LOSS_KINDS for f in directory.read_scenario().faults):
+        raise IncompleteRunError(directory, "run.json, which names the lost disks, is missing")
+    crashes = [fault for fault in faults if fault.kind in CRASH_KINDS]
+    for name in map(plan.get_node_name, range(plan.drone_count + 1)):
+        path = directory.get_history_path(name)
+        data, reason = path.read_bytes() if path.exists() else b"", None
+        if read_damaged_tail(path):
+            reason = f"history/{path.name} is damaged"
+        elif not data and not directory.get_telemetry_path(name).exists():
+            if not any(f.index >= 0 and f.at_s == 0 and name in f.nodes for f in faults):
+                reason = f"it has no record of {name}; pass each host's directory to `collect`"
+        elif not data and _has_reported_answers(directory, name):
+            reason = f"history/{path.name} is missing or empty"
+        elif has_ended and data[-1:] not in b"\n" and not _is_last_event(directory, name, crashes):
+            reason = f"history/{path.name} is truncated"
+        if reason:
+            raise IncompleteRunError(directory, reason)
+
+
+def check_boots(
+    directory: RunDirectory, plan: MissionPlan, history: History, delta_ids: Iterable[DeltaId]
+) -> None:
+    """A logged delta of an unknown boot shows that a scout ran elsewhere during its outage."""
+    names = {outage.node for record in _read_records(directory) for outage in record.outages}
+    boots = {(event.node, event.boot) for event in history.submits.values()}
+    boots |= {(name, r.boot) for name in names for r in directory.read_final_telemetry(name)}
+    for node_id, boot_id in sorted({(item.node_id, item.boot_id) for item in delta_ids}):
+        name = plan.get_node_name(node_id)
+        if plan.get_role(node_id) == "scout" and name in names and (name, boot_id) not in boots:
+            reason = f"it lacks boot {boot_id:08x} of {name}; `collect` its replaced host too"
+            raise IncompleteRunError(directory, reason)
+
+
+@contextmanager
+def check_unchanged(directory: RunDirectory) -> Iterator[None]:
+    """The files of a running mission are read at different times, and so disagree."""
+
+    def measure_sizes() -> list[int]:
+        return [path.stat().st_size for path in sorted(directory.path.glob("*/*.jsonl"))]
+
+    sizes = measure_sizes()
+    yield
+    if measure_sizes() != sizes:
+        raise IncompleteRunError(directory, "its nodes are still writing to it")
+
+
+def _read_records(directory: RunDirectory) -> list[RunRecord]:
+    if (directory.path / "run.json").exists():
+        return [directory.read_run()]
+    return [record for starts in read_host_results([directory]).values() for record in starts]
+
+
+def _list_faults(directory: RunDirectory) -> list[FaultRecord]:
+    return [fault for r in _read_records(directory) for fault in r.list_faults_and_collisions()]
+
+
+def _is_last_event(directory: RunDirectory, name: str, faults: Sequence[FaultRecord]) -> bool:
+    """Return whether one of `faults` hit the node, and the node has no record after its end."""
+    return any(
+        fault.end_s is None or all(r.t < fault.end_s for r in directory.read_final_telemetry(name))
+        for fault in faults
+        if name in fault.nodes
+    )
+
+
+def _has_reported_answers(directory: RunDirectory, name: str) -> bool:
+    return any(
+        record.status.get("view_bytes") or record.status.get("deltas", {}).get("acknowledged")
+        for record in directory.read_final_telemetry(name)
+    )
+
+
+def _find_read_failure(directory: RunDirectory, name: str) -> Failure | None:
+    try:
+        database = directory.open_database(name)
+    except sqlite3.OperationalError:
+        return Failure.PERMISSION
+    with closing(database):
+        try:
+            read_schema(database)
+        except DATABASE_ERRORS as error:
+            return diagnose_failure(error, database, read_schema)
+    return None

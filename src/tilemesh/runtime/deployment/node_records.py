@@ -1,0 +1,109 @@
+"""One node's records in the directories of several hosts: their union, and when the node ran."""
+
+import math
+from bisect import bisect_left
+from collections import Counter
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import suppress
+from itertools import pairwise
+from pathlib import Path
+from typing import Final, Literal, NamedTuple
+
+import msgspec
+
+from tilemesh.runtime.host import TELEMETRY_INTERVAL_S
+from tilemesh.runtime.records import CRASH_KINDS, OutageRecord, RunRecord
+from tilemesh.runtime.run_directory import RunDirectory, read_complete_lines
+from tilemesh.scenario.errors import ScenarioError
+
+MAX_RECORD_GAP_S: Final = 2.5 * TELEMETRY_INTERVAL_S
+"""A node that writes no record for longer is not running."""
+
+
+class BootLine(msgspec.Struct):
+    """The keys that history and telemetry records share."""
+
+    t: float
+    boot: int
+
+
+decode_boot_line: Final = msgspec.json.Decoder(BootLine).decode
+
+
+class _Activity(NamedTuple):
+    boot_s: float
+    running_s: float
+    """The time of the last record that follows another. A host that resumes after the end of the
+    mission writes records for one instant only."""
+    last_s: float
+    source: str
+
+
+def merge_lines(paths: Iterable[Path], read_time: Callable[[bytes], float]) -> list[bytes]:
+    """Return the union of the files' lines by time. Those of one file keep their order."""
+    sort_keys: dict[tuple[bytes, int], tuple[float, int, bytes]] = {}
+    for path in paths:
+        t, counts = -math.inf, Counter[bytes]()
+        for index, line in enumerate(read_complete_lines(path)):
+            with suppress(ValueError, msgspec.DecodeError):  # Its reader reports a damaged line.
+                t = max(t, read_time(line))
+            counts[line] += 1
+            occurrence, key = (line, counts[line]), (t, index, line)
+            sort_keys[occurrence] = min(key, sort_keys.get(occurrence, key))
+    return [line for _, _, line in sorted(sort_keys.values())]
+
+
+def read_boot_times(directory: RunDirectory, name: str) -> list[list[float]]:
+    """Return the ascending times of each boot's records, in the order in which the boots began."""
+    boots: dict[int, list[float]] = {}
+    for path in (directory.get_history_path(name), directory.get_telemetry_path(name)):
+        for line_number, line in enumerate(read_complete_lines(path), 1):
+            try:
+                record = decode_boot_line(line)
+            except (msgspec.DecodeError, UnicodeDecodeError) as error:
+                raise ScenarioError(f"{path}, line {line_number}: {error}") from error
+            boots.setdefault(record.boot, []).append(record.t)
+    return sorted(map(sorted, boots.values()))
+
+
+def select_last_source(sources: Sequence[RunDirectory], name: str) -> RunDirectory | None:
+    """Return the source that ran the node last; of several at once, the one that started last."""
+    activities = {
+        _Activity(boots[-1][0], _find_running_time(boots[-1]), boots[-1][-1], str(item.path)): item
+        for item in sources
+        if (boots := read_boot_times(item, name))
+    }
+    if not activities:
+        return None
+    min_running_s = max(activity.running_s for activity in activities) - MAX_RECORD_GAP_S
+    return activities[max(item for item in activities if item.running_s >= min_running_s)]
+
+
+def _find_running_time(times_s: Sequence[float]) -> float:
+    for t in reversed(times_s):
+        if t - times_s[bisect_left(times_s, t - MAX_RECORD_GAP_S)] >= TELEMETRY_INTERVAL_S / 2:
+            return t
+    return times_s[0]
+
+
+def find_outages(
+    name: str, boots: Sequence[Sequence[float]], run: RunRecord, until_s: float
+) -> Iterator[OutageRecord]:
+    """Yield the periods before `until_s` without a record that no fault of `run` explains."""
+    faults = sorted(
+        (fault.at_s, math.inf if fault.end_s is None else fault.end_s)
+        for fault in run.list_faults_and_collisions()
+        if name in fault.nodes and fault.kind in {*CRASH_KINDS, "pause"}
+    )
+    records = sorted((t, index) for index, times_s in enumerate(boots) for t in times_s)
+    records = [(0.0, 0), *(record for record in records if record[0] < until_s), (until_s, -1)]
+    for (start_s, boot_index), (end_s, next_index) in pairwise(records):
+        is_restart = next_index > boot_index and end_s == boots[next_index][0]
+        is_reported = is_restart
+        for fault_start_s, fault_end_s in faults:
+            if fault_start_s <= min(end_s, start_s + MAX_RECORD_GAP_S) and start_s < fault_end_s:
+                start_s, is_reported = fault_end_s, False
+        if is_reported or end_s - start_s > MAX_RECORD_GAP_S:
+            has_returned = end_s < until_s
+            kind: Literal["crash", "pause"] = "crash" if is_restart or not has_returned else "pause"
+            yield OutageRecord(name, kind, start_s, end_s if has_returned else None)
