@@ -105,10 +105,39 @@ def test_directory_with_other_content_is_refused(tmp_path, copy_mission):
         Sweep(runs, tmp_path / "runs", OPTIONS, copy_mission)
 
 
+def run_sweep(directory, run_mission, *settings, source="demo", seed_count=1):
+    sweep = Sweep(plan_sweep(source, settings, seed_count), directory, OPTIONS, run_mission)
+    list(sweep.run_missions(1))
+    return sweep.list_results()
+
+
+def test_finished_runs_are_kept_when_a_key_gets_a_second_value(tmp_path, copy_mission):
+    run_sweep(tmp_path, copy_mission, "radio.loss=0.1,0.3", "faults[0].at_s=16")
+    results = run_sweep(tmp_path, copy_mission, "faults[0].at_s=16,8", "radio.loss=0.1,0.3")
+    assert {result.run.name for result in results} == {p.name for p in tmp_path.glob("runs/*")}
+    assert all(result.report for result in results)
+    assert run_sweep(tmp_path, copy_mission, "radio.loss=0.5")[0].report
+
+
+def test_other_scenario_with_other_run_names_is_refused(tmp_path, copy_mission):
+    run_sweep(tmp_path, copy_mission, "seed=1")
+    with pytest.raises(ScenarioError, match="different scenario"):
+        run_sweep(tmp_path, copy_mission, "seed=3", source="field-demo")
+
+
+@pytest.mark.parametrize("keys", [{"format_version": 1}, {"release_digest": "00"}])
+def test_sweep_of_another_release_is_read_but_not_extended(tmp_path, copy_mission, keys):
+    run_sweep(tmp_path, copy_mission)
+    write_json(tmp_path / "sweep.json", {"mode": "simulate", "stop_when_usable": False, **keys})
+    assert run_sweep(tmp_path, copy_mission)[0].report
+    with pytest.raises(ScenarioError, match="another release"):
+        run_sweep(tmp_path, copy_mission, seed_count=2)
+
+
 @pytest.mark.parametrize("options", [{"mode": "simulate", "stop_when_usable": False}, {}])
 def test_sweep_of_a_later_release_is_refused(tmp_path, options):
-    write_json(tmp_path / "sweep.json", {**options, "format_version": 2})
-    with pytest.raises(ScenarioError, match=r"sweep\.json has format version 2; .* up to 1"):
+    write_json(tmp_path / "sweep.json", {**options, "format_version": 3})
+    with pytest.raises(ScenarioError, match=r"sweep\.json has format version 3; .* up to 2"):
         Sweep(plan_sweep("demo", [], 1), tmp_path, OPTIONS, api.run_mission)
 
 

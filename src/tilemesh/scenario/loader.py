@@ -112,10 +112,15 @@ def _resolve_paths(value: Any, directory: Path) -> Any:
         raise ScenarioError(f"building.path = {value!r}: {error}") from error
 
 
+def split_key(key: str) -> list[str]:
+    """Return the names and indices of a key such as `faults[0].at_s`."""
+    return re.findall(r"[^.\[\]\s]+", key)
+
+
 def _apply_override(document: dict[str, Any], override: str) -> None:
     """Set one key, such as `radio.loss=0.5` or `faults[0].at_s=30`."""
     key, separator, text = override.partition("=")
-    names = re.findall(r"[^.\[\]\s]+", key)
+    names = split_key(key)
     if not separator or not names:
         raise ScenarioError(f"--set {override}: expected KEY=VALUE, such as radio.loss=0.5")
     container: Any = document

@@ -1,6 +1,7 @@
 """Writes a sweep's CSV file, and one figure for each key that varies."""
 
 import csv
+import io
 import math
 import re
 from collections import defaultdict
@@ -14,6 +15,7 @@ from matplotlib.axes import Axes
 from matplotlib.figure import Figure
 
 from tilemesh.evaluation.sweeps.sweep import SweepResult
+from tilemesh.runtime.json_files import replace_file
 
 _PLOTTED_COLUMNS: Final = {
     "time_to_usable_s": math.inf,
@@ -32,14 +34,17 @@ def write_results(directory: Path, results: Sequence[SweepResult]) -> list[Path]
     """Return the paths that were written."""
     rows = [_create_row(result) for result in results]
     paths = [directory / "results.csv"]
-    with paths[0].open("w", newline="", encoding="utf-8") as file:
+    with io.StringIO(newline="") as file:
         writer = csv.DictWriter(file, list({column: None for row in rows for column in row}))
         writer.writeheader()
         writer.writerows(rows)
+        replace_file(paths[0], file.getvalue().encode())
     keys = [key for key in results[0].run.values if len({row[key] for row in rows}) > 1]
     for key in keys or ["seed"]:
         paths.append(directory / f"plot-{re.sub(r'[^A-Za-z0-9_.]', '_', key)}.png")
-        _draw_key(rows, key, [other for other in keys if other != key]).savefig(paths[-1], dpi=110)
+        image, figure = io.BytesIO(), _draw_key(rows, key, [item for item in keys if item != key])
+        figure.savefig(image, format="png", dpi=110)
+        replace_file(paths[-1], image.getvalue())
     return paths
 
 

@@ -6,8 +6,10 @@ A run flies under `partial/` and is renamed into `runs/` once it is scored. So a
 
 import fcntl
 import multiprocessing
+import os
 import shutil
 from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
 from multiprocessing.connection import wait
 from pathlib import Path
 from typing import Final, NamedTuple
@@ -18,12 +20,17 @@ from tilemesh.evaluation.parallel import bind_to_parent, count_usable_cores, lim
 from tilemesh.evaluation.progress import Progress
 from tilemesh.evaluation.reports.report import Report
 from tilemesh.evaluation.run_evaluation import read_report
+from tilemesh.evaluation.sweeps.finished_runs import (
+    check_buildings,
+    compute_release_digest,
+    match_finished_runs,
+)
 from tilemesh.evaluation.sweeps.plan import SweepRun
 from tilemesh.runtime.json_files import read_versioned_json, write_json
 from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.scenario.errors import ScenarioError
 
-_FORMAT_VERSION: Final = 1
+_FORMAT_VERSION: Final = 2
 _POLL_INTERVAL_S: Final = 0.5
 _CONTEXT: Final = multiprocessing.get_context("fork")
 _MAX_ERROR_LENGTH: Final = 4000
@@ -33,10 +40,19 @@ _ProgressCallback = Callable[[Progress], None]
 
 
 class SweepOptions(msgspec.Struct, frozen=True):
-    """`sweep.json`. All runs in one directory share these."""
+    """All runs in one directory share these."""
 
     mode: str
     stop_when_usable: bool
+
+
+class _SweepFile(SweepOptions, frozen=True):
+    """`sweep.json`."""
+
+    release_digest: str | None = None
+    """Format version 1 has none."""
+    swept_keys: tuple[str, ...] = ()
+    """The scenario keys that any invocation has set. Runs may differ only in these and the seed."""
     format_version: int = _FORMAT_VERSION
 
 
@@ -87,30 +103,23 @@ class Sweep:
         run_mission: Callable[..., object],
     ) -> None:
         """Raise `ScenarioError` if `directory` holds anything but runs of the same sweep."""
-        self._runs = runs
         self._directory = directory
         self._options = options
         self._run_mission = run_mission
         self._errors: dict[str, str] = {}
-        self._claim_directory()
-        self._finished = {run.name for run in runs if self._get_path(run).exists()}
-        for run in runs:
-            path = self._get_path(run)
-            if run.name in self._finished and RunDirectory(path).read_scenario() != run.scenario:
-                raise ScenarioError(
-                    f"{path} was flown with a different scenario; choose another --output"
-                )
+        try:
+            directory.mkdir(parents=True, exist_ok=True)
+            with self._lock_directory():
+                self._claim_directory(runs)
+        except OSError as error:
+            raise ScenarioError(f"cannot create {directory}: {error}") from error
 
     def count_finished(self) -> int:
         return len(self._finished)
 
     def run_missions(self, job_count: int) -> Iterator[tuple[float, str]]:
         """Yield the progress in runs, with a message whenever one ends."""
-        with (self._directory / "sweep.json").open() as lock:
-            try:
-                fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
-            except BlockingIOError as error:
-                raise ScenarioError(f"another sweep is running in {self._directory}") from error
+        with self._lock_directory():
             shutil.rmtree(self._directory / "partial", ignore_errors=True)
             count = self.count_finished()
             yield count, f"Resuming after {count} finished runs" if count else ""
@@ -122,27 +131,56 @@ class Sweep:
                 for job in jobs:
                     job.process.kill()
                     job.process.join()
+            if self.count_finished() > count:  # An input may have changed between two runs.
+                check_buildings(filter(Path.exists, map(self._get_path, self._runs)))
 
     def list_results(self) -> list[SweepResult]:
         return [self._read_result(run) for run in self._runs]
 
-    def _claim_directory(self) -> None:
-        path = self._directory / "sweep.json"
-        if path.exists():
-            stored = read_versioned_json(path, SweepOptions, _FORMAT_VERSION)
-            if stored != self._options:
-                raise ScenarioError(
-                    f"{self._directory} holds a sweep with mode = {stored.mode} and "
-                    f"stop_when_usable = {stored.stop_when_usable}; choose another --output"
-                )
-            return
+    @contextmanager
+    def _lock_directory(self) -> Iterator[None]:
+        descriptor = os.open(self._directory, os.O_RDONLY)
         try:
-            self._directory.mkdir(parents=True, exist_ok=True)
+            try:
+                fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            except BlockingIOError as error:
+                raise ScenarioError(f"another sweep is running in {self._directory}") from error
+            yield
+        finally:
+            os.close(descriptor)
+
+    def _claim_directory(self, runs: Sequence[SweepRun]) -> None:
+        stored, paths = self._read_sweep_file(), sorted(self._directory.glob("runs/*/"))
+        swept_keys = sorted({*stored.swept_keys, *(key for run in runs for key in run.values)})
+        self._runs = match_finished_runs(runs, paths, swept_keys)
+        self._finished = {run.name for run in self._runs if self._get_path(run).exists()}
+        check_buildings(path for path in paths if path.name in self._finished)
+        if all(run.name in self._finished for run in self._runs):
+            return
+        release_digest = compute_release_digest()
+        if paths and stored.release_digest != release_digest:
+            raise ScenarioError(
+                f"{self._directory} holds runs of another release or model, which new runs must "
+                "not be compared with; choose another --output"
+            )
+        document = _SweepFile(
+            stored.mode, stored.stop_when_usable, release_digest, tuple(swept_keys)
+        )
+        write_json(self._directory / "sweep.json", document)
+
+    def _read_sweep_file(self) -> _SweepFile:
+        path, options = self._directory / "sweep.json", self._options
+        if not path.exists():
             if any(self._directory.iterdir()):
                 raise ScenarioError(f"{self._directory} is not empty and holds no sweep")
-            write_json(path, self._options)
-        except OSError as error:
-            raise ScenarioError(f"cannot create {self._directory}: {error}") from error
+            return _SweepFile(options.mode, options.stop_when_usable)
+        stored = read_versioned_json(path, _SweepFile, _FORMAT_VERSION)
+        if SweepOptions(stored.mode, stored.stop_when_usable) != options:
+            raise ScenarioError(
+                f"{self._directory} holds a sweep with mode = {stored.mode} and "
+                f"stop_when_usable = {stored.stop_when_usable}; choose another --output"
+            )
+        return stored
 
     def _get_path(self, run: SweepRun) -> Path:
         return self._directory / "runs" / run.name
