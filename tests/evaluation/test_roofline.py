@@ -9,8 +9,10 @@ from tests.evaluation.conftest import EXPLORING, TINY_MISSION
 from tilemesh import api
 from tilemesh.evaluation.reports.bottleneck import find_bottleneck
 from tilemesh.evaluation.reports.node_series import read_node_series
+from tilemesh.evaluation.reports.roofline import ResourceUse, Roofline
 from tilemesh.evaluation.run_evaluation import read_report
 from tilemesh.evaluation.scoring.scores import Failure, ScoreSample
+from tilemesh.runtime.records import OutageRecord
 from tilemesh.runtime.run_directory import RunDirectory
 
 
@@ -80,6 +82,35 @@ def test_fault_that_the_swarm_survived_does_not_excuse_the_mesh(mission, kind, e
     plan = RunDirectory(mission.directory).read_plan()
     bottleneck = find_bottleneck(report, replace(report.roofline, until_s=200), plan, samples)
     assert "the mesh: the map was usable 100 s after the scouts" in bottleneck.explanation
+
+
+def explain_late_map(mission, utilizations=(), faults=(), outages=()):
+    report = replace(mission.report, explored_s=100, time_to_usable_s=164, faults=faults)
+    resources = {name: ResourceUse(share, "scout-004") for name, share in utilizations}
+    samples = [ScoreSample(160, (), None, (Failure(1, "recall", 0, 0.5, 0.9),))]
+    plan = RunDirectory(mission.directory).read_plan()
+    return find_bottleneck(report, Roofline(164, resources), plan, samples, outages)
+
+
+@pytest.mark.parametrize(("resource", "share"), [("chip", 0.8995), ("drone_radio", 0.576)])
+def test_nearly_saturated_resource_is_a_possible_cause(mission, resource, share):
+    binding, explanation = explain_late_map(mission, [(resource, share)])
+    assert binding == "unknown"
+    assert f"{share:.0%} used on scout-004" in explanation
+    assert "none was reached" not in explanation
+
+
+def test_fault_during_less_than_half_of_the_wait_is_a_possible_cause(mission):
+    fault = replace(mission.report.faults[0], at_s=105, end_s=134)
+    binding, explanation = explain_late_map(mission, faults=(fault,))
+    assert binding == "unknown"
+    assert f"out_of_range of {len(fault.nodes)} of the nodes at 105 s" in explanation
+
+
+def test_outage_of_a_host_is_a_possible_cause(mission):
+    bottleneck = explain_late_map(mission, outages=[OutageRecord("scout-004", "crash", 8, 45)])
+    assert bottleneck.binding == "unknown"
+    assert "scout-004 did not run from 8 to 45 s" in bottleneck.explanation
 
 
 def test_channel_carries_every_frame_if_all_nodes_are_in_range(tmp_path):

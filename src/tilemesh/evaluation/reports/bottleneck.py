@@ -13,6 +13,7 @@ from tilemesh.evaluation.reports.report import Report
 from tilemesh.evaluation.reports.roofline import RESOURCE_LABELS, Binding, Resource, Roofline
 from tilemesh.evaluation.scoring.scores import ScoreSample
 from tilemesh.protocol.mission import MissionPlan
+from tilemesh.runtime.records import CRASH_KINDS, OutageRecord, describe_outages
 from tilemesh.runtime.tablet_views import TABLET_NAME
 
 _MAX_LAG_S: Final = 20.0
@@ -24,6 +25,9 @@ _SATURATION: Final[dict[Resource, float]] = {
     "channel": 0.6,
 }
 """Backoff and turnaround keep a saturated radio idle for part of the time."""
+_NEAR_SATURATION_SHARE: Final = 2 / 3
+"""A utilization is a mean since the launch, so from this share of its threshold on, the resource
+may have been saturated for most of the time."""
 _NO_LIMIT: Final = "Of the hardware limits, none was reached."
 
 
@@ -33,12 +37,21 @@ class Bottleneck(NamedTuple):
 
 
 def find_bottleneck(
-    report: Report, roofline: Roofline, plan: MissionPlan, samples: Sequence[ScoreSample]
+    report: Report,
+    roofline: Roofline,
+    plan: MissionPlan,
+    samples: Sequence[ScoreSample],
+    outages: Sequence[OutageRecord] = (),
 ) -> Bottleneck:
     """Return the first cause that has direct evidence, from the most specific to the least."""
     uses = roofline.resources
     saturated = [
         r for r, limit in _SATURATION.items() if r in uses and uses[r].utilization >= limit
+    ]
+    busy_resources = [
+        f"{RESOURCE_LABELS[r]} ({uses[r].utilization:.0%} used on {uses[r].node})"
+        for r, limit in _SATURATION.items()
+        if r in uses and uses[r].utilization >= _NEAR_SATURATION_SHARE * limit
     ]
     is_late = _is_map_late(report, roofline.until_s)
     if is_late and report.full_disks:
@@ -50,14 +63,26 @@ def find_bottleneck(
         return Bottleneck(
             "flight",
             f"The binding limit was the flight: the scouts {seen} seen enough at "
-            f"{report.explored_s or roofline.until_s:.0f} s.{'' if saturated else f' {_NO_LIMIT}'}",
+            f"{report.explored_s or roofline.until_s:.0f} s."
+            + ("" if busy_resources else f" {_NO_LIMIT}"),
         )
     if fault := next(_list_fault_causes(report, roofline.until_s, plan), None):
         return fault
     if saturated:
         return _describe_resource(max(saturated, key=lambda r: uses[r].utilization), roofline)
     if not _is_surface_missing(samples) or is_pose_error_large(report.pose_error_m):
-        return Bottleneck(None, f"{_NO_LIMIT} The map was inaccurate, not late.")
+        prefix = "" if busy_resources else f"{_NO_LIMIT} "
+        return Bottleneck(None, f"{prefix}The map was inaccurate, not late.")
+    if candidates := [
+        *busy_resources,
+        *_list_possible_faults(report, roofline.until_s, plan),
+        *describe_outages(outage for outage in outages if outage.at_s < roofline.until_s),
+    ]:
+        return Bottleneck(
+            "unknown",
+            f"The binding limit is unknown: {_describe_delays(report)}. "
+            f"Possible causes: {'; '.join(candidates)}; the mesh.",
+        )
     return Bottleneck(
         "mesh", f"The binding limit was the mesh: {_describe_delays(report)}. {_NO_LIMIT}"
     )
@@ -112,6 +137,21 @@ def _list_fault_causes(report: Report, until_s: float, plan: MissionPlan) -> Ite
         if count := sum(stall.lacks_replicas for stall in report.stalled_shards):
             cause = f"their loss stalled {count} of the shards"
             yield Bottleneck("replicas", f"The binding limit was the replicas: {cause}.")
+
+
+def _list_possible_faults(report: Report, until_s: float, plan: MissionPlan) -> Iterator[str]:
+    """Yield the faults that the mesh cannot compensate for, and that may have delayed the map."""
+    replicas = set(map(plan.get_node_name, range(1, plan.replica_count + 1)))
+    begun = [fault for fault in report.faults if fault.at_s < until_s]
+    for index in dict.fromkeys(fault.index for fault in begun):
+        first, *_ = records = [fault for fault in begun if fault.index == index]
+        names = {name for record in records for name in record.nodes}
+        is_tolerated = bool(names) and names <= replicas and 2 * len(names) < len(replicas)
+        # A crash also discards what a scout has seen, so its effect does not depend on its end.
+        has_outlasted = first.kind not in {*CRASH_KINDS, "loss"} and (first.end_s or 0) > until_s
+        if not is_tolerated and not (has_outlasted and report.time_to_usable_s is not None):
+            subject = f" of {len(names)} of the nodes" if names else ""
+            yield f"{first.kind}{subject} at {first.at_s:.0f} s"
 
 
 def _describe_resource(resource: Resource, roofline: Roofline) -> Bottleneck:
