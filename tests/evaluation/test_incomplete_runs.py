@@ -1,6 +1,7 @@
 """A directory that lacks records, or is of another model or building, gets no verdict."""
 
 import errno
+import json
 import shutil
 from pathlib import Path
 
@@ -96,7 +97,9 @@ def test_running_mission_is_refused(run_copy, monkeypatch):
 
 def test_run_without_its_replaced_host_is_scored_but_not_audited(run_copy, tmp_path):
     name = find_writer(run_copy)
-    run_copy.get_history_path(name).unlink()
+    read = next(record for record in run_copy.read_history(name) if record["event"] == "read")
+    read |= {"t": run_copy.read_run().end_s - 1, "boot": 1}
+    run_copy.get_history_path(name).write_text(json.dumps(read) + "\n")
     last_line = run_copy.get_telemetry_path(name).read_text().splitlines(keepends=True)[-1]
     boot = run_copy.read_final_telemetry(name)[-1].boot
     run_copy.get_telemetry_path(name).write_text(last_line.replace(f'"boot":{boot}', '"boot":1'))

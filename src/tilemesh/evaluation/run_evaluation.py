@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from tilemesh.evaluation.audit.completeness import IncompleteRunError
 from tilemesh.evaluation.audit.run_audit import AuditResult, audit_history
+from tilemesh.evaluation.flown_world import TRUTH_NAME, rebuild_world
 from tilemesh.evaluation.history import read_history
 from tilemesh.evaluation.reports.bottleneck import find_bottleneck
 from tilemesh.evaluation.reports.html_report import write_html_report
@@ -31,7 +32,6 @@ from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.runtime.tablet_views import TABLET_NAME, check_model, read_tablet_views
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.world.real_site import check_has_model
-from tilemesh.world.world import World, build_world
 
 REPORT_NAME: Final = "report.json"
 SCORES_NAME: Final = "scores.jsonl"
@@ -44,12 +44,7 @@ def evaluate_run(path: str | Path) -> Report:
     run = directory.read_run()  # Refuses an incomplete directory before the expensive steps.
     plan = directory.read_plan()
     check_model(directory, SceneModel(plan.merge_rule))
-    world = build_world(directory.read_scenario())
-    if world.is_recording:
-        # Releases differ in the readings that they count as stray, and so in the bounds.
-        world.grid = plan.grid
-    _check_world(world, plan, directory)
-    truth = create_run_truth(world, directory, list_outages(plan, run))
+    truth = create_run_truth(rebuild_world(directory), directory, list_outages(plan, run))
     return finish_evaluation(TabletScorer(truth, directory), directory)
 
 
@@ -78,7 +73,7 @@ def finish_evaluation(tablet: TabletScorer, directory: RunDirectory) -> Report:
         scorer.truth, directory, plan, run, scores, scorer.samples, history, timeline, audit
     )
     if report.roofline:
-        bottleneck = find_bottleneck(report, report.roofline, plan, scorer.samples)
+        bottleneck = find_bottleneck(report, report.roofline, plan, scorer.samples, run.outages)
         report = replace(report, roofline=replace(report.roofline, **bottleneck._asdict()))
     replace_file(directory.path / SCORES_NAME, msgspec.json.Encoder().encode_lines(scorer.samples))
     _write_truth(scorer.truth, directory.path)
@@ -90,26 +85,6 @@ def finish_evaluation(tablet: TabletScorer, directory: RunDirectory) -> Report:
 
 def read_report(directory: RunDirectory) -> Report:
     return read_versioned_json(directory.path / REPORT_NAME, Report, REPORT_FORMAT_VERSION)
-
-
-def _check_world(world: World, plan: MissionPlan, directory: RunDirectory) -> None:
-    """Refuse to score a run against a building or a flight plan other than the one it flew."""
-    if directory.read_run().building_digest not in (None, world.building.compute_digest()):
-        raise ScenarioError(
-            f"{world.scenario.building.path} has changed since {directory.path} was flown"
-        )
-    rebuilt, flown = (
-        [*item.grid.shape, *item.grid.origin, *item.entrance, *item.floor_levels_m]
-        for item in (world.create_mission_plan(plan.key), plan)
-    )
-    if (checksum_m := directory.read_run().station_checksum_m) is not None:
-        rebuilt.append(world.compute_station_checksum())
-        flown.append(checksum_m)
-    if len(rebuilt) != len(flown) or not np.allclose(rebuilt, flown, atol=0.01):
-        raise ScenarioError(
-            f"the scenario of {directory.path} no longer gives the tile grid and the stations of "
-            "its run; the building's file or the release has changed since the run"
-        )
 
 
 def list_outages(plan: MissionPlan, run: RunRecord) -> list[Outage]:
@@ -128,7 +103,7 @@ def _write_truth(truth: GroundTruth, output_directory: Path) -> None:
     # A recording has no faces, so its truth.ply is a point cloud as well.
     face_colors = building.face_colors if len(building.faces) else None
     meshes = {
-        "truth.ply": trimesh.Trimesh(
+        TRUTH_NAME: trimesh.Trimesh(
             building.vertices, building.faces, face_colors=face_colors, process=False
         ),
         "reference.ply": trimesh.PointCloud(reference.positions, reference.colors),  # type: ignore[no-untyped-call]

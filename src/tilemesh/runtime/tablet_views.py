@@ -39,11 +39,19 @@ def group_views_by_tile(views: Iterable[StoredView]) -> dict[int, list[StoredVie
 def check_model(directory: RunDirectory, model: SceneModel) -> None:
     """Raise `ScenarioError` if the run used another model, whose data `model` would misread."""
     with suppress(sqlite3.DatabaseError), _open_store(directory) as store:
-        if store and (model_hash := store.read_layout().model_hash) not in model.accepted_hashes:
-            raise ScenarioError(
-                f"{directory.path} was flown with model {model_hash:08x}, but this installation "
-                f"has model {model.model_hash:08x}; use the release that flew it"
-            )
+        if store:
+            check_model_hashes(directory, model, {store.read_layout().model_hash})
+    if (planned_hash := directory.read_plan().model_hash) is not None:
+        check_model_hashes(directory, model, {planned_hash})
+
+
+def check_model_hashes(directory: RunDirectory, model: SceneModel, hashes: set[int]) -> None:
+    """Raise `ScenarioError` if the run names `hashes`, and `model` accepts none of them."""
+    if hashes and hashes.isdisjoint(model.accepted_hashes):
+        raise ScenarioError(
+            f"{directory.path} was flown with model {min(hashes):08x}, but this installation "
+            f"has model {model.model_hash:08x}; use the release that flew it"
+        )
 
 
 @contextmanager

@@ -129,9 +129,7 @@ class MapArchive:
 
     def _open_database(self) -> None:
         inode = self._path.stat().st_ino
-        self._database = sqlite3.connect(
-            f"{self._path.as_uri()}?mode=ro", uri=True, check_same_thread=False
-        )
+        self._database = connect_read_only(self._path, check_same_thread=False)
         self._store, self._inode = TabletStore(self._database), inode
 
     def _apply_views(self, view_count: int) -> None:

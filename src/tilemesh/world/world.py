@@ -49,7 +49,7 @@ class World:
     ) -> None:
         self.scenario = scenario
         self._is_site = scenario.building.kind == "site"
-        self.search_bounds = _compute_search_bounds(scenario, building)
+        self.search_bounds = compute_search_bounds(scenario, building)
         self.grid = create_grid(self.search_bounds, scenario.model.tile_m)
         flight_time_s = scenario.swarm.flight_time_s
         self.flight_plan = (
@@ -235,7 +235,7 @@ def build_world(scenario: Scenario) -> World:
 
 def plan_world(scenario: Scenario, building: Building) -> World:
     """Return the world of a generated or loaded building."""
-    search_bounds = _compute_search_bounds(scenario, building)
+    search_bounds = compute_search_bounds(scenario, building)
     create_grid(search_bounds, scenario.model.tile_m)  # Refuses an excess before planning.
     check_host_limits(np.ptp(search_bounds, axis=0), building.generated)
     return World(scenario, building, plan_flights(scenario, building))
@@ -256,7 +256,7 @@ def load_building(scenario: Scenario) -> Building:
     return generate_parking(section, scenario.seed)
 
 
-def _compute_search_bounds(scenario: Scenario, building: Building) -> tuple[Vector, Vector]:
+def compute_search_bounds(scenario: Scenario, building: Building) -> tuple[Vector, Vector]:
     """The minimum moves by whole tiles, so that the building's cells stay the same."""
     if scenario.building.search_bounds is None:
         return building.bounds

@@ -23,7 +23,7 @@ from tilemesh.protocol.messages import Quality, Restored, RestoredDelta, Restore
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.protocol.versions import get_epoch, remove_epoch, replace_epoch
 from tilemesh.runtime.run_directory import RunDirectory
-from tilemesh.runtime.tablet_views import check_model
+from tilemesh.runtime.tablet_views import check_model, check_model_hashes
 
 TILES_PER_TASK: Final = 32
 
@@ -177,6 +177,7 @@ def replay_run(path: str | Path) -> ReplayResult:
     check_disks(directory, plan)
     logs, model = read_replica_logs(directory, plan), SceneModel(plan.merge_rule)
     check_model(directory, model)
+    check_model_hashes(directory, model, {submit.model_hash for submit in logs.list_submits()})
 
     def replay_tile(tile: int) -> tuple[list[AppliedDelta], list[str]]:
         replays = TileReplays(model, plan, tile, logs.tiles[tile])

@@ -67,6 +67,9 @@ class ReplicaLogs:
         for tile, archived_logs in other.archives.items():
             self.archives[tile] += archived_logs
 
+    def list_submits(self) -> list[Submit]:
+        return [s for logs in self.tiles.values() for log in logs.values() for s in log.submits]
+
     def split_logs(self, tile: int) -> tuple[dict[str, TileLog], list[TileLog]]:
         """Return the current logs of `tile` by replica name, and the superseded ones."""
         current, superseded = {}, list(self.archives.get(tile, ()))

@@ -23,7 +23,12 @@ from tilemesh.model.errors import MalformedDataError
 from tilemesh.model.scene_model import SceneModel
 from tilemesh.nodes.tablet.store import StoredView
 from tilemesh.runtime.run_directory import RunDirectory
-from tilemesh.runtime.tablet_views import check_model, group_views_by_tile, read_tablet_views
+from tilemesh.runtime.tablet_views import (
+    check_model,
+    check_model_hashes,
+    group_views_by_tile,
+    read_tablet_views,
+)
 
 
 @dataclass(frozen=True)
@@ -74,8 +79,9 @@ class _Auditor:
         check_disks(directory, plan)
         check_histories(directory, plan)
         self.logs = read_replica_logs(directory, plan)
-        logs = (log for tile_logs in self.logs.tiles.values() for log in tile_logs.values())
-        check_boots(directory, plan, history, (s.delta_id for log in logs for s in log.submits))
+        submits = self.logs.list_submits()
+        check_model_hashes(directory, self._model, {submit.model_hash for submit in submits})
+        check_boots(directory, plan, history, (submit.delta_id for submit in submits))
         self.read_errors: list[Violation] = [(2, error) for error in self.logs.errors.values()]
         self.read_errors += [(3, f"incomplete record in {error}") for error in history.malformed]
         self._disk_losses = list_disk_losses(directory)

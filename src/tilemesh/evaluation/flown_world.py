@@ -1,0 +1,98 @@
+"""Rebuilds the world that a finished run flew in, or refuses to."""
+
+from contextlib import suppress
+from pathlib import Path
+from typing import Final
+
+import numpy as np
+import trimesh
+
+from tilemesh.protocol.mission import MissionPlan
+from tilemesh.runtime.records import RunRecord
+from tilemesh.runtime.run_directory import RunDirectory
+from tilemesh.scenario.errors import ScenarioError
+from tilemesh.scenario.schema import Scenario
+from tilemesh.world.arrays import convert_to_vector
+from tilemesh.world.building import Building
+from tilemesh.world.mesh_import.files import read_mesh_file
+from tilemesh.world.world import (
+    World,
+    build_world,
+    compute_search_bounds,
+    create_grid,
+    load_building,
+    plan_world,
+)
+
+TRUTH_NAME: Final = "truth.ply"
+_RELEASED_MARGIN_M: Final = 1.25
+"""Between a mesh and its inferred bounds, in each release that stores no `building_digest`."""
+
+
+def rebuild_world(directory: RunDirectory) -> World:
+    """Raise `ScenarioError` if the building or the flight plan differs from the run's."""
+    scenario, plan, run = directory.read_scenario(), directory.read_plan(), directory.read_run()
+    truth_path = directory.path / TRUTH_NAME
+    if scenario.building.kind == "mesh" and run.building_digest is None and truth_path.exists():
+        world = plan_world(scenario, _read_flown_mesh(scenario, plan, truth_path))
+    else:
+        world = build_world(scenario)
+    if world.is_recording:
+        # Releases differ in the readings that they count as stray, and so in the bounds.
+        world.grid = plan.grid
+    if run.building_digest not in (None, world.building.compute_digest()):
+        raise ScenarioError(
+            f"{scenario.building.path} has changed since {directory.path} was flown"
+        )
+    if not _has_same_flights(world, plan, run):
+        raise ScenarioError(
+            f"the scenario of {directory.path} no longer gives the tile grid and the stations of "
+            "its run; the building's file or the release has changed since the run"
+        )
+    return world
+
+
+def _has_same_flights(world: World, plan: MissionPlan, run: RunRecord) -> bool:
+    rebuilt, flown = (
+        [*item.grid.shape, *item.grid.origin, *item.entrance, *item.floor_levels_m]
+        for item in (world.create_mission_plan(plan.key), plan)
+    )
+    if run.station_checksum_m is not None:
+        rebuilt.append(world.compute_station_checksum())
+        flown.append(run.station_checksum_m)
+    return len(rebuilt) == len(flown) and np.allclose(rebuilt, flown, atol=0.01)
+
+
+def _read_flown_mesh(scenario: Scenario, plan: MissionPlan, truth_path: Path) -> Building:
+    """Return the building as an earlier release inferred it. Only textures come from its file."""
+    try:
+        mesh = trimesh.load_mesh(truth_path, process=False)
+    except (ValueError, IndexError) as error:
+        raise ScenarioError(f"cannot read {truth_path}: {error}") from error
+    assert isinstance(mesh.visual, trimesh.visual.ColorVisuals)
+    section, colors = scenario.building, np.array(mesh.visual.face_colors[:, :3])
+    file = read_mesh_file(Path(str(section.path)))
+    if file.texture is not None and len(file.colors) != len(colors):
+        raise ScenarioError(f"{section.path} no longer has the faces of {truth_path}")
+    high = mesh.bounds[1] + _RELEASED_MARGIN_M
+    if section.bounds:
+        high = np.subtract(section.bounds[1], plan.site_offset)
+    bounds = plan.grid.origin, convert_to_vector(high)
+    with suppress(ScenarioError):  # Unless their inference has changed, these are exact.
+        inferred = load_building(scenario)
+        if (
+            create_grid(compute_search_bounds(scenario, inferred), scenario.model.tile_m)
+            == plan.grid
+        ):
+            bounds = inferred.bounds
+    return Building(
+        np.array(mesh.vertices, np.float32),
+        np.array(mesh.faces, np.int32),
+        colors,
+        bounds,
+        plan.floor_levels_m,
+        plan.entrance,
+        notes=(f"an earlier release flew this run, so it is scored against its {TRUTH_NAME}",),
+        site_offset=plan.site_offset,
+        texture=file.texture,
+    )
