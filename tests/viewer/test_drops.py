@@ -65,3 +65,25 @@ def test_hole_in_a_slope_is_widened_like_one_in_a_floor():
     spaces = building.compute_plan(1).spaces
     assert (spaces[31:35, 27:31] == Space.HOLE).all()
     assert (spaces[31:34, 26] == Space.SLOPE).all()
+
+
+def build_closed_hole():
+    """Return a deck whose surface covers a hole from (5, 5) to (5.5, 5.5), with one wall mapped."""
+    building = BoxMap()
+    for y in (5, 5.25):
+        building.add_face((5, y, 2.85), (5, y + 0.25, 2.85), (5, y, 3))
+    return building
+
+
+def test_last_open_pixel_of_a_hole_is_red_if_an_adjacent_one_has_its_wall():
+    building = build_closed_hole()
+    building.volume.crossings[21, 21, 5:7] = 0
+    assert (building.compute_plan(1).spaces[20:22, 20:22] == Space.HOLE).all()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the model's surface can cover a whole hole of 0.5 m"
+)
+def test_wholly_covered_hole_in_a_deck_is_not_walkable():
+    spaces = build_closed_hole().compute_plan(1).spaces
+    assert not np.isin(spaces[20:22, 20:22], WALKABLE_SPACES).any()

@@ -44,7 +44,7 @@ def has_drop(
     layer += layer < len(column) and column[layer] != CELL_FREE
     if layer >= len(column) or column[layer] != CELL_FREE:
         return False
-    surface = probe_floor(column, line, layer, 0)[0]
+    surface, free_layer = probe_floor(column, line, layer, 0)
     if surface >= floor - step:
         return False
     has_bottom = not (math.isnan(surface) or math.isnan(_find_top(line, surface - 0.1, floor)))
@@ -57,7 +57,13 @@ def has_drop(
                 lowest_floor, neighbor_count = min(top, lowest_floor), neighbor_count + 1
     if has_bottom and neighbor_count < _MIN_CRACK_NEIGHBOR_COUNT:
         return True
-    return _has_wall_below(line, lowest_floor, _MIN_WALL_DEPTH_M, cell_m)
+    # The overhang can cover all but one pixel of a hole in a deck, and so the pixels at its wall.
+    radius = int(free_layer + 1 <= floor)
+    for i in _list_window(x, radius, cells.shape[0]):
+        for j in _list_window(y, radius, cells.shape[1]):
+            if _has_wall_below(crossings[i, j], lowest_floor, _MIN_WALL_DEPTH_M, cell_m):
+                return True
+    return False
 
 
 @compile_kernel(nogil=True)
