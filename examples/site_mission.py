@@ -79,7 +79,7 @@ def main(output_directory, duration_s=60, host="127.0.0.1"):
     options = "--hosts", root / "hosts", "--output", root / "plan", "--start-in", 5
     run_command("plan", root / "site.toml", *options)
 
-    viewer, context = create_endpoint(), multiprocessing.get_context("fork")
+    viewer, context = create_endpoint(directory=root / "plan"), multiprocessing.get_context("fork")
     print(f"Tablet: {viewer.url}", flush=True)
     processes = [
         context.Process(target=fly_node, args=(root / "plan", path.name, world, viewer))

@@ -10,6 +10,7 @@ from functools import cached_property
 from pathlib import Path
 from typing import Literal
 
+import msgspec
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 from scipy.spatial import KDTree
@@ -35,7 +36,7 @@ from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.runtime.simulator.simulator import choose_worker_count, simulate
 from tilemesh.runtime.tablet_views import check_model, group_views_by_tile, read_tablet_views
 from tilemesh.scenario.errors import ScenarioError
-from tilemesh.scenario.loader import load_scenario
+from tilemesh.scenario.loader import load_scenario, parse_scenario
 from tilemesh.scenario.schema import Scenario
 from tilemesh.viewer.endpoint import create_endpoint
 from tilemesh.viewer.server import create_viewer_hook
@@ -168,7 +169,10 @@ def run_mission(
         raise ScenarioError(f"speed is {speed}; expected a positive number")
     if workers is not None and (mode == "run" or not isinstance(workers, int) or workers < 1):
         raise ScenarioError(f"workers is {workers}; expected 1 or more, and only with simulate")
-    scenario = scenario if isinstance(scenario, Scenario) else load_scenario(scenario)
+    if isinstance(scenario, Scenario):  # `msgspec.structs.replace` checks no constraint.
+        scenario = parse_scenario(msgspec.to_builtins(scenario))
+    else:
+        scenario = load_scenario(scenario)
     check_has_model(scenario, "run or simulate")
     check_extensions(scenario)
     directory = RunDirectory(output_directory)

@@ -27,7 +27,9 @@ from tilemesh.protocol.radio import (
     SendReport,
     Tune,
 )
+from tilemesh.runtime.deployment.shared_clock import read_min_time
 from tilemesh.runtime.deployment.udp_radio import UdpRadio
+from tilemesh.runtime.driver_readings import ReadingFilter
 from tilemesh.runtime.host import TELEMETRY_INTERVAL_S
 from tilemesh.runtime.line_files import LineWriter
 from tilemesh.runtime.node_files import claim_node_files, open_node_disk
@@ -119,19 +121,31 @@ class Hardware(ABC):
 
 
 class _HardwarePlatform(NodePlatform):
-    def __init__(self, name: str, disk: Disk | None, hardware: Hardware) -> None:
-        super().__init__(name, secrets.token_hex(), disk, hardware.get_position(), 0.0)
-        self._hardware = hardware
+    def __init__(
+        self,
+        name: str,
+        disk: Disk | None,
+        hardware: Hardware,
+        readings: ReadingFilter,
+        min_time_s: float,
+    ) -> None:
+        self._hardware, self._readings = hardware, readings
+        super().__init__(name, secrets.token_hex(), disk, self.get_position(), 0.0)
+        self.time_offset_s = max(0.0, min_time_s - hardware.get_time()) if min_time_s else 0.0
+        """Makes up for a clock that a restart has set back."""
+
+    def get_time(self) -> float:
+        return float(self._hardware.get_time() + self.time_offset_s)
 
     def update_time(self) -> float:
-        self.now = max(self.now, float(self._hardware.get_time()))
+        self.now = max(self.now, self.get_time())
         return self.now
 
     def get_position(self) -> Vector:
-        return self._hardware.get_position()
+        return self._readings.filter_position(self._hardware.get_position())
 
     def get_flight_state(self) -> FlightState:
-        return self._hardware.get_flight_state()
+        return self._readings.filter_state(self._hardware.get_flight_state())
 
     def set_waypoint(self, position: Vector, yaw_rad: float) -> None:
         self._hardware.set_waypoint(position, yaw_rad)
@@ -158,6 +172,9 @@ def run_node(
         raise ScenarioError(f"name is {name!r}; only the tablet can have a viewer")
     claim_node_files(files, plan, (node_id,))
     load_node_kernels(plan)
+    end_s = scenario.duration_s + scenario.drain_s
+    if (late_s := hardware.get_time() - end_s) >= 0:
+        raise ScenarioError(f"the mission ended {late_s:.0f} s before {name} was ready")
     with ExitStack() as stack:
         if disk := open_node_disk(files, plan, node_id, use_fsync=True):
             stack.enter_context(closing(disk))
@@ -166,36 +183,49 @@ def run_node(
             from tilemesh.viewer.server import create_viewer_hook
 
             hook = create_viewer_hook(viewer)
-            if stop_viewer := hook(host.node, files.get_node_directory(name), hardware.get_time):
+            if stop_viewer := hook(
+                host.node, files.get_node_directory(name), host.platform.get_time
+            ):
                 stack.push(lambda error_type, *_: stop_viewer(error_type is None))
-        while hardware.get_time() < scenario.duration_s + scenario.drain_s:
+        while host.platform.update_time() < end_s:
             host.run_cycle()
         host.write_telemetry()
+        state = host.platform.get_flight_state()
+        if node_id != TABLET_ID and state.phase is FlightPhase.FLYING and not state.has_autopilot:
+            hardware.land()
 
 
 class _HardwareHost:
     def __init__(
         self, files: RunDirectory, node_id: int, disk: Disk | None, hardware: Hardware
     ) -> None:
-        plan, radio = files.read_plan(), files.read_scenario().radio
+        plan, scenario = files.read_plan(), files.read_scenario()
+        radio, self._duration_s = scenario.radio, scenario.duration_s
+        self._readings = ReadingFilter(plan, scenario.sensor.range_m)
         self._name = name = plan.get_node_name(node_id)
         self._hardware, self._exchange = hardware, hardware.exchange_radio
         if type(hardware).exchange_radio is Hardware.exchange_radio:
-            self._exchange = SoftwareTransceiver(node_id, hardware, hardware.get_time).exchange
+            self._exchange = SoftwareTransceiver(
+                node_id, plan, hardware, hardware.get_time
+            ).exchange
         self._port = RadioPort(plan, msgspec.structs.replace(radio, duplicate=0, reorder=0), "")
         self._history = LineWriter(files.get_history_path(name), use_fsync=True)
         self._telemetry, self._telemetry_s = LineWriter(files.get_telemetry_path(name)), 0.0
         self._poses = None if node_id == TABLET_ID else PoseLog(files, name)
-        self._platform = platform = _HardwarePlatform(name, disk, hardware)
+        min_time_s = read_min_time(files, [name])
+        self.platform = platform = _HardwarePlatform(
+            name, disk, hardware, self._readings, min_time_s
+        )
         self.node = create_node(node_id, plan, platform, platform.update_time())
 
     def run_cycle(self) -> None:
         """History records are durable before the next frame leaves, as the audit requires."""
-        node, platform, hardware, port = self.node, self._platform, self._hardware, self._port
+        node, platform, hardware, port = self.node, self.platform, self._hardware, self._port
         if self._poses is not None:
             now = platform.update_time()
-            self._poses.add_pose(now, hardware.get_position(), hardware.get_flight_state())
-            if (sensor_frame := hardware.read_sensor()) is not None:
+            self._poses.add_pose(now, platform.get_position(), platform.get_flight_state())
+            reading = hardware.read_sensor() if now < self._duration_s else None
+            if reading and (sensor_frame := self._readings.filter_frame(reading)):
                 self._poses.add_frame(now := platform.update_time(), sensor_frame)
                 node.handle_sensor_frame(now, sensor_frame)
         node.poll(platform.update_time())
@@ -206,30 +236,31 @@ class _HardwareHost:
         if self._flush_history():
             commands, platform.radio_commands = platform.radio_commands, []
         events = self._exchange(commands)
-        port.add_events(now := platform.update_time(), events)
+        port.add_events(now := platform.update_time(), map(self._readings.filter_event, events))
         while (event := port.pop_event(now)) is not None:
             if isinstance(event, Reception):
-                node.handle_radio_frame(now, event.frame, event.distance_m, max(0.0, now - event.t))
+                age_s = max(0.0, now - platform.time_offset_s - event.t)
+                node.handle_radio_frame(now, event.frame, event.distance_m, age_s)
             else:
                 node.handle_send_report(now, event)
         if now >= self._telemetry_s:
             self.write_telemetry()
 
     def write_telemetry(self) -> None:
-        platform = self._platform
+        platform = self.platform
         self._flush_history()
         self._telemetry_s = platform.now + TELEMETRY_INTERVAL_S
         record = Telemetry(
             t=platform.now,
             node=self._name,
             boot=platform.boot_id,
-            status=dict(self.node.get_status()),
+            status={**self.node.get_status(), "invalid_readings": self._readings.invalid_count},
             counters=Counters(operations=platform.operation_count),
         )
         self._telemetry.lines.append(msgspec.json.encode(record))
         self._telemetry.flush()
 
     def _flush_history(self) -> bool:
-        self._history.lines += self._platform.records
-        self._platform.records.clear()
+        self._history.lines += self.platform.records
+        self.platform.records.clear()
         return self._history.flush()

@@ -8,7 +8,7 @@ import pytest
 from tests.runtime.fakes import create_hosts, create_options, create_world, wait_until
 from tests.runtime.test_shared_air import POSITIONS, Hosts
 from tilemesh.hardware import EVERY_NODE, Reception, Send, UdpRadio
-from tilemesh.runtime.deployment.deployment import plan_deployment, resolve_addresses
+from tilemesh.runtime.deployment.deployment import plan_deployment
 from tilemesh.runtime.processes.launcher import bind_socket
 from tilemesh.scenario.errors import ScenarioError
 
@@ -74,9 +74,10 @@ def test_host_that_slept_catches_up_and_no_time_decreases(open_radio, offsets_s)
 
 def are_ports_free(config):
     """The nodes of a killed host may outlive its command by a moment."""
+    host = config.hosts[0]
     try:
         for node_id in config.node_ids:
-            bind_socket(resolve_addresses(config)[node_id]).close()
+            bind_socket((host.bind_address, host.base_port + node_id)).close()
     except ScenarioError:
         return False
     return True

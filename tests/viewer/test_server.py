@@ -1,5 +1,7 @@
 import dataclasses
 import subprocess
+from contextlib import nullcontext
+from unittest.mock import Mock, patch
 
 from testbed.browser import TIMEOUT_S, is_serving, wait_until
 from tilemesh.viewer import server
@@ -43,3 +45,22 @@ def test_page_works_through_the_url_with_a_token(browser, run_directory):
         assert page.url == url
     finally:
         viewer.stop()
+
+
+def test_mission_time_that_stands_still_is_no_sign_of_life(run_directory):
+    def get_time():
+        times_s.append(times_s[-1] + (len(times_s) % 3 == 0))
+        return times_s[-1]
+
+    class FakeServer(nullcontext):
+        def __init__(self, *arguments, **options):
+            super().__init__(Mock(stdin=Mock(write=lines.append)))
+
+    times_s, lines = [5.0], []
+    tablet = Mock(marker_backup=None, get_storage_failure=lambda: None)
+    with patch.object(subprocess, "Popen", FakeServer):
+        hook = server.create_viewer_hook(create_endpoint())
+        stop_viewer = hook(tablet, find_tablet_directory(run_directory), get_time)
+        wait_until(lambda: len(lines) > 3)
+        stop_viewer(False)
+    assert len(set(lines)) == len(lines)

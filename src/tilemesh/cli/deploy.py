@@ -80,8 +80,12 @@ def run_planned_nodes(
     viewer_port: ViewerPort = 0,
 ) -> None:
     """Run one planned node, or all of one host's, until the mission ends. Repeat it to restart."""
+    from tilemesh.cli.compilation import report_compilation
+    from tilemesh.evaluation.precompilation import compile_in_background
     from tilemesh.runtime.deployment.deployment import read_config, run_config
+    from tilemesh.runtime.mission import Mission
     from tilemesh.runtime.options import RunOptions
+    from tilemesh.runtime.processes.warm_up import warm_kernels
     from tilemesh.viewer.endpoint import create_endpoint
     from tilemesh.viewer.server import create_viewer_hook
     from tilemesh.world.world import build_world
@@ -89,10 +93,13 @@ def run_planned_nodes(
     config, directory = read_config(config_path)
     tablet_hook = None
     if viewer and TABLET_ID in config.node_ids:
-        endpoint = create_endpoint(viewer_host, viewer_port)
+        endpoint = create_endpoint(viewer_host, viewer_port, directory.path)
         tablet_hook = create_viewer_hook(endpoint)
         typer.echo(f"Tablet: {endpoint.url}")
-    world = build_world(directory.read_scenario())
+    with report_compilation():
+        with compile_in_background():
+            world = build_world(directory.read_scenario())
+        warm_kernels(Mission(world, directory.read_plan(), directory.path, RunOptions()))
     mission_s = (time.time() - config.start_unix_s) * config.speed
     typer.echo(f"Starting {len(config.node_ids)} nodes at mission time {mission_s:.0f} s")
     record = run_config(config_path, world, RunOptions(tablet_hook=tablet_hook))

@@ -17,7 +17,7 @@ class FlightReport(NamedTuple):
 
 
 def encode_flight_report(state: FlightState) -> int:
-    unit_count = int(min(state.remaining_s / _UNIT_S, _MAX_UNIT_COUNT))
+    unit_count = int(min(max(state.remaining_s, 0) / _UNIT_S, _MAX_UNIT_COUNT))
     return unit_count << 1 | (state.phase is FlightPhase.FLYING)
 
 

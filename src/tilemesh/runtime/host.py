@@ -150,15 +150,15 @@ class NodeHost:
         self._blocked_until = max(self._blocked_until, until_s)
         self.wake_s = max(self.wake_s, until_s)
 
-    def shut_down(self, now: float) -> None:
-        """End this boot at the end of the mission."""
+    def shut_down(self, now: float, has_mission_ended: bool = True) -> None:
+        """End this boot in order."""
         if self.violation is None:
             self._release_records()
             try:
                 self._write_telemetry(now, self._get_node_status())
             except Exception as error:
                 self._stop(now, error)
-        self.close(has_mission_ended=True)
+        self.close(has_mission_ended)
 
     def close(self, has_mission_ended: bool = False) -> None:
         """End this boot as a crash does: unsynced writes and waiting output are lost."""

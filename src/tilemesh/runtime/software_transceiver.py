@@ -17,6 +17,7 @@ from enum import IntEnum
 from typing import Final, NamedTuple, Protocol
 
 from tilemesh.network.link import frames
+from tilemesh.protocol.mission import MissionPlan
 from tilemesh.protocol.radio import (
     EVERY_NODE,
     LINK_HEADER_BYTES,
@@ -94,7 +95,10 @@ class _Queued:
 class SoftwareTransceiver:
     """The node's link drops the duplicates that a lost acknowledgement causes."""
 
-    def __init__(self, node_id: int, radio: FrameRadio, get_time: Callable[[], float]) -> None:
+    def __init__(
+        self, node_id: int, plan: MissionPlan, radio: FrameRadio, get_time: Callable[[], float]
+    ) -> None:
+        self._plan = plan
         self._node_id, self._radio, self._get_time = node_id, radio, get_time
         self._channel = 0
         self._sequence = random.getrandbits(8)
@@ -161,6 +165,8 @@ class SoftwareTransceiver:
             divmod(frame[-2], 64),
             frame[-1],
         )
+        if sender > self._plan.drone_count or channel >= self._plan.radio.channels:
+            return
         if kind < _ACK:
             is_accepted = kind == _HANDSHAKE or sender in self._accepted_ids
             ack = _encode_ack(self._node_id, _ACK if is_accepted else _REJECTION, sequence)

@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import Any, Final, Literal, NamedTuple
 
 import msgspec
+import numpy as np
 
 from tilemesh.protocol.geometry import Vector
 from tilemesh.protocol.marker_messages import MarkerRecord
@@ -166,7 +167,7 @@ class AnnotationStore:
 
 
 def _encode_record(key: bytes, version: int, fields: tuple[Any, ...]) -> MarkerRecord:
-    return MarkerRecord(key, version, msgspec.msgpack.encode(fields))
+    return MarkerRecord(key, version, msgspec.msgpack.encode(fields, enc_hook=np.generic.item))
 
 
 def _decode_id(record: MarkerRecord) -> int:

@@ -1,11 +1,20 @@
 """The viewer's network address. Any address other than loopback has a token."""
 
+import base64
+import hashlib
 import ipaddress
 import secrets
 import socket
+from contextlib import suppress
 from dataclasses import dataclass
+from pathlib import Path
+from typing import Final
 
+from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.scenario.errors import ScenarioError
+
+_DERIVED_PORTS: Final = range(8100, 10_000)
+"""Below the nodes' default ports and the ephemeral ones. Browsers block none of them."""
 
 
 @dataclass(frozen=True)
@@ -45,10 +54,23 @@ def open_listener(host: str, port: int) -> socket.socket:
     return listener
 
 
-def create_endpoint(host: str = "127.0.0.1", port: int = 0) -> Endpoint:
-    """Check that the address can be bound, and resolve `port` 0 to a free port."""
+def create_endpoint(
+    host: str = "127.0.0.1", port: int = 0, directory: str | Path | None = None
+) -> Endpoint:
+    """Check that the address can be bound, and resolve `port` 0 to a free port.
+
+    With the `directory` of a planned mission, the token and that port outlast a restart.
+    """
     if not host:
         raise ScenarioError("host must not be empty; 0.0.0.0 means all interfaces")
+    key = secrets.token_bytes() if directory is None else RunDirectory(directory).read_plan().key
+    secret = hashlib.blake2s(key, person=b"endpoint").digest()
+    if directory is not None and not port:
+        derived_port = _DERIVED_PORTS[int.from_bytes(secret[-4:]) % len(_DERIVED_PORTS)]
+        with suppress(ScenarioError), open_listener(host, derived_port):
+            port = derived_port
     with open_listener(host, port) as listener:
         port = listener.getsockname()[1]
-    return Endpoint(host, port, None if is_loopback(host) else secrets.token_urlsafe(18))
+    return Endpoint(
+        host, port, None if is_loopback(host) else base64.urlsafe_b64encode(secret[:18]).decode()
+    )

@@ -46,7 +46,9 @@ class LiveViewer:
         approve_recoveries: Callable[[Sequence[int]], None],
         get_storage_failure: Callable[[], str | None],
         marker_backup: MarkerBackup | None,
+        has_running_clock: bool,
     ) -> None:
+        self._has_running_clock = has_running_clock
         mission_id = marker_backup.mission_id if marker_backup else None
         self._annotations = AnnotationStore(tablet_directory, mission_id)
         self._marker_backup = marker_backup
@@ -79,7 +81,7 @@ class LiveViewer:
                 with suppress(BrokenPipeError, subprocess.TimeoutExpired):
                     self._run_ticks(process.stdin)
                     if self._has_mission_ended:
-                        process.stdin.write(f"{self._format_tick()}\n\n".encode())
+                        process.stdin.write(f"{self._format_tick(self._get_time())}\n\n".encode())
                         process.wait(_FINAL_MAP_DURATION_S)
                 process.kill()
             if self._is_stopping.wait(_RESTART_DELAY_S):
@@ -87,15 +89,19 @@ class LiveViewer:
 
     def _run_ticks(self, pipe: IO[bytes]) -> None:
         pipe.write(json.dumps(self._settings).encode() + b"\n")
+        reported_s = 0.0
         while not self._is_stopping.is_set():
             self._exchange_markers()
             self._apply_annotations()
-            pipe.write(f"{self._format_tick()}\n".encode())
+            # This thread also runs while the supervisor, and so the node, is stopped.
+            if (t := self._get_time()) != reported_s or not t or not self._has_running_clock:
+                pipe.write(f"{self._format_tick(t)}\n".encode())
+            reported_s = t
             self._is_stopping.wait(_TICK_S)
 
-    def _format_tick(self) -> str:
+    def _format_tick(self, t: float) -> str:
         """A storage failure follows the time, since the database cannot carry it."""
-        return f"{self._get_time()} {self._get_storage_failure() or ''}"
+        return f"{t} {self._get_storage_failure() or ''}"
 
     def _exchange_markers(self) -> None:
         if (backup := self._marker_backup) is None:
@@ -132,6 +138,7 @@ def start_live_viewer(
     approve_recoveries: Callable[[Sequence[int]], None] = lambda _: None,
     get_storage_failure: Callable[[], str | None] = lambda: None,
     marker_backup: MarkerBackup | None = None,
+    has_running_clock: bool = False,
 ) -> LiveViewer:
     """Serve the live map without blocking. The callbacks are called from a background thread.
 
@@ -146,6 +153,7 @@ def start_live_viewer(
         approve_recoveries,
         get_storage_failure,
         marker_backup,
+        has_running_clock,
     )
 
 
@@ -176,6 +184,7 @@ def create_viewer_hook(endpoint: Endpoint, *, is_simulated: bool = False) -> Tab
             tablet.approve_recoveries,
             tablet.get_storage_failure,
             tablet.marker_backup,
+            has_running_clock=True,
         ).stop
 
     return start_viewer

@@ -46,6 +46,14 @@ class Surface:
 
     def sample_colors(self, face_indices: NDArray[np.integer], points: Floats) -> Bytes:
         """Return the (n, 3) RGB colours at `points`, each on its face or just outside it."""
+        face_indices, points = np.asarray(face_indices), np.asarray(points)
+        if face_indices.ndim != 1 or points.shape != (len(face_indices), 3):
+            raise ValueError(
+                f"face_indices has shape {face_indices.shape} and points {points.shape}; "
+                "expected (n,) and (n, 3)"
+            )
+        if ((face_indices < 0) | (face_indices >= len(self.faces))).any():
+            raise IndexError(f"face_indices must be from 0 to {len(self.faces) - 1}")
         if self.texture is None:
             return self._interpolate_colors(face_indices, points)
         colors = self.texture.sample_colors(face_indices, points)

@@ -1,7 +1,7 @@
 """Runs the air for this host and for the hosts that have connected to it."""
 
 from collections import defaultdict
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any, Final
 
 import msgspec
@@ -38,6 +38,8 @@ class AirReply(msgspec.Struct, array_like=True):
     radios: dict[str, tuple[list[RadioEvent], dict[str, Any] | None]] = {}
     """By the seed of a boot: its events, and from time to time its counters."""
     clock: ClockReading | None = None
+    refused_seeds: list[str] = []
+    """Of the boots whose node another connected host runs."""
 
 
 @dataclass(slots=True, eq=False)
@@ -46,6 +48,7 @@ class _Client:
     """None for this host."""
     until_s: float = 0.0
     is_awaited: bool = False
+    refused_seeds: list[str] = field(default_factory=list)
 
 
 class AirServer:
@@ -86,6 +89,8 @@ class AirServer:
             if has_counters or node_id in events:
                 counters = self._air.get_counters(node_id) if has_counters else None
                 replies[client].radios[seed] = events[node_id], counters
+        for client in (self._local, *self._clients.values()):
+            replies[client].refused_seeds, client.refused_seeds = client.refused_seeds, []
         for stream, client in self._clients.items():
             stream.send(replies[client])
         return replies[self._local]
@@ -103,9 +108,11 @@ class AirServer:
         client.until_s, client.is_awaited = request.until_s, request.is_awaited
         self._shared_clock.apply_reading(request.clock)
         for node_id, seed in request.power_changes:
-            if node_id in self._radios and (seed or self._radios[node_id][0] is client):
+            if node_id in self._radios and self._radios[node_id][0] is client:
                 self._power_off(node_id)
-            if seed is not None:
+            if seed is not None and node_id in self._radios:
+                client.refused_seeds.append(seed)
+            elif seed is not None:
                 self._air.power_on(node_id, seed)
                 self._radios[node_id] = client, seed
         for node_id, batch in request.batches:

@@ -5,8 +5,8 @@ clock and draws the faults from the seed, so any of them can start or restart at
 """
 
 import secrets
-import socket
 import time
+from contextlib import closing
 from dataclasses import replace
 from pathlib import Path
 from typing import Annotated, Final
@@ -16,6 +16,7 @@ import msgspec
 from tilemesh.model.scene_model import SceneModel
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.replication.sharding.placement import plan_shards
+from tilemesh.runtime.deployment.address_book import AddressBook
 from tilemesh.runtime.deployment.host_assignment import assign_hosts
 from tilemesh.runtime.deployment.hosts_file import Host
 from tilemesh.runtime.deployment.shared_air import bind_listener
@@ -133,7 +134,7 @@ def run_config(path: Path, world: World, options: RunOptions = DEFAULT_OPTIONS) 
             "need the same release of Tilemesh, building file and processor family"
         )
     mission = Mission(world, plan, directory.path, replace(options, speed=config.speed))
-    addresses = resolve_addresses(config)
+    addresses = list_addresses(config)
     raise_open_file_limit()
     claim_node_files(directory, plan, config.node_ids)
     # Binding comes first: it fails if these nodes are already running.
@@ -147,8 +148,9 @@ def run_config(path: Path, world: World, options: RunOptions = DEFAULT_OPTIONS) 
     lowest_id = min(config.node_ids)
     listener = bind_listener(sockets[lowest_id].getsockname())
     leader_loads = _estimate_leader_loads(world, plan)
-    peers = Peers(config.start_unix_s, listener, addresses[:lowest_id], leader_loads)
-    return run_nodes(mission, sockets, peers, directory.path / "results" / f"{path.stem}.json")
+    with closing(AddressBook(addresses[:lowest_id])) as lower_addresses:
+        peers = Peers(config.start_unix_s, listener, lower_addresses, leader_loads)
+        return run_nodes(mission, sockets, peers, directory.path / "results" / f"{path.stem}.json")
 
 
 def _compute_flight_checksum(world: World) -> float:
@@ -157,15 +159,10 @@ def _compute_flight_checksum(world: World) -> float:
     return float(sum(world.flight_plan.get_positions(t).sum() for t in times))
 
 
-def resolve_addresses(config: NodeConfig) -> list[Address]:
-    ip_addresses = []
-    for host in config.hosts:
-        try:
-            ip_addresses.append(socket.gethostbyname(host.address))
-        except (OSError, UnicodeError) as error:
-            raise ScenarioError(f"cannot resolve host {host.address}: {error}") from error
+def list_addresses(config: NodeConfig) -> list[Address]:
+    """Return each node's host name and port."""
     return [
-        (ip_addresses[index], config.hosts[index].base_port + node_id)
+        (config.hosts[index].address, config.hosts[index].base_port + node_id)
         for node_id, index in enumerate(config.node_hosts)
     ]
 

@@ -9,7 +9,7 @@ import contextlib
 import logging
 import socket
 import time
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass, field
 from typing import Any, Final
 
@@ -24,6 +24,7 @@ from tilemesh.protocol.radio import (
     SendReport,
     Tune,
 )
+from tilemesh.runtime.deployment.address_book import AddressBook
 from tilemesh.runtime.deployment.air_server import (
     SILENCE_TIMEOUT_S,
     AirReply,
@@ -61,6 +62,7 @@ class _Radio:
     counters: dict[str, Any] = field(default_factory=dict)
     earlier_counters: dict[str, Any] = field(default_factory=dict)
     """From the airs that it used before."""
+    was_refused: bool = False
 
 
 def bind_listener(address: Address) -> socket.socket:
@@ -78,7 +80,7 @@ class SharedAir:
         air: Air,
         key: bytes,
         listener: socket.socket,
-        lower_addresses: Sequence[Address],
+        lower_addresses: AddressBook,
         clock: WallClock,
         get_positions: Callable[[float], Mapping[int, Vector]],
         *,
@@ -94,13 +96,14 @@ class SharedAir:
         self._shared_clock = SharedClock(clock, min_time_s)
         self._server = AirServer(air, clock, self._shared_clock)
         self._key, self._listener = key, listener
-        self._addresses, self._clock, self._get_positions = lower_addresses, clock, get_positions
+        self._address_book, self._addresses = lower_addresses, lower_addresses.addresses
+        self._clock, self._get_positions = clock, get_positions
         self._is_awaited = is_awaited
         self._radios: dict[int, _Radio] = {}
         self._request = AirRequest()
         self._now = self._replied_s = 0.0
         self._remote: Stream[AirReply] | None = None
-        self._remote_index = len(lower_addresses)
+        self._remote_index = len(self._addresses)
         self._probes: dict[int, Stream[AirReply]] = {}
         self._probed_s, self._probe_index = -_PROBE_INTERVAL_S, 0
 
@@ -128,7 +131,7 @@ class SharedAir:
     def power_off(self, node_id: int) -> None:
         del self._radios[node_id]
         self._request.power_changes.append((node_id, None))
-        self._request.batches = [item for item in self._request.batches if item[0] != node_id]
+        self._drop_batches(node_id)
 
     def submit(self, node_id: int, commands: Iterable[RadioCommand], released_count: int) -> None:
         radio, batch = self._radios[node_id], CommandBatch(list(commands), released_count)
@@ -151,6 +154,8 @@ class SharedAir:
     def advance(self, until_s: float) -> dict[int, list[RadioEvent]]:
         self._shared_clock.has_started |= until_s > 0
         self._find_air()
+        for reply in self._remote.receive() if self._remote else ():
+            self._apply_reply(reply)
         request, self._request = self._request, AirRequest()
         request.until_s, request.is_awaited = until_s, self._is_awaited
         request.positions = dict(self._get_positions(self._now))
@@ -169,8 +174,6 @@ class SharedAir:
         return events
 
     def _exchange_with(self, remote: Stream[AirReply], request: AirRequest) -> None:
-        for reply in remote.receive():
-            self._apply_reply(reply)
         self.stall_s += (request.until_s - self._now) * (self._replied_s >= request.until_s)
         request.clock = self._shared_clock.get_reading()
         remote.send(request)
@@ -195,6 +198,12 @@ class SharedAir:
                 if isinstance(event, SendReport):
                     radio.tokens.remove(event.token)
             radio.counters = counters or radio.counters
+        for node_id, radio in self._radios.items() if reply.refused_seeds else ():
+            if radio.seed in reply.refused_seeds:
+                if not radio.was_refused:
+                    _LOGGER.warning("Node %d has no radio while another host runs it", node_id)
+                radio.was_refused = True
+                self._claim_radio(node_id, radio)
 
     def _find_air(self) -> None:
         """Accept other hosts, and look for the air of a lower port."""
@@ -218,8 +227,10 @@ class SharedAir:
             self._probe_index += count
             indices = (*range(count), *range(self._probe_index, self._probe_index + count))
             for index in {index % self._remote_index for index in indices} - self._probes.keys():
+                if (address := self._address_book.get_ip_address(index)) is None:
+                    continue
                 self._probes[index] = probe = Stream(socket.socket(), self._key, AirReply)
-                probe.socket.connect_ex(self._addresses[index])
+                probe.socket.connect_ex(address)
                 probe.send(AirRequest(is_awaited=False, clock=self._shared_clock.get_reading()))
 
     def _change_air(self, remote: Stream[AirReply] | None, index: int) -> None:
@@ -231,12 +242,19 @@ class SharedAir:
         self._server.stop()
         self._remote, self._remote_index, self._request = remote, index, AirRequest()
         for node_id, radio in self._radios.items():
-            radio.earlier_counters, radio.counters = self.get_counters(node_id), {}
-            radio.events += (SendReport(token, SendOutcome.UNANSWERED) for token in radio.tokens)
-            radio.tokens.clear()
-            self._request.power_changes.append((node_id, radio.seed))
-            peers = [ResetPeer(peer, True) for peer in radio.accepted_ids]
-            self.submit(node_id, [Tune(radio.channel), *peers], 0)
+            self._claim_radio(node_id, radio)
+
+    def _claim_radio(self, node_id: int, radio: _Radio) -> None:
+        radio.earlier_counters, radio.counters = self.get_counters(node_id), {}
+        radio.events += (SendReport(token, SendOutcome.UNANSWERED) for token in radio.tokens)
+        radio.tokens.clear()
+        self._drop_batches(node_id)
+        self._request.power_changes.append((node_id, radio.seed))
+        peers = [ResetPeer(peer, True) for peer in radio.accepted_ids]
+        self.submit(node_id, [Tune(radio.channel), *peers], 0)
+
+    def _drop_batches(self, node_id: int) -> None:
+        self._request.batches = [item for item in self._request.batches if item[0] != node_id]
 
 
 def _add_counters(first: dict[Any, Any], second: dict[Any, Any]) -> dict[Any, Any]:

@@ -8,9 +8,12 @@ A host has *started* once its nodes have run past second 0. No node's time ever 
 """
 
 import logging
-from collections.abc import Iterable
+from collections.abc import Sequence
+from contextlib import closing, suppress
 from typing import Final, NamedTuple
 
+from tilemesh.nodes.tablet.store import TabletStore
+from tilemesh.replication.storage.failures import DATABASE_ERRORS
 from tilemesh.runtime.line_files import TelemetryTail
 from tilemesh.runtime.processes.clock import MAX_LAG_S, WallClock
 from tilemesh.runtime.run_directory import RunDirectory
@@ -25,10 +28,14 @@ class ClockReading(NamedTuple):
     has_started: bool
 
 
-def read_min_time(directory: RunDirectory, names: Iterable[str]) -> float:
+def read_min_time(directory: RunDirectory, names: Sequence[str]) -> float:
     """Return the last mission time that earlier boots of the nodes have recorded, or 0."""
-    records = TelemetryTail(directory, names).read_latest()
-    return max((record.t for record in records), default=0.0)
+    times_s = [record.t for record in TelemetryTail(directory, names).read_latest()]
+    if "tablet" in names:  # A power cut can take the telemetry, but not the stored statuses.
+        with suppress(*DATABASE_ERRORS), closing(directory.open_database("tablet")) as database:
+            if status := TabletStore(database).read_status():
+                times_s.append(status.t)
+    return max(times_s, default=0.0)
 
 
 class SharedClock:

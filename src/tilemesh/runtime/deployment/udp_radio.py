@@ -10,7 +10,8 @@ import numpy as np
 
 from tilemesh.protocol.geometry import Vector
 from tilemesh.protocol.radio import RadioCommand, RadioEvent, Send
-from tilemesh.runtime.deployment.deployment import read_config, resolve_addresses
+from tilemesh.runtime.deployment.address_book import AddressBook
+from tilemesh.runtime.deployment.deployment import list_addresses, read_config
 from tilemesh.runtime.deployment.shared_air import SharedAir, bind_listener
 from tilemesh.runtime.deployment.shared_clock import read_min_time
 from tilemesh.runtime.processes.clock import WallClock
@@ -49,12 +50,14 @@ class UdpRadio:
         links = Links(scenario.radio, site, lambda t: positions)
         air = Air(scenario.radio, links, scenario.duration_s + scenario.drain_s)
         air.load_kernels()
-        addresses, host = resolve_addresses(config), config.hosts[config.node_hosts[self.node_id]]
+        addresses, host = list_addresses(config), config.hosts[config.node_hosts[self.node_id]]
+        listener = bind_listener((host.bind_address, addresses[self.node_id][1]))
+        self._lower_addresses = AddressBook(addresses[: self.node_id])
         self._air = SharedAir(
             air,
             config.key,
-            bind_listener((host.bind_address, addresses[self.node_id][1])),
-            addresses[: self.node_id],
+            listener,
+            self._lower_addresses,
             self._clock,
             lambda t: {self.node_id: self._position},
             min_time_s=read_min_time(directory, [plan.get_node_name(self.node_id)]),
@@ -97,6 +100,7 @@ class UdpRadio:
 
     def close(self) -> None:
         self._air.close()
+        self._lower_addresses.close()
 
     def _add_commands(self, commands: list[RadioCommand], position: Vector) -> None:
         """Raise `LimitError` for a command that the air, which all nodes share, cannot take."""

@@ -99,6 +99,12 @@ class FaultInjector:
         self.advance(now)
         self._local_ids = local_ids
         self._pause_indices.clear()
+        for index, (_, fault) in enumerate(self._events):
+            if (
+                fault.kind == "rollback"
+                and max(0, fault.at_s - fault.rollback_s) <= now < fault.at_s
+            ):
+                self._take_snapshots(index)  # The disks have not changed while this host was down.
 
     def is_down(self, node_id: int) -> bool:
         return node_id in self._down_ids or node_id in self.lost_ids
@@ -223,8 +229,9 @@ class FaultInjector:
         """Copy every disk, since the targets are drawn only when the fault begins."""
         for node_id in self._mission.filter_disk_owners(self._local_ids):
             database_path = self._mission.get_database_path(node_id)
-            if database_path.exists():
-                copy_database(database_path, self._get_snapshot_path(index, node_id))
+            snapshot_path = self._get_snapshot_path(index, node_id)
+            if database_path.exists() and not snapshot_path.exists():
+                copy_database(database_path, snapshot_path)
 
     def _delete_snapshots(self, index: int) -> None:
         for node_id in self._mission.filter_disk_owners(self._local_ids):

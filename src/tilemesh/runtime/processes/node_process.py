@@ -39,14 +39,14 @@ class NodeProcess:
         self, grant_socket: socket.socket, report_socket: socket.socket, supervisor: Connection
     ) -> None:
         """End in order once `supervisor` has the end time and the radio's counters, or closes."""
-        host, poller = self._host, select.poll()
+        host, poller, has_mission_ended = self._host, select.poll(), False
         poller.register(grant_socket, select.POLLIN)
         poller.register(supervisor, select.POLLIN)
         with contextlib.suppress(EOFError, ConnectionError):
             self._send_report(report_socket)
             while host.violation is None:
                 if all(descriptor != grant_socket.fileno() for descriptor, _ in poller.poll()):
-                    self._now, counters = supervisor.recv()
+                    self._now, counters, has_mission_ended = supervisor.recv()
                     host.set_radio_counters(counters)
                     break
                 if grant := self._read_grant(grant_socket):
@@ -57,7 +57,7 @@ class NodeProcess:
                     host.receive(grant.start_s, grant.events)
                     host.run_until(grant.until_s)
                     self._send_report(report_socket)
-        host.shut_down(self._now)
+        host.shut_down(self._now, has_mission_ended)
 
     def _read_grant(self, grant_socket: socket.socket) -> Grant | None:
         try:

@@ -7,6 +7,7 @@ It keeps every node's socket bound while the node is down, so no other program t
 
 import contextlib
 import gc
+import logging
 import math
 import os
 import secrets
@@ -21,6 +22,7 @@ from typing import Final, NamedTuple
 
 import msgspec
 
+from tilemesh.runtime.deployment.address_book import AddressBook
 from tilemesh.runtime.deployment.shared_air import SharedAir
 from tilemesh.runtime.deployment.shared_clock import read_min_time
 from tilemesh.runtime.faults.targets import LeaderLoads
@@ -36,7 +38,6 @@ from tilemesh.runtime.processes.clock import (
     measure_stall_share,
 )
 from tilemesh.runtime.processes.exchange import Exchange
-from tilemesh.runtime.processes.messages import Address
 from tilemesh.runtime.processes.node_process import NodeProcess
 from tilemesh.runtime.processes.process_tools import fork_process, measure_pss
 from tilemesh.runtime.records import EndReason, RunRecord
@@ -47,6 +48,9 @@ _SAMPLE_INTERVAL_S: Final = 0.5
 _TELEMETRY_READ_INTERVAL_S: Final = 0.5
 """In mission seconds, like the age from which `MissionControl` rejects a record."""
 _SHUTDOWN_TIMEOUT_S: Final = 10.0
+_MAX_RESTART_COUNT: Final = 10
+"""How often a planned host restarts a node that a signal has killed."""
+_LOGGER: Final = logging.getLogger(__name__)
 
 
 class Peers(NamedTuple):
@@ -55,7 +59,7 @@ class Peers(NamedTuple):
     start_unix_s: float
     """The time of mission second 0 on all hosts."""
     listener: socket.socket
-    lower_addresses: Sequence[Address]
+    lower_addresses: AddressBook
     planned_leader_loads: LeaderLoads
 
 
@@ -99,6 +103,7 @@ class Supervisor:
         self._tail = TelemetryTail(mission.directory, names)
         self._pss_bytes: dict[int, int] = {}
         self._peak_pss_bytes = 0
+        self._restart_budgets = Counter(dict.fromkeys(sockets, _MAX_RESTART_COUNT if peers else 0))
         self._end_reason: EndReason | None = None
         self._now = self._host_stall_s = 0.0
         self._late_counts: Counter[int] = Counter()
@@ -108,8 +113,12 @@ class Supervisor:
         signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGCONT})  # It then stays pending.
         gc.collect()
         gc.freeze()  # Otherwise each child's first collection copies every inherited page.
+        end_reason: EndReason = "interrupted"
         try:
             self._start_mission()
+            if self._control.get_end_reason(self._now) == "timeout":
+                reason = f"the nodes started at {self._now:.0f} s, after the mission's end"
+                self._control.invalid_reasons.append(reason)
             start_s, start_wall_s = self._now, time.monotonic()
             end_reason = self._run_mission()
             speed = (self._now - start_s) / (time.monotonic() - start_wall_s)
@@ -117,8 +126,11 @@ class Supervisor:
             if end_reason != "interrupted":
                 self._measure_memory(list(self._children))
         finally:
-            self._stop_children()
-            self._control.injector.close()
+            # A planned mission goes on without this host, which may be started again.
+            has_mission_ended = self._shared_air is None or end_reason != "interrupted"
+            self._stop_children(has_mission_ended)
+            if has_mission_ended:
+                self._control.injector.close()
         self._control.add_telemetry(self._tail.read_latest())
         mean_share, worst_share = self._measure_stalls()
         if mean_share > MAX_STALL_SHARE or worst_share > MAX_NODE_STALL_SHARE:
@@ -269,12 +281,18 @@ class Supervisor:
                 return
             node_id = next(n for n, c in self._children.items() if c.process_id == process_id)
             self._forget_child(node_id)
-            self._control.injector.lost_ids.add(node_id)
             if exit_code := os.waitstatus_to_exitcode(status):
                 self._control.invalid_reasons.append(
                     f"the process of {self._mission.names[node_id]} ended unexpectedly at "
                     f"{self._now:.1f} s with exit code {exit_code}"
                 )
+            if exit_code < 0 and self._restart_budgets[node_id]:
+                self._restart_budgets[node_id] -= 1
+                name = self._mission.names[node_id]
+                _LOGGER.warning("Signal %d has killed %s, which restarts", -exit_code, name)
+                self.start_node(node_id)  # At once, since the hosts' fault draws count it as up.
+            else:
+                self._control.injector.lost_ids.add(node_id)
 
     def _forget_child(self, node_id: int) -> None:
         child = self._children.pop(node_id)
@@ -290,12 +308,15 @@ class Supervisor:
             self._pss_bytes[process_id] = measure_pss(process_id)
         self._peak_pss_bytes = max(self._peak_pss_bytes, sum(self._pss_bytes.values()))
 
-    def _stop_children(self) -> None:
+    def _stop_children(self, has_mission_ended: bool) -> None:
+        self._restart_budgets.clear()
         for node_id in list(self._paused_ids):
             self.kill_node(node_id)
         for node_id, child in self._children.items():
             with contextlib.suppress(ConnectionError):
-                child.connection.send((self._now, self._exchange.get_counters(node_id)))
+                child.connection.send(
+                    (self._now, self._exchange.get_counters(node_id), has_mission_ended)
+                )
         deadline_s = time.monotonic() + _SHUTDOWN_TIMEOUT_S
         while self._children and time.monotonic() < deadline_s:
             time.sleep(0.01)

@@ -21,7 +21,7 @@ export const refreshStatus = createTask(async () => {
     throw error;
   });
   if (status.mission_id !== state.layout.mission_id) return location.reload();
-  if (state.layout.is_live && state.status?.has_ended) return;
+  if (state.layout.is_live && state.status?.has_ended && status.has_ended) return;
   const tiles = [...status.tile_versions.keys()];
   const rolledBackTiles = listRolledBackTiles(tiles, status.tile_versions, minimumVersions);
   recordVersions(tiles, status.tile_versions);

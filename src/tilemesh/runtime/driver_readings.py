@@ -1,0 +1,63 @@
+"""Checks what a driver on the hardware API reports, so that no odd reading reaches a node."""
+
+import dataclasses
+import math
+
+import numpy as np
+from msgspec.structs import replace
+
+from tilemesh.protocol.geometry import Vector
+from tilemesh.protocol.hardware import FlightPhase, FlightState, SensorFrame
+from tilemesh.protocol.mission import MissionPlan
+from tilemesh.protocol.radio import RadioEvent, Reception
+from tilemesh.world.arrays import convert_to_vector
+
+
+class ReadingFilter:
+    """An invalid reading is counted, and the last valid one or the plan's value stands in."""
+
+    def __init__(self, plan: MissionPlan, sensor_range_m: float) -> None:
+        self.invalid_count = 0
+        self._sensor_range_m, self._distance_m = sensor_range_m, plan.radio.range_m / 2
+        self._position = plan.entrance
+        self._state = FlightState(FlightPhase.WAITING, 0.0, math.inf, False)
+
+    def filter_position(self, position: Vector) -> Vector:
+        if self._count_unless(np.isfinite(values := np.array(position, np.float64)).all()):
+            self._position = convert_to_vector(values)
+        return self._position
+
+    def filter_state(self, state: FlightState) -> FlightState:
+        has_time = self._count_unless(not math.isnan(state.remaining_s))
+        self._state = FlightState(
+            FlightPhase(state.phase),
+            self._filter_number(state.yaw_rad, self._state.yaw_rad),
+            max(0.0, float(state.remaining_s)) if has_time else self._state.remaining_s,
+            bool(state.has_autopilot),
+        )
+        return self._state
+
+    def filter_frame(self, frame: SensorFrame) -> SensorFrame | None:
+        """Return None for a frame without a valid pose and intrinsics."""
+        numbers = np.hstack([frame.position, np.ravel(frame.rotation), frame.intrinsics])
+        if not self._count_unless(np.isfinite(numbers).all() and all(frame.intrinsics[:2])):
+            return None
+        return dataclasses.replace(
+            frame,
+            color=np.broadcast_to(frame.color, (*frame.depth.shape, 3)).astype(np.uint8, order="C"),
+            range_m=self._filter_number(frame.range_m, self._sensor_range_m),
+        )
+
+    def filter_event(self, event: RadioEvent) -> RadioEvent:
+        distance_m = self._filter_number(event.distance_m, self._distance_m)
+        if isinstance(event, Reception):
+            return replace(event, distance_m=distance_m)
+        channel_load = self._filter_number(event.channel_load, 0.0)
+        return replace(event, distance_m=distance_m, channel_load=channel_load)
+
+    def _filter_number(self, value: float, default: float) -> float:
+        return float(value if self._count_unless(math.isfinite(value)) else default)
+
+    def _count_unless(self, is_valid: bool | np.bool_) -> bool:
+        self.invalid_count += not is_valid
+        return bool(is_valid)
