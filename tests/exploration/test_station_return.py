@@ -5,6 +5,7 @@ import pytest
 from testbed.exploration.swarm import Node, Swarm
 from tests.exploration.swarm import create_world
 from tests.exploration.test_navigator import TOWER, fly_until
+from tilemesh.protocol.hardware import FlightPhase, FlightState
 from tilemesh.protocol.stations import plan_stations
 
 
@@ -36,6 +37,23 @@ def test_replicas_return_to_their_floors_after_each_outage(start_s, durations_s)
         assert not is_deployed(swarm)
         fly_until(swarm, lambda: is_deployed(swarm), timeout_s=120)
         assert not swarm.run_until(lambda: not is_deployed(swarm), 70)
+
+
+@pytest.mark.parametrize(("waiting_s", "expected_ids"), [(0, {1, 2}), (3, {1, 2, 3})])
+def test_replicas_that_wait_on_the_ground_fly_to_their_stations(
+    waiting_s, expected_ids, monkeypatch
+):
+    """The driver reports `LANDED` until its first waypoint. Station 3 is beside the entrance."""
+    swarm, commanded_ids = Swarm(create_world("building.floors=1", "building.depth_m=80")), set()
+
+    def get_flight_state(node):
+        phase = FlightPhase.WAITING if node.t < waiting_s else FlightPhase.LANDED
+        return FlightState(phase, 0.0, 600.0, has_autopilot=not node.drone)
+
+    monkeypatch.setattr(Node, "get_flight_state", get_flight_state)
+    monkeypatch.setattr(Node, "get_position", lambda node: swarm.plan.entrance)
+    monkeypatch.setattr(Node, "set_waypoint", lambda node, *_: commanded_ids.add(node.node_id))
+    assert swarm.run_until(lambda: expected_ids <= commanded_ids, waiting_s + 3)
 
 
 def test_replica_that_bridges_lost_floors_stays():

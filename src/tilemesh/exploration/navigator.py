@@ -11,7 +11,7 @@ from tilemesh.exploration.deployment import plan_first_goals
 from tilemesh.exploration.pilot import Pilot
 from tilemesh.exploration.sector_table import SectorTable
 from tilemesh.exploration.sectors import has_rooms
-from tilemesh.exploration.station import StationApproach
+from tilemesh.exploration.station import NEAR_STATION_SHARE, StationApproach
 from tilemesh.exploration.station_return import StationReturn
 from tilemesh.exploration.survey import Survey
 from tilemesh.exploration.trail import Trail
@@ -48,7 +48,9 @@ class Navigator:
         now: float,
         position: Vector,
         is_landed: bool,
+        has_awaited_launch: bool = False,
     ) -> None:
+        """A replica on the ground has restarted at its station, unless it is yet to launch."""
         self._plan, self._table = plan, table
         is_scout = plan.get_role(node_id) == "scout"
         self._generator, self._charge = generator, charge
@@ -61,10 +63,14 @@ class Navigator:
         self._station: Vector | None = None
         self._approach: StationApproach | None = None
         self._return: StationReturn | None = None
+        self._is_take_off_due = False
         if not is_scout:
             station = tuple(plan_first_goals(plan)[node_id].tolist())
             self._return = StationReturn(node_id, plan, station, now)
-            self._station = position if is_landed else station
+            is_far = math.dist(position, station) > NEAR_STATION_SHARE * plan.radio.range_m
+            is_launching = has_awaited_launch or (is_far and self._trail.is_at_start(position))
+            self._is_take_off_due = is_landed and is_launching
+            self._station = position if is_landed and not is_launching else station
         self._waypoint = (*position[:2], position[2] + is_landed * _TAKE_OFF_HEIGHT_M)
         self._airborne_s = self._needed_s = now
 
@@ -138,10 +144,11 @@ class Navigator:
             self._station, self._needed_s = position, now
         elif has_work and self.is_relay:
             self._release_unused_station(now, links)
-        is_returning = self._restore_planned_station(now, links, state)
+        self._restore_planned_station(now, links, state)
         if search.is_active:
             self._approach = None
-        has_task = self.is_flying or is_returning if self.is_relay else has_work and not must_return
+        has_task = self.is_flying if self.is_relay else has_work and not must_return
+        has_task, self._is_take_off_due = has_task or self._is_take_off_due, False
         if state.remaining_s > _LANDING_RESERVE_M / speed_m_s and (has_task or search.is_active):
             return None if self.is_flying else self._take_off(now, position, state)
         return self._land(position) if self.is_flying else None
@@ -179,8 +186,8 @@ class Navigator:
         elif now > self._needed_s + _UNUSED_RELAY_TIMEOUT_S:
             self._station = self._approach = None
 
-    def _restore_planned_station(self, now: float, links: Links, state: FlightState) -> bool:
-        """Return whether a replica starts back. Its battery must also last for another search."""
+    def _restore_planned_station(self, now: float, links: Links, state: FlightState) -> None:
+        """The battery must last for the flight there, and for another search."""
         planned, station = self._return, self._station
         if (
             planned
@@ -189,8 +196,7 @@ class Navigator:
             and state.remaining_s > self._estimate_reserve_s(station, planned.station)
         ):
             self._station = planned.station
-            return True
-        return False
+            self._is_take_off_due = True
 
     def _estimate_reserve_s(self, start: Vector, end: Vector) -> float:
         flight_s = float(estimate_flight_s(self._plan, start, end))

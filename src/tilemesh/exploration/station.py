@@ -11,7 +11,7 @@ from tilemesh.protocol.geometry import Vector
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.protocol.stations import estimate_flight_s
 
-_NEAR_STATION_SHARE: Final = 0.2
+NEAR_STATION_SHARE: Final = 0.2
 """Of the nominal range. A relay in flight costs the mesh more than one beside its station."""
 _TOLERANCE_PER_FLIGHT: Final = 0.5
 """Each metre of flight without progress on the station's floor widens the tolerance by this."""
@@ -64,5 +64,5 @@ class StationApproach:
         return (
             is_on_floor
             and distance_m
-            < _NEAR_STATION_SHARE * plan.radio.range_m + _TOLERANCE_PER_FLIGHT * stalled_m
+            < NEAR_STATION_SHARE * plan.radio.range_m + _TOLERANCE_PER_FLIGHT * stalled_m
         )

@@ -35,6 +35,7 @@ class Navigation:
         self.navigator: Navigator | None = None
         self._is_relay = plan.get_role(node_id) != "scout"
         self._gossiper, self._tick_s = Gossiper(context, self.table), 0.0
+        self._has_awaited_launch = False
         self._task: PriorityRegion | None = None
         self.deadline_s = 0.0
         """Frames and radio traffic usually cause the tick before this."""
@@ -126,6 +127,7 @@ class Navigation:
         """Return the navigator, which exists from the launch on unless an autopilot steers."""
         if self.navigator is None:
             platform, state = self._platform, self._platform.get_flight_state()
+            self._has_awaited_launch |= state.phase is FlightPhase.WAITING
             if not state.has_autopilot and state.phase is not FlightPhase.WAITING:
                 self.navigator = Navigator(
                     self._node_id,
@@ -136,6 +138,7 @@ class Navigation:
                     now,
                     platform.get_position(),
                     is_landed=state.phase is not FlightPhase.FLYING,
+                    has_awaited_launch=self._has_awaited_launch,
                 )
         return self.navigator
 
