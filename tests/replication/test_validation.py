@@ -3,7 +3,16 @@ from msgspec.structs import replace
 
 from tests.replication.clients import Writer, create_submit
 from tests.replication.cluster import start_cluster
-from tilemesh.replication.raft.messages import Append, Entry, Incarnation, PeerState, Probe
+from tilemesh.replication.raft.messages import (
+    Append,
+    Entry,
+    Heartbeat,
+    Incarnation,
+    PeerState,
+    Probe,
+    Vote,
+    VoteRequest,
+)
 
 LAST_TERM = 2**32 - 1
 
@@ -22,6 +31,14 @@ MESSAGE_FACTORIES = {
     "last_term_in_configuration": lambda log: create_state(log, term=LAST_TERM),
     "last_sequence": lambda log: create_state(log, sequence=LAST_TERM),
     "last_term_in_entry": lambda log: create_append(log, Entry(LAST_TERM, None)),
+    "later_previous_term": lambda log: replace(create_append(log), previous_term=log.term + 1),
+    "later_term_in_heartbeat": lambda log: Heartbeat(0, log.term + 1, 1, 2**31, 0, 0, 0),
+    "term_of_entry_0": lambda log: Heartbeat(0, log.term, 0, 1, 0, 0, 0),
+    "previous_entry_of_term_0": lambda log: Heartbeat(0, log.term, 1, 0, 0, 0, 0),
+    "falling_entry_terms": lambda log: create_append(log, Entry(0, None)),
+    "later_sealed_end": lambda log: create_state(log, sealed_end=(log.term + 1, 1)),
+    "later_log_end": lambda log: Vote(0, log.term, 0, False, Incarnation(1, 0, 0), (2**31, 1)),
+    "later_configuration": lambda log: VoteRequest(0, log.term + 1, 0, False, (2**31, 1)),
     "unknown_shard": lambda log: Probe(2, 1, None),
     "other_sender": lambda log: Probe(0, 1, Incarnation(99, 0, 0)),
     "unknown_tile": lambda log: create_append(log, Entry(log.term, create_submit(9, 1, 2))),

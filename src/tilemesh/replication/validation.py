@@ -4,6 +4,7 @@ A replica stores the terms and entries that it receives, so an impossible value 
 on every later start too. Members are trusted otherwise: a possible but false value is not detected.
 """
 
+from collections.abc import Iterable
 from typing import Final
 
 from tilemesh.protocol.messages import Submit
@@ -16,9 +17,11 @@ from tilemesh.replication.raft.messages import (
     Configuration,
     Entry,
     GroupMessage,
+    Heartbeat,
     PeerState,
     Probe,
     Vote,
+    VoteRequest,
 )
 from tilemesh.replication.wire import GapQuery, GapReply
 
@@ -31,7 +34,8 @@ def is_valid_peer_message(context: ReplicaContext, source: int, message: GroupMe
     match message:
         case Append(configuration=configuration, entries=entries, silent_ids=silent_ids):
             return (
-                all(_is_valid_entry(context, message, entry) for entry in entries)
+                _are_terms_ordered(message, entries)
+                and all(_is_valid_entry(context, message, entry) for entry in entries)
                 and max(silent_ids, default=0) <= context.replica_count
                 and (not configuration or _is_valid_configuration(context, message, configuration))
             )
@@ -39,6 +43,12 @@ def is_valid_peer_message(context: ReplicaContext, source: int, message: GroupMe
             return 0 < gap.first_index < gap.end_index
         case GapReply(entries=entries):
             return all(_is_valid_entry(context, message, entry) for entry in entries)
+        case Heartbeat():
+            return _are_terms_ordered(message, ())
+        case VoteRequest(configuration_version=(term, _)) | Vote(log_end=(term, _)) if (
+            term > message.term
+        ):
+            return False
         case PeerState(configuration=configuration):
             return _is_valid_configuration(context, message, configuration)
         case AppendReply(sender=sender) | Vote(sender=sender) | Probe(restarted=sender):
@@ -46,11 +56,18 @@ def is_valid_peer_message(context: ReplicaContext, source: int, message: GroupMe
     return True
 
 
+def _are_terms_ordered(
+    message: Append[Submit] | Heartbeat, entries: Iterable[Entry[Submit]]
+) -> bool:
+    """Terms never fall along a log, and only index 0 has term 0."""
+    terms = [message.previous_term, *(entry.term for entry in entries), message.term]
+    return terms == sorted(terms) and terms.count(0) == (message.previous_index == 0)
+
+
 def _is_valid_entry(context: ReplicaContext, append: GroupMessage, entry: Entry[Submit]) -> bool:
     submit, tile_shards = entry.command, context.placement.tile_shards
-    return entry.term <= append.term and (
-        submit is None
-        or (submit.tile < len(tile_shards) and tile_shards[submit.tile] == append.group)
+    return submit is None or (
+        submit.tile < len(tile_shards) and tile_shards[submit.tile] == append.group
     )
 
 
@@ -61,6 +78,7 @@ def _is_valid_configuration(
     return (
         configuration.term <= message.term
         and configuration.sequence < _MAX_SEQUENCE
+        and (configuration.sealed_end or (0, 0))[0] <= configuration.term
         and bool(configuration.members)
         and set(configuration.in_sync) <= set(configuration.members) <= voter_ids
         and TABLET_ID not in configuration.members
