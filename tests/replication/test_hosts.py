@@ -130,7 +130,8 @@ def test_recovery_lets_the_last_host_write_alone():
     cluster.run_for(60)
     cluster.get_group(leader).force_leadership(cluster.now)
     cluster.run_until(cluster.find_leader, 60)
-    assert client.write_delta(50, base_version=1).status == Status.APPLIED
+    version = client.write_delta(50, base_version=1).version  # A recovery makes scouts rebase.
+    assert client.write_delta(51, version).status == Status.APPLIED
 
 
 @pytest.mark.parametrize("replica_count", [3, 4, 5, 6, 7, 8, 9, 12, 20, 48])

@@ -92,6 +92,29 @@ def test_earlier_losses_do_not_make_an_outage_and_a_power_cut_permanent(destroye
     assert_writes_resume(cluster, destroyed_ids)
 
 
+def test_wiped_reserve_and_power_cut_long_after_the_tablets_destruction():
+    cluster = start_written_cluster(3)
+    for node_id in (TABLET_ID, 3):
+        cluster.replace_disk(node_id)
+        cluster.run_for(REPAIR_S)
+    restart_nodes(cluster, [1, 2])
+    assert_writes_resume(cluster, [TABLET_ID])
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="both reserves are gone, and may have decided with the restarted voter",
+)
+def test_restart_long_after_the_destruction_of_a_replica_and_the_tablet():
+    cluster = start_written_cluster(3)
+    for node_id in (3, TABLET_ID):
+        cluster.replace_disk(node_id)
+        cluster.run_for(REPAIR_S)
+    restart_nodes(cluster, [1])
+    assert_writes_resume(cluster, [3, TABLET_ID])
+
+
 @pytest.mark.parametrize("wiped_id", [1, 2, 3])
 def test_wipe_beside_a_destroyed_tablet(wiped_id):
     cluster = start_written_cluster(3)

@@ -201,6 +201,7 @@ def test_write_costs_one_append_and_one_reply_per_member_and_an_idle_shard_none(
     cluster = start_cluster(replica_count=9)
     cluster.message_counts.clear()
     Client(cluster).write_versions(10)
+    assert cluster.message_counts.pop("Heartbeat") == 2  # One witness is told every 5 s.
     assert cluster.message_counts == {"Submit": 10, "Append": 20, "AppendReply": 20, "Outcome": 10}
     cluster.run_for(5)
     assert {info.applied_index for info in cluster.list_infos().values()} == {11}

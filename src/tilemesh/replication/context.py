@@ -17,6 +17,7 @@ from tilemesh.replication.sharding.placement import plan_shards
 from tilemesh.replication.wire import encode_message
 
 _BUSY_LOAD: Final = 0.4
+_MAX_FREE_BYTES: Final = 2**32 - 1
 
 
 class _Outgoing(NamedTuple):
@@ -56,6 +57,13 @@ class ReplicaContext:
     @property
     def database(self) -> sqlite3.Connection:
         return self._disk.database
+
+    def measure_free_bytes(self) -> int:
+        max_count, used_count, free_count, page_bytes = (
+            self.database.execute(f"PRAGMA {name}").fetchone()[0]
+            for name in ("max_page_count", "page_count", "freelist_count", "page_size")
+        )
+        return int(min((max_count - used_count + free_count) * page_bytes, _MAX_FREE_BYTES))
 
     def is_radio_busy(self) -> bool:
         """While this holds, a `poll` does one apply or one grant: about one frame's air time.

@@ -10,6 +10,10 @@ from tilemesh.replication.raft.log import AnyLog
 from tilemesh.replication.raft.messages import Configuration, Vote, VoteRequest
 
 _MAX_RETRY_S: Final = 12.0
+_THIRD_MEMBER_TIMEOUT_S: Final = 15.0
+"""Two restarted members wait this long for other votes, in case both of their disks are old."""
+_STAGGER_S: Final = 2.0
+"""Candidates that stopped waiting together would split the vote."""
 
 
 def is_eligible(log: AnyLog) -> bool:
@@ -17,8 +21,11 @@ def is_eligible(log: AnyLog) -> bool:
     if own.node_id == TABLET_ID or configuration.get_voter(own.node_id) is None:
         return False
     voters = configuration.list_in_sync_voters()
+    # Of two members, the intact one cannot be elected over the other's longer log.
+    may_be_damaged = len(voters) == 2 and log.last_index > 0
     return has_sealed_entries(log) or any(
-        voter.node_id == own.node_id and quorum.is_intact(voter, own) for voter in voters
+        voter.node_id == own.node_id and (may_be_damaged or quorum.is_intact(voter, own))
+        for voter in voters
     )
 
 
@@ -43,7 +50,13 @@ def list_recipient_ids(host: Host, configuration: Configuration) -> list[int]:
 
 def create_vote(log: AnyLog, request: VoteRequest) -> Vote:
     return Vote(
-        log.group, request.term, request.nonce, request.is_pre_vote, log.incarnation, log.end
+        log.group,
+        request.term,
+        request.nonce,
+        request.is_pre_vote,
+        log.incarnation,
+        log.end,
+        log.announced_commit[1],
     )
 
 
@@ -68,10 +81,15 @@ class Election:
         )
         self.votes = {host.node_id: create_vote(log, self.request)}
         self._start_s = start_s
+        self._awaits_all_members = is_pre_vote
+        log.first_leaderless_s = min(log.first_leaderless_s, start_s)
+        rank = sum(member < host.node_id for member in log.configuration.in_sync)
+        self._wait_end_s = log.first_leaderless_s + _THIRD_MEMBER_TIMEOUT_S + _STAGGER_S * rank
         self._request_s: dict[int, float] = {}
 
     def send_requests(self, now: float) -> None:
         """Each voter is asked again after its own reply timeout, and later less often."""
+        self._awaits_all_members &= now < self._wait_end_s
         peers, key = self._host.peers, ("vote_request", self._log.group)
         for voter in list_recipient_ids(self._host, self._log.configuration):
             is_due = voter not in self.votes and now >= self._request_s.get(voter, now)
@@ -87,6 +105,10 @@ class Election:
         expected = (request.term, request.is_pre_vote, request.nonce)
         if (vote.term, vote.is_pre_vote, vote.nonce) == expected:
             self.votes[vote.sender.node_id] = vote
+            log = self._log
+            log.announced_commit = max(
+                log.announced_commit, (log.configuration.term, vote.commit_index)
+            )
 
     def is_won(self) -> bool:
         return self.has_quorum() and self.has_committed_entries()
@@ -104,9 +126,21 @@ class Election:
         in_sync = log.configuration.list_in_sync_voters()
         if has_sealed_entries(log) or log.incarnation in log.configuration.voters:
             return True
-        are_intact = [
-            quorum.is_intact(voter, vote.sender)
+        if log.announced_commit[1] > log.last_index or any(
+            vote.log_end > log.end and quorum.is_intact(voter, vote.sender)
+            for voter in in_sync
+            if (vote := self.votes.get(voter.node_id))
+        ):
+            return False
+        pairs = [
+            (voter, vote.sender)
             for voter in in_sync
             if (vote := self.votes.get(voter.node_id)) and vote.log_end <= log.end
         ]
-        return quorum.has_current_disk(are_intact, len(in_sync))
+        is_proven = len(pairs) == len(in_sync) or any(voter == sender for voter, sender in pairs)
+        are_intact = [quorum.is_intact(voter, sender) for voter, sender in pairs]
+        return (
+            (is_proven or not self._awaits_all_members)
+            and any(are_intact)
+            and quorum.has_current_disk(are_intact, len(in_sync))
+        )

@@ -48,6 +48,8 @@ class Follower:
         self._committed_sequence = max(self._committed_sequence, append.committed_sequence)
         # The leader of an idle group asks nothing, and would take the disk for full for ever.
         self.is_reply_due |= append.round > 0 or self._host.can_store > self._reported_can_store
+        log = self._log
+        log.announced_commit = max(log.announced_commit, (append.term, append.commit_index))
         if not self._store_entries(append):
             self._buffer_append(append)
             return
@@ -93,6 +95,9 @@ class Follower:
             None if is_current and log.incarnation in configuration.voters else log.incarnation,
             None if log.has_backlog else round(100 * self._host.mesh.get_load()),
             self._host.can_store,
+            None
+            if self._host.node_id in configuration.in_sync
+            else self._host.measure_free_bytes(),
         )
         self._host.send_message(
             self.leader, reply, TrafficClass.REPLICATION, key=("reply", log.group), priority=3

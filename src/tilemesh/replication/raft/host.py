@@ -27,6 +27,8 @@ class Host(Protocol):
     single_copy_s: float
     """When a group that this replica leads last lacked a second copy."""
 
+    def measure_free_bytes(self) -> int: ...
+
     def is_radio_busy(self) -> bool: ...
 
     def send_message(

@@ -24,6 +24,7 @@ from tilemesh.replication.raft.progress import FollowerProgress, InflightAppend,
 MEMBER_POLL_INTERVAL_S: Final = 20.0
 WITNESS_POLL_INTERVAL_S: Final = 60.0
 """A heartbeat finds a replica that has restarted without knowing that it is a voter."""
+WITNESS_NOTICE_INTERVAL_S: Final = 5.0
 MAX_COMMIT_NOTICE_DELAY_S: Final = 4.0
 """A commit is announced by the next append, or by a heartbeat: on a full radio, after this long."""
 STANDBY_LAG_BYTES: Final = 24_000
@@ -71,6 +72,7 @@ class Leader:
         """This leader has committed a configuration that allows commits, and has sealed none."""
         self.has_paused_clients = False
         self.first_index = self.propose_command(None)
+        self._witness_notice_s, self._witness_notice_index = -math.inf, self.first_index
         self.followers: dict[int, FollowerProgress] = {}
 
     @property
@@ -284,6 +286,24 @@ class Leader:
                 self._send_append(now, [follower], ())
             elif now - max(progress.sent_s, progress.heartbeat_s) > poll_interval_s:
                 self._send_heartbeat(now, follower)
+        self._notify_witness(now)
+
+    def _notify_witness(self, now: float) -> None:
+        """Tell the nearest witness of new commits, so that it can expose two old disks."""
+        mesh, log = self._host.mesh, self._log
+        if now < self._witness_notice_s or log.commit_index <= self._witness_notice_index:
+            return
+        self._witness_notice_s = now + WITNESS_NOTICE_INTERVAL_S
+        witnesses = [
+            voter.node_id
+            for voter in log.configuration.voters + log.configuration.reserves
+            if (progress := self.followers.get(voter.node_id))
+            and progress.role is not Role.MEMBER
+            and progress.waiting_s == math.inf
+        ]
+        if witnesses and not self._host.is_radio_busy():
+            self._witness_notice_index = log.commit_index
+            self._send_heartbeat(now, min(witnesses, key=mesh.estimate_cost))
 
     def _is_retry_due(self, now: float, follower: int) -> bool:
         """Only an idle radio hurries, and no attempt follows one that is still queued."""

@@ -122,6 +122,8 @@ class AppendReply(GroupMessage, frozen=True, tag=34):
     """Of the sender's radio. None if it has too many entries to apply to take the leadership."""
     can_store: bool = True
     """False while the sender's disk refuses writes."""
+    free_bytes: Unsigned | None = None
+    """Of the sender's disk. None if the sender is in sync, and so needs no copy."""
 
 
 class VoteRequest(GroupMessage, frozen=True, tag=35):
@@ -142,6 +144,8 @@ class Vote(GroupMessage, frozen=True, tag=36):
     sender: Incarnation
     log_end: tuple[Unsigned, Unsigned]
     """The term and the index of the sender's last entry."""
+    commit_index: Unsigned = 0
+    """The highest that the sender's latest leader has announced to it since it started."""
 
 
 class Probe(GroupMessage, frozen=True, tag=37):

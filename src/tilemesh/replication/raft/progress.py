@@ -54,6 +54,7 @@ class FollowerProgress:
     is_retrying: bool = False
     """A request has timed out since the last reply."""
     can_store: bool = True
+    free_bytes: int | None = None
     sent_index: int = 0
     sent_sequence: int = 0
     sent_commit: tuple[int, int] = (0, 0)
@@ -99,6 +100,7 @@ class FollowerProgress:
         """Return the round trip that `reply` measures, if it measures one."""
         self.replied_s, self.load_percent = now, reply.load_percent
         self.can_store, self.is_retrying = reply.can_store, False
+        self.free_bytes = reply.free_bytes
         is_new = reply.round > self.replied_round
         self.sequence = max(self.sequence, reply.sequence)
         if reply.match_index > self.match_index and self.replied_round:

@@ -47,7 +47,7 @@ def is_quorum_of(
         is_majority(unknown_ids | {restarted_id}) for restarted_id in intact_ids - unchanged_ids
     ):
         return True
-    has_lost_disk = not voter_ids <= intact_ids
+    has_lost_disk = len(intact_ids) < len(named)
     if voter_ids <= responders.keys() and (has_lost_disk or not reserves):
         return not is_majority(unknown_ids)
     # Half of an even count remember every decision. Two such halves that both exclude the lowest

@@ -32,6 +32,8 @@ _STANDBY_DELAY_S: Final = 15.0
 _LONG_COPY_TIMEOUT_S: Final = 12.0
 """A sealed log waits this long for a third member that is far behind."""
 _THIRD_COPY_TIMEOUT_S: Final = 40.0
+_FLASH_BYTES_PER_LOG_BYTE: Final = 6
+"""With outcomes, tile states and indexes, a long log takes three times its size. It also grows."""
 _MIN_LAG_TIMEOUT_S: Final = 0.25
 _LAG_CHECK_INTERVAL_S: Final = 0.1
 _DEFERRAL_S: Final = 1.0
@@ -60,6 +62,7 @@ class Reconfigurer:
         self._leader = leader
         self._repaired_s = -math.inf
         self._stuck_s: dict[int, float] = {}
+        self._free_bytes: dict[int, int | None] = {}
         self._sealed_s = math.inf
         self._proposed_s, self._commit_delay_s = math.inf, 0.0
         """When the last configuration was proposed, and how long it has been pending."""
@@ -96,6 +99,15 @@ class Reconfigurer:
         if progress and self._is_stuck(now, progress):
             self._stuck_s[replica] = now
         return now - self._stuck_s.get(replica, -math.inf) < _STUCK_TIMEOUT_S
+
+    def has_room(self, replica: int) -> bool:
+        """Return whether the entries that `replica` lacks fit its disk, as far as is known."""
+        progress = self._leader.followers.get(replica)
+        if progress and progress.replied_round:
+            self._free_bytes[replica] = progress.free_bytes
+        free_bytes = self._free_bytes.get(replica)
+        missing_bytes = self._log.estimate_bytes_after(progress.match_index if progress else 0)
+        return free_bytes is None or _FLASH_BYTES_PER_LOG_BYTE * missing_bytes <= free_bytes
 
     def poll(self, now: float) -> None:
         log, leader, current = self._log, self._leader, self._log.configuration
@@ -172,7 +184,7 @@ class Reconfigurer:
         witnesses = self.target.witnesses
         recipient_ids = election.list_recipient_ids(self._host, configuration)
         roles = dict.fromkeys((*recipient_ids, *witnesses), Role.WITNESS)
-        replicas = [witness for witness in witnesses if witness != TABLET_ID]
+        replicas = [w for w in witnesses if w != TABLET_ID and self.has_room(w)]
         if replicas and self._allows_standby:
             standby = max(replicas, key=lambda w: w in followers and followers[w].match_index)
             roles[standby] = Role.STANDBY
@@ -180,6 +192,9 @@ class Reconfigurer:
         roles |= dict.fromkeys(configuration.in_sync + members, Role.MEMBER)
         if self._deferred_id in roles:
             roles[self._deferred_id] = Role.WITNESS
+        for member in set(members) - set(configuration.in_sync):
+            if not self.has_room(member):
+                roles[member] = Role.WITNESS
         del roles[self._host.node_id]
         self._leader.set_roles(roles)
 
@@ -263,6 +278,7 @@ class Reconfigurer:
         if current.allows_commits and set(in_sync) == set(current.in_sync):
             return True
         candidates = {*self.target.members, *self.target.witnesses} - {*in_sync, TABLET_ID}
+        candidates = set(filter(self.has_room, candidates))
         indices = [followers[r].match_index for r in candidates if not self._is_late(now, r)]
         if not indices:
             return True

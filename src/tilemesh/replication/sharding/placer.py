@@ -196,6 +196,7 @@ class Placer:
         context, previous = self._context, self._reconfigurer.target
         relays = self._list_candidates(now)
         usable_ids = {n for n in relays if not self._is_unusable(now, n)}
+        usable_ids = set(filter(self._reconfigurer.has_room, usable_ids))
         is_repairing = len(usable_ids.intersection(self._log.configuration.members)) < 2
         may_move = now - self._moved_s >= _MOVE_INTERVAL_S
         if may_move or self._successor not in relays:
@@ -334,6 +335,7 @@ class Placer:
             if (
                 own_distance > _LEADER_MOVE_RATIO * distance + _LEADER_MOVE_DISTANCE + copy_cost / 3
                 and self._is_worth_moving(distance, own_distance - distance)
+                and self._reconfigurer.has_room(relay.node_id)
                 and not (is_busy and own_distance < 1)
             ):
                 return relay.node_id

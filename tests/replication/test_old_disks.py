@@ -1,0 +1,80 @@
+"""Elections among restarted members whose disks are old or damaged."""
+
+import pytest
+
+from tests.replication.clients import Client, create_read, create_submit
+from tests.replication.cluster import start_cluster
+from tilemesh.replication.raft.leader import WITNESS_NOTICE_INTERVAL_S
+
+
+def read_version(cluster):
+    cluster.run_until(cluster.find_leader, 90)
+    (reply,) = Client(cluster).send_request(cluster.find_leader(), create_read(min_index=None))
+    return reply.view.version
+
+
+def roll_back_two_members(replica_count, current_index, idle_s, outage_s):
+    """Return the version that the shard serves after it has acknowledged version 2."""
+    cluster = start_cluster(replica_count, has_tablet=True)
+    client, members = Client(cluster), list(cluster.get_configuration().members)
+    current_id = members.pop(current_index)
+    client.write_versions(1)
+    images = {n: cluster.replicas[n].disk.create_image() for n in members}
+    assert client.write_delta(50, base_version=1).version == 2
+    cluster.run_for(idle_s)
+    cluster.crash_replica(current_id)
+    for node_id, image in images.items():
+        cluster.replace_disk(node_id, image)
+        cluster.start_replica(node_id)
+    cluster.run_for(outage_s)
+    cluster.start_all().run_for(30)
+    return read_version(cluster)
+
+
+@pytest.mark.parametrize("replica_count", [3, 5, 10])
+@pytest.mark.parametrize("current_index", range(3))
+@pytest.mark.parametrize(
+    ("idle_s", "outage_s"), [(0, 0), (0, 10), (WITNESS_NOTICE_INTERVAL_S + 1, 200)]
+)
+def test_two_old_disks_wait_for_the_third(replica_count, current_index, idle_s, outage_s):
+    assert roll_back_two_members(replica_count, current_index, idle_s, outage_s) == 2
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="no running voter knows of the last entries, and the third member may be destroyed",
+)
+def test_two_old_disks_wait_for_a_long_outage_of_the_third():
+    assert roll_back_two_members(3, 2, idle_s=0, outage_s=200) == 2
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_two_restarted_members_stop_waiting_for_a_destroyed_third(seed):
+    cluster = start_cluster(has_tablet=True, seed=seed)
+    Client(cluster).write_versions(2)
+    cluster.replace_disk(3)
+    for node_id in (1, 2):
+        cluster.crash_replica(node_id)
+        cluster.start_replica(node_id)
+    cluster.run_until(cluster.find_leader, 30)
+    assert read_version(cluster) == 2
+
+
+@pytest.mark.parametrize("damaged_id", [1, 2])
+def test_two_members_elect_a_leader_although_one_has_lost_its_shard_record(damaged_id):
+    cluster = start_cluster(has_tablet=True)
+    client = Client(cluster)
+    client.write_versions(2)
+    cluster.replace_disk(3)
+    cluster.run_for(40)
+    cluster.crash_replica(2)
+    client.send_request(1, create_submit(client.node_id, 50, base_version=2))
+    assert cluster.get_group(1).log.end > (1, cluster.get_group(1).log.commit_index)
+    cluster.crash_replica(1)
+    disk = cluster.replicas[damaged_id].disk
+    disk.database.execute("UPDATE shards SET record = zeroblob(20)")
+    disk.sync()
+    for node_id in (1, 2):
+        cluster.start_replica(node_id)
+    assert read_version(cluster) >= 2
