@@ -10,6 +10,11 @@ disk may be the one old disk of the fault model.
 kept it available, and the other survivor would have restored the deltas. But readers would meanwhile have got a state without them,
 from a fault that the promises cover.
 
+A copy from just before the takeover holds the override itself, and uses it again if it finds no leader for 12 s. It cannot be told from the
+first start after `recover`. So an override that is on the disk at the start skips the replica count and up to 255 more epochs, at
+random. Versions then stay unique, unless both uses were at a start and draw the same epoch, and the others restore their deltas.
+
 **Cost.** A survivor that restarts before it has named other voters needs another recovery. The recovery search allows for that.
 
-**Test.** `test_survivor_that_is_rolled_back_to_its_takeover_catches_up` in `tests/replication/test_override.py`.
+**Tests.** `test_survivor_that_is_rolled_back_to_its_takeover_catches_up` and
+`test_override_on_a_rolled_back_disk_begins_another_epoch` in `tests/replication/test_override.py`.

@@ -139,6 +139,8 @@ class Case:
     duration_s: float = DURATION_S
     is_field: bool = False
     """No fault is held back, and the independent checker judges the run as well."""
+    approves_recoveries: bool = False
+    """The operator approves each recovery that the tablet offers."""
 
     def create_world(self):
         template = self.layout.build_template()

@@ -12,7 +12,9 @@ from tests.faults.fault_model import BoundedInjector, FieldInjector
 from tests.faults.online_checks import OnlineChecker
 from tests.replication.copies import stall_applies
 from tilemesh.nodes.factory import create_node
+from tilemesh.nodes.tablet.store import TabletStore
 from tilemesh.protocol.messages import Outcome, Status, Submit
+from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.replication.raft.messages import Append
 from tilemesh.replication.sharding.placement import plan_shards
 from tilemesh.replication.wire import decode_message
@@ -74,6 +76,7 @@ class DisturbedSimulator(Simulator):
         self.counts = Counter()
         self.nodes = {}
         self._case = case
+        self._recovery_ids = set()
         self._random = random.Random(f"disturbances/{case.seed}")
         self._sync_faults = list(case.sync_faults)
         self._message_faults_end_s = max([FAULTS_END_S, *(f["at_s"] for f in case.faults)])
@@ -92,7 +95,15 @@ class DisturbedSimulator(Simulator):
             if outage.start_s <= self.now < outage.end_s
             and (self.now - outage.start_s) % outage.period_s < outage.period_s / 2
         }
+        if self._case.approves_recoveries and not self.injector.is_down(TABLET_ID):
+            self._approve_recoveries()
         super().run_interval()
+
+    def _approve_recoveries(self):
+        status = TabletStore(self.hosts[TABLET_ID]._disk.database).read_status()
+        self._recovery_ids.update(stall.recovery_id for stall in (status.stalls if status else ()))
+        self.nodes[TABLET_ID].approve_recoveries(list(self._recovery_ids))
+        self.counts["approved_recoveries"] = len(self._recovery_ids)
 
     def create_host(self, node_id, seed):
         host = super().create_host(node_id, seed)

@@ -3,6 +3,7 @@
 python -m tests.faults.search --seeds 0:10000 --workers 16
 python -m tests.faults.search --seeds 4711 --output runs/seed-4711
 python -m tests.faults.search --field --seeds 0:700
+python -m tests.faults.search --recoveries --seeds 0:700
 """
 
 import argparse
@@ -19,6 +20,7 @@ import pytest
 from tests.faults.cases import create_case
 from tests.faults.field_cases import create_field_case
 from tests.faults.plants import PLANTS
+from tests.faults.recovery_cases import create_recovery_case
 from tests.faults.verdict import Verdict, check_case
 from tilemesh.evaluation.parallel import map_in_workers
 
@@ -52,6 +54,7 @@ def parse_arguments():
     parser = argparse.ArgumentParser(description="Search for faults that break a promise.")
     parser.add_argument("--seeds", type=parse_seeds, required=True, help=parse_seeds.__doc__)
     parser.add_argument("--field", action="store_true", help="Fly under field conditions.")
+    parser.add_argument("--recoveries", action="store_true", help="Recover during a partition.")
     parser.add_argument("--workers", type=int, default=os.cpu_count())
     parser.add_argument("--output", help="Keep the run directory of a single seed here.")
     parser.add_argument("--plant", choices=PLANTS, help="Plant a bug, to see how often it shows.")
@@ -65,6 +68,8 @@ def main():
     arguments = parse_arguments()
     seeds = arguments.seeds
     create, option = (create_field_case, " --field") if arguments.field else (create_case, "")
+    if arguments.recoveries:
+        create, option = create_recovery_case, " --recoveries"
     if arguments.plant:
         PLANTS[arguments.plant](pytest.MonkeyPatch())
     if len(seeds) == 1:

@@ -1,6 +1,7 @@
 """The map, the scouts and the audit after the operator's recovery, on real nodes."""
 
 import numpy as np
+import pytest
 
 from tests.nodes.test_stalls import read_stalls
 from tilemesh.evaluation.audit.run_audit import audit_run
@@ -74,3 +75,35 @@ def test_recovery_during_a_partition_loses_nothing(start_swarm):
     restored_ids = {str(c.delta_id) for c in commands if isinstance(c, RestoredDelta)}
     assert len(restored_ids & {ack["delta"] for ack in swarm.read_history("ack")}) > 20
     assert audit_run(swarm.mission.directory.path).violations == []
+
+
+def restart_lone_survivor(start_swarm):
+    """Destroy two members of shard 0, and restart the third before it can seal its log."""
+    swarm = start_swarm(*SWARM, "duration_s=150")
+    swarm.run_for(30)
+    statuses = (swarm.get_node(n).get_status()["shards"].get(0) for n in swarm.replica_ids)
+    survivor, *others = next(s for s in statuses if s and s["role"] == "leader")["members"]
+    for member in others:
+        swarm.simulator.kill_node(member)
+    swarm.restart_node(survivor)
+    return swarm, survivor
+
+
+def test_lone_survivor_that_restarts_is_reported_at_once_and_loses_nothing(start_swarm):
+    swarm, survivor = restart_lone_survivor(start_swarm)
+    swarm.run_for(20)
+    assert 0 in {stall.shard for stall in approve_stalls(swarm)}
+    swarm.run_for(30)
+    assert swarm.get_node(survivor).get_status()["shards"][0]["connected"]
+    assert 0 not in {stall.shard for stall in read_stalls(swarm)}
+    assert swarm.read_history("ack")
+    assert audit_run(swarm.mission.directory.path).violations == []
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a restart cannot be told from a rollback"
+)
+def test_lone_survivor_that_restarts_resumes_without_the_operator(start_swarm):
+    swarm, survivor = restart_lone_survivor(start_swarm)
+    swarm.run_for(60)
+    assert swarm.get_node(survivor).get_status()["shards"][0]["connected"]

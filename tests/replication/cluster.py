@@ -27,7 +27,7 @@ from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.replication.service import ReplicationService
 from tilemesh.replication.sharding.placement import plan_shards
 from tilemesh.replication.storage.store import initialize_disk
-from tilemesh.replication.wire import decode_message, encode_message
+from tilemesh.replication.wire import CopyReport, decode_message, encode_message
 from tilemesh.replication.witness import WitnessService, initialize_witness
 
 BEACON_INTERVAL_S = 2
@@ -260,7 +260,7 @@ class Cluster:
         elif self.now < replica.paused_until_s:
             wait_s = replica.paused_until_s - self.now + 1e-6
             self.schedule(wait_s, self._deliver, source, destination, message)
-        elif replica.service:
+        elif replica.service and not isinstance(message, CopyReport):  # The tablet only votes here.
             self._record_frame(source, destination)
             self._record_frame(destination, source)
             self._copies.record_delivery(source, destination, message)

@@ -1,5 +1,6 @@
 import json
 import sqlite3
+from contextlib import closing
 from unittest.mock import ANY
 
 import pytest
@@ -148,6 +149,32 @@ def test_command_recovers_once_the_tablet_is_named_as_lost(tmp_path):
     move_to_directory(start_cluster(has_tablet=True), tmp_path, gone=(1,))
     result = CliRunner().invoke(app, ["recover", str(tmp_path), "--yes", "--lost=tablet"])
     assert (result.exit_code, "takes over" in result.output) == (0, True)
+
+
+def test_override_on_a_rolled_back_disk_begins_another_epoch():
+    cluster, _, (survivor, _) = stall_cluster()
+    override_shard(cluster, gone=cluster.replicas.keys() - {survivor})
+    image = cluster.replicas[survivor].disk.create_image()
+    cluster.run_for(30)
+    epoch = cluster.get_group(survivor).log.epoch
+    cluster.replace_disk(survivor, image)
+    cluster.isolate_replica(survivor)
+    cluster.start_replica(survivor)
+    cluster.run_for(20)
+    assert cluster.get_group(survivor).log.epoch != epoch
+
+
+def test_override_causes_no_disk_error_in_a_replica_that_has_read(cluster, client, tmp_path):
+    directory = move_to_directory(cluster, tmp_path)
+    cluster.run_until(cluster.is_healthy, 30)
+    leader = cluster.find_leader()
+    diagnosis = diagnose_shard(cluster.plan, 0, {leader: cluster.replicas[leader].disk.database})
+    path = directory.get_database_path(cluster.plan.get_node_name(leader))
+    with closing(sqlite3.connect(path)) as database, database:
+        write_override(database, diagnosis)
+    client.send_request(leader, create_submit(client.node_id, 0))
+    assert cluster.sum_counter("disk_errors") == 0
+    assert cluster.sum_counter("applied") > 0
 
 
 def test_concurrent_overrides_keep_the_log():

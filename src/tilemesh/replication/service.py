@@ -112,6 +112,7 @@ class ReplicationService:
             return
         self._now = self._deadline_s = now
         try:
+            self._lock_database()
             if isinstance(message, ClientMessage):
                 self._handle_request(now, source, message)
             elif source <= self._context.replica_count and isinstance(message, GroupMessage):
@@ -135,10 +136,12 @@ class ReplicationService:
             if not self._is_open:
                 self._context.restart_transaction()
                 self._open_disk(now)
+            self._lock_database()
             if now >= self._tick_s:
                 self._run_timers(now)
             self._advance_shards(now)
             self._context.flush(now)
+            self._context.release_snapshot()
             shard_bytes = sum(shard.nbytes for shard in self._shards.values())
             self._shard_bytes = shard_bytes + self._context.peers.nbytes
         except DATABASE_ERRORS as error:
@@ -239,6 +242,14 @@ class ReplicationService:
 
     def _can_store(self, now: float) -> bool:
         return now - self._write_failure_s >= _WRITE_RETRY_DELAY_S
+
+    def _lock_database(self) -> None:
+        """Take the write lock before any read, by a statement that changes nothing.
+
+        `tilemesh recover` writes too, and SQLite refuses a write after a read that it has outdated.
+        """
+        self._context.release_snapshot()
+        self._context.database.execute("DELETE FROM overrides WHERE 0")
 
     def _is_readable(self, tile: int) -> bool:
         shard = self._shards.get(self._context.placement.tile_shards[tile])

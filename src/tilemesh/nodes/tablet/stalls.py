@@ -42,6 +42,8 @@ class StallMonitor:
         self._context = context
         self._directory = directory
         self._surveys: dict[int, _Survey] = {}
+        self._unproven_s: dict[int, float] = {}
+        """By shard, when a restarted member last reported. It does so unasked once it is alone."""
         self._seen_indices: dict[int, int] = {}
         self.approved_ids: Collection[int] = ()
         """The `ShardStall.recovery_id` of each recovery that the operator has approved."""
@@ -52,7 +54,12 @@ class StallMonitor:
         self._seen_indices[shard] = max(index, self._seen_indices.get(shard, 0))
 
     def handle_report(self, now: float, source: int, report: CopyReport) -> None:
-        if report.shard in self._surveys and report.sender.node_id == source:
+        if report.sender.node_id != source:
+            return
+        is_restarted = report.configuration.get_voter(source) != report.sender
+        if is_restarted and source in report.configuration.in_sync and not report.has_leader:
+            self._unproven_s[report.shard] = now
+        if report.shard in self._surveys:
             self._surveys[report.shard].reports[source] = now, report
 
     def poll_shard(
@@ -60,17 +67,20 @@ class StallMonitor:
     ) -> ShardStall | None:
         """`contact_s` is when the shard last reported that it can commit."""
         since_s = max(awake_s, contact_s or awake_s)
-        if now - since_s < _SILENCE_S:
+        reported_s = self._unproven_s.get(shard, -math.inf)
+        is_unproven = reported_s > max(contact_s or -math.inf, now - _REPORT_LIFETIME_S)
+        if now - since_s < _SILENCE_S and not is_unproven:
             self._surveys.pop(shard, None)
             return None
-        survey = self._surveys.setdefault(shard, _Survey(contact_s or since_s))
+        survey = self._surveys.setdefault(shard, _Survey(contact_s or min(now, since_s)))
         lifetime_s = _REPORT_LIFETIME_S * self._context.mesh.get_retry_factor()
         reports = [r for t, r in survey.reports.values() if now - t < lifetime_s]
         if any(report.has_leader for report in reports):
             return None
         if now >= survey.next_s:
             self._send_queries(now, shard, survey, reports)
-        if not reports or survey.count < _MIN_SURVEY_COUNT:
+        has_member = any(r.sender.node_id in r.configuration.in_sync for r in reports)
+        if not reports or (survey.count < _MIN_SURVEY_COUNT and not (is_unproven and has_member)):
             return None
         stall, best = self._describe_stall(shard, survey.since_s, reports)
         if stall.recovery_id in self.approved_ids and now - survey.forced_s > _RESEND_INTERVAL_S:

@@ -125,6 +125,15 @@ class Group:
         is_active = configuration.allows_commits and not configuration.previous_voters
         return is_active and self._is_in_sync_follower()
 
+    def needs_operator(self, now: float) -> bool:
+        """Return whether a quorum answers, but all that could prove this log complete are down."""
+        poll, peers = self._election, self._host.peers
+        if poll is None or now - self._leaderless_s < _VOTE_TIMEOUT_S:
+            return False
+        others = set(self.log.configuration.in_sync) - {self._host.node_id}
+        is_unproven = poll.has_quorum() and not poll.has_committed_entries()
+        return is_unproven and all(peers.is_down(now, member) for member in others)
+
     def record_waiting_client(self, now: float) -> None:
         """A client that turns to a follower may have timed out at the leader."""
         if self.follower and self.is_member:

@@ -47,6 +47,8 @@ _OVERRIDE_DELAY_S: Final = 12.0
 _OVERRIDE_LIFETIME_S: Final = 30.0
 """A shard that is connected this much later did not need it. Earlier, a loss may be undetected."""
 _OVERRIDE_CHECK_INTERVAL_S: Final = 3.0
+_EPOCH_SKIP_LIMIT: Final = 256
+_REPORT_INTERVAL_S: Final = 8.0
 _FIXED_BYTES: Final = 6500
 _MAX_DEFERRED_COUNT: Final = 24
 _READ_BYTES: Final = 450
@@ -75,7 +77,10 @@ class Shard:
         """By scout, when it was last told to wait."""
         self._placer: Placer | None = None
         self._connected_s = self._override_check_s = now
+        self._report_s = now
         self._override_seen_s = math.inf
+        self._has_boot_override = True
+        """False once this boot has seen the disk without an override."""
         self._applied_counts: deque[list[int]] = deque(maxlen=_RATE_WINDOW_S)
         """[second, deltas applied in it]."""
 
@@ -186,6 +191,11 @@ class Shard:
                 self._paused_s.clear()
                 placer.leader.has_paused_clients = False
         self._check_override(now)
+        if now >= self._report_s and group.needs_operator(now):
+            self._report_s = now + _REPORT_INTERVAL_S
+            self._context.send_message(
+                TABLET_ID, self.create_report(), key=("copy", self.log.group)
+            )
         if self._writes:
             self._context.counters["expired_grants"] += self._writes.grants.expire_writers(now)
 
@@ -229,15 +239,14 @@ class Shard:
             return
         context, log = self._context, self.log
         self._override_check_s = now + _OVERRIDE_CHECK_INTERVAL_S
-        context.release_snapshot()
         try:
             override = OVERRIDES.read(context.database, log.group, 0)
         except CorruptRecordError:  # No restart would repair it. The operator must decide again.
             OVERRIDES.delete(context.database, log.group, 0)
             return
-        context.release_snapshot()  # A write in a snapshot that `recover` has outdated would fail.
         self._override_seen_s = min(self._override_seen_s, now) if override else math.inf
         if override is None:
+            self._has_boot_override = False
             return
         is_expired = is_connected and now - self._override_seen_s > _OVERRIDE_LIFETIME_S
         if not is_expired and is_override_valid(override, context.node_id, log.record):
@@ -245,8 +254,12 @@ class Shard:
                 due_s = self._connected_s + _OVERRIDE_DELAY_S
                 self._override_check_s = min(self._override_check_s, due_s)
                 return
-            self.group.record_client_epoch(now, override.known_epoch)
+            known_epoch = max(override.known_epoch, log.epoch)
+            if self._has_boot_override:  # On an old disk, it may have begun the next epoch before.
+                known_epoch += context.replica_count + context.random.randrange(_EPOCH_SKIP_LIMIT)
+            self.group.record_client_epoch(now, known_epoch)
             self.group.force_leadership(now)
+        self._override_seen_s = math.inf
         OVERRIDES.delete(context.database, log.group, 0)
 
     def _choose_restore_target(self, now: float) -> int:
