@@ -7,6 +7,7 @@ from typing import Final, NamedTuple
 
 from tilemesh.model.scene_model import SceneModel
 from tilemesh.nodes.tablet.store import StoredView, TabletStore
+from tilemesh.replication.storage.formats import LaterFormatError, UnknownFormatError
 from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.scenario.errors import ScenarioError
 
@@ -64,6 +65,6 @@ def _open_store(directory: RunDirectory) -> Iterator[TabletStore | None]:
         is_empty = database.execute("PRAGMA user_version").fetchone() == (0,)
         try:
             store = None if is_empty else TabletStore(database)
-        except ValueError as error:
+        except (LaterFormatError, UnknownFormatError) as error:
             raise ScenarioError(f"{directory.get_database_path(TABLET_NAME)}: {error}") from error
         yield store
