@@ -8,6 +8,8 @@ from contextlib import closing
 import pytest
 
 from tests.disk_calls import PROTOTYPES, fail_calls
+from tests.replication.clients import Client
+from tests.replication.cluster import start_cluster
 from tests.replication.fakes import flip_bit
 from tests.replication.test_disk_faults import FileDisk, assert_all_replicas_are_intact
 from tilemesh.replication.storage import store
@@ -119,3 +121,22 @@ def test_replica_starts_with_any_damaged_byte_of_its_schema(cluster, tmp_path, b
         assert cluster.get_status(1)["shards"], offset
         for file_path in tmp_path.iterdir():
             file_path.unlink()
+
+
+@pytest.mark.parametrize("role", ["leader", "member", "witness"])
+def test_voter_whose_disk_fails_in_an_idle_shard_is_replaced(role):
+    cluster = start_cluster(replica_count=10)
+    Client(cluster).write_versions(3)
+    cluster.run_for(30)
+    configuration = cluster.get_configuration()
+    witnesses = set(configuration.list_voter_ids()) - set(configuration.members)
+    failed = {
+        "leader": cluster.find_leader(),
+        "member": cluster.list_followers()[0],
+        "witness": max(witnesses),
+    }[role]
+    cluster.replicas[failed].disk.is_failing = True
+    cluster.run_until(
+        lambda: cluster.is_healthy() and failed not in cluster.get_configuration().list_voter_ids(),
+        180 if role == "witness" else 90,
+    )

@@ -48,6 +48,7 @@ from tilemesh.replication.storage.tiles import TileStore
 from tilemesh.replication.validation import is_valid_peer_message
 from tilemesh.replication.wire import (
     CopyQuery,
+    DiskFailure,
     ForceRecovery,
     RestoreReply,
     RestoreRequest,
@@ -109,6 +110,9 @@ class ReplicationService:
     def handle_message(self, now: float, source: int, message: Message) -> None:
         """The driver calls `poll` afterwards, which sends the replies."""
         if not self._is_open:
+            if isinstance(message, Heartbeat):  # The answer promises nothing, so it needs no sync.
+                payload = encode_message(DiskFailure(message.group, message.term))
+                self._context.mesh.send(now, source, payload, TrafficClass.CONTROL)
             return
         self._now = self._deadline_s = now
         try:

@@ -105,6 +105,13 @@ class GapReply(GroupMessage, frozen=True, tag=71):
     """The gap's last entries, the last first. A leader that lacks its end entry sends none."""
 
 
+class DiskFailure(GroupMessage, frozen=True, tag=72):
+    """Answers a heartbeat, since an idle leader takes any frame of the sender for a sign of life.
+
+    The leader then asks for a reply, and replaces the sender unless its disk works again.
+    """
+
+
 MESSAGE_TYPES: Final = (
     ReadRequest,
     ReadReply,
@@ -127,6 +134,7 @@ MESSAGE_TYPES: Final = (
     ForceRecovery,
     GapQuery,
     GapReply,
+    DiskFailure,
     RestoreRequest,
     RestoreReply,
 )

@@ -27,7 +27,14 @@ from tilemesh.replication.storage.records import CorruptRecordError
 from tilemesh.replication.storage.shard_log import ShardLog
 from tilemesh.replication.storage.store import OVERRIDES
 from tilemesh.replication.storage.tiles import TileStore
-from tilemesh.replication.wire import CopyReport, GapQuery, GapReply, RestoreReply, RestoreRequest
+from tilemesh.replication.wire import (
+    CopyReport,
+    DiskFailure,
+    GapQuery,
+    GapReply,
+    RestoreReply,
+    RestoreRequest,
+)
 
 ClientMessage = ReadRequest | Submit | OutcomeQuery | Release
 
@@ -167,6 +174,9 @@ class Shard:
             self._gap_repair.handle_query(source, message, is_leader=bool(self.group.leader))
         elif isinstance(message, GapReply):
             self._gap_repair.handle_reply(now, source, message)
+        elif isinstance(message, DiskFailure):
+            if self.group.leader:
+                self.group.leader.poll_followers(now, 0)
         elif self.log.gap and isinstance(message, Append | Heartbeat):
             if message.term >= self.log.term:  # Its entries would replace those after the gap.
                 self._gap_repair.leader = source

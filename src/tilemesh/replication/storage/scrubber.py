@@ -6,7 +6,6 @@ from typing import Final
 from tilemesh.replication.context import ReplicaContext
 from tilemesh.replication.storage import store
 from tilemesh.replication.storage.failures import drop_page_cache
-from tilemesh.replication.storage.records import CorruptRecordError
 from tilemesh.replication.storage.shard_log import ShardLog
 
 _PASS_INTERVAL_S: Final = 20.0
@@ -43,15 +42,11 @@ class Scrubber:
     def _verify_shards(self, logs: list[ShardLog]) -> Iterator[int]:
         """Yield the size of each verified record. No cursor stays open in between."""
         database = self._context.database
-        self._context.sync_disk()  # Fails if the file has been deleted.
         drop_page_cache(database)
         for log in logs:
             if log.gap:
                 continue
-            try:
-                store.read_shard_record(database, log.group)
-            except CorruptRecordError:
-                log.save_record()
+            log.save_record()  # Repairs the record, and shows a disk that fails or is deleted.
             index = 0
             while (index := index + 1) <= log.last_index:
                 yield log.estimate_entry_bytes(log.read_entry(index))
