@@ -88,7 +88,7 @@ def run_planned_nodes(
     from tilemesh.runtime.processes.warm_up import warm_kernels
     from tilemesh.viewer.endpoint import create_endpoint
     from tilemesh.viewer.server import create_viewer_hook
-    from tilemesh.world.world import build_world
+    from tilemesh.world.world import build_planned_world
 
     config, directory = read_config(config_path)
     tablet_hook = None
@@ -98,7 +98,7 @@ def run_planned_nodes(
         typer.echo(f"Tablet: {endpoint.url}")
     with report_compilation():
         with compile_in_background():
-            world = build_world(directory.read_scenario())
+            world = build_planned_world(directory.read_scenario(), directory.read_plan())
         warm_kernels(Mission(world, directory.read_plan(), directory.path, RunOptions()))
     mission_s = (time.time() - config.start_unix_s) * config.speed
     typer.echo(f"Starting {len(config.node_ids)} nodes at mission time {mission_s:.0f} s")

@@ -17,7 +17,7 @@ from tilemesh.world.building import Building
 from tilemesh.world.mesh_import.files import read_mesh_file
 from tilemesh.world.world import (
     World,
-    build_world,
+    build_planned_world,
     compute_search_bounds,
     create_grid,
     load_building,
@@ -36,7 +36,7 @@ def rebuild_world(directory: RunDirectory) -> World:
     if scenario.building.kind == "mesh" and run.building_digest is None and truth_path.exists():
         world = plan_world(scenario, _read_flown_mesh(scenario, plan, truth_path))
     else:
-        world = build_world(scenario)
+        world = build_planned_world(scenario, plan)
     if world.is_recording:
         # Releases differ in the readings that they count as stray, and so in the bounds.
         world.grid = plan.grid

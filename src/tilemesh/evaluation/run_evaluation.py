@@ -1,5 +1,6 @@
 """Evaluates a finished run directory, and writes its result files."""
 
+import math
 import sqlite3
 from pathlib import Path
 from typing import Final
@@ -35,6 +36,7 @@ from tilemesh.world.real_site import check_has_model
 
 REPORT_NAME: Final = "report.json"
 SCORES_NAME: Final = "scores.jsonl"
+_REFERENCE_TOLERANCE: Final = 0.0005
 
 
 def evaluate_run(path: str | Path) -> Report:
@@ -45,6 +47,7 @@ def evaluate_run(path: str | Path) -> Report:
     plan = directory.read_plan()
     check_model(directory, SceneModel(plan.merge_rule))
     truth = create_run_truth(rebuild_world(directory), directory, list_outages(plan, run))
+    _check_reference(truth, directory)
     return finish_evaluation(TabletScorer(truth, directory), directory)
 
 
@@ -85,6 +88,19 @@ def finish_evaluation(tablet: TabletScorer, directory: RunDirectory) -> Report:
 
 def read_report(directory: RunDirectory) -> Report:
     return read_versioned_json(directory.path / REPORT_NAME, Report, REPORT_FORMAT_VERSION)
+
+
+def _check_reference(truth: GroundTruth, directory: RunDirectory) -> None:
+    """Releases plan other flights through some meshes, also with the same grid and stations."""
+    if truth.world.scenario.building.kind != "mesh" or directory.read_run().building_digest:
+        return
+    if (directory.path / REPORT_NAME).exists():
+        count, stored_count = len(truth.reference), read_report(directory).reference_point_count
+        if not math.isclose(count, stored_count, rel_tol=_REFERENCE_TOLERANCE):
+            raise ScenarioError(
+                f"this release plans other flights than {directory.path} flew: they see {count:,} "
+                f"points, not {stored_count:,}. Use its stored report, or the release that flew it"
+            )
 
 
 def list_outages(plan: MissionPlan, run: RunRecord) -> list[Outage]:

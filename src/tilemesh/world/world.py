@@ -233,6 +233,21 @@ def build_world(scenario: Scenario) -> World:
     return plan_world(scenario, load_building(scenario))
 
 
+def build_planned_world(scenario: Scenario, plan: MissionPlan) -> World:
+    """Keep the floors and the entrance of `plan`, which releases infer differently from a mesh."""
+    if scenario.building.kind != "mesh":
+        return build_world(scenario)
+    building = load_building(scenario)
+    low = building.bounds[0] if scenario.building.search_bounds else plan.grid.origin
+    building = replace(
+        building,
+        bounds=(low, building.bounds[1]),
+        floor_levels_m=plan.floor_levels_m,
+        entrance=plan.entrance,
+    )
+    return plan_world(scenario, building)
+
+
 def plan_world(scenario: Scenario, building: Building) -> World:
     """Return the world of a generated or loaded building."""
     search_bounds = compute_search_bounds(scenario, building)

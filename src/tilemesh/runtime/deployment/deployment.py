@@ -50,6 +50,7 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     speed: Annotated[float, msgspec.Meta(gt=0)]
     flight_checksum_m: float
     """Each host plans the flights again; this shows whether it got the same ones."""
+    building_digest: str | None = None
     hosts: tuple[Host, ...]
     node_hosts: tuple[int, ...]
     """Each node's index into `hosts`."""
@@ -88,6 +89,7 @@ def plan_deployment(
         start_unix_s=time.time() + start_in_s,
         speed=options.speed or 1.0,
         flight_checksum_m=_compute_flight_checksum(world),
+        building_digest=world.building.compute_digest(),
         hosts=tuple(hosts),
         node_hosts=node_hosts,
     )
@@ -124,9 +126,19 @@ def run_config(path: Path, world: World, options: RunOptions = DEFAULT_OPTIONS) 
     """Run the nodes of the config at `path` until the mission ends, from their present disks."""
     config, directory = read_config(path)
     plan = directory.read_plan()
+    if directory.read_plan_version() == 1:
+        raise ScenarioError(f"{directory.path} was planned by the first release; plan it again")
+    if config.building_digest not in (None, world.building.compute_digest()):
+        raise ScenarioError(
+            f"{world.scenario.building.path} differs from the file that {directory.path} was "
+            "planned with"
+        )
     flight_error_m = abs(_compute_flight_checksum(world) - config.flight_checksum_m)
     rebuilt = msgspec.structs.replace(
-        world.create_mission_plan(plan.key), node_hosts=plan.node_hosts, model_hash=plan.model_hash
+        world.create_mission_plan(plan.key),
+        node_hosts=plan.node_hosts,
+        model_hash=plan.model_hash,
+        has_floor_shards=plan.has_floor_shards,
     )
     if rebuilt != plan or flight_error_m > _FLIGHT_TOLERANCE_M:
         raise ScenarioError(
