@@ -20,7 +20,8 @@ independent test of storage flipped one bit of a newest view: the finished map l
    two fields are damaged.
 
 The index also lets a tablet that starts on a damaged page keep the newest view of every tile that is on another page. Before, it
-started empty, also when no drone was left to refill it.
+started empty, also when no drone was left to refill it. A rebuild also keeps the intact earlier views, from which the time slider
+and the "Changed" warnings come. Only the last status is kept.
 
 ## Cost and limits
 

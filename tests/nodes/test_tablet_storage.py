@@ -107,6 +107,9 @@ def test_damaged_page_costs_a_starting_tablet_only_the_views_on_it(path):
         versions = read_versions(path)
         assert set(versions.values()) == {5}
         assert len(versions) >= 72 - 4096 // 200
+        with closing(MapArchive(path.parent)) as archive:
+            earlier_views = archive.read_snapshot(at_s=4).views.values()
+        assert sum(view.version == 4 for view in earlier_views) >= 72 - 4096 // 200
 
 
 def test_tablet_that_cannot_open_its_disk_starts_once_it_can(start_swarm):
@@ -188,3 +191,12 @@ def test_reader_serves_its_views_while_a_new_database_cannot_be_written(path):
         disk.quarantine()
         disk.sync()
         assert archive.read_snapshot() == snapshot
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SQLite needs room for its WAL index")
+def test_tablet_starts_on_a_disk_without_any_room(start_swarm):
+    swarm = start_swarm()
+    swarm.simulator.kill_node(TABLET_ID)
+    with fail_calls("pwrite", range(10**9), errno.ENOSPC):
+        swarm.simulator.start_node(TABLET_ID)
+    assert swarm.simulator.hosts[TABLET_ID]._has_node

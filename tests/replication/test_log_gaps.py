@@ -132,3 +132,14 @@ def test_no_delta_is_lost_to_overlapping_damage_and_restarts_under_load(seed):
     for node_id in (cluster.find_leader(), *cluster.list_followers()):
         deltas = store.read_log(cluster.replicas[node_id].disk.database, 0)
         assert len({delta.submit.delta_id for delta in deltas}) > delta_count
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a recovery ends at the first gap")
+def test_recovery_of_a_lone_log_keeps_the_deltas_after_its_gap(cluster, stopped_replicas):
+    damage_entries(stopped_replicas[0], 3)
+    cluster.allows_divergence = True
+    cluster._commits.clear()
+    cluster.start_replica(1)
+    cluster.get_group(1).force_leadership(cluster.now)
+    cluster.run_for(30)
+    assert len(list(store.read_log(stopped_replicas[0].disk.database, 0))) >= 7

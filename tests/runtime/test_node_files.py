@@ -3,7 +3,7 @@
 import os
 import shutil
 import sqlite3
-from contextlib import closing
+from contextlib import closing, suppress
 
 import pytest
 
@@ -119,3 +119,17 @@ def test_database_without_permission_is_refused(directories, assert_refused, mon
 def test_installation_with_other_weights_is_refused(directories, assert_refused, monkeypatch):
     monkeypatch.setattr("tilemesh.model.scene_model.compute_digest", lambda _: 0xBAD)
     assert_refused(directories[0], "replica-001", "this installation has model 00000bad")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only its directory names the mission"
+)
+def test_single_history_of_another_mission_is_not_read(directories):
+    host, other = directories
+    for directory in directories:
+        claim_node_files(directory, directory.read_plan(), (0,))
+    other.get_history_path("tablet").write_text('{"t": 1, "node": "tablet", "event": "read"}\n')
+    shutil.copy(other.get_history_path("tablet"), host.get_history_path("tablet"))
+    with suppress(ScenarioError):
+        claim_node_files(host, host.read_plan(), (0,))
+        assert not list(host.read_history("tablet"))

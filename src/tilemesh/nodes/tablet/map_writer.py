@@ -95,14 +95,18 @@ class MapWriter:
             self.newest_views = {view.tile: view for view in store.read_views()}
             self.status = self._synced_status = store.read_status()
 
-    def _salvage_database(self) -> None:
-        """The swarm may be gone, so the intact views may be the last copies."""
+    def _salvage_views(self) -> list[StoredView]:
+        """Return the views for a new database. The swarm has only the newest, and may be gone."""
+        earlier_views: list[StoredView] = []
         with suppress(*DATABASE_ERRORS), closing(copy_to_memory(self._disk.database)) as copy:
             if read_owner(copy) == Owner(self._layout.mission_id, "tablet"):
                 store = TabletStore(copy)
-                self.newest_views = store.salvage_newest_views()
-                self._sequence = max((v.sequence for v in self.newest_views.values()), default=0)
-                self.status = store.read_status()
+                views = self.newest_views = self.newest_views or store.salvage_newest_views()
+                self._sequence = max([self._sequence, *(view.sequence for view in views.values())])
+                stored_views = store.salvage_views(range(self._sequence))
+                earlier_views = [view for view in stored_views if view.tile in views]
+                self.status = self.status or store.read_status()
+        return sorted({*earlier_views, *self._unsynced_views, *self.newest_views.values()})
 
     def _verify_database(self, now: float) -> None:
         """Appends alone never read the older pages."""
@@ -141,9 +145,7 @@ class MapWriter:
         with suppress(sqlite3.Error):
             failure = diagnose_failure(error, self._disk.database, check_database)
             if failure is Failure.DAMAGE:
-                if not self.newest_views:
-                    self._salvage_database()
-                self._unsynced_views = sorted(self.newest_views.values())
+                self._unsynced_views = self._salvage_views()
                 self._synced_status, self._is_initialized = None, False
                 self._disk.quarantine()
                 self.rebuild_count += 1

@@ -8,7 +8,7 @@ import functools
 import logging
 import sqlite3
 import zlib
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import closing, suppress
 from typing import Any, Final, NamedTuple
 
@@ -211,13 +211,15 @@ class TabletStore:
                 query = f"SELECT sequence, CAST(tile AS INTEGER) FROM views {source}"
                 for sequence, tile in self._database.execute(query).fetchall():
                     sequences[tile] = max(sequence, sequences.get(tile, 0))
-        views = {}
-        for tile, sequence in sequences.items():
+        views = self.salvage_views(sequences.values())
+        return {view.tile: view for view in views if sequences.get(view.tile) == view.sequence}
+
+    def salvage_views(self, sequences: Iterable[int]) -> Iterator[StoredView]:
+        """Yield the views of `sequences` that are intact in a database with damaged pages."""
+        for sequence in sequences:
             with suppress(*failures.DATABASE_ERRORS):
-                for row in self._read_view_rows("sequence = ?", sequence):
-                    if row[2] == tile and _is_intact(row[1:7], row[7]):
-                        views[tile] = _decode_view(row)
-        return views
+                rows = self._read_view_rows("sequence = ?", sequence)
+                yield from (_decode_view(row) for row in rows if _is_intact(row[1:7], row[7]))
 
     def has_view(self, view: StoredView) -> bool:
         """Return whether `view` is stored intact."""
