@@ -75,10 +75,10 @@ def build_closed_hole():
     return building
 
 
-def test_last_open_pixel_of_a_hole_is_red_if_an_adjacent_one_has_its_wall():
+def test_last_open_pixel_of_a_hole_has_a_rim_if_an_adjacent_one_has_its_wall():
     building = build_closed_hole()
     building.volume.crossings[21, 21, 5:7] = 0
-    assert (building.compute_plan(1).spaces[20:22, 20:22] == Space.HOLE).all()
+    assert not np.isin(building.compute_plan(1).spaces[20:22, 20:22], WALKABLE_SPACES).any()
 
 
 @pytest.mark.xfail(
@@ -87,3 +87,19 @@ def test_last_open_pixel_of_a_hole_is_red_if_an_adjacent_one_has_its_wall():
 def test_wholly_covered_hole_in_a_deck_is_not_walkable():
     spaces = build_closed_hole().compute_plan(1).spaces
     assert not np.isin(spaces[20:22, 20:22], WALKABLE_SPACES).any()
+
+
+def test_unseen_pixel_at_the_foot_of_a_dock_is_no_hole():
+    building = BoxMap(openings=[(0, 0, 12, 12)])
+    for step in range(4):
+        building.add_box((6 + step / 2, 5, 0), (12, 12, 0.35 + 0.2 * step))
+    building.volume.crossings[40, 19] = 0
+    building.add_face((10, 5.01, 0), (10.25, 5.01, 0), (10, 5.01, 0.5))
+    spaces = building.compute_plan(0).spaces
+    assert spaces[40, 18:21].tolist() == [Space.FREE, Space.UNKNOWN, Space.HOLE]
+
+
+def test_unseen_pixel_with_a_stray_vertical_patch_is_no_hole():
+    building = build_shaft(np.s_[20, 20], has_wall=False)
+    building.add_face((5, 5, -0.05), (5, 5.25, -0.05), (5, 5, 0.2))
+    assert not (building.compute_plan(0).spaces == Space.HOLE).any()

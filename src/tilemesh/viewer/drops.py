@@ -16,8 +16,11 @@ from tilemesh.viewer.tile_geometry import CROSSING_STEPS, FLOOR, IS_UNDERSIDE, W
 from tilemesh.viewer.volume import probe_floor
 
 MIN_DROP_M: Final = 0.5
-_MIN_WALL_DEPTH_M: Final = 0.15
+NO_DROP, POSSIBLE_DROP, SEEN_DROP = range(3)
+_DEEP_WALL_M: Final = 0.3
 """A wall that continues this far below the floor around a gap is the side of a hole."""
+_SHALLOW_WALL_M: Final = 0.15
+"""A wall this deep may be a slab's edge, or the patch of a noisy normal on solid floor."""
 _MIN_CRACK_NEIGHBOR_COUNT: Final = 7
 """The mesh is not watertight: a probe line amid this many pixels of floor may pass a crack."""
 _FLOOR_REACH_CELLS: Final = 0.25
@@ -27,15 +30,15 @@ _ROOM_PIXELS: Final = 3
 
 
 @compile_kernel(nogil=True)
-def has_drop(
+def classify_drop(
     cells: NDArray[np.uint8],
     crossings: NDArray[np.uint8],
     x: int,
     y: int,
     floor: float,
     cell_m: float,
-) -> bool:
-    """Return whether the pixel (x, y) is lower ground or a shaft beside a surface at `floor`.
+) -> int:
+    """Return the evidence that (x, y) is lower ground or a shaft beside a surface at `floor`.
 
     Every cell of a narrow shaft holds some of its wall, so only that wall shows the shaft.
     """
@@ -43,10 +46,10 @@ def has_drop(
     layer = int(floor) + 1
     layer += layer < len(column) and column[layer] != CELL_FREE
     if layer >= len(column) or column[layer] != CELL_FREE:
-        return False
+        return NO_DROP
     surface, free_layer = probe_floor(column, line, layer, 0)
     if surface >= floor - step:
-        return False
+        return NO_DROP
     has_bottom = not (math.isnan(surface) or math.isnan(_find_top(line, surface - 0.1, floor)))
     # A riser ends at the tread below, and the side of a hole continues under all its neighbours.
     lowest_floor, neighbor_count = floor, 0
@@ -56,14 +59,18 @@ def has_drop(
             if not math.isnan(top):
                 lowest_floor, neighbor_count = min(top, lowest_floor), neighbor_count + 1
     if has_bottom and neighbor_count < _MIN_CRACK_NEIGHBOR_COUNT:
-        return True
+        return SEEN_DROP
+    is_over_void = free_layer + 1 <= floor
+    is_opening = is_over_void and has_unseen_gap(cells, crossings, x, y, floor)
+    if _has_wall_below(line, lowest_floor, _SHALLOW_WALL_M if is_opening else _DEEP_WALL_M, cell_m):
+        return SEEN_DROP
     # The overhang can cover all but one pixel of a hole in a deck, and so the pixels at its wall.
-    radius = int(free_layer + 1 <= floor)
+    radius = int(is_over_void)
     for i in _list_window(x, radius, cells.shape[0]):
         for j in _list_window(y, radius, cells.shape[1]):
-            if _has_wall_below(crossings[i, j], lowest_floor, _MIN_WALL_DEPTH_M, cell_m):
-                return True
-    return False
+            if _has_wall_below(crossings[i, j], lowest_floor, _SHALLOW_WALL_M, cell_m):
+                return POSSIBLE_DROP
+    return NO_DROP
 
 
 @compile_kernel(nogil=True)
@@ -125,8 +132,6 @@ def has_unseen_gap(
 
     The overhang can leave two pixels of a hole. Along a wall, rays miss a whole strip of pixels.
     """
-    if not (0 <= x < cells.shape[0] and 0 <= y < cells.shape[1]):
-        return False
     layer = int(floor + _FLOOR_REACH_CELLS)
     ground, body = slice(max(int(floor) - 1, 0), layer + 3), slice(layer + 1, layer + 3)
     if crossings[x, y, ground, FLOOR].any() or (cells[x, y, body] == CELL_OCCUPIED).any():
@@ -159,6 +164,7 @@ def mark_rims(
 ) -> NDArray[np.bool_]:
     """Return the pixels of `floors` beside a drop, those beside an unseen gap, and the drops."""
     marks = np.zeros((3, *floors.shape), np.bool_)
+    is_foot = np.zeros(floors.shape, np.bool_)  # Of a raised edge, and so level with other floor.
     for x, y in np.ndindex(floors.shape):
         if math.isnan(floors[x, y]):
             continue
@@ -166,7 +172,11 @@ def mark_rims(
             for j in _list_window(y, 1, floors.shape[1]):
                 if abs(floors[i, j] - floors[x, y]) * cell_m <= MIN_DROP_M:
                     continue
-                if has_drop(cells, crossings, i, j, float(floors[x, y]), cell_m):
+                evidence = classify_drop(cells, crossings, i, j, float(floors[x, y]), cell_m)
+                marks[1, x, y] |= evidence == POSSIBLE_DROP
+                is_foot[i, j] |= evidence == NO_DROP
+                if evidence == SEEN_DROP:
                     marks[0, x, y] = marks[2, i, j] = True
                 marks[1, x, y] |= has_unseen_gap(cells, crossings, i, j, float(floors[x, y]))
+    marks[2] &= ~is_foot
     return marks

@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 
 from tilemesh.kernels import compile_kernel
 from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED
-from tilemesh.viewer.drops import has_drop, has_unseen_gap
+from tilemesh.viewer.drops import NO_DROP, SEEN_DROP, classify_drop, has_unseen_gap
 from tilemesh.viewer.tile_geometry import PIXELS_PER_CELL
 from tilemesh.viewer.volume import find_run_end, probe_ceiling, probe_floor, probe_obstacle
 
@@ -176,7 +176,10 @@ def _bridge_cracks(
             layer = int(floor / cell_m)
             top_m = (find_run_end(cells[x, y], layer + 1) + 1) * cell_m
             is_solid = cells[x, y, layer] == CELL_OCCUPIED and top_m >= ceilings[x, y, z]
-            if is_solid and not has_drop(cells, crossings, x, y, floor / cell_m, cell_m):
+            if (
+                is_solid
+                and classify_drop(cells, crossings, x, y, floor / cell_m, cell_m) == NO_DROP
+            ):
                 floors[x, y, z] = floor
 
 
@@ -324,7 +327,8 @@ def mark_drop_edges(
                 continue
             i, j = x + _MOVE_OFFSETS[move, 0], y + _MOVE_OFFSETS[move, 1]
             if 0 <= i < floors.shape[0] and 0 <= j < floors.shape[1]:
-                if has_drop(cells, crossings, i, j, float(floors[x, y, z]) / cell_m, cell_m):
+                height = float(floors[x, y, z]) / cell_m
+                if classify_drop(cells, crossings, i, j, height, cell_m) == SEEN_DROP:
                     edges[x, y, z] |= 1 << move
                 column = cells[i, j]
                 layer = min(int(floors[x, y, z] / cell_m) + 1, len(column) - 1)
@@ -351,11 +355,12 @@ def mark_unseen_edges(
     is_edge = np.zeros(floors.shape, np.bool_)
     for x, y, z in np.ndindex(floors.shape):
         for move in range(0 if math.isnan(floors[x, y, z]) else UP):
-            if graph.links[x, y, z, move] == NO_LINK:
-                i, j = x + _MOVE_OFFSETS[move, 0], y + _MOVE_OFFSETS[move, 1]
-                is_edge[x, y, z] |= has_unseen_gap(
-                    cells, crossings, i, j, float(floors[x, y, z]) / cell_m
-                )
+            i, j = x + _MOVE_OFFSETS[move, 0], y + _MOVE_OFFSETS[move, 1]
+            is_inside = 0 <= i < floors.shape[0] and 0 <= j < floors.shape[1]
+            if is_inside and graph.links[x, y, z, move] == NO_LINK:
+                floor = float(floors[x, y, z]) / cell_m
+                is_edge[x, y, z] |= has_unseen_gap(cells, crossings, i, j, floor)
+                is_edge[x, y, z] |= classify_drop(cells, crossings, i, j, floor, cell_m) != NO_DROP
     return is_edge
 
 
