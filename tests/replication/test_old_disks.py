@@ -5,6 +5,7 @@ import pytest
 from tests.replication.clients import Client, create_read, create_submit
 from tests.replication.cluster import start_cluster
 from tilemesh.replication.raft.leader import WITNESS_NOTICE_INTERVAL_S
+from tilemesh.replication.storage.store import mark_state_lost
 
 
 def read_version(cluster):
@@ -78,3 +79,20 @@ def test_two_members_elect_a_leader_although_one_has_lost_its_shard_record(damag
     for node_id in (1, 2):
         cluster.start_replica(node_id)
     assert read_version(cluster) >= 2
+
+
+def test_salvaged_log_does_not_take_its_uncommitted_end_for_committed(cluster, client):
+    client.write_versions(2)
+    leader = cluster.find_leader()
+    cluster.cut_links = cluster.list_boundary_links({leader})
+    assert client.send_request(leader, create_submit(client.node_id, 50, base_version=2)) == []
+    cluster.crash_replica(leader)
+    disk = cluster.replicas[leader].disk
+    mark_state_lost(disk.database, 0)
+    disk.sync()
+    cluster.start_replica(leader)
+    cluster.run_for(20)
+    assert cluster.replicas[leader].service.get_tile_version(0) <= 2
+    cluster.cut_links.clear()
+    cluster.run_until(cluster.is_healthy, 60)
+    assert read_version(cluster) == 2

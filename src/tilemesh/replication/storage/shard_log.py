@@ -48,7 +48,8 @@ class ShardLog(Log[Submit]):
         if has_corrupt_end or self.record.applied_index > last_intact_index:
             self.is_repaired = is_lost = True
         self.record.term = max(self.record.term, self.end[0])
-        self.advance_commit(min(self.record.applied_index, self.last_index))
+        if self.record.applied_index != store.UNKNOWN_APPLIED_INDEX:
+            self.advance_commit(min(self.record.applied_index, self.last_index))
         self.incarnation = Incarnation(context.node_id, self.record.copy_id, context.nonce)
         if is_lost:
             self.record.has_lost_state = True

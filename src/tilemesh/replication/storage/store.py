@@ -31,6 +31,8 @@ FORMAT_VERSION: Final = 5
 OLDEST_FORMAT_VERSION: Final = 2
 """The readers accept it too. Its shards had other tiles, so no replica can continue from it."""
 FORMAT: Final = DatabaseFormat("replica", FORMAT_VERSION, (OLDEST_FORMAT_VERSION,))
+UNKNOWN_APPLIED_INDEX: Final = 2**32
+"""Beyond any log, so the shard opens with lost state. It says nothing of what is committed."""
 
 
 class ShardRecord(msgspec.Struct, array_like=True):
@@ -161,7 +163,9 @@ def mark_state_lost(database: sqlite3.Connection, shard: int) -> None:
     """An applied index beyond the log's end marks the state as lost."""
     with suppress(CorruptRecordError):
         record = read_shard_record(database, shard)
-        SHARDS.write(database, shard, 0, msgspec.structs.replace(record, applied_index=2**32))
+        SHARDS.write(
+            database, shard, 0, msgspec.structs.replace(record, applied_index=UNKNOWN_APPLIED_INDEX)
+        )
 
 
 def erase_database(database: sqlite3.Connection) -> None:
