@@ -64,3 +64,8 @@ On real processes, all shards of the three cases above now have a leader, and ac
 `tests/replication/test_reserves.py`: 22 of its first 32 fault sequences stalled before the fix. It also checks, for every state of up to
 six nodes, that any two quorums share a node that remembers. `tests/faults/test_lost_tablet.py` now requires progress of seeds
 910005 and 7320175, and of a wipe 0.1 s after the tablet's destruction.
+
+## Cost
+
+Simulated `field-demo` on seeds 8821 to 8823 was usable at 60, 60 and 75 s before, and at 70, 65 and 60 s afterwards, with clean
+audits. All nodes sent 20.9 MB in the three missions before, and 20.6 MB afterwards. The later code includes other fixes of the same release.

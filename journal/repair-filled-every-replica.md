@@ -18,7 +18,8 @@ the other factor of two is for growth. A shard for which no replica has room goe
 | Before | 12 | 2,999 | 0 |
 | After | 4 | 3,552 | 285 |
 
-Four more replicas were nearly full at the end, from the growth of shards that had fitted when they came.
+Four more replicas were nearly full at the end, from the growth of shards that had fitted when they came. On real
+processes, two replicas became full, and 325 deltas were acknowledged in the last 60 s.
 
 We rejected a fixed limit of half the flash for new copies, which would abandon a copy that crosses it and refuse small shards too.
 We did not delete former members' logs: a former member's configuration may be outdated, and its log the last copy.
