@@ -1,4 +1,4 @@
-"""A mesh run of the first release, which inferred other bounds and floors, is scored again."""
+"""Mesh runs of the first release, which inferred other bounds and floors, are scored again."""
 
 import tarfile
 from pathlib import Path
@@ -9,15 +9,45 @@ import trimesh
 from tilemesh import api
 
 
-@pytest.mark.parametrize("scale", [1, 2], ids=["unchanged", "edited"])
-def test_mesh_run_is_scored_against_the_building_that_it_flew(tmp_path, monkeypatch, scale):
-    with tarfile.open(Path(__file__).with_name("mesh-run-0.1.0.tar.xz")) as archive:
-        archive.extractall(tmp_path, filter="data")
+@pytest.fixture
+def extract_run(tmp_path, monkeypatch):
+    def extract_archive(name):
+        with tarfile.open(Path(__file__).with_name(f"{name}-run-0.1.0.tar.xz")) as archive:
+            archive.extractall(tmp_path, filter="data")
+        return api.Mission(tmp_path / "run")
+
     monkeypatch.chdir(tmp_path)  # `building.path` is relative.
-    trimesh.load("building.ply").apply_scale(scale).export("building.ply")
-    expected = api.Mission(tmp_path / "run").report
-    report = api.evaluate_mission(tmp_path / "run").report
+    return extract_archive
+
+
+def check_scores(mission):
+    expected = mission.report
+    report = api.evaluate_mission(mission.directory).report
     assert report.is_clean
     assert report.reference_point_count == expected.reference_point_count
     assert report.flight_bound_s == expected.flight_bound_s
     assert report.recall_min == pytest.approx(expected.recall_min, abs=0.001)
+
+
+@pytest.mark.parametrize("scale", [1, 2], ids=["unchanged", "edited"])
+def test_mesh_run_is_scored_against_the_building_that_it_flew(extract_run, scale):
+    mission = extract_run("mesh")
+    trimesh.load("building.ply").apply_scale(scale).export("building.ply")
+    check_scores(mission)
+
+
+def test_run_with_other_flights_keeps_its_report(extract_run):
+    path = extract_run("rubble").directory / "report.json"
+    expected = path.read_bytes()
+    with pytest.raises(api.ScenarioError, match="plans other flights"):
+        api.evaluate_mission(path.parent)
+    assert path.read_bytes() == expected
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=api.ScenarioError,
+    reason="the first release stored no flights, and planned others through narrow spaces",
+)
+def test_run_with_other_flights_is_scored_again(extract_run):
+    check_scores(extract_run("rubble"))

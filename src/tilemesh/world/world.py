@@ -234,18 +234,21 @@ def build_world(scenario: Scenario) -> World:
 
 
 def build_planned_world(scenario: Scenario, plan: MissionPlan) -> World:
-    """Keep the floors and the entrance of `plan`, which releases infer differently from a mesh."""
-    if scenario.building.kind != "mesh":
-        return build_world(scenario)
-    building = load_building(scenario)
-    low = building.bounds[0] if scenario.building.search_bounds else plan.grid.origin
-    building = replace(
-        building,
-        bounds=(low, building.bounds[1]),
-        floor_levels_m=plan.floor_levels_m,
-        entrance=plan.entrance,
-    )
-    return plan_world(scenario, building)
+    """Keep the floors of `plan`, and a mesh's entrance, which releases infer differently."""
+
+    def apply_floors(building: Building) -> Building:
+        low = building.bounds[0] if scenario.building.search_bounds else plan.grid.origin
+        bounds = low, building.bounds[1]
+        return replace(building, bounds=bounds, floor_levels_m=plan.floor_levels_m)
+
+    if scenario.building.kind == "mesh":
+        building = apply_floors(load_building(scenario))
+        return plan_world(scenario, replace(building, entrance=plan.entrance))
+    if scenario.building.kind == "recording":
+        recording = Recording(scenario)
+        building = apply_floors(recording.create_building())
+        return World(scenario, building, recording.create_flight_plan(), recording)
+    return build_world(scenario)
 
 
 def plan_world(scenario: Scenario, building: Building) -> World:
