@@ -45,4 +45,4 @@ quorum. If they are only down, it says to restart them; if a quorum is running, 
 
 ## Limits
 
-One cause is named. With six scouts out of range for 29 s of a 64 s wait, the report says "the mesh", and lists the fault further down.
+One cause is named. Where none has enough evidence, the report [lists the candidates](mesh-blamed-by-elimination.md).

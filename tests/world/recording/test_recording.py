@@ -3,12 +3,14 @@ import re
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 from PIL import Image
 
 from tests.sample_data import get_sample_path
 from tests.world.recording.captures import open_world
 from tests.world.recording.tum_directory import BUILDING, write_recording
-from tilemesh.api import run_mission
+from tilemesh.api import evaluate_mission, run_mission
+from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.scenario.loader import load_scenario
 from tilemesh.world.inspection.checks import check_mission
@@ -195,3 +197,8 @@ def test_swarm_maps_a_recording(scenario_path):
     assert (report["valid"], report["violations"]) == (True, [])
     assert report["time_to_usable_s"] is not None
     assert min(report["precision_min"], report["recall_min"]) >= 0.9
+
+    directory = RunDirectory(output_directory)  # The first release put the floor at the bottom.
+    plan = directory.read_plan()
+    directory.write_plan(replace(plan, floor_levels_m=(plan.grid.origin[2],)))
+    assert evaluate_mission(output_directory).report.final_recall == report["final_recall"]
