@@ -4,7 +4,7 @@ import math
 
 import pytest
 
-from tilemesh.nodes.feed_messages import POSITION_UNIT_M, PositionReport
+from tilemesh.nodes.feed_messages import POSITION_UNIT_M, DroneFlag, PositionReport
 from tilemesh.nodes.tablet.contacts import ContactTable
 from tilemesh.nodes.tablet.store import SwarmStatus
 from tilemesh.protocol.flight_report import decode_flight_report, encode_flight_report
@@ -23,8 +23,8 @@ PLAN = MissionPlan(
 RELAY, SCOUT = 1, 5
 
 
-def record_position(contacts, t, node_id, position, phase=FlightPhase.FLYING):
-    code = encode_flight_report(FlightState(phase, 0, math.inf, False))
+def record_position(contacts, t, node_id, position, phase=FlightPhase.FLYING, flags=0):
+    code = encode_flight_report(FlightState(phase, 0, math.inf, False)) | flags
     entry = (node_id, 0, *(round(value / POSITION_UNIT_M) for value in position), code)
     contacts.record_report(t, RELAY, PositionReport((entry,)))
     contacts.record_silences(t)
@@ -111,12 +111,51 @@ def test_silent_floor_is_probed_only_while_no_drone_is_on_it():
     for t in (1, 6):
         record_position(contacts, t, SCOUT, (10, 10, 7))
     contacts.record_silences(30)
-    assert (list(contacts.floor_silence_s), contacts.list_probe_tiles()) == ([2], [])
+    assert (list(contacts.floor_silence_s), contacts.list_probe_tiles(30)) == ([2], [])
     record_position(contacts, 31, SCOUT, (10, 10, 4))
-    (tile,) = contacts.list_probe_tiles()
+    (tile,) = contacts.list_probe_tiles(31)
     assert math.dist(PLAN.grid.get_tile_center(tile), (10, 10, 7.5)) <= 6
     for t in (36, 41):
         record_position(contacts, t, SCOUT, (10, 10, 7))
     record_position(contacts, 46, SCOUT, (10, 10, 4))
     assert 2 not in contacts.floor_silence_s
-    assert contacts.list_probe_tiles() == []
+    assert contacts.list_probe_tiles(46) == []
+
+
+def test_floor_whose_scouts_stay_silent_is_probed_although_its_relay_answers():
+    contacts = ContactTable(PLAN, None)
+    for t in (1, 6):
+        record_position(contacts, t, SCOUT, (10, 10, 7))
+    for t, expected_count in [(55, 0), (65, 1)]:
+        record_position(contacts, t, RELAY, (4, 4, 6), FlightPhase.LANDED)
+        assert len(contacts.list_probe_tiles(t)) == expected_count
+
+
+def test_wiped_tablet_probes_a_mapped_floor_that_it_has_not_heard():
+    contacts, tile = ContactTable(PLAN, None, is_restarted=True), PLAN.grid.get_tile_id(1, 1, 2)
+    contacts.record_observation([tile], 40)
+    for t, expected in [(200, []), (205, []), (220, [tile])]:
+        record_position(contacts, t, SCOUT, (4, 4, 1))
+        assert contacts.list_probe_tiles(t) == expected
+
+
+def test_positions_that_a_relay_carries_out_of_a_floor_prove_no_contact():
+    contacts = ContactTable(PLAN, None)
+    for t in (40, 45):
+        record_position(contacts, t, SCOUT, (4, 4, 4))
+    record_position(contacts, 70, RELAY, (4, 4, 2))
+    record_position(contacts, 75, RELAY, (4, 4, 4))
+    for t in (77, 82):
+        record_position(contacts, t, SCOUT, (4, 4, 4), flags=DroneFlag.CARRIED)
+    assert contacts.floor_silence_s == {1: 45}
+
+
+def test_backlog_lasts_until_its_shard_reports_or_another_scout_has_looked():
+    contacts = ContactTable(PLAN, None)
+    entries = ((SCOUT, 0, 40, 40, 2, 0), (SCOUT + 1, 0, 40, 40, 2, 0))
+    contacts.record_report(10, RELAY, PositionReport(entries, ((SCOUT, (0, 7)), (6, (5, 5)))))
+    contacts.record_report(15, RELAY, PositionReport(entries[:1]))
+    assert contacts.list_backlog_tiles(lambda _: 14) == {0, 1, 5, 6, 7}
+    assert contacts.list_backlog_tiles(lambda _: 16) == {5}
+    record_position(contacts, 40, SCOUT, (22, 2, 1))
+    assert contacts.list_backlog_tiles(lambda _: 40) == set()

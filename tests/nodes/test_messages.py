@@ -45,6 +45,7 @@ def test_only_coded_deltas_coded_views_and_tables_of_flags_are_opaque():
     sector_tables = {f"Update.{name}" for name in table_names}
     tables = {
         "FeedStatus.outdated_mask",
+        "FeedStatus.unacknowledged_mask",
         "Coverage.levels",
         "Digest.versions",
         "Opening.mask",

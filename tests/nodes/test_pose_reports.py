@@ -127,10 +127,11 @@ def test_uncertainty_is_repeated_until_stored_and_survives_a_restart(start_swarm
     swarm = start_swarm("sensor.pose_drift_m=0.05")
     swarm.accept_delivery = lambda envelope: not isinstance(envelope.message, PoseReport)
     swarm.run_for(45)
-    assert not swarm.get_node(TABLET_ID)._poses.encode_uncertainties()
+    assert not swarm.get_node(TABLET_ID)._poses._codes
     swarm.accept_delivery = lambda envelope: True
     swarm.drain()
     assert {e.destination for e in swarm.list_deliveries(PoseAck)} == set(swarm.scout_ids)
+    assert all(map(any, zip(*swarm.get_node(TABLET_ID)._poses._codes.values(), strict=True)))
     swarm.restart_node(TABLET_ID)
     assert all(swarm.get_node(TABLET_ID)._poses.encode_uncertainties())
 

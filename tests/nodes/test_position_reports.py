@@ -1,6 +1,6 @@
 import math
 
-from tilemesh.nodes.feed_messages import DroneState, PositionBatch, PositionReport
+from tilemesh.nodes.feed_messages import DroneFlag, DroneState, PositionBatch, PositionReport
 from tilemesh.nodes.navigation.messages import Gossip
 from tilemesh.nodes.position_reporter import compute_silence_timeout
 from tilemesh.nodes.tablet.store import TabletStore
@@ -89,3 +89,15 @@ def test_state_of_an_exploring_scout_shares_the_packet_of_its_gossip(start_swarm
         for kind in (Gossip, DroneState)
     )
     assert len(gossips & states) > 0.6 * len(states) > 0
+
+
+def test_relay_flags_the_states_that_it_has_carried_to_another_floor(start_swarm):
+    swarm = start_swarm("radio.loss=0")
+    swarm.run_for(20)
+    context, scout = swarm.get_node(1)._context, swarm.scout_ids[0]
+    floor = swarm.plan.get_floor(context.platform.get_position()[2])
+    for heard_floor, expected_code in [(floor, 0), (1 - floor, DroneFlag.CARRIED)]:
+        context.reporter._reported_s = 0
+        context.reporter._scouts = {scout: (swarm.now, heard_floor, DroneState(0, 0, 0, 0))}
+        context.reporter._report_scouts(swarm.now)
+        assert context.reporter._reports[-1][2].positions[-1] == (scout, 0, 0, 0, 0, expected_code)

@@ -328,7 +328,8 @@ def test_no_version_goes_back_after_a_rollback_of_the_tablet(swarm, tablet):
     seen_spaces = tablet.read_state("[...state.plan.spaces]")
     swarm.advance_to(235)
     expect(tablet.page.locator("#notices")).to_contain_text("restarted with older data")
-    stored_versions = np.array(tablet.fetch_json("status")["tile_versions"])
+    assert tablet.context.request.get(f"{tablet.url}api/status").status == 503
+    stored_versions = np.array(tablet.fetch_json("status?accepts_rollback=true")["tile_versions"])
     assert 0 < stored_versions[2] < seen_versions[2]
     tablet.wait_for_state("state.plan.t === 235")
     assert (tablet.read_state("state.status.tile_versions") >= seen_versions).all()

@@ -125,3 +125,21 @@ def test_tile_mapped_from_below_is_not_current_until_its_floor_is_heard():
     trust = assess_at_100_s([create_report(95, 0), create_report(95, 1)])
     assert (trust.cut_off_floors, trust.unheard_floors) == ({}, [2])
     assert trust.states == [Freshness.CURRENT] * 8 + [Freshness.STALE] * 4
+
+
+@pytest.mark.parametrize(("joined_s", "expected"), [(90, True), (10, False)])
+def test_lone_replica_cannot_save_once_the_launch_is_over(joined_s, expected):
+    names = ("replica-001", "replica-002", "replica-003")
+    reports = [ReportedPosition(names[0], 95, (0, 2, 1))]
+    assert assess_at_100_s(reports, names=names, joined_s=joined_s).can_save == expected
+
+
+def test_floor_with_a_silent_shard_is_stalled_only_while_its_drones_answer():
+    reports = [create_report(t, floor) for floor, t in enumerate([95, 95, 50])]
+    trust = assess_at_100_s(reports, [95, 50, 50])
+    assert (list(trust.cut_off_floors), trust.stalled_floors) == ([1, 2], [1])
+
+
+def test_tile_of_a_late_shard_is_not_called_unmapped():
+    trust = assess_at_100_s([create_report(95, floor) for floor in range(3)], [95, 72, 95], ())
+    assert (trust.states[0], trust.states[4]) == (Freshness.UNMAPPED, Freshness.UNAVAILABLE)

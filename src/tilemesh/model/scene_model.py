@@ -40,6 +40,7 @@ from tilemesh.model.surface.extraction import Surface
 from tilemesh.model.weights import Weights, load_weights
 from tilemesh.protocol.geometry import CELL_FREE, CELL_UNKNOWN, TileGrid
 from tilemesh.protocol.messages import MAX_PAYLOAD_BYTES, Quality
+from tilemesh.protocol.pose_error import NO_POSE_ERROR, PoseError
 
 WORKING_MEMORY_BYTES: Final = 250_000
 """The peak transient memory of any one call, except `extract_surface`, which no drone runs."""
@@ -70,6 +71,7 @@ class DecodedDelta(NamedTuple):
     appearance: Appearance
     times: DeltaTimes | None
     thin_cells: CellSet
+    pose_error: PoseError = NO_POSE_ERROR
 
 
 class SceneModel:
@@ -102,7 +104,11 @@ class SceneModel:
         return TileState.create_blank()
 
     def fit_delta(
-        self, samples: TileSamples, base: TileView, keep_redundant: bool = False
+        self,
+        samples: TileSamples,
+        base: TileView,
+        keep_redundant: bool = False,
+        pose_error: PoseError = NO_POSE_ERROR,
     ) -> FittedDelta:
         """Train on `samples`. Only with `keep_redundant` are patches of `base` sent again."""
         keys = retraction.select_held_keys(base, samples.retracted_patches["key"])
@@ -131,13 +137,15 @@ class SceneModel:
             sections[Section.RETRACTION_TIMES] = time_codec.encode_patch_ticks(
                 keys, samples.retracted_patches, samples.retraction_ticks
             )
+        if any(sections.values()):
+            sections[Section.POSE_ERROR] = pose_error.to_bytes()
         payload = join_sections(sections)
         if len(payload) > MAX_PAYLOAD_BYTES:
             if len(keys):  # The scout finds the other half again after its next read.
                 half = samples.retracted_patches[: len(samples.retracted_patches) // 2]
                 samples = replace(samples, retracted_patches=half)
-                return self.fit_delta(samples, base, keep_redundant)
-            sections = {Section.GEOMETRY: sections[Section.GEOMETRY]}
+                return self.fit_delta(samples, base, keep_redundant, pose_error)
+            sections = {key: sections[key] for key in (Section.GEOMETRY, Section.POSE_ERROR)}
             sections[Section.TIMES] = time_codec.encode_times(times, has_retraction=False)
             payload = join_sections(sections)
         return FittedDelta(payload, kept.sample_count, samples.sample_count - kept.sample_count)
@@ -161,7 +169,8 @@ class SceneModel:
             if data := sections.get(Section.RETRACTION_TIMES):
                 times = times._replace(patch_ticks=time_codec.decode_patch_ticks(data, keys))
         thin_cells = decode_cell_set(sections.get(Section.THIN_CELLS, b""))
-        return DecodedDelta(keys, base, codes, appearance, times, thin_cells)
+        pose_error = PoseError.from_bytes(sections.get(Section.POSE_ERROR, b""))
+        return DecodedDelta(keys, base, codes, appearance, times, thin_cells, pose_error)
 
     def merge_delta(self, state: TileState, base: TileView, payload: bytes) -> TileState:
         """Return the next version of `state`. `base` is the view that `payload` was fitted on."""
@@ -185,7 +194,8 @@ class SceneModel:
         return self._merge_decoded(state, base, delta)
 
     def _merge_decoded(self, state: TileState, base: TileView, delta: DecodedDelta) -> TileState:
-        keys, remaining_base, codes, appearance, times, thin_cells = delta
+        keys, remaining_base, codes, appearance, times, thin_cells, pose_error = delta
+        state = replace(state, pose_error=state.pose_error.merge_error(pose_error))
         # The votes of a scout that did not know a cell to be thin are too weak for a retraction.
         if unknown_cells := state.thin_cells & ~base.thin_cells:
             keys = keys[~retraction.find_thin_sites(keys // PATCH_COUNT, unknown_cells)]

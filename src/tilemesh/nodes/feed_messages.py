@@ -1,7 +1,7 @@
 """Messages of the tablet's feed, which replicas push under a subscription per shard."""
 
 from collections.abc import Iterable
-from enum import IntEnum
+from enum import IntEnum, IntFlag
 from typing import Annotated, Final
 
 import msgspec
@@ -27,6 +27,8 @@ class Subscribe(Message, frozen=True, tag=16):
     """The member serves no state older than this log index."""
     stored_versions: tuple[StoredVersion, ...]
     priority_tiles: tuple[Unsigned, ...]
+    is_resyncing: bool = False
+    """The tablet has restarted, so every version that it lacks counts as new geometry."""
 
 
 class FeedAck(Message, frozen=True, tag=17):
@@ -40,6 +42,17 @@ class FeedAck(Message, frozen=True, tag=17):
     accepts_refinements: bool
     """False while new geometry needs most of the tablet's radio."""
     requests_status: bool
+    is_resyncing: bool = False
+
+
+class ViewMetadata(msgspec.Struct, frozen=True, array_like=True):
+    """What a tile's state says about its evidence, which a view omits."""
+
+    observed_s: Unsigned
+    """The mission time of the newest evidence on its observer's clock; 0 if unknown."""
+    radius_code: Annotated[int, msgspec.Meta(ge=0, le=255)]
+    is_drifting: bool
+    """See `PoseError`."""
 
 
 class FeedViews(Message, frozen=True, tag=18):
@@ -50,6 +63,8 @@ class FeedViews(Message, frozen=True, tag=18):
     """The shard's applied log index when the views were built."""
     is_refinement: bool
     views: tuple[CodedView, ...]
+    metadata: tuple[ViewMetadata, ...] = ()
+    """One for each of `views`."""
 
 
 class FeedStatus(Message, frozen=True, tag=19):
@@ -61,7 +76,20 @@ class FeedStatus(Message, frozen=True, tag=19):
     pending_count: Unsigned
     """Tiles whose latest version the tablet does not hold at full quality."""
     outdated_mask: bytes
-    """Little-endian bit set over the shard's tiles: those with unsent new geometry."""
+    """Little-endian bit set over the shard's tiles: those that may have unsent new geometry."""
+    unacknowledged_sequences: tuple[Unsigned, ...] = ()
+    """The batches of new geometry that may be in transit or lost."""
+    unacknowledged_mask: bytes = b""
+    """Their tiles, coded like `outdated_mask`."""
+
+
+class DroneFlag(IntFlag):
+    """Added to the code of a `FlightReport`, which keeps its single byte without them."""
+
+    IMPAIRED = 128
+    """A replica cannot write its disk, or a flying scout has no usable frames."""
+    CARRIED = 256
+    """The relay has moved to another floor since it heard the drone."""
 
 
 class DroneState(Message, frozen=True, tag=21):
@@ -71,6 +99,8 @@ class DroneState(Message, frozen=True, tag=21):
     y: int
     z: int
     flight_code: Unsigned
+    backlog_box: tuple[Unsigned, Unsigned] | None = None
+    """The corner tiles of a box around the evidence that it is late in saving."""
 
 
 class PositionReport(msgspec.Struct, frozen=True, array_like=True):
@@ -78,7 +108,9 @@ class PositionReport(msgspec.Struct, frozen=True, array_like=True):
 
     positions: tuple[tuple[Unsigned, Unsigned, int, int, int, Unsigned], ...]
     """Node id, seconds since the relay heard that node, x, y, z in `POSITION_UNIT_M`, and the
-    code of its `FlightReport`."""
+    code of its `FlightReport` with any `DroneFlag`."""
+    backlog_boxes: tuple[tuple[Unsigned, tuple[Unsigned, Unsigned]], ...] = ()
+    """Node id and `DroneState.backlog_box` of each of those drones that has one."""
 
 
 class PositionBatch(Message, frozen=True, tag=20):

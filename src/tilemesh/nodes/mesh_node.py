@@ -1,6 +1,7 @@
 """What all roles share: a mesh endpoint and the coding of messages."""
 
 import functools
+import math
 import operator
 from abc import ABC, abstractmethod
 from collections.abc import Hashable
@@ -59,6 +60,8 @@ class NodeContext:
         self.model = SceneModel(plan.merge_rule, platform.charge_operations)
         self.mesh = BatchingMesh(node_id, plan, platform, now, _BATCH_CODEC)
         self.reporter = PositionReporter(self, now)
+        self.observed_s = -math.inf
+        """When the last frame came that had readings and a trusted pose."""
 
     @property
     def nbytes(self) -> int:
@@ -115,7 +118,11 @@ class MeshNode(ABC):
         self._mesh.handle_send_report(now, report)
 
     def handle_sensor_frame(self, now: float, frame: SensorFrame) -> None:
-        self._handle_corrected_frame(now, self._context.platform.correct_frame(now, frame))
+        platform = self._context.platform
+        frame = platform.correct_frame(now, frame)
+        if (frame.depth > 0).any() and not (platform.localizer and platform.localizer.is_lost):
+            self._context.observed_s = now
+        self._handle_corrected_frame(now, frame)
 
     def _handle_corrected_frame(self, now: float, frame: SensorFrame) -> None:  # noqa: B027
         """Ignore the frame. Every exploring drone gets frames, whatever its role."""

@@ -19,6 +19,7 @@ from tilemesh.nodes.feed_messages import (
 from tilemesh.nodes.mesh_node import NodeContext
 from tilemesh.protocol.hardware import TrafficClass
 from tilemesh.protocol.mission import TABLET_ID
+from tilemesh.protocol.pose_error import PoseError
 
 _INTERVAL_S: Final = 10.0
 _CHANGE_INTERVAL_S: Final = 4.0
@@ -28,6 +29,12 @@ _RESTART_TIMEOUT_S: Final = 13.0
 """Writes wait this long for the tablet's answer. A later answer still applies."""
 _MAX_REPORT_TILE_COUNT: Final = 48
 _ENTRY_BYTES: Final = 100
+
+
+def _encode_uncertainty(uncertainty_m: float) -> int:
+    if uncertainty_m > BASE_UNCERTAINTY_M:
+        return min(math.ceil(uncertainty_m / UNCERTAINTY_UNIT_M), 255)
+    return 0
 
 
 class PoseReporter:
@@ -55,9 +62,13 @@ class PoseReporter:
     def allows_writes(self, now: float) -> bool:
         return not self._is_restarted or now >= self._answer_deadline_s
 
+    def create_pose_error(self, uncertainty_m: float) -> PoseError:
+        """Return what a delta carries, so that its radius outlasts this scout and the tablet."""
+        code = _encode_uncertainty(uncertainty_m)
+        return PoseError(code, self._is_drifting and code > 0)
+
     def record_write(self, tile: int, uncertainty_m: float) -> None:
-        if uncertainty_m > BASE_UNCERTAINTY_M:
-            code = min(math.ceil(uncertainty_m / UNCERTAINTY_UNIT_M), 255)
+        if code := _encode_uncertainty(uncertainty_m):
             self._uncertainties[tile] = max(code, self._uncertainties.get(tile, 0))
 
     def handle_ack(self, ack: PoseAck) -> None:

@@ -7,6 +7,7 @@ time, as with a wrong clock, are forwarded by themselves.
 """
 
 import math
+from collections.abc import Callable
 from typing import TYPE_CHECKING, Final
 
 from tilemesh.network.packets import MAX_PRIORITY
@@ -14,6 +15,7 @@ from tilemesh.network.routing.attachment import KEEP_ALIVE_INTERVAL_S
 from tilemesh.nodes.feed_messages import (
     POSITION_UNIT_M,
     REPORT_AGE_UNIT_S,
+    DroneFlag,
     DroneState,
     PositionBatch,
     PositionReport,
@@ -57,8 +59,11 @@ class PositionReporter:
     def __init__(self, context: "NodeContext", now: float) -> None:
         self._context, self._mesh = context, context.mesh
         self._interval_s = compute_report_interval(context.plan)
-        self._scouts: dict[int, tuple[float, DroneState]] = {}
-        """By attached scout, its last state and when it arrived."""
+        self._scouts: dict[int, tuple[float, int, DroneState]] = {}
+        """By attached scout: the time and this relay's floor at its last state, and that state."""
+        self.is_impaired: Callable[[float], bool] = lambda _: False
+        self.find_backlog_box: Callable[[float], tuple[int, int] | None] = lambda _: None
+        """The node's role sets these two, which take the mission time."""
         self._reports: list[tuple[int, float, PositionReport]] = []
         """To be sent to the uplink: each with its relay, and when that relay made it."""
         self._entry_count = 0
@@ -85,7 +90,7 @@ class PositionReporter:
         elif now - self._mesh.get_last_heard(source) < KEEP_ALIVE_INTERVAL_S:
             if not self._scouts:  # This may end a floor's silence.
                 self._report_s = self.deadline_s = now
-            self._scouts[source] = now, message
+            self._scouts[source] = now, self._get_floor(), message
 
     def poll(self, now: float) -> None:
         if now < self.deadline_s:
@@ -110,7 +115,7 @@ class PositionReporter:
         """Report unless it was just done. Gossip that is sent now shares the packet."""
         gateway = self._mesh.get_gateway()
         if gateway is not None and now - self._reported_s >= 0.6 * _SCOUT_INTERVAL_S:
-            state = self._read_state()
+            state = self._read_state(now)
             self._context.send_message(now, gateway, state, TrafficClass.CONTROL, key="state")
             self._reported_s = now
             self._report_s = self.deadline_s = now + _SCOUT_INTERVAL_S
@@ -120,16 +125,16 @@ class PositionReporter:
         return self._mesh.is_relaying() or self._context.node_id <= self._context.plan.replica_count
 
     def _report_scouts(self, now: float) -> None:
-        node_id = self._context.node_id
-        entries = tuple(
-            (drone, round(now - heard_s), state.x, state.y, state.z, state.flight_code)
-            for drone, (heard_s, state) in (
-                (node_id, (now, self._read_state())),
-                *self._scouts.items(),
-            )
-            if heard_s > self._reported_s
-        )
-        self._add_report(node_id, now, PositionReport(entries))
+        node_id, floor = self._context.node_id, self._get_floor()
+        states = {node_id: (now, floor, self._read_state(now)), **self._scouts}
+        entries, boxes = [], []
+        for drone, (heard_s, heard_floor, state) in states.items():
+            if heard_s > self._reported_s:
+                code = state.flight_code | DroneFlag.CARRIED * (heard_floor != floor)
+                entries.append((drone, round(now - heard_s), state.x, state.y, state.z, code))
+                if state.backlog_box:
+                    boxes.append((drone, state.backlog_box))
+        self._add_report(node_id, now, PositionReport(tuple(entries), tuple(boxes)))
         self._reported_s = now
 
     def _add_report(self, relay: int, created_s: float, report: PositionReport) -> None:
@@ -150,10 +155,15 @@ class PositionReporter:
             )
         self._reports, self._entry_count = [], 0
 
-    def _read_state(self) -> DroneState:
+    def _get_floor(self) -> int:
+        return self._context.plan.get_floor(self._context.platform.get_position()[2])
+
+    def _read_state(self, now: float) -> DroneState:
         platform, get_floor = self._context.platform, self._context.plan.get_floor
         position = platform.get_position()
         x, y, z = (round(coordinate / POSITION_UNIT_M) for coordinate in position)
         # Rounding must not move a drone to another floor.
         z += get_floor(position[2]) - get_floor(z * POSITION_UNIT_M)
-        return DroneState(x, y, z, encode_flight_report(platform.get_flight_state()))
+        code = encode_flight_report(platform.get_flight_state())
+        code |= DroneFlag.IMPAIRED * self.is_impaired(now)
+        return DroneState(x, y, z, code, self.find_backlog_box(now))

@@ -60,6 +60,8 @@ class TaskStatus(Message, frozen=True, tag=31):
 class ScoutState(NamedTuple):
     position: Vector
     remaining_s: float
+    is_observing: bool = True
+    """It flies and has usable frames."""
 
 
 @dataclass
@@ -67,6 +69,8 @@ class _Task:
     region: PriorityRegion
     scout: int | None = None
     timeout_s: float = 0.0
+    progress_s: float = 0.0
+    """When `scout` was assigned, or last known to observe."""
     retry_times_s: dict[int, float] = field(default_factory=dict)
     """By scout that has declined it or fallen silent."""
 
@@ -87,7 +91,7 @@ class RegionDispatcher:
 
     def mark_region(self, now: float, tiles: Collection[int]) -> None:
         """Replace the operator's region. An exploring swarm surveys it, again at each call."""
-        self._marked_region = _enclose_tiles(self._plan.grid, tiles) if tiles else None
+        self._marked_region = enclose_tiles(self._plan.grid, tiles) if tiles else None
         self._tasks = {key: task for key, task in self._tasks.items() if not task.region.is_marked}
         self._repeat_s = now
         if self._plan.navigation.mode == "explore":
@@ -114,10 +118,13 @@ class RegionDispatcher:
         free_count = math.ceil(_MAX_BUSY_SHARE * len(scouts))
         for is_marked in (True, False):  # The operator's tasks can take the scouts of the others.
             tasks = [task for task in self._tasks.values() if task.region.is_marked == is_marked]
+            for task in tasks:
+                if task.scout in scouts and scouts[task.scout].is_observing:
+                    task.progress_s = now
             for task in sorted(tasks, key=lambda task: self._release_scout(now, task)):
                 if task.scout is None and free_count > 0:
                     task.scout = next(self._rank_scouts(now, task, scouts), None)
-                    task.timeout_s = now + _REPLY_TIMEOUT_S
+                    task.timeout_s, task.progress_s = now + _REPLY_TIMEOUT_S, now
                 if task.scout is not None:
                     scouts.pop(task.scout, None)
                     free_count -= 1
@@ -129,8 +136,9 @@ class RegionDispatcher:
                 self._send(now, scout, region)
 
     def _release_scout(self, now: float, task: _Task) -> bool:
-        """Drop a scout that has declined or is silent; return whether `task` has none."""
-        if task.scout is not None and now >= task.timeout_s:
+        """Drop a scout that declines, is silent or sees nothing; return whether `task` has none."""
+        deadline_s = min(task.timeout_s, task.progress_s + _REPLY_TIMEOUT_S)
+        if task.scout is not None and now >= deadline_s:
             task.retry_times_s[task.scout], task.scout = now + _RETRY_DELAY_S, None
         return task.scout is None
 
@@ -152,7 +160,7 @@ class RegionDispatcher:
         return iter(sorted(candidates, key=get_rank))
 
 
-def _enclose_tiles(grid: TileGrid, tiles: Collection[int]) -> PriorityRegion:
+def enclose_tiles(grid: TileGrid, tiles: Collection[int]) -> PriorityRegion:
     axes = list(zip(*map(grid.get_tile_index, tiles), strict=True))
     return PriorityRegion(grid.get_tile_id(*map(min, axes)), grid.get_tile_id(*map(max, axes)))
 
@@ -165,7 +173,7 @@ def _divide_tiles(grid: TileGrid, tiles: list[int]) -> Iterator[PriorityRegion]:
         indices = np.array(list(map(grid.get_tile_index, part.tolist())))
         size = np.ptp(indices, axis=0) + 1
         if size.prod() <= _MAX_TASK_TILES:
-            yield _enclose_tiles(grid, part.tolist())
+            yield enclose_tiles(grid, part.tolist())
         else:
             axis = 2 if size[2] > 1 else size.argmax()
             is_lower = indices[:, axis] < indices[:, axis].min() + size[axis] // 2

@@ -11,7 +11,7 @@ from tilemesh.viewer.observation import (
     list_observation_times,
 )
 from tilemesh.viewer.tablet_map import TabletMap
-from tilemesh.viewer.trust import Freshness
+from tilemesh.viewer.trust import Freshness, Trust
 from tilemesh.viewer.uncertainty import compute_floor_uncertainty
 
 _MAX_CHANGE_COUNT: Final = 3
@@ -24,11 +24,18 @@ def list_floor_warnings(tablet_map: TabletMap, snapshot: Snapshot, floor: Floor)
     warnings = []
     if floor.index in trust.cut_off_floors:
         duration_s = snapshot.t - trust.cut_off_floors[floor.index]
-        warnings.append(
-            f"Cut off: no radio contact for {duration_s:.0f} s. The map may be out of date."
+        cause = (
+            "No updates: its replicas have not confirmed the map"
+            if floor.index in trust.stalled_floors
+            else "Cut off: no radio contact"
         )
-    if not trust.can_save:
-        warnings.append("Fewer than two replicas are in contact, so nothing new can be saved.")
+        warnings.append(f"{cause} for {duration_s:.0f} s. The map may be out of date.")
+    tiles = list_layer_tiles(tablet_map.grid, floor.layers)
+    shards = {tablet_map.layout.tile_shards[tile] for tile in tiles}
+    stalls = snapshot.status.stalls if snapshot.status else []
+    if stall_count := sum(stall.shard in shards for stall in stalls):
+        warnings.append(f"Stalled regions, in which nothing new can be saved: {stall_count}.")
+    warnings += _list_swarm_warnings(trust)
     if tablet_map.annotations.read_marker_list().is_damaged:
         warnings.append("The markers' file was damaged, so markers may be missing.")
     if floor.index in trust.unheard_floors:
@@ -56,7 +63,7 @@ def list_floor_warnings(tablet_map: TabletMap, snapshot: Snapshot, floor: Floor)
     uncertainty_m = compute_floor_uncertainty(tablet_map.grid, snapshot, floor)
     if uncertainty_m > BASE_UNCERTAINTY_M:
         warnings.append(f"Positions may be off by up to {uncertainty_m:g} m.")
-    states = [trust.states[tile] for tile in list_layer_tiles(tablet_map.grid, floor.layers)]
+    states = [trust.states[tile] for tile in tiles]
     if stale_count := states.count(Freshness.STALE) + states.count(Freshness.UNAVAILABLE):
         warnings.append(f"Stale or unavailable tiles: {stale_count} of {len(states)}.")
     if not readiness.is_complete:
@@ -65,4 +72,19 @@ def list_floor_warnings(tablet_map: TabletMap, snapshot: Snapshot, floor: Floor)
         warnings.append(f"Unexplored openings: {len(readiness.openings)}.")
     if floor.index not in tablet_map.list_reachable_floors(snapshot):
         warnings.append("No route for a person is known from the entrance to this floor.")
+    return warnings
+
+
+def _list_swarm_warnings(trust: Trust) -> list[str]:
+    warnings = []
+    drones = [drone for drone in trust.roster.heard_drones if drone.is_recent]
+    replicas = [drone for drone in drones if drone.is_replica]
+    if not trust.can_save:
+        cause = "are in contact" if len(replicas) < 2 else "can write their disks"
+        warnings.append(f"Fewer than two replicas {cause}, so nothing new can be saved.")
+    scouts = [drone for drone in drones if not drone.is_relay]
+    if scouts and all(scout.flight_s == 0 for scout in scouts):
+        warnings.append("The scouts' batteries are spent. Later changes will not be mapped.")
+    elif scouts and all(scout.is_landed for scout in scouts) and Freshness.CURRENT in trust.states:
+        warnings.append("The scouts have landed, so changes go unseen.")
     return warnings

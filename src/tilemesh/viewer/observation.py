@@ -16,16 +16,17 @@ _FLOOR_QUANTILE: Final = 0.1
 
 
 def list_observation_times(grid: TileGrid, snapshot: Snapshot) -> list[float | None]:
-    """Return when a flying scout was last near each tile, or None if the tile has no surface.
+    """Return when a scout last observed each tile: 0 if unknown, and None without surface.
 
-    A tile that was mapped from farther away has the time at which its version arrived.
+    The arrival of a view says nothing about the age of its evidence, which the next status has.
     """
     visits = snapshot.status.tile_visits if snapshot.status else b""
     visits_s = np.frombuffer(visits, VISIT_DTYPE).tolist() or [0] * grid.tile_count
     times_s: list[float | None] = [None] * grid.tile_count
     for tile, view in snapshot.views.items():
         if view.quality != Quality.EVIDENCE and snapshot.is_mapped(tile):
-            times_s[tile] = visits_s[tile] or snapshot.written_s.get(tile, view.t)
+            has_status = snapshot.status is not None and view.t < snapshot.status.t
+            times_s[tile] = visits_s[tile] or (0.0 if has_status else None)
     return times_s
 
 

@@ -30,6 +30,8 @@ class HeardDrone:
     is_landed: bool
     is_confirmed: bool
     """It was on `floor` at `t`, which proves radio contact with that floor."""
+    is_impaired: bool
+    """A replica cannot write its disk, or a flying scout has no usable frames."""
 
 
 @dataclass(frozen=True)
@@ -62,6 +64,7 @@ def build_roster(layout: MapLayout, snapshot: Snapshot) -> Roster:
             report.flight_code is not None
             and not decode_flight_report(report.flight_code).is_flying,
             report.is_confirmed,
+            report.is_impaired,
         )
         for report in reports
     ]

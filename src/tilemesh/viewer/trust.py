@@ -6,7 +6,7 @@ floors answer while it receives no delta.
 """
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from enum import IntEnum
 from typing import Final
 
@@ -51,12 +51,10 @@ class Trust:
     unheard_floors: list[int]
     """The floors from which no drone has ever been heard."""
     roster: Roster
-
-    @property
-    def can_save(self) -> bool:
-        """False if all replicas but one have fallen silent, since a write needs two copies."""
-        replicas = [drone for drone in self.roster.heard_drones if drone.is_replica]
-        return sum(drone.is_recent for drone in replicas) >= min(len(replicas), 2)
+    can_save: bool
+    """False unless two replicas are in contact and can write, since a write needs two copies."""
+    stalled_floors: list[int] = field(default_factory=list)
+    """Those of `cut_off_floors` whose drones are not silent, but only a shard."""
 
 
 def assess_tiles(layout: MapLayout, snapshot: Snapshot) -> Trust:
@@ -64,7 +62,9 @@ def assess_tiles(layout: MapLayout, snapshot: Snapshot) -> Trust:
     roster, floors = build_roster(layout, snapshot), list_floors(layout)
     located_drones = [d for d in roster.heard_drones if d.is_confirmed or not d.is_recent]
     heard_floors = {*status.floor_contact_s, *(drone.floor for drone in located_drones)}
-    trust = Trust([], {}, {}, sorted({floor.index for floor in floors} - heard_floors), roster)
+    unheard_floors = sorted({floor.index for floor in floors} - heard_floors)
+    is_launch_over = snapshot.t - status.joined_s > layout.silence_timeout_s
+    trust = Trust([], {}, {}, unheard_floors, roster, _can_save(roster, is_launch_over))
     shard_contact_s = {shard: t for shard, t in enumerate(status.shard_contact_s) if t is not None}
     for tile, shard in enumerate(layout.tile_shards):
         if snapshot.t - shard_contact_s.get(shard, math.inf) > _SHARD_TIMEOUT_S:
@@ -86,6 +86,8 @@ def assess_tiles(layout: MapLayout, snapshot: Snapshot) -> Trust:
             cut_off_s = silence_s if cut_off_s is None else min(cut_off_s, silence_s)
         contact_times = [silent_shard_tiles[tile] for tile in silent_shard_tiles.keys() & tiles]
         if cut_off_s is None:
+            if contact_times:
+                trust.stalled_floors.append(floor.index)
             for tile, heard_s in _find_silent_scout_tiles(layout.grid, floor, drones).items():
                 # A version that arrives a timeout later is the work of a scout that is in contact.
                 if snapshot.written_s.get(tile, -math.inf) - heard_s <= layout.silence_timeout_s:
@@ -96,19 +98,25 @@ def assess_tiles(layout: MapLayout, snapshot: Snapshot) -> Trust:
         if contact_times:
             trust.cut_off_floors[floor.index] = min(contact_times)
     outdated_tiles = {*status.outdated_tiles, *trust.cut_off_tiles}
-    can_save = trust.can_save
     for tile, shard in enumerate(layout.tile_shards):
+        is_answering = snapshot.t - shard_contact_s.get(shard, -math.inf) <= _SHARD_STALE_S
+        is_in_contact = is_answering and tile not in unheard_tiles
+        is_current = trust.can_save and is_in_contact and tile not in outdated_tiles
         if snapshot.is_mapped(tile):
-            is_answering = snapshot.t - shard_contact_s.get(shard, -math.inf) <= _SHARD_STALE_S
-            is_in_contact = is_answering and tile not in unheard_tiles
-            is_current = can_save and is_in_contact and tile not in outdated_tiles
             trust.states.append(Freshness.CURRENT if is_current else Freshness.STALE)
-        elif tile in outdated_tiles:
-            trust.states.append(Freshness.UNAVAILABLE)
+        elif tile in outdated_tiles or (shard in shard_contact_s and tile not in unheard_tiles):
+            trust.states.append(Freshness.UNMAPPED if is_current else Freshness.UNAVAILABLE)
         else:
-            has_reported = shard in shard_contact_s and tile not in unheard_tiles
-            trust.states.append(Freshness.UNMAPPED if has_reported else Freshness.WAITING)
+            trust.states.append(Freshness.WAITING)
     return trust
+
+
+def _can_save(roster: Roster, is_launch_over: bool) -> bool:
+    """While drones are still joining, the replicas that are not yet heard may be among them."""
+    replicas = [drone for drone in roster.heard_drones if drone.is_replica]
+    missing_count = sum(name.startswith("replica") for name in roster.unheard_names)
+    required_count = min(len(replicas) + missing_count * is_launch_over, 2)
+    return sum(drone.is_recent and not drone.is_impaired for drone in replicas) >= required_count
 
 
 def _find_silence_start(drones: list[HeardDrone], earliest_s: float) -> float | None:

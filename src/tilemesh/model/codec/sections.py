@@ -36,6 +36,7 @@ class Section(IntEnum):
     THIN_CELLS = 4
     RETRACTION_TIMES = 5
     CLOSED_HOLES = 6
+    POSE_ERROR = 7
 
 
 def join_sections(sections: Mapping[Section, bytes]) -> bytes:

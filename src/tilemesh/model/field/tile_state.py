@@ -23,9 +23,10 @@ from tilemesh.model.field.cell_sets import (
 from tilemesh.model.field.layout import CELL_COUNT, MAX_DISTANCE, MAX_SITES, PATCH_COUNT, SITE_COUNT
 from tilemesh.model.field.patch_grid import sum_weights
 from tilemesh.model.kernel import Bytes, Records, Shorts
+from tilemesh.protocol.pose_error import NO_POSE_ERROR, POSE_ERROR_BYTES, PoseError
 
 FORMAT_VERSION: Final = 3
-"""Of a state that has thin cells. A state is stored in the lowest version that holds it."""
+"""With thin cells or a pose error. A state is stored in the lowest version that holds it."""
 TIMED_VERSION: Final = 2
 """Of a state that has observation times."""
 _UNTIMED_VERSION: Final = 1
@@ -69,6 +70,8 @@ class TileState:
     """See `observation_times`."""
     thin_cells: CellSet = 0
     """See `sampling.thin_returns`. In the stored form they follow `ticks`."""
+    pose_error: PoseError = NO_POSE_ERROR
+    """The largest of all merged deltas. In the stored form it follows `thin_cells`."""
 
     @staticmethod
     def create_blank() -> "TileState":
@@ -86,12 +89,14 @@ class TileState:
         if version not in (_UNTIMED_VERSION, TIMED_VERSION, FORMAT_VERSION):
             raise MalformedDataError(f"tile state has format {version}, not {FORMAT_VERSION}")
         tick_bytes, rest = _TICK_BYTES * (version >= TIMED_VERSION), data[STATE_DTYPE.itemsize :]
-        appearance_offset = tick_bytes + CELL_SET_BYTES * (version == FORMAT_VERSION)
+        error_offset = tick_bytes + CELL_SET_BYTES * (version == FORMAT_VERSION)
+        appearance_offset = error_offset + POSE_ERROR_BYTES * (version == FORMAT_VERSION)
         state = TileState(
             _set_version(data[: STATE_DTYPE.itemsize], _UNTIMED_VERSION),
             hash_table.parse_table(bytes(rest[appearance_offset:])),
             bytes(rest[:tick_bytes]).ljust(tick_bytes, b"\0"),
-            int.from_bytes(rest[tick_bytes:appearance_offset], "little"),
+            int.from_bytes(rest[tick_bytes:error_offset], "little"),
+            PoseError.from_bytes(rest[error_offset:appearance_offset]),
         )
         table = state.table
         if not _are_entries_valid(table["keys"], table["features"]):
@@ -99,9 +104,10 @@ class TileState:
         return state
 
     def to_bytes(self) -> bytes:
-        if self.thin_cells:
+        if self.thin_cells or self.pose_error != NO_POSE_ERROR:
             data = _set_version(self.data, FORMAT_VERSION) + self.tick_table.tobytes()
-            return data + self.thin_cells.to_bytes(CELL_SET_BYTES, "little") + self.appearance
+            data += self.thin_cells.to_bytes(CELL_SET_BYTES, "little")
+            return data + bytes(self.pose_error) + self.appearance
         data = _set_version(self.data, TIMED_VERSION) if self.ticks else self.data
         return data + self.ticks + self.appearance
 

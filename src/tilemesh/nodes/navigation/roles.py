@@ -83,7 +83,7 @@ class ExploringTablet(_NavigationMixin, Tablet):
             self._regions.add_tasks(now, tiles)
         if now >= self._probe_s and not self._regions.has_tasks:
             self._probe_s = now + _PROBE_INTERVAL_S
-            self._regions.add_tasks(now, self._contacts.list_probe_tiles()[:1])
+            self._regions.add_tasks(now, self._contacts.list_probe_tiles(now)[:1])
         super().poll(now)
 
     def _record_view(self, tile: int, view: TileView) -> None:

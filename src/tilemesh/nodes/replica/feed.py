@@ -8,6 +8,7 @@ has room. The tablet reports each view that it cannot use, and the next one is t
 import math
 from typing import Any, Final
 
+from tilemesh.model.field.observation_times import convert_to_tick
 from tilemesh.model.field.views import TileView
 from tilemesh.nodes.feed_messages import (
     STATUS_INTERVAL_S,
@@ -16,6 +17,7 @@ from tilemesh.nodes.feed_messages import (
     FeedViews,
     StoredVersion,
     Subscribe,
+    ViewMetadata,
     compute_window_bytes,
     count_view_bytes,
 )
@@ -33,6 +35,7 @@ from tilemesh.replication.service import ReplicationService
 _TICK_S: Final = 0.25
 _IDLE_TICK_S: Final = 1.0
 _ANNOUNCEMENT_INTERVAL_S: Final = 5.0
+_RESYNC_STATUS_INTERVAL_S: Final = 3.0
 _SUBSCRIPTION_TIMEOUT_S: Final = 60.0
 """Without a route to the tablet, which subscribes again when the leader announces itself."""
 _MARKING_GAIN_M2: Final = 4.0
@@ -88,6 +91,7 @@ class Feed:
                 window_bytes=compute_window_bytes(context.plan, shard_count),
                 delay_s=compute_delay_s(context.plan),
                 sequence=context.platform.random.getrandbits(31),
+                is_resyncing=request.is_resyncing,
             )
             subscription.record_priority_tiles(request.priority_tiles)
             self._record_stored_versions(
@@ -106,6 +110,7 @@ class Feed:
             subscription = None
         if subscription is not None:
             subscription.accepts_refinements = ack.accepts_refinements
+            subscription.is_resyncing &= ack.is_resyncing
             self._resend_batches(now, subscription, subscription.record_ack(now, ack.sequences))
             self._record_stored_versions(now, subscription, ack.stored_versions, is_rejected=True)
             self.deadline_s = now
@@ -185,17 +190,21 @@ class Feed:
             subscription.record_gain(now, tile, *self._measure_gains(subscription, tile))
         priority, tiles = subscription.select_tiles(now, self._context.mesh.get_contention())
         coded_views: list[CodedView] = []
+        metadata: list[ViewMetadata] = []
         max_bytes = min(max(subscription.window_bytes, _MIN_BATCH_BYTES), _MAX_BATCH_BYTES)
         for tile in tiles:
             if count_view_bytes(coded_views) < max_bytes and (
-                coded := self._encode_view(subscription, tile, priority)
+                encoded := self._encode_view(subscription, tile, priority)
             ):
-                coded_views.append(coded)
+                coded_views.append(encoded[0])
+                metadata.append(encoded[1])
         info = self._service.get_shard_info(now, subscription.shard)
         if info is None or not coded_views:
             return False
         sequence, is_refinement = subscription.sequence + 1, priority == FeedPriority.REFINEMENT
-        message = FeedViews(sequence, info.applied_index, is_refinement, tuple(coded_views))
+        message = FeedViews(
+            sequence, info.applied_index, is_refinement, tuple(coded_views), tuple(metadata)
+        )
         # One busy relay starves idle traffic, so it is used only where frames can collide, and not
         # for appearance, which has already waited for the geometry.
         is_idle = is_refinement and self._context.plan.radio.shared_channel
@@ -240,7 +249,7 @@ class Feed:
 
     def _encode_view(
         self, subscription: Subscription, tile: int, priority: FeedPriority
-    ) -> CodedView | None:
+    ) -> tuple[CodedView, ViewMetadata] | None:
         state = self._service.load_state(tile)
         if state is None:
             return None
@@ -254,7 +263,9 @@ class Feed:
         view, version = model.build_view(state, quality), self._service.get_tile_version(tile)
         reference_name, reference = self._load_reference(subscription, tile)
         data = model.encode_view(view, reference)
-        return CodedView(tile, version, state.digest, quality, data, reference_name)
+        observed_s = max(int(state.tick_table.max()) - convert_to_tick(0), 0)
+        metadata = ViewMetadata(observed_s, *state.pose_error)
+        return CodedView(tile, version, state.digest, quality, data, reference_name), metadata
 
     def _push_statuses(self, now: float) -> None:
         """The tablet does not poll: it subscribes to whichever leader it hears from."""
@@ -268,6 +279,8 @@ class Feed:
             subscription, interval_s = self._subscriptions.get(shard), STATUS_INTERVAL_S
             if subscription is None:
                 interval_s = _ANNOUNCEMENT_INTERVAL_S
+            elif subscription.is_resyncing:
+                interval_s = _RESYNC_STATUS_INTERVAL_S
             elif not (was_current or subscription.count_pending_tiles()):
                 interval_s = STATUS_INTERVAL_S / 2
             if now - sent_s >= interval_s:
@@ -280,12 +293,8 @@ class Feed:
             is_leader = info is not None and info.connected and info.leader == self._context.node_id
             status = FeedStatus(shard, 0, is_leader, 0, b"")
         else:
-            status = FeedStatus(
-                shard,
-                subscription.epoch,
-                info is not None and info.connected and self._can_serve(now, subscription),
-                subscription.count_pending_tiles(),
-                subscription.encode_outdated_mask(),
+            status = subscription.create_status(
+                info is not None and info.connected and self._can_serve(now, subscription)
             )
         self._statuses[shard] = now, not status.pending_count
         self._context.send_message(

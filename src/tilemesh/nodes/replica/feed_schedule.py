@@ -19,13 +19,21 @@ import numpy as np
 from numpy.typing import NDArray
 
 from tilemesh.network.round_trip import RoundTripEstimator
-from tilemesh.nodes.feed_messages import MAX_ACK_DELAY_S, FeedViews, StoredVersion, count_view_bytes
+from tilemesh.nodes.feed_messages import (
+    MAX_ACK_DELAY_S,
+    FeedStatus,
+    FeedViews,
+    StoredVersion,
+    count_view_bytes,
+)
 from tilemesh.protocol.messages import Quality
 from tilemesh.protocol.mission import MissionPlan
 
 MIN_GAIN_M2: Final = 0.1
 """Smaller changes travel as refinements."""
 
+_RESYNC_GAIN_M2: Final = 4.0
+"""A version that a restarted tablet lacks travels like at least this much new surface."""
 _DELAY_PER_TILE_S: Final = 0.0014
 """Per tile of the map, at 250 kbit/s: all of them share the tablet's radio."""
 _MIN_DELAY_S: Final = 0.5
@@ -79,6 +87,10 @@ def compute_delay_s(plan: MissionPlan) -> float:
     return max(_MIN_DELAY_S, _DELAY_PER_TILE_S * load)
 
 
+def _encode_mask(mask: NDArray[np.bool_]) -> bytes:
+    return np.packbits(mask, bitorder="little").tobytes().rstrip(b"\0")
+
+
 class FeedPriority(IntEnum):
     """Also the batch's priority in the mesh."""
 
@@ -106,6 +118,7 @@ class Subscription:
     sequence: int
     """Of the last batch. It starts at random, so that no other subscription's ack matches."""
     accepts_refinements: bool = False
+    is_resyncing: bool = False
     batches: dict[int, SentBatch] = field(default_factory=dict)
     _grown_s: float = -math.inf
     _rows: NDArray[Any] = field(init=False)
@@ -133,9 +146,19 @@ class Subscription:
     def count_pending_tiles(self) -> int:
         return int(np.count_nonzero(self._rows["is_pending"])) + self._count_sent_views()
 
-    def encode_outdated_mask(self) -> bytes:
-        is_outdated = self._rows["gain_m2"] >= MIN_GAIN_M2
-        return np.packbits(is_outdated, bitorder="little").tobytes().rstrip(b"\0")
+    def create_status(self, is_connected: bool) -> FeedStatus:
+        gains_m2 = self._rows["gain_m2"]
+        batches = {n: b for n, b in self.batches.items() if b.priority != FeedPriority.REFINEMENT}
+        sent_tiles = [old.tile for batch in batches.values() for old in batch.previous_versions]
+        return FeedStatus(
+            self.shard,
+            self.epoch,
+            is_connected,
+            self.count_pending_tiles(),
+            _encode_mask((gains_m2 >= MIN_GAIN_M2) | np.isnan(gains_m2)),
+            tuple(batches),
+            _encode_mask(np.isin(self.tiles, sent_tiles)),
+        )
 
     def list_unmeasured_tiles(self, now: float) -> list[int]:
         rows = self._rows
@@ -163,6 +186,7 @@ class Subscription:
 
     def record_gain(self, now: float, tile: int, gain_m2: float, color_gain: float) -> None:
         row = self._get_row(tile)
+        gain_m2 = max(gain_m2, _RESYNC_GAIN_M2 * self.is_resyncing)
         row["gain_m2"], row["color_gain"] = gain_m2, color_gain
         row["measure_after_s"] = now + (_REMEASURE_INTERVAL_S if gain_m2 < _SMALL_GAIN_M2 else 0)
         self._grown_s = now if gain_m2 >= _SMALL_GAIN_M2 else self._grown_s

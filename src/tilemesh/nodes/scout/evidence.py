@@ -187,7 +187,8 @@ class Evidence:
             return None
         del self.pending[tile]
         samples = self._store.take_samples(tile)
-        fitted = context.model.fit_delta(samples, base, self._keeps_redundant)
+        pose_error = self._pose_reporter.create_pose_error(origin.uncertainty_m)
+        fitted = context.model.fit_delta(samples, base, self._keeps_redundant, pose_error)
         if not fitted.payload:
             if is_cached:
                 self._requeue_crossings(tile, origin, samples.crossings)

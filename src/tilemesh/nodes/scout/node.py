@@ -11,7 +11,7 @@ from tilemesh.nodes.coverage_messages import Coverage
 from tilemesh.nodes.feed_messages import DroneState, PoseAck, PositionBatch
 from tilemesh.nodes.mesh_node import MeshNode
 from tilemesh.nodes.pose_reporter import PoseReporter
-from tilemesh.nodes.priority_region import PriorityRegion
+from tilemesh.nodes.priority_region import PriorityRegion, enclose_tiles
 from tilemesh.nodes.revalidation_messages import ConflictReply
 from tilemesh.nodes.scout.appearance_writer import AppearanceWriter
 from tilemesh.nodes.scout.backlog import Backlog
@@ -21,7 +21,7 @@ from tilemesh.nodes.scout.geometry_writer import GeometryWriter
 from tilemesh.nodes.scout.revalidation import Revalidator
 from tilemesh.nodes.scout.write_schedule import WriteClass, WriteSchedule
 from tilemesh.nodes.shard_directory import ShardDirectory
-from tilemesh.protocol.hardware import Platform, SensorFrame
+from tilemesh.protocol.hardware import FlightPhase, Platform, SensorFrame
 from tilemesh.protocol.messages import Message
 from tilemesh.protocol.mission import MissionPlan
 
@@ -33,6 +33,7 @@ _RETURN_RESERVE_BYTES: Final = 60_000
 """Kept free while out of range, so that the links and writes of the return shed no samples."""
 _DROPOUT_S: Final = 20.0
 """After this long without a gateway, buffered evidence returns as backlog."""
+_FRAME_TIMEOUT_S: Final = 5.0
 _OPEN_BUFFER_COUNT: Final = 32
 """About the tiles around the scout, which are packed only as the last resort before shedding."""
 
@@ -58,6 +59,18 @@ class Scout(MeshNode):
         self._tick_s = self._schedule.sensed_s = now
         self._attached_s = math.inf
         self._is_attached = False
+        self._context.reporter.is_impaired = self._lacks_frames
+        self._context.reporter.find_backlog_box = self._find_backlog_box
+
+    def _lacks_frames(self, now: float) -> bool:
+        is_flying = self._context.platform.get_flight_state().phase is FlightPhase.FLYING
+        return is_flying and now - self._context.observed_s > _FRAME_TIMEOUT_S
+
+    def _find_backlog_box(self, now: float) -> tuple[int, int] | None:
+        if not (tiles := self._backlog.list_overdue_tiles(now)):
+            return None
+        box = enclose_tiles(self._context.plan.grid, tiles)
+        return box.first_tile, box.last_tile
 
     def _handle_corrected_frame(self, now: float, frame: SensorFrame) -> None:
         self._schedule.sensed_s = self._tick_s = now

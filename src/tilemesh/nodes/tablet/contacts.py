@@ -1,13 +1,13 @@
 """When and where the tablet last heard of each drone, and of a scout on each floor."""
 
 import math
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable, Sequence
 from typing import Final
 
 import numpy as np
 from msgspec.structs import replace
 
-from tilemesh.nodes.feed_messages import POSITION_UNIT_M, PositionReport
+from tilemesh.nodes.feed_messages import POSITION_UNIT_M, DroneFlag, PositionReport
 from tilemesh.nodes.position_reporter import compute_silence_timeout
 from tilemesh.nodes.priority_region import ScoutState
 from tilemesh.nodes.tablet.store import VISIT_DTYPE, ReportedPosition, SwarmStatus
@@ -16,6 +16,8 @@ from tilemesh.protocol.geometry import Vector
 from tilemesh.protocol.mission import MissionPlan
 
 _REVISIT_DISTANCE_M: Final = 5.0
+_PROBE_DELAY_FACTOR: Final = 3
+"""Silence timeouts after which a drone is no longer expected to report from its floor."""
 _VISIT_DISTANCE_M: Final = 6.0
 """From a tile's centre. It is the default sensor's range, and ignores walls."""
 
@@ -23,9 +25,11 @@ _VISIT_DISTANCE_M: Final = 6.0
 class ContactTable:
     """The public attributes are those of `SwarmStatus`. Times are on the tablet's clock."""
 
-    def __init__(self, plan: MissionPlan, stored_status: SwarmStatus | None) -> None:
+    def __init__(
+        self, plan: MissionPlan, stored_status: SwarmStatus | None, is_restarted: bool = False
+    ) -> None:
         status = stored_status or SwarmStatus(0, [], [], [])
-        self._plan = plan
+        self._plan, self._is_restarted = plan, is_restarted
         self._timeout_s = compute_silence_timeout(plan)
         self._priority_tiles = frozenset[int]()
         self.positions = {report.name: report for report in status.positions}
@@ -46,6 +50,8 @@ class ContactTable:
         """By name, the floor of a scout whose last position came late and is unconfirmed."""
         self._unconfirmed_floors: set[int] = set()
         """Those that such a scout has left, and on which no drone has been heard since."""
+        self._saved_s: dict[int, float] = {}
+        """By tile, when it left a scout's backlog. Its shard has not reported since."""
         for report in filter(lambda report: report.is_confirmed, status.positions):
             self._record_floor_contact(plan.get_floor(report.position[2]), report.t)
 
@@ -54,18 +60,34 @@ class ContactTable:
 
     def record_report(self, now: float, source: int, report: PositionReport) -> None:
         relay_floor = None
-        for node_id, age_s, x, y, z, flight_code in report.positions:
+        tile_count = self._plan.grid.tile_count
+        boxes = {node_id: box for node_id, box in report.backlog_boxes if max(box) < tile_count}
+        for node_id, age_s, x, y, z, code in report.positions:
+            flight_code, is_impaired = code % min(DroneFlag), bool(code & DroneFlag.IMPAIRED)
             name, heard_s = self._plan.get_node_name(node_id), now - age_s
             is_flying = decode_flight_report(flight_code).is_flying
             position = self._decode_position(x, y, z, is_flying)
             floor, previous = self._plan.get_floor(position[2]), self.positions.get(name)
-            if node_id == source:
+            has_arrived = previous and self._plan.get_floor(previous.position[2]) != floor
+            # A relay that flies into a floor without contact delivers that report on its return.
+            if node_id == source and not (is_flying and has_arrived):
                 relay_floor = floor
             if not 0 < node_id <= self._plan.drone_count or (previous and previous.t > heard_s):
                 continue
-            is_confirmed = self._confirm_floor(name, heard_s, floor, relay_floor)
+            is_carried, box = bool(code & DroneFlag.CARRIED), boxes.get(node_id)
+            is_confirmed = self._confirm_floor(name, heard_s, floor, relay_floor, is_carried)
+            if previous and previous.backlog_box != box:
+                self._saved_s |= dict.fromkeys(self._list_unsaved_tiles(previous), now)
             self.positions[name] = ReportedPosition(
-                name, heard_s, position, node_id == source, False, flight_code, is_confirmed
+                name,
+                heard_s,
+                position,
+                node_id == source,
+                False,
+                flight_code,
+                is_confirmed,
+                is_impaired,
+                box,
             )
             if previous is None:
                 self.joined_s = now
@@ -75,31 +97,62 @@ class ContactTable:
                 self._record_floor_contact(floor, heard_s)
             if is_confirmed and node_id != source:
                 self.floor_contact_s[floor] = max(heard_s, self.floor_contact_s.get(floor, heard_s))
-            if is_flying and node_id != source:
+            if is_flying and node_id != source and not is_impaired:
                 self._record_visit(heard_s, position)
 
+    def record_observation(self, tiles: Sequence[int], observed_s: float) -> None:
+        visit_s = int(np.clip(observed_s, 0, np.iinfo(VISIT_DTYPE).max))
+        self.tile_visits[tiles] = np.maximum(self.tile_visits[tiles], visit_s)
+
+    def list_backlog_tiles(self, get_contact_time: Callable[[int], float]) -> set[int]:
+        """Return the tiles with evidence that is on a scout, or that no shard has announced yet.
+
+        `get_contact_time` returns when the shard of a tile last reported.
+        """
+        self._saved_s = {n: t for n, t in self._saved_s.items() if get_contact_time(n) <= t}
+        return set(self._saved_s).union(*map(self._list_unsaved_tiles, self.positions.values()))
+
+    def _list_unsaved_tiles(self, report: ReportedPosition) -> list[int]:
+        """Omit the tiles that another scout has observed since this one fell silent."""
+        if report.backlog_box is None:
+            return []
+        low, high = self._tile_centers[list(report.backlog_box)]
+        is_inside = ((low <= self._tile_centers) & (self._tile_centers <= high)).all(axis=1)
+        is_unobserved = self.tile_visits <= report.t + self._timeout_s
+        return [int(tile) for tile in np.flatnonzero(is_inside & is_unobserved)]
+
     def locate_scouts(self, now: float) -> dict[int, ScoutState]:
-        """Return the scouts that are in contact and do not relay."""
-        plan = self._plan
-        return {
-            node_id: ScoutState(
-                report.position, decode_flight_report(report.flight_code or 0).remaining_s
-            )
-            for node_id in self.gateways
-            if (report := self.positions.get(plan.get_node_name(node_id)))
-            and not report.is_relay
-            and now - report.t <= self._timeout_s
-        }
+        """Return the scouts that are in contact, do not relay and are not impaired."""
+        scouts = {}
+        for node_id in self.gateways:
+            report = self.positions[self._plan.get_node_name(node_id)]
+            if not (report.is_relay or report.is_impaired) and now - report.t <= self._timeout_s:
+                is_flying, remaining_s = decode_flight_report(report.flight_code or 0)
+                scouts[node_id] = ScoutState(report.position, remaining_s, is_flying)
+        return scouts
 
-    def list_probe_tiles(self) -> list[int]:
-        """Return the last visited tile of each silent floor that every drone has left.
+    def list_probe_tiles(self, now: float) -> list[int]:
+        """Return the last visited tile of each silent floor from which no drone is expected.
 
-        Only a scout that flies there can show that its radio works again.
+        Only a scout that flies there can show that its radio works again. A drone that stays
+        silent may be destroyed, and a wiped tablet has heard none on a floor that all have left.
         """
         get_floor = self._plan.get_floor
-        occupied_floors = {get_floor(report.position[2]) for report in self.positions.values()}
+        silent_floors, occupied_floors = set(self.floor_silence_s), set()
+        if now - self.joined_s > self._timeout_s and self._is_restarted:
+            silent_floors |= set(range(len(self._plan.floor_levels_m))) - self._floor_heard_s.keys()
+        for report in self.positions.values():
+            floor = get_floor(report.position[2])
+            is_expected = now - report.t <= _PROBE_DELAY_FACTOR * self._timeout_s
+            if is_expected and (not report.is_relay or floor in silent_floors):
+                occupied_floors.add(floor)
+        for report in self.positions.values():
+            floor = get_floor(report.position[2])
+            is_last = self.floor_contact_s.get(floor, 0) - report.t <= self._timeout_s
+            if is_last and not report.is_relay:
+                silent_floors.add(floor)
         tiles = []
-        for floor in sorted(self.floor_silence_s.keys() - occupied_floors):
+        for floor in sorted(silent_floors - occupied_floors):
             is_on_floor = [get_floor(z) == floor for z in self._tile_centers[:, 2].tolist()]
             if (visits_s := self.tile_visits * is_on_floor).any():
                 tiles.append(int(visits_s.argmax()))
@@ -133,17 +186,18 @@ class ContactTable:
         return x * POSITION_UNIT_M, y * POSITION_UNIT_M, z_m
 
     def _confirm_floor(
-        self, name: str, heard_s: float, floor: int, relay_floor: int | None
+        self, name: str, heard_s: float, floor: int, relay_floor: int | None, is_carried: bool
     ) -> bool:
         """Return whether a position proves radio contact with `floor`.
 
         A scout that has no contact keeps its position queued, and delivers it from wherever it
         regains contact. So proof takes a relay on that floor, or two timely positions in a row.
+        A position that a relay has carried out of the floor proves nothing.
         """
         previous = self.positions.get(name)
         is_timely = previous is None or heard_s - previous.t <= self._timeout_s / 2
         is_repeated = previous is not None and self._plan.get_floor(previous.position[2]) == floor
-        is_confirmed = floor == relay_floor or (is_timely and is_repeated)
+        is_confirmed = floor == relay_floor or (is_timely and is_repeated and not is_carried)
         late_floor = self._late_floors.pop(name, floor)
         if previous and late_floor != floor and self._floor_heard_s.get(late_floor, 0) < previous.t:
             self._unconfirmed_floors.add(late_floor)
@@ -170,8 +224,7 @@ class ContactTable:
         tiles = np.flatnonzero(np.abs(self._tile_centers[:, 2] - position[2]) <= tile_height_m / 2)
         distances_m = np.linalg.norm(self._tile_centers[tiles, :2] - position[:2], axis=1)
         near_tiles = tiles[distances_m <= max(_VISIT_DISTANCE_M, tile_m)]
-        visit_s = int(np.clip(heard_s, 0, np.iinfo(VISIT_DTYPE).max))
-        self.tile_visits[near_tiles] = np.maximum(self.tile_visits[near_tiles], visit_s)
+        self.record_observation(near_tiles.tolist(), heard_s)
         if not self._priority_tiles.isdisjoint(tiles[distances_m <= tile_m].tolist()):
             self.priority_visit_s = max(heard_s, self.priority_visit_s or heard_s)
 

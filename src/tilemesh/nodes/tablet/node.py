@@ -33,6 +33,7 @@ from tilemesh.protocol.hardware import Platform, TrafficClass
 from tilemesh.protocol.marker_messages import MarkerSummary
 from tilemesh.protocol.messages import CodedView, Message, ReadReply, Redirect, ViewId
 from tilemesh.protocol.mission import TABLET_ID, MissionPlan
+from tilemesh.protocol.pose_error import PoseError
 from tilemesh.replication.raft.messages import GroupMessage
 from tilemesh.replication.sharding.placement import plan_shards
 from tilemesh.replication.wire import CopyReport, RestoreReply
@@ -40,6 +41,8 @@ from tilemesh.replication.witness import WitnessService
 
 _TICK_S: Final = 0.25
 _STATUS_INTERVAL_S: Final = 1.0
+_MIN_RESTART_S: Final = 5.0
+"""A later boot with an empty disk may follow a wipe."""
 _DRAINED_AFTER_S: Final = 15.0
 _GEOMETRY_RATE_WINDOW_S: Final = 8.0
 _MAX_GEOMETRY_VIEW_BYTES: Final = 60
@@ -76,6 +79,7 @@ class Tablet(MeshNode):
         directory = ShardDirectory(context)
         self._permits = PermitIssuer(plan, self._mesh, now)
         stored_status = self._store.status
+        is_restarted = stored_status is not None or now > _MIN_RESTART_S
         self._subscriptions = {
             shard: ShardSubscription(
                 context,
@@ -84,13 +88,14 @@ class Tablet(MeshNode):
                 shard,
                 now,
                 stored_status.shard_contact_s[shard] if stored_status else None,
+                is_restarted,
             )
             for shard in range(len(context.placement.members))
             if len(context.placement.get_tiles(shard))
         }
         self._stalls = StallMonitor(context, directory, self._views)
         self._restorer = ViewRestorer(context, directory, self._views)
-        self._contacts = ContactTable(plan, stored_status)
+        self._contacts = ContactTable(plan, stored_status, is_restarted)
         self._priority_tiles = self._requested_priority_tiles = frozenset[int]()
         self._regions = RegionDispatcher(plan, now, self._send_region)
         self.marker_backup = MarkerBackup(context)
@@ -99,6 +104,9 @@ class Tablet(MeshNode):
         self._tick_s = self._status_s = self._view_s = now
         self._recent_geometry_bytes = 0.0
         self._view_bytes = 0
+        if is_restarted:  # The server must not answer from the status of an earlier boot.
+            self._store_status(now)
+            self._store.sync()
 
     def set_priority_tiles(self, tiles: Sequence[int]) -> None:
         """Request `tiles` first and at full quality, and a new survey. Callable from any thread."""
@@ -208,6 +216,11 @@ class Tablet(MeshNode):
             views = [view for view in batch.views if not self._restorer.defer_view(view)]
             rejected_tiles = [view.tile for view in views if not self._store_view(now, view)]
             subscription.record_batch(now, batch, rejected_tiles)
+            for view, metadata in zip(batch.views, batch.metadata, strict=False):
+                self._contacts.record_observation([view.tile], min(metadata.observed_s, now))
+                pose_error = PoseError(metadata.radius_code, metadata.is_drifting)
+                if self._poses.record_pose_error(view.tile, pose_error):
+                    self._status_s = now  # The radius is committed together with its view.
             self._stalls.record_index(batch.views[0].tile, batch.index)
 
     def _store_view(self, now: float, coded: CodedView) -> bool:
@@ -238,6 +251,10 @@ class Tablet(MeshNode):
             for n, s in subscriptions.items()
         )
         outdated_tiles = {tile for s in subscriptions.values() for tile in s.outdated_tiles}
+        tile_shards = self._context.placement.tile_shards
+        outdated_tiles |= contacts.list_backlog_tiles(
+            lambda tile: subscriptions[tile_shards[tile]].contact_s or 0.0
+        )
         self._store.append_status(
             SwarmStatus(
                 now,
@@ -255,5 +272,8 @@ class Tablet(MeshNode):
                 contacts.floor_silence_s,
                 contacts.priority_visit_s,
                 contacts.tile_visits.tobytes(),
+                max(s.get_resync_deadline() for s in subscriptions.values()),
+                bytes(self._poses.radius_codes) if any(self._poses.radius_codes) else b"",
+                self._poses.has_drifted_tiles,
             )
         )

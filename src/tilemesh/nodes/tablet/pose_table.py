@@ -1,4 +1,8 @@
-"""What the scouts have reported of their poses."""
+"""What the scouts have reported of their poses, directly and in their deltas.
+
+A delta's radius holds only if the odometry drifts, which its writer may never find out. So the
+radii of all deltas count once any scout has found drift.
+"""
 
 import numpy as np
 from numpy.typing import NDArray
@@ -6,6 +10,7 @@ from numpy.typing import NDArray
 from tilemesh.nodes.feed_messages import PoseAck, PoseReport, PoseState
 from tilemesh.nodes.tablet.store import SwarmStatus
 from tilemesh.protocol.mission import TABLET_ID, MissionPlan
+from tilemesh.protocol.pose_error import PoseError
 
 
 class PoseTable:
@@ -19,6 +24,17 @@ class PoseTable:
                 stored_status.tile_uncertainties, np.uint8
             ).copy()
         self.lost_s = dict(stored_status.lost_s) if stored_status else {}
+        self.radius_codes = bytearray(plan.grid.tile_count)
+        """By tile, `PoseError.radius_code` of its state."""
+        if stored_status and stored_status.tile_radius_codes:
+            self.radius_codes[:] = stored_status.tile_radius_codes
+        self.has_drifted_tiles = bool(stored_status and stored_status.has_drifted_tiles)
+
+    def record_pose_error(self, tile: int, error: PoseError) -> bool:
+        """Return whether `error` changes the table."""
+        known_error = PoseError(self.radius_codes[tile], self.has_drifted_tiles)
+        self.radius_codes[tile], self.has_drifted_tiles = merged = known_error.merge_error(error)
+        return merged != known_error
 
     def record_report(self, now: float, source: int, report: PoseReport) -> PoseAck:
         """Return the reply, which must not be sent before the status is on disk."""
@@ -43,4 +59,7 @@ class PoseTable:
 
     def encode_uncertainties(self) -> bytes:
         """Return `SwarmStatus.tile_uncertainties`."""
-        return bytes(np.maximum.reduce(list(self._codes.values()))) if self._codes else b""
+        if not (self._codes or self.has_drifted_tiles):
+            return b""
+        radius_codes = np.array(self.radius_codes, np.uint8)
+        return bytes(np.maximum.reduce([radius_codes, *self._codes.values()]))

@@ -85,6 +85,9 @@ class ReportedPosition(msgspec.Struct, frozen=True, array_like=True):
     """See `protocol.flight_report`. None in databases that lack this field."""
     is_confirmed: bool = True
     """The drone was on that floor at `t`. Otherwise the position may have waited in its queue."""
+    is_impaired: bool = False
+    backlog_box: tuple[int, int] | None = None
+    """See `DroneFlag.IMPAIRED` and `DroneState.backlog_box`."""
 
 
 class ShardStall(msgspec.Struct, frozen=True):
@@ -107,7 +110,7 @@ class SwarmStatus(msgspec.Struct, frozen=True):
     shard_contact_s: list[float | None]
     """Per shard, when a member that was in contact with a majority last reported."""
     outdated_tiles: list[int]
-    """Tiles for which a replica has announced a newer version than the tablet holds."""
+    """Tiles of which a replica or a scout may hold geometry that the tablet lacks."""
     positions: list[ReportedPosition]
     floor_contact_s: dict[int, float] = {}
     """By floor, when a scout was last heard on it."""
@@ -123,7 +126,12 @@ class SwarmStatus(msgspec.Struct, frozen=True):
     priority_visit_s: float | None = None
     """When a flying scout was last heard at the priority region."""
     tile_visits: bytes = b""
-    """By tile, when a flying scout was last heard near it: whole seconds as `VISIT_DTYPE`."""
+    """By tile, when a scout last observed it, or 0 if unknown: whole seconds as `VISIT_DTYPE`."""
+    resync_deadline_s: float = 0.0
+    """Until then, the restarted tablet is fetching versions that it may have served before."""
+    tile_radius_codes: bytes = b""
+    has_drifted_tiles: bool = False
+    """From the `PoseError` of the tiles' states: each radius, and whether any has drift."""
 
 
 class TabletStore:

@@ -1,6 +1,7 @@
 """The tablet's subscription to one shard: confirm an index, subscribe, acknowledge, fail over."""
 
 import math
+from collections import deque
 from typing import Final
 
 from tilemesh.network.round_trip import RoundTripEstimator
@@ -39,6 +40,9 @@ _MAX_HOLDING_COUNT: Final = 1000
 """Per message; the remainder follows in acknowledgements."""
 _MAX_PRIORITY_TILE_COUNT: Final = 1000
 """Per shard, so that a subscription fits one message."""
+_RESYNC_TIMEOUT_S: Final = 20.0
+"""Without progress for this long, a restarted tablet's own views are the best that it can get."""
+_MAX_STORED_SEQUENCE_COUNT: Final = 1000
 _NO_VIEW: Final = ViewId(0, 0, Quality.EVIDENCE)
 
 
@@ -53,6 +57,7 @@ class ShardSubscription:
         shard: int,
         now: float,
         contact_s: float | None,
+        is_restarted: bool,
     ) -> None:
         """`contact_s` is from an earlier boot. Without it, the shard may still be dormant."""
         self._context = context
@@ -76,6 +81,8 @@ class ShardSubscription:
         self.awake_s = now + (launch_s + _FLIGHT_MARGIN * flight_s) * (contact_s is None)
         """From when the shard should have a leader."""
         self._poll_s = self.awake_s + _SILENCE_S * (contact_s is None)
+        if is_restarted:
+            self._poll_s = now
         self._first_poll_s = -math.inf
         self._is_feed_idle = False
         """The leader has pending tiles, and has sent none since its previous status."""
@@ -86,7 +93,16 @@ class ShardSubscription:
         """Identifies this boot's request for a confirmed index."""
         self.contact_s = contact_s
         self.pending_count: int | None = None
-        self.outdated_tiles: set[int] = set()
+        self.outdated_tiles: set[int] = set() if contact_s is None else set(self._tiles)
+        """Those that may have newer geometry. The status of an earlier boot clears none."""
+        self._unverified_tiles = set(self._tiles if is_restarted else ())
+        """Those of which an earlier boot may have served a higher version, from a newer disk."""
+        self._resync_deadline_s = now + _RESYNC_TIMEOUT_S
+        self._stored_sequences = deque[int](maxlen=_MAX_STORED_SEQUENCE_COUNT)
+
+    def get_resync_deadline(self) -> float:
+        """Return until when readers should wait for the shard's versions, or 0."""
+        return self._resync_deadline_s if self._unverified_tiles else 0.0
 
     def poll(self, now: float, accepts_refinements: bool) -> None:
         is_ack_due = now >= self._ack_s or (self._is_feed_idle and accepts_refinements)
@@ -137,7 +153,16 @@ class ShardSubscription:
         if self._priority_tiles or rejected_tiles or self._unacknowledged_bytes >= max_bytes:
             delay_s = 0
         self._ack_s = min(self._ack_s, now + delay_s)
-        self.outdated_tiles -= {view.tile for view in batch.views}.difference(rejected_tiles)
+        missing_tiles = {
+            view.tile
+            for view in batch.views
+            if (self._views.get_name(view.tile) or _NO_VIEW).version < view.version
+        }
+        held_tiles = {view.tile for view in batch.views} - missing_tiles
+        self.outdated_tiles = self.outdated_tiles - held_tiles | missing_tiles
+        self._record_resync_progress(now, self._unverified_tiles - held_tiles)
+        if not missing_tiles:
+            self._stored_sequences.append(batch.sequence)
 
     def handle_status(self, now: float, source: int, status: FeedStatus) -> None:
         if source != self._route.target:
@@ -161,7 +186,10 @@ class ShardSubscription:
         self.contact_s, self.awake_s = now, min(now, self.awake_s)
         self.pending_count = status.pending_count
         mask = int.from_bytes(status.outdated_mask, "little")
+        if not set(status.unacknowledged_sequences).issubset(self._stored_sequences):
+            mask |= int.from_bytes(status.unacknowledged_mask, "little")
         self.outdated_tiles = {tile for bit, tile in enumerate(self._tiles) if mask >> bit & 1}
+        self._record_resync_progress(now, self._unverified_tiles & self.outdated_tiles)
         self._is_feed_idle = bool(status.pending_count) and not self._has_new_batch
         self._has_new_batch = False
         # The operator's recovery voids the confirmed index.
@@ -172,6 +200,13 @@ class ShardSubscription:
             delay_s = min(_REDIRECT_DELAY_S * self._route.timeout_count, _MAX_REDIRECT_DELAY_S)
             self._directory.handle_redirect(source, redirect)
             self._restart(now + delay_s)
+
+    def _record_resync_progress(self, now: float, unverified_tiles: set[int]) -> None:
+        if self._unverified_tiles and not unverified_tiles:
+            self._ack_s = now
+        if unverified_tiles != self._unverified_tiles and now < self._resync_deadline_s:
+            self._resync_deadline_s = now + _RESYNC_TIMEOUT_S
+        self._unverified_tiles = unverified_tiles
 
     def _restart(self, at_s: float) -> None:
         self._epoch = self._context.platform.random.randrange(1, 2**32)
@@ -203,7 +238,12 @@ class ShardSubscription:
                 now,
                 destination,
                 Subscribe(
-                    self._shard, self._epoch, min_index, stored_versions, self._priority_tiles
+                    self._shard,
+                    self._epoch,
+                    min_index,
+                    stored_versions,
+                    self._priority_tiles,
+                    bool(self._unverified_tiles),
                 ),
             )
 
@@ -218,6 +258,7 @@ class ShardSubscription:
             stored_versions,
             accepts_refinements,
             requests_status,
+            bool(self._unverified_tiles),
         )
         self._unacknowledged_bytes, self._is_feed_idle = 0, False
         self._ack_s = now if self._unreported_tiles else math.inf

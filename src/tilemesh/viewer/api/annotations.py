@@ -13,7 +13,7 @@ from tilemesh.viewer.api.dependencies import (
     ClockDependency,
     Coordinate,
     MapDependency,
-    SnapshotDependency,
+    UnverifiedSnapshotDependency,
 )
 from tilemesh.viewer.floors import list_region_tiles
 
@@ -74,7 +74,7 @@ def list_markers(tablet_map: MapDependency) -> list[Marker]:
 @router.post("/markers", status_code=201, responses=_DELETED_RESPONSES)
 def add_marker(
     tablet_map: MapDependency,
-    snapshot: SnapshotDependency,
+    snapshot: UnverifiedSnapshotDependency,
     marker: NewMarker,
     idempotency_key: Annotated[str | None, Header(min_length=1, max_length=128)] = None,
 ) -> Marker:
@@ -119,7 +119,10 @@ def get_priority_region(tablet_map: MapDependency) -> PriorityRegion | None:
 
 @router.put("/priority-region", responses={409: {"description": "The run has finished"}})
 def set_priority_region(
-    tablet_map: MapDependency, snapshot: SnapshotDependency, clock: ClockDependency, region: Region
+    tablet_map: MapDependency,
+    snapshot: UnverifiedSnapshotDependency,
+    clock: ClockDependency,
+    region: Region,
 ) -> PriorityRegion:
     """Request the region's tiles first and at full quality. Replaces the previous region."""
     if clock is None:

@@ -4,7 +4,7 @@ import dataclasses
 import math
 from typing import Annotated
 
-from fastapi import Depends, Query, Request
+from fastapi import Depends, HTTPException, Query, Request
 from pydantic import BaseModel, ConfigDict, Field
 
 from tilemesh.viewer.archive import Snapshot
@@ -48,4 +48,30 @@ def _read_snapshot(
     return dataclasses.replace(snapshot, t=min(limit_s, max(snapshot.t, clock.get_time())))
 
 
-SnapshotDependency = Annotated[Snapshot, Depends(_read_snapshot)]
+UnverifiedSnapshotDependency = Annotated[Snapshot, Depends(_read_snapshot)]
+"""For answers that hold no tile."""
+
+
+def _verify_snapshot(
+    request: Request,
+    snapshot: UnverifiedSnapshotDependency,
+    clock: ClockDependency,
+    accepts_rollback: Annotated[
+        bool,
+        Query(description="After a restart, answer at once, although versions may have fallen."),
+    ] = False,
+) -> Snapshot:
+    """A restarted tablet cannot tell an old disk from its last one without asking the swarm."""
+    is_newest = clock is not None and not clock.has_ended and "at_s" not in request.query_params
+    is_resyncing = snapshot.status is not None and snapshot.t < snapshot.status.resync_deadline_s
+    if is_newest and is_resyncing and not accepts_rollback:
+        raise HTTPException(
+            503,
+            "the tablet has restarted and is fetching the tile versions that its disk may lack; "
+            "retry, or send accepts_rollback=true",
+            {"Retry-After": "1"},
+        )
+    return snapshot
+
+
+SnapshotDependency = Annotated[Snapshot, Depends(_verify_snapshot)]

@@ -60,7 +60,7 @@ class RouteAnswer(ApiModel):
     closest_point: Vector | None
     """Without a route: the reachable point that is nearest to the target."""
     tiles: list[int]
-    """The tiles that the route crosses."""
+    """The tiles that the route crosses. Without a route, all that were searched."""
     versions: list[int]
     """The version of each of `tiles`."""
     stale_tile_count: int
@@ -141,10 +141,11 @@ def get_route(
         snapshot, body, tablet_map.get_floor(floor), x, y, start_m, hazards, z
     )
     states = tablet_map.get_trust(snapshot).states
+    tiles = list(range(tablet_map.grid.tile_count)) if route.reason else route.tiles
     return RouteAnswer(
-        **vars(route),
+        **vars(route) | {"tiles": tiles},
         message=REASON_MESSAGES[route.reason] if route.reason else None,
-        versions=[snapshot.get_version(tile) for tile in route.tiles],
+        versions=[snapshot.get_version(tile) for tile in tiles],
         stale_tile_count=sum(states[tile] == Freshness.STALE for tile in route.tiles),
     )
 

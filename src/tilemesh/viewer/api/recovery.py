@@ -11,7 +11,7 @@ from tilemesh.viewer.api.dependencies import (
     ApiModel,
     ClockDependency,
     MapDependency,
-    SnapshotDependency,
+    UnverifiedSnapshotDependency,
 )
 
 router = APIRouter(tags=["recovery"])
@@ -41,7 +41,7 @@ class StalledRegion(ApiModel):
 
 @router.get("/stalled-regions")
 def list_stalled_regions(
-    tablet_map: MapDependency, snapshot: SnapshotDependency
+    tablet_map: MapDependency, snapshot: UnverifiedSnapshotDependency
 ) -> list[StalledRegion]:
     """The regions that need the operator, with what a recovery may lose."""
     grid, regions = tablet_map.grid, []

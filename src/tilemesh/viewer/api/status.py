@@ -1,5 +1,7 @@
 """The layout of the mission, and its progress."""
 
+from dataclasses import dataclass
+
 from fastapi import APIRouter
 
 from tilemesh.protocol.geometry import Vector
@@ -12,7 +14,7 @@ from tilemesh.viewer.api.dependencies import (
 )
 from tilemesh.viewer.api.recovery import StalledRegion, list_stalled_regions
 from tilemesh.viewer.changes import Change
-from tilemesh.viewer.floor_plan import LEGEND
+from tilemesh.viewer.floor_plan import LEGEND, list_source_tiles
 from tilemesh.viewer.observation import (
     OBSERVATION_TIMEOUT_S,
     compute_floor_observation_time,
@@ -75,6 +77,8 @@ class DronePosition(ApiModel):
     """It was not flying at its last report."""
     flight_s: float | None
     """The flight time left, rounded down to 10 s: 0 for a spent battery, null over 10 minutes."""
+    is_impaired: bool
+    """A replica cannot write its disk, or a flying scout has no usable frames."""
 
 
 class Status(ApiModel):
@@ -101,19 +105,21 @@ class Status(ApiModel):
     tile_uncertainties_m: list[float]
     """The distance from its true position that 90% of the surface is within; 0 without a view."""
     tile_observed_s: list[float | None]
-    """When a flying scout was last near it; null without surface. Later changes are unknown."""
+    """When a scout last observed it: 0 if unknown, null without surface."""
     floor_observed_s: list[float | None]
     """By floor, the time since which a tenth of its mapped tiles are unobserved."""
     cut_off_tiles: list[int]
     """Tiles whose shard, floor or nearest scout is silent."""
     cut_off_floors: list[int]
     """Floors whose drones are silent or missing, or that hold tiles of a silent shard."""
+    stalled_floors: list[int]
+    """Those of `cut_off_floors` whose drones are not silent, but only a shard."""
     cut_off_since_s: float | None
     """The earliest last contact among `cut_off_floors`."""
     unheard_floors: list[int]
     """Floors from which no drone has ever been heard."""
     can_save: bool
-    """False while fewer than two replicas are in contact. No tile is current then."""
+    """False unless two replicas are in contact and can write. No tile is current then."""
     drones: list[DronePosition]
     unheard_drones: list[str]
     """The names of the drones that the tablet has never heard."""
@@ -151,6 +157,18 @@ class FloorProgress(ApiModel):
     openings: list[UnexploredOpening]
     has_person_route: bool
     """A route for a person of the default size leads from the entrance to this floor."""
+    tiles: list[int]
+    """The tiles of this floor's plan. `has_person_route` also depends on those of the others."""
+    versions: list[int]
+    """The version of each of `tiles`."""
+
+
+@dataclass(frozen=True)
+class VersionedChange(Change):
+    """Mapped surface that has become free space, with the `versions` of the `tiles` around it."""
+
+    tiles: list[int]
+    versions: list[int]
 
 
 @router.get("/layout")
@@ -205,6 +223,7 @@ def get_status(
         ],
         cut_off_tiles=sorted(trust.cut_off_tiles),
         cut_off_floors=list(trust.cut_off_floors),
+        stalled_floors=trust.stalled_floors,
         cut_off_since_s=min(trust.cut_off_floors.values(), default=None),
         unheard_floors=trust.unheard_floors,
         can_save=trust.can_save,
@@ -223,9 +242,21 @@ def get_status(
 
 
 @router.get("/changes")
-def list_changes(tablet_map: MapDependency, snapshot: SnapshotDependency) -> list[Change]:
+def list_changes(tablet_map: MapDependency, snapshot: SnapshotDependency) -> list[VersionedChange]:
     """Where mapped surface has disappeared since, as after a collapse. The latest comes first."""
-    return tablet_map.changes.list_changes(snapshot)
+    grid, changes = tablet_map.grid, []
+    for change in tablet_map.changes.list_changes(snapshot):
+        tiles = [
+            tile
+            for tile in list_source_tiles(grid, tablet_map.floors[change.floor])
+            if all(
+                change.minimum[axis] - grid.tile_size_m[axis] < low < change.maximum[axis]
+                for axis, low in enumerate(grid.get_tile_origin(tile)[:2])
+            )
+        ]
+        versions = list(map(snapshot.get_version, tiles))
+        changes.append(VersionedChange(**vars(change), tiles=tiles, versions=versions))
+    return changes
 
 
 @router.get("/progress")
@@ -236,6 +267,7 @@ def get_progress(tablet_map: MapDependency, snapshot: SnapshotDependency) -> lis
     for floor in tablet_map.floors:
         plan = tablet_map.get_floor_plan(snapshot, floor)
         readiness = tablet_map.get_readiness(snapshot, floor)
+        tiles = list(list_source_tiles(tablet_map.grid, floor))
         progress.append(
             FloorProgress(
                 mapped_area_m2=readiness.areas.mapped_m2,
@@ -250,6 +282,8 @@ def get_progress(tablet_map: MapDependency, snapshot: SnapshotDependency) -> lis
                     for opening in readiness.openings
                 ],
                 has_person_route=floor.index in reachable_floors,
+                tiles=tiles,
+                versions=list(map(snapshot.get_version, tiles)),
             )
         )
     return progress

@@ -23,6 +23,8 @@ export async function sendRequest(path, options = {}) {
   for (const [name, values] of Object.entries({ at_s: state.status?.atS ?? null, ...query })) {
     for (const value of [values].flat()) if (value !== null) parameters.append(name, value);
   }
+  // The page keeps its own minimum versions, so it need not wait for a restarted tablet.
+  if (!method) parameters.append("accepts_rollback", true);
   const response = await fetch(`api/${path}?${parameters}`, {
     method,
     headers: body && { "Content-Type": "application/json", ...headers },

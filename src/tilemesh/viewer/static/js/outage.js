@@ -4,15 +4,17 @@ import { TileState } from "./grid.js";
 import { state, updateState, watchState } from "./store.js";
 
 const TICK_MS = 500;
+const AGED_STATES = {
+  [TileState.CURRENT]: TileState.STALE,
+  [TileState.UNMAPPED]: TileState.UNAVAILABLE,
+};
 
 function ageStatus(status, elapsedMs) {
   const t = status.t + (status.speed * elapsedMs) / 1000;
   return {
     ...status,
     t,
-    tile_states: status.tile_states.map((value) =>
-      value === TileState.CURRENT ? TileState.STALE : value,
-    ),
+    tile_states: status.tile_states.map((value) => AGED_STATES[value] ?? value),
     drones: status.drones.map((drone) => ({
       ...drone,
       is_recent: t - drone.t <= state.layout.silence_timeout_s,

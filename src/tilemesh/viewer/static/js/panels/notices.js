@@ -29,21 +29,30 @@ function* listNotices() {
         "The map is frozen until that is corrected.",
     ];
   }
-  if (status.cut_off_floors.length) {
-    const floors = formatFloors(status.cut_off_floors);
+  const { stalled_floors: stalledFloors } = status;
+  const silentFloors = status.cut_off_floors.filter((floor) => !stalledFloors.includes(floor));
+  if (silentFloors.length) {
+    const floors = formatFloors(silentFloors);
     const duration = formatDuration(status.t - status.cut_off_since_s);
     yield [
       "cut-off",
       `Cut off: ${floors}. No radio contact for ${duration}. The map there may be out of date.`,
     ];
   }
+  if (stalledFloors.length) {
+    yield [
+      "cut-off",
+      `No updates: ${formatFloors(stalledFloors)}. The replicas that store it have stopped ` +
+        "confirming the map, so it may be out of date.",
+    ];
+  }
   if (!status.can_save) {
     const count = status.drones.filter((drone) => drone.is_replica && drone.is_recent).length;
-    yield [
-      "error",
-      `${count ? "Only one" : "No"} replica is in contact. ` +
-        "An update needs two copies, so nothing new can be saved.",
-    ];
+    const cause =
+      count < 2
+        ? `${count ? "Only one" : "No"} replica is in contact.`
+        : "The replicas' disks are full or failing.";
+    yield ["error", `${cause} An update needs two copies, so nothing new can be saved.`];
   }
   if (status.may_lack_markers) {
     yield ["error", "The markers' file was damaged, so markers may be missing."];

@@ -73,10 +73,11 @@ function createTileCard(tile) {
   const cells = tile.cells.flat(2);
   const uncertaintyM = state.status.tile_uncertainties_m[tile.tile];
   const observedS = state.status.tile_observed_s[tile.tile];
+  const observedText = observedS ? `${formatAge(observedS)} ago` : "Unknown";
   const definitions = createDefinitionList({
     Version: tile.version,
     Received: tile.version ? `${formatAge(tile.received_s)} ago` : null,
-    "Scout nearby": observedS === null ? null : `${formatAge(observedS)} ago`,
+    "Scout nearby": observedS === null ? null : observedText,
     Evidence: tile.version ? `${formatArea(tile.evidence_m2)} of surface` : null,
     "Space seen": formatShare(cells.filter(Boolean).length / cells.length),
     Accuracy: uncertaintyM ? `±${uncertaintyM} m` : null,

@@ -33,11 +33,20 @@ async function writeRegion(region) {
 /** Returns the card's variant, and whether a scout has looked at the region since it was marked. */
 function describeVisit(region) {
   const { drones, priority_visit_s: visitS } = state.status;
+  const overlapsRegion = ({ floors, minimum, maximum }) =>
+    floors.includes(region.floor) &&
+    [0, 1].every((i) => minimum[i] <= region.maximum[i] && region.minimum[i] < maximum[i]);
+  if (!state.status.can_save || state.status.stalled_regions.some(overlapsRegion)) {
+    return ["bad", "Nothing that a scout sees there can be saved."];
+  }
   if (visitS > region.t) return ["good", `A scout was there at ${formatClock(visitS)}.`];
   const scouts = drones.filter((drone) => drone.is_recent && !drone.is_relay && !drone.is_lost);
   if (!scouts.length) return ["bad", "Nobody can go: no scout is in contact."];
   if (scouts.every((drone) => drone.flight_s === 0)) {
     return ["bad", "Nobody can go: the scouts' batteries are spent."];
+  }
+  if (scouts.every((drone) => drone.flight_s === 0 || drone.is_impaired)) {
+    return ["bad", "Nobody can go: no scout with flight time has a working camera."];
   }
   const prospect = state.layout.is_exploring ? "" : " Planned flights are not redirected.";
   return ["warning", `No scout has been there since ${formatClock(region.t)}.${prospect}`];

@@ -40,7 +40,8 @@ function createGroup(variant, title, drones) {
 
 export function createRosterTool() {
   const label = createElement("span", { id: "roster-summary" }, "Drones");
-  const [lost, silent, unheard, spent, recent] = Array.from({ length: 5 }, () => createStack());
+  const groups = Array.from({ length: 6 }, () => createStack());
+  const [lost, impaired, silent, unheard, spent, recent] = groups;
   watchState(["tool"], () => updateState({ selectedDrone: null }));
   watchState(["status", "tool"], () => {
     if (!state.status) return;
@@ -62,13 +63,16 @@ export function createRosterTool() {
         createCard("warning", `Never heard: ${names.length}`, createHint(names.join(", "))),
     );
     updateChildren(spent, createGroup("warning", "Battery spent, radio on", spentDrones));
-    const ableDrones = recentDrones.filter((drone) => drone.flight_s !== 0);
+    const locatedDrones = recentDrones.filter((drone) => !drone.is_lost);
+    const impairedDrones = locatedDrones.filter((drone) => drone.is_impaired);
+    updateChildren(impaired, createGroup("warning", "Camera or disk failing", impairedDrones));
+    const ableDrones = locatedDrones.filter((drone) => drone.flight_s !== 0 && !drone.is_impaired);
     updateChildren(recent, createGroup("good", "In contact", ableDrones));
   });
   const hint = createHint("Tap a drone in the list to find it, or on the map to name it.");
   return {
     label,
-    panel: createStack(hint, lost, silent, unheard, spent, recent),
+    panel: createStack(hint, ...groups),
     handlePick: selectNearestDrone,
   };
 }

@@ -1,0 +1,27 @@
+"""The pose error of a delta's writer, which the tile's state keeps with the surface."""
+
+from typing import Final, NamedTuple
+
+POSE_ERROR_BYTES: Final = 2
+
+
+class PoseError(NamedTuple):
+    radius_code: int = 0
+    """The 90% error radius if the odometry drifts, in `UNCERTAINTY_UNIT_M`; 0 if negligible."""
+    is_drifting: bool = False
+    """The writer had found that its odometry drifts."""
+
+    @staticmethod
+    def from_bytes(data: bytes) -> "PoseError":
+        return PoseError(sum(data[:1]), any(data[1:]))
+
+    def to_bytes(self) -> bytes:
+        """Return up to `POSE_ERROR_BYTES` bytes, and none for an exact pose."""
+        return bytes(self).rstrip(b"\0")
+
+    def merge_error(self, other: "PoseError") -> "PoseError":
+        radius_code = max(self.radius_code, other.radius_code)
+        return PoseError(radius_code, self.is_drifting or other.is_drifting)
+
+
+NO_POSE_ERROR: Final = PoseError()

@@ -1,0 +1,198 @@
+"""What the API answers while real nodes are cut off, restarted or wiped."""
+
+import shutil
+import sqlite3
+from contextlib import closing
+
+import numpy as np
+import pytest
+
+from tests.localization.flights import FULL_SENSOR
+from tests.nodes.conftest import start_swarm  # noqa: F401
+from tests.viewer.test_api import create_client
+from tilemesh.nodes.feed_messages import FeedStatus, FeedViews, PoseReport
+from tilemesh.protocol.messages import OutcomeQuery, ReadRequest, Submit
+from tilemesh.protocol.mission import TABLET_ID
+from tilemesh.viewer.clock import LiveClock
+from tilemesh.viewer.trust import Freshness
+
+# ruff: noqa: F811
+
+TRUSTED_STATES = {Freshness.CURRENT, Freshness.UNMAPPED}
+
+
+def send_request(swarm, path):
+    clock = LiveClock()
+    clock.set_time(swarm.now)
+    return create_client(swarm.mission.get_database_path(TABLET_ID).parents[2], clock=clock).get(
+        f"/api/{path}"
+    )
+
+
+def read_status(swarm):
+    return send_request(swarm, "status?accepts_rollback=true").json()
+
+
+def list_trusted_tiles(swarm):
+    states = read_status(swarm)["tile_states"]
+    return {tile for tile, state in enumerate(states) if state in TRUSTED_STATES}
+
+
+@pytest.mark.parametrize("fault", ["crash", "wipe", "rollback"])
+def test_no_answer_has_a_lower_version_after_a_restart(start_swarm, tmp_path, fault):
+    swarm = start_swarm("merge.send_redundant=true", "duration_s=90")
+    path, old_path = swarm.mission.get_database_path(TABLET_ID), tmp_path / "old.sqlite"
+    swarm.run_for(15)
+    with closing(sqlite3.connect(path)) as source, closing(sqlite3.connect(old_path)) as copy:
+        source.backup(copy)
+    swarm.run_for(30)
+    versions = read_status(swarm)["tile_versions"]
+    swarm.simulator.kill_node(TABLET_ID)
+    for file_path in path.parent.glob(f"{path.name}*") if fault != "crash" else ():
+        file_path.unlink()
+    if fault == "rollback":
+        shutil.copy(old_path, path)
+    swarm.simulator.start_node(TABLET_ID)
+    for query in ("status", "tiles/0", "floors/0/plan", "progress", "exports/map.ply"):
+        assert send_request(swarm, query).status_code == 503
+    for query in ("markers", "status?at_s=10", "status?accepts_rollback=true"):
+        assert send_request(swarm, query).status_code == 200
+    swarm.wait_until(lambda: send_request(swarm, "status").status_code == 200)
+    assert swarm.now < 60
+    assert np.greater_equal(read_status(swarm)["tile_versions"], versions).all()
+
+
+def restart_out_of_range(swarm, wipes_disk):
+    swarm.accept_delivery = lambda envelope: envelope.destination != TABLET_ID
+    swarm.restart_node(TABLET_ID, wipes_disk=wipes_disk)
+
+
+def test_tablet_that_restarts_out_of_range_trusts_no_tile_and_then_serves_its_map(start_swarm):
+    swarm = start_swarm("duration_s=90")
+    swarm.run_for(30)
+    versions = read_status(swarm)["tile_versions"]
+    assert list_trusted_tiles(swarm)
+    restart_out_of_range(swarm, wipes_disk=False)
+    swarm.run_for(2)
+    assert not list_trusted_tiles(swarm)
+    swarm.run_for(19)
+    assert send_request(swarm, "status").json()["tile_versions"] == versions
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a tablet that lost its disk and hears no shard answers with lower versions after 20 s",
+)
+def test_no_version_falls_after_a_wipe_out_of_range(start_swarm):
+    swarm = start_swarm("duration_s=90")
+    swarm.run_for(20)
+    versions = read_status(swarm)["tile_versions"]
+    restart_out_of_range(swarm, wipes_disk=True)
+    swarm.run_for(21)
+    assert send_request(swarm, "status").json().get("tile_versions", versions) == versions
+
+
+def test_progress_and_a_failed_route_name_their_versions(run_directory):
+    client = create_client(run_directory)
+    versions = client.get("/api/status").json()["tile_versions"]
+    route = client.get("/api/route?floor=0&x=19.9&y=15.9&width_m=3").json()
+    assert route["reason"]
+    for answers in (client.get("/api/progress").json(), [route]):
+        pairs = {pair for a in answers for pair in zip(a["tiles"], a["versions"], strict=True)}
+        assert pairs == set(enumerate(versions))
+
+
+def test_tile_whose_view_is_lost_in_transit_is_never_trusted(start_swarm):
+    swarm = start_swarm()
+    swarm.accept_delivery = lambda envelope: not isinstance(envelope.message, FeedViews)
+    swarm.run_for(20)
+    tiles = swarm.read_tiles().keys()
+    assert len(tiles) > 10
+    swarm.run_for(12)
+    for _ in range(10):
+        swarm.run_for(3)
+        assert not list_trusted_tiles(swarm) & tiles
+
+
+def test_first_status_of_a_subscription_names_the_unmeasured_tiles(start_swarm):
+    swarm = start_swarm()
+    swarm.run_for(30)
+    swarm.restart_node(TABLET_ID, wipes_disk=True)
+    epochs = {envelope.message.epoch for envelope in swarm.list_deliveries(FeedStatus)}
+    swarm.run_for(20)
+    statuses = [envelope.message for envelope in swarm.list_deliveries(FeedStatus)]
+    status = next(status for status in statuses if status.epoch not in epochs)
+    assert int.from_bytes(status.outdated_mask).bit_count() == status.pending_count > 0
+
+
+def test_backlog_keeps_its_tiles_untrusted_and_does_not_look_fresh(start_swarm):
+    fault = '{at_s = 3, kind = "out_of_range", target = "scouts", count = 4, duration_s = 57}'
+    swarm = start_swarm(f"faults=[{fault}]")
+    swarm.run_for(59)
+    swarm.accept_delivery = lambda envelope: (
+        not isinstance(envelope.message, ReadRequest | Submit | OutcomeQuery)
+    )
+    swarm.run_for(25)
+    trusted_tiles, before = list_trusted_tiles(swarm), read_status(swarm)
+    swarm.accept_delivery = lambda envelope: True
+    swarm.drain()
+    after = read_status(swarm)
+    changed_tiles = np.flatnonzero(np.less(before["tile_versions"], after["tile_versions"]))
+    assert len(changed_tiles) > 10
+    assert before["cut_off_floors"] == []
+    assert trusted_tiles.isdisjoint(changed_tiles)
+    assert set(after["tile_states"]) == {Freshness.CURRENT}
+    assert all(0 < observed_s <= 40 for observed_s in after["tile_observed_s"])
+
+
+@pytest.mark.parametrize("is_reported", [False, True])
+def test_radii_and_ages_outlast_the_scouts_and_the_tablets_disk(start_swarm, is_reported):
+    swarm = start_swarm(*FULL_SENSOR, "sensor.pose_drift_m=0.05")
+    swarm.accept_delivery = lambda e: is_reported or not isinstance(e.message, PoseReport)
+    swarm.run_for(60)
+    before = read_status(swarm)
+    for scout in swarm.scout_ids:
+        swarm.restart_node(scout)
+    swarm.restart_node(TABLET_ID, wipes_disk=True)
+    swarm.run_for(15)
+    after = read_status(swarm)
+    assert min(before["tile_uncertainties_m"]) > 0.15
+    assert after["tile_uncertainties_m"] == before["tile_uncertainties_m"]
+    assert all(0 < observed_s <= 40 for observed_s in after["tile_observed_s"])
+
+
+def test_scout_without_frames_observes_nothing_and_hands_its_task_over(start_swarm):
+    swarm = start_swarm(
+        *FULL_SENSOR,
+        "swarm.navigation=explore",
+        "swarm.drones=5",
+        "building.floors=1",
+        "building.width_m=28",
+        "duration_s=300",
+    )
+    swarm.run_for(20)
+    scout, other_scout = map(swarm.get_node, swarm.scout_ids)
+    scout.handle_sensor_frame = lambda now, frame: None
+    swarm.run_for(100)
+    position, tablet = scout._context.platform.get_position(), swarm.get_node(TABLET_ID)
+    distances_m = np.linalg.norm(swarm.plan.grid.compute_tile_centers() - position, axis=1)
+
+    def measure_distance():
+        return np.linalg.norm(np.subtract(other_scout._context.platform.get_position(), position))
+
+    assert measure_distance() > 8
+    tablet.set_priority_tiles([int(distances_m.argmin())])
+    swarm.wait_until(lambda: tablet._contacts.priority_visit_s)
+    assert measure_distance() < 7
+    assert swarm.now < 190
+
+
+def test_replicas_with_full_disks_cannot_save(start_swarm):
+    swarm = start_swarm(*FULL_SENSOR, f"swarm.flash_bytes={2**18}", "building.width_m=48")
+    swarm.run_for(50)
+    for _ in range(10):
+        swarm.run_for(5)
+        status = read_status(swarm)
+        assert all(drone["is_recent"] for drone in status["drones"])
+        assert not status["can_save"]
