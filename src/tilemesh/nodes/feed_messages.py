@@ -89,7 +89,9 @@ class DroneFlag(IntFlag):
     IMPAIRED = 128
     """A replica cannot write its disk, or a flying scout has no usable frames."""
     CARRIED = 256
-    """The relay has moved to another floor since it heard the drone."""
+    """A relay has changed its floor since it heard the drone, or has forwarded this in flight."""
+    URGENT = 512
+    """A scout on a task has just reached this floor, so its gateway reports at once."""
 
 
 class DroneState(Message, frozen=True, tag=21):

@@ -10,6 +10,8 @@ import math
 from collections.abc import Callable
 from typing import TYPE_CHECKING, Final
 
+from msgspec.structs import replace
+
 from tilemesh.network.packets import MAX_PRIORITY
 from tilemesh.network.routing.attachment import KEEP_ALIVE_INTERVAL_S
 from tilemesh.nodes.feed_messages import (
@@ -21,7 +23,7 @@ from tilemesh.nodes.feed_messages import (
     PositionReport,
 )
 from tilemesh.protocol.flight_report import encode_flight_report
-from tilemesh.protocol.hardware import TrafficClass
+from tilemesh.protocol.hardware import FlightPhase, TrafficClass
 from tilemesh.protocol.mission import TABLET_ID, MissionPlan
 
 if TYPE_CHECKING:
@@ -31,6 +33,9 @@ _TICK_S: Final = 1.0
 _MIN_REPORT_INTERVAL_S: Final = 5.0
 _SCOUT_INTERVAL_S: Final = KEEP_ALIVE_INTERVAL_S - 0.5
 _ATTACHMENT_TIMEOUT_S: Final = 9.0
+_TASK_LIFETIME_S: Final = 20.0
+_URGENT_REPORT_COUNT: Final = 2
+"""The tablet takes this many positions in a row as proof of contact with a floor."""
 _HOP_S: Final = 0.2
 """A relay sends this much earlier for each good hop between it and the tablet."""
 _MAX_HOLD_S: Final = 1.0
@@ -53,6 +58,11 @@ def compute_silence_timeout(plan: MissionPlan) -> float:
     return 2 * compute_report_interval(plan) + _TIMEOUT_MARGIN_S
 
 
+def _flag_as_carried(report: PositionReport) -> PositionReport:
+    positions = tuple((*entry[:5], entry[5] | DroneFlag.CARRIED) for entry in report.positions)
+    return PositionReport(positions, report.backlog_boxes)
+
+
 class PositionReporter:
     """Forwards each state once, so a drone that falls silent is not reported again."""
 
@@ -67,7 +77,8 @@ class PositionReporter:
         self._reports: list[tuple[int, float, PositionReport]] = []
         """To be sent to the uplink: each with its relay, and when that relay made it."""
         self._entry_count = 0
-        self._reported_s = -math.inf
+        self._reported_s = self._task_s = -math.inf
+        self._task_floor = self._urgent_count = 0
         self._report_s = self.deadline_s = now
 
     @property
@@ -77,18 +88,27 @@ class PositionReporter:
     def count_attached_scouts(self) -> int:
         return len(self._scouts)
 
+    def record_task(self, now: float) -> None:
+        """The tablet may have sent this scout to learn whether a silent floor has contact."""
+        if now - self._task_s >= _TASK_LIFETIME_S:
+            self._task_floor = self._get_floor()
+        self._task_s = self.deadline_s = now
+
     def handle_message(self, now: float, source: int, message: DroneState | PositionBatch) -> None:
         if isinstance(message, PositionBatch):
+            is_flying = self._context.platform.get_flight_state().phase is FlightPhase.FLYING
             for relay, age, report in message.reports:
                 if age * REPORT_AGE_UNIT_S < self._interval_s + _TIMEOUT_MARGIN_S:
-                    self._add_report(relay, now - age * REPORT_AGE_UNIT_S, report)
+                    forwarded = _flag_as_carried(report) if is_flying else report
+                    self._add_report(relay, now - age * REPORT_AGE_UNIT_S, forwarded)
             if self._entry_count >= _FULL_BATCH_ENTRY_COUNT:
                 self._send_reports(now)
             elif self._report_s - now > _MAX_HOLD_S:
                 self.deadline_s = min(self.deadline_s, now + _HOP_S)
         # A state that was rerouted after its link broke is old, and its sender has moved on.
         elif now - self._mesh.get_last_heard(source) < KEEP_ALIVE_INTERVAL_S:
-            if not self._scouts:  # This may end a floor's silence.
+            # This may end a floor's silence.
+            if not self._scouts or message.flight_code & DroneFlag.URGENT:
                 self._report_s = self.deadline_s = now
             self._scouts[source] = now, self._get_floor(), message
 
@@ -100,7 +120,10 @@ class PositionReporter:
             for scout, entry in self._scouts.items()
             if now - entry[0] < _ATTACHMENT_TIMEOUT_S
         }
-        if now >= self._report_s:
+        has_task = now - self._task_s < _TASK_LIFETIME_S and not self._is_relay()
+        if has_task and (floor := self._get_floor()) != self._task_floor:
+            self._task_floor, self._urgent_count = floor, _URGENT_REPORT_COUNT
+        if now >= self._report_s or (has_task and self._urgent_count):
             self._report_s = now + _TICK_S
             if not self._is_relay():
                 self.report_to_gateway(now)
@@ -109,13 +132,17 @@ class PositionReporter:
                 earliest_s = now + _MAX_HOLD_S
                 self._report_s = earliest_s + (-cost * _HOP_S - earliest_s) % self._interval_s
         self._send_reports(now)
-        self.deadline_s = self._report_s
+        self.deadline_s = min(self._report_s, now + _TICK_S) if has_task else self._report_s
 
     def report_to_gateway(self, now: float) -> None:
         """Report unless it was just done. Gossip that is sent now shares the packet."""
         gateway = self._mesh.get_gateway()
-        if gateway is not None and now - self._reported_s >= 0.6 * _SCOUT_INTERVAL_S:
+        min_interval_s = _TICK_S if self._urgent_count else 0.6 * _SCOUT_INTERVAL_S
+        if gateway is not None and now - self._reported_s >= min_interval_s:
             state = self._read_state(now)
+            if self._urgent_count:
+                self._urgent_count -= 1
+                state = replace(state, flight_code=state.flight_code | DroneFlag.URGENT)
             self._context.send_message(now, gateway, state, TrafficClass.CONTROL, key="state")
             self._reported_s = now
             self._report_s = self.deadline_s = now + _SCOUT_INTERVAL_S

@@ -192,12 +192,13 @@ class ContactTable:
 
         A scout that has no contact keeps its position queued, and delivers it from wherever it
         regains contact. So proof takes a relay on that floor, or two timely positions in a row.
-        A position that a relay has carried out of the floor proves nothing.
+        A position that a relay may have carried out of the floor ends no silence.
         """
         previous = self.positions.get(name)
         is_timely = previous is None or heard_s - previous.t <= self._timeout_s / 2
         is_repeated = previous is not None and self._plan.get_floor(previous.position[2]) == floor
         is_confirmed = floor == relay_floor or (is_timely and is_repeated and not is_carried)
+        is_confirmed &= not (is_carried and floor in self.floor_silence_s)
         late_floor = self._late_floors.pop(name, floor)
         if previous and late_floor != floor and self._floor_heard_s.get(late_floor, 0) < previous.t:
             self._unconfirmed_floors.add(late_floor)
