@@ -147,6 +147,7 @@ def test_positions_that_a_relay_carries_out_of_a_floor_prove_no_contact():
     record_position(contacts, 75, RELAY, (4, 4, 4))
     for t in (77, 82):
         record_position(contacts, t, SCOUT, (4, 4, 4), flags=DroneFlag.CARRIED)
+    record_position(contacts, 87, SCOUT, (4, 4, 4))
     assert contacts.floor_silence_s == {1: 45}
 
 

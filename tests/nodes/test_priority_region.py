@@ -49,3 +49,14 @@ def test_large_region_leaves_half_of_the_scouts_to_the_rest_of_the_map():
     tablet = Tablet()
     tablet.regions.mark_region(0, range(128))
     assert len(tablet.poll_tasks(0)) == len(SCOUTS) // 2
+
+
+def test_task_passes_on_from_an_active_scout_that_observes_nothing(monkeypatch):
+    tablet = Tablet()
+    tablet.regions.mark_region(0, [0])
+    ((first, task),) = tablet.poll_tasks(0).items()
+    for now in range(5, 70, 5):
+        monkeypatch.setitem(SCOUTS, first, SCOUTS[first]._replace(is_observing=now <= 40))
+        tablet.regions.handle_status(now, first, TaskStatus(task.task_id, TaskState.ACTIVE))
+        (scout,) = tablet.poll_tasks(now)
+        assert (scout == first) == (now < 65)

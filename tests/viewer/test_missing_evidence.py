@@ -162,30 +162,18 @@ def test_radii_and_ages_outlast_the_scouts_and_the_tablets_disk(start_swarm, is_
     assert all(0 < observed_s <= 40 for observed_s in after["tile_observed_s"])
 
 
-def test_scout_without_frames_observes_nothing_and_hands_its_task_over(start_swarm):
-    swarm = start_swarm(
-        *FULL_SENSOR,
-        "swarm.navigation=explore",
-        "swarm.drones=5",
-        "building.floors=1",
-        "building.width_m=28",
-        "duration_s=300",
-    )
+def test_scout_without_frames_observes_nothing(start_swarm):
+    swarm = start_swarm("duration_s=90")
+    swarm.run_for(15)
+    for scout in map(swarm.get_node, swarm.scout_ids):
+        scout.handle_sensor_frame = lambda now, frame: None
+    swarm.run_for(12)
+    swarm.get_node(TABLET_ID).set_priority_tiles(range(swarm.plan.grid.tile_count))
     swarm.run_for(20)
-    scout, other_scout = map(swarm.get_node, swarm.scout_ids)
-    scout.handle_sensor_frame = lambda now, frame: None
-    swarm.run_for(100)
-    position, tablet = scout._context.platform.get_position(), swarm.get_node(TABLET_ID)
-    distances_m = np.linalg.norm(swarm.plan.grid.compute_tile_centers() - position, axis=1)
-
-    def measure_distance():
-        return np.linalg.norm(np.subtract(other_scout._context.platform.get_position(), position))
-
-    assert measure_distance() > 8
-    tablet.set_priority_tiles([int(distances_m.argmin())])
-    swarm.wait_until(lambda: tablet._contacts.priority_visit_s)
-    assert measure_distance() < 7
-    assert swarm.now < 190
+    status = read_status(swarm)
+    assert all(drone["is_impaired"] != drone["is_replica"] for drone in status["drones"])
+    assert 0 < max(filter(None, status["tile_observed_s"])) <= 21
+    assert status["priority_visit_s"] is None
 
 
 def test_replicas_with_full_disks_cannot_save(start_swarm):

@@ -244,6 +244,10 @@ class ReplicationService:
         tiles, self._changed_tiles = sorted(self._changed_tiles), set()
         return tiles
 
+    def is_disk_failing(self, now: float) -> bool:
+        """Return whether the disk is closed, or a write has failed within the last retries."""
+        return not self._is_open or now - self._write_failure_s < 3 * _WRITE_RETRY_DELAY_S
+
     def _can_store(self, now: float) -> bool:
         return now - self._write_failure_s >= _WRITE_RETRY_DELAY_S
 

@@ -37,6 +37,7 @@ class Replica(MeshNode):
         )
         self._feed = Feed(self._context, self._service)
         self._coverage = CoverageServer(self._context, self._service)
+        self._context.reporter.is_impaired = self._service.is_disk_failing
 
     def _handle_message(self, now: float, source: int, message: Message) -> None:
         if isinstance(message, Subscribe):

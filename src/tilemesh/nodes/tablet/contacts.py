@@ -50,6 +50,8 @@ class ContactTable:
         """By name, the floor of a scout whose last position came late and is unconfirmed."""
         self._unconfirmed_floors: set[int] = set()
         """Those that such a scout has left, and on which no drone has been heard since."""
+        self._was_carried: dict[str, bool] = {}
+        """By name, whether a drone's last position had `DroneFlag.CARRIED`."""
         self._saved_s: dict[int, float] = {}
         """By tile, when it left a scout's backlog. Its shard has not reported since."""
         for report in filter(lambda report: report.is_confirmed, status.positions):
@@ -197,7 +199,9 @@ class ContactTable:
         previous = self.positions.get(name)
         is_timely = previous is None or heard_s - previous.t <= self._timeout_s / 2
         is_repeated = previous is not None and self._plan.get_floor(previous.position[2]) == floor
-        is_confirmed = floor == relay_floor or (is_timely and is_repeated and not is_carried)
+        is_repeated &= not (is_carried or self._was_carried.get(name))
+        self._was_carried[name] = is_carried
+        is_confirmed = floor == relay_floor or (is_timely and is_repeated)
         is_confirmed &= not (is_carried and floor in self.floor_silence_s)
         late_floor = self._late_floors.pop(name, floor)
         if previous and late_floor != floor and self._floor_heard_s.get(late_floor, 0) < previous.t:

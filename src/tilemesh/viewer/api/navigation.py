@@ -1,6 +1,7 @@
 """Floor plans, routes and measurements."""
 
 import base64
+from dataclasses import replace
 from typing import Annotated, Any
 
 import numpy as np
@@ -143,7 +144,7 @@ def get_route(
     states = tablet_map.get_trust(snapshot).states
     tiles = list(range(tablet_map.grid.tile_count)) if route.reason else route.tiles
     return RouteAnswer(
-        **vars(route) | {"tiles": tiles},
+        **vars(replace(route, tiles=tiles)),
         message=REASON_MESSAGES[route.reason] if route.reason else None,
         versions=[snapshot.get_version(tile) for tile in tiles],
         stale_tile_count=sum(states[tile] == Freshness.STALE for tile in route.tiles),

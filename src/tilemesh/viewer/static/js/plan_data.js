@@ -13,8 +13,23 @@ export function decodePlan(response) {
   return plan;
 }
 
-/** Replaces the pixels over `tiles` with those of `previous`, or with unknown if it is null. */
-export function revertTiles(plan, previous, tiles) {
+/** Returns the tiles of `plan` in whose column no version is higher than in `previous`. */
+function listUnchangedTiles(plan, previous) {
+  const [width, depth] = state.layout.tile_shape;
+  const getColumn = (tile) => tile % (width * depth);
+  const newerTiles = plan.tiles.filter((_, i) => plan.versions[i] > previous.versions[i]);
+  const newerColumns = new Set(newerTiles.map(getColumn));
+  return plan.tiles.filter((tile) => !newerColumns.has(getColumn(tile)));
+}
+
+/**
+ * Replaces the pixels over `olderTiles` with those of `previous`, or with unknown if it is null.
+ *
+ * Unchanged tiles keep their previous pixels too, since those depend on the adjacent tiles.
+ */
+export function revertTiles(plan, previous, olderTiles) {
+  if (!olderTiles.length) return;
+  const tiles = [...olderTiles, ...(previous ? listUnchangedTiles(plan, previous) : [])];
   const side = plan.width / state.layout.tile_shape[0];
   for (const [i, j] of tiles.map(getTileIndex)) {
     for (let row = j * side; row < (j + 1) * side; row++) {
