@@ -58,3 +58,16 @@ enclosed gap was not built, since unseen specks would stay and be drawn as holes
 raised the deltas from 5.3 to 5.5 a tile and their bytes from 294 to 329.
 
 Two deltas on the same base name no hole, so the older one still closes it until a scout looks again.
+
+## Without a dropout
+
+`field-demo` with floor 1 falling at 65 s, seeds 7101 to 7103, before and after the crossings and the thin cells. The later runs also
+have unrelated changes, so the flights differ.
+
+| | Usable for good, s | Sent, MB | Gone within 30 s | Seen pixels walkable at the end |
+|---|---|---|---|---|
+| Before | never, 75, 90 | 7.5, 6.9, 7.9 | 99.0, 99.7, 97.7% | 0, 0, 0 |
+| After | never, 75, 80 | 7.2, 7.0, 7.6 | 97.5, 97.1, 99.2% | 0, 6, 1 |
+
+The floor that stayed belongs to small fallen pieces, through whose tiles no scout had more than four frames. Seed 7101 keeps the
+same piece before and after. The votes of so few frames are unchanged, so this is still open.

@@ -169,3 +169,14 @@ def test_damaged_retraction_times_are_refused(values):
     sections[Section.RETRACTION_TIMES] = msgspec.msgpack.encode(values)
     with pytest.raises(MalformedDataError):
         MODEL.merge_delta(state, base, join_sections(sections))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a patch seen edge-on gets no vote")
+def test_three_flat_frames_retract_a_fallen_deck():
+    state, store = write_store(observe(DECK, 10), BLANK), SampleStore(GRID)
+    for seed in range(3):
+        frames = render_frames(
+            [create_floor(-9)], [(-1, 2, 1.5)], seed, frame_count=32, pitches=(0,)
+        )
+        store.add_frame(max(frames, key=lambda frame: frame.rotation[0, 2]), time_s=100)
+    assert measure_area(write_store(store, state), (0.5, 1, 1), (3.5, 3, 1.3)) == 0

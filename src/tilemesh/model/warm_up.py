@@ -12,8 +12,10 @@ from tilemesh.model.field.cell_sets import (
 )
 from tilemesh.model.field.layout import CELL_COUNT
 from tilemesh.model.field.tile_state import TileState
+from tilemesh.model.kernel import ignore_operations
 from tilemesh.model.sampling.changed_cells import spread_contradictions
 from tilemesh.model.sampling.mapped_tile import list_view_patches
+from tilemesh.model.sampling.packed_samples import pack_samples
 from tilemesh.model.sampling.sample_store import SampleStore, TileSamples
 from tilemesh.model.sampling.thin_returns import list_thin_patch_cells
 from tilemesh.model.sampling.tile_borders import mark_duplicates
@@ -42,6 +44,7 @@ def load_geometry_kernels() -> None:
     store.record_view(0, base)
     store.restore_samples(0, store.take_samples(0))
     store.get_novelty(0)
+    pack_samples(TileSamples(), ignore_operations)
     view = model.build_view(_fit_state(model, store), Quality.FULL)
     model.encode_view(replace(view, appearance=Appearance.from_blocks(1, list_blocks(view.codes))))
 

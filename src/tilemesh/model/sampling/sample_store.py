@@ -236,12 +236,17 @@ class SampleStore:
         return bool(len(patches) and patches["miss_score"].max() >= RETRACTION_SCORE)
 
     def contradicts_view(self, tile: int, view: TileView) -> bool:
-        """Return whether the held or the expired frames see through surface of `view`."""
+        """Return whether the evidence on `tile` could remove surface, given its outdated `view`.
+
+        Frames can retract surface of `view`. Free cells that it lacks can erase newer surface.
+        """
+        buffer = self._open_buffer(tile) if tile in self else _NO_SAMPLES
+        if buffer.free_cells[view.codes.cells == CELL_UNKNOWN].any():
+            return True
         patches = mapped_tile.list_view_patches(view.codes.to_dense(), int(view.quality))
         thin_mask = convert_to_mask(view.thin_cells)
         self._recent_frames.replay_votes(tile, patches, patches, _NO_FLAGS.copy(), thin_mask)
-        buffered = self._open_buffer(tile).patches if tile in self else _NO_SAMPLES.patches
-        self._crossings.contradict_patches(tile, patches, mapped_tile.NO_PATCHES, buffered)
+        self._crossings.contradict_patches(tile, patches, mapped_tile.NO_PATCHES, buffer.patches)
         return bool(self._build_coverage(MappedTile(patches))[1].any())
 
     def record_view(self, tile: int, view: TileView) -> int:
