@@ -30,6 +30,8 @@ replica never read its old records, so damage could pile up for a whole mission.
 ## Cost and limits
 
 A repair restarts all shards of its replica twice. The scrubber is charged at most about 64,000 operations a second.
+Simulations of `field-demo` on seeds 7301 to 7303 were usable after 60, 65 and 70 s before the change, and after 60, 60 and 65 s
+with it. They sent 7.4, 6.6 and 6.9 MB before, and 7.9, 6.6 and 6.7 MB with it. All six audits were clean.
 
 A corrupt last entry has no successor to identify it. It is dropped, and the replica catches up as a new copy. A lone survivor with
 a gap cannot be repaired, and its recovery loses the later deltas from the map. A pass over a log of 10 MB takes over five minutes.
