@@ -34,7 +34,7 @@ def test_shaft_is_red_and_a_route_beside_it_is_flagged(open_pixels):
 
 def test_shaft_is_at_least_as_deep_as_its_mapped_wall():
     building = build_shaft(np.s_[20:23, 20:23])
-    end = resolve_end(building.volume, building.compute_plan(0), (5.2, 5.3, 0), (5.2, 3, 0))
+    end = resolve_end(building.volume, building.compute_plan(0), (5.4, 5.3, 0), (5.4, 3, 0))
     assert (end.kind, end.position[2]) == ("unmapped_bottom", pytest.approx(-0.75, abs=0.01))
 
 

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 from playwright.sync_api import expect
 
-from testbed.browser import wait_until
+from testbed.browser import serve_finished_run, wait_until
 from tests.viewer.swarm import build_small_world
 from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.runtime.simulator.simulator import simulate
@@ -138,3 +138,15 @@ def test_route_in_3d_ends_on_the_tapped_surface_and_survives_a_reload(tablet, bu
         end, target = tablet.read_state("[state.route.points.at(-1), state.routeTarget.position]")
         assert end[2] == pytest.approx(target[2], abs=0.6)
         tablet.load_page()
+
+
+def test_time_slider_clears_a_measurement(open_page, run_directory):
+    with serve_finished_run(run_directory) as url:
+        tablet = open_page(url)
+        tablet.press_button("Measure")
+        tablet.tap_position((9, 3, 0))
+        tablet.tap_position((12, 7, 0))
+        panel = tablet.page.locator("#tool-panel")
+        expect(panel).to_contain_text("Distance")
+        tablet.page.locator("#time").fill("1")
+        expect(panel).to_contain_text("Tap the first point")

@@ -68,11 +68,12 @@ def _probe_point(volume: Volume, plan: FloorPlan, point: NDArray[np.float64]) ->
     if math.isnan(floor):
         # No cell of a narrow shaft is free, and it is open as far as its wall was seen.
         bottom = float(free_layer)
+        walls = volume.crossings[max(i - 1, 0) : i + 2, max(j - 1, 0) : j + 2, :, WALL_BOTTOM]
         for layer in range(free_layer - 1, -1, -1):
             if column[layer] == CELL_UNKNOWN:
                 break
-            if code := int(line[layer, WALL_BOTTOM]):
-                bottom = layer + (code - 1) / CROSSING_STEPS
+            if (codes := walls[..., layer]).any():
+                bottom = layer + (int(codes[codes > 0].min()) - 1) / CROSSING_STEPS
         return MeasurementEnd(
             (x_m, y_m, min(grid.origin[2] + bottom * grid.cell_m, level_m)), "unmapped_bottom"
         )

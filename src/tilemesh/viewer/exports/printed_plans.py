@@ -146,7 +146,7 @@ def _draw_plan(page: Page, content: ExportContent, floor: Floor, scale: float) -
 
 
 def _draw_uncertainties(axes: Axes, content: ExportContent, plan: FloorPlan) -> None:
-    """Outline the regions that drift has made uncertain, and label each away from its holes."""
+    """Outline the regions that drift has made uncertain, with labels off holes and markers."""
     grid = content.map.grid
     side_tile_count = math.ceil(max(grid.shape[:2]) / _MAX_REGIONS_PER_SIDE)
     side_m = side_tile_count * grid.tile_size_m[0]
@@ -154,11 +154,17 @@ def _draw_uncertainties(axes: Axes, content: ExportContent, plan: FloorPlan) -> 
     regions = compute_region_uncertainties(grid, content.snapshot, plan.floor, side_tile_count)
     style: dict[str, Any] = {"size": 6, "ha": "center", "va": "center", "zorder": HOLE_ZORDER + 1}
     box = {"boxstyle": "square,pad=0.1", "color": "white"}
+    is_blank = plan.spaces != Space.HOLE
+    for marker in content.markers:
+        if marker.floor == plan.floor.index:
+            center = np.subtract(marker.position, grid.origin)[:2] / plan.pixel_m
+            corners = np.add.outer((-side / 6, side / 6 + 1), center).clip(0).astype(int)
+            is_blank[*map(slice, *corners)] = False
     for (i, j), uncertainty_m in regions.items():
         if uncertainty_m > BASE_UNCERTAINTY_M:
             x, y = corner = np.multiply((i, j), side_m) + grid.origin[:2]
             axes.add_artist(Rectangle((x, y), side_m, side_m, fill=False, ls=":", lw=0.5, zorder=2))
-            is_clear = plan.spaces[i * side :, j * side :][:side, :side] != Space.HOLE
+            is_clear = is_blank[i * side :, j * side :][:side, :side]
             clearances = ndimage.distance_transform_edt(np.pad(is_clear, 1), sampling=(1, 3))
             pixel = np.unravel_index(clearances.argmax(), clearances.shape)
             offset = np.subtract(pixel, 0.5) if is_clear.any() else np.divide(is_clear.shape, 2)

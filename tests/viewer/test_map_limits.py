@@ -1,0 +1,54 @@
+"""Wrong answers that plans and routes still give. The README lists them as known issues."""
+
+import pytest
+
+from tests.viewer.box_maps import ENTRANCE, PERSON, BoxMap
+from tilemesh.viewer.floor_plan import WALKABLE_SPACES, Space
+from tilemesh.viewer.readiness import assess_readiness
+
+
+def expect_failure(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+@expect_failure("a plan is made only for the given floor levels")
+def test_deck_between_the_given_levels_is_on_a_plan():
+    building = BoxMap()
+    building.add_box((6, 0, 1.3), (12, 12, 1.45))
+    plans = [building.compute_plan(floor) for floor in (0, 1)]
+    assert any(
+        plan.spaces[36, 20] in WALKABLE_SPACES
+        and plan.floor.level_m + plan.elevation_m[36, 20] == pytest.approx(1.45, abs=0.1)
+        for plan in plans
+    )
+
+
+@expect_failure("a route steps over one unseen tread without a warning")
+def test_route_over_an_unseen_tread_is_refused_or_flagged():
+    building = BoxMap(openings=[(2, 7, 9.5, 11)])
+    building.add_stairs(2, 7, 11)
+    building.volume.crossings[24, 28:44] = 0
+    route = building.find_route(PERSON, 1, 10, 2)
+    assert route.reason or route.ledge
+
+
+@expect_failure("unknown space without a mapped opening does not lower the explored share")
+def test_floor_is_not_complete_with_an_unmapped_wing_behind_a_narrow_door():
+    building = BoxMap()
+    building.add_wall(6, door_y=8.2, door_width_m=0.6)
+    building.erase_box((6.5, 0, 0), (12, 12, 6))
+    assert not assess_readiness(building.volume, building.compute_plan(0), ENTRANCE).is_complete
+
+
+@expect_failure("two unseen pixels amid a mapped deck look like an overhung hole")
+def test_unseen_patch_of_a_solid_deck_is_not_red():
+    building = BoxMap()
+    building.volume.crossings[20:22, 20, 5:7] = 0
+    assert not (building.compute_plan(1).spaces == Space.HOLE).any()
+
+
+@expect_failure("true floor in the red rim of a hole is no target")
+def test_target_on_true_floor_beside_a_hole_has_a_route():
+    building = BoxMap(openings=[(2, 8, 9.5, 10), (4, 2, 6, 4)])
+    building.add_stairs(2, 8, 10)
+    assert building.find_route(PERSON, 1, 6.2, 3).reason is None
