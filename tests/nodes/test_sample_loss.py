@@ -1,6 +1,7 @@
 """What a scout saw reaches the map, and stays there."""
 
 import numpy as np
+import pytest
 
 from tests.localization.flights import FULL_SENSOR
 from tilemesh.protocol.messages import Quality
@@ -22,3 +23,31 @@ def test_backlog_on_an_old_cached_base_erases_no_surface(start_swarm):
     swarm.drain()
     assert areas_m2.sum() > 500
     assert (areas_m2 - measure_tile_areas(swarm)).max() < 1
+
+
+@pytest.mark.parametrize("wrong_motion_count", [1, 2])
+def test_scout_sheds_no_samples_for_a_possibly_false_alarm(start_swarm, wrong_motion_count):
+    swarm = start_swarm(*FULL_SENSOR)
+    swarm.run_for(12)
+    scout = swarm.get_node(swarm.scout_ids[0])
+    localizer = scout._context.platform.localizer
+    for _ in range(wrong_motion_count):
+        localizer._handle_wrong_motion(swarm.now + 10, swarm.now)
+    swarm.run_for(10)
+    assert localizer.is_lost
+    assert (scout.get_status()["samples"]["shed"] > 0) == (wrong_motion_count == 2)
+
+
+def test_pose_shift_keeps_the_backlog_from_before_the_wrong_motion(start_swarm):
+    fault = '{kind = "out_of_range", target = "scouts", count = 1, at_s = 1, duration_s = 100}'
+    site = "building.width_m=48", "building.floors=1", "swarm.drones=4", "duration_s=100"
+    swarm = start_swarm(*FULL_SENSOR, *site, f"faults=[{fault}]")
+    swarm.run_for(50)
+    scout = swarm.get_node(swarm.scout_ids[0])
+    localizer, before = scout._context.platform.localizer, scout.get_status()["samples"]
+    localizer._handle_wrong_motion(swarm.now, swarm.now)
+    swarm.run_for(2)
+    doubtful_count = scout.get_status()["samples"]["buffered"] - before["buffered"]
+    localizer.shift_count += 1
+    swarm.run_for(1)
+    assert 0 < doubtful_count <= scout.get_status()["samples"]["shed"] < 0.9 * before["buffered"]

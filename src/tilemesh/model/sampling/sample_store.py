@@ -329,6 +329,11 @@ class SampleStore:
         self._replace_patches(buffer, patches, samples.sample_count)
         self._charge_operations(len(patches) * RECORD_OPERATIONS + 8 * SITE_COUNT)
 
+    def clear_frames_and_views(self) -> None:
+        """Drop the held frames, and the mapped tiles on which they have voted."""
+        self._cache = MappedTileCache(self._charge_operations)
+        self._recent_frames = RecentFrames(self._grid, self._charge_operations, self._log_crossings)
+
     def evict_cache_entry(self) -> bool:
         """Evict a mapped tile, or at `_MIN_CACHE_BYTES` a frame; return False if none is left."""
         if self._cache.nbytes <= _MIN_CACHE_BYTES:

@@ -4,6 +4,7 @@ Each observed sample is in exactly one state: applied, redundant, buffered or sh
 buffered, beside their delta, until that delta is acknowledged, so that it can be fitted again.
 """
 
+import math
 from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
 from typing import Final
@@ -11,6 +12,7 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
+from tilemesh.localization.localizer import Localizer
 from tilemesh.model.field.views import TileView
 from tilemesh.model.kernel import Shorts
 from tilemesh.model.sampling.packed_samples import PackedSamples, pack_samples, unpack_samples
@@ -28,6 +30,8 @@ _MIN_BACKLOG_NOVELTY_M2: Final = 0.01
 """Any new patch. No more will be seen, since the scout left the tile long ago."""
 _PENDING_TILE_BYTES: Final = 460
 _GROWTH_M2: Final = 0.25
+_MAX_DETECTION_DELAY_S: Final = 20.0
+"""From the start of a wrong motion until the scout is lost."""
 
 
 @dataclass(slots=True)
@@ -39,6 +43,8 @@ class PendingTile:
     """When the novelty last grew noticeably."""
     mean_seen_s: float
     """The mean time at which the new surface was seen."""
+    last_seen_s: float = math.inf
+    """Infinite if it is unknown."""
     novelty_m2: float = 0.0
     uncertainty_m: float = 0.0
     """The largest of the poses that its samples were taken from."""
@@ -72,8 +78,12 @@ class Evidence:
         self._context = context
         self._pose_reporter = pose_reporter
         self._keeps_redundant = context.plan.send_redundant
-        self._store = self._create_store()
-        self._shift_count = 0
+        self._store = SampleStore(
+            context.plan.grid, self._keeps_redundant, context.platform.charge_operations
+        )
+        self._shift_count, self._was_lost = 0, False
+        self._trusted_s = -math.inf
+        """A lost scout's pose was right until this time."""
         self._delta_sample_count = 0
         self._sample_counts = {"observed": 0, "applied": 0, "redundant": 0, "shed": 0}
         self.ledger = DeltaLedger(context)
@@ -97,7 +107,7 @@ class Evidence:
         return self.delta_bytes + sum(map(self.get_buffered_bytes, self.pending))
 
     def is_worth_writing(self, pending: PendingTile) -> bool:
-        if pending.is_suspended and self._awaits_pose(pending):
+        if pending.is_suspended and self._awaits_pose():
             return False
         is_novel = pending.novelty_m2 >= pending.min_novelty_m2
         return self._keeps_redundant or pending.needs_read or is_novel
@@ -107,13 +117,8 @@ class Evidence:
     ) -> Sequence[int]:
         """Buffer `frame`, and return the tiles that it sees."""
         localizer = self._context.platform.localizer
-        if localizer and localizer.shift_count > self._shift_count:
-            self._sample_counts["shed"] += self._store.sample_count
-            self._store, self._shift_count = self._create_store(), localizer.shift_count
-            self.pending.clear()
-        if localizer and localizer.is_lost and not localizer.may_be_false_alarm:
-            for tile in [tile for tile, pending in self.pending.items() if pending.is_suspended]:
-                self._shed_tile(tile)
+        if localizer:
+            self._shed_misplaced_samples(now, localizer)
         counts = self._store.add_frame(frame, observer, now)
         self._sample_counts["observed"] += counts.observed
         self._sample_counts["redundant"] += counts.redundant
@@ -121,7 +126,7 @@ class Evidence:
             pending = self.pending.get(tile)
             if pending is None:
                 pending = self.pending[tile] = PendingTile(now, now, now)
-            novelty_m2 = self._store.get_novelty(tile)
+            novelty_m2, pending.last_seen_s = self._store.get_novelty(tile), now
             growth_m2 = novelty_m2 - pending.novelty_m2
             if growth_m2 > 0:
                 pending.mean_seen_s += (now - pending.mean_seen_s) * growth_m2 / novelty_m2
@@ -179,7 +184,7 @@ class Evidence:
         if (origin := self.pending.get(tile)) is None:
             return None
         context, localizer = self._context, self._context.platform.localizer
-        if self._awaits_pose(origin):
+        if self._awaits_pose():
             origin.is_suspended = True  # `add_frame` sheds the samples if the pose was wrong.
             return None
         if localizer and localizer.is_lost:
@@ -244,23 +249,31 @@ class Evidence:
         delta.origin.replaces = [submit.delta_id]
         self._requeue_samples(delta)
 
-    def _awaits_pose(self, pending: PendingTile) -> bool:
-        """Return whether a lost scout keeps the samples of `pending` until it knows its pose.
+    def _awaits_pose(self) -> bool:
+        """Return whether a lost scout keeps its samples until it knows its pose."""
+        localizer = self._context.platform.localizer
+        return localizer is not None and localizer.may_be_false_alarm
 
-        After a wrong motion it keeps only those that it may not see again, or that show a hazard.
-        """
-        if (localizer := self._context.platform.localizer) is None:
-            return False
-        is_critical = pending.is_backlog or pending.is_contradicted
-        return localizer.may_be_collapse or (is_critical and localizer.may_be_false_alarm)
+    def _shed_misplaced_samples(self, now: float, localizer: Localizer) -> None:
+        """Shed the tiles that were seen from a pose that has proved wrong."""
+        if localizer.shift_count > self._shift_count:
+            for tile in self._store.list_tiles():
+                if tile not in self.pending or self.pending[tile].last_seen_s > self._trusted_s:
+                    self._shed_tile(tile)
+            self._store.clear_frames_and_views()
+            self._shift_count, self._trusted_s = localizer.shift_count, -math.inf
+        elif localizer.is_lost != self._was_lost:
+            # Only a wrong motion dates the error. A conflict with the map can have an old cause.
+            is_dated = localizer.may_be_false_alarm and not localizer.may_be_collapse
+            self._trusted_s = now - _MAX_DETECTION_DELAY_S if is_dated else -math.inf
+        self._was_lost = localizer.is_lost
+        if localizer.is_lost and not localizer.may_be_false_alarm:
+            for tile in [tile for tile, pending in self.pending.items() if pending.is_suspended]:
+                self._shed_tile(tile)
 
     def _shed_tile(self, tile: int) -> None:
-        del self.pending[tile]
+        self.pending.pop(tile, None)
         self._sample_counts["shed"] += self._store.shed_samples(tile)
-
-    def _create_store(self) -> SampleStore:
-        plan, platform = self._context.plan, self._context.platform
-        return SampleStore(plan.grid, self._keeps_redundant, platform.charge_operations)
 
     def _count_delta(self, delta: Delta, sign: int) -> None:
         self.delta_bytes += sign * delta.nbytes
