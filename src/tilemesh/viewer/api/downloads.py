@@ -4,10 +4,12 @@ import io
 import tempfile
 import threading
 import zipfile
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Final, Literal
 
-from fastapi import APIRouter, Response
+from fastapi import APIRouter, HTTPException, Response
 
 from tilemesh.viewer.api.dependencies import MapDependency, SnapshotDependency
 from tilemesh.viewer.exports import SURFACE_EXTENSIONS, check_spacing_applies, write_export
@@ -20,6 +22,10 @@ _MEDIA_TYPES: Final = {
     "pdf": "application/pdf",
     "zip": "application/zip",
 }
+_MAX_FACE_COUNT: Final = 10_000_000
+"""The server shares the tablet's memory with its node. `tilemesh export` allows more."""
+_export_slots = threading.Semaphore(8)
+"""Each waiting export holds one of the server's 40 threads."""
 _export_lock = threading.Lock()
 """Matplotlib is not thread-safe, and one export at a time bounds the memory in use."""
 
@@ -40,11 +46,11 @@ def download_export(
 ) -> Response:
     """The map, or one `floor` of it. `zip` holds the ROS occupancy maps (`.pgm` with `.yaml`)."""
     check_spacing_applies(f".{extension}", spacing_m)
-    content = ExportContent(tablet_map, snapshot, floor, spacing_m)
-    if f".{extension}" in SURFACE_EXTENSIONS:
-        content.check_surface()
     stem = f"map-{snapshot.t:.0f}s" + ("" if floor is None else f"-floor{floor}")
-    with _export_lock, tempfile.TemporaryDirectory() as directory:
+    with _wait_for_export_lock(), tempfile.TemporaryDirectory() as directory:
+        content = ExportContent(tablet_map, snapshot, floor, spacing_m, _MAX_FACE_COUNT)
+        if f".{extension}" in SURFACE_EXTENSIONS:
+            content.check_surface()
         if extension == "zip":
             name = f"map_floor{floor:02d}.pgm" if floor else "map.pgm"  # As with all floors.
             data = _compress_files(write_export(content, Path(directory, name)))
@@ -52,6 +58,17 @@ def download_export(
             data = write_export(content, Path(directory, f"map.{extension}"))[0].read_bytes()
     headers = {"Content-Disposition": f'attachment; filename="{stem}.{extension}"'}
     return Response(data, headers=headers, media_type=_MEDIA_TYPES[extension])
+
+
+@contextmanager
+def _wait_for_export_lock() -> Iterator[None]:
+    if not _export_slots.acquire(blocking=False):
+        raise HTTPException(503, "too many exports are waiting; try again shortly")
+    try:
+        with _export_lock:
+            yield
+    finally:
+        _export_slots.release()
 
 
 def _compress_files(paths: list[Path]) -> bytes:

@@ -14,6 +14,7 @@ import numpy as np
 from PIL import Image
 
 from tilemesh.graphics.pictures import BACKGROUND_COLOR, Camera
+from tilemesh.runtime.disk import sync_path
 from tilemesh.viewer.archive import Snapshot, find_tablet_directory
 from tilemesh.viewer.exports.content import ExportContent
 from tilemesh.viewer.tablet_map import TabletMap
@@ -110,6 +111,10 @@ def _replace_files(output_path: Path, write_files: Callable[[Path], list[Path]])
         output_path.parent.mkdir(parents=True, exist_ok=True)
         with tempfile.TemporaryDirectory(dir=output_path.parent, prefix=".export-") as staging:
             paths = write_files(Path(staging) / output_path.name)
+            for (
+                path
+            ) in paths:  # Otherwise a power cut could leave neither the old file nor the new.
+                sync_path(path)
             return [path.replace(output_path.with_name(path.name)) for path in paths]
     except OSError as error:
         raise ValueError(f"cannot write {output_path}: {error.strerror}") from error

@@ -2,12 +2,14 @@
 
 import dataclasses
 import math
+from collections.abc import Iterator
 from functools import cached_property
 from typing import Any, Final, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
+from tilemesh.graphics.triangles import compute_area_vectors
 from tilemesh.model.surface.extraction import Surface
 from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.viewer.archive import Snapshot
@@ -17,6 +19,7 @@ from tilemesh.viewer.tablet_map import TabletMap
 
 MIN_SPACING_M: Final = 0.01
 MAX_FACE_COUNT: Final = 100_000_000
+_FRONT_DISTANCE_M: Final = 0.3
 
 
 class MergedSurface(NamedTuple):
@@ -34,6 +37,7 @@ class ExportContent:
         snapshot: Snapshot,
         floor: int | None,
         spacing_m: float | None = None,
+        max_face_count: int | None = None,
     ) -> None:
         if spacing_m is not None and not MIN_SPACING_M <= spacing_m < math.inf:
             raise ValueError(
@@ -49,10 +53,13 @@ class ExportContent:
             for marker in tablet_map.annotations.read_markers()
             if floor in (None, marker.floor)
         ]
-        layers = range(tablet_map.grid.shape[2]) if floor is None else self.floors[0].layers
+        layers = range(tablet_map.grid.shape[2])
+        if floor is not None:  # A face belongs to the floor that it faces, even from the next tile.
+            own_layers = self.floors[0].layers
+            layers = layers[max(0, own_layers.start - 1) if floor else 0 : own_layers.stop + 1]
         self._tiles = list_layer_tiles(tablet_map.grid, layers)
         if spacing_m:
-            self._check_face_count(spacing_m)
+            self._check_face_count(spacing_m, max_face_count or MAX_FACE_COUNT)
 
     def read_site_name(self) -> str:
         """Return the scenario's name, or the directory's if only the tablet's files were copied."""
@@ -63,9 +70,14 @@ class ExportContent:
     @cached_property
     def surfaces(self) -> dict[int, Surface]:
         """By tile, for those that have any."""
+        return dict(self._iterate_surfaces())
+
+    def _iterate_surfaces(self) -> Iterator[tuple[int, Surface]]:
         views = filter(None, map(self.snapshot.views.get, self._tiles))
         surfaces = ((view.tile, self.map.get_geometry(view).surface) for view in views)
-        return {tile: surface for tile, surface in surfaces if len(surface.faces)}
+        if self.is_single_floor:
+            surfaces = ((tile, self._select_floor(surface)) for tile, surface in surfaces)
+        return ((tile, surface) for tile, surface in surfaces if len(surface.faces))
 
     def check_surface(self) -> None:
         """Raises ValueError if a mesh or a point cloud of this content would be empty."""
@@ -111,13 +123,29 @@ class ExportContent:
             ],
         }
 
-    def _check_face_count(self, spacing_m: float) -> None:
+    def _select_floor(self, surface: Surface) -> Surface:
+        """Keep the pairs of faces whose observed side is on this floor."""
+        corners = surface.vertices[surface.faces].astype(np.float64)
+        normals = compute_area_vectors(corners).reshape(-1, 2, 3).sum(axis=1)
+        slopes = normals[:, 2] / np.linalg.norm(normals, axis=1).clip(1e-12)
+        heights_m = corners[..., 2].reshape(-1, 6).mean(axis=1) + _FRONT_DISTANCE_M * slopes
+        levels_m = [floor.level_m for floor in self.map.floors[1:]]
+        is_kept = np.searchsorted(levels_m, heights_m, "right") == self.floors[0].index
+        used, faces = np.unique(surface.faces[is_kept.repeat(2)], return_inverse=True)
+        texture = surface.texture
+        return Surface(
+            surface.vertices[used],
+            faces.reshape(-1, 3).astype(np.int32),
+            surface.colors[used],
+            texture._replace(quad_blocks=texture.quad_blocks[is_kept]) if texture else None,
+        )
+
+    def _check_face_count(self, spacing_m: float, max_face_count: int) -> None:
         face_count = 0
-        for view in filter(None, map(self.snapshot.views.get, self._tiles)):
-            surface = self.map.get_geometry(view).surface
+        for _, surface in self._iterate_surfaces():
             face_count += int(np.square(count_divisions(surface, spacing_m)).sum())
-            if face_count > MAX_FACE_COUNT:
+            if face_count > max_face_count:
                 raise ValueError(
-                    f"spacing_m = {spacing_m:g} needs more than the limit of {MAX_FACE_COUNT:,} "
+                    f"spacing_m = {spacing_m:g} needs more than the limit of {max_face_count:,} "
                     "triangles; raise it, or export one floor or a textured .glb"
                 )

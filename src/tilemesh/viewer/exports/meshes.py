@@ -70,7 +70,8 @@ def write_glb(content: ExportContent, path: Path) -> None:
     meshes = {f"map_{index}" if index else "map": mesh for index, mesh in enumerate(parts)}
     if content.is_single_floor:
         for mesh in parts:
-            is_overhead = mesh.triangles_center[:, 2] > content.floors[0].level_m + _MIN_CEILING_M
+            heights_m = mesh.triangles_center[:, 2] - content.floors[0].level_m
+            is_overhead = heights_m > np.where(mesh.face_normals[:, 2] < 0, 0, _MIN_CEILING_M)
             mesh.update_faces(~is_overhead | (np.abs(mesh.face_normals[:, 2]) < _MAX_WALL_SLANT))
         meshes |= {f"{m.kind.capitalize()} {m.id}": _create_pin(m) for m in content.markers}
     for name, mesh in meshes.items():

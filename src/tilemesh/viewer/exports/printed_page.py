@@ -12,10 +12,16 @@ TITLE_PT: Final = 24
 LINE_PT: Final = 13
 
 
+def remove_byte_order_marks(text: str) -> str:
+    """Matplotlib raises IndexError for U+FEFF, which text that is pasted from a file can hold."""
+    return text.replace("\ufeff", "")
+
+
 class Page:
     def __init__(self, size_pt: tuple[float, float], title: str, footer: str) -> None:
         self.size_pt = size_pt
         self.figure = Figure(figsize=(size_pt[0] / 72, size_pt[1] / 72), dpi=72)
+        footer = remove_byte_order_marks(footer)
         self.figure.text(*self.convert_point(MARGIN_PT, MARGIN_PT - LINE_PT), footer, size=8)
         self.cursor_pt = size_pt[1] - MARGIN_PT
         """The height at which the unused part of the page begins."""
@@ -24,7 +30,11 @@ class Page:
 
     def write_line(self, text: str, **style: Any) -> None:
         self.cursor_pt -= LINE_PT
-        self.figure.text(*self.convert_point(MARGIN_PT, self.cursor_pt + 3), text, **style)
+        self.figure.text(
+            *self.convert_point(MARGIN_PT, self.cursor_pt + 3),
+            remove_byte_order_marks(text),
+            **style,
+        )
 
     def count_free_lines(self) -> int:
         return int((self.cursor_pt - MARGIN_PT) // LINE_PT)

@@ -10,7 +10,7 @@ from typing import Final
 from matplotlib import font_manager, rc_context
 from matplotlib.textpath import text_to_path
 
-from tilemesh.viewer.exports.printed_page import MARGIN_PT, PORTRAIT_PT
+from tilemesh.viewer.exports.printed_page import MARGIN_PT, PORTRAIT_PT, remove_byte_order_marks
 
 _DEFAULT_FAMILY: Final = "DejaVu Sans"
 
@@ -29,7 +29,7 @@ def wrap_paragraph(text: str, font: font_manager.FontProperties) -> Iterator[str
     def measure_prefix(length: int) -> float:
         return float(text_to_path.get_text_width_height_descent(text[:length], font, False)[0])
 
-    limit_pt = PORTRAIT_PT[0] - 2 * MARGIN_PT
+    text, limit_pt = remove_byte_order_marks(text), PORTRAIT_PT[0] - 2 * MARGIN_PT
     while text and measure_prefix(len(text)) > limit_pt:
         length = max(1, bisect.bisect_right(range(1, len(text)), limit_pt, key=measure_prefix))
         length = text.rfind(" ", 0, length) + 1 or length
