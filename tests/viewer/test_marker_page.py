@@ -312,6 +312,7 @@ def test_draft_keeps_its_marker_when_the_finished_run_is_viewed(tablet):
     tablet.page.locator(".row").tap()
     type_note(tablet, "trapped, conscious")
     layout, status = (tablet.fetch_json(name) for name in ("layout", "status"))
+    tablet.page.goto("about:blank")  # An open page would reload by itself.
     for name, body in (("layout", layout), ("status", status)):
         body["mission_id"] += "0123-finished"
         tablet.page.route(f"**/api/{name}?*", lambda route, _, b=body: route.fulfill(json=b))
