@@ -3,7 +3,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from tilemesh.nodes.tablet.store import MapLayout, StoredView
+from tilemesh.nodes.tablet.store import MapLayout, StoredView, SwarmStatus
 from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED, TILE_CELLS, TileGrid
 from tilemesh.protocol.messages import Quality
 from tilemesh.viewer.archive import Snapshot
@@ -40,3 +40,25 @@ def test_hole_is_a_change_from_when_both_faces_are_gone_until_it_closes(monkeypa
 def test_small_or_short_lived_surface_is_no_change(monkeypatch, t, side, change_count):
     log = create_log(monkeypatch, (t, 0, side), (t, 1, side), (10, 1, side))
     assert len(log.list_changes(Snapshot(10, {}, None))) == change_count
+
+
+def test_hole_of_one_square_metre_in_stable_surface_is_a_change(monkeypatch):
+    log = create_log(monkeypatch, (30, 0, 2), (30, 1, 2))
+    assert log.list_changes(Snapshot(30, {}, None)) == [Change(1, (1, 1), (2, 2), 1, 30)]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a new hole under 1 m wide is not announced"
+)
+def test_hole_of_one_cell_is_a_change(monkeypatch):
+    log = create_log(monkeypatch, (30, 0, 1), (30, 1, 1))
+    assert log.list_changes(Snapshot(30, {}, None))
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="surface that drift has displaced is announced"
+)
+def test_area_within_the_error_radius_is_no_change(monkeypatch):
+    log = create_log(monkeypatch, (10, 0, 3), (10, 1, 3))
+    status = SwarmStatus(10, [], [], [], tile_uncertainties=bytes([20, 20]))
+    assert log.list_changes(Snapshot(10, {}, status)) == []

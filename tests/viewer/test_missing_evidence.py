@@ -184,3 +184,37 @@ def test_replicas_with_full_disks_cannot_save(start_swarm):
         status = read_status(swarm)
         assert all(drone["is_recent"] for drone in status["drones"])
         assert not status["can_save"]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the list of changes is lost with the tablet's disk"
+)
+def test_changes_outlast_the_tablets_disk(start_swarm):
+    fault = 'faults=[{at_s = 30, kind = "collapse", floors = [1]}]'
+    swarm = start_swarm(*FULL_SENSOR, "building.width_m=20", "duration_s=120", fault)
+    swarm.run_for(80)
+    first_change, *_ = send_request(swarm, "changes").json()
+    swarm.restart_node(TABLET_ID, wipes_disk=True)
+    swarm.run_for(25)
+    assert first_change["floor"] in [c["floor"] for c in send_request(swarm, "changes").json()]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a collapse that no scout sees leaves tiles current"
+)
+def test_unseen_collapse_leaves_no_tile_current(start_swarm):
+    swarm = start_swarm(
+        "building.width_m=20", 'faults=[{at_s = 45, kind = "collapse", floors = [1]}]'
+    )
+    swarm.run_for(55)
+    assert len(list_trusted_tiles(swarm)) < swarm.plan.grid.tile_count
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="no radius shows until a scout has proven drift"
+)
+def test_radius_shows_before_drift_is_proven(start_swarm):
+    swarm = start_swarm("sensor.pose_drift_m=0.02")
+    poses = swarm.get_node(TABLET_ID)._poses
+    swarm.wait_until(lambda: any(poses.radius_codes))
+    assert any(poses.encode_uncertainties())

@@ -23,6 +23,8 @@ from tilemesh.viewer.floors import find_floor_index
 
 _MIN_COLUMN_COUNT: Final = 8
 _MIN_LIFETIME_S: Final = 5.0
+_MIN_SMALL_LIFETIME_S: Final = 20.0
+"""An area under `_MIN_COLUMN_COUNT` counts only if `_CORE` cells of it were mapped this long."""
 _CORE: Final = np.ones((2, 2), bool)
 _SLAB_CELLS: Final = 1.0
 """A cell whose centre is this far below a floor's level was part of its slab."""
@@ -45,10 +47,15 @@ class _TileState(NamedTuple):
     is_occupied: NDArray[np.bool_]
     freed_s: NDArray[np.float32]
     """Since when each cell that was once occupied is free, or NaN."""
+    was_stable: NDArray[np.bool_]
+    """The cell had been occupied for `_MIN_SMALL_LIFETIME_S` when it was freed."""
 
 
 _EMPTY_STATE: Final = _TileState(
-    -math.inf, np.zeros(TILE_CELLS, bool), np.full(TILE_CELLS, np.nan, np.float32)
+    -math.inf,
+    np.zeros(TILE_CELLS, bool),
+    np.full(TILE_CELLS, np.nan, np.float32),
+    np.zeros(TILE_CELLS, bool),
 )
 
 
@@ -93,27 +100,32 @@ class ChangeLog:
         freed_s = history.states[-1].freed_s
         if (is_freed != np.isfinite(freed_s)).any():
             freed_s = np.where(is_freed, np.fmin(freed_s, view.t), np.nan)
-        history.states.append(_TileState(view.t, is_occupied, freed_s))
+        was_stable = freed_s - history.occupied_s >= _MIN_SMALL_LIFETIME_S
+        history.states.append(_TileState(view.t, is_occupied, freed_s, was_stable))
 
     def _group_cells(self, at_s: float) -> list[Change]:
         layout, grid = self._archive.layout, self._archive.layout.grid
         shape = np.multiply(grid.shape, TILE_CELLS)
         is_occupied, freed_s = np.zeros(shape, bool), np.full(shape, np.nan, np.float32)
+        was_stable = np.zeros(shape, bool)
         for tile, history in self._histories.items():
             state = history.states[bisect.bisect(history.states, at_s, key=lambda s: s.t) - 1]
             block = get_tile_slices(grid, tile)
             is_occupied[block], freed_s[block] = state.is_occupied, state.freed_s
+            was_stable[block] = state.was_stable
         # Surface that has only moved to the next layer is still there.
         freed_s[:, :, 1:][is_occupied[:, :, :-1]] = np.nan
         freed_s[:, :, :-1][is_occupied[:, :, 1:]] = np.nan
+        was_stable &= np.isfinite(freed_s)
         heights_m = grid.origin[2] + (np.arange(shape[2]) + 0.5 + _SLAB_CELLS) * grid.cell_m
         floors = np.array([find_floor_index(layout, z) for z in heights_m])
         changes = []
         for floor in np.unique(floors).tolist():
             times_s = np.fmin.reduce(freed_s[:, :, floors == floor], axis=2)
             labels = ndimage.label(ndimage.binary_opening(np.isfinite(times_s), _CORE))[0]
+            is_stable = was_stable[:, :, floors == floor].any(axis=2)
             for columns in ndimage.value_indices(labels, ignore_value=0).values():
-                if len(columns[0]) >= _MIN_COLUMN_COUNT:
+                if len(columns[0]) >= _MIN_COLUMN_COUNT or is_stable[columns].sum() >= _CORE.size:
                     corners = np.array([np.min(columns, axis=1), np.max(columns, axis=1) + 1])
                     (x0, y0), (x1, y1) = (corners * grid.cell_m + grid.origin[:2]).tolist()
                     area_m2, t = len(columns[0]) * grid.cell_m**2, np.median(times_s[columns])

@@ -11,6 +11,7 @@ const KEYS = [
   "routeBody",
   "routeStart",
   "routeTarget",
+  "changes",
   "dismissedChanges",
 ];
 

@@ -70,6 +70,24 @@ function loadFinalPlans() {
   }
 }
 
+/** Returns the shown changes that `changes` lacks only because the tablet has lost its history. */
+function listForgottenChanges(changes, versions) {
+  if (!state.layout.is_live) return [];
+  const isListed = ({ floor, minimum, maximum }) =>
+    changes.some(
+      (other) =>
+        other.floor === floor &&
+        [0, 1].every((i) => minimum[i] < other.maximum[i] && other.minimum[i] < maximum[i]),
+    );
+  const isForgotten = (change) =>
+    change.isForgotten ||
+    state.rolledBackTileCount > 0 ||
+    change.tiles.every((tile, index) => versions[tile] <= change.versions[index]);
+  return state.changes
+    .filter((change) => !isListed(change) && isForgotten(change))
+    .map((change) => ({ ...change, isForgotten: true }));
+}
+
 /** Returns a function that copies `api/{name}` into the state, once `after` has loaded. */
 function createRefresh(name, after) {
   let loadedKey = null;
@@ -77,6 +95,11 @@ function createRefresh(name, after) {
     if (!state[after] || (state[name] && loadedKey === getContentKey())) return;
     const [key, atS] = [getContentKey(), state.status.atS];
     const response = await fetchJson(name);
+    if (name === "changes" && state.changes.length) {
+      // The response may be from newer versions than the last status.
+      const { tile_versions: versions } = await fetchJson("status");
+      response.push(...listForgottenChanges(response, versions));
+    }
     if (atS !== state.atS) return;
     loadedKey = key;
     updateState({ [name]: response });

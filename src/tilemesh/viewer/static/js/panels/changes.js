@@ -3,6 +3,7 @@
 import { getElement } from "../dom.js";
 import { formatArea, formatClock, formatFloors } from "../format.js";
 import { state, updateState, watchState } from "../store.js";
+import { UNCERTAINTY_BANDS } from "../views/palette.js";
 import { showPoint } from "../views/stage.js";
 
 /** A dismissed change is announced again once its area has grown by this factor. */
@@ -15,6 +16,11 @@ function isDismissed({ floor, minimum, maximum, area_m2: areaM2 }) {
       areaM2 < GROWTH_FACTOR * other.area_m2 &&
       [0, 1].every((i) => minimum[i] < other.maximum[i] && other.minimum[i] < maximum[i]),
   );
+}
+
+function hasDrift({ tiles }) {
+  const uncertaintiesM = state.status?.tile_uncertainties_m ?? [];
+  return tiles.some((tile) => uncertaintiesM[tile] > UNCERTAINTY_BANDS[0].maximumM);
 }
 
 export function listNewChanges() {
@@ -37,6 +43,7 @@ export function startChanges() {
     const area = formatArea(changes.reduce((sum, change) => sum + change.area_m2, 0));
     getElement("change-text").textContent =
       `Changed: ${formatFloors(floors)}. ${area} of mapped surface are gone ` +
-      `(${formatClock(changes[0].t)}).`;
+      `(${formatClock(changes[0].t)}).` +
+      (changes.some(hasDrift) ? " Positions are uncertain there, which can also cause this." : "");
   });
 }

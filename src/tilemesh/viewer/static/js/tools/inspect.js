@@ -34,6 +34,9 @@ function describeState(tile, stateName) {
   if (!state.isConnected) return ["warning", "The tablet does not answer."];
   if (tile.is_cut_off) {
     const age = formatAge(tile.cut_off_since_s);
+    if (state.status.stalled_floors.includes(state.floor)) {
+      return ["warning", `No update of this tile could arrive for ${age}.`];
+    }
     return ["warning", `This part of the building is cut off: no radio contact for ${age}.`];
   }
   return {

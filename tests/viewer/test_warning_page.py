@@ -1,0 +1,85 @@
+"""Each warning names its cause, on the page in Chromium and in the PDF's notes."""
+
+import dataclasses
+
+from msgspec.structs import replace
+from playwright.sync_api import expect
+
+from tilemesh.nodes.tablet.store import ShardStall
+from tilemesh.viewer.archive import find_tablet_directory
+from tilemesh.viewer.floor_warnings import list_floor_warnings
+from tilemesh.viewer.tablet_map import TabletMap
+
+
+def override_status(tablet):
+    """Return the status that the page gets from now on."""
+    status = tablet.fetch_json("status")
+    tablet.page.route("**/api/status*", lambda route: route.fulfill(json=status))
+    return status
+
+
+def test_full_disks_are_not_shown_as_a_radio_outage_or_a_successful_visit(open_page, live_url):
+    tablet = open_page(live_url)
+    status, notices = override_status(tablet), tablet.page.locator("#notices")
+    status.update(
+        can_save=False,
+        cut_off_floors=[1],
+        stalled_floors=[1],
+        cut_off_since_s=50,
+        drones=[{**drone, "is_impaired": drone["is_replica"]} for drone in status["drones"]],
+        priority_region={"floor": 0, "minimum": [1, 1], "maximum": [3, 3], "tiles": [0], "t": 10},
+        priority_visit_s=20,
+        tile_observed_s=[0] * len(status["tile_observed_s"]),
+    )
+    expect(notices).to_contain_text("No updates: floor 1.")
+    expect(notices).to_contain_text("disks are full or failing")
+    expect(notices).not_to_contain_text("contact")
+    expect(tablet.page.locator("#floor-1")).to_contain_text("NO UPDATES")
+    panel = tablet.page.locator("#tool-panel")
+    tablet.tap_position((2, 2))
+    expect(panel).to_contain_text("Scout nearbyUnknown")
+    tablet.press_button("Priority")
+    expect(panel).to_contain_text("Nothing that a scout sees there can be saved.")
+    tablet.page.tap("#roster-summary")
+    expect(panel).to_contain_text("Camera or disk failing: 5")
+    expect(panel).to_contain_text("In contact: 6")
+    tablet.page.unroute_all(behavior="wait")
+
+
+def test_change_stays_if_the_tablet_forgets_it_and_goes_if_the_map_closes_it(open_page, live_url):
+    tablet = open_page(live_url)
+    status = override_status(tablet)
+    box = {"minimum": [1, 1], "maximum": [3, 3], "area_m2": 4, "t": 50}
+    changes = [
+        {**box, "floor": floor, "tiles": [tile], "versions": [status["tile_versions"][tile]]}
+        for floor, tile in enumerate([0, 20])
+    ]
+    tablet.page.route("**/api/changes*", lambda route: route.fulfill(json=changes))
+    status["tile_sequences"][0] += 1
+    tablet.wait_for_state("state.changes.length === 2")
+    expect(tablet.page.locator("#change-banner")).not_to_contain_text("uncertain")
+    changes.clear()
+    status["tile_uncertainties_m"][20] = 0.6
+    status["tile_sequences"][0] += 1
+    status["tile_versions"][0] += 1
+    expect(tablet.page.locator("#change-banner")).to_contain_text("Changed: floor 1.")
+    expect(tablet.page.locator("#change-banner")).to_contain_text("Positions are uncertain")
+    tablet.load_page()
+    expect(tablet.page.locator("#change-banner")).to_be_visible()
+    tablet.page.unroute_all(behavior="wait")
+
+
+def test_printed_warnings_name_stalls_and_spent_batteries(run_directory):
+    tablet_map = TabletMap(find_tablet_directory(run_directory))
+    snapshot, shard = tablet_map.archive.read_snapshot(), tablet_map.layout.tile_shards[0]
+    status = replace(
+        snapshot.status,
+        shard_contact_s=[10] * len(snapshot.status.shard_contact_s),
+        stalls=[ShardStall(shard, 10, [], "replica-001", 5, True, 0, 1)],
+        positions=[replace(report, flight_code=0) for report in snapshot.status.positions],
+    )
+    snapshot = dataclasses.replace(snapshot, status=status)
+    text = " ".join(list_floor_warnings(tablet_map, snapshot, tablet_map.floors[0]))
+    for expected in ("Stalled regions", "batteries are spent", "No updates"):
+        assert expected in text
+    assert "radio contact" not in text
