@@ -126,7 +126,7 @@ def test_floor_whose_scouts_stay_silent_is_probed_although_its_relay_answers():
     contacts = ContactTable(PLAN, None)
     for t in (1, 6):
         record_position(contacts, t, SCOUT, (10, 10, 7))
-    for t, expected_count in [(55, 0), (65, 1)]:
+    for t, expected_count in [(20, 0), (25, 1)]:
         record_position(contacts, t, RELAY, (4, 4, 6), FlightPhase.LANDED)
         assert len(contacts.list_probe_tiles(t)) == expected_count
 
@@ -160,3 +160,26 @@ def test_backlog_lasts_until_its_shard_reports_or_another_scout_has_looked():
     assert contacts.list_backlog_tiles(lambda _: 16) == {5}
     record_position(contacts, 40, SCOUT, (22, 2, 1))
     assert contacts.list_backlog_tiles(lambda _: 40) == set()
+
+
+def test_floor_is_probed_once_its_drones_have_been_silent_for_three_timeouts():
+    contacts = ContactTable(PLAN, None)
+    for t in (1, 6):
+        record_position(contacts, t, SCOUT, (10, 10, 7))
+    contacts.record_silences(30)
+    assert [len(contacts.list_probe_tiles(t)) for t in (55, 65)] == [0, 1]
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a floor that all drones have left stays cut off until a scout has flown there",
+)
+def test_floor_without_drones_clears_within_10_s_of_the_end_of_its_partition():
+    contacts = ContactTable(PLAN, None)
+    for t in (1, 6):
+        record_position(contacts, t, SCOUT, (10, 10, 7))
+    contacts.record_silences(30)
+    for t in (40, 45, 50):  # The partition has ended at 40 s.
+        record_position(contacts, t, SCOUT, (10, 10, 4))
+    assert contacts.floor_silence_s == {}

@@ -204,9 +204,9 @@ def test_changes_outlast_the_tablets_disk(start_swarm):
 )
 def test_unseen_collapse_leaves_no_tile_current(start_swarm):
     swarm = start_swarm(
-        "building.width_m=20", 'faults=[{at_s = 45, kind = "collapse", floors = [1]}]'
+        "building.width_m=20", 'faults=[{at_s = 90, kind = "collapse", floors = [1]}]'
     )
-    swarm.run_for(55)
+    swarm.run_for(91)
     assert len(list_trusted_tiles(swarm)) < swarm.plan.grid.tile_count
 
 

@@ -123,7 +123,7 @@ class ChangeLog:
         for floor in np.unique(floors).tolist():
             times_s = np.fmin.reduce(freed_s[:, :, floors == floor], axis=2)
             labels = ndimage.label(ndimage.binary_opening(np.isfinite(times_s), _CORE))[0]
-            is_stable = was_stable[:, :, floors == floor].any(axis=2)
+            is_stable = was_stable[:, :, floors == floor].max(axis=2)
             for columns in ndimage.value_indices(labels, ignore_value=0).values():
                 if len(columns[0]) >= _MIN_COLUMN_COUNT or is_stable[columns].sum() >= _CORE.size:
                     corners = np.array([np.min(columns, axis=1), np.max(columns, axis=1) + 1])

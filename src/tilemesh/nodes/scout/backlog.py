@@ -27,13 +27,13 @@ class Backlog:
         }
 
     def list_overdue_tiles(self, now: float) -> set[int]:
-        """Return the unsaved tiles that have a backlog, a retraction or a large, late gain."""
+        """Return the unsaved tiles that have a backlog, or a late retraction or large gain."""
 
         def is_overdue(pending: PendingTile, gain_m2: float) -> bool:
-            if pending.is_backlog or pending.is_contradicted:
+            is_late = now - pending.mean_seen_s > _OVERDUE_S
+            if pending.is_backlog or (is_late and pending.is_contradicted):
                 return pending.needs_read or pending.novelty_m2 >= pending.min_novelty_m2
-            is_late = now - pending.mean_seen_s > _OVERDUE_S and not pending.is_transit
-            return is_late and gain_m2 >= _MIN_OVERDUE_GAIN_M2
+            return is_late and not pending.is_transit and gain_m2 >= _MIN_OVERDUE_GAIN_M2
 
         deltas = self._writer.list_deltas()
         return {d.submit.tile for d in deltas if is_overdue(d.origin, d.origin.novelty_m2)} | {

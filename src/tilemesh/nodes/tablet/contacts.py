@@ -17,7 +17,7 @@ from tilemesh.protocol.mission import MissionPlan
 
 _REVISIT_DISTANCE_M: Final = 5.0
 _PROBE_DELAY_FACTOR: Final = 3
-"""Silence timeouts after which a drone is no longer expected to report from its floor."""
+"""Silence timeouts after which a drone is no longer expected from a floor without contact."""
 _VISIT_DISTANCE_M: Final = 6.0
 """From a tile's centre. It is the default sensor's range, and ignores walls."""
 
@@ -145,7 +145,9 @@ class ContactTable:
             silent_floors |= set(range(len(self._plan.floor_levels_m))) - self._floor_heard_s.keys()
         for report in self.positions.values():
             floor = get_floor(report.position[2])
-            is_expected = now - report.t <= _PROBE_DELAY_FACTOR * self._timeout_s
+            has_contact = now - self._floor_heard_s.get(floor, -math.inf) <= self._timeout_s / 2
+            delay_factor = 1 if has_contact else _PROBE_DELAY_FACTOR
+            is_expected = now - report.t <= delay_factor * self._timeout_s
             if is_expected and (not report.is_relay or floor in silent_floors):
                 occupied_floors.add(floor)
         for report in self.positions.values():
