@@ -1,0 +1,46 @@
+# No test compared plans and routes with varied true buildings
+
+Plans had been tuned on one generator, whose decks are level, parallel to the grid and 0.3 m thick. An independent test
+of the map built ordinary halls instead, and got unsafe answers in most of them.
+
+`testbed/hazard_buildings.py` draws halls with shafts, trenches, a dock, a kerb, a rail, a beam, a low slab, a sloping
+deck, split levels or a roof deck, at random sizes, angles and offsets. `testbed/map_safety.py` casts rays into the true
+mesh from every walkable pixel and along random routes, at three mission times. `tests/viewer/test_map_safety.py` flies
+four, and `python -m benchmarks.map_safety DIR` a hundred.
+
+## Result
+
+The rules were tuned on seeds 0 to 15 and 1000 to 1099. These are seeds 2000 to 2099, summed over 20 s, 40 s and the end.
+Both columns read the same flights, with the [corrected floor levels](decks-on-no-plan.md), so only the viewer differs.
+
+| | Before | After |
+|---|---|---|
+| Walkable pixels | 1,612,992 | 1,462,157 |
+| Over a drop | 4,872 | 60 |
+| Beside an unmarked drop | 29,170 | 616 |
+| Headroom overstated by over 0.15 m | 52,020 | 1,223 |
+| A step of over 0.15 m between free pixels of the ROS map | 5,784 | 110 |
+| Routes found, of 18,000 | 12,065 | 11,850 |
+| Over a drop | 32 | 5 |
+| Within 0.375 m of a drop, with no warning | 308 | 12 |
+| Width overstated by over 0.25 m | 133 | 5 |
+| Headroom overstated | 14 | 0 |
+| Through true surface | 0 | 1, at 20 s; not examined |
+
+False alarms on the final maps:
+
+| | Before | After |
+|---|---|---|
+| No route, of 6,000 | 111 | 173 |
+| A warning with no drop within 1 m | 0 | 47 |
+| True floor, 0.75 m clear of drops, that is red | 0.07% | 0.21% |
+| Such floor that is walkable on no plan | 1.0% | 2.2% |
+| Flat pixels that the ROS map blocks | 0 | 851 |
+
+Eleven buildings have a walkable
+pixel over a drop at some time, and four at the end. Two of them hold all five routes over a drop.
+
+## Mistakes in the check
+
+A pixel whose centre is a few centimetres inside a wall was first counted as over a drop, since a ray inside the wall
+passes the slab. Such pixels are left out. The quick test allows a small share of wrong pixels and no wrong route.

@@ -1,0 +1,19 @@
+# Headroom was overstated under slabs and beams
+
+**Found by** an independent test of the map. A slab 1.22 m above the floor read 1.6 m, and routes for 1.5 m passed under
+five beams that left 1.3 m.
+
+**Causes and fixes.**
+
+- An underside just below a cell's face leaves that cell free, and the probe read the slab's top in the next. It now reads
+  the last free cell too.
+- A beam between probe lines was ignored if its cell also held the ceiling. Vertical faces now lower their pixel's ceiling.
+- The comparison with true meshes found two more. A slab seen only from above had its top taken for a ceiling; it is now
+  taken to be 0.25 m thick. And the model rounds steps off, so headroom counts from the highest adjacent ground.
+
+**Result.** Neither case has an overstated pixel or a route. In [100 buildings](map-against-true-mesh.md), 3.2% of the
+pixels overstated by over 0.15 m, and 0.08% still do. No route does.
+
+**Cost.** Stairs lose one riser of headroom on the plan.
+
+**Test:** `tests/viewer/test_headroom.py`. Its boxes needed bottoms that face down.
