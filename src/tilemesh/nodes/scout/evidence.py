@@ -43,8 +43,6 @@ class PendingTile:
     """When the novelty last grew noticeably."""
     mean_seen_s: float
     """The mean time at which the new surface was seen."""
-    last_seen_s: float = math.inf
-    """Infinite if it is unknown."""
     novelty_m2: float = 0.0
     uncertainty_m: float = 0.0
     """The largest of the poses that its samples were taken from."""
@@ -60,6 +58,8 @@ class PendingTile:
     """Its evidence has been compared only with a cached base, which may be outdated."""
     replaces: list[DeltaId] = field(default_factory=list)
     """Refused deltas whose samples are back in the buffer."""
+    last_seen_s: float = math.inf
+    """Infinite if it is unknown."""
 
     @property
     def min_novelty_m2(self) -> float:
