@@ -1,0 +1,40 @@
+"""After a passing outage, no drone keeps a role or waits for another one for good."""
+
+import pytest
+
+from testbed.exploration.swarm import Swarm
+from tests.exploration.swarm import create_world
+from tests.exploration.test_navigator import TOWER, fly_until
+from tests.exploration.test_station_return import is_deployed, run_outage
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only work releases a relay")
+def test_idle_scouts_serve_a_region_after_an_outage():
+    swarm = Swarm(create_world("building.floors=2"))
+    scouts = swarm.list_drones()[swarm.plan.replica_count :]
+    fly_until(swarm, swarm.is_at_rest, timeout_s=200)
+    run_outage(swarm, 60)
+    swarm.run_until(lambda: False, 40)
+    assert [scout.get_activity() for scout in scouts] == ["idle"] * 3
+    marked_s = swarm.t
+    swarm.regions.mark_region(marked_s, [swarm.plan.grid.get_tile_id(3, 1, 1)])
+    fly_until(swarm, lambda: any(s.captures[-1].t > marked_s + 5 for s in scouts), timeout_s=20)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the wait for a relay has no timeout")
+def test_group_closes_a_gap_although_its_nearest_relay_cannot_fly():
+    swarm = Swarm(create_world(*TOWER, "swarm.drones=7", "swarm.replicas=6"))
+    del swarm.nodes[7]
+    fly_until(swarm, lambda: is_deployed(swarm), timeout_s=200)
+    swarm.run_until(lambda: False, 30)
+    replicas = {swarm.plan.get_floor(n.get_position()[2]): n for n in swarm.list_drones()}
+    spent_state = replicas[3].get_flight_state()._replace(remaining_s=0)
+    replicas[3].get_flight_state = lambda: spent_state
+    del swarm.nodes[replicas[1].node_id], swarm.nodes[replicas[2].node_id]
+
+    def has_contact():
+        return all(node.get_uplink() for node in swarm.list_drones())
+
+    fly_until(swarm, lambda: not has_contact(), timeout_s=3)
+    fly_until(swarm, lambda: has_contact() and swarm.is_at_rest(), timeout_s=300)
+    assert not swarm.run_until(lambda: not has_contact(), 200)

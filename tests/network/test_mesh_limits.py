@@ -1,0 +1,68 @@
+"""The mesh's known issues, each as the behaviour that is expected instead."""
+
+import math
+
+import pytest
+
+from testbed.mesh.simulation import MeshTestbed, list_chain_positions
+from tests.network.test_delivery import create_pair, list_payloads
+from tilemesh.network.mesh import Mesh
+from tilemesh.protocol.radio import EVERY_NODE, SendOutcome, SendReport, TrafficClass
+
+
+def record_broadcasts(testbed, node_id):
+    frames = []
+    testbed.on_transmission = lambda sender, send: (
+        (sender, send.recipient) == (node_id, EVERY_NODE) and frames.append(send.frame)
+    )
+    return frames
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="link acknowledgements have no tag")
+def test_forged_acknowledgement_drops_no_message():
+    testbed = create_pair(loss=0)
+
+    def forge_report(sender, send):
+        if b"message" in send.frame:
+            send.frame, testbed.on_transmission = bytes(len(send.frame)), lambda *_: None
+            report = SendReport(send.token, SendOutcome.DELIVERED, 1)
+            testbed.schedule(testbed.now, testbed.call_mesh, 1, Mesh.handle_send_report, report)
+
+    testbed.on_transmission = forge_report
+    testbed.send(1, 0, b"message", TrafficClass.DELTA)
+    testbed.run_for(20)
+    assert list_payloads(testbed, 0) == [b"message"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a beacon does not prove its age")
+def test_replayed_beacons_create_no_route_to_a_destroyed_relay():
+    testbed = MeshTestbed(list_chain_positions(3), loss=0)
+    frames = record_broadcasts(testbed, 2)
+    testbed.run_for(60)
+    testbed.crash_node(2)
+    testbed.run_for(60)
+    for frame in frames:
+        testbed.inject_frame(1, frame)
+        testbed.run_for(1)
+        assert testbed.get_mesh(1).estimate_cost(2) == math.inf
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a node stores 8 broadcast tags")
+def test_replayed_broadcast_is_not_delivered_again():
+    testbed = create_pair(loss=0)
+    frames = record_broadcasts(testbed, 1)
+    testbed.call_mesh(1, Mesh.broadcast, b"message")
+    testbed.run_for(60)
+    testbed.inject_frame(0, next(frame for frame in frames if b"message" in frame))
+    assert list_payloads(testbed, 0) == [b"message"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a delivery updates loss_rate")
+def test_failed_frames_raise_the_loss_estimate():
+    testbed = create_pair(loss=0)
+    link = testbed.get_mesh(1)._table.links[0]
+    initial_rate = link.loss_rate
+    testbed.send(1, 0, b"message", TrafficClass.DELTA)
+    send = testbed.call_mesh(1, Mesh.pop_transmission)
+    testbed.call_mesh(1, Mesh.handle_send_report, SendReport(send.token, SendOutcome.UNANSWERED, 8))
+    assert link.loss_rate > initial_rate

@@ -1,0 +1,32 @@
+"""Known issues of whole missions, each as the behaviour that is expected instead."""
+
+import math
+
+import pytest
+
+from tests.nodes.test_appearance import TEXTURED
+from tilemesh.protocol.mission import TABLET_ID
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="planned flights repair no mesh")
+def test_planned_swarm_bridges_two_destroyed_floors(start_swarm):
+    fault = '{at_s=40, kind="destroy", target="replicas", floors=[1, 2], count=2}'
+    drones = ("swarm.drones=10", "swarm.replicas=5", "sensor.rate_hz=0.2")
+    swarm = start_swarm("building.floors=5", *drones, "duration_s=200", f"faults=[{fault}]")
+    swarm.run_for(190)
+    survivor_ids = swarm.simulator.hosts.keys() & swarm.replica_ids
+    costs = {n: swarm.get_node(n)._mesh.estimate_cost(TABLET_ID) for n in survivor_ids}
+    assert math.inf not in costs.values()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="appearance is dropped before caches")
+def test_scout_evicts_cached_views_before_unsent_appearance(start_swarm, monkeypatch):
+    swarm = start_swarm(*TEXTURED, "swarm.drones=4")
+    scout = swarm.get_node(swarm.scout_ids[0])
+    swarm.run_for(25)
+    store, get_memory_bytes = scout._appearance.store, scout.get_memory_bytes
+    appearance_bytes = store.nbytes
+    usage = iter([swarm.plan.memory_bytes])
+    monkeypatch.setattr(scout, "get_memory_bytes", lambda: next(usage, get_memory_bytes()))
+    scout._enforce_memory_limit(swarm.now)
+    assert store.nbytes == appearance_bytes or not scout._evidence.evict_cache_entry()
