@@ -47,7 +47,10 @@ Only the design above was built. These were rejected on paper:
   other deltas (8 of 100 seeds). Now nothing is readable until the epoch is applied, and acknowledgements name the current epoch.
 - A leader that had not yet applied its epoch logged a delta on an earlier base, only to refuse it. `recover` would have counted that
   entry as a copy (1 of 400 seeds). Such a delta now waits.
-- One failure was the search's own: it forced a recovery once, and an armed power loss discarded it. It now repeats it, as the tablet does.
+- A replica that archived its log took a new copy id, as after a lost disk. Two at once left the recovered shard without a quorum for good
+  (2 of 300 seeds). It has forgotten no vote, so it now only takes a new nonce, as after a restart.
+- Two failures were the search's own. It forced a recovery once, and an armed power loss discarded it; it now repeats it, as the tablet
+  does. And it did not count a second copy that had just moved to an archive.
 
 ## Measurements
 

@@ -1,12 +1,14 @@
 """The map, the scouts and the audit after the operator's recovery, on real nodes."""
 
+from collections import Counter
+
 import numpy as np
 import pytest
 
 from tests.nodes.test_stalls import read_stalls
 from tilemesh.evaluation.audit.run_audit import audit_run
 from tilemesh.protocol.geometry import CELL_UNKNOWN
-from tilemesh.protocol.messages import RestoredDelta
+from tilemesh.protocol.messages import RestoredDelta, Submit
 from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.replication.wire import RestoreRequest
 
@@ -17,6 +19,14 @@ def approve_stalls(swarm):
     stalls = read_stalls(swarm)
     swarm.get_node(TABLET_ID).approve_recoveries([stall.recovery_id for stall in stalls])
     return stalls
+
+
+def find_busiest_shard(swarm):
+    """Return the shard with the longest log, and its members."""
+    statuses = (swarm.get_node(n).get_status()["shards"] for n in swarm.replica_ids)
+    items = (item for shards in statuses for item in shards.items())
+    shard, status = max(items, key=lambda item: item[1]["applied_index"])
+    return shard, status["members"]
 
 
 def measure_tablet_tiles(swarm):
@@ -38,10 +48,7 @@ def measure_tablet_tiles(swarm):
 def test_recovery_that_loses_deltas_keeps_the_map_and_takes_writes(start_swarm):
     swarm = start_swarm(*SWARM, "duration_s=210")
     swarm.run_for(45)
-    statuses = [
-        s for n in swarm.replica_ids for s in swarm.get_node(n).get_status()["shards"].values()
-    ]
-    for member in max(statuses, key=lambda status: status["applied_index"])["members"]:
+    for member in find_busiest_shard(swarm)[1]:
         swarm.simulator.kill_node(member)
     swarm.run_for(55)
     expected = measure_tablet_tiles(swarm)
@@ -63,7 +70,12 @@ def test_recovery_that_loses_deltas_keeps_the_map_and_takes_writes(start_swarm):
 def test_recovery_during_a_partition_loses_nothing(start_swarm):
     swarm = start_swarm(*SWARM, "duration_s=150")
     swarm.run_for(30)
-    side = {TABLET_ID, 1, 2, 6, 7}
+    shard, members = find_busiest_shard(swarm)
+    submits = swarm.list_deliveries(Submit)
+    counts = Counter(
+        e.source for e in submits if swarm.placement.tile_shards[e.message.tile] == shard
+    )
+    side = {*members, *(scout for scout, _ in counts.most_common(2))}
     swarm.accept_delivery = lambda e: (e.source in side) == (e.destination in side)
     swarm.run_for(70)
     assert approve_stalls(swarm)

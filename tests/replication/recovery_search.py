@@ -58,9 +58,17 @@ class RecoverySearch(FaultSearch):
         """By tile and version."""
         self.lost_ids = set()
         """The deltas whose last copy was destroyed."""
+        self.cluster._copies._has_delta = self._has_copy
         for writer in self.writers:
             writer.is_stopped = True
         self.writers = [RecoveryWriter(self) for _ in range(4)]
+
+    def _has_copy(self, node_id, shard, delta_id):
+        """A member may archive its log between its confirmation and the acknowledgement."""
+        if node_id in self.destroyed:  # Its disk has no tables.
+            return False
+        keys = archives.list_archives(self.cluster.replicas[node_id].disk.database, shard)
+        return any(self.cluster._has_delta(node_id, key, delta_id) for key in (shard, *keys))
 
     def _get_fault_weights(self):
         return {

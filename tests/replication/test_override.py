@@ -151,7 +151,8 @@ def test_command_recovers_once_the_tablet_is_named_as_lost(tmp_path):
     assert (result.exit_code, "takes over" in result.output) == (0, True)
 
 
-def test_override_on_a_rolled_back_disk_begins_another_epoch():
+def roll_back_to_override():
+    """Return the survivor's epoch before the rollback, and its group after an isolated start."""
     cluster, _, (survivor, _) = stall_cluster()
     override_shard(cluster, gone=cluster.replicas.keys() - {survivor})
     image = cluster.replicas[survivor].disk.create_image()
@@ -161,7 +162,33 @@ def test_override_on_a_rolled_back_disk_begins_another_epoch():
     cluster.isolate_replica(survivor)
     cluster.start_replica(survivor)
     cluster.run_for(20)
-    assert cluster.get_group(survivor).log.epoch != epoch
+    return epoch, cluster.get_group(survivor)
+
+
+def test_override_on_a_rolled_back_disk_begins_another_epoch():
+    epoch, group = roll_back_to_override()
+    assert group.log.epoch != epoch
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="it looks like the first start after `recover`"
+)
+def test_override_on_a_rolled_back_disk_is_not_used_again():
+    _, group = roll_back_to_override()
+    assert not group.leader
+
+
+def test_member_that_archives_its_log_stays_an_intact_voter(cluster, client):
+    survivor, other = cluster.list_followers()
+    copy_id = cluster.get_group(other).log.incarnation.copy_id
+    cluster.isolate_replica(survivor)
+    client.write_versions(3)
+    cluster.run_for(15)
+    cluster.allows_divergence = True
+    cluster.get_group(survivor).force_leadership(cluster.now)
+    cluster.cut_links.clear()
+    cluster.run_until(lambda: cluster.get_status(other).get("diverged_logs"), 30)
+    assert cluster.get_group(other).log.incarnation.copy_id == copy_id
 
 
 def test_override_causes_no_disk_error_in_a_replica_that_has_read(cluster, client, tmp_path):

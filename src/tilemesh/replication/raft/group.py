@@ -302,7 +302,8 @@ class Group:
     def _enter_term(self, now: float, term: int) -> None:
         self._clear_role(now, _RESTART_DELAY_S + self._host.random.random())
         self._vote = None
-        self._was_in_sync &= get_term_epoch(term) == self.log.epoch
+        if get_term_epoch(term) != self.log.epoch:  # The new epoch's log may be shorter.
+            self._was_in_sync, self.log.announced_commit = False, (0, 0)
         self.log.record.term = term
         self.log.save_record()
 

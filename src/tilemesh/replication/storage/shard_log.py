@@ -127,7 +127,10 @@ class ShardLog(Log[Submit]):
         return _ENTRY_OVERHEAD_BYTES + (entry.command.payload_bytes if entry.command else 0)
 
     def archive_entries(self, first_index: int) -> None:
-        """If a committed entry is deleted, the log starts from nothing, as a new copy."""
+        """If a committed entry is deleted, the log starts from nothing, as a new incarnation.
+
+        The copy id stays: no vote is forgotten, and most voters may do this at once.
+        """
         is_committed = first_index <= self.commit_index
         entries = self.read_entries(1 if is_committed else first_index, self.last_index)
         if any(entry.command for _, entry in entries):
@@ -136,7 +139,10 @@ class ShardLog(Log[Submit]):
             self._counters["diverged_logs"] += 1
         if is_committed:
             first_index, self.commit_index, self.record.has_lost_state = 1, 0, True
-            self.renew_copy_id()
+            self.record.nonce = self._random.getrandbits(32)
+            self.incarnation = Incarnation(
+                self.incarnation.node_id, self.record.copy_id, self.record.nonce
+            )
             self.on_reset()
         self.truncate_entries(first_index)
 
