@@ -22,6 +22,7 @@ from tilemesh.scenario.errors import ScenarioError
 from tilemesh.scenario.schema import SensorSection
 from tilemesh.world.arrays import FloatArray, IndexArray
 from tilemesh.world.recording.images import (
+    DamagedImageError,
     RgbdImage,
     remove_speckles,
     resize_image,
@@ -98,8 +99,8 @@ class RecordedFrames(Sequence[SensorFrame]):
     def __iter__(self) -> Iterator[SensorFrame]:
         for part in self.split_sources():
             images = _decode_images(part.source, part.records["image_index"])
-            for index, image in enumerate(images):
-                yield part._create_frame(index, image)
+            for index, future in enumerate(images):
+                yield part._create_frame(index, future.result())
 
     @property
     def positions(self) -> FloatArray:
@@ -159,12 +160,22 @@ def read_frames(sources: Sequence[FrameSource], sensor: SensorSection) -> Record
         records["source_index"], records["image_index"] = source_index, indices
         records["time_s"] = source.times_s[indices]
         images = _decode_images(source, indices, remove_speckles)
-        for index, image in enumerate(track_progress(images, "Reading frames", len(indices))):
+        is_readable = np.ones(len(indices), np.bool_)
+        for index, future in enumerate(track_progress(images, "Reading frames", len(indices))):
+            try:
+                image = future.result()
+            except DamagedImageError as error:
+                source.depth_errors[records["time_s"][index]] = str(error)
+                is_readable[index] = False
+                if index == len(indices) - 1 and not is_readable.any():
+                    raise
+                continue
             preview = subsample_depth(image, _PREVIEW_SIDE_PX)
             scout_image = resize_image(image, sensor.width, sensor.height)
             records["preview_key"][index] = cache.add_image(preview)
             records["scout_key"][index] = cache.add_image(scout_image)
             records["max_depth"][index] = image.depth.max(where=np.isfinite(image.depth), initial=0)
+        records = records[is_readable]
         records["max_depth"] = records["max_depth"].max()
         tables.append(records)
     return RecordedFrames(np.concatenate(tables), sources, cache, sensor.range_m)
@@ -183,12 +194,12 @@ def _decode_images(
     source: FrameSource,
     indices: IndexArray,
     transform: Callable[[RgbdImage], RgbdImage] = lambda image: image,
-) -> Iterator[RgbdImage]:
+) -> Iterator[Future[RgbdImage]]:
     """Decode in parallel, with a bounded number of images in memory."""
     pending: deque[Future[RgbdImage]] = deque()
     with ThreadPoolExecutor(_DECODER_THREAD_COUNT) as executor:
         for decoder in source.read_images(indices):
             pending.append(executor.submit(lambda decode: transform(decode()), decoder))
             if len(pending) > _DECODER_THREAD_COUNT:
-                yield pending.popleft().result()
-    yield from (future.result() for future in pending)
+                yield pending.popleft()
+    yield from pending

@@ -16,6 +16,10 @@ _MIN_NEIGHBOR_TOLERANCE: Final = 0.03
 _MAX_SURFACE_SLOPE: Final = 3
 
 
+class DamagedImageError(ScenarioError):
+    """An unreadable image inside a bag. The user cannot remove it, so it is skipped."""
+
+
 class ColorCamera(NamedTuple):
     """A colour camera whose view differs from the depth camera's."""
 

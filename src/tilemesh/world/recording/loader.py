@@ -92,7 +92,16 @@ def _verify_frames(frames: RecordedFrames, section: BuildingSection) -> Recorded
     moving_count = len(frames)
     if moving_count >= MIN_FRAME_COUNT:
         frames = tracking.remove_misplaced_frames(calibrate_frames(frames, section.depth_scale))
-    image_count = len(source.times_s)
+    image_count = len(source.times_s) - len(source.depth_errors)
+    for errors, effect in (
+        (source.depth_errors, "depth images are damaged, and are skipped"),
+        (source.color_errors, "frames have a damaged colour image, and are mapped in grey"),
+    ):
+        if errors:
+            time_s, cause = min(errors.items())
+            source.warnings.append(
+                f"{len(errors)} {effect}. The first, at {time_s:.3f} s: {cause}."
+            )
     skipped_counts = {
         "without a pose": image_count - posed_count,
         "with a frozen pose": posed_count - moving_count,

@@ -1,6 +1,7 @@
 """Finds the rotation that turns a recording's world to z up.
 
-A camera is rarely rolled, so its x axis is close to horizontal at every heading.
+A bag's declaration holds if its body frame is level. Otherwise the image rows, which are usually
+horizontal, suggest an axis, and it is checked against the axis about which the camera turns.
 """
 
 from typing import Final
@@ -19,6 +20,9 @@ _MIN_TILT_DEG: Final = 1.0
 _WARNING_TILTS_DEG: Final = (6.0, 60.0)
 _SAME_VERTICAL_COSINE: Final = 0.996
 _SAME_NORMAL_COSINE: Final = 0.985
+_MIN_TURN_SPREAD: Final = 0.1
+"""Of a world axis in the camera's frame, in radians. Less is a wobble, and shows no turn axis."""
+_MIN_TRAVEL_M: Final = 0.5
 _USUAL_AXES: Final = ("z", "y", "-y")
 """Of robots, of phones, and of visual SLAM."""
 
@@ -26,32 +30,78 @@ _USUAL_AXES: Final = ("z", "y", "-y")
 def find_rotation_to_z_up(
     frames: RecordedFrames, up_axis: str | None, notes: list[str], warnings: list[str]
 ) -> FloatArray:
-    axis = up_axis or _infer_up_axis(frames)
-    if up_axis is None and axis != "z":
-        notes.append(f"the cameras show that {axis} is up: turning it to z (building.up_axis)")
+    declared_axis = None if up_axis else _get_declared_axis(frames)
+    axis = up_axis or _infer_up_axis(frames, declared_axis)
+    if declared_axis not in (None, axis):
+        warnings.append(
+            f"The bag's frames declare that {declared_axis} is up, but the cameras show {axis}, "
+            f'which is used. If that is wrong, set building.up_axis = "{declared_axis}".'
+        )
+    elif up_axis is None and axis != "z":
+        evidence = "the frames' names" if declared_axis else "the cameras"
+        notes.append(f"{evidence} show that {axis} is up: turning it to z (building.up_axis)")
     rotation = np.asarray(ROTATIONS_TO_Z_UP[axis], np.float64)
     camera_vertical, floor_normal = _estimate_verticals(frames)
     leveling, _ = Rotation.align_vectors([0, 0, 1], rotation @ floor_normal)
     tilt_deg = np.degrees(leveling.magnitude())
     # Visual SLAM has no gravity sensor: its world is as tilted as its first camera was.
-    is_slam_world = axis in ("-y", _find_first_camera_axis(frames)) and axis != "z"
+    is_slam_world = axis in ("-y", _find_first_camera_axis(frames)) and axis not in (
+        "z",
+        declared_axis,
+    )
     if is_slam_world and tilt_deg > _MIN_TILT_DEG:
         notes.append(f"the floor is tilted by {tilt_deg:.0f} degrees in the poses: levelling it")
         return np.asarray(leveling.as_matrix() @ rotation)
     is_corroborated = camera_vertical @ floor_normal > _SAME_VERTICAL_COSINE
     if up_axis is None and (frames.rotations[:, :, 1] @ rotation[2]).mean() > 0.5:
+        direction, opposite_axis = ("up", "z") if axis == "-z" else ("down", "-z")
         warnings.append(
-            'The camera is upside down. If z points down instead, set building.up_axis = "-z".'
+            f"The camera is upside down. If z points {direction} instead, set "
+            f'building.up_axis = "{opposite_axis}".'
         )
     elif is_corroborated and _WARNING_TILTS_DEG[0] < tilt_deg < _WARNING_TILTS_DEG[1]:
         warnings.append(
             f"Both the floor and the camera are tilted by {tilt_deg:.0f} degrees. Unless the site "
-            "slopes, the poses are not aligned with gravity, and floor plans will be wrong."
+            "slopes, the poses are not aligned with gravity, and floor plans will be wrong. "
+            "For a bag, set building.world_frame to a level frame."
         )
     return rotation
 
 
-def _infer_up_axis(frames: RecordedFrames) -> str:
+def _infer_up_axis(frames: RecordedFrames, declared_axis: str | None) -> str:
+    """Raises ScenarioError if the declaration, the image rows and the motion do not decide."""
+    # The direction of the axis about which the camera turns is constant in the camera's frame.
+    deviations = np.max([part.rotations.std(axis=0) for part in frames.split_sources()], axis=0)
+    spreads = dict(zip("xyz", np.linalg.norm(deviations, axis=1), strict=True))
+    travels_m = dict(zip("xyz", np.ptp(frames.positions, axis=0), strict=True))
+    turn_axis = min("zyx", key=lambda name: spreads[name])
+
+    def is_refuted(axis: str) -> bool:
+        return bool(spreads[axis[-1]] > max(_MIN_TURN_SPREAD, 2 * spreads[turn_axis]))
+
+    def has_travel(axis: str) -> bool:
+        return bool(travels_m[axis[-1]] > max(_MIN_TRAVEL_M, 2 * travels_m[turn_axis]))
+
+    # A camera that only pitches turns about a horizontal axis, but does not travel vertically.
+    is_z_refuted = is_refuted("z") and has_travel("z")
+    has_level_body = any(source.has_level_body for source in frames.sources)
+    axis = _infer_axis_from_image_rows(frames, declared_axis == "z")
+    is_confirmed = axis is not None and axis[-1] == turn_axis and is_refuted("z")
+    if declared_axis and has_level_body and not is_z_refuted and not is_confirmed:
+        return declared_axis
+    if declared_axis not in (None, axis) and not _find_first_camera_axis(frames):
+        if declared_axis and turn_axis == "z" and is_refuted("x") and axis != "z":
+            return declared_axis
+        axis = axis if is_confirmed else None
+    if axis and not (is_z_refuted if axis[-1] == "z" else is_refuted(axis)):
+        return axis
+    raise ScenarioError(
+        "the camera's orientations do not show which axis of the poses is up; set "
+        f"building.up_axis to one of {', '.join(ROTATIONS_TO_Z_UP)}"
+    )
+
+
+def _infer_axis_from_image_rows(frames: RecordedFrames, is_z_declared: bool) -> str | None:
     camera_up = -frames.rotations[:, :, 1].mean(axis=0)
     directions = {axis: rotation[2] for axis, rotation in ROTATIONS_TO_Z_UP.items()}
     if (first_axis := _find_first_camera_axis(frames)) and camera_up @ directions[first_axis] > 0.4:
@@ -64,25 +114,21 @@ def _infer_up_axis(frames: RecordedFrames) -> str:
     ]
     # A z-up world with an inverted camera looks the same as a z-down world.
     upright = [axis for axis in candidates if camera_up @ directions[axis] > 0.4 and axis != "-z"]
-    if "z" in upright or (_is_z_declared(frames) and not {"y", "-y"} & set(upright)):
+    if "z" in upright or (is_z_declared and not {"y", "-y"} & set(upright)):
         return "z"
     candidates = [axis for axis in candidates if axis in _USUAL_AXES] or upright
     if len(candidates) > 1:
         # With a single heading, the direction of travel is taken to be horizontal.
         extents_m = np.ptp(frames.positions, axis=0)
         candidates = [axis for axis in candidates if abs(extents_m @ directions[axis]) < 1]
-    if "z" in candidates and _is_z_declared(frames):
+    if "z" in candidates and is_z_declared:
         return "z"
-    if len(candidates) == 1:
-        return candidates[0]
-    raise ScenarioError(
-        "the camera's orientations do not show which axis of the poses is up; set "
-        f"building.up_axis to one of {', '.join(directions)}"
-    )
+    return candidates[0] if len(candidates) == 1 else None
 
 
-def _is_z_declared(frames: RecordedFrames) -> bool:
-    return all(source.declares_z_up for source in frames.sources)
+def _get_declared_axis(frames: RecordedFrames) -> str | None:
+    axes = {source.declared_up_axis for source in frames.sources}
+    return axes.pop() if len(axes) == 1 else None
 
 
 def _find_first_camera_axis(frames: RecordedFrames) -> str | None:

@@ -37,9 +37,15 @@ class FrameSource(Protocol):
     """Names the transform that `mount` lacks, if any."""
     declared_depth_scale: float | None
     """The depth units per metre that the format specifies."""
-    declares_z_up: bool
+    declared_up_axis: str | None
+    has_level_body: bool
+    """Whether a body frame other than the camera's has its z axis along the world's."""
     notes: list[str]
     warnings: list[str]
+    depth_errors: dict[float, str]
+    """By the time of a skipped depth image: why it is unreadable."""
+    color_errors: dict[float, str]
+    """By the time of a decoded depth image: why its colour image is unreadable."""
 
     def compute_body_poses(self, times_s: FloatArray) -> FloatArray:
         """Return the poses, as in `trajectory`, of the body that carries the camera."""

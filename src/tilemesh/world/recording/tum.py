@@ -46,7 +46,8 @@ _MAX_FRAME_INTERVAL_S: Final = 8
 class TumSource:
     """A `FrameSource`."""
 
-    declares_z_up = False
+    declared_up_axis: str | None = None
+    has_level_body = False
     mount = Mount()
     missing_mount = ""
 
@@ -58,6 +59,8 @@ class TumSource:
         self.name = str(directory)
         self.notes: list[str] = []
         self.warnings: list[str] = []
+        self.color_errors: dict[float, str] = {}
+        self.depth_errors: dict[float, str] = {}
         self._intrinsics = section.intrinsics
         self._color_camera = section.color_intrinsics and ColorCamera(section.color_intrinsics)
         depth_index, color_index, pose_index = (directory / name for name in INDEX_NAMES)

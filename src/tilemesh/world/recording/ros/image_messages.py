@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from tilemesh.scenario.errors import ScenarioError
-from tilemesh.world.recording.images import decode_image
+from tilemesh.world.recording.images import DamagedImageError, decode_image
 
 _DEPTH_TYPES: Final = {"16uc1": "u2", "mono16": "u2", "32fc1": "f4", "64fc1": "f8"}
 _COLOR_CHANNELS: Final = {
@@ -48,14 +48,14 @@ def is_monochrome_message(message: Any) -> bool:
 
 def decode_depth(message: Any, topic: str) -> NDArray[Any]:
     if not is_depth_message(message):
-        raise ScenarioError(f"{topic}: a message is not a 16UC1 or 32FC1 depth image")
+        raise DamagedImageError(f"{topic}: a message is not a 16UC1 or 32FC1 depth image")
     if hasattr(message, "encoding"):
         return _view_pixels(message, topic, _DEPTH_TYPES[message.encoding.lower()], 1)[..., 0]
     if "compressedDepth" not in message.format:
-        return decode_image(io.BytesIO(message.data), topic)
+        return _decompress_image(message.data, topic)
     if "rvl" in message.format:
         raise ScenarioError(f"{topic}: RVL compression is not supported; republish it as PNG")
-    pixels = decode_image(io.BytesIO(message.data[_COMPRESSED_DEPTH_HEADER.size :]), topic)
+    pixels = _decompress_image(message.data[_COMPRESSED_DEPTH_HEADER.size :], topic)
     if not message.format.startswith("32FC1"):
         return pixels
     _, numerator, offset = _COMPRESSED_DEPTH_HEADER.unpack_from(message.data)
@@ -66,11 +66,18 @@ def decode_depth(message: Any, topic: str) -> NDArray[Any]:
 
 def decode_color(message: Any, topic: str) -> NDArray[np.uint8]:
     if not is_color_message(message):
-        raise ScenarioError(f"{topic}: a message is not a colour image")
+        raise DamagedImageError(f"{topic}: a message is not a colour image")
     if not hasattr(message, "encoding"):
-        return decode_image(io.BytesIO(message.data), topic, "RGB")
+        return _decompress_image(message.data, topic, "RGB")
     channel_count, rgb_indices = _COLOR_CHANNELS[message.encoding.lower()]
     return _view_pixels(message, topic, "u1", channel_count).take(rgb_indices, axis=2)
+
+
+def _decompress_image(data: bytes, topic: str, mode: str | None = None) -> NDArray[Any]:
+    try:
+        return decode_image(io.BytesIO(data), topic, mode)
+    except ScenarioError as error:
+        raise DamagedImageError(f"{topic}: cannot read the image: {error.__cause__}") from error
 
 
 def _view_pixels(message: Any, topic: str, type_code: str, channel_count: int) -> NDArray[Any]:
@@ -78,7 +85,7 @@ def _view_pixels(message: Any, topic: str, type_code: str, channel_count: int) -
     pixel_bytes = channel_count * dtype.itemsize
     row_bytes = max(message.step, message.width * pixel_bytes)
     if not 0 < message.height * row_bytes <= len(message.data):
-        raise ScenarioError(
+        raise DamagedImageError(
             f"{topic}: an image of {message.width} x {message.height} {message.encoding} pixels "
             f"has {len(message.data):,} bytes"
         )

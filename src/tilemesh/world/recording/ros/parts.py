@@ -72,6 +72,6 @@ def _list_missing_parts(directory: Path, parts: list[Path]) -> list[str]:
     return [
         f"{prefix}{first + 1}" + f" to {prefix}{second - 1}" * (second > first + 2)
         for prefix, values in numbers.items()
-        for first, second in pairwise(values)
+        for first, second in pairwise([-1, *values])
         if second > first + 1
     ]

@@ -1,12 +1,16 @@
 """The depth cameras of a bag as frame sources."""
 
+import re
 from bisect import bisect_right
 from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from contextlib import suppress
 from functools import partial
-from typing import Any
+from itertools import islice
+from typing import Any, Final
 
 import numpy as np
+from numpy.typing import NDArray
 from scipy.spatial.transform import Rotation
 
 from tilemesh.graphics.pinhole import Intrinsics
@@ -16,6 +20,7 @@ from tilemesh.world.arrays import FloatArray, IndexArray
 from tilemesh.world.recording.images import (
     GREY,
     ColorCamera,
+    DamagedImageError,
     RgbdImage,
     create_rgbd_image,
     normalize_depth,
@@ -40,6 +45,10 @@ from tilemesh.world.recording.source import (
     track_progress,
 )
 
+_Z_DOWN_PATTERN: Final = re.compile(r"(\b|_)(ned|frd)$|(NED|FRD)$")
+_MAX_DAMAGED_START_COUNT: Final = 30
+"""Of a topic's first images. Beyond it, the topic's format is taken to be unreadable."""
+
 
 class BagIndex:
     """What one pass over a bag collects: everything but the pixels."""
@@ -48,8 +57,8 @@ class BagIndex:
         self.tree = TransformTree(bag, section)
         self.times_s: dict[str, list[tuple[float, float]]] = defaultdict(list)
         """By image topic: each image's timestamp and log time."""
-        self.infos: dict[str, list[tuple[float, CameraInfo]]] = defaultdict(list)
-        """By topic: each change of the calibration, with its timestamp."""
+        self.infos: dict[str, dict[str, list[tuple[float, CameraInfo]]]] = defaultdict(dict)
+        """By topic and frame: each change of the calibration, with its timestamp."""
         info_topics = bag.list_topics("CameraInfo")
         topics = {*image_topics, *info_topics, *bag.list_topics(*TF_TYPES, *POSE_TYPES)}
         for topic, log_time_s, message in track_progress(
@@ -58,17 +67,21 @@ class BagIndex:
             if topic in image_topics:
                 self.times_s[topic].append((get_stamp(message, log_time_s), log_time_s))
             elif topic in info_topics:
-                info, changes = parse_camera_info(message), self.infos[topic]
+                info = parse_camera_info(message)
+                changes = self.infos[topic].setdefault(get_frame_id(message), [])
                 if not changes or changes[-1][1] != info:
                     changes.append((get_stamp(message, log_time_s), info))
             else:
                 self.tree.add_message(topic, log_time_s, message)
 
     def find_lens(
-        self, info_topic: str, image_topic: str, time_s: float, shape: tuple[int, ...]
+        self, info_topic: str, image_topic: str, frame: str, time_s: float, shape: tuple[int, ...]
     ) -> Lens | None:
         """Use the last calibration up to `time_s`, or the first one."""
-        changes = self.infos[info_topic]
+        by_frame = self.infos[info_topic]
+        if frame not in by_frame and len(by_frame) > 1:
+            return None
+        changes = by_frame.get(frame) or next(iter(by_frame.values()))
         index = bisect_right(changes, time_s, key=lambda change: change[0])
         return changes[max(0, index - 1)][1].create_lens(image_topic, shape)
 
@@ -83,7 +96,7 @@ class BagCamera:
         self.bag = bag
         self.depth_topic = depth_topic
         self.first_images = first_images
-        self.first_depth = image_messages.decode_depth(first_images[depth_topic], depth_topic)
+        self.first_depth = self._decode_first_image(depth_topic, image_messages.decode_depth)
         self._infos = bag.read_first_messages("CameraInfo")
         self.color_topic = self._select_color_topic(section.color_topic)
         self.depth_info_topic = self.color_info_topic = None
@@ -92,14 +105,29 @@ class BagCamera:
                 depth_topic, self.first_depth.shape, section.camera_info_topic
             )
             if self.depth_info_topic is None:
-                raise ScenarioError(
-                    f"{bag.path} has no calibrated camera_info that belongs to {depth_topic}; set "
-                    "building.intrinsics = [fx, fy, cx, cy], or building.camera_info_topic to one "
-                    f"of: {', '.join(self._infos) or 'none'}"
-                )
+                raise ScenarioError(self.describe_missing_info())
         if (topic := self.color_topic) and not section.color_intrinsics:
-            shape = image_messages.decode_color(first_images[topic], topic).shape
+            shape = self._decode_first_image(topic, image_messages.decode_color).shape
             self.color_info_topic = self._select_info_topic(topic, shape, None)
+
+    def describe_missing_info(self) -> str:
+        return (
+            f"{self.bag.path} has no calibrated camera_info that belongs to {self.depth_topic}; "
+            "set building.intrinsics = [fx, fy, cx, cy], or building.camera_info_topic to one "
+            f"of: {', '.join(self._infos) or 'none'}"
+        )
+
+    def _decode_first_image(
+        self, topic: str, decode: Callable[[Any, str], NDArray[Any]]
+    ) -> NDArray[Any]:
+        """Return the first image of `topic` that is not damaged."""
+        try:
+            return decode(self.first_images[topic], topic)
+        except DamagedImageError:
+            for _, _, message in islice(self.bag.read_messages([topic]), _MAX_DAMAGED_START_COUNT):
+                with suppress(DamagedImageError):
+                    return decode(message, topic)
+            raise
 
     def _select_info_topic(
         self, image_topic: str, shape: tuple[int, ...], info_topic: str | None
@@ -109,7 +137,7 @@ class BagCamera:
         frame = get_frame_id(self.first_images[image_topic])
         siblings = {topic for topic in self._infos if topic.rpartition("/")[0] == namespace}
         in_frame = {topic for topic, info in self._infos.items() if get_frame_id(info) == frame}
-        topics = siblings & in_frame or siblings or in_frame or set(self._infos)
+        topics = siblings & in_frame or siblings or in_frame
         if info_topic:
             topics = {self.bag.select_topic(self._infos, "camera_info_topic", info_topic)}
         candidates = {
@@ -138,23 +166,37 @@ class BagSource:
         self._camera, self._index, self._section = camera, index, section
         self.name = f"{camera.bag.path} ({camera.depth_topic})"
         self.warnings: list[str] = []
+        self.depth_errors: dict[float, str] = {}
+        self.color_errors: dict[float, str] = {}
         self.times_s, log_times_s = np.array(index.times_s[camera.depth_topic]).T
         depth_scale = 1.0 if camera.first_depth.dtype.kind == "f" else 1000.0
         self.declared_depth_scale: float | None = depth_scale
         frame = get_frame_id(camera.first_images[camera.depth_topic])
-        mount, transforms, self.missing_mount = index.tree.find_camera_chain(
+        info_frames = index.infos.get(camera.depth_info_topic or "", {}).keys()
+        image_frames = set(map(get_frame_id, camera.first_images.values()))
+        if (
+            not section.camera_info_topic
+            and frame not in info_frames
+            and info_frames & image_frames
+        ):
+            raise ScenarioError(camera.describe_missing_info())
+        self._tree = index.tree.select_robot(camera.depth_topic)
+        mount, transforms, self.missing_mount = self._tree.find_camera_chain(
             frame, camera.depth_topic
         )
         if not np.isfinite(mount).all():
             raise ScenarioError(f"{self.name}: a static transform above {frame} is not finite")
         self.mount = Mount(mount[:3], Rotation.from_quat(mount[3:]).as_matrix())
-        self.declares_z_up = not transforms[-1].parent.lower().endswith(("ned", "frd"))
+        is_z_down = _Z_DOWN_PATTERN.search(transforms[-1].parent)
+        self.declared_up_axis: str | None = "-z" if is_z_down else "z"
         self.notes = [
             f"using depth {camera.depth_topic}, colour {camera.color_topic or 'none'}, and the "
             f"poses of {transforms[0].child or frame} in {transforms[-1].parent}"
         ]
         self._chain = PoseChain(transforms, self.times_s)
         tracker = self._chain.tracker
+        has_body = tracker is not transforms[0] or np.trace(self.mount.rotation) < 2.5
+        self.has_level_body = bool(has_body and self._chain.is_tracker_level())
         self.pose_span_s = float(tracker.samples[:, 0].min()), float(tracker.samples[:, 0].max())
         if tracker.is_constant:
             self.pose_span_s = -np.inf, np.inf
@@ -204,7 +246,8 @@ class BagSource:
             requested: Intrinsics | None, info_topic: str | None, topic: str, shape: tuple[int, ...]
         ) -> Lens | None:
             if info_topic:
-                return self._index.find_lens(info_topic, topic, time_s, shape)
+                frame = get_frame_id(camera.first_images[topic])
+                return self._index.find_lens(info_topic, topic, frame, time_s, shape)
             return requested and Lens(requested)
 
         depth = image_messages.decode_depth(depth_message, camera.depth_topic)
@@ -217,8 +260,12 @@ class BagSource:
                 "set building.intrinsics"
             )
         color = color_camera = None
-        if color_message and (topic := camera.color_topic):
-            color = image_messages.decode_color(color_message, topic)
+        if (topic := camera.color_topic) and color_message:
+            try:
+                color = image_messages.decode_color(color_message, topic)
+            except DamagedImageError as error:
+                self.color_errors[time_s] = str(error)
+        if topic and color is not None:
             same_view = scale_intrinsics(lens.intrinsics, depth.shape, color.shape)
             color_lens = find_lens(
                 section.color_intrinsics, camera.color_info_topic, topic, color.shape
@@ -234,7 +281,7 @@ class BagSource:
         """Return the rotation and position of `ColorCamera`, if tf sets the two cameras apart."""
         camera = self._camera
         (depth_root, depth_pose), (color_root, color_pose) = (
-            self._index.tree.find_mount(get_frame_id(camera.first_images[name]))
+            self._tree.find_mount(get_frame_id(camera.first_images[name]))
             for name in (camera.depth_topic, camera.color_topic or camera.depth_topic)
         )
         if depth_root != color_root or np.allclose(depth_pose, color_pose):

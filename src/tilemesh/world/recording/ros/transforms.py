@@ -1,11 +1,14 @@
 """Finds a camera's poses from a bag's tf tree and its odometry or pose topics."""
 
+import copy
+import re
 from array import array
-from collections import defaultdict
+from collections import Counter, defaultdict
 from itertools import takewhile
 from typing import Any, Final, NamedTuple
 
 import numpy as np
+from scipy.spatial.transform import Rotation
 
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.scenario.schema import BuildingSection
@@ -22,6 +25,11 @@ from tilemesh.world.recording.trajectory import (
 
 TF_TYPES: Final = ("TFMessage", "tfMessage")
 POSE_TYPES: Final = ("Odometry", "PoseStamped", "PoseWithCovarianceStamped", "TransformStamped")
+
+_WORLD_FRAME_PATTERN: Final = re.compile("odom|map|world|earth", re.IGNORECASE)
+_MAX_JOINT_RANGE_M: Final = 1.0
+_EARTH_RADII_M: Final = (6.35e6, 6.39e6)
+_MIN_LEVEL_COSINE: Final = 0.8
 
 
 class Transform(NamedTuple):
@@ -61,6 +69,13 @@ class PoseChain:
     def compute_poses(self, times_s: FloatArray) -> FloatArray:
         return self._compose_poses(times_s, self._is_stepwise)
 
+    def is_tracker_level(self) -> bool:
+        """Return whether the z axis of the tracker's child is usually along the world's."""
+        index = [item is self.tracker for item in self._transforms].index(True)
+        times_s = self.tracker.samples[:, 0]
+        poses = PoseChain(self._transforms[index:], times_s).compute_poses(times_s)
+        return _measure_z_alignment(poses) > _MIN_LEVEL_COSINE
+
     def _compose_poses(self, times_s: FloatArray, is_stepwise: bool) -> FloatArray:
         poses = np.tile(IDENTITY_POSE, (len(times_s), 1))
         for transform in self._transforms:
@@ -84,16 +99,38 @@ class TransformTree:
         self._bag = bag
         self._section = section
         self._samples: dict[tuple[str, str, str], array[float]] = defaultdict(lambda: array("d"))
-        """By pose topic (empty for tf), parent and child."""
+        """By pose topic (empty for tf, after `select_robot`), parent and child."""
+        self._tf_samples = copy.copy(self._samples)
+        """By the tf topic's namespace, parent and child."""
 
     def add_message(self, topic: str, log_time_s: float, message: Any) -> None:
         is_tf = hasattr(message, "transforms")
+        table, key = (self._tf_samples, _get_namespace(topic)) if is_tf else (self._samples, topic)
         for item in message.transforms if is_tf else [message]:
             child = getattr(item, "child_frame_id", "").strip("/")
-            samples = self._samples["" if is_tf else topic, get_frame_id(item), child]
+            samples = table[key, get_frame_id(item), child]
             if topic.endswith("tf_static"):
                 del samples[:]  # The last static transform holds at all times.
             samples.extend((get_stamp(item, log_time_s), *_get_pose(item), log_time_s))
+
+    def select_robot(self, depth_topic: str) -> "TransformTree":
+        """Return the tree without the tf of other namespaces that use the same frame names."""
+        children = {(namespace, child) for namespace, _, child in self._tf_samples}
+        use_counts = Counter(child for _, child in children)
+        excluded = {
+            namespace
+            for namespace, child in children
+            if use_counts[child] > 1 and not _get_namespace(depth_topic).startswith(namespace)
+        }
+        # A nested namespace sorts after its parent, and so overrides it.
+        owners = {child: name for name, child in sorted(children) if name not in excluded}
+        tree = copy.copy(self)
+        tree._samples = self._samples | {
+            ("", parent, child): samples
+            for (namespace, parent, child), samples in self._tf_samples.items()
+            if owners.get(child) == namespace
+        }
+        return tree
 
     def find_mount(self, frame: str) -> tuple[str, FloatArray]:
         """Return the highest ancestor to which `frame` is rigidly attached, and its pose there."""
@@ -105,9 +142,14 @@ class TransformTree:
         frames = [camera_frame, *(transform.parent for transform in chain)]
         rigid_count, missing_mount = len(_list_rigid_transforms(chain)), ""
         if odometry := self._select_odometry(chain, frames, depth_topic):
-            body = odometry.child or ("base_link" if "base_link" in frames else frames[rigid_count])
+            body = odometry.child or frames[-1 if _has_only_joints(chain) else rigid_count]
+            if not odometry.child and "base_link" in frames:
+                body = "base_link"
             if body in frames:
                 chain = chain[: frames.index(body)]
+            elif path := self._find_rigid_path(frames, body, odometry.parent):
+                chain = chain[: frames.index(path[0].child)] + path
+                rigid_count = len(_list_rigid_transforms(chain))
             else:
                 chain = chain[:rigid_count]
                 missing_mount = (
@@ -121,10 +163,37 @@ class TransformTree:
         mount = _compose_rigid_transforms(chain[:rigid_count])
         return CameraChain(mount, chain[rigid_count:], missing_mount)
 
+    def _find_rigid_path(self, frames: list[str], body: str, world: str) -> list[Transform]:
+        """Return the static transforms, in either direction, from one of `frames` to `body`."""
+        edges = [
+            edge
+            for item in self._list_transforms("")
+            if item.is_constant and world not in (item.parent, item.child)
+            if np.isfinite(item.samples).all()
+            for edge in (item, _invert_rigid_transform(item))
+        ]
+        paths: dict[str, list[Transform]] = {body: []}
+        queue = [body]
+        for frame in queue:
+            if frame in frames:
+                return paths[frame]
+            for edge in edges:
+                if edge.parent == frame and edge.child not in paths:
+                    paths[edge.child] = [edge, *paths[frame]]
+                    queue.append(edge.child)
+        return []
+
     def _cut_at_world_frame(self, chain: list[Transform], camera_frame: str) -> list[Transform]:
         parents = [transform.parent for transform in chain]
         if (world_frame := self._section.world_frame) is None:
-            return chain
+            local_chain = list(takewhile(lambda item: not _is_geocentric(item), chain))
+            if len(local_chain) < len(chain) and all(item.is_constant for item in local_chain):
+                raise ScenarioError(
+                    f"{self._bag.path} has the poses of {camera_frame} only in the geocentric "
+                    f"frame {parents[len(local_chain)]}, whose z axis is not up; select poses in "
+                    "a level frame with building.pose_topic and building.world_frame"
+                )
+            return local_chain
         if world_frame.strip("/") not in parents:
             raise ScenarioError(
                 f"building.world_frame = {world_frame!r} is not an ancestor of {camera_frame} in "
@@ -142,7 +211,9 @@ class TransformTree:
             if extensions := [topic for topic in topics if by_topic[topic].child == frames[-1]]:
                 topics = extensions
             elif not all(transform.is_constant for transform in chain):
-                return None
+                topics = [topic for topic in topics if by_topic[topic].parent not in frames]
+                if not topics or not _has_only_joints(chain):
+                    return None
             elif not topics:
                 return self._find_tracked_body(frames, depth_topic)
         requested = self._section.pose_topic
@@ -157,6 +228,8 @@ class TransformTree:
         problem = (
             f"{self._bag.path} has no poses for {depth_topic}: there is no odometry or pose topic"
         )
+        if len(namespaces := sorted({key[0] for key in self._tf_samples})) > 1:
+            problem += f" (of the tf in {', '.join(namespaces)}, other robots' is not used)"
         if names := ", ".join(item.child for item in bodies):
             raise ScenarioError(
                 f"{problem}, and no transform says which of {names} "
@@ -185,6 +258,42 @@ class TransformTree:
             for rows in [np.frombuffer(samples).reshape(-1, 9)]
         ]
         return sorted(transforms, key=lambda transform: len(transform.samples))
+
+
+def _get_namespace(topic: str) -> str:
+    """Return it with a slash at both ends."""
+    return f"/{topic.strip('/')}".rpartition("/")[0] + "/"
+
+
+def _has_only_joints(chain: list[Transform]) -> bool:
+    """Return whether `chain` ends at a body, not at a world frame, and nothing in it travels."""
+    return all(
+        not _WORLD_FRAME_PATTERN.search(transform.parent)
+        and np.ptp(transform.samples[:, 1:4], axis=0).max() < _MAX_JOINT_RANGE_M
+        for transform in chain
+    )
+
+
+def _is_geocentric(transform: Transform) -> bool:
+    """Recognize REP 105's `earth`. In UTM, which may be as far away, z is only the altitude."""
+    position = transform.samples[-1, 1:4]
+    is_on_surface = _EARTH_RADII_M[0] < np.linalg.norm(position) < _EARTH_RADII_M[1]
+    is_named = transform.parent.lower() in ("earth", "ecef")
+    return bool(is_on_surface and (is_named or abs(position[2]) > 10_000))
+
+
+def _measure_z_alignment(poses: FloatArray) -> float:
+    """Return the median absolute cosine between the z axes of the known poses and their parent."""
+    quaternions = poses[np.isfinite(poses).all(axis=1), 3:]
+    cosines = 1 - 2 * np.square(quaternions[:, :2]).sum(axis=1)
+    return float(np.median(np.abs(cosines))) if len(cosines) else 0.0
+
+
+def _invert_rigid_transform(transform: Transform) -> Transform:
+    sample = transform.samples[0]
+    rotation = Rotation.from_quat(sample[4:]).inv()
+    samples = np.array([[sample[0], *rotation.apply(-sample[1:4]), *rotation.as_quat()]])
+    return Transform(transform.child, transform.parent, samples, transform.latencies_s[:1])
 
 
 def _rank_tracker(transform: Transform) -> tuple[bool, float]:
