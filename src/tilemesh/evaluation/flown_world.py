@@ -6,14 +6,16 @@ from typing import Final
 
 import numpy as np
 import trimesh
+from msgspec.structs import replace
 
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.runtime.records import RunRecord
 from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.scenario.errors import ScenarioError
-from tilemesh.scenario.schema import Scenario
+from tilemesh.scenario.schema import BuildingSection, Scenario
 from tilemesh.world.arrays import convert_to_vector
 from tilemesh.world.building import Building
+from tilemesh.world.coordinates import ROTATIONS_TO_Z_UP
 from tilemesh.world.mesh_import.files import read_mesh_file
 from tilemesh.world.world import (
     World,
@@ -26,14 +28,41 @@ from tilemesh.world.world import (
 
 TRUTH_NAME: Final = "truth.ply"
 _RELEASED_MARGIN_M: Final = 1.25
-"""Between a mesh and its inferred bounds, in each release that stores no `building_digest`."""
+"""Between a mesh and its inferred bounds, in each earlier release."""
+_LAST_EARLIER_PLAN_VERSION: Final = 3
+"""Releases up to this plan version infer other axes, units and faces from some inputs."""
 
 
 def rebuild_world(directory: RunDirectory) -> World:
     """Raise `ScenarioError` if the building or the flight plan differs from the run's."""
-    scenario, plan, run = directory.read_scenario(), directory.read_plan(), directory.read_run()
+    scenario, plan = directory.read_scenario(), directory.read_plan()
+    try:
+        return _build_checked_world(directory, scenario, not directory.read_run().building_digest)
+    except ScenarioError:
+        if directory.read_plan_version() <= _LAST_EARLIER_PLAN_VERSION:
+            for section in _list_earlier_sections(scenario.building, plan):
+                with suppress(ScenarioError):
+                    earlier = replace(scenario, building=section)
+                    return _build_checked_world(directory, earlier, uses_stored_mesh=True)
+        raise
+
+
+def _list_earlier_sections(section: BuildingSection, plan: MissionPlan) -> list[BuildingSection]:
+    """Return the keys that may reproduce how an earlier release interpreted `section`."""
+    if section.kind == "recording" and section.up_axis is None:
+        return [replace(section, up_axis=axis) for axis in ROTATIONS_TO_Z_UP]
+    if section.search_bounds:  # They were relative to the site offset.
+        low, high = map(convert_to_vector, np.add(section.search_bounds, plan.site_offset))
+        section = replace(section, search_bounds=(low, high))
+    return [section] if section.kind == "mesh" else []
+
+
+def _build_checked_world(
+    directory: RunDirectory, scenario: Scenario, uses_stored_mesh: bool
+) -> World:
+    plan, run = directory.read_plan(), directory.read_run()
     truth_path = directory.path / TRUTH_NAME
-    if scenario.building.kind == "mesh" and run.building_digest is None and truth_path.exists():
+    if scenario.building.kind == "mesh" and uses_stored_mesh and truth_path.exists():
         world = plan_world(scenario, _read_flown_mesh(scenario, plan, truth_path))
     else:
         world = build_planned_world(scenario, plan)
@@ -42,7 +71,8 @@ def rebuild_world(directory: RunDirectory) -> World:
         world.grid = plan.grid
     if run.building_digest not in (None, world.building.compute_digest()):
         raise ScenarioError(
-            f"{scenario.building.path} has changed since {directory.path} was flown"
+            f"{scenario.building.path} has changed since {directory.path} was flown, or this "
+            "release reads it differently than the one that flew it"
         )
     if not _has_same_flights(world, plan, run):
         raise ScenarioError(
@@ -78,13 +108,14 @@ def _read_flown_mesh(scenario: Scenario, plan: MissionPlan, truth_path: Path) ->
     if section.bounds:
         high = np.subtract(section.bounds[1], plan.site_offset)
     bounds = plan.grid.origin, convert_to_vector(high)
-    with suppress(ScenarioError):  # Unless their inference has changed, these are exact.
-        inferred = load_building(scenario)
-        if (
-            create_grid(compute_search_bounds(scenario, inferred), scenario.model.tile_m)
-            == plan.grid
-        ):
-            bounds = inferred.bounds
+    stored_section = BuildingSection(kind="mesh", path=str(truth_path), up_axis="z", scale=1)
+    for source in section, stored_section:
+        with suppress(ScenarioError):  # Unless their inference has changed, these are exact.
+            inferred = load_building(replace(scenario, building=source))
+            search_bounds = compute_search_bounds(scenario, inferred)
+            if create_grid(search_bounds, scenario.model.tile_m) == plan.grid:
+                bounds = inferred.bounds
+                break
     return Building(
         np.array(mesh.vertices, np.float32),
         np.array(mesh.faces, np.int32),

@@ -61,6 +61,8 @@ class MissionPlan(msgspec.Struct, frozen=True, kw_only=True):
     replica_count: int
     site_offset: Vector = (0.0, 0.0, 0.0)
     """Added to a position, it gives the coordinates of a georeferenced site."""
+    site_rotation: Vector = (0.0, 0.0, 0.0)
+    """A rotation vector. Applied after `site_offset`, it gives the axes of a recording's poses."""
     radio: RadioSpec = RadioSpec()
     navigation: NavigationSpec = NavigationSpec()
     memory_bytes: int = 2_097_152

@@ -107,7 +107,11 @@ def _resolve_paths(value: Any, directory: Path) -> Any:
     if not isinstance(value, str):
         return value
     try:
-        return str((directory / Path(value).expanduser()).resolve())
+        path = directory / Path(value).expanduser()
+        target = path.resolve()
+        # The suffix selects the format, and the target of a symbolic link may have none.
+        is_renamed = path.suffix and target.suffix.lower() not in (*MESH_SUFFIXES, *BAG_SUFFIXES)
+        return str(path.parent.resolve() / path.name if is_renamed else target)
     except (RuntimeError, ValueError) as error:
         raise ScenarioError(f"building.path = {value!r}: {error}") from error
 

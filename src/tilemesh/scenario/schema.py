@@ -24,7 +24,7 @@ RECORDING_TILE_M: Final = 2
 Seconds = Annotated[float, Meta(ge=0, le=MAX_DURATION_S)]
 PositiveSeconds = Annotated[float, Meta(gt=0, le=MAX_DURATION_S)]
 Probability = Annotated[float, Meta(ge=0, le=1)]
-Coordinate = Annotated[float, Meta(ge=-1e7, le=1e7)]
+Coordinate = Annotated[float, Meta(ge=-1e8, le=1e8)]
 Point = tuple[Coordinate, Coordinate, Coordinate]
 Angle = Annotated[float, Meta(ge=-360, le=360)]
 PositiveNumber = Annotated[float, Meta(gt=0, le=1e9)]

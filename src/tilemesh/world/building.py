@@ -48,6 +48,8 @@ class Building:
     """Of a recording: the share of surface on which views of the same place conflict."""
     site_offset: Vector = (0.0, 0.0, 0.0)
     """Added to any of these coordinates, it gives those of a georeferenced input."""
+    site_rotation: Vector = (0.0, 0.0, 0.0)
+    """A rotation vector. Applied after `site_offset`, it gives the axes of a recording's poses."""
     texture: Texture | None = None
     decals: Decals | None = None
     figures: tuple[Vector, ...] = ()

@@ -129,6 +129,7 @@ class World:
             base=scenario.merge.base,
             placement=scenario.replication.placement,
             site_offset=self.building.site_offset,
+            site_rotation=self.building.site_rotation,
         )
 
     def compute_station_checksum(self) -> float:
@@ -278,7 +279,8 @@ def compute_search_bounds(scenario: Scenario, building: Building) -> tuple[Vecto
     """The minimum moves by whole tiles, so that the building's cells stay the same."""
     if scenario.building.search_bounds is None:
         return building.bounds
-    (low, high), (search_low, search_high) = building.bounds, scenario.building.search_bounds
+    low, high = building.bounds
+    search_low, search_high = np.subtract(scenario.building.search_bounds, building.site_offset)
     tile_size_m = np.array(create_grid(building.bounds, scenario.model.tile_m).tile_size_m)
     tile_counts = np.ceil(np.subtract(low, search_low).clip(min=0) / tile_size_m)
     return (

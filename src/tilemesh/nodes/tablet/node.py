@@ -63,6 +63,7 @@ def create_map_layout(plan: MissionPlan) -> MapLayout:
         compute_silence_timeout(plan),
         plan.site_offset,
         plan.navigation.mode == "explore",
+        plan.site_rotation,
     )
 
 

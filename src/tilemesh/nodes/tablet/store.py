@@ -58,6 +58,8 @@ class MapLayout(msgspec.Struct, frozen=True):
     """Added to a position, it gives the coordinates of a georeferenced site."""
     is_exploring: bool = False
     """The drones steer themselves, so a priority region draws scouts."""
+    site_rotation: Vector = (0.0, 0.0, 0.0)
+    """A rotation vector. Applied after `site_offset`, it gives the axes of a recording's poses."""
 
 
 class StoredView(NamedTuple):

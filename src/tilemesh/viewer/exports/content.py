@@ -7,7 +7,8 @@ from functools import cached_property
 from typing import Any, Final, NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
+from numpy.typing import ArrayLike, NDArray
+from scipy.spatial.transform import Rotation
 
 from tilemesh.graphics.triangles import compute_area_vectors
 from tilemesh.model.surface.extraction import Surface
@@ -103,20 +104,31 @@ class ExportContent:
             vertex_count += len(part.vertices)
         return MergedSurface(*(np.concatenate(arrays) for arrays in zip(*parts, strict=True)))
 
+    def convert_to_site(self, points: ArrayLike) -> NDArray[np.float64]:
+        """Return `points` in the coordinates of the input."""
+        layout = self.map.layout
+        rotation = Rotation.from_rotvec(layout.site_rotation)
+        return np.asarray(rotation.apply(np.add(points, layout.site_offset)))
+
     def create_metadata(
         self, floor: int | None = None, is_offset_applied: bool = False
     ) -> dict[str, Any]:
-        """Return the mission time, the markers (of `floor` if given) and any offset to add."""
-        offset = np.array(self.map.layout.site_offset)
+        """Return the mission time, the markers (of `floor` if given) and the site transform."""
+        layout = self.map.layout
+        transform = {"site_offset_m": layout.site_offset, "site_rotation_rad": layout.site_rotation}
         return {
             "mission_time_s": round(self.snapshot.t, 1),
-            **(
-                {"site_offset_m": offset.tolist()} if offset.any() and not is_offset_applied else {}
-            ),
+            **{
+                key: list(value)
+                for key, value in transform.items()
+                if any(value) and not is_offset_applied
+            },
             "markers": [
                 {
                     **dataclasses.asdict(marker),
-                    "position": (offset * is_offset_applied + marker.position).tolist(),
+                    "position": self.convert_to_site(marker.position).tolist()
+                    if is_offset_applied
+                    else list(map(float, marker.position)),
                 }
                 for marker in self.markers
                 if floor in (None, marker.floor)

@@ -1,4 +1,4 @@
-"""The surface's vertices as a LAS 1.4 point cloud, in the site's coordinates with z up."""
+"""The surface's vertices as a LAS 1.4 point cloud, in the site's coordinates."""
 
 import json
 from pathlib import Path
@@ -15,7 +15,7 @@ from tilemesh.viewer.exports.content import ExportContent
 _METADATA_RECORD_ID: Final = 1
 _COORDINATE_SYSTEM_WKT: Final = (
     'LOCAL_CS["Tilemesh building",LOCAL_DATUM["Building origin",32767],UNIT["metre",1],'
-    'AXIS["X",OTHER],AXIS["Y",OTHER],AXIS["Z",UP]]'
+    'AXIS["X",OTHER],AXIS["Y",OTHER],AXIS["Z",{}]]'
 )
 """LAS requires a coordinate system, and point formats 6 to 10 require it as WKT."""
 
@@ -23,9 +23,9 @@ _COORDINATE_SYSTEM_WKT: Final = (
 def write_las(content: ExportContent, path: Path) -> None:
     surface = content.merge_surfaces()
     grid = content.map.grid
-    offset = np.array(content.map.layout.site_offset, np.float64)
-    cloud = laspy.LasData(_create_header(offset + grid.origin))
-    cloud.x, cloud.y, cloud.z = (surface.vertices + offset).T
+    origin = content.convert_to_site(grid.origin)
+    cloud = laspy.LasData(_create_header(origin, any(content.map.layout.site_rotation)))
+    cloud.x, cloud.y, cloud.z = content.convert_to_site(surface.vertices).T
     cloud.red, cloud.green, cloud.blue = surface.colors.T.astype(np.uint16) * 257
     cloud.return_number[:] = cloud.number_of_returns[:] = 1
     versions = np.array([content.snapshot.get_version(tile) for tile in range(grid.tile_count)])
@@ -36,11 +36,12 @@ def write_las(content: ExportContent, path: Path) -> None:
     cloud.write(path)
 
 
-def _create_header(origin: NDArray[np.float64]) -> laspy.LasHeader:
+def _create_header(origin: NDArray[np.float64], is_rotated: bool) -> laspy.LasHeader:
     header = laspy.LasHeader(point_format=7, version="1.4")
     header.generating_software = "Tilemesh"
     header.global_encoding.wkt = True
-    header.vlrs.append(WktCoordinateSystemVlr(_COORDINATE_SYSTEM_WKT))
+    wkt = _COORDINATE_SYSTEM_WKT.format("OTHER" if is_rotated else "UP")
+    header.vlrs.append(WktCoordinateSystemVlr(wkt))
     header.scales, header.offsets = np.full(3, 0.001), np.floor(origin)
     header.add_extra_dims([laspy.ExtraBytesParams(name, "u4") for name in ("tile", "tile_version")])
     for field in header.vlrs.get("ExtraBytesVlr")[0].extra_bytes_structs:

@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import Final
 
 import numpy as np
+from scipy.spatial.transform import Rotation
 
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.scenario.schema import BAG_SUFFIXES, BuildingSection, Scenario
@@ -55,7 +56,11 @@ def load_recordings(scenario: Scenario) -> tuple[RecordedFrames, Building]:
     conflict_share = tracking.measure_revisit_conflict(frames, warnings)
     building = _create_building(frames, section, offset, notes)
     return frames, replace(
-        building, notes=tuple(notes), warnings=tuple(warnings), frame_conflict_share=conflict_share
+        building,
+        notes=tuple(notes),
+        warnings=tuple(warnings),
+        frame_conflict_share=conflict_share,
+        site_rotation=convert_to_vector(Rotation.from_matrix(rotation.T).as_rotvec()),
     )
 
 

@@ -1,0 +1,52 @@
+"""An input that is turned or moved keeps its own coordinates in keys and in a LAS export."""
+
+import json
+
+import laspy
+import numpy as np
+import pytest
+
+from tests.world.recording.captures import ROOM, create_scenario, render_lap, write_tum
+from tests.world.test_meshes import create_house, create_world, write_mesh
+from tilemesh import api
+from tilemesh.viewer.exports import export_map
+
+
+def test_las_of_a_levelled_recording_has_the_axes_of_its_poses(tmp_path):
+    capture = render_lap(pitch_rad=-0.35)
+    origin, axes = capture.positions[0], capture.rotations[0]
+    recorded = capture.transform_world(axes.inv(), -axes.inv().apply(origin))
+    scenario = create_scenario(write_tum(tmp_path / "scan", recorded), sensor={}, duration_s=6)
+    api.run_mission(scenario, tmp_path / "run")
+    export_map(tmp_path / "run", tmp_path / "map.las")
+    points = axes.apply(np.array(laspy.read(tmp_path / "map.las").xyz)) + origin
+    assert np.quantile(np.abs(points[:, None] - ROOM).min(axis=(1, 2)), 0.9) < 0.15
+
+
+def test_keys_of_a_mesh_with_a_zone_prefix_are_in_its_coordinates(tmp_path):
+    offset, bounds = np.array([32_691_000, 5_336_000, 0]), [[-1, -1, 0], [20, 14, 8]]
+    world = create_world(
+        write_mesh(tmp_path / "house.obj", create_house().apply_translation(offset)),
+        f"building.search_bounds={(bounds + offset).tolist()}",
+        f"building.entrance={np.add(offset, (2, 2, 1)).tolist()}",
+    )
+    assert (world.search_bounds[1], world.building.entrance) == ((20, 14, 8), (2, 2, 1))
+
+
+@pytest.mark.parametrize("kind", ["mesh", "recording"])
+def test_run_of_a_release_that_inferred_another_up_axis_is_scored_again(tmp_path, kind):
+    """The run is flown with `up_axis`, and stored without it under the earlier plan version."""
+    if kind == "mesh":
+        building = {"kind": kind, "path": str(write_mesh(tmp_path / "house.obj", create_house()))}
+    else:
+        building = write_tum(tmp_path / "scan", render_lap())
+    scenario = create_scenario(building | {"up_axis": "y", "scale": 1}, sensor={}, duration_s=3)
+    expected = api.run_mission(scenario, tmp_path / "run").report
+    paths = tmp_path / "run/scenario.json", tmp_path / "run/plan.json"
+    stored_scenario, plan = documents = [json.loads(path.read_text()) for path in paths]
+    stored_scenario["building"]["up_axis"], plan["format_version"] = None, 3
+    for path, document in zip(paths, documents, strict=True):
+        path.write_text(json.dumps(document))
+    report = api.evaluate_mission(tmp_path / "run").report
+    assert report.reference_point_count == expected.reference_point_count
+    assert report.recall_min == expected.recall_min
