@@ -218,3 +218,22 @@ def test_radius_shows_before_drift_is_proven(start_swarm):
     poses = swarm.get_node(TABLET_ID)._poses
     swarm.wait_until(lambda: any(poses.radius_codes))
     assert any(poses.encode_uncertainties())
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a scout does not report evidence that is recent, small or from its transit",
+)
+def test_recent_unsaved_evidence_keeps_its_tile_untrusted(start_swarm):
+    swarm = start_swarm("building.width_m=40")
+    swarm.run_for(25)
+    swarm.accept_delivery = lambda envelope: not isinstance(envelope.message, ReadRequest)
+    swarm.run_for(12)
+    pending_tiles = {
+        tile
+        for scout in map(swarm.get_node, swarm.scout_ids)
+        for tile, pending in scout._evidence.pending.items()
+        if pending.novelty_m2 > 1
+    }
+    assert list_trusted_tiles(swarm).isdisjoint(pending_tiles)

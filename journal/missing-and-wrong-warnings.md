@@ -1,0 +1,22 @@
+# Warnings were missing, named the wrong cause, or never cleared
+
+**Found by** independent tests of the clients and of the page.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| `can_save` with one replica | Replicas that were never heard did not count | Two are required once no drone has joined for a silence timeout |
+| `can_save` with all disks full | Only radio contact counted | A replica reports a closed disk, or a write that failed in the last 30 s |
+| "No radio contact" with 21 of 24 drones heard | A silent shard and silent drones had one text | `stalled_floors`, shown as "No updates" |
+| The PDF omitted stalls and spent or landed scouts | Only the page derived them | Added |
+| "A scout was there" while nothing could be saved | The card looked only at visits | It names the failure first |
+| A floor stayed cut off for good | Destroyed scouts counted as occupying it, so none was sent | They count for one silence timeout if a drone there answers, and otherwise for three |
+| "No contact" for good after a wipe | No silence and no visit was known | A restarted tablet sends a scout to each mapped floor that it has not heard |
+
+**Result.** On `field-demo` seed 26, the floor with destroyed scouts cleared 8 s after its partition, and the floor after the wipe
+6 s after it. With full disks `can_save` is false. Their regions can still be missing from `stalled_regions`, where a recovery would
+not help.
+
+**Cost.** Scouts fly to a silent floor repeatedly while it stays silent. Their flight time was not measured.
+
+**Tests.** `tests/viewer/test_warning_page.py`, the last three of `tests/viewer/test_trust.py`, those of probes in
+`tests/nodes/test_contacts.py`, and `test_replicas_with_full_disks_cannot_save` in `tests/viewer/test_missing_evidence.py`.

@@ -1,0 +1,24 @@
+# HTTP clients saw versions fall after the tablet's wipe, and some answers named none
+
+**Found by** independent tests of the clients and of the core under load. After a wipe or rollback, a client without `min_version`
+got lower versions. `progress`, `changes` and a failed route named no version.
+
+**Cause.** The node accepted only views from a confirmed index, but the server answered at once from whatever the disk held.
+
+**Fix.** A tablet cannot tell an old disk from its last one, so after every restart it treats all tiles as unverified. Its
+subscriptions say so, and the leader then counts every missing version as new geometry. A tile is verified by a view, or by a status
+that does not name it. Until then map queries get 503. The page opts out, since it keeps its own minimum versions. The three answers
+now have `tiles` and `versions`.
+
+The page's test then showed that one pixel of a tile that was not rolled back had gone back, since a plan's pixels depend on adjacent
+tiles. During a rollback, the page now keeps the pixels of every column without a newer version.
+
+**Options.** A file of served versions is lost with the same disk. A session token protects only clients that send it.
+
+**What stays.** A tablet that crashed after the swarm was destroyed, and one that was rolled back out of range, receive the same
+messages: none. The first must serve the only map. So a shard that delivers nothing for 20 s is not awaited, and its versions can fall.
+
+**Cost.** Programs wait after each restart: under 15 s in the test's swarm, and 20 s without a swarm.
+
+**Tests.** `test_no_answer_has_a_lower_version_after_a_restart` and `test_progress_and_a_failed_route_name_their_versions` in
+`tests/viewer/test_missing_evidence.py`; `test_no_version_goes_back_after_a_rollback_of_the_tablet` in `tests/viewer/test_live_page.py`.
