@@ -3,6 +3,7 @@
 import errno
 import json
 import shutil
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -129,3 +130,11 @@ def test_full_disk_keeps_the_earlier_result(run_copy, monkeypatch, name):
         evaluate_run(run_copy.path)
     assert (run_copy.path / name).read_bytes() == expected
     assert not list(run_copy.path.glob(".*"))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a history does not store its length")
+def test_history_that_is_cut_at_a_line_end_gives_no_violation(run_copy):
+    path = run_copy.get_history_path(find_writer(run_copy))
+    path.write_bytes(path.read_bytes().splitlines(keepends=True)[0])
+    with suppress(ScenarioError):
+        assert audit_run(run_copy.path).violations == []

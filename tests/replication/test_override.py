@@ -10,7 +10,7 @@ from tests.replication.clients import Client, create_read, create_submit
 from tests.replication.cluster import start_cluster
 from tests.replication.fakes import flip_bit
 from tilemesh.cli.main import app
-from tilemesh.protocol.messages import Outcome, Status
+from tilemesh.protocol.messages import Outcome, ReadReply, Status
 from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.protocol.versions import remove_epoch, replace_epoch
 from tilemesh.replication.sharding.override import diagnose_shard, write_override
@@ -366,3 +366,40 @@ def test_command_names_a_disk_with_a_damaged_header(tmp_path, gone, exit_code):
         exit_code,
         not exit_code,
     )
+
+
+def recover_during_partition():
+    """Return the cluster, its client, and the leaders of the earlier and of the later epoch."""
+    cluster = start_cluster(replica_count=5)
+    client, survivor = Client(cluster), cluster.list_followers()[0]
+    leader, spare = (
+        cluster.find_leader(),
+        max(cluster.replicas.keys() - cluster.get_configuration().members),
+    )
+    for inside in (survivor, spare):
+        for outside in cluster.replicas.keys() - {survivor, spare}:
+            cluster.cut_links |= {(inside, outside), (outside, inside)}
+    cluster.run_for(60)
+    client.write_versions(1)
+    cluster.allows_divergence = True
+    cluster.get_group(survivor).force_leadership(cluster.now)
+    cluster.run_for(60)
+    return cluster, client, leader, survivor
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no side knows the other's outcomes")
+def test_delta_that_a_later_epoch_refuses_is_not_restored():
+    cluster, client, _, survivor = recover_during_partition()
+    *_, outcome = client.send_request(survivor, create_submit(client.node_id, 0))
+    cluster.cut_links.clear()
+    cluster.run_for(60)
+    applied_count = remove_epoch(cluster.replicas[survivor].service.get_tile_version(0))
+    assert (outcome.status, applied_count) != (Status.STALE_BASE, 1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each side confirms its own index")
+def test_reader_that_lost_its_state_gets_no_earlier_epoch():
+    _, client, leader, survivor = recover_during_partition()
+    replies = [client.send_request(n, create_read(min_index=None))[-1] for n in (survivor, leader)]
+    versions = [reply.view.version for reply in replies if isinstance(reply, ReadReply)]
+    assert versions == sorted(versions)

@@ -189,3 +189,9 @@ def test_interrupted_collection_can_be_repeated(hosts, tmp_path, monkeypatch):
         collect_run([hosts[0].path], tmp_path / "run")
     monkeypatch.undo()
     assert collect_run([hosts[0].path], tmp_path / "run").valid
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a gap of 5 s counts as no outage")
+def test_host_that_died_in_the_last_seconds_is_named(hosts):
+    append_boot(hosts[1], 1, range(0, END_S - 3, 2))
+    assert not collect_hosts(hosts).read_run().valid
