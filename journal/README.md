@@ -94,3 +94,97 @@ and the bugs. An entry's figures describe the commit that was measured. The curr
 | | [viewer-floor-plans](viewer-floor-plans.md) | Derive plans from cells and surface together, and widen holes by one pixel |
 | | [textured-views](textured-views.md) | Bake atlases for the nearest tiles, and ray-cast pictures on the server |
 | | [viewer-routes](viewer-routes.md) | People walk on pixels of surface and drones fly in cells, with one search |
+
+## Bugs
+
+One entry per bug: who found it, how it showed, its cause, the fix with its cost, and its test.
+
+| Entry | Bug |
+|---|---|
+| [acknowledgement-after-a-lost-copy](acknowledgement-after-a-lost-copy.md) | An acknowledgement can leave when only one copy exists |
+| [audit-with-another-model](audit-with-another-model.md) | Without the tablet's disk, `audit` and `replay` accepted another model |
+| [backlog-erased-mapped-floor](backlog-erased-mapped-floor.md) | A backlog erased floor that was already mapped |
+| [barriers-were-erased](barriers-were-erased.md) | Grilles and guard rails were mapped and then erased |
+| [bay-behind-a-wall](bay-behind-a-wall.md) | All scouts landed while a bay behind a wall was unmapped |
+| [clock-offsets](clock-offsets.md) | A host whose clock was ahead of the air's saved nothing |
+| [collect-dropped-records](collect-dropped-records.md) | `collect` dropped histories and flights, and took the wrong disk |
+| [collect-hid-a-dead-host](collect-hid-a-dead-host.md) | `collect` called a run valid although a host had died |
+| [concurrent-recoveries](concurrent-recoveries.md) | Recoveries on two hosts at once discarded the shard's whole log |
+| [corrupt-entry-drops-log](corrupt-entry-drops-log.md) | One corrupt log record made a replica delete all later ones |
+| [current-despite-outstanding-evidence](current-despite-outstanding-evidence.md) | Tiles were "current" although their evidence was still on its way |
+| [damaged-byte-blocks-start](damaged-byte-blocks-start.md) | One damaged byte kept a node from ever starting |
+| [damaged-markers](damaged-markers.md) | One damaged byte in the markers' file blocked the whole map |
+| [damaged-record-beside-one-member](damaged-record-beside-one-member.md) | With two members, one damaged shard record stopped the shard for good |
+| [decks-on-no-plan](decks-on-no-plan.md) | Split levels and roof decks were on no plan, while the building was Complete |
+| [deleted-database-counts-as-copy](deleted-database-counts-as-copy.md) | A running replica whose database was deleted still counted as a copy |
+| [displaced-radios](displaced-radios.md) | A replaced host that returned for a moment silenced its replacement |
+| [drained-without-the-tablet](drained-without-the-tablet.md) | A run was "drained" when it was not, and the reverse |
+| [earlier-clock-after-restart](earlier-clock-after-restart.md) | A tablet that restarted with an earlier clock showed dead drones as in contact |
+| [earlier-releases-refused](earlier-releases-refused.md) | `node` and `report` refused the data of earlier releases |
+| [exports-stop-server](exports-stop-server.md) | One marker's text broke every PDF, and exports exhausted or blocked the server |
+| [failed-disk-in-idle-shard](failed-disk-in-idle-shard.md) | A member whose disk had failed stayed in sync in an idle shard |
+| [fallen-floor-stayed-walkable](fallen-floor-stayed-walkable.md) | Floor that fell during a dropout stayed walkable |
+| [false-and-missing-changes](false-and-missing-changes.md) | "Changed" was false under drift, missing for small holes, and forgotten in a wipe |
+| [files-of-another-mission](files-of-another-mission.md) | A plan copied over the last one showed the old building and its victims |
+| [floor-exports](floor-exports.md) | A floor's export held other floors |
+| [foreign-radio-frame](foreign-radio-frame.md) | A foreign frame made plain radios transmit on a channel outside the plan |
+| [forgotten-radii-and-ages](forgotten-radii-and-ages.md) | Forgotten error radii and ages read as exact and fresh |
+| [full-disk-stops-tablet](full-disk-stops-tablet.md) | Two seconds of a full disk ended the tablet and its page |
+| [grounded-replicas-never-launched](grounded-replicas-never-launched.md) | Replicas that waited on the ground for their first waypoint never took off |
+| [hardware-drain](hardware-drain.md) | On the hardware API, scouts sensed and flew to the last instant |
+| [hazard-on-stairs](hazard-on-stairs.md) | A route ignored a hazard on the stairs below the marker's floor |
+| [history-behind-a-killed-simulation](history-behind-a-killed-simulation.md) | After a killed simulation, the audit reported invented deltas |
+| [host-names](host-names.md) | A host with a new address was never joined, and a vanished name blocked every start |
+| [host-outage-scored-as-loss](host-outage-scored-as-loss.md) | A host's outage was scored as lost data, and blamed on the mesh |
+| [host-with-other-weights](host-with-other-weights.md) | A host with other model weights counted as a copy of deltas that it refused |
+| [impossible-terms-archived-logs](impossible-terms-archived-logs.md) | An impossible previous term made its recipient archive the log |
+| [intact-databases-discarded](intact-databases-discarded.md) | Nodes erased or set aside intact databases after an error that was no damage |
+| [interrupted-host-ends-page](interrupted-host-ends-page.md) | After Ctrl-C and a restart, open pages kept an old map as the final one |
+| [killed-node-process](killed-node-process.md) | A node's killed process stayed down, and no command could start it |
+| [lone-survivor-restarts](lone-survivor-restarts.md) | A lone survivor that restarts before the seal stops its shard |
+| [lost-scouts-shed-good-samples](lost-scouts-shed-good-samples.md) | Lost scouts shed good samples while they had memory |
+| [map-against-true-mesh](map-against-true-mesh.md) | No test compared plans and routes with varied true buildings |
+| [marker-copies](marker-copies.md) | Saved markers were lost with the tablet's disk |
+| [marker-drafts](marker-drafts.md) | The page lost drafts, and made victims and words that nobody had entered |
+| [marker-ids](marker-ids.md) | A request could delete another marker, and a retry restored a deleted one |
+| [mesh-blamed-by-elimination](mesh-blamed-by-elimination.md) | The report blamed the mesh for whatever missed a threshold |
+| [missed-launch](missed-launch.md) | A newly installed host missed the launch, and said that it had started in time |
+| [missing-and-wrong-warnings](missing-and-wrong-warnings.md) | Warnings were missing, named the wrong cause, or never cleared |
+| [odd-readings](odd-readings.md) | One odd value from a driver or a caller ended a node, the report or the interpreter |
+| [one-host-held-every-copy](one-host-held-every-copy.md) | One host came to hold every copy of a shard, or half of its voters |
+| [outage-shrank-the-voters](outage-shrank-the-voters.md) | A passing outage shrank the voters, and a survivable loss then stopped every shard for good |
+| [override-stays-armed](override-stays-armed.md) | An override that was not needed fired at a later partition |
+| [overstated-headroom](overstated-headroom.md) | Headroom was overstated under slabs and beams |
+| [page-address-after-restart](page-address-after-restart.md) | A restart of the tablet's host locked out every client |
+| [partition-warning-ended-early](partition-warning-ended-early.md) | A cut-off warning ended in the middle of a partition |
+| [paused-supervisor](paused-supervisor.md) | While its supervisor was paused, the tablet served a frozen status as current |
+| [printed-label-under-a-marker](printed-label-under-a-marker.md) | In the PDF, a marker's icon could cover text |
+| [reachable-landing](reachable-landing.md) | A floor was reachable although no route led onto it |
+| [read-only-run-directory](read-only-run-directory.md) | A write-protected run was unreadable, and reported as lost data |
+| [readable-mission-key](readable-mission-key.md) | `plan` could leave the mission key readable by all users |
+| [recover-reads-launch-disks](recover-reads-launch-disks.md) | `recover` took other hosts' launch disks for current ones |
+| [recover-restarts-running-replica](recover-restarts-running-replica.md) | `recover` made a running replica treat its healthy disk as failed |
+| [recovery-reuses-versions](recovery-reuses-versions.md) | A recovery used versions again, blanked the map, blocked the scouts and dropped deltas that a disk still held |
+| [repair-filled-every-replica](repair-filled-every-replica.md) | The repair of a full replica filled all others |
+| [replicas-stayed-at-the-entrance](replicas-stayed-at-the-entrance.md) | After a passing outage, replicas stayed at the entrance, and one floor held every copy |
+| [report-on-a-changed-mesh](report-on-a-changed-mesh.md) | `report` scored a run against a changed mesh |
+| [restart-erased-a-hosts-result](restart-erased-a-hosts-result.md) | Repeating `node` overwrote the host's result, so an invalid run became valid |
+| [rollback-after-host-restart](rollback-after-host-restart.md) | A host's restart turned a scenario's rollback into a wipe |
+| [rollback-after-recovery](rollback-after-recovery.md) | After a recovery, one rolled-back disk erased later deltas |
+| [ros-map-steps](ros-map-steps.md) | The ROS map showed obstacles, trenches and stairs as free |
+| [route-end-on-the-floor-above](route-end-on-the-floor-above.md) | A route to a high point of a room ended on the floor above |
+| [route-start-behind-a-wall](route-start-behind-a-wall.md) | A route from beside a wall began on its other side |
+| [route-width-at-its-ends](route-width-at-its-ends.md) | A route's width ignored its first and last metres |
+| [salvaged-log-committed-its-end](salvaged-log-committed-its-end.md) | A salvaged log took its uncommitted end for committed |
+| [scout-without-a-camera-kept-its-task](scout-without-a-camera-kept-its-task.md) | A scout whose camera had failed kept the priority region, which was shown as observed |
+| [seen-surface-stays-unmapped](seen-surface-stays-unmapped.md) | Some surface that scouts saw never reaches the map |
+| [sweep-mixed-inputs](sweep-mixed-inputs.md) | A resumed sweep mixed meshes, releases and scenarios, and repeated finished runs |
+| [tablet-loses-views](tablet-loses-views.md) | The tablet lost views silently, and showed older ones as current |
+| [two-old-disks-elected-a-short-log](two-old-disks-elected-a-short-log.md) | Two old disks elected a short log, even beside a member with the whole log |
+| [unfinished-mission-not-collected](unfinished-mission-not-collected.md) | A mission whose hosts were all down at its end could not be collected |
+| [unmarked-shafts-and-edges](unmarked-shafts-and-edges.md) | Shafts, holes in slopes and open edges were not red, and routes passed them without a warning |
+| [vanished-outcome](vanished-outcome.md) | A vanished outcome record let a delta apply twice |
+| [verdict-on-an-incomplete-directory](verdict-on-an-incomplete-directory.md) | `audit` and `replay` gave a verdict on an incomplete directory |
+| [versions-fell-after-a-tablet-restart](versions-fell-after-a-tablet-restart.md) | HTTP clients saw versions fall after the tablet's wipe, and some answers named none |
+| [viewer-mixes-two-runs](viewer-mixes-two-runs.md) | `view` merged two runs into one map when its directory was replaced |
+| [wrong-measurements](wrong-measurements.md) | Measure overstated ledges, and outlived its map |
