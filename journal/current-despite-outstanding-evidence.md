@@ -17,7 +17,7 @@ A tile without a view was also "not mapped yet" where one with a view would be s
 mapping retracts edges all the time, so on `field-demo` seed 9101, 32% of the tiles were stale from 20 to 60 s. With the delay of
 20 s it is 16%. Small gains and surface seen in transit wait up to minutes by design, and are not reported. They stay a limit.
 
-**Result.** The first case has at most 1 such tile, and the cases of a reconnection and a restart have none.
+**Result.** The first case has at most 4 such tiles, and the cases of a reconnection and a restart have none.
 
 **Cost** of all the changes to the tablet's trust together, on `field-demo`, with clean audits:
 

@@ -34,7 +34,7 @@ def test_full_disks_are_not_shown_as_a_radio_outage_or_a_successful_visit(open_p
     expect(notices).to_contain_text("No updates: floor 1.")
     expect(notices).to_contain_text("disks are full or failing")
     expect(notices).not_to_contain_text("contact")
-    expect(tablet.page.locator("#floor-1")).to_contain_text("NO UPDATES")
+    expect(tablet.page.locator("#floor-1")).to_contain_text("STALE")
     panel = tablet.page.locator("#tool-panel")
     tablet.tap_position((2, 2))
     expect(panel).to_contain_text("Scout nearbyUnknown")

@@ -28,7 +28,7 @@ function createRow(floor) {
 function describeFloor(floor) {
   const { status } = state;
   const progress = state.progress?.[floor];
-  if (status?.stalled_floors.includes(floor)) return "NO UPDATES";
+  if (status?.stalled_floors.includes(floor)) return "STALE";
   if (status?.cut_off_floors.includes(floor)) return "CUT OFF";
   if (status?.unheard_floors.includes(floor)) return "No contact";
   if (listNewChanges().some((change) => change.floor === floor)) return "CHANGED";
