@@ -3,8 +3,20 @@
 import numpy as np
 import pytest
 
-from tests.world.test_mesh_formats import TRIANGLE, encode_collada, read_content
-from tests.world.test_meshes import create_house, write_mesh
+from tests.world.test_mesh_formats import (
+    MTL_TEXT,
+    OBJ_TEXT,
+    ORANGE,
+    TRIANGLE,
+    encode_collada,
+    encode_glb,
+    encode_obj,
+    encode_ply,
+    join_numbers,
+    measure_area,
+    read_content,
+)
+from tests.world.test_meshes import create_house, create_world, write_mesh
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.world import host_limits
 from tilemesh.world.mesh_import.files import read_mesh_file
@@ -12,22 +24,97 @@ from tilemesh.world.mesh_import.files import read_mesh_file
 INSTANCE = '<instance_node url="#component"/>'
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the eye position is dropped")
 def test_collada_lookat_places_its_node(tmp_path):
     nodes = f"<node><lookat>10 0 0 9 0 0 0 0 1</lookat>{INSTANCE}</node>"
     mesh = read_content(tmp_path / "site.dae", encode_collada(nodes=nodes))
     np.testing.assert_allclose(mesh.triangles, [[(10, 0, 0), (10, 4, 0), (10, 0, 3)]], atol=1e-9)
 
 
-@pytest.mark.xfail(strict=True, raises=ScenarioError, reason="pycollada drops the geometry")
 def test_collada_primitive_without_faces_is_ignored(tmp_path):
     content = encode_collada().replace("</mesh>", '<linestrips count="0"/></mesh>')
     assert np.array_equal(read_content(tmp_path / "site.dae", content).triangles, [TRIANGLE])
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only the volume is counted")
 def test_faces_beyond_the_memory_limit_are_refused(tmp_path, monkeypatch):
     path = write_mesh(tmp_path / "house.ply", create_house())
     monkeypatch.setattr(host_limits, "_get_memory_limit", lambda: 1000)
     with pytest.raises(ScenarioError, match="of memory"):
         read_mesh_file(path)
+
+
+def test_collada_empty_triangles_are_ignored(tmp_path):
+    empty = '<triangles count="0"><input semantic="VERTEX" source="#corners"/></triangles>'
+    content = encode_collada().replace("</mesh>", f"{empty}</mesh>")
+    assert np.array_equal(read_content(tmp_path / "site.dae", content).triangles, [TRIANGLE])
+
+
+def test_collada_accessor_offset_and_stride_are_applied(tmp_path):
+    values = "7 7 7 " + join_numbers([(*point, 0, 0, 1) for point in TRIANGLE])
+    content = encode_collada(values=values).replace('stride="3"', 'offset="3" stride="6"')
+    assert np.array_equal(read_content(tmp_path / "site.dae", content).triangles, [TRIANGLE])
+
+
+@pytest.mark.parametrize("declaration", ['<unit meter="0.3048"/>', "<up_axis>Y_UP</up_axis>"])
+def test_collada_node_with_its_own_unit_or_axis_is_refused(tmp_path, declaration):
+    content = encode_collada(nodes=f"<node><asset>{declaration}</asset>{INSTANCE}</node>")
+    with pytest.raises(ScenarioError, match="their own unit or up axis"):
+        read_content(tmp_path / "site.dae", content)
+
+
+def test_collada_instances_are_counted_before_they_are_expanded(tmp_path):
+    library, instance = "", INSTANCE
+    for level in range(12):
+        library += f'<node id="level{level}">{instance * 10}</node>'
+        instance = f'<instance_node url="#level{level}"/>'
+    content = encode_collada(nodes=f"<node>{instance}</node>")
+    content = content.replace("</library_nodes>", f"{library}</library_nodes>")
+    with pytest.raises(ScenarioError, match=f"{10**12:,} faces, and the limit"):
+        read_content(tmp_path / "site.dae", content)
+
+
+@pytest.mark.parametrize("fields", [{"weights": [0.5]}, {"skin": 0}])
+def test_gltf_deformation_is_refused(tmp_path, fields):
+    with pytest.raises(ScenarioError, match="skins and morph weights"):
+        read_content(tmp_path / "site.glb", encode_glb(nodes=[{"mesh": 0, **fields}]))
+
+
+def test_gltf_ktx_texture_is_reported(tmp_path):
+    content = encode_glb(extensionsRequired=["KHR_texture_basisu"])
+    assert "KTX2" in read_content(tmp_path / "site.glb", content).notes[0]
+
+
+@pytest.mark.parametrize(
+    ("suffix", "encode_polygon"),
+    [
+        (".obj", encode_obj),
+        (".dae", encode_collada),
+        (".ply", encode_ply),
+        (".ply", lambda points: encode_ply(points, encoding="binary_little_endian")),
+    ],
+)
+def test_concave_quadrilateral_is_not_filled(tmp_path, suffix, encode_polygon):
+    for shift in range(4):
+        points = np.roll([(0, 0, 0), (4, 0, 0), (1, 1, 0), (0, 4, 0)], shift, axis=0).tolist()
+        mesh = read_content(tmp_path / f"site{suffix}", encode_polygon(points))
+        assert measure_area(mesh) == pytest.approx(4)
+
+
+def test_ascii_ply_with_mixed_faces_and_texture_coordinates_is_read(tmp_path):
+    content = encode_ply([*TRIANGLE, (4, 3, 0), (0, 0, 1)], []).replace(b"face 0", b"face 2")
+    content = content.replace(b"end_header", b"property list uchar float texcoord\nend_header")
+    content += b"3 0 1 4 6 0 0 1 0 0 1\n4 0 1 3 2 8 0 0 1 0 1 1 0 1\n"
+    assert measure_area(read_content(tmp_path / "site.ply", content)) == pytest.approx(14)
+
+
+def test_asset_in_a_sibling_directory_is_found_by_its_path(tmp_path):
+    (tmp_path / "models").mkdir()
+    (tmp_path / "library").mkdir()
+    (tmp_path / "library/site.mtl").write_text(MTL_TEXT)
+    content = OBJ_TEXT.replace("site.mtl", "../library/site.mtl")
+    assert read_content(tmp_path / "models/site.obj", content).colors.tolist() == [ORANGE] * 2
+
+
+def test_symbolic_link_gives_the_format_of_a_target_without_a_suffix(tmp_path):
+    path = write_mesh(tmp_path / "house.obj", create_house())
+    path.symlink_to(path.rename(tmp_path / "9f3ab1"))
+    assert create_world(path).building.floor_levels_m == (0, 3)

@@ -17,6 +17,7 @@ from tilemesh.world.arrays import convert_to_vector
 from tilemesh.world.building import Building
 from tilemesh.world.coordinates import ROTATIONS_TO_Z_UP
 from tilemesh.world.mesh_import.files import read_mesh_file
+from tilemesh.world.recording.loader import list_camera_info_topics
 from tilemesh.world.world import (
     World,
     build_planned_world,
@@ -28,41 +29,42 @@ from tilemesh.world.world import (
 
 TRUTH_NAME: Final = "truth.ply"
 _RELEASED_MARGIN_M: Final = 1.25
-"""Between a mesh and its inferred bounds, in each earlier release."""
-_LAST_EARLIER_PLAN_VERSION: Final = 3
-"""Releases up to this plan version infer other axes, units and faces from some inputs."""
+"""Between a mesh and its inferred bounds, in each release that stores no `building_digest`."""
 
 
 def rebuild_world(directory: RunDirectory) -> World:
     """Raise `ScenarioError` if the building or the flight plan differs from the run's."""
     scenario, plan = directory.read_scenario(), directory.read_plan()
     try:
-        return _build_checked_world(directory, scenario, not directory.read_run().building_digest)
+        return _build_checked_world(directory, scenario)
     except ScenarioError:
-        if directory.read_plan_version() <= _LAST_EARLIER_PLAN_VERSION:
+        if directory.read_run().building_digest is None:  # An earlier release flew it.
             for section in _list_earlier_sections(scenario.building, plan):
                 with suppress(ScenarioError):
                     earlier = replace(scenario, building=section)
-                    return _build_checked_world(directory, earlier, uses_stored_mesh=True)
+                    return _build_checked_world(directory, earlier)
         raise
 
 
 def _list_earlier_sections(section: BuildingSection, plan: MissionPlan) -> list[BuildingSection]:
     """Return the keys that may reproduce how an earlier release interpreted `section`."""
-    if section.kind == "recording" and section.up_axis is None:
-        return [replace(section, up_axis=axis) for axis in ROTATIONS_TO_Z_UP]
-    if section.search_bounds:  # They were relative to the site offset.
+    if section.kind == "recording":
+        axes = () if section.up_axis else ROTATIONS_TO_Z_UP
+        topics = list_camera_info_topics(Path(section.paths[0]))
+        return [
+            *(replace(section, up_axis=axis) for axis in axes),
+            *(replace(section, camera_info_topic=topic) for topic in topics),
+        ]
+    if section.search_bounds and any(plan.site_offset):  # They were relative to the offset.
         low, high = map(convert_to_vector, np.add(section.search_bounds, plan.site_offset))
-        section = replace(section, search_bounds=(low, high))
-    return [section] if section.kind == "mesh" else []
+        return [replace(section, search_bounds=(low, high))]
+    return []
 
 
-def _build_checked_world(
-    directory: RunDirectory, scenario: Scenario, uses_stored_mesh: bool
-) -> World:
+def _build_checked_world(directory: RunDirectory, scenario: Scenario) -> World:
     plan, run = directory.read_plan(), directory.read_run()
     truth_path = directory.path / TRUTH_NAME
-    if scenario.building.kind == "mesh" and uses_stored_mesh and truth_path.exists():
+    if scenario.building.kind == "mesh" and run.building_digest is None and truth_path.exists():
         world = plan_world(scenario, _read_flown_mesh(scenario, plan, truth_path))
     else:
         world = build_planned_world(scenario, plan)
@@ -71,8 +73,7 @@ def _build_checked_world(
         world.grid = plan.grid
     if run.building_digest not in (None, world.building.compute_digest()):
         raise ScenarioError(
-            f"{scenario.building.path} has changed since {directory.path} was flown, or this "
-            "release reads it differently than the one that flew it"
+            f"{scenario.building.path} has changed since {directory.path} was flown"
         )
     if not _has_same_flights(world, plan, run):
         raise ScenarioError(

@@ -12,6 +12,24 @@ MAX_VOLUME_M3: Final = 5_000_000
 _GRID_BYTES_PER_M3: Final = 1200
 _GENERATED_BYTES_PER_M3: Final = 4000
 """A generated building is full of surface, whose points add to the grids."""
+_MESH_BYTES_PER_FACE: Final = 1000
+_BASE_BYTES: Final = 700_000_000
+"""The address space of a process that has loaded a small mesh."""
+_ADDRESS_BYTES_PER_CORE: Final = 72_000_000
+"""Embree starts a thread on each core, whose stack and heap count against an address limit."""
+
+
+def check_mesh_memory(face_count: int) -> None:
+    required_bytes = _BASE_BYTES + face_count * _MESH_BYTES_PER_FACE
+    remedy = "decimate the mesh"
+    if resource.getrlimit(resource.RLIMIT_AS)[0] != resource.RLIM_INFINITY:
+        required_bytes += len(os.sched_getaffinity(0)) * _ADDRESS_BYTES_PER_CORE
+        remedy += ", raise the address limit or run on fewer cores"
+    if required_bytes > (limit_bytes := _get_memory_limit()):
+        raise ScenarioError(
+            f"building.path: {face_count:,} faces need about {required_bytes / 1e9:.1f} GB of "
+            f"memory, and this process can use {limit_bytes / 1e9:.1f} GB; {remedy}"
+        )
 
 
 def check_host_limits(size_m: Iterable[float], is_generated: bool) -> None:

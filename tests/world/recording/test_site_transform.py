@@ -5,7 +5,9 @@ import json
 import laspy
 import numpy as np
 import pytest
+from scipy.spatial.transform import Rotation
 
+from tests.world.recording.bag_writer import BagWriter
 from tests.world.recording.captures import ROOM, create_scenario, render_lap, write_tum
 from tests.world.test_meshes import create_house, create_world, write_mesh
 from tilemesh import api
@@ -35,18 +37,40 @@ def test_keys_of_a_mesh_with_a_zone_prefix_are_in_its_coordinates(tmp_path):
 
 @pytest.mark.parametrize("kind", ["mesh", "recording"])
 def test_run_of_a_release_that_inferred_another_up_axis_is_scored_again(tmp_path, kind):
-    """The run is flown with `up_axis`, and stored without it under the earlier plan version."""
     if kind == "mesh":
         building = {"kind": kind, "path": str(write_mesh(tmp_path / "house.obj", create_house()))}
     else:
         building = write_tum(tmp_path / "scan", render_lap())
-    scenario = create_scenario(building | {"up_axis": "y", "scale": 1}, sensor={}, duration_s=3)
+    assert_is_scored_without_key(tmp_path, building | {"scale": 1}, "up_axis", "y")
+
+
+def assert_is_scored_without_key(tmp_path, building, key, value):
+    """The run is flown with `key`, and stored without it or a `building_digest`."""
+    scenario = create_scenario(building | {key: value}, sensor={}, duration_s=3)
     expected = api.run_mission(scenario, tmp_path / "run").report
-    paths = tmp_path / "run/scenario.json", tmp_path / "run/plan.json"
-    stored_scenario, plan = documents = [json.loads(path.read_text()) for path in paths]
-    stored_scenario["building"]["up_axis"], plan["format_version"] = None, 3
+    paths = tmp_path / "run/scenario.json", tmp_path / "run/run.json"
+    stored_scenario, run = documents = [json.loads(path.read_text()) for path in paths]
+    stored_scenario["building"][key] = run["building_digest"] = None
     for path, document in zip(paths, documents, strict=True):
         path.write_text(json.dumps(document))
     report = api.evaluate_mission(tmp_path / "run").report
     assert report.reference_point_count == expected.reference_point_count
     assert report.recall_min == expected.recall_min
+
+
+def test_run_of_a_release_that_used_another_camera_info_is_scored_again(tmp_path):
+    writer = BagWriter(".mcap").add_robot(render_lap())
+    writer.remove_topic("/camera/depth/camera_info")
+    writer.list_messages("/camera/color/camera_info")[0].header.frame_id = "color"
+    building = {"path": str(writer.write_bag(tmp_path))}
+    assert_is_scored_without_key(
+        tmp_path, building, "camera_info_topic", "/camera/color/camera_info"
+    )
+
+
+@pytest.mark.xfail(strict=True, raises=api.ScenarioError, reason="runs do not store their tf chain")
+def test_run_of_a_release_that_followed_other_transforms_is_scored_again(tmp_path):
+    writer, axes = BagWriter(".mcap").add_robot(render_lap()), Rotation.from_euler("x", 0.5)
+    writer.add_transform("/tf_static", 0, "earth", "odom", axes.apply([0, 0, 6_371_000]), axes)
+    building = {"path": str(writer.write_bag(tmp_path)), "up_axis": "z"}
+    assert_is_scored_without_key(tmp_path, building, "world_frame", "earth")

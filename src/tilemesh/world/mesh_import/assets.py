@@ -41,7 +41,7 @@ class AssetResolver(FilePathResolver):
     def _find_file(self, name: str) -> Path | None:
         reference = PureWindowsPath(name)  # Splits at both kinds of separator.
         directories: list[str] = list(_ASSET_DIRECTORIES)
-        if not reference.anchor and ".." not in reference.parts:
+        if not reference.anchor:
             directories.insert(0, reference.parent.as_posix())
         for directory in directories:
             for path in sorted((self._directory / directory).glob("*")):

@@ -7,6 +7,8 @@ positions and translations are read again, and every node is compared with its X
 import contextlib
 import io
 import re
+from collections.abc import Callable
+from functools import cache
 from typing import Any, Final
 
 import collada
@@ -20,11 +22,19 @@ from trimesh.visual.material import PBRMaterial
 from tilemesh.world.arrays import FloatArray
 from tilemesh.world.coordinates import Axis
 from tilemesh.world.mesh_import.assets import AssetResolver
-from tilemesh.world.mesh_import.polygons import retriangulate_concave_fans
+from tilemesh.world.mesh_import.polygons import (
+    find_concave_quadrilaterals,
+    retriangulate_concave_fans,
+)
 from tilemesh.world.mesh_import.text import replace_decimal_commas
 
 _AXES: Final[dict[str, Axis]] = {"X_UP": "x", "Y_UP": "y", "Z_UP": "z"}
 _NUMBERS: Final = re.compile(rb'>[-+.,\deE\s]++<|meter="[^"]*"')
+_PRIMITIVES_WITHOUT_FACES: Final = re.compile(
+    rb"<(linestrips|(?:triangles|trifans|tristrips|polylist|polygons|lines)"
+    rb"(?=[^>]*\scount=[\"']0[\"']))\b[^>]*?(?:/>|>.*?</\1\s*>)",
+    re.DOTALL,
+)
 _TAGS_WITHOUT_GEOMETRY: Final = (
     "asset",
     "extra",
@@ -37,10 +47,14 @@ _TAGS_WITHOUT_GEOMETRY: Final = (
 class ColladaScene:
     """Raises ValueError if any geometry or transform of the scene cannot be read."""
 
-    def __init__(self, data: bytes, resolver: AssetResolver) -> None:
+    def __init__(
+        self, data: bytes, resolver: AssetResolver, check_face_count: Callable[[int], None]
+    ) -> None:
         data = _NUMBERS.sub(lambda match: replace_decimal_commas(match[0]), data)
         # pycollada drops an instance whose material is broken, so it is not shown the bindings.
         data = re.sub(rb"(</?)bind_material\b", rb"\1extra", data)
+        self.has_line_strips = b"<linestrips" in data
+        data = _PRIMITIVES_WITHOUT_FACES.sub(_remove_empty_primitive, data)
         self._document = document = collada.Collada(io.BytesIO(data), ignore=[collada.DaeError])
         self._resolver = resolver
         self._materials: dict[str, PBRMaterial | None] = {}
@@ -54,6 +68,15 @@ class ColladaScene:
         if not 0 < self.scale < np.inf:
             raise ValueError(f"the unit is {self.scale} m")
         self.up_axis = _AXES[root.findtext("{*}asset/{*}up_axis", "Y_UP").strip()]
+        self.has_nested_asset = any(
+            not np.isclose(float(item.get("meter", 1)), self.scale)
+            if item.tag.endswith("unit")
+            else _AXES[item.text.strip()] != self.up_axis
+            for library in ("geometries", "nodes", "visual_scenes")
+            for tag in ("unit", "up_axis")
+            for item in root.iterfind(f"{{*}}library_{library}//{{*}}asset/{{*}}{tag}")
+        )
+        """Whether a part declares a unit or an up axis other than the document's."""
         self.instances: list[tuple[FloatArray, trimesh.Trimesh | None]] = []
         """Each with its 4 x 4 transform. None stands for lines."""
         self._unused_ids = {item.get("id") for item in root.iterfind(".//{*}geometry")}
@@ -61,6 +84,7 @@ class ColladaScene:
             raise ValueError(f"it has no readable scene{self._describe_errors()}")
         scene = document.scene or document.scenes[0]
         self._check_children(scene.xmlnode, scene.nodes)
+        check_face_count(_count_faces(scene.nodes))
         for node in scene.nodes:
             self._add_node(node, np.eye(4))
         self.unused_count = len(self._unused_ids)
@@ -103,14 +127,18 @@ class ColladaScene:
         if isinstance(primitive, collada.lineset.LineSet) or not len(primitive):
             return None
         if has_polygons := isinstance(primitive, collada.polylist.Polylist):
+            corner_counts = np.asarray(primitive.vcounts)
             primitive = primitive.triangleset()
         source = primitive.sources["VERTEX"][0][4]
         if source not in self._positions:
-            numbers = np.fromstring(source.xmlnode.findtext("{*}float_array"), sep=" ")
-            self._positions[source] = numbers.reshape(-1, 3)
+            self._positions[source] = _read_positions(source.xmlnode)
         vertices = self._positions[source][primitive.vertex_index.ravel()]
         faces = np.arange(len(vertices), dtype=np.int64).reshape(-1, 3)
         if has_polygons:
+            rows = np.maximum(corner_counts - 2, 0).cumsum()[corner_counts == 4] - 2
+            corners = np.column_stack([faces[rows], faces[rows + 1, 2]])
+            for index in find_concave_quadrilaterals(vertices[corners]):
+                faces[rows[index] : rows[index] + 2] = corners[index, [[1, 2, 3], [1, 3, 0]]]
             faces = retriangulate_concave_fans(vertices, faces)
         mesh = trimesh.Trimesh(vertices, faces, process=False)
         if material_id and material_id not in self._materials:
@@ -136,6 +164,38 @@ class ColladaScene:
         return None
 
 
+def _remove_empty_primitive(match: re.Match[bytes]) -> bytes:
+    """pycollada drops the whole geometry that holds one. Faces with a wrong count are kept."""
+    has_faces = match[1] != b"linestrips" and re.search(rb"<p>\s*\d", match[0])
+    return match[0] if has_faces else b""
+
+
+def _count_faces(nodes: list[Any]) -> int:
+    """Return a lower bound on the instantiated faces, in time linear in the file's size."""
+
+    @cache
+    def count_node_faces(node: Any) -> int:
+        if isinstance(node, collada.scene.GeometryNode):
+            primitives = node.geometry.primitives
+            return sum(
+                len(item) for item in primitives if not isinstance(item, collada.lineset.LineSet)
+            )
+        return sum(map(count_node_faces, getattr(node, "children", ())))
+
+    return sum(map(count_node_faces, nodes))
+
+
+def _read_positions(source: Any) -> FloatArray:
+    """Apply the accessor, in which a parameter without a name is skipped."""
+    numbers = np.fromstring(source.findtext("{*}float_array"), sep=" ")
+    accessor = source.find("{*}technique_common/{*}accessor")
+    names = [item.get("name") for item in accessor.iterfind("{*}param")]
+    columns = [index for index, name in enumerate(names) if name or len(names) == 3][:3]
+    stride = max(int(accessor.get("stride", 1)), len(names))
+    starts = np.arange(int(accessor.get("offset", 0)), len(numbers) - columns[2], stride)
+    return np.asarray(numbers[np.add.outer(starts, columns)])
+
+
 def _read_matrix(transform: Any) -> FloatArray:
     matrix = np.array(transform.matrix, np.float64)
     numbers = np.fromstring(transform.xmlnode.text, sep=" ")
@@ -148,4 +208,10 @@ def _read_matrix(transform: Any) -> FloatArray:
     elif isinstance(transform, collada.scene.RotateTransform) and numbers[:3].any():
         vector = numbers[:3] / np.linalg.norm(numbers[:3]) * numbers[3]
         matrix[:3, :3] = Rotation.from_rotvec(vector, degrees=True).as_matrix()
+    elif isinstance(transform, collada.scene.LookAtTransform):
+        eye, target, up = numbers.reshape(3, 3)
+        right = np.cross(up, eye - target)
+        axes = np.column_stack([right, np.cross(eye - target, right), eye - target])
+        matrix = np.eye(4)
+        matrix[:3, :3], matrix[:3, 3] = axes / np.linalg.norm(axes, axis=0), eye
     return matrix

@@ -3,6 +3,7 @@
 import io
 import logging
 import re
+from functools import partial
 from pathlib import Path
 from typing import Any, Final, NamedTuple
 
@@ -16,10 +17,12 @@ from tilemesh.scenario.errors import ScenarioError
 from tilemesh.scenario.schema import MESH_SUFFIXES
 from tilemesh.world.arrays import FloatArray
 from tilemesh.world.coordinates import Axis
+from tilemesh.world.host_limits import check_mesh_memory
 from tilemesh.world.mesh_import.assets import AssetResolver
 from tilemesh.world.mesh_import.collada_scene import ColladaScene
 from tilemesh.world.mesh_import.colors import TextureBuilder
 from tilemesh.world.mesh_import.formats import GLTF_SUFFIXES, count_declared_faces, normalize_file
+from tilemesh.world.mesh_import.gltf import has_deformation, read_document
 from tilemesh.world.mesh_import.polygons import retriangulate_concave_fans
 from tilemesh.world.textures.texture import Texture
 
@@ -56,23 +59,36 @@ class _Scene(NamedTuple):
     """Of the geometries that the file defines and does not place."""
     scale: float | None = None
     up_axis: Axis | None = None
+    has_lines: bool = False
+    has_ktx_textures: bool = False
+    ignored_feature: str = ""
+    """Names what would move vertices, and is not applied."""
 
 
-def read_mesh_file(path: Path) -> MeshFile:
-    """Raises ScenarioError if the file is unreadable, has no triangles or exceeds a limit."""
+def read_mesh_file(path: Path, is_for_colors: bool = False) -> MeshFile:
+    """Raises ScenarioError if the file is unreadable, has no triangles or exceeds a limit.
+
+    With `is_for_colors`, an unsupported feature that only moves vertices is no error.
+    """
     suffix = path.suffix.lower()
     data = _read_bytes(path, suffix)
     declared_count = count_declared_faces(data, suffix)
     _check_face_count(path, declared_count)
     resolver = AssetResolver(path)
     try:
-        scene = _load_scene(data, suffix, resolver)
+        scene = _load_scene(data, path, resolver)
+        if scene.ignored_feature and not is_for_colors:
+            raise ValueError(f"{scene.ignored_feature} are not supported; export without them")
         meshes = [item for item in scene.instances if len(getattr(item[1], "faces", ()))]
-        triangles, textures = _flatten_instances(meshes, path)
+        triangles, textures = _flatten_instances(meshes, path, declared_count)
         has_area = compute_area_vectors(triangles).any(axis=1)
         colors, texture = textures.build_texture(has_area)
     except ScenarioError:
         raise
+    except MemoryError as error:
+        raise ScenarioError(
+            f"building.path: this process has too little memory to read {path}; decimate the mesh"
+        ) from error
     except Exception as error:  # trimesh's parsers have no exception type of their own.
         cause = str(error) if isinstance(error, ValueError) else f"{type(error).__name__}: {error}"
         raise ScenarioError(
@@ -83,8 +99,11 @@ def read_mesh_file(path: Path) -> MeshFile:
             f"building.path: {path} has no triangles; it is empty, damaged or a point cloud"
         )
     notes, warnings = [], []
-    if len(meshes) < len(scene.instances) or (suffix == ".obj" and re.search(rb"\n[lp] ", data)):
+    has_lines = scene.has_lines or (suffix == ".obj" and re.search(rb"\n[lp] ", data))
+    if len(meshes) < len(scene.instances) or has_lines:
         notes.append("the file's points and lines are ignored, since they have no surface")
+    if scene.has_ktx_textures:
+        notes.append("KTX2 textures are not read, so their colours are missing")
     if scene.unused_count:
         warnings.append(
             f"the file's scene omits {scene.unused_count:,} of the meshes that it defines"
@@ -107,17 +126,24 @@ def read_mesh_file(path: Path) -> MeshFile:
     )
 
 
-def _load_scene(data: bytes, suffix: str, resolver: AssetResolver) -> _Scene:
-    if suffix == ".dae":
-        document = ColladaScene(data, resolver)
-        return _Scene(document.instances, document.unused_count, document.scale, document.up_axis)
+def _load_scene(data: bytes, path: Path, resolver: AssetResolver) -> _Scene:
+    if (suffix := path.suffix.lower()) == ".dae":
+        document = ColladaScene(data, resolver, partial(_check_face_count, path))
+        return _Scene(
+            document.instances,
+            document.unused_count,
+            document.scale,
+            document.up_axis,
+            has_lines=document.has_line_strips,
+            ignored_feature="parts with their own unit or up axis" * document.has_nested_asset,
+        )
     if suffix == ".drc":
         decoded = DracoPy.decode(data)
         faces = getattr(decoded, "faces", None)
         mesh = trimesh.Trimesh(decoded.points, faces, vertex_colors=decoded.colors, process=False)
         return _Scene([(np.eye(4), mesh)])
-    stream = io.BytesIO(normalize_file(data, suffix))
-    scene = trimesh.load_scene(stream, suffix[1:], resolver, process=False)
+    data = normalize_file(data, suffix)
+    scene = trimesh.load_scene(io.BytesIO(data), suffix[1:], resolver, process=False)
     placements = [scene.graph[node] for node in scene.graph.nodes_geometry]
     instances = [(transform, scene.geometry[name]) for transform, name in placements]
     if suffix not in GLTF_SUFFIXES:
@@ -125,7 +151,15 @@ def _load_scene(data: bytes, suffix: str, resolver: AssetResolver) -> _Scene:
     for name, geometry in scene.geometry.items():
         if len(geometry.vertices) > 2 and not geometry.vertices.any():  # trimesh's placeholder.
             raise ValueError(f"the data of the mesh {name!r} is damaged")
-    return _Scene(instances, len(scene.geometry) - len({name for _, name in placements}), 1.0, "y")
+    gltf = read_document(data)
+    return _Scene(
+        instances,
+        len(scene.geometry) - len({name for _, name in placements}),
+        1.0,
+        "y",
+        has_ktx_textures="KHR_texture_basisu" in gltf.get("extensionsRequired", ()),
+        ignored_feature="skins and morph weights" * has_deformation(gltf),
+    )
 
 
 def _measure_resolution(transform: FloatArray, mesh: trimesh.Trimesh) -> float:
@@ -155,10 +189,12 @@ def _check_face_count(path: Path, face_count: int) -> None:
             f"building.path: {path} has {face_count:,} faces, and the limit is "
             f"{MAX_FACE_COUNT:,}; decimate the mesh"
         )
+    if face_count:
+        check_mesh_memory(face_count)
 
 
 def _flatten_instances(
-    instances: list[tuple[FloatArray, Any]], path: Path
+    instances: list[tuple[FloatArray, Any]], path: Path, declared_count: int
 ) -> tuple[FloatArray, TextureBuilder]:
     """Return the triangles and colours of all instances."""
     suffix = path.suffix.lower()
@@ -169,7 +205,8 @@ def _flatten_instances(
         if not np.isfinite(vertices)[faces].all():
             raise ScenarioError(f"building.path: {path} has vertices that are NaN or infinite")
         if suffix in _POLYGON_SUFFIXES:
-            faces = retriangulate_concave_fans(vertices, faces)
+            has_ply_polygons = suffix == ".ply" and 0 < declared_count < len(faces)
+            faces = retriangulate_concave_fans(vertices, faces, has_ply_polygons)
         if np.linalg.det(transform) < 0:
             faces = faces[:, ::-1]
         triangles.append(vertices[faces])

@@ -8,12 +8,16 @@ the cases.
 import re
 from typing import Final
 
+import numpy as np
+
 from tilemesh.world.mesh_import.gltf import normalize_glb, normalize_gltf
 from tilemesh.world.mesh_import.ply import normalize_ply
+from tilemesh.world.mesh_import.polygons import find_concave_quadrilaterals
 from tilemesh.world.mesh_import.text import convert_to_utf8, replace_decimal_commas
 
 GLTF_SUFFIXES: Final = (".glb", ".gltf")
 
+_OBJ_QUADRILATERAL: Final = re.compile(rb"\nf((?: ++\d\S*+){4}) *+(?=\n|$)")
 _STL_HEADER_BYTES: Final = 84
 _STL_FACE_BYTES: Final = 50
 
@@ -51,7 +55,21 @@ def _normalize_obj(data: bytes) -> bytes:
         raise ValueError("free-form surfaces are not supported; export it as polygons")
     if re.search(rb"\nf (?:[^\n]* )?0\b", data):
         raise ValueError("a face has the vertex index 0, and indices start at 1")
-    return _resolve_relative_indices(data) if re.search(rb"\nf [^\n-]*+-", data) else data
+    data = _resolve_relative_indices(data) if re.search(rb"\nf [^\n-]*+-", data) else data
+    return _rotate_concave_quadrilaterals(data)
+
+
+def _rotate_concave_quadrilaterals(data: bytes) -> bytes:
+    """trimesh splits a quadrilateral at its first corner, whose diagonal must be inside."""
+    if not (faces := _OBJ_QUADRILATERAL.findall(data)):
+        return data
+    vertices = np.fromstring(b" ".join(re.findall(rb"\nv((?: +\S+){3})", data)), sep=" ")
+    indices = np.fromstring(re.sub(rb"/\S*", b"", b"".join(faces)), np.int64, sep=" ")
+    for index in find_concave_quadrilaterals(vertices.reshape(-1, 3)[indices.reshape(-1, 4) - 1]):
+        first, *others = faces[index].split()
+        faces[index] = b" ".join([b"", *others, first])
+    replacements = iter(faces)
+    return _OBJ_QUADRILATERAL.sub(lambda _: b"\nf" + next(replacements), data)
 
 
 def _resolve_relative_indices(data: bytes) -> bytes:

@@ -43,6 +43,23 @@ def get_texture_mapping(material: Any) -> TextureMapping:
     return TextureMapping(*json.loads(material.name or "[]"))
 
 
+def read_document(data: bytes) -> Any:
+    """Return the JSON of a normalized GLB or glTF file."""
+    if data.startswith(b"glTF"):
+        data = data[_GLB_HEADER.size : _GLB_HEADER.size + _GLB_HEADER.unpack_from(data)[3]]
+    return json.loads(data)
+
+
+def has_deformation(document: dict[str, Any]) -> bool:
+    """Return whether a skin or a morph weight moves vertices, which trimesh ignores."""
+    return any(
+        "skin" in node
+        or any(node.get("weights", document["meshes"][node["mesh"]].get("weights", ())))
+        for node in document.get("nodes", ())
+        if "mesh" in node
+    )
+
+
 def normalize_glb(data: bytes) -> bytes:
     if not data.startswith(b"glTF"):
         raise ValueError("it does not start with 'glTF'")

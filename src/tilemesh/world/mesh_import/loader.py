@@ -7,6 +7,7 @@ ambiguous unit or axis is an error that names the key to set.
 
 from collections.abc import Iterator
 from dataclasses import replace
+from functools import cache
 from pathlib import Path
 from typing import Final
 
@@ -17,16 +18,22 @@ from tilemesh.scenario.errors import ScenarioError
 from tilemesh.scenario.schema import BuildingSection, SwarmSection
 from tilemesh.world.arrays import FloatArray, convert_to_vector
 from tilemesh.world.building import Building
-from tilemesh.world.coordinates import ROTATIONS_TO_Z_UP, describe_site_offset, find_site_offset
+from tilemesh.world.coordinates import (
+    ROTATIONS_TO_Z_UP,
+    Axis,
+    describe_site_offset,
+    find_site_offset,
+)
 from tilemesh.world.mesh_import.entrance import MainSpace
 from tilemesh.world.mesh_import.extent import crop_open_terrain, find_contained_faces, find_site_box
 from tilemesh.world.mesh_import.files import MeshFile, read_mesh_file
+from tilemesh.world.mesh_import.orientation import check_declared_axis, infer_scale, infer_up_axis
 from tilemesh.world.mesh_import.survey import (
     MIN_ROOM_AREA_M2,
     FloorSurvey,
-    infer_scale,
-    infer_up_axis,
+    RoomSection,
     measure_covered_area,
+    measure_room_section,
 )
 from tilemesh.world.planning.free_space import GROUND_DEPTH_M
 from tilemesh.world.raycast import RayCaster
@@ -87,17 +94,29 @@ def _convert_to_world(section: BuildingSection, file: MeshFile) -> Building:
     notes += [
         f"{name} was not found, so any colours in it are missing" for name in file.missing_assets
     ]
-    box = find_site_box(file.triangles)
+    file_box = find_site_box(file.triangles)
+
+    def rotate_mesh(axis: Axis) -> tuple[FloatArray, FloatArray]:
+        rotation = ROTATIONS_TO_Z_UP[axis].T
+        return file.triangles @ rotation, np.sort(file_box @ rotation, axis=0)
+
+    @cache
+    def measure_section(axis: Axis) -> RoomSection:
+        triangles, box = rotate_mesh(axis)
+        unscaled = _create_building(triangles - box[0], file.colors, box - box[0])
+        return measure_room_section(RayCaster(unscaled))
+
     up_axis = section.up_axis or file.up_axis
     if up_axis is None:
-        up_axis = infer_up_axis(file.triangles.clip(box[0], box[1]))
+        up_axis = infer_up_axis(file.triangles.clip(*file_box), measure_section)
         notes.append(f"the file declares no up axis: assuming {up_axis} (building.up_axis)")
-    rotation = ROTATIONS_TO_Z_UP[up_axis].T
-    triangles, box = file.triangles @ rotation, np.sort(box @ rotation, axis=0)
+    elif section.up_axis is None:
+        warnings += check_declared_axis(file.triangles.clip(*file_box), measure_section, up_axis)
+    triangles, box = rotate_mesh(up_axis)
     scale = section.scale or file.scale
     if scale is None:
-        unscaled = _create_building(triangles - box[0], file.colors, box - box[0])
-        scale, headroom_m = infer_scale(RayCaster(unscaled))
+        scale = infer_scale(measure_section(up_axis))
+        headroom_m = measure_section(up_axis).headroom * scale
         notes.append(
             f"the file declares no unit: assuming {_UNIT_NAMES[scale]}, which makes the rooms "
             f"about {headroom_m:.1f} m high (building.scale)"

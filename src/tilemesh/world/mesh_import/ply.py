@@ -1,6 +1,8 @@
 """Rewrites a PLY file so that trimesh keeps its precision and reads faces of mixed sizes."""
 
 import re
+from collections.abc import Iterator
+from itertools import islice
 from typing import Final
 
 import numpy as np
@@ -10,6 +12,7 @@ from tilemesh.kernels import compile_kernel
 from tilemesh.world.arrays import IndexArray
 from tilemesh.world.mesh_import.text import convert_to_utf8, replace_decimal_commas
 
+_PROPERTY: Final = re.compile(r"\nproperty +(?:list +(\w+) +)?(\w+) +(\w+)")
 _TYPE_BYTES: Final = {"char": 1, "short": 2, "int": 4, "float": 4, "double": 8}
 
 
@@ -27,8 +30,47 @@ def normalize_ply(data: bytes) -> bytes:
         expected_count = sum(map(int, re.findall(r"\nelement\s+\w+\s+(\d+)", header)))
         if (line_count := body.count(b"\n") + 1) < expected_count:
             raise ValueError(f"it is truncated to {line_count:,} of {expected_count:,} elements")
-        return header.encode() + body
+        return _split_ascii_faces(header, body)
     return _split_mixed_faces(header, np.frombuffer(body, np.uint8))
+
+
+def _split_ascii_faces(header: str, body: bytes) -> bytes:
+    """trimesh reads `texcoord` only for triangles, and separates a quadrilateral's two halves."""
+    preamble, *elements = header.split("\nelement ")
+    names = [element.split()[0] for element in elements]
+    if "face" not in names:
+        return header.encode() + body
+    index = names.index("face")
+    counts = [int(element.split()[1]) for element in elements]
+    properties, lines = _PROPERTY.findall(elements[index]), body.split(b"\n")
+    rows = slice(sum(counts[:index]), sum(counts[: index + 1]))
+    if all(line.startswith(b"3 ") for line in lines[rows]):
+        return header.encode() + body
+    lines[rows] = triangles = [
+        row for line in lines[rows] for row in _split_ascii_face(line, properties)
+    ]
+    elements[index] = elements[index].replace(str(counts[index]), str(len(triangles)), 1)
+    return "\nelement ".join([preamble, *elements]).encode() + b"\n".join(lines)
+
+
+def _split_ascii_face(line: bytes, properties: list[tuple[str, str, str]]) -> Iterator[bytes]:
+    """Yield a row for each triangle of the polygon's fan."""
+    words = iter(line.split())
+    fields = [[*islice(words, int(next(words)) if item[0] else 1)] for item in properties]
+    column = [item[2].startswith("vertex_ind") for item in properties].index(True)
+    for last in range(2, corner_count := len(fields[column])):
+        row = []
+        for (length_type, _, _), values in zip(properties, fields, strict=True):
+            if length_type:
+                size = len(values) // corner_count
+                row += [
+                    b"%d" % (3 * size),
+                    *values[:size],
+                    *values[(last - 1) * size :][: 2 * size],
+                ]
+            else:
+                row += values
+        yield b" ".join(row)
 
 
 def _split_mixed_faces(header: str, body: NDArray[np.uint8]) -> bytes:
@@ -38,7 +80,7 @@ def _split_mixed_faces(header: str, body: NDArray[np.uint8]) -> bytes:
     blocks = []
     for index, element in enumerate(elements):
         name, row_count = element.split()[:2]
-        properties = re.findall(r"\nproperty +(?:list +(\w+) +)?(\w+) +(\w+)", element)
+        properties = _PROPERTY.findall(element)
         sizes = np.array([list(map(_get_type_size, item[:2])) for item in properties]).reshape(
             -1, 2
         )
@@ -47,10 +89,11 @@ def _split_mixed_faces(header: str, body: NDArray[np.uint8]) -> bytes:
         if sizes[:, 0].any() and 0 < end <= len(body):
             starts, lengths, end = _locate_values(body, int(row_count), sizes, is_big_endian)
             block = body[:end]
-            if name == "face" and end <= len(body) and np.ptp(lengths, axis=0).any():
+            if name == "face" and end <= len(body):
                 column = [item[2].startswith("vertex_ind") for item in properties].index(True)
-                block = _encode_fans(body, starts, lengths, sizes, column, is_big_endian)
-                elements[index] = element.replace(row_count, str(len(block)), 1)
+                if np.ptp(lengths, axis=0).any() or lengths[0, column] > 3:
+                    block = _encode_fans(body, starts, lengths, sizes, column, is_big_endian)
+                    elements[index] = element.replace(row_count, str(len(block)), 1)
         if end > len(body):
             raise ValueError(f"it is truncated in the element {name!r}")
         blocks.append(block.tobytes())

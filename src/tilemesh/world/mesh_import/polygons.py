@@ -3,7 +3,8 @@
 trimesh and pycollada split every polygon into a fan of consecutive triangles, which covers the
 concavities. Such a fan is planar and has triangles of both orientations; it is triangulated again
 by ear clipping. All other faces stay as they are, and so does a fan of two triangles: files of
-triangles have such pairs too.
+triangles have such pairs too. OBJ and DAE quadrilaterals are corrected where they are parsed, and
+`includes_pairs` is for a PLY file with polygons.
 """
 
 from typing import Final
@@ -20,7 +21,9 @@ _MIN_REVERSED_AREA_SHARE: Final = 1e-4
 """Rounded coordinates of collinear corners give reversed triangles of less area."""
 
 
-def retriangulate_concave_fans(vertices: FloatArray, faces: IndexArray) -> IndexArray:
+def retriangulate_concave_fans(
+    vertices: FloatArray, faces: IndexArray, includes_pairs: bool = False
+) -> IndexArray:
     """Return as many faces, in which each polygon keeps its rows."""
     triangles = vertices[faces]
     area_vectors = compute_area_vectors(triangles)
@@ -29,7 +32,9 @@ def retriangulate_concave_fans(vertices: FloatArray, faces: IndexArray) -> Index
     normals = np.add.reduceat(area_vectors, starts)
     alignments = np.einsum("ij,ij->i", area_vectors, normals.repeat(ends - starts, axis=0))
     limits = -_MIN_REVERSED_AREA_SHARE * (normals**2).sum(axis=1)
-    is_concave = (np.minimum.reduceat(alignments, starts) < limits) & (ends - starts > 2)
+    is_concave = (np.minimum.reduceat(alignments, starts) < limits) & (
+        (ends - starts > 2) | includes_pairs
+    )
     faces = faces.copy()
     for fan in np.flatnonzero(is_concave):
         rows = faces[starts[fan] : ends[fan]]
@@ -45,6 +50,13 @@ def retriangulate_concave_fans(vertices: FloatArray, faces: IndexArray) -> Index
         if np.isclose(area, np.linalg.norm(normals[fan]), rtol=_PLANARITY_TOLERANCE):
             rows[: len(ears)], rows[len(ears) :] = ears, corners[0]
     return faces
+
+
+def find_concave_quadrilaterals(corners: FloatArray) -> IndexArray:
+    """Return the indices of the (count, 4, 3) outlines whose diagonal from corner 0 is outside."""
+    normals = [compute_area_vectors(np.roll(corners, -index, axis=1)[:, :3]) for index in range(4)]
+    is_folded = [(normals[index] * normals[index + 2]).sum(axis=1) < 0 for index in (0, 1)]
+    return np.flatnonzero(is_folded[0] & ~is_folded[1])
 
 
 def _find_fan_starts(triangles: FloatArray) -> IndexArray:

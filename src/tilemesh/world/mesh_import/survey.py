@@ -1,4 +1,4 @@
-"""Infers what a mesh file does not declare: the up axis, the unit, the ground and the floors.
+"""Measures what a mesh file does not declare: the rooms' height, the ground and the floors.
 
 Vertical lines through the mesh, the same in every run, sample each surface evenly by area. They hit
 both sides of a face. Winding decides only about space that no drone can reach.
@@ -12,9 +12,7 @@ from numpy.typing import NDArray
 from scipy import ndimage
 
 from tilemesh.graphics.triangles import compute_area_vectors
-from tilemesh.scenario.errors import ScenarioError
 from tilemesh.world.arrays import FloatArray
-from tilemesh.world.coordinates import Axis
 from tilemesh.world.raycast import RayCaster
 
 MIN_HEADROOM_M: Final = 0.6
@@ -23,9 +21,6 @@ MIN_ROOM_AREA_M2: Final = 2.0
 
 _LINE_COUNT: Final = 40_000
 _MAX_LINE_HIT_COUNT: Final = 1_000
-_MIN_UP_RATIO: Final = 1.25
-_HEADROOM_RANGES_M: Final = {1.0: (MIN_HEADROOM_M, 30.0), 0.01: (1.2, 12.0), 0.001: (1.2, 15.0)}
-"""The plausible median headroom by metres per unit."""
 _SIDES: Final = np.array([(1, 0, 0), (-1, 0, 0), (0, 1, 0), (0, -1, 0)])
 _MAX_PROBE_HEIGHT_M: Final = 1.25
 _MIN_FLOOR_RADIUS_M: Final = 0.35
@@ -65,24 +60,15 @@ class _Gaps(NamedTuple):
     """Whether a finite gap starts at a face that points down."""
 
 
-def infer_up_axis(triangles: FloatArray) -> Axis:
-    """Return y or z, whichever more surface faces: floors and ceilings exceed parallel walls.
+class RoomSection(NamedTuple):
+    """Medians, in the mesh's units."""
 
-    A small excess of area counts only if the mesh is also clearly shorter along that axis.
-    """
-    areas = np.abs(compute_area_vectors(triangles)).sum(axis=0)
-    extents = np.ptp(triangles, axis=(0, 1))
-    up, other = (1, 2) if areas[1] > areas[2] else (2, 1)
-    if areas[up] > _MIN_UP_RATIO * areas[other] or extents[other] > _MIN_UP_RATIO * extents[up]:
-        return "y" if up == 1 else "z"
-    raise ScenarioError(
-        "the mesh file declares no up axis, and its geometry does not show one; "
-        'set building.up_axis to "y" or "z"'
-    )
+    headroom: float
+    slab_thickness: float
+    """0 if the mesh has no solid slabs."""
 
 
-def infer_scale(caster: RayCaster) -> tuple[float, float]:
-    """Return the metres per unit (1, 0.01 or 0.001) and the plausible headroom that they give."""
+def measure_room_section(caster: RayCaster) -> RoomSection:
     building = caster.building
     box = np.array(building.bounds)
     # Lines through level faces find a small building on wide terrain.
@@ -94,7 +80,7 @@ def infer_scale(caster: RayCaster) -> tuple[float, float]:
     level_faces = np.flatnonzero(normals.argmax(axis=1) == 2)
     faces = random.choice(level_faces if len(level_faces) else len(triangles), _LINE_COUNT)
     origins = np.einsum("ij,ijk->ik", random.dirichlet((1, 1, 1), _LINE_COUNT), triangles[faces])
-    points, heights, _ = _find_gaps(caster, box, origins)
+    points, heights, is_solid = _find_gaps(caster, box, origins)
     # A room without a roof is as high as the mesh.
     clipped_heights = np.minimum(heights, box[1, 2] - points[:, 2]).clip(0)
     points[:, 2] += clipped_heights / 2
@@ -103,13 +89,8 @@ def infer_scale(caster: RayCaster) -> tuple[float, float]:
     headroom = float(np.ptp(box[:, 2]))
     if volumes.any():
         headroom = float(np.quantile(clipped_heights, 0.5, weights=volumes, method="inverted_cdf"))
-    for scale, (minimum_m, maximum_m) in _HEADROOM_RANGES_M.items():
-        if minimum_m <= headroom * scale <= maximum_m:
-            return scale, headroom * scale
-    raise ScenarioError(
-        f"the mesh file declares no unit, and its rooms are about {headroom:.4g} units high, which "
-        "fits neither m, cm nor mm; set building.scale to the metres per unit (0.0254 for inches)"
-    )
+    slabs = heights[is_solid & (heights < headroom / 2)]
+    return RoomSection(headroom, float(np.median(slabs)) if len(slabs) else 0.0)
 
 
 class FloorSurvey:

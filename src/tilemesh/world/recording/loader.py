@@ -64,6 +64,15 @@ def load_recordings(scenario: Scenario) -> tuple[RecordedFrames, Building]:
     )
 
 
+def list_camera_info_topics(path: Path) -> list[str]:
+    """Return none for a TUM directory."""
+    from tilemesh.world.recording.ros.bag import Bag
+    from tilemesh.world.recording.ros.parts import find_parts
+
+    files = find_parts(path, [], []) if path.exists() else []
+    return Bag(path, files, []).list_topics("CameraInfo") if files else []
+
+
 def _open_sources(
     path: Path, section: BuildingSection, notes: list[str], warnings: list[str]
 ) -> Sequence[FrameSource]:

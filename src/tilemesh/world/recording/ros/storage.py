@@ -11,7 +11,7 @@ import sys
 import tempfile
 import zlib
 from collections.abc import Callable, Iterator
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
 from typing import IO, Any, Final, NamedTuple
 
@@ -36,6 +36,7 @@ _DECOMPRESSORS: Final[dict[str, Callable[[], Any]]] = {
 _BLOCK_BYTES: Final = 1 << 16
 _MAX_TRAILING_ZERO_COUNT: Final = 16
 """An intact ROS 1 file ends with an integer, whose high bytes are zero."""
+_MAX_SQLITE_GAP_ROWS: Final = 5000
 _MAX_CHUNK_BYTES: Final = 1 << 30
 _FORMAT_ERRORS: Final = (
     ValueError,
@@ -211,9 +212,25 @@ def _read_sqlite(path: Path) -> Iterator[Record]:
         database.execute("PRAGMA writable_schema = ON")
         rows = database.execute("SELECT id, name, type, serialization_format FROM topics")
         channels = {topic_id: _create_channel(*fields) for topic_id, *fields in rows}
-        query = "SELECT topic_id, timestamp, data FROM messages ORDER BY id"
-        for topic_id, log_time_ns, data in database.execute(query):
+        for _, topic_id, log_time_ns, data in _read_message_rows(database):
             yield Record(channels[topic_id], log_time_ns, data)
+
+
+def _read_message_rows(database: sqlite3.Connection) -> Iterator[tuple[int, int, int, bytes]]:
+    """After a damaged page, look up each later row by its id, and then raise the first error."""
+    query, last_id = "SELECT id, topic_id, timestamp, data FROM messages", 0
+    try:
+        for row in database.execute(f"{query} ORDER BY id"):
+            last_id = row[0]
+            yield row
+    except sqlite3.DatabaseError:
+        row_id = last_id
+        while (row_id := row_id + 1) <= last_id + _MAX_SQLITE_GAP_ROWS:
+            with suppress(sqlite3.DatabaseError):
+                if row := database.execute(f"{query} WHERE id = ?", (row_id,)).fetchone():
+                    last_id = row_id
+                    yield row
+        raise
 
 
 def _create_channel(topic: str, type_name: str, encoding: str = "ros1") -> Channel:

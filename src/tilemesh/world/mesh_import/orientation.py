@@ -1,0 +1,108 @@
+"""Infers a mesh's up axis and unit, or refuses with the key to set if the geometry is ambiguous."""
+
+from collections.abc import Callable
+from typing import Final
+
+import numpy as np
+
+from tilemesh.graphics.triangles import compute_area_vectors
+from tilemesh.scenario.errors import ScenarioError
+from tilemesh.world.arrays import FloatArray
+from tilemesh.world.coordinates import Axis
+from tilemesh.world.mesh_import.survey import RoomSection
+
+_MIN_UP_RATIO: Final = 1.25
+_MIN_FLAT_RATIO: Final = 2.5
+"""Of a mesh's two longer sides to its shortest. Few buildings of this shape stand on edge."""
+_MAX_TUBE_END_SHARE: Final = 0.25
+"""Of the area that faces either other axis: the most that faces along a shaft or a tunnel."""
+_HEADROOM_RANGES_M: Final = {1.0: (0.6, 30.0), 0.01: (2.0, 12.0), 0.001: (2.0, 15.0)}
+"""The plausible median headroom by metres per unit. Below 2 m, centimetres may be inches, and
+millimetres the centimetres of a hall."""
+_MIN_HEADROOM_FEET: Final = 6.5
+_METRIC_SLAB_RANGE: Final = (0.14, 0.32)
+"""In feet, such a slab would be thicker than a board, and thinner than four inches."""
+
+SectionMeter = Callable[[Axis], RoomSection]
+"""Measures the mesh with the given axis up."""
+
+
+def infer_up_axis(triangles: FloatArray, measure_section: SectionMeter) -> Axis:
+    """Return y or z."""
+    if axis := _select_up_axis(triangles, measure_section):
+        return axis
+    raise ScenarioError(
+        "the mesh file declares no up axis, and its geometry does not show one; "
+        'set building.up_axis to "y" or "z"'
+    )
+
+
+def check_declared_axis(
+    triangles: FloatArray, measure_section: SectionMeter, declared_axis: Axis
+) -> list[str]:
+    """Return the warnings about `declared_axis`; raises ScenarioError if it is implausible."""
+    other_axis: Axis = "z" if declared_axis == "y" else "y"
+    if (
+        declared_axis == "x"
+        or _select_smaller(*np.ptp(triangles, axis=(0, 1))[1:]) != other_axis
+        or _select_up_axis(triangles, measure_section) != other_axis
+        or _select_lower_rooms(measure_section) != other_axis
+    ):
+        return []
+    message = (
+        f"the file declares that {declared_axis} is up, but its geometry suggests {other_axis}; "
+        'set building.up_axis to "y" or "z"'
+    )
+    if _is_flat(triangles, other_axis):
+        raise ScenarioError(message)
+    return [message]
+
+
+def infer_scale(section: RoomSection) -> float:
+    """Return the metres per unit: 1, 0.01 or 0.001."""
+    has_metric_slabs = _METRIC_SLAB_RANGE[0] < section.slab_thickness < _METRIC_SLAB_RANGE[1]
+    may_be_feet = section.headroom > _MIN_HEADROOM_FEET and not has_metric_slabs
+    for scale, (minimum_m, maximum_m) in _HEADROOM_RANGES_M.items():
+        if minimum_m <= section.headroom * scale <= maximum_m and not (scale == 1 and may_be_feet):
+            return scale
+    raise ScenarioError(
+        f"the mesh file declares no unit, and its rooms are about {section.headroom:.4g} units "
+        "high, which does not identify one; set building.scale to the metres per unit: 1, 0.01, "
+        "0.001, 0.3048 for feet or 0.0254 for inches"
+    )
+
+
+def _select_up_axis(triangles: FloatArray, measure_section: SectionMeter) -> Axis | None:
+    """More surface usually faces the up axis, and the mesh and its rooms are shorter along it."""
+    areas = np.abs(compute_area_vectors(triangles)).sum(axis=0)
+    by_area = _select_smaller(areas[2], areas[1])
+    extents = np.ptp(triangles, axis=(0, 1))
+    by_extent = _select_smaller(*extents[1:])
+    length_index = int(extents.argmax())
+    is_tube = areas[length_index] < _MAX_TUBE_END_SHARE * np.delete(areas, length_index).min()
+    is_tube &= extents.max() > _MIN_FLAT_RATIO * np.median(extents)
+    # A tunnel on end is a shaft, and one on its side a narrow corridor.
+    if is_tube and (length_index > 0 or by_area != "z"):
+        return None
+    if by_area == by_extent:
+        return by_area
+    by_rooms = _select_lower_rooms(measure_section)
+    if by_area and by_extent:
+        return None if by_rooms == by_area and _is_flat(triangles, by_extent) else by_rooms
+    axis = by_area or by_extent
+    return axis if by_rooms in (None, axis) else None
+
+
+def _select_lower_rooms(measure_section: SectionMeter) -> Axis | None:
+    return _select_smaller(measure_section("y").headroom, measure_section("z").headroom)
+
+
+def _select_smaller(y_value: float, z_value: float) -> Axis | None:
+    if z_value > _MIN_UP_RATIO * y_value:
+        return "y"
+    return "z" if y_value > _MIN_UP_RATIO * z_value else None
+
+
+def _is_flat(triangles: FloatArray, axis: Axis) -> bool:
+    extents = np.ptp(triangles, axis=(0, 1))
+    return bool(np.median(extents) > _MIN_FLAT_RATIO * extents["xyz".index(axis)])

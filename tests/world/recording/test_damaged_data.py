@@ -1,0 +1,55 @@
+"""Overwritten bytes in a bag, and wrong poses that the depth images hardly show."""
+
+import sqlite3
+from contextlib import closing
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from tests.world.recording.bag_writer import BagWriter
+from tests.world.recording.captures import (
+    open_world,
+    render_capture,
+    render_lap,
+    write_tum,
+)
+
+LAP = render_lap()
+
+
+def write_database(directory):
+    return next(BagWriter(".db3").add_robot(LAP).write_bag(directory).glob("*.db3"))
+
+
+def test_messages_after_a_damaged_sqlite_page_are_used(tmp_path):
+    path = write_database(tmp_path)
+    pages = np.fromfile(path, np.uint8).reshape(-1, 4096)
+    leaf_indices = np.flatnonzero(pages[:, 0] == 13)
+    pages[leaf_indices[len(leaf_indices) // 2]] = np.random.default_rng(0).integers(256, size=4096)
+    pages.tofile(path)
+    world = open_world({"path": str(path)})
+    assert len(world.recording.frames) >= 58
+    assert "damaged" in world.building.warnings[0]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="raw pixels have no checksum")
+def test_overwritten_pixels_get_a_warning(tmp_path):
+    path = write_database(tmp_path)
+    with closing(sqlite3.connect(path)) as database, database:
+        query = "SELECT id, data FROM messages WHERE length(data) > 9000 LIMIT 1 OFFSET 40"
+        row_id, data = database.execute(query).fetchone()
+        data = data[:2000] + np.random.default_rng(0).bytes(1000) + data[3000:]
+        database.execute("UPDATE messages SET data = ? WHERE id = ?", (data, row_id))
+    assert open_world({"path": str(path)}).building.warnings
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a jump along a tunnel has no conflict"
+)
+def test_frames_after_a_pose_jump_along_a_tunnel_are_skipped(tmp_path):
+    capture = render_capture(LAP.positions, LAP.rotations, np.array([[-50, 0, 0], [50, 6, 3]]))
+    capture.depths_m[capture.depths_m > 6] = 0
+    positions = capture.positions + np.outer(np.arange(60) >= 45, (5, 0, 0))
+    world = open_world(write_tum(tmp_path, replace(capture, positions=positions)))
+    assert len(world.recording.frames) == 45
