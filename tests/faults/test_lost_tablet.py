@@ -1,13 +1,16 @@
 """The tablet is a voter, and its destruction excuses no stall."""
 
 import dataclasses
+from collections import defaultdict
 
 import pytest
 
 from tests.faults.cases import ONE_GROUP, Case, create_case
 from tests.faults.verdict import check_case
+from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.replication.raft import quorum
 from tilemesh.replication.raft.reconfiguration import Reconfigurer
+from tilemesh.runtime.run_directory import RunDirectory
 
 
 def create_lost_tablet_case(kind, at_s, count):
@@ -44,10 +47,40 @@ def test_two_lost_disks_and_a_power_cut_leave_a_quorum():
     assert check_case(create_wipe_and_power_cut_case(15.1)).violations == []
 
 
+def list_unexcused_stalls(directory):
+    """Return the active shards that have no leader, although they need no vote of the tablet."""
+    plan, faults = directory.read_plan(), directory.read_run().faults
+    unchanged_ids, intact_ids, copies = set(), set(), defaultdict(list)
+    for node_id in range(1, plan.replica_count + 1):
+        name = plan.get_node_name(node_id)
+        kinds = {fault.kind for fault in faults if name in fault.nodes}
+        if "destroy" not in kinds:
+            boots = directory.read_final_telemetry(name)
+            unchanged_ids |= {node_id} if len(boots) == 1 else set()
+            intact_ids |= set() if "wipe" in kinds else {node_id}
+            for shard, status in boots[-1].status["shards"].items():
+                copies[shard].append(status)
+
+    def needs_tablet(statuses):
+        voters = set(max(statuses, key=lambda status: status["configuration"])["voters"])
+        has_quorum = 2 * len(voters & unchanged_ids) > len(voters)
+        has_quorum |= 2 * len(voters & intact_ids) > len(voters) + 1
+        return TABLET_ID in voters and not has_quorum
+
+    return [
+        shard
+        for shard, statuses in copies.items()
+        if not all(status["dormant"] for status in statuses)
+        and all(status["role"] != "leader" for status in statuses)
+        and not needs_tablet(statuses)
+    ]
+
+
 @pytest.mark.parametrize("seed", [910161, 7351604])
-def test_two_lost_disks_break_no_promise_and_writes_resume_if_the_tablet_returns(seed):
+def test_two_lost_disks_break_no_promise_and_writes_resume_if_the_tablet_returns(seed, tmp_path):
     case = create_case(seed)
-    assert [v for v in check_case(case).violations if not v.startswith("progress:")] == []
+    assert [v for v in check_case(case, tmp_path).violations if not v.startswith("progress:")] == []
+    assert list_unexcused_stalls(RunDirectory(tmp_path)) == []
     outage = {"kind": "crash", "duration_s": 100}
     faults = [
         fault | outage if (fault["kind"], fault["target"]) == ("destroy", "tablet") else fault

@@ -57,6 +57,8 @@ def test_only_coded_deltas_coded_views_and_tables_of_flags_are_opaque():
     payloads |= {"RestoredDelta.payload", "RestoredDelta.base", "RestoredView.payload"}
     assert set(opaque) == {*payloads, *tables, *marker_fields}
     assert {opaque[name].max_length for name in payloads} == {MAX_PAYLOAD_BYTES}
+    assert opaque["MarkerRecord.data"].max_length == MAX_PAYLOAD_BYTES
+    assert {opaque[name].max_length for name in marker_fields - {"MarkerRecord.data"}} == {16}
 
 
 def test_marker_record_from_a_scout_is_stored_nowhere(start_swarm):

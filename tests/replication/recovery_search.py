@@ -153,8 +153,12 @@ class RecoverySearch(FaultSearch):
         for shard in self.shards:
             groups = cluster.list_groups(shard)
             newest = max((g.log.configuration for g in groups.values()), key=lambda c: c.version)
-            has_sole_voter = len(newest.list_participant_ids()) == 1
-            if (self.destroyed or has_sole_voter) and cluster.find_leader(shard) is None:
+            voter = newest.voters[0]
+            has_restarted = (
+                voter.node_id in groups and groups[voter.node_id].log.incarnation != voter
+            )
+            has_lost_sole_voter = len(newest.list_participant_ids()) == 1 and has_restarted
+            if (self.destroyed or has_lost_sole_voter) and cluster.find_leader(shard) is None:
                 survivor = max(groups.keys() & cluster.replicas, key=lambda n: groups[n].log.end)
                 self._force_recovery(survivor, shard, groups[survivor].log.epoch)
         super()._check_progress()

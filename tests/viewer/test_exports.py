@@ -200,6 +200,10 @@ def test_ros_maps_classify_pixels_as_the_plan_does(run_directory, tablet_map, tm
         is_floor = np.isin(spaces, (Space.FREE, Space.LOW))
         assert not is_free[~is_floor].any()
         assert is_free[is_floor].mean() > 0.8
+        is_at_level = np.abs(plan.elevation_m - np.median(plan.elevation_m[is_floor])) < 0.05
+        is_flat = ndimage.minimum_filter(is_floor & is_at_level, 3)
+        assert is_flat.sum() > 100
+        assert is_free[is_flat].all()
         assert np.array_equal(is_occupied, ~is_free & (spaces != Space.UNKNOWN))
 
 
