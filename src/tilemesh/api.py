@@ -40,6 +40,7 @@ from tilemesh.scenario.loader import load_scenario, parse_scenario
 from tilemesh.scenario.schema import Scenario
 from tilemesh.viewer.endpoint import create_endpoint
 from tilemesh.viewer.server import create_viewer_hook
+from tilemesh.world.inspection.memory import check_memory
 from tilemesh.world.real_site import check_has_model
 from tilemesh.world.world import build_world
 
@@ -180,6 +181,7 @@ def run_mission(
     endpoint = create_endpoint(viewer_host, viewer_port) if viewer else None
     with compile_in_background():
         world = build_world(scenario)
+        check_memory(world)
     with ScoringProcess(world, directory) as scoring:
         monitor = ProgressMonitor(
             scenario=scenario,

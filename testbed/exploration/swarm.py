@@ -33,7 +33,7 @@ class Node:
         self.drone = Drone(swarm.world, node_id, emit=self._record) if node_id else None
         self.is_relay = swarm.plan.get_role(node_id) != "scout"
         self.neighbours, self.attached_ids, self.captures = [], [], []
-        self.routed_ids = set()
+        self.routed_ids, self.is_search_blocked = set(), False
         self.navigation = Navigation(
             SimpleNamespace(
                 node_id=node_id,
@@ -99,6 +99,9 @@ class Node:
 
     def set_relaying(self, now, is_relay):
         self.is_relay = is_relay
+
+    def set_search_blocked(self, is_blocked):
+        self.is_search_blocked = is_blocked
 
     def send_message(self, now, destination, message, traffic_class=None, key=None):
         self.swarm.messages.append((self.node_id, destination, message))
@@ -200,6 +203,7 @@ class Swarm:
                         cost=1.0,
                         heard_s=self.t,
                         tablet_cost=costs[relay],
+                        is_search_blocked=nodes[relay].is_search_blocked,
                     )
                     for relay in np.flatnonzero(is_heard[:, node_id]).tolist()
                 ],

@@ -60,6 +60,7 @@ def is_searching(remaining_ids, *, has_majority, is_relay=True, tablet_heard_s=L
                 node_id=node_id,
                 position=positions[node_id],
                 is_landed=True,
+                is_search_blocked=False,
                 distance_m=38,
                 heard_s=min(now, tablet_heard_s) if node_id == TABLET_ID else now,
                 tablet_cost=node_id if TABLET_ID in node_ids else float("inf"),

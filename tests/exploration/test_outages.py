@@ -1,14 +1,12 @@
 """After a passing outage, no drone keeps a role or waits for another one for good."""
 
-import pytest
-
 from testbed.exploration.swarm import Swarm
 from tests.exploration.swarm import create_world
 from tests.exploration.test_navigator import TOWER, fly_until
 from tests.exploration.test_station_return import is_deployed, run_outage
+from tests.network.test_delivery import create_pair
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only work releases a relay")
 def test_idle_scouts_serve_a_region_after_an_outage():
     swarm = Swarm(create_world("building.floors=2"))
     scouts = swarm.list_drones()[swarm.plan.replica_count :]
@@ -21,7 +19,6 @@ def test_idle_scouts_serve_a_region_after_an_outage():
     fly_until(swarm, lambda: any(s.captures[-1].t > marked_s + 5 for s in scouts), timeout_s=20)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the wait for a relay has no timeout")
 def test_group_closes_a_gap_although_its_nearest_relay_cannot_fly():
     swarm = Swarm(create_world(*TOWER, "swarm.drones=7", "swarm.replicas=6"))
     del swarm.nodes[7]
@@ -38,3 +35,11 @@ def test_group_closes_a_gap_although_its_nearest_relay_cannot_fly():
     fly_until(swarm, lambda: not has_contact(), timeout_s=3)
     fly_until(swarm, lambda: has_contact() and swarm.is_at_rest(), timeout_s=300)
     assert not swarm.run_until(lambda: not has_contact(), 200)
+
+
+def test_beacons_carry_a_blocked_search():
+    testbed = create_pair(loss=0)
+    for is_blocked in True, False:
+        testbed.get_mesh(1).set_search_blocked(is_blocked)
+        testbed.run_for(3)
+        assert [n.is_search_blocked for n in testbed.get_mesh(0).list_neighbours()] == [is_blocked]

@@ -17,7 +17,6 @@ def count_deliveries(bitrate_kbit_s, frame_bytes):
     return len({payload for _, _, payload in testbed.deliveries[0]})
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the receiver ends its session early")
 @pytest.mark.parametrize(
     ("bitrate_kbit_s", "frame_bytes"), [(2000, 127), (6000, 250), (54_000, 250), (54_000, 1500)]
 )

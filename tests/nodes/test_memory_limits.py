@@ -1,18 +1,26 @@
 """No node of an accepted scenario is stopped for its memory. `Swarm` asserts that at every step."""
 
+import re
+from contextlib import suppress
+from pathlib import Path
+
 import pytest
 
+from tests.cli.commands import run_command
+from tests.nodes.swarm import build_small_world
+from tilemesh.scenario.errors import ScenarioError
+from tilemesh.world.inspection.memory import check_memory
+
 EXPLORE = "swarm.navigation=explore"
+LARGE_SENSOR = ("sensor.width=200", "sensor.height=150")
 LARGE_BOX = "building.search_bounds=[[-104, -104, -1], [116, 116, 59]]"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the margin omits the sensor frame")
 def test_scout_leaves_room_for_a_large_sensor_frame(start_swarm):
     sensor = ("sensor.width=200", "sensor.height=150", "sensor.rate_hz=10")
     start_swarm(*sensor, "swarm.drones=4", "swarm.memory_bytes=1000000").run_for(20)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no cache shrinks for the localizer")
 def test_restarted_replica_leaves_room_for_its_localizer(start_swarm):
     swarm = start_swarm("swarm.memory_bytes=900000", "building.width_m=24", "building.depth_m=24")
     swarm.run_for(35)
@@ -22,12 +30,38 @@ def test_restarted_replica_leaves_room_for_its_localizer(start_swarm):
         assert replica.get_memory_bytes() <= swarm.plan.memory_bytes
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the estimate omits flight memory")
-def test_exploring_replicas_fit_into_an_accepted_memory_limit(start_swarm):
-    start_swarm(EXPLORE, "swarm.memory_bytes=1000000").run_for(5)
+@pytest.mark.parametrize(
+    ("overrides", "key"),
+    [([EXPLORE], "navigation"), (LARGE_SENSOR, "sensor"), ([EXPLORE, *LARGE_SENSOR], "sensor")],
+)
+def test_refusal_names_a_memory_limit_that_suffices(start_swarm, overrides, key):
+    with pytest.raises(ScenarioError, match=key) as error:
+        check_memory(build_small_world(*overrides, "swarm.memory_bytes=800000"))
+    required_bytes = re.search(r"at least ([\d,]+)", str(error.value))[1].replace(",", "")
+    swarm = start_swarm(*overrides, f"swarm.memory_bytes={required_bytes}")
+    check_memory(swarm.world)
+    swarm.run_for(30)
+    assert swarm.read_history("ack")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a feed has a row for unmapped tiles")
+@pytest.mark.parametrize("command", ["inspect", "simulate"])
+def test_commands_refuse_too_little_memory_for_exploring(tmp_path, command):
+    exit_code, output = run_command(
+        *(command, Path(__file__).with_name("small.toml"), "--output", tmp_path / "output.png"),
+        *("--set", EXPLORE, "--set", "swarm.memory_bytes=1000000"),
+    )
+    assert exit_code == 2
+    assert "a drone needs at least" in output
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only inspect warns of this limit")
+def test_planned_swarm_with_little_memory_is_refused_or_flies(start_swarm):
+    swarm = start_swarm("swarm.memory_bytes=500000")
+    with suppress(ScenarioError):
+        check_memory(swarm.world)
+        swarm.run_for(20)
+
+
 def test_leader_of_every_shard_fits_into_its_memory_in_a_large_box(start_swarm):
     crash = '{at_s=130, kind="crash", target="leaders", duration_s=20}'
     drones = ("swarm.drones=5", "sensor.rate_hz=1", "merge.send_redundant=true")

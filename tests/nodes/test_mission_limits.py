@@ -30,3 +30,12 @@ def test_scout_evicts_cached_views_before_unsent_appearance(start_swarm, monkeyp
     monkeypatch.setattr(scout, "get_memory_bytes", lambda: next(usage, get_memory_bytes()))
     scout._enforce_memory_limit(swarm.now)
     assert store.nbytes == appearance_bytes or not scout._evidence.evict_cache_entry()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no shard keeps a leader")
+def test_shards_answer_within_20_minutes_on_one_slow_lossy_channel(start_swarm):
+    channel = ("radio.shared_channel=true", "radio.channels=1", "radio.loss=0.5")
+    frames = ("radio.bitrate_kbit_s=10", "radio.frame_bytes=1400")
+    swarm = start_swarm(*channel, *frames, "sensor.rate_hz=0.2", "duration_s=1200")
+    swarm.run_for(1200)
+    assert swarm.read_history("ack")

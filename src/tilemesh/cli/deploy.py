@@ -45,6 +45,7 @@ def plan_hosts(
     from tilemesh.runtime.deployment.hosts_file import read_hosts
     from tilemesh.runtime.options import RunOptions
     from tilemesh.runtime.run_directory import RunDirectory
+    from tilemesh.world.inspection.memory import check_memory
     from tilemesh.world.world import build_world
 
     check_extensions(scenario)
@@ -52,6 +53,7 @@ def plan_hosts(
     directory = RunDirectory(output_directory)
     directory.check_unused()
     world = build_world(scenario)
+    check_memory(world)
     config = plan_deployment(world, hosts, directory.path, start_in_s, RunOptions(speed=speed))
     for warning in list_host_warnings(directory.read_plan()):
         typer.echo(f"warning: {warning}", err=True)

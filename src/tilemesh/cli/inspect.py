@@ -27,6 +27,7 @@ def inspect_scenario(
     from tilemesh.evaluation.extensions import check_extensions
     from tilemesh.world.inspection import description
     from tilemesh.world.inspection.checks import check_building, check_mission
+    from tilemesh.world.inspection.memory import check_memory
     from tilemesh.world.world import build_world, load_building, plan_world
 
     if output_path.suffix.lower() not in (".png", ".svg", ".pdf"):
@@ -45,6 +46,7 @@ def inspect_scenario(
         warnings = list(check_building(building))
         warnings += check_mission(world) if world else []
         _print_rows(("Warning", warning) for warning in warnings)
+    check_memory(world)
     if not warnings:
         typer.echo("No warnings.")
 

@@ -1,9 +1,9 @@
 """When a drone without contact retraces its flight, and where it then relays.
 
 Contact is a path to the tablet, and one to most replicas, since the tablet forwards nothing.
-A drone that hears a relay nearer to the entrance leaves the search to that relay. So only the
-nearest drones of a separated group move, and nobody does while merely the tablet is off. Every
-search that is not given up ends in contact or at the entrance.
+A drone that hears a relay nearer to the entrance leaves the search to that relay, unless that
+cannot fly. So only the nearest drones of a separated group move, and nobody does while merely the
+tablet is off. Every search that is not given up ends in contact or at the entrance.
 """
 
 import math
@@ -33,6 +33,7 @@ _RELAY_SPACING_SHARE: Final = 0.45
 _RECURRENCE_S: Final = 90.0
 """A gap that returns within this time is not closed by others."""
 _DENSE_NEIGHBOUR_COUNT: Final = 4
+_SUBSTITUTE_RANGE_SHARE: Final = 0.25
 
 
 class Neighbour(Protocol):
@@ -50,6 +51,8 @@ class Neighbour(Protocol):
     def heard_s(self) -> float: ...
     @property
     def tablet_cost(self) -> float: ...
+    @property
+    def is_search_blocked(self) -> bool: ...
 
 
 class Links(NamedTuple):
@@ -68,6 +71,16 @@ class Links(NamedTuple):
         """Whether a neighbour's route to the tablet may pass through this node."""
         uplink_cost = self.uplink.tablet_cost if self.uplink else math.inf
         return any(neighbour.tablet_cost > uplink_cost + 1.5 for neighbour in self.neighbours)
+
+    def list_nearby_relay_ids(self, plan: MissionPlan) -> list[int]:
+        """Return the landed relays that are close enough to replace this node as a relay."""
+        return [
+            neighbour.node_id
+            for neighbour in self.neighbours
+            if neighbour.node_id != TABLET_ID
+            and neighbour.is_landed
+            and neighbour.distance_m < _SUBSTITUTE_RANGE_SHARE * plan.radio.range_m
+        ]
 
 
 class ContactSearch:
@@ -124,6 +137,7 @@ class ContactSearch:
         is_anchored = any(
             self._estimate_return_s(neighbour.position) < flight_s
             for neighbour in links.neighbours
+            if not neighbour.is_search_blocked
             if not self.is_active or self._is_behind(position, neighbour)
         )
         self._must_return = must_return or (self._must_return and self.is_active)

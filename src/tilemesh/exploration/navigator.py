@@ -51,7 +51,7 @@ class Navigator:
         has_awaited_launch: bool = False,
     ) -> None:
         """A replica on the ground has restarted at its station, unless it is yet to launch."""
-        self._plan, self._table = plan, table
+        self._node_id, self._plan, self._table = node_id, plan, table
         is_scout = plan.get_role(node_id) == "scout"
         self._generator, self._charge = generator, charge
         self._survey = Survey(node_id, plan, table, generator, charge) if is_scout else None
@@ -81,6 +81,11 @@ class Navigator:
     @property
     def is_flying(self) -> bool:
         return self._pilot is not None
+
+    @property
+    def is_search_blocked(self) -> bool:
+        """Whether a search for contact is due, for which the battery does not suffice."""
+        return self._search.is_active and not self.is_flying
 
     @property
     def goal(self) -> int | None:
@@ -142,8 +147,8 @@ class Navigator:
             must_return=must_return,
         ):
             self._station, self._needed_s = position, now
-        elif has_work and self.is_relay:
-            self._release_unused_station(now, links)
+        elif self._survey is not None and self.is_relay:
+            self._release_unused_station(now, links, has_work=has_work)
         self._restore_planned_station(now, links, state)
         if search.is_active:
             self._approach = None
@@ -179,9 +184,17 @@ class Navigator:
             self._approach = StationApproach(self._plan, grid, now, self._waypoint, self._station)
         return self._approach.select_target(pilot, now, tree)
 
-    def _release_unused_station(self, now: float, links: Links) -> None:
-        """Let a scout explore again once no drone depends on it as a relay."""
-        if links.attached_count or links.has_farther_relay:
+    def _release_unused_station(self, now: float, links: Links, *, has_work: bool) -> None:
+        """Let a scout explore and take tasks again once no drone depends on it as a relay.
+
+        Of idle relays that lie together, the one with the lowest id serves for all.
+        """
+        is_needed = links.attached_count > 0 or links.has_farther_relay
+        if not has_work:
+            nearby_ids = links.list_nearby_relay_ids(self._plan)
+            is_needed &= all(node_id > self._node_id for node_id in nearby_ids)
+            is_needed |= links.uplink is None or not links.has_majority
+        if is_needed:
             self._needed_s = now
         elif now > self._needed_s + _UNUSED_RELAY_TIMEOUT_S:
             self._station = self._approach = None

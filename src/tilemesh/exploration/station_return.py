@@ -16,7 +16,6 @@ _BACKOFF_FACTOR: Final = 6.0
 _PROOF_DURATION_S: Final = 20.0
 """Contact for this long on the planned floor shows that the station is in range."""
 _BACKOFF_RESET_S: Final = 60.0
-_SUBSTITUTE_RANGE_SHARE: Final = 0.25
 
 
 class StationReturn:
@@ -52,8 +51,6 @@ class StationReturn:
         if self._is_station_proven and links.has_all_replicas:
             return False
         return links.has_farther_relay and not any(
-            self._node_id < neighbour.node_id <= self._plan.replica_count
-            and neighbour.is_landed
-            and neighbour.distance_m < _SUBSTITUTE_RANGE_SHARE * self._plan.radio.range_m
-            for neighbour in links.neighbours
+            self._node_id < node_id <= self._plan.replica_count
+            for node_id in links.list_nearby_relay_ids(self._plan)
         )

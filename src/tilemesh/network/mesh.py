@@ -63,6 +63,8 @@ class Neighbour(NamedTuple):
     """Of this link, in good hops."""
     heard_s: float
     tablet_cost: float
+    is_search_blocked: bool
+    """It should search for contact, but cannot fly."""
 
 
 class Mesh:
@@ -147,6 +149,10 @@ class Mesh:
             self._table.set_relaying(self._node_id, is_relay)
             self._vector.update_routes(now)
             self._advertiser.set_relaying(now, is_relay)
+
+    def set_search_blocked(self, is_blocked: bool) -> None:
+        """Set the `Neighbour.is_search_blocked` that this node's beacons carry."""
+        self._advertiser.is_search_blocked = is_blocked
 
     def handle_frame(
         self, now: float, frame: bytes, distance_m: float, age_s: float
@@ -265,6 +271,7 @@ class Mesh:
                 entry.link_cost / HOP_COST,
                 entry.heard_at,
                 self.estimate_cost_from(entry.node_id, TABLET_ID),
+                entry.is_search_blocked,
             )
             for entry in self._neighbours.list_usable()
         ]

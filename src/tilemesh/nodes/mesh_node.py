@@ -46,6 +46,14 @@ _DECODER: Final = msgspec.msgpack.Decoder(
     )
 )
 _BATCH_CODEC: Final = BatchCodec(_DECODER.type)
+SENSOR_PIXEL_BYTES: Final = 7
+_MARGIN_PIXEL_COUNT: Final = 64 * 48
+"""The roles' memory margins include a buffered sensor frame of this size."""
+
+
+def count_excess_frame_bytes(pixel_count: int) -> int:
+    """Return the part of a buffered sensor frame that the roles' memory margins do not cover."""
+    return SENSOR_PIXEL_BYTES * max(0, pixel_count - _MARGIN_PIXEL_COUNT)
 
 
 class NodeContext:
@@ -90,6 +98,7 @@ class MeshNode(ABC):
         self._context = NodeContext(node_id, plan, platform, now)
         self._mesh = self._context.mesh
         self._malformed_message_count = 0
+        self._available_memory_bytes = plan.memory_bytes
 
     @abstractmethod
     def _handle_message(self, now: float, source: int, message: Message) -> None: ...
@@ -118,7 +127,8 @@ class MeshNode(ABC):
         self._mesh.handle_send_report(now, report)
 
     def handle_sensor_frame(self, now: float, frame: SensorFrame) -> None:
-        platform = self._context.platform
+        platform, frame_bytes = self._context.platform, count_excess_frame_bytes(frame.depth.size)
+        self._available_memory_bytes = self._context.plan.memory_bytes - frame_bytes
         frame = platform.correct_frame(now, frame)
         if (frame.depth > 0).any() and not (platform.localizer and platform.localizer.is_lost):
             self._context.observed_s = now

@@ -20,6 +20,7 @@ from typing import Any, Final
 
 import msgspec
 
+from tilemesh.nodes.mesh_node import SENSOR_PIXEL_BYTES
 from tilemesh.protocol.hardware import Node
 from tilemesh.protocol.radio import RadioEvent, Reception
 from tilemesh.runtime.disk import SqliteDisk
@@ -33,7 +34,6 @@ from tilemesh.runtime.records import Counters, Telemetry
 TELEMETRY_INTERVAL_S: Final = 2.0
 FRAME_OPERATION_COUNT: Final = 5_000
 """Charged for each frame that a node sends or receives."""
-_SENSOR_PIXEL_BYTES: Final = 7
 _MIN_POLL_INTERVAL_S: Final = 0.001
 _START_RETRY_DELAY_S: Final = 1.0
 
@@ -75,7 +75,7 @@ class NodeHost:
             self._drone = resume_drone(mission, node_id, now, is_history_durable, publish_leg)
         self._sensor_s = self._collision_s = math.inf
         self._read_flight_times()
-        self._sensor_bytes = scenario.sensor.width * scenario.sensor.height * _SENSOR_PIXEL_BYTES
+        self._sensor_bytes = scenario.sensor.width * scenario.sensor.height * SENSOR_PIXEL_BYTES
 
         self._has_limits = role != "tablet"
         self._operation_time_s = 1e-6 / plan.compute_mflop_s if self._has_limits else 0.0

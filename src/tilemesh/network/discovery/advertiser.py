@@ -51,7 +51,7 @@ class Advertiser:
     ) -> None:
         self.directory = RelayDirectory()
         self.is_relay = plan.get_role(context.node_id) == "replica"
-        self.is_landed = False
+        self.is_landed = self.is_search_blocked = False
         self._plan, self._platform, self._context = plan, platform, context
         self._neighbours, self._vector = neighbours, vector
         self.update_position()
@@ -155,6 +155,7 @@ class Advertiser:
         context = self._context
         self._counter += 1
         flags = self.is_relay * beacons.IS_RELAY | self.is_landed * beacons.IS_LANDED
+        flags |= self.is_search_blocked * beacons.IS_SEARCH_BLOCKED
         flags |= (self._request_count > 0) * beacons.REQUESTS_ROUTES
         routes = self._vector.pop_changes(self._max_change_count) if self.is_relay else b""
         beacon = Beacon(beacons.encode_position(self._position, self._plan.entrance), [], routes)

@@ -35,6 +35,7 @@ IS_MESSAGE: Final = 0x01
 IS_RELAY: Final = 0x02
 IS_LANDED: Final = 0x04
 REQUESTS_ROUTES: Final = 0x08
+IS_SEARCH_BLOCKED: Final = 0x10
 
 _POSITION: Final = struct.Struct(">3h")
 _POSITION_UNIT_M: Final = 0.125

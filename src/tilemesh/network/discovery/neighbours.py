@@ -55,6 +55,7 @@ class NeighbourEntry:
     position: bytes = b""
     is_relay: bool = False
     is_landed: bool = False
+    is_search_blocked: bool = False
     link_cost: int = HOP_COST
     beacon_at: float = 0.0
     own_position: Vector | None = None
@@ -117,6 +118,7 @@ class NeighbourTable:
             entry.costs = bytearray((UNREACHABLE,)) * self.destination_count
         entry.position, entry.is_relay, entry.beacon_at = beacon.position, is_relay, now
         entry.is_landed = bool(flags & beacons.IS_LANDED)
+        entry.is_search_blocked = bool(flags & beacons.IS_SEARCH_BLOCKED)
         costs, sequences = entry.costs, entry.sequences
         for destination, sequence, cost in beacons.decode_routes(beacon.routes * is_relay):
             if destination >= self.destination_count:

@@ -6,6 +6,7 @@ scout that passes a fallen slab sees only a part of the damage, in sectors that 
 """
 
 from collections import deque
+from collections.abc import Callable
 from typing import Final
 
 import numpy as np
@@ -27,7 +28,7 @@ _MAX_ROUND_COUNT: Final = 2
 _MIN_FRONTIER_CELLS: Final = 6
 _MIN_BAY_CELLS: Final = 2
 _MAX_GAP_SHARE: Final = 0.3
-"""With more, the map has stopped growing because of an outage."""
+"""With more, an outage may be the cause, so the gaps of shards without contact wait."""
 _MIN_REMOVED_CELLS: Final = 12
 """With fewer occupied cells that have become free, a tile is only being refined."""
 _CHANGE_INTERVAL_S: Final = 60.0
@@ -60,9 +61,11 @@ class MapGaps:
         if epoch > self._epochs[index]:
             self._epochs[index], self._round_counts[index] = epoch, 0
 
-    def pop_due_tiles(self, now: float) -> list[int]:
-        """Return the tiles to explore again now."""
-        return self._pop_changed_tiles(now) + self._pop_gap_tiles(now)
+    def pop_due_tiles(
+        self, now: float, has_contact: Callable[[int], bool] = lambda _: True
+    ) -> list[int]:
+        """Return the tiles to explore again now. `has_contact(tile)`: its shard answers."""
+        return self._pop_changed_tiles(now) + self._pop_gap_tiles(now, has_contact)
 
     def _pop_changed_tiles(self, now: float) -> list[int]:
         """Return those around a removed surface, and those below, where its debris lies."""
@@ -77,7 +80,7 @@ class MapGaps:
         self._change_due_s[is_due] = now + _CHANGE_INTERVAL_S
         return list(map(int, np.flatnonzero(is_due.T)))
 
-    def _pop_gap_tiles(self, now: float) -> list[int]:
+    def _pop_gap_tiles(self, now: float, has_contact: Callable[[int], bool]) -> list[int]:
         if now < self._check_s:
             return []
         self._check_s = now + _CHECK_INTERVAL_S
@@ -85,10 +88,12 @@ class MapGaps:
         if self._known_counts[-1] >= _QUIET_GROWTH * self._known_counts[0]:
             return []
         self._check_s, self._known_counts = now + self._round_s, deque([0], _QUIET_CHECK_COUNT)
-        is_gap, is_bay = self._find_gaps() & (self._round_counts < _MAX_ROUND_COUNT)
-        if is_gap.mean() > _MAX_GAP_SHARE:
-            return []
-        is_gap |= is_bay
+        is_gap, is_bay = self._find_gaps()
+        may_be_outage = is_gap.mean() > _MAX_GAP_SHARE
+        is_gap = (is_gap | is_bay) & (self._round_counts < _MAX_ROUND_COUNT)
+        if may_be_outage:
+            for tile in np.flatnonzero(is_gap.T).tolist():
+                is_gap[self._grid.get_tile_index(tile)] = has_contact(tile)
         self._round_counts += is_gap
         return list(map(int, np.flatnonzero(is_gap.T)))
 

@@ -11,16 +11,27 @@ from tilemesh.exploration.navigator import Command, Navigator
 from tilemesh.exploration.pilot import estimate_pilot_bytes
 from tilemesh.exploration.sector_table import SectorTable
 from tilemesh.exploration.trail import TRAIL_BYTES
+from tilemesh.localization.localizer import Localizer
+from tilemesh.model.kernel import ignore_operations
 from tilemesh.nodes.mesh_node import NodeContext
 from tilemesh.nodes.navigation.gossip import Gossiper
 from tilemesh.nodes.navigation.messages import Gossip
 from tilemesh.nodes.priority_region import MIN_TASK_FLIGHT_S, PriorityRegion, TaskState, TaskStatus
 from tilemesh.protocol.hardware import FlightPhase, SensorFrame, TrafficClass
-from tilemesh.protocol.mission import TABLET_ID
+from tilemesh.protocol.mission import TABLET_ID, MissionPlan
 
 _TICK_S: Final = 1.0
 _MAX_UNSAVED_SHARE: Final = 0.45
 """Of the memory. Fixed needs take nearly as much, and caches fill whatever is left."""
+
+
+def estimate_flight_bytes(plan: MissionPlan) -> int:
+    """Return the fixed memory of an exploring drone's navigation and localization in flight."""
+    table, localizer = (
+        SectorTable(plan, ignore_operations),
+        Localizer(plan.grid, plan.floor_levels_m),
+    )
+    return table.nbytes + TRAIL_BYTES + estimate_pilot_bytes(table) + localizer.nbytes
 
 
 class Navigation:
@@ -94,6 +105,7 @@ class Navigation:
             position = platform.get_position()
             self._execute_command(navigator.update(now, position, state, links, is_memory_low))
             self.nbytes = self._count_bytes()
+            mesh.set_search_blocked(navigator.is_search_blocked)
             if navigator.is_relay != self._is_relay:
                 self._is_relay = navigator.is_relay
                 mesh.set_relaying(now, self._is_relay)

@@ -2,11 +2,12 @@
 # mypy: disable-error-code="safe-super"
 
 from contextlib import suppress
-from functools import cached_property
+from functools import cached_property, partial
 from typing import Any, Final
 
 from tilemesh.model.errors import MalformedDataError
 from tilemesh.model.field.views import TileView
+from tilemesh.nodes.feed_messages import STATUS_INTERVAL_S
 from tilemesh.nodes.mesh_node import MeshNode
 from tilemesh.nodes.navigation.map_gaps import MapGaps
 from tilemesh.nodes.navigation.messages import Gossip
@@ -67,7 +68,9 @@ class ExploringScout(_NavigationMixin, Scout):
 
 
 class ExploringReplica(_NavigationMixin, Replica):
-    pass
+    def _awaits_first_frame(self) -> bool:
+        navigator = self._navigation.navigator
+        return bool(navigator and navigator.is_flying and not self._context.platform.localizer)
 
 
 class ExploringTablet(_NavigationMixin, Tablet):
@@ -79,12 +82,16 @@ class ExploringTablet(_NavigationMixin, Tablet):
                 self._record_view(row.tile, self._context.model.decode_view(row.data, row.quality))
 
     def poll(self, now: float) -> None:
-        if tiles := self._gaps.pop_due_tiles(now):
+        if tiles := self._gaps.pop_due_tiles(now, partial(self._has_shard_contact, now)):
             self._regions.add_tasks(now, tiles)
         if now >= self._probe_s and not self._regions.has_tasks:
             self._probe_s = now + _PROBE_INTERVAL_S
             self._regions.add_tasks(now, self._contacts.list_probe_tiles(now)[:1])
         super().poll(now)
+
+    def _has_shard_contact(self, now: float, tile: int) -> bool:
+        contact_s = self._subscriptions[self._context.placement.tile_shards[tile]].contact_s
+        return contact_s is not None and now - contact_s < 2 * STATUS_INTERVAL_S
 
     def _record_view(self, tile: int, view: TileView) -> None:
         self._gaps.record_cells(tile, view.cells)

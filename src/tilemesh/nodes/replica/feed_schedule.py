@@ -3,8 +3,7 @@
 A shard's new geometry waits for a fixed delay, and then travels together. All shards together keep
 only a few seconds of the tablet's radio in flight, so under load tiles coalesce here, where the
 best can still be chosen, and not in the relays' queues.
-The state of each tile is one row of an array, since a shard may have thousands of
-tiles.
+The state of each mapped tile is one row of an array, since a shard may have thousands of tiles.
 """
 
 import bisect
@@ -121,12 +120,14 @@ class Subscription:
     is_resyncing: bool = False
     batches: dict[int, SentBatch] = field(default_factory=dict)
     _grown_s: float = -math.inf
+    _has_row: NDArray[np.bool_] = field(init=False)
+    """By index into `tiles`. Most tiles of a large search box are never mapped."""
     _rows: NDArray[Any] = field(init=False)
     _round_trips: dict[FeedPriority, RoundTripEstimator] = field(init=False)
 
     def __post_init__(self) -> None:
         self.tiles = array("H", self.tiles)
-        self._rows = np.zeros(len(self.tiles), _TILE_ROW)
+        self._has_row, self._rows = np.zeros(len(self.tiles), np.bool_), np.zeros(0, _TILE_ROW)
         self._round_trips = {p: RoundTripEstimator(_SLOW_ROUND_TRIP_S) for p in FeedPriority}
 
     def __contains__(self, tile: int) -> bool:
@@ -138,6 +139,7 @@ class Subscription:
         return (
             _FIXED_BYTES
             + self._rows.nbytes
+            + self._has_row.nbytes
             + 2 * len(self.tiles)
             + batch_bytes
             + _SENT_VIEW_BYTES * self._count_sent_views()
@@ -147,7 +149,8 @@ class Subscription:
         return int(np.count_nonzero(self._rows["is_pending"])) + self._count_sent_views()
 
     def create_status(self, is_connected: bool) -> FeedStatus:
-        gains_m2 = self._rows["gain_m2"]
+        gains_m2, is_outdated = self._rows["gain_m2"], np.zeros_like(self._has_row)
+        is_outdated[self._has_row] = (gains_m2 >= MIN_GAIN_M2) | np.isnan(gains_m2)
         batches = {n: b for n, b in self.batches.items() if b.priority != FeedPriority.REFINEMENT}
         sent_tiles = [old.tile for batch in batches.values() for old in batch.previous_versions]
         return FeedStatus(
@@ -155,7 +158,7 @@ class Subscription:
             self.epoch,
             is_connected,
             self.count_pending_tiles(),
-            _encode_mask((gains_m2 >= MIN_GAIN_M2) | np.isnan(gains_m2)),
+            _encode_mask(is_outdated),
             tuple(batches),
             _encode_mask(np.isin(self.tiles, sent_tiles)),
         )
@@ -192,6 +195,8 @@ class Subscription:
         self._grown_s = now if gain_m2 >= _SMALL_GAIN_M2 else self._grown_s
 
     def record_version(self, now: float, tile: int, version: int) -> None:
+        if not (version or self._has_row[bisect.bisect_left(self.tiles, tile)]):
+            return
         row, held = self._get_row(tile), self.get_sent_version(tile)
         if row["gain_m2"] < MIN_GAIN_M2:
             row["changed_s"] = now
@@ -279,7 +284,15 @@ class Subscription:
         return self._round_trips[priority].get_timeout_s(min_timeout_s, _MAX_TIMEOUT_S)
 
     def _get_row(self, tile: int) -> Any:
-        return self._rows[bisect.bisect_left(self.tiles, tile)]
+        """Create the row if it is missing, which invalidates all rows returned earlier."""
+        index = bisect.bisect_left(self.tiles, tile)
+        row_index = np.count_nonzero(self._has_row[:index])
+        if not self._has_row[index]:
+            self._has_row[index] = True
+            offset, data = row_index * _TILE_ROW.itemsize, self._rows.view(np.uint8)
+            parts = data[:offset], np.zeros(_TILE_ROW.itemsize, np.uint8), data[offset:]
+            self._rows = np.concatenate(parts).view(_TILE_ROW)
+        return self._rows[row_index]
 
     def _list_tiles(self, mask: NDArray[np.bool_], keys: NDArray[Any] | None = None) -> list[int]:
         """Return the first tiles of `mask` by `keys`, by default the oldest change first."""
@@ -287,7 +300,8 @@ class Subscription:
         if not len(indices):
             return []
         order = (self._rows["changed_s"] if keys is None else keys)[indices].argsort(kind="stable")
-        return [self.tiles[index] for index in indices[order[:_MAX_TILES_PER_CALL]].tolist()]
+        indices = np.flatnonzero(self._has_row)[indices[order[:_MAX_TILES_PER_CALL]]]
+        return [self.tiles[index] for index in indices.tolist()]
 
     def _has_room(self, priority: FeedPriority) -> bool:
         """A priority region covers few shards, so each of them gets a larger window."""

@@ -9,7 +9,7 @@ from tilemesh.nodes.replica.conflicts import answer_conflict_query
 from tilemesh.nodes.replica.coverage import CoverageServer
 from tilemesh.nodes.replica.feed import Feed
 from tilemesh.nodes.revalidation_messages import ConflictQuery
-from tilemesh.protocol.hardware import Platform
+from tilemesh.protocol.hardware import Platform, SensorFrame
 from tilemesh.protocol.messages import Message, ReadRequest
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.replication.service import ReplicationService
@@ -54,6 +54,13 @@ class Replica(MeshNode):
             self._coverage.record_request(now, source, message)
         self._enforce_memory_limit()  # One frame can hold dozens of messages.
 
+    def _handle_corrected_frame(self, now: float, frame: SensorFrame) -> None:
+        self._enforce_memory_limit()
+
+    def _awaits_first_frame(self) -> bool:
+        """Return whether the caches must stay empty for a sensor frame of unknown size."""
+        return False
+
     def poll(self, now: float) -> None:
         self._mesh.poll(now)
         self._service.poll(now)
@@ -67,10 +74,11 @@ class Replica(MeshNode):
 
     def _enforce_memory_limit(self) -> None:
         """Shrink the tile caches, then the queues."""
-        limit_bytes = self._context.plan.memory_bytes - _MEMORY_MARGIN_BYTES
+        limit_bytes = self._available_memory_bytes - _MEMORY_MARGIN_BYTES
         free_bytes = limit_bytes - self.get_memory_bytes()
-        self._service.resize_caches(free_bytes)
-        if free_bytes < 0:
+        growth_bytes = -limit_bytes if self._awaits_first_frame() else free_bytes
+        self._service.resize_caches(growth_bytes)
+        if growth_bytes < 0:
             free_bytes = limit_bytes - self.get_memory_bytes()
         queue_bytes = free_bytes + self._service.cache_bytes + _QUEUE_MARGIN_BYTES
         self._mesh.limit_growth(queue_bytes)

@@ -85,7 +85,7 @@ class Scout(MeshNode):
 
     def _enforce_memory_limit(self, now: float) -> None:
         """Free memory in the order of what it costs the map. Geometry is shed last."""
-        limit_bytes = self._context.plan.memory_bytes - _MEMORY_MARGIN_BYTES
+        limit_bytes = self._available_memory_bytes - _MEMORY_MARGIN_BYTES
         if not self._is_attached:
             limit_bytes -= _RETURN_RESERVE_BYTES
         evidence = self._evidence

@@ -13,6 +13,7 @@ from tilemesh.world.radio.transceiver.state import (
     BURST_FRAMES,
     DEMAND_MEMORY,
     MAX_SESSION_ATTEMPT_COUNT,
+    SENSE_S,
     SESSION_CHANNEL_COUNT,
     Transceivers,
 )
@@ -40,7 +41,9 @@ def extend_session(
 def continue_session(channel: Channel, units: Transceivers, node: int, now: float) -> float:
     """Listen or send in the session, and return when to do so next; or end it and return `now`."""
     state, radio, frame_s = units.states[node], channel.radios[node], channel.frame_time_s
-    peer_id, silence_s = state.session_peer - 1, units.tuning.session_silence * frame_s
+    # The sender's turnaround time does not shrink with the frame time.
+    silence_s = max(units.tuning.session_silence * frame_s, 2 * SENSE_S)
+    peer_id = state.session_peer - 1
     peer = units.peers[node, peer_id]
     # Relays have the lowest ids, and near ones consecutive ids, so neighbours rarely share one.
     count = min(len(channel.carrier_counts), MAX_CHANNEL_COUNT)
