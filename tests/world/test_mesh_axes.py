@@ -74,3 +74,9 @@ def test_declared_axis_is_checked_against_the_geometry(tmp_path):
     assert "building.up_axis" in building.warnings[0]
     tower = write_mesh(tmp_path / "tower.glb", create_storeys(*[2.6] * 8), up_axis="y")
     assert load_mesh(tower).warnings == ()
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="300 units pass for 3 m")
+def test_hall_in_inches_is_refused(tmp_path):
+    with pytest.raises(ScenarioError, match=r"set building\.scale"):
+        load_mesh(write_mesh(tmp_path / "hall.obj", create_storeys(7.6), 0.0254), up_axis="z")

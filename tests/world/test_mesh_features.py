@@ -8,6 +8,7 @@ from tests.world.test_mesh_formats import (
     OBJ_TEXT,
     ORANGE,
     TRIANGLE,
+    WALL_WITH_DOORWAY,
     encode_collada,
     encode_glb,
     encode_obj,
@@ -118,3 +119,10 @@ def test_symbolic_link_gives_the_format_of_a_target_without_a_suffix(tmp_path):
     path = write_mesh(tmp_path / "house.obj", create_house())
     path.symlink_to(path.rename(tmp_path / "9f3ab1"))
     assert create_world(path).building.floor_levels_m == (0, 3)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only planar fans are corrected")
+def test_non_planar_polygon_keeps_its_doorway_open(tmp_path):
+    points = [(x, 0.1 * (index % 2), z) for index, (x, _, z) in enumerate(WALL_WITH_DOORWAY)]
+    mesh = read_content(tmp_path / "site.obj", encode_obj(points))
+    assert measure_area(mesh) == pytest.approx(13, abs=0.5)

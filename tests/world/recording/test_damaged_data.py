@@ -44,12 +44,16 @@ def test_overwritten_pixels_get_a_warning(tmp_path):
     assert open_world({"path": str(path)}).building.warnings
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a jump along a tunnel has no conflict"
-)
 def test_frames_after_a_pose_jump_along_a_tunnel_are_skipped(tmp_path):
     capture = render_capture(LAP.positions, LAP.rotations, np.array([[-50, 0, 0], [50, 6, 3]]))
     capture.depths_m[capture.depths_m > 6] = 0
     positions = capture.positions + np.outer(np.arange(60) >= 45, (5, 0, 0))
     world = open_world(write_tum(tmp_path, replace(capture, positions=positions)))
     assert len(world.recording.frames) == 45
+
+
+def test_jump_that_the_depth_confirms_is_kept(tmp_path):
+    capture = replace(LAP.select_frames(np.r_[:25, 45:60]), times_s=LAP.times_s[:40])
+    world = open_world(write_tum(tmp_path, capture))
+    assert len(world.recording.frames) == 40
+    assert "poses jump 1 times" in world.building.warnings[0]

@@ -125,6 +125,26 @@ def measure_revisit_conflict(frames: RecordedFrames, warnings: list[str]) -> flo
 def _is_consistent(
     frames: RecordedFrames, segment: IndexArray, kept: IndexArray, max_speed_m_s: float
 ) -> bool:
+    gaps = np.minimum(np.abs(kept - segment[0]), np.abs(kept - segment[-1]))
+    neighbor = kept[gaps.argmin()]
+    end = segment[0] if neighbor < segment[0] else segment[-1]
+    distance_m = np.linalg.norm(frames.positions[end] - frames.positions[neighbor])
+    interval_s = abs(frames.times_s[end] - frames.times_s[neighbor])
+    is_reachable = bool(distance_m <= _MIN_JUMP_M + max_speed_m_s * interval_s)
+    share = _measure_segment_conflict(frames, segment, kept)
+    if is_reachable or not share < _LOST_CONFLICT_SHARE:
+        return is_reachable and not share >= _LOST_CONFLICT_SHARE
+    # Along a tunnel, the depth agrees with and without the jump, and so does not confirm it.
+    positions = frames.positions.copy()
+    positions[segment] -= frames.positions[end] - frames.positions[neighbor]
+    share = _measure_segment_conflict(frames.replace_fields(position=positions), segment, kept)
+    return not share < MAX_CONFLICT_SHARE
+
+
+def _measure_segment_conflict(
+    frames: RecordedFrames, segment: IndexArray, kept: IndexArray
+) -> float:
+    """Return the median conflict between `segment` and `kept`; NaN if they do not overlap."""
     shares = []
     for index in segment[sample_indices(len(segment), 8)]:
         probe = _load_probe(frames, index)
@@ -133,14 +153,7 @@ def _is_consistent(
         nearest = viewers[np.argsort(np.abs(viewers - index))[:5]]
         if conflicts := _list_conflicts(frames, probe, nearest):
             shares.append(np.median(conflicts))
-    gaps = np.minimum(np.abs(kept - segment[0]), np.abs(kept - segment[-1]))
-    neighbor = kept[gaps.argmin()]
-    end = segment[0] if neighbor < segment[0] else segment[-1]
-    distance_m = np.linalg.norm(frames.positions[end] - frames.positions[neighbor])
-    interval_s = abs(frames.times_s[end] - frames.times_s[neighbor])
-    if shares:
-        return bool(np.median(shares) < _LOST_CONFLICT_SHARE)
-    return bool(distance_m <= _MIN_JUMP_M + max_speed_m_s * interval_s)
+    return float(np.median(shares)) if shares else np.nan
 
 
 def _load_probe(frames: RecordedFrames, index: int) -> _Probe:
