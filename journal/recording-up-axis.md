@@ -8,6 +8,8 @@
 
 **Options not taken.** Always trusting REP 103 would turn y-up motion capture on its side. Surface normals cannot decide, since a box-shaped room has planes along all three axes. The turn axis alone would refute z for a camera that only pitches, so z is refuted only with travel along it. The name `earth` alone is not enough, since it may be a level root.
 
+**A wrong guess.** At first the image rows and the turn axis together overruled a level body. That turned 1 of 40 random mounts and flights: a rolled camera that only pitched. Without travel along z, that case is now refused.
+
 **Cost.** The eight earlier generated bags give the same points, in 1.9 to 3.9 s before and 2.0 to 3.8 s after. A run of an earlier release is scored by trying each axis until its grid and stations match; a portrait run of the third release was scored that way.
 
 **Left.** A rolled camera that never turns, in a format that declares nothing, gives no clue.

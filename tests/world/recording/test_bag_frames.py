@@ -71,6 +71,15 @@ def test_bag_that_turns_about_y_overrules_its_declaration_with_a_warning(tmp_pat
     assert "building.up_axis" in assert_has_poses(tmp_path, writer, capture).building.warnings[0]
 
 
+def test_portrait_camera_that_only_pitches_needs_the_up_axis(tmp_path):
+    bodies = Rotation.from_euler("y", 0.25 * np.sin(np.arange(40) / 2)[:, None])
+    positions = create_flight(IDENTITY)[0].positions
+    capture = render_capture(positions, bodies * PORTRAIT * OPTICAL_AXES)
+    writer = add_body(create_writer(capture), capture, bodies, PORTRAIT)
+    with pytest.raises(ScenarioError, match=r"set building\.up_axis"):
+        open_world({"path": str(writer.write_bag(tmp_path))})
+
+
 def test_portrait_camera_without_a_declaration_needs_the_up_axis(tmp_path):
     with pytest.raises(ScenarioError, match=r"set building\.up_axis"):
         open_world(write_tum(tmp_path, create_flight(PORTRAIT)[0]))

@@ -87,8 +87,10 @@ def _infer_up_axis(frames: RecordedFrames, declared_axis: str | None) -> str:
     has_level_body = any(source.has_level_body for source in frames.sources)
     axis = _infer_axis_from_image_rows(frames, declared_axis == "z")
     is_confirmed = axis is not None and axis[-1] == turn_axis and is_refuted("z")
-    if declared_axis and has_level_body and not is_z_refuted and not is_confirmed:
-        return declared_axis
+    if declared_axis and has_level_body and not is_z_refuted:
+        if not is_confirmed:
+            return declared_axis
+        axis = None  # A rolled camera that pitches, or a level one that turns in a y-up world.
     if declared_axis not in (None, axis) and not _find_first_camera_axis(frames):
         if declared_axis and turn_axis == "z" and is_refuted("x") and axis != "z":
             return declared_axis
