@@ -59,7 +59,9 @@ class CorrectedPlatform:
                 self.charge_operations,
             )
         was_correcting = self.localizer.is_correcting
-        frame = self.localizer.correct_frame(now, frame)
+        current_position = self._platform.get_position()
+        is_valid = self._is_valid_position(current_position)
+        frame = self.localizer.correct_frame(now, frame, current_position if is_valid else None)
         if self._waypoint and (was_correcting or self.localizer.is_correcting):
             self.set_waypoint(*self._waypoint)
         return frame

@@ -1,40 +1,98 @@
-"""Finds steps of the odometry that the drone cannot have flown."""
+"""Finds steps of the odometry that the drone has not flown.
+
+A step above the speed limit is only suspect: frames can be late, and the flight controller sets the
+speed. The depth image decides, or else the next step.
+"""
 
 import math
 from collections import deque
+from collections.abc import Callable
 from typing import Final
 
 import numpy as np
 
 from tilemesh.localization.planes import Doubles
+from tilemesh.protocol.geometry import Vector
+from tilemesh.protocol.hardware import SensorFrame
 
 _WINDOW_FRAME_COUNT: Final = 16
 _MARGIN_M: Final = 0.2
 _NOISE_FACTOR: Final = 3
+_MAX_LEARNED_SPEED_M_S: Final = 5.0
+"""Keeps a diverging odometry from raising the speed limit without bound."""
 
 
 class JumpDetector:
-    def __init__(self, speed_m_s: float) -> None:
-        self._speed_m_s = speed_m_s
-        self._position = self._step = self._jump = np.zeros(3)
+    def __init__(
+        self, speed_m_s: float, verify_jump: Callable[[SensorFrame, Doubles], bool | None]
+    ) -> None:
+        """`verify_jump` returns whether a frame's depths confirm a jump, or None if undecided."""
+        self._speed_m_s, self._verify_jump = speed_m_s, verify_jump
+        self._position = self._step = self._jump = self._total_jump = np.zeros(3)
+        self._rotation = np.zeros((3, 3))
         self._frame_s, self._interval_s = -math.inf, math.inf
+        self._lag_m = 0.0
+        """The distance that the drone had flown between the last frame's exposure and delivery."""
         self._excesses_m: deque[float] = deque([math.inf], _WINDOW_FRAME_COUNT)
+        self.pending_jump: Doubles | None = None
+        """A suspected jump that the next frame decides. Until then the pose is unknown."""
 
-    def measure_jump(self, now: float, position: Doubles) -> Doubles | None:
-        """Return the unexpected part of a step that is far above the speed limit and the noise."""
-        interval_s, step = now - self._frame_s, position - self._position
-        # A frame that was delivered late shortens the next interval.
-        reach_m = self._speed_m_s * max(interval_s, self._interval_s)
-        excess_m = max(0.0, math.hypot(*step.tolist()) - reach_m)
-        is_jump = excess_m > _MARGIN_M + _NOISE_FACTOR * max(self._excesses_m)
-        # A jump raises the noise threshold, which would hide the jump back.
-        is_return = math.hypot(*(step - self._step + self._jump).tolist()) < excess_m - _MARGIN_M
-        jump = step - self._step if is_jump or is_return else None
-        if jump is None:
-            self._step = step
-        else:
-            self._jump = np.zeros(3) if is_return else jump
-        self._excesses_m.append(excess_m)
-        self._position = position.copy()
+    def measure_jump(
+        self, now: float, frame: SensorFrame, current_position: Vector | None
+    ) -> Doubles | None:
+        """Return what to subtract from the odometry, whose position at `now` is also given."""
+        position = np.array(frame.position, float)
+        is_repeated = (position == self._position).all() and (
+            frame.rotation == self._rotation
+        ).all()
+        if is_repeated and self.pending_jump is None:
+            return None  # The next step may span all repetitions.
+        # A stopped clock measures no interval, and a late frame shortens the next one.
+        interval_s = now - self._frame_s or self._interval_s
+        jump = self._classify_step(
+            frame, position - self._position, max(interval_s, self._interval_s)
+        )
+        if jump is not None:
+            self._total_jump = self._total_jump + jump
+        if current_position is not None:  # It may or may not share the frames' jumps.
+            positions = position, position - self._total_jump
+            self._lag_m = min(math.dist(current_position, p) for p in positions)
+        self._position, self._rotation = position, frame.rotation.copy()
         self._frame_s, self._interval_s = now, interval_s
         return jump
+
+    def _classify_step(
+        self, frame: SensorFrame, step: Doubles, interval_s: float
+    ) -> Doubles | None:
+        pending_jump, self.pending_jump = self.pending_jump, None
+        is_late = pending_jump is None and self._lag_m > _MARGIN_M
+        distance_m = math.hypot(*step.tolist()) - self._lag_m * is_late
+        excess_m = max(0.0, distance_m - self._speed_m_s * interval_s)
+        is_suspect = excess_m > _MARGIN_M + _NOISE_FACTOR * max(self._excesses_m)
+        self._excesses_m.append(excess_m)
+        jump = step - self._step
+        # A jump raises the noise threshold, which would hide the jump back.
+        last_jump = self._jump if pending_jump is None else pending_jump
+        if math.hypot(*(jump + last_jump).tolist()) < excess_m - _MARGIN_M and last_jump.any():
+            if pending_jump is not None:
+                return None
+            if self._verify_jump(frame, jump) is not False:
+                self._jump = np.zeros(3)
+                return jump
+        elif pending_jump is not None:
+            is_jump = self._verify_jump(frame, pending_jump)
+            is_sustained = excess_m > max(_MARGIN_M, self._excesses_m[-2] / _NOISE_FACTOR)
+            if is_jump or (is_jump is None and not is_sustained):
+                self._step, self._jump = step, pending_jump
+                return pending_jump
+        elif is_suspect and (is_jump := self._verify_jump(frame, jump)) is not False:
+            if is_jump:
+                self._jump = jump
+                return jump
+            self.pending_jump = jump
+            return None
+        if excess_m > _MARGIN_M and math.hypot(*jump.tolist()) < _MARGIN_M:  # A steady velocity.
+            speed_m_s = min(distance_m / interval_s, _MAX_LEARNED_SPEED_M_S)
+            self._speed_m_s = max(self._speed_m_s, speed_m_s)
+        self._step = step
+        return None

@@ -23,7 +23,7 @@ from tilemesh.localization.pose_filter import JITTER, STATE_SIZE, YAW, YAW_RATE
 from tilemesh.model.field.layout import DIRECTION_COUNT
 from tilemesh.model.field.views import TileView
 from tilemesh.model.kernel import ChargeOperations, Records, ignore_operations
-from tilemesh.protocol.geometry import TileGrid, compute_yaw_rotation
+from tilemesh.protocol.geometry import TileGrid, Vector, compute_yaw_rotation
 from tilemesh.protocol.hardware import SensorFrame
 from tilemesh.protocol.messages import Quality
 
@@ -98,8 +98,8 @@ class Localizer:
         self._landmarks = np.zeros(STATE_SIZE, landmarks.LANDMARK_DTYPE)
         self._slopes = np.zeros((2, 3))
         self._drift = drift_estimator.DriftEstimator()
-        self._jump_detector = JumpDetector(speed_m_s)
         self._motion_check = MotionCheck(charge_operations)
+        self._jump_detector = JumpDetector(speed_m_s, self._motion_check.verify_jump)
         self._points, self._point_count = np.zeros(_POINT_CAPACITY, consistency.POINT_DTYPE), 0
         self._is_tile_used = np.zeros(grid.tile_count, bool)
         self._conflict_scores = [0] * DIRECTION_COUNT
@@ -158,9 +158,18 @@ class Localizer:
             "shift_count": self.shift_count,
         }
 
-    def correct_frame(self, now: float, frame: SensorFrame) -> SensorFrame:
-        """Register `frame`, and return it with the corrected pose."""
-        if (jump := self._jump_detector.measure_jump(now, frame.position)) is not None:
+    def correct_frame(
+        self, now: float, frame: SensorFrame, current_position: Vector | None = None
+    ) -> SensorFrame:
+        """Register `frame`, and return it with the corrected pose, or else without readings.
+
+        `current_position` is the odometry's at `now`, which is ahead of a late frame's.
+        """
+        jump = self._jump_detector.measure_jump(now, frame, current_position)
+        if (pending_jump := self._jump_detector.pending_jump) is not None:
+            position = frame.position + self.correction_m - pending_jump
+            return replace(frame, depth=np.zeros_like(frame.depth), position=position)
+        if jump is not None:
             self._state[:3] -= jump
             self._covariance[:3, :3] += _JUMP_SIGMA_M**2 * np.eye(3)
             self._has_jumped = self.is_correcting = True

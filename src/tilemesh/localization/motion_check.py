@@ -89,6 +89,27 @@ class MotionCheck:
         self._times_s.append(now)
         return trusted_s
 
+    def verify_jump(self, frame: SensorFrame, jump: Doubles) -> bool | None:
+        """Return whether `frame` fits the earlier ones better without `jump`, or None if unclear.
+
+        Only points that are in view from both positions count, since a shorter step overlaps more.
+        """
+        self._charge_operations(2 * _COMPARE_OPERATIONS)
+        offsets = self._offsets.reshape(-1, 3) - (frame.position - self._position)
+        points = np.stack([offsets, offsets + jump]) @ compute_projections(frame)[1].T
+        points = points[:, (points[..., 2] > 0).all(axis=0)]
+        pixels = np.rint(points[..., 1::-1] / points[..., 2:])
+        is_visible = ((pixels >= 0) & (pixels < frame.depth.shape)).all(axis=(0, 2))
+        rows, columns = np.moveaxis(pixels[:, is_visible].astype(int), 2, 0)
+        depths_m = points[:, is_visible, 2]
+        tolerances_m = _TOLERANCE_FACTOR * self.noise[0] + _TOLERANCE_SHARE * depths_m
+        fits = np.abs(frame.depth[rows, columns] - depths_m) < tolerances_m
+        flown_count, jump_count = (fits & ~fits[::-1]).sum(axis=1).tolist()
+        min_count, max_count = sorted((flown_count, jump_count))
+        if max_count < _MIN_CONFLICT_COUNT + _NOISE_FACTOR * min_count:
+            return None
+        return bool(jump_count > flown_count)
+
     def _find_contradicting_frame(self, image: _Image) -> int | None:
         self._charge_operations(_COMPARE_OPERATIONS)
         counts = _compare_offsets(self._offsets, np.zeros(4), image)
