@@ -22,17 +22,22 @@ stayed behind for good.
 | A starting host takes the others' time, and a started one only skips forward | Chosen |
 
 **Fix.** Every message between hosts carries a clock reading (`runtime/deployment/shared_clock.py`). A reading is never ahead of
-its sender, so taking the maximum cannot run away. A host that starts after second 0 first waits up to 2 s for a reading, and
-never starts below the last time in its own nodes' telemetry.
+its sender, so taking the maximum cannot run away. A host first waits up to 2 s for a reading, unless its launch is within
+10 s, and never starts below the last time in its own nodes' telemetry.
 
 Two wrong steps: the air's host at first took its own reply for another host's reading, and so never waited. And a lower bound
 of the last record plus the telemetry interval made all hosts skip 1.4 s after a quick restart.
+
+An independent test found a third: a host whose clock was before the launch did not wait, so a replaced tablet booted at second 0
+and used marker ids again.
 
 **Cost.** About 11 bytes in each message between hosts, and none on the radio. A host that restarts while no other answers starts
 2 s later. The protocol between hosts changed, so all need the same release, as before.
 
 **What remains.** A host with a fast clock that starts while no other answers makes the others skip forward when they meet. That
-costs mission time, as a pause of all hosts would. Drivers of real hardware supply their own time since launch.
+costs mission time, as a pause of all hosts would, and it happens even after the clock is corrected, since the host's records then lie
+in the future. We kept that: letting the others stay behind could date new evidence before stored evidence. A host whose clock is
+past the mission's end still refuses to start. Drivers of real hardware supply their own time since launch.
 
 **Test.** `tests/runtime/test_clock_offsets.py`, with offsets of 240 s in both directions. Its cases of a wrong clock and of a sleep
 failed before the fix, and the case of a restart failed on the first wrong step. The two first cases pass on real processes.

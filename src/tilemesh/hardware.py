@@ -4,6 +4,7 @@ import secrets
 from abc import ABC, abstractmethod
 from contextlib import ExitStack, closing
 from pathlib import Path
+from typing import Final
 
 import msgspec
 
@@ -74,6 +75,9 @@ __all__ = [
     "run_node",
 ]
 
+_MIN_CLOCK_STEP_S: Final = 2.0
+"""A driver's time that advances by more than this at once has been corrected."""
+
 
 class Hardware(ABC):
     """One drone's devices. Positions are estimates, in the mission's metres with z up."""
@@ -131,14 +135,18 @@ class _HardwarePlatform(NodePlatform):
     ) -> None:
         self._hardware, self._readings = hardware, readings
         super().__init__(name, secrets.token_hex(), disk, self.get_position(), 0.0)
-        self.time_offset_s = max(0.0, min_time_s - hardware.get_time()) if min_time_s else 0.0
+        self._driver_s = hardware.get_time()
+        self.time_offset_s = max(0.0, min_time_s - self._driver_s) if min_time_s else 0.0
         """Makes up for a clock that a restart has set back."""
 
     def get_time(self) -> float:
         return float(self._hardware.get_time() + self.time_offset_s)
 
     def update_time(self) -> float:
-        self.now = max(self.now, self.get_time())
+        previous_s, self._driver_s = self._driver_s, self._hardware.get_time()
+        if (step_s := self._driver_s - previous_s) > _MIN_CLOCK_STEP_S:
+            self.time_offset_s = max(0.0, self.time_offset_s - step_s)
+        self.now = max(self.now, float(self._driver_s + self.time_offset_s))
         return self.now
 
     def get_position(self) -> Vector:

@@ -10,7 +10,12 @@ import pytest
 from testbed.browser import TIMEOUT_S, is_serving, wait_until
 from tests.nodes.swarm import Swarm
 from tilemesh.protocol.mission import TABLET_ID
-from tilemesh.viewer.annotations import DATABASE_NAME, AnnotationStore, DeletedMarkerError
+from tilemesh.viewer.annotations import (
+    DATABASE_NAME,
+    AnnotationStore,
+    DeletedMarkerError,
+    UnknownMarkerError,
+)
 from tilemesh.viewer.endpoint import create_endpoint
 from tilemesh.viewer.server import create_viewer_hook
 
@@ -108,7 +113,8 @@ def test_requests_from_before_a_wipe_change_no_other_marker_and_add_none(swarm):
     swarm.wait_for_copies()
     swarm.replace_tablet_disk()
     victim = swarm.add_marker("victim")
-    swarm.store.delete_marker(note.id, note.revision)
+    with pytest.raises(UnknownMarkerError):
+        swarm.store.delete_marker(note.id, note.revision)
     retries = [swarm.add_marker("note", "a"), swarm.add_marker("mistake", "b")]
     swarm.exchange_until(lambda: swarm.store.read_markers() == [note, victim])
     with pytest.raises(DeletedMarkerError):

@@ -55,6 +55,10 @@ class DeletedMarkerError(Exception):
     """The marker that an idempotency key added has been deleted."""
 
 
+class UnknownMarkerError(Exception):
+    """An id from before the tablet's restart has no record, which the swarm may still hold."""
+
+
 @dataclass(frozen=True)
 class PriorityRegion:
     floor: int
@@ -163,6 +167,10 @@ class AnnotationStore:
                         raise RevisionConflictError(marker, revision)
                     _write_revision(content, key, marker, changes)
                     return True
+            if marker_id <= content.settings.min_revision:
+                raise UnknownMarkerError(
+                    f"the tablet has restarted, and no drone has returned marker {marker_id} yet"
+                )
         return False
 
 

@@ -16,7 +16,11 @@ from fastapi.responses import JSONResponse
 from fastapi.staticfiles import StaticFiles
 
 from tilemesh.viewer.access import AccessMiddleware
-from tilemesh.viewer.annotations import DeletedMarkerError, RevisionConflictError
+from tilemesh.viewer.annotations import (
+    DeletedMarkerError,
+    RevisionConflictError,
+    UnknownMarkerError,
+)
 from tilemesh.viewer.api import (
     annotations,
     downloads,
@@ -66,6 +70,10 @@ def create_app(tablet_map: TabletMap, endpoint: Endpoint, clock: LiveClock | Non
     @app.exception_handler(RevisionConflictError)
     def describe_conflict(_: Request, error: RevisionConflictError) -> JSONResponse:
         return JSONResponse({"detail": str(error), **dataclasses.asdict(error.marker)}, 409)
+
+    @app.exception_handler(UnknownMarkerError)
+    def describe_unknown_marker(_: Request, error: UnknownMarkerError) -> JSONResponse:
+        return JSONResponse({"detail": str(error)}, 503)
 
     @app.exception_handler(DeletedMarkerError)
     def describe_deletion(_: Request, error: DeletedMarkerError) -> JSONResponse:

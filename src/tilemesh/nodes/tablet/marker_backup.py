@@ -122,9 +122,11 @@ class MarkerBackup:
     def _send_request(self, now: float, node_id: int, holder: _Holder) -> None:
         missing = (r for key, r in self._records.items() if r != holder.records.get(key))
         page = take_page(missing) if holder.after_key is None else ()
-        if page or holder.after_key is not None:
+        # A holder with a new disk has nothing to announce, and answers only a request.
+        is_silent = now - holder.confirmed_s > 2 * SUMMARY_INTERVAL_S
+        if page or is_silent or holder.after_key is not None:
             holder.sent_records = {record.key: record for record in page}
-            is_failing = page and now - holder.progress_s > _HOLDER_TIMEOUT_S
+            is_failing = holder.after_key is None and now - holder.progress_s > _HOLDER_TIMEOUT_S
             holder.request_s = now + (SUMMARY_INTERVAL_S if is_failing else _RETRY_INTERVAL_S)
             request, traffic_class = MarkerRequest(page, holder.after_key), TrafficClass.REPLICATION
             self._context.send_message(now, node_id, request, traffic_class, key="markers")

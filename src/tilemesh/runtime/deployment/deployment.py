@@ -118,7 +118,10 @@ def read_config(path: Path) -> tuple[NodeConfig, RunDirectory]:
     late_s = time.time() - config.start_unix_s
     late_s -= (scenario.duration_s + scenario.drain_s) / config.speed
     if late_s > 0:
-        raise ScenarioError(f"{path}: the mission ended {late_s:.0f} s ago; plan a new one")
+        raise ScenarioError(
+            f"{path}: the mission ended {late_s:.0f} s ago by this host's clock; "
+            "correct that, or plan a new one"
+        )
     return config, directory
 
 

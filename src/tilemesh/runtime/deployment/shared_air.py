@@ -44,7 +44,7 @@ _PROBE_COUNT: Final = 16
 """Ports per round: the lowest half of this always, and the others in turn."""
 _JOIN_TIMEOUT_S: Final = 10.0
 _CLOCK_TIMEOUT_S: Final = 2.0
-"""Wall seconds for which a host that starts after second 0 waits for another host's time."""
+"""Wall seconds for which a starting host waits for another host's time."""
 _ACCEPT_COUNT: Final = 16
 _LOGGER: Final = logging.getLogger(__name__)
 
@@ -117,8 +117,8 @@ class SharedAir:
     def synchronize_clock(self, has_other_hosts: bool = True) -> None:
         """Call this before any node starts, while the mission time may still decrease."""
         deadline_s = time.monotonic() + _CLOCK_TIMEOUT_S * has_other_hosts
-        while not self._shared_clock.is_synchronized and self._clock.get_time() > 0:
-            if time.monotonic() > deadline_s:
+        while not self._shared_clock.is_synchronized and time.monotonic() < deadline_s:
+            if -_JOIN_TIMEOUT_S < self._clock.get_lag(0.0) <= 0:  # The launch is imminent.
                 break
             self.advance(0.0)
             wait_for_input(())

@@ -1,0 +1,101 @@
+"""Markers and mission time across replaced disks and wrong clocks."""
+
+from contextlib import closing
+
+import pytest
+
+from tests.cli.test_driver_readings import ScriptedDriver, directory  # noqa: F401
+from tests.runtime.fakes import create_hosts, create_options, create_world, wait_until
+from tests.runtime.test_clock_offsets import advance_system_clock, are_ports_free
+from tests.runtime.test_shared_air import Hosts
+from tests.viewer.test_marker_copies import MarkerSwarm, serve_tablet
+from tilemesh.hardware import run_node
+from tilemesh.runtime.deployment.deployment import plan_deployment, read_config
+from tilemesh.runtime.deployment.shared_clock import SharedClock
+from tilemesh.runtime.processes.clock import WallClock
+from tilemesh.scenario.errors import ScenarioError
+
+
+def mark_known_bug(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+def test_markers_outlast_replicas_that_are_wiped_one_by_one(tmp_path):
+    with closing(MarkerSwarm(tmp_path / "run", "swarm.replicas=3")) as swarm:
+        marker = swarm.add_marker("trapped")
+        swarm.wait_for_copies()
+        swarm.exchange_for(20)
+        for node_id in (1, 2, 3):
+            swarm.restart_node(node_id, wipes_disk=True)
+            swarm.exchange_for(45)
+        swarm.replace_tablet_disk()
+        swarm.exchange_for(30)
+        assert swarm.store.read_markers() == [marker]
+
+
+@mark_known_bug("min_time_s from a boot with a fast clock moves every other host forward")
+def test_records_of_a_boot_with_a_fast_clock_do_not_move_the_running_hosts():
+    running, restarted = SharedClock(WallClock(1.0), 0.0), SharedClock(WallClock(1.0), 3000.0)
+    running.has_started = True
+    restarted.apply_reading(running.get_reading())
+    restarted.has_started = True
+    running.apply_reading(restarted.get_reading())
+    assert running.get_reading().mission_s < 1500
+
+
+def test_tablet_runs_to_the_end_after_its_reset_clock_is_corrected(directory):  # noqa: F811
+    class CrashingDriver(ScriptedDriver):
+        def receive_frame(self, timeout_s):
+            if self.t > 6:
+                raise KeyboardInterrupt
+            return super().receive_frame(timeout_s)
+
+    class ResetClockDriver(ScriptedDriver):
+        def get_time(self):
+            return self.t - 6.5 if self.t < 7 else self.t
+
+    with pytest.raises(KeyboardInterrupt):
+        run_node(directory.path, "tablet", CrashingDriver())
+    run_node(directory.path, "tablet", driver := ResetClockDriver(t=6.5))
+    assert driver.t >= 10
+
+
+def test_replacement_with_a_slow_clock_boots_at_the_time_of_the_others(tmp_path):
+    """The tablet reserves its marker ids by the mission time of its boot."""
+    with closing(Hosts(tmp_path)) as hosts:
+        for index in range(3):
+            hosts.start_host(index)
+        hosts.wait_for_frames(range(7), 1)
+        hosts.stop_host(0)
+        wait_until(lambda: are_ports_free(hosts.config))
+        stopped_s = hosts.run.list_times(0, "frame")[-1]
+        for node_id in hosts.config.node_ids:
+            name = hosts.run.read_plan().get_node_name(node_id)
+            hosts.run.get_telemetry_path(name).unlink(missing_ok=True)
+        advance_system_clock(hosts.run.path / "configs" / "host-0.json", -3600)
+        hosts.start_host(0)
+        hosts.wait_for_frames(range(7), stopped_s)
+    assert hosts.run.list_times(0, "boot")[-1] > stopped_s
+
+
+@mark_known_bug("read_config compares the mission's end with the local system clock alone")
+def test_config_of_a_running_mission_is_accepted_with_a_fast_clock(tmp_path):
+    plan_deployment(create_world(600), create_hosts(3), tmp_path, 0, create_options({}))
+    advance_system_clock(path := tmp_path / "configs" / "host-2.json", 3600)
+    try:
+        read_config(path)
+    except ScenarioError as error:
+        raise AssertionError(f"refused before any other host was asked: {error}") from error
+
+
+def test_confirmed_deletion_on_a_wiped_tablet_is_not_undone(tmp_path):
+    with closing(MarkerSwarm(tmp_path / "run")) as swarm:
+        marker = swarm.add_marker("false alarm")
+        swarm.wait_for_copies()
+        swarm.replace_tablet_disk()
+        swarm.accept_delivery = lambda envelope: False
+        with serve_tablet(swarm) as client:
+            response = client.delete(f"/api/markers/{marker.id}?revision={marker.revision}")
+        swarm.accept_delivery = lambda envelope: True
+        swarm.exchange_for(30)
+        assert swarm.store.read_markers() == ([] if response.is_success else [marker])
