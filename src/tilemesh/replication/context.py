@@ -42,6 +42,7 @@ class ReplicaContext:
         self.nonce = platform.boot_id
         self.counters: Counter[str] = Counter()
         self.can_store = True
+        self.flash_bytes_per_log_byte = math.inf
         self.single_copy_s = -math.inf
         self.is_memory_low = False
         self.led_count = 1
@@ -58,9 +59,16 @@ class ReplicaContext:
     def database(self) -> sqlite3.Connection:
         return self._disk.database
 
+    def measure_flash_ratio(self, log_bytes: int) -> None:
+        used_bytes = self._read_pragma("page_count") * self._read_pragma("page_size")
+        self.flash_bytes_per_log_byte = used_bytes / max(1, log_bytes)
+
+    def _read_pragma(self, name: str) -> int:
+        return int(self.database.execute(f"PRAGMA {name}").fetchone()[0])
+
     def measure_free_bytes(self) -> int:
         max_count, used_count, free_count, page_bytes = (
-            self.database.execute(f"PRAGMA {name}").fetchone()[0]
+            self._read_pragma(name)
             for name in ("max_page_count", "page_count", "freelist_count", "page_size")
         )
         return int(min((max_count - used_count + free_count) * page_bytes, _MAX_FREE_BYTES))

@@ -327,6 +327,7 @@ class ReplicationService:
             shard.run_timers(now)
         self._scrubber.verify_next_records(now, (shard.log for shard in shards))
         self._touched_shards.update(self._shards)
+        self._context.measure_flash_ratio(sum(s.log.estimate_bytes_after(0) for s in shards))
         self._context.led_count = max(1, sum(shard.group.leader is not None for shard in shards))
         is_busy = any(shard.has_writers or shard.group.is_leader_overdue for shard in shards)
         self._tick_s = now + (_BUSY_TICK_S if is_busy else _IDLE_TICK_S)

@@ -150,9 +150,9 @@ class RunDirectory:
         for pattern in ("history", "telemetry", "flights", "results", "nodes/*"):
             stamps = self.path.glob(f"{pattern}/{MISSION_STAMP_PREFIX}*")
             yield from (stamp for stamp in stamps if not stamp.name.startswith(own_stamp))
-        if self.has_stamped_plan(plan):  # Then only an earlier release leaves files unstamped.
-            paths = self.path.glob("telemetry/*.jsonl")
-            yield from (path for path in paths if not path.with_name(own_stamp).exists())
+        # Only an earlier release leaves telemetry without a stamp in any directory.
+        if self.has_stamped_plan(plan) and not any(self.path.glob(f"*/{own_stamp}")):
+            yield from self.path.glob("telemetry/*.jsonl")
 
     def read_plan_version(self) -> int:
         return read_format_version(self.path / "plan.json")

@@ -107,7 +107,8 @@ class Reconfigurer:
             self._free_bytes[replica] = progress.free_bytes
         free_bytes = self._free_bytes.get(replica)
         missing_bytes = self._log.estimate_bytes_after(progress.match_index if progress else 0)
-        return free_bytes is None or _FLASH_BYTES_PER_LOG_BYTE * missing_bytes <= free_bytes
+        ratio = min(_FLASH_BYTES_PER_LOG_BYTE, self._host.flash_bytes_per_log_byte)
+        return free_bytes is None or ratio * missing_bytes <= free_bytes
 
     def poll(self, now: float) -> None:
         log, leader, current = self._log, self._leader, self._log.configuration

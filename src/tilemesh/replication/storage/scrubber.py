@@ -6,6 +6,7 @@ from typing import Final
 from tilemesh.replication.context import ReplicaContext
 from tilemesh.replication.storage import store
 from tilemesh.replication.storage.failures import drop_page_cache
+from tilemesh.replication.storage.owner import create_owner, write_owner
 from tilemesh.replication.storage.shard_log import ShardLog
 
 _PASS_INTERVAL_S: Final = 20.0
@@ -41,8 +42,13 @@ class Scrubber:
 
     def _verify_shards(self, logs: list[ShardLog]) -> Iterator[int]:
         """Yield the size of each verified record. No cursor stays open in between."""
-        database = self._context.database
+        context, database = self._context, self._context.database
+        # Only a restart verifies the WAL, and drops all frames after a damaged one. The first write
+        # after a checkpoint begins a new WAL.
+        context.sync_disk()
+        database.execute("PRAGMA wal_checkpoint(PASSIVE)").fetchall()
         drop_page_cache(database)
+        write_owner(database, create_owner(context.plan, context.node_id))
         for log in logs:
             if log.gap:
                 continue

@@ -1,0 +1,116 @@
+"""Damage outside the records, repairs on a well-filled flash, and deleted mission stamps."""
+
+import shutil
+import sqlite3
+from contextlib import closing
+
+import pytest
+
+from tests.replication.clients import Client, Writer
+from tests.replication.cluster import start_cluster
+from tests.replication.fakes import FakeDisk, flip_bit
+from tilemesh.replication.storage import store
+from tilemesh.runtime.disk import SqliteDisk
+from tilemesh.runtime.line_files import LineWriter
+from tilemesh.runtime.node_files import claim_node_files
+from tilemesh.runtime.run_directory import RunDirectory
+from tilemesh.scenario.errors import ScenarioError
+
+PAGE_BYTES = 4096
+
+
+class FileDisk(SqliteDisk):
+    drop_unsynced = FakeDisk.drop_unsynced
+
+
+def restart_from_file(cluster, node_id, path, image, flash_bytes=None):
+    path.write_bytes(image)
+    cluster.replace_disk(node_id)
+    cluster.replicas[node_id].disk = FileDisk(path, flash_bytes, use_fsync=False)
+    cluster.start_all()
+
+
+def find_page_offset(database, name):
+    query = "SELECT rootpage FROM sqlite_schema WHERE name = ?"
+    return PAGE_BYTES * (database.execute(query, (name,)).fetchone()[0] - 1)
+
+
+def count_deltas(database):
+    return len(list(store.read_log(database, 0))) if store.is_initialized(database) else 0
+
+
+def start_follower_on_file(path):
+    cluster = start_cluster()
+    follower = cluster.list_followers()[0]
+    restart_from_file(cluster, follower, path, cluster.replicas[follower].disk.create_image())
+    cluster.run_for(8)
+    cluster.run_until(cluster.is_healthy, 30)
+    Client(cluster).write_versions(3)
+    return cluster, follower
+
+
+def test_flipped_bit_in_the_wal_header_is_repaired_before_a_crash(tmp_path):
+    (tmp_path / "running").mkdir()
+    cluster, _ = start_follower_on_file(tmp_path / "running/node.sqlite")
+    flip_bit(tmp_path / "running/node.sqlite-wal", 16, 0)
+    cluster.run_for(70)
+    shutil.copytree(tmp_path / "running", tmp_path / "crashed")
+    with closing(sqlite3.connect(tmp_path / "crashed/node.sqlite")) as database:
+        assert count_deltas(database) == 3
+
+
+def test_damaged_owner_page_is_detected_in_flight(tmp_path):
+    cluster, follower = start_follower_on_file(tmp_path / "node.sqlite")
+    database = cluster.replicas[follower].disk.database
+    database.executescript("PRAGMA wal_checkpoint(TRUNCATE); BEGIN")
+    flip_bit(tmp_path / "node.sqlite", find_page_offset(database, "owner"), 0)
+    cluster.run_for(70)
+    assert cluster.sum_counter("disk_errors") > 0
+
+
+def write_long_log():
+    cluster = start_cluster(max_base_age=16)
+    Writer(cluster, padding_bytes=1000)
+    cluster.run_until(lambda: len(cluster.merges) > 200, 400)
+    cluster.filter_message = lambda source, destination, message: source in cluster.replicas
+    cluster.run_for(5)
+    return cluster, cluster.list_followers()[0]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the quarantined file fills the flash"
+)
+def test_replica_with_three_quarters_of_its_flash_used_reopens_after_a_damaged_page(tmp_path):
+    cluster, follower = write_long_log()
+    disk = cluster.replicas[follower].disk
+    image = bytearray(disk.create_image())
+    image[find_page_offset(disk.database, "sqlite_autoindex_tiles_1")] = 0
+    restart_from_file(cluster, follower, tmp_path / "node.sqlite", image, len(image) * 4 // 3)
+    cluster.run_for(120)
+    assert cluster.is_healthy()
+
+
+def test_replica_with_half_of_its_flash_used_is_refilled_after_a_wipe(tmp_path):
+    cluster, follower = write_long_log()
+    flash_bytes = 2 * len(cluster.replicas[follower].disk.create_image())
+    cluster.crash_replica(follower)
+    cluster.run_for(60)
+    restart_from_file(cluster, follower, tmp_path / "node.sqlite", b"", flash_bytes)
+    cluster.run_for(120)
+    assert count_deltas(cluster.replicas[follower].disk.database) > 200
+
+
+def test_plan_is_read_after_the_telemetry_directory_was_emptied(tmp_path):
+    directory, plan = RunDirectory(tmp_path), start_cluster().plan
+    directory.write_plan(plan)
+    directory.stamp_plan(plan)
+    claim_node_files(directory, plan, (1,))
+    writer = LineWriter(directory.get_telemetry_path(plan.get_node_name(1)))
+    for path in tmp_path.glob("telemetry/*"):
+        path.unlink()
+    writer.lines.append(b"{}")
+    writer.flush()
+    try:
+        directory.read_plan()
+    except ScenarioError as error:
+        raise AssertionError(str(error)) from error
