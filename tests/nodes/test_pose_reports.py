@@ -131,9 +131,11 @@ def test_uncertainty_is_repeated_until_stored_and_survives_a_restart(start_swarm
     swarm.accept_delivery = lambda envelope: True
     swarm.drain()
     assert {e.destination for e in swarm.list_deliveries(PoseAck)} == set(swarm.scout_ids)
+    assert swarm.get_node(TABLET_ID)._poses._codes
     assert all(map(any, zip(*swarm.get_node(TABLET_ID)._poses._codes.values(), strict=True)))
     swarm.restart_node(TABLET_ID)
     assert all(swarm.get_node(TABLET_ID)._poses.encode_uncertainties())
+    assert swarm.get_node(TABLET_ID)._poses._codes[TABLET_ID].all()
 
 
 def test_scout_that_proves_exact_withdraws_only_its_own_uncertainty(start_swarm):
