@@ -99,3 +99,14 @@ def test_confirmed_deletion_on_a_wiped_tablet_is_not_undone(tmp_path):
         swarm.accept_delivery = lambda envelope: True
         swarm.exchange_for(30)
         assert swarm.store.read_markers() == ([] if response.is_success else [marker])
+
+
+def test_text_that_a_retry_saved_on_a_wiped_tablet_is_kept(tmp_path):
+    """The page repeats a draft's idempotency key with the draft's current text."""
+    with closing(MarkerSwarm(tmp_path / "run")) as swarm:
+        swarm.add_marker("one adult", "draft")
+        swarm.wait_for_copies()
+        swarm.replace_tablet_disk()
+        saved = swarm.add_marker("one adult and a child", "draft")
+        swarm.exchange_for(30)
+        assert saved.text in [marker.text for marker in swarm.store.read_markers()]
