@@ -13,7 +13,8 @@ a restart keeps 1, 2, 3. If a returning record still has a used id, it gets a ne
 
 A deletion leaves a tombstone under the marker's key, and a retry gets 410. The page then offers to save its text under a new key. A
 marker that was never edited has version 0, so a retry that reaches a wiped tablet loses against the original, its edits and its
-tombstone once they [return](marker-copies.md).
+tombstone once they [return](marker-copies.md). An independent test showed that this dropped text which the retry had added, so a
+retry with other content now counts as an edit of an unedited original.
 
 **Cost.** After a restart at 170 s, the next marker is number 17001.
 

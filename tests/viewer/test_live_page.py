@@ -324,6 +324,8 @@ def test_marker_and_priority_survive_a_crash_of_the_tablet(swarm, tablet):
 
 def test_no_version_goes_back_after_a_rollback_of_the_tablet(swarm, tablet):
     advance_page(swarm, tablet, 229)
+    swarm.advance_to(231)  # Until the rollback at 230 s, the page may still get newer views.
+    tablet.wait_for_state("!state.isConnected")
     seen_versions = np.array(tablet.read_state("state.status.tile_versions"))
     seen_spaces = tablet.read_state("[...state.plan.spaces]")
     swarm.advance_to(235)

@@ -207,6 +207,14 @@ def _write_revision(
     content.records[key] = _encode_record(key, revision, fields[:1] if changes is None else fields)
 
 
+def _apply_retry(content: Content, original: MarkerRecord, retry: MarkerRecord) -> None:
+    """A retry that a wiped tablet has saved with other content counts as an edit."""
+    first, second = _decode_marker(original), _decode_marker(retry)
+    changes = {name: getattr(second, name) for name in ("floor", "position", "kind", "text")}
+    if first and dataclasses.replace(first, **changes) != first:
+        _write_revision(content, original.key, first, changes)
+
+
 def _merge_content(
     content: Content, records: list[MarkerRecord], copied_records: Set[MarkerRecord]
 ) -> bool:
@@ -214,10 +222,15 @@ def _merge_content(
     newer_records = {r.key: r for r in records if r.supersedes(content.records.get(r.key))}
     keys = {_decode_id(record): key for key, record in content.records.items()}
     content.settings.min_id = _get_next_id(content) - 1  # A superseded retry takes its id along.
+    own_records = dict(content.records)
     content.records.update(newer_records)
     for key, record in newer_records.items():
+        if record.version == 0 and key in own_records:
+            _apply_retry(content, record, own_records[key])
         # Two markers share an id only if `_NUMBERS_PER_S` was exceeded, or the clock went back.
-        if (marker := _decode_marker(record)) and keys.setdefault(marker.id, key) != key:
+        if (marker := _decode_marker(content.records[key])) and keys.setdefault(
+            marker.id, key
+        ) != key:
             _write_revision(content, key, marker, {"id": _get_next_id(content)})
     copied_markers = _list_markers(filter(copied_records.__contains__, content.records.values()))
     previous_revisions = content.settings.copied_revisions
