@@ -9,7 +9,8 @@ contact and every tile current.
 
 **Fix.** No node starts before the last time in its telemetry, nor the tablet before its last stored status, which also outlasts a
 power cut. A host then [takes the others' time](clock-offsets.md) if any answers. `run_node` adds an offset to its driver's time. At first
-that was constant, and an independent test showed that a corrected clock then ended the mission early. A forward step now reduces it.
+that was constant, and an independent test showed that a corrected clock then ended the mission early. A forward step now reduces it,
+unless the wall clock shows that it was a pause, which a second test found.
 
 **Cost.** None. A lone tablet whose clock has lost the outage cannot know its length, so its ages omit it.
 

@@ -23,7 +23,8 @@ a replica on the tablet's own host does not count if there is another host.
 
 An independent test of this fix found two gaps, both now in `tests/runtime/test_host_and_marker_faults.py`. A wiped holder announced
 nothing and was never asked, so three replacements 35 s apart lost a victim; the tablet now asks a holder that is silent for 10 s. And a
-wiped tablet confirmed the deletion of a marker that then returned; an unknown id from before the restart now gets 503.
+wiped tablet confirmed the deletion of a marker that then returned; an unknown id from before the restart now gets 503. At first
+a deleted marker's id got that too, which a second test found.
 
 **Cost.** Three small messages every 5 s once a marker exists. Each write to a replica rereads its records for the digest, which
 is charged to its chip. The replica database has a new table, and annotations have format 4.

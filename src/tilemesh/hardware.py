@@ -1,6 +1,7 @@
 """Runs one node on the caller's own sensor, pose estimate, radio and flight controller."""
 
 import secrets
+import time
 from abc import ABC, abstractmethod
 from contextlib import ExitStack, closing
 from pathlib import Path
@@ -76,7 +77,7 @@ __all__ = [
 ]
 
 _MIN_CLOCK_STEP_S: Final = 2.0
-"""A driver's time that advances by more than this at once has been corrected."""
+"""A driver's time that gains this much on the wall clock at once has been corrected."""
 
 
 class Hardware(ABC):
@@ -135,7 +136,7 @@ class _HardwarePlatform(NodePlatform):
     ) -> None:
         self._hardware, self._readings = hardware, readings
         super().__init__(name, secrets.token_hex(), disk, self.get_position(), 0.0)
-        self._driver_s = hardware.get_time()
+        self._driver_s, self._wall_s = hardware.get_time(), time.monotonic()
         self.time_offset_s = max(0.0, min_time_s - self._driver_s) if min_time_s else 0.0
         """Makes up for a clock that a restart has set back."""
 
@@ -144,7 +145,9 @@ class _HardwarePlatform(NodePlatform):
 
     def update_time(self) -> float:
         previous_s, self._driver_s = self._driver_s, self._hardware.get_time()
-        if (step_s := self._driver_s - previous_s) > _MIN_CLOCK_STEP_S:
+        previous_wall_s, self._wall_s = self._wall_s, time.monotonic()
+        step_s = self._driver_s - previous_s
+        if step_s - (self._wall_s - previous_wall_s) > _MIN_CLOCK_STEP_S:
             self.time_offset_s = max(0.0, self.time_offset_s - step_s)
         self.now = max(self.now, float(self._driver_s + self.time_offset_s))
         return self.now

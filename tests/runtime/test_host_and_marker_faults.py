@@ -1,6 +1,7 @@
 """Markers and mission time across replaced disks and wrong clocks."""
 
-from contextlib import closing
+import time
+from contextlib import closing, suppress
 
 import pytest
 
@@ -14,6 +15,7 @@ from tilemesh.runtime.deployment.deployment import plan_deployment, read_config
 from tilemesh.runtime.deployment.shared_clock import SharedClock
 from tilemesh.runtime.processes.clock import WallClock
 from tilemesh.scenario.errors import ScenarioError
+from tilemesh.viewer.annotations import AnnotationStore, UnknownMarkerError
 
 
 def mark_known_bug(reason):
@@ -110,3 +112,33 @@ def test_text_that_a_retry_saved_on_a_wiped_tablet_is_kept(tmp_path):
         saved = swarm.add_marker("one adult and a child", "draft")
         swarm.exchange_for(30)
         assert saved.text in [marker.text for marker in swarm.store.read_markers()]
+
+
+def test_deleted_marker_is_reported_as_missing_after_a_restart(tmp_path):
+    store, exists = AnnotationStore(tmp_path), None
+    marker = store.add_marker(1.0, 0, (1.0, 1.0, 0.0), "victim", "first")
+    store.delete_marker(marker.id)
+    store.reserve_numbers(10.0)
+    with suppress(UnknownMarkerError):
+        exists = store.update_marker(marker.id, text="second")
+    assert exists is False
+
+
+def test_pause_counts_as_mission_time_after_a_restart_with_a_reset_clock(directory):  # noqa: F811
+    class CrashingDriver(ScriptedDriver):
+        def receive_frame(self, timeout_s):
+            if self.t > 4.5:
+                raise KeyboardInterrupt
+            return super().receive_frame(timeout_s)
+
+    class PausedDriver(ScriptedDriver):
+        def receive_frame(self, timeout_s):
+            if 0.5 < self.t < 3:
+                time.sleep(2.5)
+                self.t += 2.5
+            return super().receive_frame(timeout_s)
+
+    with pytest.raises(KeyboardInterrupt):
+        run_node(directory.path, "tablet", CrashingDriver())
+    run_node(directory.path, "tablet", driver := PausedDriver())
+    assert driver.t < 7  # The mission ends at 10 s, and the last record was at 4 s.

@@ -167,7 +167,8 @@ class AnnotationStore:
                         raise RevisionConflictError(marker, revision)
                     _write_revision(content, key, marker, changes)
                     return True
-            if marker_id <= content.settings.min_revision:
+            is_deleted = marker_id in map(_decode_id, content.records.values())
+            if not is_deleted and marker_id <= content.settings.min_revision:
                 raise UnknownMarkerError(
                     f"the tablet has restarted, and no drone has returned marker {marker_id} yet"
                 )
