@@ -15,6 +15,7 @@ and the bugs. An entry's figures describe the commit that was measured. The curr
 | | [failure-causes](failure-causes.md) | Name the cause of a late map by ordered rules, not by the busiest resource |
 | | [release-figures](release-figures.md) | The measurements of release 0.1.0, as a reference |
 | | [component-figures](component-figures.md) | Earlier measurements of the planner, the model, meshes, a recording and hot tiles |
+| | [cost-of-the-fixes](cost-of-the-fixes.md) | Time and bytes before and after the fixes that are listed below |
 | Model | [scene-model](scene-model.md) | Keep one distance per facing direction, since a single signed field loses thin surfaces |
 | | [pose-correction](pose-correction.md) | Correct drift with a Kalman filter over unbounded walls and slabs, once drift is shown |
 | | [bends-and-slopes](bends-and-slopes.md) | Use a wall only once it has proved straight, and check each frame against the last seconds |

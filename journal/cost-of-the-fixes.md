@@ -1,0 +1,16 @@
+# What the fixes since the third release cost in time and bytes
+
+Each mission was simulated with `--stop-when-usable` at 9700f3f and at 2195b05. Bytes are
+all that the radios sent until the run stopped, 30 s after the map became usable. Every audit was clean.
+
+| Mission | Usable before, s | After, s | Sent before, MB | After, MB |
+|---|---|---|---|---|
+| `field-demo`, seeds 9101 to 9110, median (worst) | 60 (65) | 57.5 (75) | 3.46 (4.06) | 3.38 (4.34) |
+| `field`, seed 9101 | 215 | 220 | 45.4 | 50.9 |
+| `pollard`, seed 9101 | 160 | 160 | 26.6 | 28.3 |
+
+One seed cannot separate a cost of 5 s from chance. Deltas grew by about 12% with the marks for thin obstacles, and written shards
+send one more heartbeat. Wall times are omitted, since the machine was shared.
+
+At 2195b05, 600 new seeds of the consensus search (from 8800000), 100 of the recovery search (from 8810000) and 60 of the fault search
+(from 8820000) passed.
