@@ -7,6 +7,7 @@ from tests.model.test_observation_times import (
     BLANK,
     DECK,
     HOLED_DECK,
+    fit_delta,
     measure_hole_cover,
     observe,
     write_store,
@@ -53,3 +54,14 @@ def test_view_of_another_history_leaves_a_hole_open():
     deck = write_store(observe(DECK, 10), BLANK)
     holed_deck = write_store(observe(HOLED_DECK, 100), deck)
     assert measure_hole_cover(merge_state(holed_deck, holed_deck, deck, is_newer=False)) == (0, 0)
+
+
+@each_quality
+@pytest.mark.parametrize("is_newer", [True, False])
+def test_only_a_newer_delta_closes_a_hole_of_the_view(quality, is_newer):
+    deck = write_store(observe(DECK, 10), BLANK)
+    view = MODEL.build_view(write_store(observe(HOLED_DECK, 100), deck), quality)
+    state = MODEL.merge_view(BLANK, BLANK, view, is_newer=is_newer, observed_s=100)
+    restored = MODEL.merge_delta(state, *fit_delta(observe(DECK, 10), BLANK))
+    assert measure_hole_cover(restored) == (0, 0)
+    assert measure_hole_cover(write_store(observe(DECK, 120), state))[0] > 2.2

@@ -177,13 +177,20 @@ class SceneModel:
         return self._merge_decoded(state, base, self.decode_delta(payload, base))
 
     def merge_view(
-        self, state: TileState, ancestor: TileState, view: TileView, *, is_newer: bool
+        self,
+        state: TileState,
+        ancestor: TileState,
+        view: TileView,
+        *,
+        is_newer: bool,
+        observed_s: int | None = None,
     ) -> TileState:
         """Return `state` with the difference of `view` from `ancestor`, an earlier `state`."""
         geometry = self._build_geometry(ancestor, Quality.EVIDENCE)
         base = TileView(Quality.EVIDENCE, geometry, thin_cells=ancestor.thin_cells)
+        view_tick = observation_times.convert_to_tick(observed_s)
         keys, codes, times = compute_view_difference(
-            base, ancestor.tick_table, view, is_newer=is_newer
+            base, ancestor.tick_table, view, is_newer=is_newer, view_tick=view_tick
         )
         self._charge_operations(2 * _RETRACTION_CODING_OPERATIONS)
         blocks = view.appearance.copy_blocks()

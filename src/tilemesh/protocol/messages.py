@@ -137,6 +137,9 @@ class RestoredDelta(Submit, frozen=True, tag=9):
 class RestoredView(Submit, frozen=True, tag=10):
     """A log command: `payload` is the tablet's view of `base_version`, of an earlier epoch."""
 
+    observed_s: Unsigned | None = None
+    """The time of the view's newest evidence."""
+
 
 Restored = RestoredDelta | RestoredView
 

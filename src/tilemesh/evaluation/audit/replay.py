@@ -119,9 +119,10 @@ class TileReplay:
         end_version, has_epoch = self._find_epoch_end(base_epoch), base_epoch in self.epoch_starts
         if has_epoch and base_version < end_version:
             return state
-        view, is_newer = model.decode_view(submit.payload, quality), base_version > end_version
+        view = model.decode_view(submit.payload, quality)
+        is_newer = has_epoch and base_version > end_version
         return model.merge_view(
-            state, self.states[end_version], view, is_newer=has_epoch and is_newer
+            state, self.states[end_version], view, is_newer=is_newer, observed_s=submit.observed_s
         )
 
 

@@ -12,6 +12,7 @@ from tilemesh.evaluation.reports.latencies import summarize_latencies
 from tilemesh.evaluation.reports.node_series import NodeSeries, find_shard_voters
 from tilemesh.evaluation.scoring.scores import FLOOR_MEASURES, ScoreSample
 from tilemesh.protocol.mission import MissionPlan
+from tilemesh.protocol.versions import remove_epoch
 from tilemesh.replication.sharding.placement import plan_shards
 from tilemesh.runtime.records import FaultRecord
 from tilemesh.scenario.schema import Fault, Scenario
@@ -61,7 +62,7 @@ def summarize_dropout(
     absent = {name: scouts[name] for name in fault.nodes if name in scouts}
     drain_s = max(_find_drain_time(node, return_s) for node in absent.values()) - return_s
     base_ages = [
-        refusal.version - history.submits[delta].base_version
+        remove_epoch(refusal.version) - remove_epoch(history.submits[delta].base_version)
         for delta, refusal in history.refusals.items()
         if refusal.node in absent and refusal.t >= return_s and delta in history.submits
     ]
@@ -77,7 +78,7 @@ def summarize_dropout(
         scout_count=len(absent),
         return_s=return_s,
         smallest_backlog_bytes=int(min(node.backlog_bytes.max() for node in absent.values())),
-        oldest_base_age=max(base_ages, default=0),
+        oldest_base_age=max([0, *base_ages]),
         hot_replica_radio_use=_measure_hot_radio_use(plan, history, nodes, return_s),
         drain_s=round(drain_s, 1) if np.isfinite(drain_s) else None,
         largest_score_drop=_find_largest_drop([s for s in samples if s.t >= return_s]),

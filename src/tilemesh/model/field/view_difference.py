@@ -1,7 +1,7 @@
 """Turns a view into a delta on another view, to restore content whose deltas are lost.
 
-A view has no observation times. So the delta gets the earliest times that are possible, and
-evidence that was merged since keeps its effect.
+A view has no observation times per cell. So its solid evidence gets the earliest times that are
+possible, and its open evidence the latest: a hole stays open, whether a delta or the view has it.
 """
 
 from typing import Final
@@ -27,12 +27,13 @@ _CONFIDENCE: Final = 1
 
 
 def compute_view_difference(
-    base: TileView, base_ticks: Records, view: TileView, *, is_newer: bool
+    base: TileView, base_ticks: Records, view: TileView, *, is_newer: bool, view_tick: int
 ) -> tuple[Integers, SiteCodes, DeltaTimes]:
     """Return the retracted keys of `base`, and the absolute codes and times of what `view` adds.
 
     If `is_newer`, `view` is of a later version than `base`, and overrules it. Otherwise it is of
-    another history, and only fills what `base` has no evidence against.
+    another history, and only fills what `base` has no evidence against. `view_tick` is that of the
+    newest evidence in `view`.
     """
     codes, steps = view.codes.to_dense(), QUANTIZER_STEPS[:, DISTANCE:]
     codes[:, MASK] &= ~base.codes.to_dense()[:, MASK]
@@ -48,7 +49,8 @@ def compute_view_difference(
     if is_newer:
         keys = np.setdiff1d(retraction.list_keys(base), retraction.list_keys(view), True)
         cell_ticks = base_ticks.max(axis=0).astype(np.int64)
-    open_tick = max(UNTIMED, int(cell_ticks.max()))  # Late, so that a hole stays open.
+    open_tick = max(view_tick, int(cell_ticks.max()))
+    free_ticks = np.where(is_newer | (base.codes.cells == CELL_UNKNOWN), open_tick, UNTIMED)
     site_ticks = np.minimum(cell_ticks[sites % CELL_COUNT] + 1, MAX_TICK)
-    times = DeltaTimes(site_ticks, np.full(np.count_nonzero(is_freed), open_tick), open_tick)
+    times = DeltaTimes(site_ticks, free_ticks[is_freed], open_tick)
     return keys, SiteCodes.from_dense(codes, cells), times

@@ -96,6 +96,8 @@ class Tablet(MeshNode):
         }
         self._stalls = StallMonitor(context, directory, self._views)
         self._restorer = ViewRestorer(context, directory, self._views)
+        for row in self._store.newest_views.values():
+            self._restorer.record_observation_time(row.tile, row.t)
         self._contacts = ContactTable(plan, stored_status, is_restarted)
         self._priority_tiles = self._requested_priority_tiles = frozenset[int]()
         self._regions = RegionDispatcher(plan, now, self._send_region)
@@ -219,6 +221,8 @@ class Tablet(MeshNode):
             subscription.record_batch(now, batch, rejected_tiles)
             for view, metadata in zip(batch.views, batch.metadata, strict=False):
                 self._contacts.record_observation([view.tile], min(metadata.observed_s, now))
+                if (held := self._views.get_name(view.tile)) and held.version == view.version:
+                    self._restorer.record_observation_time(view.tile, metadata.observed_s)
                 pose_error = PoseError(metadata.radius_code, metadata.is_drifting)
                 if self._poses.record_pose_error(view.tile, pose_error):
                     self._status_s = now  # The radius is committed together with its view.

@@ -48,6 +48,11 @@ class ViewRestorer:
         self._queues: dict[int, _ShardQueue] = defaultdict(_ShardQueue)
         self._merged_versions: dict[int, tuple[int, int]] = {}
         """By tile, an epoch, and the version from which its log includes the held view."""
+        self._observed_s: dict[int, int] = {}
+
+    def record_observation_time(self, tile: int, observed_s: float) -> None:
+        """Record that the held view of `tile` has no evidence from after `observed_s`."""
+        self._observed_s[tile] = int(max(observed_s, 0))
 
     def list_deferred_tiles(self) -> list[int]:
         return [tile for queue in self._queues.values() for tile in queue.commands]
@@ -64,10 +69,12 @@ class ViewRestorer:
         if merged_epoch >= epoch:
             return coded.version < max(merged_version, replace_epoch(0, merged_epoch))
         queue = self._queues[self._context.placement.tile_shards[tile]]
-        queue.epoch, version = max(queue.epoch, epoch), held.name.version
+        if epoch > queue.epoch:  # A leader ignores a request of another epoch.
+            queue.epoch, queue.request, queue.retry_s = epoch, None, -math.inf
+        version, observed_s = held.name.version, self._observed_s.get(tile)
         delta_id, model_hash = DeltaId(TABLET_ID, tile, version), self._context.model.model_hash
         queue.commands[tile] = RestoredView(
-            delta_id, tile, version, held.name.quality, 0, model_hash, held.data
+            delta_id, tile, version, held.name.quality, 0, model_hash, held.data, observed_s
         )
         return True
 

@@ -65,4 +65,6 @@ def _merge_view(
     if lost_count < 0:  # The log has the view's deltas, and may have retracted some of them since.
         return state
     view = model.decode_view(submit.payload, submit.base_quality)
-    return model.merge_view(state, kept_state, view, is_newer=lost_count > 0)
+    return model.merge_view(
+        state, kept_state, view, is_newer=lost_count > 0, observed_s=submit.observed_s
+    )

@@ -67,7 +67,10 @@ def read_boot_times(directory: RunDirectory, name: str) -> list[list[float]]:
 
 
 def select_last_source(sources: Sequence[RunDirectory], name: str) -> RunDirectory | None:
-    """Return the source that ran the node last; of several at once, the one that started last."""
+    """Return the source that ran the node last.
+
+    Of several at once, it is the one that had the radio, or else the one that started last.
+    """
     activities = {
         _Activity(boots[-1][0], _find_running_time(boots[-1]), boots[-1][-1], str(item.path)): item
         for item in sources
@@ -76,7 +79,20 @@ def select_last_source(sources: Sequence[RunDirectory], name: str) -> RunDirecto
     if not activities:
         return None
     min_running_s = max(activity.running_s for activity in activities) - MAX_RECORD_GAP_S
-    return activities[max(item for item in activities if item.running_s >= min_running_s)]
+    candidates = [item for item in activities if item.running_s >= min_running_s]
+    receptions = (_read_reception(activities[item], name, min_running_s) for item in candidates)
+    return activities[max(zip(receptions, candidates, strict=True))[1]]
+
+
+def _read_reception(directory: RunDirectory, name: str, start_s: float) -> tuple[int, float]:
+    """Return the count of frames received from `start_s` on, and the time of the last reception."""
+    frame_count, last_s, boot_totals = 0, -math.inf, Counter[int]()
+    for record in directory.read_telemetry(name):
+        if (new_count := record.counters.frames_received - boot_totals[record.boot]) > 0:
+            boot_totals[record.boot] += new_count
+            frame_count += new_count if record.t >= start_s else 0
+            last_s = max(last_s, record.t)
+    return frame_count, last_s
 
 
 def _find_running_time(times_s: Sequence[float]) -> float:

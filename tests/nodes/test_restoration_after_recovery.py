@@ -1,0 +1,136 @@
+"""What a recovered shard merges from the tablet's views and from replicas that return."""
+
+import numpy as np
+import pytest
+
+from tests.nodes.test_recovery import SWARM, approve_stalls, find_busiest_shard
+from tilemesh.evaluation.audit.replay import replay_run
+from tilemesh.protocol.geometry import CELL_OCCUPIED
+from tilemesh.protocol.messages import Outcome, Status
+from tilemesh.protocol.mission import TABLET_ID
+from tilemesh.replication.wire import RestoreRequest
+
+
+def expect_failure(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+def require_precondition(is_met, description):
+    """Unlike `assert`, this is not taken for the expected failure."""
+    if not is_met:
+        pytest.fail(f"precondition not met: {description}")
+
+
+def list_holders(swarm, shard):
+    node_ids = sorted(swarm.simulator.hosts.keys() & swarm.replica_ids)
+    copies = {n: swarm.get_node(n)._service._shards.get(shard) for n in node_ids}
+    return [n for n, copy in copies.items() if copy and copy.log.last_index > 3]
+
+
+def recover_without(swarm, node_ids):
+    for node_id in node_ids:
+        swarm.simulator.kill_node(node_id)
+    swarm.run_for(55)
+    stalls = approve_stalls(swarm)
+    require_precondition(any(s.lost_entry_count for s in stalls), "a recovery drops entries")
+
+
+def read_tablet_cells(swarm, tiles):
+    rows = {row.tile: row for row in swarm.read_tablet_views()}
+    return np.array([swarm.model.decode_view(rows[t].data, rows[t].quality).cells for t in tiles])
+
+
+def sum_weights(swarm, shard):
+    nodes = map(swarm.get_node, swarm.replica_ids)
+    leader = next(
+        n for n in nodes if n.get_status()["shards"].get(shard, {}).get("role") == "leader"
+    )
+    states = map(leader._service.load_state, swarm.placement.get_tiles(shard))
+    return sum(int(state.table["weights"].sum()) for state in states)
+
+
+def test_tablet_merges_its_views_after_a_second_epoch(start_swarm):
+    swarm = start_swarm(*SWARM, "duration_s=45", "drain_s=400")
+    swarm.run_for(30)
+    shard, members = find_busiest_shard(swarm)
+    requests = []
+
+    def drop_restore_requests(envelope):
+        is_dropped = envelope.source == TABLET_ID and isinstance(envelope.message, RestoreRequest)
+        if is_dropped and envelope.message.shard == shard:
+            requests.append(envelope)
+        return not is_dropped
+
+    swarm.simulator.control._is_drained = lambda now: False
+    swarm.accept_delivery = drop_restore_requests
+    recover_without(swarm, members)
+    swarm.run_for(15)
+    require_precondition(requests, "the tablet sends its views")
+    survivor = swarm.get_node(requests[-1].destination)
+    survivor._service._shards[shard].group.force_leadership(swarm.now)
+    swarm.accept_delivery = lambda envelope: True
+    swarm.run_for(90)
+    versions = {tile: name[0] for tile, name in swarm.read_tiles().items()}
+    swarm.run_for(30)
+    tablet_map = swarm.read_tablet_map()
+    assert [t for t in swarm.placement.get_tiles(shard) if tablet_map[t][0] < versions[t]] == []
+
+
+def test_restored_deltas_keep_a_hole_of_the_tablets_view_open(start_swarm):
+    building = "seed=1", "building.width_m=24", "building.depth_m=24"
+    faults = 'faults=[{at_s=60,kind="collapse"}]'
+    drones = "swarm.replicas=7", "swarm.drones=15", "sensor.rate_hz=1"
+    swarm = start_swarm(*building, *drones, faults, "duration_s=130", "drain_s=300")
+    swarm.simulator.control._is_drained = lambda now: False
+    swarm.run_for(58)
+    tiles = sorted(swarm.read_tablet_map().keys() & set(swarm.placement.get_tiles(0)))
+    statuses = (swarm.get_node(n).get_status()["shards"].get(0) for n in swarm.replica_ids)
+    absent_id = next(s for s in statuses if s and s["role"] == "leader")["members"][-1]
+    swarm.simulator.kill_node(absent_id)
+    was_occupied = read_tablet_cells(swarm, tiles) == CELL_OCCUPIED
+    swarm.run_for(80)
+    has_fallen = was_occupied & (read_tablet_cells(swarm, tiles) != CELL_OCCUPIED)
+    require_precondition(has_fallen.sum() > 10, "the tablet shows the collapse")
+    recover_without(swarm, list_holders(swarm, 0))
+    swarm.run_for(25)
+    swarm.simulator.start_node(absent_id)
+    swarm.run_for(50)
+    is_closed = has_fallen & (read_tablet_cells(swarm, tiles) == CELL_OCCUPIED)
+    assert is_closed.sum() <= 0.04 * has_fallen.sum()
+
+
+@expect_failure("the tablet's view and the deltas behind it are both merged")
+def test_restore_counts_evidence_once(start_swarm):
+    swarm = start_swarm("swarm.replicas=7", "swarm.drones=10", "duration_s=25", "drain_s=400")
+    swarm.simulator.control._is_drained = lambda now: False
+    swarm.run_for(60)
+    shard, _ = find_busiest_shard(swarm)
+    expected_weight, holder_ids = sum_weights(swarm, shard), list_holders(swarm, shard)
+    recover_without(swarm, holder_ids)
+    swarm.run_for(25)
+    for node_id in holder_ids:
+        swarm.simulator.start_node(node_id)
+    swarm.run_for(60)
+    assert sum_weights(swarm, shard) <= 1.1 * expected_weight
+
+
+@expect_failure("the new epoch refuses the delta as stale, and the restorer then applies it")
+def test_refused_delta_is_not_restored(start_swarm):
+    swarm = start_swarm(*SWARM, "duration_s=200")
+    swarm.run_for(25)
+    _, members = find_busiest_shard(swarm)
+    swarm.accept_delivery = lambda envelope: (
+        not (isinstance(envelope.message, Outcome) and envelope.message.status == Status.APPLIED)
+    )
+    swarm.run_for(5)
+    for node_id in members:
+        swarm.simulator.kill_node(node_id)
+    swarm.accept_delivery = lambda envelope: True
+    recover_without(swarm, ())
+    swarm.run_for(30)
+    for node_id in members:
+        swarm.simulator.start_node(node_id)
+    swarm.run_for(45)
+    refused_ids = {refusal["delta"] for refusal in swarm.read_history("refuse")}
+    applied_ids = {row.delta for row in replay_run(swarm.mission.directory.path).applied}
+    assert refused_ids & applied_ids == set()
