@@ -12,11 +12,20 @@ state. The restored deltas from before the collapse have real ticks, which were 
 **Fix.** `RestoredView.observed_s` is the time of the view's newest evidence, which the feed sends with each view. It dates the view's
 free cells and retractions. A restarted tablet uses the time at which it stored the view.
 
+That alone left 3 of 41 fallen cells occupied in the test (37 before), and 7 of 197 on separate processes: the ordering trusts only
+wide gaps. A twin also remained: an old delta's free cells removed all 11.1 m² of the view's rubble. So a `RestoredDelta` now names
+its `original_version`, and the leader sets `is_in_view` if its log has merged a view of that epoch and at least that version. Such a
+delta loses its sites in cells that were freed since, and its free cells that are occupied. The flag is part of the log entry, so
+replicas and the audit agree on it. On separate processes, 1 of 197 fallen cells is now occupied again; its cause was not traced.
+
 **Options.** The tablet's `tile_visits` also rises when a scout only flies past, so it would overrule that scout's backlog. Dating the
 view's surface as late would let a slab overrule a hole that is still in a backlog.
 
-**Cost.** One integer per merged view. The time is the whole tile's, so surface that was observed before it, in cells that the view
+**Cost.** One integer per merged view, and two per restored delta. The time is the whole tile's, so surface that was observed before it, in cells that the view
 has as free, is dropped until a scout sees it again. Missions without a recovery merge no view.
+
+**Still open.** An older delta without the flag, such as a scout's backlog, removes rubble that only the view had. That needs times
+per cell in the tablet's views. `test_older_delta_leaves_the_rubble_of_the_view[False]` is expected to fail.
 
 **Tests.** `test_restored_deltas_keep_a_hole_of_the_tablets_view_open` in `tests/nodes/test_restoration_after_recovery.py`, and
 `test_only_a_newer_delta_closes_a_hole_of_the_view` in `tests/model/test_view_merge.py`.

@@ -65,3 +65,24 @@ def test_only_a_newer_delta_closes_a_hole_of_the_view(quality, is_newer):
     restored = MODEL.merge_delta(state, *fit_delta(observe(DECK, 10), BLANK))
     assert measure_hole_cover(restored) == (0, 0)
     assert measure_hole_cover(write_store(observe(DECK, 120), state))[0] > 2.2
+
+
+@pytest.mark.parametrize(
+    "is_in_view",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="a merged view's surface has no time"
+            ),
+        ),
+    ],
+)
+def test_older_delta_leaves_the_rubble_of_the_view(is_in_view):
+    room = write_store(observe(ROOM, 10, CORNERS), BLANK)
+    rubble = create_box((1.2, 2.8), (1.2, 2.8), (0.15, 2.2))
+    state, box = write_store(observe(ROOM + rubble, 100, CORNERS), room), ((1, 1, 0.4), (3, 3, 2.4))
+    delta = fit_delta(observe(ROOM, 10, CORNERS), BLANK)
+    restored = MODEL.merge_delta(merge_state(BLANK, BLANK, state), *delta, is_in_view=is_in_view)
+    assert measure_area(restored, *box) > 0.95 * measure_area(state, *box) > 5

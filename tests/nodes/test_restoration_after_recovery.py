@@ -99,7 +99,6 @@ def test_restored_deltas_keep_a_hole_of_the_tablets_view_open(start_swarm):
     assert is_closed.sum() <= 0.04 * has_fallen.sum()
 
 
-@expect_failure("the tablet's view and the deltas behind it are both merged")
 def test_restore_counts_evidence_once(start_swarm):
     swarm = start_swarm("swarm.replicas=7", "swarm.drones=10", "duration_s=25", "drain_s=400")
     swarm.simulator.control._is_drained = lambda now: False

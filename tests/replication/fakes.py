@@ -198,7 +198,7 @@ class FakeModel:
     def decode_view(self, data, quality):
         return FakeView(FakeState.from_bytes(data))
 
-    def merge_delta(self, state, base, payload):
+    def merge_delta(self, state, base, payload, *, is_in_view=False):
         if len(payload) < PAYLOAD.size:
             raise MalformedDataError("payload is too short")
         digest = zlib.crc32(base.state.to_bytes() + payload, state.digest)

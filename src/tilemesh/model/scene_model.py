@@ -28,7 +28,7 @@ from tilemesh.model.field.merge import merge_codes
 from tilemesh.model.field.observation_times import DeltaTimes
 from tilemesh.model.field.site_codes import BLANK_CODES, DELTA_KIND, SiteCodes
 from tilemesh.model.field.tile_state import FORMAT_VERSION, TIMED_VERSION, TileState, compute_digest
-from tilemesh.model.field.view_difference import compute_view_difference
+from tilemesh.model.field.view_difference import compute_view_difference, deduplicate_weights
 from tilemesh.model.field.views import TileView
 from tilemesh.model.kernel import ChargeOperations, Integers, ignore_operations
 from tilemesh.model.merge_rules import load_merge_rule
@@ -172,9 +172,14 @@ class SceneModel:
         pose_error = PoseError.from_bytes(sections.get(Section.POSE_ERROR, b""))
         return DecodedDelta(keys, base, codes, appearance, times, thin_cells, pose_error)
 
-    def merge_delta(self, state: TileState, base: TileView, payload: bytes) -> TileState:
-        """Return the next version of `state`. `base` is the view that `payload` was fitted on."""
-        return self._merge_decoded(state, base, self.decode_delta(payload, base))
+    def merge_delta(
+        self, state: TileState, base: TileView, payload: bytes, *, is_in_view: bool = False
+    ) -> TileState:
+        """Return the next version of `state`. `base` is the view that `payload` was fitted on.
+
+        If `is_in_view`, `state` has merged a view that includes the delta, and that view prevails.
+        """
+        return self._merge_decoded(state, base, self.decode_delta(payload, base), is_in_view)
 
     def merge_view(
         self,
@@ -200,7 +205,9 @@ class SceneModel:
         delta = DecodedDelta(keys, _BLANK_VIEW, codes, appearance, times, view.thin_cells)
         return self._merge_decoded(state, base, delta)
 
-    def _merge_decoded(self, state: TileState, base: TileView, delta: DecodedDelta) -> TileState:
+    def _merge_decoded(
+        self, state: TileState, base: TileView, delta: DecodedDelta, is_in_view: bool = False
+    ) -> TileState:
         keys, remaining_base, codes, appearance, times, thin_cells, pose_error = delta
         state = replace(state, pose_error=state.pose_error.merge_error(pose_error))
         # The votes of a scout that did not know a cell to be thin are too weak for a retraction.
@@ -210,6 +217,8 @@ class SceneModel:
         table, data = state.appearance, state.data
         if times is not None:
             self._charge_operations(observation_times.ORDERING_OPERATIONS)
+            if is_in_view:
+                codes, times = observation_times.remove_contradictions(state, codes, times)
             state, keys, codes = observation_times.order_delta(state, base, keys, codes, times)
         has_removals = len(keys) > 0 or state.data != data
         if state.data != data:
@@ -220,7 +229,8 @@ class SceneModel:
         if codes != BLANK_CODES or not appearance:
             site_operations = 600 * codes.site_count + 20 * base.codes.site_count
             self._charge_operations(site_operations + _MERGE_SETUP_OPERATIONS)
-            state = merge_codes(state, remaining_base, codes, self._rule)
+            merged = merge_codes(state, remaining_base, codes, self._rule)
+            state = deduplicate_weights(state, merged) if is_in_view else merged
         if appearance or (table and has_removals):
             geometry = self._build_geometry(state, Quality.EVIDENCE)
             table = self.appearance.merge_delta(table, geometry, appearance)

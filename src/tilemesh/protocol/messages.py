@@ -128,6 +128,10 @@ class RestoredDelta(Submit, frozen=True, tag=9):
 
     base: Payload
     """The view that the delta was fitted on, coded whole."""
+    original_version: Unsigned = 0
+    """The version that the delta created in the log that first applied it."""
+    is_in_view: bool = False
+    """Set by the leader: its log has merged a `RestoredView` of `original_version` or later."""
 
     @property
     def payload_bytes(self) -> int:

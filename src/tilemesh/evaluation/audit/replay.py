@@ -113,7 +113,8 @@ class TileReplay:
         model, state, quality = self._model, self.states[-1], submit.base_quality
         base_epoch, base_version = get_epoch(submit.base_version), remove_epoch(submit.base_version)
         if isinstance(submit, RestoredDelta):
-            return model.merge_delta(state, model.decode_view(submit.base, quality), submit.payload)
+            base = model.decode_view(submit.base, quality)
+            return model.merge_delta(state, base, submit.payload, is_in_view=submit.is_in_view)
         if not isinstance(submit, RestoredView):
             return model.merge_delta(state, self.get_view(base_version, quality), submit.payload)
         end_version, has_epoch = self._find_epoch_end(base_epoch), base_epoch in self.epoch_starts

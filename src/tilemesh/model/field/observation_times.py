@@ -143,6 +143,24 @@ def order_delta(
     )
 
 
+def remove_contradictions(
+    state: TileState, codes: SiteCodes, times: DeltaTimes
+) -> tuple[SiteCodes, DeltaTimes]:
+    """Drop a delta's free cells that `state` has occupied, and its sites in cells freed since."""
+    held_cells = _list_cell_states(state.table["keys"], state.table["free_cells"])
+    sites, dense, cells = codes.sites, codes.to_dense(), codes.cells.copy()
+    site_cells, free_cells = sites % CELL_COUNT, np.flatnonzero(cells == CELL_FREE)
+    is_freed = held_cells[site_cells] == CELL_FREE
+    is_freed &= state.tick_table[_FREE, site_cells] >= times.site_ticks
+    is_occupied = held_cells[free_cells] == CELL_OCCUPIED
+    dense[sites[is_freed]] = 0
+    cells[site_cells[is_freed]] = cells[free_cells[is_occupied]] = CELL_UNKNOWN
+    cells[site_cells[~is_freed]] = CELL_OCCUPIED
+    return SiteCodes.from_dense(dense, cells), times._replace(
+        site_ticks=times.site_ticks[~is_freed], free_ticks=times.free_ticks[~is_occupied]
+    )
+
+
 def _locate_sites(sites: Integers) -> tuple[Integers, Integers]:
     """Return the row within a kind, and the column, of each site's tick."""
     return (sites >= FIRST_LEVEL_SITE).astype(np.int64), sites % CELL_COUNT

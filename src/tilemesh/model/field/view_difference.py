@@ -4,6 +4,7 @@ A view has no observation times per cell. So its solid evidence gets the earlies
 possible, and its open evidence the latest: a hole stays open, whether a delta or the view has it.
 """
 
+from dataclasses import replace
 from typing import Final
 
 import numpy as np
@@ -19,11 +20,13 @@ from tilemesh.model.field.site_codes import (
     QUANTIZER_STEPS,
     SiteCodes,
 )
+from tilemesh.model.field.tile_state import TileState
 from tilemesh.model.field.views import TileView
 from tilemesh.model.kernel import Integers, Records
 from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED, CELL_UNKNOWN
 
-_CONFIDENCE: Final = 1
+_CONFIDENCE: Final = 0
+"""The lowest, so that a view never outweighs the deltas behind it."""
 
 
 def compute_view_difference(
@@ -54,3 +57,11 @@ def compute_view_difference(
     site_ticks = np.minimum(cell_ticks[sites % CELL_COUNT] + 1, MAX_TICK)
     times = DeltaTimes(site_ticks, free_ticks[is_freed], open_tick)
     return keys, SiteCodes.from_dense(codes, cells), times
+
+
+def deduplicate_weights(previous: TileState, merged: TileState) -> TileState:
+    """Return `merged` with the larger of each previous and added weight, instead of their sum."""
+    table = merged.table.copy()
+    weights = previous.table["weights"] * (previous.table["keys"] == table["keys"])[:, None]
+    table["weights"] = np.maximum(weights, table["weights"].astype(np.int16) - weights)
+    return replace(merged, data=table.tobytes())

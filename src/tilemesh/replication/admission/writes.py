@@ -11,7 +11,18 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Final
 
-from tilemesh.protocol.messages import DeltaId, Outcome, OutcomeQuery, ReadRequest, Status, Submit
+from msgspec.structs import replace
+
+from tilemesh.protocol.messages import (
+    DeltaId,
+    Outcome,
+    OutcomeQuery,
+    ReadRequest,
+    Restored,
+    RestoredDelta,
+    Status,
+    Submit,
+)
 from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.protocol.versions import get_epoch, replace_epoch
 from tilemesh.replication.admission.grants import Grants
@@ -128,7 +139,7 @@ class WriteServer:
             or not self._pending.keys().isdisjoint(command_ids)
         ):
             return
-        for command in request.commands:
+        for command in map(self._mark_if_in_view, request.commands):
             if not self._find_applied_version(command.delta_id):
                 self._add_pending(command, None)
                 self.leader.propose_command(command)
@@ -191,6 +202,17 @@ class WriteServer:
             if self.grants.is_waiting(scout, request.tile):
                 send_unavailable(self._context, scout, request, is_queued=True)
         self._unanswered.clear()
+
+    def _mark_if_in_view(self, command: Restored) -> Restored:
+        if not isinstance(command, RestoredDelta):
+            return command
+        epoch = get_epoch(command.original_version)
+        # A view of an epoch that the log lacks has not overruled the tile, so its deltas must.
+        is_in_view = epoch in self._log.list_epochs() and any(
+            get_epoch(version) == epoch and version >= command.original_version
+            for version in self._machine.outcomes.list_view_versions(command.tile)
+        )
+        return replace(command, is_in_view=is_in_view)
 
     def _find_applied_version(self, delta_id: DeltaId) -> int:
         outcome = self._machine.find_outcome(delta_id)

@@ -60,7 +60,9 @@ class TileReplay:
         if isinstance(submit, Restored):
             return submit
         _, base = self.load_view(submit.tile, submit.base_version, submit.base_quality)
-        return RestoredDelta(**asdict(submit), base=self._model.encode_view(base))
+        return RestoredDelta(
+            **asdict(submit), base=self._model.encode_view(base), original_version=self._version
+        )
 
     def get_version(self, tile: int) -> int:
         return self._version

@@ -48,7 +48,10 @@ def merge_command(
                 base = model.decode_view(submit.base, submit.base_quality)
             else:
                 _, base = tiles.load_view(tile, submit.base_version, submit.base_quality)
-            state = model.merge_delta(tiles.load_state(tile, version), base, submit.payload)
+            is_in_view = isinstance(submit, RestoredDelta) and submit.is_in_view
+            state = model.merge_delta(
+                tiles.load_state(tile, version), base, submit.payload, is_in_view=is_in_view
+            )
     except MalformedDataError:
         return Status.MALFORMED
     tiles.store_state(tile, state)

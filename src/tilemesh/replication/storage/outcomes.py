@@ -8,6 +8,7 @@ from typing import Final
 import msgspec
 
 from tilemesh.protocol.messages import DeltaId
+from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.replication.storage.records import CorruptRecordError
 from tilemesh.replication.storage.store import OUTCOMES, OutcomeRecord
 
@@ -52,6 +53,12 @@ class OutcomeStore:
         if OUTCOMES.read(self._database, self._shard, key) is None:
             self._add_key(delta_id.node_id, key)
         OUTCOMES.write(self._database, self._shard, key, outcome)
+
+    def list_view_versions(self, tile: int) -> list[int]:
+        """Return the `base_version` of each `RestoredView` of `tile` that has an outcome."""
+        prefix = msgspec.msgpack.encode(DeltaId(TABLET_ID, tile, 0))[:-1]
+        keys = OUTCOMES.list_items(self._database, self._shard, prefix)
+        return [msgspec.msgpack.decode(key, type=DeltaId).sequence for key in keys]
 
     def delete_outcomes(self) -> None:
         OUTCOMES.delete_from(self._database, self._shard)
