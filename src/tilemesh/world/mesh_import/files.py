@@ -158,7 +158,7 @@ def _load_scene(data: bytes, path: Path, resolver: AssetResolver) -> _Scene:
         1.0,
         "y",
         has_ktx_textures="KHR_texture_basisu" in gltf.get("extensionsRequired", ()),
-        ignored_feature="skins and morph weights" * has_deformation(gltf),
+        ignored_feature="skins and morph weights" * has_deformation(gltf, data, resolver),
     )
 
 

@@ -4,6 +4,7 @@ trimesh reads only the first set of texture coordinates, and neither samplers no
 transforms. It does keep each material's name, so the name is replaced with that information.
 """
 
+import base64
 import json
 import math
 import struct
@@ -12,6 +13,8 @@ from typing import Any, Final, NamedTuple
 import numpy as np
 
 from tilemesh.world.arrays import FloatArray
+from tilemesh.world.mesh_import.assets import AssetResolver
+from tilemesh.world.mesh_import.gltf_skins import has_posed_skin
 from tilemesh.world.textures.texture import WrapMode
 
 _MESHOPT_EXTENSIONS: Final = {"EXT_meshopt_compression", "KHR_meshopt_compression"}
@@ -50,11 +53,18 @@ def read_document(data: bytes) -> Any:
     return json.loads(data)
 
 
-def has_deformation(document: dict[str, Any]) -> bool:
+def has_deformation(document: dict[str, Any], data: bytes, resolver: AssetResolver) -> bool:
     """Return whether a skin or a morph weight moves vertices, which trimesh ignores."""
-    return any(
-        "skin" in node
-        or any(node.get("weights", document["meshes"][node["mesh"]].get("weights", ())))
+
+    def read_buffer(index: int) -> bytes:
+        uri = document["buffers"][index].get("uri")
+        if uri is None:  # The GLB's binary chunk, after its length and type.
+            return data[_GLB_HEADER.size + _GLB_HEADER.unpack_from(data)[3] + 8 :]
+        is_embedded = uri.startswith("data:")
+        return base64.b64decode(uri.partition(",")[2]) if is_embedded else resolver.get(uri)
+
+    return has_posed_skin(document, read_buffer) or any(
+        any(node.get("weights", document["meshes"][node["mesh"]].get("weights", ())))
         for node in document.get("nodes", ())
         if "mesh" in node
     )

@@ -16,6 +16,12 @@ _MIN_FLAT_RATIO: Final = 2.5
 """Of a mesh's two longer sides to its shortest. Few buildings of this shape stand on edge."""
 _MAX_TUBE_END_SHARE: Final = 0.25
 """Of the area that faces either other axis: the most that faces along a shaft or a tunnel."""
+_MAX_TUBE_LAYER_COUNT: Final = 4.5
+"""Of the surfaces on a line across a tube, on average. Two solid walls have four."""
+_MIN_SLAB_AREA_RATIO: Final = 2.0
+"""Of a long building's slabs to its long walls. A shaft with a dividing wall has less."""
+_MIN_ROOFLESS_HEADROOM_SHARE: Final = 0.4
+"""Of the mesh's height."""
 _HEADROOM_RANGES_M: Final = {1.0: (0.6, 30.0), 0.01: (2.0, 12.0), 0.001: (2.0, 15.0)}
 """The plausible median headroom by metres per unit. Below 2 m, centimetres may be inches, and
 millimetres the centimetres of a hall."""
@@ -81,6 +87,13 @@ def _select_up_axis(triangles: FloatArray, measure_section: SectionMeter) -> Axi
     length_index = int(extents.argmax())
     is_tube = areas[length_index] < _MAX_TUBE_END_SHARE * np.delete(areas, length_index).min()
     is_tube &= extents.max() > _MIN_FLAT_RATIO * np.median(extents)
+    if by_area:
+        index = "xyz".index(by_area)
+        has_storeys = areas[index] > max(
+            _MAX_TUBE_LAYER_COUNT * np.delete(extents, index).prod(),
+            _MIN_SLAB_AREA_RATIO * np.delete(areas, index).max(),
+        )
+        is_tube &= not has_storeys
     # A tunnel on end is a shaft, and one on its side a narrow corridor.
     if is_tube and (length_index > 0 or by_area != "z"):
         return None
@@ -88,7 +101,11 @@ def _select_up_axis(triangles: FloatArray, measure_section: SectionMeter) -> Axi
         return by_area
     by_rooms = _select_lower_rooms(measure_section)
     if by_area and by_extent:
-        return None if by_rooms == by_area and _is_flat(triangles, by_extent) else by_rooms
+        if by_rooms != by_extent:
+            return None if _is_flat(triangles, by_extent) else by_rooms
+        # Walls exceed slabs if the roof is missing. Many low layers may be the gaps between ribs.
+        headroom_share = measure_section(by_extent).headroom / extents["xyz".index(by_extent)]
+        return by_extent if headroom_share > _MIN_ROOFLESS_HEADROOM_SHARE else None
     axis = by_area or by_extent
     return axis if by_rooms in (None, axis) else None
 

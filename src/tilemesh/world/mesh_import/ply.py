@@ -12,7 +12,7 @@ from tilemesh.kernels import compile_kernel
 from tilemesh.world.arrays import IndexArray
 from tilemesh.world.mesh_import.text import convert_to_utf8, replace_decimal_commas
 
-_PROPERTY: Final = re.compile(r"\nproperty +(?:list +(\w+) +)?(\w+) +(\w+)")
+_PROPERTY: Final = re.compile(r"\n[ \t]*property\s+(?:list\s+(\w+)\s+)?(\w+)\s+(\w+)")
 _TYPE_BYTES: Final = {"char": 1, "short": 2, "int": 4, "float": 4, "double": 8}
 
 
@@ -56,7 +56,7 @@ def _split_ascii_faces(header: str, body: bytes) -> bytes:
 def _split_ascii_face(line: bytes, properties: list[tuple[str, str, str]]) -> Iterator[bytes]:
     """Yield a row for each triangle of the polygon's fan."""
     words = iter(line.split())
-    fields = [[*islice(words, int(next(words)) if item[0] else 1)] for item in properties]
+    fields = [[*islice(words, int(float(next(words))) if item[0] else 1)] for item in properties]
     column = [item[2].startswith("vertex_ind") for item in properties].index(True)
     for last in range(2, corner_count := len(fields[column])):
         row = []

@@ -87,14 +87,20 @@ def _infer_up_axis(frames: RecordedFrames, declared_axis: str | None) -> str:
     has_level_body = any(source.has_level_body for source in frames.sources)
     axis = _infer_axis_from_image_rows(frames, declared_axis == "z")
     is_confirmed = axis is not None and axis[-1] == turn_axis and is_refuted("z")
+    turns_about_z = turn_axis == "z" and is_refuted("x")
     if declared_axis and has_level_body and not is_z_refuted:
-        if not is_confirmed:
+        # A phone's z axis points backward, so on a straight walk it passes for a level body.
+        travels_along_y = travels_m["y"] > 2 * max(_MIN_TRAVEL_M, travels_m["z"])
+        may_be_y_up = declared_axis == "z" and axis in ("y", "-y") and not travels_along_y
+        if not is_confirmed and (turns_about_z or not may_be_y_up):
             return declared_axis
-        axis = None  # A rolled camera that pitches, or a level one that turns in a y-up world.
+        axis = None  # A rolled or downward camera, or a level one in a y-up world.
     if declared_axis not in (None, axis) and not _find_first_camera_axis(frames):
-        if declared_axis and turn_axis == "z" and is_refuted("x") and axis != "z":
+        if declared_axis and turns_about_z and axis != "z":
             return declared_axis
         axis = axis if is_confirmed else None
+    if axis == "y" and turn_axis == "x" and not has_travel("y"):
+        return axis  # The camera pitches: only a SLAM world has x up, and its rows suggest -y.
     if axis and not (is_z_refuted if axis[-1] == "z" else is_refuted(axis)):
         return axis
     raise ScenarioError(

@@ -14,6 +14,8 @@ from tilemesh.scenario.schema import BAG_SUFFIXES
 _SIDECAR_SUFFIXES: Final = ("-wal", "-shm", "-journal")
 """Of SQLite."""
 _PART_SUFFIXES: Final = (*BAG_SUFFIXES, ".active", ".zstd")
+_MAX_FIRST_PART_NUMBER: Final = 999
+"""A higher lowest number is a year or a time of day, and implies no earlier parts."""
 
 
 def find_parts(path: Path, notes: list[str], warnings: list[str]) -> list[Path]:
@@ -72,6 +74,8 @@ def _list_missing_parts(directory: Path, parts: list[Path]) -> list[str]:
     return [
         f"{prefix}{first + 1}" + f" to {prefix}{second - 1}" * (second > first + 2)
         for prefix, values in numbers.items()
-        for first, second in pairwise([-1, *values])
+        for first, second in pairwise(
+            [-1, *values] if values[0] <= _MAX_FIRST_PART_NUMBER else values
+        )
         if second > first + 1
     ]

@@ -173,7 +173,12 @@ class BagSource:
         self.declared_depth_scale: float | None = depth_scale
         frame = get_frame_id(camera.first_images[camera.depth_topic])
         info_frames = index.infos.get(camera.depth_info_topic or "", {}).keys()
-        image_frames = set(map(get_frame_id, camera.first_images.values()))
+        info_namespace = (camera.depth_info_topic or "").rpartition("/")[0]
+        image_frames = {
+            get_frame_id(image)
+            for topic, image in camera.first_images.items()
+            if _remove_transport(topic).rpartition("/")[0] == info_namespace
+        }
         if (
             not section.camera_info_topic
             and frame not in info_frames

@@ -13,7 +13,7 @@ from scipy.spatial.transform import Rotation
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.scenario.schema import BuildingSection
 from tilemesh.world.arrays import FloatArray
-from tilemesh.world.recording.ros.bag import Bag, get_frame_id, get_stamp
+from tilemesh.world.recording.ros.bag import Bag, get_frame_id, get_stamp, is_same_name
 from tilemesh.world.recording.trajectory import (
     IDENTITY_POSE,
     compose_poses,
@@ -28,6 +28,8 @@ POSE_TYPES: Final = ("Odometry", "PoseStamped", "PoseWithCovarianceStamped", "Tr
 
 _WORLD_FRAME_PATTERN: Final = re.compile("odom|map|world|earth", re.IGNORECASE)
 _MAX_JOINT_RANGE_M: Final = 1.0
+_MAX_JOINT_DEVIATION_M: Final = 0.01
+"""The standard deviation of a joint's positions from a straight line."""
 _EARTH_RADII_M: Final = (6.35e6, 6.39e6)
 _MIN_LEVEL_COSINE: Final = 0.8
 
@@ -122,6 +124,8 @@ class TransformTree:
             for namespace, child in children
             if use_counts[child] > 1 and not _get_namespace(depth_topic).startswith(namespace)
         }
+        if len(excluded) == 1 and self._is_only_robot(min(excluded), use_counts, depth_topic):
+            excluded = set()
         # A nested namespace sorts after its parent, and so overrides it.
         owners = {child: name for name, child in sorted(children) if name not in excluded}
         tree = copy.copy(self)
@@ -162,6 +166,31 @@ class TransformTree:
         rigid_count = min(rigid_count, len(chain) - 1)
         mount = _compose_rigid_transforms(chain[:rigid_count])
         return CameraChain(mount, chain[rigid_count:], missing_mount)
+
+    def _is_only_robot(self, namespace: str, use_counts: Counter[str], depth_topic: str) -> bool:
+        """Return whether the global tf only repeats static frames of the robot in `namespace`."""
+        moving_children = {
+            (name, child)
+            for (name, parent, child), samples in self._tf_samples.items()
+            if not _create_transform(parent, child, samples).is_constant
+        }
+        if {key[0] for key in self._tf_samples} != {"/", namespace} or any(
+            use_counts[child] > 1 for _, child in moving_children
+        ):
+            return False
+        requested = self._section.pose_topic
+        other_topics = [
+            topic
+            for topic in self._bag.list_topics(*POSE_TYPES)
+            if not _get_namespace(topic).startswith(namespace)
+            and (not requested or is_same_name(requested, topic))
+        ]
+        if other_topics and not requested and {name for name, _ in moving_children} == {namespace}:
+            raise ScenarioError(
+                f"{self._bag.path}: the poses of {depth_topic} may be in {namespace}tf or in "
+                f"{', '.join(other_topics)}; set building.pose_topic"
+            )
+        return not other_topics
 
     def _find_rigid_path(self, frames: list[str], body: str, world: str) -> list[Transform]:
         """Return the static transforms, in either direction, from one of `frames` to `body`."""
@@ -252,12 +281,16 @@ class TransformTree:
     def _list_transforms(self, topic: str) -> list[Transform]:
         """Return them by ascending sample count, so that a frame's usual parent is the last."""
         transforms = [
-            Transform(parent, child, rows[:, :8], rows[:, 8] - rows[:, 0])
+            _create_transform(parent, child, samples)
             for (sample_topic, parent, child), samples in self._samples.items()
             if sample_topic == topic
-            for rows in [np.frombuffer(samples).reshape(-1, 9)]
         ]
         return sorted(transforms, key=lambda transform: len(transform.samples))
+
+
+def _create_transform(parent: str, child: str, samples: "array[float]") -> Transform:
+    rows = np.frombuffer(samples).reshape(-1, 9)
+    return Transform(parent, child, rows[:, :8], rows[:, 8] - rows[:, 0])
 
 
 def _get_namespace(topic: str) -> str:
@@ -267,10 +300,22 @@ def _get_namespace(topic: str) -> str:
 
 def _has_only_joints(chain: list[Transform]) -> bool:
     """Return whether `chain` ends at a body, not at a world frame, and nothing in it travels."""
+    # Above the robot's base, any motion is a tracker's. Without a base, motion off a line is.
+    outer_chain = list(takewhile(lambda item: "base" not in item.parent, reversed(chain)))
+    has_base = bool(outer_chain) and outer_chain[-1].child.endswith(("base_link", "base_footprint"))
+    if any(not item.is_constant if has_base else _moves_off_line(item) for item in outer_chain):
+        return False
     return all(
         not _WORLD_FRAME_PATTERN.search(transform.parent)
         and np.ptp(transform.samples[:, 1:4], axis=0).max() < _MAX_JOINT_RANGE_M
         for transform in chain
+    )
+
+
+def _moves_off_line(transform: Transform) -> bool:
+    positions = transform.samples[np.isfinite(transform.samples).all(axis=1), 1:4]
+    return len(positions) > 2 and bool(
+        np.linalg.eigvalsh(np.cov(positions.T))[1] > _MAX_JOINT_DEVIATION_M**2
     )
 
 

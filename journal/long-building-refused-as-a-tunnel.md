@@ -1,0 +1,12 @@
+# A long building was refused as a tunnel
+
+Found by an independent test of the input changes, before their release. A two-storey garage of 16 x 70 m
+needed `building.up_axis` unless its length was along x.
+
+**Cause.** The test for a tube looked only at the ends' area and the extents.
+
+**Fix.** A mesh is no tube if it has more layers along the suggested axis than two solid walls, and twice the
+area of its long walls. Accepting any flat section was considered and dropped: a narrow corridor has one too.
+So a long hall with one storey, or a few single-skin ones, may still need the key.
+
+**Test.** `test_long_building_keeps_its_up_axis` in `tests/world/test_input_regressions.py`.

@@ -1,0 +1,12 @@
+# An upright camera that pitches was refused
+
+Found by an independent test of the input changes, before their release. TUM recordings with 15 degrees of
+pitch on a straight walk needed `building.up_axis`: one with y up, and one with z up that climbs 1.2 m.
+
+**Cause.** The pitch axis was taken for the axis of turns, which refuted the image rows.
+
+**Fix.** y holds if the camera rotates about x and does not travel along y. The climb is still refused: a
+portrait phone that turns in a y-up world has the same poses, so accepting it would lay that recording on its
+side. A y-up camera that pitches about z is refused for the same reason.
+
+**Test.** `test_upright_camera_that_pitches_keeps_its_up_axis` in `tests/world/test_input_regressions.py`.
