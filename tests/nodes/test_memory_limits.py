@@ -66,3 +66,18 @@ def test_leader_of_every_shard_fits_into_its_memory_in_a_large_box(start_swarm):
     crash = '{at_s=130, kind="crash", target="leaders", duration_s=20}'
     drones = ("swarm.drones=5", "sensor.rate_hz=1", "merge.send_redundant=true")
     start_swarm(LARGE_BOX, *drones, "duration_s=200", f"faults=[{crash}]").run_for(190)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="_MAX_UNSAVED_SHARE exceeds the room for samples"
+)
+def test_lone_scout_with_little_memory_stops_exploring_before_it_sheds(start_swarm):
+    overrides = [
+        *("swarm.navigation=explore", "swarm.drones=4", "swarm.memory_bytes=1300000"),
+        *("building.width_m=64", "building.depth_m=64", "sensor.width=64", "sensor.height=48"),
+        *("duration_s=200", 'faults=[{kind="out_of_range",target="scouts",at_s=1,duration_s=300}]'),
+    ]
+    swarm = start_swarm(*overrides)
+    get_status = swarm.get_node(swarm.scout_ids[0]).get_status
+    swarm.wait_until(lambda: get_status()["samples"]["shed"] > 50_000 or swarm.now > 190)
+    assert get_status()["samples"]["shed"] <= 50_000 or get_status()["activity"] != "exploring"
