@@ -41,7 +41,7 @@ def test_full_disks_are_not_shown_as_a_radio_outage_or_a_successful_visit(open_p
     tablet.press_button("Priority")
     expect(panel).to_contain_text("Nothing that a scout sees there can be saved.")
     tablet.page.tap("#roster-summary")
-    expect(panel).to_contain_text("Camera or disk failing: 5")
+    expect(panel).to_contain_text("Disk failing: 5")
     expect(panel).to_contain_text("In contact: 6")
     tablet.page.unroute_all(behavior="wait")
 

@@ -33,6 +33,7 @@ class JumpDetector:
         self._frame_s, self._interval_s = -math.inf, math.inf
         self._lag_m = 0.0
         """The distance that the drone had flown between the last frame's exposure and delivery."""
+        self._delivery_position: Vector | None = None
         self._excesses_m: deque[float] = deque([math.inf], _WINDOW_FRAME_COUNT)
         self.pending_jump: Doubles | None = None
         """A suspected jump that the next frame decides. Until then the pose is unknown."""
@@ -56,10 +57,22 @@ class JumpDetector:
             self._total_jump = self._total_jump + jump
         if current_position is not None:  # It may or may not share the frames' jumps.
             positions = position, position - self._total_jump
-            self._lag_m = min(math.dist(current_position, p) for p in positions)
+            max_lag_m = self._lag_m + self._compute_max_lag_growth(current_position, interval_s)
+            self._lag_m = min(max_lag_m, *(math.dist(current_position, p) for p in positions))
+        self._delivery_position = current_position
         self._position, self._rotation = position, frame.rotation.copy()
         self._frame_s, self._interval_s = now, interval_s
         return jump
+
+    def _compute_max_lag_growth(self, current_position: Vector, interval_s: float) -> float:
+        """Exclude a jump that `current_position` already has and the frames do not have yet."""
+        if self._delivery_position is None:
+            return math.inf
+        distance_m = math.dist(current_position, self._delivery_position)
+        tolerance_m = _MARGIN_M + _NOISE_FACTOR * max(self._excesses_m)
+        if distance_m <= self._speed_m_s * interval_s + tolerance_m:
+            return distance_m
+        return self._speed_m_s * max(0.0, interval_s - self._interval_s)
 
     def _classify_step(
         self, frame: SensorFrame, step: Doubles, interval_s: float

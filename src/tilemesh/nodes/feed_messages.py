@@ -89,7 +89,7 @@ class DroneFlag(IntFlag):
     IMPAIRED = 128
     """A replica cannot write its disk, or a flying scout has no usable frames."""
     CARRIED = 256
-    """A relay has changed its floor since it heard the drone, or has forwarded this in flight."""
+    """A relay has changed its floor since it heard the drone, or forwarded this in transit."""
     URGENT = 512
     """A scout on a task has just reached this floor, so its gateway reports at once."""
 

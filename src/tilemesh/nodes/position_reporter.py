@@ -23,6 +23,7 @@ from tilemesh.nodes.feed_messages import (
     PositionReport,
 )
 from tilemesh.protocol.flight_report import encode_flight_report
+from tilemesh.protocol.geometry import Vector
 from tilemesh.protocol.hardware import FlightPhase, TrafficClass
 from tilemesh.protocol.mission import TABLET_ID, MissionPlan
 
@@ -39,6 +40,8 @@ _URGENT_REPORT_COUNT: Final = 2
 _HOP_S: Final = 0.2
 """A relay sends this much earlier for each good hop between it and the tablet."""
 _MAX_HOLD_S: Final = 1.0
+_HOVER_RADIUS_M: Final = 5.0
+"""A flying relay hovers once it has stayed this near, on one floor, for a silence timeout."""
 _FULL_BATCH_ENTRY_COUNT: Final = 64
 _ENTRY_BYTES: Final = 250
 _BYTES_PER_DRONE: Final = 10
@@ -79,6 +82,8 @@ class PositionReporter:
         self._entry_count = 0
         self._reported_s = self._task_s = -math.inf
         self._task_floor = self._urgent_count = 0
+        self._hover_start: tuple[float, Vector] | None = None
+        """When and where this relay last took off, changed floors or left `_HOVER_RADIUS_M`."""
         self._report_s = self.deadline_s = now
 
     @property
@@ -96,10 +101,11 @@ class PositionReporter:
 
     def handle_message(self, now: float, source: int, message: DroneState | PositionBatch) -> None:
         if isinstance(message, PositionBatch):
-            is_flying = self._context.platform.get_flight_state().phase is FlightPhase.FLYING
+            self._update_hover_start(now)
+            is_in_transit = self._is_in_transit(now)
             for relay, age, report in message.reports:
                 if age * REPORT_AGE_UNIT_S < self._interval_s + _TIMEOUT_MARGIN_S:
-                    forwarded = _flag_as_carried(report) if is_flying else report
+                    forwarded = _flag_as_carried(report) if is_in_transit else report
                     self._add_report(relay, now - age * REPORT_AGE_UNIT_S, forwarded)
             if self._entry_count >= _FULL_BATCH_ENTRY_COUNT:
                 self._send_reports(now)
@@ -120,6 +126,8 @@ class PositionReporter:
             for scout, entry in self._scouts.items()
             if now - entry[0] < _ATTACHMENT_TIMEOUT_S
         }
+        if self._hover_start:
+            self._update_hover_start(now)
         has_task = now - self._task_s < _TASK_LIFETIME_S and not self._is_relay()
         if has_task and (floor := self._get_floor()) != self._task_floor:
             self._task_floor, self._urgent_count = floor, _URGENT_REPORT_COUNT
@@ -150,6 +158,21 @@ class PositionReporter:
     def _is_relay(self) -> bool:
         """A replica routes, and so has no gateway, also while it offers no routes."""
         return self._mesh.is_relaying() or self._context.node_id <= self._context.plan.replica_count
+
+    def _update_hover_start(self, now: float) -> None:
+        platform, start = self._context.platform, self._hover_start
+        if platform.get_flight_state().phase is not FlightPhase.FLYING:
+            self._hover_start = None
+        elif (
+            start is None
+            or math.dist(start[1], platform.get_position()) > _HOVER_RADIUS_M
+            or self._context.plan.get_floor(start[1][2]) != self._get_floor()
+        ):
+            self._hover_start = now, platform.get_position()
+
+    def _is_in_transit(self, now: float) -> bool:
+        start = self._hover_start
+        return start is not None and now - start[0] < compute_silence_timeout(self._context.plan)
 
     def _report_scouts(self, now: float) -> None:
         node_id, floor = self._context.node_id, self._get_floor()

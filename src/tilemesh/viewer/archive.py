@@ -107,6 +107,10 @@ class MapArchive:
                 bisect.bisect(self._views, after_sequence, key=lambda v: v.sequence) :
             ]
 
+    def get_first_view_time(self) -> float | None:
+        with self._lock:
+            return self._views[0].t if self._views else None
+
     def close(self) -> None:
         self._database.close()
 

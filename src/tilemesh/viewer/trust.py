@@ -65,6 +65,7 @@ def assess_tiles(layout: MapLayout, snapshot: Snapshot) -> Trust:
     unheard_floors = sorted({floor.index for floor in floors} - heard_floors)
     is_launch_over = snapshot.t - status.joined_s > layout.silence_timeout_s
     trust = Trust([], {}, {}, unheard_floors, roster, _can_save(roster, is_launch_over))
+    has_unheard_scouts = is_launch_over and any(n.startswith("scout") for n in roster.unheard_names)
     shard_contact_s = {shard: t for shard, t in enumerate(status.shard_contact_s) if t is not None}
     for tile, shard in enumerate(layout.tile_shards):
         if snapshot.t - shard_contact_s.get(shard, math.inf) > _SHARD_TIMEOUT_S:
@@ -78,6 +79,11 @@ def assess_tiles(layout: MapLayout, snapshot: Snapshot) -> Trust:
             cut_off_s = None
             if snapshot.t - scouted_s > layout.silence_timeout_s:
                 cut_off_s = _find_silence_start(drones, scouted_s - layout.silence_timeout_s)
+            # A wiped tablet does not know where the scouts that mapped this floor fell silent.
+            has_heard_scout = scouted_s > -math.inf or not all(d.is_relay for d in drones)
+            may_hold_unheard_scout = has_unheard_scouts and not has_heard_scout
+            if cut_off_s is None and may_hold_unheard_scout and any(map(snapshot.is_mapped, tiles)):
+                cut_off_s = status.joined_s
         else:
             unheard_tiles.update(tiles)
             cut_off_s = _find_missing_drone_time(layout, snapshot.t, status, roster, floor)

@@ -94,6 +94,8 @@ class Status(ApiModel):
     has_ended: bool
     speed: float
     """Mission seconds per wall second, with which a client continues `t` during an outage."""
+    history_start_s: float | None
+    """When the oldest stored view arrived. A wiped tablet knows of no change before it."""
     tile_versions: list[int]
     """0 if the tablet holds no view."""
     tile_sequences: list[int]
@@ -211,6 +213,7 @@ def get_status(
         storage_failure=clock.storage_failure if clock else None,
         has_ended=clock is None or clock.has_ended,
         speed=clock.speed if clock else 0,
+        history_start_s=tablet_map.archive.get_first_view_time(),
         tile_versions=[view.version if view else 0 for view in views],
         tile_sequences=[view.sequence if view else 0 for view in views],
         tile_qualities=[view.quality if view else 0 for view in views],

@@ -29,6 +29,9 @@ export const refreshStatus = createTask(async () => {
     status.tile_versions[tile] = minimumVersions[tile];
     status.tile_states[tile] = TileState.UNAVAILABLE;
   }
+  for (const change of state.changes) {
+    if (change.tiles.some((tile) => rolledBackTiles.includes(tile))) change.isForgotten = true;
+  }
   updateState({
     status: { ...status, atS },
     isConnected: true,
@@ -71,7 +74,7 @@ function loadFinalPlans() {
 }
 
 /** Returns the shown changes that `changes` lacks only because the tablet has lost its history. */
-function listForgottenChanges(changes, versions) {
+function listForgottenChanges(changes, { tile_versions: versions, history_start_s: startS }) {
   if (!state.layout.is_live) return [];
   const isListed = ({ floor, minimum, maximum }) =>
     changes.some(
@@ -81,6 +84,7 @@ function listForgottenChanges(changes, versions) {
     );
   const isForgotten = (change) =>
     change.isForgotten ||
+    change.t < (startS ?? Infinity) ||
     state.rolledBackTileCount > 0 ||
     change.tiles.every((tile, index) => versions[tile] <= change.versions[index]);
   return state.changes
@@ -97,8 +101,7 @@ function createRefresh(name, after) {
     const response = await fetchJson(name);
     if (name === "changes" && state.changes.length) {
       // The response may be from newer versions than the last status.
-      const { tile_versions: versions } = await fetchJson("status");
-      response.push(...listForgottenChanges(response, versions));
+      response.push(...listForgottenChanges(response, await fetchJson("status")));
     }
     if (atS !== state.atS) return;
     loadedKey = key;

@@ -40,8 +40,8 @@ function createGroup(variant, title, drones) {
 
 export function createRosterTool() {
   const label = createElement("span", { id: "roster-summary" }, "Drones");
-  const groups = Array.from({ length: 6 }, () => createStack());
-  const [lost, impaired, silent, unheard, spent, recent] = groups;
+  const groups = Array.from({ length: 7 }, () => createStack());
+  const [lost, diskFailure, frameless, silent, unheard, spent, recent] = groups;
   watchState(["tool"], () => updateState({ selectedDrone: null }));
   watchState(["status", "tool"], () => {
     if (!state.status) return;
@@ -65,7 +65,11 @@ export function createRosterTool() {
     updateChildren(spent, createGroup("warning", "Battery spent, radio on", spentDrones));
     const locatedDrones = recentDrones.filter((drone) => !drone.is_lost);
     const impairedDrones = locatedDrones.filter((drone) => drone.is_impaired);
-    updateChildren(impaired, createGroup("warning", "Camera or disk failing", impairedDrones));
+    const impairedReplicas = impairedDrones.filter((drone) => drone.is_replica);
+    const impairedScouts = impairedDrones.filter((drone) => !drone.is_replica);
+    updateChildren(diskFailure, createGroup("warning", "Disk failing", impairedReplicas));
+    // A scout cannot distinguish a failed camera from one that was turned off.
+    updateChildren(frameless, createGroup("warning", "No frames, not mapping", impairedScouts));
     const ableDrones = locatedDrones.filter((drone) => drone.flight_s !== 0 && !drone.is_impaired);
     updateChildren(recent, createGroup("good", "In contact", ableDrones));
   });
