@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 from playwright.sync_api import expect
 
+from tests.localization.flights import FULL_SENSOR
 from tests.nodes.conftest import start_swarm  # noqa: F401
 from tests.viewer.test_missing_evidence import list_trusted_tiles, read_status
 from tests.viewer.test_warning_page import override_status
@@ -126,3 +127,19 @@ def test_scouts_without_frames_are_not_listed_as_failing(open_page, live_url):
     expect(panel).to_contain_text("No frames, not mapping: 6")
     expect(panel).not_to_contain_text("failing")
     tablet.page.unroute_all(behavior="wait")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="drift that no delta states is lost in a wipe"
+)
+def test_radii_outlast_a_wipe_if_drift_was_proven_after_the_last_delta(start_swarm):
+    swarm = start_swarm(*FULL_SENSOR, "sensor.pose_drift_m=0.05")
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr("tilemesh.nodes.pose_reporter.PoseReporter._update_drift", lambda *_: None)
+        swarm.run_for(60)
+    swarm.run_for(25)
+    if min(read_status(swarm)["tile_uncertainties_m"]) <= 0.15:
+        pytest.fail("the scouts reported no drift before the wipe")
+    swarm.restart_node(TABLET_ID, wipes_disk=True)
+    swarm.run_for(25)
+    assert min(read_status(swarm)["tile_uncertainties_m"]) > 0.15
