@@ -11,6 +11,7 @@ from tests.viewer.test_warning_page import override_status
 from tilemesh.nodes.feed_messages import FeedViews
 from tilemesh.protocol.hardware import FlightPhase
 from tilemesh.protocol.mission import TABLET_ID
+from tilemesh.protocol.pose_error import PoseError
 
 # ruff: noqa: F811
 
@@ -50,10 +51,13 @@ def test_tiles_that_only_a_silent_scout_has_seen_are_untrusted(start_swarm):
     assert not unmapped_tiles & swarm.read_tiles().keys()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="an observation time in the future counts as now"
+UNDETECTED_SKEW = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a skew below the evidence's age is not detected"
 )
-def test_evidence_from_a_fast_clock_does_not_look_fresh_after_a_wipe(start_swarm):
+
+
+@pytest.mark.parametrize("skew_s", [90, pytest.param(25, marks=UNDETECTED_SKEW)])
+def test_evidence_from_a_fast_clock_does_not_look_fresh_after_a_wipe(start_swarm, skew_s):
     swarm = start_swarm()
     swarm.run_for(70)
     swarm.restart_node(TABLET_ID, wipes_disk=True)
@@ -61,7 +65,7 @@ def test_evidence_from_a_fast_clock_does_not_look_fresh_after_a_wipe(start_swarm
     handle_batch = tablet._handle_batch
 
     def handle_shifted_batch(now, batch: FeedViews):
-        metadata = tuple(replace(m, observed_s=m.observed_s + 90) for m in batch.metadata)
+        metadata = tuple(replace(m, observed_s=m.observed_s + skew_s) for m in batch.metadata)
         handle_batch(now, replace(batch, metadata=metadata))
 
     tablet._handle_batch = handle_shifted_batch
@@ -132,14 +136,14 @@ def test_scouts_without_frames_are_not_listed_as_failing(open_page, live_url):
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="drift that no delta states is lost in a wipe"
 )
-def test_radii_outlast_a_wipe_if_drift_was_proven_after_the_last_delta(start_swarm):
+def test_radii_outlast_a_wipe_if_no_delta_states_the_drift(start_swarm, monkeypatch):
     swarm = start_swarm(*FULL_SENSOR, "sensor.pose_drift_m=0.05")
-    with pytest.MonkeyPatch.context() as patch:
-        patch.setattr("tilemesh.nodes.pose_reporter.PoseReporter._update_drift", lambda *_: None)
-        swarm.run_for(60)
-    swarm.run_for(25)
+    monkeypatch.setattr(
+        "tilemesh.nodes.pose_reporter.PoseError", lambda code, _: PoseError(code, False)
+    )
+    swarm.run_for(60)
     if min(read_status(swarm)["tile_uncertainties_m"]) <= 0.15:
         pytest.fail("the scouts reported no drift before the wipe")
     swarm.restart_node(TABLET_ID, wipes_disk=True)
-    swarm.run_for(25)
+    swarm.run_for(15)
     assert min(read_status(swarm)["tile_uncertainties_m"]) > 0.15

@@ -40,6 +40,8 @@ from tilemesh.replication.wire import CopyReport, RestoreReply
 from tilemesh.replication.witness import WitnessService
 
 _TICK_S: Final = 0.25
+_MAX_CLOCK_SKEW_S: Final = 2.0
+"""An observation time that is further in the future is from a wrong clock, and is ignored."""
 _STATUS_INTERVAL_S: Final = 1.0
 _MIN_RESTART_S: Final = 5.0
 """A later boot with an empty disk may follow a wipe."""
@@ -220,9 +222,10 @@ class Tablet(MeshNode):
             rejected_tiles = [view.tile for view in views if not self._store_view(now, view)]
             subscription.record_batch(now, batch, rejected_tiles)
             for view, metadata in zip(batch.views, batch.metadata, strict=False):
-                self._contacts.record_observation([view.tile], min(metadata.observed_s, now))
                 if (held := self._views.get_name(view.tile)) and held.version == view.version:
                     self._restorer.record_observation_time(view.tile, metadata.observed_s)
+                if metadata.observed_s <= now + _MAX_CLOCK_SKEW_S:
+                    self._contacts.record_observation([view.tile], min(metadata.observed_s, now))
                 pose_error = PoseError(metadata.radius_code, metadata.is_drifting)
                 if self._poses.record_pose_error(view.tile, pose_error):
                     self._status_s = now  # The radius is committed together with its view.

@@ -1,0 +1,13 @@
+# After a wipe, tiles of scouts whose clocks were ahead counted as just observed
+
+**Found** by an independent test through the hardware API. With clocks 90 s ahead and no frame after 30 s, the tablet's wipe moved
+the floor's observation time from 22 to 99 s, which ended its age warning.
+
+**Cause.** A view's observation time is on the scout's clock, and the tablet clamped it to its own time.
+
+**Fix (partial).** The tablet ignores a time more than 2 s in the future. Once the evidence is older than the skew, its time looks
+valid, and its age is too low by the skew. Correcting that needs each writer's clock offset, which a view does not carry.
+In the first case the floor now keeps its age warning, but 8 of 22 tiles still look fresh.
+
+**Test:** `test_evidence_from_a_fast_clock_does_not_look_fresh_after_a_wipe` in `tests/viewer/test_trust_gaps.py`. Its case with
+25 s is an expected failure.
