@@ -96,6 +96,13 @@ def test_short_tracked_flight_ignores_the_setpoint_topic(tmp_path):
     assert_has_poses(tmp_path, writer, capture)
 
 
+@pytest.mark.parametrize("up_axis", ["y", "z"])
+def test_narrow_tower_needs_the_up_axis(tmp_path, up_axis):
+    mesh = create_storeys(*[2.7] * 4).apply_scale((0.5, 0.5, 1))
+    with pytest.raises(ScenarioError, match=r"set building\.up_axis"):
+        load_mesh(write_mesh(tmp_path / "tower.obj", mesh, up_axis=up_axis))
+
+
 def test_long_building_keeps_its_up_axis(tmp_path):
     mesh = create_storeys(2.7, 2.7).apply_scale((1, 8, 1))
     building = load_mesh(write_mesh(tmp_path / "garage.obj", mesh))

@@ -20,6 +20,8 @@ _MAX_TUBE_LAYER_COUNT: Final = 4.5
 """Of the surfaces on a line across a tube, on average. Two solid walls have four."""
 _MIN_SLAB_AREA_RATIO: Final = 2.0
 """Of a long building's slabs to its long walls. A shaft with a dividing wall has less."""
+_MIN_TOWER_RATIO: Final = 2.0
+"""Of the longest side to the next. Above it, rooms as high as wide do not rule out a tower."""
 _MIN_ROOFLESS_HEADROOM_SHARE: Final = 0.4
 """Of the mesh's height."""
 _HEADROOM_RANGES_M: Final = {1.0: (0.6, 30.0), 0.01: (2.0, 12.0), 0.001: (2.0, 15.0)}
@@ -87,6 +89,7 @@ def _select_up_axis(triangles: FloatArray, measure_section: SectionMeter) -> Axi
     length_index = int(extents.argmax())
     is_tube = areas[length_index] < _MAX_TUBE_END_SHARE * np.delete(areas, length_index).min()
     is_tube &= extents.max() > _MIN_FLAT_RATIO * np.median(extents)
+    has_storeys = False
     if by_area:
         index = "xyz".index(by_area)
         has_storeys = areas[index] > max(
@@ -98,6 +101,13 @@ def _select_up_axis(triangles: FloatArray, measure_section: SectionMeter) -> Axi
     if is_tube and (length_index > 0 or by_area != "z"):
         return None
     if by_area == by_extent:
+        # Both favour a narrow tower's shortest side, but its rooms are lower along its longest.
+        may_be_tower = by_area is not None and length_index > 0 and not _is_flat(triangles, by_area)
+        if may_be_tower and not has_storeys:
+            by_rooms = _select_lower_rooms(measure_section)
+            is_slender = extents.max() > _MIN_TOWER_RATIO * np.median(extents)
+            if by_rooms != by_area and (by_rooms or is_slender):
+                return None
         return by_area
     by_rooms = _select_lower_rooms(measure_section)
     if by_area and by_extent:
