@@ -324,10 +324,12 @@ def test_marker_and_priority_survive_a_crash_of_the_tablet(swarm, tablet):
 
 def test_no_version_goes_back_after_a_rollback_of_the_tablet(swarm, tablet):
     advance_page(swarm, tablet, 229)
+    earlier_versions = tablet.read_state("state.status.tile_versions")
     swarm.advance_to(231)  # Until the rollback at 230 s, the page may still get newer views.
     tablet.wait_for_state("!state.isConnected")
     seen_versions = np.array(tablet.read_state("state.status.tile_versions"))
     seen_spaces = tablet.read_state("[...state.plan.spaces]")
+    assert (seen_versions >= earlier_versions).all()
     swarm.advance_to(235)
     expect(tablet.page.locator("#notices")).to_contain_text("restarted with older data")
     assert tablet.context.request.get(f"{tablet.url}api/status").status == 503

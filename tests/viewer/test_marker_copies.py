@@ -138,12 +138,14 @@ def serve_tablet(swarm):
 def test_live_server_copies_a_marker_and_serves_it_again_after_a_wipe(swarm):
     def read_status():
         swarm.run_for(0.25)
-        return client.get("/api/status").json()
+        return client.get("/api/status?accepts_rollback=true").json()
 
     body = {"floor": 0, "position": [4, 4, 0], "kind": "victim"}
     with serve_tablet(swarm) as client:
         first = client.post("/api/markers", json=body).json()
-        assert client.get("/api/status").json()["uncopied_marker_ids"] == [first["id"]]
+        assert client.get("/api/status?accepts_rollback=true").json()["uncopied_marker_ids"] == [
+            first["id"]
+        ]
         wait_until(lambda: not read_status()["uncopied_marker_ids"])
     swarm.path.unlink()
     swarm.restart_node(TABLET_ID, wipes_disk=True)
