@@ -103,13 +103,16 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 | Entry | Bug |
 |---|---|
 | [acknowledgement-after-a-lost-copy](acknowledgement-after-a-lost-copy.md) | An acknowledgement can leave when only one copy exists |
+| [ascii-ply-with-tabs-refused](ascii-ply-with-tabs-refused.md) | An ASCII PLY with tabs was refused |
 | [audit-with-another-model](audit-with-another-model.md) | Without the tablet's disk, `audit` and `replay` accepted another model |
 | [backlog-erased-mapped-floor](backlog-erased-mapped-floor.md) | A backlog erased floor that was already mapped |
+| [bag-transform-tree](bag-transform-tree.md) | Bags got another robot's poses, another camera's intrinsics or a fitted mount |
 | [barriers-were-erased](barriers-were-erased.md) | Grilles and guard rails were mapped and then erased |
 | [bay-behind-a-wall](bay-behind-a-wall.md) | All scouts landed while a bay behind a wall was unmapped |
 | [clock-offsets](clock-offsets.md) | A host whose clock was ahead of the air's saved nothing |
 | [collect-dropped-records](collect-dropped-records.md) | `collect` dropped histories and flights, and took the wrong disk |
 | [collect-hid-a-dead-host](collect-hid-a-dead-host.md) | `collect` called a run valid although a host had died |
+| [collect-takes-the-disk-of-a-host-without-radio](collect-takes-the-disk-of-a-host-without-radio.md) | `collect` took the disks of a host that had no radio, because it started last |
 | [concurrent-recoveries](concurrent-recoveries.md) | Recoveries on two hosts at once discarded the shard's whole log |
 | [corrupt-entry-drops-log](corrupt-entry-drops-log.md) | One corrupt log record made a replica delete all later ones |
 | [current-despite-outstanding-evidence](current-despite-outstanding-evidence.md) | Tiles were "current" although their evidence was still on its way |
@@ -126,50 +129,76 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 | [failed-disk-in-idle-shard](failed-disk-in-idle-shard.md) | A member whose disk had failed stayed in sync in an idle shard |
 | [fallen-floor-stayed-walkable](fallen-floor-stayed-walkable.md) | Floor that fell during a dropout stayed walkable |
 | [false-and-missing-changes](false-and-missing-changes.md) | "Changed" was false under drift, missing for small holes, and forgotten in a wipe |
+| [fast-radio-delivers-nothing](fast-radio-delivers-nothing.md) | On several shared channels, a faster radio delivered almost nothing |
 | [files-of-another-mission](files-of-another-mission.md) | A plan copied over the last one showed the old building and its victims |
 | [floor-exports](floor-exports.md) | A floor's export held other floors |
+| [flown-steps-taken-for-jumps](flown-steps-taken-for-jumps.md) | Late frames, a fast autopilot or a stopped clock shifted exact poses |
 | [foreign-radio-frame](foreign-radio-frame.md) | A foreign frame made plain radios transmit on a channel outside the plan |
 | [forgotten-radii-and-ages](forgotten-radii-and-ages.md) | Forgotten error radii and ages read as exact and fresh |
 | [full-disk-stops-tablet](full-disk-stops-tablet.md) | Two seconds of a full disk ended the tablet and its page |
+| [future-observation-time-counted-as-now](future-observation-time-counted-as-now.md) | After a wipe, tiles of scouts whose clocks were ahead counted as just observed |
 | [grounded-replicas-never-launched](grounded-replicas-never-launched.md) | Replicas that waited on the ground for their first waypoint never took off |
 | [hardware-drain](hardware-drain.md) | On the hardware API, scouts sensed and flew to the last instant |
 | [hazard-on-stairs](hazard-on-stairs.md) | A route ignored a hazard on the stairs below the marker's floor |
+| [healthy-nodes-stopped-for-memory](healthy-nodes-stopped-for-memory.md) | Accepted scenarios got healthy nodes stopped for their memory |
 | [history-behind-a-killed-simulation](history-behind-a-killed-simulation.md) | After a killed simulation, the audit reported invented deltas |
 | [host-names](host-names.md) | A host with a new address was never joined, and a vanished name blocked every start |
 | [host-outage-scored-as-loss](host-outage-scored-as-loss.md) | A host's outage was scored as lost data, and blamed on the mesh |
 | [host-with-other-weights](host-with-other-weights.md) | A host with other model weights counted as a copy of deltas that it refused |
+| [hovering-relay-kept-a-floor-unheard](hovering-relay-kept-a-floor-unheard.md) | Behind a relay that hovers, a floor without its own relay had "No contact" for good |
+| [idle-after-outage](idle-after-outage.md) | After an outage, scouts stayed idle beside an unfinished map, and groups stayed cut off |
 | [impossible-terms-archived-logs](impossible-terms-archived-logs.md) | An impossible previous term made its recipient archive the log |
 | [intact-databases-discarded](intact-databases-discarded.md) | Nodes erased or set aside intact databases after an error that was no damage |
 | [interrupted-host-ends-page](interrupted-host-ends-page.md) | After Ctrl-C and a restart, open pages kept an old map as the final one |
+| [jump-during-a-frames-delivery-was-taken-for-lag](jump-during-a-frames-delivery-was-taken-for-lag.md) | A jump of the odometry between a frame's exposure and its delivery was not undone |
 | [killed-node-process](killed-node-process.md) | A node's killed process stayed down, and no command could start it |
+| [las-of-rotated-recording](las-of-rotated-recording.md) | The LAS of a levelled recording was not in the input's coordinates |
 | [lone-survivor-restarts](lone-survivor-restarts.md) | A lone survivor that restarts before the seal stops its shard |
+| [long-building-refused-as-a-tunnel](long-building-refused-as-a-tunnel.md) | A long building was refused as a tunnel |
 | [lost-scouts-shed-good-samples](lost-scouts-shed-good-samples.md) | Lost scouts shed good samples while they had memory |
 | [map-against-true-mesh](map-against-true-mesh.md) | No test compared plans and routes with varied true buildings |
 | [marker-copies](marker-copies.md) | Saved markers were lost with the tablet's disk |
 | [marker-drafts](marker-drafts.md) | The page lost drafts, and made victims and words that nobody had entered |
 | [marker-ids](marker-ids.md) | A request could delete another marker, and a retry restored a deleted one |
+| [mesh-axis-and-unit](mesh-axis-and-unit.md) | Meshes got a wrong up axis or unit without a warning |
 | [mesh-blamed-by-elimination](mesh-blamed-by-elimination.md) | The report blamed the mesh for whatever missed a threshold |
+| [mesh-features](mesh-features.md) | Valid mesh features gave wrong geometry |
 | [missed-launch](missed-launch.md) | A newly installed host missed the launch, and said that it had started in time |
 | [missing-and-wrong-warnings](missing-and-wrong-warnings.md) | Warnings were missing, named the wrong cause, or never cleared |
+| [narrow-tower-on-its-side](narrow-tower-on-its-side.md) | A narrow tower was laid on its side |
 | [odd-readings](odd-readings.md) | One odd value from a driver or a caller ended a node, the report or the interpreter |
 | [one-host-held-every-copy](one-host-held-every-copy.md) | One host came to hold every copy of a shard, or half of its voters |
+| [open-page-lost-changes-after-a-quick-refill](open-page-lost-changes-after-a-quick-refill.md) | An open page lost "Changed" when a wiped tablet refilled quickly |
+| [ordinary-inputs-refused](ordinary-inputs-refused.md) | Ordinary files were refused, and one damaged image or page cost a whole bag |
 | [outage-shrank-the-voters](outage-shrank-the-voters.md) | A passing outage shrank the voters, and a survivable loss then stopped every shard for good |
 | [override-stays-armed](override-stays-armed.md) | An override that was not needed fired at a later partition |
+| [oversized-meshes](oversized-meshes.md) | Oversized meshes crashed or hung instead of being refused |
 | [overstated-headroom](overstated-headroom.md) | Headroom was overstated under slabs and beams |
 | [page-address-after-restart](page-address-after-restart.md) | A restart of the tablet's host locked out every client |
 | [partition-warning-ended-early](partition-warning-ended-early.md) | A cut-off warning ended in the middle of a partition |
 | [paused-supervisor](paused-supervisor.md) | While its supervisor was paused, the tablet served a frozen status as current |
+| [phone-bag-without-turns-on-its-side](phone-bag-without-turns-on-its-side.md) | A phone's y-up bag without turns was read on its side |
+| [pitching-camera-refused](pitching-camera-refused.md) | An upright camera that pitches was refused |
+| [pose-errors-that-remain](pose-errors-that-remain.md) | Slides go unnoticed, a slope passes for drift, and bends keep their drift |
 | [printed-label-under-a-marker](printed-label-under-a-marker.md) | In the PDF, a marker's icon could cover text |
 | [reachable-landing](reachable-landing.md) | A floor was reachable although no route led onto it |
 | [read-only-run-directory](read-only-run-directory.md) | A write-protected run was unreadable, and reported as lost data |
 | [readable-mission-key](readable-mission-key.md) | `plan` could leave the mission key readable by all users |
+| [recording-up-axis](recording-up-axis.md) | A recording from a rolled or downward camera was mapped on its side |
 | [recover-reads-launch-disks](recover-reads-launch-disks.md) | `recover` took other hosts' launch disks for current ones |
 | [recover-restarts-running-replica](recover-restarts-running-replica.md) | `recover` made a running replica treat its healthy disk as failed |
 | [recovery-reuses-versions](recovery-reuses-versions.md) | A recovery used versions again, blanked the map, blocked the scouts and dropped deltas that a disk still held |
+| [refused-delta-is-restored-beside-its-replacement](refused-delta-is-restored-beside-its-replacement.md) | A delta that a new epoch has refused is restored beside its replacement (open) |
+| [registered-depth-info-refused](registered-depth-info-refused.md) | A depth camera's own calibration was refused if it named the colour frame |
 | [repair-filled-every-replica](repair-filled-every-replica.md) | The repair of a full replica filled all others |
+| [repeated-static-frame-excluded-the-robot](repeated-static-frame-excluded-the-robot.md) | A repeated static frame discarded the only robot's tf |
 | [replicas-stayed-at-the-entrance](replicas-stayed-at-the-entrance.md) | After a passing outage, replicas stayed at the entrance, and one floor held every copy |
+| [report-counts-an-epoch-as-base-age](report-counts-an-epoch-as-base-age.md) | The report counted an epoch as a million versions of base age |
 | [report-on-a-changed-mesh](report-on-a-changed-mesh.md) | `report` scored a run against a changed mesh |
 | [restart-erased-a-hosts-result](restart-erased-a-hosts-result.md) | Repeating `node` overwrote the host's result, so an invalid run became valid |
+| [restart-forgets-lost-pose](restart-forgets-lost-pose.md) | A lost scout can write again after a restart |
+| [restored-delta-closes-a-hole-of-the-merged-view](restored-delta-closes-a-hole-of-the-merged-view.md) | A returning replica restored a fallen slab over a hole that the tablet showed |
+| [ribbed-open-garage-on-its-side](ribbed-open-garage-on-its-side.md) | An open garage with ribbed slabs was laid on its side |
 | [rollback-after-host-restart](rollback-after-host-restart.md) | A host's restart turned a scenario's rollback into a wipe |
 | [rollback-after-recovery](rollback-after-recovery.md) | After a recovery, one rolled-back disk erased later deltas |
 | [ros-map-steps](ros-map-steps.md) | The ROS map showed obstacles, trenches and stairs as free |
@@ -178,14 +207,24 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 | [route-width-at-its-ends](route-width-at-its-ends.md) | A route's width ignored its first and last metres |
 | [salvaged-log-committed-its-end](salvaged-log-committed-its-end.md) | A salvaged log took its uncommitted end for committed |
 | [scout-without-a-camera-kept-its-task](scout-without-a-camera-kept-its-task.md) | A scout whose camera had failed kept the priority region, which was shown as observed |
+| [second-epoch-freezes-the-tablets-view-merge](second-epoch-freezes-the-tablets-view-merge.md) | A second epoch during the tablet's view merge froze those tiles on the tablet |
 | [seen-surface-stays-unmapped](seen-surface-stays-unmapped.md) | Some surface that scouts saw never reaches the map |
+| [setpoint-replaced-tracked-poses](setpoint-replaced-tracked-poses.md) | A setpoint topic replaced the tracked poses of a hovering drone |
+| [silent-scout-is-assumed-to-stay-near](silent-scout-is-assumed-to-stay-near.md) | Tiles stay current while a scout out of range maps them (open) |
+| [skin-in-bind-pose-refused](skin-in-bind-pose-refused.md) | A glTF skin in its bind pose got the whole building refused |
+| [stopped-sensors-were-listed-as-failing](stopped-sensors-were-listed-as-failing.md) | After a planned mission's end, healthy scouts were listed as "Camera or disk failing" |
 | [sweep-mixed-inputs](sweep-mixed-inputs.md) | A resumed sweep mixed meshes, releases and scenarios, and repeated finished runs |
 | [tablet-loses-views](tablet-loses-views.md) | The tablet lost views silently, and showed older ones as current |
+| [tablet-wipe-ended-a-cut-off](tablet-wipe-ended-a-cut-off.md) | The tablet's wipe ended "Cut off" while all scouts were out of range |
 | [two-old-disks-elected-a-short-log](two-old-disks-elected-a-short-log.md) | Two old disks elected a short log, even beside a member with the whole log |
 | [unfinished-mission-not-collected](unfinished-mission-not-collected.md) | A mission whose hosts were all down at its end could not be collected |
 | [unmarked-shafts-and-edges](unmarked-shafts-and-edges.md) | Shafts, holes in slopes and open edges were not red, and routes passed them without a warning |
+| [unverified-wal](unverified-wal.md) | Damage outside the records accumulated unnoticed |
 | [vanished-outcome](vanished-outcome.md) | A vanished outcome record let a delta apply twice |
 | [verdict-on-an-incomplete-directory](verdict-on-an-incomplete-directory.md) | `audit` and `replay` gave a verdict on an incomplete directory |
 | [versions-fell-after-a-tablet-restart](versions-fell-after-a-tablet-restart.md) | HTTP clients saw versions fall after the tablet's wipe, and some answers named none |
+| [view-and-restored-deltas-count-twice](view-and-restored-deltas-count-twice.md) | After a recovery, the same evidence was merged as the tablet's view and as restored deltas |
 | [viewer-mixes-two-runs](viewer-mixes-two-runs.md) | `view` merged two runs into one map when its directory was replaced |
+| [wipe-erases-radii-of-late-drift](wipe-erases-radii-of-late-drift.md) | A wipe erases the error radii if drift was proven after the last delta (open) |
 | [wrong-measurements](wrong-measurements.md) | Measure overstated ledges, and outlived its map |
+| [year-taken-for-a-part-number](year-taken-for-a-part-number.md) | A year in a bag's name was taken for a part number |
