@@ -77,18 +77,27 @@ class FloorPlan:
 
 def list_source_tiles(grid: TileGrid, floor: Floor) -> range:
     """Return the tiles that the plan of `floor` depends on."""
-    return list_layer_tiles(grid, find_tile_range(grid, 2, *_get_probe_interval(floor)))
+    return list_layer_tiles(grid, find_tile_range(grid, 2, *get_probe_interval(grid, floor)))
 
 
-def _get_probe_interval(floor: Floor) -> tuple[float, float]:
-    return floor.level_m - _MAX_DESCENT_M - _SHAFT_DEPTH_M, floor.top_m + UPRIGHT_HEADROOM_M
+def is_below_split_level(floor: Floor) -> bool:
+    """Return whether the next floor is too low to be the ceiling of `floor`, as a dock is."""
+    return floor.top_m - floor.level_m < UPRIGHT_HEADROOM_M + _SLAB_M
+
+
+def get_probe_interval(grid: TileGrid, floor: Floor) -> tuple[float, float]:
+    """Return the heights between which the ground and the ceiling of `floor` are sought."""
+    high_m = floor.top_m + UPRIGHT_HEADROOM_M
+    if is_below_split_level(floor):
+        high_m = max(high_m, grid.origin[2] + grid.shape[2] * grid.tile_size_m[2])
+    return floor.level_m - _MAX_DESCENT_M - _SHAFT_DEPTH_M, high_m
 
 
 def compute_floor_plan(volume: Volume, floor: Floor) -> FloorPlan:
     """`volume` must be up to date in `list_source_tiles`."""
     grid = volume.grid
     cell_m = grid.cell_m
-    low, high = ((z - grid.origin[2]) / cell_m for z in _get_probe_interval(floor))
+    low, high = ((z - grid.origin[2]) / cell_m for z in get_probe_interval(grid, floor))
     window = slice(max(math.floor(low + 1e-6), 0), math.ceil(high - 1e-6))
     level, top = (
         (z - grid.origin[2]) / cell_m - window.start for z in (floor.level_m, floor.top_m)

@@ -21,6 +21,7 @@ from tilemesh.viewer.floor_plan import (
     WALKABLE_SPACES,
     FloorPlan,
     Space,
+    get_probe_interval,
 )
 from tilemesh.viewer.tile_geometry import PIXELS_PER_CELL
 from tilemesh.viewer.volume import Volume
@@ -177,7 +178,7 @@ def _probe_columns(volume: Volume, plan: FloorPlan, is_roof_deck: bool) -> _Colu
     room_top_m = min(floor.top_m, floor.level_m + MAX_ROOM_HEIGHT_M)
     first, room_stop, stop = (
         max(0, round((z - grid.origin[2]) / grid.cell_m))
-        for z in (floor.level_m, room_top_m, floor.top_m + UPRIGHT_HEADROOM_M)
+        for z in (floor.level_m, room_top_m, get_probe_interval(grid, floor)[1])
     )
     cells, room_cells = volume.cells[:, :, first:stop], volume.cells[:, :, first:room_stop]
     is_above_free = np.logical_or.accumulate(cells == CELL_FREE, axis=2)

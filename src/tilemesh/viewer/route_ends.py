@@ -6,8 +6,9 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
-from tilemesh.protocol.geometry import CELL_OCCUPIED, TileGrid, Vector
+from tilemesh.protocol.geometry import CELL_OCCUPIED, CELL_UNKNOWN, TileGrid, Vector
 from tilemesh.viewer.tile_geometry import (
+    CEILING,
     CROSSING_STEPS,
     FLOOR,
     IS_UNDERSIDE,
@@ -25,13 +26,16 @@ _MIN_SLAB_M: Final = 0.2
 def mark_beyond_walls(
     grid: TileGrid,
     cells: NDArray[np.uint8],
+    refined: NDArray[np.uint8],
     crossings: NDArray[np.uint8],
     start_m: Vector,
     ends_m: NDArray[np.float64],
+    clearance_m: float,
 ) -> NDArray[np.bool_]:
-    """Mark the `ends_m` whose line from `start_m` meets an obstacle.
+    """Mark the `ends_m` whose line from `start_m` meets an obstacle or a short gap in a rail.
 
-    The start's own cell may hold a whole wall, so its pixels are tested one by one.
+    The start's own cell may hold a whole wall, so its pixels are tested one by one. With a positive
+    `clearance_m`, so is each obstacle over the line that is less than that above the line's end.
     """
     scale = np.array((PIXELS_PER_CELL, PIXELS_PER_CELL, 1))
     start, ends = (np.subtract(p, grid.origin) / grid.cell_m * scale for p in (start_m, ends_m))
@@ -42,11 +46,21 @@ def mark_beyond_walls(
     has_obstacle = crossings[..., OBSTACLE][tuple(pixels.T)].T > 0
     # A pixel's obstacle is at its centre, which a line leaves behind if it leads outward.
     is_outward = ((ends - start) * (start % 1 - 0.5) >= 0)[:, :2].all(axis=1)
+    is_ahead = ~(is_outward & (pixels == pixels[0])[..., :2].all(axis=2))
     is_solid = np.where(
         (indices == indices[0]).all(axis=2),
-        has_obstacle & ~(is_outward & (pixels == pixels[0]).all(axis=2)),
+        has_obstacle & is_ahead,
         cells[tuple(indices.T)].T == CELL_OCCUPIED,
     )
+    is_known = cells[tuple(indices.T)].T != CELL_UNKNOWN
+    is_solid |= is_known & (refined[tuple(pixels.T)].T == CELL_UNKNOWN) & is_ahead
+    if clearance_m > 0:
+        heads = ends[:, 2] + clearance_m / grid.cell_m
+        stop = min(math.ceil(heads.max(initial=0)), cells.shape[2])
+        for layer in range(pixels[..., 2].min(initial=stop) + 1, stop):
+            codes = crossings[pixels[..., 0], pixels[..., 1], layer]
+            is_low = layer + (codes[..., CEILING] - 1.0) / CROSSING_STEPS < heads
+            is_solid |= is_low & (codes[..., OBSTACLE] > 0) & (pixels[..., 2] < layer) & is_ahead
     return np.asarray(is_solid.any(axis=0))
 
 

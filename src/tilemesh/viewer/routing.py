@@ -15,7 +15,7 @@ from scipy.spatial import KDTree
 
 from tilemesh.protocol.geometry import CELL_FREE, Vector
 from tilemesh.viewer.drops import open_shafts
-from tilemesh.viewer.floor_plan import WALKABLE_SPACES, FloorPlan, Space
+from tilemesh.viewer.floor_plan import WALKABLE_SPACES, FloorPlan, Space, is_below_split_level
 from tilemesh.viewer.floors import Floor
 from tilemesh.viewer.route_ends import mark_beyond_slabs, mark_beyond_walls
 from tilemesh.viewer.route_graph import (
@@ -34,7 +34,7 @@ from tilemesh.viewer.route_graph import (
 )
 from tilemesh.viewer.route_search import COST_PER_MOVE, search_paths
 from tilemesh.viewer.tile_geometry import CROSSING_CHANNELS, PIXELS_PER_CELL
-from tilemesh.viewer.volume import Volume, refine_cells
+from tilemesh.viewer.volume import Volume, compute_flight_cells, refine_cells
 
 MAX_WIDTH_M: Final = 3.0
 """The widest body, and the width at which a passage is no longer measured."""
@@ -187,8 +187,11 @@ class RoutePlanner:
     def __init__(self, volume: Volume, body: BodySize) -> None:
         self._grid, self._cells, self._body = volume.grid, volume.cells, body
         cell_m, is_walking = float(self._grid.cell_m), body.traveler == "person"
-        cells = refine_cells(volume.cells, volume.crossings) if is_walking else volume.cells
-        crossings = open_shafts(cells, volume.crossings, cell_m) if is_walking else volume.crossings
+        self._refined = cells = refine_cells(volume.cells, volume.crossings)
+        if is_walking:
+            crossings = open_shafts(cells, volume.crossings, cell_m)
+        else:
+            cells, crossings = compute_flight_cells(volume.cells, cells), volume.crossings
         graph = build_graph(cells, crossings, cell_m, body.height_m, is_walking)
         self._graph, self._crossings = graph, crossings
         self._footprint = self._create_footprint(
@@ -397,7 +400,10 @@ class RoutePlanner:
         else:
             z_m = target_m[2] + offsets[:, 2]
             is_goal = z_m - self._height_offset_m >= plan.floor.level_m
-            is_goal &= z_m + self._height_offset_m <= plan.floor.top_m
+            top_m = z_m + self._height_offset_m
+            if is_below_split_level(plan.floor):  # Only the body's lowest cell must be below it.
+                top_m = z_m - self._height_offset_m + self._grid.cell_m
+            is_goal &= top_m <= plan.floor.top_m
         if query.tap_z_m is not None:
             is_goal &= ~mark_beyond_slabs(
                 self._grid, self._crossings, target_m + offsets, query.tap_z_m
@@ -414,8 +420,12 @@ class RoutePlanner:
         nodes = nodes[is_open[nodes]]
         positions = self._get_positions(nodes, footprint)
         distances_m = np.linalg.norm(positions - start_m, axis=1)
-        ends_m = np.add(positions, (0, 0, 1.5 * self._grid.cell_m * self._graph.is_walking))
-        is_source = ~mark_beyond_walls(self._grid, self._cells, self._crossings, start_m, ends_m)
+        lift_m = 1.5 * self._grid.cell_m * self._graph.is_walking
+        ends_m = np.add(positions, (0, 0, lift_m))
+        clearance_m = (self._body.height_m - lift_m) * self._graph.is_walking
+        is_source = ~mark_beyond_walls(
+            self._grid, self._cells, self._refined, self._crossings, start_m, ends_m, clearance_m
+        )
         is_source &= distances_m <= _START_RADIUS_M
         is_source &= distances_m <= distances_m[is_source].min(initial=np.inf) + _START_SPREAD_M
         ranges_m = np.linalg.norm((positions - start_m)[:, :2], axis=1)

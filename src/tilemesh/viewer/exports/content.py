@@ -8,6 +8,7 @@ from typing import Any, Final, NamedTuple
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
+from scipy import ndimage
 from scipy.spatial.transform import Rotation
 
 from tilemesh.graphics.triangles import compute_area_vectors
@@ -15,12 +16,20 @@ from tilemesh.model.surface.extraction import Surface
 from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.viewer.archive import Snapshot
 from tilemesh.viewer.exports.subdivision import count_divisions, divide_surface
-from tilemesh.viewer.floors import list_layer_tiles
+from tilemesh.viewer.floor_plan import FloorPlan, get_probe_interval
+from tilemesh.viewer.floors import find_tile_range, list_layer_tiles
 from tilemesh.viewer.tablet_map import TabletMap
+from tilemesh.viewer.tile_geometry import PIXELS_PER_CELL
 
 MIN_SPACING_M: Final = 0.01
 MAX_FACE_COUNT: Final = 100_000_000
 _FRONT_DISTANCE_M: Final = 0.3
+_MIN_SUNKEN_DEPTH_M: Final = 0.2
+_DECK_WINDOW_PIXELS: Final = 5
+_MAX_DECK_RISE_M: Final = 0.15
+"""Within `_DECK_WINDOW_PIXELS`. Stairs and hanging slabs are steeper."""
+_DECK_MARGIN_PIXELS: Final = 5
+"""Extends the inner pixels of a deck to its rims, its walls and the obstacles on it."""
 
 
 class MergedSurface(NamedTuple):
@@ -56,8 +65,9 @@ class ExportContent:
         ]
         layers = range(tablet_map.grid.shape[2])
         if floor is not None:  # A face belongs to the floor that it faces, even from the next tile.
-            own_layers = self.floors[0].layers
-            layers = layers[max(0, own_layers.start - 1) if floor else 0 : own_layers.stop + 1]
+            interval_m = get_probe_interval(tablet_map.grid, self.floors[0])
+            first_layer = find_tile_range(tablet_map.grid, 2, *interval_m).start if floor else 0
+            layers = layers[first_layer : self.floors[0].layers.stop + 1]
         self._tiles = list_layer_tiles(tablet_map.grid, layers)
         if spacing_m:
             self._check_face_count(spacing_m, max_face_count or MAX_FACE_COUNT)
@@ -135,14 +145,32 @@ class ExportContent:
             ],
         }
 
+    @cached_property
+    def _floor_bounds_m(self) -> NDArray[np.float64]:
+        """The heights at which the single floor begins and ends, indexed [bound, x, y]."""
+        index = self.floors[0].index
+        plans = {
+            floor.index: self.map.get_floor_plan(self.snapshot, floor)
+            for floor in self.map.floors[max(0, index - 1) : index + 2]
+        }
+        bounds_m = np.multiply.outer([-np.inf, np.inf], np.ones(plans[index].spaces.shape))
+        if index - 1 in plans:
+            bounds_m[0] = _compute_boundary(plans[index - 1], plans[index])
+        if index + 1 in plans:
+            bounds_m[1] = _compute_boundary(plans[index], plans[index + 1])
+        return bounds_m
+
     def _select_floor(self, surface: Surface) -> Surface:
         """Keep the pairs of faces whose observed side is on this floor."""
         corners = surface.vertices[surface.faces].astype(np.float64)
         normals = compute_area_vectors(corners).reshape(-1, 2, 3).sum(axis=1)
         slopes = normals[:, 2] / np.linalg.norm(normals, axis=1).clip(1e-12)
         heights_m = corners[..., 2].reshape(-1, 6).mean(axis=1) + _FRONT_DISTANCE_M * slopes
-        levels_m = [floor.level_m for floor in self.map.floors[1:]]
-        is_kept = np.searchsorted(levels_m, heights_m, "right") == self.floors[0].index
+        grid, (low_m, high_m) = self.map.grid, self._floor_bounds_m
+        offsets_m = corners[..., :2].reshape(-1, 6, 2).mean(axis=1) - grid.origin[:2]
+        pixels = (offsets_m / grid.cell_m * PIXELS_PER_CELL).astype(int)
+        x, y = pixels.clip(0, np.subtract(low_m.shape, 1)).T
+        is_kept = (low_m[x, y] <= heights_m) & (heights_m < high_m[x, y])
         used, faces = np.unique(surface.faces[is_kept.repeat(2)], return_inverse=True)
         texture = surface.texture
         return Surface(
@@ -161,3 +189,21 @@ class ExportContent:
                     f"spacing_m = {spacing_m:g} needs more than the limit of {max_face_count:,} "
                     "triangles; raise it, or export one floor or a textured .glb"
                 )
+
+
+def _compute_boundary(lower: FloorPlan, upper: FloorPlan) -> NDArray[np.float64]:
+    """Return the height at which the floor of `upper` begins: its level, or its sunken deck.
+
+    Steep surfaces, and ramps that `lower` shows too, stay with the lower floor.
+    """
+    lower_m, upper_m = (
+        plan.elevation_m.astype(np.float64) + plan.floor.level_m for plan in (lower, upper)
+    )
+    level_m = upper.floor.level_m
+    is_sunken = upper_m < level_m - _MIN_SUNKEN_DEPTH_M
+    is_sunken &= upper_m > (lower.floor.level_m + level_m) / 2
+    is_sunken &= upper_m > ndimage.maximum_filter(lower_m, _DECK_WINDOW_PIXELS) + _FRONT_DISTANCE_M
+    is_sunken = ndimage.minimum_filter(is_sunken, _DECK_WINDOW_PIXELS)
+    is_sunken &= ndimage.morphological_gradient(upper_m, _DECK_WINDOW_PIXELS) <= _MAX_DECK_RISE_M
+    decks_m = np.where(is_sunken, upper_m, level_m)
+    return np.asarray(ndimage.minimum_filter(decks_m, 2 * _DECK_MARGIN_PIXELS + 1))
