@@ -19,7 +19,7 @@ _WINDOW_FRAME_COUNT: Final = 16
 _MARGIN_M: Final = 0.2
 _NOISE_FACTOR: Final = 3
 _MAX_LEARNED_SPEED_M_S: Final = 5.0
-"""Keeps a diverging odometry from raising the speed limit without bound."""
+"""Keeps a diverging odometry or a burst of frames from raising the speed limit."""
 
 
 class JumpDetector:
@@ -105,7 +105,8 @@ class JumpDetector:
             self.pending_jump = jump
             return None
         if excess_m > _MARGIN_M and math.hypot(*jump.tolist()) < _MARGIN_M:  # A steady velocity.
-            speed_m_s = min(distance_m / interval_s, _MAX_LEARNED_SPEED_M_S)
-            self._speed_m_s = max(self._speed_m_s, speed_m_s)
+            speed_m_s = distance_m / interval_s
+            if speed_m_s <= _MAX_LEARNED_SPEED_M_S:
+                self._speed_m_s = max(self._speed_m_s, speed_m_s)
         self._step = step
         return None

@@ -43,6 +43,8 @@ _CANDIDATES: Final = np.array(
 )
 """Errors of the pose in x, y, z and yaw."""
 _IS_JITTER: Final = np.linalg.norm(_CANDIDATES / (0.25, 0.25, 0.25, math.radians(3)), axis=1) < 1
+_JUMP_ERRORS: Final = np.concatenate([size_m * np.eye(3) for size_m in (-0.5, -0.2, 0.2, 0.5)])
+"""Errors of a jump's estimate, which has the jitter of three poses and any change of velocity."""
 
 _Image = tuple[Floats, Doubles, float, float, tuple[float, float]]
 """Depths, projection, range, focal length, and the tolerances for jitter in metres and radians."""
@@ -56,6 +58,8 @@ class MotionCheck:
         """Each frame's surface points, oldest first, from the latest camera."""
         self._times_s = deque([0.0] * _HISTORY_FRAME_COUNT, _HISTORY_FRAME_COUNT)
         self._turn_check = TurnCheck()
+        self._is_jump_ambiguous = False
+        """Whether depths since the last checked frame favour flight without refuting a jump."""
         self.noise = 0.0, 0.0
         """Of one frame's position and attitude, which the owner estimates."""
         self.is_turn = False
@@ -65,7 +69,8 @@ class MotionCheck:
     def check_frame(self, now: float, frame: SensorFrame, jump: Doubles | None) -> float | None:
         """If the pose is wrong, return the time of the latest frame that contradicts it.
 
-        `jump` is the part of the odometry's step that has been undone.
+        `jump` is the part of the odometry's step that has been undone. If `verify_jump` found it
+        ambiguous, the pose counts as wrong.
         """
         self._offsets -= frame.position - self._position - (0 if jump is None else jump)
         self._position = np.array(frame.position, float)
@@ -82,6 +87,9 @@ class MotionCheck:
                 grids, self._times_s, (depth, projection, unprojection), self.noise[1]
             )
             self.is_turn = trusted_s is not None
+        if trusted_s is None and jump is not None and self._is_jump_ambiguous:
+            trusted_s = self._times_s[-1]
+        self._is_jump_ambiguous = False
         if trusted_s is not None:
             self._turn_check.clear_results()
         self._offsets[:-1] = self._offsets[1:] if trusted_s is None else np.nan
@@ -93,22 +101,37 @@ class MotionCheck:
         """Return whether `frame` fits the earlier ones better without `jump`, or None if unclear.
 
         Only points that are in view from both positions count, since a shorter step overlaps more.
+        `jump` is an estimate, so a point refutes it only if `frame` sees through the point with
+        all of `_JUMP_ERRORS`. An occluded point refutes nothing.
         """
-        self._charge_operations(2 * _COMPARE_OPERATIONS)
-        offsets = self._offsets.reshape(-1, 3) - (frame.position - self._position)
-        points = np.stack([offsets, offsets + jump]) @ compute_projections(frame)[1].T
-        points = points[:, (points[..., 2] > 0).all(axis=0)]
-        pixels = np.rint(points[..., 1::-1] / points[..., 2:])
-        is_visible = ((pixels >= 0) & (pixels < frame.depth.shape)).all(axis=(0, 2))
-        rows, columns = np.moveaxis(pixels[:, is_visible].astype(int), 2, 0)
-        depths_m = points[:, is_visible, 2]
+        self._charge_operations((2 + len(_JUMP_ERRORS)) * _COMPARE_OPERATIONS)
+        flown_residuals = self._compute_residuals(frame, np.zeros(3))
+        jump_residuals = min_residuals = self._compute_residuals(frame, jump)
+        for error in _JUMP_ERRORS:
+            min_residuals = np.fmin(min_residuals, self._compute_residuals(frame, jump + error))
+        fits_flight = (abs(flown_residuals) < 1) & (abs(jump_residuals) >= 1)
+        is_refuting = fits_flight & (min_residuals >= 1)
+        flown_count = int(fits_flight.sum())
+        jump_count = int(((abs(jump_residuals) < 1) & (abs(flown_residuals) >= 1)).sum())
+        if _is_clear_majority(int(is_refuting.sum()), jump_count):
+            return False
+        self._is_jump_ambiguous |= _is_clear_majority(flown_count, jump_count)
+        return True if _is_clear_majority(jump_count, flown_count) else None
+
+    def _compute_residuals(self, frame: SensorFrame, jump: Doubles) -> Doubles:
+        """Return each point's depth error without `jump`, in tolerances, or NaN if out of view."""
+        offsets = self._offsets.reshape(-1, 3) - (frame.position - jump - self._position)
+        points = offsets @ compute_projections(frame)[1].T
+        is_out_of_range = np.linalg.norm(offsets, axis=1) > frame.range_m - _RANGE_MARGIN_M
+        points[is_out_of_range | (points[:, 2] <= 0)] = np.nan
+        pixels = np.rint(points[:, 1::-1] / points[:, 2:])
+        is_visible = ((pixels >= 0) & (pixels < frame.depth.shape)).all(axis=1)
+        rows, columns = pixels[is_visible].astype(int).T
+        depths_m = points[is_visible, 2]
         tolerances_m = _TOLERANCE_FACTOR * self.noise[0] + _TOLERANCE_SHARE * depths_m
-        fits = np.abs(frame.depth[rows, columns] - depths_m) < tolerances_m
-        flown_count, jump_count = (fits & ~fits[::-1]).sum(axis=1).tolist()
-        min_count, max_count = sorted((flown_count, jump_count))
-        if max_count < _MIN_CONFLICT_COUNT + _NOISE_FACTOR * min_count:
-            return None
-        return bool(jump_count > flown_count)
+        residuals = np.full(len(points), np.nan)
+        residuals[is_visible] = (frame.depth[rows, columns] - depths_m) / tolerances_m
+        return residuals
 
     def _find_contradicting_frame(self, image: _Image) -> int | None:
         self._charge_operations(_COMPARE_OPERATIONS)
@@ -131,6 +154,10 @@ class MotionCheck:
             return None
         self.is_turn = bool(_CANDIDATES[np.argmax(counts[:, 0] * is_explained), 3])
         return index
+
+
+def _is_clear_majority(count: int, other_count: int) -> bool:
+    return count >= _MIN_CONFLICT_COUNT + _NOISE_FACTOR * other_count
 
 
 @compile_kernel
