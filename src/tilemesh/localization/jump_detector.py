@@ -20,6 +20,8 @@ _MARGIN_M: Final = 0.2
 _NOISE_FACTOR: Final = 3
 _MAX_LEARNED_SPEED_M_S: Final = 5.0
 """Keeps a diverging odometry or a burst of frames from raising the speed limit."""
+_MIN_DIVERGENCE_M: Final = 2.0
+"""Above the steps within a burst of frames, whose intervals are near 0."""
 
 
 class JumpDetector:
@@ -37,12 +39,14 @@ class JumpDetector:
         self._excesses_m: deque[float] = deque([math.inf], _WINDOW_FRAME_COUNT)
         self.pending_jump: Doubles | None = None
         """A suspected jump that the next frame decides. Until then the pose is unknown."""
+        self.has_diverged = False
+        """Whether the last step followed a suspected jump and was too fast for any flight."""
 
     def measure_jump(
         self, now: float, frame: SensorFrame, current_position: Vector | None
     ) -> Doubles | None:
         """Return what to subtract from the odometry, whose position at `now` is also given."""
-        position = np.array(frame.position, float)
+        position, self.has_diverged = np.array(frame.position, float), False
         is_repeated = (position == self._position).all() and (
             frame.rotation == self._rotation
         ).all()
@@ -95,6 +99,8 @@ class JumpDetector:
         elif pending_jump is not None:
             is_jump = self._verify_jump(frame, pending_jump)
             is_sustained = excess_m > max(_MARGIN_M, self._excesses_m[-2] / _NOISE_FACTOR)
+            is_too_fast = distance_m > max(_MIN_DIVERGENCE_M, _MAX_LEARNED_SPEED_M_S * interval_s)
+            self.has_diverged = is_too_fast and is_jump is not False
             if is_jump or (is_jump is None and not is_sustained):
                 self._step, self._jump = step, pending_jump
                 return pending_jump

@@ -175,6 +175,8 @@ class Localizer:
             self._has_jumped = self.is_correcting = True
         if (trusted_s := self._motion_check.check_frame(now, frame, jump)) is not None:
             self._handle_wrong_motion(now, trusted_s)
+        elif self._jump_detector.has_diverged:
+            self._handle_wrong_motion(now, self._frame_s)
         is_exact = not (self.is_correcting or self.is_lost) and self._drift.drift_probability < 0.3
         if is_exact and self._alert_s < now < self._frame_s + _MONITOR_INTERVAL_S:
             return frame
