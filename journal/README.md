@@ -122,6 +122,7 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 | [decks-on-no-plan](decks-on-no-plan.md) | Split levels and roof decks were on no plan, while the building was Complete |
 | [deleted-database-counts-as-copy](deleted-database-counts-as-copy.md) | A running replica whose database was deleted still counted as a copy |
 | [displaced-radios](displaced-radios.md) | A replaced host that returned for a moment silenced its replacement |
+| [dock-cut-off-its-hall](dock-cut-off-its-hall.md) | A dock of 1.3 m cut its whole hall off at that height |
 | [drained-without-the-tablet](drained-without-the-tablet.md) | A run was "drained" when it was not, and the reverse |
 | [earlier-clock-after-restart](earlier-clock-after-restart.md) | A tablet that restarted with an earlier clock showed dead drones as in contact |
 | [earlier-releases-refused](earlier-releases-refused.md) | `node` and `report` refused the data of earlier releases |
@@ -202,9 +203,11 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 | [rollback-after-host-restart](rollback-after-host-restart.md) | A host's restart turned a scenario's rollback into a wipe |
 | [rollback-after-recovery](rollback-after-recovery.md) | After a recovery, one rolled-back disk erased later deltas |
 | [ros-map-steps](ros-map-steps.md) | The ROS map showed obstacles, trenches and stairs as free |
+| [route-began-beyond-a-pipe](route-began-beyond-a-pipe.md) | A route from beside a pipe began on its far side |
 | [route-end-on-the-floor-above](route-end-on-the-floor-above.md) | A route to a high point of a room ended on the floor above |
 | [route-start-behind-a-wall](route-start-behind-a-wall.md) | A route from beside a wall began on its other side |
 | [route-width-at-its-ends](route-width-at-its-ends.md) | A route's width ignored its first and last metres |
+| [routes-crossed-gaps-in-a-rail](routes-crossed-gaps-in-a-rail.md) | Routes passed through the gaps in a single mapped rail |
 | [salvaged-log-committed-its-end](salvaged-log-committed-its-end.md) | A salvaged log took its uncommitted end for committed |
 | [scout-without-a-camera-kept-its-task](scout-without-a-camera-kept-its-task.md) | A scout whose camera had failed kept the priority region, which was shown as observed |
 | [second-epoch-freezes-the-tablets-view-merge](second-epoch-freezes-the-tablets-view-merge.md) | A second epoch during the tablet's view merge froze those tiles on the tablet |
@@ -212,10 +215,13 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 | [setpoint-replaced-tracked-poses](setpoint-replaced-tracked-poses.md) | A setpoint topic replaced the tracked poses of a hovering drone |
 | [silent-scout-is-assumed-to-stay-near](silent-scout-is-assumed-to-stay-near.md) | Tiles stay current while a scout out of range maps them (open) |
 | [skin-in-bind-pose-refused](skin-in-bind-pose-refused.md) | A glTF skin in its bind pose got the whole building refused |
+| [solid-stairs-lacked-a-route](solid-stairs-lacked-a-route.md) | Solid stairs have no route while their top tread is unmapped |
 | [stopped-sensors-were-listed-as-failing](stopped-sensors-were-listed-as-failing.md) | After a planned mission's end, healthy scouts were listed as "Camera or disk failing" |
+| [sunken-deck-was-exported-with-the-floor-below](sunken-deck-was-exported-with-the-floor-below.md) | A floor's sunken deck was exported with the floor below |
 | [sweep-mixed-inputs](sweep-mixed-inputs.md) | A resumed sweep mixed meshes, releases and scenarios, and repeated finished runs |
 | [tablet-loses-views](tablet-loses-views.md) | The tablet lost views silently, and showed older ones as current |
 | [tablet-wipe-ended-a-cut-off](tablet-wipe-ended-a-cut-off.md) | The tablet's wipe ended "Cut off" while all scouts were out of range |
+| [true-jump-taken-for-flight](true-jump-taken-for-flight.md) | A true jump of the odometry was taken for flight, and the scout wrote 2 m off |
 | [two-old-disks-elected-a-short-log](two-old-disks-elected-a-short-log.md) | Two old disks elected a short log, even beside a member with the whole log |
 | [unfinished-mission-not-collected](unfinished-mission-not-collected.md) | A mission whose hosts were all down at its end could not be collected |
 | [unmarked-shafts-and-edges](unmarked-shafts-and-edges.md) | Shafts, holes in slopes and open edges were not red, and routes passed them without a warning |
