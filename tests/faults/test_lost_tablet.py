@@ -47,8 +47,8 @@ def test_two_lost_disks_and_a_power_cut_leave_a_quorum():
     assert check_case(create_wipe_and_power_cut_case(15.1)).violations == []
 
 
-def list_unexcused_stalls(directory):
-    """Return the active shards that have no leader, although they need no vote of the tablet."""
+def classify_stalls(directory):
+    """Return, for each active shard without a leader, whether it needs the tablet's vote."""
     plan, faults = directory.read_plan(), directory.read_run().faults
     unchanged_ids, intact_ids, copies = set(), set(), defaultdict(list)
     for node_id in range(1, plan.replica_count + 1):
@@ -68,19 +68,19 @@ def list_unexcused_stalls(directory):
         return TABLET_ID in voters and not has_quorum
 
     return [
-        shard
-        for shard, statuses in copies.items()
+        needs_tablet(statuses)
+        for statuses in copies.values()
         if not all(status["dormant"] for status in statuses)
         and all(status["role"] != "leader" for status in statuses)
-        and not needs_tablet(statuses)
     ]
 
 
 @pytest.mark.parametrize("seed", [910161, 7351604])
 def test_two_lost_disks_break_no_promise_and_writes_resume_if_the_tablet_returns(seed, tmp_path):
     case = create_case(seed)
-    assert [v for v in check_case(case, tmp_path).violations if not v.startswith("progress:")] == []
-    assert list_unexcused_stalls(RunDirectory(tmp_path)) == []
+    violations = check_case(case, tmp_path).violations
+    assert [v for v in violations if not v.startswith("progress:")] == []
+    assert set(classify_stalls(RunDirectory(tmp_path))) == ({True} if violations else set())
     outage = {"kind": "crash", "duration_s": 100}
     faults = [
         fault | outage if (fault["kind"], fault["target"]) == ("destroy", "tablet") else fault
