@@ -138,6 +138,7 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 | [forgotten-radii-and-ages](forgotten-radii-and-ages.md) | Forgotten error radii and ages read as exact and fresh |
 | [full-disk-stops-tablet](full-disk-stops-tablet.md) | Two seconds of a full disk ended the tablet and its page |
 | [future-observation-time-counted-as-now](future-observation-time-counted-as-now.md) | After a wipe, tiles of scouts whose clocks were ahead counted as just observed |
+| [gaps-in-jumps-wipes-and-view-merges](gaps-in-jumps-wipes-and-view-merges.md) | Three gaps remain in the fixes for jumps, wipes and merged views |
 | [grounded-replicas-never-launched](grounded-replicas-never-launched.md) | Replicas that waited on the ground for their first waypoint never took off |
 | [hardware-drain](hardware-drain.md) | On the hardware API, scouts sensed and flew to the last instant |
 | [hazard-on-stairs](hazard-on-stairs.md) | A route ignored a hazard on the stairs below the marker's floor |

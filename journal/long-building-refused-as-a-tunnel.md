@@ -10,3 +10,8 @@ area of its long walls. Accepting any flat section was considered and dropped: a
 So a long hall with one storey, or a few single-skin ones, may still need the key.
 
 **Test.** `test_long_building_keeps_its_up_axis` in `tests/world/test_input_regressions.py`.
+
+## The fix was undone
+
+An independent test found that it caused a worse bug. Rows of racks passed for storeys, so a warehouse was silently read on its side.
+Such inputs are refused again, and the test above is an expected failure. `tests/world/test_wrongly_inferred_up_axes.py` failed with the fix.

@@ -10,3 +10,8 @@ portrait phone that turns in a y-up world has the same poses, so accepting it wo
 side. A y-up camera that pitches about z is refused for the same reason.
 
 **Test.** `test_upright_camera_that_pitches_keeps_its_up_axis` in `tests/world/test_input_regressions.py`.
+
+## The fix was undone
+
+An independent test found that it caused a worse bug. A downward camera that pitches and climbs has the same poses, and was silently read with y up.
+Such inputs are refused again, and the test above is an expected failure. `tests/world/test_wrongly_inferred_up_axes.py` failed with the fix.

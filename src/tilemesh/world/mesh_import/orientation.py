@@ -96,7 +96,6 @@ def _select_up_axis(triangles: FloatArray, measure_section: SectionMeter) -> Axi
             _MAX_TUBE_LAYER_COUNT * np.delete(extents, index).prod(),
             _MIN_SLAB_AREA_RATIO * np.delete(areas, index).max(),
         )
-        is_tube &= not has_storeys
     # A tunnel on end is a shaft, and one on its side a narrow corridor.
     if is_tube and (length_index > 0 or by_area != "z"):
         return None

@@ -99,8 +99,6 @@ def _infer_up_axis(frames: RecordedFrames, declared_axis: str | None) -> str:
         if declared_axis and turns_about_z and axis != "z":
             return declared_axis
         axis = axis if is_confirmed else None
-    if axis == "y" and turn_axis == "x" and not has_travel("y"):
-        return axis  # The camera pitches: only a SLAM world has x up, and its rows suggest -y.
     if axis and not (is_z_refuted if axis[-1] == "z" else is_refuted(axis)):
         return axis
     raise ScenarioError(
