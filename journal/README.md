@@ -155,6 +155,7 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 | [jump-during-a-frames-delivery-was-taken-for-lag](jump-during-a-frames-delivery-was-taken-for-lag.md) | A jump of the odometry between a frame's exposure and its delivery was not undone |
 | [killed-node-process](killed-node-process.md) | A node's killed process stayed down, and no command could start it |
 | [las-of-rotated-recording](las-of-rotated-recording.md) | The LAS of a levelled recording was not in the input's coordinates |
+| [lone-scout-sheds](lone-scout-sheds.md) | With little memory, a lone scout sheds samples instead of returning |
 | [lone-survivor-restarts](lone-survivor-restarts.md) | A lone survivor that restarts before the seal stops its shard |
 | [long-building-refused-as-a-tunnel](long-building-refused-as-a-tunnel.md) | A long building was refused as a tunnel |
 | [lost-scouts-shed-good-samples](lost-scouts-shed-good-samples.md) | Lost scouts shed good samples while they had memory |
