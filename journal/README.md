@@ -158,6 +158,7 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 | [lone-scout-sheds](lone-scout-sheds.md) | With little memory, a lone scout sheds samples instead of returning |
 | [lone-survivor-restarts](lone-survivor-restarts.md) | A lone survivor that restarts before the seal stops its shard |
 | [long-building-refused-as-a-tunnel](long-building-refused-as-a-tunnel.md) | A long building was refused as a tunnel |
+| [lost-scout-never-drains](lost-scout-never-drains.md) | A scout that was lost at its last frame never drained |
 | [lost-scouts-shed-good-samples](lost-scouts-shed-good-samples.md) | Lost scouts shed good samples while they had memory |
 | [map-against-true-mesh](map-against-true-mesh.md) | No test compared plans and routes with varied true buildings |
 | [marker-copies](marker-copies.md) | Saved markers were lost with the tablet's disk |

@@ -51,3 +51,18 @@ def test_pose_shift_keeps_the_backlog_from_before_the_wrong_motion(start_swarm):
     localizer.shift_count += 1
     swarm.run_for(1)
     assert 0 < doubtful_count <= scout.get_status()["samples"]["shed"] < 0.9 * before["buffered"]
+
+
+def test_scout_that_is_lost_at_its_last_frame_drains(start_swarm):
+    fault = '{kind = "out_of_range", target = "scouts", count = 1, at_s = 1, duration_s = 19}'
+    settings = "building.textures=true", "swarm.drones=4", "duration_s=20", f"faults=[{fault}]"
+    swarm = start_swarm(*FULL_SENSOR, *settings)
+    swarm.run_for(19)
+    scout = swarm.get_node(swarm.scout_ids[0])
+    localizer = scout._context.platform.localizer
+    localizer._handle_wrong_motion(swarm.now + 10, swarm.now)
+    swarm.run_for(2)
+    swarm.wait_until(lambda: scout.get_status()["is_drained"])
+    assert localizer.may_be_false_alarm
+    assert any(pending.is_suspended for pending in scout._evidence.pending.values())
+    assert scout.get_status()["samples"]["buffered"] > 0

@@ -119,7 +119,8 @@ class AppearanceWriter(TileWriter[_AppearanceDelta]):
 
     @property
     def is_drained(self) -> bool:
-        has_features = self._list_tiles(is_marking=False) or self._list_tiles(is_marking=True)
+        tiles = self._list_tiles(is_marking=False) + self._list_tiles(is_marking=True)
+        has_features = not all(map(self._evidence.is_suspended, tiles))
         return not (self.store.has_samples or has_features or self.list_tiles())
 
     def add_samples(

@@ -106,6 +106,10 @@ class Evidence:
     def count_unsaved_bytes(self) -> int:
         return self.delta_bytes + sum(map(self.get_buffered_bytes, self.pending))
 
+    def is_suspended(self, tile: int) -> bool:
+        """Return whether the samples of `tile` wait for the scout to know its pose."""
+        return tile in self.pending and self.pending[tile].is_suspended and self._awaits_pose()
+
     def is_worth_writing(self, pending: PendingTile) -> bool:
         if pending.is_suspended and self._awaits_pose():
             return False
