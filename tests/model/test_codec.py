@@ -156,11 +156,15 @@ def test_incompressible_content_round_trips_within_the_payload_limit(kind, site_
     assert CODEC.decode(data, kind, reference) == content.codes
 
 
-@pytest.mark.parametrize("kind", [Quality.EVIDENCE, DELTA_KIND])
-def test_too_many_sites_are_refused(kind):
-    codes = create_random_codes(np.random.default_rng(0), kind, MAX_SITES + 1)
+@pytest.mark.parametrize("kind", [Quality.FULL, DELTA_KIND])
+def test_content_beyond_the_bit_budget_is_refused(kind):
+    dense = BLANK_CODES.to_dense()
+    dense[: MAX_SITES + 1] = 15, 0, 0, 1, 0, 0, 0, 1, 0, 0
+    codes = SiteCodes.from_dense(dense, np.full(CELL_COUNT, CELL_OCCUPIED, np.uint8))
+    data = CODEC.encode(Content(kind, codes), NO_REFERENCE)
+    assert len(data) < MAX_PAYLOAD_BYTES / 2
     with pytest.raises(MalformedDataError):
-        CODEC.decode(CODEC.encode(Content(kind, codes), NO_REFERENCE), kind, NO_REFERENCE)
+        CODEC.decode(data, kind, NO_REFERENCE)
 
 
 def test_coded_size_matches_a_numpy_evaluation_of_the_network(states):

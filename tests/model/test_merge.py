@@ -152,7 +152,8 @@ def test_full_table_stays_valid_and_its_views_fit(rule):
         base = model.build_view(state, Quality.FULL)
         assert model.decode_view(model.encode_view(base), Quality.FULL) == base
         delta = create_random_codes(random, DELTA_KIND, MAX_SITES)
-        state = TileState.from_bytes(merge_codes(state, base, delta, BUILT_IN_RULES[rule]).data)
+        state = merge_codes(state, base, delta, BUILT_IN_RULES[rule], can_grow=False)
+        state = TileState.from_bytes(state.data)
     keys = state.table["keys"]
     assert len(set(keys.tolist())) == MAX_SITES
     assert keys.max() < SITE_COUNT
@@ -165,7 +166,7 @@ def test_merge_and_views_are_bit_exact_across_releases_and_processors():
     for _ in range(5):
         base = model.build_view(state, Quality.GEOMETRY)
         delta = create_random_codes(random, DELTA_KIND, 200)
-        state = merge_codes(state, base, delta, BUILT_IN_RULES["prior"])
+        state = merge_codes(state, base, delta, BUILT_IN_RULES["prior"], can_grow=False)
     digests = [state.digest, *(model.build_view(state, quality).digest for quality in Quality)]
     assert digests == [3036114940, 78718130, 929020608, 2384576510]
 

@@ -186,6 +186,9 @@ class FakeModel:
     def __init__(self):
         self.merges = []
 
+    def select_release(self, model_hash):
+        return self
+
     def create_state(self):
         return FakeState.create_blank()
 

@@ -1,5 +1,6 @@
 """The model's public operations, each charged by operation count."""
 
+import copy
 from dataclasses import replace
 from typing import Final, NamedTuple
 
@@ -99,6 +100,13 @@ class SceneModel:
         self.accepted_hashes = tuple(compute_digest(item.encode()) for item in names)
         """Also those of the releases without thin cells, observation times or appearance."""
         self.model_hash = self.accepted_hashes[0]
+        self._is_latest_release = True
+
+    def select_release(self, model_hash: int) -> "SceneModel":
+        """Return a model that merges as the release of the accepted `model_hash` did."""
+        model = copy.copy(self)
+        model._is_latest_release = model_hash == self.model_hash
+        return model
 
     def create_state(self) -> TileState:
         return TileState.create_blank()
@@ -229,7 +237,9 @@ class SceneModel:
         if codes != BLANK_CODES or not appearance:
             site_operations = 600 * codes.site_count + 20 * base.codes.site_count
             self._charge_operations(site_operations + _MERGE_SETUP_OPERATIONS)
-            merged = merge_codes(state, remaining_base, codes, self._rule)
+            merged = merge_codes(
+                state, remaining_base, codes, self._rule, can_grow=self._is_latest_release
+            )
             state = deduplicate_weights(state, merged) if is_in_view else merged
         if appearance or (table and has_removals):
             geometry = self._build_geometry(state, Quality.EVIDENCE)

@@ -110,7 +110,8 @@ class TileReplay:
         return self.prefix_versions[min([*counts, len(self.prefix_versions) - 1])]
 
     def _merge_command(self, submit: Submit) -> TileState:
-        model, state, quality = self._model, self.states[-1], submit.base_quality
+        model = self._model.select_release(submit.model_hash)
+        state, quality = self.states[-1], submit.base_quality
         base_epoch, base_version = get_epoch(submit.base_version), remove_epoch(submit.base_version)
         if isinstance(submit, RestoredDelta):
             base = model.decode_view(submit.base, quality)

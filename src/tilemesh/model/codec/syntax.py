@@ -14,6 +14,7 @@ from tilemesh.model.codec import contexts, regions
 from tilemesh.model.codec.contexts import CELL_CHANGED, PADDED_CELLS, SITE_CHANGED, VALUE_COLUMNS
 from tilemesh.model.codec.range_coder import code_bits, code_decision, select_contexts
 from tilemesh.model.codec.regions import FIRST_ROWS, ROW_STARTS, SCAN_CELLS, SCAN_ORDER
+from tilemesh.model.field.bit_budget import BUDGET_BITS, COLUMN_BITS, SITE_BITS, is_dense
 from tilemesh.model.field.layout import (
     CELL_COUNT,
     DIRECTION_COUNT,
@@ -24,6 +25,7 @@ from tilemesh.model.field.layout import (
 from tilemesh.model.field.site_codes import (
     CODE_MAXIMUMS,
     CODE_MINIMUMS,
+    COLOR,
     COLUMN_COUNT,
     DELTA_KIND,
     DETAIL,
@@ -53,9 +55,8 @@ _CELL_OPERATIONS: Final = 16
 """For each cell, coded or not: its default, its flag and the history."""
 _DEFAULT_SITE_OPERATIONS: Final = 4 + 2 * COLUMN_COUNT
 _CODED_SITE_OPERATIONS: Final = 12
-_FIXED_WIDTH_BITS: Final = np.array(
-    [int(span).bit_length() for span in CODE_MAXIMUMS - CODE_MINIMUMS]
-)
+_DENSE_MARKER: Final = 3
+"""No cell has this state. It follows the first cell in the fixed-width form of dense content."""
 
 
 @compile_kernel
@@ -308,29 +309,38 @@ def code_with_contexts(
 
 def count_fixed_width_bytes(kind: int, codes: SiteCodes) -> int:
     """Return an upper bound on the size of `codes` in fixed-width fields, with their header."""
-    site_bits = int(_FIXED_WIDTH_BITS @ (QUANTIZER_STEPS[kind] > 0))
-    return 4 + (2 * CELL_COUNT + SITE_COUNT + site_bits * codes.site_count) // 8
+    site_bits = int(min(SITE_BITS[kind] * codes.site_count, BUDGET_BITS[kind] + 8))
+    return 4 + (2 * CELL_COUNT + SITE_COUNT + site_bits) // 8
 
 
 @compile_kernel
 def code_fixed_width(coder: Record, source: Record, tile: Record) -> bool:
     """Code a tile in fixed-width fields, which always fit a payload. Return False if invalid."""
-    is_valid = True
-    for padded_cell in PADDED_CELLS:
-        tile.cells[padded_cell] = code_bits(coder, as_int(source.cells[padded_cell]), as_int(2))
-        is_valid &= CELL_UNKNOWN <= tile.cells[padded_cell] <= CELL_OCCUPIED
+    is_valid, has_flags, kind = True, False, as_int(tile.kind)
+    for cell, padded_cell in enumerate(PADDED_CELLS):
+        state = as_int(source.cells[padded_cell])
+        symbol = _DENSE_MARKER if cell == 1 and is_dense(source.codes, kind) else state
+        symbol = code_bits(coder, as_int(symbol), as_int(2))
+        if cell == 1 and symbol == _DENSE_MARKER:
+            has_flags, symbol = True, code_bits(coder, state, as_int(2))
+        tile.cells[padded_cell] = symbol
+        is_valid &= CELL_UNKNOWN <= symbol <= CELL_OCCUPIED
     for site in range(SITE_COUNT):
         if tile.cells[PADDED_CELLS[site % CELL_COUNT]] != CELL_OCCUPIED:
             continue
-        if not code_bits(coder, as_int(source.codes[site, MASK] != 0), as_int(1)):
+        is_present = code_bits(coder, as_int(source.codes[site, MASK] != 0), as_int(1))
+        if not is_present:
             continue
         for column in range(COLUMN_COUNT):
+            if has_flags and column in (DETAIL, COLOR):
+                values = source.codes[site, column : COLOR if column == DETAIL else COLUMN_COUNT]
+                is_present = code_bits(coder, as_int(values.any()), as_int(1))
             patch = column - DETAIL
             is_absent = 0 <= patch < PATCH_COUNT and not tile.codes[site, MASK] >> patch & 1
-            if QUANTIZER_STEPS[tile.kind, column] > 0 and not is_absent:
+            if COLUMN_BITS[kind, column] and is_present and not is_absent:
                 offset = source.codes[site, column] - CODE_MINIMUMS[column]
-                value = code_bits(coder, offset, _FIXED_WIDTH_BITS[column]) + CODE_MINIMUMS[column]
+                value = code_bits(coder, offset, COLUMN_BITS[kind, column]) + CODE_MINIMUMS[column]
                 tile.codes[site, column] = value
                 is_valid &= value <= CODE_MAXIMUMS[column]
         is_valid &= tile.codes[site, MASK] != 0
-    return is_valid
+    return is_valid and has_flags == is_dense(tile.codes, kind)

@@ -21,7 +21,8 @@ from tilemesh.model.codec.contexts import (
 from tilemesh.model.codec.range_coder import CODER_DTYPE, TRACE_DTYPE, finish_coding, start_coding
 from tilemesh.model.codec.syntax import code_fixed_width, code_with_contexts
 from tilemesh.model.errors import MalformedDataError
-from tilemesh.model.field.layout import CELL_COUNT, MAX_SITES, SITE_COUNT
+from tilemesh.model.field.bit_budget import limit_precision
+from tilemesh.model.field.layout import CELL_COUNT, SITE_COUNT
 from tilemesh.model.field.site_codes import (
     BLANK_CODES,
     DELTA_KIND,
@@ -114,9 +115,7 @@ class Codec:
             is_fixed_width,
         )
         self._charge_operations(operation_count + _SETUP_OPERATIONS)
-        codes = SiteCodes(data.tobytes())
-        is_valid = len(data) > 0 and codes.site_count <= MAX_SITES
-        return output.tobytes(), codes if is_valid else None, trace_length
+        return output.tobytes(), SiteCodes(data.tobytes()) if len(data) else None, trace_length
 
 
 def _compute_checksum(content: Content) -> int:
@@ -162,6 +161,7 @@ def _transcode(
             coder, networks[0], trace, work.source, tile, work.reference, work.history
         )
     finish_coding(coder)
+    is_valid &= not limit_precision(tile.codes, source[0])
     output = np.empty(min(coder.position, MAX_PAYLOAD_BYTES), np.uint8)
     for position in range(len(output)):
         output[position] = coder.buffer[position]

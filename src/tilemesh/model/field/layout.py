@@ -28,7 +28,7 @@ NO_SITE: Final = SITE_COUNT
 """The neighbour beyond the tile. Dense arrays have one extra row for it, which stays zero."""
 ROW_COUNT: Final = SITE_COUNT + 1
 MAX_SITES: Final = 1024
-"""Sites in one tile, view or delta: 256 m2 of surface at the default cell size."""
+"""Up to this many sites, a view or a delta keeps every colour and detail; see `bit_budget`."""
 
 CELL_UNITS: Final = 256
 """Distance units per cell."""

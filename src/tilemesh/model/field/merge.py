@@ -49,8 +49,11 @@ _BATCH_SITES: Final = 128
 """Bounds the working memory of a merge."""
 
 
-def merge_codes(state: TileState, base: TileView, delta: SiteCodes, rule: MergeRule) -> TileState:
-    merged = state.table.copy()
+def merge_codes(
+    state: TileState, base: TileView, delta: SiteCodes, rule: MergeRule, *, can_grow: bool = True
+) -> TileState:
+    """Without `can_grow`, a full table evicts entries, as the logs of earlier releases expect."""
+    merged = (state.reserve_slots(delta.sites) if can_grow else state).table.copy()
     merged["free_cells"] |= delta.cells == CELL_FREE
     table = merged["keys"], merged["features"], merged["weights"]
     sites = delta.sites

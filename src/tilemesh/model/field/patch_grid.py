@@ -15,7 +15,6 @@ from tilemesh.model.field.layout import (
     AXIS_UP,
     CELL_UNITS,
     MAX_DISTANCE,
-    MAX_SITES,
     MAX_WEIGHT,
     NEIGHBORS,
     NO_SITE,
@@ -99,31 +98,10 @@ def _measure_support(weights: Bytes, anchors: Codes, site: int) -> int:
 
 
 @compile_kernel
-def _limit_sites(weights: Bytes) -> None:
-    """Remove the least observed sites beyond `MAX_SITES`; among equals, the first ones."""
-    excess, threshold = np.count_nonzero(get_weight_words(weights)) - MAX_SITES, 1
-    if excess <= 0:
-        return
-    counts = np.zeros(PATCH_COUNT * MAX_WEIGHT + 1, np.int16)
-    for site in range(SITE_COUNT):
-        counts[sum_weights(weights, site)] += 1
-    while excess > counts[threshold]:
-        excess -= counts[threshold]
-        threshold += 1
-    for site in range(SITE_COUNT):
-        weight = sum_weights(weights, site)
-        if weight < threshold or (weight == threshold and excess > 0):
-            excess -= weight == threshold
-            for patch in range(PATCH_COUNT):
-                weights[site, patch] = 0
-
-
-@compile_kernel
 def consolidate_layers(distances: Shorts, weights: Bytes, colors: Shorts, anchors: Codes) -> None:
     """Join the two layers into which noise splits a surface near a cell face.
 
-    The layer that `anchors` (a view's codes) uses wins, else the one with more evidence. At most
-    `MAX_SITES` sites remain.
+    The layer that `anchors` (a view's codes) uses wins, else the one with more evidence.
     """
     weight_words = get_weight_words(weights)
     for site in range(SITE_COUNT):
@@ -150,7 +128,6 @@ def consolidate_layers(distances: Shorts, weights: Bytes, colors: Shorts, anchor
             distances[target, patch] = mean
             weights[target, patch] = min(weight + other_weight, MAX_WEIGHT)
             weights[site, patch] = 0
-    _limit_sites(weights)
 
 
 @compile_kernel

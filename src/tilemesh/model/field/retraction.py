@@ -31,7 +31,6 @@ from tilemesh.model.field.layout import (
     PATCH_COUNT,
     SITE_COUNT,
 )
-from tilemesh.model.field.patch_grid import sum_weights
 from tilemesh.model.field.site_codes import (
     CONFIDENCE,
     DETAIL,
@@ -41,12 +40,10 @@ from tilemesh.model.field.site_codes import (
     dequantize_patch,
 )
 from tilemesh.model.field.tile_state import (
-    FEATURE_COUNT,
     FINE_KEY_OFFSET,
-    SLOT_COUNT,
     TileState,
+    copy_observed_entries,
     find_slot,
-    probe_slot,
 )
 from tilemesh.model.field.views import TileView
 from tilemesh.model.kernel import Bytes, Codes, Integers, Shorts, as_int
@@ -79,10 +76,10 @@ def retract_from_view(view: TileView, keys: Integers) -> TileView:
 
 def retract_from_state(state: TileState, base: TileView, keys: Integers) -> TileState:
     """Return `state` without what `keys` name in `base`, which may be of an older version."""
-    old, new = state.table.copy(), TileState.create_blank().table.copy()
+    old, new = state.table.copy(), TileState.create_blank(state.slot_count).table.copy()
     table = old["keys"], old["features"], old["weights"]
     _clear_weights(*table, keys[keys < FIRST_CELL_KEY], base.codes.to_dense(), int(base.quality))
-    _copy_observed_entries(*table, new["keys"], new["features"], new["weights"])
+    copy_observed_entries(*table, new["keys"], new["features"], new["weights"])
     new["free_cells"] = old["free_cells"]
     new["free_cells"][keys[keys >= FIRST_CELL_KEY] - FIRST_CELL_KEY] = 0
     wall_sites = new["keys"][(new["keys"] >= 0) & (new["keys"] < FIRST_LEVEL_SITE)]
@@ -170,23 +167,3 @@ def _clear_weights(
             is_other_patch = base[other, MASK] >> patch & 1 and own_error < error
             if error <= tolerance and not is_other_patch:
                 weights[coarse, patch] = 0
-
-
-@compile_kernel
-def _copy_observed_entries(
-    keys: Shorts,
-    features: Shorts,
-    weights: Bytes,
-    new_keys: Shorts,
-    new_features: Shorts,
-    new_weights: Bytes,
-) -> None:
-    """Rehash the sites that still have a patch into a blank table, which frees the other slots."""
-    for slot in range(SLOT_COUNT):
-        coarse = find_slot(keys, keys[slot] % FINE_KEY_OFFSET) if keys[slot] >= 0 else -1
-        if coarse >= 0 and sum_weights(weights, coarse) > 0:
-            new_slot = probe_slot(new_keys, as_int(keys[slot]))
-            new_keys[new_slot] = keys[slot]
-            for column in range(FEATURE_COUNT):
-                new_features[new_slot, column] = features[slot, column]
-                new_weights[new_slot, column] = weights[slot, column]

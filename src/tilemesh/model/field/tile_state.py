@@ -1,14 +1,16 @@
-"""The replicated state of one tile: a two-level hash grid of 4,096 parameters, and its evidence.
+"""The replicated state of one tile: a two-level hash grid of parameters, and its evidence.
 
-The table has 1,024 slots of four int16 features. A coarse entry (one per site) holds a distance
-and a YCoCg colour; a fine entry holds the distances of the site's four patches, and exists only
-where they differ from the coarse one. Slots store their keys and collisions are resolved by linear
-probing, so two surfaces never share a parameter. A `TileState` is immutable.
+The table starts with 1,024 slots of four int16 features, and grows on demand. A coarse entry (one
+per site) holds a distance and a YCoCg colour; a fine entry holds the distances of the site's four
+patches, and exists only where they differ from the coarse one. Slots store their keys and
+collisions are resolved by linear probing, so two surfaces never share a parameter. A `TileState`
+is immutable.
 """
 
 import hashlib
-from dataclasses import dataclass
-from functools import cached_property
+import math
+from dataclasses import dataclass, replace
+from functools import cache, cached_property
 from typing import Final
 
 import numpy as np
@@ -22,16 +24,18 @@ from tilemesh.model.field.cell_sets import (
 )
 from tilemesh.model.field.layout import CELL_COUNT, MAX_DISTANCE, MAX_SITES, PATCH_COUNT, SITE_COUNT
 from tilemesh.model.field.patch_grid import sum_weights
-from tilemesh.model.kernel import Bytes, Records, Shorts
+from tilemesh.model.kernel import Bytes, Integers, Records, Shorts, as_int
 from tilemesh.protocol.pose_error import NO_POSE_ERROR, POSE_ERROR_BYTES, PoseError
 
 FORMAT_VERSION: Final = 3
-"""With thin cells or a pose error. A state is stored in the lowest version that holds it."""
+"""With thin cells, a pose error or a grown table. A state has the lowest version that holds it."""
 TIMED_VERSION: Final = 2
 """Of a state that has observation times."""
 _UNTIMED_VERSION: Final = 1
-_VERSION_BYTES: Final = 2
+_VERSION_BYTES: Final = 1
 SLOT_COUNT: Final = MAX_SITES
+_GROWTH_SLOTS: Final = 512
+_MAX_GROWTH_COUNT: Final = (2 * SITE_COUNT - SLOT_COUNT) // _GROWTH_SLOTS
 FEATURE_COUNT: Final = 4
 PARAMETER_COUNT: Final = SLOT_COUNT * FEATURE_COUNT
 MODEL_BYTES_PER_TILE: Final = 2 * PARAMETER_COUNT
@@ -39,17 +43,26 @@ EMPTY_KEY: Final = -1
 FINE_KEY_OFFSET: Final = SITE_COUNT
 """A coarse entry's key is its site; a fine entry's key is its site plus this."""
 
-STATE_DTYPE: Final = np.dtype(
-    [
-        ("format_version", "<u2"),
-        ("keys", "<i2", SLOT_COUNT),
-        ("features", "<i2", (SLOT_COUNT, FEATURE_COUNT)),
-        ("weights", "u1", (SLOT_COUNT, PATCH_COUNT)),  # Of a coarse entry; 0 means unobserved.
-        ("free_cells", "u1", CELL_COUNT),  # 1 where some scout saw through the cell.
-    ]
-)
 _TICK_BYTES: Final = 2 * 5 * CELL_COUNT
 _OBJECT_BYTES: Final = 400
+
+
+@cache
+def _create_table_dtype(growth_count: int) -> np.dtype[np.void]:
+    slot_count = SLOT_COUNT + growth_count * _GROWTH_SLOTS
+    return np.dtype(
+        [
+            ("format_version", "u1"),
+            ("growth_count", "u1"),
+            ("keys", "<i2", slot_count),
+            ("features", "<i2", (slot_count, FEATURE_COUNT)),
+            ("weights", "u1", (slot_count, PATCH_COUNT)),  # Of a coarse entry; 0 means unobserved.
+            ("free_cells", "u1", CELL_COUNT),  # 1 where some scout saw through the cell.
+        ]
+    )
+
+
+STATE_DTYPE: Final = _create_table_dtype(0)
 
 
 def compute_digest(data: bytes) -> int:
@@ -63,7 +76,7 @@ def _set_version(data: bytes, version: int) -> bytes:
 @dataclass(frozen=True)
 class TileState:
     data: bytes
-    """One `STATE_DTYPE` record."""
+    """One record of `_create_table_dtype`."""
     appearance: bytes = b""
     """See `appearance.hash_table`. In the stored form it comes last."""
     ticks: bytes = b""
@@ -74,8 +87,10 @@ class TileState:
     """The largest of all merged deltas. In the stored form it follows `thin_cells`."""
 
     @staticmethod
-    def create_blank() -> "TileState":
-        table = np.zeros((), STATE_DTYPE)
+    def create_blank(min_slot_count: int = SLOT_COUNT) -> "TileState":
+        growth_count = math.ceil((min_slot_count - SLOT_COUNT) / _GROWTH_SLOTS)
+        table = np.zeros((), _create_table_dtype(growth_count))
+        table["growth_count"] = growth_count
         table["format_version"], table["keys"] = _UNTIMED_VERSION, EMPTY_KEY
         return TileState(table.tobytes())
 
@@ -88,11 +103,15 @@ class TileState:
         version = int.from_bytes(data[:_VERSION_BYTES], "little")
         if version not in (_UNTIMED_VERSION, TIMED_VERSION, FORMAT_VERSION):
             raise MalformedDataError(f"tile state has format {version}, not {FORMAT_VERSION}")
-        tick_bytes, rest = _TICK_BYTES * (version >= TIMED_VERSION), data[STATE_DTYPE.itemsize :]
+        growth_count = data[_VERSION_BYTES]
+        if growth_count > _MAX_GROWTH_COUNT * (version == FORMAT_VERSION):
+            raise MalformedDataError(f"tile state has format {version} and {growth_count=}")
+        table_bytes = _create_table_dtype(growth_count).itemsize
+        tick_bytes, rest = _TICK_BYTES * (version >= TIMED_VERSION), data[table_bytes:]
         error_offset = tick_bytes + CELL_SET_BYTES * (version == FORMAT_VERSION)
         appearance_offset = error_offset + POSE_ERROR_BYTES * (version == FORMAT_VERSION)
         state = TileState(
-            _set_version(data[: STATE_DTYPE.itemsize], _UNTIMED_VERSION),
+            _set_version(data[:table_bytes].ljust(table_bytes, b"\0"), _UNTIMED_VERSION),
             hash_table.parse_table(bytes(rest[appearance_offset:])),
             bytes(rest[:tick_bytes]).ljust(tick_bytes, b"\0"),
             int.from_bytes(rest[tick_bytes:error_offset], "little"),
@@ -104,7 +123,7 @@ class TileState:
         return state
 
     def to_bytes(self) -> bytes:
-        if self.thin_cells or self.pose_error != NO_POSE_ERROR:
+        if self.thin_cells or self.pose_error != NO_POSE_ERROR or self.slot_count > SLOT_COUNT:
             data = _set_version(self.data, FORMAT_VERSION) + self.tick_table.tobytes()
             data += self.thin_cells.to_bytes(CELL_SET_BYTES, "little")
             return data + bytes(self.pose_error) + self.appearance
@@ -118,7 +137,33 @@ class TileState:
     @property
     def table(self) -> Records:
         """A read-only view of `data`."""
-        return np.frombuffer(self.data, STATE_DTYPE).reshape(())
+        return np.frombuffer(self.data, _create_table_dtype(self.data[_VERSION_BYTES])).reshape(())
+
+    @property
+    def slot_count(self) -> int:
+        return SLOT_COUNT + self.data[_VERSION_BYTES] * _GROWTH_SLOTS
+
+    def reserve_slots(self, sites: Integers) -> "TileState":
+        """Return the state with room for a coarse and a fine entry of each of `sites`."""
+        keys, is_used = self.table["keys"], np.zeros(FINE_KEY_OFFSET + SITE_COUNT, np.bool_)
+        is_used[keys[keys != EMPTY_KEY]] = is_used[sites] = is_used[sites + FINE_KEY_OFFSET] = True
+        return self.resize_table(int(np.count_nonzero(is_used)))
+
+    def resize_table(self, min_slot_count: int) -> "TileState":
+        """Return the state with at least `min_slot_count` slots. A table never shrinks."""
+        if min_slot_count <= self.slot_count:
+            return self
+        old, new = self.table.copy(), TileState.create_blank(min_slot_count).table.copy()
+        copy_observed_entries(
+            old["keys"],
+            old["features"],
+            old["weights"],
+            new["keys"],
+            new["features"],
+            new["weights"],
+        )
+        new["free_cells"] = old["free_cells"]
+        return replace(self, data=new.tobytes())
 
     @property
     def tick_table(self) -> Records:
@@ -141,7 +186,7 @@ class TileState:
 
 @compile_kernel
 def _are_entries_valid(keys: Shorts, features: Shorts) -> bool:
-    for slot in range(SLOT_COUNT):
+    for slot in range(len(keys)):
         if not EMPTY_KEY <= keys[slot] < FINE_KEY_OFFSET + SITE_COUNT:
             return False
         for feature in range(FEATURE_COUNT):
@@ -153,9 +198,9 @@ def _are_entries_valid(keys: Shorts, features: Shorts) -> bool:
 @compile_kernel
 def probe_slot(keys: Shorts, key: int) -> int:
     """Return the slot that holds `key`, else the empty slot for it, else -1."""
-    start = (key * 2654435761 >> 16) % SLOT_COUNT
-    for offset in range(SLOT_COUNT):
-        slot = (start + offset) % SLOT_COUNT
+    start = (key * 2654435761 >> 16) % len(keys)
+    for offset in range(len(keys)):
+        slot = (start + offset) % len(keys)
         if keys[slot] == key or keys[slot] == EMPTY_KEY:
             return slot
     return -1
@@ -172,10 +217,30 @@ def find_slot(keys: Shorts, key: int) -> int:
 def select_victim(keys: Shorts, weights: Bytes) -> int:
     """Return the slot to reuse in a full table: a fine entry, else the least observed site."""
     victim, least_weight = 0, 1 << 30
-    for slot in range(SLOT_COUNT):
+    for slot in range(len(keys)):
         if keys[slot] >= FINE_KEY_OFFSET:
             return slot
         weight = sum_weights(weights, slot)
         if weight < least_weight:
             victim, least_weight = slot, weight
     return victim
+
+
+@compile_kernel
+def copy_observed_entries(
+    keys: Shorts,
+    features: Shorts,
+    weights: Bytes,
+    new_keys: Shorts,
+    new_features: Shorts,
+    new_weights: Bytes,
+) -> None:
+    """Rehash the sites that still have a patch into a blank table, which frees the other slots."""
+    for slot in range(len(keys)):
+        coarse = find_slot(keys, keys[slot] % FINE_KEY_OFFSET) if keys[slot] >= 0 else -1
+        if coarse >= 0 and sum_weights(weights, coarse) > 0:
+            new_slot = probe_slot(new_keys, as_int(keys[slot]))
+            new_keys[new_slot] = keys[slot]
+            for column in range(FEATURE_COUNT):
+                new_features[new_slot, column] = features[slot, column]
+                new_weights[new_slot, column] = weights[slot, column]

@@ -11,6 +11,7 @@ import numpy as np
 
 from tilemesh.kernels import compile_kernel
 from tilemesh.model.field import patch_grid
+from tilemesh.model.field.bit_budget import limit_precision
 from tilemesh.model.field.layout import (
     BIT_COUNTS,
     CELL_COUNT,
@@ -85,4 +86,5 @@ def fit_codes(
             if 4 * abs(patch_grid.average_patches(distances, weights, site) - held) <= 3 * step:
                 code = held // step
         patch_grid.quantize_site(codes, kind, distances, colors, site, code)
+    limit_precision(codes, kind)
     return codes, cells

@@ -61,7 +61,7 @@ def compute_view_difference(
 
 def deduplicate_weights(previous: TileState, merged: TileState) -> TileState:
     """Return `merged` with the larger of each previous and added weight, instead of their sum."""
-    table = merged.table.copy()
+    table, previous = merged.table.copy(), previous.resize_table(merged.slot_count)
     weights = previous.table["weights"] * (previous.table["keys"] == table["keys"])[:, None]
     table["weights"] = np.maximum(weights, table["weights"].astype(np.int16) - weights)
     return replace(merged, data=table.tobytes())

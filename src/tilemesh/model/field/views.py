@@ -8,6 +8,7 @@ import numpy as np
 from tilemesh.kernels import compile_kernel
 from tilemesh.model.appearance.blocks import NO_APPEARANCE, Appearance
 from tilemesh.model.field import patch_grid
+from tilemesh.model.field.bit_budget import limit_precision
 from tilemesh.model.field.cell_sets import (
     CELL_SET_BYTES,
     CellSet,
@@ -36,7 +37,7 @@ from tilemesh.model.field.site_codes import (
     SiteCodes,
     dequantize_patch,
 )
-from tilemesh.model.field.tile_state import FINE_KEY_OFFSET, SLOT_COUNT, TileState, compute_digest
+from tilemesh.model.field.tile_state import FINE_KEY_OFFSET, TileState, compute_digest
 from tilemesh.model.kernel import Bytes, Codes, Shorts, as_int
 from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED, CELL_UNKNOWN, TILE_CELLS
 from tilemesh.protocol.messages import Quality
@@ -110,14 +111,14 @@ def count_revised_cells(view: TileView, reference: TileView) -> int:
 def expand_table(keys: Shorts, features: Shorts, counts: Bytes) -> tuple[Shorts, Bytes, Shorts]:
     """Return a hash table's dense distances, weights and colours."""
     distances, weights, colors = patch_grid.create_patch_grid()
-    for slot in range(SLOT_COUNT):
+    for slot in range(len(keys)):
         if 0 <= keys[slot] < FINE_KEY_OFFSET:
             for patch in range(PATCH_COUNT):
                 distances[keys[slot], patch] = features[slot, 0]
                 weights[keys[slot], patch] = counts[slot, patch]
             for channel in range(3):
                 colors[keys[slot], channel] = features[slot, 1 + channel]
-    for slot in range(SLOT_COUNT):
+    for slot in range(len(keys)):
         if keys[slot] >= FINE_KEY_OFFSET:
             for patch in range(PATCH_COUNT):
                 distances[keys[slot] - FINE_KEY_OFFSET, patch] = features[slot, patch]
@@ -152,6 +153,7 @@ def _quantize_tile(
             if DISTANCE_STEPS[kind] > 0:
                 code = patch_grid.quantize_distance(codes, kind, distances, weights, site)
                 patch_grid.quantize_site(codes, kind, distances, colors, site, code)
+    limit_precision(codes, kind)
     return codes, cells
 
 

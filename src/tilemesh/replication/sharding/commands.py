@@ -35,6 +35,7 @@ def merge_command(
     tile, version = submit.tile, tiles.get_version(submit.tile)
     if submit.model_hash not in model.accepted_hashes:
         return Status.WRONG_MODEL
+    model = model.select_release(submit.model_hash)
     has_base = replace_epoch(0, get_epoch(version)) <= submit.base_version <= version
     if not (has_base or isinstance(submit, Restored)) or get_epoch(version + 1) != get_epoch(
         version
