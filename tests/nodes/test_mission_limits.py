@@ -4,7 +4,6 @@ import math
 
 import pytest
 
-from tests.nodes.test_appearance import TEXTURED
 from tilemesh.protocol.mission import TABLET_ID
 
 
@@ -17,19 +16,6 @@ def test_planned_swarm_bridges_two_destroyed_floors(start_swarm):
     survivor_ids = swarm.simulator.hosts.keys() & swarm.replica_ids
     costs = {n: swarm.get_node(n)._mesh.estimate_cost(TABLET_ID) for n in survivor_ids}
     assert math.inf not in costs.values()
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="appearance is dropped before caches")
-def test_scout_evicts_cached_views_before_unsent_appearance(start_swarm, monkeypatch):
-    swarm = start_swarm(*TEXTURED, "swarm.drones=4")
-    scout = swarm.get_node(swarm.scout_ids[0])
-    swarm.run_for(25)
-    store, get_memory_bytes = scout._appearance.store, scout.get_memory_bytes
-    appearance_bytes = store.nbytes
-    usage = iter([swarm.plan.memory_bytes])
-    monkeypatch.setattr(scout, "get_memory_bytes", lambda: next(usage, get_memory_bytes()))
-    scout._enforce_memory_limit(swarm.now)
-    assert store.nbytes == appearance_bytes or not scout._evidence.evict_cache_entry()
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no shard keeps a leader")

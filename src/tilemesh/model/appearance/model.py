@@ -12,6 +12,7 @@ from tilemesh.model.appearance.blocks import (
     Appearance,
     align_blocks,
     create_blocks,
+    join_blocks,
     list_blocks,
     merge_blocks,
     quantize_blocks,
@@ -29,6 +30,8 @@ from tilemesh.protocol.messages import Quality
 
 MAX_DELTA_BYTES: Final = 1500
 """A longer log entry would delay the geometry behind it."""
+_LEGIBLE_WEIGHT: Final = 16
+"""Until the map has this much evidence for a marking, every look at it is sent."""
 
 
 class AppearanceDelta(NamedTuple):
@@ -36,10 +39,13 @@ class AppearanceDelta(NamedTuple):
     """Empty if the features are not worth a write."""
     sent_blocks: Records
     deferred_blocks: Records
-    """Those that are worth sending, but did not fit or are bulk."""
+    """Those that are worth sending, but did not fit, are bulk, or are markings without surface."""
     map_coverage: float
-    map_marking_coverage: float
-    """Those of the base once the delta is merged; see `selection.measure_coverage`."""
+    """That of the base once the delta is merged; see `selection.measure_coverage`."""
+    has_due_markings: bool
+    """Some markings did not fit."""
+    unmapped_count: int
+    """Of the markings for which the base has no surface."""
 
 
 class AppearanceModel:
@@ -55,14 +61,19 @@ class AppearanceModel:
         self, features: Records, step: int, base: TileView, includes_bulk: bool = True
     ) -> AppearanceDelta:
         """Select and code the trained `features` that improve on the evidence view `base`."""
-        blocks = quantize_blocks(align_blocks(features, list_blocks(base.codes)), step, True)
+        blocks = align_blocks(features, list_blocks(base.codes))
         evidence, is_marking = _load_evidence(base), selection.find_markings(blocks)
+        has_site = align_blocks(blocks, create_blocks(features["site"]))["weights"][:, 0] > 0
+        unmapped_markings = features[selection.find_markings(features) & ~has_site]
+        quantize_blocks(blocks, step, True)
         profits = selection.estimate_profits(blocks, evidence, step)
-        self._charge_operations(7 * BLOCK_OPERATIONS * len(blocks) + 24 * SITE_COUNT)
+        self._charge_operations(9 * BLOCK_OPERATIONS * len(blocks) + 24 * SITE_COUNT)
         is_kept = profits > 0
-        is_due = is_marking & (blocks["weights"][:, 0] // 2 >= evidence["weights"][:, 0])
+        map_weights = evidence["weights"][:, 0]
+        is_due = (blocks["weights"][:, 0] // 2 >= map_weights) | (map_weights < _LEGIBLE_WEIGHT)
+        is_due &= is_marking & is_kept
         rows, payload = np.flatnonzero(is_kept & (is_due | includes_bulk)), b""
-        if profits[rows].sum() < selection.WRITE_BITS:
+        if not is_due.any() and profits[rows].sum() < selection.WRITE_BITS:
             rows, is_kept = rows[:0], is_kept & (not includes_bulk)
         while len(rows) and not payload:
             sent = _spread_blocks(step, blocks[rows], base.codes)
@@ -73,8 +84,14 @@ class AppearanceModel:
                 payload = join_sections({Section.APPEARANCE: section})
                 merge_blocks(evidence, sent.copy_blocks())
         is_kept[rows] = False
-        coverages = map(selection.measure_coverage, (evidence, evidence[is_marking]))
-        return AppearanceDelta(payload, blocks[rows], blocks[is_kept], *coverages)
+        return AppearanceDelta(
+            payload,
+            blocks[rows],
+            join_blocks(blocks[is_kept], unmapped_markings),
+            selection.measure_coverage(evidence),
+            bool((is_kept & is_due).any()),
+            len(unmapped_markings),
+        )
 
     def decode_delta(self, section: bytes, base: TileView) -> Appearance:
         return self._codec.decode(

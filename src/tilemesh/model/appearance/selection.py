@@ -47,6 +47,11 @@ def find_textured_blocks(variances: Floats, weights: Bytes) -> NDArray[np.bool_]
     return np.asarray(is_textured | (variances >= _MARKING_VARIANCE))
 
 
+def find_marking_candidates(variances: Floats) -> NDArray[np.bool_]:
+    """Return which blocks of texels may be markings once they are trained."""
+    return np.asarray(variances >= _MARKING_CONTRAST**2)
+
+
 @compile_kernel
 def _measure_luma_variances(blocks: Records) -> Floats:
     variances = np.zeros(len(blocks), np.float32)

@@ -1,7 +1,7 @@
 """A scout's appearance on its way to the map: voxels while a tile is in sight, then features.
 
 Trained features take a twentieth of the memory of their voxels, so they can wait for an idle radio.
-All of it can be seen again, and is dropped when memory runs short, the least valuable first.
+When memory runs short, tiles are reduced to their markings, which nobody else may have seen.
 """
 
 import math
@@ -40,7 +40,8 @@ _MIN_VOXEL_AGE_S: Final = 60.0
 """Voxels wait this long, or half the time since the first frame: one fit of many frames is better
 than the mean of several fits. Out of sight they wait `_UNSEEN_SHARE` of that."""
 _URGENT_VOXEL_AGE_S: Final = 3.0
-_MARKING_FACTOR: Final = 8
+_MAX_MARKING_BYTES: Final = 60_000
+"""More would displace the frames that find holes, on a site where all surface has high contrast."""
 _ENTRY_BYTES: Final = 300
 _NO_BLOCKS: Final = np.empty(0, BLOCK_DTYPE)
 
@@ -52,12 +53,20 @@ class _VoxelBuffer:
     last_seen_s: float
 
 
+class _Batch(NamedTuple):
+    tile: int
+    blocks: Records
+    has_bulk: bool
+
+
 class TrainedTile(NamedTuple):
     data: bytes
     """Packed blocks."""
     coverage: float
-    marking_coverage: float
     """See `selection.measure_coverage`."""
+    has_bulk: bool
+    marking_version: float
+    """From this version of the tile on, its markings are due. Infinite if none is unsent."""
 
 
 class AppearanceStore:
@@ -74,7 +83,7 @@ class AppearanceStore:
         self._estimate_surface = estimate_surface
         self._charge_operations = charge_operations
         self._buffers: dict[int, _VoxelBuffer] = {}
-        self._batches: list[tuple[int, Records]] = []
+        self._batches: list[_Batch] = []
         self._sample_bytes = self._feature_bytes = 0
         self._start_s = math.inf
         self._budget_bytes = _MAX_VOXEL_BYTES - _HEADROOM_BYTES
@@ -89,7 +98,7 @@ class AppearanceStore:
         return bool(self._buffers or self._batches)
 
     def is_training(self, tile: int) -> bool:
-        return bool(self._batches) and self._batches[-1][0] == tile
+        return any(batch.tile == tile for batch in self._batches)
 
     def add_samples(
         self, now: float, tile: int, samples: Records, camera: Vector, focal_length: float
@@ -109,7 +118,8 @@ class AppearanceStore:
         self._buffers[tile] = _VoxelBuffer(merged, first_seen_s, now)
         self._sample_bytes += merged.nbytes + _ENTRY_BYTES
         while self._sample_bytes > _MAX_VOXEL_BYTES:
-            self._drop_samples()
+            if not self._reduce_samples():
+                self._pop_batch(0)
 
     def has_due_samples(self, now: float, is_urgent: Callable[[int], bool]) -> bool:
         return bool(self._batches) or self._find_due_tile(now, is_urgent) is not None
@@ -119,12 +129,14 @@ class AppearanceStore:
     ) -> bool:
         """Project one tile that is due, or train one batch of it. Return False if none is due."""
         if self._batches:
-            tile, batch = self._pop_batch()
+            tile, batch, _ = self._pop_batch()
             blocks, operation_count = training.train_blocks(self._layers, batch, self._step)
             self._charge_operations(operation_count)
-            self.add_features(tile, blocks)
+            self.add_features(
+                tile, blocks, 0 if selection.find_markings(blocks).any() else math.inf
+            )
         elif (due_tile := self._find_due_tile(now, is_urgent)) is not None:
-            self._queue_batches(due_tile)
+            self._queue_batches(due_tile, has_bulk=True)
         else:
             return False
         return True
@@ -136,8 +148,10 @@ class AppearanceStore:
         self._feature_bytes -= len(trained.data) + _ENTRY_BYTES
         return unpack_records(trained.data, 0, BLOCK_DTYPE, self._charge_operations)[1]
 
-    def add_features(self, tile: int, blocks: Records) -> None:
+    def add_features(self, tile: int, blocks: Records, marking_version: float = 0) -> None:
         """Merge `blocks` with the trained blocks of `tile`, as a replica would."""
+        if trained := self.trained_tiles.get(tile):
+            marking_version = min(marking_version, trained.marking_version)
         blocks = join_blocks(self.take_features(tile), blocks)
         profits = selection.estimate_profits(blocks, np.zeros(len(blocks), BLOCK_DTYPE), self._step)
         self._charge_operations(4 * BLOCK_OPERATIONS * len(blocks))
@@ -145,21 +159,30 @@ class AppearanceStore:
         blocks = blocks.take(np.sort((-profits).argsort()[:kept_count]))
         if len(blocks):
             data = pack_records(_NO_BLOCKS, blocks, self._charge_operations)
-            parts = blocks, blocks.compress(selection.find_markings(blocks))
-            self.trained_tiles[tile] = TrainedTile(data, *map(selection.measure_coverage, parts))
+            is_marking = selection.find_markings(blocks)
+            self.trained_tiles[tile] = TrainedTile(
+                data,
+                selection.measure_coverage(blocks),
+                marking_version == math.inf or not is_marking.all(),
+                marking_version if is_marking.any() else math.inf,
+            )
             self._feature_bytes += len(data) + _ENTRY_BYTES
         while self._feature_bytes > _MAX_FEATURE_BYTES:
-            self._drop_features()
+            if not self._reduce_features():
+                self._drop_markings()
+
+    def release_bulk(self) -> bool:
+        """Reduce one tile of the larger part; return False if only a few markings are left."""
+        return (
+            (self._sample_bytes > self._feature_bytes and self._reduce_samples())
+            or self._reduce_features()
+            or self._reduce_samples()
+            or (self.nbytes > _MAX_MARKING_BYTES and self._drop_markings())
+        )
 
     def release_memory(self) -> bool:
-        """Drop one tile from the larger part; return False if both are empty."""
-        if has_data := self.nbytes > 0:
-            (
-                self._drop_samples
-                if self._sample_bytes > self._feature_bytes
-                else self._drop_features
-            )()
-        return has_data
+        """Release bulk, or else one tile's markings; return False if the store is empty."""
+        return self.release_bulk() or self._drop_markings()
 
     def _find_due_tile(self, now: float, is_urgent: Callable[[int], bool]) -> int | None:
         for tile, buffer in self._buffers.items():
@@ -174,8 +197,8 @@ class AppearanceStore:
                 return tile
         return None
 
-    def _queue_batches(self, tile: int) -> None:
-        """Queue the textured blocks, with their neighbours, plane by plane."""
+    def _queue_batches(self, tile: int, *, has_bulk: bool) -> None:
+        """Queue the textured blocks or the markings, with their neighbours, plane by plane."""
         tile_voxels = self._pop_voxels(tile)
         if len(tile_voxels) < _MIN_TILE_VOXELS:
             return
@@ -187,6 +210,8 @@ class AppearanceStore:
         )
         confidences, variances = texels.measure_blocks(blocks)
         is_useful = selection.find_textured_blocks(variances, CONFIDENCE_WEIGHTS[confidences, 0])
+        if not has_bulk:
+            is_useful &= selection.find_marking_candidates(variances)
         is_useful &= confidences >= _MIN_CONFIDENCE
         blocks = blocks.compress(selection.dilate_mask(blocks, is_useful))
         directions, cells = np.divmod(blocks["site"], CELL_COUNT)
@@ -194,8 +219,8 @@ class AppearanceStore:
             (rows,) = np.nonzero(directions == direction)
             rows = rows[np.argsort(CELL_POSITIONS[cells[rows], direction // 2] // 2, kind="stable")]
             for start in range(0, len(rows), _MAX_BATCH_BLOCKS):
-                self._batches.append((tile, blocks.take(rows[start : start + _MAX_BATCH_BLOCKS])))
-                self._sample_bytes += self._batches[-1][1].nbytes + _ENTRY_BYTES
+                batch_blocks = blocks.take(rows[start : start + _MAX_BATCH_BLOCKS])
+                self._push_batch(_Batch(tile, batch_blocks, has_bulk))
 
     def _pop_voxels(self, tile: int) -> Records:
         if (buffer := self._buffers.pop(tile, None)) is None:
@@ -203,22 +228,48 @@ class AppearanceStore:
         self._sample_bytes -= buffer.voxels.nbytes + _ENTRY_BYTES
         return buffer.voxels
 
-    def _pop_batch(self) -> tuple[int, Records]:
-        self._sample_bytes -= self._batches[-1][1].nbytes + _ENTRY_BYTES
-        return self._batches.pop()
+    def _push_batch(self, batch: _Batch) -> None:
+        self._batches.append(batch)
+        self._sample_bytes += batch.blocks.nbytes + _ENTRY_BYTES
 
-    def _drop_samples(self) -> None:
+    def _pop_batch(self, index: int = -1) -> _Batch:
+        self._sample_bytes -= self._batches[index].blocks.nbytes + _ENTRY_BYTES
+        return self._batches.pop(index)
+
+    def _reduce_samples(self) -> bool:
+        """Keep only the markings of one buffer or batch; return False if none has bulk."""
+        indices = [index for index, batch in enumerate(self._batches) if batch.has_bulk]
+        if not (self._buffers or indices):
+            return False
         budget_bytes = min(self._budget_bytes, self._sample_bytes - _HEADROOM_BYTES)
         self._budget_bytes = max(_MIN_BUDGET_BYTES, budget_bytes)
         if self._buffers:
-            self._pop_voxels(next(iter(self._buffers)))
-        else:
-            self._pop_batch()
+            self._queue_batches(next(iter(self._buffers)), has_bulk=False)
+            return True
+        tile, blocks, _ = self._pop_batch(indices[-1])
+        self._charge_operations(len(blocks) * (texels.MEASURE_OPERATIONS + BLOCK_OPERATIONS))
+        is_candidate = selection.find_marking_candidates(texels.measure_blocks(blocks)[1])
+        if len(blocks := blocks.compress(selection.dilate_mask(blocks, is_candidate))):
+            self._push_batch(_Batch(tile, blocks, has_bulk=False))
+        return True
 
-    def _drop_features(self) -> None:
-        tiles = self.trained_tiles
-        self.take_features(
-            min(
-                tiles, key=lambda t: tiles[t].coverage + _MARKING_FACTOR * tiles[t].marking_coverage
-            )
-        )
+    def _reduce_features(self) -> bool:
+        """Keep only the unsent markings of the least seen tile; return False if none has bulk."""
+        coverages = {t: item.coverage for t, item in self.trained_tiles.items() if item.has_bulk}
+        if not coverages:
+            return False
+        tile = min(coverages, key=coverages.__getitem__)
+        marking_version, blocks = self.trained_tiles[tile].marking_version, self.take_features(tile)
+        if marking_version < math.inf:
+            self.add_features(tile, blocks[selection.find_markings(blocks)], marking_version)
+        return True
+
+    def _drop_markings(self) -> bool:
+        """Drop the least seen tile, or else the oldest batch; return False if there is neither."""
+        if tiles := self.trained_tiles:
+            self.take_features(min(tiles, key=lambda tile: tiles[tile].coverage))
+        elif self._batches:
+            self._pop_batch(0)
+        else:
+            return False
+        return True

@@ -10,6 +10,7 @@ from typing import Any, Final
 
 from tilemesh.model.field.observation_times import convert_to_tick
 from tilemesh.model.field.views import TileView
+from tilemesh.nodes.appearance_permit import PERMIT_LIFETIME_S
 from tilemesh.nodes.feed_messages import (
     STATUS_INTERVAL_S,
     FeedAck,
@@ -60,6 +61,8 @@ class Feed:
         self._statuses: dict[int, tuple[float, bool]] = {}
         """By shard, when its status was last sent, and whether that had no pending tile."""
         self._status_s = self._reachable_s = self.deadline_s = -math.inf
+        self.permit_s = -math.inf
+        """When the tablet last reported that the map has stopped growing."""
 
     @property
     def nbytes(self) -> int:
@@ -205,9 +208,10 @@ class Feed:
         message = FeedViews(
             sequence, info.applied_index, is_refinement, tuple(coded_views), tuple(metadata)
         )
-        # One busy relay starves idle traffic, so it is used only where frames can collide, and not
-        # for appearance, which has already waited for the geometry.
+        # One busy relay starves idle traffic, so it is used only where frames can collide, while
+        # the map grows, and not for appearance, which has already waited for the geometry.
         is_idle = is_refinement and self._context.plan.radio.shared_channel
+        is_idle = is_idle and now - self.permit_s > PERMIT_LIFETIME_S
         is_idle = is_idle and not subscription.has_color_gain(coded.tile for coded in coded_views)
         traffic_class = TrafficClass.APPEARANCE if is_idle else TrafficClass.FEED
         if not self._context.send_message(

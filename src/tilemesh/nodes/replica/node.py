@@ -3,6 +3,7 @@
 from typing import Any, Final
 
 from tilemesh.model.scene_model import WORKING_MEMORY_BYTES
+from tilemesh.nodes.appearance_permit import AppearancePermit
 from tilemesh.nodes.feed_messages import DroneState, FeedAck, PositionBatch, Subscribe
 from tilemesh.nodes.mesh_node import MeshNode
 from tilemesh.nodes.replica.conflicts import answer_conflict_query
@@ -46,6 +47,8 @@ class Replica(MeshNode):
             self._feed.handle_ack(now, message)
         elif isinstance(message, DroneState | PositionBatch):
             self._context.reporter.handle_message(now, source, message)
+        elif isinstance(message, AppearancePermit):
+            self._feed.permit_s = now
         elif isinstance(message, ConflictQuery):
             answer_conflict_query(self._context, self._service, now, source, message)
         else:

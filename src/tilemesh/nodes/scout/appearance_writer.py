@@ -43,15 +43,15 @@ short for corrections of the geometry."""
 _MAX_PAUSE_S: Final = 12.0
 _MAX_WAIT_S: Final = 60.0
 """This long after its last frame, a scout no longer waits for a tablet that may be lost."""
-_MIN_COVERAGES: Final = 4.0, 1.0
-_MIN_MAP_SHARES: Final = 0.6, 1.3
-"""For bulk and for markings: what is worth a read, in blocks and relative to the map's."""
+_MIN_COVERAGE: Final = 4.0
+_MIN_MAP_SHARE: Final = 0.6
+"""The bulk that is worth a read, in blocks and relative to the map's. Any marking is worth one."""
 _MAX_COVERAGE_COUNT: Final = 200
 _COVERAGE_ENTRY_BYTES: Final = 200
 _TRAINING_PAUSE_S: Final = 0.03
 """Before each batch, so that the radio is served."""
 _MAX_UNWRITTEN_M2: Final = 2.0
-"""A delta holds only the blocks of its base, so a tile with more new surface waits for that."""
+"""A delta holds only the blocks of its base, so bulk with more new surface waits for that."""
 
 
 def compute_quantizer_step(plan: MissionPlan) -> int:
@@ -98,7 +98,7 @@ class AppearanceWriter(TileWriter[_AppearanceDelta]):
         self._geometry = geometry
         self._step = compute_quantizer_step(context.plan)
         self._refused_ids: dict[int, list[DeltaId]] = {}
-        self._map_coverages: dict[int, tuple[float, float]] = {}
+        self._map_coverages: dict[int, float] = {}
         self._region: PriorityRegion | None = None
         self._region_s = self._permit_s = self._bulk_s = self._sensed_s = -math.inf
         plan = context.plan
@@ -119,7 +119,7 @@ class AppearanceWriter(TileWriter[_AppearanceDelta]):
 
     @property
     def is_drained(self) -> bool:
-        tiles = self._list_tiles(is_marking=False) + self._list_tiles(is_marking=True)
+        tiles = self._list_bulk_tiles() + self._list_marking_tiles()
         has_features = not all(map(self._evidence.is_suspended, tiles))
         return not (self.store.has_samples or has_features or self.list_tiles())
 
@@ -161,12 +161,12 @@ class AppearanceWriter(TileWriter[_AppearanceDelta]):
         is_permitted = (
             now - self._permit_s <= PERMIT_LIFETIME_S or now - self._sensed_s >= _MAX_WAIT_S
         ) and not self._geometry.count_active_writes(WriteClass.BACKLOG)
-        for tile in self._list_tiles(is_marking=True):
+        for tile in self._list_marking_tiles():
             if is_permitted or tile in self._geometry.versions:
-                self._start_write(now, tile, WriteClass.REGION)
+                self._start_write(now, tile, WriteClass.REGION, math.inf)
         if self._region is None and not (is_permitted and now >= self._bulk_s):
             return
-        for tile in self._list_tiles(is_marking=False):
+        for tile in self._list_bulk_tiles():
             if self._is_urgent(tile):
                 self._start_write(now, tile, WriteClass.REGION)
             elif is_permitted and now >= self._bulk_s:
@@ -181,24 +181,28 @@ class AppearanceWriter(TileWriter[_AppearanceDelta]):
             self._context.plan.grid, tile
         )
 
-    def _list_tiles(self, *, is_marking: bool) -> list[int]:
-        """Return the tiles whose bulk or markings may improve the map, the best seen first."""
+    def _list_marking_tiles(self) -> list[int]:
+        versions, tiles = self._geometry.versions, self.store.trained_tiles
+        return [tile for tile in tiles if tiles[tile].marking_version <= versions.get(tile, 0)]
+
+    def _list_bulk_tiles(self) -> list[int]:
+        """Return the tiles whose bulk may improve the map, the best seen first."""
         coverages = {}
         for tile, trained in self.store.trained_tiles.items():
-            coverage = trained.marking_coverage if is_marking else trained.coverage
-            if coverage >= _MIN_COVERAGES[is_marking]:
-                map_coverage = self._map_coverages.get(tile, (0, 0))[is_marking]
-                is_better = coverage >= _MIN_MAP_SHARES[is_marking] * map_coverage
-                if is_better or (not is_marking and self._is_urgent(tile)):
-                    coverages[tile] = coverage
+            if trained.coverage >= _MIN_COVERAGE:
+                is_better = trained.coverage >= _MIN_MAP_SHARE * self._map_coverages.get(tile, 0)
+                if is_better or self._is_urgent(tile):
+                    coverages[tile] = trained.coverage
         return sorted(coverages, key=coverages.__getitem__, reverse=True)
 
-    def _start_write(self, now: float, tile: int, write_class: WriteClass) -> None:
+    def _start_write(
+        self, now: float, tile: int, write_class: WriteClass, max_area_m2: float = _MAX_UNWRITTEN_M2
+    ) -> None:
         if (
             tile not in self
             and not self.store.is_training(tile)
             and self.count_free_slots(self._get_shard(tile), write_class)
-            and self._geometry.estimate_unwritten_area(tile) <= _MAX_UNWRITTEN_M2
+            and self._geometry.estimate_unwritten_area(tile) < max_area_m2
         ):
             needs_grant = self._needs_grant(is_rebase=tile in self._refused_ids)
             self.start_read(now, tile, write_class, write_class.write_priority * needs_grant)
@@ -210,13 +214,20 @@ class AppearanceWriter(TileWriter[_AppearanceDelta]):
     ) -> _AppearanceDelta | None:
         store, replaces = self.store, self._refused_ids.pop(tile, [])
         is_bulk = self._writes[tile].write_class is WriteClass.APPEARANCE or self._is_urgent(tile)
-        trained, model = store.trained_tiles.get(tile), self._context.model.appearance
+        model = self._context.model.appearance
         fitted = model.create_delta(store.take_features(tile), self._step, base, is_bulk)
-        store.add_features(tile, fitted.deferred_blocks)
+        # Markings whose surface the base lacks are due again after any delta but this one.
+        marking_version = 0 if fitted.has_due_markings else version + 1 + bool(fitted.payload)
+        has_markings = fitted.has_due_markings or fitted.unmapped_count > 0
+        store.add_features(
+            tile, fitted.deferred_blocks, marking_version if has_markings else math.inf
+        )
         self._map_coverages.pop(tile, None)
         self._map_coverages[tile] = (
-            fitted.map_coverage * (len(fitted.deferred_blocks) == 0),
-            max(fitted.map_marking_coverage, trained.marking_coverage if trained else 0),
+            0.0
+            if len(fitted.deferred_blocks) > fitted.unmapped_count
+            # Without the second term, unmapped markings would be read again and again as bulk.
+            else max(fitted.map_coverage, fitted.unmapped_count / _MIN_MAP_SHARE)
         )
         if len(self._map_coverages) > _MAX_COVERAGE_COUNT:
             del self._map_coverages[next(iter(self._map_coverages))]

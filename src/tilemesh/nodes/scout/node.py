@@ -88,14 +88,15 @@ class Scout(MeshNode):
         limit_bytes = self._available_memory_bytes - _MEMORY_MARGIN_BYTES
         if not self._is_attached:
             limit_bytes -= _RETURN_RESERVE_BYTES
-        evidence = self._evidence
+        evidence, appearance = self._evidence, self._appearance.store
         while self.get_memory_bytes() > limit_bytes:
-            if evidence.pack_buffer(_OPEN_BUFFER_COUNT) or self._appearance.store.release_memory():
+            if evidence.pack_buffer(_OPEN_BUFFER_COUNT) or appearance.release_bulk():
                 continue
             has_evicted = evidence.evict_cache_entry()
             if not has_evicted or 2 * evidence.count_unsaved_bytes() > evidence.nbytes:
                 self._schedule.low_memory_s = now
-            if not (has_evicted or evidence.pack_buffer() or evidence.shed_least_novel_tile()):
+            has_released = has_evicted or evidence.pack_buffer() or appearance.release_memory()
+            if not (has_released or evidence.shed_least_novel_tile()):
                 break
 
     def _handle_message(self, now: float, source: int, message: Message) -> None:
