@@ -17,5 +17,6 @@ have been simpler than sparse rows, but they are within the documented limit.
 **Cost.** A large sensor leaves less room for samples, and an exploring swarm needs about 1.3 MB. On seeds 8101 to 8103,
 `field-demo` has the same times, deltas and megabytes as before.
 
-**Open.** The estimate is a fit, not a bound ([replica-damage.md](replica-damage.md)). On planned flights with a small sensor, too
-little memory still gets only the warning of `inspect`, and nodes are then stopped. That test is an expected failure.
+**Planned flights** with too little memory at first got only the warning of `inspect`, and their nodes were stopped. They are now
+refused below the same estimate, which is a fit and not a bound ([replica-damage.md](replica-damage.md)). Nine missions of 7 and 20
+drones, at the estimate and up to 160 kB above it, flew for 45 s with no node stopped.

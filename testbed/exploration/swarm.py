@@ -54,7 +54,7 @@ class Node:
             self.t = max(self.t, frame_s)
             self.navigation.handle_sensor_frame(self.t, self.drone.pop_frame(self.t))
         self.t = t
-        self.navigation.poll(t, lambda: 0)
+        self.navigation.poll(t, is_memory_low=False)
 
     def get_activity(self):
         return self.navigation.get_status().get("activity")

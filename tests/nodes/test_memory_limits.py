@@ -54,12 +54,23 @@ def test_commands_refuse_too_little_memory_for_exploring(tmp_path, command):
     assert "a drone needs at least" in output
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only inspect warns of this limit")
 def test_planned_swarm_with_little_memory_is_refused_or_flies(start_swarm):
     swarm = start_swarm("swarm.memory_bytes=500000")
     with suppress(ScenarioError):
         check_memory(swarm.world)
         swarm.run_for(20)
+
+
+@pytest.mark.parametrize("drone_count", [4, 12])
+def test_planned_swarm_flies_with_the_least_accepted_memory(start_swarm, drone_count):
+    overrides = f"swarm.drones={drone_count}", "merge.send_redundant=true", "sensor.width=64"
+    with pytest.raises(ScenarioError, match=r"swarm\.memory_bytes is 700,000") as error:
+        check_memory(build_small_world(*overrides, "swarm.memory_bytes=700000"))
+    required_bytes = re.search(r"at least ([\d,]+)", str(error.value))[1].replace(",", "")
+    swarm = start_swarm(*overrides, f"swarm.memory_bytes={required_bytes}")
+    check_memory(swarm.world)
+    swarm.run_for(20)
+    assert swarm.read_history("ack")
 
 
 def test_leader_of_every_shard_fits_into_its_memory_in_a_large_box(start_swarm):
@@ -68,9 +79,6 @@ def test_leader_of_every_shard_fits_into_its_memory_in_a_large_box(start_swarm):
     start_swarm(LARGE_BOX, *drones, "duration_s=200", f"faults=[{crash}]").run_for(190)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="_MAX_UNSAVED_SHARE exceeds the room for samples"
-)
 def test_lone_scout_with_little_memory_stops_exploring_before_it_sheds(start_swarm):
     overrides = [
         *("swarm.navigation=explore", "swarm.drones=4", "swarm.memory_bytes=1300000"),

@@ -1,7 +1,6 @@
 """Steers one node, takes the tablet's tasks, and gossips with its neighbours."""
 
 import math
-from collections.abc import Callable
 from typing import Any, Final
 
 import numpy as np
@@ -21,8 +20,6 @@ from tilemesh.protocol.hardware import FlightPhase, SensorFrame, TrafficClass
 from tilemesh.protocol.mission import TABLET_ID, MissionPlan
 
 _TICK_S: Final = 1.0
-_MAX_UNSAVED_SHARE: Final = 0.45
-"""Of the memory. Fixed needs take nearly as much, and caches fill whatever is left."""
 
 
 def estimate_flight_bytes(plan: MissionPlan) -> int:
@@ -92,7 +89,7 @@ class Navigation:
             )
         return TaskState.ACTIVE
 
-    def poll(self, now: float, count_unsaved_bytes: Callable[[], int]) -> None:
+    def poll(self, now: float, is_memory_low: bool) -> None:
         if now < self._tick_s:
             return
         self._tick_s, self.deadline_s = now + 0.9 * _TICK_S, now + 1.5 * _TICK_S
@@ -100,8 +97,6 @@ class Navigation:
         state = platform.get_flight_state()
         if navigator := self._start_navigator(now):
             links = self._read_links()
-            limit_bytes = _MAX_UNSAVED_SHARE * self._plan.memory_bytes
-            is_memory_low = not links.neighbours and count_unsaved_bytes() > limit_bytes
             position = platform.get_position()
             self._execute_command(navigator.update(now, position, state, links, is_memory_low))
             self.nbytes = self._count_bytes()

@@ -43,7 +43,7 @@ class _NavigationMixin(MeshNode):
         super()._handle_corrected_frame(now, frame)
 
     def poll(self, now: float) -> None:
-        self._navigation.poll(now, self._count_unsaved_bytes)
+        self._navigation.poll(now, self._is_memory_low(now))
         super().poll(now)
 
     def get_deadline(self) -> float:
@@ -55,16 +55,16 @@ class _NavigationMixin(MeshNode):
     def get_status(self) -> dict[str, Any]:
         return super().get_status() | self._navigation.get_status()
 
-    def _count_unsaved_bytes(self) -> int:
-        return 0
+    def _is_memory_low(self, now: float) -> bool:
+        return False
 
 
 class ExploringScout(_NavigationMixin, Scout):
     def _is_in_transit(self) -> bool:
         return self._navigation.is_in_transit
 
-    def _count_unsaved_bytes(self) -> int:
-        return self._evidence.count_unsaved_bytes()
+    def _is_memory_low(self, now: float) -> bool:
+        return self._schedule.is_memory_low(now)
 
 
 class ExploringReplica(_NavigationMixin, Replica):

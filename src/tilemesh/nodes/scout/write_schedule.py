@@ -115,6 +115,9 @@ class WriteSchedule:
     def is_sensing(self, now: float) -> bool:
         return now - self.sensed_s <= _SENSOR_STOPPED_S
 
+    def is_memory_low(self, now: float) -> bool:
+        return now - self.low_memory_s <= _LOW_MEMORY_S
+
     def group_tiles(
         self, pending_tiles: dict[int, PendingTile]
     ) -> dict[tuple[int, WriteClass], list[Candidate]]:
@@ -175,7 +178,7 @@ class WriteSchedule:
         """A scout that has landed leaves the air to the others while they still find surface."""
         is_map_growing = now - self.permit_s > PERMIT_LIFETIME_S
         is_recent = now - self.sensed_s <= _FINAL_WAIT_FACTOR * self._delay_s
-        has_memory = now - self.low_memory_s > _LOW_MEMORY_S
+        has_memory = not self.is_memory_low(now)
         return has_memory and (self.is_sensing(now) or (is_map_growing and is_recent))
 
     def _compute_transit_wait_s(self, now: float, hop_factor: float) -> float:

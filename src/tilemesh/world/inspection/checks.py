@@ -14,6 +14,7 @@ from tilemesh.world.world import World
 
 _MAX_PLAUSIBLE_SIZE_M: Final = 500
 _MIN_PLAUSIBLE_SIZE_M: Final = 2
+_SPARE_MEMORY_BYTES: Final = 250_000
 _FLASH_BYTES_PER_TILE: Final = 12_000
 _MAX_OUT_OF_RANGE_SHARE: Final = 0.2
 
@@ -48,10 +49,11 @@ def check_mission(world: World) -> Iterator[str]:
             f"{scenario.swarm.flash_bytes:,}. Shards take no writes once their disks are full."
         )
     memory_bytes = estimate_min_memory_bytes(plan.drone_count - plan.replica_count)
-    if memory_bytes > scenario.swarm.memory_bytes:
+    if memory_bytes + _SPARE_MEMORY_BYTES > scenario.swarm.memory_bytes:
         yield (
             f"A replica needs at least {memory_bytes:,} bytes of memory under load, and "
-            f"swarm.memory_bytes is {scenario.swarm.memory_bytes:,}. With less, it refuses writes."
+            f"swarm.memory_bytes is {scenario.swarm.memory_bytes:,}. That leaves little for "
+            "caches, and scouts that are out of range soon shed samples."
         )
     for index, fault in enumerate(scenario.faults):
         if fault.at_s >= scenario.duration_s + scenario.drain_s:

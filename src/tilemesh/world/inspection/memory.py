@@ -1,4 +1,4 @@
-"""Refuses a mission whose sensor or navigation does not fit into a drone's memory."""
+"""Refuses a mission whose swarm, sensor or navigation does not fit into a drone's memory."""
 
 from tilemesh.nodes.mesh_node import count_excess_frame_bytes
 from tilemesh.nodes.navigation.navigation import estimate_flight_bytes
@@ -13,11 +13,15 @@ def check_memory(world: World) -> None:
     setting_bytes = {}
     if frame_bytes := count_excess_frame_bytes(sensor.width * sensor.height):
         setting_bytes["sensor.width and sensor.height"] = frame_bytes
+    plan = world.create_mission_plan(b"")
     if swarm.is_exploring:
-        plan = world.create_mission_plan(b"")
         setting_bytes['swarm.navigation = "explore"'] = estimate_flight_bytes(plan)
-    required_bytes = estimate_min_memory_bytes(0) + sum(setting_bytes.values())
-    if setting_bytes and required_bytes > swarm.memory_bytes:
+    fixed_bytes = estimate_min_memory_bytes(0)
+    queue_bytes = estimate_min_memory_bytes(plan.drone_count - plan.replica_count) - fixed_bytes
+    if queue_bytes > sum(setting_bytes.values()):  # A replica's queues fill once it has landed.
+        setting_bytes = {"the queues of swarm.drones": queue_bytes}
+    required_bytes = fixed_bytes + sum(setting_bytes.values())
+    if required_bytes > swarm.memory_bytes:
         parts = ", and ".join(f"{count:,} for {key}" for key, count in setting_bytes.items())
         raise ScenarioError(
             f"swarm.memory_bytes is {swarm.memory_bytes:,}, but a drone needs at least "
