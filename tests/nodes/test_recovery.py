@@ -5,6 +5,7 @@ from collections import Counter
 import numpy as np
 import pytest
 
+from tests.evaluation.test_audit import assert_violation, edit_history, is_ack
 from tests.nodes.test_stalls import read_stalls
 from tilemesh.evaluation.audit.run_audit import audit_run
 from tilemesh.protocol.geometry import CELL_UNKNOWN
@@ -87,6 +88,13 @@ def test_recovery_during_a_partition_loses_nothing(start_swarm):
     restored_ids = {str(c.delta_id) for c in commands if isinstance(c, RestoredDelta)}
     assert len(restored_ids & {ack["delta"] for ack in swarm.read_history("ack")}) > 20
     assert audit_run(swarm.mission.directory.path).violations == []
+
+    edit_history(
+        swarm.mission.directory,
+        lambda record: is_ack(record) and record["delta"] in restored_ids,
+        lambda record: [record | {"event": "refuse", "reason": "malformed"}],
+    )
+    assert_violation(swarm.mission.directory, 4, "refused, but also applied")
 
 
 def restart_lone_survivor(start_swarm):

@@ -11,10 +11,6 @@ from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.replication.wire import RestoreRequest
 
 
-def expect_failure(reason):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
 def require_precondition(is_met, description):
     """Unlike `assert`, this is not taken for the expected failure."""
     if not is_met:
@@ -113,7 +109,6 @@ def test_restore_counts_evidence_once(start_swarm):
     assert sum_weights(swarm, shard) <= 1.1 * expected_weight
 
 
-@expect_failure("the new epoch refuses the delta as stale, and the restorer then applies it")
 def test_refused_delta_is_not_restored(start_swarm):
     swarm = start_swarm(*SWARM, "duration_s=200")
     swarm.run_for(25)

@@ -14,7 +14,9 @@ from tilemesh.protocol.messages import (
     Status,
     Submit,
     Unavailable,
+    Withdrawal,
 )
+from tilemesh.protocol.versions import get_epoch
 
 
 def create_submit(scout, sequence, tile=0, base_version=0, padding_bytes=0):
@@ -25,6 +27,11 @@ def create_submit(scout, sequence, tile=0, base_version=0, padding_bytes=0):
 
 def create_outcome_query(submit):
     return OutcomeQuery(submit.delta_id, submit.tile, submit.base_version)
+
+
+def create_withdrawal(submit, outcome):
+    epoch = get_epoch(outcome.version)
+    return Withdrawal(submit.delta_id, submit.tile, submit.base_version, MODEL_HASH, epoch)
 
 
 def create_read(min_version=0, min_index=0, write_priority=0, request_id=1):
@@ -55,9 +62,15 @@ class Client:
         return self.inbox
 
     def write_delta(self, sequence, base_version=0, wait_s=1.0):
-        """Submit to the leader of shard 0, and return the only outcome."""
+        """Submit to the leader of shard 0, and return the only outcome.
+
+        Like a scout, it withdraws a delta whose base is of an earlier epoch.
+        """
         submit = create_submit(self.node_id, sequence, base_version=base_version)
         (outcome,) = self.send_request(self.cluster.find_leader(), submit, wait_s)
+        if isinstance(outcome, Outcome) and outcome.status == Status.EARLIER_EPOCH:
+            withdrawal = create_withdrawal(submit, outcome)
+            (outcome,) = self.send_request(self.cluster.find_leader(), withdrawal, wait_s)
         return outcome
 
     def write_versions(self, count):
@@ -80,7 +93,7 @@ class Writer(Client):
         self.acknowledged_s = []
         self._outcomes = {}
         self._sequence = 0
-        self._request = None
+        self._request = self._withdrawal = None
         self._attempt = 0
         self._lowest_version = 0
         self._versions = Counter()
@@ -136,7 +149,7 @@ class Writer(Client):
     def _transmit(self, attempt=None, is_timeout=False):
         if self._request is None or attempt not in (None, self._attempt):
             return
-        cluster, message = self.cluster, self._request
+        cluster, message = self.cluster, self._withdrawal or self._request
         if is_timeout:
             self._targets[self._shard] = self._targets[self._shard] % len(cluster.replicas) + 1
         if attempt is not None and isinstance(message, Submit) and cluster.random.random() < 0.2:

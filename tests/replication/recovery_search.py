@@ -7,7 +7,7 @@ import sys
 import traceback
 from collections import Counter
 
-from tests.replication.clients import Writer, create_submit
+from tests.replication.clients import Writer, create_submit, create_withdrawal
 from tests.replication.search import FaultSearch
 from tilemesh.evaluation.parallel import map_in_workers
 from tilemesh.protocol.messages import Status, Submit
@@ -37,14 +37,21 @@ class RecoveryWriter(Writer):
         request = self._request
         if not (isinstance(request, Submit) and request.delta_id == outcome.delta_id):
             return
-        if outcome.status in (Status.BUSY, Status.UNKNOWN):
+        if self._withdrawal and get_epoch(outcome.version) < self._withdrawal.epoch:
+            return
+        if outcome.status == Status.EARLIER_EPOCH:
+            self._withdrawal = create_withdrawal(request, outcome)
+            assert self._withdrawal.epoch > get_epoch(request.base_version), "the base is current"
+        if outcome.status in (Status.BUSY, Status.UNKNOWN, Status.EARLIER_EPOCH):
             self._retry_after(1.0 if outcome.status == Status.BUSY else 0.0)
             return
         if outcome.status == Status.APPLIED:
             key, acknowledged = (request.tile, outcome.version), self._search.acknowledged
             assert acknowledged.setdefault(key, request) == request, "one version names two deltas"
             self.acknowledged_s.append(self.cluster.now)
-        self._request = None
+        else:
+            self._search.refusals[request] = get_epoch(outcome.version)
+        self._request = self._withdrawal = None
         self.cluster.schedule(self.cluster.random.random() * self.think_s, self._start_read)
 
 
@@ -56,6 +63,8 @@ class RecoverySearch(FaultSearch):
         self.is_survivable = self.cluster.allows_divergence = True
         self.contents, self.acknowledged = {}, {}
         """By tile and version."""
+        self.refusals = {}
+        """By delta, the epoch of its refusal."""
         self.lost_ids = set()
         """The deltas whose last copy was destroyed."""
         self.cluster._copies._has_delta = self._has_copy
@@ -183,7 +192,12 @@ class RecoverySearch(FaultSearch):
             }
             versions = map(leader.service.get_tile_version, cluster.placement.get_tiles(shard))
             assert sum(map(remove_epoch, versions)) == len(shard_ids), "a delta was applied twice"
+            epoch = leader.service._shards[shard].log.epoch
+            refused_ids = {s.delta_id for s, other in self.refusals.items() if other == epoch}
+            assert not refused_ids & shard_ids, "one epoch has refused and applied a delta"
             applied_ids |= shard_ids
+        self.counts["refused"] = len(self.refusals)
+        self.counts["refused_and_applied"] = sum(s.delta_id in applied_ids for s in self.refusals)
         return {s.delta_id for s in self.acknowledged.values()} - applied_ids - self.lost_ids
 
 

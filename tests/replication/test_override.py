@@ -387,7 +387,6 @@ def recover_during_partition():
     return cluster, client, leader, survivor
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no side knows the other's outcomes")
 def test_delta_that_a_later_epoch_refuses_is_not_restored():
     cluster, client, _, survivor = recover_during_partition()
     *_, outcome = client.send_request(survivor, create_submit(client.node_id, 0))

@@ -214,7 +214,7 @@ def _describe_loss(
             with suppress(sqlite3.Error, UnicodeDecodeError):
                 for key in (shard, *list_archives(database, shard)):
                     for _, entry in read_intact_entries(database, key):
-                        if entry.command:
+                        if entry.command and entry.command.payload:  # A withdrawal is no copy.
                             missing.pop(str(entry.command.delta_id), None)
     scouts = map(plan.get_node_name, range(plan.replica_count + 1, plan.drone_count + 1))
     remote_count = sum(_is_remote(directory, name) for name in scouts)

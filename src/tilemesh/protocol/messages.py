@@ -156,6 +156,20 @@ class OutcomeQuery(Message, frozen=True, tag=7):
     base_version: Unsigned
 
 
+class Withdrawal(OutcomeQuery, frozen=True, tag=11):
+    """Answers `EARLIER_EPOCH`: the leader of `epoch` is to log a refusal, unless it has applied
+    the delta. The scout accepts no outcome of an earlier epoch any more.
+    """
+
+    model_hash: Unsigned
+    epoch: Unsigned
+
+    def create_command(self) -> Submit:
+        """Return a delta without content, which every replica refuses as stale."""
+        quality = Quality.EVIDENCE
+        return Submit(self.delta_id, self.tile, self.base_version, quality, 0, self.model_hash, b"")
+
+
 class Status(IntEnum):
     APPLIED = 0
     STALE_BASE = 1
@@ -166,6 +180,8 @@ class Status(IntEnum):
     """Not final: the delta is being replicated, or the leader cannot take it now."""
     UNKNOWN = 5
     """Not final: the leader has no record of the delta, so the scout sends its payload."""
+    EARLIER_EPOCH = 6
+    """Not final: a superseded log may have applied the delta, so the scout sends a `Withdrawal`."""
 
 
 class Outcome(Message, frozen=True, tag=8):

@@ -19,6 +19,7 @@ from tilemesh.protocol.messages import (
     Submit,
     Unavailable,
     Unsigned,
+    Withdrawal,
 )
 from tilemesh.replication.raft.messages import (
     Append,
@@ -81,6 +82,8 @@ class RestoreRequest(Message, frozen=True, tag=60):
     epoch: Unsigned
     delta_ids: Annotated[tuple[DeltaId, ...], msgspec.Meta(max_length=MAX_RESTORE_COUNT)]
     commands: Annotated[tuple[Restored, ...], msgspec.Meta(max_length=MAX_RESTORE_COUNT)]
+    source_epoch: Unsigned = 0
+    """The last epoch of the superseded log. A refusal in a later one is final."""
 
     def is_answered_by(self, reply: RestoreReply) -> bool:
         version_count = len(self.delta_ids) + len(self.commands)
@@ -137,6 +140,7 @@ MESSAGE_TYPES: Final = (
     DiskFailure,
     RestoreRequest,
     RestoreReply,
+    Withdrawal,
 )
 
 _ENCODER: Final = msgspec.msgpack.Encoder()

@@ -106,7 +106,7 @@ class TileAudit:
                 submit.sample_count,
             ):
                 yield 2, f"{_describe_delta(submission)} differs between the log and its submission"
-            if delta in self._refusals and delta not in self._restored_ids:
+            if delta in self._refusals:
                 yield 4, f"delta {delta} of tile {tile} was refused, but also applied"
 
     def _check_copies(self, ack: AckEvent) -> Iterator[Violation]:
@@ -136,7 +136,7 @@ class TileAudit:
 
     @cached_property
     def _restored_ids(self) -> set[str]:
-        """Their scouts may have had their outcomes from another epoch."""
+        """Their scouts may have had their acknowledgements from another epoch."""
         applied = self._replay.applied[: self._version]
         return {str(submit.delta_id) for submit in applied if isinstance(submit, Restored)}
 
@@ -175,8 +175,7 @@ class TileAudit:
         """Evidence may move to a new delta only from a refused one, and only once."""
         counts = Counter(old for submit in self._submits.values() for old in submit.replaces)
         for old, count in counts.items():
-            is_applied = old in self._applied_versions and old not in self._restored_ids
-            if old not in self._refusals or is_applied:
+            if old not in self._refusals or old in self._applied_versions:
                 yield 2, f"the evidence of delta {old} was submitted again without a final refusal"
             if count > 1:
                 yield 2, f"the evidence of delta {old} was submitted again in {count} deltas"

@@ -35,7 +35,9 @@ from tilemesh.protocol.messages import (
     Status,
     Submit,
     Unavailable,
+    Withdrawal,
 )
+from tilemesh.protocol.versions import get_epoch
 
 _MAX_WRITE_COUNT: Final = 80
 _MAX_BATCH_TILE_COUNT: Final = 16
@@ -71,6 +73,8 @@ class _Write(Generic[_Delta]):
     """No reply is awaited, so the deadline is that of the next transmission and not a timeout."""
     timeout_count: int = 0
     is_payload_sent: bool = False
+    withdrawal_epoch: int = 0
+    """If positive, the delta is withdrawn, and outcomes of earlier epochs are void."""
     busy_s: float = math.inf
     """When the leader first answered that it is busy."""
     first_request: tuple[int, float] | None = None
@@ -247,11 +251,11 @@ class TileWriter(ABC, Generic[_Delta]):
         message: ReadRequest | Submit | OutcomeQuery | None = write.request
         if write.delta is not None:
             submit = write.delta.submit
-            message = (
-                submit
-                if sends_payload
-                else OutcomeQuery(submit.delta_id, submit.tile, submit.base_version)
-            )
+            query_fields = submit.delta_id, submit.tile, submit.base_version
+            if write.withdrawal_epoch:
+                message = Withdrawal(*query_fields, submit.model_hash, write.withdrawal_epoch)
+            else:
+                message = submit if sends_payload else OutcomeQuery(*query_fields)
         assert message is not None
         route = self._directory.get_tile_route(write.tile)
         write.target = route.target
@@ -384,8 +388,12 @@ class TileWriter(ABC, Generic[_Delta]):
         if write is None or write.delta is None:
             return
         self._record_answer(now, source, write)
-        shard = self._get_shard(write.tile)
-        if outcome.status == Status.BUSY:
+        shard, epoch = self._get_shard(write.tile), get_epoch(outcome.version)
+        is_void = epoch < write.withdrawal_epoch
+        if outcome.status == Status.EARLIER_EPOCH and epoch > write.withdrawal_epoch:
+            write.withdrawal_epoch = epoch
+            self._transmit(now, write, sends_payload=False)
+        elif outcome.status in (Status.BUSY, Status.EARLIER_EPOCH) or is_void:
             write.is_answered, write.busy_s = True, min(write.busy_s, now)
             delay_s = min(_RETRY_DELAY_S + _BUSY_SHARE * (now - write.busy_s), _MAX_TIMEOUT_S)
             write.deadline_s = now + delay_s + self._round_trips[shard].smoothed_s

@@ -22,6 +22,7 @@ from tilemesh.protocol.messages import (
     RestoredDelta,
     Status,
     Submit,
+    Withdrawal,
 )
 from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.protocol.versions import get_epoch, replace_epoch
@@ -107,6 +108,8 @@ class WriteServer:
         self._context.counters["duplicates_suppressed"] += is_known and isinstance(delta, Submit)
         if outcome is not None and outcome.status == Status.APPLIED:
             self._confirm_and_acknowledge(client, delta, outcome)
+        elif get_epoch(delta.base_version) < self._log.epoch and not (outcome and outcome.index):
+            self._handle_earlier_epoch(now, client, delta)
         elif outcome is not None:
             self._context.counters["refused"] += not is_known
             self.grants.close_grant(now, client, delta.tile)
@@ -132,15 +135,13 @@ class WriteServer:
         """Ignore `request` if it cannot be taken now; its sender repeats it."""
         command_ids = tuple(command.delta_id for command in request.commands)
         if (
-            request.epoch != self._machine.epoch
-            or request.epoch != self._log.epoch
-            or len(self._pending) >= self._limit_count(_MAX_PENDING_COUNT)
-            or self.leader.is_transferring
+            request.epoch != self._log.epoch
+            or not self._can_append()
             or not self._pending.keys().isdisjoint(command_ids)
         ):
             return
         for command in map(self._mark_if_in_view, request.commands):
-            if not self._find_applied_version(command.delta_id):
+            if self._is_restorable(command.delta_id, request.source_epoch):
                 self._add_pending(command, None)
                 self.leader.propose_command(command)
                 self._context.counters["restored"] += 1
@@ -202,6 +203,37 @@ class WriteServer:
             if self.grants.is_waiting(scout, request.tile):
                 send_unavailable(self._context, scout, request, is_queued=True)
         self._unanswered.clear()
+
+    def _handle_earlier_epoch(self, now: float, client: int, delta: Submit | OutcomeQuery) -> None:
+        """A superseded log may have applied `delta`, so its refusal needs a log entry.
+
+        Only a `Withdrawal` proves that the scout has no acknowledgement, and will accept none.
+        """
+        if pending := self._pending.get(delta.delta_id):
+            pending.client = client
+        if pending or self.is_held(now, client) or not self._can_append():
+            self._send_outcome(client, delta, Status.BUSY)
+        elif isinstance(delta, Withdrawal) and delta.epoch == self._log.epoch:
+            self.grants.close_grant(now, client, delta.tile)
+            self._add_pending(command := delta.create_command(), client)
+            self.leader.propose_command(command)
+        else:
+            self._send_outcome(client, delta, Status.EARLIER_EPOCH)
+
+    def _can_append(self) -> bool:
+        """Return whether the log takes a restored or a withdrawn delta now."""
+        return (
+            self._machine.epoch == self._log.epoch
+            and len(self._pending) < self._limit_count(_MAX_PENDING_COUNT)
+            and not self.leader.is_transferring
+        )
+
+    def _is_restorable(self, delta_id: DeltaId, source_epoch: int) -> bool:
+        """The scout of a withdrawn delta accepts an acknowledgement only from a later epoch."""
+        outcome = self._machine.find_outcome(delta_id)
+        return outcome is None or (
+            outcome.status != Status.APPLIED and get_epoch(outcome.version) <= source_epoch
+        )
 
     def _mark_if_in_view(self, command: Restored) -> Restored:
         if not isinstance(command, RestoredDelta):

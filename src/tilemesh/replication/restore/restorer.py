@@ -49,6 +49,7 @@ class Restorer:
         self._request: RestoreRequest | None = None
         self._reply_versions: tuple[int, ...] = ()
         self._batch: list[Restored] = []
+        self._source_epoch = 0
         self.attempt_count = 0
         self.deadline_s = math.inf
 
@@ -103,7 +104,7 @@ class Restorer:
                 if is_missing[-1]:
                     incomplete_tiles.add(entry_tiles[-1])
             self._job_bytes = 5 * len(entry_tiles) + 80 * len(incomplete_tiles)
-        table_bytes = self._job_bytes
+        table_bytes, self._source_epoch = self._job_bytes, max(epochs)
         for tile in sorted(incomplete_tiles):
             replay = TileReplay(self._model, self._context.plan.max_base_age, epochs)
             for index in (i for i, other in enumerate(entry_tiles, 1) if other == tile):
@@ -134,5 +135,7 @@ class Restorer:
     def _create_request(
         self, delta_ids: tuple[DeltaId, ...], commands: tuple[Restored, ...]
     ) -> RestoreRequest:
-        request_id = self._context.random.getrandbits(32)
-        return RestoreRequest(self._log.group, request_id, self._log.epoch, delta_ids, commands)
+        log, request_id = self._log, self._context.random.getrandbits(32)
+        return RestoreRequest(
+            log.group, request_id, log.epoch, delta_ids, commands, self._source_epoch
+        )

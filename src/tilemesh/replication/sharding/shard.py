@@ -9,7 +9,15 @@ import msgspec
 
 from tilemesh.model.scene_model import SceneModel
 from tilemesh.protocol.hardware import TrafficClass
-from tilemesh.protocol.messages import OutcomeQuery, ReadRequest, Redirect, Release, Status, Submit
+from tilemesh.protocol.messages import (
+    OutcomeQuery,
+    ReadRequest,
+    Redirect,
+    Release,
+    Status,
+    Submit,
+    Withdrawal,
+)
 from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.protocol.versions import get_epoch
 from tilemesh.replication.admission.writes import WriteServer
@@ -135,6 +143,8 @@ class Shard:
             self.group.record_client_epoch(
                 now, get_epoch(max(request.min_version, request.min_index or 0))
             )
+        elif isinstance(request, Withdrawal):
+            self.group.record_client_epoch(now, request.epoch)
         elif not isinstance(request, Release):
             self.group.record_client_epoch(now, get_epoch(request.base_version))
         if self._dormancy and client != TABLET_ID:
