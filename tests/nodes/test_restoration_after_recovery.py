@@ -128,3 +128,17 @@ def test_refused_delta_is_not_restored(start_swarm):
     refused_ids = {refusal["delta"] for refusal in swarm.read_history("refuse")}
     applied_ids = {row.delta for row in replay_run(swarm.mission.directory.path).applied}
     assert refused_ids & applied_ids == set()
+
+
+def test_restarted_tablet_dates_its_views_by_their_observation(start_swarm):
+    swarm = start_swarm("duration_s=20", "drain_s=400")
+    swarm.simulator.control._is_drained = lambda now: False
+    swarm.run_for(30)
+    for node_id in swarm.scout_ids:
+        swarm.simulator.kill_node(node_id)
+    swarm.run_for(30)
+    swarm.restart_node(TABLET_ID, wipes_disk=True)
+    swarm.run_for(30)
+    swarm.restart_node(TABLET_ID)
+    swarm.run_for(1)
+    assert 0 < max(swarm.get_node(TABLET_ID)._restorer._observed_s.values()) <= 30

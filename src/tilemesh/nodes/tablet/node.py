@@ -98,8 +98,7 @@ class Tablet(MeshNode):
         }
         self._stalls = StallMonitor(context, directory, self._views)
         self._restorer = ViewRestorer(context, directory, self._views)
-        for row in self._store.newest_views.values():
-            self._restorer.record_observation_time(row.tile, row.t)
+        self._restorer.load_observation_times(self._store.newest_views.values(), stored_status)
         self._contacts = ContactTable(plan, stored_status, is_restarted)
         self._priority_tiles = self._requested_priority_tiles = frozenset[int]()
         self._regions = RegionDispatcher(plan, now, self._send_region)
