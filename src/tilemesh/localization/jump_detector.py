@@ -5,6 +5,7 @@ speed. The depth image decides, or else the next step.
 """
 
 import math
+import statistics
 from collections import deque
 from collections.abc import Callable
 from typing import Final
@@ -22,6 +23,8 @@ _MAX_LEARNED_SPEED_M_S: Final = 5.0
 """Keeps a diverging odometry or a burst of frames from raising the speed limit."""
 _MIN_DIVERGENCE_M: Final = 2.0
 """Above the steps within a burst of frames, whose intervals are near 0."""
+_GAP_FACTOR: Final = 1.5
+"""Of the median interval between frames."""
 
 
 class JumpDetector:
@@ -37,6 +40,9 @@ class JumpDetector:
         """The distance that the drone had flown between the last frame's exposure and delivery."""
         self._delivery_position: Vector | None = None
         self._excesses_m: deque[float] = deque([math.inf], _WINDOW_FRAME_COUNT)
+        self._intervals_s: deque[float] = deque(maxlen=_WINDOW_FRAME_COUNT)
+        self.may_hide_jump = False
+        """Whether the last step spans a gap in the frames, or is too long and was not undone."""
         self.pending_jump: Doubles | None = None
         """A suspected jump that the next frame decides. Until then the pose is unknown."""
         self.has_diverged = False
@@ -46,7 +52,8 @@ class JumpDetector:
         self, now: float, frame: SensorFrame, current_position: Vector | None
     ) -> Doubles | None:
         """Return what to subtract from the odometry, whose position at `now` is also given."""
-        position, self.has_diverged = np.array(frame.position, float), False
+        position = np.array(frame.position, float)
+        self.has_diverged = self.may_hide_jump = False
         is_repeated = (position == self._position).all() and (
             frame.rotation == self._rotation
         ).all()
@@ -54,11 +61,16 @@ class JumpDetector:
             return None  # The next step may span all repetitions.
         # A stopped clock measures no interval, and a late frame shortens the next one.
         interval_s = now - self._frame_s or self._interval_s
-        jump = self._classify_step(
-            frame, position - self._position, max(interval_s, self._interval_s)
-        )
+        step, was_pending = position - self._position, self.pending_jump is not None
+        jump = self._classify_step(frame, step, max(interval_s, self._interval_s))
+        self._intervals_s.append(interval_s)
+        median_interval_s = statistics.median(self._intervals_s)
+        is_long = math.hypot(*step.tolist()) > self._speed_m_s * median_interval_s + _MARGIN_M
+        is_gap = interval_s > _GAP_FACTOR * median_interval_s
+        self.may_hide_jump = is_gap or was_pending or (is_long and jump is None)
         if jump is not None:
             self._total_jump = self._total_jump + jump
+            self._excesses_m[-2 if was_pending else -1] = 0.0  # A jump is no sample of the noise.
         if current_position is not None:  # It may or may not share the frames' jumps.
             positions = position, position - self._total_jump
             max_lag_m = self._lag_m + self._compute_max_lag_growth(current_position, interval_s)
@@ -104,12 +116,13 @@ class JumpDetector:
             if is_jump or (is_jump is None and not is_sustained):
                 self._step, self._jump = step, pending_jump
                 return pending_jump
-        elif is_suspect and (is_jump := self._verify_jump(frame, jump)) is not False:
+        elif excess_m > _MARGIN_M and (is_jump := self._verify_jump(frame, jump)) is not False:
             if is_jump:
                 self._jump = jump
                 return jump
-            self.pending_jump = jump
-            return None
+            if is_suspect:
+                self.pending_jump = jump
+                return None
         if excess_m > _MARGIN_M and math.hypot(*jump.tolist()) < _MARGIN_M:  # A steady velocity.
             speed_m_s = distance_m / interval_s
             if speed_m_s <= _MAX_LEARNED_SPEED_M_S:

@@ -169,6 +169,8 @@ class Localizer:
         if (pending_jump := self._jump_detector.pending_jump) is not None:
             position = frame.position + self.correction_m - pending_jump
             return replace(frame, depth=np.zeros_like(frame.depth), position=position)
+        if self._jump_detector.may_hide_jump:
+            self._motion_check.mark_step_unverified()
         if jump is not None:
             self._state[:3] -= jump
             self._covariance[:3, :3] += _JUMP_SIGMA_M**2 * np.eye(3)

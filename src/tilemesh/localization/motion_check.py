@@ -3,6 +3,9 @@
 If a frame sees through many earlier surface points, and one turn or one translation would make it
 fit, the pose is wrong. No such motion explains a change of the building. One frame seldom
 determines the motion, so it is not applied.
+
+A step that may hide a jump needs no such explanation, and is checked in both directions: the
+earlier images must not see through the later points either.
 """
 
 import itertools
@@ -25,6 +28,8 @@ _NOISE_FACTOR: Final = 3
 _GRID_SIZE: Final = 12
 _HISTORY_FRAME_COUNT: Final = 10
 """A scanning scout turns once in fewer frames."""
+_THUMBNAIL_PIXEL_COUNT: Final = 16 * 12
+_THUMBNAIL_BYTES: Final = 4 * _THUMBNAIL_PIXEL_COUNT + 700
 _COMPARE_OPERATIONS: Final = 30 * _HISTORY_FRAME_COUNT * _GRID_SIZE**2
 _TOLERANCE_FACTOR: Final = 4
 """Of the position's jitter."""
@@ -34,6 +39,10 @@ _TOLERANCE_SHARE: Final = 0.02
 """Of the depth, on top of that."""
 _RANGE_MARGIN_M: Final = 0.5
 _MIN_CONFLICT_COUNT: Final = 8
+_MAX_OUTLIER_COUNT: Final = 2
+"""Of the conflicts between two frames."""
+_CONFLICT_DECAY: Final = 0.9
+"""Per frame, so that outliers do not add up over a series of unverified steps."""
 _MIN_GAIN_COUNT: Final = 6
 _STEPS_M: Final = np.linspace(-0.75, 0.75, 11)
 _CANDIDATES: Final = np.array(
@@ -57,6 +66,12 @@ class MotionCheck:
         self._offsets = np.full((_HISTORY_FRAME_COUNT, _GRID_SIZE**2, 3), np.nan, np.float32)
         """Each frame's surface points, oldest first, from the latest camera."""
         self._times_s = deque([0.0] * _HISTORY_FRAME_COUNT, _HISTORY_FRAME_COUNT)
+        self._thumbnails: deque[tuple[Doubles, _Image]] = deque(maxlen=_HISTORY_FRAME_COUNT)
+        """Each frame's position without the undone jumps, and its subsampled image."""
+        self._total_jump = np.zeros(3)
+        self._unverified_count = 0
+        """The frames of the history that precede a step that may hide a jump."""
+        self._step_conflict_count = 0.0
         self._turn_check = TurnCheck()
         self._is_jump_ambiguous = False
         """Whether depths since the last checked frame favour flight without refuting a jump."""
@@ -64,7 +79,13 @@ class MotionCheck:
         """Of one frame's position and attitude, which the owner estimates."""
         self.is_turn = False
         """Whether a turn explained the latest wrong pose better than any translation."""
-        self.nbytes = self._offsets.nbytes
+        self.nbytes = self._offsets.nbytes + _HISTORY_FRAME_COUNT * _THUMBNAIL_BYTES
+
+    def mark_step_unverified(self) -> None:
+        """Compare the frames so far with each of the next ones, in both directions."""
+        if not self._unverified_count:
+            self._step_conflict_count = 0.0
+        self._unverified_count = _HISTORY_FRAME_COUNT
 
     def check_frame(self, now: float, frame: SensorFrame, jump: Doubles | None) -> float | None:
         """If the pose is wrong, return the time of the latest frame that contradicts it.
@@ -74,10 +95,13 @@ class MotionCheck:
         """
         self._offsets -= frame.position - self._position - (0 if jump is None else jump)
         self._position = np.array(frame.position, float)
+        self._total_jump += 0 if jump is None else jump
         depth = np.ascontiguousarray(frame.depth, np.float32)
         unprojection, projection = compute_projections(frame)
         margins = _TOLERANCE_FACTOR * self.noise[0], _ANGLE_FACTOR * self.noise[1]
         image = depth, projection, float(frame.range_m), float(frame.intrinsics[0]), margins
+        offsets = np.empty_like(self._offsets[:1])
+        _sample_offsets(depth, unprojection, offsets[0])
         index = self._find_contradicting_frame(image)
         trusted_s = None if index is None else self._times_s[index]
         if trusted_s is None:
@@ -87,14 +111,20 @@ class MotionCheck:
                 grids, self._times_s, (depth, projection, unprojection), self.noise[1]
             )
             self.is_turn = trusted_s is not None
+        if trusted_s is None and self._unverified_count:
+            trusted_s = self._verify_step(offsets, image)
         if trusted_s is None and jump is not None and self._is_jump_ambiguous:
             trusted_s = self._times_s[-1]
         self._is_jump_ambiguous = False
         if trusted_s is not None:
             self._turn_check.clear_results()
+            self._thumbnails.clear()
+            self._unverified_count = 0
         self._offsets[:-1] = self._offsets[1:] if trusted_s is None else np.nan
-        _sample_offsets(depth, unprojection, self._offsets[-1])
+        self._offsets[-1:] = offsets
         self._times_s.append(now)
+        thumbnail = _create_thumbnail(frame, margins)
+        self._thumbnails.append((self._position - self._total_jump, thumbnail))
         return trusted_s
 
     def verify_jump(self, frame: SensorFrame, jump: Doubles) -> bool | None:
@@ -133,6 +163,22 @@ class MotionCheck:
         residuals[is_visible] = (frame.depth[rows, columns] - depths_m) / tolerances_m
         return residuals
 
+    def _verify_step(self, offsets: Floats, image: _Image) -> float | None:
+        """Return the time of a frame before the unverified step, once the later ones refute it."""
+        self._charge_operations(2 * _COMPARE_OPERATIONS)
+        frame_count, position = self._unverified_count, self._position - self._total_jump
+        self._unverified_count -= 1
+        conflicts = _compare_offsets(self._offsets, np.zeros(4), image)[:, 1]
+        for index, (camera, thumbnail) in enumerate(self._thumbnails, -len(self._thumbnails)):
+            translation = np.append(position - camera, 0)
+            conflicts[index] += _compare_offsets(offsets, translation, thumbnail)[0, 1]
+        outlier_count = _MAX_OUTLIER_COUNT + statistics.median(self._conflict_counts)
+        excesses = (conflicts[:frame_count] - outlier_count).clip(0)
+        self._step_conflict_count = _CONFLICT_DECAY * self._step_conflict_count + excesses.sum()
+        if self._step_conflict_count <= _MIN_CONFLICT_COUNT:
+            return None
+        return self._times_s[int(np.flatnonzero(_NOISE_FACTOR * excesses >= excesses.max())[-1])]
+
     def _find_contradicting_frame(self, image: _Image) -> int | None:
         self._charge_operations(_COMPARE_OPERATIONS)
         counts = _compare_offsets(self._offsets, np.zeros(4), image)
@@ -154,6 +200,13 @@ class MotionCheck:
             return None
         self.is_turn = bool(_CANDIDATES[np.argmax(counts[:, 0] * is_explained), 3])
         return index
+
+
+def _create_thumbnail(frame: SensorFrame, margins: tuple[float, float]) -> _Image:
+    step = math.ceil(math.sqrt(frame.depth.size / _THUMBNAIL_PIXEL_COUNT))
+    depth = np.array(frame.depth[::step, ::step], np.float32, order="C")
+    projection = compute_projections(frame, step)[1]
+    return depth, projection, float(frame.range_m), float(frame.intrinsics[0] / step), margins
 
 
 def _is_clear_majority(count: int, other_count: int) -> bool:
