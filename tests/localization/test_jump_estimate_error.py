@@ -76,9 +76,6 @@ def test_jump_in_two_consecutive_frames_stops_the_scout(jump_index):
     assert is_lost
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="A gap in the frames permits a step of that length"
-)
 def test_jump_during_a_gap_in_the_frames_is_undone_or_stops_the_scout():
     is_lost, error_m = correct_flight(5, 62, (0, 2, 0), gap_count=6)
     assert is_lost or error_m < 0.6

@@ -14,12 +14,9 @@ OVERRIDES = (
     "building={floors=1, width_m=20, depth_m=20, stairwells=1}",
     *("swarm.drones=5", "swarm.replicas=3", "swarm.hotspot_drones=0", "faults=[]", "duration_s=60"),
 )
-HIDDEN_JUMP = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="an undone jump raises the noise threshold"
-)
 
 
-@pytest.mark.parametrize("jump_indices", [(60,), pytest.param((54, 60), marks=HIDDEN_JUMP)])
+@pytest.mark.parametrize("jump_indices", [(60,), (54, 60)])
 def test_each_jump_is_undone_or_stops_the_scout(jump_indices):
     world = build_world(load_scenario("demo", OVERRIDES))
     localizer = Localizer(world.grid, world.building.floor_levels_m, speed_m_s=1)

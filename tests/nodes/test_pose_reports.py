@@ -84,7 +84,7 @@ def test_restarted_scout_finds_its_restored_pose_in_the_shared_map(start_swarm):
 
 
 def test_restarted_scout_writes_without_an_answer_from_the_tablet(start_swarm):
-    swarm = start_swarm("duration_s=60")
+    swarm = start_swarm(*FULL_SENSOR, "duration_s=60")
     scout = swarm.scout_ids[0]
     swarm.accept_delivery = lambda envelope: not isinstance(envelope.message, PoseAck)
     swarm.run_for(10)

@@ -1,4 +1,6 @@
-"""A restarted scout that cannot learn from the tablet whether it was lost."""
+"""A restarted scout, which has forgotten its correction and whether it was lost."""
+
+import math
 
 import pytest
 
@@ -12,9 +14,6 @@ def drop_messages(swarm, message_type):
     swarm.accept_delivery = lambda envelope: not isinstance(envelope.message, message_type)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="The tablet clears a scout whose report it missed"
-)
 def test_lost_scout_writes_nothing_after_a_restart_before_its_report(start_swarm):
     swarm = start_swarm(*FULL_SENSOR, "duration_s=100")
     scouts = swarm.scout_ids[::2]
@@ -30,9 +29,6 @@ def test_lost_scout_writes_nothing_after_a_restart_before_its_report(start_swarm
     assert max(t for scout in lost_scouts for t in list_write_times(swarm, scout)) < 50
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="Without an answer, a restarted scout writes at 13 s"
-)
 def test_restarted_scout_waits_for_an_answer_or_a_verified_pose(start_swarm, monkeypatch):
     monkeypatch.setattr(relocalization, "search_shift", lambda *_: None)
     swarm = start_swarm("duration_s=70")
@@ -42,3 +38,30 @@ def test_restarted_scout_waits_for_an_answer_or_a_verified_pose(start_swarm, mon
     swarm.restart_node(scout)
     swarm.run_for(30)
     assert max(list_write_times(swarm, scout), default=0) < 10.5
+
+
+@pytest.mark.parametrize("offset_m", [(2, 1.5, 0), (0, -1.5, 0)])
+def test_scout_that_forgets_an_undone_jump_writes_only_from_its_true_pose(start_swarm, offset_m):
+    swarm = start_swarm(*FULL_SENSOR, "building.textures=true", "duration_s=60")
+    scouts = swarm.scout_ids[::2]
+    for scout in scouts:
+        displace_scout(swarm.world, scout, 20, offset_m=offset_m)
+    swarm.run_for(30)
+    for scout in scouts:
+        swarm.restart_node(scout)
+    restart_s = swarm.now
+    swarm.run_for(29)
+    writers = {record["node"] for record in swarm.read_history("submit") if record["t"] > restart_s}
+    for scout in scouts:
+        error_m = math.dist(get_pose_status(swarm, scout)["correction_m"], [-x for x in offset_m])
+        assert error_m < 0.4 or swarm.plan.get_node_name(scout) not in writers
+
+
+@pytest.mark.parametrize("sensor", [(), FULL_SENSOR])
+def test_scouts_that_restart_before_the_first_write_map_the_building(start_swarm, sensor):
+    fault = '{kind = "crash", target = "scouts", count = 4, at_s = 1, duration_s = 9}'
+    swarm = start_swarm(*sensor, f"faults=[{fault}]")
+    swarm.drain()
+    for scout in swarm.scout_ids:
+        samples = swarm.get_node(scout).get_status()["samples"]
+        assert samples["applied"] > samples["shed"] == 0

@@ -66,6 +66,11 @@ class CorrectedPlatform:
             self.set_waypoint(*self._waypoint)
         return frame
 
+    def track_position(self, now: float) -> None:
+        """Follow the odometry between frames. Call this about twice a second."""
+        if self.localizer and self._is_valid_position(position := self._platform.get_position()):
+            self.localizer.track_position(now, position)
+
     def _is_valid_position(self, position: Vector) -> bool:
         return math.dist(position, self._plan.entrance) < _MAX_DISTANCE_M  # False for NaN.
 

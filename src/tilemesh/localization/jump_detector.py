@@ -23,8 +23,11 @@ _MAX_LEARNED_SPEED_M_S: Final = 5.0
 """Keeps a diverging odometry or a burst of frames from raising the speed limit."""
 _MIN_DIVERGENCE_M: Final = 2.0
 """Above the steps within a burst of frames, whose intervals are near 0."""
+_MIN_TRACKING_INTERVAL_S: Final = 0.25
 _GAP_FACTOR: Final = 1.5
 """Of the median interval between frames."""
+_MAX_STEP_CHANGE_M: Final = 0.8
+"""A jump against the direction of flight changes the step without making it longer."""
 
 
 class JumpDetector:
@@ -42,11 +45,30 @@ class JumpDetector:
         self._excesses_m: deque[float] = deque([math.inf], _WINDOW_FRAME_COUNT)
         self._intervals_s: deque[float] = deque(maxlen=_WINDOW_FRAME_COUNT)
         self.may_hide_jump = False
-        """Whether the last step spans a gap in the frames, or is too long and was not undone."""
+        """Whether the last step spans a gap in the frames, or is irregular and was not undone."""
+        self._tracked: tuple[float, Doubles] | None = None
+        """The time and value of the latest change of the odometry's current position."""
+        self._tracked_velocity = self._tracked_jump = np.zeros(3)
         self.pending_jump: Doubles | None = None
         """A suspected jump that the next frame decides. Until then the pose is unknown."""
         self.has_diverged = False
         """Whether the last step followed a suspected jump and was too fast for any flight."""
+
+    def track_position(self, now: float, current_position: Vector) -> None:
+        """Sum the odometry's jumps since the last frame, which a gap in the frames would hide."""
+        position = np.array(current_position, float)
+        if self._tracked is None:
+            self._tracked = now, position
+        interval_s, step = now - self._tracked[0], position - self._tracked[1]
+        if not step.any() or now < self._tracked[0] + _MIN_TRACKING_INTERVAL_S:
+            return
+        jump = step - self._tracked_velocity * interval_s
+        # Even a reversal of the flight changes the step by less.
+        if math.hypot(*jump.tolist()) > 2 * (self._speed_m_s * interval_s + _MARGIN_M):
+            self._tracked_jump = self._tracked_jump + jump
+        else:
+            self._tracked_velocity = step / interval_s
+        self._tracked = now, position
 
     def measure_jump(
         self, now: float, frame: SensorFrame, current_position: Vector | None
@@ -62,12 +84,15 @@ class JumpDetector:
         # A stopped clock measures no interval, and a late frame shortens the next one.
         interval_s = now - self._frame_s or self._interval_s
         step, was_pending = position - self._position, self.pending_jump is not None
-        jump = self._classify_step(frame, step, max(interval_s, self._interval_s))
         self._intervals_s.append(interval_s)
         median_interval_s = statistics.median(self._intervals_s)
         is_long = math.hypot(*step.tolist()) > self._speed_m_s * median_interval_s + _MARGIN_M
         is_gap = interval_s > _GAP_FACTOR * median_interval_s
-        self.may_hide_jump = is_gap or was_pending or (is_long and jump is None)
+        is_abrupt = math.dist(step, self._step) > _MAX_STEP_CHANGE_M
+        jump = self._take_tracked_jump(now, position, current_position)
+        if jump is None or was_pending or not is_gap or self._verify_jump(frame, jump) is False:
+            jump = self._classify_step(frame, step, max(interval_s, self._interval_s))
+        self.may_hide_jump = is_gap or was_pending or ((is_long or is_abrupt) and jump is None)
         if jump is not None:
             self._total_jump = self._total_jump + jump
             self._excesses_m[-2 if was_pending else -1] = 0.0  # A jump is no sample of the noise.
@@ -79,6 +104,22 @@ class JumpDetector:
         self._position, self._rotation = position, frame.rotation.copy()
         self._frame_s, self._interval_s = now, interval_s
         return jump
+
+    def _take_tracked_jump(
+        self, now: float, position: Doubles, current_position: Vector | None
+    ) -> Doubles | None:
+        """Return the jump of `current_position` since the last frame, if `position` has it."""
+        if current_position is None:
+            self._tracked, self._tracked_jump = None, np.zeros(3)
+            return None
+        if self._tracked:
+            due_s = self._tracked[0] + _MIN_TRACKING_INTERVAL_S
+            self.track_position(max(now, due_s), current_position)
+        jump, self._tracked_jump = self._tracked_jump, np.zeros(3)
+        self._tracked = now, np.array(current_position, float)
+        length_m = math.hypot(*jump.tolist())
+        is_shared = math.dist(position, current_position) < length_m / 2
+        return jump if is_shared and length_m > _MAX_STEP_CHANGE_M else None
 
     def _compute_max_lag_growth(self, current_position: Vector, interval_s: float) -> float:
         """Exclude a jump that `current_position` already has and the frames do not have yet."""

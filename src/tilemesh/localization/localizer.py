@@ -29,6 +29,8 @@ from tilemesh.protocol.messages import Quality
 
 EXACT_PROBABILITY: Final = 0.05
 """Below this probability of drift, the odometry counts as exact."""
+MIN_RESTART_FLOWN_S: Final = 5.0
+"""A boot this long after the launch is a restart."""
 _DRIFTING_PROBABILITY: Final = 0.95
 """Above this probability, drift counts as shown."""
 _WARNING_PROBABILITY: Final = 0.995
@@ -73,6 +75,9 @@ _SEARCH_DELAY_S: Final = 3.0
 _MIN_CONFLICT_COUNT: Final = 2
 _CERTAIN_WRONG_MOTION_COUNT: Final = 2
 """A collapse can look like one wrong motion. An error that ends by itself shows two."""
+_MAX_MAP_CONFLICT_SHARE: Final = 0.1
+"""Of the points that agree with the views."""
+_MIN_DISPLACEMENT_RAD: Final = math.radians(4)
 _MAX_VIEW_BYTES: Final = 28_000
 _JUMP_SIGMA_M: Final = 0.25
 """The error of assuming that the drone kept its velocity while the odometry jumped."""
@@ -109,6 +114,9 @@ class Localizer:
         self._frame_s = self._alert_s = self._search_s = self._sensing_s = 0.0
         self.is_correcting = self.is_lost = self._has_jumped = self._was_drift_shown = False
         self._is_turned, self._wrong_motion_count = False, 0
+        self.is_verified = flown_s <= MIN_RESTART_FLOWN_S
+        """False after a restart, which forgets a loss and the correction, until the map agrees."""
+        self._map_conflict_excess = 0.0
         self.shift_count = 0
         """How often the pose has proved to be another, which invalidates the earlier samples."""
         self.correction_m, self.correction_rad = np.zeros(3), 0.0
@@ -150,13 +158,34 @@ class Localizer:
         """The drone is lost, but if its pose proves right, it has been right all the time."""
         return self.is_lost and self._wrong_motion_count < _CERTAIN_WRONG_MOTION_COUNT
 
+    @property
+    def contradicts_map(self) -> bool:
+        """Whether the views since a restart are evidence against the unverified pose."""
+        return self._map_conflict_excess > 0
+
+    @property
+    def is_displaced(self) -> bool:
+        """Whether the odometry has had a sudden error that only the correction makes up for."""
+        return self._has_jumped and (
+            math.hypot(*self.correction_m) > consistency.MAX_GAP_M
+            or abs(self.correction_rad) > _MIN_DISPLACEMENT_RAD
+        )
+
+    def mark_verified(self) -> None:
+        self.is_verified = True
+        self._clear_conflicts()
+
     def get_status(self) -> dict[str, Any]:
         return {
             "correction_m": self.correction_m.round(3).tolist(),
             "uncertainty_m": round(self.uncertainty_m, 3),
             "is_lost": self.is_lost,
+            "is_verified": self.is_verified,
             "shift_count": self.shift_count,
         }
+
+    def track_position(self, now: float, current_position: Vector) -> None:
+        self._jump_detector.track_position(now, current_position)
 
     def correct_frame(
         self, now: float, frame: SensorFrame, current_position: Vector | None = None
@@ -180,11 +209,15 @@ class Localizer:
         elif self._jump_detector.has_diverged:
             self._handle_wrong_motion(now, self._frame_s)
         is_exact = not (self.is_correcting or self.is_lost) and self._drift.drift_probability < 0.3
+        is_exact &= self.is_verified
         if is_exact and self._alert_s < now < self._frame_s + _MONITOR_INTERVAL_S:
             return frame
         self._register_frame(float(now), frame)
         if self.is_lost and now >= self._search_s:
             self._search_pose()
+        elif self._views and not self.is_verified and now >= self._search_s:
+            self._search_s = now + _MONITOR_INTERVAL_S
+            self._search_pose(allows_shift=False)
         if not self.is_correcting:
             return frame
         return replace(
@@ -202,7 +235,9 @@ class Localizer:
         since_s = self._conflict_s if self._conflict_s < math.inf else self._frame_s - _RECENT_S
         results = consistency.compare_view(self._grid, tile, view, self._points, since_s)
         self._score_conflicts(results, -math.inf, since_s)
-        if self._conflict_s < math.inf:
+        if not self.is_verified:
+            self._record_unverified_view(tile, view)
+        elif self._conflict_s < math.inf:
             self._store_view(tile, view)
         elif not was_used:  # A later view holds this scout's own surface.
             count = landmarks.observe_map_points(
@@ -211,9 +246,20 @@ class Localizer:
             self._charge_operations(pose_filter.UPDATE_OPERATIONS * count)
 
     def verify_pose(self, now: float) -> None:
-        """End a false alarm by the recorded views, once no frame starts a search any more."""
-        if self.is_lost and now > max(self._search_s, self._frame_s + _SEARCH_DELAY_S):
+        """Verify the pose by the recorded views, once no frame starts a search any more."""
+        is_doubtful = self.is_lost or not self.is_verified
+        if is_doubtful and now > max(self._search_s, self._frame_s + _SEARCH_DELAY_S):
             self._search_pose(allows_shift=False)
+
+    def _record_unverified_view(self, tile: int, view: TileView) -> None:
+        self._charge_operations(consistency.COMPARE_OPERATIONS)
+        results = consistency.compare_view(self._grid, tile, view, self._points, 0.0)
+        # Slabs agree with any horizontal error.
+        agreement_count = results["agreement_count"][:4].sum()
+        self._map_conflict_excess += float(
+            results["conflict_count"].sum() - _MAX_MAP_CONFLICT_SHARE * agreement_count
+        )
+        self._store_view(tile, view)
 
     def _handle_wrong_motion(self, now: float, trusted_s: float) -> None:
         """Become lost, and discard the doubtful points, whose error differs from the next ones'."""
@@ -329,8 +375,9 @@ class Localizer:
         self.is_lost = self._is_turned = False
         self._wrong_motion_count = 0
         self._conflict_s, self._conflict_scores = math.inf, [0] * DIRECTION_COUNT
-        self.nbytes -= sum(view.nbytes for view in self._views.values())
-        self._views.clear()
+        if self.is_verified:
+            self.nbytes -= sum(view.nbytes for view in self._views.values())
+            self._views.clear()
 
     def _store_view(self, tile: int, view: TileView) -> None:
         views = self._views
@@ -343,9 +390,14 @@ class Localizer:
 
     def _search_pose(self, *, allows_shift: bool = True) -> None:
         assert self._position is not None
+        if self._sensing_s < _SEARCH_DELAY_S and not self.is_verified:
+            return
         self._charge_operations(relocalization.SEARCH_OPERATIONS * (1 + len(self._views)))
+        # After a restart no earlier point is trusted, except to measure a wrong motion.
+        is_verifying = not (self.is_verified or (self._wrong_motion_count and self._conflict_s))
+        since_s = 0.0 if is_verifying else self._conflict_s
         shift = relocalization.search_shift(
-            self._grid, self._views, self._points, self._conflict_s, self._is_turned
+            self._grid, self._views, self._points, since_s, self._is_turned
         )
         # No timeout: a wrong pose can lead into unmapped space, where it contradicts nothing.
         if shift is None:
@@ -356,6 +408,7 @@ class Localizer:
             lever = self._position + self.correction_m - shift.pivot
             turn_m = compute_yaw_rotation(shift.yaw_rad) @ lever - lever
             self._shift_pose(turn_m + shift.translation, shift.yaw_rad)
+        self.is_verified |= is_verifying
         self._clear_conflicts()
 
     def _shift_pose(self, translation: Doubles, yaw_rad: float) -> None:

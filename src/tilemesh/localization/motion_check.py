@@ -54,6 +54,7 @@ _CANDIDATES: Final = np.array(
 _IS_JITTER: Final = np.linalg.norm(_CANDIDATES / (0.25, 0.25, 0.25, math.radians(3)), axis=1) < 1
 _JUMP_ERRORS: Final = np.concatenate([size_m * np.eye(3) for size_m in (-0.5, -0.2, 0.2, 0.5)])
 """Errors of a jump's estimate, which has the jitter of three poses and any change of velocity."""
+_MAX_JUMP_ERROR_M: Final = float(_JUMP_ERRORS.max())
 
 _Image = tuple[Floats, Doubles, float, float, tuple[float, float]]
 """Depths, projection, range, focal length, and the tolerances for jitter in metres and radians."""
@@ -66,8 +67,10 @@ class MotionCheck:
         self._offsets = np.full((_HISTORY_FRAME_COUNT, _GRID_SIZE**2, 3), np.nan, np.float32)
         """Each frame's surface points, oldest first, from the latest camera."""
         self._times_s = deque([0.0] * _HISTORY_FRAME_COUNT, _HISTORY_FRAME_COUNT)
-        self._thumbnails: deque[tuple[Doubles, _Image]] = deque(maxlen=_HISTORY_FRAME_COUNT)
-        """Each frame's position without the undone jumps, and its subsampled image."""
+        self._thumbnails: deque[tuple[Doubles, Doubles, _Image]] = deque(
+            maxlen=_HISTORY_FRAME_COUNT
+        )
+        """Each frame's position, the sum of the jumps undone until then, and its subsampled image."""
         self._total_jump = np.zeros(3)
         self._unverified_count = 0
         """The frames of the history that precede a step that may hide a jump."""
@@ -102,6 +105,8 @@ class MotionCheck:
         image = depth, projection, float(frame.range_m), float(frame.intrinsics[0]), margins
         offsets = np.empty_like(self._offsets[:1])
         _sample_offsets(depth, unprojection, offsets[0])
+        if jump is None and np.array_equal(offsets[0], self._offsets[-1], equal_nan=True):
+            return None  # A repeated frame would evict the frames from before the repetition.
         index = self._find_contradicting_frame(image)
         trusted_s = None if index is None else self._times_s[index]
         if trusted_s is None:
@@ -124,7 +129,7 @@ class MotionCheck:
         self._offsets[-1:] = offsets
         self._times_s.append(now)
         thumbnail = _create_thumbnail(frame, margins)
-        self._thumbnails.append((self._position - self._total_jump, thumbnail))
+        self._thumbnails.append((self._position, self._total_jump.copy(), thumbnail))
         return trusted_s
 
     def verify_jump(self, frame: SensorFrame, jump: Doubles) -> bool | None:
@@ -166,14 +171,21 @@ class MotionCheck:
     def _verify_step(self, offsets: Floats, image: _Image) -> float | None:
         """Return the time of a frame before the unverified step, once the later ones refute it."""
         self._charge_operations(2 * _COMPARE_OPERATIONS)
-        frame_count, position = self._unverified_count, self._position - self._total_jump
+        frame_count = self._unverified_count
         self._unverified_count -= 1
-        conflicts = _compare_offsets(self._offsets, np.zeros(4), image)[:, 1]
-        for index, (camera, thumbnail) in enumerate(self._thumbnails, -len(self._thumbnails)):
-            translation = np.append(position - camera, 0)
-            conflicts[index] += _compare_offsets(offsets, translation, thumbnail)[0, 1]
+        conflicts = np.zeros(_HISTORY_FRAME_COUNT)
+        first_index = _HISTORY_FRAME_COUNT - len(self._thumbnails)
+        for index in range(first_index, frame_count):
+            camera, total_jump, thumbnail = self._thumbnails[index - first_index]
+            jump, (margin_m, margin_rad) = self._total_jump - total_jump, image[4]
+            margins = margin_m + _MAX_JUMP_ERROR_M * bool(jump.any()), margin_rad
+            translation = np.append(self._position - jump - camera, 0)
+            earlier_offsets = self._offsets[index : index + 1]
+            counts = _compare_offsets(earlier_offsets, np.zeros(4), (*image[:4], margins))
+            counts += _compare_offsets(offsets, translation, (*thumbnail[:4], margins))
+            conflicts[index] = counts[0, 1]
         outlier_count = _MAX_OUTLIER_COUNT + statistics.median(self._conflict_counts)
-        excesses = (conflicts[:frame_count] - outlier_count).clip(0)
+        excesses = (conflicts - outlier_count).clip(0)
         self._step_conflict_count = _CONFLICT_DECAY * self._step_conflict_count + excesses.sum()
         if self._step_conflict_count <= _MIN_CONFLICT_COUNT:
             return None
@@ -204,9 +216,26 @@ class MotionCheck:
 
 def _create_thumbnail(frame: SensorFrame, margins: tuple[float, float]) -> _Image:
     step = math.ceil(math.sqrt(frame.depth.size / _THUMBNAIL_PIXEL_COUNT))
-    depth = np.array(frame.depth[::step, ::step], np.float32, order="C")
     projection = compute_projections(frame, step)[1]
+    projection[:2] -= (step - 1) / (2 * step) * projection[2]  # A pixel is its block's centre.
+    depth = _pool_depths(np.ascontiguousarray(frame.depth, np.float32), step)
     return depth, projection, float(frame.range_m), float(frame.intrinsics[0] / step), margins
+
+
+@compile_kernel
+def _pool_depths(depth: Floats, step: int) -> Floats:
+    """Return each block's second smallest valid depth, which keeps thin objects, not outliers."""
+    pooled = np.zeros((depth.shape[0] // step, depth.shape[1] // step), np.float32)
+    for row, column in np.ndindex(pooled.shape):
+        first_m, second_m, count = np.inf, np.inf, 0
+        for i in range(row * step, (row + 1) * step):
+            for j in range(column * step, (column + 1) * step):
+                if depth[i, j] > 0:
+                    second_m = min(second_m, max(first_m, depth[i, j]))
+                    first_m, count = min(first_m, depth[i, j]), count + 1
+        if count:
+            pooled[row, column] = second_m if count > 1 else first_m
+    return pooled
 
 
 def _is_clear_majority(count: int, other_count: int) -> bool:

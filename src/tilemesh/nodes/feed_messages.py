@@ -136,12 +136,14 @@ class PoseReport(Message, frozen=True, tag=22):
     state: PoseState
     uncertainties: tuple[tuple[Unsigned, Annotated[int, msgspec.Meta(ge=0, le=255)]], ...]
     """Each written tile, and the scout's position uncertainty in `UNCERTAINTY_UNIT_M`."""
+    is_displaced: bool = False
+    """The odometry is wrong without a correction that a restart would forget."""
 
 
 class PoseAck(Message, frozen=True, tag=23):
     sequence: Unsigned
     was_lost: bool | None = None
-    """The answer to `PoseState.RESTARTED`."""
+    """The answer to `PoseState.RESTARTED`, or None if the scout `is_displaced`."""
 
 
 def compute_window_bytes(plan: MissionPlan, shard_count: int) -> float:

@@ -1,14 +1,14 @@
 """A scout's report to the tablet: whether it is lost, and how uncertain its writes were.
 
-A scout whose odometry does not drift sends nothing. A scout has no disk, so after a restart it asks
-the tablet whether it was lost.
+A scout whose odometry does not drift sends nothing. A scout has no disk, so after a restart the
+shared map must verify its pose. The tablet's answer decides only where the map has no evidence.
 """
 
 import itertools
 import math
 from typing import Final
 
-from tilemesh.localization.localizer import EXACT_PROBABILITY, Localizer
+from tilemesh.localization.localizer import EXACT_PROBABILITY, MIN_RESTART_FLOWN_S, Localizer
 from tilemesh.nodes.feed_messages import (
     BASE_UNCERTAINTY_M,
     UNCERTAINTY_UNIT_M,
@@ -23,10 +23,10 @@ from tilemesh.protocol.pose_error import PoseError
 
 _INTERVAL_S: Final = 10.0
 _CHANGE_INTERVAL_S: Final = 4.0
-_MIN_RESTART_FLOWN_S: Final = 5.0
-"""A boot this long after the launch is a restart."""
 _RESTART_TIMEOUT_S: Final = 13.0
 """Writes wait this long for the tablet's answer. A later answer still applies."""
+_VERIFICATION_TIMEOUT_S: Final = 15.0
+"""From the first read after a restart, for the map to verify or contradict the pose."""
 _MAX_REPORT_TILE_COUNT: Final = 48
 _ENTRY_BYTES: Final = 100
 
@@ -44,8 +44,10 @@ class PoseReporter:
         self._context = context
         self._uncertainties: dict[int, int] = {}
         self._state, self._is_drifting = PoseState.EXACT, False
-        self._is_restarted = context.platform.flown_s > _MIN_RESTART_FLOWN_S
-        self._was_lost, self._answer_deadline_s = False, math.inf
+        self._is_restarted = context.platform.flown_s > MIN_RESTART_FLOWN_S
+        self._was_lost: bool | None = None
+        """The tablet's answer."""
+        self._answer_deadline_s = self._verification_deadline_s = math.inf
         self._report = self._acknowledged_report = PoseReport(0, self._state, ())
         self._reported_s = -math.inf if self._is_restarted else now
 
@@ -71,8 +73,13 @@ class PoseReporter:
         if code := _encode_uncertainty(uncertainty_m):
             self._uncertainties[tile] = max(code, self._uncertainties.get(tile, 0))
 
+    def record_read(self, now: float) -> None:
+        deadline_s = now + _VERIFICATION_TIMEOUT_S
+        self._verification_deadline_s = min(self._verification_deadline_s, deadline_s)
+
     def handle_ack(self, ack: PoseAck) -> None:
-        if self._is_restarted and ack.was_lost is not None:
+        is_answer = ack.was_lost is not None or ack.sequence == self._report.sequence
+        if self._is_restarted and is_answer:
             self._is_restarted, self._was_lost = False, ack.was_lost
         if ack.sequence == self._report.sequence:
             self._acknowledged_report = self._report
@@ -84,17 +91,16 @@ class PoseReporter:
         self._answer_deadline_s = min(self._answer_deadline_s, now + _RESTART_TIMEOUT_S)
         if localizer := self._context.platform.localizer:
             self._update_drift(localizer)
-            if self._was_lost:
-                localizer.mark_lost(now)
-                self._was_lost = False
-        self._state = self._compute_state()
+            self._apply_answer(now, localizer)
+        self._state = self._compute_state(now)
+        is_displaced = localizer is not None and localizer.is_displaced
         has_changed = {self._report.state, self._acknowledged_report.state} != {self._state}
         has_news = has_changed or self._state is PoseState.LOST or not self.is_drained
         interval_s = _CHANGE_INTERVAL_S if has_changed else _INTERVAL_S
-        if has_news and now >= self._reported_s + interval_s:
+        if (has_news or is_displaced) and now >= self._reported_s + interval_s:
             entry_count = _MAX_REPORT_TILE_COUNT if self._is_drifting else 0
             entries = tuple(itertools.islice(self._uncertainties.items(), entry_count))
-            self._report = PoseReport(self._report.sequence + 1, self._state, entries)
+            self._report = PoseReport(self._report.sequence + 1, self._state, entries, is_displaced)
             self._reported_s = now
             self._context.send_message(now, TABLET_ID, self._report, TrafficClass.DELTA, key="pose")
 
@@ -106,10 +112,24 @@ class PoseReporter:
             self._is_drifting = False
             self._uncertainties.clear()
 
-    def _compute_state(self) -> PoseState:
+    def _apply_answer(self, now: float, localizer: Localizer) -> None:
+        if localizer.is_verified:
+            return
+        if self._was_lost:
+            localizer.mark_lost(now)
+            self._was_lost = None
+        is_refuted = localizer.is_lost or localizer.contradicts_map
+        if self._was_lost is False and now >= self._verification_deadline_s and not is_refuted:
+            localizer.mark_verified()
+
+    def _compute_state(self, now: float) -> PoseState:
         localizer = self._context.platform.localizer
         if self._is_restarted:
             return PoseState.RESTARTED
-        if self._was_lost or (localizer and localizer.is_lost):
+        if localizer.is_lost if localizer else self._was_lost:
             return PoseState.LOST
+        if self._context.platform.flown_s > MIN_RESTART_FLOWN_S and not (
+            localizer and localizer.is_verified
+        ):
+            return PoseState.LOST if now >= self._verification_deadline_s else PoseState.RESTARTED
         return PoseState.DRIFTING if self._is_drifting else PoseState.EXACT

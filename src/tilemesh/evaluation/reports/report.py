@@ -2,7 +2,7 @@
 
 import itertools
 import math
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from functools import partial
 from typing import Any, Final, Literal
 
@@ -122,6 +122,8 @@ class Report(FinalScores, frozen=True, kw_only=True):
     air_bytes_at_usable: dict[str, int] | None = None
     """By traffic class, and their `total`."""
     cut_off_nodes: tuple[str, ...] = ()
+    lost_scouts: tuple[str, ...] = ()
+    """Those that ended without a verified pose, and with samples that they could not write."""
     is_audited: bool = True
     """False for an invalid run that lacks records, such as those of a lost host."""
 
@@ -227,6 +229,7 @@ def build_report(
         stalled_shards=tuple(diagnosis.list_stalled_shards(directory, run, nodes, full_disks)),
         full_disks=full_disks,
         cut_off_nodes=cut_off_nodes,
+        lost_scouts=_list_lost_scouts(nodes, down_nodes),
         pose_error_m=diagnosis.measure_pose_error(world, truth.visibility.frames, nodes),
         flight_causes=tuple(flight_causes),
         roofline=compute_roofline(world, directory, plan, nodes, scores, run.end_s),
@@ -298,6 +301,18 @@ def _count_received_bytes(node: NodeSeries, until_s: float | None) -> int | None
     if until_s is None:
         return None
     return int(np.interp(until_s, node.times_s, node.received_bytes.sum(axis=1)))
+
+
+def _list_lost_scouts(nodes: Sequence[NodeSeries], down_nodes: Collection[str]) -> tuple[str, ...]:
+    return tuple(
+        node.name
+        for node in nodes
+        for record in node.final_records[-1:]
+        if node.name not in down_nodes
+        and record.status.get("samples", {}).get("buffered")
+        and (pose := record.status.get("pose"))
+        and (pose["is_lost"] or not pose.get("is_verified", True))
+    )
 
 
 def _count_samples(run: RunRecord, nodes: Sequence[NodeSeries]) -> SampleCounts:

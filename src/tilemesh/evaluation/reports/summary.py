@@ -94,6 +94,11 @@ def _describe_damage(report: Report) -> Iterator[str]:
             f"CUT OFF: at the end, no relays joined {_list_items(report.cut_off_nodes)} to the "
             "tablet. Raise swarm.replicas or radio.range_m."
         )
+    if report.lost_scouts:
+        yield (
+            f"LOST SCOUTS: {_list_items(report.lost_scouts)} ended without a verified pose, so the "
+            "tablet lacks the samples that were taken from it."
+        )
     if report.no_loss_failures:
         yield _describe_loss(report)
 

@@ -94,6 +94,12 @@ class Evidence:
     def nbytes(self) -> int:
         return self._store.nbytes + self.delta_bytes + len(self.pending) * _PENDING_TILE_BYTES
 
+    @property
+    def is_unverified(self) -> bool:
+        """Whether the scout has restarted, and does not know yet that its pose is right."""
+        localizer = self._context.platform.localizer
+        return localizer is not None and not localizer.is_verified
+
     def get_sample_counts(self) -> dict[str, int]:
         return {
             **self._sample_counts,
@@ -108,10 +114,11 @@ class Evidence:
 
     def is_suspended(self, tile: int) -> bool:
         """Return whether the samples of `tile` wait for the scout to know its pose."""
-        return tile in self.pending and self.pending[tile].is_suspended and self._awaits_pose()
+        pending = self.pending.get(tile)
+        return self.is_unverified or (pending is not None and self._is_blocked(pending))
 
     def is_worth_writing(self, pending: PendingTile) -> bool:
-        if pending.is_suspended and self._awaits_pose():
+        if self._is_blocked(pending):
             return False
         is_novel = pending.novelty_m2 >= pending.min_novelty_m2
         return self._keeps_redundant or pending.needs_read or is_novel
@@ -147,6 +154,7 @@ class Evidence:
         if localizer := self._context.platform.localizer:
             localizer.record_view(tile, view)
             localizer.verify_pose(now)
+            self._pose_reporter.record_read(now)
         self._sample_counts["redundant"] += self._store.record_view(tile, view)
         if tile in self._store:
             pending = self.pending.setdefault(tile, PendingTile(now, now, now))
@@ -188,10 +196,11 @@ class Evidence:
         if (origin := self.pending.get(tile)) is None:
             return None
         context, localizer = self._context, self._context.platform.localizer
-        if self._awaits_pose():
+        is_trusted = origin.last_seen_s <= self._trusted_s
+        if self._awaits_pose() and not is_trusted:
             origin.is_suspended = True  # `add_frame` sheds the samples if the pose was wrong.
             return None
-        if localizer and localizer.is_lost:
+        if localizer and localizer.is_lost and not is_trusted:
             self._shed_tile(tile)
             return None
         del self.pending[tile]
@@ -253,10 +262,15 @@ class Evidence:
         delta.origin.replaces = [submit.delta_id]
         self._requeue_samples(delta)
 
+    def _is_blocked(self, pending: PendingTile) -> bool:
+        return pending.is_suspended and self._awaits_pose()
+
     def _awaits_pose(self) -> bool:
-        """Return whether a lost scout keeps its samples until it knows its pose."""
+        """Return whether a lost or restarted scout keeps its samples until it knows its pose."""
         localizer = self._context.platform.localizer
-        return localizer is not None and localizer.may_be_false_alarm
+        if localizer and localizer.is_lost:
+            return localizer.may_be_false_alarm
+        return self.is_unverified
 
     def _shed_misplaced_samples(self, now: float, localizer: Localizer) -> None:
         """Shed the tiles that were seen from a pose that has proved wrong."""
@@ -269,6 +283,7 @@ class Evidence:
         elif localizer.is_lost != self._was_lost:
             # Only a wrong motion dates the error. A conflict with the map can have an old cause.
             is_dated = localizer.may_be_false_alarm and not localizer.may_be_collapse
+            is_dated &= localizer.is_verified
             self._trusted_s = now - _MAX_DETECTION_DELAY_S if is_dated else -math.inf
         self._was_lost = localizer.is_lost
         if localizer.is_lost and not localizer.may_be_false_alarm:

@@ -38,6 +38,8 @@ class GeometryWriter(TileWriter[Delta]):
 
     def estimate_unwritten_area(self, tile: int) -> float:
         """Return the m2 of `tile` that the map may lack; infinite while a delta is unresolved."""
+        if self._evidence.is_unverified:
+            return math.inf
         if self.get_delta_bytes(tile) and not self._context.plan.send_redundant:
             return math.inf
         pending = self._evidence.pending.get(tile)

@@ -1,0 +1,65 @@
+"""Jumps of the odometry while no new frames arrive, and gaps without a jump."""
+
+import math
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from tests.localization.flights import build_flight_world
+from tilemesh.localization.localizer import Localizer
+
+
+@pytest.fixture(scope="module")
+def world():
+    return build_flight_world("duration_s=50", "seed=7", "sensor.outliers=0.005")
+
+
+def list_outcomes(world, jump_m, gap_count, *, tracks_position=False, repeats_frame=False):
+    """Fly 16 gaps of `gap_count` frames, in each of which the odometry jumps by `jump_m`."""
+    outcomes = []
+    for node_id in range(4, 8):
+        times_s = world.get_frame_times(node_id)
+        frames = [world.render_frame(node_id, index) for index in range(len(times_s))]
+        for end_index in range(35, 81, 15):
+            localizer = Localizer(world.grid, world.building.floor_levels_m, speed_m_s=1)
+            for index in range(end_index - 30, end_index + 12):
+                position = frames[index].position + np.multiply(jump_m, index >= end_index - 2)
+                if not end_index - gap_count <= index < end_index:
+                    frame = replace(frames[index], position=position)
+                elif not repeats_frame:
+                    if tracks_position:
+                        localizer.track_position(times_s[index], tuple(position))
+                    continue
+                corrected = localizer.correct_frame(times_s[index], frame, tuple(frame.position))
+            is_right = math.dist(corrected.position, frames[index].position) < 0.6
+            outcomes.append("lost" if localizer.is_lost else "right" if is_right else "wrong")
+    return outcomes
+
+
+@pytest.mark.parametrize("repeats_frame", [False, True])
+def test_depths_show_most_jumps_in_a_gap_of_3_s(world, repeats_frame):
+    wrong_count = sum(
+        list_outcomes(world, jump_m, 6, repeats_frame=repeats_frame).count("wrong")
+        for jump_m in [(0, 2, 0), (-2, 0, 0), (0, 0, 1)]
+    )
+    assert wrong_count <= 6
+
+
+@pytest.mark.parametrize("jump_m", [(0, 2, 0), (-5, 0, 0)])
+def test_current_position_shows_every_jump_in_a_gap_of_6_s(world, jump_m):
+    outcomes = list_outcomes(world, jump_m, 12, tracks_position=True)
+    assert "wrong" not in outcomes
+    assert outcomes.count("right") >= 12
+
+
+@pytest.mark.parametrize("gap_count", [1, 6, 12])
+def test_gap_without_a_jump_leaves_the_pose_right(world, gap_count):
+    assert set(list_outcomes(world, (0, 0, 0), gap_count, tracks_position=True)) == {"right"}
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="The frames around a long gap may not overlap"
+)
+def test_jump_in_a_gap_of_6_s_without_positions_is_noticed(world):
+    assert "wrong" not in list_outcomes(world, (0, 2, 0), 12)
