@@ -3,6 +3,10 @@
 import pytest
 
 from tests.localization.flights import FULL_SENSOR, displace_scout
+from tests.nodes.swarm import build_small_world
+from tilemesh import api
+from tilemesh.evaluation.reports.summary import summarize_report
+from tilemesh.runtime.simulator.simulator import simulate
 
 DROPOUT = '{kind = "out_of_range", target = "scouts", count = 1, at_s = 1, duration_s = 60}'
 SITE = "building.width_m=48", "building.floors=1", "swarm.drones=4", "duration_s=60"
@@ -21,3 +25,12 @@ def test_backlog_from_before_the_loss_reaches_the_map(start_swarm, turn_times_s)
     assert scout.get_status()["pose"]["is_lost"]
     assert set() < {tile for tile, t in seen_s.items() if t < 30} <= mapped_tiles
     assert mapped_tiles.isdisjoint(tile for tile, t in seen_s.items() if t >= turn_times_s[0])
+
+
+def test_report_names_a_scout_that_ends_lost(tmp_path):
+    world = build_small_world(*FULL_SENSOR, "duration_s=30")
+    displace_scout(world, 4, 20, yaw_rad=0.7)
+    simulate(world, tmp_path / "run")
+    report = api.evaluate_mission(tmp_path / "run").report
+    assert (report.end_reason, report.lost_scouts) == ("drained", ("scout-004",))
+    assert any(line.startswith("LOST SCOUTS: scout-004") for line in summarize_report(report))

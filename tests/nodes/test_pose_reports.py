@@ -2,6 +2,7 @@
 
 import math
 
+import numpy as np
 import pytest
 
 from tests.localization.flights import FULL_SENSOR, displace_scout
@@ -147,3 +148,19 @@ def test_scout_that_proves_exact_withdraws_only_its_own_uncertainty(start_swarm)
     assert list(poses.encode_uncertainties()[:3]) == [9, 4, 0]
     swarm.inject(first, TABLET_ID, PoseReport(2, PoseState.EXACT, ()))
     assert list(poses.encode_uncertainties()[:3]) == [5, 4, 0]
+
+
+def test_scout_undoes_a_jump_while_its_camera_is_off(start_swarm):
+    swarm = start_swarm(*FULL_SENSOR, "building.width_m=24")
+    scout = swarm.get_node(swarm.scout_ids[0])
+    swarm.run_for(15)
+    scout.handle_sensor_frame = lambda now, frame: None
+    swarm.run_for(4)
+    driver = scout._context.platform._platform
+    get_true_position = driver.get_position
+    driver.get_position = lambda: tuple(np.add(get_true_position(), (0, 3, 0)).tolist())
+    displace_scout(swarm.world, swarm.scout_ids[0], swarm.now, offset_m=(0, 3, 0))
+    swarm.run_for(4)
+    del scout.handle_sensor_frame
+    swarm.run_for(1)
+    assert math.dist(scout.get_status()["pose"]["correction_m"], (0, -3, 0)) < 0.6

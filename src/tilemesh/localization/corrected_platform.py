@@ -13,6 +13,7 @@ from tilemesh.protocol.mission import MissionPlan
 
 _MAX_DISTANCE_M: Final = 1e5
 """From the entrance. A position beyond it is a tracker's error value."""
+_TRACKING_INTERVAL_S: Final = 0.3
 
 
 class CorrectedPlatform:
@@ -22,6 +23,7 @@ class CorrectedPlatform:
         self._waypoint: tuple[Vector, float] | None = None
         self._position: Vector = plan.entrance
         """The latest valid position of the odometry."""
+        self._tracked_s = -math.inf
         self.localizer: Localizer | None = None
         """Exists from the first sensor frame on."""
         self.random, self.boot_id = platform.random, platform.boot_id
@@ -67,8 +69,11 @@ class CorrectedPlatform:
         return frame
 
     def track_position(self, now: float) -> None:
-        """Follow the odometry between frames. Call this about twice a second."""
-        if self.localizer and self._is_valid_position(position := self._platform.get_position()):
+        """Follow the odometry between frames. Call this at least twice a second."""
+        if self.localizer is None or now < self._tracked_s + _TRACKING_INTERVAL_S:
+            return
+        self._tracked_s = now
+        if self._is_valid_position(position := self._platform.get_position()):
             self.localizer.track_position(now, position)
 
     def _is_valid_position(self, position: Vector) -> bool:

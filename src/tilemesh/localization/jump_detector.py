@@ -93,6 +93,7 @@ class JumpDetector:
         if jump is None or was_pending or not is_gap or self._verify_jump(frame, jump) is False:
             jump = self._classify_step(frame, step, max(interval_s, self._interval_s))
         self.may_hide_jump = is_gap or was_pending or ((is_long or is_abrupt) and jump is None)
+        self.may_hide_jump &= self._speed_m_s < math.inf
         if jump is not None:
             self._total_jump = self._total_jump + jump
             self._excesses_m[-2 if was_pending else -1] = 0.0  # A jump is no sample of the noise.

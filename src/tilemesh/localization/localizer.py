@@ -397,13 +397,15 @@ class Localizer:
         is_verifying = not (self.is_verified or (self._wrong_motion_count and self._conflict_s))
         since_s = 0.0 if is_verifying else self._conflict_s
         shift = relocalization.search_shift(
-            self._grid, self._views, self._points, since_s, self._is_turned
+            self._grid, self._views, self._points, since_s, self._is_turned, is_verifying
         )
         # No timeout: a wrong pose can lead into unmapped space, where it contradicts nothing.
         if shift is None:
             return
         if shift.yaw_rad or shift.translation.any():
             if not allows_shift:
+                self.is_lost = True  # A later frame's search applies the shift, if it still fits.
+                self._conflict_s = min(self._conflict_s, self._frame_s)
                 return
             lever = self._position + self.correction_m - shift.pivot
             turn_m = compute_yaw_rotation(shift.yaw_rad) @ lever - lever

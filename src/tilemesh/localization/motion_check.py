@@ -20,7 +20,7 @@ from tilemesh.kernels import compile_kernel
 from tilemesh.localization.planes import Doubles, compute_projections, transform_vector
 from tilemesh.localization.pose_filter import rotate_offset
 from tilemesh.localization.turn_check import TurnCheck
-from tilemesh.model.kernel import ChargeOperations, Floats, Integers
+from tilemesh.model.kernel import ChargeOperations, Floats, Integers, Records, as_int
 from tilemesh.protocol.hardware import SensorFrame
 
 _WINDOW_FRAME_COUNT: Final = 16
@@ -29,7 +29,19 @@ _GRID_SIZE: Final = 12
 _HISTORY_FRAME_COUNT: Final = 10
 """A scanning scout turns once in fewer frames."""
 _THUMBNAIL_PIXEL_COUNT: Final = 16 * 12
-_THUMBNAIL_BYTES: Final = 4 * _THUMBNAIL_PIXEL_COUNT + 700
+_FRAME_DTYPE: Final = np.dtype(
+    [
+        ("camera", np.float64, 3),  # the position without `total_jump`
+        ("total_jump", np.float64, 3),  # the sum of the jumps undone so far
+        ("unprojection", np.float64, (3, 3)),
+        ("thumbnail_projection", np.float64, (3, 3)),
+        ("shape", np.int32, 2),
+        ("grid_depths", np.float32, _GRID_SIZE**2),  # NaN where invalid
+        ("thumbnail", np.float32, _THUMBNAIL_PIXEL_COUNT),  # see `_pool_depths`
+        ("thumbnail_shape", np.int32, 2),
+        ("thumbnail_focal_length", np.float64),
+    ]
+)
 _COMPARE_OPERATIONS: Final = 30 * _HISTORY_FRAME_COUNT * _GRID_SIZE**2
 _TOLERANCE_FACTOR: Final = 4
 """Of the position's jitter."""
@@ -62,15 +74,12 @@ _Image = tuple[Floats, Doubles, float, float, tuple[float, float]]
 
 class MotionCheck:
     def __init__(self, charge_operations: ChargeOperations) -> None:
-        self._charge_operations, self._position = charge_operations, np.zeros(3)
+        self._charge_operations = charge_operations
         self._conflict_counts: deque[float] = deque([math.inf], _WINDOW_FRAME_COUNT)
-        self._offsets = np.full((_HISTORY_FRAME_COUNT, _GRID_SIZE**2, 3), np.nan, np.float32)
-        """Each frame's surface points, oldest first, from the latest camera."""
+        self._frames = np.zeros(_HISTORY_FRAME_COUNT, _FRAME_DTYPE)
+        """Oldest first."""
+        self._frames["grid_depths"] = np.nan
         self._times_s = deque([0.0] * _HISTORY_FRAME_COUNT, _HISTORY_FRAME_COUNT)
-        self._thumbnails: deque[tuple[Doubles, Doubles, _Image]] = deque(
-            maxlen=_HISTORY_FRAME_COUNT
-        )
-        """Each frame's position, the sum of the jumps undone until then, and its subsampled image."""
         self._total_jump = np.zeros(3)
         self._unverified_count = 0
         """The frames of the history that precede a step that may hide a jump."""
@@ -82,7 +91,7 @@ class MotionCheck:
         """Of one frame's position and attitude, which the owner estimates."""
         self.is_turn = False
         """Whether a turn explained the latest wrong pose better than any translation."""
-        self.nbytes = self._offsets.nbytes + _HISTORY_FRAME_COUNT * _THUMBNAIL_BYTES
+        self.nbytes = self._frames.nbytes
 
     def mark_step_unverified(self) -> None:
         """Compare the frames so far with each of the next ones, in both directions."""
@@ -96,40 +105,35 @@ class MotionCheck:
         `jump` is the part of the odometry's step that has been undone. If `verify_jump` found it
         ambiguous, the pose counts as wrong.
         """
-        self._offsets -= frame.position - self._position - (0 if jump is None else jump)
-        self._position = np.array(frame.position, float)
         self._total_jump += 0 if jump is None else jump
         depth = np.ascontiguousarray(frame.depth, np.float32)
         unprojection, projection = compute_projections(frame)
         margins = _TOLERANCE_FACTOR * self.noise[0], _ANGLE_FACTOR * self.noise[1]
         image = depth, projection, float(frame.range_m), float(frame.intrinsics[0]), margins
-        offsets = np.empty_like(self._offsets[:1])
-        _sample_offsets(depth, unprojection, offsets[0])
-        if jump is None and np.array_equal(offsets[0], self._offsets[-1], equal_nan=True):
+        latest = self._create_record(frame, image, unprojection)
+        if latest.tobytes() == self._frames[-1:].tobytes():
             return None  # A repeated frame would evict the frames from before the repetition.
-        index = self._find_contradicting_frame(image)
+        offsets = _compute_offsets(self._frames, frame.position - self._total_jump)
+        index = self._find_contradicting_frame(offsets, image)
         trusted_s = None if index is None else self._times_s[index]
         if trusted_s is None:
             self._charge_operations(_COMPARE_OPERATIONS)
-            grids = self._offsets.reshape(-1, _GRID_SIZE, _GRID_SIZE, 3)
+            grids = offsets.reshape(-1, _GRID_SIZE, _GRID_SIZE, 3)
             trusted_s = self._turn_check.check_frame(
                 grids, self._times_s, (depth, projection, unprojection), self.noise[1]
             )
             self.is_turn = trusted_s is not None
         if trusted_s is None and self._unverified_count:
-            trusted_s = self._verify_step(offsets, image)
+            trusted_s = self._verify_step(latest, offsets, image)
         if trusted_s is None and jump is not None and self._is_jump_ambiguous:
             trusted_s = self._times_s[-1]
         self._is_jump_ambiguous = False
         if trusted_s is not None:
             self._turn_check.clear_results()
-            self._thumbnails.clear()
+            self._frames["grid_depths"], self._frames["thumbnail"] = np.nan, 0
             self._unverified_count = 0
-        self._offsets[:-1] = self._offsets[1:] if trusted_s is None else np.nan
-        self._offsets[-1:] = offsets
+        self._frames[:-1], self._frames[-1:] = self._frames[1:], latest
         self._times_s.append(now)
-        thumbnail = _create_thumbnail(frame, margins)
-        self._thumbnails.append((self._position, self._total_jump.copy(), thumbnail))
         return trusted_s
 
     def verify_jump(self, frame: SensorFrame, jump: Doubles) -> bool | None:
@@ -155,7 +159,8 @@ class MotionCheck:
 
     def _compute_residuals(self, frame: SensorFrame, jump: Doubles) -> Doubles:
         """Return each point's depth error without `jump`, in tolerances, or NaN if out of view."""
-        offsets = self._offsets.reshape(-1, 3) - (frame.position - jump - self._position)
+        camera = frame.position - jump - self._total_jump
+        offsets = _compute_offsets(self._frames, camera).reshape(-1, 3)
         points = offsets @ compute_projections(frame)[1].T
         is_out_of_range = np.linalg.norm(offsets, axis=1) > frame.range_m - _RANGE_MARGIN_M
         points[is_out_of_range | (points[:, 2] <= 0)] = np.nan
@@ -168,22 +173,41 @@ class MotionCheck:
         residuals[is_visible] = (frame.depth[rows, columns] - depths_m) / tolerances_m
         return residuals
 
-    def _verify_step(self, offsets: Floats, image: _Image) -> float | None:
+    def _create_record(self, frame: SensorFrame, image: _Image, unprojection: Doubles) -> Records:
+        depth, projection, _, focal_length, _ = image
+        records = np.zeros(1, _FRAME_DTYPE)
+        record, step = records[0], math.ceil(math.sqrt(depth.size / _THUMBNAIL_PIXEL_COUNT))
+        record["camera"], record["total_jump"] = frame.position - self._total_jump, self._total_jump
+        record["unprojection"], record["shape"] = unprojection, depth.shape
+        _sample_depths(depth, record["grid_depths"])
+        thumbnail, shift = _pool_depths(depth, step), (1 - step) / (2 * step)
+        record["thumbnail"][: thumbnail.size] = thumbnail.ravel()
+        record["thumbnail_shape"] = thumbnail.shape
+        scaling = np.array([[1 / step, 0, shift], [0, 1 / step, shift], [0, 0, 1]])
+        record["thumbnail_projection"] = scaling @ projection
+        record["thumbnail_focal_length"] = focal_length / step
+        return records
+
+    def _verify_step(self, latest: Records, offsets: Floats, image: _Image) -> float | None:
         """Return the time of a frame before the unverified step, once the later ones refute it."""
         self._charge_operations(2 * _COMPARE_OPERATIONS)
-        frame_count = self._unverified_count
-        self._unverified_count -= 1
-        conflicts = np.zeros(_HISTORY_FRAME_COUNT)
-        first_index = _HISTORY_FRAME_COUNT - len(self._thumbnails)
-        for index in range(first_index, frame_count):
-            camera, total_jump, thumbnail = self._thumbnails[index - first_index]
-            jump, (margin_m, margin_rad) = self._total_jump - total_jump, image[4]
-            margins = margin_m + _MAX_JUMP_ERROR_M * bool(jump.any()), margin_rad
-            translation = np.append(self._position - jump - camera, 0)
-            earlier_offsets = self._offsets[index : index + 1]
-            counts = _compare_offsets(earlier_offsets, np.zeros(4), (*image[:4], margins))
-            counts += _compare_offsets(offsets, translation, (*thumbnail[:4], margins))
+        conflicts, no_error = np.zeros(self._unverified_count), np.zeros(4)
+        for index, record in enumerate(self._frames[: self._unverified_count]):
+            has_jump = bool((record["total_jump"] != self._total_jump).any())
+            margins = image[4][0] + _MAX_JUMP_ERROR_M * has_jump, image[4][1]
+            height, width = record["thumbnail_shape"]
+            thumbnail = (
+                record["thumbnail"][: height * width].reshape(height, width),
+                record["thumbnail_projection"],
+                image[2],
+                float(record["thumbnail_focal_length"]),
+                margins,
+            )
+            latest_offsets = _compute_offsets(latest, record["camera"])
+            counts = _compare_offsets(offsets[index : index + 1], no_error, (*image[:4], margins))
+            counts += _compare_offsets(latest_offsets, no_error, thumbnail)
             conflicts[index] = counts[0, 1]
+        self._unverified_count -= 1
         outlier_count = _MAX_OUTLIER_COUNT + statistics.median(self._conflict_counts)
         excesses = (conflicts - outlier_count).clip(0)
         self._step_conflict_count = _CONFLICT_DECAY * self._step_conflict_count + excesses.sum()
@@ -191,9 +215,9 @@ class MotionCheck:
             return None
         return self._times_s[int(np.flatnonzero(_NOISE_FACTOR * excesses >= excesses.max())[-1])]
 
-    def _find_contradicting_frame(self, image: _Image) -> int | None:
+    def _find_contradicting_frame(self, offsets: Floats, image: _Image) -> int | None:
         self._charge_operations(_COMPARE_OPERATIONS)
-        counts = _compare_offsets(self._offsets, np.zeros(4), image)
+        counts = _compare_offsets(offsets, np.zeros(4), image)
         conflicts, usual_count = counts[:, 1], statistics.median(self._conflict_counts)
         self._conflict_counts.append(int(conflicts.sum()))
         if self._conflict_counts[-1] <= _MIN_CONFLICT_COUNT + _NOISE_FACTOR * usual_count:
@@ -202,7 +226,7 @@ class MotionCheck:
         # The frames after the last one with many conflicts may share the error.
         index = int(np.flatnonzero(_NOISE_FACTOR * conflicts >= conflicts.max())[-1])
         agreement_count, conflict_count = counts[: index + 1].sum(axis=0)
-        offsets = self._offsets[: index + 1]
+        offsets = offsets[: index + 1]
         counts = np.array([_compare_offsets(offsets, error, image).sum(0) for error in _CANDIDATES])
         is_resolved = counts[:, 1] < conflict_count / 4
         # In clutter, some candidate gains a few agreements by chance.
@@ -212,14 +236,6 @@ class MotionCheck:
             return None
         self.is_turn = bool(_CANDIDATES[np.argmax(counts[:, 0] * is_explained), 3])
         return index
-
-
-def _create_thumbnail(frame: SensorFrame, margins: tuple[float, float]) -> _Image:
-    step = math.ceil(math.sqrt(frame.depth.size / _THUMBNAIL_PIXEL_COUNT))
-    projection = compute_projections(frame, step)[1]
-    projection[:2] -= (step - 1) / (2 * step) * projection[2]  # A pixel is its block's centre.
-    depth = _pool_depths(np.ascontiguousarray(frame.depth, np.float32), step)
-    return depth, projection, float(frame.range_m), float(frame.intrinsics[0] / step), margins
 
 
 @compile_kernel
@@ -243,16 +259,31 @@ def _is_clear_majority(count: int, other_count: int) -> bool:
 
 
 @compile_kernel
-def _sample_offsets(depth: Floats, unprojection: Doubles, offsets: Floats) -> None:
-    """Set `offsets` to the points of a grid of pixels, or to NaN where a pixel is invalid."""
-    height, width = depth.shape
+def _locate_grid_pixel(index: int, height: int, width: int) -> tuple[int, int]:
+    row = int((index // _GRID_SIZE + 0.5) * height / _GRID_SIZE)
+    return row, int((index % _GRID_SIZE + 0.5) * width / _GRID_SIZE)
+
+
+@compile_kernel
+def _sample_depths(depth: Floats, grid_depths: Floats) -> None:
     for index in range(_GRID_SIZE**2):
-        row = int((index // _GRID_SIZE + 0.5) * height / _GRID_SIZE)
-        column = int((index % _GRID_SIZE + 0.5) * width / _GRID_SIZE)
-        depth_m = depth[row, column] if 0 < depth[row, column] < np.inf else np.nan
-        ray = transform_vector(unprojection, (float(column), float(row), 1.0))
-        for axis in range(3):
-            offsets[index, axis] = ray[axis] * depth_m
+        depth_m = depth[_locate_grid_pixel(index, depth.shape[0], depth.shape[1])]
+        grid_depths[index] = depth_m if 0 < depth_m < np.inf else np.nan
+
+
+@compile_kernel
+def _compute_offsets(frames: Records, camera: Doubles) -> Floats:
+    """Return (frame, point, 3): the surface points of each frame's grid, relative to `camera`."""
+    offsets = np.empty((len(frames), _GRID_SIZE**2, 3), np.float32)
+    for frame_index, frame in enumerate(frames):
+        height, width = as_int(frame["shape"][0]), as_int(frame["shape"][1])
+        translation, unprojection = frame["camera"] - camera, frame["unprojection"]
+        for index, depth_m in enumerate(frame["grid_depths"]):
+            row, column = _locate_grid_pixel(index, height, width)
+            ray = transform_vector(unprojection, (float(column), float(row), 1.0))
+            for axis in range(3):
+                offsets[frame_index, index, axis] = ray[axis] * depth_m + translation[axis]
+    return offsets
 
 
 @compile_kernel

@@ -55,12 +55,18 @@ class PoseShift(NamedTuple):
 
 
 def search_shift(
-    grid: TileGrid, views: Mapping[int, TileView], points: Records, since_s: float, is_turned: bool
+    grid: TileGrid,
+    views: Mapping[int, TileView],
+    points: Records,
+    since_s: float,
+    is_turned: bool,
+    needs_both_axes: bool = False,
 ) -> PoseShift | None:
     """Return the shift that alone aligns the points from `since_s` on with the rest and `views`.
 
     It is exactly zero if they fit about as well where they are. `is_turned` says that the depth
-    images have shown a wrong yaw, which may be outside the search's range.
+    images have shown a wrong yaw, which may be outside the search's range. With
+    `needs_both_axes`, parallel walls do not confirm a pose, since they fit any error along them.
     """
     is_used, is_new = points["direction"] >= 0, points["seen_s"] >= since_s
     trusted, points = points[is_used & ~is_new & points["is_structure"]], points[is_used & is_new]
@@ -95,7 +101,10 @@ def search_shift(
     turn_scores = scores[np.abs(np.arange(len(scores)) - _HALF_YAW_COUNT) > _MAX_STAY_YAW_COUNT]
     may_be_turned = turn_scores.max() >= _MAX_TURN_SHARE * stay_score
     # Of thousands of shifts, zero is seldom the best by chance, even if few points overlap.
-    if not may_be_turned and stay_score >= max(_MIN_STAY_SCORE, min(best_score, min_score)):
+    is_aligned = stay_score >= max(_MIN_STAY_SCORE, min(best_score, min_score))
+    stay_votes = votes[:, _HALF_YAW_COUNT, _HALF_BIN_COUNT, _HALF_BIN_COUNT]
+    may_be_shifted = needs_both_axes and stay_votes.min() < _MIN_AXIS_VOTE_COUNT
+    if is_aligned and not (may_be_turned or may_be_shifted):
         return PoseShift(pivot, 0.0, np.array([0, 0, rise_m]))
     peak = np.argwhere(scores > _MAX_RIVAL_SHARE * best_score)
     min_score = max(_MIN_SCORE, math.sqrt(_MIN_ALIGNED_SHARE) * max_score)

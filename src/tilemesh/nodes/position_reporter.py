@@ -119,6 +119,7 @@ class PositionReporter:
             self._scouts[source] = now, self._get_floor(), message
 
     def poll(self, now: float) -> None:
+        self._context.platform.track_position(now)
         if now < self.deadline_s:
             return
         self._scouts = {
