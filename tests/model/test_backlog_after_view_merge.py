@@ -6,12 +6,8 @@ from tests.model.test_observation_times import BLANK, observe, write_store
 from tests.model.test_unlearning import CORNERS, MODEL, ROOM, create_box, measure_area
 from tilemesh.protocol.messages import Quality
 
-LATE_VIEW_TIME = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="observed_s dates every free cell of the view"
-)
 
-
-@pytest.mark.parametrize("observed_s", [10, pytest.param(110, marks=LATE_VIEW_TIME)])
+@pytest.mark.parametrize("observed_s", [10, 110])
 def test_backlog_adds_rubble_that_fell_after_the_views_frames(observed_s):
     """A restarted tablet sends the time at which it stored the view as `observed_s`."""
     room = write_store(observe(ROOM, 10, CORNERS), BLANK)

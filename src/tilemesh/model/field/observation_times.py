@@ -3,6 +3,9 @@
 Evidence is *solid* (a site) or *open* (a free cell, or a retraction). A tile keeps the newest time
 of each kind per cell. Times are *ticks* of the observer's clock, and 0 means never. Open evidence
 wins a tie, so that a hole stays open.
+
+A merged view has only an upper bound for its times. Against earlier evidence, whose order with it
+is unknown, the hazard wins: an obstacle over free space, and a hole over floor.
 """
 
 from dataclasses import replace
@@ -14,7 +17,7 @@ from scipy import ndimage
 
 from tilemesh.kernels import compile_kernel
 from tilemesh.model.field import retraction
-from tilemesh.model.field.cell_sets import CellSet, convert_to_mask
+from tilemesh.model.field.cell_sets import CellMask, CellSet, convert_to_mask
 from tilemesh.model.field.layout import (
     AXIS_DOWN,
     AXIS_UP,
@@ -30,7 +33,7 @@ from tilemesh.model.field.layout import (
     V_UP,
 )
 from tilemesh.model.field.retraction import FIRST_CELL_KEY
-from tilemesh.model.field.site_codes import MASK, SiteCodes
+from tilemesh.model.field.site_codes import BLANK_CODES, MASK, SiteCodes
 from tilemesh.model.field.tile_state import TileState
 from tilemesh.model.field.views import TileView, build_view
 from tilemesh.model.kernel import Bytes, Integers, Records, as_int
@@ -50,6 +53,11 @@ _MIN_WALL_PATCH_COUNT: Final = 3
 """A narrower wall may be a post that stands between the rays of a free cell."""
 _MIN_SMALL_GAP_AGE_TICKS: Final = 30
 """Scouts that pass together leave single cells free in which another has just seen surface."""
+_MAX_OBSTACLE_HEIGHT_CELLS: Final = 2
+"""Level surface that is higher above a floor may be another deck."""
+_LAYER_NEIGHBORS: Final = ndimage.generate_binary_structure(2, 1)[..., None]
+_UPPER_BOUND_MARK: Final = UNTIMED
+"""As a cell's tick of retracted walls, which refuses no site: its free tick is a view's."""
 
 
 class DeltaTimes(NamedTuple):
@@ -61,6 +69,24 @@ class DeltaTimes(NamedTuple):
     """For the retracted patches, if the evidence against some precedes `retraction_tick`."""
     hole_cells: CellSet = 0
     """Level sites here close a small hole of the base, so they must be newer than its evidence."""
+    is_view: bool = False
+    """The ticks of the open evidence are only upper bounds."""
+    precedes_view: bool = False
+    """A merged view includes this delta, so their order is known."""
+
+
+class _Gaps(NamedTuple):
+    cells: Bytes
+    free_ticks: Ticks
+    has_upper_bound: CellMask
+    """The cells whose free tick is a view's."""
+    view_codes: SiteCodes = BLANK_CODES
+    """The surface of that view, if it is not merged yet."""
+
+
+def get_observation_time(state: TileState) -> int:
+    """Return the mission time of the newest evidence in `state`; 0 if it is unknown."""
+    return max(int(state.tick_table.max()) - convert_to_tick(0), 0)
 
 
 def convert_to_tick(time_s: float | None) -> int:
@@ -106,7 +132,9 @@ def order_delta(
     cells[free_cells[~is_current]] = CELL_UNKNOWN
 
     held_cells = _list_cell_states(state.table["keys"], state.table["free_cells"])
-    is_stale = _find_sites_in_gaps(sites, dense, times.site_ticks, held_cells, ticks[_FREE])
+    has_upper_bound = ticks[_RETRACTED] == _UPPER_BOUND_MARK
+    gaps = _Gaps(held_cells, ticks[_FREE], has_upper_bound & (not times.precedes_view))
+    is_stale = _find_stale_sites(state, codes, times.site_ticks, gaps)
     is_stale &= ~retraction.find_thin_sites(sites, state.thin_cells)
     is_stale |= ticks[_RETRACTED:][_locate_sites(sites)] >= times.site_ticks
     if times.hole_cells:
@@ -131,11 +159,16 @@ def order_delta(
     if (
         (new_free_ticks > 0) & (held_cells == CELL_OCCUPIED) & (base.codes.cells == CELL_UNKNOWN)
     ).any():
-        state = _remove_surface_in_gaps(state, new_free_ticks)
+        state = _remove_surface_in_gaps(state, new_free_ticks, codes if times.is_view else None)
+    is_freed = new_free_ticks > ticks[_FREE]
+    ticks[_RETRACTED, is_freed & has_upper_bound] = 0
     np.maximum(ticks[_FREE], new_free_ticks, out=ticks[_FREE])
     np.maximum.at(ticks[_SOLID:], _locate_sites(sites), site_ticks.astype(np.uint16))
     rows = _locate_sites(patch_keys // PATCH_COUNT)
     np.maximum.at(ticks[_RETRACTED:], rows, patch_ticks.astype(np.uint16))
+    if times.is_view:
+        is_retracted = ticks[_RETRACTED] > state.tick_table[_RETRACTED]
+        ticks[_RETRACTED, is_freed | is_retracted] = _UPPER_BOUND_MARK
     return (
         replace(state, ticks=ticks.tobytes()),
         np.concatenate([patch_keys, blocked_keys]),
@@ -157,8 +190,47 @@ def remove_contradictions(
     cells[site_cells[is_freed]] = cells[free_cells[is_occupied]] = CELL_UNKNOWN
     cells[site_cells[~is_freed]] = CELL_OCCUPIED
     return SiteCodes.from_dense(dense, cells), times._replace(
-        site_ticks=times.site_ticks[~is_freed], free_ticks=times.free_ticks[~is_occupied]
+        site_ticks=times.site_ticks[~is_freed],
+        free_ticks=times.free_ticks[~is_occupied],
+        precedes_view=True,
     )
+
+
+def find_obstacles(codes: SiteCodes, floor_masks: Records) -> NDArray[np.bool_]:
+    """Flag the walls in `codes`, and the level sites just above `floor_masks`, patches by cell.
+
+    An obstacle hides the floor under it, so cells that floor encloses count as floor.
+    """
+    column_masks, masks_below = floor_masks.reshape(TILE_CELLS), np.zeros(TILE_CELLS, np.int64)
+    is_enclosed = ndimage.binary_fill_holes(column_masks, _LAYER_NEIGHBORS) & (column_masks == 0)
+    is_hidden = ndimage.binary_dilation(is_enclosed, np.ones((3, 3, 1)))
+    column_masks = np.where(is_hidden, 2**PATCH_COUNT - 1, column_masks)
+    for height in range(1, _MAX_OBSTACLE_HEIGHT_CELLS + 1):
+        masks_below[..., height:] |= column_masks[..., :-height]
+    sites = codes.sites
+    overlaps = codes.select_rows(sites)[:, MASK] & masks_below.ravel()[sites % CELL_COUNT]
+    return np.asarray((sites < FIRST_LEVEL_SITE) | (overlaps != 0))
+
+
+def get_floor_masks(codes: SiteCodes) -> Records:
+    """Return the patches that face up, by cell."""
+    return codes.select_rows(FIRST_LEVEL_SITE + np.arange(CELL_COUNT))[:, MASK]
+
+
+def _find_stale_sites(
+    state: TileState, codes: SiteCodes, site_ticks: Integers, gaps: _Gaps
+) -> NDArray[np.bool_]:
+    """Flag the sites in gaps that were seen since; for an obstacle, that must be certain."""
+    arguments = codes.sites, codes.to_dense(), site_ticks, gaps.cells
+    is_stale = _find_sites_in_gaps(*arguments, gaps.free_ticks)
+    if gaps.has_upper_bound.any() and is_stale.any():
+        masks = get_floor_masks(build_view(state, Quality.EVIDENCE).codes) * ~gaps.has_upper_bound
+        masks |= get_floor_masks(gaps.view_codes)
+        has_floor = masks.reshape(TILE_CELLS).max(axis=(0, 1)) > 0
+        may_close_hole = (codes.sites >= FIRST_LEVEL_SITE) & has_floor[codes.sites % TILE_CELLS[2]]
+        is_certain = _find_sites_in_gaps(*arguments, gaps.free_ticks * ~gaps.has_upper_bound)
+        is_stale &= is_certain | may_close_hole | ~find_obstacles(codes, masks)
+    return is_stale
 
 
 def _locate_sites(sites: Integers) -> tuple[Integers, Integers]:
@@ -172,12 +244,17 @@ def _find_hole_ticks(ticks: Records) -> Ticks:
     return np.asarray(np.maximum(wall_ticks.ravel(), ticks[_FREE]))
 
 
-def _remove_surface_in_gaps(state: TileState, free_ticks: Ticks) -> TileState:
+def _remove_surface_in_gaps(
+    state: TileState, free_ticks: Ticks, view_codes: SiteCodes | None
+) -> TileState:
     """Handle older surface that was merged after the base of a delta that frees its cells."""
     view = build_view(state, Quality.GEOMETRY)
     sites, cells = view.codes.sites, np.where(free_ticks, np.uint8(CELL_FREE), view.codes.cells)
     site_ticks = state.tick_table[_SOLID:][_locate_sites(sites)].astype(np.int64)
-    is_stale = _find_sites_in_gaps(sites, view.codes.to_dense(), site_ticks, cells, free_ticks)
+    gaps = _Gaps(
+        cells, free_ticks, (free_ticks > 0) & (view_codes is not None), view_codes or BLANK_CODES
+    )
+    is_stale = _find_stale_sites(state, view.codes, site_ticks, gaps)
     is_stale &= ~retraction.find_thin_sites(sites, state.thin_cells)
     keys = retraction.list_keys(view)
     return retraction.retract_from_state(

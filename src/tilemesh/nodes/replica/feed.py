@@ -8,7 +8,7 @@ has room. The tablet reports each view that it cannot use, and the next one is t
 import math
 from typing import Any, Final
 
-from tilemesh.model.field.observation_times import convert_to_tick
+from tilemesh.model.field.observation_times import get_observation_time
 from tilemesh.model.field.views import TileView
 from tilemesh.nodes.appearance_permit import PERMIT_LIFETIME_S
 from tilemesh.nodes.feed_messages import (
@@ -267,8 +267,7 @@ class Feed:
         view, version = model.build_view(state, quality), self._service.get_tile_version(tile)
         reference_name, reference = self._load_reference(subscription, tile)
         data = model.encode_view(view, reference)
-        observed_s = max(int(state.tick_table.max()) - convert_to_tick(0), 0)
-        metadata = ViewMetadata(observed_s, *state.pose_error)
+        metadata = ViewMetadata(get_observation_time(state), *state.pose_error)
         return CodedView(tile, version, state.digest, quality, data, reference_name), metadata
 
     def _push_statuses(self, now: float) -> None:
