@@ -8,6 +8,8 @@ import zlib
 from dataclasses import dataclass
 from typing import NamedTuple
 
+import numpy as np
+
 from tilemesh.model.errors import MalformedDataError
 from tilemesh.network.mesh import Relay
 from tilemesh.protocol.geometry import TileGrid
@@ -42,6 +44,8 @@ def flip_bit(path, offset, bit):
 
 
 class FakeDisk:
+    quarantined_bytes = 0
+
     def __init__(self, image=None):
         self.database = sqlite3.connect(":memory:")
         if image is not None:
@@ -155,6 +159,7 @@ class FakeState:
     version: int
     digest: int
     nbytes = 20_000
+    tick_table = np.zeros(1)
 
     @staticmethod
     def create_blank():
@@ -200,6 +205,9 @@ class FakeModel:
 
     def decode_view(self, data, quality):
         return FakeView(FakeState.from_bytes(data))
+
+    def merge_view(self, state, ancestor, view, **options):
+        return FakeState(state.version + 1, zlib.crc32(view.state.to_bytes(), state.digest))
 
     def merge_delta(self, state, base, payload, *, is_in_view=False):
         if len(payload) < PAYLOAD.size:

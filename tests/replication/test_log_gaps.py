@@ -5,9 +5,10 @@ import random
 
 import pytest
 
-from tests.replication.clients import Writer, create_submit
+from tests.replication.clients import Client, Writer, create_submit
 from tests.replication.cluster import start_cluster
 from tests.replication.test_disk_faults import assert_all_replicas_are_intact, damage_table
+from tilemesh.protocol.messages import RestoredDelta, RestoredView
 from tilemesh.replication.storage import store
 
 
@@ -75,7 +76,8 @@ def test_recovery_from_a_log_with_a_gap_archives_its_later_entries(cluster, stop
     cluster.start_replica(1)
     cluster.get_group(1).force_leadership(cluster.now)
     cluster.run_for(2)
-    assert count_entries(stopped_replicas[0], "shard < 0") == 8
+    commands = (entry.command for _, entry in store.LOG.scan(stopped_replicas[0].disk.database, ~0))
+    assert {command.delta_id.sequence for command in commands if command} >= {0, *range(2, 8)}
     assert len(list(store.read_log(stopped_replicas[0].disk.database, 0))) == 1
 
 
@@ -134,12 +136,59 @@ def test_no_delta_is_lost_to_overlapping_damage_and_restarts_under_load(seed):
         assert len({delta.submit.delta_id for delta in deltas}) > delta_count
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a recovery ends at the first gap")
-def test_recovery_of_a_lone_log_keeps_the_deltas_after_its_gap(cluster, stopped_replicas):
-    damage_entries(stopped_replicas[0], 3)
+def recover_lone_log(cluster, *damaged_indices):
+    """Return the new log. The other replicas return empty, since one alone commits nothing."""
+    for node_id in (2, 3):
+        cluster.replace_disk(node_id)
+    cluster.crash_replica(1)
+    damage_entries(cluster.replicas[1], *damaged_indices)
     cluster.allows_divergence = True
     cluster._commits.clear()
-    cluster.start_replica(1)
-    cluster.get_group(1).force_leadership(cluster.now)
+    cluster.start_all().get_group(1).force_leadership(cluster.now)
     cluster.run_for(30)
-    assert len(list(store.read_log(stopped_replicas[0].disk.database, 0))) >= 7
+    assert cluster.is_healthy()
+    return [delta.submit for delta in store.read_log(cluster.replicas[2].disk.database, 0)]
+
+
+def test_recovery_of_a_lone_log_keeps_the_deltas_after_its_gap():
+    cluster = start_cluster(max_base_age=16)
+    Client(cluster).write_versions(8)
+    cluster.run_for(2)
+    *deltas, view = recover_lone_log(cluster, 3)
+    assert [delta.delta_id.sequence for delta in deltas] == [0, *range(2, 8)]
+    assert view.payload == cluster.merges[0, 8].state.to_bytes()
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_each_delta_of_a_lone_log_is_restored_on_its_base_or_within_a_view(seed):
+    cluster, choose = (
+        start_cluster(tile_count=12, max_base_age=4 + 12 * (seed % 2)),
+        random.Random(seed),
+    )
+    writers = [Writer(cluster) for _ in range(4)]
+    cluster.run_until(lambda: cluster.get_group(1).log.last_index > 60, 300)
+    for writer in writers:
+        writer.is_stopped = True
+    cluster.run_for(10)
+    tiles = cluster.placement.get_tiles(0)
+    commands = recover_lone_log(cluster, *choose.sample(range(1, 50), 1 + seed // 2))
+    states = {key: merge.state.to_bytes() for key, merge in cluster.merges.items()}
+    views = {c.tile: c for c in commands if isinstance(c, RestoredView)}
+    assert len(views) <= 1 + seed // 2 < len(tiles)
+    assert all(view.payload == states[tile, view.base_version] for tile, view in views.items())
+    for delta in (c for c in commands if isinstance(c, RestoredDelta) and c.base_version):
+        assert delta.base == states[delta.tile, delta.base_version]
+    payloads = [command.payload for command in commands]
+    for (tile, version), merge in cluster.merges.items():
+        if tile in views:
+            assert version <= views[tile].base_version
+        else:
+            assert payloads.count(merge.payload) == (tile in tiles)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no later base can be verified")
+def test_recovery_of_a_lone_log_without_its_outcomes_keeps_the_deltas_after_its_gap(
+    cluster, stopped_replicas
+):
+    damage_table(stopped_replicas[0].disk, "outcomes")
+    assert len(recover_lone_log(cluster, 3)) > 1

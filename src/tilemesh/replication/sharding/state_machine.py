@@ -9,6 +9,7 @@ from collections.abc import Iterator
 from tilemesh.model.scene_model import SceneModel
 from tilemesh.protocol.messages import DeltaId, OutcomeQuery, Restored, Status, Submit
 from tilemesh.replication.context import ReplicaContext
+from tilemesh.replication.restore.gap_closing import GapCloser
 from tilemesh.replication.sharding.commands import merge_command
 from tilemesh.replication.storage.outcomes import OutcomeStore
 from tilemesh.replication.storage.records import CorruptRecordError
@@ -30,7 +31,7 @@ class StateMachine:
         if log.is_repaired or not self._is_state_intact():
             self._reset_state()
         self._set_epoch()
-        log.on_reset = self._reset_state
+        log.on_reset, log.on_gap_archived = self._reset_state, self._close_gaps
 
     def find_outcome(self, delta_id: DeltaId) -> OutcomeRecord | None:
         return self.outcomes.find_outcome(delta_id)
@@ -91,6 +92,11 @@ class StateMachine:
         except CorruptRecordError:
             return False
         return (version_count, outcome_count) == (record.version_count, record.outcome_count)
+
+    def _close_gaps(self, archive_key: int) -> None:
+        closer = GapCloser(self._model, self._tiles, self.outcomes, self._log.record.applied_index)
+        tiles = self._context.placement.get_tiles(self._log.group)
+        closer.rewrite_archive(self._context.database, archive_key, tiles)
 
     def _reset_state(self) -> None:
         record, shard = self._log.record, self._log.group

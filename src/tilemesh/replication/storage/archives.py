@@ -19,11 +19,12 @@ def list_archives(database: sqlite3.Connection, shard: int) -> list[int]:
     return [key for key in keys if key < 0 and ~key % _SHARD_LIMIT == shard]
 
 
-def create_archive(database: sqlite3.Connection, shard: int) -> None:
-    """Copy the intact entries of `shard` to a new archive."""
+def create_archive(database: sqlite3.Connection, shard: int) -> int:
+    """Copy the intact entries of `shard` to a new archive, and return its key."""
     key = min(list_archives(database, shard), default=~shard + _SHARD_LIMIT) - _SHARD_LIMIT
     for index, entry in store.LOG.scan_intact_backwards(database, shard):
         store.LOG.write(database, key, index, entry)
+    return key
 
 
 def archive_log(database: sqlite3.Connection, shard: int) -> None:

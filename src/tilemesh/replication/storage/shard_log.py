@@ -32,6 +32,8 @@ class ShardLog(Log[Submit]):
         self.archive_count = len(archives.list_archives(database, shard))
         self.on_reset: Callable[[], None] = lambda: None
         """Called when applied entries have been deleted."""
+        self.on_gap_archived: Callable[[int], None] = lambda key: None
+        """Called before `on_reset`, with the key of an archive that has gaps."""
         self.is_repaired = is_lost = False
         try:
             self.record = store.read_shard_record(database, shard)
@@ -112,7 +114,7 @@ class ShardLog(Log[Submit]):
         assert self.gap is not None
         is_superseded = get_term_epoch(self.gap.end_term) < get_term_epoch(leader_term)
         if is_superseded or first_index <= self.record.applied_index:
-            archives.create_archive(self._database, self.group)
+            self.on_gap_archived(archives.create_archive(self._database, self.group))
         self._delete_entries(first_index)
         self.gap = None
         self.record.has_lost_state, self.record.copy_id = True, self.incarnation.copy_id
