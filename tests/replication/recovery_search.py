@@ -103,7 +103,8 @@ class RecoverySearch(FaultSearch):
         diagnosis = diagnose_shard(self.cluster.plan, shard, databases)
         if diagnosis.survivor is not None:
             with databases[diagnosis.survivor] as database:
-                write_override(database, diagnosis)
+                is_running = self.cluster.replicas[diagnosis.survivor].service is not None
+                write_override(database, diagnosis, is_running=is_running)
             database.execute("BEGIN")
 
     def _recover_in_partition(self, node_id):

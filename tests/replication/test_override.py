@@ -9,21 +9,22 @@ from typer.testing import CliRunner
 from tests.replication.clients import Client, create_read, create_submit
 from tests.replication.cluster import start_cluster
 from tests.replication.fakes import flip_bit
+from tests.replication.test_disk_repair import FileDisk
 from tilemesh.cli.main import app
 from tilemesh.protocol.messages import Outcome, ReadReply, Status
 from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.protocol.versions import remove_epoch, replace_epoch
 from tilemesh.replication.sharding.override import diagnose_shard, write_override
 from tilemesh.replication.storage import store
-from tilemesh.runtime.disk import SqliteDisk
+from tilemesh.runtime.disk import copy_database
 from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.scenario.errors import ScenarioError
 
 
-def override_shard(cluster, gone=()):
+def override_shard(cluster, gone=(), **options):
     databases = {n: r.disk.database for n, r in cluster.replicas.items() if n not in gone}
     diagnosis = diagnose_shard(cluster.plan, 0, databases)
-    write_override(databases[diagnosis.survivor], diagnosis)
+    write_override(databases[diagnosis.survivor], diagnosis, **options)
     cluster.replicas[diagnosis.survivor].disk.sync()
 
 
@@ -42,7 +43,7 @@ def move_to_directory(cluster, path, gone=()):
             database_path = directory.get_database_path(cluster.plan.get_node_name(node_id))
             database_path.parent.mkdir(parents=True)
             database_path.write_bytes(replica.disk.create_image())
-            replica.disk = SqliteDisk(database_path, None, use_fsync=False)
+            replica.disk = FileDisk(database_path, None, use_fsync=False)
             cluster.start_replica(node_id)
     return directory
 
@@ -151,10 +152,10 @@ def test_command_recovers_once_the_tablet_is_named_as_lost(tmp_path):
     assert (result.exit_code, "takes over" in result.output) == (0, True)
 
 
-def roll_back_to_override():
+def roll_back_to_override(**options):
     """Return the survivor's epoch before the rollback, and its group after an isolated start."""
     cluster, _, (survivor, _) = stall_cluster()
-    override_shard(cluster, gone=cluster.replicas.keys() - {survivor})
+    override_shard(cluster, gone=cluster.replicas.keys() - {survivor}, **options)
     image = cluster.replicas[survivor].disk.create_image()
     cluster.run_for(30)
     epoch = cluster.get_group(survivor).log.epoch
@@ -166,13 +167,44 @@ def roll_back_to_override():
 
 
 def test_override_on_a_rolled_back_disk_begins_another_epoch():
-    epoch, group = roll_back_to_override()
+    epoch, group = roll_back_to_override(is_running=False)
     assert group.log.epoch != epoch
 
 
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="it looks like the first start after `recover`"
 )
+def test_override_of_a_stopped_replica_is_not_used_again():
+    _, group = roll_back_to_override(is_running=False)
+    assert not group.leader
+
+
+@pytest.mark.parametrize("is_running", [True, False])
+def test_command_writes_an_override_for_one_boot(tmp_path, is_running):
+    cluster, _, (survivor, _) = stall_cluster()
+    directory = move_to_directory(cluster, tmp_path, gone=cluster.replicas.keys() - {survivor})
+    replica, path = (
+        cluster.replicas[survivor],
+        directory.get_database_path(cluster.plan.get_node_name(survivor)),
+    )
+    if not is_running:
+        cluster.crash_replica(survivor)
+        replica.disk.close()
+    CliRunner().invoke(app, ["recover", str(tmp_path), "--yes"])
+    replica.disk.close()
+    replica.disk = FileDisk(path, None, use_fsync=False)
+    cluster.start_replica(survivor)
+    cluster.run_for(2)
+    copy_database(path, tmp_path / "copy")
+    cluster.run_for(20)
+    assert bool(cluster.get_group(survivor).leader) != is_running
+    replica.disk = FileDisk(tmp_path / "copy", None, use_fsync=False)
+    cluster.isolate_replica(survivor)
+    cluster.start_replica(survivor)
+    cluster.run_for(20)
+    assert not cluster.get_group(survivor).leader
+
+
 def test_override_on_a_rolled_back_disk_is_not_used_again():
     _, group = roll_back_to_override()
     assert not group.leader

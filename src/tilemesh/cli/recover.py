@@ -31,6 +31,7 @@ def recover_shards(
 ) -> None:
     """Make a shard that cannot recover by itself take writes again. Says first what may be lost."""
     from tilemesh.replication.sharding.override import write_override
+    from tilemesh.runtime.disk import is_database_open
     from tilemesh.runtime.run_directory import RunDirectory
 
     directory = RunDirectory(path)
@@ -83,15 +84,17 @@ def recover_shards(
         versions = (record.get("version", 0) for record in acknowledgements[diagnosis.shard])
         client_epoch = get_epoch(max(versions, default=0))
         try:
+            is_running = is_database_open(directory.get_database_path(name))
             with closing(sqlite3.connect(directory.get_database_path(name))) as database, database:
-                write_override(database, diagnosis, client_epoch)
+                write_override(database, diagnosis, client_epoch, is_running=is_running)
         except sqlite3.Error as error:
             typer.echo(f"Shard {diagnosis.shard}: cannot write to the disk of {name}: {error}.")
             failed_shards.append(diagnosis.shard)
         else:
             typer.echo(
-                f"Shard {diagnosis.shard}: {name} takes over now, or at its next start, "
-                "unless the shard heals first."
+                f"Shard {diagnosis.shard}: {name} takes over "
+                f"{'now' if is_running else 'at its next start'}, unless the shard heals first. "
+                "If it restarts before the shard takes writes, repeat this command."
             )
     if failed_shards:
         typer.echo(f"Shards NOT recovered: {', '.join(map(str, sorted(failed_shards)))}.")

@@ -189,6 +189,18 @@ def connect_read_only(path: Path, *, check_same_thread: bool = True) -> sqlite3.
     return database
 
 
+def is_database_open(path: Path) -> bool:
+    """In WAL mode, a connection holds a shared lock on the file from its first read on."""
+    with closing(sqlite3.connect(path, timeout=0)) as database:
+        try:
+            database.executescript("PRAGMA locking_mode = EXCLUSIVE; BEGIN EXCLUSIVE; ROLLBACK")
+        except sqlite3.OperationalError as error:
+            if error.sqlite_errorcode != sqlite3.SQLITE_BUSY:
+                raise
+            return True
+    return False
+
+
 def copy_database(source: Path, destination: Path) -> None:
     """Copy the committed state of a database that may be in use."""
     with (

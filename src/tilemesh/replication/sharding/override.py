@@ -135,21 +135,27 @@ def _has_complete_log(
 
 
 def write_override(
-    database: sqlite3.Connection, diagnosis: ShardDiagnosis, client_epoch: int = 0
+    database: sqlite3.Connection,
+    diagnosis: ShardDiagnosis,
+    client_epoch: int = 0,
+    *,
+    is_running: bool = True,
 ) -> None:
     """Write the override to the survivor's database. The caller commits."""
     if not store.is_initialized(database):
         store.create_tables(database)
     record = store.SHARDS.read(database, diagnosis.shard, 0) or store.ShardRecord()
     version = diagnosis.configuration_version
-    override = store.Override(
-        record.applied_index, version, max(client_epoch, get_term_epoch(version[0]))
-    )
+    known_epoch = max(client_epoch, get_term_epoch(version[0]))
+    nonce = record.nonce if is_running else None
+    override = store.Override(record.applied_index, version, known_epoch, nonce)
     store.OVERRIDES.write(database, diagnosis.shard, 0, override)
 
 
 def is_override_valid(override: store.Override, node_id: int, record: store.ShardRecord) -> bool:
     """It is void if the shard has applied entries, been repaired or been recovered since."""
+    if override.nonce != record.nonce:
+        return False
     configuration, version = record.configuration, override.configuration_version
     is_repaired = (
         configuration.version > version

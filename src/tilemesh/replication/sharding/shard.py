@@ -268,6 +268,9 @@ class Shard:
         if override is None:
             self._has_boot_override = False
             return
+        if override.nonce is None:
+            override = msgspec.structs.replace(override, nonce=log.record.nonce)
+            OVERRIDES.write(context.database, log.group, 0, override)
         is_expired = is_connected and now - self._override_seen_s > _OVERRIDE_LIFETIME_S
         if not is_expired and is_override_valid(override, context.node_id, log.record):
             if now - self._connected_s < _OVERRIDE_DELAY_S:

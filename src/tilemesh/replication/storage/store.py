@@ -72,9 +72,11 @@ class Override(msgspec.Struct, frozen=True, array_like=True):
     applied_index: int
     """The shard's applied index when the operator decided."""
     configuration_version: tuple[int, int] = (0, 0)
-    """Of the survivor at that time. Version 4 lacks this field and the next."""
+    """Of the survivor at that time. Version 4 lacks this field and the following ones."""
     known_epoch: int = 0
     """The highest on any disk or in any history that the command has read."""
+    nonce: int | None = None
+    """Of the only boot that may use it, since a later one may have an old disk. None: the next."""
 
 
 class StoredTile(NamedTuple):
