@@ -56,7 +56,10 @@ class CopyReport(Message, frozen=True, tag=41):
     log_end: tuple[Unsigned, Unsigned]
     """The term and the index of the sender's last entry."""
     has_leader: bool
-    """The sender leads the shard, or is a member and follows a leader."""
+    """The sender leads the shard, or is a member and follows a leader.
+
+    A leader that waits for a second host does not count, since only a recovery ends that wait.
+    """
 
 
 class ForceRecovery(Message, frozen=True, tag=42):

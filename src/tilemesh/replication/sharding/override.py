@@ -5,7 +5,7 @@ finds it, it makes itself the only voter, and then recruits new members and witn
 """
 
 import sqlite3
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Mapping, Set
 from contextlib import suppress
 from dataclasses import dataclass
 from typing import NamedTuple
@@ -14,6 +14,7 @@ from tilemesh.protocol.mission import TABLET_ID, MissionPlan
 from tilemesh.replication.raft import quorum
 from tilemesh.replication.raft.epochs import get_term_epoch
 from tilemesh.replication.raft.messages import Configuration, Incarnation
+from tilemesh.replication.raft.voter_selection import has_several_hosts
 from tilemesh.replication.sharding.placement import plan_shards
 from tilemesh.replication.storage import archives, store
 from tilemesh.replication.witness import VOTES, WitnessRecord
@@ -40,6 +41,7 @@ class ShardDiagnosis:
     """The remaining voters can decide, once all of them run and reach each other."""
     has_complete_log: bool
     """One of them can prove that its log holds every committed entry."""
+    lacks_second_host: bool
 
     @property
     def lost_count(self) -> int:
@@ -47,7 +49,7 @@ class ShardDiagnosis:
 
     @property
     def is_stalled(self) -> bool:
-        return not (self.has_quorum and self.has_complete_log)
+        return self.lacks_second_host or not (self.has_quorum and self.has_complete_log)
 
 
 class _Copy(NamedTuple):
@@ -110,7 +112,15 @@ def diagnose_shard(
         voter_count=len(configuration.voters),
         has_quorum=quorum.is_quorum(configuration, responders.values()),
         has_complete_log=_has_complete_log(configuration, copies, responders),
+        lacks_second_host=lacks_second_host(plan, configuration, {*databases, *unread_ids}),
     )
+
+
+def lacks_second_host(plan: MissionPlan, configuration: Configuration, live_ids: Set[int]) -> bool:
+    """Return whether `live_ids` could store two copies, but may not until a recovery."""
+    replica_ids, in_sync = live_ids - {TABLET_ID}, configuration.in_sync
+    needs_two_hosts = has_several_hosts(plan, in_sync or range(1, plan.replica_count + 1))
+    return needs_two_hosts and len(replica_ids) > 1 and not has_several_hosts(plan, replica_ids)
 
 
 def _has_complete_log(

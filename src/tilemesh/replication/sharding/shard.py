@@ -27,7 +27,7 @@ from tilemesh.replication.raft.messages import Append, GroupMessage, Heartbeat
 from tilemesh.replication.restore.restorer import Restorer
 from tilemesh.replication.sharding.gap_repair import GapRepair
 from tilemesh.replication.sharding.launch import Dormancy
-from tilemesh.replication.sharding.override import is_override_valid
+from tilemesh.replication.sharding.override import is_override_valid, lacks_second_host
 from tilemesh.replication.sharding.placer import Placer
 from tilemesh.replication.sharding.reads import ReadServer, send_unavailable
 from tilemesh.replication.sharding.state_machine import StateMachine
@@ -136,6 +136,12 @@ class Shard:
     def create_report(self) -> CopyReport:
         log, group = self.log, self.group
         has_leader = bool(group.is_dormant or group.leader or (group.follower and group.is_member))
+        if not (group.is_dormant or log.configuration.allows_commits):
+            context = self._context
+            replica_ids = range(1, context.replica_count + 1)
+            live_ids = {n for n in replica_ids if context.mesh.estimate_cost(n) < math.inf}
+            live_ids.add(context.node_id)
+            has_leader &= not lacks_second_host(context.plan, log.configuration, live_ids)
         return CopyReport(log.group, log.incarnation, log.configuration, log.end, has_leader)
 
     def handle_request(self, now: float, client: int, request: ClientMessage) -> None:
