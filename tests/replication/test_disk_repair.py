@@ -77,9 +77,51 @@ def write_long_log():
     return cluster, cluster.list_followers()[0]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the quarantined file fills the flash"
+def restart_with_damaged_page(cluster, node_id, path, name, used_share):
+    disk = cluster.replicas[node_id].disk
+    image = bytearray(disk.create_image())
+    image[find_page_offset(disk.database, name)] = 0
+    restart_from_file(cluster, node_id, path, image, int(len(image) / used_share))
+
+
+@pytest.mark.parametrize(
+    ("name", "used_share"),
+    [
+        ("outcomes", 0.5),
+        ("tiles", 0.55),
+        ("log", 0.65),
+        ("sqlite_autoindex_log_1", 0.8),
+        pytest.param(
+            "shards",
+            0.75,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="the file's shards are unknown"
+            ),
+        ),
+    ],
 )
+def test_quarantined_file_is_deleted_only_once_others_hold_its_log(tmp_path, name, used_share):
+    cluster, follower = write_long_log()
+    cluster.isolate_replica(follower)
+    restart_with_damaged_page(cluster, follower, tmp_path / "node.sqlite", name, used_share)
+    cluster.run_for(60)
+    cluster.crash_replica(follower)
+    cluster.start_all().run_for(60)
+    assert (tmp_path / "node.sqlite.damaged").exists()
+    cluster.cut_links.clear()
+    cluster.run_for(120)
+    assert cluster.is_healthy()
+    assert count_deltas(cluster.replicas[follower].disk.database) > 200
+
+
+def test_quarantined_file_stays_on_a_flash_with_room(tmp_path):
+    cluster, follower = write_long_log()
+    restart_with_damaged_page(cluster, follower, tmp_path / "node.sqlite", "tiles", 0.2)
+    cluster.run_for(120)
+    assert cluster.is_healthy()
+    assert (tmp_path / "node.sqlite.damaged").exists()
+
+
 def test_replica_with_three_quarters_of_its_flash_used_reopens_after_a_damaged_page(tmp_path):
     cluster, follower = write_long_log()
     disk = cluster.replicas[follower].disk

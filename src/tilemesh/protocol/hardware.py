@@ -7,7 +7,7 @@ as `now`, in mission seconds. Clocks may be skewed; no promise depends on them.
 import math
 import random
 import sqlite3
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from enum import IntEnum
 from typing import Any, Final, NamedTuple, Protocol
@@ -79,6 +79,13 @@ class Disk(Protocol):
 
     def quarantine(self) -> None:
         """Keep the synced database under another name, and make `database` a new, empty one."""
+
+    @property
+    def quarantined_bytes(self) -> int:
+        """The flash that quarantined databases use."""
+
+    def delete_quarantined(self, is_redundant: Callable[[sqlite3.Connection], bool]) -> None:
+        """Delete each quarantined database that can be read and for which `is_redundant` holds."""
 
 
 class Platform(Protocol):

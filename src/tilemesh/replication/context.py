@@ -60,7 +60,9 @@ class ReplicaContext:
         return self._disk.database
 
     def measure_flash_ratio(self, log_bytes: int) -> None:
-        used_bytes = self._read_pragma("page_count") * self._read_pragma("page_size")
+        """Omit the root pages, which an empty database has too."""
+        (root_count,) = self.database.execute("SELECT 1 + count(*) FROM sqlite_schema").fetchone()
+        used_bytes = (self._read_pragma("page_count") - root_count) * self._read_pragma("page_size")
         self.flash_bytes_per_log_byte = used_bytes / max(1, log_bytes)
 
     def _read_pragma(self, name: str) -> int:

@@ -33,6 +33,7 @@ from tilemesh.replication.raft.messages import (
 )
 from tilemesh.replication.sharding.gap_repair import LogRepairedError
 from tilemesh.replication.sharding.placement import LOCAL_DISTANCE, estimate_distance, rank_leaders
+from tilemesh.replication.sharding.quarantine import is_redundant
 from tilemesh.replication.sharding.shard import ClientMessage, Shard
 from tilemesh.replication.storage import archives, store
 from tilemesh.replication.storage.failures import (
@@ -63,6 +64,10 @@ _WRITE_RETRY_DELAY_S: Final = 10.0
 _FIXED_BYTES: Final = 112_640 + 80_000
 """SQLite's heap with a 32 kB page cache; then statements, the compressor and a state in use."""
 _COUNTERS: Final = ("applied", "refused", "duplicates_suppressed", "elections", "replacements")
+
+
+class _FlashReclaimedError(Exception):
+    """Restarts the service, since a leader asks only a new incarnation for its free flash."""
 
 
 class ShardInfo(NamedTuple):
@@ -100,6 +105,9 @@ class ReplicationService:
         self._is_open = False
         self._damaged_copy: sqlite3.Connection | None = None
         """A quarantined database, until its intact records are synced to the new one."""
+        self._salvages_log = True
+        """False once the log has not fitted beside the quarantined file, which then keeps it."""
+        self._quarantine_check_s = now
         self._diverged_shard: int | None = None
         self._now = now
         try:
@@ -148,7 +156,7 @@ class ReplicationService:
             self._context.release_snapshot()
             shard_bytes = sum(shard.nbytes for shard in self._shards.values())
             self._shard_bytes = shard_bytes + self._context.peers.nbytes
-        except DATABASE_ERRORS as error:
+        except (*DATABASE_ERRORS, _FlashReclaimedError) as error:
             self._handle_disk_error(now, error)
 
     def get_deadline(self) -> float:
@@ -327,6 +335,10 @@ class ReplicationService:
             shard.run_timers(now)
         self._scrubber.verify_next_records(now, (shard.log for shard in shards))
         self._touched_shards.update(self._shards)
+        if now >= self._quarantine_check_s:
+            self._quarantine_check_s = now + _WRITE_RETRY_DELAY_S
+            if self._reclaim_flash():
+                raise _FlashReclaimedError
         self._context.measure_flash_ratio(sum(s.log.estimate_bytes_after(0) for s in shards))
         self._context.led_count = max(1, sum(shard.group.leader is not None for shard in shards))
         is_busy = any(shard.has_writers or shard.group.is_leader_overdue for shard in shards)
@@ -363,11 +375,27 @@ class ReplicationService:
                 copy = copy_to_memory(database)
                 is_own = read_owner(copy) == create_owner(context.plan, context.node_id)
                 if is_own and store.is_initialized(copy):
-                    self._damaged_copy = copy
+                    self._damaged_copy, self._salvages_log = copy, True
             self._platform.disk.quarantine()
             context.counters["quarantines"] += 1
         if self._damaged_copy:
-            store.salvage_records(self._damaged_copy, context.database)
+            store.salvage_records(
+                self._damaged_copy, context.database, copies_log=self._salvages_log
+            )
+
+    def _is_flash_blocked(self) -> bool:
+        """Return whether the free flash is less than what quarantined databases use."""
+        quarantined_bytes = self._platform.disk.quarantined_bytes
+        return quarantined_bytes > 0 and self._context.measure_free_bytes() < quarantined_bytes
+
+    def _reclaim_flash(self) -> bool:
+        """Return whether a quarantined database was deleted."""
+        disk = self._platform.disk
+        previous_bytes = disk.quarantined_bytes
+        if self._is_flash_blocked():
+            groups = {shard_id: shard.group for shard_id, shard in self._shards.items()}
+            disk.delete_quarantined(lambda damaged: is_redundant(damaged, groups))
+        return disk.quarantined_bytes < previous_bytes
 
     def _open_shard(self, now: float, shard_id: int) -> Shard:
         self._shards[shard_id] = Shard(self._context, shard_id, self._tiles, self._model, now)
@@ -384,6 +412,11 @@ class ReplicationService:
     def _handle_disk_error(self, now: float, error: Exception) -> None:
         context = self._context
         context.counters["disk_errors"] += 1
+        if getattr(error, "sqlite_errorcode", None) == sqlite3.SQLITE_FULL:
+            with suppress(sqlite3.Error):
+                self._salvages_log = not self._is_flash_blocked()
+                if self._is_open:
+                    self._reclaim_flash()
         self._is_open = False
         self._hand_over_shards(now)
         self._shards, self._touched_shards, self._changed_tiles = {}, {}, set()

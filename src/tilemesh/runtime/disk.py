@@ -56,6 +56,24 @@ class SqliteDisk:
         self._database = None
         quarantine_database(self._path, self._use_fsync)
 
+    @property
+    def quarantined_bytes(self) -> int:
+        return self._quarantined_bytes
+
+    def delete_quarantined(self, is_redundant: Callable[[sqlite3.Connection], bool]) -> None:
+        for path in (p for p in self._list_quarantined() if not p.name.endswith(("-wal", "-shm"))):
+            with suppress(OSError, *DATABASE_ERRORS):
+                with closing(connect_read_only(path.absolute())) as damaged:
+                    if not is_redundant(damaged):
+                        continue
+                for suffix in ("", "-wal", "-shm"):
+                    Path(f"{path}{suffix}").unlink(missing_ok=True)
+                _logger.warning("%s is deleted for its flash. Other replicas hold its logs.", path)
+                self._limit_size(self.database)
+
+    def _list_quarantined(self) -> list[Path]:
+        return list(self._path.parent.glob(f"{self._path.name}.damaged*"))
+
     def _open_database(self) -> sqlite3.Connection:
         self._check_file()
         database = sqlite3.connect(self._path)
@@ -70,14 +88,18 @@ class SqliteDisk:
         return database
 
     def _configure_database(self, database: sqlite3.Connection) -> None:
-        quarantined_paths = self._path.parent.glob(f"{self._path.name}.damaged*")
-        self._quarantined_bytes = sum(path.stat().st_size for path in quarantined_paths)
         execute = database.execute
         execute(f"PRAGMA synchronous = {'FULL' if self._use_fsync else 'OFF'}")
         execute(f"PRAGMA page_size = {_PAGE_BYTES}")
         execute("PRAGMA journal_mode = WAL")
         check_writable(database)
         self._inodes = self._read_inodes()
+        self._limit_size(database)
+        execute("BEGIN")
+
+    def _limit_size(self, database: sqlite3.Connection) -> None:
+        self._quarantined_bytes = sum(path.stat().st_size for path in self._list_quarantined())
+        execute = database.execute
         if self._flash_bytes is not None:
             # An eighth of the flash is left for the WAL, which is checkpointed at half of that.
             page_count = (self._flash_bytes - self._quarantined_bytes) // _PAGE_BYTES
@@ -86,7 +108,6 @@ class SqliteDisk:
             execute(f"PRAGMA max_page_count = {max(1, page_count - page_count // 8)}")
             execute(f"PRAGMA wal_autocheckpoint = {checkpoint_pages}")
             execute(f"PRAGMA journal_size_limit = {checkpoint_pages * _PAGE_BYTES}")
-        execute("BEGIN")
 
     def sync(self) -> None:
         self.database.commit()

@@ -148,14 +148,16 @@ def check_database(database: sqlite3.Connection) -> None:
     check_structure(database, {table.schema for table in _TABLES})
 
 
-def salvage_records(damaged: sqlite3.Connection, database: sqlite3.Connection) -> None:
+def salvage_records(
+    damaged: sqlite3.Connection, database: sqlite3.Connection, *, copies_log: bool = True
+) -> None:
     """Copy the intact records that cannot be recomputed from `damaged` to the empty `database`.
 
     Damaged pages may hide the end of a log, so every shard starts with lost state.
     """
     create_tables(database)
     for table in _TABLES:
-        if table not in (OUTCOMES, TILES, OVERRIDES):
+        if table not in (OUTCOMES, TILES, OVERRIDES) and (copies_log or table is not LOG):
             table.copy_intact_records(damaged, database)
     for shard in SHARDS.list_owners(database):
         mark_state_lost(database, shard)
