@@ -34,6 +34,6 @@ Simulations of `field-demo` on seeds 7301 to 7303 were usable after 60, 65 and 7
 with it. They sent 7.4, 6.6 and 6.9 MB before, and 7.9, 6.6 and 6.7 MB with it. All six audits were clean.
 
 A corrupt last entry has no successor to identify it. It is dropped, and the replica catches up as a new copy. A lone survivor with
-a gap cannot be repaired, and its recovery loses the later deltas from the map. A pass over a log of 10 MB takes over five minutes.
+a gap cannot be repaired, but its recovery [restores the later deltas](lone-log-lost-deltas-behind-a-gap.md). A pass over a log of 10 MB takes over five minutes.
 
 Test: `tests/replication/test_log_gaps.py`. Its test of overlapping damage under load also passed on 150 seeds.

@@ -1,14 +1,35 @@
-# A delta that a new epoch has refused is restored beside its replacement (open)
+# A delta that a new epoch had refused was restored beside its replacement
 
 **Found by** an independent test of the operator's recovery, on separate processes.
 
 **How it showed.** Members crashed with deltas in flight, the operator recovered, and they restarted. In two runs, 2 and 3 deltas that
-had been refused as `stale_base` were applied beside their rebased replacements. The audit accepts this.
+had been refused as `stale_base` were applied beside their rebased replacements. The audit accepted this.
 
-**Cause.** `StateMachine._apply_delta` lets a `Restored` command overrule a refusal.
+**Cause.** A leader refuses a stale delta without a log entry, since within one log that verdict cannot change. Across a recovery it
+can: a superseded log may have applied the delta, and restores it. The audit excused every restored delta.
 
-**Not fixed.** The leader refuses a stale delta without a log entry, so the shard does not know of the refusal when the delta is
-restored. It also does not know whether the replacement will arrive: if the scout is lost, the restored delta is the only copy. A fix
-needs logged refusals, or replacements that name the delta that they replace. Neither was tried.
+**Fix.** The leader answers a delta of an earlier epoch with `EARLIER_EPOCH`, which is not final. The scout then sends a `Withdrawal`,
+and from then on ignores outcomes of earlier epochs. The leader logs it as an empty delta under the same id, which every replica
+refuses as stale. So the log orders the withdrawal and the restoration, and the first decides. A log of a later epoch than the
+withdrawal may still restore the delta, since the scout would have accepted its acknowledgement. The audit has no exception any more.
 
-**Test.** `test_refused_delta_is_not_restored` in `tests/nodes/test_restoration_after_recovery.py` is expected to fail.
+| Option | Result |
+|---|---|
+| Log every such refusal at once | Rejected. If the refusal is lost, or answers a late duplicate, the scout may have the other side's acknowledgement. That delta would never be restored |
+| Let a replacement name the refused delta | Rejected. A replacement also holds newer samples, so it cannot be dropped, and the refused delta would still be applied when it comes first |
+| Let the scout send its base | Rejected. A scout keeps its samples, but not always its base |
+
+**Wrong guess.** The recovery search's writer withdrew without checking the epoch. Under one planted bug it then looped for over ten
+minutes. It now asserts that the epoch is later than its base's.
+
+**Cost.** One round trip and one log entry without a payload for each delta that is unresolved at a recovery. There is one new message
+and one new status. Missions without a recovery send neither.
+
+**What stays.** A refusal is an entry of one epoch's log. If another recovery supersedes that log too, or if the refusal came from the
+side that a needless recovery has superseded, the prevailing log does not know of it. It cannot: its replicas receive the same messages
+as in a run in which the other side was destroyed and the delta was acknowledged, where they must keep it. The audit reports this. In
+60 seeds of the recovery search, with about eight recoveries each, it hit 12 of 2,321 refusals.
+
+**Tests.** `tests/replication/test_withdrawal.py`, `test_refused_delta_is_not_restored` in
+`tests/nodes/test_restoration_after_recovery.py`, and for the audit `test_recovery_during_a_partition_loses_nothing`. The recovery
+search now fails if the last epoch has both refused and applied a delta, which 5 of 24 seeds did before the fix.

@@ -24,8 +24,7 @@ view's surface as late would let a slab overrule a hole that is still in a backl
 **Cost.** One integer per merged view, and two per restored delta. The time is the whole tile's, so surface that was observed before it, in cells that the view
 has as free, is dropped until a scout sees it again. Missions without a recovery merge no view.
 
-**Still open.** An older delta without the flag, such as a scout's backlog, removes rubble that only the view had. That needs times
-per cell in the tablet's views. `test_older_delta_leaves_the_rubble_of_the_view[False]` is expected to fail.
+That loss, and an older backlog's removal of rubble that only the view had, have [their own entry](merged-view-and-backlog-lose-rubble.md).
 
 **Tests.** `test_restored_deltas_keep_a_hole_of_the_tablets_view_open` in `tests/nodes/test_restoration_after_recovery.py`, and
 `test_only_a_newer_delta_closes_a_hole_of_the_view` in `tests/model/test_view_merge.py`.

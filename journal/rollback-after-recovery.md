@@ -13,6 +13,7 @@ from a fault that the promises cover.
 A copy from just before the takeover holds the override itself, and uses it again if it finds no leader for 12 s. It cannot be told from the
 first start after `recover`. So an override that is on the disk at the start skips the replica count and up to 255 more epochs, at
 random. Versions then stay unique, unless both uses were at a start and draw the same epoch, and the others restore their deltas.
+[A later fix](restored-disk-repeats-a-recovery.md) limits this to copies of a stopped replica.
 
 **Cost.** A survivor that restarts before it has named other voters needs another recovery. The recovery search allows for that.
 

@@ -3,7 +3,12 @@
 import numpy as np
 import pytest
 
-from tests.nodes.test_recovery import SWARM, approve_stalls, find_busiest_shard
+from tests.nodes.test_recovery import (
+    SWARM,
+    approve_stalls,
+    find_busiest_shard,
+    measure_tablet_tiles,
+)
 from tilemesh.evaluation.audit.replay import replay_run
 from tilemesh.protocol.geometry import CELL_OCCUPIED
 from tilemesh.protocol.messages import Outcome, Status
@@ -142,3 +147,26 @@ def test_restarted_tablet_dates_its_views_by_their_observation(start_swarm):
     swarm.restart_node(TABLET_ID)
     swarm.run_for(1)
     assert 0 < max(swarm.get_node(TABLET_ID)._restorer._observed_s.values()) <= 30
+
+
+def test_lone_survivor_with_a_corrupt_entry_restores_the_map_to_a_wiped_tablet(start_swarm):
+    swarm = start_swarm(*SWARM, "duration_s=40", "drain_s=400")
+    swarm.simulator.control._is_drained = lambda now: False
+    swarm.run_for(60)
+    shard, (survivor, *_) = find_busiest_shard(swarm)
+    expected = measure_tablet_tiles(swarm)
+    for node_id in {*list_holders(swarm, shard), *swarm.scout_ids} - {survivor}:
+        swarm.simulator.kill_node(node_id)
+    disk = swarm.simulator.hosts[survivor]._disk
+    disk.database.execute(
+        "UPDATE log SET record = x'00' WHERE shard = ? AND log_index = 3", (shard,)
+    )
+    disk.sync()
+    swarm.restart_node(survivor)
+    swarm.restart_node(TABLET_ID, wipes_disk=True)
+    swarm.run_for(60)
+    assert shard in {stall.shard for stall in approve_stalls(swarm)}
+    swarm.run_for(70)
+    measured = measure_tablet_tiles(swarm)
+    tiles = expected.keys() & set(swarm.placement.get_tiles(shard))
+    assert [t for t in tiles if np.any(measured.get(t, 0) < 0.95 * expected[t])] == []

@@ -1,0 +1,27 @@
+# A disk that was restored from between `recover` and its takeover repeated the recovery
+
+**Found by** an independent test of consensus and storage, as the rest of [an earlier bug](rollback-after-recovery.md).
+
+**How it showed.** The restored replica found no leader for 12 s, and made itself the only voter again. Readers then lacked the
+deltas since the first recovery, until the other replicas had restored them.
+
+**Cause.** The override is a record on the disk, and any boot could use it.
+
+**Fix.** An override names the nonce of one boot. `recover` tests whether the database is open, by asking SQLite for an exclusive lock.
+If it is, the override is for the running boot. Otherwise the next boot writes its own nonce into the record as soon as it sees it.
+
+| Option | Result |
+|---|---|
+| Let an override expire | Rejected: a stopped replica may start at any later time, and safety would depend on a clock |
+| Keep it in a file beside the database | Rejected: a restored directory has that file too |
+| Wait to see whether the replica takes it | Rejected: a paused replica looks stopped |
+
+**Cost.** A replica that restarts before its takeover needs the command again, which the command says. So does a stopped replica whose
+database another program has open.
+
+**What stays.** A copy that is taken while the replica is stopped equals, byte for byte, the disk of its first start. If no other
+replica answers, both starts receive the same input, and the first must take over. So the second does too, in another epoch, and the
+others restore their deltas. `test_override_of_a_stopped_replica_is_not_used_again` is expected to fail.
+
+**Tests.** `test_override_on_a_rolled_back_disk_is_not_used_again` and `test_command_writes_an_override_for_one_boot` in
+`tests/replication/test_override.py`.
