@@ -36,8 +36,8 @@ and used marker ids again.
 
 **What remains.** A host with a fast clock that starts while no other answers makes the others skip forward when they meet. That
 costs mission time, as a pause of all hosts would, and it happens even after the clock is corrected, since the host's records then lie
-in the future. We kept that: letting the others stay behind could date new evidence before stored evidence. A host whose clock is
-past the mission's end still refuses to start. Drivers of real hardware supply their own time since launch.
+in the future. We kept that: letting the others stay behind could date new evidence before stored evidence. [A clock past the
+mission's end](clock-past-the-end-refused.md) was fixed later. Drivers of real hardware supply their own time since launch.
 
 **Test.** `tests/runtime/test_clock_offsets.py`, with offsets of 240 s in both directions. Its cases of a wrong clock and of a sleep
 failed before the fix, and the case of a restart failed on the first wrong step. The two first cases pass on real processes.

@@ -6,12 +6,12 @@ from contextlib import closing, suppress
 import pytest
 
 from tests.cli.test_driver_readings import ScriptedDriver, directory  # noqa: F401
-from tests.runtime.fakes import create_hosts, create_options, create_world, wait_until
+from tests.runtime.fakes import wait_until
 from tests.runtime.test_clock_offsets import advance_system_clock, are_ports_free
 from tests.runtime.test_shared_air import Hosts
 from tests.viewer.test_marker_copies import MarkerSwarm, serve_tablet
 from tilemesh.hardware import run_node
-from tilemesh.runtime.deployment.deployment import plan_deployment, read_config
+from tilemesh.runtime.deployment.deployment import read_config
 from tilemesh.runtime.deployment.shared_clock import SharedClock
 from tilemesh.runtime.processes.clock import WallClock
 from tilemesh.scenario.errors import ScenarioError
@@ -80,14 +80,18 @@ def test_replacement_with_a_slow_clock_boots_at_the_time_of_the_others(tmp_path)
     assert hosts.run.list_times(0, "boot")[-1] > stopped_s
 
 
-@mark_known_bug("read_config compares the mission's end with the local system clock alone")
-def test_config_of_a_running_mission_is_accepted_with_a_fast_clock(tmp_path):
-    plan_deployment(create_world(600), create_hosts(3), tmp_path, 0, create_options({}))
-    advance_system_clock(path := tmp_path / "configs" / "host-2.json", 3600)
-    try:
-        read_config(path)
-    except ScenarioError as error:
-        raise AssertionError(f"refused before any other host was asked: {error}") from error
+@pytest.mark.parametrize("index", [0, 2])
+def test_host_whose_clock_is_past_the_end_joins_a_running_mission(tmp_path, index):
+    with closing(Hosts(tmp_path)) as hosts:
+        advance_system_clock(path := hosts.run.path / "configs" / f"host-{index}.json", 3600)
+        with pytest.raises(ScenarioError, match="mission ended"):
+            read_config(path)
+        for other_index in {0, 1, 2} - {index}:
+            hosts.start_host(other_index)
+        hosts.wait_for_frames([n for n in range(7) if hosts.config.node_hosts[n] != index], 0)
+        assert read_config(path)[0].start_unix_s > hosts.config.start_unix_s - 1800
+        hosts.start_host(index)
+        hosts.wait_for_frames(range(7), 0)
 
 
 def test_confirmed_deletion_on_a_wiped_tablet_is_not_undone(tmp_path):

@@ -20,6 +20,7 @@ from tilemesh.runtime.deployment.address_book import AddressBook
 from tilemesh.runtime.deployment.host_assignment import assign_hosts
 from tilemesh.runtime.deployment.hosts_file import Host
 from tilemesh.runtime.deployment.shared_air import bind_listener
+from tilemesh.runtime.deployment.time_query import query_mission_time
 from tilemesh.runtime.disk import sync_path
 from tilemesh.runtime.faults.targets import LeaderLoads
 from tilemesh.runtime.flight_log import restore_position
@@ -115,13 +116,16 @@ def read_config(path: Path) -> tuple[NodeConfig, RunDirectory]:
         raise ScenarioError(f"{path}: node_ids must list ids from 0 to {plan.drone_count}")
     if len(config.node_hosts) != len(node_ids) or not set(config.node_hosts) <= set(host_indices):
         raise ScenarioError(f"{path}: node_hosts must hold {len(node_ids)} indices into hosts")
-    late_s = time.time() - config.start_unix_s
-    late_s -= (scenario.duration_s + scenario.drain_s) / config.speed
-    if late_s > 0:
-        raise ScenarioError(
-            f"{path}: the mission ended {late_s:.0f} s ago by this host's clock; "
-            "correct that, or plan a new one"
-        )
+    end_s = scenario.duration_s + scenario.drain_s
+    if (late_s := time.time() - config.start_unix_s - end_s / config.speed) > 0:
+        mission_s = query_mission_time(list_addresses(config), config.key)
+        if mission_s is None or mission_s >= end_s:
+            raise ScenarioError(
+                f"{path}: the mission ended {late_s:.0f} s ago by this host's clock, and no other "
+                "host is flying it; correct the clock, or plan a new one"
+            )
+        start_unix_s = time.time() - mission_s / config.speed
+        config = msgspec.structs.replace(config, start_unix_s=start_unix_s)
     return config, directory
 
 
