@@ -133,9 +133,10 @@ class _HardwarePlatform(NodePlatform):
         hardware: Hardware,
         readings: ReadingFilter,
         min_time_s: float,
+        mission_id: str,
     ) -> None:
         self._hardware, self._readings = hardware, readings
-        super().__init__(name, secrets.token_hex(), disk, self.get_position(), 0.0)
+        super().__init__(name, secrets.token_hex(), disk, self.get_position(), 0.0, mission_id)
         self._driver_s, self._wall_s = hardware.get_time(), time.monotonic()
         self.time_offset_s = max(0.0, min_time_s - self._driver_s) if min_time_s else 0.0
         """Makes up for a clock that a restart has set back."""
@@ -200,7 +201,7 @@ def run_node(
                 stack.push(lambda error_type, *_: stop_viewer(error_type is None))
         while host.platform.update_time() < end_s:
             host.run_cycle()
-        host.write_telemetry()
+        host.write_telemetry(is_running=False)
         state = host.platform.get_flight_state()
         if node_id != TABLET_ID and state.phase is FlightPhase.FLYING and not state.has_autopilot:
             hardware.land()
@@ -225,7 +226,7 @@ class _HardwareHost:
         self._poses = None if node_id == TABLET_ID else PoseLog(files, name)
         min_time_s = read_min_time(files, [name])
         self.platform = platform = _HardwarePlatform(
-            name, disk, hardware, self._readings, min_time_s
+            name, disk, hardware, self._readings, min_time_s, plan.mission_id
         )
         self.node = create_node(node_id, plan, platform, platform.update_time())
 
@@ -257,7 +258,7 @@ class _HardwareHost:
         if now >= self._telemetry_s:
             self.write_telemetry()
 
-    def write_telemetry(self) -> None:
+    def write_telemetry(self, is_running: bool = True) -> None:
         platform = self.platform
         self._flush_history()
         self._telemetry_s = platform.now + TELEMETRY_INTERVAL_S
@@ -267,6 +268,8 @@ class _HardwareHost:
             boot=platform.boot_id,
             status={**self.node.get_status(), "invalid_readings": self._readings.invalid_count},
             counters=Counters(operations=platform.operation_count),
+            history_count=self._history.flushed_count,
+            is_running=is_running,
         )
         self._telemetry.lines.append(msgspec.json.encode(record))
         self._telemetry.flush()

@@ -132,9 +132,32 @@ def test_full_disk_keeps_the_earlier_result(run_copy, monkeypatch, name):
     assert not list(run_copy.path.glob(".*"))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a history does not store its length")
 def test_history_that_is_cut_at_a_line_end_gives_no_violation(run_copy):
     path = run_copy.get_history_path(find_writer(run_copy))
     path.write_bytes(path.read_bytes().splitlines(keepends=True)[0])
     with suppress(ScenarioError):
         assert audit_run(run_copy.path).violations == []
+
+
+@pytest.mark.parametrize("line_index", [0, -1])
+def test_history_that_lacks_one_line_is_refused(run_copy, line_index):
+    path = run_copy.get_history_path(find_writer(run_copy))
+    lines = path.read_bytes().splitlines(keepends=True)
+    del lines[line_index]
+    path.write_bytes(b"".join(lines))
+    with pytest.raises(ScenarioError, match="lacks 1 of the records"):
+        audit_run(run_copy.path)
+
+
+def test_history_of_another_node_is_refused(run_copy):
+    with run_copy.get_history_path(find_writer(run_copy)).open("ab") as file:
+        file.write(run_copy.get_history_path("tablet").read_bytes())
+    with pytest.raises(ScenarioError, match="has records of tablet"):
+        audit_run(run_copy.path)
+
+
+def test_history_of_another_mission_is_refused(run_copy):
+    path = run_copy.get_history_path("tablet")
+    path.write_text(path.read_text().replace(run_copy.read_plan().mission_id, "0123"))
+    with pytest.raises(ScenarioError, match="of mission 0123"):
+        audit_run(run_copy.path)

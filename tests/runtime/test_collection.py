@@ -14,6 +14,7 @@ from tilemesh.runtime.deployment.deployment import plan_deployment, run_config
 from tilemesh.runtime.json_files import write_json
 from tilemesh.runtime.records import Counters, FaultRecord, RunRecord, Telemetry
 from tilemesh.runtime.run_directory import RunDirectory
+from tilemesh.runtime.simulator.simulator import simulate
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.world.motion.drone import Capture
 
@@ -191,7 +192,12 @@ def test_interrupted_collection_can_be_repeated(hosts, tmp_path, monkeypatch):
     assert collect_run([hosts[0].path], tmp_path / "run").valid
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a gap of 5 s counts as no outage")
-def test_host_that_died_in_the_last_seconds_is_named(hosts):
-    append_boot(hosts[1], 1, range(0, END_S - 3, 2))
-    assert not collect_hosts(hosts).read_run().valid
+@pytest.mark.parametrize("lost_count", [0, 1, 2])
+def test_host_that_died_in_the_last_seconds_is_named(tmp_path, lost_count):
+    host = RunDirectory(tmp_path / "host")
+    record = simulate(create_world(9), host.path, create_options({}))
+    write_result(host, "host-0", end_s=record.end_s)
+    lines = (path := host.get_telemetry_path(NAME)).read_bytes().splitlines(keepends=True)
+    path.write_bytes(b"".join(lines[: len(lines) - lost_count]))
+    reasons = collect_run([host.path], tmp_path / "run").invalid_reasons
+    assert [reason.partition(" stopped at")[0] for reason in reasons] == [NAME] * bool(lost_count)

@@ -121,9 +121,6 @@ def test_installation_with_other_weights_is_refused(directories, assert_refused,
     assert_refused(directories[0], "replica-001", "this installation has model 00000bad")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only its directory names the mission"
-)
 def test_single_history_of_another_mission_is_not_read(directories):
     host, other = directories
     for directory in directories:

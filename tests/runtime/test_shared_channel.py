@@ -37,7 +37,7 @@ class ContendingNode(IdleNode):
 def test_late_processes_get_exactly_the_receptions_of_the_simulator(tmp_path, monkeypatch):
     def list_records(run, node_id):
         records = run.list_events(node_id, "frame") + run.list_events(node_id, "report")
-        return [r | {"boot": 0} for r in records if r["t"] < 2]
+        return [r | {"boot": 0, "mission": ""} for r in records if r["t"] < 2]
 
     seeds = (f"1/{node_id}/1" for node_id in range(8))  # Those of the simulator.
     monkeypatch.setattr(supervisor.secrets, "token_hex", lambda _: next(seeds))

@@ -87,7 +87,9 @@ class NodeHost:
         self.telemetry_s = now
 
         carrier = self._drone or plan.entrance
-        self._platform = NodePlatform(name, seed, disk, carrier, self._operation_time_s)
+        self._platform = NodePlatform(
+            name, seed, disk, carrier, self._operation_time_s, plan.mission_id
+        )
         self._platform.now = now
         self._close_hook: Callable[[bool], None] | None = None
         self._get_time: Callable[[], float] | None = None
@@ -155,7 +157,7 @@ class NodeHost:
         if self.violation is None:
             self._release_records()
             try:
-                self._write_telemetry(now, self._get_node_status())
+                self._write_telemetry(now, self._get_node_status(), is_running=False)
             except Exception as error:
                 self._stop(now, error)
         self.close(has_mission_ended)
@@ -275,7 +277,8 @@ class NodeHost:
         self.history.lines += self._platform.records
         self._platform.records.clear()
 
-    def _write_telemetry(self, now: float, status: Any) -> None:
+    def _write_telemetry(self, now: float, status: Any, is_running: bool = True) -> None:
+        self.history.flush()
         if self._disk is not None:
             self.counters.flash_bytes = max(self.counters.flash_bytes, self._disk.measure_size())
         record = Telemetry(
@@ -285,9 +288,10 @@ class NodeHost:
             status=dict(status),
             counters=self.counters,
             violation=self.violation,
+            history_count=self.history.flushed_count,
+            is_running=is_running,
         )
         line = msgspec.json.encode(record)
-        self.history.flush()
         self._telemetry.lines.append(line)
         self._telemetry.flush()
         self._publish(line)
@@ -301,5 +305,5 @@ class NodeHost:
         if not isinstance(error, LimitError):
             reason = f"raised {error!r}\n{''.join(traceback.format_exception(error))}"
         self.violation = f"{self._name} was stopped at {now:.3f} s: it {reason}"
-        self._write_telemetry(now, {})
+        self._write_telemetry(now, {}, is_running=False)
         self.close()

@@ -22,6 +22,7 @@ class LineWriter:
         self._use_fsync = use_fsync
         self.lines: list[bytes] = []
         """Lines that are not flushed yet, without terminators."""
+        self.flushed_count = 0
         self._retry_offset: int | None = None
         """Where `lines` begin in the file, after a flush that may have written a part of them."""
         self._is_failing = False
@@ -39,6 +40,7 @@ class LineWriter:
                 _logger.warning("Cannot write %s, and will retry: %s", self._path, error)
             self._is_failing = True
             return False
+        self.flushed_count += len(self.lines)
         self.lines.clear()
         self._retry_offset, self._is_failing = None, False
         return True

@@ -15,6 +15,7 @@ from tilemesh.replication.storage.failures import DATABASE_ERRORS, Failure, diag
 from tilemesh.replication.storage.formats import DatabaseFormat, LaterFormatError
 from tilemesh.replication.storage.owner import ForeignDataError, check_owner, create_owner
 from tilemesh.runtime.disk import SqliteDisk, connect_read_only, sync_path
+from tilemesh.runtime.history_owners import count_history_records
 from tilemesh.runtime.run_directory import MISSION_STAMP_PREFIX, RunDirectory
 from tilemesh.scenario.errors import ScenarioError
 
@@ -42,6 +43,8 @@ def claim_node_files(directory: RunDirectory, plan: MissionPlan, node_ids: tuple
         )
         for path in (node_directory, *node_directory.glob("*.sqlite*"), *line_paths):
             _check_permission(path)
+        with suppress(OSError):
+            _check_history(directory, plan, name)
         with suppress(sqlite3.Error):
             _check_database(directory, plan, node_id)
         with suppress(sqlite3.Error):
@@ -84,6 +87,16 @@ def _check_permission(path: Path) -> None:
     if os.access(path, os.F_OK) and not os.access(path, os.R_OK | os.W_OK):
         raise ScenarioError(
             f"no permission to write {path}; correct its mode, owner or mount, and start again"
+        )
+
+
+def _check_history(directory: RunDirectory, plan: MissionPlan, name: str) -> None:
+    """A foreign record among the node's own may be a damaged byte, which must not stop it."""
+    boot_counts, foreign_owner = count_history_records(directory, plan, name)
+    if foreign_owner and not boot_counts:
+        raise ScenarioError(
+            f"{directory.get_history_path(name)} has records of {foreign_owner}, not of {name} of "
+            f"mission {plan.mission_id}. Move it elsewhere, and start again"
         )
 
 

@@ -26,6 +26,7 @@ class NodePlatform:
         disk: Disk | None,
         carrier: Drone | Vector,
         operation_time_s: float,
+        mission_id: str = "",
     ) -> None:
         """`carrier` is the node's drone, or the position of a node that has none."""
         self.random = random.Random(seed)
@@ -39,7 +40,7 @@ class NodePlatform:
         self.radio_commands: list[RadioCommand] = []
         self.flight_command: Callable[[float], None] | None = None
         """Applies the latest `set_waypoint` or `land` at a mission time."""
-        self._name = name
+        self._name, self._mission_id = name, mission_id
         self._disk = disk
         self._carrier = carrier
         self._operation_time_s = operation_time_s
@@ -89,4 +90,4 @@ class NodePlatform:
     def record_event(self, event: str, tile: int, **fields: Any) -> None:
         t = round(self.now + self.operation_count * self._operation_time_s, 6)
         header = {"t": t, "node": self._name, "boot": self.boot_id, "event": event, "tile": tile}
-        self.records.append(msgspec.json.encode(header | fields))
+        self.records.append(msgspec.json.encode(header | fields | {"mission": self._mission_id}))

@@ -60,6 +60,10 @@ class Telemetry(msgspec.Struct, frozen=True, kw_only=True):
     violation: str | None = None
     """Why the driver stopped the node. Set only in the last record of a boot. Lines after the
     first hold a traceback."""
+    history_count: int = 0
+    """The records that this boot has written to its history."""
+    is_running: bool = False
+    """Another record of this boot is due."""
 
 
 class FaultRecord(msgspec.Struct, frozen=True, kw_only=True):

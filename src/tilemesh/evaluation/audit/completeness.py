@@ -14,6 +14,7 @@ from tilemesh.replication.storage.failures import (
     diagnose_failure,
     read_schema,
 )
+from tilemesh.runtime.history_owners import count_history_records
 from tilemesh.runtime.host_results import read_host_results
 from tilemesh.runtime.line_files import read_damaged_tail
 from tilemesh.runtime.records import CRASH_KINDS, FaultRecord, RunRecord
@@ -67,6 +68,19 @@ def check_histories(directory: RunDirectory, plan: MissionPlan) -> None:
             reason = f"history/{path.name} is truncated"
         if reason:
             raise IncompleteRunError(directory, reason)
+
+
+def check_record_counts(directory: RunDirectory, plan: MissionPlan) -> None:
+    """Each history must have all records that its telemetry counts, and no foreign one."""
+    for name in map(plan.get_node_name, range(plan.drone_count + 1)):
+        boot_counts, foreign_owner = count_history_records(directory, plan, name)
+        path = f"history/{name}.jsonl"
+        if foreign_owner:
+            raise IncompleteRunError(directory, f"{path} has records of {foreign_owner}")
+        for record in directory.read_final_telemetry(name):
+            if (missing_count := record.history_count - boot_counts[record.boot]) > 0:
+                reason = f"{path} lacks {missing_count} of the records that it had"
+                raise IncompleteRunError(directory, reason)
 
 
 def check_boots(

@@ -11,6 +11,7 @@ from tilemesh.evaluation.audit.completeness import (
     check_boots,
     check_disks,
     check_histories,
+    check_record_counts,
     check_unchanged,
     list_disk_losses,
 )
@@ -82,6 +83,7 @@ class _Auditor:
         submits = self.logs.list_submits()
         check_model_hashes(directory, self._model, {submit.model_hash for submit in submits})
         check_boots(directory, plan, history, (submit.delta_id for submit in submits))
+        check_record_counts(directory, plan)
         self.read_errors: list[Violation] = [(2, error) for error in self.logs.errors.values()]
         self.read_errors += [(3, f"incomplete record in {error}") for error in history.malformed]
         self._disk_losses = list_disk_losses(directory)

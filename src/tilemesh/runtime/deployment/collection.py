@@ -118,7 +118,9 @@ def _create_record(
         violations += [r.violation.partition("\n")[0] for r in final_records if r.violation]
         is_stopped = final_records and final_records[-1].violation
         until_s = final_records[-1].t if is_stopped else record.end_s
-        outages += find_outages(name, boots, record, until_s)
+        has_died = record.end_reason != "interrupted" and any(r.is_running for r in final_records)
+        has_died = has_died and max(map(max, boots)) < until_s
+        outages += find_outages(name, boots, record, until_s, has_died)
     reasons = [*record.invalid_reasons]
     reasons += describe_outages(o for o in outages if o.end_s is None and node_boots[o.node])
     if missing_names := [name for name, boots in node_boots.items() if not boots]:

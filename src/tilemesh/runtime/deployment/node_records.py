@@ -103,9 +103,12 @@ def _find_running_time(times_s: Sequence[float]) -> float:
 
 
 def find_outages(
-    name: str, boots: Sequence[Sequence[float]], run: RunRecord, until_s: float
+    name: str, boots: Sequence[Sequence[float]], run: RunRecord, until_s: float, has_died: bool
 ) -> Iterator[OutageRecord]:
-    """Yield the periods before `until_s` without a record that no fault of `run` explains."""
+    """Yield the periods before `until_s` without a record that no fault of `run` explains.
+
+    With `has_died`, the last period counts however short it is.
+    """
     faults = sorted(
         (fault.at_s, math.inf if fault.end_s is None else fault.end_s)
         for fault in run.list_faults_and_collisions()
@@ -115,7 +118,7 @@ def find_outages(
     records = [(0.0, 0), *(record for record in records if record[0] < until_s), (until_s, -1)]
     for (start_s, boot_index), (end_s, next_index) in pairwise(records):
         is_restart = next_index > boot_index and end_s == boots[next_index][0]
-        is_reported = is_restart
+        is_reported = is_restart or (has_died and next_index < 0)
         for fault_start_s, fault_end_s in faults:
             if fault_start_s <= min(end_s, start_s + MAX_RECORD_GAP_S) and start_s < fault_end_s:
                 start_s, is_reported = fault_end_s, False
