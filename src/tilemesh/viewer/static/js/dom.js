@@ -30,7 +30,11 @@ export function ignoreRepeatedTaps() {
     else previous = { timeStamp, x, y, label };
   };
   document.addEventListener("click", checkTap, { capture: true });
-  const recordRelease = (event) => (lastReleases = [event, lastReleases[0]]);
+  const recordRelease = (event) => {
+    lastReleases = [event, lastReleases[0]];
+    const { timeStamp, clientX: x, clientY: y, target } = event;
+    if (target instanceof HTMLCanvasElement) previous = { timeStamp, x, y }; // It has no click.
+  };
   document.addEventListener("pointerup", recordRelease, { capture: true });
 }
 

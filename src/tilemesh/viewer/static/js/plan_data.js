@@ -1,9 +1,11 @@
 // A floor plan's rasters: decoding, patching and look-up.
 
-import { getTileIndex } from "./grid.js";
+import { getColumnCount, getTileIndex } from "./grid.js";
 import { state } from "./store.js";
 
 const RASTERS = { spaces: Uint8Array, headroom_dm: Uint8Array, elevation_dm: Int8Array };
+/** By `Space`: unknown, free, blocked, hole, low and slope. */
+const HAZARD_RANKS = [3, 0, 4, 5, 2, 1];
 
 export function decodePlan(response) {
   const plan = { ...response };
@@ -13,31 +15,44 @@ export function decodePlan(response) {
   return plan;
 }
 
-/** Returns the tiles of `plan` in whose column no version is higher than in `previous`. */
-function listUnchangedTiles(plan, previous) {
-  const [width, depth] = state.layout.tile_shape;
-  const getColumn = (tile) => tile % (width * depth);
-  const newerTiles = plan.tiles.filter((_, i) => plan.versions[i] > previous.versions[i]);
-  const newerColumns = new Set(newerTiles.map(getColumn));
-  return plan.tiles.filter((tile) => !newerColumns.has(getColumn(tile)));
+function listColumns(tiles) {
+  return new Set(tiles.map((tile) => tile % getColumnCount()));
+}
+
+function listNewerColumns(plan, versions) {
+  return listColumns(plan.tiles.filter((_, index) => plan.versions[index] > versions[index]));
+}
+
+function* listPixelIndices(plan, column) {
+  const [[i, j], side] = [getTileIndex(column), plan.width / state.layout.tile_shape[0]];
+  for (let row = j * side; row < (j + 1) * side; row++) {
+    for (let x = i * side; x < (i + 1) * side; x++) yield row * plan.width + x;
+  }
+}
+
+function hasGreaterHazard(plan, other, index) {
+  const difference = HAZARD_RANKS[plan.spaces[index]] - HAZARD_RANKS[other.spaces[index]];
+  return difference ? difference > 0 : plan.headroom_dm[index] < other.headroom_dm[index];
 }
 
 /**
  * Replaces the pixels over `olderTiles` with those of `previous`, or with unknown if it is null.
  *
- * Unchanged tiles keep their previous pixels too, since those depend on the adjacent tiles.
+ * Unchanged columns keep their previous pixels too, since those depend on the adjacent tiles. A
+ * column that has both an older tile and one that was never shown gets the greater hazard.
  */
 export function revertTiles(plan, previous, olderTiles) {
+  const shownVersions = previous?.shownVersions ?? plan.versions;
+  plan.shownVersions = plan.versions.map((version, i) => Math.max(version, shownVersions[i]));
   if (!olderTiles.length) return;
-  const tiles = [...olderTiles, ...(previous ? listUnchangedTiles(plan, previous) : [])];
-  const side = plan.width / state.layout.tile_shape[0];
-  for (const [i, j] of tiles.map(getTileIndex)) {
-    for (let row = j * side; row < (j + 1) * side; row++) {
-      const start = row * plan.width + i * side;
-      for (const name of Object.keys(RASTERS)) {
-        if (previous) plan[name].set(previous[name].subarray(start, start + side), start);
-        else plan[name].fill(0, start, start + side);
-      }
+  const olderColumns = listColumns(olderTiles);
+  const changedColumns = listNewerColumns(plan, (previous ?? plan).versions);
+  const unshownColumns = listNewerColumns(plan, shownVersions);
+  for (const column of listColumns(plan.tiles)) {
+    if (!olderColumns.has(column) && (!previous || changedColumns.has(column))) continue;
+    for (const index of listPixelIndices(plan, column)) {
+      if (unshownColumns.has(column) && hasGreaterHazard(plan, previous, index)) continue;
+      for (const name in RASTERS) plan[name][index] = previous?.[name][index] ?? 0;
     }
   }
 }

@@ -4,6 +4,7 @@
 // old or empty disk cannot move a version back. A finished run has no minimum: its time slider
 // asks for the past.
 
+import { fetchJson } from "./api.js";
 import { state } from "./store.js";
 
 const STORAGE_KEY = "tilemesh.versions.1";
@@ -30,4 +31,17 @@ export function recordVersions(tiles, versions) {
 /** Returns those of `tiles` whose version is below `minimumVersions`. */
 export function listRolledBackTiles(tiles, versions, minimumVersions) {
   return tiles.filter((tile, index) => versions[index] < minimumVersions[tile]);
+}
+
+export const ROLLBACK_MESSAGE = "the tablet restarted with older data, and has not caught up yet";
+
+/** Like `fetchJson`, but throws if the answer has a version that is below its minimum. */
+export async function fetchVersionedJson(path, options) {
+  const minimumVersions = readMinimumVersions();
+  const answer = await fetchJson(path, options);
+  recordVersions(answer.tiles, answer.versions);
+  if (listRolledBackTiles(answer.tiles, answer.versions, minimumVersions).length) {
+    throw new Error(ROLLBACK_MESSAGE);
+  }
+  return answer;
 }

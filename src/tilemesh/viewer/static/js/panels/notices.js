@@ -55,7 +55,7 @@ function* listNotices() {
     yield ["error", `${cause} An update needs two copies, so nothing new can be saved.`];
   }
   if (status.may_lack_markers) {
-    yield ["error", "The markers' file was damaged, so markers may be missing."];
+    yield ["error", "After a restart or damage to their file, markers and hazards may be missing."];
   }
   const agesS = status.floor_observed_s.map((t) => getUnobservedAge([t]));
   const unobservedFloors = [...agesS.keys()].filter((floor) => agesS[floor]);

@@ -1,8 +1,9 @@
 // Downloads of the map as it is at the time slider's position.
 
-import { runAction, sendRequest } from "../api.js";
+import { fetchJson, runAction, sendRequest } from "../api.js";
 import { createChoiceField, createElement, createStack } from "../dom.js";
 import { state } from "../store.js";
+import { ROLLBACK_MESSAGE, listRolledBackTiles, readMinimumVersions } from "../versions.js";
 
 const TIMEOUT_MS = 600_000;
 const OBJECT_URL_LIFETIME_MS = 60_000;
@@ -18,7 +19,18 @@ const SCOPES = [
   [true, "This floor"],
 ];
 
+/** A tile of which the tablet has no view is exported as unknown, and needs no refusal. */
+async function checkVersions(floor) {
+  const minimumVersions = readMinimumVersions();
+  const answer = await fetchJson(floor === null ? "status" : `floors/${floor}/plan`);
+  const versions = (answer.versions ?? answer.tile_versions).map((version) => version || Infinity);
+  if (listRolledBackTiles(answer.tiles ?? [...versions.keys()], versions, minimumVersions).length) {
+    throw new Error(ROLLBACK_MESSAGE);
+  }
+}
+
 async function downloadExport(extension, floor) {
+  if (state.layout.is_live) await checkVersions(floor);
   const response = await sendRequest(`exports/map.${extension}`, {
     query: { floor, at_s: state.atS },
     timeoutMs: TIMEOUT_MS,

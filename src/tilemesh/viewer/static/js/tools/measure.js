@@ -1,6 +1,6 @@
 // The straight distance between two tapped points, which may be on different floors.
 
-import { describeError, fetchJson } from "../api.js";
+import { describeError } from "../api.js";
 import {
   createButton,
   createCard,
@@ -11,6 +11,7 @@ import {
 } from "../dom.js";
 import { formatLength } from "../format.js";
 import { state, updateState, watchState } from "../store.js";
+import { fetchVersionedJson } from "../versions.js";
 
 const END_HINTS = {
   edge: "Measured from the hole's mapped edge, which is inside the red area.",
@@ -42,7 +43,7 @@ function createResult([first, second]) {
 async function resolveEnds(taps) {
   const [first, second] = taps.map((tap) => tap.position);
   const query = { first, second, floor: taps.map((tap) => tap.floor) };
-  const ends = await fetchJson("measurement", { query }).then(
+  const ends = await fetchVersionedJson("measurement", { query }).then(
     (measurement) => measurement.ends,
     (error) => taps.map(() => ({ error: `Cause: ${describeError(error)}.` })),
   );

@@ -1,12 +1,12 @@
 // A picture of the map as a person would see it: tap where to stand, then what to look at.
 
-import { describeError, fetchJson } from "../api.js";
+import { describeError } from "../api.js";
 import { createButton, createElement, createHint, createStack } from "../dom.js";
 import { formatClock } from "../format.js";
 import { readPixel } from "../plan_data.js";
 import { state, updateState, watchState } from "../store.js";
 import { createTask } from "../tasks.js";
-import { listRolledBackTiles, readMinimumVersions, recordVersions } from "../versions.js";
+import { fetchVersionedJson } from "../versions.js";
 
 const EYE_HEIGHT_M = 1.6;
 const MAX_HEADROOM_SHARE = 0.8;
@@ -82,13 +82,8 @@ export class PictureTool {
     if (camera !== this.#shown.camera) this.#hint.textContent = "Rendering…";
     this.#controls.hidden = false;
     try {
-      const minimumVersions = readMinimumVersions();
       const query = { position: camera.position, look_at: camera.lookAt, width: 800, height: 600 };
-      const { t, tiles, versions, jpeg } = await fetchJson("picture", { query });
-      recordVersions(tiles, versions);
-      if (listRolledBackTiles(tiles, versions, minimumVersions).length) {
-        throw new Error("the tablet restarted with older data, and has not caught up yet");
-      }
+      const { t, tiles, jpeg } = await fetchVersionedJson("picture", { query });
       Object.assign(this.#image, { src: `data:image/jpeg;base64,${jpeg}`, hidden: false });
       this.#hint.textContent = `At ${formatClock(t)}. Dark blue is not mapped. Tap it to enlarge.`;
       this.#shown = { camera, tiles, sequences: status.tile_sequences };

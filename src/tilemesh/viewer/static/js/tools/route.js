@@ -84,6 +84,7 @@ function* listWarnings(route, target) {
       yield `Hazard ${id} is ${formatLength(distanceM)} from the target.`;
     }
   }
+  if (state.status.may_lack_markers) yield "Hazard markers may be missing.";
   if (route.ledge) yield "Passes within 0.5 m of a drop. Check the edge on site.";
   const dropM = target.position[2] - route.points.at(-1)[2];
   if (target.body.traveler === "person" && dropM >= MIN_REPORTED_END_DROP_M) {

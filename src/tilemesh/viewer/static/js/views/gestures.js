@@ -41,6 +41,8 @@ export function listenForGestures(element, { onTap, onDrag, onZoom }) {
     pointers.delete(event.pointerId);
     if (start && isTap && event.type === "pointerup") onTap(start);
   };
+  // A tap can change the layout, and its click would reach whatever then lies under the finger.
+  element.addEventListener("touchend", (event) => event.cancelable && event.preventDefault());
   element.onwheel = (event) => {
     event.preventDefault();
     onZoom(Math.exp(-event.deltaY * WHEEL_ZOOM_PER_PX), getPoint(event));
