@@ -9,6 +9,7 @@ import pytest
 
 from testbed.browser import TIMEOUT_S, is_serving, wait_until
 from tests.nodes.swarm import Swarm
+from tests.viewer.test_missing_evidence import read_status, send_request
 from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.viewer.annotations import (
     DATABASE_NAME,
@@ -161,3 +162,18 @@ def test_two_markers_with_one_id_are_both_kept(tmp_path):
         store.add_marker(0, 0, (1, 1, 0), "victim", store.directory.name)
     stores[1].merge_records(stores[0].read_records().values(), set())
     assert [(m.id, m.text) for m in stores[1].read_markers()] == [(1, "new"), (2, "old")]
+
+
+@pytest.mark.parametrize("marker_count", [1, 150])
+def test_wiped_tablet_gives_no_route_before_its_markers_are_back(swarm, marker_count):
+    def is_serving_routes():
+        return send_request(swarm, "route?floor=0&x=4&y=4").status_code == 200
+
+    expected = [swarm.add_marker("助" * 500) for _ in range(marker_count)]
+    swarm.wait_for_copies()
+    swarm.exchange_for(30)
+    swarm.replace_tablet_disk()
+    assert read_status(swarm)["may_lack_markers"]
+    swarm.exchange_until(is_serving_routes)
+    assert swarm.store.read_markers() == expected
+    assert not read_status(swarm)["may_lack_markers"]

@@ -31,6 +31,10 @@ class Snapshot:
     written_s: dict[int, float] = field(default_factory=dict)
     """By tile, when its version first arrived. A later view of it only has more detail."""
 
+    @property
+    def is_fetching_markers(self) -> bool:
+        return self.status is not None and self.t < self.status.marker_deadline_s
+
     def get_version(self, tile: int) -> int:
         view = self.views.get(tile)
         return view.version if view else 0

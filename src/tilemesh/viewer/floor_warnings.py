@@ -38,6 +38,8 @@ def list_floor_warnings(tablet_map: TabletMap, snapshot: Snapshot, floor: Floor)
     warnings += _list_swarm_warnings(trust)
     if tablet_map.annotations.read_marker_list().is_damaged:
         warnings.append("The markers' file was damaged, so markers may be missing.")
+    elif snapshot.is_fetching_markers:
+        warnings.append("The tablet has restarted, and markers may still be missing.")
     if floor.index in trust.unheard_floors:
         warnings.append("No drone has been heard from this floor: not reached yet, or cut off.")
     warnings += (

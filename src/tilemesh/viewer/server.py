@@ -52,8 +52,7 @@ class LiveViewer:
         mission_id = marker_backup.mission_id if marker_backup else None
         self._annotations = AnnotationStore(tablet_directory, mission_id)
         self._marker_backup = marker_backup
-        self._unreserved_s = get_time()
-        """The start of this boot, until its marker ids are reserved."""
+        self._reserved_s = 0.0
         self._set_priority_tiles = set_priority_tiles
         self._approve_recoveries = approve_recoveries
         self._get_time = get_time
@@ -108,8 +107,9 @@ class LiveViewer:
             return
         try:
             backup.stored_records = self._annotations.read_records()
-            self._annotations.reserve_numbers(self._unreserved_s)
-            self._unreserved_s = 0.0
+            if (reserved_s := backup.reserved_s) != self._reserved_s:
+                self._annotations.reserve_numbers(reserved_s)
+                self._reserved_s = reserved_s
             records, copied_records = backup.state
             self._annotations.merge_records(records.values(), copied_records)
         except sqlite3.Error as error:

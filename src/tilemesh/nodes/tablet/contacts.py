@@ -56,6 +56,20 @@ class ContactTable:
         """By tile, when it left a scout's backlog. Its shard has not reported since."""
         for report in filter(lambda report: report.is_confirmed, status.positions):
             self._record_floor_contact(plan.get_floor(report.position[2]), report.t)
+        self.unlocated_s = dict(status.unlocated_s)
+
+    def record_gap(self, start_s: float, now: float) -> None:
+        """The disk has no status after `start_s`, so a scout may have fallen silent anywhere."""
+        plan, self._is_restarted = self._plan, True
+        for name in map(plan.get_node_name, range(plan.replica_count + 1, plan.drone_count + 1)):
+            report = self.positions.get(name)
+            if report is None or start_s - report.t <= self._timeout_s < now - start_s:
+                self.unlocated_s.setdefault(name, now)
+
+    def list_unvisited_tiles(self) -> list[int]:
+        """Return the tiles that an unlocated scout may have been the last to observe."""
+        since_s = int(max(self.unlocated_s.values(), default=0))
+        return [int(tile) for tile in np.flatnonzero(self.tile_visits < since_s)]
 
     def set_priority_tiles(self, tiles: Iterable[int]) -> None:
         self._priority_tiles = frozenset(tiles)
@@ -91,6 +105,7 @@ class ContactTable:
                 is_impaired,
                 box,
             )
+            self.unlocated_s.pop(name, None)
             if previous is None:
                 self.joined_s = now
             if node_id != source:

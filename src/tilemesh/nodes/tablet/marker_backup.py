@@ -25,6 +25,9 @@ from tilemesh.protocol.mission import TABLET_ID
 _COPY_COUNT: Final = 3
 _RETRY_INTERVAL_S: Final = 2.0
 _HOLDER_TIMEOUT_S: Final = 4 * SUMMARY_INTERVAL_S
+_STORE_DELAY_S: Final = 1.5
+"""The viewer's thread has stored a received record by then."""
+_UNKNOWN_TIME_RANGE_S: Final = (4000.0, 9000.0)
 
 _Records = dict[bytes, MarkerRecord]
 
@@ -47,18 +50,35 @@ class _Holder:
     sent_records: _Records = field(default_factory=dict)
     after_key: bytes | None = None
     """While its records are being read, the last key so far."""
+    read_deadline_s: float = 0.0
+    """Until when this boot's first read of its records is awaited."""
 
 
 class MarkerBackup:
-    """Another thread may assign `stored_records` and read `state`."""
+    """Another thread may assign `stored_records` and read the other public attributes."""
 
     def __init__(self, context: NodeContext) -> None:
         self.stored_records: Mapping[bytes, MarkerRecord] = {}
         self.state = BackupState({}, frozenset())
         self.mission_id = context.plan.mission_id
+        self.reserved_s = 0.0
+        """An earlier boot may have issued the marker ids of the mission times before this."""
         self._context = context
         self._records: _Records = {}
         self._holders: dict[int, _Holder] = {}
+        self._announced_s = 0.0
+        """After a restart, when every holder in reach will have sent a summary."""
+        self._awaits_relay = False
+
+    def start_resync(self, now: float) -> None:
+        """At a restart, `now` is 0 if the clock is before the launch: the time is unknown."""
+        self.reserved_s = now or self._context.platform.random.uniform(*_UNKNOWN_TIME_RANGE_S)
+        self._announced_s, self._awaits_relay = now + _HOLDER_TIMEOUT_S, True
+
+    def get_resync_deadline(self) -> float:
+        """Return until when a restarted tablet expects records that its disk lacks."""
+        deadlines_s = [holder.read_deadline_s for holder in self._holders.values()]
+        return self._announced_s and max([self._announced_s, *deadlines_s])
 
     def handle_summary(self, now: float, source: int, summary: MarkerSummary) -> None:
         if not TABLET_ID < source <= self._context.plan.replica_count:
@@ -66,6 +86,9 @@ class MarkerBackup:
         holder = self._holders.setdefault(source, _Holder(now))
         page = {record.key: record for record in summary.records}
         self._merge_records(page)
+        is_unread = holder.confirmed_s == -math.inf
+        if is_unread and (page.keys() - holder.records.keys() or not holder.read_deadline_s):
+            holder.read_deadline_s = now + _HOLDER_TIMEOUT_S
         if holder.after_key is not None and summary.after_key == holder.after_key:
             # After the last page, the read starts again unless the digest matches.
             holder.records = holder.records | page if page else {}
@@ -74,12 +97,16 @@ class MarkerBackup:
             if compute_digest(records[key] for key in sorted(records)) == summary.digest:
                 if records != holder.records or records is self._records:
                     holder.progress_s = holder.request_s = now
+                if is_unread:
+                    holder.read_deadline_s = now + _STORE_DELAY_S if holder.records else 0.0
                 holder.records, holder.after_key, holder.confirmed_s = dict(records), None, now
                 return
         if holder.after_key is None:
             holder.records, holder.after_key = {}, b""
 
     def poll(self, now: float) -> None:
+        if self._awaits_relay and self._list_reachable_replicas():
+            self._announced_s, self._awaits_relay = now + 2 * SUMMARY_INTERVAL_S, False
         self._merge_records(self.stored_records)
         if self._records:
             self._choose_holders(now)
@@ -108,16 +135,20 @@ class MarkerBackup:
                 relay.cost,
             )
 
-        relays = [
-            relay
-            for relay in self._context.mesh.list_relays()
-            if TABLET_ID < relay.node_id <= plan.replica_count and relay.cost < math.inf
-        ]
+        relays = self._list_reachable_replicas()
         for _ in range(min(_COPY_COUNT, len(relays))):
             relays.remove(relay := min(relays, key=get_rank))
             holders.setdefault(relay.node_id, _Holder(now))
             hosts.add(plan.get_host(relay.node_id))
             floors.add(plan.get_floor(relay.position[2]))
+
+    def _list_reachable_replicas(self) -> list[Relay]:
+        return [
+            relay
+            for relay in self._context.mesh.list_relays()
+            if TABLET_ID < relay.node_id <= self._context.plan.replica_count
+            and relay.cost < math.inf
+        ]
 
     def _send_request(self, now: float, node_id: int, holder: _Holder) -> None:
         missing = (r for key, r in self._records.items() if r != holder.records.get(key))

@@ -36,8 +36,9 @@ from tilemesh.protocol.mission import TABLET_ID, MissionPlan
 from tilemesh.protocol.pose_error import PoseError
 from tilemesh.replication.raft.messages import GroupMessage
 from tilemesh.replication.sharding.placement import plan_shards
+from tilemesh.replication.storage.failures import read_schema
 from tilemesh.replication.wire import CopyReport, RestoreReply
-from tilemesh.replication.witness import WitnessService
+from tilemesh.replication.witness import VOTES, WitnessService
 
 _TICK_S: Final = 0.25
 _MAX_CLOCK_SKEW_S: Final = 2.0
@@ -74,6 +75,7 @@ class Tablet(MeshNode):
         super().__init__(TABLET_ID, plan, platform, now)
         context = self._context
         self._store = MapWriter(platform.disk, create_map_layout(plan))
+        has_launch_disk = VOTES.schema in read_schema(platform.disk.database)
         self._witness = WitnessService(plan, platform, self._mesh, now)
         self._views = ViewCache(context.model, math.inf)
         for row in self._store.newest_views.values():
@@ -82,7 +84,6 @@ class Tablet(MeshNode):
         directory = ShardDirectory(context)
         self._permits = PermitIssuer(plan, self._mesh, now)
         stored_status = self._store.status
-        is_restarted = stored_status is not None or now > _MIN_RESTART_S
         self._subscriptions = {
             shard: ShardSubscription(
                 context,
@@ -91,7 +92,6 @@ class Tablet(MeshNode):
                 shard,
                 now,
                 stored_status.shard_contact_s[shard] if stored_status else None,
-                is_restarted,
             )
             for shard in range(len(context.placement.members))
             if len(context.placement.get_tiles(shard))
@@ -99,7 +99,7 @@ class Tablet(MeshNode):
         self._stalls = StallMonitor(context, directory, self._views)
         self._restorer = ViewRestorer(context, directory, self._views)
         self._restorer.load_observation_times(self._store.newest_views.values(), stored_status)
-        self._contacts = ContactTable(plan, stored_status, is_restarted)
+        self._contacts = ContactTable(plan, stored_status)
         self._priority_tiles = self._requested_priority_tiles = frozenset[int]()
         self._regions = RegionDispatcher(plan, now, self._send_region)
         self.marker_backup = MarkerBackup(context)
@@ -108,9 +108,17 @@ class Tablet(MeshNode):
         self._tick_s = self._status_s = self._view_s = now
         self._recent_geometry_bytes = 0.0
         self._view_bytes = 0
-        if is_restarted:  # The server must not answer from the status of an earlier boot.
-            self._store_status(now)
-            self._store.sync()
+        if stored_status is not None or now > _MIN_RESTART_S or not has_launch_disk:
+            self._start_resync(now)
+
+    def _start_resync(self, now: float) -> None:
+        """Fetch what an earlier boot may have served, and replace that boot's status."""
+        for subscription in self._subscriptions.values():
+            subscription.start_resync(now)
+        self.marker_backup.start_resync(now)
+        self._contacts.record_gap(self._store.status.t if self._store.status else 0.0, now)
+        self._store_status(now)
+        self._store.sync()
 
     def set_priority_tiles(self, tiles: Sequence[int]) -> None:
         """Request `tiles` first and at full quality, and a new survey. Callable from any thread."""
@@ -157,6 +165,8 @@ class Tablet(MeshNode):
         self._mesh.poll(now)
         if now < self._tick_s:
             return
+        if self._tick_s < _MIN_RESTART_S < now - self._tick_s:  # It has learned the mission time.
+            self._start_resync(now)
         self._tick_s = now + _TICK_S
         self._permits.poll(now)
         self.marker_backup.poll(now)
@@ -258,10 +268,12 @@ class Tablet(MeshNode):
             for n, s in subscriptions.items()
         )
         outdated_tiles = {tile for s in subscriptions.values() for tile in s.outdated_tiles}
+        outdated_tiles.update(contacts.list_unvisited_tiles())
         tile_shards = self._context.placement.tile_shards
         outdated_tiles |= contacts.list_backlog_tiles(
             lambda tile: subscriptions[tile_shards[tile]].contact_s or 0.0
         )
+        marker_deadline_s = self.marker_backup.get_resync_deadline()
         self._store.append_status(
             SwarmStatus(
                 now,
@@ -279,8 +291,10 @@ class Tablet(MeshNode):
                 contacts.floor_silence_s,
                 contacts.priority_visit_s,
                 contacts.tile_visits.tobytes(),
-                max(s.get_resync_deadline() for s in subscriptions.values()),
+                max(marker_deadline_s, *(s.get_resync_deadline() for s in subscriptions.values())),
                 bytes(self._poses.radius_codes) if any(self._poses.radius_codes) else b"",
                 self._poses.has_drifted_tiles,
+                unlocated_s=contacts.unlocated_s,
+                marker_deadline_s=marker_deadline_s,
             )
         )

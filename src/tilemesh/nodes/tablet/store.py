@@ -134,6 +134,10 @@ class SwarmStatus(msgspec.Struct, frozen=True):
     tile_radius_codes: bytes = b""
     has_drifted_tiles: bool = False
     """From the `PoseError` of the tiles' states: each radius, and whether any has drift."""
+    unlocated_s: dict[str, float] = {}
+    """By name, the end of the gap in the statuses since which a scout has not been heard."""
+    marker_deadline_s: float = 0.0
+    """Until then, the restarted tablet is fetching markers that its disk may lack."""
 
 
 class TabletStore:

@@ -57,7 +57,6 @@ class ShardSubscription:
         shard: int,
         now: float,
         contact_s: float | None,
-        is_restarted: bool,
     ) -> None:
         """`contact_s` is from an earlier boot. Without it, the shard may still be dormant."""
         self._context = context
@@ -81,8 +80,6 @@ class ShardSubscription:
         self.awake_s = now + (launch_s + _FLIGHT_MARGIN * flight_s) * (contact_s is None)
         """From when the shard should have a leader."""
         self._poll_s = self.awake_s + _SILENCE_S * (contact_s is None)
-        if is_restarted:
-            self._poll_s = now
         self._first_poll_s = -math.inf
         self._is_feed_idle = False
         """The leader has pending tiles, and has sent none since its previous status."""
@@ -95,10 +92,14 @@ class ShardSubscription:
         self.pending_count: int | None = None
         self.outdated_tiles: set[int] = set() if contact_s is None else set(self._tiles)
         """Those that may have newer geometry. The status of an earlier boot clears none."""
-        self._unverified_tiles = set(self._tiles if is_restarted else ())
+        self._unverified_tiles = set[int]()
         """Those of which an earlier boot may have served a higher version, from a newer disk."""
-        self._resync_deadline_s = now + _RESYNC_TIMEOUT_S
+        self._resync_deadline_s = 0.0
         self._stored_sequences = deque[int](maxlen=_MAX_STORED_SEQUENCE_COUNT)
+
+    def start_resync(self, now: float) -> None:
+        self._unverified_tiles, self._poll_s = set(self._tiles), now
+        self._resync_deadline_s = now + _RESYNC_TIMEOUT_S
 
     def get_resync_deadline(self) -> float:
         """Return until when readers should wait for the shard's versions, or 0."""

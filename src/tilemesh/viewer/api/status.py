@@ -130,7 +130,7 @@ class Status(ApiModel):
     uncopied_marker_ids: list[int]
     """The markers whose current revision no replica in contact has confirmed."""
     may_lack_markers: bool
-    """The markers' file was damaged."""
+    """The markers' file was damaged, or a restarted tablet is still fetching their copies."""
     priority_region: PriorityRegion | None
     priority_visit_s: float | None
     """When a flying scout was last heard at a priority region; compare it with the region's `t`."""
@@ -238,7 +238,7 @@ def get_status(
         stalled_regions=list_stalled_regions(tablet_map, snapshot),
         markers=marker_list.markers,
         uncopied_marker_ids=marker_list.uncopied_ids,
-        may_lack_markers=marker_list.is_damaged,
+        may_lack_markers=marker_list.is_damaged or snapshot.is_fetching_markers,
         priority_region=tablet_map.annotations.read_priority_region(),
         priority_visit_s=snapshot.status.priority_visit_s if snapshot.status else None,
     )

@@ -1,0 +1,16 @@
+# A replaced tablet with a slow clock and a late link used marker ids again
+
+**Found by** an independent test that checked a record of clients' requests.
+
+**How it showed.** The spare's clock was 600 s slow, and its link came up 4 s after its start. A new victim got id 1 and revision 1,
+and a conditional `DELETE` of the earlier note removed it. `status` answered 200 with fallen versions.
+
+**Cause.** The tablet inferred a restart from the mission time at its boot, which was still 0.
+
+**Fix.** It also counts as restarted if its disk lacks the records that `plan` writes, or if its time skips from the launch. It then
+fetches its versions and reserves its ids anew. While the time is unknown, the ids start at a random number from 400,000 to 900,000.
+
+**Cost.** Such a tablet's markers have six digits. A spare that starts from an unused copy of the launch disk, against the manual,
+is a first boot until it hears another host.
+
+**Test.** `tests/viewer/test_replaced_tablet.py`. Its three cases of a restart failed before.
