@@ -1,14 +1,24 @@
 """What a scout saw through is retracted, however many frames pass until it reads the tile."""
 
+from dataclasses import replace
+
 import msgspec
 import numpy as np
 import pytest
 
 from tests.model.scenes import GRID, create_floor, measure_triangles, render_frames
 from tests.model.test_observation_times import BLANK, DECK, fit_delta, observe, write_store
-from tests.model.test_unlearning import MODEL, create_sides, each_sensor, get_cells, measure_area
+from tests.model.test_unlearning import (
+    MODEL,
+    create_box,
+    create_sides,
+    each_sensor,
+    get_cells,
+    measure_area,
+)
 from tilemesh.model.codec.sections import Section, join_sections, split_sections
 from tilemesh.model.errors import MalformedDataError
+from tilemesh.model.field.layout import CELL_COUNT, CELL_POSITIONS, FIRST_LEVEL_KEY, PATCH_COUNT
 from tilemesh.model.sampling.recent_frames import MAX_FRAME_COUNT
 from tilemesh.model.sampling.sample_store import SampleStore
 from tilemesh.protocol.geometry import CELL_FREE
@@ -113,9 +123,6 @@ def test_late_evidence_leaves_a_small_hole_in_an_unmapped_deck_open(sensor, came
     assert newer_m2 > 0.35 * size_m**2
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="noise cancels the crossings of a small hole"
-)
 def test_new_hole_of_half_a_metre_is_opened_after_its_frames_expire():
     for seed in range(12):
         z, x, y = np.random.default_rng(seed).uniform((0.6, 1, 1), (1.6, 1.5, 1.5))
@@ -125,9 +132,6 @@ def test_new_hole_of_half_a_metre_is_opened_after_its_frames_expire():
         assert len(store.take_samples(0).retracted_patches) >= 2
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="an EVIDENCE base has no distances to vote on"
-)
 def test_fallen_deck_is_retracted_on_a_blank_base():
     state, store = write_store(observe(DECK, 10), BLANK), observe([create_floor(-9)], 100)
     base = MODEL.build_view(state, Quality.EVIDENCE)
@@ -135,7 +139,6 @@ def test_fallen_deck_is_retracted_on_a_blank_base():
     assert len(store.take_samples(0).retracted_patches) > 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="neither delta's base has the hole")
 def test_concurrent_deltas_leave_a_small_hole_open():
     state = BLANK
     for scene, time_s in (create_holed_deck(1.15, 1.3, 1.3, 0.9), 100), (DECK, 80):
@@ -171,7 +174,6 @@ def test_damaged_retraction_times_are_refused(values):
         MODEL.merge_delta(state, base, join_sections(sections))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a patch seen edge-on gets no vote")
 def test_three_flat_frames_retract_a_fallen_deck():
     state, store = write_store(observe(DECK, 10), BLANK), SampleStore(GRID)
     for seed in range(3):
@@ -180,3 +182,81 @@ def test_three_flat_frames_retract_a_fallen_deck():
         )
         store.add_frame(max(frames, key=lambda frame: frame.rotation[0, 2]), time_s=100)
     assert measure_area(write_store(store, state), (0.5, 1, 1), (3.5, 3, 1.3)) == 0
+
+
+@each_sensor
+@pytest.mark.parametrize("order", [1, -1])
+@pytest.mark.parametrize("seed", range(4))
+def test_newer_of_two_concurrent_deltas_decides_on_a_small_hole(sensor, order, seed):
+    z, x, y, size_m = np.random.default_rng(seed).uniform((0.6, 1, 1, 0.5), (1.6, 1.5, 1.5, 1.2))
+    deck, box = [create_floor(z)], ((x, y, z - 0.1), (x + size_m, y + size_m, z + 0.1))
+    scenes = {100: create_holed_deck(z, x, y, size_m), 80: deck, 130: deck}
+    hole, older, newer = (
+        fit_delta(observe_from_circle(scene, t, z + 1.3, **sensor), BLANK)
+        for t, scene in scenes.items()
+    )
+    hole_state = MODEL.merge_delta(BLANK, *hole)
+    for other in (older, newer):
+        first, second = (hole, other)[::order]
+        state = MODEL.merge_delta(MODEL.merge_delta(BLANK, *first), *second)
+        share = (measure_area(state, *box) - measure_area(hole_state, *box)) / size_m**2
+        assert share < 0.2 if other is older else share > 0.35
+        assert measure_deck_area(state, z) > measure_deck_area(hole_state, z) - 0.1
+
+
+@each_sensor
+@pytest.mark.parametrize("slope", [0, 0.15, 0.6])
+@pytest.mark.parametrize("camera_z", [-0.8, 0.75, 1.7, 2.8])
+def test_blank_base_keeps_a_standing_sheet(sensor, slope, camera_z):
+    scene = [create_floor(0.4, slope=slope)]
+    state = write_store(observe(scene, 10, [(1, 2, 3), (3, 2, 4)], **sensor), BLANK)
+    store = SampleStore(GRID)
+    store.record_view(0, MODEL.build_view(state, Quality.EVIDENCE))
+    observe_from_circle(scene, 100, camera_z, store, **sensor)
+    assert len(store.take_samples(0).retracted_patches) == 0
+
+
+@each_sensor
+@pytest.mark.parametrize("seed", range(4))
+def test_flat_frames_keep_the_slab_beyond_a_fallen_one(sensor, seed):
+    edge_x, height_m = np.random.default_rng(seed).uniform((1.5, 0.3), (2.5, 0.6))
+    state, store = write_store(observe(DECK, 10), BLANK), SampleStore(GRID)
+    box = (edge_x + 0.3, 0, 1), (4, 4, 1.3)
+    scene, position = create_box((edge_x, 9), (-4, 8), (0.85, 1.15)), (-1, 2, 1.15 + height_m)
+    for index in range(3):
+        frames = render_frames(scene, [position], index, frame_count=32, pitches=(0,), **sensor)
+        store.add_frame(max(frames, key=lambda frame: frame.rotation[0, 2]), time_s=100)
+    merged = write_store(store, state)
+    assert measure_area(merged, *box) > 0.95 * measure_area(state, *box)
+    assert measure_area(merged, (0.5, 1, 1), (edge_x - 0.6, 3, 1.3)) == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only one patch has enough evidence")
+def test_new_hole_around_a_single_patch_is_opened_after_its_frames_expire():
+    z, x, y = np.random.default_rng(114).uniform((0.6, 1, 1), (1.6, 1.9, 1.9))
+    state = write_store(observe_from_circle([create_floor(z)], 80, z + 1.3), BLANK)
+    store = observe_from_circle(create_holed_deck(z, x, y, 0.5), 100, z + 1.3)
+    store.record_view(0, MODEL.build_view(state, Quality.GEOMETRY))
+    assert len(store.take_samples(0).retracted_patches) > 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="every patch is seen edge-on")
+def test_frames_from_just_above_a_fallen_deck_retract_it():
+    state, store = write_store(observe(DECK, 10), BLANK), SampleStore(GRID)
+    for frame in render_frames([create_floor(-9)], [(-2, 2, 1.3)], frame_count=32, pitches=(0,)):
+        store.add_frame(frame, time_s=100)
+    assert measure_area(write_store(store, state), (0.5, 1, 1), (3, 3, 1.3)) == 0
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_unseen_floor_beside_a_small_hole_is_not_retracted(seed):
+    """The scout that sees the hole has no samples of the floor in the next cell."""
+    store = observe_from_circle(create_holed_deck(1.15, 1.3, 1.3, 0.7), 100 + seed, 2.45)
+    samples, base = store.take_samples(0), MODEL.build_view(BLANK, Quality.GEOMETRY)
+    cells = samples.patches["key"] // PATCH_COUNT % CELL_COUNT
+    is_unseen = (CELL_POSITIONS[cells, :2] == (4, 3)).all(axis=1)
+    is_unseen &= samples.patches["key"] >= FIRST_LEVEL_KEY
+    payload = MODEL.fit_delta(replace(samples, patches=samples.patches[~is_unseen]), base).payload
+    state = MODEL.merge_delta(write_store(observe(DECK, 80), BLANK), base, payload)
+    assert measure_area(state, (1.5, 1.5, 1), (1.8, 1.8, 1.3)) == 0
+    assert measure_area(state, (2.1, 1.5, 1), (2.5, 2, 1.3)) > 0.17

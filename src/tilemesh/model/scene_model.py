@@ -18,7 +18,14 @@ from tilemesh.model.codec.sections import (
     split_sections,
 )
 from tilemesh.model.codec.tile_codec import NO_REFERENCE, Codec, Content
-from tilemesh.model.field import observation_times, retraction, small_holes, training, views
+from tilemesh.model.field import (
+    observation_times,
+    open_holes,
+    retraction,
+    small_holes,
+    training,
+    views,
+)
 from tilemesh.model.field.cell_sets import (
     CellSet,
     convert_to_mask,
@@ -27,6 +34,7 @@ from tilemesh.model.field.cell_sets import (
 from tilemesh.model.field.layout import PATCH_COUNT, SITE_COUNT
 from tilemesh.model.field.merge import merge_codes
 from tilemesh.model.field.observation_times import DeltaTimes
+from tilemesh.model.field.open_holes import LEVEL_KEYS
 from tilemesh.model.field.site_codes import BLANK_CODES, DELTA_KIND, SiteCodes
 from tilemesh.model.field.tile_state import FORMAT_VERSION, TIMED_VERSION, TileState, compute_digest
 from tilemesh.model.field.view_difference import compute_view_difference, deduplicate_weights
@@ -73,6 +81,7 @@ class DecodedDelta(NamedTuple):
     times: DeltaTimes | None
     thin_cells: CellSet
     pose_error: PoseError = NO_POSE_ERROR
+    hole_keys: Integers = retraction.NO_KEYS
 
 
 class SceneModel:
@@ -142,6 +151,10 @@ class SceneModel:
         sections[Section.TIMES] = time_codec.encode_times(times, Section.RETRACTION in sections)
         if sections[Section.TIMES]:
             sections[Section.CLOSED_HOLES] = encode_cell_set(self._find_closed_holes(codes, base))
+            hole_keys = open_holes.select_hole_keys(
+                samples.open_patches["key"], remaining_base.codes, codes, self._charge_operations
+            )
+            sections[Section.OPEN_HOLES] = retraction_codec.encode_retraction(hole_keys, LEVEL_KEYS)
             sections[Section.RETRACTION_TIMES] = time_codec.encode_patch_ticks(
                 keys, samples.retracted_patches, samples.retraction_ticks
             )
@@ -178,7 +191,11 @@ class SceneModel:
                 times = times._replace(patch_ticks=time_codec.decode_patch_ticks(data, keys))
         thin_cells = decode_cell_set(sections.get(Section.THIN_CELLS, b""))
         pose_error = PoseError.from_bytes(sections.get(Section.POSE_ERROR, b""))
-        return DecodedDelta(keys, base, codes, appearance, times, thin_cells, pose_error)
+        hole_keys = retraction.NO_KEYS
+        if data := sections.get(Section.OPEN_HOLES):
+            self._charge_operations(_RETRACTION_CODING_OPERATIONS)
+            hole_keys = retraction_codec.decode_retraction(data, LEVEL_KEYS)
+        return DecodedDelta(keys, base, codes, appearance, times, thin_cells, pose_error, hole_keys)
 
     def merge_delta(
         self, state: TileState, base: TileView, payload: bytes, *, is_in_view: bool = False
@@ -216,7 +233,7 @@ class SceneModel:
     def _merge_decoded(
         self, state: TileState, base: TileView, delta: DecodedDelta, is_in_view: bool = False
     ) -> TileState:
-        keys, remaining_base, codes, appearance, times, thin_cells, pose_error = delta
+        keys, remaining_base, codes, appearance, times, thin_cells, pose_error, _ = delta
         state = replace(state, pose_error=state.pose_error.merge_error(pose_error))
         # The votes of a scout that did not know a cell to be thin are too weak for a retraction.
         if unknown_cells := state.thin_cells & ~base.thin_cells:
@@ -241,6 +258,8 @@ class SceneModel:
                 state, remaining_base, codes, self._rule, can_grow=self._is_latest_release
             )
             state = deduplicate_weights(state, merged) if is_in_view else merged
+        if len(delta.hole_keys) and delta.times is not None:
+            state, has_removals = self._open_holes(state, delta, delta.times), True
         if appearance or (table and has_removals):
             geometry = self._build_geometry(state, Quality.EVIDENCE)
             table = self.appearance.merge_delta(table, geometry, appearance)
@@ -296,6 +315,17 @@ class SceneModel:
         return create_cell_set(
             small_holes.find_closed_holes(codes.to_dense(), base.codes.to_dense(), base.codes.cells)
         )
+
+    def _open_holes(self, state: TileState, delta: DecodedDelta, times: DeltaTimes) -> TileState:
+        """Retract the floor in the holes of the merged `delta`, as of its newest evidence."""
+        tick = max(times.site_ticks.max(initial=0), times.free_ticks.max(initial=0))
+        keys = open_holes.list_cover_keys(delta.hole_keys, delta.remaining_base.codes, delta.codes)
+        view = TileView(Quality.GEOMETRY, self._build_geometry(state, Quality.GEOMETRY))
+        hole_times = DeltaTimes(times.site_ticks[:0], times.free_ticks[:0], int(tick))
+        self._charge_operations(observation_times.ORDERING_OPERATIONS + _GAP_REMOVAL_OPERATIONS)
+        state, keys, _ = observation_times.order_delta(state, view, keys, BLANK_CODES, hole_times)
+        keys = retraction.select_held_keys(view, keys)
+        return retraction.retract_from_state(state, view, keys) if len(keys) else state
 
     def _fit_thin_cells(self, samples: TileSamples, codes: SiteCodes, base: TileView) -> CellSet:
         """Return the new thin cells that hold a patch of the delta's `codes` or of `base`."""

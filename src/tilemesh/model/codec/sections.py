@@ -37,6 +37,7 @@ class Section(IntEnum):
     RETRACTION_TIMES = 5
     CLOSED_HOLES = 6
     POSE_ERROR = 7
+    OPEN_HOLES = 8
 
 
 def join_sections(sections: Mapping[Section, bytes]) -> bytes:

@@ -62,6 +62,11 @@ class CrossingLog:
         """
         if tile not in self:
             return
+        if len(dropped := buffered.compress(buffered["drop_score"] >= RETRACTION_SCORE)):
+            ticks, columns = self._load_entry(tile)
+            plane_crossings.extend_crossings(columns, ticks, dropped)
+            self._charge_operations(_COLUMN_OPERATIONS * len(dropped))
+            self._store_entry(tile, ticks, columns)
         candidates = np.flatnonzero(~np.isin(patches["key"], previous["key"]))
         confirmed = append_patches(
             *(_select_confirmed_patches(item) for item in (patches, buffered))

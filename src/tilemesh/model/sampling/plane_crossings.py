@@ -155,7 +155,7 @@ def find_crossed_planes(columns: Records) -> NDArray[np.bool_]:
     return is_crossed
 
 
-def _locate_level_patches(patches: Records) -> tuple[Records, Records, Records, Records]:
+def locate_level_patches(patches: Records) -> tuple[Records, Records, Records, Records]:
     """Return the index, the column's x and y, and the nearest plane of each level patch."""
     is_level = (patches["key"] >= FIRST_LEVEL_KEY) & (np.abs(patches["distance"]) <= MAX_DISTANCE)
     indices = np.flatnonzero(is_level)
@@ -168,10 +168,25 @@ def _locate_level_patches(patches: Records) -> tuple[Records, Records, Records, 
 
 def cancel_crossings(columns: Records, patches: Records) -> None:
     """Clear the planes of `columns` near the level ones of the confirmed `patches`."""
-    _, x, y, planes = _locate_level_patches(patches)
+    _, x, y, planes = locate_level_patches(patches)
     kept_bits = ~(0b111 << planes - 1).astype(np.uint32)
     for name in ("once", "twice"):
         np.bitwise_and.at(columns[name], x * COLUMN_SHAPE[1] + y, kept_bits)
+
+
+def extend_crossings(columns: Records, ticks: Ticks, patches: Records) -> None:
+    """Cross the planes near the level ones of `patches` that are crossed twice in a next column.
+
+    `patches` have drops. Noise has put samples of the hole's wall there, which cancelled crossings.
+    """
+    indices, xs, ys, planes = locate_level_patches(patches)
+    repeated = np.pad(columns["twice"].reshape(COLUMN_SHAPE), 1)
+    for x, y, plane, tick in np.column_stack([xs, ys, planes, patches["tick"][indices]]).tolist():
+        bits = int(np.bitwise_or.reduce(repeated[x : x + 3, y : y + 3], None)) & 0b111 << plane - 1
+        for name in ("once", "twice"):
+            columns[name][x * COLUMN_SHAPE[1] + y] |= bits
+        cell_ticks = ticks[x // 2, y // 2]
+        cell_ticks[(cell_ticks == 0) & (bits >> np.arange(_PLANE_COUNT) & 1 == 1)] = tick
 
 
 def find_crossed_patches(columns: Records, ticks: Ticks, patches: Records) -> CrossedPatches:
@@ -181,7 +196,7 @@ def find_crossed_patches(columns: Records, ticks: Ticks, patches: Records) -> Cr
     connected set has fallen only if, in a square of four, the solid behind them is crossed too.
     Of the other sets, the small ones are returned, since they may be small holes.
     """
-    indices, x, y, planes = _locate_level_patches(patches)
+    indices, x, y, planes = locate_level_patches(patches)
     records = columns[x * COLUMN_SHAPE[1] + y]
     is_repeated = records["twice"] >> planes & 1 == 1
     if np.count_nonzero(is_repeated) < _SMALL_HOLE_PATCH_COUNTS[0]:

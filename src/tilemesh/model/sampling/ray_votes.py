@@ -39,7 +39,12 @@ from tilemesh.model.field.layout import (
     get_direction_sign,
 )
 from tilemesh.model.kernel import Bytes, Floats, Records, Shorts, as_int
-from tilemesh.model.sampling.mapped_tile import IS_CHANGED, measure_gap, scatter_patches
+from tilemesh.model.sampling.mapped_tile import (
+    IS_CHANGED,
+    UNKNOWN_DISTANCE,
+    measure_gap,
+    scatter_patches,
+)
 from tilemesh.model.sampling.pixels import (
     DIRECTION_BITS,
     DIRECTION_MASK,
@@ -84,6 +89,8 @@ _MAX_SITE_DISTANCE: Final = 0.6
 _MAX_SLOPE: Final = 1.4
 _MIN_INCIDENCE_SINE: Final = 0.15
 """A thin sheet that is seen at a flatter angle is invisible, although it is there."""
+_MIN_UNLOCATED_SINE: Final = 0.3
+"""The same for a patch without a distance, which may lie on a ramp."""
 
 _Z_AXIS: Final = 2
 _PATCH_OPERATIONS: Final = 45
@@ -228,6 +235,27 @@ def _score_thin_patch(
     return int(_THIN_VOTE_PIXEL_WIDTH * camera[4, 0] / depth), ray_count
 
 
+@compile_kernel
+def _score_unlocated_patch(
+    pixels: Pixels, camera: Floats, direction: int, origin: _Point
+) -> tuple[int, int]:
+    """Return a frame's vote on a patch whose distance is unknown, and the count of rays tested.
+
+    It is missed only if it would be in open air at every distance from its site's `origin`.
+    """
+    squared_range = origin[0] ** 2 + origin[1] ** 2 + origin[2] ** 2
+    is_missed, ray_count = origin[0] ** 2 >= _MIN_UNLOCATED_SINE**2 * squared_range, 0
+    for distance in (-_MAX_SITE_DISTANCE, 0.0, _MAX_SITE_DISTANCE):
+        center = origin[0] + distance, origin[1], origin[2]
+        if _get_nearest_pixel(pixels, _project_point(camera, direction >> 1, center)) == 0:
+            return 0, ray_count
+        votes, _, is_open, count = _score_window(pixels, camera, direction, center, True, False)
+        is_missed, ray_count = is_missed and is_open, ray_count + count
+        if votes < 0:
+            return votes, ray_count
+    return _MAX_FRAME_SCORE * is_missed, ray_count
+
+
 @compile_inline_kernel
 def _has_core_hit(pixels: Pixels, camera: Floats, direction: int, center: _Point) -> bool:
     row, column, _ = projection = _project_point(camera, direction >> 1, center)
@@ -299,6 +327,13 @@ def vote_on_patches(
             origin[u] + CELL_POSITIONS[cell, u] + 0.25 + 0.5 * (patch >> 1),
             origin[v] + CELL_POSITIONS[cell, v] + 0.25 + 0.5 * (patch & 1),
         )
+        if record["distance"] == UNKNOWN_DISTANCE and axis == _Z_AXIS:
+            site_origin = center[0] - distance, center[1], center[2]
+            miss_votes, count = _score_unlocated_patch(pixels, camera, direction, site_origin)
+            record["miss_score"] = miss_score = _add_votes(as_int(record["miss_score"]), miss_votes)
+            max_score = max(max_score, miss_score * (miss_votes > 0))
+            ray_count += count
+            continue
         row, column, depth = projection = _project_point(camera, axis, center)
         pixel = _get_nearest_pixel(pixels, projection)
         if pixel == 0 or abs(record["distance"]) > MAX_DISTANCE:

@@ -21,6 +21,8 @@ from tilemesh.protocol.geometry import TileGrid, Vector
 MAX_FRAME_COUNT: Final = 32
 
 _OBJECT_BYTES: Final = 900
+_MAX_REPLAY_COUNT: Final = MAX_FRAME_COUNT
+"""The frames of all passes over one view."""
 _MIN_TRANSLATION_CELLS: Final = 0.4
 _MIN_ROTATION: Final = 0.1
 """A camera has moved once its position, or an element of its rotation, has changed this much."""
@@ -91,15 +93,17 @@ class RecentFrames:
 
         Return the tick of the latest frame that contradicts one, or 0.
         """
-        tick = 0
-        previous = mapped_tile.append_patches(mapped_tile.NO_PATCHES, previous)
-        patches["miss_score"] = patches["drop_score"] = 0
-        for frame in self._frames:
-            if (
-                tile in frame.tiles
-                and self._add_votes(frame, tile, patches, cell_flags, thin_mask) >= RETRACTION_SCORE
-            ):
-                tick = frame.tick
+        tick, previous = 0, mapped_tile.append_patches(mapped_tile.NO_PATCHES, previous)
+        frames = [frame for frame in self._frames if tile in frame.tiles]
+        # A flat frame votes only in changed cells, so it votes again once later ones flag more.
+        for _ in range(_MAX_REPLAY_COUNT // max(1, len(frames))):
+            patches["miss_score"] = patches["drop_score"] = 0
+            previous_flags = cell_flags.tobytes()
+            for frame in frames:
+                if self._add_votes(frame, tile, patches, cell_flags, thin_mask) >= RETRACTION_SCORE:
+                    tick = max(tick, frame.tick)
+            if cell_flags.tobytes() == previous_flags:
+                break
         mapped_tile.inherit_scores(patches, previous)
         self._charge_operations(2 * SITE_COUNT + 16 * (len(patches) + len(previous)))
         return tick

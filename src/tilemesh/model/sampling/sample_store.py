@@ -40,6 +40,7 @@ from tilemesh.model.kernel import (
 from tilemesh.model.sampling import (
     coverage,
     frame_sampling,
+    gap_patches,
     mapped_tile,
     thin_returns,
     tile_borders,
@@ -283,7 +284,7 @@ class SampleStore:
             kept = buffer.select_patches(classes != coverage.MAPPED)
             dropped_count = buffer.sample_count - kept.sample_count
             self._replace_patches(buffer, kept.patches, -dropped_count)
-        if not is_contradicted.any():
+        if not (is_contradicted.any() or (buffer.patches["drop_score"] >= RETRACTION_SCORE).any()):
             self._crossings.take_entry(tile)
             if buffer.is_empty:
                 self._close_buffer(tile)
@@ -304,11 +305,12 @@ class SampleStore:
             samples.retraction_ticks = ticks
         samples.retraction_tick = int(ticks.max(initial=entry.retraction_tick))
         samples.free_cells[cells] = is_free * ticks
-        samples.crossings = self._crossings.take_entry(tile)
         entry.thin_cells |= samples.thin_cells
         added_patches = samples.patches[classes <= coverage.SUPPORTED]
         patches = mapped_tile.append_patches(entry.patches[~is_contradicted], added_patches)
         self._cache.replace_patches(entry, patches)
+        samples.open_patches = self._find_open_patches(tile, patches, samples.patches)
+        samples.crossings = self._crossings.take_entry(tile)
         return samples
 
     def restore_samples(self, tile: int, samples: TileSamples) -> None:
@@ -357,6 +359,20 @@ class SampleStore:
         if tile in self._cache:
             self._cache.open_tile(tile).cell_flags[samples.free_cells != 0] = 0
         return samples.sample_count
+
+    def _find_open_patches(self, tile: int, surface: Records, buffered: Records) -> Records:
+        """Vote on floor in the gaps of `surface` near the `buffered` drops, as on a view."""
+        drops = buffered.compress(buffered["drop_score"] >= RETRACTION_SCORE)
+        if len(drops) == 0:
+            return mapped_tile.NO_PATCHES
+        patches, previous = gap_patches.fill_gaps(surface, drops), mapped_tile.NO_PATCHES
+        self._charge_operations(gap_patches.FILL_OPERATIONS)
+        self._recent_frames.replay_votes(
+            tile, patches, previous, _NO_FLAGS.copy(), convert_to_mask(0)
+        )
+        self._crossings.contradict_patches(tile, patches, previous, buffered)
+        is_contradicted = self._build_coverage(MappedTile(patches))[1]
+        return patches.compress(is_contradicted & ~np.isin(patches["key"], surface["key"]))
 
     def _log_crossings(
         self, pixels: Pixels, camera: Floats, tiles: Sequence[int], tick: int

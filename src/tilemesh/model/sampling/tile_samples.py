@@ -53,6 +53,8 @@ class TileSamples:
     """For each of `retracted_patches`, if the evidence against some precedes `retraction_tick`."""
     crossings: bytes = b""
     """The tile's entry of the `CrossingLog`, which is needed again for another base."""
+    open_patches: Records = field(default_factory=lambda: NO_PATCHES)
+    """Unmapped floor beside a drop, which the scout would retract if it were mapped."""
 
     @property
     def nbytes(self) -> int:
