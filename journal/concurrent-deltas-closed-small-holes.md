@@ -11,9 +11,13 @@ Each figure is of seeded decks that no tuning used, half of them with a noisy se
 | A late read retracted nothing of a new hole of 0.5 m | 3 of 60 | 1 of 60 |
 
 **Concurrent deltas.** The scout that saw the hole had no floor in its base to retract, and the other had no hole in its base to
-respect. A delta now names the cells of the enclosed gaps beside which rays ended below the floor. The replica treats them as a
-retraction: it removes older floor there, and refuses older floor that comes later. Searching for gaps at the replica was not built.
-It would cost every merge a view, and without the rays it would take the shadow of a kerb for a hole.
+respect. Where rays have ended below a floor, the scout now fills the gaps nearby with imaginary patches, and lets its frames and
+crossings vote on them. The delta names those that would be retracted. The replica removes older floor there, and refuses older floor
+that comes later.
+
+The first version named every enclosed gap near such a ray, without votes. It passed all tests, and the missions' scores hid its cost:
+replaying two runs of `field-demo` with and without it showed that it had removed 66 and 83 patches from the middle of true floors.
+With votes, two runs lose 4 and 3.
 
 **Flat frames.** A patch that is seen edge-on gets a vote only in cells that are known to have changed, and each frame extended those
 by about a metre. At a read, the held frames now vote again while the changed cells grow, up to 32 frames in all. A lower limit on the
@@ -27,7 +31,7 @@ The rays must now be twice as steep as for other patches. Walls are still not re
 their votes, so one with enough drops now extends the crossings of the next column. The mean count of retracted patches rose from 2.9
 to 3.3. A hole with evidence against one patch only stays closed; a single crossed patch is too often an overhanging edge.
 
-**Cost.** A delta beside a small hole has 3 more bytes, plus 2 a cell, and its merge builds one view.
+**Cost.** In `field-demo`, 4 to 6% of the deltas name a hole, and the merge of each builds one view.
 [Missions](signs-never-reached-the-tablet.md#result-and-cost) were flown with these changes.
 
 **Tests.** `tests/model/test_late_reads.py`, with two expected failures for what remains.

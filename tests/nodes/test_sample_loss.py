@@ -66,3 +66,26 @@ def test_scout_that_is_lost_at_its_last_frame_drains(start_swarm):
     assert localizer.may_be_false_alarm
     assert any(pending.is_suspended for pending in scout._evidence.pending.values())
     assert scout.get_status()["samples"]["buffered"] > 0
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+def test_samples_that_add_nothing_displace_no_frames_and_are_not_shed(start_swarm, seed):
+    site = "building.width_m=32", "building.depth_m=32", "swarm.drones=5", "duration_s=150"
+    swarm = start_swarm(*FULL_SENSOR, *site, f"seed={seed}")
+    scout = swarm.get_node(swarm.scout_ids[0])
+    pending = scout._evidence.pending
+
+    def list_redundant_tiles():
+        return {
+            t for t, p in pending.items() if not p.novelty_m2 and p.last_seen_s < swarm.now - 20
+        }
+
+    swarm.wait_until(list_redundant_tiles)
+    tiles, frames = list_redundant_tiles(), scout._evidence._store._recent_frames
+    novel_tiles, frame_bytes = {t for t, p in pending.items() if p.novelty_m2}, frames.nbytes
+    scout.get_memory_bytes = lambda: 10**7 * len(tiles & pending.keys())
+    scout._enforce_memory_limit(swarm.now)
+    counts = scout.get_status()["samples"]
+    assert (counts["shed"], frames.nbytes) == (0, frame_bytes)
+    assert counts.pop("observed") == sum(counts.values())
+    assert novel_tiles <= pending.keys()

@@ -30,6 +30,8 @@ _MIN_BACKLOG_NOVELTY_M2: Final = 0.01
 """Any new patch. No more will be seen, since the scout left the tile long ago."""
 _PENDING_TILE_BYTES: Final = 460
 _GROWTH_M2: Final = 0.25
+_REDUNDANT_LIFETIME_S: Final = 15.0
+"""Further frames may yet turn such samples into new surface."""
 _MAX_DETECTION_DELAY_S: Final = 20.0
 """From the start of a wrong motion until the scout is lost."""
 
@@ -177,6 +179,16 @@ class Evidence:
 
     def evict_cache_entry(self) -> bool:
         return self._store.evict_cache_entry()
+
+    def drop_redundant_tile(self, now: float) -> bool:
+        """Drop a buffer that adds nothing to the map and is out of sight; return False if none."""
+        for tile, pending in self.pending.items():
+            is_stale = now - pending.last_seen_s > _REDUNDANT_LIFETIME_S
+            if is_stale and not (pending.novelty_m2 or pending.needs_read or self._keeps_redundant):
+                del self.pending[tile]
+                self._sample_counts["redundant"] += self._store.shed_samples(tile)
+                return True
+        return False
 
     def shed_least_novel_tile(self) -> bool:
         """Free memory at the least loss of new surface; return False if nothing is buffered."""

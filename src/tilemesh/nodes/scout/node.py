@@ -90,7 +90,11 @@ class Scout(MeshNode):
             limit_bytes -= _RETURN_RESERVE_BYTES
         evidence, appearance = self._evidence, self._appearance.store
         while self.get_memory_bytes() > limit_bytes:
-            if evidence.pack_buffer(_OPEN_BUFFER_COUNT) or appearance.release_bulk():
+            if (
+                evidence.pack_buffer(_OPEN_BUFFER_COUNT)
+                or evidence.drop_redundant_tile(now)
+                or appearance.release_bulk()
+            ):
                 continue
             has_evicted = evidence.evict_cache_entry()
             if not has_evicted or 2 * evidence.count_unsaved_bytes() > evidence.nbytes:

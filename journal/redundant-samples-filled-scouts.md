@@ -1,0 +1,15 @@
+# Scouts in range shed samples, and evicted their frames for samples that added nothing
+
+**Found by** a measurement of `pollard`, in which one seed shed 0.2 million samples for an unknown reason.
+
+**How it showed.** In a trace of `field`, seed 1206, scouts with a working radio had shed 8,565 samples by 285 s. The median scout
+had evicted over half of its 32 frames, which are its best evidence of a new hole.
+
+**Cause.** All 381 shed buffers had no new area. After a read, samples that nearby surface explains stay buffered, in case more frames
+turn them into surface. Once the scout had left, nothing removed them but shedding, which comes after frames and markings have gone.
+
+**Fix.** When memory is short, such a buffer goes first, once its tile has been out of sight for 15 s. Its samples count as redundant,
+as they would if they had been fitted. Buffers with less new area than a write needs are kept: dropping them would shed good samples
+while caches remain.
+
+**Test.** `test_samples_that_add_nothing_displace_no_frames_and_are_not_shed` in `tests/nodes/test_sample_loss.py`.

@@ -1,0 +1,33 @@
+# Signs, people and colour were missing even from a drained run
+
+**Found by** measurements of large missions: `field` had 67% of its targets legible at 620 s, and another mission drained with 74%.
+
+## Causes
+
+We traced every target through the scouts of `field`, seed 1206, for 223 s. Exploring scouts hold the geometry of the floors that they
+pass, and by 180 s half of them had no memory left for any appearance.
+
+1. Voxels were dropped untrained, with 45% of the samples of targets. Trained markings were dropped 340 times, and acknowledged 78 times.
+2. A tile's markings needed the evidence of one well-seen block to be written. A sign on a tile's border, or seen from afar, had less.
+   The scout still counted as drained.
+3. A delta had to save 800 bits, which one block at a coarse step does not.
+4. Blocks whose surface the base lacked were discarded. After one write, a less well seen marking in that tile was never due.
+5. Plain colour travelled only in idle air time, which a busy relay never has.
+
+## Fix
+
+Short of memory, a scout projects a tile's voxels and keeps the blocks of high contrast, and strips trained tiles to their unsent
+markings. Up to 60 kB of those outlast its caches. Every newly trained marking is worth a read, and a write unless the map has seen it
+well. One without surface waits for the tile's next version. Once the map has stopped growing, plain colour travels like other views.
+
+| Option | Verdict |
+|---|---|
+| Evict all caches before any appearance, which was the first guess | Not built. The caches include the frames that find holes, and they were being evicted already |
+| Train voxels at once instead of dropping them | Not built: a tile takes about 0.2 s, inside the handling of a frame |
+| Write the geometry of passed floors sooner | Not built: it would load the radios while they carry new surface |
+
+## Result and cost
+
+Twelve drones with 1.6 MB on two floors of 48 m drained with 4 of 12 targets legible before, and with 10 after.
+
+**Tests.** `tests/nodes/test_markings.py` and `tests/model/appearance/test_markings.py`.
