@@ -19,9 +19,6 @@ def test_slide_along_a_corridor_stops_the_scout_or_is_within_its_radius(tmp_path
     assert (frames.is_lost | (frames.error_m < 2 * frames.uncertainty_m))[frames.t > 30].all()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="With a coarse sensor, a 1% slope passes for drift"
-)
 def test_exact_poses_stay_exact_on_a_slope_with_a_coarse_sensor(tmp_path):
     sensor = "sensor.width=32", "sensor.height=24", "sensor.depth_noise=0.02"
     frames = fly_scouts(create_world(tmp_path, "slope_1_percent", *sensor, seed=33))

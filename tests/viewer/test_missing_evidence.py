@@ -210,9 +210,6 @@ def test_unseen_collapse_leaves_no_tile_current(start_swarm):
     assert len(list_trusted_tiles(swarm)) < swarm.plan.grid.tile_count
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="no radius shows until a scout has proven drift"
-)
 def test_radius_shows_before_drift_is_proven(start_swarm):
     swarm = start_swarm("sensor.pose_drift_m=0.02")
     poses = swarm.get_node(TABLET_ID)._poses

@@ -133,9 +133,6 @@ def test_scouts_without_frames_are_not_listed_as_failing(open_page, live_url):
     tablet.page.unroute_all(behavior="wait")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="drift that no delta states is lost in a wipe"
-)
 def test_radii_outlast_a_wipe_if_no_delta_states_the_drift(start_swarm, monkeypatch):
     swarm = start_swarm(*FULL_SENSOR, "sensor.pose_drift_m=0.05")
     monkeypatch.setattr(

@@ -31,6 +31,7 @@ OPERATIONS: Final = 90_000
 _DRIFTS_M: Final = np.array([0.001, 0.005, 0.01, 0.02, 0.04, 0.08])
 """Per root second. The first stands for no drift."""
 _PRIOR: Final = np.array([0.45, 0.1, 0.2, 0.2, 0.04, 0.01])
+PRIOR_DRIFT_PROBABILITY: Final = 1 - float(_PRIOR[0])
 _JITTERS_M: Final = np.tile([0.007, *np.geomspace(0.013, 0.1, 13)], 4)
 _TILTS_RAD: Final = np.repeat(np.radians([0, 0.5, 1, 2]), len(_JITTERS_M) // 4)
 """The noise of the position and of the attitude in each hypothesis. An old anchor was seen from

@@ -48,6 +48,12 @@ _TENTATIVE_PROBABILITY: Final = 0.65
 """Enough to start a small correction between straight walls, which does exact poses little harm."""
 _MAX_EARLY_JITTER_M: Final = 0.03
 """With more jitter, exact poses often reach the thresholds below `_DRIFTING_PROBABILITY`."""
+_MAX_PLANE_NOISE: Final = 2.5e-4
+"""A pixel's relative noise over the root of the pixel count. More hides a slope of 1%."""
+_COARSE_PROBABILITY: Final = 0.98
+"""Above what such a slope gives exact poses."""
+_SWARM_DRIFT_PROBABILITY: Final = 0.3
+"""Enough to correct if the swarm as a whole has shown drift."""
 _STOP_PROBABILITY: Final = 0.5
 _POINT_CAPACITY: Final = 1024
 _OBJECT_BYTES: Final = 38_000
@@ -122,6 +128,9 @@ class Localizer:
         self.correction_m, self.correction_rad = np.zeros(3), 0.0
         """What to add to the odometry's position and yaw."""
         self.drift_probability = self._drift.drift_probability
+        self.is_swarm_drifting: bool | None = None
+        """The tablet's verdict on the evidence of all scouts, or None if there is none."""
+        self._is_coarse = False
         self.uncertainty_m = 0.0
         """The radius that holds the true position with a probability of 90%, if the odometry
         drifts; 0 once drift has been ruled out."""
@@ -282,6 +291,7 @@ class Localizer:
         self._sensing_s += min(now - self._frame_s, _RECENT_S)
         self._position, self._frame_s = position, now
         image = planes.fit_windows(frame)
+        self._is_coarse = image.noise > _MAX_PLANE_NOISE * math.sqrt(image.depth.size)
         found = planes.extract_planes(image)
         matches = landmarks.observe_planes(
             state, covariance, self._landmarks, self._levels_m, position, found, self._slopes, now
@@ -327,24 +337,35 @@ class Localizer:
         self.drift_probability = probability
         self._was_drift_shown |= probability > _DRIFTING_PROBABILITY
         radius_m = _RADIUS_FACTOR * math.sqrt(square_error_m2)
-        # A correction beyond its own 90% radius is evidence of drift too.
-        is_significant = math.hypot(x, y, z) > radius_m
-        min_probability = _LIKELY_PROBABILITY if is_significant else _DRIFTING_PROBABILITY
-        is_small = _STRAIGHT_RADIUS_SHARE * radius_m < math.hypot(x, y, z) < _TENTATIVE_M
-        if is_straight and is_small:
-            min_probability = _TENTATIVE_PROBABILITY
-        if self._motion_check.noise[0] > _MAX_EARLY_JITTER_M:
-            min_probability = _DRIFTING_PROBABILITY
-        if probability > min_probability and math.hypot(x, y, z) > _MIN_CORRECTION_M:
+        length_m = math.hypot(x, y, z)
+        min_probability = self._compute_min_probability(length_m, radius_m, is_straight)
+        is_shown = self._was_drift_shown or min_probability < _STOP_PROBABILITY
+        if probability > min_probability and length_m > _MIN_CORRECTION_M:
             self.is_correcting = True
-        elif probability < (EXACT_PROBABILITY if self._was_drift_shown else _STOP_PROBABILITY):
+        elif probability < (EXACT_PROBABILITY if is_shown else _STOP_PROBABILITY):
             self.is_correcting = False
         self.correction_m = correction[:3] * self.is_correcting
         self.correction_rad = yaw_rad * self.is_correcting
         may_drift = self.is_correcting or probability >= EXACT_PROBABILITY
-        unapplied_m = 0 if self.is_correcting else math.hypot(x, y, z)
+        unapplied_m = 0 if self.is_correcting else length_m
         radius_m = math.hypot(_RADIUS_MARGIN * radius_m, unapplied_m)
         self.uncertainty_m = radius_m * may_drift
+
+    def _compute_min_probability(
+        self, length_m: float, radius_m: float, is_straight: bool
+    ) -> float:
+        """Return the probability of drift above which a correction of `length_m` starts."""
+        is_jittery = self._motion_check.noise[0] > _MAX_EARLY_JITTER_M
+        if self._is_coarse and not self.is_swarm_drifting:
+            return _COARSE_PROBABILITY
+        if is_jittery or self.is_swarm_drifting is False:
+            return _DRIFTING_PROBABILITY
+        if self.is_swarm_drifting and not self._is_coarse:
+            return _SWARM_DRIFT_PROBABILITY
+        if is_straight and _STRAIGHT_RADIUS_SHARE * radius_m < length_m < _TENTATIVE_M:
+            return _TENTATIVE_PROBABILITY
+        # A correction beyond its own 90% radius is evidence of drift too.
+        return _LIKELY_PROBABILITY if length_m > radius_m else _DRIFTING_PROBABILITY
 
     def _score_conflicts(self, results: Records, trusted_s: float, since_s: float) -> None:
         """Count, per direction, the comparisons that conflict minus those that agree.

@@ -138,12 +138,16 @@ class PoseReport(Message, frozen=True, tag=22):
     """Each written tile, and the scout's position uncertainty in `UNCERTAINTY_UNIT_M`."""
     is_displaced: bool = False
     """The odometry is wrong without a correction that a restart would forget."""
+    drift_evidence: Annotated[int, msgspec.Meta(ge=-127, le=127)] = 0
+    """The log-likelihood ratio of drift against none, in `DRIFT_EVIDENCE_UNIT`."""
 
 
 class PoseAck(Message, frozen=True, tag=23):
     sequence: Unsigned
     was_lost: bool | None = None
     """The answer to `PoseState.RESTARTED`, or None if the scout `is_displaced`."""
+    is_swarm_drifting: bool | None = None
+    """None while the `drift_evidence` of all scouts does not decide."""
 
 
 def compute_window_bytes(plan: MissionPlan, shard_count: int) -> float:
@@ -163,6 +167,7 @@ _VIEW_HEADER_BYTES: Final = 12
 """The typical size of a `CodedView` without its data."""
 POSITION_UNIT_M: Final = 0.5
 REPORT_AGE_UNIT_S: Final = 0.1
+DRIFT_EVIDENCE_UNIT: Final = 0.1
 UNCERTAINTY_UNIT_M: Final = 0.05
 BASE_UNCERTAINTY_M: Final = 0.15
 """The accuracy of a map from exact poses. A smaller uncertainty is not reported."""

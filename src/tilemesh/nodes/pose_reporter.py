@@ -1,16 +1,21 @@
 """A scout's report to the tablet: whether it is lost, and how uncertain its writes were.
 
-A scout whose odometry does not drift sends nothing. A scout has no disk, so after a restart the
-shared map must verify its pose. The tablet's answer decides only where the map has no evidence.
+One scout needs minutes to rule out drift, so the tablet sums the evidence of all, and returns its
+verdict. A scout has no disk, so after a restart the shared map must verify its pose. The tablet's
+answer decides only where the map has no evidence.
 """
 
 import itertools
 import math
 from typing import Final
 
+from scipy.special import logit
+
+from tilemesh.localization.drift_estimator import PRIOR_DRIFT_PROBABILITY
 from tilemesh.localization.localizer import EXACT_PROBABILITY, MIN_RESTART_FLOWN_S, Localizer
 from tilemesh.nodes.feed_messages import (
     BASE_UNCERTAINTY_M,
+    DRIFT_EVIDENCE_UNIT,
     UNCERTAINTY_UNIT_M,
     PoseAck,
     PoseReport,
@@ -23,6 +28,11 @@ from tilemesh.protocol.pose_error import PoseError
 
 _INTERVAL_S: Final = 10.0
 _CHANGE_INTERVAL_S: Final = 4.0
+_REFRESH_INTERVAL_S: Final = 3.0
+"""Per drone of the swarm. A tablet that has lost the evidence gets it back at this rate."""
+_MAX_EVIDENCE: Final = 6.0
+_UNDECIDED_EVIDENCE_STEP, _DECIDED_EVIDENCE_STEP = 0.4, 2.0
+"""The changes of the evidence that are worth a report, before and after the tablet's verdict."""
 _RESTART_TIMEOUT_S: Final = 13.0
 """Writes wait this long for the tablet's answer. A later answer still applies."""
 _VERIFICATION_TIMEOUT_S: Final = 15.0
@@ -37,6 +47,11 @@ def _encode_uncertainty(uncertainty_m: float) -> int:
     return 0
 
 
+def _encode_evidence(drift_probability: float) -> int:
+    evidence = float(logit(drift_probability) - logit(PRIOR_DRIFT_PROBABILITY))
+    return round(max(-_MAX_EVIDENCE, min(evidence, _MAX_EVIDENCE)) / DRIFT_EVIDENCE_UNIT)
+
+
 class PoseReporter:
     """Repeats each fact until the tablet has acknowledged it."""
 
@@ -49,7 +64,7 @@ class PoseReporter:
         """The tablet's answer."""
         self._answer_deadline_s = self._verification_deadline_s = math.inf
         self._report = self._acknowledged_report = PoseReport(0, self._state, ())
-        self._reported_s = -math.inf if self._is_restarted else now
+        self._reported_s = now
 
     @property
     def nbytes(self) -> int:
@@ -83,6 +98,8 @@ class PoseReporter:
             self._is_restarted, self._was_lost = False, ack.was_lost
         if ack.sequence == self._report.sequence:
             self._acknowledged_report = self._report
+            if localizer := self._context.platform.localizer:
+                localizer.is_swarm_drifting = ack.is_swarm_drifting
             for tile, code in self._report.uncertainties:
                 if self._uncertainties.get(tile) == code:
                     del self._uncertainties[tile]
@@ -94,15 +111,33 @@ class PoseReporter:
             self._apply_answer(now, localizer)
         self._state = self._compute_state(now)
         is_displaced = localizer is not None and localizer.is_displaced
-        has_changed = {self._report.state, self._acknowledged_report.state} != {self._state}
+        is_unsent, is_unacknowledged = (
+            (report.state, report.is_displaced) != (self._state, is_displaced)
+            for report in (self._report, self._acknowledged_report)
+        )
+        has_changed = is_unsent or is_unacknowledged
         has_news = has_changed or self._state is PoseState.LOST or not self.is_drained
         interval_s = _CHANGE_INTERVAL_S if has_changed else _INTERVAL_S
-        if (has_news or is_displaced) and now >= self._reported_s + interval_s:
+        evidence = _encode_evidence(localizer.drift_probability) if localizer else 0
+        has_news = has_news or is_displaced or self._is_evidence_due(now, evidence)
+        if is_unsent or (has_news and now >= self._reported_s + interval_s):
             entry_count = _MAX_REPORT_TILE_COUNT if self._is_drifting else 0
             entries = tuple(itertools.islice(self._uncertainties.items(), entry_count))
-            self._report = PoseReport(self._report.sequence + 1, self._state, entries, is_displaced)
+            sequence = self._report.sequence + 1
+            self._report = PoseReport(sequence, self._state, entries, is_displaced, evidence)
             self._reported_s = now
             self._context.send_message(now, TABLET_ID, self._report, TrafficClass.DELTA, key="pose")
+
+    def _is_evidence_due(self, now: float, evidence: int) -> bool:
+        context, localizer = self._context, self._context.platform.localizer
+        if localizer is None:
+            return False
+        is_undecided = localizer.is_swarm_drifting is None
+        step = _UNDECIDED_EVIDENCE_STEP if is_undecided else _DECIDED_EVIDENCE_STEP
+        change = abs(evidence - self._acknowledged_report.drift_evidence) * DRIFT_EVIDENCE_UNIT
+        period_s = _REFRESH_INTERVAL_S * context.plan.drone_count
+        refresh_s = now - (now - _REFRESH_INTERVAL_S * context.node_id) % period_s
+        return change >= step or (evidence != 0 and self._reported_s < refresh_s)
 
     def _update_drift(self, localizer: Localizer) -> None:
         """Uncertainties are held back until drift is shown, and dropped if it is ruled out."""
