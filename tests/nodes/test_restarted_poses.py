@@ -70,11 +70,11 @@ def test_scouts_that_restart_before_the_first_write_map_the_building(start_swarm
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="Neither the map nor the tablet knows of the error"
 )
-def test_lost_scout_that_restarts_unheard_in_unmapped_space_writes_nothing(start_swarm):
+def test_displaced_scout_that_restarts_unheard_in_unmapped_space_writes_nothing(start_swarm):
     fault = '{kind = "out_of_range", target = "scouts", count = 1, at_s = 1, duration_s = 19}'
     swarm = start_swarm(*FULL_SENSOR, "swarm.drones=4", "duration_s=70", f"faults=[{fault}]")
     scout = swarm.scout_ids[0]
-    displace_scout(swarm.world, scout, 12, yaw_rad=0.7)
+    displace_scout(swarm.world, scout, 12, offset_m=(1.5, 1, 0))
     swarm.run_for(19)
     swarm.restart_node(scout)
     swarm.run_for(45)

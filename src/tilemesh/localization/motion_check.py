@@ -1,11 +1,9 @@
 """Checks the odometry against the depth images of the last few seconds.
 
-If a frame sees through many earlier surface points, and one turn or one translation would make it
-fit, the pose is wrong. No such motion explains a change of the building. One frame seldom
-determines the motion, so it is not applied.
-
-A step that may hide a jump needs no such explanation, and is checked in both directions: the
-earlier images must not see through the later points either.
+If a frame sees through many earlier surface points or the reverse, and one turn or one translation
+would make it fit, the pose is wrong. No such motion explains a change of the building. One frame
+seldom determines the motion, so it is not applied. After a step that may hide a jump of any size,
+the conflicts need no explanation.
 """
 
 import itertools
@@ -114,7 +112,7 @@ class MotionCheck:
         if latest.tobytes() == self._frames[-1:].tobytes():
             return None  # A repeated frame would evict the frames from before the repetition.
         offsets = _compute_offsets(self._frames, frame.position - self._total_jump)
-        index = self._find_contradicting_frame(offsets, image)
+        index = self._find_contradicting_frame(latest, offsets, image)
         trusted_s = None if index is None else self._times_s[index]
         if trusted_s is None:
             self._charge_operations(_COMPARE_OPERATIONS)
@@ -191,22 +189,13 @@ class MotionCheck:
     def _verify_step(self, latest: Records, offsets: Floats, image: _Image) -> float | None:
         """Return the time of a frame before the unverified step, once the later ones refute it."""
         self._charge_operations(2 * _COMPARE_OPERATIONS)
-        conflicts, no_error = np.zeros(self._unverified_count), np.zeros(4)
-        for index, record in enumerate(self._frames[: self._unverified_count]):
-            has_jump = bool((record["total_jump"] != self._total_jump).any())
-            margins = image[4][0] + _MAX_JUMP_ERROR_M * has_jump, image[4][1]
-            height, width = record["thumbnail_shape"]
-            thumbnail = (
-                record["thumbnail"][: height * width].reshape(height, width),
-                record["thumbnail_projection"],
-                image[2],
-                float(record["thumbnail_focal_length"]),
-                margins,
-            )
-            latest_offsets = _compute_offsets(latest, record["camera"])
-            counts = _compare_offsets(offsets[index : index + 1], no_error, (*image[:4], margins))
-            counts += _compare_offsets(latest_offsets, no_error, thumbnail)
-            conflicts[index] = counts[0, 1]
+        frames = self._frames[: self._unverified_count]
+        has_jump = (frames["total_jump"] != self._total_jump).any(axis=1)
+        conflicts = _compare_frames(frames, offsets, latest, np.zeros(4), image)[:, 1]
+        if has_jump.any():
+            image = (*image[:4], (image[4][0] + _MAX_JUMP_ERROR_M, image[4][1]))
+            counts = _compare_frames(frames, offsets, latest, np.zeros(4), image)
+            conflicts = np.where(has_jump, counts[:, 1], conflicts)
         self._unverified_count -= 1
         outlier_count = _MAX_OUTLIER_COUNT + statistics.median(self._conflict_counts)
         excesses = (conflicts - outlier_count).clip(0)
@@ -215,19 +204,23 @@ class MotionCheck:
             return None
         return self._times_s[int(np.flatnonzero(_NOISE_FACTOR * excesses >= excesses.max())[-1])]
 
-    def _find_contradicting_frame(self, offsets: Floats, image: _Image) -> int | None:
-        self._charge_operations(_COMPARE_OPERATIONS)
-        counts = _compare_offsets(offsets, np.zeros(4), image)
+    def _find_contradicting_frame(
+        self, latest: Records, offsets: Floats, image: _Image
+    ) -> int | None:
+        self._charge_operations(2 * _COMPARE_OPERATIONS)
+        counts = _compare_frames(self._frames, offsets, latest, np.zeros(4), image)
         conflicts, usual_count = counts[:, 1], statistics.median(self._conflict_counts)
         self._conflict_counts.append(int(conflicts.sum()))
         if self._conflict_counts[-1] <= _MIN_CONFLICT_COUNT + _NOISE_FACTOR * usual_count:
             return None
-        self._charge_operations(_COMPARE_OPERATIONS * len(_CANDIDATES))
+        self._charge_operations(2 * _COMPARE_OPERATIONS * len(_CANDIDATES))
         # The frames after the last one with many conflicts may share the error.
         index = int(np.flatnonzero(_NOISE_FACTOR * conflicts >= conflicts.max())[-1])
         agreement_count, conflict_count = counts[: index + 1].sum(axis=0)
-        offsets = offsets[: index + 1]
-        counts = np.array([_compare_offsets(offsets, error, image).sum(0) for error in _CANDIDATES])
+        frames = self._frames[: index + 1]
+        counts = np.array(
+            [_compare_frames(frames, offsets, latest, error, image).sum(0) for error in _CANDIDATES]
+        )
         is_resolved = counts[:, 1] < conflict_count / 4
         # In clutter, some candidate gains a few agreements by chance.
         min_gain_count = _MIN_GAIN_COUNT + 2 * _NOISE_FACTOR * usual_count
@@ -315,4 +308,26 @@ def _compare_offsets(offsets: Floats, error: Doubles, image: _Image) -> Integers
                 is_conflict &= depth[i, j] > depth_m + tolerance_m
         counts[index // _GRID_SIZE**2, 0] += abs(seen_m - depth_m) < tolerance_m
         counts[index // _GRID_SIZE**2, 1] += is_conflict
+    return counts
+
+
+@compile_kernel
+def _compare_frames(
+    frames: Records, offsets: Floats, latest: Records, error: Doubles, image: _Image
+) -> Integers:
+    """Add to `_compare_offsets` the points of `latest` in the thumbnail of each of `frames`."""
+    counts = _compare_offsets(offsets[: len(frames)], error, image)
+    latest_offsets, translation = _compute_offsets(latest, latest[0]["camera"].copy()), np.zeros(4)
+    for offset in latest_offsets[0]:
+        offset[0], offset[1], _ = rotate_offset(offset, -error[3])
+    for index, frame in enumerate(frames):
+        height, width = as_int(frame["thumbnail_shape"][0]), as_int(frame["thumbnail_shape"][1])
+        depth = frame["thumbnail"][: height * width].copy().reshape(height, width)
+        projection, focal_length = (
+            frame["thumbnail_projection"].copy(),
+            frame["thumbnail_focal_length"],
+        )
+        translation[:3] = latest[0]["camera"] - frame["camera"] - error[:3]
+        thumbnail = depth, projection, image[2], focal_length, image[4]
+        counts[index] += _compare_offsets(latest_offsets, translation, thumbnail)[0]
     return counts
