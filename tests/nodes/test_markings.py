@@ -82,3 +82,16 @@ def test_plain_color_needs_no_idle_air_time_once_the_map_has_stopped_growing(sta
         context.send_message = drop_idle_views
     swarm.run_for(130)
     assert np.mean([q == Quality.FULL for *_, q in swarm.read_tablet_map().values()]) > 0.9
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="appearance is dropped before caches")
+def test_scout_evicts_cached_views_before_unsent_appearance(start_swarm, monkeypatch):
+    swarm = start_swarm(*TEXTURED, "swarm.drones=4")
+    scout = swarm.get_node(swarm.scout_ids[0])
+    swarm.run_for(25)
+    store, get_memory_bytes = scout._appearance.store, scout.get_memory_bytes
+    appearance_bytes = store.nbytes
+    usage = iter([swarm.plan.memory_bytes])
+    monkeypatch.setattr(scout, "get_memory_bytes", lambda: next(usage, get_memory_bytes()))
+    scout._enforce_memory_limit(swarm.now)
+    assert store.nbytes == appearance_bytes or not scout._evidence.evict_cache_entry()

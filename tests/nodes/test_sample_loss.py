@@ -89,3 +89,11 @@ def test_samples_that_add_nothing_displace_no_frames_and_are_not_shed(start_swar
     assert (counts["shed"], frames.nbytes) == (0, frame_bytes)
     assert counts.pop("observed") == sum(counts.values())
     assert novel_tiles <= pending.keys()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="MIN_NOVELTY_M2 is never waived")
+def test_drained_scout_holds_no_new_surface(start_swarm):
+    swarm = start_swarm()
+    swarm.drain()
+    for scout in map(swarm.get_node, swarm.scout_ids):
+        assert not any(pending.novelty_m2 for pending in scout._evidence.pending.values())
