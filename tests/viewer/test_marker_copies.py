@@ -2,7 +2,7 @@
 
 import random
 import shutil
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
 
 import httpx
 import pytest
@@ -10,6 +10,7 @@ import pytest
 from testbed.browser import TIMEOUT_S, is_serving, wait_until
 from tests.nodes.swarm import Swarm
 from tests.viewer.test_missing_evidence import read_status, send_request
+from tilemesh.protocol.marker_messages import MarkerSummary
 from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.viewer.annotations import (
     DATABASE_NAME,
@@ -177,3 +178,23 @@ def test_wiped_tablet_gives_no_route_before_its_markers_are_back(swarm, marker_c
     swarm.exchange_until(is_serving_routes)
     assert swarm.store.read_markers() == expected
     assert not read_status(swarm)["may_lack_markers"]
+
+
+UNHEARD_HOLDERS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="silent holders look like a mission without markers"
+)
+
+
+@pytest.mark.parametrize("has_radio", [False, pytest.param(True, marks=UNHEARD_HOLDERS)])
+def test_missing_markers_are_announced_while_their_copies_are_out_of_reach(tmp_path, has_radio):
+    fault = 'faults=[{at_s = 50, kind = "out_of_range", target = "tablet", duration_s = 60}]'
+    with closing(MarkerSwarm(tmp_path / "run", *[fault] * (not has_radio))) as swarm:
+        marker = swarm.add_marker("trapped")
+        swarm.exchange_for(55)
+        swarm.accept_delivery = lambda envelope: not isinstance(envelope.message, MarkerSummary)
+        swarm.replace_tablet_disk()
+        swarm.exchange_for(40)
+        assert read_status(swarm)["may_lack_markers"]
+        swarm.accept_delivery = lambda envelope: True
+        swarm.exchange_until(lambda: not read_status(swarm)["may_lack_markers"])
+        assert swarm.store.read_markers() == [marker]

@@ -30,6 +30,8 @@ class Snapshot:
     status: SwarmStatus | None
     written_s: dict[int, float] = field(default_factory=dict)
     """By tile, when its version first arrived. A later view of it only has more detail."""
+    storage_failure: str | None = None
+    """Why the live tablet cannot store what it receives, including its contacts."""
 
     @property
     def is_fetching_markers(self) -> bool:

@@ -22,7 +22,9 @@ def list_floor_warnings(tablet_map: TabletMap, snapshot: Snapshot, floor: Floor)
     trust, readiness = tablet_map.get_trust(snapshot), tablet_map.get_readiness(snapshot, floor)
     changes = [c for c in tablet_map.changes.list_changes(snapshot) if c.floor == floor.index]
     warnings = []
-    if floor.index in trust.cut_off_floors:
+    if failure := snapshot.storage_failure:
+        warnings.append(f"The map is frozen, since the tablet cannot store updates: {failure}.")
+    elif floor.index in trust.cut_off_floors:
         duration_s = snapshot.t - trust.cut_off_floors[floor.index]
         cause = (
             "No updates: its replicas have not confirmed the map"
@@ -35,7 +37,7 @@ def list_floor_warnings(tablet_map: TabletMap, snapshot: Snapshot, floor: Floor)
     stalls = snapshot.status.stalls if snapshot.status else []
     if stall_count := sum(stall.shard in shards for stall in stalls):
         warnings.append(f"Stalled regions, in which nothing new can be saved: {stall_count}.")
-    warnings += _list_swarm_warnings(trust)
+    warnings += [] if failure else _list_swarm_warnings(trust)
     if tablet_map.annotations.read_marker_list().is_damaged:
         warnings.append("The markers' file was damaged, so markers may be missing.")
     elif snapshot.is_fetching_markers:
@@ -58,7 +60,7 @@ def list_floor_warnings(tablet_map: TabletMap, snapshot: Snapshot, floor: Floor)
             "A collapse since then is not on this plan."
         )
     drones = [drone for drone in trust.roster.heard_drones if drone.floor == floor.index]
-    if silent_count := sum(not drone.is_recent for drone in drones):
+    if not failure and (silent_count := sum(not drone.is_recent for drone in drones)):
         warnings.append(f"Silent drones on this floor: {silent_count} of {len(drones)}.")
     if lost_count := sum(drone.is_lost for drone in drones):
         warnings.append(f"Scouts that have lost their position and are not mapping: {lost_count}.")

@@ -106,7 +106,7 @@ def assess_tiles(layout: MapLayout, snapshot: Snapshot) -> Trust:
     outdated_tiles = {*status.outdated_tiles, *trust.cut_off_tiles}
     for tile, shard in enumerate(layout.tile_shards):
         is_answering = snapshot.t - shard_contact_s.get(shard, -math.inf) <= _SHARD_STALE_S
-        is_in_contact = is_answering and tile not in unheard_tiles
+        is_in_contact = is_answering and tile not in unheard_tiles and not snapshot.storage_failure
         is_current = trust.can_save and is_in_contact and tile not in outdated_tiles
         if snapshot.is_mapped(tile):
             trust.states.append(Freshness.CURRENT if is_current else Freshness.STALE)

@@ -68,12 +68,13 @@ class MarkerBackup:
         self._holders: dict[int, _Holder] = {}
         self._announced_s = 0.0
         """After a restart, when every holder in reach will have sent a summary."""
-        self._awaits_relay = False
+        self.awaits_relay = False
+        """No replica has been in reach since the restart."""
 
     def start_resync(self, now: float) -> None:
         """At a restart, `now` is 0 if the clock is before the launch: the time is unknown."""
         self.reserved_s = now or self._context.platform.random.uniform(*_UNKNOWN_TIME_RANGE_S)
-        self._announced_s, self._awaits_relay = now + _HOLDER_TIMEOUT_S, True
+        self._announced_s, self.awaits_relay = now + _HOLDER_TIMEOUT_S, True
 
     def get_resync_deadline(self) -> float:
         """Return until when a restarted tablet expects records that its disk lacks."""
@@ -105,8 +106,8 @@ class MarkerBackup:
             holder.records, holder.after_key = {}, b""
 
     def poll(self, now: float) -> None:
-        if self._awaits_relay and self._list_reachable_replicas():
-            self._announced_s, self._awaits_relay = now + 2 * SUMMARY_INTERVAL_S, False
+        if self.awaits_relay and self._list_reachable_replicas():
+            self._announced_s, self.awaits_relay = now + 2 * SUMMARY_INTERVAL_S, False
         self._merge_records(self.stored_records)
         if self._records:
             self._choose_holders(now)

@@ -45,7 +45,9 @@ def _read_snapshot(
     snapshot = tablet_map.archive.read_snapshot(limit_s)
     if clock is None:
         return snapshot
-    return dataclasses.replace(snapshot, t=min(limit_s, max(snapshot.t, clock.get_time())))
+    t = min(limit_s, max(snapshot.t, clock.get_time()))
+    failure = clock.storage_failure if at_s is None else None
+    return dataclasses.replace(snapshot, t=t, storage_failure=failure)
 
 
 UnverifiedSnapshotDependency = Annotated[Snapshot, Depends(_read_snapshot)]

@@ -3,6 +3,21 @@
 import { state, updateState } from "./store.js";
 
 const TIMEOUT_MS = 120_000;
+/** Of the reads with the default timeout, until that timeout. */
+const readControllers = new Set();
+
+/** A read whose connection an outage has taken would otherwise block its successors. */
+export function abortReads() {
+  for (const controller of readControllers) controller.abort();
+  readControllers.clear();
+}
+
+function createReadSignal() {
+  const controller = new AbortController();
+  readControllers.add(controller);
+  setTimeout(() => readControllers.delete(controller) && controller.abort(), TIMEOUT_MS);
+  return controller.signal;
+}
 
 export class ApiError extends Error {
   constructor(status, { detail, ...body }) {
@@ -18,7 +33,7 @@ export class ApiError extends Error {
  * is cached by the sequences in that status.
  */
 export async function sendRequest(path, options = {}) {
-  const { method, query = {}, headers, body, timeoutMs = TIMEOUT_MS } = options;
+  const { method, query = {}, headers, body, timeoutMs } = options;
   const parameters = new URLSearchParams();
   for (const [name, values] of Object.entries({ at_s: state.status?.atS ?? null, ...query })) {
     for (const value of [values].flat()) if (value !== null) parameters.append(name, value);
@@ -29,7 +44,7 @@ export async function sendRequest(path, options = {}) {
     method,
     headers: body && { "Content-Type": "application/json", ...headers },
     body: body && JSON.stringify(body),
-    signal: AbortSignal.timeout(timeoutMs),
+    signal: method || timeoutMs ? AbortSignal.timeout(timeoutMs ?? TIMEOUT_MS) : createReadSignal(),
   });
   if (response.ok) return response;
   const error = await response.json().catch(() => ({ detail: response.statusText }));

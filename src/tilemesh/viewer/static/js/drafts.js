@@ -86,6 +86,9 @@ async function sendContent({ key, base }, content) {
     return { ...base, ...content, revision: revision + 1 };
   } catch (error) {
     if (error.status === 404 || error.status === 410) return null;
+    const { markers, may_lack_markers: mayLackMarkers } = state.status;
+    const isLost = base && !mayLackMarkers && !markers.some(({ id }) => id === base.id);
+    if (error.status === 503 && isLost) return null;
     if (error.status === 409) return error.body;
     throw error;
   }
@@ -133,7 +136,10 @@ export async function submitDraft(draft) {
   if (!marker) {
     removeDraft(draft); // The tablet never adds a second marker for one key.
     Object.assign(draft, { base: null, key: createKey() });
-    throw new Error("someone else has deleted it. Save again to keep your text as a new marker");
+    throw new Error(
+      "someone else has deleted it, or the tablet has lost it. " +
+        "Save again to keep your text as a new marker",
+    );
   }
   if (encodeContent(marker) !== encoded) {
     const sentences = ["someone else has changed it.", ...rebaseDraft(draft, marker)];

@@ -5,7 +5,7 @@ import { state } from "./store.js";
 export const TileState = { CURRENT: 0, STALE: 1, UNAVAILABLE: 2, UNMAPPED: 3, WAITING: 4 };
 
 /** A mapped floor surface may lie this far below its nominal level. */
-const LEVEL_TOLERANCE_M = 0.3;
+export const LEVEL_TOLERANCE_M = 0.3;
 
 export function getGridSize() {
   return state.layout.tile_shape.map((count, axis) => count * state.layout.tile_size_m[axis]);

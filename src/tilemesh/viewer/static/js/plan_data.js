@@ -1,6 +1,6 @@
 // A floor plan's rasters: decoding, patching and look-up.
 
-import { getColumnCount, getTileIndex } from "./grid.js";
+import { LEVEL_TOLERANCE_M, findColumn, findFloor, getColumnCount, getTileIndex } from "./grid.js";
 import { state } from "./store.js";
 
 const RASTERS = { spaces: Uint8Array, headroom_dm: Uint8Array, elevation_dm: Int8Array };
@@ -67,4 +67,11 @@ export function readPixel(plan, [x, y]) {
     headroomM: plan.headroom_dm[index] / 10,
     z: floors[plan.floor].level_m + plan.elevation_dm[index] / 10,
   };
+}
+
+/** Like `findFloor`, but a sunken part of the selected floor's plan belongs to that floor. */
+export function findPointFloor(position) {
+  const [floor, { plan }] = [findFloor(position[2]), state];
+  if (plan?.floor !== floor + 1 || findColumn(position) === null) return floor;
+  return position[2] >= readPixel(plan, position).z - LEVEL_TOLERANCE_M ? plan.floor : floor;
 }

@@ -1,6 +1,6 @@
 // Keeps the status, the floor plan and the progress figures up to date.
 
-import { fetchJson } from "./api.js";
+import { abortReads, fetchJson } from "./api.js";
 import { TileState } from "./grid.js";
 import { decodePlan, revertTiles } from "./plan_data.js";
 import { state, updateState, watchState } from "./store.js";
@@ -17,9 +17,11 @@ export const refreshStatus = createTask(async () => {
   const { atS } = state;
   const options = { query: { at_s: atS }, timeoutMs: STATUS_TIMEOUT_MS };
   const status = await fetchJson("status", options).catch((error) => {
+    abortReads();
     updateState({ isConnected: false });
     throw error;
   });
+  if (!state.isConnected) abortReads();
   if (status.mission_id !== state.layout.mission_id) return location.reload();
   if (state.layout.is_live && state.status?.has_ended && status.has_ended) return;
   const tiles = [...status.tile_versions.keys()];

@@ -6,14 +6,15 @@ import { state, updateState, watchState } from "../store.js";
 import { UNCERTAINTY_BANDS } from "../views/palette.js";
 import { showPoint } from "../views/stage.js";
 
-/** A dismissed change is announced again once its area has grown by this factor. */
+/** A dismissed change is announced again once its area has grown by this factor or area. */
 const GROWTH_FACTOR = 2;
+const GROWTH_M2 = 2;
 
 function isDismissed({ floor, minimum, maximum, area_m2: areaM2 }) {
   return state.dismissedChanges.some(
     (other) =>
       other.floor === floor &&
-      areaM2 < GROWTH_FACTOR * other.area_m2 &&
+      areaM2 < Math.min(GROWTH_FACTOR * other.area_m2, other.area_m2 + GROWTH_M2) &&
       [0, 1].every((i) => minimum[i] < other.maximum[i] && other.minimum[i] < maximum[i]),
   );
 }

@@ -7,28 +7,7 @@ import { getUnobservedAge } from "../observation.js";
 import { state, watchState } from "../store.js";
 import { UNCERTAINTY_BANDS } from "../views/palette.js";
 
-function* listNotices() {
-  const { status, layout } = state;
-  if (state.error) yield ["error", state.error];
-  if (layout.is_live && status?.has_ended) {
-    yield [
-      "ended",
-      "Mission ended. This is the final map. " +
-        "For routes, markers and exports, open the run with tilemesh view.",
-    ];
-  } else if (!state.isConnected) {
-    yield ["error", "No connection to the tablet. The map is frozen. Reconnecting…"];
-  } else if (status && layout.is_live && !status.is_receiving) {
-    yield ["error", "The tablet's radio is not responding. The map is frozen."];
-  }
-  if (!status) return;
-  if (status.storage_failure) {
-    yield [
-      "error",
-      `The tablet cannot store updates: ${status.storage_failure}. ` +
-        "The map is frozen until that is corrected.",
-    ];
-  }
+function* listContactNotices(status) {
   const { stalled_floors: stalledFloors } = status;
   const silentFloors = status.cut_off_floors.filter((floor) => !stalledFloors.includes(floor));
   if (silentFloors.length) {
@@ -53,6 +32,32 @@ function* listNotices() {
         ? `${count ? "Only one" : "No"} replica is in contact.`
         : "The replicas' disks are full or failing.";
     yield ["error", `${cause} An update needs two copies, so nothing new can be saved.`];
+  }
+}
+
+function* listNotices() {
+  const { status, layout } = state;
+  if (state.error) yield ["error", state.error];
+  if (layout.is_live && status?.has_ended) {
+    yield [
+      "ended",
+      "Mission ended. This is the final map. " +
+        "For routes, markers and exports, open the run with tilemesh view.",
+    ];
+  } else if (!state.isConnected) {
+    yield ["error", "No connection to the tablet. The map is frozen. Reconnecting…"];
+  } else if (status && layout.is_live && !status.is_receiving) {
+    yield ["error", "The tablet's radio is not responding. The map is frozen."];
+  }
+  if (!status) return;
+  if (status.storage_failure) {
+    yield [
+      "error",
+      `The tablet cannot store updates: ${status.storage_failure}. ` +
+        "The map is frozen until that is corrected.",
+    ];
+  } else {
+    yield* listContactNotices(status); // Contacts are not stored during a storage failure.
   }
   if (status.may_lack_markers) {
     yield ["error", "After a restart or damage to their file, markers and hazards may be missing."];

@@ -18,7 +18,10 @@ function* describeLoss(region) {
   else yield "It may lack later updates, which will then be lost.";
   const others = silentMembers.length ? silentMembers.join(" and ") : "other drones";
   yield `What only ${others} have saved will be lost, unless they come back into range.`;
-  yield "The tablet keeps what it shows now. Mark the region as Priority to map the rest again.";
+  yield state.rolledBackTileCount
+    ? "The tablet has lost data, and tiles that are only on this page will become unknown."
+    : "The tablet keeps what it shows now.";
+  yield "Mark the region as Priority to map the rest again.";
   if (!state.status.can_save) yield "One replica cannot store two copies, so saving will not resume.";
 }
 

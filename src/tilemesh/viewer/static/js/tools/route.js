@@ -27,7 +27,7 @@ import { listRolledBackTiles, readMinimumVersions, recordVersions } from "../ver
 
 const REFRESH_INTERVAL_MS = 3000;
 const MAX_MEASURED_WIDTH_M = 3;
-const START_HEIGHT_M = 1;
+const START_HEIGHTS_M = { person: 0.3, drone: 1 };
 const MIN_REPORTED_START_GAP_M = 1;
 const MIN_REPORTED_END_GAP_M = 0.5;
 const MIN_REPORTED_CLIMB_M = 0.5;
@@ -42,9 +42,13 @@ const MIN_REPORTED_END_DROP_M = 0.6;
 const NEARBY_RADIUS_M = 3;
 
 /** Returns the point of open space from which a route to `target` is requested. */
-function getStart({ start }) {
+function getStart({ start, body }) {
   if (!start) return state.layout.entrance;
-  return start.position.with(2, start.position[2] + START_HEIGHT_M);
+  return start.position.with(2, start.position[2] + START_HEIGHTS_M[body.traveler]);
+}
+
+function getHazardKey() {
+  return JSON.stringify(state.status.markers.filter((marker) => marker.kind === "hazard"));
 }
 
 async function fetchRoute(target) {
@@ -84,8 +88,9 @@ function* listWarnings(route, target) {
       yield `Hazard ${id} is ${formatLength(distanceM)} from the target.`;
     }
   }
+  if (route.hazardKey !== getHazardKey()) yield "A hazard has changed. Finding the route again…";
   if (state.status.may_lack_markers) yield "Hazard markers may be missing.";
-  if (route.ledge) yield "Passes within 0.5 m of a drop. Check the edge on site.";
+  if (route.ledge) yield "Passes within 0.5 m of a drop or of unseen ground. Check it on site.";
   const dropM = target.position[2] - route.points.at(-1)[2];
   if (target.body.traveler === "person" && dropM >= MIN_REPORTED_END_DROP_M) {
     yield `Ends ${formatLength(dropM)} below the target.`;
@@ -162,12 +167,12 @@ function startRouteSync() {
   const refreshRoute = createTask(async () => {
     const target = state.routeTarget;
     if (!target || !state.status) return;
-    const hazards = state.status.markers.filter((marker) => marker.kind === "hazard");
-    const key = JSON.stringify([getContentKey(), hazards]);
+    const hazardKey = getHazardKey();
+    const key = getContentKey() + hazardKey;
     const isAnswered = state.route && !state.route.error;
     if (isAnswered && lastRequest.target === target && lastRequest.key === key) return;
     const { atS } = state.status;
-    const route = await fetchRoute(target);
+    const route = { ...(await fetchRoute(target)), hazardKey };
     lastRequest = { target, key };
     if (target === state.routeTarget && atS === state.atS) updateState({ route });
   });

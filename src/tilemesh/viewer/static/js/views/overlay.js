@@ -4,7 +4,7 @@
 // `isFloorShown(floor)`.
 
 import { formatClearance, formatClock, formatLength } from "../format.js";
-import { findFloor } from "../grid.js";
+import { findPointFloor } from "../plan_data.js";
 import { state } from "../store.js";
 import { LabelLayer } from "./labels.js";
 import {
@@ -23,7 +23,7 @@ const COLORS = { route: "#008a3c", tightest: "#b85300", failure: "#b3121f", tool
 function splitSegments(points) {
   const segments = [];
   for (const position of points) {
-    const floor = findFloor(position[2]);
+    const floor = findPointFloor(position);
     segments.at(-1)?.points.push(position);
     if (segments.at(-1)?.floor !== floor) segments.push({ floor, points: [position] });
   }
@@ -70,7 +70,7 @@ export class Overlay {
   }
 
   /** Draws at a point if its floor is shown. The label names any floor but the selected one. */
-  #drawSymbol(draw, { position, floor = findFloor(position[2]) }, color, text) {
+  #drawSymbol(draw, { position, floor = findPointFloor(position) }, color, text) {
     const point = this.#view.isFloorShown(floor) && this.#view.projectPoint(position);
     if (!point) return;
     draw?.(this.#context, point, color);

@@ -3,13 +3,13 @@
 import {
   TileState,
   findColumn,
-  findFloor,
   getColumnCount,
   getGridSize,
   getTileIndex,
   getTileOrigin,
   listTilesBetween,
 } from "../grid.js";
+import { findPointFloor } from "../plan_data.js";
 import { state, updateState, watchState } from "../store.js";
 import { createFrameTask, createTask } from "../tasks.js";
 import { Camera, getFocalPixels } from "./camera.js";
@@ -241,7 +241,7 @@ export class SceneView {
       rangeM,
     );
     return rangeM && findColumn(position) !== null
-      ? { floor: findFloor(position[2]), position, hasHeight: true }
+      ? { floor: state.isIsolated ? state.floor : findPointFloor(position), position, hasHeight: true }
       : null;
   }
 

@@ -1,0 +1,80 @@
+"""Answers on the page that a later event has made wrong."""
+
+import pytest
+from playwright.sync_api import expect
+
+from testbed.browser import wait_until
+from tests.viewer.test_warning_page import override_status
+
+HAZARD = {"id": 1, "t": 1, "floor": 0, "position": [6, 4, 0], "kind": "hazard", "text": ""}
+
+
+def test_route_whose_request_is_lost_is_flagged_and_requested_after_the_outage(open_page, live_url):
+    tablet, lost_requests = open_page(live_url), []
+    status = override_status(tablet)
+    tablet.press_button("Route")
+    tablet.tap_position((10, 4, 0))
+    tablet.wait_for_state("state.route?.points")
+    tablet.page.route("**/api/route*", lambda route: lost_requests.append(route))
+    status["markers"] = [HAZARD]
+    wait_until(lambda: tablet.read_state("true") and lost_requests)
+    card_text = tablet.page.locator("#tool-panel .card").inner_text()
+    tablet.page.route("**/api/status*", lambda route: route.abort())
+    tablet.wait_for_state("!state.isConnected")
+    with tablet.page.expect_request("**/api/status*"):
+        pass
+    failure = lost_requests[0].request.failure
+    tablet.page.unroute_all(behavior="ignoreErrors")
+    assert ("hazard has changed" in card_text, failure) == (True, "net::ERR_ABORTED")
+
+
+@pytest.mark.parametrize(("area_m2", "is_announced"), [(31, False), (33, True)])
+def test_growth_of_a_dismissed_change_is_announced(open_page, live_url, area_m2, is_announced):
+    tablet = open_page(live_url)
+    status = override_status(tablet)
+    change = {"minimum": [1, 1], "maximum": [7, 6], "area_m2": 30, "t": 50, "floor": 0}
+    change |= {"tiles": [0], "versions": [1]}
+    tablet.page.route("**/api/changes*", lambda route: route.fulfill(json=[change]))
+    status["tile_sequences"][0] += 1
+    tablet.page.tap("#change-dismiss")
+    expect(tablet.page.locator("#change-banner")).to_be_hidden()
+    change["area_m2"] = area_m2
+    status["tile_sequences"][0] += 1
+    tablet.wait_for_state(f"state.changes[0].area_m2 === {area_m2}")
+    is_visible = tablet.page.locator("#change-banner").is_visible()
+    tablet.page.unroute_all(behavior="wait")
+    assert is_visible == is_announced
+
+
+@pytest.mark.parametrize("is_wiped", [False, True])
+def test_recovery_dialog_says_whether_the_shown_map_stays(open_page, live_url, is_wiped):
+    tablet = open_page(live_url)
+    status = override_status(tablet)
+    region = {"shard": 0, "floors": [0], "minimum": [0, 0, 0], "maximum": [20, 16, 3]}
+    region |= {"since_s": 1, "silent_members": [], "survivor": "replica-001", "recovery_id": 1}
+    status["tile_versions"] = [version * (not is_wiped) for version in status["tile_versions"]]
+    status["stalled_regions"] = [region | {"entry_count": 0, "lost_entry_count": 0}]
+    tablet.page.tap("#stall-review")
+    tablet.page.get_by_role("button", name="Recover…").dispatch_event("click")
+    expect(dialog := tablet.page.locator("#stalls")).to_contain_text("Mapping continues")
+    text = dialog.inner_text()
+    tablet.page.unroute_all(behavior="wait")
+    assert ("keeps what it shows" in text, "only on this page" in text) == (not is_wiped, is_wiped)
+
+
+def test_edit_of_a_marker_that_a_wipe_has_taken_can_be_saved_as_new(open_page, live_url):
+    tablet = open_page(live_url)
+    status = override_status(tablet)
+    status["markers"] = [HAZARD | {"id": 99, "revision": 1}]
+    tablet.page.route("**/markers/99*", lambda r: r.fulfill(status=503, json={"detail": "unknown"}))
+    tablet.press_button("Markers")
+    tablet.page.get_by_role("button", name="Hazard 99").tap()
+    tablet.page.get_by_label("Note", exact=True).fill("gas leak")
+    status["markers"] = []
+    tablet.wait_for_state("!state.status.markers.length")
+    tablet.page.get_by_role("button", name="Save", exact=True).dispatch_event("click")
+    tablet.wait_for_state("state.error")
+    assert "Save again" in tablet.read_state("state.error")
+    tablet.page.get_by_role("button", name="Save", exact=True).dispatch_event("click")
+    wait_until(lambda: [marker["text"] for marker in tablet.fetch_json("markers")] == ["gas leak"])
+    tablet.page.unroute_all(behavior="wait")
