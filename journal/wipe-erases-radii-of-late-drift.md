@@ -1,10 +1,11 @@
-# A wipe erases the error radii if drift was proven after the last delta (open)
+# A wipe erased the error radii if drift was proven after the last delta
 
 **Found** by an independent test of the page's warnings, with batteries that end just after the proof of drift. Nine tiles had 0.2 m
 before the tablet's wipe, and 0.15 m without a warning after it.
 
-**Cause.** Only a `PoseReport` states that drift, and a scout never repeats an acknowledged one.
+**Cause.** Only a `PoseReport` stated that drift, and a scout never repeated an acknowledged one.
 
-**No fix was tried.** A drift flag in the position report would restore the radii, and changes every drifting scout's radio traffic.
+**Fix.** [Radii show until drift is ruled out](radius-hidden-until-drift-was-proven.md), which needs no surviving scout. In the
+first case, all nine tiles keep 0.2 m. A drift flag in the position reports would have needed one.
 
-**Test** (expected failure): `test_radii_outlast_a_wipe_if_no_delta_states_the_drift` in `tests/viewer/test_trust_gaps.py`.
+**Test.** `test_radii_outlast_a_wipe_if_no_delta_states_the_drift` in `tests/viewer/test_trust_gaps.py`.
