@@ -29,6 +29,9 @@ format is unchanged. A restarted tablet takes the tile's last observation from i
 | Date the view's free cells early | That was the earlier state, in which an old deck closed a hole |
 | Require mapped floor right under a level obstacle | 12 of 16 seeded cases still failed, since a block hides its floor. Cells that floor encloses now count |
 
+On separate processes, the first case now gives 33 occupied cells. With ten random blocks of up to 1.85 m, in the view or the backlog and
+in both orders, 574 of 740 of their cells were free before, and 79 are now. Ten random holes in decks and ramps stayed open in both.
+
 **Cost.** A wall that had really gone can come back from an old backlog, until a scout looks again. A delta on a marked tile can cost
 one more view to build. Tiles that have merged no view give the same states as before.
 
@@ -36,6 +39,6 @@ one more view to build. Tiles that have merged no view give the same states as b
 happen to a low top at a tile's border or at the height of another floor. A hole in a surface within 1 m above another floor can stay
 covered. `test_backlog_adds_the_top_of_tall_rubble` is expected to fail.
 
-**Tests.** `tests/model/test_undated_view_evidence.py` merges in both orders; its 16 cases of rubble kept 0 to 33% of it before.
+**Tests.** `tests/model/test_undated_view_evidence.py` merges in both orders; its 16 cases of rubble kept 0 to 34% of it before.
 Also `tests/model/test_backlog_after_view_merge.py`, `test_older_delta_leaves_the_rubble_of_the_view` and
 `test_restarted_tablet_dates_its_views_by_their_observation`.

@@ -19,6 +19,9 @@ withdrawal may still restore the delta, since the scout would have accepted its 
 | Let a replacement name the refused delta | Rejected. A replacement also holds newer samples, so it cannot be dropped, and the refused delta would still be applied when it comes first |
 | Let the scout send its base | Rejected. A scout keeps its samples, but not always its base |
 
+**A twin.** With its new check, the recovery search failed on 2 of 200 seeds. A restorer had begun on a log of an earlier epoch, and
+went on reading after that log had gained uncommitted entries of the current one. It now stops before them.
+
 **Wrong guess.** The recovery search's writer withdrew without checking the epoch. Under one planted bug it then looped for over ten
 minutes. It now asserts that the epoch is later than its base's.
 
@@ -29,6 +32,11 @@ and one new status. Missions without a recovery send neither.
 side that a needless recovery has superseded, the prevailing log does not know of it. It cannot: its replicas receive the same messages
 as in a run in which the other side was destroyed and the delta was acknowledged, where they must keep it. The audit reports this. In
 60 seeds of the recovery search, with about eight recoveries each, it hit 12 of 2,321 refusals.
+
+A replica that was away since before a recovery also restores its uncommitted entries, although a later leader may have refused one as
+stale. The leader could skip a log whose last term it has passed within that epoch. We did not build that: such a log can also be the
+last copy of deltas that two old disks or another recovery have lost, and a loss is worse than evidence that counts twice. Both limits
+have an expected failure.
 
 **Tests.** `tests/replication/test_withdrawal.py`, `test_refused_delta_is_not_restored` in
 `tests/nodes/test_restoration_after_recovery.py`, and for the audit `test_recovery_during_a_partition_loses_nothing`. The recovery

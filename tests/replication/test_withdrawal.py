@@ -3,9 +3,13 @@
 import pytest
 
 from tests.replication.clients import Client, create_submit, create_withdrawal
+from tests.replication.cluster import start_cluster
 from tests.replication.test_override import recover_during_partition
 from tilemesh.protocol.messages import Status
 from tilemesh.protocol.versions import get_epoch, remove_epoch
+from tilemesh.replication.raft.epochs import TERMS_PER_EPOCH
+from tilemesh.replication.raft.messages import Entry
+from tilemesh.replication.wire import RestoreReply
 
 
 def heal_partition(cluster):
@@ -62,3 +66,31 @@ def test_withdrawal_is_final_although_both_sides_of_a_partition_are_recovered():
     cluster.get_group(leader).record_client_epoch(cluster.now, withdrawal.epoch)
     cluster.get_group(leader).force_leadership(cluster.now)
     assert (outcome.status, heal_partition(cluster)) != (Status.STALE_BASE, 1)
+
+
+def test_restorer_offers_no_entry_that_its_log_has_gained_in_the_current_epoch(cluster, client):
+    client.write_versions(1)
+    shard = cluster.replicas[cluster.list_followers()[0]].service._shards[0]
+    restorer, now = shard._restorer, cluster.now + 20
+    shard.log.record.term = TERMS_PER_EPOCH
+    restorer.poll(cluster.now)
+    request = restorer.poll(now)
+    shard.log.append_entry(Entry(TERMS_PER_EPOCH, create_submit(client.node_id, 1)))
+    restorer.handle_reply(now, RestoreReply(0, request.request_id, (1,)))
+    assert restorer.poll(now) is None
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a stale delta's refusal is not logged"
+)
+def test_uncommitted_delta_that_was_refused_before_a_recovery_is_not_restored():
+    cluster = start_cluster(replica_count=5)
+    client, deposed = Client(cluster), cluster.find_leader()
+    cluster.cut_links = cluster.list_boundary_links({deposed})
+    client.send_request(deposed, create_submit(client.node_id, 50), wait_s=60)
+    client.write_versions(5)
+    outcome = client.write_delta(50)
+    cluster.allows_divergence = True
+    cluster.get_group(cluster.find_leader()).force_leadership(cluster.now)
+    cluster.run_for(30)
+    assert (outcome.status, heal_partition(cluster)) != (Status.STALE_BASE, 6)

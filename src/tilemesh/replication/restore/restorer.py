@@ -9,7 +9,7 @@ recovery may have dropped the restored deltas. Outcome records make a repetition
 import math
 from array import array
 from collections.abc import Generator
-from itertools import islice
+from itertools import islice, takewhile
 from typing import Final
 
 from tilemesh.model.scene_model import SceneModel
@@ -121,7 +121,10 @@ class Restorer:
                 yield None
 
     def _read_entries(self, key: int, first_index: int, max_count: int) -> list[Entry[Submit]]:
-        rows = read_intact_entries(self._context.database, key, first_index)
+        """The open log may gain entries of the current epoch, which its leader decides on."""
+        log, rows = self._log, read_intact_entries(self._context.database, key, first_index)
+        if key == log.group:
+            rows = takewhile(lambda row: get_term_epoch(row[1].term) < log.epoch, rows)
         return [entry for _, entry in islice(rows, max_count)]
 
     def _send_batch(self) -> _Job:
