@@ -154,6 +154,7 @@ class RecoverySearch(FaultSearch):
             for database in databases
             for key in store.LOG.list_owners(database)
             for delta in store.read_log(database, key)
+            if delta.submit.payload  # A withdrawal is no copy.
         }
 
     def _check_progress(self):

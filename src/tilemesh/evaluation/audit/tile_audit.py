@@ -121,7 +121,7 @@ class TileAudit:
     def _holders(self) -> dict[str, set[str]]:
         holders: dict[str, set[str]] = {}
         for name, log in self._replays.logs.items():
-            for submit in log.submits:
+            for submit in (s for s in log.submits if s.payload):  # A withdrawal is no copy.
                 holders.setdefault(str(submit.delta_id), set()).add(name)
         return holders
 
