@@ -19,8 +19,10 @@ withdrawal may still restore the delta, since the scout would have accepted its 
 | Let a replacement name the refused delta | Rejected. A replacement also holds newer samples, so it cannot be dropped, and the refused delta would still be applied when it comes first |
 | Let the scout send its base | Rejected. A scout keeps its samples, but not always its base |
 
-**A twin.** With its new check, the recovery search failed on 2 of 200 seeds. A restorer had begun on a log of an earlier epoch, and
+**Twins.** With its new check, the recovery search failed on 2 of 200 seeds. A restorer had begun on a log of an earlier epoch, and
 went on reading after that log had gained uncommitted entries of the current one. It now stops before them.
+A later seed showed that a leader repeated a refusal from an earlier epoch, which a log of an epoch in between then overruled. Such a
+delta is now withdrawn again. One more failure was the search's own: it took a withdrawal for a copy of a destroyed delta.
 
 **Wrong guess.** The recovery search's writer withdrew without checking the epoch. Under one planted bug it then looped for over ten
 minutes. It now asserts that the epoch is later than its base's.

@@ -94,3 +94,19 @@ def test_uncommitted_delta_that_was_refused_before_a_recovery_is_not_restored():
     cluster.get_group(cluster.find_leader()).force_leadership(cluster.now)
     cluster.run_for(30)
     assert (outcome.status, heal_partition(cluster)) != (Status.STALE_BASE, 6)
+
+
+def test_refusal_that_a_later_epoch_repeats_is_final():
+    cluster, client, leader, survivor = recover_during_partition()
+    submit = create_submit(client.node_id, 0)
+    client.send_request(
+        survivor, create_withdrawal(submit, client.send_request(survivor, submit)[-1])
+    )
+    for node_id, other_id in ((leader, survivor), (survivor, leader)):
+        group = cluster.get_group(node_id)
+        group.record_client_epoch(cluster.now, cluster.get_group(other_id).log.epoch)
+        group.force_leadership(cluster.now)
+    cluster.run_for(60)
+    withdrawal = create_withdrawal(submit, client.send_request(survivor, submit)[-1])
+    *_, outcome = client.send_request(survivor, withdrawal)
+    assert (outcome.status, heal_partition(cluster)) == (Status.STALE_BASE, 0)

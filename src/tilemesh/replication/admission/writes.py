@@ -108,7 +108,9 @@ class WriteServer:
         self._context.counters["duplicates_suppressed"] += is_known and isinstance(delta, Submit)
         if outcome is not None and outcome.status == Status.APPLIED:
             self._confirm_and_acknowledge(client, delta, outcome)
-        elif get_epoch(delta.base_version) < self._log.epoch and not (outcome and outcome.index):
+        elif get_epoch(delta.base_version) < self._log.epoch and not (
+            outcome and outcome.index and get_epoch(outcome.version) == self._log.epoch
+        ):
             self._handle_earlier_epoch(now, client, delta)
         elif outcome is not None:
             self._context.counters["refused"] += not is_known

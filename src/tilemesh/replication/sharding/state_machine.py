@@ -8,6 +8,7 @@ from collections.abc import Iterator
 
 from tilemesh.model.scene_model import SceneModel
 from tilemesh.protocol.messages import DeltaId, OutcomeQuery, Restored, Status, Submit
+from tilemesh.protocol.versions import get_epoch
 from tilemesh.replication.context import ReplicaContext
 from tilemesh.replication.restore.gap_closing import GapCloser
 from tilemesh.replication.sharding.commands import merge_command
@@ -64,6 +65,11 @@ class StateMachine:
         if isinstance(submit, Restored) and outcome and outcome.status != Status.APPLIED:
             self._log.record.outcome_count -= outcome.index > 0
             outcome = None  # It brings the base for lack of which this log has refused it.
+        elif (
+            outcome and outcome.status != Status.APPLIED and get_epoch(outcome.version) < self.epoch
+        ):
+            self._log.record.outcome_count -= 1  # A new withdrawal renews the refusal's epoch.
+            outcome = OutcomeRecord(outcome.status, outcome.version, 0)
         if outcome is not None and outcome.index > 0:
             self._context.counters["duplicates_suppressed"] += 1
             return outcome
