@@ -21,7 +21,8 @@ The first would have left a warning on most exact maps. A threshold of +3 for dr
 with the coarse sensor.
 
 **Cost.** Exact missions warn at first. In six small simulated ones, five showed 0.2 to 0.3 m, until 22 to 34 s. Exact scouts now
-send reports too. After a wipe with no scout left, the radii stay.
+send reports too. After a wipe with no scout left, the radii stay. On two seeds, together with other fixes,
+`field-demo` was usable at 65 and 60 s against 70 and 55 s, and sent 7.5 and 7.3 MB against 7.6 MB.
 
 **Open.** The sum assumes that the drones' odometry is alike. Exact scouts outvote a single drifting one until its own proof.
 
