@@ -5,8 +5,10 @@ import resource
 import msgspec
 
 from tests.nodes.swarm import build_small_world
+from tilemesh.runtime.deployment.shared_clock import read_min_time
 from tilemesh.runtime.flight_log import read_legs
 from tilemesh.runtime.line_files import LineWriter
+from tilemesh.runtime.records import Counters, Telemetry
 from tilemesh.runtime.run_directory import RunDirectory
 
 
@@ -38,3 +40,18 @@ def test_drone_resumes_from_a_flight_log_with_a_damaged_line(tmp_path):
     line = msgspec.json.encode(leg) + b"\n"
     path.write_bytes(b"\xfb" + line[1:] + line)
     assert read_legs(world, directory, 1, "replica-001") == [leg, leg]
+
+
+def test_flipped_bit_in_the_last_telemetry_line_blocks_no_start(tmp_path):
+    directory = RunDirectory(tmp_path)
+    (path := directory.get_telemetry_path("scout-001")).parent.mkdir()
+    first, last = (
+        msgspec.json.encode(Telemetry(t=t, node="s", boot=1, status={}, counters=Counters()))
+        for t in (2, 4)
+    )
+    for index in range(last.index(b","), len(last)):
+        for mask in (1, 128):
+            damaged = bytearray(last)
+            damaged[index] ^= mask
+            path.write_bytes(first + b"\n" + damaged + b"\n")
+            assert read_min_time(directory, ["scout-001"]) in (2, 4)

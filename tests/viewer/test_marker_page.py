@@ -322,3 +322,16 @@ def test_draft_keeps_its_marker_when_the_finished_run_is_viewed(tablet):
     tablet.page.locator(".draft").tap()
     save_note(tablet)
     assert list_texts(tablet) == ["trapped, conscious"]
+
+
+def test_second_tap_corrects_a_move(tablet):
+    type_note(tablet, "trapped", (4, 4, 0))
+    save_note(tablet)
+    tablet.page.locator(".row").tap()
+    tablet.press_button("Move")
+    for x in (8, 14):
+        tablet.tap_position((x, 8, 0))
+    expect(tablet.page.locator("#unsaved")).to_have_text("1 marker not saved")
+    assert tablet.page.locator("textarea").input_value() == "trapped"
+    save_note(tablet)
+    assert [round(marker["position"][0]) for marker in tablet.fetch_json("markers")] == [14]

@@ -78,3 +78,29 @@ def test_edit_of_a_marker_that_a_wipe_has_taken_can_be_saved_as_new(open_page, l
     tablet.page.get_by_role("button", name="Save", exact=True).dispatch_event("click")
     wait_until(lambda: [marker["text"] for marker in tablet.fetch_json("markers")] == ["gas leak"])
     tablet.page.unroute_all(behavior="wait")
+
+
+def test_two_banners_leave_room_for_a_notice_on_a_phone(open_page, live_url):
+    tablet = open_page(live_url, {"width": 844, "height": 390})
+    tablet.press_button("3D")
+    status = override_status(tablet)
+    box = {"minimum": [1, 1, 0], "maximum": [7, 6, 3], "tiles": [0], "versions": [1]}
+    changes = [box | {"area_m2": 30, "t": 50, "floor": 0}]
+    tablet.page.route("**/api/changes*", lambda route: route.fulfill(json=changes))
+    status["tile_sequences"][0] += 1
+    status.update(can_save=False, stalled_regions=[box | {"shard": 0, "floors": [0], "since_s": 1}])
+    tablet.wait_for_state("state.changes.length && !state.status.can_save")
+    height_px = tablet.page.locator("#notices").evaluate("element => element.clientHeight")
+    tablet.page.unroute_all(behavior="wait")
+    assert height_px >= 20
+
+
+def test_plan_follows_a_new_version_whose_sequence_a_wiped_tablet_used_again(open_page, live_url):
+    tablet = open_page(live_url)
+    status = override_status(tablet)
+    tablet.page.route("**/api/floors/0/plan*", lambda route: route.abort())
+    status["tile_versions"][0] += 1
+    tablet.wait_for_state(f"state.status.tile_versions[0] === {status['tile_versions'][0]}")
+    is_current = tablet.read_state("isPlanCurrent(state.plan)")
+    tablet.page.unroute_all(behavior="wait")
+    assert not is_current

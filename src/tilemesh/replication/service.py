@@ -59,6 +59,7 @@ from tilemesh.replication.wire import (
 _IDLE_TICK_S: Final = 0.5
 _BUSY_TICK_S: Final = 0.2
 _REOPEN_DELAY_S: Final = 1.0
+_MIN_FREE_BYTES: Final = 32_768
 _WRITE_RETRY_DELAY_S: Final = 10.0
 """A replica that cannot write ignores entries meanwhile, and so can help others recover."""
 _FIXED_BYTES: Final = 112_640 + 80_000
@@ -253,8 +254,12 @@ class ReplicationService:
         return tiles
 
     def is_disk_failing(self, now: float) -> bool:
-        """Return whether the disk is closed, or a write has failed within the last retries."""
-        return not self._is_open or now - self._write_failure_s < 3 * _WRITE_RETRY_DELAY_S
+        """Return whether the disk is closed or full, or a write has failed in the last retries."""
+        if self._is_open and now - self._write_failure_s >= 3 * _WRITE_RETRY_DELAY_S:
+            with suppress(sqlite3.Error):
+                has_failed = self._write_failure_s > -math.inf
+                return has_failed and self._context.measure_free_bytes() < _MIN_FREE_BYTES
+        return True
 
     def _can_store(self, now: float) -> bool:
         return now - self._write_failure_s >= _WRITE_RETRY_DELAY_S

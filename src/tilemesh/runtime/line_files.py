@@ -3,6 +3,7 @@
 import logging
 import os
 from collections.abc import Iterable
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
@@ -112,6 +113,11 @@ class TelemetryTail:
         self._decoder = msgspec.json.Decoder(Telemetry)
 
     def read_latest(self) -> list[Telemetry]:
-        """Return the newest record of each node that wrote one since the last call."""
-        new_lines = (tail.read_new_lines() for tail in self._tails)
-        return [self._decoder.decode(lines[-1]) for lines in new_lines if lines]
+        """Return the newest intact record of each node that wrote one since the last call."""
+        records = []
+        for tail in self._tails:
+            for line in reversed(tail.read_new_lines()):
+                with suppress(msgspec.DecodeError, UnicodeDecodeError):
+                    records.append(self._decoder.decode(line))
+                    break
+        return records

@@ -8,7 +8,6 @@ from tilemesh.viewer.floors import Floor, list_layer_tiles
 from tilemesh.viewer.observation import (
     OBSERVATION_TIMEOUT_S,
     compute_floor_observation_time,
-    list_observation_times,
 )
 from tilemesh.viewer.tablet_map import TabletMap
 from tilemesh.viewer.trust import Freshness, Trust
@@ -52,8 +51,7 @@ def list_floor_warnings(tablet_map: TabletMap, snapshot: Snapshot, floor: Floor)
     )
     if changes[_MAX_CHANGE_COUNT:]:
         warnings.append(f"Earlier changes: {len(changes) - _MAX_CHANGE_COUNT}.")
-    tile_times_s = list_observation_times(tablet_map.grid, snapshot)
-    observed_s = compute_floor_observation_time(tablet_map.grid, tile_times_s, floor)
+    observed_s = compute_floor_observation_time(tablet_map.grid, snapshot, floor)
     if observed_s is not None and (age_s := snapshot.t - observed_s) > OBSERVATION_TIMEOUT_S:
         warnings.append(
             f"No scout has been near parts of this floor for {age_s:.0f} s. "

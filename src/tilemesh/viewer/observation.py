@@ -1,5 +1,8 @@
 """When each part of the map was last observed. A later change of the building is not in the map."""
 
+import math
+from collections.abc import Iterable, Sequence
+from dataclasses import replace
 from typing import Final
 
 import numpy as np
@@ -7,6 +10,7 @@ import numpy as np
 from tilemesh.nodes.tablet.store import VISIT_DTYPE
 from tilemesh.protocol.geometry import TileGrid
 from tilemesh.protocol.messages import Quality
+from tilemesh.viewer.annotations import PriorityRegion
 from tilemesh.viewer.archive import Snapshot
 from tilemesh.viewer.floors import Floor, list_layer_tiles
 
@@ -15,8 +19,8 @@ _FLOOR_QUANTILE: Final = 0.1
 """Excludes the few tiles, such as those outside the walls, that no scout approaches."""
 
 
-def list_observation_times(grid: TileGrid, snapshot: Snapshot) -> list[float | None]:
-    """Return when a scout last observed each tile: 0 if unknown, and None without surface.
+def _list_tile_times(grid: TileGrid, snapshot: Snapshot) -> list[float | None]:
+    """Return when a scout last observed a part of each tile: 0 if unknown, None without surface.
 
     The arrival of a view says nothing about the age of its evidence, which the next status has.
     """
@@ -30,10 +34,43 @@ def list_observation_times(grid: TileGrid, snapshot: Snapshot) -> list[float | N
     return times_s
 
 
+def _list_floor_visits(grid: TileGrid, snapshot: Snapshot, floor: Floor) -> dict[int, float]:
+    """Return, by tile, when a scout on `floor` was last near; infinity if no layer is shared."""
+    data, column_count = snapshot.status and snapshot.status.floor_visits, math.prod(grid.shape[:2])
+    rows = np.frombuffer(data or b"", VISIT_DTYPE).reshape(-1, column_count)
+    visits_s = rows[floor.index].tolist() if data else [math.inf] * column_count
+    return {tile: visits_s[tile % column_count] for tile in list_layer_tiles(grid, floor.layers)}
+
+
+def list_observation_times(
+    grid: TileGrid, snapshot: Snapshot, floors: Iterable[Floor]
+) -> list[float | None]:
+    """Return the time of each tile, for the one of `floors` that was visited least recently."""
+    times_s = _list_tile_times(grid, snapshot)
+    for floor in floors:
+        for tile, visit_s in _list_floor_visits(grid, snapshot, floor).items():
+            if (t := times_s[tile]) is not None:
+                times_s[tile] = min(t, visit_s)
+    return times_s
+
+
 def compute_floor_observation_time(
-    grid: TileGrid, tile_times_s: list[float | None], floor: Floor
+    grid: TileGrid, snapshot: Snapshot, floor: Floor
 ) -> float | None:
     """Return the time since which a tenth of the mapped tiles of `floor` are unobserved."""
     tiles = list_layer_tiles(grid, floor.layers)
-    times_s = sorted(t for t in tile_times_s[tiles.start : tiles.stop] if t is not None)
+    views = {tile: snapshot.views[tile] for tile in tiles if tile in snapshot.views}
+    tile_times_s = list_observation_times(grid, replace(snapshot, views=views), [floor])
+    times_s = sorted(t for t in tile_times_s if t is not None)
     return times_s[int(_FLOOR_QUANTILE * len(times_s))] if times_s else None
+
+
+def find_priority_visit_time(
+    grid: TileGrid, snapshot: Snapshot, floors: Sequence[Floor], region: PriorityRegion | None
+) -> float | None:
+    """A scout in the region's tiles may have been on another floor."""
+    visit_s = snapshot.status.priority_visit_s if snapshot.status else None
+    if visit_s is None or region is None:
+        return visit_s
+    visits_s = _list_floor_visits(grid, snapshot, floors[region.floor])
+    return min(visit_s, max((visits_s.get(tile, 0) for tile in region.tiles), default=0))

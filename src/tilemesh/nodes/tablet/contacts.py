@@ -6,6 +6,7 @@ from typing import Final
 
 import numpy as np
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from tilemesh.nodes.feed_messages import POSITION_UNIT_M, DroneFlag, PositionReport
 from tilemesh.nodes.position_reporter import compute_silence_timeout
@@ -20,6 +21,21 @@ _PROBE_DELAY_FACTOR: Final = 3
 """Silence timeouts after which a drone is no longer expected from a floor without contact."""
 _VISIT_DISTANCE_M: Final = 6.0
 """From a tile's centre. It is the default sensor's range, and ignores walls."""
+
+
+def _record_time(visits: NDArray[np.uint16], indices: Sequence[int], t: float) -> None:
+    visit_s = int(np.clip(t, 0, np.iinfo(VISIT_DTYPE).max))
+    visits[indices] = np.maximum(visits[indices], visit_s)
+
+
+def _load_floor_visits(plan: MissionPlan, data: bytes) -> NDArray[np.uint16]:
+    """Return an array by floor and column, which has no rows if no floors share a layer."""
+    grid = plan.grid
+    offsets_m = np.subtract(plan.floor_levels_m[1:], grid.origin[2]) % grid.tile_size_m[2]
+    row_count = len(plan.floor_levels_m) * bool((offsets_m > grid.cell_m).any())
+    visits = np.zeros((row_count, grid.shape[0] * grid.shape[1]), VISIT_DTYPE)
+    visits.flat[: len(data) // 2] = np.frombuffer(data, VISIT_DTYPE)
+    return visits
 
 
 class ContactTable:
@@ -41,6 +57,7 @@ class ContactTable:
         self.tile_visits[: len(status.tile_visits) // 2] = np.frombuffer(
             status.tile_visits, VISIT_DTYPE
         )
+        self.floor_visits = _load_floor_visits(plan, status.floor_visits)
         self._tile_centers = plan.grid.compute_tile_centers()
         self.gateways: dict[int, int] = {}
         """By scout, the relay that last reported it. It is not stored."""
@@ -118,8 +135,7 @@ class ContactTable:
                 self._record_visit(heard_s, position)
 
     def record_observation(self, tiles: Sequence[int], observed_s: float) -> None:
-        visit_s = int(np.clip(observed_s, 0, np.iinfo(VISIT_DTYPE).max))
-        self.tile_visits[tiles] = np.maximum(self.tile_visits[tiles], visit_s)
+        _record_time(self.tile_visits, tiles, observed_s)
 
     def list_backlog_tiles(self, get_contact_time: Callable[[int], float]) -> set[int]:
         """Return the tiles with evidence that is on a scout, or that no shard has announced yet.
@@ -247,6 +263,9 @@ class ContactTable:
         distances_m = np.linalg.norm(self._tile_centers[tiles, :2] - position[:2], axis=1)
         near_tiles = tiles[distances_m <= max(_VISIT_DISTANCE_M, tile_m)]
         self.record_observation(near_tiles.tolist(), heard_s)
+        if len(self.floor_visits):
+            visits = self.floor_visits[self._plan.get_floor(position[2])]
+            _record_time(visits, (near_tiles % len(visits)).tolist(), heard_s)
         if not self._priority_tiles.isdisjoint(tiles[distances_m <= tile_m].tolist()):
             self.priority_visit_s = max(heard_s, self.priority_visit_s or heard_s)
 

@@ -94,6 +94,8 @@ class ShardSubscription:
         """Those that may have newer geometry. The status of an earlier boot clears none."""
         self._unverified_tiles = set[int]()
         """Those of which an earlier boot may have served a higher version, from a newer disk."""
+        self._missing_tiles = set[int]()
+        """Their newest view was not stored. The leader counts a deferred one as delivered."""
         self._resync_deadline_s = 0.0
         self._stored_sequences = deque[int](maxlen=_MAX_STORED_SEQUENCE_COUNT)
 
@@ -129,6 +131,7 @@ class ShardSubscription:
         if tiles:
             self._unreported_tiles |= dict.fromkeys(tiles)
             self.outdated_tiles.update(tiles)
+            self._extend_resync(now)
             self._ack_s = now
 
     def accepts_index(self, index: int) -> bool:
@@ -160,6 +163,9 @@ class ShardSubscription:
             if (self._views.get_name(view.tile) or _NO_VIEW).version < view.version
         }
         held_tiles = {view.tile for view in batch.views} - missing_tiles
+        if missing_tiles - self._missing_tiles:
+            self._extend_resync(now)
+        self._missing_tiles = self._missing_tiles - held_tiles | missing_tiles
         self.outdated_tiles = self.outdated_tiles - held_tiles | missing_tiles
         self._record_resync_progress(now, self._unverified_tiles - held_tiles)
         if not missing_tiles:
@@ -190,6 +196,7 @@ class ShardSubscription:
         if not set(status.unacknowledged_sequences).issubset(self._stored_sequences):
             mask |= int.from_bytes(status.unacknowledged_mask, "little")
         self.outdated_tiles = {tile for bit, tile in enumerate(self._tiles) if mask >> bit & 1}
+        self.outdated_tiles |= self._missing_tiles
         self._record_resync_progress(now, self._unverified_tiles & self.outdated_tiles)
         self._is_feed_idle = bool(status.pending_count) and not self._has_new_batch
         self._has_new_batch = False
@@ -205,9 +212,13 @@ class ShardSubscription:
     def _record_resync_progress(self, now: float, unverified_tiles: set[int]) -> None:
         if self._unverified_tiles and not unverified_tiles:
             self._ack_s = now
-        if unverified_tiles != self._unverified_tiles and now < self._resync_deadline_s:
-            self._resync_deadline_s = now + _RESYNC_TIMEOUT_S
+        if unverified_tiles != self._unverified_tiles:
+            self._extend_resync(now)
         self._unverified_tiles = unverified_tiles
+
+    def _extend_resync(self, now: float) -> None:
+        if now < self._resync_deadline_s:
+            self._resync_deadline_s = now + _RESYNC_TIMEOUT_S
 
     def _restart(self, at_s: float) -> None:
         self._epoch = self._context.platform.random.randrange(1, 2**32)

@@ -18,6 +18,7 @@ from tilemesh.viewer.floor_plan import LEGEND, list_source_tiles
 from tilemesh.viewer.observation import (
     OBSERVATION_TIMEOUT_S,
     compute_floor_observation_time,
+    find_priority_visit_time,
     list_observation_times,
 )
 from tilemesh.viewer.uncertainty import get_tile_uncertainty
@@ -204,7 +205,8 @@ def get_status(
     """Everything that changes, without tile content. The page polls this."""
     trust = tablet_map.get_trust(snapshot)
     views = [snapshot.views.get(tile) for tile in range(tablet_map.grid.tile_count)]
-    observed_s = list_observation_times(tablet_map.grid, snapshot)
+    observed_s = list_observation_times(tablet_map.grid, snapshot, tablet_map.floors)
+    region = tablet_map.annotations.read_priority_region()
     marker_list = tablet_map.annotations.read_marker_list()
     return Status(
         mission_id=tablet_map.mission_id,
@@ -221,7 +223,7 @@ def get_status(
         tile_uncertainties_m=[get_tile_uncertainty(snapshot, tile) for tile in range(len(views))],
         tile_observed_s=observed_s,
         floor_observed_s=[
-            compute_floor_observation_time(tablet_map.grid, observed_s, floor)
+            compute_floor_observation_time(tablet_map.grid, snapshot, floor)
             for floor in tablet_map.floors
         ],
         cut_off_tiles=sorted(trust.cut_off_tiles),
@@ -239,8 +241,10 @@ def get_status(
         markers=marker_list.markers,
         uncopied_marker_ids=marker_list.uncopied_ids,
         may_lack_markers=marker_list.is_damaged or snapshot.is_fetching_markers,
-        priority_region=tablet_map.annotations.read_priority_region(),
-        priority_visit_s=snapshot.status.priority_visit_s if snapshot.status else None,
+        priority_region=region,
+        priority_visit_s=find_priority_visit_time(
+            tablet_map.grid, snapshot, tablet_map.floors, region
+        ),
     )
 
 

@@ -27,6 +27,10 @@ export const refreshStatus = createTask(async () => {
   const tiles = [...status.tile_versions.keys()];
   const rolledBackTiles = listRolledBackTiles(tiles, status.tile_versions, minimumVersions);
   recordVersions(tiles, status.tile_versions);
+  // A tablet that has lost its disk uses sequences again.
+  status.tile_sequences = status.tile_sequences.map(
+    (sequence, tile) => sequence && `${sequence}/${status.tile_versions[tile]}`,
+  );
   for (const tile of rolledBackTiles) {
     status.tile_versions[tile] = minimumVersions[tile];
     status.tile_states[tile] = TileState.UNAVAILABLE;

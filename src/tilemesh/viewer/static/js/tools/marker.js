@@ -62,7 +62,8 @@ export class MarkerTool {
     const draft = this.#openedDraft;
     if (draft && isDoubleTap()) return;
     const isBlank = draft && !draft.base && !draft.text && !draft.attempts.length;
-    if (draft && (this.#isMoving || !draft.position || isBlank)) {
+    const isMoved = draft?.base && String(draft.position) !== String(draft.base.position);
+    if (draft && (this.#isMoving || isMoved || !draft.position || isBlank)) {
       storeDraft(Object.assign(draft, { floor, position, problem: null }));
       return this.#openDraft(draft);
     }
