@@ -16,7 +16,9 @@ That alone left 3 of 41 fallen cells occupied in the test (37 before), and 7 of 
 wide gaps. A twin also remained: an old delta's free cells removed all 11.1 m² of the view's rubble. So a `RestoredDelta` now names
 its `original_version`, and the leader sets `is_in_view` if its log has merged a view of that epoch and at least that version. Such a
 delta loses its sites in cells that were freed since, and its free cells that are occupied. The flag is part of the log entry, so
-replicas and the audit agree on it. On separate processes, 1 of 197 fallen cells is now occupied again; its cause was not traced.
+replicas and the audit agree on it. On separate processes, 1 of 197 fallen cells was then occupied again, and on a shifted
+mission 3 of 43, which failed the test. Those cells had been retracted to unknown, not to free. The view includes the delta, so a cell
+that it does not have as occupied was retracted since, and such sites are now dropped too.
 
 **Options.** The tablet's `tile_visits` also rises when a scout only flies past, so it would overrule that scout's backlog. Dating the
 view's surface as late would let a slab overrule a hole that is still in a backlog.

@@ -185,6 +185,7 @@ def remove_contradictions(
     site_cells, free_cells = sites % CELL_COUNT, np.flatnonzero(cells == CELL_FREE)
     is_freed = held_cells[site_cells] == CELL_FREE
     is_freed &= state.tick_table[_FREE, site_cells] >= times.site_ticks
+    is_freed |= held_cells[site_cells] == CELL_UNKNOWN  # A later delta has retracted the site.
     is_occupied = held_cells[free_cells] == CELL_OCCUPIED
     dense[sites[is_freed]] = 0
     cells[site_cells[is_freed]] = cells[free_cells[is_occupied]] = CELL_UNKNOWN

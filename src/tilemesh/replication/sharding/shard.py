@@ -379,7 +379,7 @@ class Shard:
         counts = self._applied_counts
         if not counts or counts[-1][0] != int(now):
             counts.append([int(now), 0])
-        context = self._context
+        context, epoch = self._context, self._machine.epoch
         batch_count = 1 if context.is_radio_busy() else _APPLY_BATCH_COUNT
         for index, submit, outcome in self._machine.apply_entries(batch_count):
             if outcome.status == Status.APPLIED and outcome.index == index:
@@ -388,6 +388,8 @@ class Shard:
                 context.counters["applied"] += 1
             if self._writes:
                 self._writes.handle_applied(submit, outcome)
+        if self._machine.epoch != epoch:  # It is a part of every version.
+            changed_tiles.update(context.placement.get_tiles(self.log.group))
 
     def _record_grant_peaks(self, writes: WriteServer) -> None:
         context, grants = self._context, writes.grants
