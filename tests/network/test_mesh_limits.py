@@ -18,7 +18,6 @@ def record_broadcasts(testbed, node_id):
     return frames
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="link acknowledgements have no tag")
 def test_forged_acknowledgement_drops_no_message():
     testbed = create_pair(loss=0)
 

@@ -1,7 +1,7 @@
 """Admission control and memory accounting for everything that one node's mesh holds.
 
 A packet counts against a queue limit until its last fragment is first sent, and against the
-memory limit until the next hop has acknowledged all of it.
+memory limit until the next hop has confirmed all of it.
 """
 
 from collections import Counter
@@ -94,12 +94,17 @@ class PacketBuffer:
         self._total_waits_s[traffic_class] += wait_s
         self._longest_waits_s[traffic_class] = max(self._longest_waits_s[traffic_class], wait_s)
 
+    def release_key(self, packet: Packet) -> None:
+        """Let `packet`, which the next hop has acknowledged, no longer count as queued."""
+        self._remove_key(packet)
+        self.memory_bytes -= _KEY_OVERHEAD_BYTES * (packet.key is not None)
+        packet.key = None
+
     def remove_packet(self, packet: Packet, drop_cause: str | None = None) -> None:
         if packet.is_waiting:
             self._count_waiting(packet, -len(packet.payload))
         self.memory_bytes -= _get_packet_bytes(packet)
-        if packet.key is not None and self.find_packet(packet.destination, packet.key) is packet:
-            del self._keyed_packets[packet.destination, packet.key]
+        self._remove_key(packet)
         if drop_cause:
             self.drops[drop_cause] += 1
 
@@ -134,6 +139,10 @@ class PacketBuffer:
                     "longest_wait_s": round(self._longest_waits_s[traffic_class], 3),
                 }
         return status
+
+    def _remove_key(self, packet: Packet) -> None:
+        if packet.key is not None and self.find_packet(packet.destination, packet.key) is packet:
+            del self._keyed_packets[packet.destination, packet.key]
 
     def _count_waiting(self, packet: Packet, byte_count: int) -> None:
         if packet.upstream == NO_NODE:

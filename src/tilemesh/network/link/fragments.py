@@ -7,7 +7,7 @@
 A record that fills its body has no length, and a whole packet has no number. The fragments of
 one traffic class on one link are numbered consecutively in 16 bits. The link delivers each body
 exactly once but in any order, so a lost frame delays only the packets that it carries.
-After a false acknowledgement a fragment never arrives, so incomplete packets expire.
+A fragment is dropped if memory is short, so incomplete packets expire.
 """
 
 from collections.abc import Iterator

@@ -1,19 +1,21 @@
 """The reliable, unordered channel to one neighbour.
 
 The transceiver acknowledges and retries frames. A link gives it the frames again that it gave up
-on, until the peer has been silent for too long. Whenever a session ends, the undelivered packets
-are handed back for routing. A link is silent unless it has data.
+on, until the peer has been silent for too long, and those that the peer's confirmations show to be
+missing. Whenever a session ends, the unconfirmed packets are handed back for routing. A link is
+silent unless it has data to send or to confirm.
 """
 
 import math
 from typing import Final
 
 from tilemesh.network.link import frames
-from tilemesh.network.link.fragments import Reassembler
+from tilemesh.network.link.fragments import Reassembler, decode_records
 from tilemesh.network.link.link_context import LinkContext
 from tilemesh.network.link.send_queue import FrameBody, SendQueue
 from tilemesh.network.link.session import REORDER_LIMIT, HelloResult, Session
-from tilemesh.network.packets import IDLE_CLASSES, PRIORITY_CLASSES, Packet, PacketKind
+from tilemesh.network.link.unconfirmed import UnconfirmedFrames
+from tilemesh.network.packets import IDLE_CLASSES, LIFETIMES_S, PRIORITY_CLASSES, Packet, PacketKind
 from tilemesh.protocol.mission import FRAME_OVERHEAD_BYTES
 from tilemesh.protocol.radio import LINK_HEADER_BYTES, Send, SendOutcome, SendReport, TrafficClass
 
@@ -43,6 +45,22 @@ _EXPIRY_MARGIN_S: Final = 3.0
 _LOSS_GAIN: Final = 0.03
 _ACK_AIR_BYTES: Final = 44
 _BODY_OVERHEAD_BYTES: Final = 560
+_CONFIRMATION_DELAY_SHARE: Final = float(__import__("os").environ.get("CD", 0.35))
+"""Of a class's lifetime: how long a confirmation waits for a frame that can carry it."""
+_ROUTER_CONFIRMATION_BYTES: Final = 8_000
+_SCOUT_CONFIRMATION_BYTES: Final = 4_000
+_CONFIRMATION_FRAME_COUNT: Final = 36
+"""After this many frames or bytes it is sent at once, since they take the sender's memory."""
+_QUERY_TIMEOUT_S: Final = 1.5
+_QUERY_TIMEOUT_FRAMES: Final = 12
+_SILENT_QUERY_COUNT: Final = 3
+_MAX_QUERY_COUNT: Final = 8
+"""A link fails after this many queries for a confirmation, even if its peer is heard."""
+
+
+def _get_confirmation_delay_s(class_mask: int) -> float:
+    lifetimes_s = (value for index, value in enumerate(LIFETIMES_S) if class_mask >> index & 1)
+    return _CONFIRMATION_DELAY_SHARE * min(lifetimes_s, default=0.0)
 
 
 class Link:
@@ -52,14 +70,21 @@ class Link:
         "_attempt_count",
         "_beacon_at",
         "_blocked_until",
+        "_confirm_at",
         "_context",
         "_held_since",
         "_is_accepted",
         "_is_probe_due",
+        "_is_query_due",
+        "_query_at",
+        "_query_count",
         "_reassembler",
+        "_received_share",
         "_retry_at",
         "_session",
+        "_silent_query_count",
         "_unanswered",
+        "_unconfirmed",
         "_waiting_since",
         "blocked_classes",
         "in_flight",
@@ -97,6 +122,7 @@ class Link:
         self._context = context
         self._reassembler = Reassembler(context.buffer)
         self._unanswered: list[FrameBody] = []
+        self._unconfirmed = UnconfirmedFrames(context.buffer)
         self._is_accepted = self._session.is_established
         self._reset_state(is_established=self._is_accepted)
         self._is_accepted = session is not None
@@ -109,11 +135,13 @@ class Link:
         self._blocked_until = self._advertised_at = -math.inf
 
     def _return_packets(self) -> None:
-        """Cancel all frames, and hand back every undelivered packet for routing."""
+        """Cancel all frames, and hand back every unconfirmed packet for routing."""
         context = self._context
         bodies = [*filter(None, self.in_flight.values()), *self._unanswered]
-        context.buffer.memory_bytes -= sum(_BODY_OVERHEAD_BYTES + len(b.data) for b in bodies)
-        packets = [packet for body in bodies for packet in body.packets]
+        context.buffer.memory_bytes -= _BODY_OVERHEAD_BYTES * len(bodies)
+        packets = self._unconfirmed.pop_all()
+        context.counters["unconfirmed_packets"] += len(packets)
+        packets += (packet for body in bodies for packet in body.packets)
         context.unrouted_packets += dict.fromkeys(packets + self.queue.pop_all())
         if self.in_flight or self._is_accepted != self.is_established:
             context.platform.reset_radio_peer(self.peer, self.is_established)
@@ -121,6 +149,9 @@ class Link:
         self.is_control_due, self.sendable_classes, self._attempt_count = False, 0, 0
         self.wakeup_at = self._held_since = self._waiting_since = math.inf
         self._retry_at = -math.inf
+        self._confirm_at, self._received_share = math.inf, 0.0
+        self._query_at, self._is_query_due = math.inf, False
+        self._query_count = self._silent_query_count = 0
 
     def add_packet(self, now: float, packet: Packet) -> None:
         self.queue.add_packet(packet)
@@ -141,7 +172,7 @@ class Link:
     def request_answer(self, now: float) -> None:
         """Probe the peer until it answers or the link fails."""
         if self._waiting_since == math.inf:
-            self._is_probe_due = self.is_established
+            self._is_query_due = self.is_established
             self.open(now)
 
     def close(self) -> None:
@@ -170,7 +201,7 @@ class Link:
         return max(0.0, now - self._waiting_since)
 
     def handle_beacon(self, now: float) -> None:
-        self._beacon_at = now
+        self._beacon_at, self._silent_query_count = now, 0
         if self.is_established:
             self.last_heard_at, self.is_down = now, False
         elif self.is_down:
@@ -201,9 +232,13 @@ class Link:
         if not session.record_counter(counter):
             self._context.counters["replayed_frames"] += 1
             return []
-        self.last_heard_at, self.is_down = now, False
+        self.last_heard_at, self.is_down, self._silent_query_count = now, False, 0
         self._attempt_count = min(1, self._attempt_count)  # A peer that sends is deaf meanwhile.
-        body = frames.get_body(data)
+        body, confirmation, needs_confirmation = frames.decode_frame(data)
+        if confirmation:
+            self._handle_confirmation(now, confirmation)
+        if needs_confirmation:
+            self._schedule_confirmation(now, body)
         if body and not IDLE_CLASSES >> (body[0] >> 5) & 1:
             self._context.load_meter.record_air_bytes(self._estimate_air_bytes(len(data)))
         return self._reassembler.add_body(now, body)
@@ -232,11 +267,10 @@ class Link:
                 self.loss_rate += min(1.0, _LOSS_GAIN * count) * (1 - 1 / count - self.loss_rate)
             self.last_heard_at, self._attempt_count, self._retry_at = now, 0, now
             self._waiting_since = now if self.in_flight or self._unanswered else math.inf
-            context.buffer.memory_bytes -= _BODY_OVERHEAD_BYTES + len(body.data)
-            for packet in body.packets:
-                packet.reference_count -= 1
-                if not packet.reference_count:
-                    context.buffer.remove_packet(packet)
+            context.buffer.memory_bytes -= _BODY_OVERHEAD_BYTES
+            due_at = now + _get_confirmation_delay_s(body.class_mask) + self._get_query_timeout_s()
+            if self._unconfirmed.record_acknowledgement(body, self._session.sent_counter, due_at):
+                self._query_at = min(self._query_at, due_at)
 
     def block_classes(self, now: float, classes: int) -> None:
         """Apply the peer's backpressure."""
@@ -254,6 +288,8 @@ class Link:
     def refresh(self, now: float) -> bool:
         """Run timers, and update the fields that the scheduler reads. Return False when idle."""
         self.sendable_classes, self.is_control_due, self.wakeup_at = 0, False, math.inf
+        if now >= self._query_at:
+            self._handle_query_timeout()
         if self.is_established:
             self._refresh_established(now)
         elif self._waiting_since < math.inf and not self.in_flight:
@@ -303,14 +339,78 @@ class Link:
         return Send(token, self.peer, body.data, channel_mask, class_bytes, has_priority)
 
     def _create_body(self, now: float, traffic_class: int) -> FrameBody:
-        context = self._context
+        context, session = self._context, self._session
+        confirmation = b"" if self._confirm_at == math.inf else self._pop_confirmation()
         space = context.frame_bytes - frames.DATA_OVERHEAD_BYTES - LINK_HEADER_BYTES
-        body = self.queue.build_body(now, traffic_class, self.blocked_classes, space)
-        body.data, body.counter = self._session.sign_frame(body.data), self._session.sent_counter
+        space -= len(confirmation)
+        if self._is_query_due or self._is_window_full():
+            body = FrameBody(b"", [], {}, 0)
+        else:
+            body = self.queue.build_body(now, traffic_class, self.blocked_classes, space)
+        # Notices are repeated anyway. A frame that needs no confirmation must have room for one.
+        needs_confirmation = (
+            self._is_query_due
+            or any(packet.kind is PacketKind.DATA for packet in body.packets)
+            or len(body.data) + frames.MAX_CONFIRMATION_BYTES > space
+        )
+        if not needs_confirmation:
+            confirmation = self._pop_confirmation()
+        body.data = session.sign_frame(
+            body.data, confirmation, needs_confirmation=needs_confirmation
+        )
+        body.counter = session.sent_counter
+        if needs_confirmation:
+            self._unconfirmed.add_frame(body)
         context.charge_authentication(body.data)
-        context.buffer.memory_bytes += _BODY_OVERHEAD_BYTES + len(body.data)
-        self._held_since, self._is_probe_due = math.inf, False
+        context.buffer.memory_bytes += _BODY_OVERHEAD_BYTES
+        self._held_since, self._is_probe_due, self._is_query_due = math.inf, False, False
         return body
+
+    def _pop_confirmation(self) -> bytes:
+        self._confirm_at, self._received_share = math.inf, 0.0
+        return frames.encode_confirmation(self._session.create_confirmation())
+
+    def _schedule_confirmation(self, now: float, body: bytes) -> None:
+        """An empty frame is a query, which is answered at once."""
+        is_router = self._context.is_router(self.peer)
+        limit_bytes = _ROUTER_CONFIRMATION_BYTES if is_router else _SCOUT_CONFIRMATION_BYTES
+        self._received_share += max(1 / _CONFIRMATION_FRAME_COUNT, len(body) / limit_bytes)
+        class_mask = sum({1 << (flags >> 5) for flags, _, _ in decode_records(body)})
+        delay_s = _get_confirmation_delay_s(class_mask) * (self._received_share < 1)
+        self._confirm_at = min(self._confirm_at, now + delay_s)
+        self.activate()
+
+    def _handle_confirmation(self, now: float, confirmation: frames.Confirmation) -> None:
+        unconfirmed, oldest_counter = self._unconfirmed, self._unconfirmed.get_oldest_counter()
+        if oldest_counter is None:
+            return
+        missing = unconfirmed.handle_confirmation(confirmation, self._session.sent_counter)
+        self._unanswered += missing
+        self._context.buffer.memory_bytes += _BODY_OVERHEAD_BYTES * len(missing)
+        self._context.counters["false_acknowledgements"] += len(missing)
+        if unconfirmed.get_oldest_counter() != oldest_counter:
+            self._query_at = unconfirmed.get_deadline()
+            self._query_count, self._is_query_due = 0, False
+        self.activate()
+
+    def _get_query_timeout_s(self) -> float:
+        context, meter = self._context, self._context.load_meter
+        air_time_s = _QUERY_TIMEOUT_FRAMES * context.frame_bytes / context.bytes_per_s
+        return (_QUERY_TIMEOUT_S + air_time_s) * (1 + 2 * meter.contention)
+
+    def _handle_query_timeout(self) -> None:
+        """Ask for the overdue confirmation, or fail a link that has only acknowledgements."""
+        if self._silent_query_count < _SILENT_QUERY_COUNT and self._query_count < _MAX_QUERY_COUNT:
+            self._query_at, self._is_query_due = math.inf, True
+            self._query_count += 1
+            self._silent_query_count += 1
+        else:
+            self.close()
+            self._mark_down()
+
+    def _mark_down(self) -> None:
+        self._context.counters["link_failures"] += 1
+        self.is_down = True
 
     def _estimate_air_bytes(self, length: int) -> float:
         """Of one delivery. The frames of a burst share their acknowledgements."""
@@ -335,8 +435,7 @@ class Link:
             self._return_packets()  # The session stays, for when the peer is heard again.
         else:
             self.close()
-        self._context.counters["link_failures"] += 1
-        self.is_down = True
+        self._mark_down()
         return True
 
     def _has_fragments(self) -> bool:
@@ -358,7 +457,7 @@ class Link:
         self.add_packet(now, packet)
 
     def _refresh_established(self, now: float) -> None:
-        context, wakeup_at = self._context, math.inf
+        context, wakeup_at = self._context, self._query_at
         if self._advertised_classes and now - self._advertised_at < _BLOCK_S:
             classes = context.buffer.get_blocked_classes(self.peer, self._advertised_classes)
             if self._advertised_classes & ~classes & ~IDLE_CLASSES:
@@ -375,9 +474,15 @@ class Link:
                 self.is_control_due = not (self._attempt_count and self.in_flight)
         elif not (self._attempt_count and self.in_flight):
             self.sendable_classes, ready_at = self._get_ready_classes(now)
-            self.is_control_due = self._is_probe_due and not self.sendable_classes
-            wakeup_at = min(wakeup_at, ready_at)
+            is_due = self._is_probe_due or self._is_query_due or now >= self._confirm_at
+            self.is_control_due = is_due and not self.sendable_classes
+            wakeup_at = min(wakeup_at, ready_at, math.inf if is_due else self._confirm_at)
         self.wakeup_at = wakeup_at
+
+    def _is_window_full(self) -> bool:
+        counters = [body.counter for body in self.in_flight.values() if body]
+        counters.append(self._unconfirmed.get_oldest_counter() or self._session.sent_counter)
+        return self._session.sent_counter - min(counters) >= REORDER_LIMIT // 2
 
     def _get_ready_classes(self, now: float) -> tuple[int, float]:
         """Return the classes that may be sent now, and when more may.
@@ -392,7 +497,7 @@ class Link:
             return 0, ready_at
         bodies = list(filter(None, self.in_flight.values()))
         is_full = self.queue.byte_count >= context.frame_bytes * 7 // 8
-        if any(self._session.sent_counter - body.counter >= REORDER_LIMIT // 2 for body in bodies):
+        if self._is_window_full():
             return 0, ready_at
         is_limited = len(bodies) >= _MAX_IN_FLIGHT or not context.buffer.has_memory(0, False)
         if bodies and (is_limited or not is_full):

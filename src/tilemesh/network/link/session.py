@@ -102,9 +102,11 @@ class Session:
             self.pending_hello = self._challenge, nonce
         return HelloResult.ANSWERED
 
-    def sign_frame(self, body: bytes) -> bytes:
+    def sign_frame(
+        self, body: bytes, confirmation: bytes = b"", *, needs_confirmation: bool = True
+    ) -> bytes:
         self.sent_counter = counter = self.sent_counter + 1
-        content = frames.encode_frame(self._node_id, counter, body)
+        content = frames.encode_frame(self._node_id, counter, body, confirmation, needs_confirmation)
         return content + frames.compute_tag(
             self._key, self._send_salt, self._node_id, self._peer, counter, content
         )
@@ -139,6 +141,14 @@ class Session:
         else:
             self._seen_counters |= 1 << age
         return True
+
+    def create_confirmation(self) -> frames.Confirmation:
+        missing = ~self._seen_counters & (1 << min(self.received_counter, REORDER_LIMIT)) - 1
+        gaps = bytearray()
+        while missing and len(gaps) < frames.MAX_GAP_COUNT:
+            gaps.append((missing & -missing).bit_length() - 1)
+            missing &= missing - 1
+        return frames.Confirmation(self.received_counter, bytes(gaps))
 
     def _establish(self, remote_nonce: int) -> None:
         self.close()
