@@ -150,7 +150,7 @@ def test_routes_recover_from_correctly_signed_garbage_beacons():
         body = generator.randbytes(6) + b"\x01\x00" + generator.randbytes(8)
         body = (body + beacons.encode_routes(routes))[: generator.randrange(60)]
         sender, flags = generator.randrange(25), generator.getrandbits(6)
-        testbed.inject_frame(1, beacons.sign_broadcast(key, sender, flags, counter, body))
+        testbed.inject_frame(1, beacons.sign_broadcast(key, sender, flags, counter, counter, body))
         testbed.run_for(0.004)
     assert testbed.get_mesh(1).get_status()["malformed_frames"] > 200
     testbed.run_for(60)

@@ -33,7 +33,6 @@ def test_forged_acknowledgement_drops_no_message():
     assert list_payloads(testbed, 0) == [b"message"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a beacon does not prove its age")
 def test_replayed_beacons_create_no_route_to_a_destroyed_relay():
     testbed = MeshTestbed(list_chain_positions(3), loss=0)
     frames = record_broadcasts(testbed, 2)
@@ -46,7 +45,6 @@ def test_replayed_beacons_create_no_route_to_a_destroyed_relay():
         assert testbed.get_mesh(1).estimate_cost(2) == math.inf
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a node stores 8 broadcast tags")
 def test_replayed_broadcast_is_not_delivered_again():
     testbed = create_pair(loss=0)
     frames = record_broadcasts(testbed, 1)

@@ -138,7 +138,12 @@ def test_a_late_offer_does_not_restore_the_route_to_a_dead_relay():
     testbed.run_for(45)
     body = beacons.encode_beacon(0, beacons.Beacon(entry.position, [], offer))
     flags, key = beacons.IS_RELAY | beacons.IS_LANDED, mesh._context.key
-    testbed.inject_frame(1, beacons.sign_broadcast(key, 2, flags, entry.sequences[2], body))
+    sender = testbed.hosts[2]
+    timestamp = sender.mesh._advertiser.replay_filter.create_timestamp(
+        sender.read_clock(testbed.now)
+    )
+    frame = beacons.sign_broadcast(key, 2, flags, entry.sequences[2], timestamp, body)
+    testbed.inject_frame(1, frame)
     assert entry.costs[3] < beacons.UNREACHABLE
     testbed.call_mesh(1, Mesh._update_routes)
     assert mesh.estimate_cost(3) == math.inf
@@ -215,7 +220,7 @@ def test_a_broadcast_reaches_every_node_in_range_once(radio):
     testbed.run_for(1)
     received = {n: [item[1:] for item in items] for n, items in testbed.deliveries.items()}
     assert received == {node_id: [(1, payload)] for node_id in (0, 2, 4, 5, 6)}
-    with pytest.raises(ValueError, match="payload has 243 bytes"):
+    with pytest.raises(ValueError, match="payload has 239 bytes"):
         testbed.call_mesh(1, Mesh.broadcast, payload + b"x")
 
 

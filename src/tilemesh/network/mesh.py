@@ -137,7 +137,7 @@ class Mesh:
             raise ValueError(
                 f"payload has {len(payload)} bytes; the limit is {self.max_broadcast_bytes}"
             )
-        return self._advertiser.broadcast(payload)
+        return self._advertiser.broadcast(now, payload)
 
     @property
     def max_broadcast_bytes(self) -> int:
@@ -469,3 +469,4 @@ class Mesh:
         self._unreachable_until = {n: t for n, t in self._unreachable_until.items() if t > now}
         tables = self._router, self._neighbours, self._vector, self._advertiser.directory
         self._table_bytes = sum(table.get_memory_bytes() for table in tables)
+        self._table_bytes += self._advertiser.replay_filter.get_memory_bytes()

@@ -7,13 +7,13 @@ with the neighbour count, so control traffic per node does not grow with the swa
 """
 
 import math
-from collections import deque
 from typing import Final
 
 from tilemesh.network.discovery import beacons
 from tilemesh.network.discovery.beacons import Beacon, PositionRecord
 from tilemesh.network.discovery.directory import RelayDirectory
 from tilemesh.network.discovery.neighbours import NeighbourTable
+from tilemesh.network.discovery.replay_filter import ReplayFilter
 from tilemesh.network.link.link_context import LinkContext
 from tilemesh.network.routing.distance_vector import DistanceVector
 from tilemesh.protocol.hardware import FlightPhase, Platform
@@ -36,7 +36,8 @@ _CHANGING_TABLE_RARITY: Final = 0.2
 _JITTER: Final = 0.25
 _ENTRANCE_RADIUS_M: Final = 1.0
 _MAX_WAITING_COUNT: Final = 2
-_RECENT_TAG_COUNT: Final = 8
+_CLOCK_SKIP_S: Final = 1.0
+"""After a longer skip of its logical clock, a node's last beacons may have been refused."""
 
 
 class Advertiser:
@@ -50,6 +51,7 @@ class Advertiser:
         now: float,
     ) -> None:
         self.directory = RelayDirectory()
+        self.replay_filter = ReplayFilter(plan.radio, now)
         self.is_relay = plan.get_role(context.node_id) == "replica"
         self.is_landed = self.is_search_blocked = False
         self._plan, self._platform, self._context = plan, platform, context
@@ -60,7 +62,7 @@ class Advertiser:
         self._request_count = _REPEAT_COUNT
         self._priority_count = 0
         self._early_credit = float(_EARLY_BURST_COUNT)
-        self._recent_tags: deque[bytes] = deque(maxlen=_RECENT_TAG_COUNT)
+        self._synchronized_at = now
         self._sent_at = -math.inf
         space = context.frame_bytes - beacons.BEACON_OVERHEAD_BYTES
         self._max_change_count = min(_MAX_CHANGE_COUNT, space // (2 * beacons.ROUTE_BYTES) - 1)
@@ -100,11 +102,11 @@ class Advertiser:
         else:
             self.deadline = math.inf
 
-    def broadcast(self, payload: bytes) -> bool:
+    def broadcast(self, now: float, payload: bytes) -> bool:
         if len(self._context.broadcasts) >= _MAX_WAITING_COUNT:
             return False
         self._message_count += 1
-        self._queue_frame(beacons.IS_MESSAGE, self._message_count, payload, self._all_channels)
+        self._queue_frame(now, beacons.IS_MESSAGE, self._message_count, payload, self._all_channels)
         return True
 
     def handle_broadcast(
@@ -113,13 +115,25 @@ class Advertiser:
         """Return the payload if `frame` is a broadcast message."""
         context = self._context
         content = beacons.verify_broadcast(context.key, sender, frame)
-        if content is None or frame[-4:] in self._recent_tags:
-            context.counters["replayed_frames" if content else "unauthenticated_frames"] += 1
+        if content is None:
+            context.counters["unauthenticated_frames"] += 1
             return None
-        self._recent_tags.append(frame[-4:])
-        flags, counter, body = content
-        if flags & beacons.IS_MESSAGE:
-            return body
+        flags, counter, timestamp, body = content
+        is_message = bool(flags & beacons.IS_MESSAGE)
+        is_ahead = self.replay_filter.get_age_s(now, timestamp) < -_CLOCK_SKIP_S
+        # A restarted node has an old timestamp until it hears the answer, whose rate is limited.
+        if flags & beacons.REQUESTS_ROUTES and self.is_relay:
+            self._requested_channels |= 1 << context.get_channel(sender)
+            self._schedule_early_beacon()
+        if not self.replay_filter.record_timestamp(now, sender, is_message, timestamp):
+            context.counters["replayed_frames"] += 1
+            self._send_timestamp(now, sender)
+            return None
+        self._synchronized_at = now
+        if is_ahead and context.is_router(context.node_id):
+            self.announce_change()
+        if is_message:
+            return None if flags & beacons.IS_TIMESTAMP else body
         beacon = beacons.decode_beacon(now, body)
         self._neighbours.record_beacon(now, sender, flags, counter, beacon, distance_m)
         if context.is_router(context.node_id):
@@ -132,10 +146,15 @@ class Advertiser:
                     self.directory.add_record(record)
             if self._request_count > -_REPEAT_COUNT:
                 self._resume_numbering(beacon)
-            if flags & beacons.REQUESTS_ROUTES and self.is_relay:
-                self._requested_channels |= 1 << context.get_channel(sender)
-                self._schedule_early_beacon()
         return None
+
+    def _send_timestamp(self, now: float, recipient: int) -> None:
+        """A scout sends no beacons, and would stay ahead of relays that have all restarted."""
+        context = self._context
+        is_due = now - self._synchronized_at > self._neighbours.compute_beacon_interval()
+        if is_due and not (context.is_router(context.node_id) or context.broadcasts):
+            self._synchronized_at, flags = now, beacons.IS_MESSAGE | beacons.IS_TIMESTAMP
+            self._queue_frame(now, flags, 0, b"", 1 << context.get_channel(recipient))
 
     def _resume_numbering(self, beacon: Beacon) -> None:
         """Get ahead of the sequence number that other nodes remember from an earlier boot."""
@@ -169,9 +188,9 @@ class Advertiser:
             body = beacons.encode_beacon(
                 now, self._add_tables(beacon, 1 / min(period, context.channel_count))
             )
-            self._queue_frame(flags, self._counter, body, channels)
+            self._queue_frame(now, flags, self._counter, body, channels)
         body, self._requested_channels = beacons.encode_beacon(now, beacon), 0
-        self._queue_frame(flags, self._counter, body, self._all_channels & ~channels)
+        self._queue_frame(now, flags, self._counter, body, self._all_channels & ~channels)
         self._request_count -= 1
         self._farewell_count -= 1
         self._priority_count -= 1
@@ -194,9 +213,14 @@ class Advertiser:
         routes = self._vector.pop_routes(space)
         return beacon._replace(records=records, routes=routes if self.is_relay else b"")
 
-    def _queue_frame(self, flags: int, counter: int, body: bytes, channel_mask: int) -> None:
+    def _queue_frame(
+        self, now: float, flags: int, counter: int, body: bytes, channel_mask: int
+    ) -> None:
         context = self._context
         if channel_mask:
-            frame = beacons.sign_broadcast(context.key, context.node_id, flags, counter, body)
+            timestamp = self.replay_filter.create_timestamp(now)
+            frame = beacons.sign_broadcast(
+                context.key, context.node_id, flags, counter, timestamp, body
+            )
             context.charge_authentication(frame)
             context.broadcasts.append(Send(0, EVERY_NODE, frame, channel_mask, has_priority=True))

@@ -1,6 +1,7 @@
 """The layout of broadcast frames.
 
-    broadcast = hello prefix, flags, counter, (payload | beacon), tag
+    broadcast = hello prefix, flags, counter, timestamp, (payload | beacon), tag
+    timestamp = 32 bits of the sender's logical clock; see `replay_filter`
     beacon    = position, record count, record*, route word*
     position  = three signed 16-bit offsets from the entrance
     record    = node id, is_landed bit and 7-bit age, position
@@ -28,7 +29,7 @@ POSITION_BYTES: Final = 6
 RECORD_BYTES: Final = 3 + POSITION_BYTES
 ROUTE_BYTES: Final = 2
 MAX_ROUTE_STEP: Final = 3
-BROADCAST_OVERHEAD_BYTES: Final = 4 + frames.TAG_BYTES
+BROADCAST_OVERHEAD_BYTES: Final = 8 + frames.TAG_BYTES
 BEACON_OVERHEAD_BYTES: Final = BROADCAST_OVERHEAD_BYTES + POSITION_BYTES + 1
 
 IS_MESSAGE: Final = 0x01
@@ -36,7 +37,10 @@ IS_RELAY: Final = 0x02
 IS_LANDED: Final = 0x04
 REQUESTS_ROUTES: Final = 0x08
 IS_SEARCH_BLOCKED: Final = 0x10
+IS_TIMESTAMP: Final = 0x20
+"""With `IS_MESSAGE`: there is no payload to deliver."""
 
+_HEADER: Final = struct.Struct(">HBBI")
 _POSITION: Final = struct.Struct(">3h")
 _POSITION_UNIT_M: Final = 0.125
 _RECORD: Final = struct.Struct(f">HB{POSITION_BYTES}s")
@@ -71,16 +75,22 @@ def decode_position(data: bytes, entrance: Vector) -> Vector:
     return entrance[0] + x * unit_m, entrance[1] + y * unit_m, entrance[2] + z * unit_m
 
 
-def sign_broadcast(key: bytes, sender: int, flags: int, counter: int, body: bytes) -> bytes:
-    content = sender.to_bytes(2) + bytes((frames.BROADCAST_KIND | flags, counter & 0xFF)) + body
+def sign_broadcast(
+    key: bytes, sender: int, flags: int, counter: int, timestamp: int, body: bytes
+) -> bytes:
+    flags |= frames.BROADCAST_KIND
+    content = _HEADER.pack(sender, flags, counter & 0xFF, timestamp & 0xFFFFFFFF) + body
     return content + frames.compute_tag(key, _SALT, sender, sender, 0, content)
 
 
-def verify_broadcast(key: bytes, sender: int, frame: bytes) -> tuple[int, int, bytes] | None:
-    """Return the flags, the counter and the body, or None if the tag is invalid."""
+def verify_broadcast(key: bytes, sender: int, frame: bytes) -> tuple[int, int, int, bytes] | None:
+    """Return the flags, the counter, the timestamp and the body, or None if the tag is invalid."""
     if not frames.verify_tag(key, _SALT, sender, sender, 0, frame):
         return None
-    return frame[2], frame[3], frame[4 : -frames.TAG_BYTES]
+    if len(frame) < BROADCAST_OVERHEAD_BYTES:
+        raise MalformedFrameError(f"broadcast length {len(frame)} is invalid")
+    _, flags, counter, timestamp = _HEADER.unpack_from(frame)
+    return flags, counter, timestamp, frame[_HEADER.size : -frames.TAG_BYTES]
 
 
 def encode_beacon(now: float, beacon: Beacon) -> bytes:

@@ -106,7 +106,9 @@ class Session:
         self, body: bytes, confirmation: bytes = b"", *, needs_confirmation: bool = True
     ) -> bytes:
         self.sent_counter = counter = self.sent_counter + 1
-        content = frames.encode_frame(self._node_id, counter, body, confirmation, needs_confirmation)
+        content = frames.encode_frame(
+            self._node_id, counter, body, confirmation, needs_confirmation
+        )
         return content + frames.compute_tag(
             self._key, self._send_salt, self._node_id, self._peer, counter, content
         )
