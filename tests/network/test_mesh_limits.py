@@ -54,7 +54,6 @@ def test_replayed_broadcast_is_not_delivered_again():
     assert list_payloads(testbed, 0) == [b"message"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a delivery updates loss_rate")
 def test_failed_frames_raise_the_loss_estimate():
     testbed = create_pair(loss=0)
     link = testbed.get_mesh(1)._table.links[0]

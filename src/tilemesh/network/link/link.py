@@ -42,7 +42,10 @@ _BLOCK_S: Final = 2.0
 """Backpressure expires, so that relays that wait for each other in a cycle keep moving."""
 _IDLE_BLOCK_S: Final = 6.0
 _EXPIRY_MARGIN_S: Final = 3.0
+_INITIAL_LOSS_RATE: Final = 0.3
 _LOSS_GAIN: Final = 0.03
+_LOSS_DECAY: Final = 0.15
+"""With each beacon on an idle link, which routing would otherwise avoid for ever."""
 _ACK_AIR_BYTES: Final = 44
 _BODY_OVERHEAD_BYTES: Final = 560
 _CONFIRMATION_DELAY_SHARE: Final = float(__import__("os").environ.get("CD", 0.35))
@@ -115,7 +118,7 @@ class Link:
         """The last attempt to use this link failed, and it has not been seen to work since."""
         self.is_fragile = False
         """An end moves and the signal is weak, so that the first silence suspends the link."""
-        self.loss_rate = 0.3
+        self.loss_rate = _INITIAL_LOSS_RATE
         """The share of the transceiver's attempts that get no answer."""
         self.last_heard_at = self.last_sent_at = self._beacon_at = -math.inf
         self.sent_bytes = 0
@@ -202,6 +205,8 @@ class Link:
 
     def handle_beacon(self, now: float) -> None:
         self._beacon_at, self._silent_query_count = now, 0
+        if now - self.last_sent_at > LINK_TIMEOUT_S:
+            self.loss_rate -= _LOSS_DECAY * max(0.0, self.loss_rate - _INITIAL_LOSS_RATE)
         if self.is_established:
             self.last_heard_at, self.is_down = now, False
         elif self.is_down:
@@ -253,7 +258,9 @@ class Link:
             self.close()
         elif report.outcome is not SendOutcome.DELIVERED:
             self._unanswered += filter(None, [body])
-            self._attempt_count += math.ceil(report.attempt_count * (1 - report.channel_load) ** 2)
+            failure_count = math.ceil(report.attempt_count * (1 - report.channel_load) ** 2)
+            self._attempt_count += failure_count
+            self._record_attempts(failure_count, 0)
             self._retry_at = now + _BACKOFF_SHARE * self.get_silence_s(now)
             self._check_timeout(now)
         elif body is None:
@@ -263,8 +270,7 @@ class Link:
                 not self.is_established
             )
         else:
-            if count := report.attempt_count:
-                self.loss_rate += min(1.0, _LOSS_GAIN * count) * (1 - 1 / count - self.loss_rate)
+            self._record_attempts(report.attempt_count, 1)
             self.last_heard_at, self._attempt_count, self._retry_at = now, 0, now
             self._waiting_since = now if self.in_flight or self._unanswered else math.inf
             context.buffer.memory_bytes -= _BODY_OVERHEAD_BYTES
@@ -411,6 +417,11 @@ class Link:
     def _mark_down(self) -> None:
         self._context.counters["link_failures"] += 1
         self.is_down = True
+
+    def _record_attempts(self, attempt_count: int, answer_count: int) -> None:
+        if attempt_count:
+            gain = min(1.0, _LOSS_GAIN * attempt_count)
+            self.loss_rate += gain * (1 - answer_count / attempt_count - self.loss_rate)
 
     def _estimate_air_bytes(self, length: int) -> float:
         """Of one delivery. The frames of a burst share their acknowledgements."""
