@@ -42,13 +42,15 @@ _BLOCK_S: Final = 2.0
 """Backpressure expires, so that relays that wait for each other in a cycle keep moving."""
 _IDLE_BLOCK_S: Final = 6.0
 _EXPIRY_MARGIN_S: Final = 3.0
+_EXPIRY_MARGIN_FRAMES: Final = 100
+"""A frame can wait this many frame times in a transceiver whose peers all answer."""
 _INITIAL_LOSS_RATE: Final = 0.3
 _LOSS_GAIN: Final = 0.03
 _LOSS_DECAY: Final = 0.15
 """With each beacon on an idle link, which routing would otherwise avoid for ever."""
 _ACK_AIR_BYTES: Final = 44
 _BODY_OVERHEAD_BYTES: Final = 560
-_CONFIRMATION_DELAY_SHARE: Final = float(__import__("os").environ.get("CD", 0.35))
+_CONFIRMATION_DELAY_SHARE: Final = 0.35
 """Of a class's lifetime: how long a confirmation waits for a frame that can carry it."""
 _ROUTER_CONFIRMATION_BYTES: Final = 8_000
 _SCOUT_CONFIRMATION_BYTES: Final = 4_000
@@ -56,6 +58,8 @@ _CONFIRMATION_FRAME_COUNT: Final = 36
 """After this many frames or bytes it is sent at once, since they take the sender's memory."""
 _QUERY_TIMEOUT_S: Final = 1.5
 _QUERY_TIMEOUT_FRAMES: Final = 12
+_BUSY_QUERY_FACTOR: Final = 7.0
+"""Under contention a confirmation is mostly just late, and a query would delay it further."""
 _SILENT_QUERY_COUNT: Final = 3
 _MAX_QUERY_COUNT: Final = 8
 """A link fails after this many queries for a confirmation, even if its peer is heard."""
@@ -190,7 +194,8 @@ class Link:
         """Only the end of the session can withdraw a packet that has been started."""
         self.queue.drop_expired(now)
         bodies = *filter(None, self.in_flight.values()), *self._unanswered
-        if any(packet.is_expired(now - _EXPIRY_MARGIN_S) for b in bodies for packet in b.packets):
+        margin_s = max(_EXPIRY_MARGIN_S, _EXPIRY_MARGIN_FRAMES * self._context.frame_time_s)
+        if any(packet.is_expired(now - margin_s) for body in bodies for packet in body.packets):
             self.close()
         self.wakeup_at = -math.inf
 
@@ -325,6 +330,7 @@ class Link:
             hello = self._session.pop_hello()
             context.charge_authentication(hello)
             return Send(token, self.peer, hello, channel_mask, (), is_router, is_handshake=True)
+        is_confirmation_due = now >= self._confirm_at
         if self._unanswered:
             body = min(self._unanswered, key=lambda body: body.counter)
             self._unanswered.remove(body)
@@ -341,7 +347,9 @@ class Link:
             context.load_meter.record_air_bytes(air_bytes)
         class_bytes = tuple((TrafficClass(c), count) for c, count in body.class_bytes.items())
         is_reply = body.class_mask != IDLE_CLASSES and not context.is_router(self.peer)
-        has_priority = is_router and bool(body.class_mask & PRIORITY_CLASSES or is_reply)
+        classes = body.class_mask | (self.queue.get_classes() if self._attempt_count else 0)
+        is_control = is_confirmation_due or not body.class_mask or bool(classes & PRIORITY_CLASSES)
+        has_priority = is_router and (is_control or is_reply)
         return Send(token, self.peer, body.data, channel_mask, class_bytes, has_priority)
 
     def _create_body(self, now: float, traffic_class: int) -> FrameBody:
@@ -401,8 +409,8 @@ class Link:
 
     def _get_query_timeout_s(self) -> float:
         context, meter = self._context, self._context.load_meter
-        air_time_s = _QUERY_TIMEOUT_FRAMES * context.frame_bytes / context.bytes_per_s
-        return (_QUERY_TIMEOUT_S + air_time_s) * (1 + 2 * meter.contention)
+        air_time_s = _QUERY_TIMEOUT_FRAMES * context.frame_time_s
+        return (_QUERY_TIMEOUT_S + air_time_s) * (1 + _BUSY_QUERY_FACTOR * meter.contention)
 
     def _handle_query_timeout(self) -> None:
         """Ask for the overdue confirmation, or fail a link that has only acknowledgements."""

@@ -37,6 +37,10 @@ class LinkContext:
     relaying_scouts: set[int] = field(default_factory=set)
     """Of this node and its neighbours."""
 
+    @property
+    def frame_time_s(self) -> float:
+        return self.frame_bytes / self.bytes_per_s
+
     def charge_authentication(self, frame: bytes) -> None:
         """Charge the hash of the key's block and of `frame`."""
         self.platform.charge_operations(

@@ -45,7 +45,10 @@ def _back_off(
         limit_s = max(min(limit, tuning.max_window) * frame_s, tuning.window_decay * peer.window_s)
         window_s = max(tuning.failure_factor * peer.window_s, tuning.min_window * scale * frame_s)
         window_s = peer.window_s = min(window_s, limit_s)
-    if slot.has_priority and window_s > tuning.idle_window * frame_s:
+    has_priority = False  # All frames for one peer wait together, so the oldest inherits it.
+    for other in units.slots[node]:
+        has_priority |= other.frame_id != 0 and other.peer == slot.peer and other.has_priority != 0
+    if has_priority and window_s > tuning.idle_window * frame_s:
         window_s = max(tuning.priority_share * window_s, tuning.idle_window * frame_s)
     peer.ready_s, peer.turn = now + window_s * draw_uniform(channel.radios[node]), 0
 

@@ -25,6 +25,7 @@ from tilemesh.world.radio.transceiver.state import (
     GRANT_COUNT,
     MAX_ACK_COPIES,
     MAX_BURST_FRAMES,
+    MAX_NOTICE_BYTES,
     PENDING_ACK_COUNT,
     PROBE,
     RECEPTION,
@@ -60,7 +61,9 @@ def handle_frame(channel: Channel, units: Transceivers, node: int, signal: Recor
             state.ack_peers[state.ack_count], peer.is_ack_due = signal.sender, True
             state.ack_count += 1
         remainder = get_bits(header, 9, 6) * REMAINDER_UNIT
-        peer.missing_count, state.heard_s = math.ceil(remainder - EPSILON_S), now
+        peer.missing_count = math.ceil(remainder - EPSILON_S)
+        if kind != DATA or peer.backlog or signal.length > MAX_NOTICE_BYTES:
+            state.heard_s = now
         for index in range(get_bits(header, 5, 3)):
             peer.missing_count += not peer.bitmap >> index & 1
         peer.ack_s = now + remainder * (channel.frame_time_s + 1000 * EPSILON_S)

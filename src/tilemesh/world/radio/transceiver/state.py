@@ -26,6 +26,8 @@ MAX_BURST_FRAMES: Final = 8
 MAX_ACK_COPIES: Final = 3
 PENDING_ACK_COUNT: Final = 16
 PROBE_BYTES: Final = 2 + LINK_HEADER_BYTES
+MAX_NOTICE_BYTES: Final = 16 + LINK_HEADER_BYTES
+"""A frame this short, such as a link's confirmation, shows no demand for the radio's time."""
 
 DATA, HANDSHAKE, PROBE, ACK = range(4)
 ACK_BYTES: Final = 6
