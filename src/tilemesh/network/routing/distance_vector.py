@@ -47,7 +47,7 @@ _CHANGE_PRIORITY: Final = 4.0
 _ROUTE: Final = np.dtype(
     [
         ("cost", np.int16),
-        ("last_cost", np.int16),  # The last cost at which it was reachable.
+        ("last_cost", np.int16),  # The last `lowest_cost`, which a dying link does not raise.
         ("advertised_cost", np.int16),
         ("lowest_cost", np.int16),  # Since the sequence number last changed.
         ("sequence", np.int16),
@@ -181,7 +181,7 @@ class DistanceVector:
         np.copyto(routes["sequence"], sequences[best], where=is_routed)
         routes["next_hop"] = np.where(is_routed, peers[best[0]], -1)
         routes["reached_at"][is_routed] = now
-        np.copyto(routes["last_cost"], costs, where=is_routed)
+        np.copyto(routes["last_cost"], lowest, where=is_routed)
         is_starved = ~is_routed & is_recent & (offers.min(axis=0) < UNREACHABLE)
         is_starved &= ~is_current.any(axis=0)
         np.copyto(routes["cost"], costs, where=~is_starved)
