@@ -280,6 +280,8 @@ class Link:
             self._waiting_since = now if self.in_flight or self._unanswered else math.inf
             context.buffer.memory_bytes -= _BODY_OVERHEAD_BYTES
             due_at = now + _get_confirmation_delay_s(body.class_mask) + self._get_query_timeout_s()
+            if body.class_mask and not body.packets:  # It was missing, and may hold up the window.
+                due_at, self._is_query_due = now + self._get_query_timeout_s(), True
             if self._unconfirmed.record_acknowledgement(body, self._session.sent_counter, due_at):
                 self._query_at = min(self._query_at, due_at)
 
