@@ -50,7 +50,7 @@ _LOSS_DECAY: Final = 0.15
 """With each beacon on an idle link, which routing would otherwise avoid for ever."""
 _ACK_AIR_BYTES: Final = 44
 _BODY_OVERHEAD_BYTES: Final = 560
-_CONFIRMATION_DELAY_SHARE: Final = 0.35
+_CONFIRMATION_DELAY_SHARE: Final = 0.25
 """Of a class's lifetime: how long a confirmation waits for a frame that can carry it."""
 _ROUTER_CONFIRMATION_BYTES: Final = 8_000
 _SCOUT_CONFIRMATION_BYTES: Final = 4_000
