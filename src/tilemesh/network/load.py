@@ -14,6 +14,8 @@ _BUSY_FACTOR: Final = 3.0
 _SATURATED_LOAD: Final = 0.3
 _SATURATION_STEP: Final = 0.09
 _MAX_RETRY_FACTOR: Final = 12.0
+_SLOW_FRAME_S: Final = 0.25
+"""A transceiver's waits are multiples of a full frame's air time. From this, a hop takes seconds."""
 _RETRY_TIME_CONSTANT_S: Final = 6.0
 _TIME_CONSTANT_S: Final = 2.0
 _CHANNEL_GAIN: Final = 0.1
@@ -37,8 +39,10 @@ class LoadMeter:
         """The busy share of this radio without the idle classes, or of its channels if higher."""
         self.contention = 0.0
         """From 0 to 1: how far fewer frames outweigh less latency. 0 where no frames collide."""
-        self.retry_factor = 1.0
-        """Stretches retries and queries while the channel itself is saturated."""
+        frame_time_s = radio.frame_bytes / radio.bytes_per_s
+        self._min_retry_factor = min(_MAX_RETRY_FACTOR, max(1.0, frame_time_s / _SLOW_FRAME_S))
+        self.retry_factor = self._min_retry_factor
+        """Stretches retries and queries on a slow radio, and while the channel is saturated."""
         self.idle_class_at = now
         """When the idle classes may next use this radio."""
         self._bytes_per_s, self._is_shared = radio.bytes_per_s, radio.shared_channel
@@ -68,6 +72,6 @@ class LoadMeter:
             self.load = max(self._radio_load, self._channel_load)
             self.contention = self._is_shared * compute_congestion(self.load)
             excess = max(0.0, self._channel_load - _SATURATED_LOAD) / _SATURATION_STEP
-            target = min(_MAX_RETRY_FACTOR, 1 + excess**2)
+            target = min(_MAX_RETRY_FACTOR, self._min_retry_factor + excess**2)
             weight = 1 - math.exp(-elapsed_s / _RETRY_TIME_CONSTANT_S)
             self.retry_factor += weight * (target - self.retry_factor)
