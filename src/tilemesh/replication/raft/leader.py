@@ -175,8 +175,8 @@ class Leader:
 
     def may_reply(self, now: float, replica: int) -> bool:
         """No successor would fare better in a congested mesh, so a route earns much more time."""
-        progress = self.followers[replica]
-        timeout_s = self._host.peers.scale_timeout(_QUORUM_TIMEOUT_S)
+        progress, peers = self.followers[replica], self._host.peers
+        timeout_s = peers.stretch_timeout(peers.scale_timeout(_QUORUM_TIMEOUT_S))
         is_overdue = now - max(progress.waiting_s, progress.replied_s) > timeout_s
         is_absent = is_overdue or self._host.peers.is_down(now, replica)
         return not (is_absent and self.is_unresponsive(now, replica))
@@ -318,6 +318,8 @@ class Leader:
         elif not may_hurry or peers.is_down(now, follower):
             timeout_s = max(timeout_s, peers.get_backoff_s(now - progress.waiting_s))
         factor = 1.0 if is_member else mesh.get_retry_factor()
+        if self.is_configuration_pending and not self.may_commit:  # Commits await the witnesses.
+            factor = math.sqrt(factor)
         is_queued = mesh.is_queued(follower, ("append", self._log.group))
         return now - progress.timer_start_s > timeout_s * factor and not is_queued
 

@@ -26,6 +26,7 @@ _REPLY_TIMEOUT_PER_HOP_S: Final = 1.2
 _MAX_PATH_TIMEOUT_S: Final = 4.0
 _BACKOFF_SHARE: Final = 0.25
 _MAX_BACKOFF_S: Final = 4.0
+_MAX_TIMEOUT_FACTOR: Final = 5.0
 _MIN_DOWN_ABSENCE_S: Final = 3.0
 _MISSED_BEACONS_S: Final = 4.8
 _CONTENTION_DELAY_FACTOR: Final = 2.0
@@ -131,6 +132,10 @@ class Peers:
         """Up to double `timeout_s` on a busy radio, where no other replica would be faster."""
         return timeout_s * (1 + compute_congestion(self._mesh.get_load()))
 
+    def stretch_timeout(self, timeout_s: float) -> float:
+        """Keep several attempts within `timeout_s` where the mesh makes retries rarer."""
+        return timeout_s * min(self._mesh.get_retry_factor(), _MAX_TIMEOUT_FACTOR)
+
     def is_unresponsive(self, now: float, replica: int, waiting_s: float) -> bool:
         """Return whether to give up on a request that has been unanswered since `waiting_s`."""
         if now - waiting_s <= CONTACT_TIMEOUT_S:
@@ -138,7 +143,7 @@ class Peers:
         timeout_s = _CONTACT_REPLY_TIMEOUT_COUNT * self.get_reply_timeout_s(replica)
         if self._mesh.get_last_heard(replica) > waiting_s:
             timeout_s = max(timeout_s, self.scale_timeout(_NEIGHBOUR_CONTACT_TIMEOUT_S))
-        return now - waiting_s > timeout_s
+        return now - waiting_s > self.stretch_timeout(timeout_s)
 
     def measure_absence(self, now: float, replica: int) -> float:
         """Return the seconds since the last sign of life."""
