@@ -77,3 +77,14 @@ def test_new_frame_with_the_number_of_an_earlier_block_is_delivered():
     testbed.send(1, 0, b"second", TrafficClass.CONTROL)
     testbed.run_for(10)
     assert list_payloads(testbed, 0) == [b"first", b"second"]
+
+
+def test_forged_reports_of_every_outcome_drop_no_message(radio):
+    testbed, generator = create_pair(**radio), random.Random(1)
+    forge_reports(testbed, 1, lambda _: generator.choice([*SendOutcome, *[None] * 9]))
+    payloads = [generator.randbytes(600) for _ in range(300)]
+    for payload in payloads:
+        assert testbed.send(1, 0, payload, TrafficClass.DELTA)
+        testbed.run_for(0.2)
+    testbed.run_for(30)
+    assert set(list_payloads(testbed, 0)) == set(payloads)

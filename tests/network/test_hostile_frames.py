@@ -157,7 +157,7 @@ def test_routes_recover_from_correctly_signed_garbage_beacons():
     assert [testbed.get_mesh(0).estimate_cost(node_id) for node_id in range(4)] == [0, 1, 2, 3]
 
 
-def test_forged_acknowledgements_lose_messages_but_alter_none_and_leak_nothing(radio):
+def test_forged_acknowledgements_lose_and_alter_no_message_and_leak_nothing(radio):
     testbed, generator = MeshTestbed(list_chain_positions(3), **radio), random.Random(1)
     testbed.run_for(15)
     mesh, payloads = testbed.get_mesh(2), [generator.randbytes(600) for _ in range(300)]
@@ -169,12 +169,14 @@ def test_forged_acknowledgements_lose_messages_but_alter_none_and_leak_nothing(r
             testbed.schedule(testbed.now, testbed.call_mesh, 2, Mesh.handle_send_report, report)
 
     testbed.on_transmission = forge_report
+    accepted = set()
     for payload in payloads:
-        testbed.send(2, 0, payload, TrafficClass.DELTA)
+        if testbed.send(2, 0, payload, TrafficClass.DELTA):
+            accepted.add(payload)
         testbed.run_for(0.1)
     testbed.on_transmission = lambda *_: None
     testbed.run_for(30)
-    assert set() < {payload for _, _, payload in testbed.deliveries.pop(0)} < set(payloads)
+    assert set() < {payload for _, _, payload in testbed.deliveries.pop(0)} == accepted
     assert sum(mesh._buffer.local_bytes) == 0
     for payload in payloads:
         assert testbed.send(2, 0, payload, TrafficClass.DELTA)

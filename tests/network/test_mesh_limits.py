@@ -1,4 +1,4 @@
-"""The mesh's known issues, each as the behaviour that is expected instead."""
+"""Forged and replayed frames, and the loss estimate of a link that fails."""
 
 import math
 
@@ -62,3 +62,15 @@ def test_failed_frames_raise_the_loss_estimate():
     send = testbed.call_mesh(1, Mesh.pop_transmission)
     testbed.call_mesh(1, Mesh.handle_send_report, SendReport(send.token, SendOutcome.UNANSWERED, 8))
     assert link.loss_rate > initial_rate
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a new boot has no logical time")
+def test_restarted_node_refuses_replayed_beacons_before_it_hears_a_new_one():
+    testbed = MeshTestbed(list_chain_positions(3), loss=0)
+    frames = record_broadcasts(testbed, 2)
+    testbed.run_for(20)
+    testbed.crash_node(2)
+    testbed.run_for(60)
+    testbed.start_node(1)
+    testbed.inject_frame(1, frames[-1])
+    assert not testbed.get_mesh(1).list_neighbours()

@@ -18,7 +18,6 @@ def test_planned_swarm_bridges_two_destroyed_floors(start_swarm):
     assert math.inf not in costs.values()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no shard keeps a leader")
 def test_shards_answer_within_20_minutes_on_one_slow_lossy_channel(start_swarm):
     channel = ("radio.shared_channel=true", "radio.channels=1", "radio.loss=0.5")
     frames = ("radio.bitrate_kbit_s=10", "radio.frame_bytes=1400")

@@ -28,6 +28,8 @@ _SCOUT_TIMEOUT_S: Final = 1.0
 _HELLO_ATTEMPT_COUNT: Final = 8
 """What a hello counts as, if it was acknowledged but not answered."""
 _HELLO_TIMEOUT_S: Final = 0.7
+_REJECTION_INTERVAL_S: Final = 5.0
+_MAX_REJECTION_COUNT: Final = 3
 _BACKOFF_SHARE: Final = 0.1
 """Of the peer's silence so far: the delay before a frame is queued again."""
 _MAX_IN_FLIGHT: Final = 12
@@ -87,6 +89,7 @@ class Link:
         "_query_count",
         "_reassembler",
         "_received_share",
+        "_rejected_at",
         "_retry_at",
         "_session",
         "_silent_query_count",
@@ -124,7 +127,7 @@ class Link:
         """An end moves and the signal is weak, so that the first silence suspends the link."""
         self.loss_rate = _INITIAL_LOSS_RATE
         """The share of the transceiver's attempts that get no answer."""
-        self.last_heard_at = self.last_sent_at = self._beacon_at = -math.inf
+        self.last_heard_at = self.last_sent_at = self._beacon_at = self._rejected_at = -math.inf
         self.sent_bytes = 0
         self._context = context
         self._reassembler = Reassembler(context.buffer)
@@ -258,8 +261,8 @@ class Link:
             return
         body, context = self.in_flight.pop(report.token), self._context
         self.activate()
-        if report.outcome is SendOutcome.REJECTED:
-            self._unanswered += filter(None, [body])
+        if report.outcome is SendOutcome.REJECTED and body and self._record_rejection(now, body):
+            self._unanswered.append(body)
             self.close()
         elif report.outcome is not SendOutcome.DELIVERED:
             self._unanswered += filter(None, [body])
@@ -427,6 +430,12 @@ class Link:
     def _mark_down(self) -> None:
         self._context.counters["link_failures"] += 1
         self.is_down = True
+
+    def _record_rejection(self, now: float, body: FrameBody) -> bool:
+        """Return whether to end the session. A rejection that soon follows another may be forged."""
+        is_first, self._rejected_at = now - self._rejected_at > _REJECTION_INTERVAL_S, now
+        body.rejection_count += 1
+        return is_first or body.rejection_count == _MAX_REJECTION_COUNT
 
     def _record_attempts(self, attempt_count: int, answer_count: int) -> None:
         if attempt_count:

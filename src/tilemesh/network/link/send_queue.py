@@ -33,6 +33,7 @@ class FrameBody:
     class_mask: int
     counter: int = 0
     has_fragment: bool = False
+    rejection_count: int = 0
 
 
 class SendQueue:
