@@ -15,7 +15,7 @@ _SATURATED_LOAD: Final = 0.3
 _SATURATION_STEP: Final = 0.09
 _MAX_RETRY_FACTOR: Final = 12.0
 _SLOW_FRAME_S: Final = 0.25
-"""A transceiver's waits are multiples of a full frame's air time. From this, a hop takes seconds."""
+"""A transceiver's waits are multiples of the frame time. From this, a hop takes seconds."""
 _RETRY_TIME_CONSTANT_S: Final = 6.0
 _TIME_CONSTANT_S: Final = 2.0
 _CHANNEL_GAIN: Final = 0.1

@@ -432,7 +432,7 @@ class Link:
         self.is_down = True
 
     def _record_rejection(self, now: float, body: FrameBody) -> bool:
-        """Return whether to end the session. A rejection that soon follows another may be forged."""
+        """Return whether to end the session. A rejection soon after another may be forged."""
         is_first, self._rejected_at = now - self._rejected_at > _REJECTION_INTERVAL_S, now
         body.rejection_count += 1
         return is_first or body.rejection_count == _MAX_REJECTION_COUNT

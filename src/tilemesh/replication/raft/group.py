@@ -267,7 +267,7 @@ class Group:
     def _awaits_candidate(self, now: float) -> bool:
         """Return whether a better candidate is alive, and may only be waiting for slow voters."""
         peers, members = self._host.peers, self.log.configuration.members
-        is_recent = now - self._leaderless_s < peers.stretch_timeout(_WITNESS_DEFERRAL_S)
+        is_recent = now - self._leaderless_s < _WITNESS_DEFERRAL_S
         if is_recent and not self.is_member:
             return any(
                 peers.measure_absence(now, member) < _VOTE_TIMEOUT_S / 2 for member in members
@@ -276,7 +276,10 @@ class Group:
             return False
         candidate = self._vote[0]
         is_alive = peers.measure_absence(now, candidate) < _VOTE_TIMEOUT_S / 2
-        return is_alive and now - self._voted_s < peers.stretch_timeout(_SLOW_VOTE_TIMEOUT_S)
+        timeout_s = peers.stretch_timeout(
+            _SLOW_VOTE_TIMEOUT_S, self.log.configuration.list_voter_ids()
+        )
+        return is_alive and now - self._voted_s < timeout_s
 
     def _is_in_sync_follower(self) -> bool:
         in_sync = self.log.configuration.list_in_sync_voters()
@@ -441,7 +444,7 @@ class Group:
         reply_s = statistics.median(map(self._host.peers.get_reply_timeout_s, voter_ids))
         timeout_s = max(_VOTE_TIMEOUT_S, 3 * reply_s)
         timeout_s += min(now - self._leaderless_s, 4 * _VOTE_TIMEOUT_S)
-        timeout_s = self._host.peers.stretch_timeout(timeout_s)
+        timeout_s = self._host.peers.stretch_timeout(timeout_s, voter_ids)
         self._election_s = now + timeout_s * (1 + self._host.random.random())
 
     def _become_leader(self, *votes: Vote) -> None:

@@ -176,7 +176,7 @@ class Leader:
     def may_reply(self, now: float, replica: int) -> bool:
         """No successor would fare better in a congested mesh, so a route earns much more time."""
         progress, peers = self.followers[replica], self._host.peers
-        timeout_s = peers.stretch_timeout(peers.scale_timeout(_QUORUM_TIMEOUT_S))
+        timeout_s = peers.stretch_timeout(peers.scale_timeout(_QUORUM_TIMEOUT_S), [replica])
         is_overdue = now - max(progress.waiting_s, progress.replied_s) > timeout_s
         is_absent = is_overdue or self._host.peers.is_down(now, replica)
         return not (is_absent and self.is_unresponsive(now, replica))

@@ -5,6 +5,7 @@ neighbour. Congestion removes none of them. Everything here is advisory.
 """
 
 import math
+import statistics
 from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass
@@ -27,6 +28,8 @@ _MAX_PATH_TIMEOUT_S: Final = 4.0
 _BACKOFF_SHARE: Final = 0.25
 _MAX_BACKOFF_S: Final = 4.0
 _MAX_TIMEOUT_FACTOR: Final = 5.0
+_SHORT_PATH_COST: Final = 4.0
+_MAX_PATH_FACTOR: Final = 3.0
 _MIN_DOWN_ABSENCE_S: Final = 3.0
 _MISSED_BEACONS_S: Final = 4.8
 _CONTENTION_DELAY_FACTOR: Final = 2.0
@@ -57,6 +60,8 @@ class _Peer:
     asked_s: float = math.inf
     """The first request since the last sign of life, if it is later than `alive_s`."""
     is_neighbour: bool = False
+    cost: float = 0.0
+    """Of the route at the last request that had one."""
     unrouted_s: float = -math.inf
     reported_s: float = -math.inf
     """When another replica last found it silent, unless it has sent a message since."""
@@ -95,6 +100,8 @@ class Peers:
         peer.is_neighbour = now - self._mesh.get_last_heard(replica) < _DIRECT_FRAME_AGE_S
 
     def record_request(self, now: float, replica: int) -> None:
+        if (cost := self._mesh.estimate_cost(replica)) < math.inf:
+            self._peers[replica].cost = cost
         if not self._measure_outage(now, replica):
             self._peers[replica].asked_s = now
 
@@ -132,9 +139,11 @@ class Peers:
         """Up to double `timeout_s` on a busy radio, where no other replica would be faster."""
         return timeout_s * (1 + compute_congestion(self._mesh.get_load()))
 
-    def stretch_timeout(self, timeout_s: float) -> float:
-        """Keep several attempts within `timeout_s` where the mesh makes retries rarer."""
-        return timeout_s * min(self._mesh.get_retry_factor(), _MAX_TIMEOUT_FACTOR)
+    def stretch_timeout(self, timeout_s: float, replicas: Iterable[int]) -> float:
+        """Allow for the mesh's rarer retries, and for losses on long paths to `replicas`."""
+        cost = statistics.median_high(self._peers[replica].cost for replica in replicas)
+        path_factor = min(max(1.0, cost / _SHORT_PATH_COST), _MAX_PATH_FACTOR)
+        return timeout_s * path_factor * min(self._mesh.get_retry_factor(), _MAX_TIMEOUT_FACTOR)
 
     def is_unresponsive(self, now: float, replica: int, waiting_s: float) -> bool:
         """Return whether to give up on a request that has been unanswered since `waiting_s`."""
@@ -143,7 +152,7 @@ class Peers:
         timeout_s = _CONTACT_REPLY_TIMEOUT_COUNT * self.get_reply_timeout_s(replica)
         if self._mesh.get_last_heard(replica) > waiting_s:
             timeout_s = max(timeout_s, self.scale_timeout(_NEIGHBOUR_CONTACT_TIMEOUT_S))
-        return now - waiting_s > self.stretch_timeout(timeout_s)
+        return now - waiting_s > self.stretch_timeout(timeout_s, [replica])
 
     def measure_absence(self, now: float, replica: int) -> float:
         """Return the seconds since the last sign of life."""
