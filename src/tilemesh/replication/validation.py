@@ -15,6 +15,8 @@ from tilemesh.replication.raft.messages import (
     Append,
     AppendReply,
     Configuration,
+    ContactQuery,
+    ContactReport,
     Entry,
     GroupMessage,
     Heartbeat,
@@ -43,6 +45,8 @@ def is_valid_peer_message(context: ReplicaContext, source: int, message: GroupMe
             return 0 < gap.first_index < gap.end_index
         case GapReply(entries=entries):
             return all(_is_valid_entry(context, message, entry) for entry in entries)
+        case ContactQuery(replica=replica) | ContactReport(replica=replica):
+            return 0 < replica <= context.replica_count
         case Heartbeat():
             return _are_terms_ordered(message, ())
         case VoteRequest(configuration_version=(term, _)) | Vote(log_end=(term, _)) if (

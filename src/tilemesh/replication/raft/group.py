@@ -21,6 +21,8 @@ from tilemesh.replication.raft.messages import (
     Append,
     AppendReply,
     Configuration,
+    ContactQuery,
+    ContactReport,
     GroupMessage,
     Heartbeat,
     PeerState,
@@ -169,6 +171,12 @@ class Group:
                 self._handle_probe(now, source, message)
             case PeerState():
                 self._handle_state(now, source, message)
+            case ContactQuery(replica=replica, max_age_ms=max_age_ms):
+                if now - self._host.mesh.get_last_heard(replica) < max_age_ms / 1000:
+                    report = ContactReport(message.group, message.term, replica)
+                    self._host.send_message(source, report, key=("contact_report", replica))
+            case ContactReport(replica=replica):
+                self._host.peers.record_indirect_contact(now, replica)
             case TransferLeadership() if is_current and self._is_in_sync_follower():
                 if not self.log.has_backlog:
                     self._start_election(now, is_pre_vote=False)
@@ -436,16 +444,25 @@ class Group:
         if not is_pre_vote:
             self._enter_term(now, term)
             self._vote, self._voted_s, self._probe_s = _CLOSED_VOTE, now, now + _VOTE_TIMEOUT_S
+        if self._election and not self._is_leader_still_silent(now):
+            self._silent_leader = None
         self._election = Election(
             self._host, self.log, self._leaderless_s, self._silent_leader, is_pre_vote=is_pre_vote
         )
-        self._silent_leader = None
         voter_ids = self.log.configuration.list_voter_ids()
         reply_s = statistics.median(map(self._host.peers.get_reply_timeout_s, voter_ids))
         timeout_s = max(_VOTE_TIMEOUT_S, 3 * reply_s)
         timeout_s += min(now - self._leaderless_s, 4 * _VOTE_TIMEOUT_S)
         timeout_s = self._host.peers.stretch_timeout(timeout_s, voter_ids)
         self._election_s = now + timeout_s * (1 + self._host.random.random())
+
+    def _is_leader_still_silent(self, now: float) -> bool:
+        """A leader that others hear keeps this member for a while, and is not deposed meanwhile."""
+        return (
+            self._silent_leader is not None
+            and self._host.mesh.get_last_heard(self._silent_leader) < self._leaderless_s
+            and now - self._leaderless_s < _SLOW_VOTE_TIMEOUT_S
+        )
 
     def _become_leader(self, *votes: Vote) -> None:
         self._election, self.leader = None, Leader(self._host, self.log)

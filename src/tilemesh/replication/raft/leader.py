@@ -14,6 +14,7 @@ from tilemesh.replication.raft.messages import (
     Append,
     AppendReply,
     Configuration,
+    ContactQuery,
     Entry,
     Heartbeat,
     Incarnation,
@@ -39,6 +40,7 @@ _MAX_JOIN_DELAY_S: Final = 1.5
 _RECENT_FRAME_S: Final = 4.0
 _SUSPECT_RETRY_S: Final = 0.4
 """Many attempts tell loss from death."""
+_CONTACT_QUERY_COUNT: Final = 2
 _QUORUM_TIMEOUT_S: Final = 40.0
 _TRANSFER_TIMEOUT_S: Final = 2.5
 _MAX_CONFIRMATION_COUNT: Final = 96
@@ -278,6 +280,8 @@ class Leader:
             is_member = progress.role is Role.MEMBER
             poll_interval_s = MEMBER_POLL_INTERVAL_S if is_member else WITNESS_POLL_INTERVAL_S
             if progress.waiting_s < math.inf:
+                if is_member and (max_age_s := peers.pop_contact_query(now, follower)):
+                    self._query_contact(follower, max_age_s)
                 if self._is_retry_due(now, follower):
                     progress.sent_sequence, progress.is_retrying = progress.sequence, True
                     self._send_append(now, [follower], ())
@@ -287,6 +291,13 @@ class Leader:
             elif now - max(progress.sent_s, progress.heartbeat_s) > poll_interval_s:
                 self._send_heartbeat(now, follower)
         self._notify_witness(now)
+
+    def _query_contact(self, member: int, max_age_s: float) -> None:
+        """Ask the nearest followers whether only this replica's link to `member` has failed."""
+        query = ContactQuery(self._log.group, self._log.term, member, int(1000 * max_age_s))
+        others = sorted(self.followers.keys() - {member}, key=self._host.mesh.estimate_cost)
+        for follower in others[:_CONTACT_QUERY_COUNT]:
+            self._host.send_message(follower, query, key=("contact_query", member))
 
     def _notify_witness(self, now: float) -> None:
         """Tell the nearest witness of new commits, so that it can expose two old disks."""

@@ -164,3 +164,16 @@ class PeerState(GroupMessage, frozen=True, tag=38):
 
 class TransferLeadership(GroupMessage, frozen=True, tag=39):
     """Asks an in-sync follower to start an election at once."""
+
+
+class ContactQuery(GroupMessage, frozen=True, tag=80):
+    """Asks whether the recipient has heard `replica` within `max_age_ms`. The leader has not."""
+
+    replica: Unsigned
+    max_age_ms: Unsigned
+
+
+class ContactReport(GroupMessage, frozen=True, tag=81):
+    """The positive answer to a `ContactQuery`; there is no negative one. Advisory."""
+
+    replica: Unsigned

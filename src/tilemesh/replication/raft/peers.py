@@ -51,6 +51,11 @@ _ROUTE_HOLD_S: Final = 15.0
 _DIRECT_FRAME_AGE_S: Final = 1.0
 _NEIGHBOUR_EXPIRY_S: Final = 20.0
 """By then the mesh has withdrawn the routes to a dead neighbour."""
+_CONTACT_QUERY_INTERVAL_S: Final = 0.9
+_MAX_CONTACT_AGE_S: Final = 2.5
+_INDIRECT_CONTACT_TIMEOUT_S: Final = 4.0
+_MAX_INDIRECT_OUTAGE_S: Final = 14.0
+"""While others hear a neighbour, the mesh gets this long to restore its link or route around it."""
 _PEER_BYTES: Final = 500
 
 
@@ -65,6 +70,9 @@ class _Peer:
     unrouted_s: float = -math.inf
     reported_s: float = -math.inf
     """When another replica last found it silent, unless it has sent a message since."""
+    queried_s: float = -math.inf
+    indirect_contact_s: float = -math.inf
+    """When another replica last reported that it had heard this one during an outage."""
     loss_s: float = -math.inf
     """When it last answered only after a retry."""
     outage_s: float = 0.0
@@ -109,6 +117,27 @@ class Peers:
         """A neighbour of `replica` has lost it, so a route to it may only be waiting to expire."""
         self._peers[replica].reported_s = self._peers[replica].unrouted_s = now
 
+    def pop_contact_query(self, now: float, replica: int) -> float:
+        """Return the maximum age for a `ContactQuery` about a silent neighbour; 0 if none is due.
+
+        It leaves out the start of the outage, when a replica that has crashed may still have sent.
+        """
+        peer = self._peers[replica]
+        outage_s = self._measure_outage(now, replica) if peer.is_neighbour else 0.0
+        is_heard = self._has_indirect_contact(now, replica)
+        end_s = _MAX_INDIRECT_OUTAGE_S if is_heard else _INDIRECT_CONTACT_TIMEOUT_S
+        interval_s = _CONTACT_QUERY_INTERVAL_S
+        if now - peer.queried_s < interval_s or not 2 * interval_s < outage_s < end_s:
+            return 0.0
+        peer.queried_s = now
+        return min(outage_s - interval_s, _MAX_CONTACT_AGE_S)
+
+    def record_indirect_contact(self, now: float, replica: int) -> None:
+        self._peers[replica].indirect_contact_s = now
+
+    def _has_indirect_contact(self, now: float, replica: int) -> bool:
+        return now - self._peers[replica].indirect_contact_s < _INDIRECT_CONTACT_TIMEOUT_S
+
     def record_loss(self, now: float, replica: int) -> None:
         self._peers[replica].loss_s = now
 
@@ -147,7 +176,7 @@ class Peers:
 
     def is_unresponsive(self, now: float, replica: int, waiting_s: float) -> bool:
         """Return whether to give up on a request that has been unanswered since `waiting_s`."""
-        if now - waiting_s <= CONTACT_TIMEOUT_S:
+        if now - waiting_s <= CONTACT_TIMEOUT_S or self._has_indirect_contact(now, replica):
             return False
         timeout_s = _CONTACT_REPLY_TIMEOUT_COUNT * self.get_reply_timeout_s(replica)
         if self._mesh.get_last_heard(replica) > waiting_s:
@@ -200,7 +229,7 @@ class Peers:
     def is_gone(self, now: float, replica: int, *, is_witness: bool, is_needed: bool) -> bool:
         """Return whether `replica` should be replaced."""
         outage_s = self._measure_outage(now, replica) if replica in self._peers else 0
-        if not outage_s:
+        if not outage_s or self._has_indirect_contact(now, replica):
             return False
         is_reliable = now - self._peers[replica].loss_s > _OUTAGE_HALF_LIFE_S
         if is_needed and is_reliable and not is_witness:
