@@ -32,3 +32,16 @@ def test_a_crowd_of_scouts_does_not_silence_a_replica(radio):
     testbed.run_for(45)
     assert all(accepted)
     assert served == set(SCOUT_IDS)
+
+
+def test_scouts_whose_links_always_await_confirmations_exclude_no_other_scout():
+    testbed = MeshTestbed([(500.0, 0.0, 0.0), (0.0, 0.0, 0.0)], 70, lambda *_: (1.0, 1.0, 1.0))
+    for scout in testbed.scout_ids:
+        testbed.repeat(
+            2, lambda scout=scout: testbed.send(scout, 1, b"write", TrafficClass.BACKLOG)
+        )
+    testbed.on_delivery = lambda node_id, source, _: (
+        node_id == 1 and testbed.send(1, source, b"reply", TrafficClass.BASE)
+    )
+    testbed.run_for(45)
+    assert all(testbed.deliveries[scout] for scout in testbed.scout_ids)

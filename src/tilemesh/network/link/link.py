@@ -207,6 +207,9 @@ class Link:
         self.wakeup_at = -math.inf
         self._context.active_links[self.peer] = self
 
+    def has_data(self) -> bool:
+        return bool(self.in_flight or self._unanswered or self.queue.byte_count)
+
     def get_silence_s(self, now: float) -> float:
         """Return how long the peer has left frames unanswered."""
         return max(0.0, now - self._waiting_since)

@@ -24,6 +24,9 @@ _SESSION_BYTES: Final = 520
 
 _LINK_BYTES: Final = 1_500
 _IDLE_EXPIRY_S: Final = 40.0
+_ADMISSION_INTERVAL_S: Final = 1.0
+"""Links that await confirmations cannot be evicted, so further scouts are admitted at this rate."""
+_ADMISSION_RESERVE_BYTES: Final = 180_000
 _CHALLENGE_INTERVAL_S: Final = 0.05
 _CHALLENGE_RESERVE: Final = 4
 """Links above the limit, with which evicted peers are told that their session has ended."""
@@ -48,7 +51,7 @@ class LinkTable:
         self._plan = plan
         self._sessions: dict[int, Session] = {}
         self._link_limit = LINK_LIMITS[role]
-        self._challenged_at = -math.inf
+        self._challenged_at = self._admitted_at = -math.inf
 
     def get_link(self, peer: int) -> Link:
         """Return the link to `peer`, which is created without a session if there is none."""
@@ -143,17 +146,21 @@ class LinkTable:
             context.counters["unauthenticated_frames"] += 1
         elif echo and self.find_link(sender) is None:
             context.counters["replayed_frames"] += 1
-        elif sender not in self.links and not self._make_room(sender):
+        elif sender not in self.links and not self._make_room(now, sender):
             context.counters["refused_hellos"] += 1
         else:
             return self.get_link(sender).handle_hello(now, nonce, echo)
         return False
 
-    def _make_room(self, peer: int) -> bool:
+    def _make_room(self, now: float, peer: int) -> bool:
         """Return whether `peer` may open a link. A crowd of scouts waits at the link limit."""
         self._evict_idle_links()
         if not self.context.is_router(peer) and len(self.links) >= self._link_limit:
-            return False
+            busy_count = sum(link.has_data() for link in self.links.values())
+            if busy_count >= self._link_limit or now - self._admitted_at < _ADMISSION_INTERVAL_S:
+                return False
+            self._admitted_at = now
+            return self.context.buffer.has_memory(_ADMISSION_RESERVE_BYTES, True)
         return self.context.buffer.has_memory(_LINK_BYTES, True)
 
     def _reject_frame(self, now: float, sender: int) -> None:
