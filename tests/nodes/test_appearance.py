@@ -91,8 +91,8 @@ def test_priority_region_is_textured_before_the_rest(start_swarm):
         if not is_announced:
             swarm.accept_delivery = lambda e: not isinstance(e.message, PriorityRegion)
         swarm.run_for(12)
-        sizes = {view.tile: len(view.data) for view in swarm.read_tablet_views()}
-        tiles = [max(sizes, key=sizes.get)]
+        submits = [e.message for e in swarm.deliveries if isinstance(e.message, Submit)]
+        tiles = [max(submits, key=lambda submit: len(submit.payload)).tile]
         swarm.get_node(TABLET_ID).set_priority_tiles(tiles)
         swarm.run_for(12)
         shares.append(measure_textured_share(swarm, tiles))
