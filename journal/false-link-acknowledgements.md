@@ -16,6 +16,7 @@ asks for a late confirmation, and fails a link that has only acknowledgements. U
 | A confirmation after 2 s | 14.6 kB/s for fifty senders, under the test's 15 |
 | Confirmations alone | A bulk sender on one channel fell to 8.3 kB/s, since any frame that it hears makes it listen half of the time. Frames without data no longer do. Our first guess, a full window, was wrong |
 | Twice the links, for those that only await a confirmation | 300 scouts filled the relay's memory on 4 of 4 seeds |
+| No further links at all | One of 50 writers on hot tiles waited 44 s. A relay with spare memory now admits one more scout each second |
 | Queries after 4.5 s under contention | 110 to 210 needless ones in that crowd. They now wait up to 12 s |
 | Ending the session on each rejection | With 30% of reports forged, 30 s took 64 to 112 sessions, and a fifth to two fifths of the accepted messages expired. Within 5 s of a rejection, one frame must now be rejected three times: 3 to 7 sessions, no loss |
 | 35% of the lifetime | A link's memory was not idle 3 s after a control message. Two seeded tests that are near their limits failed, and passed at 25%, probably by chance |
