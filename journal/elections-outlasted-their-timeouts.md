@@ -21,7 +21,7 @@ No quorum or vote rule changed.
 | 72 consensus runs in which 20 or 30% of the witnesses' messages arrive: over 1,000 s to the first write | 4 | 0 |
 
 **Wrong guesses.** Stretching the 40 s for which witnesses defer to members delayed a shard with a lost member from about 50 s to
-400 s, and was undone. And the 34 unanswered deltas of `field-demo` with seed 41 are no stall: all are from the two scouts that the
+over 300 s, and was undone. And the 34 unanswered deltas of `field-demo` with seed 41 are no stall: all are from the two scouts that the
 scenario destroys, and were submitted in their last 3 s.
 
 **Cost.** On a saturated channel or a long path, a split vote and a deaf leader last longer. With a lost member and the rarest retries,

@@ -30,6 +30,13 @@ asks for a late confirmation, and fails a link that has only acknowledgements. U
 | `feed` | 17,629 to 17,009 | 14,134 to 14,075 | 13,334 to 12,032 |
 | `hotspot` | 15,975 to 15,582 | 15,215 to 13,819 | 11,573 to 11,924 |
 
+Whole missions, with [the timeouts](elections-outlasted-their-timeouts.md) and other fixes of this release, until 30 s after a usable map:
+
+| Mission, seed | Usable, s | Sent, MB |
+|---|---|---|
+| `field-demo`, 9101 to 9103 | 55, 55, 75 to 55, 60, 75 | 3.4, 3.5, 4.3 to 3.5, 4.1, 4.5 |
+| `field`, 9101 | 220 to 245 | 51 to 69 |
+
 A failed link now duplicates its unconfirmed messages. Whoever destroys all frames for a message's lifetime still drops it.
 
 **Tests.** `tests/network/test_false_acknowledgements.py`, and `test_forged_acknowledgement_drops_no_message`.
