@@ -53,6 +53,11 @@ class BoxMap:
         )
         rasterize_crossings(vertices, faces, self.volume.cells, self.volume.crossings)
 
+    def add_post(self, x, y, top_m):
+        self.add_box((x, y, 0), (x + 0.04, y + 0.04, top_m))
+        for z in np.arange(0, top_m - 0.1, 0.25):
+            self.add_face((x, y, z), (x, y, z + 0.1), (x, y + 0.04, z))
+
     def add_wall(self, x, door_y=0.0, door_width_m=0.0):
         self.add_box((x, 0, 0), (x + 0.5, door_y, 2.9))
         self.add_box((x, door_y + door_width_m, 0), (x + 0.5, SIZE_M, 2.9))

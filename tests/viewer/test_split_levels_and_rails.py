@@ -150,7 +150,10 @@ def test_short_gap_in_a_rail_is_unknown(gap_m):
 
 @pytest.mark.parametrize(("gap_m", "bottom_m"), [(1.0, 1.1), (0.5, 0)])
 def test_gate_in_a_rail_and_gap_in_a_parapet_stay_open(gap_m, bottom_m):
-    assert create_rail_map(gap_m, bottom_m).find_route(DEFAULT_PERSON, 0, 10, 6).reason is None
+    building = create_rail_map(gap_m, bottom_m)
+    for y in (5.95, 6 + gap_m) * (bottom_m > 0):
+        building.add_post(6.1, y, 1.15)
+    assert building.find_route(DEFAULT_PERSON, 0, 10, 6).reason is None
 
 
 @pytest.mark.parametrize("start_x", [5.8, 5.95, 6.3])
@@ -162,10 +165,7 @@ def test_route_from_beside_a_gap_in_a_rail_begins_on_that_side(start_x):
     assert [route.reason for route in routes] == [None, "no_connection"]
 
 
-@pytest.mark.parametrize(
-    "missed_steps",
-    [(), pytest.param((24, 25), marks=mark_known_bug("gaps are closed only along x and y"))],
-)
+@pytest.mark.parametrize("missed_steps", [(), (24, 25)])
 def test_no_route_crosses_a_diagonal_rail(missed_steps):
     building = BoxMap()
     for step in sorted(set(range(48)) - set(missed_steps)):

@@ -32,7 +32,7 @@ def mark_beyond_walls(
     ends_m: NDArray[np.float64],
     clearance_m: float,
 ) -> NDArray[np.bool_]:
-    """Mark the `ends_m` whose line from `start_m` meets an obstacle or a short gap in a rail.
+    """Mark the `ends_m` whose line from `start_m` meets an obstacle or a gap in a rail.
 
     The start's own cell may hold a whole wall, so its pixels are tested one by one. With a positive
     `clearance_m`, so is each obstacle over the line that is less than that above the line's end.

@@ -94,7 +94,7 @@ def build_graph(
         rough_nodes = np.column_stack(np.unravel_index(np.flatnonzero(is_rough), floors.shape))
         for _ in range(_FILTER_PASS_COUNT):
             bottoms = floors = _filter_floors(floors, links, rough_nodes)
-        floors[obstacles - floors >= _MAX_OBSTACLE_M] = np.nan
+        _remove_obstructed_floors(floors, obstacles, links)
         _unlink_steep_runs(floors, links, rough_nodes, spacing_m)
     else:
         floors, bottoms, ceilings = _find_free_cells(cells, cell_m, math.ceil(height_m / cell_m))
@@ -258,6 +258,22 @@ def _filter_floors(
                 values[index] = value
         filtered[x, y, z] = values[count // 2]
     return filtered
+
+
+@compile_kernel(nogil=True)
+def _remove_obstructed_floors(
+    floors: NDArray[np.float32], obstacles: NDArray[np.float32], links: NDArray[np.int8]
+) -> None:
+    """Remove the nodes under a wall, or under a rail that is over a step above all neighbours."""
+    original = floors.copy()
+    for x, y, z in np.ndindex(floors.shape):
+        height_m = obstacles[x, y, z] - floors[x, y, z]
+        for move in range(UP if 1.5 * _MAX_STEP_M < height_m < _MAX_OBSTACLE_M else 0):
+            dx, dy, dz = _MOVE_OFFSETS[move, 0], _MOVE_OFFSETS[move, 1], links[x, y, z, move]
+            if dz != NO_LINK:
+                height_m = min(height_m, obstacles[x, y, z] - original[x + dx, y + dy, z + dz])
+        if height_m > 1.5 * _MAX_STEP_M:
+            floors[x, y, z] = np.nan
 
 
 @compile_kernel(nogil=True)

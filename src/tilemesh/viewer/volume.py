@@ -23,6 +23,7 @@ from tilemesh.protocol.geometry import (
     get_tile_slices,
 )
 from tilemesh.viewer.archive import Snapshot
+from tilemesh.viewer.rails import close_rail_gaps
 from tilemesh.viewer.tile_geometry import (
     CEILING,
     CROSSING_CHANNELS,
@@ -39,9 +40,6 @@ _SLAB_CELLS: Final = 0.5
 """The assumed thickness of a slab or a flight of stairs that was seen from one side only."""
 _MIN_SHEET_CELLS: Final = 0.05
 """Crossings that are nearer to each other are the same side of a slab."""
-_MAX_RAIL_GAP_PIXELS: Final = 3
-"""A cell in which every ray missed a rail, and one pixel of the next."""
-_MIN_RAIL_PIXELS: Final = 4
 
 
 class Volume:
@@ -82,8 +80,8 @@ def refine_cells(cells: NDArray[np.uint8], crossings: NDArray[np.uint8]) -> NDAr
     """Return a column of CELL_* values for each pixel.
 
     A quarter of an occupied cell is free if it holds no surface and borders a free cell of its
-    layer. Otherwise a wall would take up to a whole cell from the passage beside it. A short gap
-    in a rail is unknown.
+    layer. Otherwise a wall would take up to a whole cell from the passage beside it. A gap in a
+    rail is unknown.
     """
     refined = np.empty(crossings.shape[:3], np.uint8)
     for i, j in np.ndindex(crossings.shape[:2]):
@@ -98,7 +96,7 @@ def refine_cells(cells: NDArray[np.uint8], crossings: NDArray[np.uint8]) -> NDAr
                 in (cells[side_x, y, z], cells[x, side_y, z], cells[side_x, side_y, z])
             )
             refined[i, j, z] = CELL_FREE if is_free else cells[x, y, z]
-    _close_rail_gaps(refined)
+    close_rail_gaps(refined, crossings)
     return refined
 
 
@@ -108,49 +106,6 @@ def compute_flight_cells(cells: NDArray[np.uint8], refined: NDArray[np.uint8]) -
     for i, j in np.ndindex(PIXELS_PER_CELL, PIXELS_PER_CELL):
         np.copyto(cells, refined[i::PIXELS_PER_CELL, j::PIXELS_PER_CELL], where=cells == CELL_FREE)
     return cells
-
-
-@compile_kernel(nogil=True)
-def _close_rail_gaps(pixels: NDArray[np.uint8]) -> None:
-    """Set the free pixels between two near parts of a rail along x or y to CELL_UNKNOWN.
-
-    Rays pass on all sides of a rail, so a cell in which none hit it is mapped as free. The second
-    part may be offset by one pixel. After `_MIN_RAIL_PIXELS` of rail, it may be a wall or a post.
-    """
-    source = pixels.copy()
-    for x, y, z in np.ndindex(pixels.shape):
-        if source[x, y, z] != CELL_OCCUPIED:
-            continue
-        for dx, dy in ((1, 0), (0, 1), (-1, 0), (0, -1)):
-            if not _is_rail(source, x, y, z, dx, dy):
-                continue
-            is_long = True
-            for step in range(1, _MIN_RAIL_PIXELS):
-                is_long &= _is_rail(source, x - step * dx, y - step * dy, z, dx, dy)
-            for distance in range(2, _MAX_RAIL_GAP_PIXELS + 2):
-                for offset in range(-1, 2):
-                    i, j = x + distance * dx + offset * dy, y + distance * dy + offset * dx
-                    if not (0 <= i < source.shape[0] and 0 <= j < source.shape[1]):
-                        continue
-                    is_support = is_long and offset == 0 and source[i, j, z] == CELL_OCCUPIED
-                    if is_support or _is_rail(source, i, j, z, dx, dy):
-                        for step in range(1, distance):
-                            if source[x + step * dx, y + step * dy, z] == CELL_FREE:
-                                pixels[x + step * dx, y + step * dy, z] = CELL_UNKNOWN
-
-
-@compile_kernel(nogil=True)
-def _is_rail(pixels: NDArray[np.uint8], x: int, y: int, z: int, dx: int, dy: int) -> bool:
-    """Return whether a pixel is occupied, with free space around it across the axis (dx, dy)."""
-    column_count, row_count, layer_count = pixels.shape
-    return bool(
-        2 <= x < column_count - 2
-        and 2 <= y < row_count - 2
-        and 1 <= z < layer_count - 1
-        and pixels[x, y, z] == CELL_OCCUPIED
-        and pixels[x, y, z - 1] == pixels[x, y, z + 1] == CELL_FREE
-        and pixels[x - 2 * dy, y - 2 * dx, z] == pixels[x + 2 * dy, y + 2 * dx, z] == CELL_FREE
-    )
 
 
 @compile_kernel(nogil=True)

@@ -1,0 +1,163 @@
+"""Finds the parts of thin rails that no ray has hit.
+
+Rays pass on all sides of a rail, so a cell in which none hit it is mapped as free. But a rail does
+not end in the air: without a post, it is taken to continue to the next surface on its line.
+Heights are in cells, and horizontal lengths in pixels.
+"""
+
+import math
+from typing import Final
+
+import numpy as np
+from numpy.typing import NDArray
+
+from tilemesh.kernels import compile_kernel
+from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED, CELL_UNKNOWN
+from tilemesh.viewer.tile_geometry import CEILING, CROSSING_STEPS, FLOOR, OBSTACLE
+
+_MIN_CLEARANCE_CELLS: Final = 0.7
+"""The least open height under a rail. The foot of a post is often lost in the ground's cell."""
+_LEVEL_TOLERANCE_CELLS: Final = 0.6
+_LINE_TOLERANCE_PIXELS: Final = 1.5
+_FIT_RADIUS_PIXELS: Final = 16
+_ANGLE_COUNT: Final = 60
+_MAX_SHORT_GAP_PIXELS: Final = 3
+"""A cell in which every ray missed a rail, and one pixel of the next."""
+_MIN_LEVEL_PIXELS: Final = 7
+"""A handrail of stairs stays within `_LEVEL_TOLERANCE_CELLS` for less than this length."""
+_MAX_GAP_RATIO: Final = 1.5
+"""The longest gap in a level rail, relative to its mapped length within `_FIT_RADIUS_PIXELS`."""
+
+
+@compile_kernel(nogil=True)
+def close_rail_gaps(pixels: NDArray[np.uint8], crossings: NDArray[np.uint8]) -> None:
+    """Set the free `pixels` between a rail's unsupported end and the next surface to unknown."""
+    rails, gaps = _list_rail_pixels(pixels, crossings), []
+    for index in range(len(rails)):
+        x, y, z = int(rails[index, 0]), int(rails[index, 1]), int(rails[index, 2])
+        dx, dy, positions = _fit_line(rails, index)
+        if len(positions) < 2:
+            continue
+        part_count = 1 + (np.diff(positions) > 2).sum()
+        length = positions[-1] - positions[0] + 1 if part_count > 2 else len(positions)
+        is_level = length >= _MIN_LEVEL_PIXELS
+        limit = 1 + (int(_MAX_GAP_RATIO * length) if is_level else _MAX_SHORT_GAP_PIXELS)
+        for sign in (-1, 1):
+            length = _measure_gap(pixels, crossings, rails[index], sign * dx, sign * dy, limit)
+            if length == limit:  # The next part may lie just beside the line.
+                length = min(length, (sign * positions).max()) * is_level
+            for step in range(sign, sign * (length + 1), sign):
+                gaps.append((round(x + step * dx), round(y + step * dy), z))
+    for gap in gaps:
+        pixels[gap] = CELL_UNKNOWN
+
+
+@compile_kernel(nogil=True)
+def _list_rail_pixels(
+    pixels: NDArray[np.uint8], crossings: NDArray[np.uint8]
+) -> NDArray[np.float64]:
+    """Return the rows (x, y, layer, top) of narrow surface that hangs in the air, sorted by x."""
+    values = []
+    for x, y, z in np.ndindex(pixels.shape[0], pixels.shape[1], pixels.shape[2] - 1):
+        if pixels[x, y, z] != CELL_OCCUPIED or pixels[x, y, z + 1] != CELL_FREE:
+            continue
+        top = _get_top(crossings[x, y], z) if _is_narrow(pixels, x, y, z) else -math.inf
+        if top < 0 or _is_in_block(pixels, x, y, z):
+            continue
+        if _is_suspended(pixels, crossings, x, y, z):
+            values.extend([float(x), float(y), float(z), top])
+    return np.array(values).reshape(-1, 4)
+
+
+@compile_kernel(nogil=True)
+def _is_narrow(pixels: NDArray[np.uint8], x: int, y: int, z: int) -> bool:
+    """Return whether the pixel has free space on two opposite sides."""
+    if 2 <= x < pixels.shape[0] - 2 and 2 <= y < pixels.shape[1] - 2:
+        for dx, dy in ((2, 0), (0, 2), (2, 2), (2, -2)):
+            if pixels[x - dx, y - dy, z] == pixels[x + dx, y + dy, z] == CELL_FREE:
+                return True
+    return False
+
+
+@compile_kernel(nogil=True)
+def _is_in_block(pixels: NDArray[np.uint8], x: int, y: int, z: int) -> bool:
+    """Return whether the pixel is one of 3 x 3 occupied ones, as the corner of a plate is."""
+    is_in_block = False
+    for i, j in np.ndindex(3, 3):
+        is_in_block |= bool((pixels[x - i : x - i + 3, y - j : y - j + 3, z] == CELL_OCCUPIED).all())
+    return is_in_block
+
+
+@compile_kernel(nogil=True)
+def _is_suspended(
+    pixels: NDArray[np.uint8], crossings: NDArray[np.uint8], x: int, y: int, z: int
+) -> bool:
+    """Return whether the surface in the 3 x 3 pixels around (x, y) ends above the ground."""
+    previous_bottom = -math.inf
+    for layer in range(z, -1, -1):
+        bottom, top = math.inf, -math.inf
+        for i, j in np.ndindex(3, 3):
+            line = crossings[x + i - 1, y + j - 1]
+            if _get_top(line, layer) >= 0:
+                top = max(top, _get_top(line, layer))
+                bottom = min(bottom, layer + (line[layer, CEILING] - 1) / CROSSING_STEPS)
+        if previous_bottom - top >= _MIN_CLEARANCE_CELLS:
+            return bool(pixels[x, y, layer] != CELL_UNKNOWN)
+        if not _is_narrow(pixels, x, y, layer):
+            break
+        previous_bottom = bottom
+    return False
+
+
+@compile_kernel(nogil=True)
+def _fit_line(rails: NDArray[np.float64], index: int) -> tuple[float, float, NDArray[np.int64]]:
+    """Fit a level line through `rails[index]`. Return (dx, dy) and its mapped steps from there."""
+    x, y, _, top = rails[index]
+    first = np.searchsorted(rails[:, 0], x - _FIT_RADIUS_PIXELS)
+    offsets = []
+    for row in range(first, np.searchsorted(rails[:, 0], x + _FIT_RADIUS_PIXELS + 1)):
+        i, j = rails[row, 0] - x, rails[row, 1] - y
+        is_near = i * i + j * j <= _FIT_RADIUS_PIXELS**2
+        if is_near and abs(rails[row, 3] - top) <= _LEVEL_TOLERANCE_CELLS:
+            offsets.append((i, j))
+    best_score, dx, dy = 0.0, 1.0, 0.0
+    for angle in np.arange(_ANGLE_COUNT) * (math.pi / _ANGLE_COUNT):
+        score, cosine, sine = 0.0, math.cos(angle), math.sin(angle)
+        for i, j in offsets:
+            score += max(_LINE_TOLERANCE_PIXELS**2 - (j * cosine - i * sine) ** 2, 0.0)
+        if score > best_score:
+            best_score, dx, dy = score, cosine, sine
+    is_mapped = np.zeros(2 * _FIT_RADIUS_PIXELS + 1, np.bool_)
+    for i, j in offsets:
+        if abs(j * dx - i * dy) < _LINE_TOLERANCE_PIXELS:
+            is_mapped[round(i * dx + j * dy) + _FIT_RADIUS_PIXELS] = True
+    return dx, dy, np.flatnonzero(is_mapped) - _FIT_RADIUS_PIXELS
+
+
+@compile_kernel(nogil=True)
+def _measure_gap(
+    pixels: NDArray[np.uint8],
+    crossings: NDArray[np.uint8],
+    rail: NDArray[np.float64],
+    dx: float,
+    dy: float,
+    limit: int,
+) -> int:
+    """Count the free steps (dx, dy) from `rail` to an obstacle on or beside its line."""
+    x, y, z, min_top = rail[0], rail[1], int(rail[2]), rail[3] - _LEVEL_TOLERANCE_CELLS
+    for step in range(1, limit + 1):
+        for side in (0, -1, 1):
+            i, j = round(x + step * dx - side * dy), round(y + step * dy + side * dx)
+            if 0 <= i < pixels.shape[0] and 0 <= j < pixels.shape[1]:
+                is_below = _get_top(crossings[i, j], z - 1) < min_top
+                if is_below and pixels[i, j, z] == CELL_FREE:
+                    continue
+            return step - (side == 0 or step == 1)
+    return limit
+
+
+@compile_kernel(nogil=True)
+def _get_top(line: NDArray[np.uint8], layer: int) -> float:
+    """Return the height of the pixel's highest surface in `layer`, or minus infinity."""
+    code = max(line[layer, OBSTACLE], line[layer, FLOOR])
+    return float(layer + (code - 1) / CROSSING_STEPS) if code else -math.inf

@@ -1,0 +1,44 @@
+"""A rail that ends in the air continues unseen, and one that ends at a post does not."""
+
+import numpy as np
+import pytest
+
+from tests.viewer.box_maps import PERSON, BoxMap
+from tilemesh.viewer.floor_plan import Space
+
+
+def build_rail(slope, height_m, gap, has_posts=False):
+    """Return a map with a rail along x = 6 + slope * (y - 6), except for the y within `gap`."""
+    building = BoxMap()
+    ys = [y for y in np.arange(0.1, 12, 0.25) if not gap[0] < y < gap[1]]
+    for y in ys:
+        x = (6 + slope * (y - 6)) // 0.25 * 0.25 + 0.1
+        building.add_box((x, y, height_m - 0.04), (x + 0.04, y + 0.04, height_m))
+        if has_posts and gap[0] - 0.25 < y < gap[1] + 0.25:
+            building.add_post(x, y, height_m)
+    return building
+
+
+@pytest.mark.parametrize("slope", [0, 0.2, -0.45, 0.7])
+@pytest.mark.parametrize("height_m", [0.7, 0.9, 1.2])
+@pytest.mark.parametrize("gap", [(6, 6.5), (5, 7.5), (9.5, 12)])
+def test_no_route_crosses_the_unseen_part_of_a_rail(slope, height_m, gap):
+    route = build_rail(slope, height_m, gap).find_route(PERSON, 0, 11, 6)
+    assert route.reason == "no_connection"
+
+
+@pytest.mark.parametrize("slope", [0, 0.2, -0.45, 0.7])
+@pytest.mark.parametrize("height_m", [0.7, 0.9, 1.2])
+def test_gate_between_two_posts_stays_open(slope, height_m):
+    building = build_rail(slope, height_m, (6, 7), has_posts=True)
+    assert building.find_route(PERSON, 0, 11, 6).reason is None
+    assert not (building.compute_plan(0).spaces[:, 24:28] == Space.UNKNOWN).any()
+
+
+def test_sloping_handrail_is_not_extended_across_the_landing():
+    building = BoxMap()
+    building.add_wall(8)
+    for step in range(8):
+        x, z = 6.1 - step / 4, 1.1 + 0.16 * step
+        building.add_box((x, 6.1, z), (x + 0.04, 6.14, z + 0.04))
+    assert (building.compute_plan(0).spaces[25:32] == Space.FREE).all()
