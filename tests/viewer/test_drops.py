@@ -103,3 +103,32 @@ def test_unseen_pixel_with_a_stray_vertical_patch_is_no_hole():
     building = build_shaft(np.s_[20, 20], has_wall=False)
     building.add_face((5, 5, -0.05), (5, 5.25, -0.05), (5, 5, 0.2))
     assert not (building.compute_plan(0).spaces == Space.HOLE).any()
+
+
+def build_overhung_hole(trace):
+    """Return a deck with stairs, and one open pixel of a hole from (5, 5) to (5.5, 5.5)."""
+    building = BoxMap(openings=[(2, 7, 9.5, 11)])
+    building.add_stairs(2, 7, 11)
+    building.volume.crossings[21, 21, 5:7] = 0
+    if trace == "shallow wall":
+        building.add_face((5, 5, 3.07), (5, 5.25, 3.07), (5, 5, 3.15))
+    elif trace == "undersides":
+        building.volume.crossings[20:22, 20:22, 6] = 0
+    return building
+
+
+@pytest.mark.parametrize("trace", ["shallow wall", "undersides", None])
+def test_one_open_pixel_with_another_trace_of_a_hole_is_avoided_or_flagged(trace):
+    building = build_overhung_hole(trace)
+    is_walkable = np.isin(building.compute_plan(1).spaces[20:22, 20:22], WALKABLE_SPACES)
+    assert is_walkable.sum() == (0 if trace else 3)
+    building.add_box((4, 0, 3), (7, 4.5, 6))
+    building.add_box((0, 6, 3), (7, 7, 6))
+    route = building.find_route(PERSON, 1, 2, 3)
+    assert (route.reason, route.ledge is not None) == (None, bool(trace))
+
+
+def test_patch_within_an_unseen_shaft_is_not_walkable():
+    building = build_shaft(np.s_[20:22, 20:22], has_wall=False)
+    building.add_face((5, 5, -0.2), (5.3, 5, -0.2), (5, 5.3, -0.2))
+    assert building.get_space(0, 5.1, 5.1) not in WALKABLE_SPACES

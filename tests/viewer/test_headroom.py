@@ -32,3 +32,27 @@ def test_beam_between_probe_lines_lowers_the_ceiling_of_its_cell():
         building.add_face((6.2, y, 1.55), (6.2, y, 1.95), (6.2, y + 0.25, 1.55))
     assert building.compute_plan(0).headroom_m[25] == pytest.approx(1.4, abs=0.01)
     assert building.find_route(PERSON, 0, 10, 3).reason == "no_connection"
+
+
+def test_crack_in_a_mapped_ceiling_adds_no_headroom():
+    building = BoxMap(openings=[(0, 0, 6, 12)])
+    building.volume.crossings[24, 20, 5:7] = 0
+    assert building.compute_plan(0).headroom_m[24, 20] == pytest.approx(2.7, abs=0.01)
+
+
+def test_surface_amid_free_cells_is_a_ceiling():
+    building = BoxMap()
+    building.add_box((6, 0, 1.52), (8, 12, 1.56))
+    building.volume.cells[12:16, :, 3] = CELL_FREE
+    assert building.compute_plan(0).headroom_m[28, 20] == pytest.approx(1.37, abs=0.01)
+    assert building.find_route(PERSON, 0, 10, 3).reason == "no_connection"
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the mapped edge of a slab can be a pixel short"
+)
+def test_pixel_under_the_unmapped_edge_of_a_low_slab_is_low():
+    building = BoxMap()
+    building.add_box((6, 0, 1.55), (8, 12, 1.92))
+    building.volume.crossings[24, :, 3] = 0
+    assert building.compute_plan(0).headroom_m[24, 20] <= 1.41

@@ -23,7 +23,6 @@ def test_deck_between_the_given_levels_is_on_a_plan():
     )
 
 
-@expect_failure("a route steps over one unseen tread without a warning")
 def test_route_over_an_unseen_tread_is_refused_or_flagged():
     building = BoxMap(openings=[(2, 7, 9.5, 11)])
     building.add_stairs(2, 7, 11)
@@ -32,7 +31,6 @@ def test_route_over_an_unseen_tread_is_refused_or_flagged():
     assert route.reason or route.ledge
 
 
-@expect_failure("unknown space without a mapped opening does not lower the explored share")
 def test_floor_is_not_complete_with_an_unmapped_wing_behind_a_narrow_door():
     building = BoxMap()
     building.add_wall(6, door_y=8.2, door_width_m=0.6)

@@ -42,3 +42,21 @@ def test_stairs_are_occupied_and_floor_is_free_under_a_low_ceiling(tmp_path):
     free = export_free_pixels(building, 0, tmp_path)
     assert not free[8:38, 32:40].any()
     assert free[8:16, 8:16].all()
+
+
+def test_rounded_kerb_with_an_unseen_top_is_not_free(tmp_path):
+    building = BoxMap()
+    building.add_box((5.75, 0, 0), (8, 12, 0.23))
+    building.erase_box((6, 0, 0.5), (8, 12, 1))
+    free = export_free_pixels(building, 0, tmp_path)
+    assert (free[:23].all(), free[23].any(), free[32:].all()) == (True, False, True)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a kerb rounded over five pixels looks like a slope"
+)
+def test_kerb_that_the_model_has_rounded_to_a_slope_is_not_free(tmp_path):
+    building = BoxMap()
+    for step in range(4):
+        building.add_box((8 + step / 4, 0, 0), (12, 12, 0.19 + 0.04 * step))
+    assert not export_free_pixels(building, 0, tmp_path)[33].any()

@@ -1,3 +1,6 @@
+from dataclasses import replace
+
+import numpy as np
 import pytest
 
 from tests.viewer.box_maps import ENTRANCE, BoxMap
@@ -88,3 +91,25 @@ def test_air_beyond_a_parapet_is_no_opening_and_unmapped_roof_is_one(mapped_x, i
     box_map.erase_box((mapped_x, 0, 0), (12, 12, 6))
     readiness = assess_readiness(box_map.volume, box_map.compute_plan(1), ENTRANCE)
     assert (readiness.is_complete, not readiness.openings) == (is_complete, is_complete)
+
+
+@pytest.mark.parametrize("door_width_m", [0, 0.6])
+def test_glimpse_through_a_narrow_door_is_an_opening(door_width_m):
+    box_map = BoxMap()
+    box_map.add_wall(6, door_y=8.2, door_width_m=door_width_m)
+    box_map.erase_box((6.5, 0, 0), (12, 12, 6))
+    box_map.volume.cells[13:16, 16:18, 1:4] = CELL_FREE
+    readiness = assess_ground_floor(box_map)
+    assert (readiness.is_complete, len(readiness.openings)) == (not door_width_m, door_width_m > 0)
+
+
+def test_large_floor_is_not_complete_with_an_unexplored_door():
+    box_map = BoxMap()
+    volume = box_map.volume
+    volume.grid = replace(volume.grid, shape=(12, 12, 2))
+    volume.cells = np.tile(volume.cells, (4, 4, 1))
+    volume.crossings = np.tile(volume.crossings, (4, 4, 1, 1))
+    for y0, y1 in ((0, 20), (21, 48)):
+        box_map.add_box((40, y0, 0), (40.5, y1, 2.9))
+    box_map.erase_box((40.5, 0, 0), (48, 48, 6))
+    assert not assess_ground_floor(box_map).is_complete

@@ -21,6 +21,8 @@ _DEEP_WALL_M: Final = 0.3
 """A wall that continues this far below the floor around a gap is the side of a hole."""
 _SHALLOW_WALL_M: Final = 0.15
 """A wall this deep may be a slab's edge, or the patch of a noisy normal on solid floor."""
+_RIM_WALL_M: Final = 0.06
+"""A camera at a flat angle sees no more than this of a small hole's wall."""
 _MIN_CRACK_NEIGHBOR_COUNT: Final = 7
 """The mesh is not watertight: a probe line amid this many pixels of floor may pass a crack."""
 _FLOOR_REACH_CELLS: Final = 0.25
@@ -146,6 +148,36 @@ def has_unseen_gap(
 
 
 @compile_kernel(nogil=True)
+def may_hide_hole(
+    cells: NDArray[np.uint8],
+    crossings: NDArray[np.uint8],
+    x: int,
+    y: int,
+    floor: float,
+    cell_m: float,
+) -> bool:
+    """Return whether (x, y) is in an unseen gap, or may be the last open pixel of a hole.
+
+    Rays also miss single pixels of solid floor. Beside a hole's, there is the top of its wall, or
+    more surface that was not seen from above.
+    """
+    layer, step = int(floor + _FLOOR_REACH_CELLS), MIN_DROP_M / cell_m
+    if crossings[x, y, max(int(floor) - 1, 0) : layer + 3, FLOOR].any():
+        return False
+    if has_unseen_gap(cells, crossings, x, y, floor):
+        return True
+    has_wall, top_count = False, 0
+    for i in _list_window(x, 1, cells.shape[0]):
+        for j in _list_window(y, 1, cells.shape[1]):
+            if (cells[i, j, layer + 1 : layer + 3] == CELL_OCCUPIED).any():
+                return False
+            top = _find_top(crossings[i, j], floor - step, floor + step)
+            top_count += not math.isnan(top)
+            has_wall |= _has_wall_below(crossings[i, j], np.fmin(top, floor), _RIM_WALL_M, cell_m)
+    return has_wall or top_count < _MIN_CRACK_NEIGHBOR_COUNT
+
+
+@compile_kernel(nogil=True)
 def _has_wall(line: NDArray[np.uint8], low: float, high: float) -> bool:
     """Return whether a wall faces the pixel below `high`, in the cell of `low` or above."""
     for layer in range(max(int(low), 0), min(int(high) + 1, len(line))):
@@ -177,6 +209,6 @@ def mark_rims(
                 is_foot[i, j] |= evidence == NO_DROP
                 if evidence == SEEN_DROP:
                     marks[0, x, y] = marks[2, i, j] = True
-                marks[1, x, y] |= has_unseen_gap(cells, crossings, i, j, float(floors[x, y]))
+                marks[1, x, y] |= may_hide_hole(cells, crossings, i, j, float(floors[x, y]), cell_m)
     marks[2] &= ~is_foot
     return marks

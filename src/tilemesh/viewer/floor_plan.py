@@ -176,19 +176,29 @@ def _mark_drops(
     is_shaft = ndimage.binary_dilation(is_drop & is_gap, _NEIGHBORS, _RIM_PIXELS, mask=is_gap)
     spaces[is_shaft] = Space.HOLE
     is_rim |= ndimage.binary_dilation(spaces == Space.HOLE, _NEIGHBORS)
-    spaces[is_unseen_rim] = Space.UNKNOWN
+    # A stray patch on the wall of a shaft lies below the rim, where no gap is sought.
+    rims = ndimage.maximum_filter(np.where(is_unseen_rim, floors, -np.inf), 3)
+    spaces[is_unseen_rim | ((rims - floors) * cell_m > _LEVEL_TOLERANCE_M)] = Space.UNKNOWN
     spaces[is_rim & is_walkable] = Space.HOLE
 
 
 def _limit_headroom(
     spaces: NDArray[np.uint8], elevation: NDArray[np.float32], headroom: NDArray[np.float32]
 ) -> None:
-    """Measure `headroom` from the highest adjacent ground, since the model rounds off each step."""
+    """Measure `headroom` from the highest adjacent ground to the lowest adjacent ceiling.
+
+    The model rounds off each step, and a probe line can pass a crack or the edge of a ceiling.
+    The adjacent ceiling does not change a pixel's space, which would widen every low area.
+    """
     is_walkable = np.isin(spaces, WALKABLE_SPACES)
+    ceilings_m = ndimage.minimum_filter(np.where(is_walkable, elevation + headroom, np.inf), 3)
+    excess_m = np.where(is_walkable, elevation + headroom - ceilings_m, 0)
     highest_m = ndimage.maximum_filter(np.where(is_walkable, elevation, -np.inf), 3)
     headroom -= np.where(highest_m - elevation <= _MAX_RISER_M, highest_m - elevation, 0)
     spaces[is_walkable & (headroom < UPRIGHT_HEADROOM_M)] = Space.LOW
     spaces[is_walkable & (headroom < _CRAWL_HEADROOM_M)] = Space.BLOCKED
+    least_m = np.where(spaces == Space.LOW, _CRAWL_HEADROOM_M, UPRIGHT_HEADROOM_M)
+    headroom[:] = np.maximum(headroom - excess_m, least_m)
 
 
 def _classify_unseen_gaps(

@@ -59,7 +59,7 @@ def _list_rail_pixels(
     """Return the rows (x, y, layer, top) of narrow surface that hangs in the air, sorted by x."""
     values = []
     for x, y, z in np.ndindex(pixels.shape[0], pixels.shape[1], pixels.shape[2] - 1):
-        if pixels[x, y, z] != CELL_OCCUPIED or pixels[x, y, z + 1] != CELL_FREE:
+        if pixels[x, y, z] != CELL_OCCUPIED or pixels[x, y, z + 1] == CELL_OCCUPIED:
             continue
         top = _get_top(crossings[x, y], z) if _is_narrow(pixels, x, y, z) else -math.inf
         if top < 0 or _is_in_block(pixels, x, y, z):
@@ -71,10 +71,10 @@ def _list_rail_pixels(
 
 @compile_kernel(nogil=True)
 def _is_narrow(pixels: NDArray[np.uint8], x: int, y: int, z: int) -> bool:
-    """Return whether the pixel has free space on two opposite sides."""
+    """Return whether the pixel has no obstacle on two opposite sides."""
     if 2 <= x < pixels.shape[0] - 2 and 2 <= y < pixels.shape[1] - 2:
         for dx, dy in ((2, 0), (0, 2), (2, 2), (2, -2)):
-            if pixels[x - dx, y - dy, z] == pixels[x + dx, y + dy, z] == CELL_FREE:
+            if CELL_OCCUPIED not in (pixels[x - dx, y - dy, z], pixels[x + dx, y + dy, z]):
                 return True
     return False
 
@@ -102,7 +102,7 @@ def _is_suspended(
                 top = max(top, _get_top(line, layer))
                 bottom = min(bottom, layer + (line[layer, CEILING] - 1) / CROSSING_STEPS)
         if previous_bottom - top >= _MIN_CLEARANCE_CELLS:
-            return bool(pixels[x, y, layer] != CELL_UNKNOWN)
+            return bool((pixels[x - 1 : x + 2, y - 1 : y + 2, layer] != CELL_UNKNOWN).any())
         if not _is_narrow(pixels, x, y, layer):
             break
         previous_bottom = bottom
@@ -143,17 +143,23 @@ def _measure_gap(
     dy: float,
     limit: int,
 ) -> int:
-    """Count the free steps (dx, dy) from `rail` to an obstacle on or beside its line."""
+    """Count the steps (dx, dy) from `rail` to an obstacle on or beside its line.
+
+    Without one, count those to the last unknown pixel, or else return `limit`.
+    """
     x, y, z, min_top = rail[0], rail[1], int(rail[2]), rail[3] - _LEVEL_TOLERANCE_CELLS
+    length = limit
     for step in range(1, limit + 1):
         for side in (0, -1, 1):
             i, j = round(x + step * dx - side * dy), round(y + step * dy + side * dx)
             if 0 <= i < pixels.shape[0] and 0 <= j < pixels.shape[1]:
                 is_below = _get_top(crossings[i, j], z - 1) < min_top
-                if is_below and pixels[i, j, z] == CELL_FREE:
+                if side == 0 and pixels[i, j, z] == CELL_UNKNOWN:
+                    length = step - 1
+                if is_below and pixels[i, j, z] != CELL_OCCUPIED:
                     continue
             return step - (side == 0 or step == 1)
-    return limit
+    return length
 
 
 @compile_kernel(nogil=True)

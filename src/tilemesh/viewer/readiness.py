@@ -23,7 +23,7 @@ from tilemesh.viewer.floor_plan import (
     Space,
     get_probe_interval,
 )
-from tilemesh.viewer.tile_geometry import PIXELS_PER_CELL
+from tilemesh.viewer.tile_geometry import FLOOR, OBSTACLE, PIXELS_PER_CELL
 from tilemesh.viewer.volume import Volume
 
 _COMPLETE_SHARE: Final = 0.975
@@ -36,6 +36,10 @@ _OPENING_DEPTH_M: Final = 4.0
 _MIN_OPENING_AREA_M2: Final = 2.0
 """Less unknown space behind an opening lowers the explored share, but is not marked."""
 _MAX_DOOR_WIDTH_M: Final = 2.0
+_PASSAGE_HEIGHTS_M: Final = (0.3, 1.3)
+"""A passage has no surface in the cells that begin between these heights above the floor."""
+_MIN_OUTDOOR_VIEW_M2: Final = 12.0
+"""A view of this area into a room would have shown some of its ceiling or walls."""
 _MAX_ROOFED_SHARE: Final = 0.1
 """Of a roof deck, for the heads of its stairwells."""
 _OUTLINE_SPACING_CELLS: Final = 2
@@ -70,10 +74,12 @@ class Readiness:
     areas: FloorAreas
     is_inside: Mask
     """The columns that `areas` counts."""
+    has_unexplored_exit: bool = False
+    """An opening leads through a finished side, into space whose size is unknown."""
 
     @property
     def is_complete(self) -> bool:
-        return self.explored_share >= _COMPLETE_SHARE
+        return self.explored_share >= _COMPLETE_SHARE and not self.has_unexplored_exit
 
 
 class _Columns(NamedTuple):
@@ -123,7 +129,12 @@ def assess_readiness(volume: Volume, plan: FloorPlan, entrance: Vector) -> Readi
     is_inside = _measure_distances(finished_sides, is_unknown.shape) <= 0
     # Of the doors in a finished side, the entrance leads outside, as does one with a view of it.
     is_door = ndimage.binary_dilation(is_open & (hull_distances_m <= 0))
-    is_frontier &= is_inside | (is_door & ~_find_entrance_columns(volume, entrance))
+    is_at_entrance = _find_entrance_columns(volume, entrance)
+    is_frontier &= is_inside | (is_door & ~is_at_entrance)
+    if not is_roof_deck:
+        is_behind = _mark_passage_ends(volume, plan, is_open & is_interior, hull_distances_m > 0)
+        is_frontier |= is_behind & is_wide & ~is_at_entrance
+    has_unexplored_exit = bool((is_frontier & ~is_inside).any())
     is_inside |= _grow_mask(is_frontier, is_wide, _OPENING_DEPTH_M / cell_m)
 
     is_unexplored = ndimage.binary_propagation(is_frontier, mask=is_wide & is_inside)
@@ -135,7 +146,41 @@ def assess_readiness(volume: Volume, plan: FloorPlan, entrance: Vector) -> Readi
         _list_openings(volume.grid, plan.floor.level_m, is_frontier, is_unexplored),
         areas,
         is_enclosed,
+        has_unexplored_exit,
     )
+
+
+def _mark_passage_ends(volume: Volume, plan: FloorPlan, is_open: Mask, is_outside: Mask) -> Mask:
+    """Mark the unknown columns that a passage of any width connects to `is_open`.
+
+    Every column of a narrow door holds some wall, and the first rays through it show no floor.
+    A passage with a wide view beyond the building's hull, `is_outside`, leads outdoors.
+    """
+    grid = volume.grid
+    first, stop = (
+        max(0, math.ceil((plan.floor.level_m + height_m - grid.origin[2]) / grid.cell_m))
+        for height_m in _PASSAGE_HEIGHTS_M
+    )
+    cells = volume.cells[:, :, first:stop]
+    is_known, is_free = (cells != CELL_UNKNOWN).any(axis=2), (cells == CELL_FREE).any(axis=2)
+    is_known, is_free, is_open, is_outside = (
+        mask.repeat(PIXELS_PER_CELL, 0).repeat(PIXELS_PER_CELL, 1)
+        for mask in (is_known, is_free, is_open, is_outside)
+    )
+    is_clear = ~volume.crossings[:, :, first:stop, [FLOOR, OBSTACLE]].any(axis=(2, 3))
+    is_passage = is_clear & is_known
+    views = ndimage.label(is_passage & is_outside)[0]
+    is_wide_view = np.bincount(views.ravel())[views] * plan.pixel_m**2 > _MIN_OUTDOOR_VIEW_M2
+    margin = round(_HULL_MARGIN_M / plan.pixel_m)
+    is_passage &= ~ndimage.maximum_filter(is_wide_view & (views > 0), margin + 1)
+    is_start = is_open & is_passage & (plan.spaces == Space.FREE)
+    is_passage = ndimage.binary_propagation(is_start, mask=is_passage)
+    # A mapped wall has gaps too, but no ray has passed them, and no floor leads through them.
+    has_floor = volume.crossings[:, :, max(first - 2, 0) : first, FLOOR].any(axis=2)
+    is_door = ndimage.binary_opening(is_passage & has_floor & ~is_free, np.ones((2, 2), bool))
+    is_passage &= is_free | is_door
+    is_end = ndimage.binary_dilation(is_passage) & is_clear & ~is_known
+    return _average_pixels(is_end) > 0
 
 
 def _mark_enclosed_columns(is_structure: Mask, cell_m: float) -> Mask:
@@ -169,8 +214,12 @@ def _grow_mask(mask: Mask, limit: Mask, distance_cells: float) -> Mask:
 
 def _measure_pixel_shares(plan: FloorPlan, *spaces: Space) -> NDArray[np.float64]:
     """Return, for each column of cells, the share of its pixels that are one of `spaces`."""
-    shape = (len(plan.spaces) // PIXELS_PER_CELL, PIXELS_PER_CELL, -1, PIXELS_PER_CELL)
-    return np.asarray(np.isin(plan.spaces, spaces).reshape(shape).mean(axis=(1, 3)))
+    return _average_pixels(np.isin(plan.spaces, spaces))
+
+
+def _average_pixels(is_marked: NDArray[np.bool_]) -> NDArray[np.float64]:
+    shape = (len(is_marked) // PIXELS_PER_CELL, PIXELS_PER_CELL, -1, PIXELS_PER_CELL)
+    return np.asarray(is_marked.reshape(shape).mean(axis=(1, 3)))
 
 
 def _probe_columns(volume: Volume, plan: FloorPlan, is_roof_deck: bool) -> _Columns:

@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 
 from tilemesh.kernels import compile_kernel
 from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED
-from tilemesh.viewer.drops import NO_DROP, SEEN_DROP, classify_drop, has_unseen_gap
+from tilemesh.viewer.drops import NO_DROP, SEEN_DROP, classify_drop, may_hide_hole
 from tilemesh.viewer.tile_geometry import PIXELS_PER_CELL
 from tilemesh.viewer.volume import find_run_end, probe_ceiling, probe_floor, probe_obstacle
 
@@ -62,6 +62,8 @@ class RouteGraph(NamedTuple):
     """Side of the largest square of linked nodes that each node anchors; 0 for other indices."""
     is_rough: NDArray[np.bool_]
     """Whether a node is on stairs, rubble or a steep slope."""
+    is_bridged: NDArray[np.bool_]
+    """Whether a node has no mapped surface, and its floor is that of its neighbours."""
     spacing_m: float
     is_walking: bool
 
@@ -89,7 +91,9 @@ def build_graph(
     spacing_m = cell_m / (PIXELS_PER_CELL if is_walking else 1)
     if is_walking:
         floors, ceilings, obstacles = _find_surfaces(cells, crossings, cell_m)
+        is_bridged = np.isnan(floors)
         _bridge_cracks(cells, crossings, floors, ceilings, cell_m)
+        is_bridged &= ~np.isnan(floors)
         links, is_rough = _link_nodes(floors, True)
         rough_nodes = np.column_stack(np.unravel_index(np.flatnonzero(is_rough), floors.shape))
         for _ in range(_FILTER_PASS_COUNT):
@@ -99,9 +103,10 @@ def build_graph(
     else:
         floors, bottoms, ceilings = _find_free_cells(cells, cell_m, math.ceil(height_m / cell_m))
         links, is_rough = _link_nodes(floors, False)
+        is_bridged = np.zeros_like(is_rough)
     headrooms = _unlink_low_openings(bottoms, ceilings, links, height_m)
     sizes = measure_squares(headrooms >= height_m, links)
-    return RouteGraph(floors, headrooms, links, sizes, is_rough, spacing_m, is_walking)
+    return RouteGraph(floors, headrooms, links, sizes, is_rough, is_bridged, spacing_m, is_walking)
 
 
 @compile_kernel(nogil=True)
@@ -366,17 +371,21 @@ def mark_drop_edges(
 def mark_unseen_edges(
     graph: RouteGraph, cells: NDArray[np.uint8], crossings: NDArray[np.uint8]
 ) -> NDArray[np.bool_]:
-    """Mark a person's nodes beside unseen ground that is large enough to be a drop."""
+    """Mark a person's nodes beside unseen ground that may be a drop, or on an unseen tread."""
     floors, cell_m = graph.floors, graph.spacing_m * PIXELS_PER_CELL
-    is_edge = np.zeros(floors.shape, np.bool_)
+    is_edge, is_bridged = np.zeros(floors.shape, np.bool_), graph.is_bridged
     for x, y, z in np.ndindex(floors.shape):
         for move in range(0 if math.isnan(floors[x, y, z]) else UP):
             i, j = x + _MOVE_OFFSETS[move, 0], y + _MOVE_OFFSETS[move, 1]
-            is_inside = 0 <= i < floors.shape[0] and 0 <= j < floors.shape[1]
-            if is_inside and graph.links[x, y, z, move] == NO_LINK:
-                floor = float(floors[x, y, z]) / cell_m
-                is_edge[x, y, z] |= has_unseen_gap(cells, crossings, i, j, floor)
+            if not (0 <= i < floors.shape[0] and 0 <= j < floors.shape[1]):
+                continue
+            floor, dz = float(floors[x, y, z]) / cell_m, graph.links[x, y, z, move]
+            if dz == NO_LINK:
+                is_edge[x, y, z] |= may_hide_hole(cells, crossings, i, j, floor, cell_m)
                 is_edge[x, y, z] |= classify_drop(cells, crossings, i, j, floor, cell_m) != NO_DROP
+            elif is_bridged[i, j, z + dz]:
+                is_edge[x, y, z] |= is_bridged[x, y, z]
+                is_edge[x, y, z] |= may_hide_hole(cells, crossings, i, j, floor, cell_m)
     return is_edge
 
 

@@ -147,7 +147,7 @@ class Route:
     hazards: list[int] = field(default_factory=list)
     """The ids of the hazard markers that the route cannot avoid, or that are at its target."""
     ledge: Vector | None = None
-    """The first point at which a person's centre may be within 0.5 m of a drop."""
+    """The first point at which a person's centre may be within 0.5 m of a drop or an unseen gap."""
 
 
 @dataclass(frozen=True)

@@ -96,6 +96,9 @@ def refine_cells(cells: NDArray[np.uint8], crossings: NDArray[np.uint8]) -> NDAr
                 in (cells[side_x, y, z], cells[x, side_y, z], cells[side_x, side_y, z])
             )
             refined[i, j, z] = CELL_FREE if is_free else cells[x, y, z]
+        for z in range(1, cells.shape[2] - 1):
+            if crossings[i, j, z, FLOOR] and refined[i, j, z - 1] == refined[i, j, z + 1] == CELL_FREE:
+                refined[i, j, z] = CELL_OCCUPIED  # The surface of an adjacent cell reaches into it.
     close_rail_gaps(refined, crossings)
     return refined
 

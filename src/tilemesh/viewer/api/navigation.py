@@ -68,7 +68,7 @@ class RouteAnswer(ApiModel):
     hazards: list[int]
     """The ids of the hazard markers within 1 m of the target, or of every route to it."""
     ledge: Vector | None
-    """The first point at which a person's centre may be within 0.5 m of a drop."""
+    """The first point at which a person's centre may be within 0.5 m of a drop or an unseen gap."""
 
 
 class Measurement(ApiModel):

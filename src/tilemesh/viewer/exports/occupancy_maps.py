@@ -18,6 +18,8 @@ _OCCUPIED: Final = 0
 _UNKNOWN: Final = 205
 _MAX_WHEEL_STEP_M: Final = 0.1
 """The most by which the ground rises within 3 x 3 pixels of a free one."""
+_MAX_PARTIAL_STEP_M: Final = 0.07
+"""The same beside unknown ground, in which the rise may continue."""
 
 
 class _Dumper(yaml.SafeDumper):
@@ -35,7 +37,9 @@ def mark_drivable_pixels(plan: FloorPlan) -> NDArray[np.bool_]:
     # The model spreads a kerb's height over the pixels on both sides of it.
     highest_m = ndimage.maximum_filter(np.where(is_walkable, plan.elevation_m, -np.inf), 3)
     lowest_m = ndimage.minimum_filter(np.where(is_walkable, plan.elevation_m, np.inf), 3)
-    is_step = highest_m - lowest_m > _MAX_WHEEL_STEP_M
+    is_beside_unknown = ndimage.maximum_filter(plan.spaces == Space.UNKNOWN, 3)
+    max_rises_m = np.where(is_beside_unknown, _MAX_PARTIAL_STEP_M, _MAX_WHEEL_STEP_M)
+    is_step = highest_m - lowest_m > max_rises_m
     is_smooth = is_walkable & ~is_step & mark_level_pixels(plan.elevation_m)
     if not is_smooth.any():
         return np.asarray(is_smooth)
