@@ -47,18 +47,32 @@ def test_hole_of_one_square_metre_in_stable_surface_is_a_change(monkeypatch):
     assert log.list_changes(Snapshot(30, {}, None)) == [Change(1, (1, 1), (2, 2), 1, 30)]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a new hole under 1 m wide is not announced"
-)
 def test_hole_of_one_cell_is_a_change(monkeypatch):
     log = create_log(monkeypatch, (30, 0, 1), (30, 1, 1))
     assert log.list_changes(Snapshot(30, {}, None))
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="surface that drift has displaced is announced"
-)
 def test_area_within_the_error_radius_is_no_change(monkeypatch):
     log = create_log(monkeypatch, (10, 0, 3), (10, 1, 3))
     status = SwarmStatus(10, [], [], [], tile_uncertainties=bytes([20, 20]))
     assert log.list_changes(Snapshot(10, {}, status)) == []
+
+
+def test_stable_surface_is_a_change_whatever_the_error_radius(monkeypatch):
+    log = create_log(monkeypatch, (30, 0, 3), (30, 1, 3))
+    status = SwarmStatus(30, [], [], [], tile_uncertainties=bytes([20, 20]))
+    assert len(log.list_changes(Snapshot(30, {}, status))) == 1
+
+
+def test_change_has_the_time_of_its_latest_growth(monkeypatch):
+    log = create_log(monkeypatch, (10, 0, 4), (10, 1, 4), (90, 0, 5), (90, 1, 5))
+    assert [change.t for change in log.list_changes(Snapshot(90, {}, None))] == [90]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only cells that become free are announced"
+)
+def test_new_debris_is_a_change(monkeypatch):
+    log = create_log(monkeypatch, (30, 1, 0))
+    log._archive.list_views(2)[0].data[2:6, 2:6, 1:3] = CELL_OCCUPIED
+    assert log.list_changes(Snapshot(30, {}, None))

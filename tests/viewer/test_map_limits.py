@@ -11,7 +11,6 @@ def expect_failure(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
-@expect_failure("a plan is made only for the given floor levels")
 def test_deck_between_the_given_levels_is_on_a_plan():
     building = BoxMap()
     building.add_box((6, 0, 1.3), (12, 12, 1.45))

@@ -1,3 +1,4 @@
+import numpy as np
 import pytest
 
 from tests.viewer.box_maps import BoxMap
@@ -38,3 +39,27 @@ def test_tap_on_unknown_ground_is_no_surface():
     building = BoxMap()
     building.erase_box((4, 6, 0), (6, 8, 6))
     assert [end.kind for end in resolve_ends(building, 2, 5)] == ["surface", "unknown"]
+
+
+def test_taps_on_a_platform_and_on_the_edge_of_stairs_have_their_heights():
+    building = BoxMap(openings=[(0, 0, 12, 12)])
+    building.add_box((2, 2, 0), (4, 4, 1.35))
+    building.add_stairs(2, 8, 10)
+    building.add_box((10, 0, 0), (10.5, 5, 6))
+    plan = building.compute_plan(0)
+    taps = [(3, 3, 0), (5.1, 8.1, 0), (10.2, 3, 0)]
+    ends = [resolve_end(building.volume, plan, tap, (5.1, 6, 0)) for tap in taps]
+    assert [end.position[2] for end in ends] == pytest.approx([1.35, 1.55, 0], abs=0.01)
+
+
+def test_rim_of_a_hole_in_a_sunken_slope_is_not_its_bottom():
+    building = BoxMap(openings=[(2, 4, 9.5, 10)])
+    for x, y in np.ndindex(5, 12):
+        if x not in (1, 2) or y not in (6, 7):
+            low = np.array([7 + x / 2, 4 + y / 2, 2.05 + 0.2 * x])
+            building.add_box(low, np.add(low, (0.5, 0.5, 0.1)))
+    taps, plan = [(7.9, 6.8, 3), (7.9, 7.5, 3)], building.compute_plan(1)
+    ends = [resolve_end(building.volume, plan, *pair) for pair in (taps, taps[::-1])]
+    assert [end.kind for end in ends] == ["edge", "bottom"]
+    assert ends[0].position[1] == pytest.approx(7, abs=0.02)
+    assert ends[0].position[2] - ends[1].position[2] == pytest.approx(2.2, abs=0.01)

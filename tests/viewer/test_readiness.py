@@ -1,10 +1,8 @@
-from dataclasses import replace
-
 import numpy as np
 import pytest
 
 from tests.viewer.box_maps import ENTRANCE, BoxMap
-from tilemesh.protocol.geometry import CELL_FREE
+from tilemesh.protocol.geometry import CELL_FREE, TileGrid
 from tilemesh.viewer.readiness import assess_readiness
 
 
@@ -106,7 +104,7 @@ def test_glimpse_through_a_narrow_door_is_an_opening(door_width_m):
 def test_large_floor_is_not_complete_with_an_unexplored_door():
     box_map = BoxMap()
     volume = box_map.volume
-    volume.grid = replace(volume.grid, shape=(12, 12, 2))
+    volume.grid = TileGrid((0, 0, 0), (12, 12, 2))
     volume.cells = np.tile(volume.cells, (4, 4, 1))
     volume.crossings = np.tile(volume.crossings, (4, 4, 1, 1))
     for y0, y1 in ((0, 20), (21, 48)):

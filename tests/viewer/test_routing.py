@@ -91,7 +91,8 @@ def test_ledge_along_a_wall_and_narrow_open_stairs_are_flagged():
     assert building.find_route(PERSON, 1, 10, 2).ledge[:2] == (0.5, 5.5)
     building = BoxMap(openings=[(2, 7, 9, 11)])
     building.add_stairs(2, 8.5, 9.5)
-    assert 8.5 < building.find_route(PERSON, 1, 10, 2).ledge[1] < 9.5
+    assert building.find_route(PERSON, 1, 10, 2).reason == "no_connection"
+    assert 8.5 < building.find_route(replace(PERSON, crosses_bridges=True), 1, 10, 2).ledge[1] < 9.5
 
 
 def build_gallery():

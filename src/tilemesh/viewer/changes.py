@@ -1,7 +1,7 @@
 """Finds where mapped surface has disappeared, from the history of the tiles' cells.
 
-Mapping itself frees single cells at every edge, so only a compact area counts as a change
-(journal/viewer-changes.md).
+Mapping itself frees single cells at every edge, so only a compact area or a hole amid a slab
+counts as a change (journal/viewer-changes.md).
 """
 
 import bisect
@@ -16,6 +16,7 @@ from numpy.typing import NDArray
 from scipy import ndimage
 
 from tilemesh.model.scene_model import SceneModel
+from tilemesh.nodes.feed_messages import UNCERTAINTY_UNIT_M
 from tilemesh.nodes.tablet.store import StoredView
 from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED, TILE_CELLS, get_tile_slices
 from tilemesh.viewer.archive import MapArchive, Snapshot
@@ -24,7 +25,8 @@ from tilemesh.viewer.floors import find_floor_index
 _MIN_COLUMN_COUNT: Final = 8
 _MIN_LIFETIME_S: Final = 5.0
 _MIN_SMALL_LIFETIME_S: Final = 20.0
-"""An area under `_MIN_COLUMN_COUNT` counts only if `_CORE` cells of it were mapped this long."""
+"""An area under `_MIN_COLUMN_COUNT` counts only if `_CORE` cells of it were mapped this long.
+So does one that drift may have displaced."""
 _CORE: Final = np.ones((2, 2), bool)
 _SLAB_CELLS: Final = 1.0
 """A cell whose centre is this far below a floor's level was part of its slab."""
@@ -39,7 +41,7 @@ class Change:
     maximum: tuple[float, float]
     area_m2: float
     t: float
-    """The mission time by which half of the area had changed on the tablet."""
+    """The mission time at which the area last grew by 2 m², or by half, on the tablet."""
 
 
 class _TileState(NamedTuple):
@@ -75,16 +77,19 @@ class ChangeLog:
         self._lock = threading.Lock()
         self._sequence = 0
         self._histories = defaultdict[int, _TileHistory](_TileHistory)
-        self._cached: tuple[object, list[Change]] = None, []
+        self._cached: tuple[object, list[float], list[Change]] = None, [], []
 
     def list_changes(self, snapshot: Snapshot) -> list[Change]:
         """Return the changes that are in the map of `snapshot`, the latest first."""
+        tile_count = self._archive.layout.grid.tile_count
+        codes = snapshot.status.tile_uncertainties if snapshot.status else b""
+        radii_m = [code * UNCERTAINTY_UNIT_M for code in codes or bytes(tile_count)]
         with self._lock:
-            if self._cached[0] is not snapshot.views:
+            if self._cached[0] is not snapshot.views or self._cached[1] != radii_m:
                 for view in self._archive.list_views(self._sequence):
                     self._record_view(view)
-                self._cached = snapshot.views, self._group_cells(snapshot.t)
-            return self._cached[1]
+                self._cached = snapshot.views, radii_m, self._group_cells(snapshot.t, radii_m)
+            return self._cached[2]
 
     def _record_view(self, view: StoredView) -> None:
         self._sequence = view.sequence
@@ -103,31 +108,48 @@ class ChangeLog:
         was_stable = freed_s - history.occupied_s >= _MIN_SMALL_LIFETIME_S
         history.states.append(_TileState(view.t, is_occupied, freed_s, was_stable))
 
-    def _group_cells(self, at_s: float) -> list[Change]:
+    def _group_cells(self, at_s: float, radii_m: list[float]) -> list[Change]:
         layout, grid = self._archive.layout, self._archive.layout.grid
         shape = np.multiply(grid.shape, TILE_CELLS)
         is_occupied, freed_s = np.zeros(shape, bool), np.full(shape, np.nan, np.float32)
-        was_stable = np.zeros(shape, bool)
+        was_stable, errors_m = np.zeros(shape, bool), np.zeros(shape, np.float32)
         for tile, history in self._histories.items():
             state = history.states[bisect.bisect(history.states, at_s, key=lambda s: s.t) - 1]
             block = get_tile_slices(grid, tile)
             is_occupied[block], freed_s[block] = state.is_occupied, state.freed_s
-            was_stable[block] = state.was_stable
+            was_stable[block], errors_m[block] = state.was_stable, radii_m[tile]
         # Surface that has only moved to the next layer is still there.
         freed_s[:, :, 1:][is_occupied[:, :, :-1]] = np.nan
         freed_s[:, :, :-1][is_occupied[:, :, 1:]] = np.nan
         was_stable &= np.isfinite(freed_s)
+        is_small_hole = _mark_enclosed_cells(was_stable, is_occupied)
         heights_m = grid.origin[2] + (np.arange(shape[2]) + 0.5 + _SLAB_CELLS) * grid.cell_m
         floors = np.array([find_floor_index(layout, z) for z in heights_m])
         changes = []
         for floor in np.unique(floors).tolist():
             times_s = np.fmin.reduce(freed_s[:, :, floors == floor], axis=2)
-            labels = ndimage.label(ndimage.binary_opening(np.isfinite(times_s), _CORE))[0]
-            is_stable = was_stable[:, :, floors == floor].max(axis=2)
+            is_stable, is_hole, error_m = (
+                array[:, :, floors == floor].max(axis=2)
+                for array in (was_stable, is_small_hole, errors_m)
+            )
+            labels = ndimage.label(ndimage.binary_opening(np.isfinite(times_s), _CORE) | is_hole)[0]
             for columns in ndimage.value_indices(labels, ignore_value=0).values():
-                if len(columns[0]) >= _MIN_COLUMN_COUNT or is_stable[columns].sum() >= _CORE.size:
+                count = len(columns[0])
+                area_m2 = count * grid.cell_m**2
+                is_large = (
+                    count >= _MIN_COLUMN_COUNT and area_m2 > (2 * error_m[columns].max()) ** 2
+                )
+                if is_large or is_stable[columns].sum() >= _CORE.size or is_hole[columns].any():
                     corners = np.array([np.min(columns, axis=1), np.max(columns, axis=1) + 1])
                     (x0, y0), (x1, y1) = (corners * grid.cell_m + grid.origin[:2]).tolist()
-                    area_m2, t = len(columns[0]) * grid.cell_m**2, np.median(times_s[columns])
+                    t = np.sort(times_s[columns])[max(count - _MIN_COLUMN_COUNT, count // 2)]
                     changes.append(Change(floor, (x0, y0), (x1, y1), area_m2, round(float(t), 1)))
         return sorted(changes, key=lambda change: -change.t)
+
+
+def _mark_enclosed_cells(
+    is_freed: NDArray[np.bool_], is_occupied: NDArray[np.bool_]
+) -> NDArray[np.bool_]:
+    """Mark the freed cells amid a slab, whose neighbours are freed too or still occupied."""
+    is_inner = ndimage.minimum_filter(is_freed | is_occupied, (3, 3, 1), mode="constant")
+    return np.asarray(is_freed & is_inner)

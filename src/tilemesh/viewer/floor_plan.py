@@ -18,7 +18,15 @@ from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED, TileGrid
 from tilemesh.viewer.drops import MIN_DROP_M, mark_rims, open_shafts
 from tilemesh.viewer.floors import Floor, find_tile_range, list_layer_tiles
 from tilemesh.viewer.tile_geometry import FLOOR, IS_UNDERSIDE, OBSTACLE, PIXELS_PER_CELL
-from tilemesh.viewer.volume import Volume, find_run_end, probe_ceiling, probe_floor, refine_cells
+from tilemesh.viewer.volume import (
+    MAX_CLIMB_M,
+    Volume,
+    find_run_end,
+    probe_ceiling,
+    probe_floor,
+    probe_obstacle,
+    refine_cells,
+)
 
 UPRIGHT_HEADROOM_M: Final = 1.8
 _CRAWL_HEADROOM_M: Final = 0.8
@@ -34,6 +42,9 @@ MAX_ROOM_HEIGHT_M: Final = 3.0
 """Space further above the floor's level, such as a roof or a gallery, does not decide a pixel."""
 _MAX_RISER_M: Final = 0.4
 """The largest step between neighbouring pixels of one walkable surface."""
+_HALF_LEVEL_HEIGHTS_M: Final = (1.2, 2.2)
+"""A deck that is nearer to a floor's level is on its plan, and a higher one is above a room."""
+_MIN_DECK_WIDTH_M: Final = 4.5
 _RIM_PIXELS: Final = 2
 """A hole's edge is this far at most from the cells that rays have passed through."""
 _MIN_MAPPED_SHARE: Final = 0.8
@@ -73,6 +84,8 @@ class FloorPlan:
     """Height of the walkable surface above the floor's level; 0 where there is none."""
     headroom_m: NDArray[np.float32]
     """Confirmed open height above the walkable surface; 0 where there is none."""
+    obstacle_m: NDArray[np.float32]
+    """Height above the walkable surface of the faces beside the pixel's probe line, or 0."""
 
 
 def list_source_tiles(grid: TileGrid, floor: Floor) -> range:
@@ -106,23 +119,23 @@ def compute_floor_plan(volume: Volume, floor: Floor) -> FloorPlan:
     cells = refine_cells(np.ascontiguousarray(volume.cells[:, :, window]), crossings)
     crossings = open_shafts(cells, crossings, cell_m)
     first = max(math.floor(level - _MAX_DESCENT_M / cell_m + 1e-6), 0)
-    spaces, elevation, headroom = _probe_pixels(
+    arrays = (
         np.ascontiguousarray(cells[:, :, first:]),
         np.ascontiguousarray(crossings[:, :, first:]),
-        level - first,
-        top - first,
-        cell_m,
     )
-    _classify_off_level_surfaces(spaces, elevation)
+    spaces, heights = _probe_pixels(*arrays, level - first, top - first, cell_m)
+    is_deck = _show_half_levels(spaces, heights, *arrays, level - first, top - first, cell_m)
+    elevation, headroom, obstacle = heights
+    _classify_off_level_surfaces(spaces, elevation, is_deck)
     _mark_drops(spaces, elevation, cells, crossings, level, cell_m)
+    _block_obstacles(spaces, elevation, obstacle)
     _limit_headroom(spaces, elevation, headroom)
     is_walkable = np.isin(spaces, WALKABLE_SPACES)
     return FloorPlan(
         floor,
         cell_m / PIXELS_PER_CELL,
         spaces,
-        np.where(is_walkable, elevation, 0).astype(np.float32),
-        np.where(is_walkable, headroom, 0).astype(np.float32),
+        *np.where(is_walkable, heights, 0).astype(np.float32),
     )
 
 
@@ -130,7 +143,50 @@ def mark_level_pixels(elevation_m: NDArray[np.float32]) -> NDArray[np.bool_]:
     return np.abs(elevation_m) <= _LEVEL_TOLERANCE_M
 
 
-def _classify_off_level_surfaces(spaces: NDArray[np.uint8], elevation: NDArray[np.float32]) -> None:
+def _show_half_levels(
+    spaces: NDArray[np.uint8],
+    heights: NDArray[np.float32],
+    cells: NDArray[np.uint8],
+    crossings: NDArray[np.uint8],
+    level: float,
+    top: float,
+    cell_m: float,
+) -> NDArray[np.bool_]:
+    """Replace a crawl space or a drop by a large level deck above it that is near no floor level.
+
+    Returns the pixels of such decks.
+    """
+    is_deck = np.isin(spaces, (Space.LOW, Space.HOLE)) | (heights[0] < -_LEVEL_TOLERANCE_M)
+    low_m, high_m = _HALF_LEVEL_HEIGHTS_M
+    rise = (low_m + high_m) / 2 / cell_m
+    deck_spaces, deck_heights = _probe_pixels(cells, crossings, level + rise, top + rise, cell_m)
+    deck_heights[0] += rise * cell_m
+    elevation, headroom, _ = deck_heights
+    is_deck &= np.isin(deck_spaces, WALKABLE_SPACES)
+    is_deck &= (elevation >= low_m) & (elevation <= min(high_m, (top - level) * cell_m - low_m))
+    is_deck &= (spaces != Space.LOW) | (headroom > heights[1])
+    size = round(_MIN_DECK_WIDTH_M / cell_m * PIXELS_PER_CELL) | 1
+    highest_m = ndimage.maximum_filter(np.where(is_deck, elevation, -np.inf), size)
+    lowest_m = ndimage.minimum_filter(np.where(is_deck, elevation, np.inf), size)
+    shares = ndimage.uniform_filter(is_deck.astype(np.float32), size, mode="constant")
+    is_center = (shares >= _MIN_MAPPED_SHARE) & (highest_m - lowest_m <= _MAX_RISER_M)
+    is_deck = ndimage.binary_propagation(is_center & is_deck, mask=is_deck)
+    spaces[is_deck], heights[:, is_deck] = deck_spaces[is_deck], deck_heights[:, is_deck]
+    return np.asarray(is_deck)
+
+
+def _block_obstacles(
+    spaces: NDArray[np.uint8], elevation: NDArray[np.float32], obstacle: NDArray[np.float32]
+) -> None:
+    """Block the pixels whose `obstacle` is too high to be the riser of adjacent ground."""
+    is_walkable = np.isin(spaces, WALKABLE_SPACES)
+    highest_m = ndimage.maximum_filter(np.where(is_walkable, elevation, -np.inf), 3)
+    spaces[is_walkable & (elevation + obstacle - highest_m > MAX_CLIMB_M)] = Space.BLOCKED
+
+
+def _classify_off_level_surfaces(
+    spaces: NDArray[np.uint8], elevation: NDArray[np.float32], is_deck: NDArray[np.bool_]
+) -> None:
     """Separate slopes, which small steps connect to a floor, from obstacles' tops and drops."""
     # Even rows and columns are pixels; the elements between them are the steps that join them.
     graph = np.zeros((2 * spaces.shape[0] - 1, 2 * spaces.shape[1] - 1), bool)
@@ -139,7 +195,7 @@ def _classify_off_level_surfaces(spaces: NDArray[np.uint8], elevation: NDArray[n
     graph[::2, 1::2] = np.abs(np.diff(elevation, axis=1)) <= _MAX_RISER_M
     components = ndimage.label(graph)[0][::2, ::2]
     is_level = mark_level_pixels(elevation)
-    is_connected = np.isin(components, components[is_level])
+    is_connected = np.isin(components, components[is_level | is_deck])
     is_off_level = np.isfinite(elevation) & ~is_level
     spaces[is_off_level & is_connected & (spaces == Space.FREE)] = Space.SLOPE
     spaces[is_off_level & ~is_connected & (elevation > 0)] = Space.BLOCKED
@@ -240,17 +296,20 @@ def _classify_unseen_gaps(
 @compile_kernel(nogil=True)
 def _probe_pixels(
     cells: NDArray[np.uint8], crossings: NDArray[np.uint8], level: float, top: float, cell_m: float
-) -> tuple[NDArray[np.uint8], NDArray[np.float32], NDArray[np.float32]]:
-    shape = crossings.shape[:2]
-    spaces = np.zeros(shape, np.uint8)
-    elevation = np.full(shape, np.nan, np.float32)
-    headroom = np.zeros(shape, np.float32)
-    for i in range(shape[0]):
-        for j in range(shape[1]):
-            spaces[i, j], elevation[i, j], headroom[i, j] = _probe_pixel(
-                cells[i, j], crossings[i, j], level, top, cell_m
-            )
-    return spaces, elevation, headroom
+) -> tuple[NDArray[np.uint8], NDArray[np.float32]]:
+    """Return the spaces, and the stacked arrays of elevation, headroom and obstacle."""
+    spaces = np.zeros(crossings.shape[:2], np.uint8)
+    heights = np.zeros((3, *spaces.shape), np.float32)
+    for i, j in np.ndindex(spaces.shape):
+        column, line = cells[i, j], crossings[i, j]
+        spaces[i, j], elevation_m, heights[1, i, j] = _probe_pixel(column, line, level, top, cell_m)
+        heights[0, i, j] = elevation_m
+        if not math.isnan(elevation_m):
+            layer = min(int(level + elevation_m / cell_m) + 1, len(column))
+            while layer < len(column) and column[layer] == CELL_OCCUPIED:
+                layer += 1
+            heights[2, i, j] = (probe_obstacle(line, layer) - level) * cell_m - elevation_m
+    return spaces, heights
 
 
 @compile_kernel(nogil=True)
@@ -264,6 +323,9 @@ def _probe_pixel(
     """
     first = max(round(level), 0)
     stop = min(round(min(top, level + MAX_ROOM_HEIGHT_M / cell_m)), len(column))
+    result = _probe_run(column, line, _select_run(column, first, stop, 1.0), level, stop, cell_m)
+    if result[0] == Space.LOW.value and abs(result[1]) <= _LEVEL_TOLERANCE_M:
+        return result  # Its occupied cells add to a run, so one free cell can be enough.
     layer = _select_run(column, first, stop, _CRAWL_HEADROOM_M / cell_m)
     result = _probe_run(column, line, layer, level, stop, cell_m)
     if result[0] == Space.HOLE.value or result[1] < -_LEVEL_TOLERANCE_M:

@@ -10,8 +10,8 @@ from typing import Final, Literal
 import numpy as np
 from numpy.typing import NDArray
 
-from tilemesh.protocol.geometry import CELL_UNKNOWN, Vector
-from tilemesh.viewer.floor_plan import FloorPlan, Space
+from tilemesh.protocol.geometry import CELL_FREE, CELL_UNKNOWN, TileGrid, Vector
+from tilemesh.viewer.floor_plan import MAX_ROOM_HEIGHT_M, WALKABLE_SPACES, FloorPlan, Space
 from tilemesh.viewer.tile_geometry import CROSSING_STEPS, PIXELS_PER_CELL, WALL_BOTTOM
 from tilemesh.viewer.volume import Volume, probe_floor
 
@@ -21,6 +21,7 @@ _FLOOR_SNAP_PIXELS: Final = 1.8
 _HOLE_SNAP_PIXELS: Final = 0.6
 """A tap this near to a hole's edge, on the floor or in the hole, selects the edge."""
 _SAMPLE_COUNT: Final = 73
+_RIM_RADII_PIXELS: Final = (1, 2, 4, 8)
 
 
 @dataclass(frozen=True)
@@ -59,11 +60,13 @@ def _probe_point(volume: Volume, plan: FloorPlan, point: NDArray[np.float64]) ->
     i, j = np.clip(pixel, 0, np.subtract(plan.spaces.shape, 1)).astype(int)
     if plan.spaces[i, j] == Space.UNKNOWN:
         return MeasurementEnd((x_m, y_m, level_m), "unknown")
+    column, line = volume.cells[i // PIXELS_PER_CELL, j // PIXELS_PER_CELL], volume.crossings[i, j]
+    if plan.spaces[i, j] == Space.BLOCKED:
+        return MeasurementEnd((x_m, y_m, _find_obstacle_top(grid, plan, column, line)), "surface")
     if plan.spaces[i, j] != Space.HOLE:
         return MeasurementEnd((x_m, y_m, level_m + float(plan.elevation_m[i, j])), "surface")
-    column = volume.cells[i // PIXELS_PER_CELL, j // PIXELS_PER_CELL]
+    level_m += _find_rim_elevation(plan, i, j)
     layer = min(int((level_m + _LEVEL_TOLERANCE_M - grid.origin[2]) / grid.cell_m), len(column) - 1)
-    line = volume.crossings[i, j]
     floor, free_layer = probe_floor(column, line, layer, 0)
     if math.isnan(floor):
         # No cell of a narrow shaft is free, and it is open as far as its wall was seen.
@@ -80,3 +83,28 @@ def _probe_point(volume: Volume, plan: FloorPlan, point: NDArray[np.float64]) ->
     z_m = grid.origin[2] + floor * grid.cell_m
     is_rim = z_m >= level_m - _LEVEL_TOLERANCE_M
     return MeasurementEnd((x_m, y_m, z_m), "surface" if is_rim else "bottom")
+
+
+def _find_obstacle_top(
+    grid: TileGrid, plan: FloorPlan, column: NDArray[np.uint8], line: NDArray[np.uint8]
+) -> float:
+    """Return the height of a blocked pixel's highest open surface, or the level for a wall."""
+    floor = plan.floor
+    first, stop = (
+        round((z_m - grid.origin[2]) / grid.cell_m)
+        for z_m in (floor.level_m, min(floor.top_m, floor.level_m + MAX_ROOM_HEIGHT_M))
+    )
+    for layer in reversed(range(max(first, 0), min(stop, len(column)))):
+        top = probe_floor(column, line, layer, first)[0]
+        if column[layer] == CELL_FREE and not math.isnan(top):
+            return grid.origin[2] + top * grid.cell_m
+    return floor.level_m
+
+
+def _find_rim_elevation(plan: FloorPlan, i: int, j: int) -> float:
+    """Return the highest elevation of the nearest walkable pixels, or 0 if none is near."""
+    for radius in _RIM_RADII_PIXELS:
+        window = np.s_[max(i - radius, 0) : i + radius + 1, max(j - radius, 0) : j + radius + 1]
+        if (is_walkable := np.isin(plan.spaces[window], WALKABLE_SPACES)).any():
+            return float(plan.elevation_m[window][is_walkable].max())
+    return 0.0

@@ -12,7 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from tilemesh.kernels import compile_kernel
-from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED, CELL_UNKNOWN
+from tilemesh.protocol.geometry import CELL_OCCUPIED, CELL_UNKNOWN
 from tilemesh.viewer.tile_geometry import CEILING, CROSSING_STEPS, FLOOR, OBSTACLE
 
 _MIN_CLEARANCE_CELLS: Final = 0.7
@@ -84,7 +84,9 @@ def _is_in_block(pixels: NDArray[np.uint8], x: int, y: int, z: int) -> bool:
     """Return whether the pixel is one of 3 x 3 occupied ones, as the corner of a plate is."""
     is_in_block = False
     for i, j in np.ndindex(3, 3):
-        is_in_block |= bool((pixels[x - i : x - i + 3, y - j : y - j + 3, z] == CELL_OCCUPIED).all())
+        is_in_block |= bool(
+            (pixels[x - i : x - i + 3, y - j : y - j + 3, z] == CELL_OCCUPIED).all()
+        )
     return is_in_block
 
 

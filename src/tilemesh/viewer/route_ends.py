@@ -23,6 +23,19 @@ _MIN_SLAB_M: Final = 0.2
 """Exceeds `_TAP_TOLERANCE_M`, so that a tap on a ceiling belongs to the room below."""
 
 
+def lift_start(grid: TileGrid, crossings: NDArray[np.uint8], start_m: Vector) -> Vector:
+    """Move a start in the ground's cell to the next layer, unless a surface lies above it."""
+    x, y, z = np.subtract(start_m, grid.origin) / grid.cell_m
+    i, j, layer = math.floor(x) * PIXELS_PER_CELL, math.floor(y) * PIXELS_PER_CELL, math.floor(z)
+    if min(i, j, layer) < 0:
+        return start_m
+    codes = crossings[i : i + PIXELS_PER_CELL, j : j + PIXELS_PER_CELL, layer : layer + 1, FLOOR]
+    top = layer + (int(codes.max(initial=0)) - 1) / CROSSING_STEPS
+    if not codes.any() or (top - z) * grid.cell_m > _TAP_TOLERANCE_M:
+        return start_m
+    return start_m[0], start_m[1], grid.origin[2] + (layer + 1.1) * grid.cell_m
+
+
 def mark_beyond_walls(
     grid: TileGrid,
     cells: NDArray[np.uint8],

@@ -15,7 +15,13 @@ from tilemesh.kernels import compile_kernel
 from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED
 from tilemesh.viewer.drops import NO_DROP, SEEN_DROP, classify_drop, may_hide_hole
 from tilemesh.viewer.tile_geometry import PIXELS_PER_CELL
-from tilemesh.viewer.volume import find_run_end, probe_ceiling, probe_floor, probe_obstacle
+from tilemesh.viewer.volume import (
+    MAX_CLIMB_M,
+    find_run_end,
+    probe_ceiling,
+    probe_floor,
+    probe_obstacle,
+)
 
 MOVES: Final = (
     (1, 0),
@@ -47,6 +53,8 @@ _SIDE_HEIGHTS_M: Final = (0.55, 1.4)
 _EDGE_EXTENSION_M: Final = 1.0
 _TORSO_M: Final = (0.75, 0.3)
 """The part of a person from this far above the feet to this far below the top of the head."""
+_MAX_EDGE_M: Final = 0.53
+"""MAX_CLIMB_M, and the error of two mapped heights."""
 _MAX_OBSTACLE_M: Final = 0.6
 """Surface this far above a pixel's floor is a railing or a wall, and less may be a riser."""
 
@@ -99,6 +107,7 @@ def build_graph(
         for _ in range(_FILTER_PASS_COUNT):
             bottoms = floors = _filter_floors(floors, links, rough_nodes)
         _remove_obstructed_floors(floors, obstacles, links)
+        _remove_rounded_edges(floors, links, rough_nodes)
         _unlink_steep_runs(floors, links, rough_nodes, spacing_m)
     else:
         floors, bottoms, ceilings = _find_free_cells(cells, cell_m, math.ceil(height_m / cell_m))
@@ -273,11 +282,40 @@ def _remove_obstructed_floors(
     original = floors.copy()
     for x, y, z in np.ndindex(floors.shape):
         height_m = obstacles[x, y, z] - floors[x, y, z]
-        for move in range(UP if 1.5 * _MAX_STEP_M < height_m < _MAX_OBSTACLE_M else 0):
+        for move in range(UP if MAX_CLIMB_M < height_m < _MAX_OBSTACLE_M else 0):
             dx, dy, dz = _MOVE_OFFSETS[move, 0], _MOVE_OFFSETS[move, 1], links[x, y, z, move]
             if dz != NO_LINK:
                 height_m = min(height_m, obstacles[x, y, z] - original[x + dx, y + dy, z + dz])
-        if height_m > 1.5 * _MAX_STEP_M:
+        if height_m > MAX_CLIMB_M:
+            floors[x, y, z] = np.nan
+
+
+@compile_kernel(nogil=True)
+def _remove_rounded_edges(
+    floors: NDArray[np.float32], links: NDArray[np.int8], nodes: NDArray[np.int64]
+) -> None:
+    """Remove each node between two level surfaces that are over `_MAX_EDGE_M` apart.
+
+    The model rounds off a diagonal edge, which makes one high step look like two low ones.
+    """
+    original = floors.copy()
+    for row in range(len(nodes)):
+        x, y, z = nodes[row, 0], nodes[row, 1], nodes[row, 2]
+        low = high = floor = original[x, y, z]
+        far_low = far_high = floor
+        for move in range(UP):
+            i, j, k = x, y, z
+            for step in range(3):
+                if links[i, j, k, move] == NO_LINK:
+                    break
+                k += links[i, j, k, move]
+                i, j = i + _MOVE_OFFSETS[move, 0], j + _MOVE_OFFSETS[move, 1]
+                other = original[i, j, k]
+                far_low, far_high = np.fmin(far_low, other), np.fmax(far_high, other)
+                if step == 0:
+                    low, high = np.fmin(low, other), np.fmax(high, other)
+        is_between = min(floor - low, high - floor) > _FLAT_TOLERANCE_M
+        if is_between and high - low > max(_MAX_EDGE_M, far_high - far_low - _FLAT_TOLERANCE_M):
             floors[x, y, z] = np.nan
 
 

@@ -17,7 +17,7 @@ from tilemesh.protocol.geometry import CELL_FREE, Vector
 from tilemesh.viewer.drops import open_shafts
 from tilemesh.viewer.floor_plan import WALKABLE_SPACES, FloorPlan, Space, is_below_split_level
 from tilemesh.viewer.floors import Floor
-from tilemesh.viewer.route_ends import mark_beyond_slabs, mark_beyond_walls
+from tilemesh.viewer.route_ends import lift_start, mark_beyond_slabs, mark_beyond_walls
 from tilemesh.viewer.route_graph import (
     Footprint,
     build_graph,
@@ -104,7 +104,7 @@ class BodySize:
     width_m: float
     height_m: float
     crosses_bridges: bool = False
-    """A person may cross level ground of 1 m or less between two drops."""
+    """A person may cross ground of 1 m or less between two drops."""
 
 
 DEFAULT_PERSON: Final = BodySize("person", 0.5, 1.5)
@@ -212,7 +212,7 @@ class RoutePlanner:
         graph, side = self._graph, self._footprint.side
         is_node, edges = graph.sizes > 0, mark_drop_edges(graph, cells, crossings)
         if not self._body.crosses_bridges:
-            is_node &= graph.is_rough | ~mark_bridges(graph, edges, _CLOSED_BRIDGE_M)
+            is_node &= ~mark_bridges(graph, edges, _CLOSED_BRIDGE_M)
             self._graph = graph = graph._replace(sizes=measure_squares(is_node, graph.links))
         is_inner = is_node & ~mark_bridges(graph, edges, _FLAGGED_BRIDGE_M) & (edges == 0)
         is_at_edge = measure_squares(is_inner, graph.links).ravel() < side
@@ -423,8 +423,9 @@ class RoutePlanner:
         lift_m = 1.5 * self._grid.cell_m * self._graph.is_walking
         ends_m = np.add(positions, (0, 0, lift_m))
         clearance_m = (self._body.height_m - lift_m) * self._graph.is_walking
+        origin_m = lift_start(self._grid, self._crossings, start_m)
         is_source = ~mark_beyond_walls(
-            self._grid, self._cells, self._refined, self._crossings, start_m, ends_m, clearance_m
+            self._grid, self._cells, self._refined, self._crossings, origin_m, ends_m, clearance_m
         )
         is_source &= distances_m <= _START_RADIUS_M
         is_source &= distances_m <= distances_m[is_source].min(initial=np.inf) + _START_SPREAD_M

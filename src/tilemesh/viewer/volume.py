@@ -36,6 +36,8 @@ from tilemesh.viewer.tile_geometry import (
     TileGeometry,
 )
 
+MAX_CLIMB_M: Final = 0.45
+"""The highest step or obstacle on a person's route."""
 _SLAB_CELLS: Final = 0.5
 """The assumed thickness of a slab or a flight of stairs that was seen from one side only."""
 _MIN_SHEET_CELLS: Final = 0.05
@@ -97,7 +99,10 @@ def refine_cells(cells: NDArray[np.uint8], crossings: NDArray[np.uint8]) -> NDAr
             )
             refined[i, j, z] = CELL_FREE if is_free else cells[x, y, z]
         for z in range(1, cells.shape[2] - 1):
-            if crossings[i, j, z, FLOOR] and refined[i, j, z - 1] == refined[i, j, z + 1] == CELL_FREE:
+            if (
+                crossings[i, j, z, FLOOR]
+                and refined[i, j, z - 1] == refined[i, j, z + 1] == CELL_FREE
+            ):
                 refined[i, j, z] = CELL_OCCUPIED  # The surface of an adjacent cell reaches into it.
     close_rail_gaps(refined, crossings)
     return refined

@@ -20,6 +20,9 @@ _MAX_WHEEL_STEP_M: Final = 0.1
 """The most by which the ground rises within 3 x 3 pixels of a free one."""
 _MAX_PARTIAL_STEP_M: Final = 0.07
 """The same beside unknown ground, in which the rise may continue."""
+_MAX_STRAY_PATCH_M: Final = 0.3
+_MIN_UPSTAND_PIXELS: Final = 4
+"""Noisy normals leave upright patches on bare floor, in smaller groups than this."""
 
 
 class _Dumper(yaml.SafeDumper):
@@ -40,6 +43,7 @@ def mark_drivable_pixels(plan: FloorPlan) -> NDArray[np.bool_]:
     is_beside_unknown = ndimage.maximum_filter(plan.spaces == Space.UNKNOWN, 3)
     max_rises_m = np.where(is_beside_unknown, _MAX_PARTIAL_STEP_M, _MAX_WHEEL_STEP_M)
     is_step = highest_m - lowest_m > max_rises_m
+    is_step |= _mark_upstands(plan.obstacle_m)
     is_smooth = is_walkable & ~is_step & mark_level_pixels(plan.elevation_m)
     if not is_smooth.any():
         return np.asarray(is_smooth)
@@ -49,6 +53,13 @@ def mark_drivable_pixels(plan: FloorPlan) -> NDArray[np.bool_]:
     )
     is_floor = is_smooth & (offsets_m <= _MAX_WHEEL_STEP_M)
     return np.asarray(ndimage.binary_propagation(is_floor, mask=is_smooth))
+
+
+def _mark_upstands(obstacle_m: NDArray[np.float32]) -> NDArray[np.bool_]:
+    """Mark the low, thin obstacles between probe lines, but not the model's stray patches."""
+    labels = ndimage.label(obstacle_m > _MAX_WHEEL_STEP_M, np.ones((3, 3)))[0]
+    is_long = np.bincount(labels.ravel())[labels] >= _MIN_UPSTAND_PIXELS
+    return np.asarray((is_long & (labels > 0)) | (obstacle_m > _MAX_STRAY_PATCH_M))
 
 
 def write_occupancy_maps(content: ExportContent, path: Path) -> None:
