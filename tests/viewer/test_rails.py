@@ -42,3 +42,11 @@ def test_sloping_handrail_is_not_extended_across_the_landing():
         x, z = 6.1 - step / 4, 1.1 + 0.16 * step
         building.add_box((x, 6.1, z), (x + 0.04, 6.14, z + 0.04))
     assert (building.compute_plan(0).spaces[25:32] == Space.FREE).all()
+
+
+def test_lower_edge_of_a_slab_is_no_rail():
+    building = BoxMap()
+    building.add_wall(9)
+    building.add_box((2, 5, 1.5), (6, 7, 1.7))
+    building.add_box((2, 4.8, 1.4), (6, 4.95, 1.49))
+    assert (building.compute_plan(0).spaces[25:36] == Space.FREE).all()

@@ -111,3 +111,11 @@ def test_large_floor_is_not_complete_with_an_unexplored_door():
         box_map.add_box((40, y0, 0), (40.5, y1, 2.9))
     box_map.erase_box((40.5, 0, 0), (48, 48, 6))
     assert not assess_ground_floor(box_map).is_complete
+
+
+def test_room_whose_floor_continues_beyond_its_mapped_ceiling_is_not_complete():
+    box_map = BoxMap(openings=[(6, 0, 12, 12)])
+    box_map.erase_box((6, 0, 2.5), (12, 12, 6))
+    box_map.erase_box((10, 0, 0), (12, 12, 6))
+    readiness = assess_ground_floor(box_map)
+    assert (readiness.is_complete, len(readiness.openings)) == (False, 1)

@@ -122,7 +122,7 @@ class ChangeLog:
         freed_s[:, :, 1:][is_occupied[:, :, :-1]] = np.nan
         freed_s[:, :, :-1][is_occupied[:, :, 1:]] = np.nan
         was_stable &= np.isfinite(freed_s)
-        is_small_hole = _mark_enclosed_cells(was_stable, is_occupied)
+        is_small_hole = _mark_enclosed_cells(was_stable, is_occupied) & (errors_m < grid.cell_m / 2)
         heights_m = grid.origin[2] + (np.arange(shape[2]) + 0.5 + _SLAB_CELLS) * grid.cell_m
         floors = np.array([find_floor_index(layout, z) for z in heights_m])
         changes = []

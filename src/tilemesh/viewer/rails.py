@@ -62,7 +62,7 @@ def _list_rail_pixels(
         if pixels[x, y, z] != CELL_OCCUPIED or pixels[x, y, z + 1] == CELL_OCCUPIED:
             continue
         top = _get_top(crossings[x, y], z) if _is_narrow(pixels, x, y, z) else -math.inf
-        if top < 0 or _is_in_block(pixels, x, y, z):
+        if top < 0 or _touches_plate(pixels, x, y, z):
             continue
         if _is_suspended(pixels, crossings, x, y, z):
             values.extend([float(x), float(y), float(z), top])
@@ -80,14 +80,14 @@ def _is_narrow(pixels: NDArray[np.uint8], x: int, y: int, z: int) -> bool:
 
 
 @compile_kernel(nogil=True)
-def _is_in_block(pixels: NDArray[np.uint8], x: int, y: int, z: int) -> bool:
-    """Return whether the pixel is one of 3 x 3 occupied ones, as the corner of a plate is."""
-    is_in_block = False
-    for i, j in np.ndindex(3, 3):
-        is_in_block |= bool(
-            (pixels[x - i : x - i + 3, y - j : y - j + 3, z] == CELL_OCCUPIED).all()
-        )
-    return is_in_block
+def _touches_plate(pixels: NDArray[np.uint8], x: int, y: int, z: int) -> bool:
+    """Return whether the pixel is in 3 x 3 occupied ones, or under them or their border."""
+    for i, j, dz in np.ndindex(5, 5, 2):
+        if dz or (0 < i < 4 and 0 < j < 4):
+            square = pixels[max(x + i - 3, 0) : x + i, max(y + j - 3, 0) : y + j, z + dz]
+            if (square == CELL_OCCUPIED).sum() == 9:
+                return True
+    return False
 
 
 @compile_kernel(nogil=True)

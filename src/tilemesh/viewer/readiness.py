@@ -36,6 +36,8 @@ _OPENING_DEPTH_M: Final = 4.0
 _MIN_OPENING_AREA_M2: Final = 2.0
 """Less unknown space behind an opening lowers the explored share, but is not marked."""
 _MAX_DOOR_WIDTH_M: Final = 2.0
+_MAX_GATE_FRONT_M: Final = 4.0 + 2 * _HULL_MARGIN_M
+"""The front of the open space outside a gate of 4 m."""
 _PASSAGE_HEIGHTS_M: Final = (0.3, 1.3)
 """A passage has no surface in the cells that begin between these heights above the floor."""
 _MIN_OUTDOOR_VIEW_M2: Final = 12.0
@@ -133,6 +135,8 @@ def assess_readiness(volume: Volume, plan: FloorPlan, entrance: Vector) -> Readi
     is_frontier &= is_inside | (is_door & ~is_at_entrance)
     if not is_roof_deck:
         is_behind = _mark_passage_ends(volume, plan, is_open & is_interior, hull_distances_m > 0)
+        is_beyond = _mark_ground_beyond_open_sides(volume, plan, is_open, is_passable, entrance)
+        is_behind |= ndimage.binary_dilation(is_beyond)
         is_frontier |= is_behind & is_wide & ~is_at_entrance
     has_unexplored_exit = bool((is_frontier & ~is_inside).any())
     is_inside |= _grow_mask(is_frontier, is_wide, _OPENING_DEPTH_M / cell_m)
@@ -181,6 +185,20 @@ def _mark_passage_ends(volume: Volume, plan: FloorPlan, is_open: Mask, is_outsid
     is_passage &= is_free | is_door
     is_end = ndimage.binary_dilation(is_passage) & is_clear & ~is_known
     return _average_pixels(is_end) > 0
+
+
+def _mark_ground_beyond_open_sides(
+    volume: Volume, plan: FloorPlan, is_open: Mask, is_passable: Mask, entrance: Vector
+) -> Mask:
+    """Mark the ground that continues `is_open` on a wide front, other than around the entrance.
+
+    A room's floor can be mapped far beyond its ceiling and its walls.
+    """
+    is_ground = is_passable & ~is_open & (_measure_pixel_shares(plan, *WALKABLE_SPACES) > 0)
+    labels = ndimage.label(is_ground, _NEIGHBOURS)[0]
+    counts = np.bincount(labels[ndimage.binary_dilation(is_open)], minlength=labels.max() + 1)
+    counts[labels[_find_entrance_columns(volume, entrance)]] = 0
+    return np.asarray(is_ground & (counts[labels] * volume.grid.cell_m > _MAX_GATE_FRONT_M))
 
 
 def _mark_enclosed_columns(is_structure: Mask, cell_m: float) -> Mask:
