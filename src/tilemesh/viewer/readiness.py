@@ -135,7 +135,7 @@ def assess_readiness(volume: Volume, plan: FloorPlan, entrance: Vector) -> Readi
     is_frontier &= is_inside | (is_door & ~is_at_entrance)
     if not is_roof_deck:
         is_behind = _mark_passage_ends(volume, plan, is_open & is_interior, hull_distances_m > 0)
-        is_beyond = _mark_ground_beyond_open_sides(volume, plan, is_open, is_passable, entrance)
+        is_beyond = _mark_ground_beyond_open_sides(volume, plan, is_open, columns, entrance)
         is_behind |= ndimage.binary_dilation(is_beyond)
         is_frontier |= is_behind & is_wide & ~is_at_entrance
     has_unexplored_exit = bool((is_frontier & ~is_inside).any())
@@ -188,13 +188,15 @@ def _mark_passage_ends(volume: Volume, plan: FloorPlan, is_open: Mask, is_outsid
 
 
 def _mark_ground_beyond_open_sides(
-    volume: Volume, plan: FloorPlan, is_open: Mask, is_passable: Mask, entrance: Vector
+    volume: Volume, plan: FloorPlan, is_open: Mask, columns: _Columns, entrance: Vector
 ) -> Mask:
     """Mark the ground that continues `is_open` on a wide front, other than around the entrance.
 
     A room's floor can be mapped far beyond its ceiling and its walls.
     """
-    is_ground = is_passable & ~is_open & (_measure_pixel_shares(plan, *WALKABLE_SPACES) > 0)
+    layer = max(round((plan.floor.level_m - volume.grid.origin[2]) / volume.grid.cell_m), 0)
+    has_floor = (volume.cells[:, :, max(layer - 1, 0) : layer + 1] == CELL_OCCUPIED).any(axis=2)
+    is_ground = has_floor & columns.has_free_cell & ~columns.is_blocked & ~is_open
     labels = ndimage.label(is_ground, _NEIGHBOURS)[0]
     counts = np.bincount(labels[ndimage.binary_dilation(is_open)], minlength=labels.max() + 1)
     counts[labels[_find_entrance_columns(volume, entrance)]] = 0

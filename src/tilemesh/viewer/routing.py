@@ -54,6 +54,8 @@ _LEDGE_DISTANCE_M: Final = 0.5
 _CLOSED_BRIDGE_M: Final = 1.0
 _FLAGGED_BRIDGE_M: Final = 1.5
 """Mapped widths between two drops. The mapped surface overhangs each edge by up to 0.25 m."""
+_MAX_NOTCH_M: Final = 1.0
+"""Stairs may be narrower for this length, since rays miss the ends of single treads."""
 _REACH_M: Final = 0.5
 """A body that cannot cover its target may stop with its side this far from it."""
 _START_RADIUS_M: Final = 3.0
@@ -212,7 +214,10 @@ class RoutePlanner:
         graph, side = self._graph, self._footprint.side
         is_node, edges = graph.sizes > 0, mark_drop_edges(graph, cells, crossings)
         if not self._body.crosses_bridges:
-            is_node &= ~mark_bridges(graph, edges, _CLOSED_BRIDGE_M)
+            is_wide = is_node & ~mark_bridges(graph, edges, _CLOSED_BRIDGE_M)
+            for _ in range(round(_MAX_NOTCH_M / 2 / graph.spacing_m)):
+                is_wide |= dilate_nodes(is_wide, graph.links) & graph.is_rough & is_node
+            is_node = is_wide
             self._graph = graph = graph._replace(sizes=measure_squares(is_node, graph.links))
         is_inner = is_node & ~mark_bridges(graph, edges, _FLAGGED_BRIDGE_M) & (edges == 0)
         is_at_edge = measure_squares(is_inner, graph.links).ravel() < side

@@ -18,8 +18,8 @@ _OCCUPIED: Final = 0
 _UNKNOWN: Final = 205
 _MAX_WHEEL_STEP_M: Final = 0.1
 """The most by which the ground rises within 3 x 3 pixels of a free one."""
-_MAX_PARTIAL_STEP_M: Final = 0.07
-"""The same beside unknown ground, in which the rise may continue."""
+_MAX_PARTIAL_STEP_M: Final = 0.05
+"""The same on raised ground beside unknown ground, in which the rise may continue."""
 _MAX_STRAY_PATCH_M: Final = 0.3
 _MIN_UPSTAND_PIXELS: Final = 4
 """Noisy normals leave upright patches on bare floor, in smaller groups than this."""
@@ -40,17 +40,18 @@ def mark_drivable_pixels(plan: FloorPlan) -> NDArray[np.bool_]:
     # The model spreads a kerb's height over the pixels on both sides of it.
     highest_m = ndimage.maximum_filter(np.where(is_walkable, plan.elevation_m, -np.inf), 3)
     lowest_m = ndimage.minimum_filter(np.where(is_walkable, plan.elevation_m, np.inf), 3)
-    is_beside_unknown = ndimage.maximum_filter(plan.spaces == Space.UNKNOWN, 3)
-    max_rises_m = np.where(is_beside_unknown, _MAX_PARTIAL_STEP_M, _MAX_WHEEL_STEP_M)
-    is_step = highest_m - lowest_m > max_rises_m
+    is_step = highest_m - lowest_m > _MAX_WHEEL_STEP_M
     is_step |= _mark_upstands(plan.obstacle_m)
     is_smooth = is_walkable & ~is_step & mark_level_pixels(plan.elevation_m)
     if not is_smooth.any():
         return np.asarray(is_smooth)
-    # Steps surround the top of a low obstacle and the bottom of a trench.
-    offsets_m = np.abs(
-        plan.elevation_m - np.quantile(plan.elevation_m[is_smooth], 0.5, method="lower")
+    median_m = np.quantile(plan.elevation_m[is_smooth], 0.5, method="lower")
+    is_rising = (highest_m - lowest_m > _MAX_PARTIAL_STEP_M) & (
+        highest_m - median_m > _MAX_WHEEL_STEP_M
     )
+    is_smooth &= ~(is_rising & ndimage.maximum_filter(plan.spaces == Space.UNKNOWN, 3))
+    # Steps surround the top of a low obstacle and the bottom of a trench.
+    offsets_m = np.abs(plan.elevation_m - median_m)
     is_floor = is_smooth & (offsets_m <= _MAX_WHEEL_STEP_M)
     return np.asarray(ndimage.binary_propagation(is_floor, mask=is_smooth))
 
