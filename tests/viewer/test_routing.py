@@ -7,6 +7,7 @@ import pytest
 from tests.viewer.box_maps import DRONE, FLOORS, PERSON, BoxMap
 from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED
 from tilemesh.viewer.floor_plan import Space
+from tilemesh.viewer.route_ends import mark_beyond_walls
 from tilemesh.viewer.route_graph import NO_LINK, weigh_edge_extensions
 from tilemesh.viewer.routing import BodySize, Hazard, RoutePlanner
 from tilemesh.viewer.tile_geometry import OBSTACLE, rasterize_crossings
@@ -353,3 +354,15 @@ def test_unseen_pixel_at_the_foot_of_a_wall_does_not_make_a_ledge_a_bridge(has_w
         building.add_box((4.5, 4, 2.85), (5, 5, 6))
     building.volume.crossings[20, 16:20] = 0
     assert building.find_route(PERSON, 1, 10, 2).reason == reason
+
+
+def test_start_is_checked_only_against_anchors_within_its_radius(monkeypatch):
+    lengths_m = []
+
+    def record_lines(*arguments):
+        lengths_m.extend(np.linalg.norm(arguments[5] - arguments[4], axis=1))
+        return mark_beyond_walls(*arguments)
+
+    monkeypatch.setattr("tilemesh.viewer.routing.mark_beyond_walls", record_lines)
+    assert BoxMap().find_route(DRONE, 0, 10, 3).reason is None
+    assert 0 < max(lengths_m) <= 3

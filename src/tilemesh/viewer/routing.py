@@ -425,6 +425,8 @@ class RoutePlanner:
         nodes = nodes[is_open[nodes]]
         positions = self._get_positions(nodes, footprint)
         distances_m = np.linalg.norm(positions - start_m, axis=1)
+        is_near = distances_m <= _START_RADIUS_M  # `nodes` includes all floors above and below.
+        nodes, positions, distances_m = nodes[is_near], positions[is_near], distances_m[is_near]
         lift_m = 1.5 * self._grid.cell_m * self._graph.is_walking
         ends_m = np.add(positions, (0, 0, lift_m))
         clearance_m = (self._body.height_m - lift_m) * self._graph.is_walking
@@ -432,7 +434,6 @@ class RoutePlanner:
         is_source = ~mark_beyond_walls(
             self._grid, self._cells, self._refined, self._crossings, origin_m, ends_m, clearance_m
         )
-        is_source &= distances_m <= _START_RADIUS_M
         is_source &= distances_m <= distances_m[is_source].min(initial=np.inf) + _START_SPREAD_M
         ranges_m = np.linalg.norm((positions - start_m)[:, :2], axis=1)
         is_source &= ranges_m <= ranges_m[is_source].min(initial=np.inf) + _START_SPREAD_M
