@@ -76,3 +76,13 @@ def test_new_debris_is_a_change(monkeypatch):
     log = create_log(monkeypatch, (30, 1, 0))
     log._archive.list_views(2)[0].data[2:6, 2:6, 1:3] = CELL_OCCUPIED
     assert log.list_changes(Snapshot(30, {}, None))
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="stable surface that a correction moves is announced"
+)
+def test_slab_that_moves_by_its_error_radius_is_no_change(monkeypatch):
+    log = create_log(monkeypatch, (30, 0, 3), (30, 1, 3))
+    log._archive.list_views(3)[0].data[2:5, 2:5, 2] = CELL_OCCUPIED
+    status = SwarmStatus(30, [], [], [], tile_uncertainties=bytes([40, 40]))
+    assert log.list_changes(Snapshot(30, {}, status)) == []

@@ -132,3 +132,13 @@ def test_patch_within_an_unseen_shaft_is_not_walkable():
     building = build_shaft(np.s_[20:22, 20:22], has_wall=False)
     building.add_face((5, 5, -0.2), (5.3, 5, -0.2), (5, 5.3, -0.2))
     assert building.get_space(0, 5.1, 5.1) not in WALKABLE_SPACES
+
+
+def test_slab_just_above_mapped_ground_has_no_shaft():
+    building = BoxMap(openings=[(0, 0, 12, 12)])
+    for step in range(3):
+        building.add_box((4 + step / 2, 0, 0), (4.5 + step / 2, 12, 0.35 + 0.2 * step))
+    building.add_box((5.5, 0, 0.8), (12, 12, 0.95))
+    building.volume.crossings[32, 20, 0] = 0
+    building.add_face((8, 5, 0.25), (8, 5.25, 0.25), (8, 5, 0.45))
+    assert (building.compute_plan(0).spaces[22:] == Space.SLOPE).all()

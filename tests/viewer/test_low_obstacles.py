@@ -74,3 +74,11 @@ def test_rounded_edge_of_a_high_platform_is_no_stair(heights_m, reason):
     for step, height_m in enumerate(heights_m):
         building.add_box((6 + step / 4, 0, 0), (12, 12, 0.15 + height_m))
     assert building.find_route(PERSON, 0, 10, 3).reason == reason
+
+
+def test_no_route_crosses_a_barrier_at_the_foot_of_a_tier():
+    building = BoxMap()
+    building.add_box((6, 0, 0), (12, 12, 0.45))
+    building.add_box((6, 0, 0), (6.1, 12, 0.95))
+    assert building.find_route(PERSON, 0, 10, 3).reason is not None
+    assert building.find_route(PERSON, 0, 10, 3, z=0.5).reason is not None

@@ -3,7 +3,9 @@
 import pytest
 
 from tests.viewer.box_maps import ENTRANCE, PERSON, BoxMap
-from tilemesh.viewer.floor_plan import WALKABLE_SPACES, Space
+from tilemesh.protocol.geometry import CELL_FREE
+from tilemesh.viewer.floor_plan import WALKABLE_SPACES, Space, compute_floor_plan
+from tilemesh.viewer.floors import Floor
 from tilemesh.viewer.readiness import assess_readiness
 
 
@@ -49,3 +51,20 @@ def test_target_on_true_floor_beside_a_hole_has_a_route():
     building = BoxMap(openings=[(2, 8, 9.5, 10), (4, 2, 6, 4)])
     building.add_stairs(2, 8, 10)
     assert building.find_route(PERSON, 1, 6.2, 3).reason is None
+
+
+@expect_failure("a plan has one surface for each position, and prefers the floor under a mezzanine")
+def test_mezzanine_between_the_given_levels_is_on_a_plan():
+    building = BoxMap(openings=[(0, 0, 6, 12)])
+    plan = compute_floor_plan(building.volume, Floor(0, 0.0, 6.0, range(0)))
+    assert plan.elevation_m.max() == pytest.approx(3.15, abs=0.1)
+
+
+@expect_failure("the unseen span of a rail between two posts looks like a gate")
+def test_no_route_crosses_a_span_of_rail_that_no_ray_has_hit():
+    building = BoxMap()
+    building.add_box((6.1, 0, 1.1), (6.15, 12, 1.15))
+    for y in (4.9, 7):
+        building.add_post(6.1, y, 1.15)
+    building.volume.cells[12, 10:14, 2], building.volume.crossings[24, 20:28, 2] = CELL_FREE, 0
+    assert building.find_route(PERSON, 0, 10, 6).reason == "no_connection"

@@ -27,6 +27,8 @@ _MIN_CRACK_NEIGHBOR_COUNT: Final = 7
 """The mesh is not watertight: a probe line amid this many pixels of floor may pass a crack."""
 _FLOOR_REACH_CELLS: Final = 0.25
 """A floor this near to the cell above can occupy that cell too."""
+_SHAFT_BOTTOM_PIXELS: Final = 4
+"""The overhang cannot close a shaft whose bottom has more pixels."""
 _ROOM_PIXELS: Final = 3
 """A wall that was seen from a room has a free cell within this distance."""
 
@@ -93,7 +95,7 @@ def open_shafts(
     """Return `crossings` without the surface that overhangs the wall of a narrow shaft.
 
     That surface can close the shaft. A wall of the storey below differs by its ceiling, or by the
-    free cells from which it was seen.
+    free cells from which it was seen, and the side of a ramp by the ground that continues under it.
     """
     opened, step = crossings.copy(), MIN_DROP_M / cell_m
     for x, y, z in np.ndindex(cells.shape):
@@ -106,7 +108,11 @@ def open_shafts(
             for i in _list_window(x, _ROOM_PIXELS, cells.shape[0]):
                 for j in _list_window(y, _ROOM_PIXELS, cells.shape[1]):
                     is_room |= (cells[i, j, first:z] == CELL_FREE).any()
-            if not is_room:
+            ground_count = 0
+            for i in _list_window(x, 1, cells.shape[0]):
+                for j in _list_window(y, 1, cells.shape[1]):
+                    ground_count += not math.isnan(_find_top(crossings[i, j], first, floor - step))
+            if not is_room and ground_count <= _SHAFT_BOTTOM_PIXELS:
                 opened[x, y, z, FLOOR] = 0
     return opened
 

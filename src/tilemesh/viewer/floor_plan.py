@@ -123,10 +123,15 @@ def compute_floor_plan(volume: Volume, floor: Floor) -> FloorPlan:
         np.ascontiguousarray(cells[:, :, first:]),
         np.ascontiguousarray(crossings[:, :, first:]),
     )
-    spaces, heights = _probe_pixels(*arrays, level - first, top - first, cell_m)
+    spaces, heights = _probe_pixels(*arrays, level - first, top - first, cell_m, _CRAWL_HEADROOM_M)
     is_deck = _show_half_levels(spaces, heights, *arrays, level - first, top - first, cell_m)
     elevation, headroom, obstacle = heights
     _classify_off_level_surfaces(spaces, elevation, is_deck)
+    # Its occupied cells add to a run, so one free cell under an obstacle can be a crawl space.
+    void_spaces, void_heights = _probe_pixels(*arrays, level - first, top - first, cell_m, cell_m)
+    is_void = (spaces == Space.BLOCKED) & (void_spaces == Space.LOW)
+    is_void &= mark_level_pixels(void_heights[0])
+    spaces[is_void], heights[:, is_void] = Space.LOW, void_heights[:, is_void]
     _mark_drops(spaces, elevation, cells, crossings, level, cell_m)
     _block_obstacles(spaces, elevation, obstacle)
     _limit_headroom(spaces, elevation, headroom)
@@ -159,7 +164,9 @@ def _show_half_levels(
     is_deck = np.isin(spaces, (Space.LOW, Space.HOLE)) | (heights[0] < -_LEVEL_TOLERANCE_M)
     low_m, high_m = _HALF_LEVEL_HEIGHTS_M
     rise = (low_m + high_m) / 2 / cell_m
-    deck_spaces, deck_heights = _probe_pixels(cells, crossings, level + rise, top + rise, cell_m)
+    deck_spaces, deck_heights = _probe_pixels(
+        cells, crossings, level + rise, top + rise, cell_m, _CRAWL_HEADROOM_M
+    )
     deck_heights[0] += rise * cell_m
     elevation, headroom, _ = deck_heights
     is_deck &= np.isin(deck_spaces, WALKABLE_SPACES)
@@ -295,14 +302,21 @@ def _classify_unseen_gaps(
 
 @compile_kernel(nogil=True)
 def _probe_pixels(
-    cells: NDArray[np.uint8], crossings: NDArray[np.uint8], level: float, top: float, cell_m: float
+    cells: NDArray[np.uint8],
+    crossings: NDArray[np.uint8],
+    level: float,
+    top: float,
+    cell_m: float,
+    min_run_m: float,
 ) -> tuple[NDArray[np.uint8], NDArray[np.float32]]:
     """Return the spaces, and the stacked arrays of elevation, headroom and obstacle."""
     spaces = np.zeros(crossings.shape[:2], np.uint8)
     heights = np.zeros((3, *spaces.shape), np.float32)
     for i, j in np.ndindex(spaces.shape):
         column, line = cells[i, j], crossings[i, j]
-        spaces[i, j], elevation_m, heights[1, i, j] = _probe_pixel(column, line, level, top, cell_m)
+        spaces[i, j], elevation_m, heights[1, i, j] = _probe_pixel(
+            column, line, level, top, cell_m, min_run_m
+        )
         heights[0, i, j] = elevation_m
         if not math.isnan(elevation_m):
             layer = min(int(level + elevation_m / cell_m) + 1, len(column))
@@ -314,19 +328,21 @@ def _probe_pixels(
 
 @compile_kernel(nogil=True)
 def _probe_pixel(
-    column: NDArray[np.uint8], line: NDArray[np.uint8], level: float, top: float, cell_m: float
+    column: NDArray[np.uint8],
+    line: NDArray[np.uint8],
+    level: float,
+    top: float,
+    cell_m: float,
+    min_run_m: float,
 ) -> tuple[int, float, float]:
     """Return the space, elevation and headroom along one probe line.
 
-    The lowest run of free cells to crawl in decides, so that the sky does not hide a room. If it
+    The lowest run of `min_run_m` decides, so that the sky does not hide a room. If it
     has no floor at this level the longest run decides, which may lie on a ramp above.
     """
     first = max(round(level), 0)
     stop = min(round(min(top, level + MAX_ROOM_HEIGHT_M / cell_m)), len(column))
-    result = _probe_run(column, line, _select_run(column, first, stop, 1.0), level, stop, cell_m)
-    if result[0] == Space.LOW.value and abs(result[1]) <= _LEVEL_TOLERANCE_M:
-        return result  # Its occupied cells add to a run, so one free cell can be enough.
-    layer = _select_run(column, first, stop, _CRAWL_HEADROOM_M / cell_m)
+    layer = _select_run(column, first, stop, min_run_m / cell_m)
     result = _probe_run(column, line, layer, level, stop, cell_m)
     if result[0] == Space.HOLE.value or result[1] < -_LEVEL_TOLERANCE_M:
         layer = _select_run(column, first, stop, math.inf)
