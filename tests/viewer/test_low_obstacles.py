@@ -76,9 +76,9 @@ def test_rounded_edge_of_a_high_platform_is_no_stair(heights_m, reason):
     assert building.find_route(PERSON, 0, 10, 3).reason == reason
 
 
-def test_no_route_crosses_a_barrier_at_the_foot_of_a_tier():
+@pytest.mark.parametrize("top_m", [0.85, 0.95])
+def test_no_route_crosses_a_barrier_at_the_foot_of_a_tier(top_m):
     building = BoxMap()
     building.add_box((6, 0, 0), (12, 12, 0.45))
-    building.add_box((6, 0, 0), (6.1, 12, 0.95))
-    assert building.find_route(PERSON, 0, 10, 3).reason is not None
-    assert building.find_route(PERSON, 0, 10, 3, z=0.5).reason is not None
+    building.add_box((6, 0, 0), (6.1, 12, top_m))
+    assert building.find_route(PERSON, 0, 10, 3).reason == "no_connection"

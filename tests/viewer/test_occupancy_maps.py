@@ -46,10 +46,11 @@ def test_stairs_are_occupied_and_floor_is_free_under_a_low_ceiling(tmp_path):
 
 def test_rounded_kerb_with_an_unseen_top_is_not_free(tmp_path):
     building = BoxMap()
-    building.add_box((5.75, 0, 0), (8, 12, 0.23))
+    for x, top_m in ((5.25, 0.18), (5.5, 0.2), (5.75, 0.26)):
+        building.add_box((x, 0, 0), (8, 12, top_m))
     building.erase_box((6, 0, 0.5), (8, 12, 1))
     free = export_free_pixels(building, 0, tmp_path)
-    assert (free[:23].all(), free[23].any(), free[32:].all()) == (True, False, True)
+    assert (free[:22].all(), free[23].any(), free[32:].all()) == (True, False, True)
 
 
 @pytest.mark.xfail(

@@ -124,13 +124,17 @@ def compute_floor_plan(volume: Volume, floor: Floor) -> FloorPlan:
         np.ascontiguousarray(crossings[:, :, first:]),
     )
     spaces, heights = _probe_pixels(*arrays, level - first, top - first, cell_m, _CRAWL_HEADROOM_M)
-    is_deck = _show_half_levels(spaces, heights, *arrays, level - first, top - first, cell_m)
-    elevation, headroom, obstacle = heights
-    _classify_off_level_surfaces(spaces, elevation, is_deck)
     # Its occupied cells add to a run, so one free cell under an obstacle can be a crawl space.
     void_spaces, void_heights = _probe_pixels(*arrays, level - first, top - first, cell_m, cell_m)
-    is_void = (spaces == Space.BLOCKED) & (void_spaces == Space.LOW)
-    is_void &= mark_level_pixels(void_heights[0])
+    is_void = (void_spaces == Space.LOW) & mark_level_pixels(void_heights[0])
+    is_lower = (spaces == Space.HOLE) | (heights[0] < -_LEVEL_TOLERANCE_M)
+    hidden_m = np.select([is_void, is_lower], [void_heights[1], 0], np.inf)
+    is_deck = _show_half_levels(
+        spaces, heights, hidden_m, *arrays, level - first, top - first, cell_m
+    )
+    elevation, headroom, obstacle = heights
+    _classify_off_level_surfaces(spaces, elevation, is_deck)
+    is_void &= spaces == Space.BLOCKED
     spaces[is_void], heights[:, is_void] = Space.LOW, void_heights[:, is_void]
     _mark_drops(spaces, elevation, cells, crossings, level, cell_m)
     _block_obstacles(spaces, elevation, obstacle)
@@ -151,6 +155,7 @@ def mark_level_pixels(elevation_m: NDArray[np.float32]) -> NDArray[np.bool_]:
 def _show_half_levels(
     spaces: NDArray[np.uint8],
     heights: NDArray[np.float32],
+    hidden_m: NDArray[np.float32],
     cells: NDArray[np.uint8],
     crossings: NDArray[np.uint8],
     level: float,
@@ -159,9 +164,8 @@ def _show_half_levels(
 ) -> NDArray[np.bool_]:
     """Replace a crawl space or a drop by a large level deck above it that is near no floor level.
 
-    Returns the pixels of such decks.
+    Such a deck has more headroom than `hidden_m`, that of what it hides. Returns its pixels.
     """
-    is_deck = np.isin(spaces, (Space.LOW, Space.HOLE)) | (heights[0] < -_LEVEL_TOLERANCE_M)
     low_m, high_m = _HALF_LEVEL_HEIGHTS_M
     rise = (low_m + high_m) / 2 / cell_m
     deck_spaces, deck_heights = _probe_pixels(
@@ -169,9 +173,8 @@ def _show_half_levels(
     )
     deck_heights[0] += rise * cell_m
     elevation, headroom, _ = deck_heights
-    is_deck &= np.isin(deck_spaces, WALKABLE_SPACES)
+    is_deck = np.isin(deck_spaces, WALKABLE_SPACES) & (headroom > hidden_m)
     is_deck &= (elevation >= low_m) & (elevation <= min(high_m, (top - level) * cell_m - low_m))
-    is_deck &= (spaces != Space.LOW) | (headroom > heights[1])
     size = round(_MIN_DECK_WIDTH_M / cell_m * PIXELS_PER_CELL) | 1
     highest_m = ndimage.maximum_filter(np.where(is_deck, elevation, -np.inf), size)
     lowest_m = ndimage.minimum_filter(np.where(is_deck, elevation, np.inf), size)

@@ -55,6 +55,8 @@ _TORSO_M: Final = (0.75, 0.3)
 """The part of a person from this far above the feet to this far below the top of the head."""
 _MAX_EDGE_M: Final = 0.53
 """MAX_CLIMB_M, and the error of two mapped heights."""
+_MIN_BARRIER_M: Final = 0.35
+"""The patch of a riser ends less than this above its tread."""
 _MAX_OBSTACLE_M: Final = 0.6
 """Surface this far above a pixel's floor is a railing or a wall, and less may be a riser."""
 
@@ -278,15 +280,18 @@ def _filter_floors(
 def _remove_obstructed_floors(
     floors: NDArray[np.float32], obstacles: NDArray[np.float32], links: NDArray[np.int8]
 ) -> None:
-    """Remove the nodes under a wall, or under a rail that is over a step above all neighbours."""
+    """Remove the nodes under a wall, a rail, or a barrier on the edge of a step."""
     original = floors.copy()
     for x, y, z in np.ndindex(floors.shape):
-        height_m = obstacles[x, y, z] - floors[x, y, z]
-        for move in range(UP if MAX_CLIMB_M < height_m < _MAX_OBSTACLE_M else 0):
+        top = obstacles[x, y, z]
+        low = high = floor = floors[x, y, z]
+        for move in range(UP if top - floor > _MIN_BARRIER_M else 0):
             dx, dy, dz = _MOVE_OFFSETS[move, 0], _MOVE_OFFSETS[move, 1], links[x, y, z, move]
             if dz != NO_LINK:
-                height_m = min(height_m, obstacles[x, y, z] - original[x + dx, y + dy, z + dz])
-        if height_m > MAX_CLIMB_M:
+                other = original[x + dx, y + dy, z + dz]
+                low, high = min(low, other), max(high, other)
+        is_barrier = top - high > _MIN_BARRIER_M and top - low >= _MAX_OBSTACLE_M
+        if is_barrier or top - high > MAX_CLIMB_M or top - floor >= _MAX_OBSTACLE_M:
             floors[x, y, z] = np.nan
 
 
