@@ -283,14 +283,16 @@ def _remove_obstructed_floors(
     """Remove the nodes under a wall, a rail, or a barrier on the edge of a step."""
     original = floors.copy()
     for x, y, z in np.ndindex(floors.shape):
-        top = obstacles[x, y, z]
+        top, adjacent_count = obstacles[x, y, z], 0
         low = high = floor = floors[x, y, z]
         for move in range(UP if top - floor > _MIN_BARRIER_M else 0):
             dx, dy, dz = _MOVE_OFFSETS[move, 0], _MOVE_OFFSETS[move, 1], links[x, y, z, move]
             if dz != NO_LINK:
                 other = original[x + dx, y + dy, z + dz]
                 low, high = min(low, other), max(high, other)
+                adjacent_count += obstacles[x + dx, y + dy, z + dz] > top - _FLAT_TOLERANCE_M
         is_barrier = top - high > _MIN_BARRIER_M and top - low >= _MAX_OBSTACLE_M
+        is_barrier &= adjacent_count >= 2  # Treads have stray patches, but not in a line.
         if is_barrier or top - high > MAX_CLIMB_M or top - floor >= _MAX_OBSTACLE_M:
             floors[x, y, z] = np.nan
 
