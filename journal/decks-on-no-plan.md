@@ -21,6 +21,9 @@ an opening. On a top floor with hardly anything above head height, it is none. F
 **Cost.** More floors mean more sectors, and more nominal slabs for the radio. Exploring one split level took 50 s instead
 of 30 s, and one roof deck 90 s instead of 95 s. Generated buildings and the sample meshes keep their floors.
 
-**Still open.** Given levels are used as they are. A real site has no mesh, and so gets no warning.
+**Given levels.** A real site has no mesh, and a deck between its given levels was hidden by the crawl space below it, or red. A plan
+now shows a level deck of 4.5 m across that lies 1.2 to 2.2 m above it, if that has more headroom than what it hides. Three flown garages
+show all their half levels. Adding floors on the tablet was not built: markers and the swarm's reports name floors by number. A mezzanine
+above a full room is still on no plan (`tests/viewer/test_map_limits.py`).
 
 **Tests:** `tests/world/test_decks.py`, and the roof decks in `tests/viewer/test_readiness.py`.

@@ -16,3 +16,13 @@ from the observation times in a tile's state would fix that, and was not tried.
 
 **Tests.** `test_hole_of_one_square_metre_in_stable_surface_is_a_change` in `tests/viewer/test_changes.py`, and
 `test_change_stays_if_the_tablet_forgets_it_and_goes_if_the_map_closes_it` in `tests/viewer/test_warning_page.py`.
+
+## Single cells, and a second collapse
+
+One freed cell now counts if it was mapped for 20 s and lies amid a slab. Two of 52 static missions then announced 0.25 m² for about 25 s.
+Under drift it gave many more, so it needs an error radius under 0.25 m. A hole that frees no whole cell, and debris, stay unannounced.
+
+An area within the error radius now needs those 20 s too. That helps little: on seed 27, false areas of up to 4 m² remain.
+
+An independent test of the page found a second collapse dated to the first, since an area had its median time. It now has the time of its
+last 2 m².

@@ -17,3 +17,9 @@ pixels overstated by over 0.15 m, and 0.08% still do. No route does.
 **Cost.** Stairs lose one riser of headroom on the plan.
 
 **Test:** `tests/viewer/test_headroom.py`. Its boxes needed bottoms that face down.
+
+## The remainder
+
+Most was at cracks and edges of ceilings, so headroom now ends at the lowest adjacent ceiling. Surface amid free cells is a ceiling too.
+In 48 buildings, 624 overstated pixels became 145. Letting the adjacent ceiling turn a pixel yellow gave fewer, but added half to the low
+area, and removing evidence then made pixels white. An edge that is mapped a pixel short remains, with an expected failure.

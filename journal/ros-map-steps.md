@@ -16,3 +16,9 @@ rounds a kerb of 0.2 m to 0.02, 0.08 and 0.15 m.
 [Single rounded corners](map-against-true-mesh.md) remain.
 
 **Test:** `tests/viewer/test_occupancy_maps.py`.
+
+## The remainder
+
+The examined kerbs rose into unknown ground, which hid half of their height. Raised ground beside unknown ground now allows 0.05 m. A lower limit for
+all ground there blocked another tenth of an early map. In 48 buildings, 56 steps between free pixels became 20. A kerb that is rounded to a
+gentle slope remains, with an expected failure.

@@ -17,6 +17,25 @@ from the start stops at these pixels too.
 single rail is closed if its mapped width is 0.75 m or less. Five final maps of `field-demo` had 2 to 8 such pixels each,
 and a person's route to every floor.
 
-**Open.** A longer gap looks like a gate. Diagonal rails, and rails in the cell directly above the ground's, are not covered.
+## Diagonal, low and partly unseen rails
 
-`tests/viewer/test_split_levels_and_rails.py` shows it; `test_no_route_crosses_a_diagonal_rail` has the expected failure.
+That rule fitted its one hall. In 20 halls with three rails each, 25 to 60 mm thick, 0.5 to 1.25 m high and at random angles, 73 of
+240 queries still crossed a rail. Gaps reached several metres.
+
+**Fix.** A rail does not end in the air. `viewer/rails.py` finds narrow surface with open height below it, fits a level line through
+each such pixel, and makes the line unknown up to the next surface. A post ends it, so a gate stays open. An obstacle over 0.45 m
+above all adjacent ground now also blocks a route; the limit was 0.6 m.
+
+| Tried | Outcome |
+|---|---|
+| A post must reach within 0.2 m of the ground | Its foot is often lost in the ground's cell: 15 of 20 gates closed. With 0.35 m, 8 |
+| Seek the post only in the rail's layer | A rail's patch can lie a layer above its post. With both layers, 3 gates close |
+| Narrow means free on two opposite sides | The corners of plates became rails, and unknown space beside a rail reopened its gap |
+| Any narrow pixel outside a plate | The lower edge of a ramp on `field-demo` was extended across an aisle, and a wide person reached 40 of 100 targets instead of 99 |
+
+**Result and cost.** 4 of the 240 queries cross a rail, and none on a final map. Three of 20 gates stay closed at the end, and half
+of them at 20 s. A boom without a post at its end is closed too.
+
+**Open.** A rail with hardly any hit is not found, and a whole unseen span between two posts looks like a gate.
+
+**Tests:** `tests/viewer/test_rails.py`, and `test_split_levels_and_rails.py`. `test_map_limits.py` has the expected failure.
