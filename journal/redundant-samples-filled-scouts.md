@@ -12,4 +12,10 @@ turn them into surface. Once the scout had left, nothing removed them but sheddi
 as they would if they had been fitted. Buffers with less new area than a write needs are kept: dropping them would shed good samples
 while caches remain.
 
+**Result.** `field` shed nothing by 285 s, and `pollard`, seed 1201, nothing by 330 s; that seed was not traced before the fix.
+
+**Open.** By 620 s, `field` had shed 0.63 million samples in 5,650 buffers, of which 5 were worth a write. From 390 s on, the median scout
+had again evicted its frames: it held about 220 tiles that awaited a write, and 160 whose gain was too small for one. `final_recall`
+was 0.999. `test_drained_scout_holds_no_new_surface` is an expected failure.
+
 **Test.** `test_samples_that_add_nothing_displace_no_frames_and_are_not_shed` in `tests/nodes/test_sample_loss.py`.

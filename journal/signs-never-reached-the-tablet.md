@@ -29,5 +29,15 @@ well. One without surface waits for the tile's next version. Once the map has st
 ## Result and cost
 
 Twelve drones with 1.6 MB on two floors of 48 m drained with 4 of 12 targets legible before, and with 10 after.
+`field`, seed 1206, was usable at 215 s and legible at 325 s, with a clean audit. At 620 s it had 112 of 120 targets. Five of the others
+lacked one cell, and three had been seen in under 300 samples.
+
+| `field-demo`, seeds 9101 and 9102 | Usable, s | Legible, s | Detailed, s | Sent, MB |
+|---|---|---|---|---|
+| Before | 55, 55 | 90, 65 | 155, 155 | 7.5, 7.5 |
+| After, with the fixes for new holes and unrelated changes | 60, 45 | 80, 170 | 160, 170 | 7.4, 8.0 |
+
+**Open.** `field`'s colour was still 16.7 dB at 620 s, and only 57% of its tiles had any. Its feed carries geometry first, and those
+batches kept timing out. Most textures are still dropped for memory.
 
 **Tests.** `tests/nodes/test_markings.py` and `tests/model/appearance/test_markings.py`.

@@ -3,7 +3,13 @@
 import numpy as np
 import pytest
 
-from tests.model.scenes import GRID, apply_frames, create_floor, create_random_codes, render_frames
+from tests.model.scenes import (
+    GRID,
+    collect_samples,
+    create_floor,
+    create_random_codes,
+    render_frames,
+)
 from tests.model.test_codec import CODEC
 from tests.model.test_observation_times import BLANK
 from tests.model.test_unlearning import MODEL, create_box
@@ -24,6 +30,8 @@ from tilemesh.model.field.site_codes import (
 )
 from tilemesh.model.field.tile_state import TileState
 from tilemesh.model.merge_rules import BUILT_IN_RULES
+from tilemesh.model.sampling.coverage import MAPPED, SUPPORTED, build_coverage, classify_patches
+from tilemesh.model.sampling.mapped_tile import NO_PATCHES, list_view_patches
 from tilemesh.model.scene_model import _MAX_GEOMETRY_BYTES
 from tilemesh.protocol.messages import MAX_PAYLOAD_BYTES, Quality
 from tilemesh.replication.storage.tile_records import apply_differences, create_difference
@@ -85,19 +93,20 @@ def test_dense_content_fits_a_payload_with_its_sites_and_its_floors_detail(kind,
     assert CODEC.decode(data, kind, NO_REFERENCE) == content.codes
 
 
-def test_one_delta_of_dense_racking_maps_what_separate_deltas_do():
+def test_one_delta_of_dense_racking_maps_every_new_patch():
     scene = [create_floor(0.1)]
     for x, y, z in np.ndindex(5, 5, 4):
         xs, ys, zs = ((0.3 + 0.75 * index, 0.75 + 0.75 * index) for index in (x, y, z))
         scene += [*create_box(xs, ys, zs), [(x, y, zs[0]) for x in xs for y in ys]]
     positions = [0.75 * np.array(index) + 0.15 for index in np.ndindex(6, 6, 4)]
     frames = render_frames(scene, positions[::3], frame_count=4, pitches=(-0.7, 0.7))
-    whole = MODEL.build_view(apply_frames(MODEL, BLANK, frames), Quality.FULL)
-    state = BLANK
-    for start in range(0, len(frames), 64):
-        state = apply_frames(MODEL, state, frames[start : start + 64])
+    samples, base = collect_samples(frames), MODEL.build_view(BLANK, Quality.GEOMETRY)
+    is_new = classify_patches(samples.patches, build_coverage(NO_PATCHES)[0]) <= SUPPORTED
+    state = MODEL.merge_delta(BLANK, base, MODEL.fit_delta(samples, base).payload)
+    whole = MODEL.build_view(state, Quality.FULL)
+    mapped, _ = build_coverage(list_view_patches(whole.codes.to_dense(), int(Quality.FULL)))
+    assert (classify_patches(samples.patches[is_new], mapped) == MAPPED).all()
     assert whole.codes.site_count > 1100
-    assert whole.evidence == pytest.approx(MODEL.build_view(state, Quality.FULL).evidence, rel=0.1)
     assert len(MODEL.extract_surface(GRID, 0, whole).faces) > 2 * 1100
 
 

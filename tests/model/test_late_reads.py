@@ -260,3 +260,11 @@ def test_unseen_floor_beside_a_small_hole_is_not_retracted(seed):
     state = MODEL.merge_delta(write_store(observe(DECK, 80), BLANK), base, payload)
     assert measure_area(state, (1.5, 1.5, 1), (1.8, 1.8, 1.3)) == 0
     assert measure_area(state, (2.1, 1.5, 1), (2.5, 2, 1.3)) > 0.17
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only level patches get such votes")
+def test_removed_wall_is_retracted_on_a_blank_base():
+    state = write_store(observe(DECK + create_box((1.5, 2.5), (1.5, 2.5), (1.15, 3)), 10), BLANK)
+    store = observe(DECK, 100)
+    store.record_view(0, MODEL.build_view(state, Quality.EVIDENCE))
+    assert (store.take_samples(0).retracted_patches["key"] < FIRST_LEVEL_KEY).any()

@@ -13,7 +13,12 @@ from tilemesh.model.sampling.mapped_tile import NO_PATCHES, append_patches
 from tilemesh.model.sampling.packing import pack_records, unpack_records
 from tilemesh.model.sampling.pixels import Pixels
 from tilemesh.model.sampling.plane_crossings import COLUMN_COUNT, COLUMN_DTYPE, TICK_SHAPE
-from tilemesh.model.sampling.ray_votes import MAX_SCORE, MIN_SCORE, RETRACTION_SCORE
+from tilemesh.model.sampling.ray_votes import (
+    FLAT_VIEW_SCORE,
+    MAX_SCORE,
+    MIN_SCORE,
+    RETRACTION_SCORE,
+)
 from tilemesh.protocol.geometry import TileGrid
 
 _ENTRY_BYTES: Final = 140
@@ -24,7 +29,8 @@ _PATCH_OPERATIONS: Final = 40
 
 def _select_confirmed_patches(patches: Records) -> Records:
     """Return the `patches` that were hit in their core, and not missed since the last hit."""
-    return patches.compress((patches["drop_score"] < 0) & (patches["miss_score"] == MIN_SCORE))
+    is_hit = (patches["drop_score"] < 0) | (patches["drop_score"] == FLAT_VIEW_SCORE)
+    return patches.compress(is_hit & (patches["miss_score"] == MIN_SCORE))
 
 
 class CrossingLog:

@@ -13,6 +13,10 @@ cause drops too; `coverage` tells them apart.
 A frame often misses a bar that is there. So against a patch in a thin cell, it counts only by the
 probability that it would have hit a bar, and one hit cancels all earlier misses.
 
+The bars of a grid over a hole return rays as a floor does. So at a thin cell, one ray that passes
+through a level patch between two bars outweighs the frame's hits, and only a steep frame confirms
+a buffered one.
+
 Lengths are in cells. A `_Point` is an offset from the camera along a patch's axis, u and v. The
 rows of `camera` are its rotation (three), its grid position, (fx, fy, range) and (cx, cy, moved).
 `moved` is 0 if the frame repeats the rays of an earlier one, and else 1.
@@ -27,18 +31,23 @@ from tilemesh.model.field.cell_sets import (
     CellMask,
 )
 from tilemesh.model.field.layout import (
+    AXIS_DOWN,
+    AXIS_UP,
     CELL_COUNT,
     CELL_POSITIONS,
     CELL_UNITS,
     LAYER_TOLERANCE,
     MAX_DISTANCE,
     NEIGHBORS,
+    NO_SITE,
     PATCH_COUNT,
     SITE_COUNT,
     SURFACE_BIAS,
+    U_DOWN,
+    V_UP,
     get_direction_sign,
 )
-from tilemesh.model.kernel import Bytes, Floats, Records, Shorts, as_int
+from tilemesh.model.kernel import Bytes, Floats, Record, Records, Shorts, as_int
 from tilemesh.model.sampling.mapped_tile import (
     IS_CHANGED,
     UNKNOWN_DISTANCE,
@@ -59,6 +68,8 @@ from tilemesh.protocol.geometry import TILE_CELLS
 RETRACTION_SCORE: Final = 24
 """A mapped patch with this `miss_score` or `drop_score` is contradicted."""
 MAX_SCORE: Final = 64
+FLAT_VIEW_SCORE: Final = 1
+"""The `drop_score` of a buffered patch among bars that only flat frames have seen."""
 
 MIN_SCORE: Final = -16
 _MAX_FRAME_SCORE: Final = 10
@@ -91,6 +102,12 @@ _MIN_INCIDENCE_SINE: Final = 0.15
 """A thin sheet that is seen at a flatter angle is invisible, although it is there."""
 _MIN_UNLOCATED_SINE: Final = 0.3
 """The same for a patch without a distance, which may lie on a ramp."""
+
+_MIN_GRID_DROP: Final = 1.0
+_MAX_BAR_OFFSET: Final = 0.6
+_MAX_GRID_RADIUS_PIXELS: Final = 5
+_MIN_GRID_SINE: Final = 0.45
+"""At a flatter angle, the bars of a grid hide its gaps."""
 
 _Z_AXIS: Final = 2
 _PATCH_OPERATIONS: Final = 45
@@ -257,6 +274,59 @@ def _score_unlocated_patch(
 
 
 @compile_inline_kernel
+def _is_among_bars(record: Record, thin_mask: CellMask) -> bool:
+    """Return whether a level patch, in its own layer or the nearer one, adjoins a thin cell."""
+    site, is_thin = as_int(record["key"]) // PATCH_COUNT, False
+    for layer_site in (
+        site,
+        as_int(NEIGHBORS[site, AXIS_UP if record["distance"] > 0 else AXIS_DOWN]),
+    ):
+        is_thin |= layer_site != NO_SITE and thin_mask[layer_site % CELL_COUNT]
+        for step in range(U_DOWN, V_UP + 1):
+            other = as_int(NEIGHBORS[layer_site, step])
+            is_thin |= other != NO_SITE and thin_mask[other % CELL_COUNT]
+    return is_thin
+
+
+@compile_kernel
+def _is_between_bars(
+    pixels: Pixels, camera: Floats, center: _Point, row: int, column: int, radius: int
+) -> bool:
+    """Return whether, on opposite sides of a pixel, rays end near the level patch at `center`."""
+    for row_step, column_step in ((0, 1), (1, 0)):
+        side_count = 0
+        for sign in (-1, 1):
+            for offset in range(sign, sign * (radius + 1), sign):
+                i, j = row + offset * row_step, column + offset * column_step
+                pixel = _get_nearest_pixel(pixels, (float(i), float(j), 1.0))
+                end = _get_ray_end(camera, _Z_AXIS, pixel, i, j)
+                is_level = pixel != 0 and abs(end[0] - center[0]) <= _HALF_THICKNESS
+                if is_level and _measure_lateral_offset(end, center, 1.0) <= _MAX_BAR_OFFSET:
+                    side_count += 1
+                    break
+        if side_count == 2:
+            return True
+    return False
+
+
+@compile_kernel
+def _count_deep_rays(pixels: Pixels, camera: Floats, center: _Point) -> tuple[int, int]:
+    """Count the rays that cross a level patch between bars and end far beyond it, and all rays."""
+    (height, width), deep_count, ray_count = pixels.shape, 0, 0
+    row, column, depth = _project_point(camera, _Z_AXIS, center)
+    radius = min(_REACH * camera[4, 0] / depth, _MAX_GRID_RADIUS_PIXELS)
+    for i in range(max(0, int(row - radius + 1)), min(height, int(row + radius) + 1)):
+        for j in range(max(0, int(column - radius + 1)), min(width, int(column + radius) + 1)):
+            end = _get_ray_end(camera, _Z_AXIS, as_int(pixels[i, j]), i, j)
+            share, ray_count = center[0] / end[0], ray_count + 1
+            is_deep = 0 < share < 1 and abs(end[0] - center[0]) > _MIN_GRID_DROP
+            if is_deep and _measure_lateral_offset(end, center, share) <= _HALF_WIDTH:
+                deep_count += _is_between_bars(pixels, camera, center, i, j, int(radius) + 1)
+                ray_count += 4 * (int(radius) + 1)
+    return deep_count, ray_count
+
+
+@compile_inline_kernel
 def _has_core_hit(pixels: Pixels, camera: Floats, direction: int, center: _Point) -> bool:
     row, column, _ = projection = _project_point(camera, direction >> 1, center)
     pixel = _get_nearest_pixel(pixels, projection)
@@ -315,6 +385,7 @@ def vote_on_patches(
     )
     ray_count = max_score = 0
     coverage = np.empty((0, PATCH_COUNT), np.int16)
+    scatter_ray_count = (2 * SITE_COUNT + 6 * len(patches)) // _RAY_OPERATIONS
     for index in range(len(patches)):
         record = patches[index]
         site, patch = divmod(as_int(record["key"]), PATCH_COUNT)
@@ -356,8 +427,7 @@ def vote_on_patches(
             ray_count += count
             if miss_votes > 0 or (is_open and is_mapped):
                 if len(coverage) == 0:
-                    coverage = scatter_patches(patches)
-                    ray_count += (2 * SITE_COUNT + 6 * len(patches)) // _RAY_OPERATIONS
+                    coverage, ray_count = scatter_patches(patches), ray_count + scatter_ray_count
                 is_edge_on, is_wide = _measure_sheet(coverage, site, patch, center)
                 is_changed = cell_flags[cell] & IS_CHANGED != 0
                 if is_edge_on and not (is_changed and is_open and axis == _Z_AXIS):
@@ -374,6 +444,16 @@ def vote_on_patches(
                 is_in_site and _has_core_hit(pixels, camera, direction, cover)
             )
             ray_count += 2 * is_in_site
+        if axis == _Z_AXIS and _is_among_bars(record, thin_mask):
+            deep_count, count = _count_deep_rays(pixels, camera, center)
+            ray_count += count
+            if deep_count and len(coverage) == 0:
+                coverage, ray_count = scatter_patches(patches), ray_count + scatter_ray_count
+            if deep_count and not _measure_sheet(coverage, site, patch, center)[0]:
+                drop_votes = _DROP_VOTE * deep_count
+                miss_votes = max(miss_votes, drop_votes)
+            elif not is_mapped and abs(center[0]) < _MIN_GRID_SINE * depth:
+                drop_votes = max(drop_votes, FLAT_VIEW_SCORE * (record["drop_score"] == 0))
         record["miss_score"] = miss_score = _add_votes(as_int(record["miss_score"]), miss_votes)
         record["drop_score"] = drop_score = _add_votes(as_int(record["drop_score"]), drop_votes)
         max_score = max(max_score, miss_score * (miss_votes > 0), drop_score * (drop_votes > 0))

@@ -1,0 +1,53 @@
+"""Bars with gaps over a drop, such as the mesh of a fallen slab, are no floor."""
+
+import numpy as np
+import pytest
+
+from tests.model.scenes import GRID, create_floor, measure_triangles, render_frames
+from tests.model.test_late_reads import create_holed_deck
+from tests.model.test_observation_times import BLANK, write_store
+from tests.model.test_unlearning import MODEL, create_box
+from tilemesh.model.sampling.sample_store import SampleStore
+
+
+def measure_floor_share(scene, z, seed):
+    """Return the share of the tile's middle that faces up, after each of 12 passes of scouts."""
+    random, state, shares = np.random.default_rng(seed), BLANK, []
+    stores = [SampleStore(GRID) for _ in range(3)]
+    for index in range(12):
+        y, store = random.uniform(-3, 7), stores[index % 3]
+        positions = [(x, y, z + 1.4) for x in np.linspace(-1, 5, 5)]
+        for frame in render_frames(scene, positions, index, frame_count=4, pitches=(0, -0.3)):
+            store.add_frame(frame, time_s=20 * index)
+        state = write_store(store, state)
+        centers, areas = measure_triangles(MODEL, state)
+        is_inside = (np.abs(centers - (2, 2, z)) < (1.25, 1.25, 0.2)).all(axis=1)
+        shares.append(areas[is_inside, 2].clip(0).sum() / 2.5**2)
+    return shares
+
+
+def create_grid(z, pitch_m, width_m):
+    scene, heights = create_holed_deck(z, 0.5, 0.5, 3), (z - 0.04 - width_m, z - 0.04)
+    for start in np.arange(0.5 + pitch_m, 3.5, pitch_m):
+        scene += create_box((start, start + width_m), (0.5, 3.5), heights)
+        scene += create_box((0.5, 3.5), (start, start + width_m), heights)
+    return scene
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_open_grid_does_not_become_floor(seed):
+    z, pitch_m, width_m = np.random.default_rng(seed).uniform((0.6, 0.19, 0.03), (1.6, 0.25, 0.04))
+    assert np.mean(measure_floor_share(create_grid(z, pitch_m, width_m), z, seed)[4:]) < 0.15
+
+
+@pytest.mark.parametrize("z", [0.8, 1.15, 1.45])
+def test_solid_floor_under_a_fence_stays(z):
+    scene = [create_floor(z)]
+    for y in np.arange(0.1, 4, 0.2):
+        scene += create_box((2.1, 2.14), (y, y + 0.04), (z, z + 1.1))
+    assert min(measure_floor_share(scene, z, 0)[4:]) > 0.95
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="from afar, the bars hide the gaps")
+def test_open_grid_is_no_floor_after_one_pass():
+    assert measure_floor_share(create_grid(1.55, 0.2, 0.04), 1.55, 4)[0] < 0.15
