@@ -10,7 +10,6 @@ from tilemesh import api
 from tilemesh.evaluation.reports.bottleneck import find_bottleneck
 from tilemesh.evaluation.reports.node_series import read_node_series
 from tilemesh.evaluation.reports.roofline import ResourceUse, Roofline
-from tilemesh.evaluation.run_evaluation import read_report
 from tilemesh.evaluation.scoring.scores import Failure, ScoreSample
 from tilemesh.runtime.records import OutageRecord
 from tilemesh.runtime.run_directory import RunDirectory
@@ -21,13 +20,13 @@ def run_mission(output_directory, *overrides):
     return api.run_mission(api.load_scenario("demo", settings), output_directory).report
 
 
-def test_flight_binds_a_mission_with_spare_capacity(mission):
-    report = read_report(RunDirectory(mission.directory))
+def test_flight_binds_a_mission_with_spare_capacity(tmp_path):
+    report = run_mission(tmp_path)
     assert report.roofline.until_s == report.time_to_usable_s
     expected = report.explored_s / report.time_to_usable_s
     assert report.roofline.resources["flight"].utilization == pytest.approx(expected, abs=1e-4)
     assert "channel" not in report.roofline.resources
-    assert "The binding limit was the flight" in (mission.directory / "report.html").read_text()
+    assert "The binding limit was the flight" in (tmp_path / "report.html").read_text()
 
 
 @pytest.mark.parametrize(

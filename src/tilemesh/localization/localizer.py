@@ -119,7 +119,7 @@ class Localizer:
         self._position: Doubles | None = None
         self._frame_s = self._alert_s = self._search_s = self._sensing_s = 0.0
         self.is_correcting = self.is_lost = self._has_jumped = self._was_drift_shown = False
-        self._is_turned, self._wrong_motion_count = False, 0
+        self._is_turned, self._wrong_motion_count, self._unexplained_count = False, 0, 0
         self.is_verified = flown_s <= MIN_RESTART_FLOWN_S
         """False after a restart, which forgets a loss and the correction, until the map agrees."""
         self._map_conflict_excess = 0.0
@@ -152,7 +152,7 @@ class Localizer:
     def mark_lost(self, now: float) -> None:
         """Distrust all frames so far, so that only the shared map can verify the pose."""
         self.is_lost = self._is_turned = True
-        self._wrong_motion_count = _CERTAIN_WRONG_MOTION_COUNT
+        self._wrong_motion_count, self._unexplained_count = _CERTAIN_WRONG_MOTION_COUNT, 0
         self._conflict_s = 0.0
         self._search_s = now + _SEARCH_DELAY_S
         self.shift_count += 1
@@ -165,7 +165,8 @@ class Localizer:
     @property
     def may_be_false_alarm(self) -> bool:
         """The drone is lost, but if its pose proves right, it has been right all the time."""
-        return self.is_lost and self._wrong_motion_count < _CERTAIN_WRONG_MOTION_COUNT
+        explained_count = self._wrong_motion_count - self._unexplained_count
+        return self.is_lost and explained_count < _CERTAIN_WRONG_MOTION_COUNT
 
     @property
     def contradicts_map(self) -> bool:
@@ -277,6 +278,7 @@ class Localizer:
         self._search_s = now + _SEARCH_DELAY_S
         self._is_turned |= self._motion_check.is_turn
         self._wrong_motion_count += 1
+        self._unexplained_count += self._motion_check.is_unexplained
 
     def _register_frame(self, now: float, frame: SensorFrame) -> None:
         state, covariance, position = self._state, self._covariance, np.array(frame.position, float)
@@ -394,7 +396,7 @@ class Localizer:
 
     def _clear_conflicts(self) -> None:
         self.is_lost = self._is_turned = False
-        self._wrong_motion_count = 0
+        self._wrong_motion_count = self._unexplained_count = 0
         self._conflict_s, self._conflict_scores = math.inf, [0] * DIRECTION_COUNT
         if self.is_verified:
             self.nbytes -= sum(view.nbytes for view in self._views.values())

@@ -89,6 +89,8 @@ class MotionCheck:
         """Of one frame's position and attitude, which the owner estimates."""
         self.is_turn = False
         """Whether a turn explained the latest wrong pose better than any translation."""
+        self.is_unexplained = False
+        """No motion explained it, so a moving object may have caused its conflicts."""
         self.nbytes = self._frames.nbytes
 
     def mark_step_unverified(self) -> None:
@@ -121,8 +123,10 @@ class MotionCheck:
                 grids, self._times_s, (depth, projection, unprojection), self.noise[1]
             )
             self.is_turn = trusted_s is not None
+        self.is_unexplained = False
         if trusted_s is None and self._unverified_count:
             trusted_s = self._verify_step(latest, offsets, image)
+            self.is_unexplained = trusted_s is not None
         if trusted_s is None and jump is not None and self._is_jump_ambiguous:
             trusted_s = self._times_s[-1]
         self._is_jump_ambiguous = False

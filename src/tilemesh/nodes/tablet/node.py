@@ -295,6 +295,7 @@ class Tablet(MeshNode):
                 bytes(self._poses.radius_codes) if any(self._poses.radius_codes) else b"",
                 self._poses.has_drifted_tiles,
                 unlocated_s=contacts.unlocated_s,
+                displaced_scouts=sorted(self._poses.displaced_scouts),
                 floor_visits=contacts.floor_visits.tobytes(),
                 marker_deadline_s=math.inf
                 if self.marker_backup.awaits_relay

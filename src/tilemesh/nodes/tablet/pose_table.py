@@ -39,7 +39,7 @@ class PoseTable:
                 stored_status.tile_uncertainties, np.uint8
             ).copy()
         self.lost_s = dict(stored_status.lost_s) if stored_status else {}
-        self._displaced_scouts: set[int] = set()
+        self.displaced_scouts = set(stored_status.displaced_scouts if stored_status else ())
         self.radius_codes = bytearray(plan.grid.tile_count)
         """By tile, `PoseError.radius_code` of its state."""
         if stored_status and stored_status.tile_radius_codes:
@@ -67,13 +67,13 @@ class PoseTable:
                 self._codes[TABLET_ID] = np.maximum(
                     old_codes, self._codes.get(TABLET_ID, old_codes)
                 )
-            if source in self._displaced_scouts and name not in self.lost_s:
+            if source in self.displaced_scouts and name not in self.lost_s:
                 return PoseAck(report.sequence)
             return PoseAck(report.sequence, name in self.lost_s)
         self.lost_s.pop(name, None)
-        self._displaced_scouts.discard(source)
+        self.displaced_scouts.discard(source)
         if report.is_displaced:
-            self._displaced_scouts.add(source)
+            self.displaced_scouts.add(source)
         if report.state is PoseState.EXACT:
             self._codes.pop(source, None)
         elif report.state is PoseState.LOST:

@@ -136,6 +136,8 @@ class SwarmStatus(msgspec.Struct, frozen=True):
     """From the `PoseError` of the tiles' states: each radius, and whether any has drift."""
     unlocated_s: dict[str, float] = {}
     """By name, the end of the gap in the statuses since which a scout has not been heard."""
+    displaced_scouts: list[int] = []
+    """The ids of those whose last `PoseReport` had `is_displaced`."""
     floor_visits: bytes = b""
     """Like `tile_visits`, by floor and column. Empty unless two floors share a layer of tiles."""
     marker_deadline_s: float = 0.0

@@ -1,0 +1,13 @@
+# A passing object beside a dropped frame made exact scouts shed up to 67% of their samples
+
+**Found by** an independent test of the fixes for poses, on real processes.
+
+**Cause.** After a gap in the frames, conflicts count as a wrong motion even if no motion explains them, and two wrong motions count
+as proof that the held samples are wrong. The first rule was new, and a moving object meets it.
+
+**Fix.** An unexplained conflict still stops the scout until its pose is verified, but is no part of that proof. Counting it once
+was not enough, since the object's second pass fitted a turn.
+
+**Cost.** A scout whose pose jumps and jumps back, with either inside a gap, may keep the samples from between.
+
+**Test.** `test_passing_object_does_not_make_a_scout_discard_its_samples` in `tests/nodes/test_pose_false_alarms.py`, which failed before.
