@@ -44,3 +44,29 @@ pixel over a drop at some time, and four at the end. Two of them hold all five r
 
 A pixel whose centre is a few centimetres inside a wall was first counted as over a drop, since a ray inside the wall
 passes the slab. Such pixels are left out. The quick test allows a small share of wrong pixels and no wrong route.
+
+## After the fixes of rails, overhung holes and low obstacles
+
+These were tuned on seeds 3000 to 3047. Both columns read the same flights of seeds 4000 to 4099.
+
+| Summed over the three times | Before | After |
+|---|---|---|
+| Walkable pixels | 1,402,255 | 1,391,996 |
+| Over a drop | 33 | 9 |
+| Beside an unmarked drop | 563 | 474 |
+| Headroom overstated | 1,323 | 308 |
+| A step between free pixels of the ROS map | 101 | 36 |
+| Routes found, of 18,000 | 11,514 | 11,430 |
+| Over a drop | 3 | 0 |
+| Beside one, with no warning | 6 | 3 |
+| Width, and headroom, overstated | 8, 1 | 8, 1 |
+
+| False alarms on the final maps | Before | After |
+|---|---|---|
+| No route, of 6,000 | 175 | 225 |
+| A warning with no drop within 1 m | 50 | 62 |
+| True floor that is red | 0.22% | 0.21% |
+| True floor that is walkable on no plan | 2.3% | 2.7% |
+| Flat pixels that the ROS map blocks | 643 | 679 |
+
+Three plans each lost about 200 pixels, mostly of slope, for a cause that was not traced.
