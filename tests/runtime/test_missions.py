@@ -29,12 +29,12 @@ def create_reporter(get_status):
     return Reporter
 
 
-def create_member(converged_s):
+def create_member(converged_s, members=(1, 2, 3)):
     return create_reporter(
         lambda now: {
             "shards": {
                 0: {
-                    "members": [1, 2],
+                    "members": members,
                     "recovering": False,
                     "applied_index": int(now >= converged_s),
                 }
@@ -57,7 +57,8 @@ def test_simulation_is_repeatable_from_its_seed(tmp_path):
     [
         ({}, "drained", (9, 12)),
         ({4: create_reporter(lambda now: {"is_drained": now > 20})}, "drained", (24, 27)),
-        ({1: create_member(0), 2: create_member(20)}, "drained", (24, 27)),
+        ({1: create_member(0), 2: create_member(20), 3: create_member(0)}, "drained", (24, 27)),
+        (dict.fromkeys((1, 2), create_member(0, members=(1, 2))), "timeout", (35, 35)),
         ({1: create_member(0)}, "timeout", (35, 35)),
     ],
 )

@@ -4,6 +4,7 @@ from collections.abc import Collection, Iterable
 from typing import Any, Final, Literal
 
 from tilemesh.protocol.mission import TABLET_ID
+from tilemesh.replication.raft.messages import MEMBER_COUNT
 from tilemesh.runtime.delivery import DeliveryTracker
 from tilemesh.runtime.faults.events import list_fault_events
 from tilemesh.runtime.faults.injector import Driver, FaultInjector
@@ -127,13 +128,13 @@ def _describe_missed_fault(record: FaultRecord) -> str:
 def _is_shard_converged(statuses: dict[int, Any], surviving_ids: set[int]) -> bool:
     """Return whether all members of the newest configuration have applied the same log.
 
-    A lost member is awaited only while a replica remains that could replace it.
+    A lost or dropped member is awaited only while a replica remains that could replace it.
     """
     newest = max(statuses.values(), key=lambda status: status["applied_index"])
     members = set(newest["members"])
     if surviving_ids <= members:
         members = surviving_ids
-    return all(
+    return len(members) >= min(MEMBER_COUNT, len(surviving_ids)) and all(
         member in statuses
         and statuses[member]["applied_index"] == newest["applied_index"]
         and not statuses[member]["recovering"]
