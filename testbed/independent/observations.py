@@ -6,17 +6,20 @@ documented file formats.
 
 import json
 import math
-import sqlite3
 import subprocess
 import sys
+import tempfile
 from collections import defaultdict
-from contextlib import closing
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cached_property
 from pathlib import Path
 
+from testbed.independent import stored_logs
+from testbed.independent.stored_logs import EPOCH_STRIDE, get_delta_count, get_epoch
+
 TILEMESH_EXECUTABLE = Path(sys.executable).with_name("tilemesh")
 RESTART_KINDS = {"crash", "wipe", "rollback"}
+TELEMETRY_INTERVAL_S = 2
 PROGRESS_TIMEOUT_S = 120
 """Work that has waited this long, with no fault in that time, counts as stalled."""
 
@@ -32,8 +35,9 @@ class Observations:
     replica_count: int
     run: dict
     database_paths: dict[str, Path]
-    checks_progress: bool = True
-    """False for faults after which the documented remedy is the operator's recovery."""
+    memberships: list[tuple] = field(default_factory=list)
+    """(shard, members, start_s, end_s): telemetry names `members` at some time in between."""
+    run_directory: Path | None = None
 
     def select_events(self, *events):
         return [record for record in self.history if record["event"] in events]
@@ -44,12 +48,15 @@ class Observations:
 
     @property
     def settled_s(self):
-        """Whatever began before this time must be complete at the end of the run."""
-        if self.is_drained or not self.checks_progress:
-            return math.inf if self.is_drained else -math.inf
-        settled_s = self.run["end_s"] - PROGRESS_TIMEOUT_S
-        fault_ends_s = (fault["end_s"] or fault["at_s"] for fault in self.run["faults"])
-        return settled_s if max(fault_ends_s, default=0) <= settled_s else -math.inf
+        """The last `PROGRESS_TIMEOUT_S` without a fault began then. Earlier work must be done."""
+        if self.is_drained:
+            return math.inf
+        faults, end_s = [fault for fault in self.run["faults"] if fault["nodes"]], self.run["end_s"]
+        periods = [(fault["end_s"] or fault["at_s"], fault["at_s"]) for fault in faults]
+        for fault_end_s, fault_start_s in sorted(periods, reverse=True):
+            if fault_end_s > end_s - PROGRESS_TIMEOUT_S:
+                end_s = min(end_s, fault_start_s)
+        return end_s - PROGRESS_TIMEOUT_S
 
     @cached_property
     def successful_reads(self):
@@ -74,35 +81,107 @@ class Observations:
         return dict(holders)
 
     @cached_property
-    def unapplied_deltas(self):
-        """By tile, the deltas that a log stores and no replica has applied.
+    def stored_log(self):
+        """Like `log`, for all that the disks store: unapplied entries and archived logs too.
 
-        A shard that loses its quorum just after a commit keeps them until its recovery.
+        A shard that loses its quorum just after a commit leaves entries unapplied.
         """
-        deltas = defaultdict(set)
-        for delta in self.submissions.keys() - self.holders.keys() if not self.is_drained else ():
-            if any(self._read_log_rows(delta).values()):
-                deltas[self.submissions[delta]["tile"]].add(delta)
-        return deltas
+        paths, entries = self.database_paths, []
+        for number in range(1 + max(map(stored_logs.count_archives, paths.values()), default=-1)):
+            with tempfile.TemporaryDirectory(prefix="tilemesh-check-") as directory:
+                for path in self.run_directory.resolve().iterdir():
+                    if path.name != "nodes":
+                        Path(directory, path.name).symlink_to(path)
+                for path in self.run_directory.resolve().glob("nodes/*/node.sqlite"):
+                    output_path = Path(directory, *path.parts[-3:])
+                    output_path.parent.mkdir(parents=True)
+                    if path.parent.name in paths:
+                        stored_logs.copy_as_applied(path, output_path, number)
+                    else:
+                        output_path.symlink_to(path)
+                entries += [entry | {"archive": number} for entry in run_replay(directory)[0]]
+        return entries
 
-    def is_version_unapplied(self, tile, version):
-        """Return whether applying the stored deltas of `tile` could create `version`."""
-        applied_version = max((v for t, v in self.entries_by_version if t == tile), default=0)
-        return 0 < version - applied_version <= len(self.unapplied_deltas[tile])
+    @cached_property
+    def stored_entries_by_version(self):
+        """Uncommitted entries of different leaders can claim one (tile, version)."""
+        entries = defaultdict(list)
+        for entry in self.stored_log:
+            entries[entry["tile"], entry["version"]].append(entry)
+        return dict(entries)
+
+    @cached_property
+    def _replica_epochs(self):
+        return {name: stored_logs.read_epochs(path) for name, path in self.database_paths.items()}
+
+    @cached_property
+    def epochs(self):
+        return {0, *(epoch for pairs in self._replica_epochs.values() for _, epoch in pairs)}
+
+    def get_log_epoch(self, replica, tile):
+        """Return the last epoch of the log in which `replica` holds `tile`."""
+        pairs = self._replica_epochs.get(replica, ())
+        return max((epoch for key, epoch in pairs if key == self.tile_shards.get(tile)), default=0)
+
+    def _is_superseded(self, entry):
+        epochs = {name: self.get_log_epoch(name, entry["tile"]) for name in self.database_paths}
+        return entry["archive"] or epochs.get(entry["replica"], 0) < max(epochs.values(), default=0)
+
+    def find_entries(self, tile, version):
+        """Return the applied entry that created `version`, or else the stored ones that would.
+
+        A recovery renumbers the versions that it inherits, so those have earlier epochs' entries.
+        """
+        entries, epoch = self._find_exact_entries(tile, version), get_epoch(version)
+        if entries or epoch not in self.epochs:
+            return entries
+        versions = (e * EPOCH_STRIDE + get_delta_count(version) for e in self.epochs if e < epoch)
+        return [entry for each in versions for entry in self._find_exact_entries(tile, each)]
+
+    def _find_exact_entries(self, tile, version):
+        """A recovery commits its survivor's tail, whose versions a superseded log may also have."""
+        applied = self.entries_by_version.get((tile, version))
+        if applied and len(self.epochs) == 1:
+            return [applied]
+        entries = [applied] if applied else []
+        may_be_unapplied = not (applied or self.is_drained)
+        stored = self.stored_entries_by_version.get((tile, version), ())
+        return entries + [each for each in stored if may_be_unapplied or self._is_superseded(each)]
+
+    def find_state_digests(self, tile, version):
+        """Return the digests that the logs have at `version`; None stands for a blank tile."""
+        if version == 0 or (get_delta_count(version) == 0 and get_epoch(version) in self.epochs):
+            return {None}
+        return {entry["digest"] for entry in self.find_entries(tile, version)}
+
+    @cached_property
+    def tile_shards(self):
+        """The shard of each tile that has an acknowledged delta on some disk."""
+        shards = {}
+        for ack in self.select_events("ack"):
+            for path in self.database_paths.values():
+                if ack["tile"] not in shards:
+                    rows = stored_logs.read_delta_rows(path, ack["delta"])
+                    shards.update((ack["tile"], shard) for shard, _, _ in rows)
+        return shards
+
+    def list_members(self, tile, start_s, end_s):
+        """Return the replicas that may have been members of the shard of `tile` in that period."""
+        if self.replica_count <= 3:
+            return set(map(get_replica_name, range(1, self.replica_count + 1)))
+        return {
+            member
+            for shard, members, first_s, last_s in self.memberships
+            if shard == self.tile_shards.get(tile) and first_s <= end_s and start_s <= last_s
+            for member in members
+        }
 
     def find_stored_copies(self, delta):
         """Return the replicas that store the log record from which some replica applied `delta`."""
-        rows = self._read_log_rows(delta)
+        paths = self.database_paths
+        rows = {replica: stored_logs.read_delta_rows(paths[replica], delta) for replica in paths}
         applied_rows = {min(rows[r]) for r in self.holders.get(delta, rows) if rows.get(r)}
         return {replica for replica in rows if applied_rows.intersection(rows[replica])}
-
-    def _read_log_rows(self, delta):
-        query = "SELECT shard, log_index, record FROM log WHERE instr(record, ?)"
-        rows = {}
-        for replica, path in self.database_paths.items():
-            with closing(sqlite3.connect(f"{path.resolve().as_uri()}?mode=ro", uri=True)) as log:
-                rows[replica] = log.execute(query, (encode_delta_id(delta),)).fetchall()
-        return rows
 
     def get_acknowledged_versions(self, before_s=float("inf")):
         """Return each tile's highest version that was acknowledged before `before_s`."""
@@ -128,18 +207,39 @@ class Observations:
         ]
 
 
-def encode_delta_id(delta):
-    """Return the MessagePack array of the node id, the boot id and the sequence number."""
-    data = b"\x93"
-    for value in map(int, delta.split("-"), (10, 16, 10)):
-        size_exponent = (value >= 2**8) + (value >= 2**16)
-        prefix = bytes([0xCC + size_exponent]) if value >= 2**7 else b""
-        data += prefix + value.to_bytes(2**size_exponent)
-    return data
+def get_replica_name(node_id):
+    return f"replica-{node_id:03d}"
 
 
 def parse_json_lines(text):
     return [json.loads(line) for line in text.splitlines()]
+
+
+def run_replay(run_directory):
+    """Return the lines of `tilemesh replay --json`, and its error message or None."""
+    replay = subprocess.run(
+        [TILEMESH_EXECUTABLE, "replay", run_directory, "--json"], capture_output=True, text=True
+    )
+    if replay.returncode not in (0, 1):
+        raise ValueError(f"tilemesh replay exited with {replay.returncode}: {replay.stderr}")
+    return parse_json_lines(replay.stdout), replay.stderr.strip() if replay.returncode else None
+
+
+def read_memberships(telemetry_path):
+    """Yield `Observations.memberships`. Each period extends to the neighbouring records."""
+    starts_s, previous_s = {}, -math.inf
+    for line in telemetry_path.read_text().splitlines():
+        try:
+            record = json.loads(line)
+        except ValueError:  # The node was killed while it wrote this line.
+            continue
+        current = {
+            (int(shard), frozenset(map(get_replica_name, status["members"])))
+            for shard, status in record["status"].get("shards", {}).items()
+        }
+        yield from ((*key, starts_s[key], record["t"]) for key in starts_s.keys() - current)
+        starts_s, previous_s = {key: starts_s.get(key, previous_s) for key in current}, record["t"]
+    yield from ((*key, t, previous_s + TELEMETRY_INTERVAL_S) for key, t in starts_s.items())
 
 
 def load_observations(run_directory):
@@ -155,19 +255,18 @@ def load_observations(run_directory):
         for path in sorted(run_directory.glob("history/*.jsonl"))
         for record in parse_json_lines(path.read_text())
     ]
-    replay = subprocess.run(
-        [TILEMESH_EXECUTABLE, "replay", run_directory, "--json"], capture_output=True, text=True
-    )
-    if replay.returncode not in (0, 1):
-        raise ValueError(f"tilemesh replay exited with {replay.returncode}: {replay.stderr}")
+    log, replay_error = run_replay(run_directory)
+    telemetry_paths = list(run_directory.glob("telemetry/replica-*.jsonl"))
     return Observations(
         history=history,
-        log=parse_json_lines(replay.stdout),
-        replay_error=replay.stderr.strip() if replay.returncode else None,
+        log=log,
+        replay_error=replay_error,
         max_base_age=scenario["merge"]["max_base_age"],
-        replica_count=len(list(run_directory.glob("telemetry/replica-*.jsonl"))),
+        replica_count=len(telemetry_paths),
         run=run,
         database_paths={
             path.parent.name: path for path in run_directory.glob("nodes/replica-*/node.sqlite")
         },
+        memberships=[item for path in telemetry_paths for item in read_memberships(path)],
+        run_directory=run_directory,
     )

@@ -7,7 +7,7 @@ began before `settled_s`; appearance may wait for idle air time without a limit.
 import math
 
 from testbed.independent.observations import PROGRESS_TIMEOUT_S
-from testbed.independent.write_checks import CLOCK_TOLERANCE_S
+from testbed.independent.write_checks import CLOCK_TOLERANCE_S, DISK_LOSS_KINDS
 
 
 def select_due_records(observations, event):
@@ -22,11 +22,11 @@ def select_due_records(observations, event):
     ]
 
 
-def find_last_restart_times(observations, kinds):
-    """Return by node when its last fault of `kinds` ended; infinite if it never returned."""
+def find_last_restart_times(observations, kinds, before_s=math.inf):
+    """Return by node the end of its last fault of `kinds` before `before_s`, which may be inf."""
     times_s = {}
     for fault in observations.run["faults"]:
-        for node in fault["nodes"] if fault["kind"] in kinds else ():
+        for node in fault["nodes"] if fault["kind"] in kinds and fault["at_s"] < before_s else ():
             times_s[node] = max(fault["end_s"] or math.inf, times_s.get(node, 0))
     return times_s
 
@@ -51,7 +51,7 @@ def check_reads_resume(observations):
         key = read["node"], read["boot"], read["tile"]
         if read["status"] == "ok":
             first_times_s.pop(key, None)
-        else:
+        elif read["t"] <= observations.settled_s + PROGRESS_TIMEOUT_S:
             first_times_s.setdefault(key, read["t"])
             last_reads[key] = read
     last_successes_s = {}
@@ -65,23 +65,37 @@ def check_reads_resume(observations):
 
 
 def check_three_copies(observations):
+    """A member's disk that was lost after the last period without a fault counts as a copy."""
+    end_s = observations.settled_s + PROGRESS_TIMEOUT_S - CLOCK_TOLERANCE_S
     destroyed_count = len(observations.list_replica_faults({"destroy"}))
     expected_count = min(3, observations.replica_count - destroyed_count)
+    lost = {name for name, t, _ in observations.list_replica_faults(DISK_LOSS_KINDS) if t >= end_s}
     deltas = [ack["delta"] for ack in select_due_records(observations, "ack")]
     for delta in observations.holders if observations.is_drained else deltas:
-        if len(holders := observations.holders.get(delta, ())) < expected_count:
+        holders = observations.holders.get(delta, set())
+        if lost and len(holders) < expected_count:
+            tile = observations.submissions[delta]["tile"]
+            holders = holders | lost & observations.list_members(tile, end_s, math.inf)
+        if len(holders) < expected_count:
             yield f"delta {delta} is only on {sorted(holders)}, expected {expected_count} copies"
 
 
 def check_tablet_current(observations):
-    """What the tablet read before its disk was wiped does not count."""
-    wiped_s = find_last_restart_times(observations, {"wipe"}).get("tablet", 0)
+    """What the tablet read before its disk was wiped does not count, unless the wipe is recent."""
+    end_s = observations.settled_s + CLOCK_TOLERANCE_S
+    wiped_s = find_last_restart_times(observations, {"wipe"}, end_s).get("tablet", 0)
     held_versions = {
         read["tile"]: read.get("version") or 0
         for read in observations.successful_reads
         if read["node"] == "tablet" and read["t"] >= wiped_s - CLOCK_TOLERANCE_S
     }
+    destructions = (fault for fault in observations.run["faults"] if fault["kind"] == "destroy")
+    destroyed_s = min((f["at_s"] for f in destructions if "tablet" in f["nodes"]), default=math.inf)
+    is_complete = observations.is_drained and destroyed_s == math.inf
     for ack in select_due_records(observations, "ack"):
-        held = held_versions.get(ack["tile"], 0)
-        if held < (ack["version"] if observations.is_drained else 1):
+        held, is_due = (
+            held_versions.get(ack["tile"], 0),
+            ack["t"] < destroyed_s - PROGRESS_TIMEOUT_S,
+        )
+        if is_due and held < (ack["version"] if is_complete else 1):
             yield f"the tablet ended with version {held} of the tile of {ack}"

@@ -1,6 +1,7 @@
 """Promises 3 and 5. Each check yields one message per violation; promises.md lists them."""
 
-from testbed.independent.write_checks import CLOCK_TOLERANCE_S
+from testbed.independent.stored_logs import get_delta_count
+from testbed.independent.write_checks import CLOCK_TOLERANCE_S, is_restored
 
 
 def iterate_versioned_reads(observations):
@@ -8,8 +9,8 @@ def iterate_versioned_reads(observations):
 
 
 def get_view_key(tile, version, quality):
-    """Return what determines a view. At `version` 0 it does not depend on `tile`."""
-    return (tile if version else None, version, quality)
+    """Return what determines a view. A blank one depends on neither `tile` nor the epoch."""
+    return (tile, version, quality) if get_delta_count(version) else (None, 0, quality)
 
 
 def check_answers_name_version(observations):
@@ -56,12 +57,9 @@ def check_restarted_reader_current(observations):
 
 def check_reads_match_log(observations):
     for read in iterate_versioned_reads(observations):
-        if read["version"] != 0:
-            entry = observations.entries_by_version.get((read["tile"], read["version"]))
-            if entry is None and observations.is_version_unapplied(read["tile"], read["version"]):
-                continue
-            if entry is None or entry["digest"] != read["digest"]:
-                yield f"{read} contradicts the log entry at that version: {entry}"
+        digests = observations.find_state_digests(read["tile"], read["version"])
+        if digests.isdisjoint((None, read["digest"])):
+            yield f"{read} contradicts the logs' digests at that version: {sorted(digests)}"
 
 
 def check_views_deterministic(observations):
@@ -90,15 +88,22 @@ def check_base_matches_view(observations):
 
 def check_reads_follow_submission(observations):
     for read in iterate_versioned_reads(observations):
-        entry = observations.entries_by_version.get((read["tile"], read["version"]))
-        submit = entry and observations.submissions.get(entry["delta"])
-        if submit and read["t"] + CLOCK_TOLERANCE_S < submit["t"]:
-            yield f"{read} precedes the submission of that version at {submit['t']} s"
+        entries = (
+            observations.find_entries(read["tile"], read["version"]) if read["version"] else ()
+        )
+        times_s = [observations.submissions.get(each["delta"], read)["t"] for each in entries]
+        if read["t"] + CLOCK_TOLERANCE_S < min(times_s, default=0):
+            yield f"{read} precedes the submission of that version at {min(times_s)} s"
 
 
 def check_applied_was_submitted(observations):
+    """After a recovery, a log may also merge a view that was read, under the tablet's node id."""
     keys = ("tile", "base_version", "sample_count")
+    views = {(read["tile"], read["version"]) for read in iterate_versioned_reads(observations)}
     for entry in observations.entries_by_version.values():
         submit = observations.submissions.get(entry["delta"])
-        if submit is None or any(submit[key] != entry[key] for key in keys):
+        if is_restored(entry) and entry["delta"].startswith("0-"):
+            if (entry["tile"], entry["base_version"]) not in views:
+                yield f"{entry} merges a view that nobody has read"
+        elif submit is None or any(submit[key] != entry[key] for key in keys):
             yield f"{entry} does not match its submission: {submit}"

@@ -2,6 +2,8 @@
 
 from collections import Counter, defaultdict
 
+from testbed.independent.stored_logs import get_delta_count, get_epoch
+
 # Bounds the error of comparing two nodes' timestamps, or one with a fault's scheduled time.
 CLOCK_TOLERANCE_S = 1.0
 DISK_LOSS_KINDS = {"destroy", "wipe", "rollback"}
@@ -16,10 +18,18 @@ def iterate_acknowledged(observations):
             yield submit, ack
 
 
+def is_restored(entry):
+    """Only an entry that a recovery has restored is applied on a base of another epoch."""
+    return get_epoch(entry["base_version"]) < get_epoch(entry["version"])
+
+
 def check_acknowledged_survives(observations):
+    """Without a drain, a stored entry may still await its apply or its restoration."""
     for ack in observations.select_events("ack"):
-        is_applied = ack["delta"] in observations.holders
-        if not is_applied and ack["delta"] not in observations.unapplied_deltas[ack["tile"]]:
+        if ack["delta"] not in observations.holders and (
+            observations.is_drained
+            or all(entry["delta"] != ack["delta"] for entry in observations.stored_log)
+        ):
             yield f"acknowledged delta {ack['delta']} is on no replica"
 
 
@@ -31,7 +41,7 @@ def list_possible_holders(observations, submit, disk_losses):
 
 
 def check_two_live_copies(observations):
-    """Two possible holders must each have been up at some time between submit and ack."""
+    """Two possible holders must each have been a member, and up, between submit and ack."""
     disk_losses = observations.list_replica_faults(DISK_LOSS_KINDS)
     outages = observations.list_replica_faults(OUTAGE_KINDS)
     for submit, ack in iterate_acknowledged(observations):
@@ -40,9 +50,14 @@ def check_two_live_copies(observations):
             for replica, start_s, end_s in outages
             if start_s + CLOCK_TOLERANCE_S < submit["t"] and ack["t"] < end_s - CLOCK_TOLERANCE_S
         }
-        live = list_possible_holders(observations, submit, disk_losses) - down
+        period_s = submit["t"] - CLOCK_TOLERANCE_S, ack["t"] + CLOCK_TOLERANCE_S
+        members = observations.list_members(ack["tile"], *period_s) - down
+        live = list_possible_holders(observations, submit, disk_losses) & members
         if len(live) < 2:  # A follower applies an entry only once it has learned of the commit.
-            live |= observations.find_stored_copies(ack["delta"]) - down
+            live |= observations.find_stored_copies(ack["delta"]) & members
+        if len(live) < 2 and len(observations.epochs) > 1:
+            archived = (e for e in observations.stored_log if e["archive"])
+            live |= {e["replica"] for e in archived if e["delta"] == ack["delta"]} & members
         if len(live) < 2:
             yield f"delta {ack['delta']} was acknowledged at {ack['t']} s by only {sorted(live)}"
 
@@ -53,12 +68,13 @@ def check_replay_matches_stored_tiles(observations):
 
 
 def check_applied_once(observations):
+    """Once in each log, and once in each epoch: a replica may still hold a superseded log."""
     positions = defaultdict(set)
     for entry in observations.log:
-        positions[entry["delta"]].add((entry["tile"], entry["version"]))
-    for delta, found in positions.items():
-        if len(found) > 1:
-            yield f"delta {delta} is applied at (tile, version) {sorted(found)}"
+        for scope in (entry["replica"], get_epoch(entry["version"])):
+            positions[entry["delta"], scope].add((entry["tile"], entry["version"]))
+    for delta, found in {key[0]: each for key, each in positions.items() if len(each) > 1}.items():
+        yield f"delta {delta} is applied at (tile, version) {sorted(found)}"
 
 
 def check_versions_consecutive(observations):
@@ -66,24 +82,25 @@ def check_versions_consecutive(observations):
     for entry in observations.log:
         versions[entry["replica"], entry["tile"]].append(entry["version"])
     for (replica, tile), found in versions.items():
-        if sorted(found) != list(range(1, len(found) + 1)):
+        if list(map(get_delta_count, sorted(found))) != list(range(1, len(found) + 1)):
             yield f"{replica} has versions {found} of tile {tile}, expected 1 to {len(found)}"
 
 
 def check_replicas_agree(observations):
+    """A log that a recovery has superseded is compared with the others of its epoch."""
+    first_entries = {}
     for entry in observations.log:
-        other = observations.entries_by_version[entry["tile"], entry["version"]]
+        epoch = observations.get_log_epoch(entry["replica"], entry["tile"])
+        other = first_entries.setdefault((entry["tile"], entry["version"], epoch), entry)
         if entry | {"replica": other["replica"]} != other:
             yield f"replicas disagree: {entry} and {other}"
 
 
 def check_acknowledged_version(observations):
     for ack in observations.select_events("ack"):
-        entry = observations.entries_by_version.get((ack["tile"], ack["version"]))
-        if entry is None and observations.is_version_unapplied(ack["tile"], ack["version"]):
-            continue
-        if entry is None or entry["delta"] != ack["delta"]:
-            yield f"{ack} contradicts the log entry at that version: {entry}"
+        entries = observations.find_entries(ack["tile"], ack["version"])
+        if all(entry["delta"] != ack["delta"] for entry in entries):
+            yield f"{ack} contradicts the log entries at that version: {entries}"
 
 
 def check_delta_ids_unique(observations):
@@ -106,10 +123,13 @@ def check_outcomes_consistent(observations):
 
 
 def check_real_time_order(observations):
-    """A delta submitted after another's acknowledgement gets the higher version."""
+    """A delta submitted after another's acknowledgement gets the higher version.
+
+    The sides of a recovery write separately until they meet, so each epoch has its own order.
+    """
     pairs_by_tile = defaultdict(list)
     for submit, ack in iterate_acknowledged(observations):
-        pairs_by_tile[ack["tile"]].append((submit, ack))
+        pairs_by_tile[ack["tile"], get_epoch(ack["version"])].append((submit, ack))
     for pairs in pairs_by_tile.values():
         latest_submit_s = float("-inf")
         for submit, ack in sorted(pairs, key=lambda pair: pair[1]["version"]):
@@ -155,9 +175,15 @@ def check_rebase_base_current(observations):
 
 
 def check_base_age(observations):
-    for entry in observations.entries_by_version.values():
+    """A restored delta is judged by the version that it was acknowledged with."""
+    entries = observations.entries_by_version | {
+        (ack["tile"], ack["version"]): submit | ack
+        for submit, ack in iterate_acknowledged(observations)
+        if (ack["tile"], ack["version"]) not in observations.entries_by_version
+    }
+    for entry in entries.values():
         age = entry["version"] - 1 - entry["base_version"]
-        if not 0 <= age <= observations.max_base_age:
+        if not (is_restored(entry) or 0 <= age <= observations.max_base_age):
             yield f"{entry} was applied at base age {age}, limit {observations.max_base_age}"
 
 
@@ -169,7 +195,7 @@ def check_refusal_reason(observations):
         elif refusal["reason"] == "stale_base" and submit:
             if refusal["version"] - submit["base_version"] <= observations.max_base_age:
                 yield f"{refusal} refuses base {submit['base_version']}, which is not stale"
-            if (refusal["tile"], refusal["version"]) not in observations.entries_by_version:
+            if not observations.find_state_digests(refusal["tile"], refusal["version"]):
                 yield f"{refusal} names a version that no log has"
 
 

@@ -83,6 +83,25 @@ class SyncFault(NamedTuple):
     """For how long the node stays down, or every `sync` fails."""
 
 
+class RecordDamage(NamedTuple):
+    """One bit of a random record of `table` flips, once the node runs after `at_s`."""
+
+    node_id: int
+    at_s: float
+    table: str
+    restarts_node: bool
+    log_index: int | None = None
+    """Damage this entry of every log that has a later one, instead of a random record."""
+
+
+class FullDisk(NamedTuple):
+    """The node's database cannot grow between `start_s` and `end_s`."""
+
+    node_id: int
+    start_s: float
+    end_s: float
+
+
 class ApplyStall(NamedTuple):
     """No replica applies an entry between `start_s` and `end_s`."""
 
@@ -120,6 +139,8 @@ class Case:
     faults: list[dict] = field(default_factory=list)
     link_outages: list[LinkOutage] = field(default_factory=list)
     sync_faults: list[SyncFault] = field(default_factory=list)
+    record_damages: list[RecordDamage] = field(default_factory=list)
+    full_disks: list[FullDisk] = field(default_factory=list)
     apply_stalls: list[ApplyStall] = field(default_factory=list)
     append_outages: list[AppendOutage] = field(default_factory=list)
     power_cuts: list[PowerCut] = field(default_factory=list)
@@ -133,14 +154,16 @@ class Case:
     message_duplication: float = 0
     message_delay: float = 0
     restarts_beside_destroyed: bool = False
-    """Replicas may restart before a destroyed one is replaced. A shard may then need an operator,
-    so if that happens the case checks the promises but not progress."""
+    """Replicas may restart before a destroyed one is replaced, although a second voter has lost
+    its disk. A shard may then need the operator."""
     double_loss_s: float | None = None
     duration_s: float = DURATION_S
     is_field: bool = False
     """No fault is held back, and the independent checker judges the run as well."""
     approves_recoveries: bool = False
     """The operator approves each recovery that the tablet offers."""
+    allows_recovery: bool = False
+    """The faults exceed the fault model, so the operator recovers each shard that cannot heal."""
 
     def create_world(self):
         template = self.layout.build_template()

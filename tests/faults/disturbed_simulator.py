@@ -10,11 +10,10 @@ import msgspec
 from tests.faults.cases import FAULTS_END_S
 from tests.faults.fault_model import BoundedInjector, FieldInjector
 from tests.faults.online_checks import OnlineChecker
+from tests.faults.shard_recovery import Operator
 from tests.replication.copies import stall_applies
 from tilemesh.nodes.factory import create_node
-from tilemesh.nodes.tablet.store import TabletStore
 from tilemesh.protocol.messages import Outcome, Status, Submit
-from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.replication.raft.messages import Append
 from tilemesh.replication.sharding.placement import plan_shards
 from tilemesh.replication.wire import decode_message
@@ -76,7 +75,8 @@ class DisturbedSimulator(Simulator):
         self.counts = Counter()
         self.nodes = {}
         self._case = case
-        self._recovery_ids = set()
+        self.operator = Operator(self, case.approves_recoveries)
+        self._record_damages, self._full_disks = list(case.record_damages), list(case.full_disks)
         self._random = random.Random(f"disturbances/{case.seed}")
         self._sync_faults = list(case.sync_faults)
         self._message_faults_end_s = max([FAULTS_END_S, *(f["at_s"] for f in case.faults)])
@@ -95,15 +95,58 @@ class DisturbedSimulator(Simulator):
             if outage.start_s <= self.now < outage.end_s
             and (self.now - outage.start_s) % outage.period_s < outage.period_s / 2
         }
-        if self._case.approves_recoveries and not self.injector.is_down(TABLET_ID):
-            self._approve_recoveries()
+        injector = self.injector
+        if (
+            self._case.approves_recoveries
+            or injector.allows_recovery
+            or injector.recoverable_shards
+        ):
+            self.operator.recover_shards()
+        self._damage_records()
+        self._limit_disks()
         super().run_interval()
 
-    def _approve_recoveries(self):
-        status = TabletStore(self.hosts[TABLET_ID]._disk.database).read_status()
-        self._recovery_ids.update(stall.recovery_id for stall in (status.stalls if status else ()))
-        self.nodes[TABLET_ID].approve_recoveries(list(self._recovery_ids))
-        self.counts["approved_recoveries"] = len(self._recovery_ids)
+    def is_running(self, node_id):
+        """The injector learns of a node that has stopped itself only an interval later."""
+        return not self.injector.is_down(node_id) and self.hosts[node_id]._disk is not None
+
+    def _damage_records(self):
+        for damage in list(self._record_damages):
+            if self.now < damage.at_s or not self.is_running(damage.node_id):
+                continue
+            disk = self.hosts[damage.node_id]._disk
+            self._record_damages.remove(damage)
+            self.injector.record_disk_loss(damage.node_id)
+            for row_id, record in self._select_rows(disk.database, damage):
+                damaged = bytearray(record)
+                damaged[self._random.randrange(len(damaged))] ^= 1 << self._random.randrange(8)
+                statement = f"UPDATE {damage.table} SET record = ? WHERE rowid = ?"
+                disk.database.execute(statement, (damaged, row_id))
+                self.counts["damaged_records"] += 1
+            disk.sync()
+            if damage.restarts_node:
+                self.injector.crash_node(damage.node_id, self.now + 1)
+
+    def _select_rows(self, database, damage):
+        query = f"SELECT rowid, record FROM {damage.table}"
+        if damage.log_index is None:
+            rows = database.execute(query).fetchall()
+            return self._random.sample(rows, min(1, len(rows)))
+        query += " WHERE log_index = ? AND shard IN (SELECT shard FROM log WHERE log_index > ?)"
+        return database.execute(query, (damage.log_index, damage.log_index)).fetchall()
+
+    def _limit_disks(self):
+        """SQLite raises a `max_page_count` below the file's size to that size."""
+        for full_disk in list(self._full_disks):
+            if self.now < full_disk.start_s or not self.is_running(full_disk.node_id):
+                continue
+            disk = self.hosts[full_disk.node_id]._disk
+            disk.database.execute("PRAGMA max_page_count = 1").fetchall()
+            if self.now >= full_disk.end_s:
+                disk.database.execute(f"PRAGMA max_page_count = {2**30}").fetchall()
+                disk._limit_size(disk.database)
+                self._full_disks.remove(full_disk)
+                self.counts["full_disks"] += 1
 
     def create_host(self, node_id, seed):
         host = super().create_host(node_id, seed)

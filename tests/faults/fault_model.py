@@ -4,12 +4,16 @@ Any number of nodes may crash, pause or be cut off at once. Only these are held 
 
 - A second replica loses its disk before the swarm has healed the first loss.
 - A replica is destroyed while another is recovering, or restarts before the destroyed one is
-  replaced. The shard may then need an operator, so such a case opts out of the progress check.
+  replaced although a second voter has lost its disk.
 - A replica is destroyed although the mesh or the shards cannot do without it.
 
 A double loss is an exception to the first two. If every shard is healed and has five voters, two
 replicas are destroyed at once, or one is destroyed and one restarted. Progress is then required.
 The tablet's destruction is never held back, and excuses no stall.
+
+Every case must make progress in every shard. Faults beyond the model set `allows_recovery` or
+`recoverable_shards`. The operator of `shard_recovery.py` then recovers those shards that provably
+cannot heal.
 """
 
 from functools import partial
@@ -18,6 +22,7 @@ from msgspec.structs import replace
 
 from tests.faults.cases import FAULTS_END_S, MULTI_HOP
 from tests.replication.healing import is_healed, survives_two_losses
+from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.runtime.faults.injector import FaultInjector
 from tilemesh.runtime.records import FaultRecord
 
@@ -28,21 +33,32 @@ _PACK_WATCH_INTERVAL_S = 1
 _POWER_CUT_S = 1
 
 
+def _exceeds_fault_model(configuration, lost_ids):
+    return lost_ids.issuperset(configuration.in_sync or configuration.members) or any(
+        2 * sum(voter.node_id in lost_ids for voter in voters) >= len(voters) > 0
+        for voters in (configuration.voters, configuration.previous_voters)
+    )
+
+
 class RecordingInjector(FaultInjector):
     """Applies every fault, and tells the online checks of each lost disk."""
 
     def __init__(self, simulator, case):
         mission = simulator.mission
         super().__init__(mission, simulator, mission.node_ids, simulator.control.get_leader_loads)
-        self.may_need_operator = self.has_double_loss = False
+        self.allows_recovery, self.has_double_loss = case.allows_recovery, False
+        self.recoverable_shards = set()
         self._simulator, self._case = simulator, case
         self._replica_ids = set(range(1, mission.plan.replica_count + 1))
 
     def _kill_nodes(self, index, nodes, end_s):
         if self._case.faults[index]["kind"] in DISK_LOSS_KINDS:
             for node_id in self._replica_ids.intersection(nodes):
-                self._simulator.checker.record_disk_loss(node_id, self._read_statuses())
+                self.record_disk_loss(node_id)
         super()._kill_nodes(index, nodes, end_s)
+
+    def record_disk_loss(self, node_id):
+        self._simulator.checker.record_disk_loss(node_id, self._read_statuses())
 
     def _read_statuses(self):
         running_ids = (n for n in self._replica_ids - self.lost_ids if not self.is_down(n))
@@ -59,11 +75,12 @@ class FieldInjector(RecordingInjector):
         self._schedule(0, self._watch_configurations)
 
     def list_candidates(self, fault):
-        """Beside a slow member, replicas are destroyed in the shard that has the fewest copies."""
+        """Beside a slow member, and in `lost_quorum`, the shard with the fewest copies is hit."""
         candidates = super().list_candidates(fault)
         if self._is_aimed_at_pack(fault):
             return self._find_pack()[1]
-        if not (self._case.append_outages and fault.target == "replicas"):
+        is_quorum_loss = (self._case.mix, fault.kind) == ("lost_quorum", "destroy")
+        if not ((self._case.append_outages or is_quorum_loss) and fault.target == "replicas"):
             return candidates
         slow_ids = {outage.receiver for outage in self._case.append_outages}
         copies = [
@@ -111,16 +128,16 @@ class FieldInjector(RecordingInjector):
         lost_ids = set(self.lost_ids)
         super().destroy_collided_drones(until_s)
         if self._replica_ids & (self.lost_ids - lost_ids):
-            self.may_need_operator |= self._case.mix not in ("restarts", "partition", "new_member")
+            self.allows_recovery |= self._case.mix not in ("restarts", "partition", "new_member")
 
     def _kill_nodes(self, index, nodes, end_s):
-        """Floors can hold all members of a shard, or half of its voters. It may then stop."""
+        """Floors can hold all copies of a shard, or half of its voters. It may then stop."""
         if self._case.faults[index]["target"] == "drones":
-            self.may_need_operator |= any(
-                set(shard["members"]) <= set(nodes)
-                or 2 * len(set(shard["voters"]).intersection(nodes)) >= len(shard["voters"])
-                for status in self._read_statuses().values()
-                for shard in status["shards"].values()
+            self.recoverable_shards.update(
+                shard_id
+                for node_id in self._read_statuses()
+                for shard_id, shard in self._simulator.nodes[node_id]._service._shards.items()
+                if _exceeds_fault_model(shard.log.configuration, self.lost_ids.union(nodes))
             )
         super()._kill_nodes(index, nodes, end_s)
 
@@ -183,7 +200,7 @@ class FieldInjector(RecordingInjector):
 class BoundedInjector(RecordingInjector):
     def __init__(self, simulator, case):
         super().__init__(simulator, case)
-        self._unhealed_kind = None
+        self._unhealed_kind, self._has_tablet_lost_disk = None, False
         for stall in case.apply_stalls:  # During a stall, its lagging replica hides the healing.
             self._schedule(stall.start_s, self._get_unhealed_kind)
 
@@ -201,11 +218,15 @@ class BoundedInjector(RecordingInjector):
         return candidates - {s.lagging_id for s in stalls if s.start_s <= fault.at_s < s.end_s}
 
     def allows_restart(self):
-        return self._get_unhealed_kind() != "destroy" or self._case.restarts_beside_destroyed
+        return not self._is_restart_beyond_model() or self._case.restarts_beside_destroyed
+
+    def _is_restart_beyond_model(self):
+        lost_count = len(self._replica_ids & self.lost_ids) + self._has_tablet_lost_disk
+        return self._get_unhealed_kind() == "destroy" and lost_count > 1
 
     def record_restart(self, node_id):
-        if node_id in self._replica_ids and self._unhealed_kind == "destroy":
-            self.may_need_operator |= self._simulator.now != self._case.double_loss_s
+        if node_id in self._replica_ids and self._is_restart_beyond_model():
+            self.allows_recovery |= self._simulator.now != self._case.double_loss_s
 
     def crash_node(self, node_id, restart_s):
         self.record_restart(node_id)
@@ -216,6 +237,7 @@ class BoundedInjector(RecordingInjector):
         super()._kill_nodes(index, nodes, end_s)
         if kind in DISK_LOSS_KINDS and self._replica_ids.intersection(nodes):
             self._unhealed_kind = kind
+        self._has_tablet_lost_disk |= kind in DISK_LOSS_KINDS and TABLET_ID in nodes
 
     def _allows_disk_loss(self, kind):
         if self._get_unhealed_kind() is not None:

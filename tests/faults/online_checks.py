@@ -5,6 +5,7 @@ from collections import defaultdict
 from tests.replication.copies import CopyCounter
 from tilemesh.protocol.messages import Submit
 from tilemesh.replication.storage import store
+from tilemesh.replication.storage.records import CorruptRecordError
 
 
 class SyncedLog:
@@ -18,9 +19,14 @@ class SyncedLog:
     def list_deltas(self, shard):
         if shard not in store.list_shards(self.database):
             return set()
-        applied_index = store.read_shard_record(self.database, shard).applied_index
         applied, tail = self._applied_deltas[shard], set()
-        for index, entry in store.read_entries(self.database, shard, self._next_indices[shard]):
+        try:
+            applied_index = store.read_shard_record(self.database, shard).applied_index
+            entries = list(store.read_entries(self.database, shard, self._next_indices[shard]))
+        except CorruptRecordError:
+            applied_index, entries = 0, store.LOG.scan_intact_backwards(self.database, shard)
+            applied.clear()
+        for index, entry in entries:
             if isinstance(entry.command, Submit):
                 (applied if index <= applied_index else tail).add(entry.command.delta_id)
         self._next_indices[shard] = applied_index + 1

@@ -1,9 +1,12 @@
 """Bugs that the search must catch. Each function plants one through a `pytest.MonkeyPatch`."""
 
+import sqlite3
+
 import msgspec
 
 from tests.replication.plants import SLOW_APPLY_PLANTS, count_any_majority, time_out_slow_copy
 from tilemesh.nodes.scout.evidence import Evidence
+from tilemesh.nodes.tablet.map_writer import MapWriter
 from tilemesh.nodes.tablet.node import Tablet
 from tilemesh.protocol.messages import Status
 from tilemesh.replication.context import ReplicaContext
@@ -11,11 +14,15 @@ from tilemesh.replication.raft import reconfiguration
 from tilemesh.replication.raft.election import Election
 from tilemesh.replication.raft.group import Group
 from tilemesh.replication.raft.leader import Leader
+from tilemesh.replication.restore.restorer import Restorer
 from tilemesh.replication.sharding.launch import Dormancy
 from tilemesh.replication.sharding.placement import Placement
 from tilemesh.replication.sharding.placer import Placer
 from tilemesh.replication.sharding.reads import ReadServer
 from tilemesh.replication.sharding.state_machine import StateMachine
+from tilemesh.replication.storage import archives, store
+from tilemesh.replication.storage.scrubber import Scrubber
+from tilemesh.replication.storage.shard_log import ShardLog
 
 
 def skip_duplicate_check(patch):
@@ -142,6 +149,48 @@ def disown_invitation(patch):
     patch.setattr(reconfiguration.Reconfigurer, "_may_be_named", lambda *_: True)
 
 
+def omit_reserves(patch):
+    """A voter that is dropped during an outage is of no use when it returns."""
+    split = reconfiguration.split_participants
+    patch.setattr(reconfiguration, "split_participants", lambda *each: (split(*each)[0], ()))
+
+
+def skip_scrubbing(patch):
+    patch.setattr(Scrubber, "verify_next_records", lambda *_: None)
+
+
+def truncate_at_corrupt_entry(patch):
+    """A starting replica deletes the entries behind a corrupt one before it has asked a peer."""
+    initialize = ShardLog.__init__
+
+    def truncate_and_initialize(self, context, shard):
+        intact_count = len(list(archives.read_intact_entries(context.database, shard)))
+        store.LOG.delete_from(context.database, shard, intact_count + 2)
+        initialize(self, context, shard)
+
+    patch.setattr(ShardLog, "__init__", truncate_and_initialize)
+
+
+def stop_tablet_on_full_disk(patch):
+    sync = MapWriter.sync
+
+    def sync_or_raise(self):
+        sync(self)
+        if self.failure:
+            raise sqlite3.OperationalError(self.failure)
+
+    patch.setattr(MapWriter, "sync", sync_or_raise)
+
+
+def ignore_recovery(patch):
+    patch.setattr(Group, "force_leadership", lambda *_: None)
+
+
+def skip_restoration(patch):
+    """A replica that returns after a recovery keeps its deltas to itself."""
+    patch.setattr(Restorer, "poll", lambda self, now: None)
+
+
 PLANTS = {
     plant.__name__: plant
     for plant in (
@@ -160,5 +209,11 @@ PLANTS = {
         launch_with_odd_voter_count,
         disown_invitation,
         time_out_slow_copy,
+        omit_reserves,
+        skip_scrubbing,
+        truncate_at_corrupt_entry,
+        stop_tablet_on_full_disk,
+        ignore_recovery,
+        skip_restoration,
     )
 }

@@ -4,6 +4,7 @@ python -m tests.faults.search --seeds 0:10000 --workers 16
 python -m tests.faults.search --seeds 4711 --output runs/seed-4711
 python -m tests.faults.search --field --seeds 0:700
 python -m tests.faults.search --recoveries --seeds 0:700
+python -m tests.faults.search --compound --seeds 0:700
 """
 
 import argparse
@@ -18,6 +19,7 @@ from collections import Counter
 import pytest
 
 from tests.faults.cases import create_case
+from tests.faults.compound_cases import create_compound_case
 from tests.faults.field_cases import create_field_case
 from tests.faults.plants import PLANTS
 from tests.faults.recovery_cases import create_recovery_case
@@ -55,6 +57,7 @@ def parse_arguments():
     parser.add_argument("--seeds", type=parse_seeds, required=True, help=parse_seeds.__doc__)
     parser.add_argument("--field", action="store_true", help="Fly under field conditions.")
     parser.add_argument("--recoveries", action="store_true", help="Recover during a partition.")
+    parser.add_argument("--compound", action="store_true", help="Fail disks, and overlap faults.")
     parser.add_argument("--workers", type=int, default=os.cpu_count())
     parser.add_argument("--output", help="Keep the run directory of a single seed here.")
     parser.add_argument("--plant", choices=PLANTS, help="Plant a bug, to see how often it shows.")
@@ -70,6 +73,8 @@ def main():
     create, option = (create_field_case, " --field") if arguments.field else (create_case, "")
     if arguments.recoveries:
         create, option = create_recovery_case, " --recoveries"
+    if arguments.compound:
+        create, option = create_compound_case, " --compound"
     if arguments.plant:
         PLANTS[arguments.plant](pytest.MonkeyPatch())
     if len(seeds) == 1:
@@ -80,6 +85,8 @@ def main():
     )
     for done_count, (seed, violations, seed_counts) in enumerate(verdicts, 1):
         counts += seed_counts
+        if shard_count := seed_counts["approved_recoveries"]:
+            print(f"Seed {seed}: the operator recovered {shard_count} shards", flush=True)
         if violations:
             failed_seeds.append(seed)
             print(

@@ -1,15 +1,18 @@
 """The tablet is a voter, and its destruction excuses no stall."""
 
 import dataclasses
+import json
 from collections import defaultdict
 
 import pytest
 
 from tests.faults.cases import ONE_GROUP, Case, create_case
+from tests.faults.field_cases import REPAIR_S
 from tests.faults.verdict import check_case
 from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.replication.raft import quorum
 from tilemesh.replication.raft.reconfiguration import Reconfigurer
+from tilemesh.runtime.records import CRASH_KINDS
 from tilemesh.runtime.run_directory import RunDirectory
 
 
@@ -47,19 +50,35 @@ def test_two_lost_disks_and_a_power_cut_leave_a_quorum():
     assert check_case(create_wipe_and_power_cut_case(15.1)).violations == []
 
 
+def test_recover_command_resumes_every_shard_without_the_tablet():
+    case = dataclasses.replace(create_wipe_and_power_cut_case(15.1), allows_recovery=True)
+    verdict = check_case(case)
+    assert verdict.violations == []
+    assert verdict.counts["approved_recoveries"] > 0
+
+
 def classify_stalls(directory):
-    """Return, for each active shard without a leader, whether it needs the tablet's vote."""
+    """Return, for each active shard that ends without a leader, whether it needed the tablet's
+    vote `REPAIR_S` after the tablet's destruction. A later fault excuses no stall.
+    """
     plan, faults = directory.read_plan(), directory.read_run().faults
-    unchanged_ids, intact_ids, copies = set(), set(), defaultdict(list)
+    (loss_s,) = (f.at_s for f in faults if f.kind == "destroy" and "tablet" in f.nodes)
+    unchanged_ids, intact_ids = set(), set()
+    copies, final_copies = defaultdict(list), defaultdict(list)
     for node_id in range(1, plan.replica_count + 1):
         name = plan.get_node_name(node_id)
-        kinds = {fault.kind for fault in faults if name in fault.nodes}
+        kinds = {f.kind for f in faults if name in f.nodes and f.at_s <= loss_s + REPAIR_S}
+        records = list(map(json.loads, directory.get_telemetry_path(name).read_text().splitlines()))
         if "destroy" not in kinds:
-            boots = directory.read_final_telemetry(name)
-            unchanged_ids |= {node_id} if len(boots) == 1 else set()
+            earlier = [record for record in records if record["t"] <= loss_s + REPAIR_S]
+            has_restarted = kinds & {*CRASH_KINDS} or earlier[0]["boot"] != earlier[-1]["boot"]
+            unchanged_ids |= set() if has_restarted else {node_id}
             intact_ids |= set() if "wipe" in kinds else {node_id}
-            for shard, status in boots[-1].status["shards"].items():
+            for shard, status in earlier[-1]["status"]["shards"].items():
                 copies[shard].append(status)
+        if not any(fault.kind == "destroy" and name in fault.nodes for fault in faults):
+            for shard, status in records[-1]["status"]["shards"].items():
+                final_copies[shard].append(status)
 
     def needs_tablet(statuses):
         voters = set(max(statuses, key=lambda status: status["configuration"])["voters"])
@@ -68,8 +87,8 @@ def classify_stalls(directory):
         return TABLET_ID in voters and not has_quorum
 
     return [
-        needs_tablet(statuses)
-        for statuses in copies.values()
+        needs_tablet(copies[shard])
+        for shard, statuses in final_copies.items()
         if not all(status["dormant"] for status in statuses)
         and all(status["role"] != "leader" for status in statuses)
     ]
@@ -88,7 +107,7 @@ def test_two_lost_disks_break_no_promise_and_writes_resume_if_the_tablet_returns
     ]
     verdict = check_case(dataclasses.replace(case, faults=faults))
     assert verdict.violations == []
-    assert not verdict.counts["progress_unchecked"]
+    assert not verdict.counts["approved_recoveries"]
 
 
 @pytest.mark.parametrize(

@@ -19,6 +19,7 @@ _REPLICA_COUNTERS = (
     "replacements",
     "recoveries",
     "member_changes",
+    "disk_errors",
 )
 
 
@@ -44,13 +45,9 @@ def check_case(case, output_directory=None):
             audit = audit_history(directory, history)
         violations = [*record.violations, *simulator.checker.violations, *audit.violations]
         violations += _check_samples(simulator)
-        if not simulator.injector.may_need_operator:
-            violations += [f"progress: {t}" for t in _check_progress(simulator, record, history)]
-        if case.is_field:
-            observations = load_observations(directory.path)
-            if simulator.injector.may_need_operator:
-                observations.checks_progress = False
-            violations += list_violations(observations)
+        violations += [f"progress: {t}" for t in _check_progress(simulator, record, history)]
+        if case.is_field or simulator.operator.recovered_shards:
+            violations += list_violations(load_observations(directory.path))
         return Verdict(case.seed, violations, _count_events(simulator, record, audit))
 
 
@@ -101,7 +98,7 @@ def _count_events(simulator, record, audit):
         collisions=len(record.collisions),
         mission_seconds=round(record.end_s),
         double_losses=int(simulator.injector.has_double_loss),
-        progress_unchecked=int(simulator.injector.may_need_operator),
+        approved_recoveries=len(simulator.operator.recovered_shards),
     )
     for name in mission.names[1 : mission.plan.replica_count + 1]:
         for boot in mission.directory.read_final_telemetry(name):

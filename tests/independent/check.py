@@ -2,7 +2,8 @@
 
     python -m tests.independent.check RUN_DIRECTORY
 
-The exit code is 0 if all hold, 1 for a violation and 2 if the directory cannot be read.
+The exit code is 0 if all hold, 1 for a violation, 2 if the directory cannot be read, and 3 if the
+run is too short to show progress.
 """
 
 import argparse
@@ -42,9 +43,11 @@ def main(arguments=None):
             print(f"  {message}")
     print(f"Records: {count_records(observations)}")
     if observations.settled_s <= 0:
-        print("Progress was not checked: the run did not drain, and ended soon after a fault")
+        print("Progress was not checked: the run did not drain, and had no 120 s without a fault")
     print(f"{len(violations)} of {len(CHECKS)} checks failed")
-    return 1 if violations else 0
+    if violations:
+        return 1
+    return 3 if observations.settled_s <= 0 else 0
 
 
 if __name__ == "__main__":

@@ -10,7 +10,8 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from testbed.independent.observations import Observations, encode_delta_id
+from testbed.independent.observations import Observations
+from testbed.independent.stored_logs import encode_delta_id
 from testbed.independent.violations import CHECKS, find_violations
 from tests.independent.check import main
 
@@ -88,10 +89,12 @@ class Example:
     def time_out(self, end_s=300):
         self.run |= {"end_reason": "timeout", "end_s": end_s}
 
-    def find_violations(self):
+    def create_observations(self):
         history = list(self.history.values())
-        observations = Observations(history, self.log, self.replay_error, 0, 3, self.run, {})
-        return find_violations(observations)
+        return Observations(history, self.log, self.replay_error, 0, 3, self.run, {})
+
+    def find_violations(self):
+        return find_violations(self.create_observations())
 
 
 def create_unavailable_read(t):
@@ -99,7 +102,7 @@ def create_unavailable_read(t):
 
 
 def stall_reads(run):
-    run.history.update(early=create_unavailable_read(90), late=create_unavailable_read(290))
+    run.history.update({f"unavailable_{t}": create_unavailable_read(t) for t in (90, 270, 290)})
 
 
 STALLS = [
@@ -174,13 +177,15 @@ def test_check_detects_defect(name, plant_defect):
 
 
 @pytest.mark.parametrize(("name", "plant_stall"), STALLS, ids=[name for name, _ in STALLS])
-def test_stall_shows_in_a_run_that_never_drains_unless_a_fault_is_recent(name, plant_stall):
+def test_stall_shows_in_a_run_that_never_drains_unless_faults_never_pause(name, plant_stall):
     run = Example()
     run.time_out()
     assert run.find_violations() == {}
     plant_stall(run)
     assert set(run.find_violations()) == {f"check_{name}"}
-    run.add_fault("pause", REPLICAS[:1], 190, 200)
+    run.add_fault("pause", REPLICAS[:1], 280, 290)
+    assert set(run.find_violations()) == {f"check_{name}"}
+    run.add_fault("pause", REPLICAS[:1], 100, 170)
     assert run.find_violations() == {}
 
 
@@ -228,21 +233,25 @@ def test_unapplied_copy_counts_only_if_identical_and_live(tmp_path, defect):
     assert any(messages) == (defect is not None)
 
 
-@pytest.mark.parametrize("defect", [None, "not_stored", "drained", "later_version"])
-def test_stalled_shard_may_keep_an_acknowledged_delta_unapplied(tmp_path, defect):
-    delta, path = "4-0000abcd-1", tmp_path / "node.sqlite"
-    with closing(sqlite3.connect(path)) as database, database:
-        database.execute("CREATE TABLE log (shard, log_index, record)")
-        record = encode_delta_id("4-0000abcd-2" if defect == "not_stored" else delta)
-        database.execute("INSERT INTO log VALUES (0, 5, ?)", (record,))
+@pytest.mark.parametrize(
+    "defect", [None, "not_stored", "drained", "later_version", "other_order", "other_state"]
+)
+def test_stalled_shard_may_keep_an_acknowledged_delta_unapplied(defect):
     version = 1 + (defect == "later_version")
-    history = [create_submit(20, delta, 0), create_record(30, "ack", delta=delta, version=version)]
+    history = [create_submit(20, "a", 0), create_record(30, "ack", delta="a", version=version)]
     history.append(create_read(31, version, node="tablet"))
     run = {"end_reason": "drained" if defect == "drained" else "timeout", "end_s": 100}
     run |= {"faults": [create_fault("destroy", REPLICAS[1:], 31, None)], "violations": []}
-    violations = find_violations(Observations(history, [], None, 0, 3, run, {REPLICAS[0]: path}))
-    for name in ("check_acknowledged_version", "check_reads_match_log"):
-        assert (name in violations) == (defect is not None)
+    observations = Observations(history, [], None, 0, 3, run, {})
+    deltas = {"not_stored": "", "other_order": "ba"}.get(defect, "a")
+    observations.stored_log = [
+        create_entry(REPLICAS[0], *item) | {"archive": 0} for item in enumerate(deltas, 1)
+    ]
+    if defect == "other_state":
+        history[-1]["digest"] = "other"
+    violations = find_violations(observations)
+    assert ("check_acknowledged_version" in violations) == (defect not in (None, "other_state"))
+    assert ("check_reads_match_log" in violations) == (defect not in (None, "other_order"))
     assert ("check_acknowledged_survives" in violations) == (defect in ("not_stored", "drained"))
 
 

@@ -1,9 +1,12 @@
 """A seeded random search over faults. `python -m tests.replication.search FIRST COUNT` runs it.
 
-In three of four seeds the faults stay within what the shards survive, and progress is checked too.
-The rest also lose several disks at once, where only safety is promised.
+In three of four seeds the faults stay within what the shards survive, and all must heal. The rest
+also lose several disks at once. Each shard must then take writes again, and only one that provably
+cannot heal is recovered first.
 """
 
+import functools
+import itertools
 import math
 import random
 import sys
@@ -11,16 +14,19 @@ import traceback
 from collections import Counter
 from unittest import mock
 
-from tests.replication.clients import Writer
+from tests.replication.clients import Client, Writer, create_submit
 from tests.replication.cluster import Cluster
 from tests.replication.copies import stall_applies
 from tests.replication.fakes import create_plan
 from tests.replication.healing import survives_two_losses
+from tests.replication.stall_proof import needs_recovery
 from tilemesh.evaluation.parallel import map_in_workers
+from tilemesh.protocol.messages import Outcome, Status
 from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.replication.raft import leader, log, peers, reconfiguration
 from tilemesh.replication.raft.messages import Append
 from tilemesh.replication.sharding import placer
+from tilemesh.replication.wire import ForceRecovery
 
 FAULT_DURATION_S = 150
 
@@ -91,6 +97,7 @@ class FaultSearch:
             self._check_progress()
         else:
             cluster.run_for(40)
+            self._check_progress_of_each_shard()
         for name in ("recoveries", "duplicates_suppressed", "refused", "state_resets", "transfers"):
             self.counts[name] += cluster.sum_counter(name)
         self.counts["replacements"] = len(self.memberships)
@@ -110,6 +117,54 @@ class FaultSearch:
             writer.is_stopped = True
         cluster.run_until(lambda: all(writer.is_idle for writer in self.writers), 100)
         cluster.run_until(self._holds_every_version, 30)
+
+    def _check_progress_of_each_shard(self):
+        cluster = self.cluster
+        if len(cluster.replicas) - len(self.destroyed) < 2:  # No second copy can exist.
+            self.counts["one_replica_left"] += 1
+            return
+
+        def is_stalled(shard):
+            return self._are_all_running() and needs_recovery(cluster.list_groups(shard))
+
+        for replica in cluster.replicas.values():
+            replica.disk.syncs_until_power_loss = math.inf
+        cluster.run_until(
+            lambda: all(cluster.find_leader(s) or is_stalled(s) for s in self.shards), 300
+        )
+        cluster.clients.clear()  # The writers know no epochs.
+        for writer in self.writers:
+            writer.is_stopped, writer._request = True, None
+        client, sequences = Client(cluster), itertools.count(10**6)
+
+        def write_delta(shard):
+            if is_stalled(shard):
+                self._recover_shard(shard)
+            if not (node_id := cluster.find_leader(shard)):
+                return False
+            tile = cluster.placement.get_tiles(shard)[0]
+            version = cluster.replicas[node_id].service.get_tile_version(tile)
+            submit = create_submit(client.node_id, next(sequences), tile, version)
+            return any(
+                isinstance(answer, Outcome)
+                and (answer.delta_id, answer.status) == (submit.delta_id, Status.APPLIED)
+                for answer in client.send_request(node_id, submit, wait_s=10)
+            )
+
+        for shard in self.shards:
+            cluster.run_until(functools.partial(write_delta, shard), 200)
+
+    def _are_all_running(self):
+        services = (r.service for n, r in self.cluster.nodes.items() if n not in self.destroyed)
+        return all(service and service._is_open for service in services)
+
+    def _recover_shard(self, shard):
+        cluster, groups = self.cluster, self.cluster.list_groups(shard)
+        node_id = max(groups.keys() - {TABLET_ID}, key=lambda n: groups[n].log.end)
+        cluster.allows_divergence = True
+        report = cluster.nodes[node_id].service._shards[shard].create_report()
+        cluster.send_message(TABLET_ID, node_id, ForceRecovery(report))
+        self.counts["operator_recoveries"] += 1
 
     def _holds_every_version(self):
         cluster = self.cluster
@@ -171,8 +226,10 @@ class FaultSearch:
             self.cluster.start_replica(node_id)
 
     def _awaits_replacement(self):
-        """A shard needs the operator if its only in-sync survivor restarts."""
-        return self.is_survivable and any(f[0] == "destroy" for f in self.unrecovered.values())
+        """With two voters gone, a restart before the repair may need the operator."""
+        gone_count = len(self.destroyed) + (TABLET_ID not in self.cluster.nodes)
+        is_repairing = any(kind == "destroy" for kind, _ in self.unrecovered.values())
+        return self.is_survivable and is_repairing and gone_count > 1
 
     def _lose_disk(self, node_id, fault):
         """Return whether the fault is within the promise. An old disk is one that looks intact."""

@@ -1,0 +1,85 @@
+"""Reads the replicas' `log` tables, in the disk format of docs/replication.md."""
+
+import sqlite3
+import zlib
+from contextlib import closing
+
+EPOCH_STRIDE = 1_000_000
+"""A version is this times its epoch, plus the count of its tile's deltas."""
+_TERMS_PER_EPOCH = _SHARD_LIMIT = 2**16
+_TERM_OFFSET = 5
+"""After the checksum and the header of the array."""
+_APPLIED_SHARD_RECORD = b"\x93\x00\xc2\xce\xff\xff\xff\xff"
+"""MessagePack for term 0, no lost state and an applied index beyond any log."""
+
+
+def get_epoch(version):
+    return version // EPOCH_STRIDE
+
+
+def get_delta_count(version):
+    return version % EPOCH_STRIDE
+
+
+def encode_delta_id(delta):
+    """Return the MessagePack array of the node id, the boot id and the sequence number."""
+    data = b"\x93"
+    for value in map(int, delta.split("-"), (10, 16, 10)):
+        size_exponent = (value >= 2**8) + (value >= 2**16)
+        prefix = bytes([0xCC + size_exponent]) if value >= 2**7 else b""
+        data += prefix + value.to_bytes(2**size_exponent)
+    return data
+
+
+def open_read_only(path):
+    return closing(sqlite3.connect(f"{path.resolve().as_uri()}?mode=ro", uri=True))
+
+
+def read_delta_rows(path, delta):
+    """Return (shard, index, record) for each log record of `delta`, archived or not."""
+    query = "SELECT shard, log_index, record FROM log WHERE instr(record, ?)"
+    with open_read_only(path) as database:
+        rows = database.execute(query, (encode_delta_id(delta),)).fetchall()
+    return [(_get_shard(key), index, record) for key, index, record in rows]
+
+
+def read_epochs(path):
+    """Return (shard key, epoch) for each epoch after 0 that a log or an archive has."""
+    query = "SELECT DISTINCT shard, substr(record, ?, 5) FROM log"
+    with open_read_only(path) as database:
+        rows = database.execute(query, (_TERM_OFFSET + 1,)).fetchall()
+    # A term of epoch 0 takes fewer than the 32 bits that the marker 0xCE announces.
+    terms = ((key, int.from_bytes(data[1:])) for key, data in rows if data[0] == 0xCE)
+    return {(key, term // _TERMS_PER_EPOCH) for key, term in terms}
+
+
+def count_archives(path):
+    """Return the most archived logs that one shard has."""
+    with open_read_only(path) as database:
+        (key,) = database.execute("SELECT min(0, coalesce(min(shard), 0)) FROM log").fetchone()
+    return ~key // _SHARD_LIMIT + 1
+
+
+def copy_as_applied(path, output_path, archive_number):
+    """Copy a database so that `replay` applies each shard's whole log, or its archive from 1 on."""
+    with open_read_only(path) as source, closing(sqlite3.connect(output_path)) as copy, copy:
+        source.backup(copy)
+        copy.executescript("DELETE FROM log; DELETE FROM shards; DELETE FROM tiles")
+        for key, index, record in source.execute("SELECT shard, log_index, record FROM log"):
+            is_intact = record == _create_record("log", key, index, record[4:])
+            if is_intact and ~min(key, 0) // _SHARD_LIMIT + 1 == archive_number:
+                _write_record(copy, "log", _get_shard(key), index, record[4:])
+                _write_record(copy, "shards", _get_shard(key), 0, _APPLIED_SHARD_RECORD)
+
+
+def _get_shard(key):
+    return key if key >= 0 else ~key % _SHARD_LIMIT
+
+
+def _create_record(table, shard, index, value):
+    return zlib.crc32(f"{table} {shard} {index}".encode() + value).to_bytes(4) + value
+
+
+def _write_record(database, table, shard, index, value):
+    row = shard, index, _create_record(table, shard, index, value)
+    database.execute(f"INSERT OR REPLACE INTO {table} VALUES (?, ?, ?)", row)

@@ -1,0 +1,115 @@
+"""The checker counts only members as copies, excuses only recent work, and knows recoveries."""
+
+import json
+
+import pytest
+
+from testbed.independent.observations import read_memberships
+from testbed.independent.violations import find_violations
+from tests.independent import check
+from tests.independent.test_checks import REPLICAS, Example, create_entry, create_read
+
+EPOCH_START = 3_000_000
+
+
+@pytest.mark.parametrize("is_destroyed", [False, True])
+@pytest.mark.parametrize(
+    ("shard", "start_s", "end_s", "is_violation"),
+    [(0, 0, 100, False), (1, 0, 100, True), (0, 0, 50, True), (0, 80, 100, True)],
+)
+def test_second_copy_counts_only_on_a_member_at_the_time(
+    shard, start_s, end_s, is_violation, is_destroyed
+):
+    run = Example()
+    run.keep_copies("c", 1 if is_destroyed else 2)
+    if is_destroyed:
+        run.add_fault("destroy", [REPLICAS[1]], 500, None)
+    observations = run.create_observations()
+    observations.replica_count, observations.tile_shards = 9, {7: 0}
+    observations.memberships = [(0, REPLICAS[::2], 0, 100), (shard, [REPLICAS[1]], start_s, end_s)]
+    assert ("check_two_live_copies" in find_violations(observations)) == is_violation
+
+
+def test_membership_extends_to_the_neighbouring_telemetry_records(tmp_path):
+    path = tmp_path / "replica-001.jsonl"
+    shards = {10: {}, 12: {"4": {"members": [1]}}, 14: {"4": {"members": [1]}}, 16: {}}
+    lines = [json.dumps({"t": t, "status": {"shards": each}}) for t, each in shards.items()]
+    path.write_text("\n".join([*lines, '{"t": 18, "sta']))
+    assert list(read_memberships(path)) == [(4, {"replica-001"}, 10, 16)]
+
+
+@pytest.mark.parametrize("node", ["tablet", REPLICAS[2]])
+def test_recent_wipe_excuses_its_own_copy_and_no_older_stall(node):
+    run = Example()
+    run.time_out()
+    run.add_fault("wipe", [node], 280, 290)
+    run.keep_copies("c", 3 if node == "tablet" else 2)
+    assert run.find_violations() == {}
+    del run.history["refuse_b"]
+    assert "check_every_delta_resolved" in run.find_violations()
+
+
+@pytest.mark.parametrize(("destroyed_s", "is_violation"), [(35, False), (200, True)])
+def test_destroyed_tablet_must_have_had_the_older_tiles(destroyed_s, is_violation):
+    run = Example()
+    del run.history["tablet_first"], run.history["tablet_last"]
+    run.add_fault("destroy", ["tablet"], destroyed_s, None)
+    assert ("check_tablet_current" in run.find_violations()) == is_violation
+
+
+@pytest.mark.parametrize(("end_s", "exit_code"), [(100, 3), (300, 0)])
+def test_run_whose_progress_is_unchecked_does_not_pass(monkeypatch, end_s, exit_code):
+    run = Example()
+    run.time_out(end_s)
+    monkeypatch.setattr(check, "load_observations", lambda _: run.create_observations())
+    assert check.main(["run"]) == exit_code
+
+
+class RecoveredExample(Example):
+    """A recovery loses `c`. Epoch 3 merges the tablet's view, and restores `c` from an archive."""
+
+    def __init__(self):
+        super().__init__()
+        self.archive = [entry | {"archive": 1} for entry in self.log]
+        self.keep_copies("c", 0)
+        for count, delta, base_version in ((2, "0-00000007-2", 2), (3, "c", 1)):
+            self.log += [
+                create_entry(replica, EPOCH_START + count, delta) | {"base_version": base_version}
+                for replica in REPLICAS
+            ]
+        self.history["epoch_read"] = create_read(90, 1, node="scout-005")
+        self.change("epoch_read", version=EPOCH_START + 1)
+        self.history["restored_read"] = create_read(95, EPOCH_START + 3, node="tablet")
+
+    def create_observations(self):
+        observations = super().create_observations()
+        observations.epochs, observations.stored_log = {0, 3}, self.archive
+        return observations
+
+
+def test_recovered_run_passes():
+    run = RecoveredExample()
+    assert run.find_violations() == {}
+    run.history["repeated_ack"] = run.history["ack_a"] | {"t": 99, "version": EPOCH_START + 1}
+    assert run.find_violations() == {}
+
+
+@pytest.mark.parametrize(
+    ("name", "plant_defect"),
+    [
+        ("reads_match_log", lambda run: run.change("epoch_read", digest="state2")),
+        ("reads_match_log", lambda run: run.change("epoch_read", version=2_000_001)),
+        ("reads_match_log", lambda run: run.change("tablet_last", digest="other")),
+        ("acknowledged_survives", lambda run: run.keep_copies("c", 0)),
+        ("acknowledged_version", lambda run: run.archive.clear()),
+        ("acknowledged_version", lambda run: run.change("ack_c", version=EPOCH_START + 1)),
+        ("applied_once", lambda run: run.add_entry(EPOCH_START + 4, "a")),
+        ("versions_consecutive", lambda run: run.add_entry(4, "d")),
+        ("base_age", lambda run: run.change("submit_c", base_version=0)),
+        ("applied_was_submitted", lambda run: run.history.pop("tablet_last")),
+    ],
+)
+def test_check_detects_defect_after_a_recovery(name, plant_defect):
+    run = RecoveredExample()
+    plant_defect(run)
+    assert f"check_{name}" in run.find_violations()
