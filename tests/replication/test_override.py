@@ -315,7 +315,7 @@ def test_command_states_the_loss_before_it_changes_a_running_replica(tmp_path):
     survivor = cluster.list_followers()[0]
     client.write_versions(1)
     cluster.isolate_replica(survivor)
-    assert client.write_delta(1, wait_s=10).status == Status.APPLIED
+    assert client.write_delta(1, wait_s=5).status == Status.APPLIED
     directory = move_to_directory(cluster, tmp_path, gone=cluster.get_configuration().members)
     cluster.cut_links.clear()
     records = (

@@ -93,6 +93,22 @@ def test_learner_of_an_idle_shard_is_kept_until_the_swap():
     assert len(list_learners(cluster, 0)) == 1
 
 
+def test_member_with_a_backlog_slows_no_new_surface_and_starves_no_scout(stalled_applies):
+    cluster = start_cluster(max_base_age=16)
+    redundant_writers = start_writers(cluster, 30, 20, priority=REDUNDANT_PRIORITY)
+    fresh_writer = Writer(cluster, priority=32)
+    stalled_applies.add((cluster.list_followers()[0], 0))
+    cluster.run_for(20)
+    start_s = cluster.now
+    cluster.run_for(70)
+    assert count_acknowledgements([fresh_writer], start_s) > 0.7 * 70
+    for writer in redundant_writers:
+        assert max(b - a for a, b in pairwise([*writer.acknowledged_s, cluster.now])) < 45
+    stalled_applies.clear()
+    cluster.run_for(10)
+    assert count_acknowledgements(redundant_writers, cluster.now - 5) > 10 * 5
+
+
 def test_repair_under_redundant_writes_takes_30_s_and_starves_no_scout():
     cluster = start_cluster(replica_count=5, max_base_age=16)
     writers = start_writers(cluster, 30, 200, priority=REDUNDANT_PRIORITY)
