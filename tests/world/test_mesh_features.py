@@ -1,7 +1,10 @@
 """Rare features of valid mesh files, and files beyond the limits."""
 
+import struct
+
 import numpy as np
 import pytest
+from scipy.spatial.transform import Rotation
 
 from tests.world.test_mesh_formats import (
     MTL_TEXT,
@@ -18,6 +21,7 @@ from tests.world.test_mesh_formats import (
     read_content,
 )
 from tests.world.test_meshes import create_house, create_world, write_mesh
+from tilemesh.graphics.triangles import compute_area_vectors
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.world import host_limits
 from tilemesh.world.mesh_import.files import read_mesh_file
@@ -121,8 +125,58 @@ def test_symbolic_link_gives_the_format_of_a_target_without_a_suffix(tmp_path):
     assert create_world(path).building.floor_levels_m == (0, 3)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only planar fans are corrected")
 def test_non_planar_polygon_keeps_its_doorway_open(tmp_path):
     points = [(x, 0.1 * (index % 2), z) for index, (x, _, z) in enumerate(WALL_WITH_DOORWAY)]
     mesh = read_content(tmp_path / "site.obj", encode_obj(points))
     assert measure_area(mesh) == pytest.approx(13, abs=0.5)
+
+
+@pytest.mark.parametrize(
+    ("suffix", "encode_polygon"),
+    [
+        (".obj", encode_obj),
+        (".dae", encode_collada),
+        (".ply", encode_ply),
+        (".ply", lambda points: encode_ply(points, encoding="binary_little_endian")),
+    ],
+)
+def test_warped_wall_covers_only_its_outline(tmp_path, suffix, encode_polygon):
+    random = np.random.default_rng(0)
+    for shift in range(24):
+        points = np.add(WALL_WITH_DOORWAY, np.outer(random.uniform(-0.2, 0.2, 8), (0, 1, 0)))
+        rotation = Rotation.random(rng=random)
+        content = encode_polygon(rotation.apply(np.roll(points, shift, axis=0)).tolist())
+        mesh = read_content(tmp_path / f"site{suffix}", content)
+        areas_m2 = np.abs(compute_area_vectors(mesh.triangles) @ rotation.apply((0, 1, 0)))
+        assert areas_m2.sum() == pytest.approx(13, abs=0.01)
+
+
+def test_ply_polygons_that_share_their_first_corner_stay_separate(tmp_path):
+    points = [*WALL_WITH_DOORWAY, (0, 4, 3), (0, 4, 0)]
+    content = encode_ply(points, [(0, 9, 1), range(8), (0, 1), (0, 7, 8, 9)])
+    assert measure_area(read_content(tmp_path / "site.ply", content)) == pytest.approx(4 + 13 + 12)
+
+
+@pytest.mark.parametrize("color", ["255 128 0", "1 0.502 0"])
+def test_obj_vertex_colors_are_read_in_either_range(tmp_path, color):
+    content = "".join(f"v {join_numbers(point)} {color}\n" for point in TRIANGLE) + "f 1 2 3\n"
+    assert read_content(tmp_path / "site.obj", content).colors.tolist() == [ORANGE]
+
+
+@pytest.mark.parametrize("padding", [b"\r\n", b"endsolid site", bytes(378)], ids=len)
+def test_binary_stl_may_have_padding_but_no_undeclared_faces(tmp_path, padding):
+    content = struct.pack("<80sI12fH", b"site", 1, 0, 0, 1, *np.ravel(TRIANGLE), 0)
+    mesh = read_content(tmp_path / "site.stl", content + padding)
+    assert np.array_equal(mesh.triangles, [TRIANGLE])
+    with pytest.raises(ScenarioError):
+        read_content(tmp_path / "site.stl", content + content[-50:] + padding)
+
+
+def test_collada_material_without_its_texture_is_grey(tmp_path):
+    content = encode_collada(diffuse='<texture texture="sampler" texcoord="uv"/>')
+    assert read_content(tmp_path / "site.dae", content).colors.tolist() == [[170] * 3]
+
+
+def test_dark_gltf_factor_keeps_its_precision(tmp_path):
+    mesh = read_content(tmp_path / "site.glb", encode_glb(factor=(0.0015, 0.0021, 0.0056)))
+    np.testing.assert_allclose(mesh.colors, [(5, 7, 17)], atol=1)

@@ -22,10 +22,7 @@ from trimesh.visual.material import PBRMaterial
 from tilemesh.world.arrays import FloatArray
 from tilemesh.world.coordinates import Axis
 from tilemesh.world.mesh_import.assets import AssetResolver
-from tilemesh.world.mesh_import.polygons import (
-    find_concave_quadrilaterals,
-    retriangulate_concave_fans,
-)
+from tilemesh.world.mesh_import.polygons import retriangulate_concave_fans
 from tilemesh.world.mesh_import.text import replace_decimal_commas
 
 _AXES: Final[dict[str, Axis]] = {"X_UP": "x", "Y_UP": "y", "Z_UP": "z"}
@@ -135,11 +132,7 @@ class ColladaScene:
         vertices = self._positions[source][primitive.vertex_index.ravel()]
         faces = np.arange(len(vertices), dtype=np.int64).reshape(-1, 3)
         if has_polygons:
-            rows = np.maximum(corner_counts - 2, 0).cumsum()[corner_counts == 4] - 2
-            corners = np.column_stack([faces[rows], faces[rows + 1, 2]])
-            for index in find_concave_quadrilaterals(vertices[corners]):
-                faces[rows[index] : rows[index] + 2] = corners[index, [[1, 2, 3], [1, 3, 0]]]
-            faces = retriangulate_concave_fans(vertices, faces)
+            faces = retriangulate_concave_fans(vertices, faces, corner_counts)
         mesh = trimesh.Trimesh(vertices, faces, process=False)
         if material_id and material_id not in self._materials:
             self._materials[material_id] = self._create_material(material_id)

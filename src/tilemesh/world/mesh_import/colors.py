@@ -14,7 +14,7 @@ from trimesh.visual.color import linear_to_srgb, srgb_to_linear, to_rgba
 from trimesh.visual.material import PBRMaterial
 
 from tilemesh.graphics.pinhole import Pixels
-from tilemesh.world.arrays import IndexArray
+from tilemesh.world.arrays import FloatArray, IndexArray
 from tilemesh.world.mesh_import.gltf import TextureMapping, get_texture_mapping
 from tilemesh.world.textures.sampling import sample_texture
 from tilemesh.world.textures.texture import Texture, WrapMode, create_image_set
@@ -94,12 +94,14 @@ def _compute_face_colors(texture: Texture) -> Pixels:
     return np.rint(sums / len(_FACE_SAMPLE_WEIGHTS)).astype(np.uint8)
 
 
-def _get_material(visual: Any) -> tuple[Any, Pixels | None]:
+def _get_material(visual: Any) -> tuple[Any, Pixels | FloatArray | None]:
     """Return the material's image and its RGB colour; either may be None."""
     if visual.kind != "texture":
         return None, None
     material = visual.material
     if isinstance(material, PBRMaterial):
+        if exact_factor := get_texture_mapping(material).color_factor:
+            return material.baseColorTexture, 255.0 * np.clip(exact_factor[:3], 0, 1)
         factor = material.baseColorFactor
         return material.baseColorTexture, None if factor is None else factor[:3]
     if material.image is not None and material.image.format is None:

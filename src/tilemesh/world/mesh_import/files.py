@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 from tilemesh.graphics.triangles import compute_area_vectors
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.scenario.schema import MESH_SUFFIXES
-from tilemesh.world.arrays import FloatArray
+from tilemesh.world.arrays import FloatArray, IndexArray
 from tilemesh.world.coordinates import Axis
 from tilemesh.world.host_limits import check_mesh_memory
 from tilemesh.world.mesh_import.assets import AssetResolver
@@ -23,6 +23,7 @@ from tilemesh.world.mesh_import.collada_scene import ColladaScene
 from tilemesh.world.mesh_import.colors import TextureBuilder
 from tilemesh.world.mesh_import.formats import GLTF_SUFFIXES, count_declared_faces, normalize_file
 from tilemesh.world.mesh_import.gltf import has_deformation, read_document
+from tilemesh.world.mesh_import.ply import normalize_ply
 from tilemesh.world.mesh_import.polygons import retriangulate_concave_fans
 from tilemesh.world.textures.texture import Texture
 
@@ -63,6 +64,8 @@ class _Scene(NamedTuple):
     has_ktx_textures: bool = False
     ignored_feature: str = ""
     """Names what would move vertices, and is not applied."""
+    corner_counts: IndexArray | None = None
+    """Of the polygons whose fans are the faces of a PLY file's only geometry."""
 
 
 def read_mesh_file(path: Path, is_for_colors: bool = False) -> MeshFile:
@@ -80,7 +83,7 @@ def read_mesh_file(path: Path, is_for_colors: bool = False) -> MeshFile:
         if scene.ignored_feature and not is_for_colors:
             raise ValueError(f"{scene.ignored_feature} are not supported; export without them")
         meshes = [item for item in scene.instances if len(getattr(item[1], "faces", ()))]
-        triangles, textures = _flatten_instances(meshes, path, declared_count)
+        triangles, textures = _flatten_instances(meshes, path, scene.corner_counts)
         has_area = compute_area_vectors(triangles).any(axis=1)
         colors, texture = textures.build_texture(has_area)
     except ScenarioError:
@@ -142,12 +145,15 @@ def _load_scene(data: bytes, path: Path, resolver: AssetResolver) -> _Scene:
         faces = getattr(decoded, "faces", None)
         mesh = trimesh.Trimesh(decoded.points, faces, vertex_colors=decoded.colors, process=False)
         return _Scene([(np.eye(4), mesh)])
-    data = normalize_file(data, suffix)
+    if suffix == ".ply":
+        data, corner_counts = normalize_ply(data)
+    else:
+        data, corner_counts = normalize_file(data, suffix), None
     scene = trimesh.load_scene(io.BytesIO(data), suffix[1:], resolver, process=False)
     placements = [scene.graph[node] for node in scene.graph.nodes_geometry]
     instances = [(transform, scene.geometry[name]) for transform, name in placements]
     if suffix not in GLTF_SUFFIXES:
-        return _Scene(instances)
+        return _Scene(instances, corner_counts=corner_counts)
     for name, geometry in scene.geometry.items():
         if len(geometry.vertices) > 2 and not geometry.vertices.any():  # trimesh's placeholder.
             raise ValueError(f"the data of the mesh {name!r} is damaged")
@@ -194,7 +200,7 @@ def _check_face_count(path: Path, face_count: int) -> None:
 
 
 def _flatten_instances(
-    instances: list[tuple[FloatArray, Any]], path: Path, declared_count: int
+    instances: list[tuple[FloatArray, Any]], path: Path, corner_counts: IndexArray | None
 ) -> tuple[FloatArray, TextureBuilder]:
     """Return the triangles and colours of all instances."""
     suffix = path.suffix.lower()
@@ -205,8 +211,7 @@ def _flatten_instances(
         if not np.isfinite(vertices)[faces].all():
             raise ScenarioError(f"building.path: {path} has vertices that are NaN or infinite")
         if suffix in _POLYGON_SUFFIXES:
-            has_ply_polygons = suffix == ".ply" and 0 < declared_count < len(faces)
-            faces = retriangulate_concave_fans(vertices, faces, has_ply_polygons)
+            faces = retriangulate_concave_fans(vertices, faces, corner_counts)
         if np.linalg.det(transform) < 0:
             faces = faces[:, ::-1]
         triangles.append(vertices[faces])

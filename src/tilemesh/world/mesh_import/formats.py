@@ -10,14 +10,21 @@ from typing import Final
 
 import numpy as np
 
+from tilemesh.world.arrays import FloatArray
 from tilemesh.world.mesh_import.gltf import normalize_glb, normalize_gltf
-from tilemesh.world.mesh_import.ply import normalize_ply
-from tilemesh.world.mesh_import.polygons import find_concave_quadrilaterals
+from tilemesh.world.mesh_import.polygons import (
+    find_concave_quadrilaterals,
+    retriangulate_concave_fans,
+)
 from tilemesh.world.mesh_import.text import convert_to_utf8, replace_decimal_commas
 
 GLTF_SUFFIXES: Final = (".glb", ".gltf")
 
 _OBJ_QUADRILATERAL: Final = re.compile(rb"\nf((?: ++\d\S*+){4}) *+(?=\n|$)")
+_OBJ_POLYGON: Final = re.compile(rb"\nf((?: ++\d\S*+){5,}) *+(?=\n|$)")
+_OBJ_VERTEX_COLOR: Final = re.compile(rb"(\nv(?: ++\S++){3})((?: ++\S++){3})")
+_MAX_UNIT_COLOR: Final = 2.0
+"""An OBJ file with a higher vertex colour has the range 0 to 255."""
 _STL_HEADER_BYTES: Final = 84
 _STL_FACE_BYTES: Final = 50
 
@@ -38,7 +45,6 @@ def normalize_file(data: bytes, suffix: str) -> bytes:
         ".glb": normalize_glb,
         ".gltf": lambda text: normalize_gltf(convert_to_utf8(text)),
         ".obj": _normalize_obj,
-        ".ply": normalize_ply,
         ".stl": _normalize_stl,
     }[suffix](data)
 
@@ -56,16 +62,53 @@ def _normalize_obj(data: bytes) -> bytes:
     if re.search(rb"\nf (?:[^\n]* )?0\b", data):
         raise ValueError("a face has the vertex index 0, and indices start at 1")
     data = _resolve_relative_indices(data) if re.search(rb"\nf [^\n-]*+-", data) else data
-    return _rotate_concave_quadrilaterals(data)
+    return _scale_vertex_colors(_split_concave_polygons(_rotate_concave_quadrilaterals(data)))
+
+
+def _scale_vertex_colors(data: bytes) -> bytes:
+    """trimesh clips colours to 1."""
+    colors = b"".join(match[2] for match in _OBJ_VERTEX_COLOR.finditer(data))
+    if not colors or not np.fromstring(colors, sep=" ").max() > _MAX_UNIT_COLOR:
+        return data
+    return _OBJ_VERTEX_COLOR.sub(
+        lambda match: match[1] + b" %f %f %f" % tuple(float(x) / 255 for x in match[2].split()),
+        data,
+    )
+
+
+def _read_corner_positions(data: bytes, faces: list[bytes]) -> FloatArray:
+    """Return one row for each corner of `faces`, which are the arguments of `f` statements."""
+    vertices = np.fromstring(b" ".join(re.findall(rb"\nv((?: +\S+){3})", data)), sep=" ")
+    indices = np.fromstring(re.sub(rb"/\S*", b"", b"".join(faces)), np.int64, sep=" ")
+    return vertices.reshape(-1, 3)[indices - 1]
+
+
+def _split_concave_polygons(data: bytes) -> bytes:
+    """Replace each concave polygon of five or more corners with triangles."""
+    if not (faces := _OBJ_POLYGON.findall(data)):
+        return data
+    corners, corner_counts = (
+        b"".join(faces).split(),
+        np.array([len(face.split()) for face in faces]),
+    )
+    owners = np.repeat(np.arange(len(faces)), corner_counts - 2)
+    offsets = np.arange(len(owners)) + 2 * owners
+    fans = np.column_stack(
+        [(corner_counts.cumsum() - corner_counts)[owners], offsets + 1, offsets + 2]
+    )
+    triangles = retriangulate_concave_fans(_read_corner_positions(data, faces), fans, corner_counts)
+    for index in np.unique(owners[(triangles != fans).any(axis=1)]):
+        rows = triangles[slice(*np.searchsorted(owners, [index, index + 1]))]
+        faces[index] = b"\nf".join(b" %b %b %b" % tuple(corners[i] for i in row) for row in rows)
+    replacements = iter(faces)
+    return _OBJ_POLYGON.sub(lambda _: b"\nf" + next(replacements), data)
 
 
 def _rotate_concave_quadrilaterals(data: bytes) -> bytes:
     """trimesh splits a quadrilateral at its first corner, whose diagonal must be inside."""
     if not (faces := _OBJ_QUADRILATERAL.findall(data)):
         return data
-    vertices = np.fromstring(b" ".join(re.findall(rb"\nv((?: +\S+){3})", data)), sep=" ")
-    indices = np.fromstring(re.sub(rb"/\S*", b"", b"".join(faces)), np.int64, sep=" ")
-    for index in find_concave_quadrilaterals(vertices.reshape(-1, 3)[indices.reshape(-1, 4) - 1]):
+    for index in find_concave_quadrilaterals(_read_corner_positions(data, faces).reshape(-1, 4, 3)):
         first, *others = faces[index].split()
         faces[index] = b" ".join([b"", *others, first])
     replacements = iter(faces)
@@ -95,5 +138,8 @@ def _resolve_relative_indices(data: bytes) -> bytes:
 def _normalize_stl(data: bytes) -> bytes:
     """A binary file may start with "solid" too, so only its length identifies it."""
     face_count = int.from_bytes(data[_STL_HEADER_BYTES - 4 : _STL_HEADER_BYTES], "little")
-    is_binary = len(data) == _STL_HEADER_BYTES + _STL_FACE_BYTES * face_count
-    return data if is_binary else replace_decimal_commas(convert_to_utf8(data))
+    end = _STL_HEADER_BYTES + _STL_FACE_BYTES * face_count
+    # Any other trailing bytes may be faces that `face_count` omits.
+    if end <= len(data) and (len(data) < end + _STL_FACE_BYTES or not data[end:].strip(b"\0\r\n ")):
+        return data[:end]
+    return replace_decimal_commas(convert_to_utf8(data))

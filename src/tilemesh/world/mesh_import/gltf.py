@@ -29,6 +29,8 @@ class TextureMapping(NamedTuple):
     offset: tuple[float, float] = 0, 0
     rotation_rad: float = 0
     scale: tuple[float, float] = 1, 1
+    color_factor: tuple[float, ...] | None = None
+    """The `baseColorFactor`, which trimesh rounds to 8 bits of linear light."""
 
     def transform_uvs(self, uvs: FloatArray) -> FloatArray:
         """Apply KHR_texture_transform. In `uvs` and the result v points up, and in glTF down.
@@ -122,6 +124,7 @@ def _normalize_material(material: dict[str, Any], document: dict[str, Any]) -> s
         transform.get("offset", (0, 0)),
         transform.get("rotation", 0),
         transform.get("scale", (1, 1)),
+        None if glossiness else material.get("pbrMetallicRoughness", {}).get("baseColorFactor"),
     )
     material["name"] = json.dumps(mapping)
     return f"TEXCOORD_{transform.get('texCoord', info.get('texCoord', 0))}"

@@ -16,7 +16,8 @@ _PROPERTY: Final = re.compile(r"\n[ \t]*property\s+(?:list\s+(\w+)\s+)?(\w+)\s+(
 _TYPE_BYTES: Final = {"char": 1, "short": 2, "int": 4, "float": 4, "double": 8}
 
 
-def normalize_ply(data: bytes) -> bytes:
+def normalize_ply(data: bytes) -> tuple[bytes, IndexArray | None]:
+    """Return the file with its polygons split into fans, and their corner counts if it had any."""
     if not (match := re.search(rb"end_header *\r?\n", data)):
         raise ValueError("it has no end_header line")
     header, body = convert_to_utf8(data[: match.end()]).decode(), data[match.end() :]
@@ -34,23 +35,23 @@ def normalize_ply(data: bytes) -> bytes:
     return _split_mixed_faces(header, np.frombuffer(body, np.uint8))
 
 
-def _split_ascii_faces(header: str, body: bytes) -> bytes:
+def _split_ascii_faces(header: str, body: bytes) -> tuple[bytes, IndexArray | None]:
     """trimesh reads `texcoord` only for triangles, and separates a quadrilateral's two halves."""
     preamble, *elements = header.split("\nelement ")
     names = [element.split()[0] for element in elements]
     if "face" not in names:
-        return header.encode() + body
+        return header.encode() + body, None
     index = names.index("face")
     counts = [int(element.split()[1]) for element in elements]
     properties, lines = _PROPERTY.findall(elements[index]), body.split(b"\n")
     rows = slice(sum(counts[:index]), sum(counts[: index + 1]))
     if all(line.startswith(b"3 ") for line in lines[rows]):
-        return header.encode() + body
-    lines[rows] = triangles = [
-        row for line in lines[rows] for row in _split_ascii_face(line, properties)
-    ]
+        return header.encode() + body, None
+    fans = [list(_split_ascii_face(line, properties)) for line in lines[rows]]
+    corner_counts = np.array([len(fan) + 2 for fan in fans])
+    lines[rows] = triangles = [row for fan in fans for row in fan]
     elements[index] = elements[index].replace(str(counts[index]), str(len(triangles)), 1)
-    return "\nelement ".join([preamble, *elements]).encode() + b"\n".join(lines)
+    return "\nelement ".join([preamble, *elements]).encode() + b"\n".join(lines), corner_counts
 
 
 def _split_ascii_face(line: bytes, properties: list[tuple[str, str, str]]) -> Iterator[bytes]:
@@ -73,11 +74,11 @@ def _split_ascii_face(line: bytes, properties: list[tuple[str, str, str]]) -> It
         yield b" ".join(row)
 
 
-def _split_mixed_faces(header: str, body: NDArray[np.uint8]) -> bytes:
+def _split_mixed_faces(header: str, body: NDArray[np.uint8]) -> tuple[bytes, IndexArray | None]:
     """trimesh assumes that every row of a binary element is as long as the first."""
     is_big_endian = "binary_big_endian" in header
     preamble, *elements = header.split("\nelement ")
-    blocks = []
+    blocks, corner_counts = [], None
     for index, element in enumerate(elements):
         name, row_count = element.split()[:2]
         properties = _PROPERTY.findall(element)
@@ -92,6 +93,7 @@ def _split_mixed_faces(header: str, body: NDArray[np.uint8]) -> bytes:
             if name == "face" and end <= len(body):
                 column = [item[2].startswith("vertex_ind") for item in properties].index(True)
                 if np.ptp(lengths, axis=0).any() or lengths[0, column] > 3:
+                    corner_counts = lengths[:, column]
                     block = _encode_fans(body, starts, lengths, sizes, column, is_big_endian)
                     elements[index] = element.replace(row_count, str(len(block)), 1)
         if end > len(body):
@@ -100,7 +102,7 @@ def _split_mixed_faces(header: str, body: NDArray[np.uint8]) -> bytes:
         body = body[end:]
     if body.tobytes().strip(b"\0\r\n "):
         raise ValueError(f"it has {len(body):,} bytes more than its header declares")
-    return b"".join(["\nelement ".join([preamble, *elements]).encode(), *blocks])
+    return b"".join(["\nelement ".join([preamble, *elements]).encode(), *blocks]), corner_counts
 
 
 def _get_type_size(name: str) -> int:

@@ -1,10 +1,9 @@
 """Corrects the triangulation of concave polygons, such as a wall around a doorway.
 
 trimesh and pycollada split every polygon into a fan of consecutive triangles, which covers the
-concavities. Such a fan is planar and has triangles of both orientations; it is triangulated again
-by ear clipping. All other faces stay as they are, and so does a fan of two triangles: files of
-triangles have such pairs too. OBJ and DAE quadrilaterals are corrected where they are parsed, and
-`includes_pairs` is for a PLY file with polygons.
+concavities. Such a fan has triangles of both orientations; it is triangulated again by ear
+clipping, as seen along its mean normal. Without the polygons' corner counts, only a planar fan of
+three or more triangles is taken for one: files of triangles have pairs and folds too.
 """
 
 from typing import Final
@@ -22,32 +21,37 @@ _MIN_REVERSED_AREA_SHARE: Final = 1e-4
 
 
 def retriangulate_concave_fans(
-    vertices: FloatArray, faces: IndexArray, includes_pairs: bool = False
+    vertices: FloatArray, faces: IndexArray, corner_counts: IndexArray | None = None
 ) -> IndexArray:
     """Return as many faces, in which each polygon keeps its rows."""
     triangles = vertices[faces]
     area_vectors = compute_area_vectors(triangles)
-    starts = _find_fan_starts(triangles)
+    if corner_counts is None:
+        starts = _find_fan_starts(triangles)
+    else:
+        row_counts = corner_counts[corner_counts > 2] - 2
+        starts = row_counts.cumsum() - row_counts
     ends = np.append(starts[1:], len(faces))
     normals = np.add.reduceat(area_vectors, starts)
     alignments = np.einsum("ij,ij->i", area_vectors, normals.repeat(ends - starts, axis=0))
     limits = -_MIN_REVERSED_AREA_SHARE * (normals**2).sum(axis=1)
     is_concave = (np.minimum.reduceat(alignments, starts) < limits) & (
-        (ends - starts > 2) | includes_pairs
+        (ends - starts > 2) | (corner_counts is not None)
     )
     faces = faces.copy()
     for fan in np.flatnonzero(is_concave):
         rows = faces[starts[fan] : ends[fan]]
         corners = np.append(rows[0, :2], rows[:, 2])
-        outline = _project_outline(vertices[corners], normals[fan])
-        if outline is None:
+        if corner_counts is None and not _is_planar(vertices[corners], normals[fan]):
             continue
+        outline = _project_outline(vertices[corners], normals[fan])
         ears = corners[triangulate_float64(outline, np.array([len(outline)], np.uint32))].reshape(
             -1, 3
         )
-        area = np.linalg.norm(compute_area_vectors(vertices[ears]), axis=1).sum()
+        expected_area = np.linalg.norm(normals[fan])
+        area = np.abs(compute_area_vectors(vertices[ears]) @ normals[fan]).sum() / expected_area
         # The areas differ if the outline crosses itself. Collinear corners leave empty rows.
-        if np.isclose(area, np.linalg.norm(normals[fan]), rtol=_PLANARITY_TOLERANCE):
+        if np.isclose(area, expected_area, rtol=_PLANARITY_TOLERANCE):
             rows[: len(ears)], rows[len(ears) :] = ears, corners[0]
     return faces
 
@@ -72,12 +76,16 @@ def _find_fan_starts(triangles: FloatArray) -> IndexArray:
     return np.flatnonzero(np.append(True, ~continues))
 
 
-def _project_outline(points: FloatArray, normal: FloatArray) -> FloatArray | None:
-    """Return counterclockwise (corner_count, 2) coordinates, or None unless `points` is planar."""
+def _is_planar(points: FloatArray, normal: FloatArray) -> bool:
     offsets = points - points[0]
     limit = _PLANARITY_TOLERANCE * np.abs(offsets).max() * np.linalg.norm(normal)
-    if np.abs(offsets @ normal).max() > limit:
-        return None
+    return bool(np.abs(offsets @ normal).max() <= limit)
+
+
+def _project_outline(points: FloatArray, normal: FloatArray) -> FloatArray:
+    """Return counterclockwise (corner_count, 2) coordinates of `points`, seen along `normal`."""
+    offsets = points - points[0]
+    offsets -= np.outer((offsets * normal).sum(axis=1), normal) / (normal @ normal)
     axis = int(np.argmax(np.abs(normal)))
     columns = [(axis + 1) % 3, (axis + 2) % 3]
     return np.ascontiguousarray(offsets[:, columns if normal[axis] > 0 else columns[::-1]])
