@@ -15,3 +15,10 @@ So a long hall with one storey, or a few single-skin ones, may still need the ke
 
 An independent test found that it caused a worse bug. Rows of racks passed for storeys, so a warehouse was silently read on its side.
 Such inputs are refused again, and the test above is an expected failure. `tests/world/test_wrongly_inferred_up_axes.py` failed with the fix.
+
+## A narrower fix
+
+Racks pass for storeys only if the length is along x, where y and z exchange width and height. With the length along y or z,
+the other reading is a shaft, so a mesh over 3.5 times as wide as its headroom is read. Of 28 seeded long buildings, 10 load
+instead of 7 (17 with 9700f3f, which gave 10 a wrong unit), and none of [336 files](high-hall-read-on-its-side.md) became wrong.
+The test passes. A y-up building along x is still refused, since a z-up warehouse has its shape.

@@ -15,3 +15,9 @@ side. A y-up camera that pitches about z is refused for the same reason.
 
 An independent test found that it caused a worse bug. A downward camera that pitches and climbs has the same poses, and was silently read with y up.
 Such inputs are refused again, and the test above is an expected failure. `tests/world/test_wrongly_inferred_up_axes.py` failed with the fix.
+
+## A second attempt, with the depth
+
+The image's vertical was accepted if floor and ceiling were 2.1 to 4 m apart and the room was 1.5 times as wide and long. On
+[288 seeded recordings](rolled-camera-without-turns-on-its-side.md) that read 10 more correctly, or 4 if limited to pitch about x.
+Both variants laid a downward camera in a shaft on its side, which had been refused, so neither was kept.

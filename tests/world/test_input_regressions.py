@@ -103,7 +103,6 @@ def test_narrow_tower_needs_the_up_axis(tmp_path, up_axis):
         load_mesh(write_mesh(tmp_path / "tower.obj", mesh, up_axis=up_axis))
 
 
-@pytest.mark.xfail(strict=True, raises=ScenarioError, reason="it has the shape of a tunnel")
 def test_long_building_keeps_its_up_axis(tmp_path):
     mesh = create_storeys(2.7, 2.7).apply_scale((1, 8, 1))
     building = load_mesh(write_mesh(tmp_path / "garage.obj", mesh))
@@ -179,7 +178,6 @@ def test_ascii_ply_with_tabs_is_read(tmp_path):
     assert len(read_mesh_file(path).triangles) == 12
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its long walls exceed its floor")
 def test_hall_that_is_higher_than_wide_is_upright_or_refused(tmp_path):
     """Unlike the other cases, 9700f3f has this defect too."""
     mesh = create_storeys(12).apply_scale((20 / 12, 1, 1))

@@ -49,15 +49,7 @@ def test_tall_hall_is_read_in_metres_and_refused_in_centimetres(tmp_path):
         ((4, 3, 30), "z"),
         ((4, 3, 30), "y"),
         ((30, 2, 3), "z"),
-        pytest.param(
-            (30, 2, 3),
-            "y",
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=pytest.fail.Exception,
-                reason="the file equals that of a z-up tunnel of 3 x 2 m, and is read as one",
-            ),
-        ),
+        ((30, 2, 3), "y"),
     ],
 )
 def test_shaft_or_narrow_corridor_needs_the_up_axis(tmp_path, size_m, up_axis):
@@ -76,7 +68,6 @@ def test_declared_axis_is_checked_against_the_geometry(tmp_path):
     assert load_mesh(tower).warnings == ()
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="300 units pass for 3 m")
 def test_hall_in_inches_is_refused(tmp_path):
     with pytest.raises(ScenarioError, match=r"set building\.scale"):
         load_mesh(write_mesh(tmp_path / "hall.obj", create_storeys(7.6), 0.0254), up_axis="z")

@@ -60,7 +60,6 @@ def test_jump_that_the_depth_confirms_is_kept(tmp_path):
     assert "poses jump 1 times" in world.building.warnings[0]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the declared clock is kept")
 def test_small_time_offset_is_inferred_from_noisy_depth(tmp_path):
     world = open_world(write_flight(tmp_path, (0,) * 6, has_static=True, lag_s=0.03, noise=0.02))
     assert read_inferred_keys(world) == {"time_offset_s": pytest.approx(-0.03, abs=0.01)}

@@ -27,7 +27,12 @@ from tilemesh.world.coordinates import (
 from tilemesh.world.mesh_import.entrance import MainSpace
 from tilemesh.world.mesh_import.extent import crop_open_terrain, find_contained_faces, find_site_box
 from tilemesh.world.mesh_import.files import MeshFile, read_mesh_file
-from tilemesh.world.mesh_import.orientation import check_declared_axis, infer_scale, infer_up_axis
+from tilemesh.world.mesh_import.orientation import (
+    check_declared_axis,
+    check_inferred_axis,
+    infer_scale,
+    infer_up_axis,
+)
 from tilemesh.world.mesh_import.survey import (
     MIN_ROOM_AREA_M2,
     FloorSurvey,
@@ -121,6 +126,8 @@ def _convert_to_world(section: BuildingSection, file: MeshFile) -> Building:
             f"the file declares no unit: assuming {_UNIT_NAMES[scale]}, which makes the rooms "
             f"about {headroom_m:.1f} m high (building.scale)"
         )
+    if not (section.up_axis or file.up_axis):
+        check_inferred_axis(np.ptp(file_box, axis=0), measure_section, up_axis, scale)
     if (resolution_m := file.resolution * scale) > _MAX_RESOLUTION_M:
         warnings.append(
             f"the file's single-precision coordinates resolve only {resolution_m:.2g} m, which "

@@ -41,6 +41,10 @@ _MIN_GAIN: Final = 0.1
 """The share of the cost that a fit must remove, beyond every other explanation."""
 _DECISIVE_GAIN: Final = 0.5
 """Needed to overrule a declared mount, whose six parameters would also absorb other errors."""
+_CLEAR_OFFSET_GAIN: Final = 0.25
+"""Over every other mount and the opposite offset. Noise in the poses gives less."""
+_MIN_OFFSET_GAIN: Final = 0.03
+"""From the opposite offset to the declared one, and again from that to the fitted one."""
 _NEGLIGIBLE_COST: Final = 5e-5
 _MIN_SHIFT_M: Final = 0.1
 """A declared value stays if the fit moves the map by less."""
@@ -235,11 +239,17 @@ def _select_fit(
         best = restore_values(best.alignment._replace(mount=mount), _TIME, _DECISIVE_GAIN)
     if best.alignment.mount is not mount:
         best = restore_values(best.alignment._replace(offset_s=offset_s), _MOUNT, _MIN_GAIN)
+    has_new_mount = best.alignment.mount is not mount
     if declared := baselines[0]:
         shift_m = declared.pairs.measure_shift(declared.alignment, best.alignment)
-        if not _is_convincing(best, declared) or (shift_m < _MIN_SHIFT_M and not is_mount_missing):
+        is_convincing = (
+            _is_better(best, declared, _MIN_GAIN)
+            if has_new_mount
+            else _is_true_offset(best, declared)
+        )
+        if not is_convincing or (shift_m < _MIN_SHIFT_M and not is_mount_missing):
             return None
-    return (best, best.alignment.mount is not mount) if best.cost <= _MAX_FITTED_COST else None
+    return (best, has_new_mount) if best.cost <= _MAX_FITTED_COST else None
 
 
 def _create_baseline(
@@ -289,20 +299,26 @@ def _search_alignment(baseline: _Fit, parameters: list[int], is_mount_missing: b
     return min(fits, key=lambda fit: fit.cost)
 
 
-def _is_convincing(fit: _Fit, declared: _Fit) -> bool:
+def _is_true_offset(fit: _Fit, declared: _Fit) -> bool:
     """A moderate gain from an offset alone may have another cause.
 
     Interpolation averages noisy poses at an offset of either sign. And at a constant rate of turn,
-    an offset only turns the camera on its mount, which absorbs drift.
+    an offset only turns the camera on its mount, which absorbs drift. Neither makes the opposite
+    offset worse than the declared one, once each has its best mount.
     """
     if _is_better(fit, declared, _DECISIVE_GAIN):
         return True
     _, start, pairs = declared
-    rivals = [declared]
-    if fit.alignment.mount is start.mount:
-        opposite = start._replace(offset_s=2 * start.offset_s - fit.alignment.offset_s)
-        rivals += [pairs.refine_alignment(item, _MOUNT) for item in (start, opposite)]
-    return all(_is_better(fit, rival, _MIN_GAIN) for rival in rivals)
+    opposite = start._replace(offset_s=2 * start.offset_s - fit.alignment.offset_s)
+    remounted, mirrored = (pairs.refine_alignment(item, _MOUNT) for item in (start, opposite))
+    if all(_is_better(fit, rival, _CLEAR_OFFSET_GAIN) for rival in (declared, remounted, mirrored)):
+        return True
+    # A fit from another clock has other pairs, whose cost differs by more than a small gain.
+    fit = _Fit(pairs.compute_cost(fit.alignment), fit.alignment, pairs)
+    # The cost of a true offset's error keeps growing beyond the declared offset.
+    is_growing = mirrored.cost - remounted.cost > (remounted.cost - fit.cost) / 2
+    steps = (fit, declared), (fit, remounted), (remounted, mirrored)
+    return is_growing and all(_is_better(*step, _MIN_OFFSET_GAIN) for step in steps)
 
 
 def _is_better(fit: _Fit, other: _Fit, min_gain: float) -> bool:

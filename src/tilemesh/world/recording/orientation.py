@@ -1,7 +1,8 @@
 """Finds the rotation that turns a recording's world to z up.
 
 A bag's declaration holds if its body frame is level. Otherwise the image rows, which are usually
-horizontal, suggest an axis, and it is checked against the axis about which the camera turns.
+horizontal, suggest an axis, and it is checked against the axis about which the camera turns. If it
+hardly turns, the distances between opposite surfaces are checked too.
 """
 
 from typing import Final
@@ -14,6 +15,7 @@ from tilemesh.world.arrays import FloatArray
 from tilemesh.world.coordinates import ROTATIONS_TO_Z_UP
 from tilemesh.world.recording.frames import RecordedFrames, sample_indices
 from tilemesh.world.recording.survey import sample_surface
+from tilemesh.world.room_heights import MAX_ROOM_HEIGHT_M, MIN_ROOM_HEIGHT_M, is_room_height
 
 _MAX_ROLL_SINE: Final = 0.35
 _MIN_TILT_DEG: Final = 1.0
@@ -22,6 +24,11 @@ _SAME_VERTICAL_COSINE: Final = 0.996
 _SAME_NORMAL_COSINE: Final = 0.985
 _MIN_TURN_SPREAD: Final = 0.1
 """Of a world axis in the camera's frame, in radians. Less is a wobble, and shows no turn axis."""
+_MAX_PITCH_SPREAD: Final = 0.35
+"""An axis with more spread is not up; one with less may be, under a camera that pitches."""
+_MIN_FACING_COSINE: Final = 0.9
+_MIN_FACING_SHARE: Final = 0.005
+"""Of the surface samples: the least that shows a floor, a ceiling or a wall."""
 _MIN_TRAVEL_M: Final = 0.5
 _USUAL_AXES: Final = ("z", "y", "-y")
 """Of robots, of phones, and of visual SLAM."""
@@ -100,10 +107,45 @@ def _infer_up_axis(frames: RecordedFrames, declared_axis: str | None) -> str:
             return declared_axis
         axis = axis if is_confirmed else None
     if axis and not (is_z_refuted if axis[-1] == "z" else is_refuted(axis)):
-        return axis
+        rivals = [name for name in "xyz" if name != axis[-1] and spreads[name] < _MAX_PITCH_SPREAD]
+        if axis == declared_axis or not rivals or not _may_be_rolled(frames, rivals):
+            return axis
     raise ScenarioError(
         "the camera's orientations do not show which axis of the poses is up; set "
         f"building.up_axis to one of {', '.join(ROTATIONS_TO_Z_UP)}"
+    )
+
+
+def _may_be_rolled(frames: RecordedFrames, rivals: list[str]) -> bool:
+    """Return whether the surfaces suit one of `rivals` as up, instead of the image's vertical."""
+    directions = np.vstack([np.eye(3), _estimate_verticals(frames)[1]])
+    clearances_m, extents_m = _measure_room(frames, directions)
+    rivals = [name for name in rivals if is_room_height(clearances_m["xyz".index(name)])]
+    if clearances_m[-1] < MIN_ROOM_HEIGHT_M or extents_m[-1] > MAX_ROOM_HEIGHT_M:
+        return bool(rivals)
+    return "z" in rivals and not _find_first_camera_axis(frames)
+
+
+def _measure_room(frames: RecordedFrames, directions: FloatArray) -> tuple[FloatArray, FloatArray]:
+    """Return the clearances and the visible extents around the camera along `directions`.
+
+    A clearance is the distance between opposite surfaces, and NaN unless both are seen.
+    """
+    points, normals, origins = sample_surface(frames)
+    distances_m = ((origins - points) * normals).sum(axis=1)
+
+    def measure_distance(normal: FloatArray) -> float:
+        facing_m = distances_m[normals @ normal > _MIN_FACING_COSINE]
+        return (
+            float(np.median(facing_m))
+            if len(facing_m) > _MIN_FACING_SHARE * len(points)
+            else np.nan
+        )
+
+    offsets_m = np.vstack([points - origins, np.zeros(3)]) @ directions.T
+    return (
+        np.array([measure_distance(item) + measure_distance(-item) for item in directions]),
+        np.ptp(np.quantile(offsets_m, [0.01, 0.99], axis=0), axis=0),
     )
 
 
