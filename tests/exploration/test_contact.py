@@ -1,5 +1,6 @@
 """The tablet forwards nothing, so a drone that hears it may still have no route to the voters."""
 
+import math
 import random
 from types import SimpleNamespace
 
@@ -95,3 +96,42 @@ def test_majority_searches_if_it_heard_the_tablet_only_before_landing():
 
 def test_landed_scout_that_hears_only_the_tablet_searches():
     assert is_searching((TABLET_ID,), has_majority=False, is_relay=False)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the majority does not search")
+@pytest.mark.parametrize("seed", [3, 35])
+def test_majority_with_a_marginal_link_to_the_tablet_joins_the_minority(seed):
+    tower = ("building.floors=5", "building.collapse=0", "swarm.replicas=5")
+    swarm = Swarm(create_world(*tower, f"seed={seed}"))
+    del swarm.nodes[6]
+
+    def is_joined():
+        drones = swarm.list_drones()
+        return all(
+            n.get_activity() == "relaying" and n.get_uplink() and len(n.routed_ids) == len(drones)
+            for n in drones
+        )
+
+    assert swarm.run_until(is_joined, 200)
+    del swarm.nodes[4]
+    swarm.run_until(lambda: False, 200)
+    assert not swarm.run_until(lambda: not is_joined(), 60)
+
+
+@pytest.mark.parametrize(("has_heard_relay", "low_s", "high_s"), [(True, 65, 80), (False, 10, 11)])
+def test_idle_scout_stays_on_a_cut_off_floor_after_its_relay_has_left(
+    has_heard_relay, low_s, high_s
+):
+    swarm = Swarm(create_world("building.floors=2"))
+    assert swarm.run_until(swarm.is_at_rest, 200)
+    scout = max(swarm.list_drones()[3:], key=lambda node: node.get_position()[2])
+    uplink = next(item for item in scout.neighbours if item.node_id != TABLET_ID)
+    relays = [uplink._replace(tablet_cost=math.inf)] * has_heard_relay
+
+    def is_taking_off(t):
+        heard = [uplink] if t < 10 else relays if t < 40 else []
+        links = Links(heard, uplink if t < 10 else None, has_majority=bool(heard))
+        state = scout.get_position(), scout.get_flight_state()
+        return scout.navigation.navigator.update(swarm.t + t, *state, links, False) is not None
+
+    assert low_s <= next(filter(is_taking_off, range(200))) <= high_s

@@ -183,3 +183,12 @@ def test_floor_without_drones_clears_within_10_s_of_the_end_of_its_partition():
     for t in (40, 45, 50):  # The partition has ended at 40 s.
         record_position(contacts, t, SCOUT, (10, 10, 4))
     assert contacts.floor_silence_s == {}
+
+
+def test_planned_scout_that_relays_still_counts_as_a_scout():
+    contacts = ContactTable(PLAN, None)
+    code = encode_flight_report(FlightState(FlightPhase.FLYING, 0, math.inf, True))
+    contacts.record_report(10, SCOUT, PositionReport(((SCOUT, 0, 8, 8, 2, code),)))
+    (report,) = contacts.positions.values()
+    assert not report.is_relay
+    assert (contacts.floor_contact_s, contacts.tile_visits.max()) == ({0: 10}, 10)

@@ -2,12 +2,9 @@
 
 import math
 
-import pytest
-
 from tilemesh.protocol.mission import TABLET_ID
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="planned flights repair no mesh")
 def test_planned_swarm_bridges_two_destroyed_floors(start_swarm):
     fault = '{at_s=40, kind="destroy", target="replicas", floors=[1, 2], count=2}'
     drones = ("swarm.drones=10", "swarm.replicas=5", "sensor.rate_hz=0.2")

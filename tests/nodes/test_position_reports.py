@@ -101,3 +101,21 @@ def test_relay_flags_the_states_that_it_has_carried_to_another_floor(start_swarm
         context.reporter._scouts = {scout: (swarm.now, heard_floor, DroneState(0, 0, 0, 0))}
         context.reporter._report_scouts(swarm.now)
         assert context.reporter._reports[-1][2].positions[-1] == (scout, 0, 0, 0, 0, expected_code)
+
+
+def test_scout_without_a_relay_on_its_floor_proves_contact_right_after_a_partition(start_swarm):
+    fault = '{at_s=40, kind="partition", floors=[1], duration_s=30}'
+    swarm = start_swarm("duration_s=100", "sensor.rate_hz=0.2", f"faults=[{fault}]")
+    swarm.run_for(60)
+    upper_ids = {
+        n for n, host in swarm.simulator.hosts.items() if host.node._context.reporter._get_floor()
+    }
+    for node_id in upper_ids.intersection(swarm.replica_ids):
+        swarm.simulator.kill_node(node_id)
+    swarm.run_for(18)
+    urgent_states = [
+        e for e in swarm.list_deliveries(DroneState) if e.message.flight_code & DroneFlag.URGENT
+    ]
+    assert {e.source for e in urgent_states} == upper_ids.intersection(swarm.scout_ids) != set()
+    assert min(e.t for e in urgent_states) > 70
+    assert swarm.get_node(TABLET_ID)._contacts.floor_silence_s == {}

@@ -27,6 +27,8 @@ _RETURN_RESERVE_M: Final = 25.0
 _TAKE_OFF_HEIGHT_M: Final = 1.0
 _LOW_FLOOR_COUNT: Final = 3
 _UNUSED_RELAY_TIMEOUT_S: Final = 30.0
+_GROUP_OUTAGE_TIMEOUT_S: Final = 60.0
+"""Lasts until a replica has searched and flown back, or the tablet has sent a scout."""
 
 
 class Command(NamedTuple):
@@ -73,6 +75,8 @@ class Navigator:
             self._station = position if is_landed and not is_launching else station
         self._waypoint = (*position[:2], position[2] + is_landed * _TAKE_OFF_HEIGHT_M)
         self._airborne_s = self._needed_s = now
+        self._group_outage_s: float | None = None
+        """When the drone first heard a landed relay since it has had no uplink."""
 
     @property
     def is_relay(self) -> bool:
@@ -133,6 +137,9 @@ class Navigator:
         """Apply the state of the links and the battery; call it about once a second."""
         speed_m_s, search = self._plan.navigation.speed_m_s, self._search
         has_work = self._survey is not None and self._survey.poll_work(now)
+        is_idle = not (has_work or self.is_relay or self.is_flying or is_memory_low)
+        if self._check_group_outage(now, links) and is_idle:
+            return None
         must_return = False
         if not (links.neighbours or self.is_relay):
             reserve_s = self._estimate_reserve_s(position, search.contact_position)
@@ -157,6 +164,19 @@ class Navigator:
         if state.remaining_s > _LANDING_RESERVE_M / speed_m_s and (has_task or search.is_active):
             return None if self.is_flying else self._take_off(now, position, state)
         return self._land(position) if self.is_flying else None
+
+    def _check_group_outage(self, now: float, links: Links) -> bool:
+        """Return whether this drone has recently lost contact together with a landed relay.
+
+        The relays then search. An idle scout stays on the ground, since only a drone that is on a
+        floor can show the tablet that the floor's outage has ended.
+        """
+        if links.uplink is not None:
+            self._group_outage_s = None
+        elif self._group_outage_s is None and any(item.is_landed for item in links.neighbours):
+            self._group_outage_s = now
+        start_s = self._group_outage_s
+        return start_s is not None and now < start_s + _GROUP_OUTAGE_TIMEOUT_S
 
     def _create_pilot(self) -> Pilot:
         pilot = Pilot(self._table, self._plan.entrance, self._generator, self._charge)

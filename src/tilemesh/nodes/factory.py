@@ -1,8 +1,8 @@
 """Creates the node and the initial disk for a node id."""
 
+from tilemesh.nodes.navigation.planned_scout import PlannedScout
 from tilemesh.nodes.navigation.roles import ExploringReplica, ExploringScout, ExploringTablet
 from tilemesh.nodes.replica.node import Replica
-from tilemesh.nodes.scout.node import Scout
 from tilemesh.nodes.tablet.map_writer import MapWriter
 from tilemesh.nodes.tablet.node import Tablet, create_map_layout
 from tilemesh.protocol.hardware import Disk, Node, Platform
@@ -18,7 +18,7 @@ def create_node(node_id: int, plan: MissionPlan, platform: Platform, now: float)
         return (ExploringTablet if explores else Tablet)(plan, platform, now)
     if role == "replica":
         return (ExploringReplica if explores else Replica)(node_id, plan, platform, now)
-    return (ExploringScout if explores else Scout)(node_id, plan, platform, now)
+    return (ExploringScout if explores else PlannedScout)(node_id, plan, platform, now)
 
 
 def initialize_node_disk(node_id: int, plan: MissionPlan, disk: Disk) -> None:

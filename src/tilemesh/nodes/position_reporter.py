@@ -37,6 +37,8 @@ _ATTACHMENT_TIMEOUT_S: Final = 9.0
 _TASK_LIFETIME_S: Final = 20.0
 _URGENT_REPORT_COUNT: Final = 2
 """The tablet takes this many positions in a row as proof of contact with a floor."""
+_OUTAGE_S: Final = 8.0
+"""Without a route for this long, and the time to notice that, a scout may count as silent."""
 _HOP_S: Final = 0.2
 """A relay sends this much earlier for each good hop between it and the tablet."""
 _MAX_HOLD_S: Final = 1.0
@@ -82,6 +84,8 @@ class PositionReporter:
         self._entry_count = 0
         self._reported_s = self._task_s = -math.inf
         self._task_floor = self._urgent_count = 0
+        self._routed_s = math.inf
+        """When this scout last had a route to the tablet; infinite before its first."""
         self._hover_start: tuple[float, Vector] | None = None
         """When and where this relay last took off, changed floors or left `_HOVER_RADIUS_M`."""
         self._report_s = self.deadline_s = now
@@ -132,7 +136,8 @@ class PositionReporter:
         has_task = now - self._task_s < _TASK_LIFETIME_S and not self._is_relay()
         if has_task and (floor := self._get_floor()) != self._task_floor:
             self._task_floor, self._urgent_count = floor, _URGENT_REPORT_COUNT
-        if now >= self._report_s or (has_task and self._urgent_count):
+        is_cut_off = not self._is_relay() and not self._check_route(now)
+        if now >= self._report_s or (self._urgent_count and not self._is_relay()):
             self._report_s = now + _TICK_S
             if not self._is_relay():
                 self.report_to_gateway(now)
@@ -141,7 +146,8 @@ class PositionReporter:
                 earliest_s = now + _MAX_HOLD_S
                 self._report_s = earliest_s + (-cost * _HOP_S - earliest_s) % self._interval_s
         self._send_reports(now)
-        self.deadline_s = min(self._report_s, now + _TICK_S) if has_task else self._report_s
+        is_ticking = has_task or is_cut_off or self._urgent_count
+        self.deadline_s = min(self._report_s, now + _TICK_S) if is_ticking else self._report_s
 
     def report_to_gateway(self, now: float) -> None:
         """Report unless it was just done. Gossip that is sent now shares the packet."""
@@ -155,6 +161,18 @@ class PositionReporter:
             self._context.send_message(now, gateway, state, TrafficClass.CONTROL, key="state")
             self._reported_s = now
             self._report_s = self.deadline_s = now + _SCOUT_INTERVAL_S
+
+    def _check_route(self, now: float) -> bool:
+        """Return whether the tablet is reachable. After an outage, prove it for this floor."""
+        gateway = self._mesh.get_gateway()
+        if gateway is None or self._mesh.estimate_cost(TABLET_ID) == math.inf:
+            return False
+        if now - self._routed_s > _OUTAGE_S:
+            relay = self._mesh.get_relay(gateway)
+            if relay and self._context.plan.get_floor(relay.position[2]) != self._get_floor():
+                self._urgent_count = _URGENT_REPORT_COUNT
+        self._routed_s = now
+        return True
 
     def _is_relay(self) -> bool:
         """A replica routes, and so has no gateway, also while it offers no routes."""

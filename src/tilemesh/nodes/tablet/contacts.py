@@ -107,6 +107,10 @@ class ContactTable:
                 relay_floor = floor
             if not 0 < node_id <= self._plan.drone_count or (previous and previous.t > heard_s):
                 continue
+            is_planned_scout = (
+                self._plan.navigation.mode == "planned" and node_id > self._plan.replica_count
+            )
+            is_relay = node_id == source and not is_planned_scout  # That one maps while it relays.
             is_carried, box = bool(code & DroneFlag.CARRIED), boxes.get(node_id)
             is_confirmed = self._confirm_floor(name, heard_s, floor, relay_floor, is_carried)
             if previous and previous.backlog_box != box:
@@ -115,7 +119,7 @@ class ContactTable:
                 name,
                 heard_s,
                 position,
-                node_id == source,
+                is_relay,
                 False,
                 flight_code,
                 is_confirmed,
@@ -125,13 +129,13 @@ class ContactTable:
             self.unlocated_s.pop(name, None)
             if previous is None:
                 self.joined_s = now
-            if node_id != source:
+            if not is_relay:
                 self.gateways[node_id] = source
             if is_confirmed:
                 self._record_floor_contact(floor, heard_s)
-            if is_confirmed and node_id != source:
+            if is_confirmed and not is_relay:
                 self.floor_contact_s[floor] = max(heard_s, self.floor_contact_s.get(floor, heard_s))
-            if is_flying and node_id != source and not is_impaired:
+            if is_flying and not is_relay and not is_impaired:
                 self._record_visit(heard_s, position)
 
     def record_observation(self, tiles: Sequence[int], observed_s: float) -> None:
