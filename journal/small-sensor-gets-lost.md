@@ -8,4 +8,6 @@
 and was not kept, so another check raises these alarms too. Rays 11 degrees apart may pass on both sides of a column that an earlier
 frame has hit; that is not confirmed.
 
+The new comparison against thumbnails had made this worse, with a recall of 0.85 against 0.94. Such a sensor now has no thumbnails.
+
 **Test** (expected failure): `test_small_sensor_does_not_stop_an_exact_scout` in `tests/nodes/test_pose_false_alarms.py`.

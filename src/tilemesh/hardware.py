@@ -139,7 +139,7 @@ class _HardwarePlatform(NodePlatform):
         super().__init__(name, secrets.token_hex(), disk, self.get_position(), 0.0, mission_id)
         self._driver_s, self._wall_s = hardware.get_time(), time.monotonic()
         self.time_offset_s = max(0.0, min_time_s - self._driver_s) if min_time_s else 0.0
-        """Makes up for a clock that a restart has set back."""
+        """Makes up for a clock that a restart or a correction has set back."""
 
     def get_time(self) -> float:
         return float(self._hardware.get_time() + self.time_offset_s)
@@ -148,7 +148,9 @@ class _HardwarePlatform(NodePlatform):
         previous_s, self._driver_s = self._driver_s, self._hardware.get_time()
         previous_wall_s, self._wall_s = self._wall_s, time.monotonic()
         step_s = self._driver_s - previous_s
-        if step_s - (self._wall_s - previous_wall_s) > _MIN_CLOCK_STEP_S:
+        if step_s < -_MIN_CLOCK_STEP_S:  # Otherwise every timer would wait for that long.
+            self.time_offset_s -= step_s
+        elif step_s - (self._wall_s - previous_wall_s) > _MIN_CLOCK_STEP_S:
             self.time_offset_s = max(0.0, self.time_offset_s - step_s)
         self.now = max(self.now, float(self._driver_s + self.time_offset_s))
         return self.now

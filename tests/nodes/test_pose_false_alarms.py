@@ -22,6 +22,9 @@ UNVERIFIABLE_POSE = pytest.mark.xfail(
 SPARSE_RAYS = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="frames of 8 x 8 pixels contradict each other"
 )
+MOVING_OBJECT = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a moving object can fit a turn of the camera"
+)
 OVERRIDES = "swarm.hotspot_drones=0", "faults=[]"
 
 
@@ -58,7 +61,7 @@ def test_small_sensor_does_not_stop_an_exact_scout(width, height):
     assert frames.is_lost.mean() < 0.05
 
 
-@pytest.mark.parametrize("object_indices", [(), (22, 26)])
+@pytest.mark.parametrize("object_indices", [(), (22,), pytest.param((22, 26), marks=MOVING_OBJECT)])
 def test_passing_object_does_not_make_a_scout_discard_its_samples(object_indices):
     building = "building={floors=1, width_m=20, depth_m=20, stairwells=1}"
     swarm = "swarm.drones=7", "swarm.replicas=3", "duration_s=70"

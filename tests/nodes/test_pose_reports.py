@@ -84,8 +84,14 @@ def test_restarted_scout_finds_its_restored_pose_in_the_shared_map(start_swarm):
     assert get_pose_status(swarm, scout)["correction_m"] == pytest.approx((0, 0, 0), abs=0.1)
 
 
-def test_restarted_scout_writes_without_an_answer_from_the_tablet(start_swarm):
-    swarm = start_swarm(*FULL_SENSOR, "duration_s=60")
+UNVERIFIABLE_POSE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="16 x 12 pixels cannot verify the pose"
+)
+
+
+@pytest.mark.parametrize("sensor", [FULL_SENSOR, pytest.param((), marks=UNVERIFIABLE_POSE)])
+def test_restarted_scout_writes_without_an_answer_from_the_tablet(start_swarm, sensor):
+    swarm = start_swarm(*sensor, "duration_s=60")
     scout = swarm.scout_ids[0]
     swarm.accept_delivery = lambda envelope: not isinstance(envelope.message, PoseAck)
     swarm.run_for(10)

@@ -183,7 +183,8 @@ class MotionCheck:
         record["unprojection"], record["shape"] = unprojection, depth.shape
         _sample_depths(depth, record["grid_depths"])
         thumbnail, shift = _pool_depths(depth, step), (1 - step) / (2 * step)
-        record["thumbnail"][: thumbnail.size] = thumbnail.ravel()
+        if min(depth.shape) >= _GRID_SIZE:  # Sparser rays give false conflicts.
+            record["thumbnail"][: thumbnail.size] = thumbnail.ravel()
         record["thumbnail_shape"] = thumbnail.shape
         scaling = np.array([[1 / step, 0, shift], [0, 1 / step, shift], [0, 0, 1]])
         record["thumbnail_projection"] = scaling @ projection

@@ -1,0 +1,13 @@
+# A driver's clock that was corrected backwards froze its node
+
+**Found by** an independent test through the hardware API.
+
+**How it showed.** The tablet's map stood still for 80 s while its tiles were current. A replica took no writes, and was not replaced.
+
+**Cause.** A node's time never decreases, so it stood until the driver's clock had caught up, and no timer fired.
+
+**Fix.** A backward step of over 2 s is added to the node's time offset.
+
+**Cost.** The node keeps its earlier, fast time, and so ends its mission that much sooner.
+
+**Test.** `tests/cli/test_backward_clock.py`, which failed before.
