@@ -6,7 +6,8 @@
 
 **Cause.** A node's time never decreases, so it stood until the driver's clock had caught up, and no timer fired.
 
-**Fix.** A backward step of over 2 s is added to the node's time offset.
+**Fix.** A backward step of over 2 s is added to the node's time offset. The software transceiver's retries, which use the
+driver's clock, no longer wait for it either.
 
 **Cost.** The node keeps its earlier, fast time, and so ends its mission that much sooner.
 

@@ -111,7 +111,7 @@ class SoftwareTransceiver:
         for command in commands:
             self._apply_command(command)
         for sequence, item in list(self._queue.items()):
-            if item.retry_s <= self._get_time():
+            if not 0 < item.retry_s - self._get_time() < 2 * _RETRY_S:  # The clock may step back.
                 self._send_attempt(sequence, item)
         for index in range(QUEUE_FRAMES):
             timeout_s = 0.0 if index or self._events else _MAX_WAIT_S
