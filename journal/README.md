@@ -106,72 +106,111 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 | [ascii-ply-with-tabs-refused](ascii-ply-with-tabs-refused.md) | An ASCII PLY with tabs was refused |
 | [audit-with-another-model](audit-with-another-model.md) | Without the tablet's disk, `audit` and `replay` accepted another model |
 | [backlog-erased-mapped-floor](backlog-erased-mapped-floor.md) | A backlog erased floor that was already mapped |
+| [backward-clock-froze-a-node](backward-clock-froze-a-node.md) | A driver's clock that was corrected backwards froze its node |
 | [bag-transform-tree](bag-transform-tree.md) | Bags got another robot's poses, another camera's intrinsics or a fitted mount |
+| [banners-hid-the-notices](banners-hid-the-notices.md) | On a phone, two banners hid every other warning |
 | [barriers-were-erased](barriers-were-erased.md) | Grilles and guard rails were mapped and then erased |
 | [bay-behind-a-wall](bay-behind-a-wall.md) | All scouts landed while a bay behind a wall was unmapped |
+| [checker-blind-spots](checker-blind-spots.md) | The independent checker counted any lost disk as a copy, and passed what it had not compared |
 | [clock-offsets](clock-offsets.md) | A host whose clock was ahead of the air's saved nothing |
+| [clock-past-the-end-refused](clock-past-the-end-refused.md) | A host whose clock was past the mission's end could not join it |
 | [collect-dropped-records](collect-dropped-records.md) | `collect` dropped histories and flights, and took the wrong disk |
 | [collect-hid-a-dead-host](collect-hid-a-dead-host.md) | `collect` called a run valid although a host had died |
 | [collect-takes-the-disk-of-a-host-without-radio](collect-takes-the-disk-of-a-host-without-radio.md) | `collect` took the disks of a host that had no radio, because it started last |
+| [complete-before-the-wing](complete-before-the-wing.md) | A floor was Complete while a wing, or half of its one room, was unmapped |
+| [concurrent-deltas-closed-small-holes](concurrent-deltas-closed-small-holes.md) | New holes stayed closed after concurrent writes, flat frames, late reads or on a blank base |
 | [concurrent-recoveries](concurrent-recoveries.md) | Recoveries on two hosts at once discarded the shard's whole log |
+| [correcting-tap-saved-a-victim](correcting-tap-saved-a-victim.md) | A second tap during a move started a new victim |
 | [corrupt-entry-drops-log](corrupt-entry-drops-log.md) | One corrupt log record made a replica delete all later ones |
+| [crawl-voids-were-black](crawl-voids-were-black.md) | Voids up to 1.15 m high were black, and a start in one lay on its slab |
 | [current-despite-outstanding-evidence](current-despite-outstanding-evidence.md) | Tiles were "current" although their evidence was still on its way |
+| [cut-and-foreign-histories](cut-and-foreign-histories.md) | A cut or foreign history gave false violations |
+| [cut-off-outlasted-its-partition](cut-off-outlasted-its-partition.md) | "Cut off" outlasted a partition by more than 10 s |
 | [damaged-byte-blocks-start](damaged-byte-blocks-start.md) | One damaged byte kept a node from ever starting |
 | [damaged-markers](damaged-markers.md) | One damaged byte in the markers' file blocked the whole map |
 | [damaged-record-beside-one-member](damaged-record-beside-one-member.md) | With two members, one damaged shard record stopped the shard for good |
 | [decks-on-no-plan](decks-on-no-plan.md) | Split levels and roof decks were on no plan, while the building was Complete |
 | [deleted-database-counts-as-copy](deleted-database-counts-as-copy.md) | A running replica whose database was deleted still counted as a copy |
+| [dismissal-hid-a-second-collapse](dismissal-hid-a-second-collapse.md) | A second collapse beside a dismissed one was never announced |
 | [displaced-radios](displaced-radios.md) | A replaced host that returned for a moment silenced its replacement |
 | [dock-cut-off-its-hall](dock-cut-off-its-hall.md) | A dock of 1.3 m cut its whole hall off at that height |
+| [draft-unsavable-after-a-wipe](draft-unsavable-after-a-wipe.md) | An edit of a marker that a wipe had taken could never be saved |
+| [drain-ended-on-two-copies](drain-ended-on-two-copies.md) | A run counted as drained while a shard had two copies and spare replicas |
 | [drained-without-the-tablet](drained-without-the-tablet.md) | A run was "drained" when it was not, and the reverse |
+| [drones-hit-bars-and-corners](drones-hit-bars-and-corners.md) | Exploring drones hit bars and furniture |
 | [earlier-clock-after-restart](earlier-clock-after-restart.md) | A tablet that restarted with an earlier clock showed dead drones as in contact |
 | [earlier-releases-refused](earlier-releases-refused.md) | `node` and `report` refused the data of earlier releases |
+| [elections-outlasted-their-timeouts](elections-outlasted-their-timeouts.md) | Upper shards abandoned each election before it could finish |
+| [epoch-changed-no-tile-for-the-feed](epoch-changed-no-tile-for-the-feed.md) | After a second recovery on the same leader, the tablet never got its shard again |
+| [export-after-a-rollback](export-after-a-rollback.md) | The page exported and measured versions below those that it had shown |
 | [exports-stop-server](exports-stop-server.md) | One marker's text broke every PDF, and exports exhausted or blocked the server |
 | [failed-disk-in-idle-shard](failed-disk-in-idle-shard.md) | A member whose disk had failed stayed in sync in an idle shard |
 | [fallen-floor-stayed-walkable](fallen-floor-stayed-walkable.md) | Floor that fell during a dropout stayed walkable |
 | [false-and-missing-changes](false-and-missing-changes.md) | "Changed" was false under drift, missing for small holes, and forgotten in a wipe |
+| [false-link-acknowledgements](false-link-acknowledgements.md) | A false link acknowledgement dropped a message |
+| [false-shafts-in-a-ramp](false-shafts-in-a-ramp.md) | False shafts closed a ramp |
 | [fast-radio-delivers-nothing](fast-radio-delivers-nothing.md) | On several shared channels, a faster radio delivered almost nothing |
 | [files-of-another-mission](files-of-another-mission.md) | A plan copied over the last one showed the old building and its victims |
+| [flipped-telemetry-blocked-a-host](flipped-telemetry-blocked-a-host.md) | One flipped bit in a node's telemetry kept its host from starting |
 | [floor-exports](floor-exports.md) | A floor's export held other floors |
 | [flown-steps-taken-for-jumps](flown-steps-taken-for-jumps.md) | Late frames, a fast autopilot or a stopped clock shifted exact poses |
 | [foreign-radio-frame](foreign-radio-frame.md) | A foreign frame made plain radios transmit on a channel outside the plan |
 | [forgotten-radii-and-ages](forgotten-radii-and-ages.md) | Forgotten error radii and ages read as exact and fresh |
 | [full-disk-stops-tablet](full-disk-stops-tablet.md) | Two seconds of a full disk ended the tablet and its page |
+| [full-tile-dropped-surface](full-tile-dropped-surface.md) | A full tile dropped acknowledged surface |
 | [future-observation-time-counted-as-now](future-observation-time-counted-as-now.md) | After a wipe, tiles of scouts whose clocks were ahead counted as just observed |
 | [gaps-in-jumps-wipes-and-view-merges](gaps-in-jumps-wipes-and-view-merges.md) | Three gaps remain in the fixes for jumps, wipes and merged views |
 | [grounded-replicas-never-launched](grounded-replicas-never-launched.md) | Replicas that waited on the ground for their first waypoint never took off |
+| [groups-apart-behind-a-marginal-link](groups-apart-behind-a-marginal-link.md) | Groups of relays that share only a marginal link to the tablet stay apart |
+| [hall-in-inches-read-as-centimetres](hall-in-inches-read-as-centimetres.md) | A tall hall in inches was read as centimetres |
 | [hardware-drain](hardware-drain.md) | On the hardware API, scouts sensed and flew to the last instant |
 | [hazard-on-stairs](hazard-on-stairs.md) | A route ignored a hazard on the stairs below the marker's floor |
 | [healthy-nodes-stopped-for-memory](healthy-nodes-stopped-for-memory.md) | Accepted scenarios got healthy nodes stopped for their memory |
+| [high-hall-read-on-its-side](high-hall-read-on-its-side.md) | A hall or corridor that is higher than wide was read on its side |
 | [history-behind-a-killed-simulation](history-behind-a-killed-simulation.md) | After a killed simulation, the audit reported invented deltas |
+| [host-died-in-the-last-seconds](host-died-in-the-last-seconds.md) | `collect` did not name a host that died in the last 5 s |
 | [host-names](host-names.md) | A host with a new address was never joined, and a vanished name blocked every start |
 | [host-outage-scored-as-loss](host-outage-scored-as-loss.md) | A host's outage was scored as lost data, and blamed on the mesh |
 | [host-with-other-weights](host-with-other-weights.md) | A host with other model weights counted as a copy of deltas that it refused |
 | [hovering-relay-kept-a-floor-unheard](hovering-relay-kept-a-floor-unheard.md) | Behind a relay that hovers, a floor without its own relay had "No contact" for good |
 | [idle-after-outage](idle-after-outage.md) | After an outage, scouts stayed idle beside an unfinished map, and groups stayed cut off |
+| [idle-full-replica-looked-healthy](idle-full-replica-looked-healthy.md) | A full replica counted as healthy once nobody wrote to it |
 | [impossible-terms-archived-logs](impossible-terms-archived-logs.md) | An impossible previous term made its recipient archive the log |
 | [intact-databases-discarded](intact-databases-discarded.md) | Nodes erased or set aside intact databases after an error that was no damage |
 | [interrupted-host-ends-page](interrupted-host-ends-page.md) | After Ctrl-C and a restart, open pages kept an old map as the final one |
 | [jump-during-a-frames-delivery-was-taken-for-lag](jump-during-a-frames-delivery-was-taken-for-lag.md) | A jump of the odometry between a frame's exposure and its delivery was not undone |
 | [killed-node-process](killed-node-process.md) | A node's killed process stayed down, and no command could start it |
 | [las-of-rotated-recording](las-of-rotated-recording.md) | The LAS of a levelled recording was not in the input's coordinates |
+| [last-host-was-offered-no-recovery](last-host-was-offered-no-recovery.md) | A shard that waited for a second host was offered no recovery |
+| [last-open-pixel-of-a-hole](last-open-pixel-of-a-hole.md) | Routes crossed overhung holes and unseen treads without a warning |
+| [limits-of-consensus](limits-of-consensus.md) | Some stalls and losses remain, since every protocol that ends them causes a worse one |
+| [lone-log-lost-deltas-behind-a-gap](lone-log-lost-deltas-behind-a-gap.md) | A lone survivor lost its intact deltas behind a corrupt entry |
 | [lone-scout-sheds](lone-scout-sheds.md) | With little memory, a lone scout sheds samples instead of returning |
 | [lone-survivor-restarts](lone-survivor-restarts.md) | A lone survivor that restarts before the seal stops its shard |
 | [long-building-refused-as-a-tunnel](long-building-refused-as-a-tunnel.md) | A long building was refused as a tunnel |
+| [loss-estimate-ignored-failures](loss-estimate-ignored-failures.md) | A link's loss estimate ignored failed frames |
+| [loss-replaced-a-member](loss-replaced-a-member.md) | Loss on one link replaced a healthy member |
 | [lost-scout-never-drains](lost-scout-never-drains.md) | A scout that was lost at its last frame never drained |
+| [lost-scout-withheld-its-backlog](lost-scout-withheld-its-backlog.md) | A scout that ended lost withheld its whole backlog, and the run did not say so |
 | [lost-scouts-shed-good-samples](lost-scouts-shed-good-samples.md) | Lost scouts shed good samples while they had memory |
+| [low-partitions-were-white](low-partitions-were-white.md) | Partitions up to 0.7 m high were white on the plan and free in the ROS map |
 | [map-against-true-mesh](map-against-true-mesh.md) | No test compared plans and routes with varied true buildings |
+| [map-tap-pressed-a-button](map-tap-pressed-a-button.md) | One tap on the map could save a victim, or turn a route into a drone's |
 | [marker-copies](marker-copies.md) | Saved markers were lost with the tablet's disk |
 | [marker-drafts](marker-drafts.md) | The page lost drafts, and made victims and words that nobody had entered |
 | [marker-ids](marker-ids.md) | A request could delete another marker, and a retry restored a deleted one |
+| [merged-view-and-backlog-lose-rubble](merged-view-and-backlog-lose-rubble.md) | After a recovery, a merged view and a backlog removed each other's rubble |
 | [mesh-axis-and-unit](mesh-axis-and-unit.md) | Meshes got a wrong up axis or unit without a warning |
 | [mesh-blamed-by-elimination](mesh-blamed-by-elimination.md) | The report blamed the mesh for whatever missed a threshold |
+| [mesh-colour-ranges-and-padded-stl](mesh-colour-ranges-and-padded-stl.md) | OBJ colours saturated, dark glTF colours were coarse, and a padded STL was refused |
 | [mesh-features](mesh-features.md) | Valid mesh features gave wrong geometry |
 | [missed-launch](missed-launch.md) | A newly installed host missed the launch, and said that it had started in time |
 | [missing-and-wrong-warnings](missing-and-wrong-warnings.md) | Warnings were missing, named the wrong cause, or never cleared |
 | [narrow-tower-on-its-side](narrow-tower-on-its-side.md) | A narrow tower was laid on its side |
+| [non-planar-polygon-was-filled](non-planar-polygon-was-filled.md) | A non-planar concave polygon was filled |
 | [odd-readings](odd-readings.md) | One odd value from a driver or a caller ended a node, the report or the interpreter |
 | [one-host-held-every-copy](one-host-held-every-copy.md) | One host came to hold every copy of a shard, or half of its voters |
+| [open-grids-became-floor](open-grids-became-floor.md) | Holes under an open grid of bars became floor |
 | [open-page-lost-changes-after-a-quick-refill](open-page-lost-changes-after-a-quick-refill.md) | An open page lost "Changed" when a wiped tablet refilled quickly |
 | [ordinary-inputs-refused](ordinary-inputs-refused.md) | Ordinary files were refused, and one damaged image or page cost a whole bag |
 | [outage-shrank-the-voters](outage-shrank-the-voters.md) | A passing outage shrank the voters, and a survivable loss then stopped every shard for good |
@@ -180,50 +219,81 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 | [overstated-headroom](overstated-headroom.md) | Headroom was overstated under slabs and beams |
 | [page-address-after-restart](page-address-after-restart.md) | A restart of the tablet's host locked out every client |
 | [partition-warning-ended-early](partition-warning-ended-early.md) | A cut-off warning ended in the middle of a partition |
+| [passing-object-shed-samples](passing-object-shed-samples.md) | A passing object beside a dropped frame made exact scouts shed up to 67% of their samples |
 | [paused-supervisor](paused-supervisor.md) | While its supervisor was paused, the tablet served a frozen status as current |
+| [pdf-omitted-a-frozen-map](pdf-omitted-a-frozen-map.md) | With the tablet's disk full, the PDF blamed the radio and tiles stayed current |
 | [phone-bag-without-turns-on-its-side](phone-bag-without-turns-on-its-side.md) | A phone's y-up bag without turns was read on its side |
 | [pitching-camera-refused](pitching-camera-refused.md) | An upright camera that pitches was refused |
-| [pose-errors-that-remain](pose-errors-that-remain.md) | Slides go unnoticed, a slope passes for drift, and bends keep their drift |
+| [planned-swarm-repaired-no-mesh](planned-swarm-repaired-no-mesh.md) | On planned flights, destroyed replicas cut the mesh for good |
+| [pose-errors-that-remain](pose-errors-that-remain.md) | Slides along a corridor go unnoticed, and bent corridors keep their drift |
 | [printed-label-under-a-marker](printed-label-under-a-marker.md) | In the PDF, a marker's icon could cover text |
+| [quarantined-file-fills-the-flash](quarantined-file-fills-the-flash.md) | A quarantined database kept a replica with a well-filled flash down |
+| [radius-hidden-until-drift-was-proven](radius-hidden-until-drift-was-proven.md) | No error radius showed until drift was proven, and a wipe erased a late proof |
 | [reachable-landing](reachable-landing.md) | A floor was reachable although no route led onto it |
 | [read-only-run-directory](read-only-run-directory.md) | A write-protected run was unreadable, and reported as lost data |
 | [readable-mission-key](readable-mission-key.md) | `plan` could leave the mission key readable by all users |
 | [recording-up-axis](recording-up-axis.md) | A recording from a rolled or downward camera was mapped on its side |
 | [recover-reads-launch-disks](recover-reads-launch-disks.md) | `recover` took other hosts' launch disks for current ones |
 | [recover-restarts-running-replica](recover-restarts-running-replica.md) | `recover` made a running replica treat its healthy disk as failed |
+| [recovery-dialog-after-a-wipe](recovery-dialog-after-a-wipe.md) | "The tablet keeps what it shows now" was false after a wipe |
 | [recovery-reuses-versions](recovery-reuses-versions.md) | A recovery used versions again, blanked the map, blocked the scouts and dropped deltas that a disk still held |
-| [refused-delta-is-restored-beside-its-replacement](refused-delta-is-restored-beside-its-replacement.md) | A delta that a new epoch has refused is restored beside its replacement (open) |
+| [redundant-samples-filled-scouts](redundant-samples-filled-scouts.md) | Scouts in range shed samples, and evicted their frames for samples that added nothing |
+| [refused-delta-is-restored-beside-its-replacement](refused-delta-is-restored-beside-its-replacement.md) | A delta that a new epoch had refused was restored beside its replacement |
 | [registered-depth-info-refused](registered-depth-info-refused.md) | A depth camera's own calibration was refused if it named the colour frame |
 | [repair-filled-every-replica](repair-filled-every-replica.md) | The repair of a full replica filled all others |
 | [repeated-static-frame-excluded-the-robot](repeated-static-frame-excluded-the-robot.md) | A repeated static frame discarded the only robot's tf |
+| [replaced-tablet-with-a-slow-clock](replaced-tablet-with-a-slow-clock.md) | A replaced tablet with a slow clock and a late link used marker ids again |
+| [replayed-beacons](replayed-beacons.md) | A recorded beacon created a route to a destroyed relay |
 | [replicas-stayed-at-the-entrance](replicas-stayed-at-the-entrance.md) | After a passing outage, replicas stayed at the entrance, and one floor held every copy |
 | [report-counts-an-epoch-as-base-age](report-counts-an-epoch-as-base-age.md) | The report counted an epoch as a million versions of base age |
 | [report-on-a-changed-mesh](report-on-a-changed-mesh.md) | `report` scored a run against a changed mesh |
 | [restart-erased-a-hosts-result](restart-erased-a-hosts-result.md) | Repeating `node` overwrote the host's result, so an invalid run became valid |
-| [restart-forgets-lost-pose](restart-forgets-lost-pose.md) | A lost scout can write again after a restart |
+| [restart-forgets-lost-pose](restart-forgets-lost-pose.md) | A lost scout wrote again after a restart |
+| [restart-without-tablet-or-map](restart-without-tablet-or-map.md) | Without the tablet, a scout that restarts in unmapped space writes nothing (open) |
 | [restored-delta-closes-a-hole-of-the-merged-view](restored-delta-closes-a-hole-of-the-merged-view.md) | A returning replica restored a fallen slab over a hole that the tablet showed |
+| [restored-disk-repeats-a-recovery](restored-disk-repeats-a-recovery.md) | A disk that was restored from between `recover` and its takeover repeated the recovery |
+| [retry-repeats-corrected-words](retry-repeats-corrected-words.md) | A retry after someone's correction offers both wordings (no fix) |
+| [reused-sequence-kept-an-old-tile](reused-sequence-kept-an-old-tile.md) | A sequence that a wiped tablet used again could keep an old tile on the page |
 | [ribbed-open-garage-on-its-side](ribbed-open-garage-on-its-side.md) | An open garage with ribbed slabs was laid on its side |
+| [rollback-across-a-recovery](rollback-across-a-recovery.md) | A tablet disk from before a recovery made versions fall, with every shard in reach |
 | [rollback-after-host-restart](rollback-after-host-restart.md) | A host's restart turned a scenario's rollback into a wipe |
 | [rollback-after-recovery](rollback-after-recovery.md) | After a recovery, one rolled-back disk erased later deltas |
+| [rollback-froze-another-floors-plan](rollback-froze-another-floors-plan.md) | After the tablet's wipe, a new hole stayed white on an open page |
+| [rollback-hid-confirmed-markers](rollback-hid-confirmed-markers.md) | After a rollback out of range, confirmed markers vanished without a warning |
+| [rolled-camera-without-turns-on-its-side](rolled-camera-without-turns-on-its-side.md) | A rolled camera that never turns was mapped on its side |
 | [ros-map-steps](ros-map-steps.md) | The ROS map showed obstacles, trenches and stairs as free |
 | [route-began-beyond-a-pipe](route-began-beyond-a-pipe.md) | A route from beside a pipe began on its far side |
 | [route-end-on-the-floor-above](route-end-on-the-floor-above.md) | A route to a high point of a room ended on the floor above |
+| [route-outlived-a-lost-request](route-outlived-a-lost-request.md) | After a Wi-Fi outage, a live page kept its route through a new hazard for 85 s |
 | [route-start-behind-a-wall](route-start-behind-a-wall.md) | A route from beside a wall began on its other side |
 | [route-width-at-its-ends](route-width-at-its-ends.md) | A route's width ignored its first and last metres |
+| [routes-before-the-markers-returned](routes-before-the-markers-returned.md) | A wiped tablet routed through saved hazards until its markers were back |
+| [routes-climbed-beams-and-barriers](routes-climbed-beams-and-barriers.md) | Routes climbed narrow beams, seat backs and steps of 0.6 m |
 | [routes-crossed-gaps-in-a-rail](routes-crossed-gaps-in-a-rail.md) | Routes passed through the gaps in a single mapped rail |
 | [salvaged-log-committed-its-end](salvaged-log-committed-its-end.md) | A salvaged log took its uncommitted end for committed |
 | [scout-without-a-camera-kept-its-task](scout-without-a-camera-kept-its-task.md) | A scout whose camera had failed kept the priority region, which was shown as observed |
+| [searches-excused-stalls](searches-excused-stalls.md) | The fault searches excused stalls, and omitted the faults behind the worst bugs |
 | [second-epoch-freezes-the-tablets-view-merge](second-epoch-freezes-the-tablets-view-merge.md) | A second epoch during the tablet's view merge froze those tiles on the tablet |
+| [second-jump-and-jump-in-a-gap](second-jump-and-jump-in-a-gap.md) | A second jump of the odometry, or one during a gap in the frames, went unnoticed |
 | [seen-surface-stays-unmapped](seen-surface-stays-unmapped.md) | Some surface that scouts saw never reaches the map |
 | [setpoint-replaced-tracked-poses](setpoint-replaced-tracked-poses.md) | A setpoint topic replaced the tracked poses of a hovering drone |
+| [signs-never-reached-the-tablet](signs-never-reached-the-tablet.md) | Signs, people and colour were missing even from a drained run |
 | [silent-scout-is-assumed-to-stay-near](silent-scout-is-assumed-to-stay-near.md) | Tiles stay current while a scout out of range maps them (open) |
 | [skin-in-bind-pose-refused](skin-in-bind-pose-refused.md) | A glTF skin in its bind pose got the whole building refused |
+| [slope-moved-exact-poses](slope-moved-exact-poses.md) | A slight slope moved exact poses with a coarse sensor |
+| [small-sensor-gets-lost](small-sensor-gets-lost.md) | With an 8 x 8 sensor, exact scouts count as lost (open) |
 | [solid-stairs-lacked-a-route](solid-stairs-lacked-a-route.md) | Solid stairs have no route while their top tread is unmapped |
+| [sparse-returns-miss-the-no-loss-limits](sparse-returns-miss-the-no-loss-limits.md) | Surface with only a few returns misses the limits of "no loss" |
+| [start-check-sampled-every-floor](start-check-sampled-every-floor.md) | A route took up to 20 s in a building of twelve floors |
 | [stopped-sensors-were-listed-as-failing](stopped-sensors-were-listed-as-failing.md) | After a planned mission's end, healthy scouts were listed as "Camera or disk failing" |
+| [sunken-deck-marker-a-floor-too-low](sunken-deck-marker-a-floor-too-low.md) | A victim marked in 3D on a sunken deck was saved one floor too low |
 | [sunken-deck-was-exported-with-the-floor-below](sunken-deck-was-exported-with-the-floor-below.md) | A floor's sunken deck was exported with the floor below |
 | [sweep-mixed-inputs](sweep-mixed-inputs.md) | A resumed sweep mixed meshes, releases and scenarios, and repeated finished runs |
 | [tablet-loses-views](tablet-loses-views.md) | The tablet lost views silently, and showed older ones as current |
+| [tablet-restart-forgot-a-displaced-scout](tablet-restart-forgot-a-displaced-scout.md) | After the tablet and a displaced scout had restarted, the scout wrote 12 m off |
 | [tablet-wipe-ended-a-cut-off](tablet-wipe-ended-a-cut-off.md) | The tablet's wipe ended "Cut off" while all scouts were out of range |
+| [tests-looser-than-first-release](tests-looser-than-first-release.md) | Some tests were still looser than at 84237d2 |
+| [time-offset-invented-or-missed](time-offset-invented-or-missed.md) | A time offset was invented from noisy poses, and a small one was missed |
 | [true-jump-taken-for-flight](true-jump-taken-for-flight.md) | A true jump of the odometry was taken for flight, and the scout wrote 2 m off |
 | [two-old-disks-elected-a-short-log](two-old-disks-elected-a-short-log.md) | Two old disks elected a short log, even beside a member with the whole log |
 | [unfinished-mission-not-collected](unfinished-mission-not-collected.md) | A mission whose hosts were all down at its end could not be collected |
@@ -234,6 +304,8 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 | [versions-fell-after-a-tablet-restart](versions-fell-after-a-tablet-restart.md) | HTTP clients saw versions fall after the tablet's wipe, and some answers named none |
 | [view-and-restored-deltas-count-twice](view-and-restored-deltas-count-twice.md) | After a recovery, the same evidence was merged as the tablet's view and as restored deltas |
 | [viewer-mixes-two-runs](viewer-mixes-two-runs.md) | `view` merged two runs into one map when its directory was replaced |
-| [wipe-erases-radii-of-late-drift](wipe-erases-radii-of-late-drift.md) | A wipe erases the error radii if drift was proven after the last delta (open) |
+| [visit-from-another-floor](visit-from-another-floor.md) | A scout on another floor counted as a visit |
+| [wipe-erases-radii-of-late-drift](wipe-erases-radii-of-late-drift.md) | A wipe erased the error radii if drift was proven after the last delta |
+| [wipe-forgot-a-silent-scout](wipe-forgot-a-silent-scout.md) | A wiped tablet trusted the tiles around a silent scout |
 | [wrong-measurements](wrong-measurements.md) | Measure overstated ledges, and outlived its map |
 | [year-taken-for-a-part-number](year-taken-for-a-part-number.md) | A year in a bag's name was taken for a part number |
