@@ -17,6 +17,9 @@ Each exemption was added when a seed stalled, as one flag for the whole case. Th
 - A restart beside one destroyed replica is neither held back nor excused any more.
 - The consensus search writes to each shard after its multiple losses, with the same proof before a recovery. It cannot if one
   replica is left, and counts those seeds as `one_replica_left` (1 of 100).
+- The default search asked only the replicas whether a shard had healed. With the tablet as a voter none ever had, so it held back
+  every destruction and every second disk loss. We noticed since 30 seeds of `replacement` destroyed nothing. `test_fault_model.py`
+  failed before.
 - `--compound` adds damaged records, a damaged entry in every log, full disks, overlapping outages and lost quorums.
 
 | Option | Verdict |

@@ -256,9 +256,12 @@ class BoundedInjector(RecordingInjector):
         if any(map(self.is_down, surviving_ids)):
             return False
         services = {n: self._simulator.nodes[n]._service for n in surviving_ids}
+        nodes = self._simulator.nodes
+        tablet_groups = {} if self.is_down(TABLET_ID) else nodes[TABLET_ID]._witness.groups
         return all(
             predicate(
                 {n: s._shards[shard].group for n, s in services.items() if shard in s._shards}
+                | ({TABLET_ID: tablet_groups[shard]} if shard in tablet_groups else {})
             )
             for shard in range(self._simulator.shard_count)
         )
