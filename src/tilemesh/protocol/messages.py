@@ -139,10 +139,12 @@ class RestoredDelta(Submit, frozen=True, tag=9):
 
 
 class RestoredView(Submit, frozen=True, tag=10):
-    """A log command: `payload` is the tablet's view of `base_version`, of an earlier epoch."""
+    """A log command: `payload` is a view of `base_version`, of an earlier epoch."""
 
     observed_s: Unsigned | None = None
     """The time of the view's newest evidence."""
+    is_from_replica: bool = False
+    """The view is of a replica's stored tile, and not one that the tablet has read."""
 
 
 Restored = RestoredDelta | RestoredView

@@ -94,11 +94,7 @@ class TileAudit:
             delta, tile = str(submit.delta_id), submit.tile
             submission = self._submits.get(delta)
             if isinstance(submit, RestoredView):
-                if submit.base_version not in self._read_versions:
-                    yield (
-                        5,
-                        f"tile {tile} has merged version {submit.base_version}, which nobody read",
-                    )
+                yield from self._check_view(submit)
             elif submission is None:
                 yield 5, f"delta {delta} of tile {tile} was applied, but no client submitted it"
             elif (submission.base_version, submission.sample_count) != (
@@ -108,6 +104,26 @@ class TileAudit:
                 yield 2, f"{_describe_delta(submission)} differs between the log and its submission"
             if delta in self._refusals:
                 yield 4, f"delta {delta} of tile {tile} was refused, but also applied"
+
+    def _check_view(self, view: RestoredView) -> Iterator[Violation]:
+        """A replica may store a version that was neither read nor acknowledged, and whose entries
+        are corrupt. Each version up to it still needs a submitted delta or another view.
+        """
+        version = view.base_version
+        description = f"tile {view.tile} has merged version {version}"
+        if version in self._read_versions:
+            return
+        if not view.is_from_replica:
+            yield 5, f"{description}, which nobody read"
+        elif all(ack.version != version for ack in self._acks):
+            other_view_ids = {
+                submit.delta_id
+                for replay in (self._replay, *self._superseded_replays)
+                for submit in replay.applied
+                if isinstance(submit, RestoredView) and submit.base_version < version
+            }
+            if remove_epoch(version) > len(self._submits) + len(other_view_ids):
+                yield 5, f"{description}, which the submitted deltas cannot produce"
 
     def _check_copies(self, ack: AckEvent) -> Iterator[Violation]:
         holders = self._holders.get(ack.delta, set())

@@ -96,5 +96,13 @@ class GapCloser:
         data = model.encode_view(model.build_view(state, Quality.FULL))
         delta_id, observed_s = DeltaId(TABLET_ID, tile, version), get_observation_time(state)
         return RestoredView(
-            delta_id, tile, version, Quality.FULL, 0, model.model_hash, data, observed_s
+            delta_id,
+            tile,
+            version,
+            Quality.FULL,
+            0,
+            model.model_hash,
+            data,
+            observed_s,
+            is_from_replica=True,
         )
