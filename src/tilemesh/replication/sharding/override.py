@@ -58,6 +58,8 @@ class _Copy(NamedTuple):
     record: store.ShardRecord | WitnessRecord | None
     """None if it is missing, or if it or the log is damaged."""
     has_archive: bool = False
+    configuration: Configuration | None = None
+    """Of the stored record, even if the log is damaged."""
 
     @property
     def has_entries(self) -> bool:
@@ -76,11 +78,10 @@ def diagnose_shard(
 ) -> ShardDiagnosis:
     """`databases` holds the disk of every node that still exists, except `unread_ids`, by id."""
     copies = {n: _read_copy(n, database, shard) for n, database in databases.items()}
-    records = {replica: copy.record for replica, copy in copies.items() if copy.record}
     configuration: Configuration = max(
         [
             plan_shards(plan).create_configuration(shard),
-            *(r.configuration for r in records.values()),
+            *(copy.configuration for copy in copies.values() if copy.configuration),
         ],
         key=lambda each: (each.version, not each.previous_voters),
     )
@@ -162,13 +163,20 @@ def write_override(
     store.OVERRIDES.write(database, diagnosis.shard, 0, override)
 
 
-def is_override_valid(override: store.Override, node_id: int, record: store.ShardRecord) -> bool:
-    """It is void if the shard has applied entries, been repaired or been recovered since."""
+def is_override_valid(
+    override: store.Override, node_id: int, record: store.ShardRecord, *, has_heard_leader: bool
+) -> bool:
+    """It is void if the shard has applied entries, been repaired or been recovered since.
+
+    A newer configuration shows a repair only if this boot `has_heard_leader`. Otherwise it may be
+    the last one of the lost members, which the command could not read.
+    """
     if override.nonce != record.nonce:
         return False
     configuration, version = record.configuration, override.configuration_version
     is_repaired = (
-        configuration.version > version
+        has_heard_leader
+        and configuration.version > version
         and configuration.allows_commits
         and configuration.members[0] != node_id
     )
@@ -178,12 +186,17 @@ def is_override_valid(override: store.Override, node_id: int, record: store.Shar
 
 def _read_copy(node_id: int, database: sqlite3.Connection, shard: int) -> _Copy:
     """A damaged log counts up to its first corrupt entry."""
-    terms = [0]
+    terms, configuration = [0], None
     with suppress(sqlite3.DatabaseError, UnicodeDecodeError):
         if node_id == TABLET_ID:
-            return _Copy(terms, VOTES.read(database, shard, 0))
+            votes = VOTES.read(database, shard, 0)
+            return _Copy(terms, votes, configuration=votes.configuration if votes else None)
         if shard in store.list_shards(database):
+            with suppress(sqlite3.DatabaseError):
+                configuration = store.read_shard_record(database, shard).configuration
             terms.extend(entry.term for _, entry in store.read_entries(database, shard))
             has_archive = bool(archives.list_archives(database, shard))
-            return _Copy(terms, store.read_shard_record(database, shard), has_archive)
-    return _Copy(terms, None)
+            return _Copy(
+                terms, store.read_shard_record(database, shard), has_archive, configuration
+            )
+    return _Copy(terms, None, configuration=configuration)

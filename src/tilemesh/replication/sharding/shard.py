@@ -278,7 +278,10 @@ class Shard:
             override = msgspec.structs.replace(override, nonce=log.record.nonce)
             OVERRIDES.write(context.database, log.group, 0, override)
         is_expired = is_connected and now - self._override_seen_s > _OVERRIDE_LIFETIME_S
-        if not is_expired and is_override_valid(override, context.node_id, log.record):
+        has_heard_leader = self.group.follower is not None or not self.group.is_recovering
+        if not is_expired and is_override_valid(
+            override, context.node_id, log.record, has_heard_leader=has_heard_leader
+        ):
             if now - self._connected_s < _OVERRIDE_DELAY_S:
                 due_s = self._connected_s + _OVERRIDE_DELAY_S
                 self._override_check_s = min(self._override_check_s, due_s)

@@ -1,0 +1,25 @@
+# `recover` announced a takeover, but the survivor dropped the override
+
+**Found by** an independent test of the recovery fixes.
+
+**How it showed.** On the survivor's host, `recover` printed "takes over" and exited with 0, but the shard got no leader. The survivor
+was a former follower with a corrupt log entry, or a stopped member without which the others had gone on.
+
+**Cause.** `is_override_valid` took any configuration newer than the override's for a repair after the command. In the first case,
+the command had discarded the stored configuration with the damaged log, and named the one from before launch. In the second, the
+survivor learned the lost members' last configuration from the tablet at its start.
+
+**Fix.** The diagnosis uses the stored configuration of a damaged log too. A newer configuration counts as a repair only if the
+survivor follows a leader, or a leader has named or dismissed it since its start. Until then it probes the members, so it finds a live one.
+
+| Option | Why it was rejected, by reasoning |
+|---|---|
+| Read the configuration again in `write_override` | It would hide a repair made while the command waits for confirmation |
+| Ignore configurations | A member that a live leader has dropped would depose that leader |
+
+**Cost.** A survivor that hears the tablet but no leader for 12 s after its start now takes over, as an isolated one always did.
+
+**What stays.** A survivor that learns of a later *epoch* than the command saw still drops the override, since another survivor may
+have been recovered after the command. No change was tried there. `test_member_that_missed_an_earlier_recovery_takes_over` expects that failure.
+
+**Tests.** `tests/replication/test_override_validity.py`, in both directions.
