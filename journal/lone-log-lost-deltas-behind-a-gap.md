@@ -25,5 +25,11 @@ reports the deltas that survive only within the view as missing from every log.
 base can be verified. Only deltas whose base precedes the gap are then restored, and the tablet restores what it shows. A wrong base
 would decode to invented surface, so we do not guess. One test expects that failure.
 
+An independent test of this fix showed that it does less for a hot tile, since only the last `max_base_age` versions are stored. One
+flipped bit left 50 of 73, and 40 of 62, acknowledged deltas of that tile only within the view, whose content it did not compare. The
+audit then also misreports reads and bases, because the rewritten archive gives those versions other states. The first test had passed
+only because its `max_base_age` was raised from 4 to 16. Its original form, and one with 30 deltas, now expect that failure. The missing
+bases follow only from the corrupt delta, so no further repair was tried.
+
 **Tests.** The tests of a lone log in `tests/replication/test_log_gaps.py`, and
 `test_lone_survivor_with_a_corrupt_entry_restores_the_map_to_a_wiped_tablet`.

@@ -77,3 +77,12 @@ def test_older_delta_leaves_the_rubble_of_the_view(is_in_view):
     merged = MODEL.merge_view(BLANK, BLANK, view, is_newer=True, observed_s=100)
     restored = MODEL.merge_delta(merged, *delta, is_in_view=is_in_view)
     assert measure_area(restored, *box) > 0.95 * measure_area(state, *box) > 5
+
+
+def test_delta_within_an_undated_view_leaves_its_rubble():
+    room = write_store(observe(ROOM, 10, CORNERS), BLANK)
+    rubble = create_box((1.2, 2.8), (1.2, 2.8), (0.15, 2.2))
+    state, box = write_store(observe(ROOM + rubble, 100, CORNERS), room), ((1, 1, 0.4), (3, 3, 2.4))
+    delta = fit_delta(observe(ROOM, 10, CORNERS), BLANK)
+    restored = MODEL.merge_delta(merge_state(BLANK, BLANK, state), *delta, is_in_view=True)
+    assert measure_area(restored, *box) > 0.95 * measure_area(state, *box) > 5

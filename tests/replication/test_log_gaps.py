@@ -76,8 +76,10 @@ def test_recovery_from_a_log_with_a_gap_archives_its_later_entries(cluster, stop
     cluster.start_replica(1)
     cluster.get_group(1).force_leadership(cluster.now)
     cluster.run_for(2)
-    commands = (entry.command for _, entry in store.LOG.scan(stopped_replicas[0].disk.database, ~0))
-    assert {command.delta_id.sequence for command in commands if command} >= {0, *range(2, 8)}
+    commands = [entry.command for _, entry in store.LOG.scan(stopped_replicas[0].disk.database, ~0)]
+    deltas = [command for command in commands if command and not isinstance(command, RestoredView)]
+    assert sorted(delta.delta_id.sequence for delta in deltas) == [0, *range(2, 8)]
+    assert sum(isinstance(command, RestoredView) for command in commands) == 1
     assert len(list(store.read_log(stopped_replicas[0].disk.database, 0))) == 1
 
 
@@ -192,3 +194,22 @@ def test_recovery_of_a_lone_log_without_its_outcomes_keeps_the_deltas_after_its_
 ):
     damage_table(stopped_replicas[0].disk, "outcomes")
     assert len(recover_lone_log(cluster, 3)) > 1
+
+
+lacks_stored_bases = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only the last max_base_age bases are stored"
+)
+
+
+@lacks_stored_bases
+def test_recovery_of_a_lone_log_keeps_more_deltas_than_max_base_age(cluster, stopped_replicas):
+    assert len(recover_lone_log(cluster, 3)) >= 7
+
+
+@lacks_stored_bases
+def test_recovery_of_a_lone_log_keeps_the_deltas_of_a_hot_tile():
+    cluster = start_cluster(max_base_age=16)
+    Client(cluster).write_versions(30)
+    cluster.run_for(2)
+    *deltas, _ = recover_lone_log(cluster, 3)
+    assert [delta.delta_id.sequence for delta in deltas] == [0, *range(2, 30)]

@@ -90,8 +90,11 @@ def test_host_whose_clock_is_past_the_end_joins_a_running_mission(tmp_path, inde
             hosts.start_host(other_index)
         hosts.wait_for_frames([n for n in range(7) if hosts.config.node_hosts[n] != index], 0)
         assert read_config(path)[0].start_unix_s > hosts.config.start_unix_s - 1800
+        started_s = hosts.get_time()
         hosts.start_host(index)
         hosts.wait_for_frames(range(7), 0)
+        boot_s = hosts.run.list_times(hosts.config.node_hosts.index(index), "boot")[-1]
+        assert started_s - 5 < boot_s < hosts.get_time() + 5
 
 
 def test_confirmed_deletion_on_a_wiped_tablet_is_not_undone(tmp_path):
