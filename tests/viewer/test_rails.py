@@ -50,3 +50,22 @@ def test_lower_edge_of_a_slab_is_no_rail():
     building.add_box((2, 5, 1.5), (6, 7, 1.7))
     building.add_box((2, 4.8, 1.4), (6, 4.95, 1.49))
     assert (building.compute_plan(0).spaces[25:36] == Space.FREE).all()
+
+
+@pytest.mark.parametrize("top_m", [0.95, 1.45])
+@pytest.mark.parametrize("spacing_m", [0.75, 1.0])
+def test_ragged_edge_of_a_slab_does_not_close_the_aisle_beside_it(top_m, spacing_m):
+    """The model's slabs have single pixels that project from their edges."""
+    building = BoxMap()
+    building.add_box((4, 2, top_m - 0.15), (6.5, 12, top_m))
+    for y in 2.05 + spacing_m * np.arange(3):
+        building.add_box((6.5, y, top_m - 0.15), (6.6, y + 0.15, top_m))
+    assert building.find_route(PERSON, 0, 10, 1).reason is None
+
+
+@pytest.mark.parametrize("slope", [0, 0.2, -0.45])
+@pytest.mark.parametrize("gap", [(3, 5), (3.25, 5.5), (3.5, 4.25)])
+def test_rail_continues_to_a_slab_of_its_own_height(slope, gap):
+    building = build_rail(slope, 1.2, gap)
+    building.add_box((4, 0, 1.05), (8, 3, 1.2))
+    assert building.find_route(PERSON, 0, 11, 6).reason == "no_connection"

@@ -81,12 +81,11 @@ def _is_narrow(pixels: NDArray[np.uint8], x: int, y: int, z: int) -> bool:
 
 @compile_kernel(nogil=True)
 def _touches_plate(pixels: NDArray[np.uint8], x: int, y: int, z: int) -> bool:
-    """Return whether the pixel is in 3 x 3 occupied ones, or under them or their border."""
+    """Return whether the pixel is in or under 3 x 3 occupied ones or their ragged border."""
     for i, j, dz in np.ndindex(5, 5, 2):
-        if dz or (0 < i < 4 and 0 < j < 4):
-            square = pixels[max(x + i - 3, 0) : x + i, max(y + j - 3, 0) : y + j, z + dz]
-            if (square == CELL_OCCUPIED).sum() == 9:
-                return True
+        square = pixels[max(x + i - 3, 0) : x + i, max(y + j - 3, 0) : y + j, z + dz]
+        if (square == CELL_OCCUPIED).sum() == 9:
+            return True
     return False
 
 
