@@ -51,3 +51,16 @@ def test_solid_floor_under_a_fence_stays(z):
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="from afar, the bars hide the gaps")
 def test_open_grid_is_no_floor_after_one_pass():
     assert measure_floor_share(create_grid(1.55, 0.2, 0.04), 1.55, 4)[0] < 0.15
+
+
+FINE_GRATING_BUG = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="rays through gaps of any width erase the floor"
+)
+
+
+@pytest.mark.parametrize("width_m", [0.04, pytest.param(0.02, marks=FINE_GRATING_BUG)])
+def test_grating_with_gaps_of_20_mm_stays_floor(width_m):
+    scene = create_holed_deck(1.15, 0.5, 0.5, 3)
+    for x in np.arange(0.5, 3.5, 0.04):
+        scene += create_box((x, x + width_m), (0.5, 3.5), (1.14, 1.15))
+    assert np.mean(measure_floor_share(scene, 1.15, 0)[4:]) > 0.8

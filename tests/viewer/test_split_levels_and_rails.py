@@ -8,6 +8,7 @@ import trimesh
 
 from tests.viewer.box_maps import DRONE, ENTRANCE, BoxMap
 from tilemesh import api
+from tilemesh.protocol.geometry import CELL_FREE
 from tilemesh.viewer.archive import find_tablet_directory
 from tilemesh.viewer.exports import export_map
 from tilemesh.viewer.floor_plan import Space, compute_floor_plan
@@ -96,6 +97,21 @@ def test_no_route_crosses_a_single_rail(tmp_path):
         assert route.reason == "no_connection", x
 
 
+@mark_known_bug("the map of thin treads with open risers is not walkable")
+def test_stairs_with_open_risers_have_a_route(tmp_path):
+    boxes = [*list_hall_boxes(12, 15, 6), (8.76, 0, 2.75, 12, 15, 3)]
+    wall_ys = [2.85 + 3 * index for index in range(5)]
+    for y in wall_ys:
+        boxes.append((4, y, 0, 12, y + 0.15, 6))
+        for step in range(17):
+            x, z = 4 + 0.28 * step, (step + 1) * 3 / 17
+            boxes.append((x, y - 1.3, z - 0.05, x + 0.28, y, z))
+    tablet_map = TabletMap(find_tablet_directory(fly_boxes(tmp_path, boxes)))
+    snapshot, floor = tablet_map.archive.read_snapshot(math.inf), tablet_map.floors[1]
+    routes = [tablet_map.find_route(snapshot, DEFAULT_PERSON, floor, 11, y - 1.35) for y in wall_ys]
+    assert [route.reason for route in routes].count("no_connection") < 2
+
+
 def compute_hall_plan(top_m):
     """Return the volume and the ground plan of a hall that is 5.85 m high, with a gate of 3 m."""
     building = BoxMap(openings=[(0, 0, 12, 12)])
@@ -156,6 +172,11 @@ def test_gate_in_a_rail_and_gap_in_a_parapet_stay_open(gap_m, bottom_m):
     assert building.find_route(DEFAULT_PERSON, 0, 10, 6).reason is None
 
 
+@mark_known_bug("a gate without mapped posts looks like an unseen part of the rail")
+def test_gate_whose_posts_are_not_mapped_stays_open():
+    assert create_rail_map(1.0).find_route(DEFAULT_PERSON, 0, 10, 6).reason is None
+
+
 @pytest.mark.parametrize("start_x", [5.8, 5.95, 6.3])
 def test_route_from_beside_a_gap_in_a_rail_begins_on_that_side(start_x):
     building = create_rail_map(0.5)
@@ -191,3 +212,16 @@ def test_solid_stairs_have_a_route(is_tread_mapped):
     if not is_tread_mapped:
         building.volume.crossings[33, 32:40, 1:7] = 0
     assert building.find_route(DEFAULT_PERSON, 1, 11, 3).reason is None
+
+
+@pytest.mark.parametrize(
+    "width_m",
+    [0, pytest.param(0.5, marks=mark_known_bug("a narrow window counts as a door to a wing"))],
+)
+def test_upper_floor_with_a_narrow_window_is_complete(width_m):
+    building = BoxMap(origin_z=-0.25)
+    for y0, y1, top_m in ((0, 8, 6), (8 + width_m, 12, 6), (0, 12, 3.7)):
+        building.add_box((6, y0, 0), (6.5, y1, top_m))
+    building.erase_box((6.5, 0, -0.25), (12, 12, 8.75))
+    building.volume.cells[13:17, 15:18, 7:10] = CELL_FREE
+    assert assess_readiness(building.volume, building.compute_plan(1), ENTRANCE).is_complete

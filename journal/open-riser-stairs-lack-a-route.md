@@ -1,0 +1,14 @@
+# Stairs with open risers often get no route (open)
+
+**Found by** an independent test of the map, on real processes.
+
+**How it showed.** Five flights, 1.3 m wide with treads of 280 x 50 mm, all gave `no_connection`; in simulations, three or four did.
+With closed risers, all had a route.
+
+**Cause.** The route graphs of three refused flights lack a floor in scattered pixels and in whole rows across the flight. Nearly all
+are missing in `_find_surfaces` already, so the rules on barriers and steps do not remove them. Exact box maps of these stairs get a
+route, which points to the model's thin treads; the cause there is not isolated.
+
+**Why it is open.** No fix was tried. Wider bridging in `_bridge_cracks` was rejected, since it could also cross treads that have fallen out.
+
+**Test.** `test_stairs_with_open_risers_have_a_route` in `tests/viewer/test_split_levels_and_rails.py`, an expected failure.
