@@ -5,6 +5,7 @@
 **Cause.** `may_lack_markers` covered only a damaged file. The page dropped a hazard and routed through it.
 
 **Fix.** It is also true from any restart until a replica has been in reach and [the holders have been read](routes-before-the-markers-returned.md).
+An independent test showed that it must also outlast an interrupted read.
 The banner, each route and the PDF say so.
 
 **What remains.** If some replica is in reach but none of the holders, the warning ends: that looks like a mission without markers.

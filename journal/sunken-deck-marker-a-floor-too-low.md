@@ -5,7 +5,7 @@
 **Cause.** A tap's floor came from its height, with a tolerance of 0.3 m, while a plan and its 3D view reach 1.5 m down. The overlay
 drew routes on such a deck as another floor's for the same reason.
 
-**Fix.** With one floor shown, a tap belongs to it. Otherwise a point belongs to the selected floor if it is not below that plan's surface.
+**Fix.** With one floor shown, a tap is never below it; an independent test showed that it can be above, with the cut raised. Otherwise a point belongs to the selected floor if it is not below that plan's surface.
 
 **Cost.** None.
 

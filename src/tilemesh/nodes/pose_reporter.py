@@ -37,6 +37,7 @@ _RESTART_TIMEOUT_S: Final = 13.0
 """Writes wait this long for the tablet's answer. A later answer still applies."""
 _VERIFICATION_TIMEOUT_S: Final = 15.0
 """From the first read after a restart, for the map to verify or contradict the pose."""
+_LAUNCH_RADIUS_M: Final = 2.0
 _MAX_REPORT_TILE_COUNT: Final = 48
 _ENTRY_BYTES: Final = 100
 
@@ -60,6 +61,13 @@ class PoseReporter:
         self._uncertainties: dict[int, int] = {}
         self._state, self._is_drifting = PoseState.EXACT, False
         self._is_restarted = context.platform.flown_s > MIN_RESTART_FLOWN_S
+        platform = context.platform
+        self._is_at_launch = (
+            self._is_restarted
+            and not platform.get_flight_state().has_autopilot
+            and math.dist(platform.get_position(), context.plan.entrance) < _LAUNCH_RADIUS_M
+        )
+        """It may only have started late, before there is any map to wait for."""
         self._was_lost: bool | None = None
         """The tablet's answer."""
         self._answer_deadline_s = self._verification_deadline_s = math.inf
@@ -89,7 +97,7 @@ class PoseReporter:
             self._uncertainties[tile] = max(code, self._uncertainties.get(tile, 0))
 
     def record_read(self, now: float) -> None:
-        deadline_s = now + _VERIFICATION_TIMEOUT_S
+        deadline_s = now + _VERIFICATION_TIMEOUT_S * (not self._is_at_launch)
         self._verification_deadline_s = min(self._verification_deadline_s, deadline_s)
 
     def handle_ack(self, ack: PoseAck) -> None:

@@ -119,7 +119,7 @@ class AnnotationStore:
 
     def reserve_numbers(self, start_s: float) -> None:
         """Skip the ids and revisions that a lost disk may have issued before `start_s`."""
-        if (number := math.ceil(start_s) * _NUMBERS_PER_S) > 0:
+        if (number := math.ceil(start_s * _NUMBERS_PER_S)) > 0:
             with self._file.edit_content() as (_, settings, _):
                 settings.min_id = max(settings.min_id, number)
                 settings.min_revision = max(settings.min_revision, number)

@@ -27,7 +27,8 @@ _RETRY_INTERVAL_S: Final = 2.0
 _HOLDER_TIMEOUT_S: Final = 4 * SUMMARY_INTERVAL_S
 _STORE_DELAY_S: Final = 1.5
 """The viewer's thread has stored a received record by then."""
-_UNKNOWN_TIME_RANGE_S: Final = (4000.0, 9000.0)
+_UNKNOWN_TIME_RANGE_S: Final = (2.0, 5.0)
+"""Below the time of any later restart, whose reservation must exceed this one."""
 
 _Records = dict[bytes, MarkerRecord]
 
@@ -75,6 +76,14 @@ class MarkerBackup:
         """At a restart, `now` is 0 if the clock is before the launch: the time is unknown."""
         self.reserved_s = now or self._context.platform.random.uniform(*_UNKNOWN_TIME_RANGE_S)
         self._announced_s, self.awaits_relay = now + _HOLDER_TIMEOUT_S, True
+
+    @property
+    def may_lack_records(self) -> bool:
+        """No replica was in reach since the restart, or no announced holder has been read."""
+        holders = self._holders.values() if self._announced_s else ()
+        is_read = any(h.confirmed_s > -math.inf and h.read_deadline_s for h in holders)
+        is_unread = any(h.confirmed_s == -math.inf and h.read_deadline_s for h in holders)
+        return self.awaits_relay or (is_unread and not is_read)
 
     def get_resync_deadline(self) -> float:
         """Return until when a restarted tablet expects records that its disk lacks."""

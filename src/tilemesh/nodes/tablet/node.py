@@ -165,7 +165,9 @@ class Tablet(MeshNode):
         self._mesh.poll(now)
         if now < self._tick_s:
             return
-        if self._tick_s < _MIN_RESTART_S < now - self._tick_s:  # It has learned the mission time.
+        resync_end_s = self._store.status.resync_deadline_s if self._store.status else 0.0
+        has_skipped = now - self._tick_s > _MIN_RESTART_S  # It has learned the mission time.
+        if has_skipped and self._tick_s < max(_MIN_RESTART_S, resync_end_s):
             self._start_resync(now)
         self._tick_s = now + _TICK_S
         self._permits.poll(now)
@@ -298,7 +300,7 @@ class Tablet(MeshNode):
                 displaced_scouts=sorted(self._poses.displaced_scouts),
                 floor_visits=contacts.floor_visits.tobytes(),
                 marker_deadline_s=math.inf
-                if self.marker_backup.awaits_relay
+                if self.marker_backup.may_lack_records
                 else marker_deadline_s,
             )
         )

@@ -240,8 +240,9 @@ export class SceneView {
       this.canvas.clientHeight,
       rangeM,
     );
+    const minFloor = state.isIsolated ? state.floor : 0;
     return rangeM && findColumn(position) !== null
-      ? { floor: state.isIsolated ? state.floor : findPointFloor(position), position, hasHeight: true }
+      ? { floor: Math.max(minFloor, findPointFloor(position)), position, hasHeight: true }
       : null;
   }
 

@@ -1,0 +1,11 @@
+# After a late start, every scout waited 15 s for a map that did not exist
+
+**Found by** `test_example_driver_joins_field_demo` on a busy machine, whose host started 13 s after the launch.
+
+**Cause.** A boot after 5 s counts as a restart, and [a restarted scout](restart-forgets-lost-pose.md) gives the map 15 s to contradict its pose.
+
+**Fix.** An exploring scout that boots within 2 m of the entrance skips that wait. It still needs the tablet's answer.
+
+**Cost.** One that restarts there with an error of which the tablet does not know is checked against its first read only.
+
+**Test.** `tests/nodes/test_late_launch.py`, which failed before.

@@ -1,0 +1,15 @@
+"""Scouts whose software starts late, while they are still at the entrance."""
+
+from tests.localization.flights import FULL_SENSOR
+
+
+def test_scouts_that_start_at_the_entrance_await_no_map(start_swarm):
+    fault = 'faults=[{kind = "crash", target = "scouts", count = 4, at_s = 0, duration_s = 13}]'
+    swarm = start_swarm(*FULL_SENSOR, "swarm.navigation=explore", "duration_s=60", fault)
+    swarm.run_for(50)
+    for name in map(swarm.plan.get_node_name, swarm.scout_ids):
+        records = list(swarm.mission.directory.read_history(name))
+        read_s, submit_s = (
+            min(r["t"] for r in records if r["event"] == event) for event in ("read", "submit")
+        )
+        assert submit_s - read_s < 8

@@ -1,0 +1,95 @@
+"""Marker numbers and resyncs under unusual clocks, and the floor of a tap in 3D."""
+
+from contextlib import closing
+
+import pytest
+
+from testbed.browser import wait_until
+from tests.nodes.swarm import build_small_world
+from tests.viewer.test_marker_copies import MarkerSwarm
+from tests.viewer.test_missing_evidence import read_status
+from tilemesh.nodes.tablet.node import Tablet
+from tilemesh.nodes.tablet.store import TabletStore
+from tilemesh.protocol.mission import TABLET_ID
+from tilemesh.runtime.mission import Mission
+from tilemesh.runtime.node_files import open_node_disk
+from tilemesh.runtime.node_platform import NodePlatform
+from tilemesh.runtime.options import DEFAULT_OPTIONS
+from tilemesh.viewer.annotations import DATABASE_NAME, AnnotationStore
+
+
+@pytest.fixture
+def start_tablet(tmp_path):
+    """Returns a function that boots the tablet on one disk, and returns it and its database."""
+
+    def create_tablet(now):
+        platform = NodePlatform("tablet", f"seed {now}", disk, plan.entrance, 0.0)
+        return Tablet(plan, platform, now), disk.database
+
+    world = build_small_world()
+    plan = world.create_mission_plan(b"key")
+    mission = Mission(world, plan, tmp_path / "run", DEFAULT_OPTIONS)
+    mission.create_directory()
+    with closing(open_node_disk(mission.directory, plan, TABLET_ID, use_fsync=False)) as disk:
+        yield create_tablet
+
+
+@pytest.mark.parametrize("restarts_before_launch", [False, True])
+def test_rollback_reuses_no_marker_number(start_tablet, tmp_path, restarts_before_launch):
+    tablet, _ = start_tablet(0.0)
+    tablet.poll(0.0)
+    if restarts_before_launch:
+        tablet, _ = start_tablet(0.0)
+    store, path = AnnotationStore(tmp_path), tmp_path / DATABASE_NAME
+    store.reserve_numbers(tablet.marker_backup.reserved_s)
+    store.add_marker(20, 0, (1, 1, 0), "note", "")
+    old_data = path.read_bytes()
+    victim = store.add_marker(30, 0, (1, 1, 0), "victim", "")
+    path.write_bytes(old_data)
+    store = AnnotationStore(tmp_path)
+    store.reserve_numbers(start_tablet(60.0)[0].marker_backup.reserved_s)
+    hazard = store.add_marker(61, 0, (1, 1, 0), "hazard", "")
+    assert hazard.id != victim.id
+    assert hazard.revision > victim.revision
+
+
+@pytest.mark.parametrize("boot_s", [100.0, 20.0], ids=["correct_clock", "slow_clock"])
+def test_skip_to_the_mission_time_does_not_end_the_resync(start_tablet, boot_s):
+    tablet, _ = start_tablet(0.0)
+    for now in range(21):
+        tablet.poll(float(now))
+    tablet, database = start_tablet(boot_s)
+    tablet.poll(boot_s)
+    tablet.poll(102.0)
+    assert TabletStore(database).read_status().resync_deadline_s > 102
+
+
+@pytest.mark.parametrize("is_isolated", ["false", "true"])
+def test_tap_in_3d_on_the_deck_above_is_on_that_floor(open_page, live_url, is_isolated):
+    def list_deck_floors():
+        positions = [[x, y, level_m] for x in (4, 10, 16) for y in (4, 8, 12)]
+        points = tablet.read_state(f"{positions}.map((p) => view.pickPoint(view.projectPoint(p)))")
+        return {p["floor"] for p in points if p and abs(p["position"][2] - level_m) < 0.25}
+
+    tablet = open_page(live_url)
+    tablet.select_floor(0)
+    level_m = tablet.read_state("state.layout.floors[1].level_m")
+    tablet.read_state(f"state.isIsolated = {is_isolated}")
+    tablet.press_button("3D")
+    tablet.page.locator("#cut-height").press("End")
+    assert wait_until(list_deck_floors) == {1}
+
+
+def test_warning_outlasts_an_interrupted_read_of_the_markers(tmp_path):
+    with closing(MarkerSwarm(tmp_path / "run")) as swarm:
+        expected = [swarm.add_marker("live cable " * 20) for _ in range(40)]
+        swarm.wait_for_copies()
+        swarm.replace_tablet_disk()
+        swarm.wait_until(lambda: swarm.get_node(TABLET_ID).marker_backup.state.records)
+        swarm.accept_delivery = lambda envelope: envelope.destination != TABLET_ID
+        swarm.exchange_for(40)
+        assert 0 < len(swarm.store.read_markers()) < len(expected)
+        assert read_status(swarm)["may_lack_markers"]
+        swarm.accept_delivery = lambda envelope: True
+        swarm.exchange_until(lambda: not read_status(swarm)["may_lack_markers"])
+        assert swarm.store.read_markers() == expected
