@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from tests.viewer.box_maps import PERSON, BoxMap
+from tilemesh.protocol.geometry import CELL_FREE
 from tilemesh.viewer.floor_plan import Space
 
 
@@ -68,4 +69,26 @@ def test_ragged_edge_of_a_slab_does_not_close_the_aisle_beside_it(top_m, spacing
 def test_rail_continues_to_a_slab_of_its_own_height(slope, gap):
     building = build_rail(slope, 1.2, gap)
     building.add_box((4, 0, 1.05), (8, 3, 1.2))
+    assert building.find_route(PERSON, 0, 11, 6).reason == "no_connection"
+
+
+def test_edge_of_a_slab_between_two_layers_does_not_close_the_aisle_beside_it():
+    """A top that barely reaches into a layer leaves that layer's cells free."""
+    building = BoxMap()
+    building.add_box((4, 2, 1.42), (6.5, 12, 1.53))
+    building.volume.cells[:, :, 3] = CELL_FREE
+    for y in (2.05, 3.05, 4.05):
+        building.add_box((6.5, y, 1.51), (6.6, y + 0.15, 1.62))
+    assert building.find_route(PERSON, 0, 10, 1).reason is None
+
+
+LOW_RAIL_BUG = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="beside a step, a rail under 0.6 m counts as a riser"
+)
+
+
+@pytest.mark.parametrize("height_m", [pytest.param(0.7, marks=LOW_RAIL_BUG), 0.9, 1.2])
+def test_no_route_crosses_a_rail_beside_a_lower_platform(height_m):
+    building = build_rail(0, height_m, (5, 7.5))
+    building.add_box((6.5, 0, 0), (12, 12, 0.35))
     assert building.find_route(PERSON, 0, 11, 6).reason == "no_connection"

@@ -64,7 +64,7 @@ def _list_rail_pixels(
         top = _get_top(crossings[x, y], z) if _is_narrow(pixels, x, y, z) else -math.inf
         if top < 0 or _touches_plate(pixels, x, y, z):
             continue
-        if _is_suspended(pixels, crossings, x, y, z):
+        if _is_suspended(pixels, crossings, x, y, z) and not _is_plate_top(crossings, x, y, z):
             values.extend([float(x), float(y), float(z), top])
     return np.array(values).reshape(-1, 4)
 
@@ -85,6 +85,19 @@ def _touches_plate(pixels: NDArray[np.uint8], x: int, y: int, z: int) -> bool:
     for i, j, dz in np.ndindex(5, 5, 2):
         square = pixels[max(x + i - 3, 0) : x + i, max(y + j - 3, 0) : y + j, z + dz]
         if (square == CELL_OCCUPIED).sum() == 9:
+            return True
+    return False
+
+
+@compile_kernel(nogil=True)
+def _is_plate_top(crossings: NDArray[np.uint8], x: int, y: int, z: int) -> bool:
+    """Return whether the pixel is in or beside 3 x 3 of its own height, in layer z or z - 1."""
+    top, is_level = _get_top(crossings[x, y], z), np.zeros((7, 7), np.bool_)
+    window = crossings[max(x - 3, 0) : x + 4, max(y - 3, 0) : y + 4]
+    for i, j in np.ndindex(window.shape[:2]):
+        other_top = max(_get_top(window[i, j], z), _get_top(window[i, j], z - 1))
+        is_level[i, j] = abs(other_top - top) <= _LEVEL_TOLERANCE_CELLS / 2
+        if min(i, j) >= 2 and is_level[i - 2 : i + 1, j - 2 : j + 1].all():
             return True
     return False
 
