@@ -67,14 +67,22 @@ def test_only_a_newer_delta_closes_a_hole_of_the_view(quality, is_newer):
     assert measure_hole_cover(write_store(observe(DECK, 120), state))[0] > 2.2
 
 
-@pytest.mark.parametrize("is_in_view", [True, False])
-def test_older_delta_leaves_the_rubble_of_the_view(is_in_view):
+UNDATED_VIEW_BUG = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="without observed_s, no delta is known to be older"
+)
+
+
+@pytest.mark.parametrize(
+    ("is_in_view", "observed_s"),
+    [(True, 100), (False, 100), (True, None), pytest.param(False, None, marks=UNDATED_VIEW_BUG)],
+)
+def test_older_delta_leaves_the_rubble_of_the_view(is_in_view, observed_s):
     room = write_store(observe(ROOM, 10, CORNERS), BLANK)
     rubble = create_box((1.2, 2.8), (1.2, 2.8), (0.15, 2.2))
     state, box = write_store(observe(ROOM + rubble, 100, CORNERS), room), ((1, 1, 0.4), (3, 3, 2.4))
     delta = fit_delta(observe(ROOM, 10, CORNERS), BLANK)
     view = MODEL.build_view(state, Quality.GEOMETRY)
-    merged = MODEL.merge_view(BLANK, BLANK, view, is_newer=True, observed_s=100)
+    merged = MODEL.merge_view(BLANK, BLANK, view, is_newer=True, observed_s=observed_s)
     restored = MODEL.merge_delta(merged, *delta, is_in_view=is_in_view)
     assert measure_area(restored, *box) > 0.95 * measure_area(state, *box) > 5
 
