@@ -124,3 +124,10 @@ def test_operations_accumulate_across_boots(mission):
     nodes = read_node_series(directory, directory.read_plan())
     (node,) = (node for node in nodes if len(node.final_records) == 2)
     assert node.operation_counts[-1] == sum(r.counters.operations for r in node.final_records)
+
+
+def test_flight_binds_despite_an_outage_that_delays_the_map_by_under_20_s(tmp_path):
+    fault = "faults=[{at_s=38, kind='out_of_range', target='tablet', duration_s=10}]"
+    report = run_mission(tmp_path, fault)
+    assert report.explored_s < 48 <= report.time_to_usable_s <= report.explored_s + 20
+    assert report.roofline.binding == "flight"

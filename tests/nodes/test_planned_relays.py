@@ -43,3 +43,11 @@ def test_no_scout_relays_while_every_floor_has_its_replica(start_swarm, fault):
     swarm = start_tower(start_swarm, f"{fault}, duration_s=80")
     swarm.wait_until(lambda: swarm.now >= 160 or bool(list_relaying_scouts(swarm)))
     assert list_relaying_scouts(swarm) == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no planned scout leaves its floor")
+def test_floors_that_have_lost_all_their_drones_are_bridged(start_swarm):
+    swarm = start_tower(start_swarm, 'kind="destroy", target="drones", floors=[1, 2, 3], count=15')
+    swarm.run_for(180)
+    for node_id in swarm.simulator.hosts.keys() & swarm.replica_ids:
+        assert swarm.get_node(node_id)._mesh.estimate_cost(TABLET_ID) < math.inf
