@@ -17,7 +17,7 @@ from tilemesh.world.arrays import FloatArray, IndexArray
 _PLANARITY_TOLERANCE: Final = 0.01
 """A distance from a polygon's plane, relative to its size."""
 _MIN_REVERSED_AREA_SHARE: Final = 1e-4
-"""Rounded coordinates of collinear corners give reversed triangles of less area."""
+"""Rounded coordinates of collinear corners give reversed triangles of less total area."""
 
 
 def retriangulate_concave_fans(
@@ -35,7 +35,7 @@ def retriangulate_concave_fans(
     normals = np.add.reduceat(area_vectors, starts)
     alignments = np.einsum("ij,ij->i", area_vectors, normals.repeat(ends - starts, axis=0))
     limits = -_MIN_REVERSED_AREA_SHARE * (normals**2).sum(axis=1)
-    is_concave = (np.minimum.reduceat(alignments, starts) < limits) & (
+    is_concave = (np.add.reduceat(np.minimum(alignments, 0), starts) < limits) & (
         (ends - starts > 2) | (corner_counts is not None)
     )
     faces = faces.copy()

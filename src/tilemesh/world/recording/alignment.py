@@ -45,6 +45,8 @@ _CLEAR_OFFSET_GAIN: Final = 0.25
 """Over every other mount and the opposite offset. Noise in the poses gives less."""
 _MIN_OFFSET_GAIN: Final = 0.03
 """From the opposite offset to the declared one, and again from that to the fitted one."""
+_MAX_SMALL_OFFSET_S: Final = 0.1
+"""A larger offset must gain `_MIN_GAIN` over every rival, or noise may have set its size."""
 _NEGLIGIBLE_COST: Final = 5e-5
 _MIN_SHIFT_M: Final = 0.1
 """A declared value stays if the fit moves the map by less."""
@@ -311,8 +313,12 @@ def _is_true_offset(fit: _Fit, declared: _Fit) -> bool:
     _, start, pairs = declared
     opposite = start._replace(offset_s=2 * start.offset_s - fit.alignment.offset_s)
     remounted, mirrored = (pairs.refine_alignment(item, _MOUNT) for item in (start, opposite))
-    if all(_is_better(fit, rival, _CLEAR_OFFSET_GAIN) for rival in (declared, remounted, mirrored)):
+    rivals = declared, remounted, mirrored
+    if all(_is_better(fit, rival, _CLEAR_OFFSET_GAIN) for rival in rivals):
         return True
+    is_large = abs(fit.alignment.offset_s - start.offset_s) > _MAX_SMALL_OFFSET_S
+    if is_large and not all(_is_better(fit, rival, _MIN_GAIN) for rival in rivals):
+        return False
     # A fit from another clock has other pairs, whose cost differs by more than a small gain.
     fit = _Fit(pairs.compute_cost(fit.alignment), fit.alignment, pairs)
     # The cost of a true offset's error keeps growing beyond the declared offset.
