@@ -8,4 +8,4 @@
 
 **Left.** The true lag now stays uncorrected. The first case gets the warning that its poses drift, which names `building.time_offset_s`. An older error remains: with a gain of about 40%, noisy poses still give 0.116 or 0.315 s, as they did before the 3% rule. Both lie midway between pose samples, where interpolation averages the noise most. In an empty room, one of 21 seeds still gives 0.418 s.
 
-**Tests:** `test_pose_noise_does_not_double_a_time_offset` (xfail) and `test_inferred_time_offset_is_near_the_true_one` (xfail) in `tests/world/test_inferred_inputs.py`.
+**Tests:** `test_small_gain_accepts_only_a_small_offset` shows the fix. Open: `test_pose_noise_does_not_double_a_time_offset` (xfail) and `test_inferred_time_offset_is_near_the_true_one` (xfail) in `tests/world/test_inferred_inputs.py`.
