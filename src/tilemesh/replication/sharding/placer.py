@@ -211,6 +211,12 @@ class Placer:
             and self._needs_spread(self._locate_replicas(now, previous.members))
             and not self._needs_spread(located)
         )
+        # `_SHARED_HOST_COST` exceeds `_FLOOR_COST`, and would undo the move that released writes.
+        keeps_spread = (
+            bool(context.plan.node_hosts)
+            and not is_frozen
+            and not self._needs_spread(self._locate_replicas(now, previous.members))
+        )
         link_costs = {n: self._compute_link_cost(relay) for n, relay in relays.items()}
         nearest = sorted(link_costs, key=link_costs.__getitem__)[:_CANDIDATE_COUNT]
         flying_ids = {n for n, relay in relays.items() if not relay.is_landed}
@@ -225,7 +231,7 @@ class Placer:
             )
             is_shared = any(floors[member] == floors[replica] for member in chosen)
             is_shared &= replica not in flying_ids.intersection(previous.members) or is_held
-            is_packed = is_held and len(chosen) == MEMBER_COUNT - 1
+            is_packed = (is_held or keeps_spread) and len(chosen) == MEMBER_COUNT - 1
             is_packed = is_packed and self._needs_spread(
                 {n: located[n] for n in (*chosen, replica) if n in located}
             )
