@@ -103,7 +103,9 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 | Entry | Bug |
 |---|---|
 | [acknowledgement-after-a-lost-copy](acknowledgement-after-a-lost-copy.md) | An acknowledgement can leave when only one copy exists |
+| [apartment-block-read-on-its-side](apartment-block-read-on-its-side.md) | An apartment block is read on its side |
 | [ascii-ply-with-tabs-refused](ascii-ply-with-tabs-refused.md) | An ASCII PLY with tabs was refused |
+| [audit-took-a-replicas-view-for-the-tablets](audit-took-a-replicas-view-for-the-tablets.md) | The audit reported a replica's restored view as invented content |
 | [audit-with-another-model](audit-with-another-model.md) | Without the tablet's disk, `audit` and `replay` accepted another model |
 | [backlog-erased-mapped-floor](backlog-erased-mapped-floor.md) | A backlog erased floor that was already mapped |
 | [backward-clock-froze-a-node](backward-clock-froze-a-node.md) | A driver's clock that was corrected backwards froze its node |
@@ -140,6 +142,7 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 | [drones-hit-bars-and-corners](drones-hit-bars-and-corners.md) | Exploring drones hit bars and furniture |
 | [earlier-clock-after-restart](earlier-clock-after-restart.md) | A tablet that restarted with an earlier clock showed dead drones as in contact |
 | [earlier-releases-refused](earlier-releases-refused.md) | `node` and `report` refused the data of earlier releases |
+| [earlier-run-scored-against-other-colours](earlier-run-scored-against-other-colours.md) | `report` scored an earlier release's run against other colours |
 | [elections-outlasted-their-timeouts](elections-outlasted-their-timeouts.md) | Upper shards abandoned each election before it could finish |
 | [epoch-changed-no-tile-for-the-feed](epoch-changed-no-tile-for-the-feed.md) | After a second recovery on the same leader, the tablet never got its shard again |
 | [export-after-a-rollback](export-after-a-rollback.md) | The page exported and measured versions below those that it had shown |
@@ -151,6 +154,7 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 | [false-shafts-in-a-ramp](false-shafts-in-a-ramp.md) | False shafts closed a ramp |
 | [fast-radio-delivers-nothing](fast-radio-delivers-nothing.md) | On several shared channels, a faster radio delivered almost nothing |
 | [files-of-another-mission](files-of-another-mission.md) | A plan copied over the last one showed the old building and its victims |
+| [fine-gratings-read-as-holes](fine-gratings-read-as-holes.md) | A walkable steel grating reads as a hole (open) |
 | [flipped-telemetry-blocked-a-host](flipped-telemetry-blocked-a-host.md) | One flipped bit in a node's telemetry kept its host from starting |
 | [floor-exports](floor-exports.md) | A floor's export held other floors |
 | [flown-steps-taken-for-jumps](flown-steps-taken-for-jumps.md) | Late frames, a fast autopilot or a stopped clock shifted exact poses |
@@ -158,8 +162,10 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 | [forgotten-radii-and-ages](forgotten-radii-and-ages.md) | Forgotten error radii and ages read as exact and fresh |
 | [full-disk-stops-tablet](full-disk-stops-tablet.md) | Two seconds of a full disk ended the tablet and its page |
 | [full-tile-dropped-surface](full-tile-dropped-surface.md) | A full tile dropped acknowledged surface |
+| [furniture-sets-the-unit](furniture-sets-the-unit.md) | Furniture sets a mesh's unit |
 | [future-observation-time-counted-as-now](future-observation-time-counted-as-now.md) | After a wipe, tiles of scouts whose clocks were ahead counted as just observed |
 | [gaps-in-jumps-wipes-and-view-merges](gaps-in-jumps-wipes-and-view-merges.md) | Three gaps remain in the fixes for jumps, wipes and merged views |
+| [gates-with-thin-posts-stay-closed](gates-with-thin-posts-stay-closed.md) | An open gate between thin posts stays closed (open) |
 | [grounded-replicas-never-launched](grounded-replicas-never-launched.md) | Replicas that waited on the ground for their first waypoint never took off |
 | [groups-apart-behind-a-marginal-link](groups-apart-behind-a-marginal-link.md) | Groups of relays that share only a marginal link to the tablet stay apart |
 | [hall-in-inches-read-as-centimetres](hall-in-inches-read-as-centimetres.md) | A tall hall in inches was read as centimetres |
@@ -183,6 +189,7 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 | [las-of-rotated-recording](las-of-rotated-recording.md) | The LAS of a levelled recording was not in the input's coordinates |
 | [last-host-was-offered-no-recovery](last-host-was-offered-no-recovery.md) | A shard that waited for a second host was offered no recovery |
 | [last-open-pixel-of-a-hole](last-open-pixel-of-a-hole.md) | Routes crossed overhung holes and unseen treads without a warning |
+| [late-start-counted-as-a-restart](late-start-counted-as-a-restart.md) | After a late start, every scout waited 15 s for a map that did not exist |
 | [limits-of-consensus](limits-of-consensus.md) | Some stalls and losses remain, since every protocol that ends them causes a worse one |
 | [lone-log-lost-deltas-behind-a-gap](lone-log-lost-deltas-behind-a-gap.md) | A lone survivor lost its intact deltas behind a corrupt entry |
 | [lone-scout-sheds](lone-scout-sheds.md) | With little memory, a lone scout sheds samples instead of returning |
@@ -199,6 +206,7 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 | [marker-copies](marker-copies.md) | Saved markers were lost with the tablet's disk |
 | [marker-drafts](marker-drafts.md) | The page lost drafts, and made victims and words that nobody had entered |
 | [marker-ids](marker-ids.md) | A request could delete another marker, and a retry restored a deleted one |
+| [members-alternated-between-hosts-and-floors](members-alternated-between-hosts-and-floors.md) | On shared hosts, a shard's members alternated without end, and each round held its writes |
 | [merged-view-and-backlog-lose-rubble](merged-view-and-backlog-lose-rubble.md) | After a recovery, a merged view and a backlog removed each other's rubble |
 | [mesh-axis-and-unit](mesh-axis-and-unit.md) | Meshes got a wrong up axis or unit without a warning |
 | [mesh-blamed-by-elimination](mesh-blamed-by-elimination.md) | The report blamed the mesh for whatever missed a threshold |
@@ -207,11 +215,15 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 | [missed-launch](missed-launch.md) | A newly installed host missed the launch, and said that it had started in time |
 | [missing-and-wrong-warnings](missing-and-wrong-warnings.md) | Warnings were missing, named the wrong cause, or never cleared |
 | [narrow-tower-on-its-side](narrow-tower-on-its-side.md) | A narrow tower was laid on its side |
+| [narrow-windows-prevent-complete](narrow-windows-prevent-complete.md) | Narrow, low windows keep a mapped floor from being Complete (open) |
+| [noisy-poses-doubled-a-time-offset](noisy-poses-doubled-a-time-offset.md) | Noisy poses doubled a time offset |
 | [non-planar-polygon-was-filled](non-planar-polygon-was-filled.md) | A non-planar concave polygon was filled |
 | [odd-readings](odd-readings.md) | One odd value from a driver or a caller ended a node, the report or the interpreter |
 | [one-host-held-every-copy](one-host-held-every-copy.md) | One host came to hold every copy of a shard, or half of its voters |
 | [open-grids-became-floor](open-grids-became-floor.md) | Holes under an open grid of bars became floor |
 | [open-page-lost-changes-after-a-quick-refill](open-page-lost-changes-after-a-quick-refill.md) | An open page lost "Changed" when a wiped tablet refilled quickly |
+| [open-riser-stairs-lack-a-route](open-riser-stairs-lack-a-route.md) | Stairs with open risers often get no route (open) |
+| [ordinary-houses-refused-as-corridors](ordinary-houses-refused-as-corridors.md) | Ordinary houses are refused as ambiguous |
 | [ordinary-inputs-refused](ordinary-inputs-refused.md) | Ordinary files were refused, and one damaged image or page cost a whole bag |
 | [outage-shrank-the-voters](outage-shrank-the-voters.md) | A passing outage shrank the voters, and a survivable loss then stopped every shard for good |
 | [override-stays-armed](override-stays-armed.md) | An override that was not needed fired at a later partition |
@@ -235,6 +247,7 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 | [recording-up-axis](recording-up-axis.md) | A recording from a rolled or downward camera was mapped on its side |
 | [recover-reads-launch-disks](recover-reads-launch-disks.md) | `recover` took other hosts' launch disks for current ones |
 | [recover-restarts-running-replica](recover-restarts-running-replica.md) | `recover` made a running replica treat its healthy disk as failed |
+| [recover-wrote-an-override-that-was-dropped](recover-wrote-an-override-that-was-dropped.md) | `recover` announced a takeover, but the survivor dropped the override |
 | [recovery-dialog-after-a-wipe](recovery-dialog-after-a-wipe.md) | "The tablet keeps what it shows now" was false after a wipe |
 | [recovery-reuses-versions](recovery-reuses-versions.md) | A recovery used versions again, blanked the map, blocked the scouts and dropped deltas that a disk still held |
 | [redundant-samples-filled-scouts](redundant-samples-filled-scouts.md) | Scouts in range shed samples, and evicted their frames for samples that added nothing |
@@ -262,6 +275,7 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 | [rollback-hid-confirmed-markers](rollback-hid-confirmed-markers.md) | After a rollback out of range, confirmed markers vanished without a warning |
 | [rolled-camera-without-turns-on-its-side](rolled-camera-without-turns-on-its-side.md) | A rolled camera that never turns was mapped on its side |
 | [ros-map-steps](ros-map-steps.md) | The ROS map showed obstacles, trenches and stairs as free |
+| [round-opening-in-a-large-deck-was-filled](round-opening-in-a-large-deck-was-filled.md) | A round opening in a large deck was filled |
 | [route-began-beyond-a-pipe](route-began-beyond-a-pipe.md) | A route from beside a pipe began on its far side |
 | [route-end-on-the-floor-above](route-end-on-the-floor-above.md) | A route to a high point of a room ended on the floor above |
 | [route-outlived-a-lost-request](route-outlived-a-lost-request.md) | After a Wi-Fi outage, a live page kept its route through a new hazard for 85 s |
@@ -269,6 +283,7 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 | [route-width-at-its-ends](route-width-at-its-ends.md) | A route's width ignored its first and last metres |
 | [routes-before-the-markers-returned](routes-before-the-markers-returned.md) | A wiped tablet routed through saved hazards until its markers were back |
 | [routes-climbed-beams-and-barriers](routes-climbed-beams-and-barriers.md) | Routes climbed narrow beams, seat backs and steps of 0.6 m |
+| [routes-cross-a-low-rail-beside-a-step](routes-cross-a-low-rail-beside-a-step.md) | A route crosses a knee-high rail beside a step (open) |
 | [routes-crossed-gaps-in-a-rail](routes-crossed-gaps-in-a-rail.md) | Routes passed through the gaps in a single mapped rail |
 | [salvaged-log-committed-its-end](salvaged-log-committed-its-end.md) | A salvaged log took its uncommitted end for committed |
 | [scout-without-a-camera-kept-its-task](scout-without-a-camera-kept-its-task.md) | A scout whose camera had failed kept the priority region, which was shown as observed |
@@ -280,6 +295,7 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 | [signs-never-reached-the-tablet](signs-never-reached-the-tablet.md) | Signs, people and colour were missing even from a drained run |
 | [silent-scout-is-assumed-to-stay-near](silent-scout-is-assumed-to-stay-near.md) | Tiles stay current while a scout out of range maps them (open) |
 | [skin-in-bind-pose-refused](skin-in-bind-pose-refused.md) | A glTF skin in its bind pose got the whole building refused |
+| [slab-edges-closed-aisles](slab-edges-closed-aisles.md) | Ragged edges of slabs counted as rails, whose continuations closed bare aisles |
 | [slope-moved-exact-poses](slope-moved-exact-poses.md) | A slight slope moved exact poses with a coarse sensor |
 | [small-sensor-gets-lost](small-sensor-gets-lost.md) | With an 8 x 8 sensor, exact scouts count as lost (open) |
 | [solid-stairs-lacked-a-route](solid-stairs-lacked-a-route.md) | Solid stairs have no route while their top tread is unmapped |
@@ -299,6 +315,7 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 | [unfinished-mission-not-collected](unfinished-mission-not-collected.md) | A mission whose hosts were all down at its end could not be collected |
 | [unmarked-shafts-and-edges](unmarked-shafts-and-edges.md) | Shafts, holes in slopes and open edges were not red, and routes passed them without a warning |
 | [unverified-wal](unverified-wal.md) | Damage outside the records accumulated unnoticed |
+| [upright-camera-in-a-narrow-room-refused](upright-camera-in-a-narrow-room-refused.md) | An upright camera in a narrow room is refused |
 | [vanished-outcome](vanished-outcome.md) | A vanished outcome record let a delta apply twice |
 | [verdict-on-an-incomplete-directory](verdict-on-an-incomplete-directory.md) | `audit` and `replay` gave a verdict on an incomplete directory |
 | [versions-fell-after-a-tablet-restart](versions-fell-after-a-tablet-restart.md) | HTTP clients saw versions fall after the tablet's wipe, and some answers named none |

@@ -14,3 +14,13 @@ send one more heartbeat. Wall times are omitted, since the machine was shared.
 
 At 2195b05, 600 new seeds of the consensus search (from 8800000), 100 of the recovery search (from 8810000) and 60 of the fault search
 (from 8820000) passed.
+
+## From 2f78877 to 44ac03a
+
+These fixes added link confirmations, timestamps, pose reports and the delivery of signs. The method is the same, and every audit was clean.
+
+| Mission | Usable before, s | After, s | Sent before, MB | After, MB |
+|---|---|---|---|---|
+| `field-demo`, seeds 9201 to 9210, median (worst) | 60 (70) | 60 (80) | 3.49 (4.37) | 3.64 (4.33) |
+| `field`, seed 9201 | 220 | 205 | 48.2 | 51.8 |
+| `pollard`, seed 9201 | 160 | 160 | 29.7 | 35.6 |

@@ -51,3 +51,13 @@ def test_run_with_other_flights_keeps_its_report(extract_run):
 )
 def test_run_with_other_flights_is_scored_again(extract_run):
     check_scores(extract_run("rubble"))
+
+
+def test_run_is_not_scored_against_other_colours(extract_run):
+    mission, mesh = extract_run("mesh"), trimesh.load("building.ply", process=False)
+    colors = [(255, index % 2 * 60, 0) for index in range(len(mesh.vertices))]
+    trimesh.Trimesh(mesh.vertices, mesh.faces, vertex_colors=colors, process=False).export(
+        "building.ply"
+    )
+    with pytest.raises(api.ScenarioError, match="no longer gives the colours"):
+        api.evaluate_mission(mission.directory)

@@ -28,6 +28,8 @@ from tilemesh.world.world import (
 )
 
 TRUTH_NAME: Final = "truth.ply"
+_MAX_COLOR_ERROR: Final = 16
+"""The mean over the faces and channels, of 255."""
 _RELEASED_MARGIN_M: Final = 1.25
 """Between a mesh and its inferred bounds, in each release that stores no `building_digest`."""
 
@@ -105,6 +107,8 @@ def _read_flown_mesh(scenario: Scenario, plan: MissionPlan, truth_path: Path) ->
     file = read_mesh_file(Path(str(section.path)))
     if file.texture is not None and len(file.colors) != len(colors):
         raise ScenarioError(f"{section.path} no longer has the faces of {truth_path}")
+    if file.texture is not None and abs(file.colors - colors.astype(int)).mean() > _MAX_COLOR_ERROR:
+        raise ScenarioError(f"{section.path} no longer gives the colours of {truth_path}")
     high = mesh.bounds[1] + _RELEASED_MARGIN_M
     if section.bounds:
         high = np.subtract(section.bounds[1], plan.site_offset)

@@ -1,0 +1,13 @@
+# `report` scored an earlier release's run against other colours
+
+**Found by** an independent test of the input fixes. A run's colour score fell from 39.7 to 5.4 dB.
+
+**Cause.** Such a run is scored against its stored mesh with the file's textures, and colours of 0 to 255 are now read differently.
+
+**Fix.** `report` refuses, and keeps the stored report, if the file's face colours differ from the stored ones.
+
+**What remains.** A textured polygon that is now divided differently can keep its mean colour, and lower the score unnoticed.
+
+**Cost.** Such a run cannot be scored again.
+
+**Test.** `test_run_is_not_scored_against_other_colours` in `tests/compatibility/test_released_mesh_run.py`, which fails without the fix.
