@@ -6,8 +6,8 @@
 
 **Fix.** `report` refuses, and keeps the stored report, if the file's face colours differ from the stored ones.
 
-**What remains.** A textured polygon that is now divided differently can keep its mean colour, and lower the score unnoticed.
+A textured polygon that is now divided differently keeps its mean colour, so the faces' areas must agree too.
 
 **Cost.** Such a run cannot be scored again.
 
-**Test.** `test_run_is_not_scored_against_other_colours` in `tests/compatibility/test_released_mesh_run.py`, which fails without the fix.
+**Tests.** The two `test_run_is_not_scored_against_*` in `tests/compatibility/test_released_mesh_run.py`, which fail without the fix.

@@ -91,11 +91,10 @@ def check_tablet_current(observations):
     }
     destructions = (fault for fault in observations.run["faults"] if fault["kind"] == "destroy")
     destroyed_s = min((f["at_s"] for f in destructions if "tablet" in f["nodes"]), default=math.inf)
-    is_complete = observations.is_drained and destroyed_s == math.inf
     for ack in select_due_records(observations, "ack"):
         held, is_due = (
             held_versions.get(ack["tile"], 0),
             ack["t"] < destroyed_s - PROGRESS_TIMEOUT_S,
         )
-        if is_due and held < (ack["version"] if is_complete else 1):
+        if is_due and held < (ack["version"] if observations.is_drained else 1):
             yield f"the tablet ended with version {held} of the tile of {ack}"

@@ -61,3 +61,15 @@ def test_run_is_not_scored_against_other_colours(extract_run):
     )
     with pytest.raises(api.ScenarioError, match="no longer gives the colours"):
         api.evaluate_mission(mission.directory)
+
+
+def test_run_is_not_scored_against_the_texture_of_other_triangles(extract_run):
+    mission = extract_run("mesh")
+    mesh = trimesh.load(mission.directory / "truth.ply", process=False)
+    colors = mesh.visual.face_colors[:, :3].repeat(3, axis=0)
+    colors[::3] ^= 8
+    vertices = mesh.triangles[::-1].reshape(-1, 3)
+    faces = [(index, index + 1, index + 2) for index in range(0, len(vertices), 3)]
+    trimesh.Trimesh(vertices, faces, vertex_colors=colors, process=False).export("building.ply")
+    with pytest.raises(api.ScenarioError, match="no longer has the faces"):
+        api.evaluate_mission(mission.directory)

@@ -7,6 +7,7 @@ from typing import Final
 import numpy as np
 import trimesh
 from msgspec.structs import replace
+from numpy.typing import ArrayLike
 
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.runtime.records import RunRecord
@@ -28,6 +29,7 @@ from tilemesh.world.world import (
 )
 
 TRUTH_NAME: Final = "truth.ply"
+_MAX_AREA_ERROR_SHARE: Final = 0.005
 _MAX_COLOR_ERROR: Final = 16
 """The mean over the faces and channels, of 255."""
 _RELEASED_MARGIN_M: Final = 1.25
@@ -96,6 +98,14 @@ def _has_same_flights(world: World, plan: MissionPlan, run: RunRecord) -> bool:
     return len(rebuilt) == len(flown) and np.allclose(rebuilt, flown, atol=0.01)
 
 
+def _has_same_faces(mesh: trimesh.Trimesh, triangles: ArrayLike) -> bool:
+    """Compare each face's share of the area, which no unit or axis changes."""
+    areas = trimesh.triangles.area(triangles)  # type: ignore[no-untyped-call]
+    return len(areas) == len(mesh.faces) and bool(
+        abs(areas / areas.sum() - mesh.area_faces / mesh.area).sum() < _MAX_AREA_ERROR_SHARE
+    )
+
+
 def _read_flown_mesh(scenario: Scenario, plan: MissionPlan, truth_path: Path) -> Building:
     """Return the building as an earlier release inferred it. Only textures come from its file."""
     try:
@@ -105,7 +115,7 @@ def _read_flown_mesh(scenario: Scenario, plan: MissionPlan, truth_path: Path) ->
     assert isinstance(mesh.visual, trimesh.visual.ColorVisuals)
     section, colors = scenario.building, np.array(mesh.visual.face_colors[:, :3])
     file = read_mesh_file(Path(str(section.path)))
-    if file.texture is not None and len(file.colors) != len(colors):
+    if file.texture is not None and not _has_same_faces(mesh, file.triangles):
         raise ScenarioError(f"{section.path} no longer has the faces of {truth_path}")
     if file.texture is not None and abs(file.colors - colors.astype(int)).mean() > _MAX_COLOR_ERROR:
         raise ScenarioError(f"{section.path} no longer gives the colours of {truth_path}")
