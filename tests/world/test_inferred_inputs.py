@@ -99,7 +99,9 @@ def test_upright_camera_in_a_room_needs_no_up_axis(tmp_path, width_m, height_m, 
     assert_has_heights(open_world(write_tum(tmp_path, capture.transform_world(axes))), capture)
 
 
-@pytest.mark.parametrize("low", [255, mark_failure(30, reason="the file's colours are read anew")])
+@pytest.mark.parametrize(
+    "low", [255, mark_failure(30, raises=ScenarioError, reason="the file's colours are read anew")]
+)
 def test_earlier_run_keeps_its_clipped_vertex_colors(tmp_path, low):
     mesh, path = create_storeys(2.6), tmp_path / "site.obj"
     colors = np.random.default_rng(0).integers(low, 256, mesh.vertices.shape)
