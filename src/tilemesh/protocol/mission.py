@@ -80,6 +80,8 @@ class MissionPlan(msgspec.Struct, frozen=True, kw_only=True):
     """By node id, the index of the computer that runs it. Empty if each node has its own."""
     model_hash: int | None = None
     """Of the weights that every host must have. Only `tilemesh plan` sets it."""
+    duration_s: float | None = None
+    """The mission time at which the sensors stop. None in a plan of version 3 or earlier."""
 
     def get_host(self, node_id: int) -> int:
         """Return a number that is equal for nodes that one computer's failure takes together."""

@@ -130,6 +130,7 @@ class World:
             placement=scenario.replication.placement,
             site_offset=self.building.site_offset,
             site_rotation=self.building.site_rotation,
+            duration_s=scenario.duration_s,
         )
 
     def compute_station_checksum(self) -> float:
