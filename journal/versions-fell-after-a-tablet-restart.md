@@ -15,10 +15,14 @@ tiles. During a rollback, the page now keeps the pixels of every column without 
 
 **Options.** A file of served versions is lost with the same disk. A session token protects only clients that send it.
 
-**What stays.** A tablet that crashed after the swarm was destroyed, and one that was rolled back out of range, receive the same
-messages: none. The first must serve the only map. So a shard that delivers nothing for 20 s is not awaited, and its versions can fall.
+**A silent shard.** A tablet that crashed after the swarm was destroyed, and one that was rolled back out of range, receive the same
+messages: none. At first a shard that delivered nothing for 20 s was not awaited, so its versions could fall. Now the status lists the
+unverified tiles, also across further restarts, and each query that needs one gets 503 without a deadline. The page, `tilemesh export`
+and `accepts_rollback=true` still serve the only map. The deadline stays only for a disk whose last status is at most 1.5 s old at the
+boot. A clock that was reset together with the disk can fake that, until the tablet hears the true time.
 
-**Cost.** Programs wait after each restart: under 15 s in the test's swarm, and 20 s without a swarm.
+**Cost.** Programs wait after each restart: under 15 s in the test's swarm. While a shard is cut off or stalled, they get `status`,
+routes and exports only with `accepts_rollback=true`.
 
 **Tests.** `test_no_answer_has_a_lower_version_after_a_restart` and `test_progress_and_a_failed_route_name_their_versions` in
-`tests/viewer/test_missing_evidence.py`; `test_no_version_goes_back_after_a_rollback_of_the_tablet` in `tests/viewer/test_live_page.py`.
+`tests/viewer/test_missing_evidence.py`; the last two of `tests/viewer/test_unverified_restart.py`; `test_no_version_goes_back_after_a_rollback_of_the_tablet` in `tests/viewer/test_live_page.py`.

@@ -180,12 +180,7 @@ def test_wiped_tablet_gives_no_route_before_its_markers_are_back(swarm, marker_c
     assert not read_status(swarm)["may_lack_markers"]
 
 
-UNHEARD_HOLDERS = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="silent holders look like a mission without markers"
-)
-
-
-@pytest.mark.parametrize("has_radio", [False, pytest.param(True, marks=UNHEARD_HOLDERS)])
+@pytest.mark.parametrize("has_radio", [False, True])
 def test_missing_markers_are_announced_while_their_copies_are_out_of_reach(tmp_path, has_radio):
     fault = 'faults=[{at_s = 50, kind = "out_of_range", target = "tablet", duration_s = 60}]'
     with closing(MarkerSwarm(tmp_path / "run", *[fault] * (not has_radio))) as swarm:

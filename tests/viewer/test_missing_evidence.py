@@ -79,11 +79,6 @@ def test_tablet_that_restarts_out_of_range_trusts_no_tile_and_then_serves_its_ma
     assert send_request(swarm, "status").json()["tile_versions"] == versions
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="a tablet that lost its disk and hears no shard answers with lower versions after 20 s",
-)
 def test_no_version_falls_after_a_wipe_out_of_range(start_swarm):
     swarm = start_swarm("duration_s=90")
     swarm.run_for(20)

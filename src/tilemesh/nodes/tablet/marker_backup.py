@@ -1,10 +1,12 @@
-"""Keeps the operator's markers on three replicas, and fetches those that the tablet has lost.
+"""Keeps the operator's markers on replicas, and fetches those that the tablet has lost.
 
 The tablet learns what a replica holds only from its digest. If that matches no set that the tablet
-expects, it reads all of that replica's records.
+expects, it reads all of that replica's records. A record counts as copied once a write quorum has
+it, so a restarted tablet has every such record once fewer replicas than that quorum are unread.
 """
 
 import math
+from collections import Counter
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 from typing import Final, NamedTuple
@@ -22,7 +24,10 @@ from tilemesh.protocol.marker_messages import (
 )
 from tilemesh.protocol.mission import TABLET_ID
 
-_COPY_COUNT: Final = 3
+_MIN_COPY_COUNT: Final = 3
+_REPLICAS_PER_COPY: Final = 4
+"""With more copies, a restarted tablet can do without the answers of more destroyed replicas."""
+_EMPTY_DIGEST: Final = compute_digest(())
 _RETRY_INTERVAL_S: Final = 2.0
 _HOLDER_TIMEOUT_S: Final = 4 * SUMMARY_INTERVAL_S
 _STORE_DELAY_S: Final = 1.5
@@ -37,7 +42,7 @@ class BackupState(NamedTuple):
     records: Mapping[bytes, MarkerRecord]
     """By key, the newest record of the tablet and of all replicas that it has heard."""
     copied_records: frozenset[MarkerRecord]
-    """Those that a replica has confirmed recently, on another host if the plan has one."""
+    """Those that a write quorum has confirmed recently, on other hosts if the plan has any."""
 
 
 @dataclass
@@ -71,6 +76,17 @@ class MarkerBackup:
         """After a restart, when every holder in reach will have sent a summary."""
         self.awaits_relay = False
         """No replica has been in reach since the restart."""
+        plan = context.plan
+        replica_ids = frozenset(range(1, plan.replica_count + 1))
+        remote_ids = {n for n in replica_ids if plan.get_host(n) != plan.get_host(TABLET_ID)}
+        self._voter_ids = frozenset(remote_ids or replica_ids)
+        """The replicas whose copies count towards `_write_quorum`."""
+        voter_count = len(self._voter_ids)
+        self._copy_count = max(_MIN_COPY_COUNT, voter_count // _REPLICAS_PER_COPY + 1)
+        self._write_quorum = min(self._copy_count, math.ceil(voter_count / 2))
+        self._unread_ids = set(self._voter_ids)
+        """The voters whose records this boot has not read."""
+        self._query_s = 0.0
 
     def start_resync(self, now: float) -> None:
         """At a restart, `now` is 0 if the clock is before the launch: the time is unknown."""
@@ -79,11 +95,12 @@ class MarkerBackup:
 
     @property
     def may_lack_records(self) -> bool:
-        """No replica was in reach since the restart, or no announced holder has been read."""
-        holders = self._holders.values() if self._announced_s else ()
-        is_read = any(h.confirmed_s > -math.inf and h.read_deadline_s for h in holders)
-        is_unread = any(h.confirmed_s == -math.inf and h.read_deadline_s for h in holders)
-        return self.awaits_relay or (is_unread and not is_read)
+        """The tablet has restarted, and a copied record may be unread or not yet stored."""
+        stored_records = self.stored_records
+        return bool(self._announced_s) and (
+            len(self._unread_ids) >= self._write_quorum
+            or any(r.supersedes(stored_records.get(key)) for key, r in self._records.items())
+        )
 
     def get_resync_deadline(self) -> float:
         """Return until when a restarted tablet expects records that its disk lacks."""
@@ -92,6 +109,9 @@ class MarkerBackup:
 
     def handle_summary(self, now: float, source: int, summary: MarkerSummary) -> None:
         if not TABLET_ID < source <= self._context.plan.replica_count:
+            return
+        if source not in self._holders and summary.digest == _EMPTY_DIGEST:
+            self._unread_ids.discard(source)
             return
         holder = self._holders.setdefault(source, _Holder(now))
         page = {record.key: record for record in summary.records}
@@ -110,6 +130,7 @@ class MarkerBackup:
                 if is_unread:
                     holder.read_deadline_s = now + _STORE_DELAY_S if holder.records else 0.0
                 holder.records, holder.after_key, holder.confirmed_s = dict(records), None, now
+                self._unread_ids.discard(source)
                 return
         if holder.after_key is None:
             holder.records, holder.after_key = {}, b""
@@ -123,7 +144,20 @@ class MarkerBackup:
         for node_id, holder in self._holders.items():
             if now >= holder.request_s:
                 self._send_request(now, node_id, holder)
+        if self._announced_s and self._unread_ids and now >= self._query_s:
+            self._query_unread_replicas(now)
         self.state = BackupState(dict(self._records), self._list_copied_records(now))
+
+    def _query_unread_replicas(self, now: float) -> None:
+        """A replica without records announces nothing, which must not be taken for its answer."""
+        is_required = len(self._unread_ids) >= self._write_quorum
+        for relay in self._list_reachable_replicas() if is_required else ():
+            if relay.node_id in self._unread_ids and relay.node_id not in self._holders:
+                self._query_s = now + _RETRY_INTERVAL_S * self._context.mesh.get_retry_factor()
+                request, traffic_class = MarkerRequest((), None), TrafficClass.REPLICATION
+                self._context.send_message(
+                    now, relay.node_id, request, traffic_class, key="markers"
+                )
 
     def _merge_records(self, records: Mapping[bytes, MarkerRecord]) -> None:
         for key, record in records.items():
@@ -135,10 +169,11 @@ class MarkerBackup:
         plan, holders = self._context.plan, self._holders
         hosts, floors = {plan.get_host(TABLET_ID)}, {plan.get_floor(plan.entrance[2])}
 
-        def get_rank(relay: Relay) -> tuple[bool, bool, bool, bool, float]:
+        def get_rank(relay: Relay) -> tuple[bool, bool, bool, bool, bool, float]:
             holder = holders.get(relay.node_id)
             return (
                 holder is not None and now - holder.progress_s > _HOLDER_TIMEOUT_S,
+                relay.node_id not in self._voter_ids,
                 plan.get_host(relay.node_id) in hosts,
                 plan.get_floor(relay.position[2]) in floors,
                 holder is None,
@@ -146,7 +181,7 @@ class MarkerBackup:
             )
 
         relays = self._list_reachable_replicas()
-        for _ in range(min(_COPY_COUNT, len(relays))):
+        for _ in range(min(self._copy_count, len(relays))):
             relays.remove(relay := min(relays, key=get_rank))
             holders.setdefault(relay.node_id, _Holder(now))
             hosts.add(plan.get_host(relay.node_id))
@@ -173,12 +208,10 @@ class MarkerBackup:
             self._context.send_message(now, node_id, request, traffic_class, key="markers")
 
     def _list_copied_records(self, now: float) -> frozenset[MarkerRecord]:
-        plan = self._context.plan
-        replica_ids = range(1, plan.replica_count + 1) if self._holders else ()
-        remote_ids = [n for n in replica_ids if plan.get_host(n) != plan.get_host(TABLET_ID)]
-        return frozenset(
+        copy_counts = Counter(
             record
-            for holder in filter(None, map(self._holders.get, remote_ids or replica_ids))
-            if now - holder.confirmed_s <= _HOLDER_TIMEOUT_S
+            for node_id, holder in self._holders.items()
+            if node_id in self._voter_ids and now - holder.confirmed_s <= _HOLDER_TIMEOUT_S
             for record in holder.records.values()
         )
+        return frozenset(r for r, count in copy_counts.items() if count >= self._write_quorum)

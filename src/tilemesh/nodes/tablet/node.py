@@ -46,6 +46,8 @@ _MAX_CLOCK_SKEW_S: Final = 2.0
 _STATUS_INTERVAL_S: Final = 1.0
 _MIN_RESTART_S: Final = 5.0
 """A later boot with an empty disk may follow a wipe."""
+_MAX_STATUS_AGE_S: Final = _STATUS_INTERVAL_S + 2 * _TICK_S
+"""A disk whose last status is older at a restart may have been replaced by an earlier copy."""
 _DRAINED_AFTER_S: Final = 15.0
 _GEOMETRY_RATE_WINDOW_S: Final = 8.0
 _MAX_GEOMETRY_VIEW_BYTES: Final = 60
@@ -108,6 +110,7 @@ class Tablet(MeshNode):
         self._tick_s = self._status_s = self._view_s = now
         self._recent_geometry_bytes = 0.0
         self._view_bytes = 0
+        self._may_have_old_disk = False
         if stored_status is not None or now > _MIN_RESTART_S or not has_launch_disk:
             self._start_resync(now)
 
@@ -116,7 +119,11 @@ class Tablet(MeshNode):
         for subscription in self._subscriptions.values():
             subscription.start_resync(now)
         self.marker_backup.start_resync(now)
-        self._contacts.record_gap(self._store.status.t if self._store.status else 0.0, now)
+        status = self._store.status
+        self._may_have_old_disk |= (
+            status is None or now - status.t > _MAX_STATUS_AGE_S or bool(status.unverified_tiles)
+        )
+        self._contacts.record_gap(status.t if status else 0.0, now)
         self._store_status(now)
         self._store.sync()
 
@@ -167,7 +174,9 @@ class Tablet(MeshNode):
             return
         resync_end_s = self._store.status.resync_deadline_s if self._store.status else 0.0
         has_skipped = now - self._tick_s > _MIN_RESTART_S  # It has learned the mission time.
-        if has_skipped and self._tick_s < max(_MIN_RESTART_S, resync_end_s):
+        if has_skipped and (
+            self._tick_s < max(_MIN_RESTART_S, resync_end_s) or self._list_unverified_tiles()
+        ):
             self._start_resync(now)
         self._tick_s = now + _TICK_S
         self._permits.poll(now)
@@ -211,6 +220,9 @@ class Tablet(MeshNode):
             "view_bytes": self._view_bytes,
             "is_drained": is_current and self._tick_s - self._view_s > _DRAINED_AFTER_S,
         }
+
+    def _list_unverified_tiles(self) -> list[int]:
+        return sorted(tile for s in self._subscriptions.values() for tile in s.unverified_tiles)
 
     def _send_region(self, now: float, scout: int, region: PriorityRegion) -> None:
         self._mesh.record_gateway(now, scout, self._contacts.gateways[scout])
@@ -302,5 +314,6 @@ class Tablet(MeshNode):
                 marker_deadline_s=math.inf
                 if self.marker_backup.may_lack_records
                 else marker_deadline_s,
+                unverified_tiles=self._list_unverified_tiles() if self._may_have_old_disk else [],
             )
         )

@@ -142,6 +142,8 @@ class SwarmStatus(msgspec.Struct, frozen=True):
     """Like `tile_visits`, by floor and column. Empty unless two floors share a layer of tiles."""
     marker_deadline_s: float = 0.0
     """Until then, the restarted tablet is fetching markers that its disk may lack."""
+    unverified_tiles: list[int] = []
+    """Those of which a lost or newer disk may have served a higher version. It has no deadline."""
 
 
 class TabletStore:

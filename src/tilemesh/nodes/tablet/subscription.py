@@ -41,7 +41,7 @@ _MAX_HOLDING_COUNT: Final = 1000
 _MAX_PRIORITY_TILE_COUNT: Final = 1000
 """Per shard, so that a subscription fits one message."""
 _RESYNC_TIMEOUT_S: Final = 20.0
-"""Without progress for this long, a restarted tablet's own views are the best that it can get."""
+"""Without progress for this long, only queries that need the shard's tiles still wait for it."""
 _MAX_STORED_SEQUENCE_COUNT: Final = 1000
 _NO_VIEW: Final = ViewId(0, 0, Quality.EVIDENCE)
 
@@ -92,7 +92,7 @@ class ShardSubscription:
         self.pending_count: int | None = None
         self.outdated_tiles: set[int] = set() if contact_s is None else set(self._tiles)
         """Those that may have newer geometry. The status of an earlier boot clears none."""
-        self._unverified_tiles = set[int]()
+        self.unverified_tiles = set[int]()
         """Those of which an earlier boot may have served a higher version, from a newer disk."""
         self._missing_tiles = set[int]()
         """Their newest view was not stored. The leader counts a deferred one as delivered."""
@@ -100,12 +100,12 @@ class ShardSubscription:
         self._stored_sequences = deque[int](maxlen=_MAX_STORED_SEQUENCE_COUNT)
 
     def start_resync(self, now: float) -> None:
-        self._unverified_tiles, self._poll_s = set(self._tiles), now
+        self.unverified_tiles, self._poll_s = set(self._tiles), now
         self._resync_deadline_s = now + _RESYNC_TIMEOUT_S
 
     def get_resync_deadline(self) -> float:
         """Return until when readers should wait for the shard's versions, or 0."""
-        return self._resync_deadline_s if self._unverified_tiles else 0.0
+        return self._resync_deadline_s if self.unverified_tiles else 0.0
 
     def poll(self, now: float, accepts_refinements: bool) -> None:
         is_ack_due = now >= self._ack_s or (self._is_feed_idle and accepts_refinements)
@@ -167,7 +167,7 @@ class ShardSubscription:
             self._extend_resync(now)
         self._missing_tiles = self._missing_tiles - held_tiles | missing_tiles
         self.outdated_tiles = self.outdated_tiles - held_tiles | missing_tiles
-        self._record_resync_progress(now, self._unverified_tiles - held_tiles)
+        self._record_resync_progress(now, self.unverified_tiles - held_tiles)
         if not missing_tiles:
             self._stored_sequences.append(batch.sequence)
 
@@ -197,7 +197,7 @@ class ShardSubscription:
             mask |= int.from_bytes(status.unacknowledged_mask, "little")
         self.outdated_tiles = {tile for bit, tile in enumerate(self._tiles) if mask >> bit & 1}
         self.outdated_tiles |= self._missing_tiles
-        self._record_resync_progress(now, self._unverified_tiles & self.outdated_tiles)
+        self._record_resync_progress(now, self.unverified_tiles & self.outdated_tiles)
         self._is_feed_idle = bool(status.pending_count) and not self._has_new_batch
         self._has_new_batch = False
         # The operator's recovery voids the confirmed index.
@@ -210,11 +210,11 @@ class ShardSubscription:
             self._restart(now + delay_s)
 
     def _record_resync_progress(self, now: float, unverified_tiles: set[int]) -> None:
-        if self._unverified_tiles and not unverified_tiles:
+        if self.unverified_tiles and not unverified_tiles:
             self._ack_s = now
-        if unverified_tiles != self._unverified_tiles:
+        if unverified_tiles != self.unverified_tiles:
             self._extend_resync(now)
-        self._unverified_tiles = unverified_tiles
+        self.unverified_tiles = unverified_tiles
 
     def _extend_resync(self, now: float) -> None:
         if now < self._resync_deadline_s:
@@ -255,7 +255,7 @@ class ShardSubscription:
                     min_index,
                     stored_versions,
                     self._priority_tiles,
-                    bool(self._unverified_tiles),
+                    bool(self.unverified_tiles),
                 ),
             )
 
@@ -270,7 +270,7 @@ class ShardSubscription:
             stored_versions,
             accepts_refinements,
             requests_status,
-            bool(self._unverified_tiles),
+            bool(self.unverified_tiles),
         )
         self._unacknowledged_bytes, self._is_feed_idle = 0, False
         self._ack_s = now if self._unreported_tiles else math.inf

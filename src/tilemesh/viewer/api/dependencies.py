@@ -2,7 +2,8 @@
 
 import dataclasses
 import math
-from typing import Annotated
+from collections.abc import Iterable
+from typing import Annotated, NoReturn
 
 from fastapi import Depends, HTTPException, Query, Request
 from pydantic import BaseModel, ConfigDict, Field
@@ -54,25 +55,60 @@ UnverifiedSnapshotDependency = Annotated[Snapshot, Depends(_read_snapshot)]
 """For answers that hold no tile."""
 
 
-def _verify_snapshot(
-    request: Request,
-    snapshot: UnverifiedSnapshotDependency,
-    clock: ClockDependency,
-    accepts_rollback: Annotated[
-        bool,
-        Query(description="After a restart, answer at once, although versions may have fallen."),
-    ] = False,
-) -> Snapshot:
+class _RollbackGuard:
     """A restarted tablet cannot tell an old disk from its last one without asking the swarm."""
-    is_newest = clock is not None and not clock.has_ended and "at_s" not in request.query_params
-    is_resyncing = snapshot.status is not None and snapshot.t < snapshot.status.resync_deadline_s
-    if is_newest and is_resyncing and not accepts_rollback:
-        raise HTTPException(
-            503,
-            "the tablet has restarted and is fetching the tile versions that its disk may lack; "
-            "retry, or send accepts_rollback=true",
-            {"Retry-After": "1"},
-        )
+
+    def __init__(
+        self,
+        request: Request,
+        snapshot: UnverifiedSnapshotDependency,
+        clock: ClockDependency,
+        accepts_rollback: Annotated[
+            bool,
+            Query(
+                description="After a restart, answer at once, although versions may have fallen "
+                "and markers may be missing."
+            ),
+        ] = False,
+    ) -> None:
+        is_live = clock is not None and not clock.has_ended
+        self._is_active = is_live and not accepts_rollback and "at_s" not in request.query_params
+        self._snapshot = snapshot
+
+    def verify_tiles(self, tiles: Iterable[int]) -> Snapshot:
+        """Return the snapshot, or raise a 503 if an earlier boot may have served newer `tiles`."""
+        status = self._snapshot.status
+        if self._is_active and status is not None:
+            if self._snapshot.t < status.resync_deadline_s:
+                _refuse_query("is fetching the tile versions that its disk may lack")
+            if tile_count := len(set(status.unverified_tiles).intersection(tiles)):
+                _refuse_query(f"cannot verify the versions of {tile_count} tiles with their shards")
+        return self._snapshot
+
+    def verify_markers(self) -> None:
+        if self._is_active and self._snapshot.is_fetching_markers:
+            _refuse_query("has not read enough replicas to rule out missing markers and hazards")
+
+
+def _refuse_query(reason: str) -> NoReturn:
+    detail = f"the tablet has restarted and {reason}; retry, or send accepts_rollback=true"
+    raise HTTPException(503, detail, {"Retry-After": "1"})
+
+
+GuardDependency = Annotated[_RollbackGuard, Depends()]
+"""For answers that hold only some tiles."""
+
+
+def _verify_map(tablet_map: MapDependency, guard: GuardDependency) -> Snapshot:
+    return guard.verify_tiles(range(tablet_map.grid.tile_count))
+
+
+TileSnapshotDependency = Annotated[Snapshot, Depends(_verify_map)]
+"""For answers that depend on no marker, or that say when markers may be missing."""
+
+
+def _verify_snapshot(snapshot: TileSnapshotDependency, guard: GuardDependency) -> Snapshot:
+    guard.verify_markers()
     return snapshot
 
 

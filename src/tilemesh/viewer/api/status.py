@@ -10,7 +10,7 @@ from tilemesh.viewer.api.dependencies import (
     ApiModel,
     ClockDependency,
     MapDependency,
-    SnapshotDependency,
+    TileSnapshotDependency,
 )
 from tilemesh.viewer.api.recovery import StalledRegion, list_stalled_regions
 from tilemesh.viewer.changes import Change
@@ -129,9 +129,9 @@ class Status(ApiModel):
     stalled_regions: list[StalledRegion]
     markers: list[Marker]
     uncopied_marker_ids: list[int]
-    """The markers whose current revision no replica in contact has confirmed."""
+    """The markers whose current revision too few replicas in contact have confirmed."""
     may_lack_markers: bool
-    """The markers' file was damaged, or a restarted tablet is still fetching their copies."""
+    """The markers' file was damaged, or a restarted tablet has not read enough of their copies."""
     priority_region: PriorityRegion | None
     priority_visit_s: float | None
     """When a flying scout was last heard at a priority region; compare it with the region's `t`."""
@@ -200,7 +200,7 @@ def get_layout(tablet_map: MapDependency, clock: ClockDependency) -> Layout:
 
 @router.get("/status")
 def get_status(
-    tablet_map: MapDependency, snapshot: SnapshotDependency, clock: ClockDependency
+    tablet_map: MapDependency, snapshot: TileSnapshotDependency, clock: ClockDependency
 ) -> Status:
     """Everything that changes, without tile content. The page polls this."""
     trust = tablet_map.get_trust(snapshot)
@@ -249,7 +249,9 @@ def get_status(
 
 
 @router.get("/changes")
-def list_changes(tablet_map: MapDependency, snapshot: SnapshotDependency) -> list[VersionedChange]:
+def list_changes(
+    tablet_map: MapDependency, snapshot: TileSnapshotDependency
+) -> list[VersionedChange]:
     """Where mapped surface has disappeared since, as after a collapse. The latest comes first."""
     grid, changes = tablet_map.grid, []
     for change in tablet_map.changes.list_changes(snapshot):
@@ -267,7 +269,9 @@ def list_changes(tablet_map: MapDependency, snapshot: SnapshotDependency) -> lis
 
 
 @router.get("/progress")
-def get_progress(tablet_map: MapDependency, snapshot: SnapshotDependency) -> list[FloorProgress]:
+def get_progress(
+    tablet_map: MapDependency, snapshot: TileSnapshotDependency
+) -> list[FloorProgress]:
     """How much of each floor is mapped and explored, and whether a person's route reaches it."""
     reachable_floors = tablet_map.list_reachable_floors(snapshot)
     progress = []

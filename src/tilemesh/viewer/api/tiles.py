@@ -12,7 +12,7 @@ from tilemesh.graphics.pictures import ColoredMesh
 from tilemesh.graphics.pinhole import Pixels
 from tilemesh.model.surface.extraction import Surface
 from tilemesh.protocol.geometry import TILE_CELLS
-from tilemesh.viewer.api.dependencies import ApiModel, MapDependency, SnapshotDependency
+from tilemesh.viewer.api.dependencies import ApiModel, GuardDependency, MapDependency
 from tilemesh.viewer.atlas import TexturedMesh, bake_atlas
 from tilemesh.viewer.floor_photo import render_tile_photo
 from tilemesh.viewer.tablet_map import TabletMap
@@ -49,12 +49,13 @@ class Tile(ApiModel):
 @router.get("/tiles/{tile}", responses={409: {"description": "No view at `min_version` yet"}})
 def get_tile(
     tablet_map: MapDependency,
-    snapshot: SnapshotDependency,
+    guard: GuardDependency,
     tile: int,
     min_version: Annotated[int, Query(ge=0)] = 0,
 ) -> Tile:
     """One tile's version, age, evidence, state and cells."""
     _check_tile(tablet_map, tile)
+    snapshot = guard.verify_tiles([tile])
     version = snapshot.get_version(tile)
     if version < min_version:
         raise HTTPException(
@@ -85,13 +86,13 @@ class _TileBatch:
     def __init__(
         self,
         tablet_map: MapDependency,
-        snapshot: SnapshotDependency,
+        guard: GuardDependency,
         tile: Annotated[list[int], Query(max_length=MAX_BATCH_TILE_COUNT)],
         min_version: Annotated[
             list[int] | None, Query(description="One for each `tile`. Default: 0.")
         ] = None,
     ) -> None:
-        self._map, self._snapshot, self._tiles = tablet_map, snapshot, tile
+        self._map, self._snapshot, self._tiles = tablet_map, guard.verify_tiles(tile), tile
         self._min_versions = min_version or [0] * len(tile)
         if (count := len(self._min_versions)) != len(tile):
             raise ValueError(f"got {count} min_version values for {len(tile)} tiles")

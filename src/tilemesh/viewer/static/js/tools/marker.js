@@ -175,7 +175,7 @@ export class MarkerTool {
       const isUncopied = state.layout.is_live && state.status.uncopied_marker_ids.includes(id);
       const title =
         `${MARKER_KINDS[kind].label} ${id} · floor ${floor} · ${formatClock(t)}` +
-        (isUncopied ? " · no copy on a drone yet" : "");
+        (isUncopied ? " · too few copies on drones yet" : "");
       return createRow(marker, title, { className: "row", onclick: () => this.#openMarker(id) });
     });
     updateChildren(this.#list, ...draftRows, ...markerRows.reverse());
