@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from tests.localization.flights import FULL_SENSOR
+from tilemesh.nodes.scout.evidence import MIN_NOVELTY_M2
 from tilemesh.protocol.messages import Quality
 
 
@@ -91,9 +92,26 @@ def test_samples_that_add_nothing_displace_no_frames_and_are_not_shed(start_swar
     assert novel_tiles <= pending.keys()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="MIN_NOVELTY_M2 is never waived")
 def test_drained_scout_holds_no_new_surface(start_swarm):
     swarm = start_swarm()
     swarm.drain()
     for scout in map(swarm.get_node, swarm.scout_ids):
         assert not any(pending.novelty_m2 for pending in scout._evidence.pending.values())
+
+
+def test_flying_scout_writes_small_gains_of_tiles_that_it_has_left(start_swarm):
+    swarm = start_swarm("swarm.drones=4", "duration_s=100")
+    scout = swarm.get_node(swarm.scout_ids[0])
+    pending = scout._evidence.pending
+
+    def list_small_gains():
+        return [p for p in pending.values() if 0 < p.novelty_m2 < MIN_NOVELTY_M2]
+
+    swarm.run_for(30)
+    gains = list_small_gains()
+    assert gains
+    assert not any(map(scout._evidence.is_worth_writing, gains))
+    for gain in gains:
+        gain.mean_seen_s -= 1000
+    swarm.run_for(10)
+    assert all(gain.mean_seen_s > 0 for gain in list_small_gains())

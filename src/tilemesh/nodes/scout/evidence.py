@@ -24,10 +24,10 @@ from tilemesh.protocol.hardware import SensorFrame
 from tilemesh.protocol.messages import DeltaId, Outcome, Status
 
 MIN_NOVELTY_M2: Final = 0.15
-"""Less than this stays buffered until more is seen."""
+"""Less than this stays buffered while more may be seen."""
 
-_MIN_BACKLOG_NOVELTY_M2: Final = 0.01
-"""Any new patch. No more will be seen, since the scout left the tile long ago."""
+_MIN_FINAL_NOVELTY_M2: Final = 0.01
+"""Any new patch or free cell. No more will be seen, since the scout left the tile long ago."""
 _PENDING_TILE_BYTES: Final = 460
 _GROWTH_M2: Final = 0.25
 _REDUNDANT_LIFETIME_S: Final = 15.0
@@ -62,10 +62,12 @@ class PendingTile:
     """Refused deltas whose samples are back in the buffer."""
     last_seen_s: float = math.inf
     """Infinite if it is unknown."""
+    is_final: bool = False
+    """No more evidence is expected, so any gain is worth a write."""
 
     @property
     def min_novelty_m2(self) -> float:
-        return _MIN_BACKLOG_NOVELTY_M2 if self.is_backlog else MIN_NOVELTY_M2
+        return _MIN_FINAL_NOVELTY_M2 if self.is_backlog or self.is_final else MIN_NOVELTY_M2
 
 
 @dataclass(slots=True)
@@ -124,6 +126,10 @@ class Evidence:
             return False
         is_novel = pending.novelty_m2 >= pending.min_novelty_m2
         return self._keeps_redundant or pending.needs_read or is_novel
+
+    def has_unwritten_gain(self, pending: PendingTile) -> bool:
+        """Return whether `pending` is worth a write now, or will be once it is final."""
+        return self.is_worth_writing(replace(pending, is_final=True))
 
     def add_frame(
         self, now: float, frame: SensorFrame, observer: SampleObserver | None, is_transit: bool

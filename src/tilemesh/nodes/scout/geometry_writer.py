@@ -95,4 +95,5 @@ class GeometryWriter(TileWriter[Delta]):
         if pending.is_backlog:
             pending.is_backlog = self._evidence.is_worth_writing(pending)
             return pending.is_backlog
-        return after_m2 >= max(pending.min_novelty_m2, min(_REMAINDER_M2, before_m2 / 2))
+        remainder_m2 = 0.0 if pending.is_final else min(_REMAINDER_M2, before_m2 / 2)
+        return after_m2 >= max(pending.min_novelty_m2, remainder_m2)

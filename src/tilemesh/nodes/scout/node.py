@@ -170,7 +170,7 @@ class Scout(MeshNode):
 
     def get_status(self) -> dict[str, Any]:
         evidence = self._evidence
-        has_work = any(map(evidence.is_worth_writing, evidence.pending.values()))
+        has_work = any(map(evidence.has_unwritten_gain, evidence.pending.values()))
         has_work = has_work or not self._appearance.is_drained
         return {
             **super().get_status(),
@@ -198,6 +198,8 @@ class Scout(MeshNode):
         """Start the batches that are due, the one with the most new surface per hop first."""
         evidence, writer, schedule = self._evidence, self._writer, self._schedule
         defers_redundant = self._backlog.has_precedence(now)
+        for pending in evidence.pending.values():
+            pending.is_final = schedule.is_evidence_final(now, pending)
         pending_tiles = {
             tile: pending
             for tile, pending in evidence.pending.items()

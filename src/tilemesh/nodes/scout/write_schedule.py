@@ -118,6 +118,13 @@ class WriteSchedule:
     def is_memory_low(self, now: float) -> bool:
         return now - self.low_memory_s <= _LOW_MEMORY_S
 
+    def is_evidence_final(self, now: float, pending: PendingTile) -> bool:
+        """Return whether the smallest gain of `pending` is due: it has had its time to grow."""
+        if not self._expects_evidence(now):
+            return True
+        wait_s = _MAX_WAIT_S * (2 if self._is_map_growing(now) else 1)
+        return now - pending.mean_seen_s >= wait_s
+
     def group_tiles(
         self, pending_tiles: dict[int, PendingTile]
     ) -> dict[tuple[int, WriteClass], list[Candidate]]:
@@ -175,18 +182,22 @@ class WriteSchedule:
         return self._context.plan.send_redundant and is_minor and not pending.is_contradicted
 
     def _may_wait(self, now: float) -> bool:
+        return not self.is_memory_low(now) and self._expects_evidence(now)
+
+    def _expects_evidence(self, now: float) -> bool:
         """A scout that has landed leaves the air to the others while they still find surface."""
-        is_map_growing = now - self.permit_s > PERMIT_LIFETIME_S
         is_recent = now - self.sensed_s <= _FINAL_WAIT_FACTOR * self._delay_s
-        has_memory = not self.is_memory_low(now)
-        return has_memory and (self.is_sensing(now) or (is_map_growing and is_recent))
+        return self.is_sensing(now) or (self._is_map_growing(now) and is_recent)
+
+    def _is_map_growing(self, now: float) -> bool:
+        return now - self.permit_s > PERMIT_LIFETIME_S
 
     def _compute_transit_wait_s(self, now: float, hop_factor: float) -> float:
         """A congested feed also stops the map's growth, so a permit does not override the load."""
         wait_s = self._transit_wait_s * hop_factor
         if self._context.mesh.get_load() > _MAX_TRANSIT_LOAD:
             return min(_BUSY_TRANSIT_FACTOR * wait_s, 2 * _MAX_WAIT_S)
-        return min(wait_s, _MAX_WAIT_S) if now - self.permit_s > PERMIT_LIFETIME_S else 0.0
+        return min(wait_s, _MAX_WAIT_S) if self._is_map_growing(now) else 0.0
 
     def _select_due(
         self, now: float, candidates: list[Candidate], hop_factor: float

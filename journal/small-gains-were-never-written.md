@@ -1,0 +1,24 @@
+# Gains under 0.15 m² of a tile were never written
+
+**Found by** a trace of the samples that scouts still held after a drain.
+
+**How it showed.** Scouts reported that they were drained while they held new surface. One or two patches, a thin cell, a single
+contradicted patch or up to seven free cells of a tile never reached the map.
+
+**Cause.** `MIN_NOVELTY_M2` lets a small gain wait for more evidence. Only a backlog waived it, so the wait had no end.
+
+**Fix.** A tile's evidence becomes *final* once its scout expects no more: after its last frame, when other writes stop waiting too.
+In flight that takes 240 s, or 480 s while the map still grows. Any final gain is written, with the lowest priority, and a scout
+that holds one is not drained. A final remainder is written after its first read, and no longer after a second.
+
+**Cost.** `field-demo`, seed 9301:
+
+| | Usable, s | Drained, s | Deltas | Sent, MB | Samples left buffered | `detail_precision_min` | Legible targets |
+|---|---|---|---|---|---|---|---|
+| Before | 65 | 291 | 1,470 | 7.51 | 56,859 | 0.9967 | 9 of 9 |
+| After | 65 | 289 | 1,638 | 7.67 | 25,551 | 0.9967 | 8 of 9 |
+
+The flights diverge after 65 s, and the ninth target was not traced. The samples that stay buffered add nothing to the map.
+
+**Tests.** `test_drained_scout_holds_no_new_surface` and `test_flying_scout_writes_small_gains_of_tiles_that_it_has_left` in
+`tests/nodes/test_sample_loss.py`.
