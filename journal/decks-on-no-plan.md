@@ -21,9 +21,14 @@ an opening. On a top floor with hardly anything above head height, it is none. F
 **Cost.** More floors mean more sectors, and more nominal slabs for the radio. Exploring one split level took 50 s instead
 of 30 s, and one roof deck 90 s instead of 95 s. Generated buildings and the sample meshes keep their floors.
 
-**Given levels.** A real site has no mesh, and a deck between its given levels was hidden by the crawl space below it, or red. A plan
-now shows a level deck of 4.5 m across that lies 1.2 to 2.2 m above it, if that has more headroom than what it hides. Three flown garages
-show all their half levels. Adding floors on the tablet was not built: markers and the swarm's reports name floors by number. A mezzanine
-above a full room is still on no plan (`tests/viewer/test_map_limits.py`).
+**Given levels.** A real site has no mesh, so a deck between its given levels was on no plan. A first fix drew a half level on its floor's
+plan. That hid the crawl space below it, also under a hanging slab, and left out a mezzanine above a full room.
 
-**Tests:** `tests/world/test_decks.py`, and the roof decks in `tests/viewer/test_readiness.py`.
+Now `viewer/decks.py` finds each level surface of 20 m² that a floor's plan omits, and it gets a plan of its own on the page, in the PDF and
+as a ROS map. Adding floors was not possible: markers and the swarm's reports name floors by number, so a deck keeps its floor's. A floor is
+Complete only with its decks.
+
+Flown halls with a mezzanine at about 3 m or a half level at 1.8 m get one deck each, within 0.1 m of its true level. One `field-demo` map and
+two buildings of two storeys get none, and the plans of `field-demo` keep their pixel counts. It costs one more tap to see a half level, and a deck has no photograph.
+
+**Tests:** `tests/world/test_decks.py`, `tests/viewer/test_deck_plans.py`, and the roof decks in `tests/viewer/test_readiness.py`.

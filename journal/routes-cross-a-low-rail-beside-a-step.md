@@ -1,13 +1,27 @@
-# A route crosses a knee-high rail beside a step (open)
+# A route crossed a knee-high rail beside a step
 
-**Found by** a test on an exact map, written to check [the fix for slab edges](slab-edges-closed-aisles.md). It was not flown.
+**Found by** a test on an exact map, written to check [the fix for slab edges](slab-edges-closed-aisles.md), and then in flights.
 
-**How it showed.** A route passes through a rail 0.55 m above the floor, 0.4 m from a step of 0.2 m. It does so before that fix too,
-and whether or not the rail has a gap. Rails of 0.75 and 1.05 m block.
+**How it showed.** A route passed through a rail 0.55 m above the floor, within 0.45 m of a step of 0.2 m.
 
-**Cause**, from reading the code. `_remove_obstructed_floors` measures a surface under 0.6 m from the highest neighbouring floor, as it
-must for a riser, and the smoothed floor beside the step is 0.1 m higher.
+**Cause.** `_remove_obstructed_floors` measured a surface under 0.6 m from the highest neighbouring floor, as it must on stairs. Beside a
+step, that is the step's top, or the smoothed floor before it.
 
-**Why it is open.** No fix was tried. A lower limit may close stairs, and needs flights to check that.
+**Fix.** Where the ground within three pixels spans under 0.45 m, there are no stairs. Two adjacent pixels of surface are then a barrier if
+they rise 0.45 m above the lowest neighbour and 0.2 m above the highest.
 
-**Test.** `test_no_route_crosses_a_rail_beside_a_lower_platform[0.7]` in `tests/viewer/test_rails.py`, an expected failure.
+**Tried.** Without the test for stairs, the rule removed 11 nodes on `field-demo`, and none with it. Demanding three pixels in a line, as on stairs,
+left one rail open at its end.
+
+**Result and cost.** The rule was tuned on these flights, with 30 rails of 0.48 to 0.65 m beside steps of 0.12 to 0.35 m:
+
+| Rails that a route crosses | At 20 s | 40 s | The end |
+|---|---|---|---|
+| Before | 10 | 5 | 3 |
+| After | 6 | 1 | 0 |
+
+The three early crossings that were examined led through parts of a rail that were not mapped yet. Six bare steps, twelve solid stairs and 88
+sampled targets on `field-demo` keep their routes. A rail on the very edge of a step can still be white on the plan.
+
+**Tests.** `test_no_route_crosses_a_rail_beside_a_lower_platform` and `test_low_rail_closes_a_step_that_is_open_without_it` in
+`tests/viewer/test_rails.py`.

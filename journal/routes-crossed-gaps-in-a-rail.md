@@ -36,6 +36,15 @@ above all adjacent ground now also blocks a route; the limit was 0.6 m.
 **Result and cost.** 4 of the 240 queries cross a rail, and none on a final map. Three of 20 gates stay closed at the end, and half
 of them at 20 s. A boom without a post at its end is closed too. In 20 further halls, crossings fell from 73 to 0, and 2 of 19 gates stayed closed.
 
-**Open.** A rail with hardly any hit is not found, and a whole unseen span between two posts looks like a gate.
+## The span between two posts
+
+In flights with cables of 8 mm, the posts were mapped and whole spans were not. Such a span has the same cells and surface as an open gate,
+so no rule on the map can close the one and open the other. A limit on the width was rejected, since gates and spans are both 1 to 2 m wide.
+
+Routes now avoid each gap of up to 3 m on the line of two posts or parts of a rail. If they cannot, `railing_gap` and the card say so. All 7
+routes through a true span, over three times, are flagged; none was before. So are 18 of 23 routes through a true gate, and none of 175 on
+`field-demo`. Demanding a post at both ends of the gap missed the span before a wall.
+
+**Open.** A rail with hardly any hit is not found, and the route through an unseen span is flagged but not refused.
 
 **Tests:** `tests/viewer/test_rails.py`, and `test_split_levels_and_rails.py`. `test_map_limits.py` has the expected failure.

@@ -149,7 +149,11 @@ def list_findings(run_directory, times_s, route_count):
     points = random.permutation(points[wall_counts > len(DIRECTIONS) / 2])[:5000]
     for at_s in times_s:
         snapshot = tablet_map.archive.read_snapshot(at_s)
-        plans = [tablet_map.get_floor_plan(snapshot, floor) for floor in tablet_map.floors]
+        plans = [
+            tablet_map.get_floor_plan(snapshot, deck)
+            for floor in tablet_map.floors
+            for deck in (floor, *tablet_map.list_decks(snapshot, floor))
+        ]
         findings = [check_plan(caster, plan, origin) for plan in plans]
         findings.append(check_decks(caster, plans, origin, points))
         for start, target in points[: 2 * route_count].reshape(-1, 2, 3):

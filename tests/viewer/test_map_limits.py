@@ -4,24 +4,12 @@ import pytest
 
 from tests.viewer.box_maps import ENTRANCE, PERSON, BoxMap
 from tilemesh.protocol.geometry import CELL_FREE
-from tilemesh.viewer.floor_plan import WALKABLE_SPACES, Space, compute_floor_plan
-from tilemesh.viewer.floors import Floor
+from tilemesh.viewer.floor_plan import Space
 from tilemesh.viewer.readiness import assess_readiness
 
 
 def expect_failure(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
-def test_deck_between_the_given_levels_is_on_a_plan():
-    building = BoxMap()
-    building.add_box((6, 0, 1.3), (12, 12, 1.45))
-    plans = [building.compute_plan(floor) for floor in (0, 1)]
-    assert any(
-        plan.spaces[36, 20] in WALKABLE_SPACES
-        and plan.floor.level_m + plan.elevation_m[36, 20] == pytest.approx(1.45, abs=0.1)
-        for plan in plans
-    )
 
 
 def test_route_over_an_unseen_tread_is_refused_or_flagged():
@@ -51,13 +39,6 @@ def test_target_on_true_floor_beside_a_hole_has_a_route():
     building = BoxMap(openings=[(2, 8, 9.5, 10), (4, 2, 6, 4)])
     building.add_stairs(2, 8, 10)
     assert building.find_route(PERSON, 1, 6.2, 3).reason is None
-
-
-@expect_failure("a plan has one surface for each position, and prefers the floor under a mezzanine")
-def test_mezzanine_between_the_given_levels_is_on_a_plan():
-    building = BoxMap(openings=[(0, 0, 6, 12)])
-    plan = compute_floor_plan(building.volume, Floor(0, 0.0, 6.0, range(0)))
-    assert plan.elevation_m.max() == pytest.approx(3.15, abs=0.1)
 
 
 @expect_failure("the unseen span of a rail between two posts looks like a gate")

@@ -82,13 +82,47 @@ def test_edge_of_a_slab_between_two_layers_does_not_close_the_aisle_beside_it():
     assert building.find_route(PERSON, 0, 10, 1).reason is None
 
 
-LOW_RAIL_BUG = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="beside a step, a rail under 0.6 m counts as a riser"
-)
-
-
-@pytest.mark.parametrize("height_m", [pytest.param(0.7, marks=LOW_RAIL_BUG), 0.9, 1.2])
+@pytest.mark.parametrize("height_m", [0.7, 0.9, 1.2])
 def test_no_route_crosses_a_rail_beside_a_lower_platform(height_m):
     building = build_rail(0, height_m, (5, 7.5))
     building.add_box((6.5, 0, 0), (12, 12, 0.35))
     assert building.find_route(PERSON, 0, 11, 6).reason == "no_connection"
+
+
+@pytest.mark.parametrize("edge_x", [5.5, 6, 6.25, 6.5, 6.75])
+@pytest.mark.parametrize("step_m", [0.12, 0.2, 0.3])
+def test_low_rail_closes_a_step_that_is_open_without_it(edge_x, step_m):
+    ground_m = 0.15 + step_m * (edge_x < 6)
+    reasons = []
+    for building in (build_rail(0, ground_m + 0.55, (0, 0)), BoxMap()):
+        building.add_box((edge_x, 0, 0), (12, 12, 0.15 + step_m))
+        reasons.append(building.find_route(PERSON, 0, 11, 6).reason)
+    assert [reason is None for reason in reasons] == [False, True]
+
+
+@pytest.mark.parametrize("slope", [0, 0.2, -0.45, 0.7])
+@pytest.mark.parametrize("gap", [(6, 6.8), (5, 7), (4, 6.25)])
+def test_route_between_the_posts_of_a_railing_is_flagged(slope, gap):
+    route = build_rail(slope, 1.1, gap, has_posts=True).find_route(PERSON, 0, 11, 6)
+    assert route.railing_gap[1] == pytest.approx(np.mean(gap), abs=1.25)
+
+
+@pytest.mark.parametrize(("last_y", "is_flagged"), [(11, True), (7, False)])
+def test_route_avoids_a_row_of_posts_or_is_flagged(last_y, is_flagged):
+    building = BoxMap()
+    for y in np.arange(0.1, last_y, 1.5):
+        building.add_post(6.1, y, 1.1)
+    route = building.find_route(PERSON, 0, 11, 2)
+    assert (route.reason, route.railing_gap is not None) == (None, is_flagged)
+    assert is_flagged or max(y for _, y, _ in route.points) > 6.1
+
+
+def test_routes_through_a_door_and_along_railings_are_not_flagged():
+    building = BoxMap()
+    building.add_wall(3, door_y=5.2, door_width_m=1)
+    for y in (5.1, 6.35):
+        building.add_box((3.5, y, 1.1), (12, y + 0.04, 1.15))
+        for x in np.arange(3.6, 12, 1.5):
+            building.add_post(x, y, 1.15)
+    route = building.find_route(PERSON, 0, 11, 5.7)
+    assert (route.reason, route.railing_gap) == (None, None)

@@ -50,7 +50,7 @@ def list_hall_boxes(width, depth, height):
     ]
 
 
-def fly_boxes(directory, boxes):
+def fly_boxes(directory, boxes, building_keys=""):
     """Return the run directory of a building of `boxes`, each (x0, y0, z0, x1, y1, z1)."""
     lines = []
     for index, (x0, y0, z0, x1, y1, z1) in enumerate(boxes):
@@ -60,7 +60,7 @@ def fly_boxes(directory, boxes):
         for a, b, c, d in ([8 * index + k + 1 for k in quad] for quad in BOX_QUADS):
             lines += [f"f {a} {b} {c}", f"f {a} {c} {d}"]
     (directory / "site.obj").write_text("\n".join(lines) + "\n")
-    (directory / "scenario.toml").write_text(SCENARIO)
+    (directory / "scenario.toml").write_text(SCENARIO + building_keys)
     api.run_mission(api.load_scenario(directory / "scenario.toml"), directory / "run", workers=1)
     return directory / "run"
 

@@ -42,9 +42,6 @@ MAX_ROOM_HEIGHT_M: Final = 3.0
 """Space further above the floor's level, such as a roof or a gallery, does not decide a pixel."""
 _MAX_RISER_M: Final = 0.4
 """The largest step between neighbouring pixels of one walkable surface."""
-_HALF_LEVEL_HEIGHTS_M: Final = (1.2, 2.2)
-"""A deck that is nearer to a floor's level is on its plan, and a higher one is above a room."""
-_MIN_DECK_WIDTH_M: Final = 4.5
 _RIM_PIXELS: Final = 2
 """A hole's edge is this far at most from the cells that rays have passed through."""
 _MIN_MAPPED_SHARE: Final = 0.8
@@ -127,13 +124,8 @@ def compute_floor_plan(volume: Volume, floor: Floor) -> FloorPlan:
     # Its occupied cells add to a run, so one free cell under an obstacle can be a crawl space.
     void_spaces, void_heights = _probe_pixels(*arrays, level - first, top - first, cell_m, cell_m)
     is_void = (void_spaces == Space.LOW) & mark_level_pixels(void_heights[0])
-    is_lower = (spaces == Space.HOLE) | (heights[0] < -_LEVEL_TOLERANCE_M)
-    hidden_m = np.select([is_void, is_lower], [void_heights[1], 0], np.inf)
-    is_deck = _show_half_levels(
-        spaces, heights, hidden_m, *arrays, level - first, top - first, cell_m
-    )
     elevation, headroom, obstacle = heights
-    _classify_off_level_surfaces(spaces, elevation, is_deck)
+    _classify_off_level_surfaces(spaces, elevation)
     is_void &= spaces == Space.BLOCKED
     spaces[is_void], heights[:, is_void] = Space.LOW, void_heights[:, is_void]
     _mark_drops(spaces, elevation, cells, crossings, level, cell_m)
@@ -152,39 +144,6 @@ def mark_level_pixels(elevation_m: NDArray[np.float32]) -> NDArray[np.bool_]:
     return np.abs(elevation_m) <= _LEVEL_TOLERANCE_M
 
 
-def _show_half_levels(
-    spaces: NDArray[np.uint8],
-    heights: NDArray[np.float32],
-    hidden_m: NDArray[np.float32],
-    cells: NDArray[np.uint8],
-    crossings: NDArray[np.uint8],
-    level: float,
-    top: float,
-    cell_m: float,
-) -> NDArray[np.bool_]:
-    """Replace a crawl space or a drop by a large level deck above it that is near no floor level.
-
-    Such a deck has more headroom than `hidden_m`, that of what it hides. Returns its pixels.
-    """
-    low_m, high_m = _HALF_LEVEL_HEIGHTS_M
-    rise = (low_m + high_m) / 2 / cell_m
-    deck_spaces, deck_heights = _probe_pixels(
-        cells, crossings, level + rise, top + rise, cell_m, _CRAWL_HEADROOM_M
-    )
-    deck_heights[0] += rise * cell_m
-    elevation, headroom, _ = deck_heights
-    is_deck = np.isin(deck_spaces, WALKABLE_SPACES) & (headroom > hidden_m)
-    is_deck &= (elevation >= low_m) & (elevation <= min(high_m, (top - level) * cell_m - low_m))
-    size = round(_MIN_DECK_WIDTH_M / cell_m * PIXELS_PER_CELL) | 1
-    highest_m = ndimage.maximum_filter(np.where(is_deck, elevation, -np.inf), size)
-    lowest_m = ndimage.minimum_filter(np.where(is_deck, elevation, np.inf), size)
-    shares = ndimage.uniform_filter(is_deck.astype(np.float32), size, mode="constant")
-    is_center = (shares >= _MIN_MAPPED_SHARE) & (highest_m - lowest_m <= _MAX_RISER_M)
-    is_deck = ndimage.binary_propagation(is_center & is_deck, mask=is_deck)
-    spaces[is_deck], heights[:, is_deck] = deck_spaces[is_deck], deck_heights[:, is_deck]
-    return np.asarray(is_deck)
-
-
 def _block_obstacles(
     spaces: NDArray[np.uint8], elevation: NDArray[np.float32], obstacle: NDArray[np.float32]
 ) -> None:
@@ -194,9 +153,7 @@ def _block_obstacles(
     spaces[is_walkable & (elevation + obstacle - highest_m > MAX_CLIMB_M)] = Space.BLOCKED
 
 
-def _classify_off_level_surfaces(
-    spaces: NDArray[np.uint8], elevation: NDArray[np.float32], is_deck: NDArray[np.bool_]
-) -> None:
+def _classify_off_level_surfaces(spaces: NDArray[np.uint8], elevation: NDArray[np.float32]) -> None:
     """Separate slopes, which small steps connect to a floor, from obstacles' tops and drops."""
     # Even rows and columns are pixels; the elements between them are the steps that join them.
     graph = np.zeros((2 * spaces.shape[0] - 1, 2 * spaces.shape[1] - 1), bool)
@@ -205,7 +162,7 @@ def _classify_off_level_surfaces(
     graph[::2, 1::2] = np.abs(np.diff(elevation, axis=1)) <= _MAX_RISER_M
     components = ndimage.label(graph)[0][::2, ::2]
     is_level = mark_level_pixels(elevation)
-    is_connected = np.isin(components, components[is_level | is_deck])
+    is_connected = np.isin(components, components[is_level])
     is_off_level = np.isfinite(elevation) & ~is_level
     spaces[is_off_level & is_connected & (spaces == Space.FREE)] = Space.SLOPE
     spaces[is_off_level & ~is_connected & (elevation > 0)] = Space.BLOCKED

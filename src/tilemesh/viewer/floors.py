@@ -18,6 +18,8 @@ class Floor:
     """The z indices of the tiles that hold this floor's space."""
     lower_level_m: float = math.inf
     """The previous floor's level, if there is one."""
+    deck: int = 0
+    """Counts from 1 the mezzanines and half levels of floor `index`; 0 is the floor itself."""
 
 
 def list_floors(layout: MapLayout) -> list[Floor]:

@@ -27,12 +27,18 @@ _MIN_LEVEL_PIXELS: Final = 7
 """A handrail of stairs stays within `_LEVEL_TOLERANCE_CELLS` for less than this length."""
 _MAX_GAP_RATIO: Final = 1.5
 """The longest gap in a level rail, relative to its mapped length within `_FIT_RADIUS_PIXELS`."""
+_MAX_SPAN_PIXELS: Final = 12
+"""The largest distance between the posts of a railing."""
+_MIN_SUPPORT_PIXELS: Final = 4
+"""Two parts of a railing must be this far apart to give its direction."""
+_POST_TOLERANCE_CELLS: Final = 1.0
+"""The top of a post can be mapped this far from that of the next."""
 
 
 @compile_kernel(nogil=True)
 def close_rail_gaps(pixels: NDArray[np.uint8], crossings: NDArray[np.uint8]) -> None:
     """Set the free `pixels` between a rail's unsupported end and the next surface to unknown."""
-    rails, gaps = _list_rail_pixels(pixels, crossings), []
+    rails, gaps = _list_rail_pixels(pixels, crossings, False), []
     for index in range(len(rails)):
         x, y, z = int(rails[index, 0]), int(rails[index, 1]), int(rails[index, 2])
         dx, dy, positions = _fit_line(rails, index)
@@ -53,10 +59,37 @@ def close_rail_gaps(pixels: NDArray[np.uint8], crossings: NDArray[np.uint8]) -> 
 
 
 @compile_kernel(nogil=True)
+def list_open_spans(pixels: NDArray[np.uint8], crossings: NDArray[np.uint8]) -> NDArray[np.float64]:
+    """Return the rows (x, y, top) on a railing's line, between a post and the next obstacle.
+
+    Such a span is a gate, or holds a rail that no ray has hit. The map is the same for both.
+    """
+    parts, values = _list_rail_pixels(pixels, crossings, True), []
+    for index in range(len(parts)):
+        x, y, _, top = parts[index]
+        first = np.searchsorted(parts[:, 0], x - _MAX_SPAN_PIXELS)
+        others = parts[first : np.searchsorted(parts[:, 0], x + _MAX_SPAN_PIXELS + 1)]
+        xs, ys = x - others[:, 0], y - others[:, 1]
+        for other in range(len(others)):
+            distance = math.hypot(xs[other], ys[other])
+            is_level = abs(others[other, 3] - top) <= _POST_TOLERANCE_CELLS
+            if not (is_level and _MIN_SUPPORT_PIXELS <= distance <= _MAX_SPAN_PIXELS):
+                continue
+            dx, dy = xs[other] / distance, ys[other] / distance
+            length = _measure_gap(pixels, crossings, parts[index], dx, dy, _MAX_SPAN_PIXELS)
+            for step in range(1, (length + 1) * (2 <= length < _MAX_SPAN_PIXELS)):
+                values.extend([np.rint(x + step * dx), np.rint(y + step * dy), top])
+    return np.array(values).reshape(-1, 3)
+
+
+@compile_kernel(nogil=True)
 def _list_rail_pixels(
-    pixels: NDArray[np.uint8], crossings: NDArray[np.uint8]
+    pixels: NDArray[np.uint8], crossings: NDArray[np.uint8], includes_posts: bool
 ) -> NDArray[np.float64]:
-    """Return the rows (x, y, layer, top) of narrow surface that hangs in the air, sorted by x."""
+    """Return the rows (x, y, layer, top) of narrow surface that hangs in the air, sorted by x.
+
+    With `includes_posts`, also those of the tops of posts that stand alone.
+    """
     values = []
     for x, y, z in np.ndindex(pixels.shape[0], pixels.shape[1], pixels.shape[2] - 1):
         if pixels[x, y, z] != CELL_OCCUPIED or pixels[x, y, z + 1] == CELL_OCCUPIED:
@@ -64,7 +97,9 @@ def _list_rail_pixels(
         top = _get_top(crossings[x, y], z) if _is_narrow(pixels, x, y, z) else -math.inf
         if top < 0 or _touches_plate(pixels, x, y, z):
             continue
-        if _is_suspended(pixels, crossings, x, y, z) and not _is_plate_top(crossings, x, y, z):
+        is_part = includes_posts and _is_isolated(pixels, x, y, z)
+        is_part = is_part or _is_suspended(pixels, crossings, x, y, z)
+        if is_part and not _is_plate_top(crossings, x, y, z):
             values.extend([float(x), float(y), float(z), top])
     return np.array(values).reshape(-1, 4)
 
@@ -77,6 +112,12 @@ def _is_narrow(pixels: NDArray[np.uint8], x: int, y: int, z: int) -> bool:
             if CELL_OCCUPIED not in (pixels[x - dx, y - dy, z], pixels[x + dx, y + dy, z]):
                 return True
     return False
+
+
+@compile_kernel(nogil=True)
+def _is_isolated(pixels: NDArray[np.uint8], x: int, y: int, z: int) -> bool:
+    """Return whether too few of the 5 x 5 pixels around (x, y) are occupied to form a wall."""
+    return bool((pixels[x - 2 : x + 3, y - 2 : y + 3, z] == CELL_OCCUPIED).sum() < 5)
 
 
 @compile_kernel(nogil=True)

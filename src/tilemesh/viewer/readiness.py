@@ -154,6 +154,22 @@ def assess_readiness(volume: Volume, plan: FloorPlan, entrance: Vector) -> Readi
     )
 
 
+def combine_readiness(parts: list[Readiness]) -> Readiness:
+    """Return the readiness of a floor from that of its own plan, followed by those of its decks."""
+    return Readiness(
+        min(part.explored_share for part in parts),
+        sum(part.unexplored_area_m2 for part in parts),
+        [opening for part in parts for opening in part.openings],
+        # The air beside a deck is no hole in the floor, and its area is mapped already.
+        parts[0].areas._replace(
+            mapped_m2=parts[0].areas.mapped_m2 + sum(part.areas.walkable_m2 for part in parts[1:]),
+            walkable_m2=sum(part.areas.walkable_m2 for part in parts),
+        ),
+        parts[0].is_inside,
+        any(part.has_unexplored_exit for part in parts),
+    )
+
+
 def _mark_passage_ends(volume: Volume, plan: FloorPlan, is_open: Mask, is_outside: Mask) -> Mask:
     """Mark the unknown columns that a passage of any width connects to `is_open`.
 

@@ -57,6 +57,9 @@ _MAX_EDGE_M: Final = 0.53
 """MAX_CLIMB_M, and the error of two mapped heights."""
 _MIN_BARRIER_M: Final = 0.35
 """The patch of a riser ends less than this above its tread."""
+_MIN_LOW_BARRIER_M: Final = 0.2
+"""The same for a single step, whose patch is not confused with those of other risers."""
+_GROUND_RADIUS_PIXELS: Final = 3
 _MAX_OBSTACLE_M: Final = 0.6
 """Surface this far above a pixel's floor is a railing or a wall, and less may be a riser."""
 
@@ -283,18 +286,40 @@ def _remove_obstructed_floors(
     """Remove the nodes under a wall, a rail, or a barrier on the edge of a step."""
     original = floors.copy()
     for x, y, z in np.ndindex(floors.shape):
-        top, adjacent_count = obstacles[x, y, z], 0
-        low = high = floor = floors[x, y, z]
-        for move in range(UP if top - floor > _MIN_BARRIER_M else 0):
+        top, floor, adjacent_count = obstacles[x, y, z], floors[x, y, z], 0
+        if not top - floor > _MIN_LOW_BARRIER_M:
+            continue
+        for move in range(UP):
             dx, dy, dz = _MOVE_OFFSETS[move, 0], _MOVE_OFFSETS[move, 1], links[x, y, z, move]
             if dz != NO_LINK:
-                other = original[x + dx, y + dy, z + dz]
-                low, high = min(low, other), max(high, other)
                 adjacent_count += obstacles[x + dx, y + dy, z + dz] > top - _FLAT_TOLERANCE_M
-        is_barrier = top - high > _MIN_BARRIER_M and top - low >= _MAX_OBSTACLE_M
-        is_barrier &= adjacent_count >= 2  # Treads have stray patches, but not in a line.
+        low, high = _measure_ground(original, links, x, y, z, 1)
+        far_low, far_high = _measure_ground(original, links, x, y, z, _GROUND_RADIUS_PIXELS)
+        if far_high - far_low < MAX_CLIMB_M:  # At most one step is near, and so no stairs.
+            is_barrier = top - high > _MIN_LOW_BARRIER_M and top - low > MAX_CLIMB_M
+            is_barrier &= adjacent_count >= 1
+        else:
+            is_barrier = top - high > _MIN_BARRIER_M and top - low >= _MAX_OBSTACLE_M
+            is_barrier &= adjacent_count >= 2  # Treads have stray patches, but not in a line.
         if is_barrier or top - high > MAX_CLIMB_M or top - floor >= _MAX_OBSTACLE_M:
             floors[x, y, z] = np.nan
+
+
+@compile_kernel(nogil=True)
+def _measure_ground(
+    floors: NDArray[np.float32], links: NDArray[np.int8], x: int, y: int, z: int, radius: int
+) -> tuple[float, float]:
+    """Return the lowest and the highest floor within `radius` equal moves of a node."""
+    low = high = floors[x, y, z]
+    for move in range(UP):
+        i, j, k = x, y, z
+        for _ in range(radius):
+            if links[i, j, k, move] == NO_LINK:
+                break
+            k += links[i, j, k, move]
+            i, j = i + _MOVE_OFFSETS[move, 0], j + _MOVE_OFFSETS[move, 1]
+            low, high = np.fmin(low, floors[i, j, k]), np.fmax(high, floors[i, j, k])
+    return low, high
 
 
 @compile_kernel(nogil=True)
@@ -308,19 +333,9 @@ def _remove_rounded_edges(
     original = floors.copy()
     for row in range(len(nodes)):
         x, y, z = nodes[row, 0], nodes[row, 1], nodes[row, 2]
-        low = high = floor = original[x, y, z]
-        far_low = far_high = floor
-        for move in range(UP):
-            i, j, k = x, y, z
-            for step in range(3):
-                if links[i, j, k, move] == NO_LINK:
-                    break
-                k += links[i, j, k, move]
-                i, j = i + _MOVE_OFFSETS[move, 0], j + _MOVE_OFFSETS[move, 1]
-                other = original[i, j, k]
-                far_low, far_high = np.fmin(far_low, other), np.fmax(far_high, other)
-                if step == 0:
-                    low, high = np.fmin(low, other), np.fmax(high, other)
+        floor = original[x, y, z]
+        low, high = _measure_ground(original, links, x, y, z, 1)
+        far_low, far_high = _measure_ground(original, links, x, y, z, _GROUND_RADIUS_PIXELS)
         is_between = min(floor - low, high - floor) > _FLAT_TOLERANCE_M
         if is_between and high - low > max(_MAX_EDGE_M, far_high - far_low - _FLAT_TOLERANCE_M):
             floors[x, y, z] = np.nan

@@ -17,6 +17,7 @@ from tilemesh.protocol.geometry import CELL_FREE, Vector
 from tilemesh.viewer.drops import open_shafts
 from tilemesh.viewer.floor_plan import WALKABLE_SPACES, FloorPlan, Space, is_below_split_level
 from tilemesh.viewer.floors import Floor
+from tilemesh.viewer.rails import list_open_spans
 from tilemesh.viewer.route_ends import lift_start, mark_beyond_slabs, mark_beyond_walls
 from tilemesh.viewer.route_graph import (
     Footprint,
@@ -34,7 +35,7 @@ from tilemesh.viewer.route_graph import (
 )
 from tilemesh.viewer.route_search import COST_PER_MOVE, search_paths
 from tilemesh.viewer.tile_geometry import CROSSING_CHANNELS, PIXELS_PER_CELL
-from tilemesh.viewer.volume import Volume, compute_flight_cells, refine_cells
+from tilemesh.viewer.volume import MAX_CLIMB_M, Volume, compute_flight_cells, refine_cells
 
 MAX_WIDTH_M: Final = 3.0
 """The widest body, and the width at which a passage is no longer measured."""
@@ -150,6 +151,8 @@ class Route:
     """The ids of the hazard markers that the route cannot avoid, or that are at its target."""
     ledge: Vector | None = None
     """The first point at which a person's centre may be within 0.5 m of a drop or an unseen gap."""
+    railing_gap: Vector | None = None
+    """The first point at which a person passes between posts, where a thin rail may be unseen."""
 
 
 @dataclass(frozen=True)
@@ -174,6 +177,7 @@ def load_route_kernels() -> None:
     mark_bridges(graph, mark_drop_edges(graph, pixels, crossings), 1.0)
     mark_squeezes(graph, cells, Footprint(1, 0), 1.0)
     weigh_edge_extensions(graph, 1)
+    list_open_spans(pixels, crossings)
     dilate_nodes(mark_unseen_edges(graph, pixels, crossings), graph.links)
     graph = build_graph(cells, crossings, 1.0, 1.0, is_walking=False)
     nodes, footprint = np.zeros(1, np.int64), Footprint(1, 0)
@@ -200,11 +204,12 @@ class RoutePlanner:
             max(1, math.ceil(body.width_m / graph.spacing_m - 1e-6))
         )
         self._hazard_radius_m = HAZARD_RADIUS_M + self._footprint.span * graph.spacing_m / 2
-        self._is_ledge = np.zeros(graph.sizes.size, bool)
+        self._is_ledge, self._is_railing_gap = np.zeros((2, graph.sizes.size), bool)
         self._penalties = np.zeros(graph.sizes.size, np.uint16)
         self._height_offset_m = math.ceil(body.height_m / cell_m - 1e-6) * cell_m / 2
         if is_walking:
             self._weigh_ground(cells, crossings)
+            self._weigh_railing_gaps(cells, crossings)
             self._height_offset_m = 0.0
         is_allowed = np.ones(graph.sizes.shape[:2], bool)
         self._is_open = mark_anchors(self._graph, self._footprint, is_allowed)
@@ -233,6 +238,19 @@ class RoutePlanner:
         self._penalties[is_at_edge] = _MARGIN_PENALTY + _LEDGE_PENALTY
         weights = weigh_edge_extensions(graph, side).ravel()
         self._penalties += np.minimum(weights, _MAX_EDGE_WEIGHT) * 3 * _LEDGE_PENALTY
+
+    def _weigh_railing_gaps(self, cells: NDArray[np.uint8], crossings: NDArray[np.uint8]) -> None:
+        """Set `_is_railing_gap`, and add to `_penalties` there."""
+        graph, spans = self._graph, list_open_spans(cells, crossings)
+        x, y = spans[:, :2].astype(int).T
+        heights_m = spans[:, 2:] * self._grid.cell_m - graph.floors[x, y]
+        rows, z = np.nonzero((heights_m > MAX_CLIMB_M) & (heights_m < self._body.height_m))
+        is_clear = graph.sizes > 0
+        is_clear[x[rows], y[rows], z] = False
+        sizes = measure_squares(is_clear, graph.links)
+        side = self._footprint.side
+        self._is_railing_gap = ((sizes < side) & (graph.sizes >= side)).ravel()
+        self._penalties[self._is_railing_gap] += _MARGIN_PENALTY
 
     def find_route(
         self,
@@ -282,6 +300,7 @@ class RoutePlanner:
                 if self._is_near_hazard(exposed_m, headrooms_m, hazards[key]).any()
             ],
             ledge=next(itertools.compress(points, self._is_ledge[path]), None),
+            railing_gap=next(itertools.compress(points, self._is_railing_gap[path]), None),
         )
 
     def list_reachable_floors(

@@ -13,10 +13,11 @@ from tilemesh.viewer.annotations import AnnotationStore
 from tilemesh.viewer.archive import MapArchive, Snapshot
 from tilemesh.viewer.atlas import load_atlas_kernels
 from tilemesh.viewer.changes import ChangeLog
+from tilemesh.viewer.decks import find_decks
 from tilemesh.viewer.floor_plan import FloorPlan, compute_floor_plan, list_source_tiles
 from tilemesh.viewer.floors import Floor, find_floor_index, list_floors
 from tilemesh.viewer.measurement import MeasurementEnd, resolve_end
-from tilemesh.viewer.readiness import Readiness, assess_readiness
+from tilemesh.viewer.readiness import Readiness, assess_readiness, combine_readiness
 from tilemesh.viewer.routing import (
     DEFAULT_PERSON,
     BodySize,
@@ -31,6 +32,8 @@ from tilemesh.viewer.volume import Volume
 
 _CACHED_VIEWS_PER_TILE: Final = 3
 _CACHED_PLANNER_COUNT: Final = 3
+_DECK_TOLERANCE_M: Final = 0.35
+"""A point this far below the level of a deck is on that deck."""
 
 
 class TabletMap:
@@ -49,8 +52,9 @@ class TabletMap:
         self.changes = ChangeLog(self.archive)
         self._volume = Volume(self.grid, self.get_geometry)
         self._volume_lock = threading.Lock()
-        self._plans: dict[int, tuple[list[int], FloorPlan]] = {}
-        self._readiness: dict[int, tuple[FloorPlan, Readiness]] = {}
+        self._plans: dict[tuple[int, int], tuple[list[int], FloorPlan]] = {}
+        self._decks: dict[int, tuple[FloorPlan, list[Floor]]] = {}
+        self._readiness: dict[tuple[int, int], tuple[FloorPlan, Readiness]] = {}
         self._trust: tuple[Snapshot, Trust] | None = None
         self._planners: dict[tuple[BodySize, tuple[int, ...]], RoutePlanner] = {}
         self._planner_lock = threading.Lock()
@@ -79,23 +83,46 @@ class TabletMap:
     def get_floor_plan(self, snapshot: Snapshot, floor: Floor) -> FloorPlan:
         tiles = list_source_tiles(self.grid, floor)
         sequences = [snapshot.get_sequence(tile) for tile in tiles]
-        cached = self._plans.get(floor.index)
-        if cached and cached[0] == sequences:
+        cached = self._plans.get((floor.index, floor.deck))
+        if cached and cached[0] == sequences and cached[1].floor == floor:
             return cached[1]
         self._decode_tiles(snapshot, tiles)
         with self._volume_lock:
             self._volume.update_tiles(snapshot, tiles)
             plan = compute_floor_plan(self._volume, floor)
-        self._plans[floor.index] = sequences, plan
+        self._plans[floor.index, floor.deck] = sequences, plan
         return plan
 
+    def list_decks(self, snapshot: Snapshot, floor: Floor) -> list[Floor]:
+        """Return the mezzanines and half levels that the plan of `floor` omits, from below."""
+        plan, cached = self.get_floor_plan(snapshot, floor), self._decks.get(floor.index)
+        if cached is None or cached[0] is not plan:
+            with self._volume_lock:
+                self._volume.update_tiles(snapshot, list_source_tiles(self.grid, floor))
+                cached = plan, find_decks(self._volume, plan)
+            self._decks[floor.index] = cached
+        return cached[1]
+
+    def select_plan(self, snapshot: Snapshot, floor: Floor, z_m: float | None) -> FloorPlan:
+        """Return the plan of the highest deck of `floor` at or below `z_m`, or else its own."""
+        if z_m is not None:
+            decks = self.list_decks(snapshot, floor)
+            floor = [floor, *(d for d in decks if d.level_m <= z_m + _DECK_TOLERANCE_M)][-1]
+        return self.get_floor_plan(snapshot, floor)
+
     def get_readiness(self, snapshot: Snapshot, floor: Floor) -> Readiness:
-        plan, cached = self.get_floor_plan(snapshot, floor), self._readiness.get(floor.index)
+        """Include the decks of `floor`."""
+        decks = [floor, *self.list_decks(snapshot, floor)]
+        return combine_readiness([self.get_plan_readiness(snapshot, deck) for deck in decks])
+
+    def get_plan_readiness(self, snapshot: Snapshot, floor: Floor) -> Readiness:
+        key = floor.index, floor.deck
+        plan, cached = self.get_floor_plan(snapshot, floor), self._readiness.get(key)
         if cached is None or cached[0] is not plan:
             with self._volume_lock:
                 self._volume.update_tiles(snapshot, list_source_tiles(self.grid, floor))
                 cached = plan, assess_readiness(self._volume, plan, self.layout.entrance)
-            self._readiness[floor.index] = cached
+            self._readiness[key] = cached
         return cached[1]
 
     def find_route(
@@ -111,7 +138,7 @@ class TabletMap:
     ) -> Route:
         """`start` is a point in open space; by default the entrance. `hazards` is by marker id."""
         self.check_position(x_m, y_m)
-        plan = self.get_floor_plan(snapshot, floor)
+        plan = self.select_plan(snapshot, floor, z_m)
         planner = self._get_planner(snapshot, body)
         return planner.find_route(start or self.layout.entrance, plan, x_m, y_m, hazards or {}, z_m)
 
@@ -136,7 +163,7 @@ class TabletMap:
             self.check_position(x_m, y_m)
         volume = self._copy_volume(snapshot)
         return [
-            resolve_end(volume, self.get_floor_plan(snapshot, floor), tap, other_tap)
+            resolve_end(volume, self.select_plan(snapshot, floor, tap[2]), tap, other_tap)
             for floor, tap, other_tap in zip(floors, taps, taps[::-1], strict=True)
         ]
 

@@ -32,6 +32,10 @@ class Plan(ApiModel):
     """Rasters are base64, one byte a pixel, in rows of increasing y from the grid's origin."""
 
     floor: int
+    level_m: float
+    """The level of the floor, or of the selected deck."""
+    deck_levels_m: list[float]
+    """The floor's mezzanines and half levels, which have plans of their own."""
     t: float
     width: int
     height: int
@@ -41,7 +45,7 @@ class Plan(ApiModel):
     headroom_dm: str
     """Confirmed open height above a walkable surface, rounded down; otherwise 0."""
     elevation_dm: str
-    """Signed height of a walkable surface above the floor's level; otherwise 0."""
+    """Signed height of a walkable surface above `level_m`; otherwise 0."""
     tiles: list[int]
     """The tiles that the plan was computed from."""
     versions: list[int]
@@ -69,6 +73,8 @@ class RouteAnswer(ApiModel):
     """The ids of the hazard markers within 1 m of the target, or of every route to it."""
     ledge: Vector | None
     """The first point at which a person's centre may be within 0.5 m of a drop or an unseen gap."""
+    railing_gap: Vector | None
+    """The first point at which a person passes between posts, where a thin rail may be unseen."""
 
 
 class Measurement(ApiModel):
@@ -81,12 +87,23 @@ class Measurement(ApiModel):
 
 
 @router.get("/floors/{floor}/plan")
-def get_plan(tablet_map: MapDependency, snapshot: SnapshotDependency, floor: int) -> Plan:
+def get_plan(
+    tablet_map: MapDependency,
+    snapshot: SnapshotDependency,
+    floor: int,
+    z: Annotated[
+        Coordinate | None,
+        Query(description="Selects the highest deck at or below it. Default: the floor itself."),
+    ] = None,
+) -> Plan:
     """Free, blocked and unknown space, holes and headroom on one floor."""
-    plan = tablet_map.get_floor_plan(snapshot, tablet_map.get_floor(floor))
+    plan = tablet_map.select_plan(snapshot, tablet_map.get_floor(floor), z)
+    decks = tablet_map.list_decks(snapshot, tablet_map.get_floor(floor))
     tiles = list_source_tiles(tablet_map.grid, plan.floor)
     return Plan(
         floor=floor,
+        level_m=plan.floor.level_m,
+        deck_levels_m=[deck.level_m for deck in decks],
         t=snapshot.t,
         width=plan.spaces.shape[0],
         height=plan.spaces.shape[1],

@@ -17,7 +17,7 @@ from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.viewer.archive import Snapshot
 from tilemesh.viewer.exports.subdivision import count_divisions, divide_surface
 from tilemesh.viewer.floor_plan import FloorPlan, get_probe_interval
-from tilemesh.viewer.floors import find_tile_range, list_layer_tiles
+from tilemesh.viewer.floors import Floor, find_tile_range, list_layer_tiles
 from tilemesh.viewer.tablet_map import TabletMap
 from tilemesh.viewer.tile_geometry import PIXELS_PER_CELL
 
@@ -77,6 +77,15 @@ class ExportContent:
         directory = RunDirectory(self.map.annotations.directory.resolve().parent.parent)
         has_scenario = (directory.path / "scenario.json").exists()
         return directory.read_scenario().name if has_scenario else directory.path.name
+
+    @cached_property
+    def floors_and_decks(self) -> list[Floor]:
+        """Each of `floors`, followed by its mezzanines and half levels."""
+        return [
+            deck
+            for floor in self.floors
+            for deck in (floor, *self.map.list_decks(self.snapshot, floor))
+        ]
 
     @cached_property
     def surfaces(self) -> dict[int, Surface]:

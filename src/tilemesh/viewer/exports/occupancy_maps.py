@@ -64,10 +64,14 @@ def _mark_upstands(obstacle_m: NDArray[np.float32]) -> NDArray[np.bool_]:
 
 
 def write_occupancy_maps(content: ExportContent, path: Path) -> None:
-    """The first floor takes the name of `path`; the others add `_floorNN` to it."""
+    """The first floor takes the name of `path`; the others add `_floorNN` to it.
+
+    A floor's mezzanines and half levels add `_deckN` to the floor's name.
+    """
     origin = content.map.grid.origin
-    for floor in content.floors:
-        stem = path.stem if floor is content.floors[0] else f"{path.stem}_floor{floor.index:02d}"
+    for floor in content.floors_and_decks:
+        stem = path.stem + f"_floor{floor.index:02d}" * (floor.index != content.floors[0].index)
+        stem += f"_deck{floor.deck}" * (floor.deck > 0)
         plan = content.map.get_floor_plan(content.snapshot, floor)
         gray_levels = np.where(plan.spaces == Space.UNKNOWN, _UNKNOWN, _OCCUPIED).astype(np.uint8)
         gray_levels[mark_drivable_pixels(plan)] = _FREE

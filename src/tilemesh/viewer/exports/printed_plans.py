@@ -1,4 +1,4 @@
-"""Field sheets: one A4 page for each floor, followed by the list of all markers."""
+"""Field sheets: one A4 page for each floor and deck, followed by the list of all markers."""
 
 import math
 from datetime import datetime
@@ -64,20 +64,21 @@ def write_pdf(content: ExportContent, path: Path) -> None:
         PdfPages(path, metadata={"Title": f"Floor plans: {site}"}) as pdf,
     ):
         notes = NoteList(content.markers)
-        page_count = len(content.floors) + notes.count_pages()
+        page_count = len(content.floors_and_decks) + notes.count_pages()
         footers = (f"Page {index + 1} of {page_count}    {footer}" for index in range(page_count))
-        warnings = {floor: _list_warning_lines(content, floor) for floor in content.floors}
+        warnings = {floor.index: _list_warning_lines(content, floor) for floor in content.floors}
         line_count = len(_describe_sheet(content, content.floors[0], 1))
         line_count += max(map(len, warnings.values()))
         scale, size_pt = min(
             (_find_scale(content, size_pt, line_count), size_pt)
             for size_pt in (PORTRAIT_PT, LANDSCAPE_PT)
         )
-        for floor in content.floors:
-            page = Page(size_pt, f"Floor {floor.index}", next(footers))
+        for floor in content.floors_and_decks:
+            title = f"Floor {floor.index}" + f", deck {floor.deck}" * (floor.deck > 0)
+            page = Page(size_pt, title, next(footers))
             for line in _describe_sheet(content, floor, scale):
                 page.write_line(line)
-            for line in warnings[floor]:
+            for line in warnings[floor.index]:
                 page.write_line(line, weight="bold")
             _draw_plan(page, content, floor, scale)
             _draw_legend(page)
@@ -88,7 +89,7 @@ def write_pdf(content: ExportContent, path: Path) -> None:
 
 def _describe_sheet(content: ExportContent, floor: Floor, scale: float) -> list[str]:
     layout = content.map.layout
-    area_m2 = content.map.get_readiness(content.snapshot, floor).areas.mapped_m2
+    area_m2 = content.map.get_plan_readiness(content.snapshot, floor).areas.mapped_m2
     uncertainty_m = compute_floor_uncertainty(layout.grid, content.snapshot, floor)
     lines = [
         f"Mission time {format_clock(content.snapshot.t)}    Level {floor.level_m:.1f} m    "
@@ -179,10 +180,10 @@ def _list_stale_tiles(content: ExportContent, floor: Floor) -> list[int]:
 
 
 def _list_symbols(content: ExportContent, floor: Floor) -> list[Symbol]:
-    openings = content.map.get_readiness(content.snapshot, floor).openings
+    openings = content.map.get_plan_readiness(content.snapshot, floor).openings
     symbols = [Symbol(opening.position[:2], "Unexplored opening") for opening in openings]
     layout = content.map.layout
-    if find_floor_index(layout, layout.entrance[2]) == floor.index:
+    if find_floor_index(layout, layout.entrance[2]) == floor.index and not floor.deck:
         symbols.append(Symbol(layout.entrance[:2], "Entrance", "Entrance"))
     for marker in content.markers:
         if marker.floor == floor.index:

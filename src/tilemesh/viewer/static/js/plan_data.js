@@ -59,14 +59,24 @@ export function revertTiles(plan, previous, olderTiles) {
 
 /** Returns the legend entry, headroom and surface height at (x, y), which is within the grid. */
 export function readPixel(plan, [x, y]) {
-  const { origin, legend, floors } = state.layout;
+  const { origin, legend } = state.layout;
   const row = Math.floor((y - origin[1]) / plan.pixel_m);
   const index = row * plan.width + Math.floor((x - origin[0]) / plan.pixel_m);
   return {
     space: legend.find((entry) => entry.space === plan.spaces[index]),
     headroomM: plan.headroom_dm[index] / 10,
-    z: floors[plan.floor].level_m + plan.elevation_dm[index] / 10,
+    z: getPlanLevel(plan) + plan.elevation_dm[index] / 10,
   };
+}
+
+/** Returns whether `plan` is of a mezzanine or half level. */
+export function isDeckPlan(plan) {
+  return Boolean(plan?.deck_levels_m.includes(plan.level_m));
+}
+
+/** Returns the level of `plan`, or that of the selected floor if `plan` is null. */
+export function getPlanLevel(plan) {
+  return isDeckPlan(plan) ? plan.level_m : state.layout.floors[plan?.floor ?? state.floor].level_m;
 }
 
 /** Like `findFloor`, but a sunken part of the selected floor's plan belongs to that floor. */

@@ -19,6 +19,8 @@ export const state = {
   /** The time slider's position; null means the newest data. */
   atS: null,
   floor: 0,
+  /** The level of the selected mezzanine or half level of `floor`; null means the floor itself. */
+  deckLevelM: null,
   /** "access", "headroom", "trust", "uncertainty", "photo" or "scene". */
   view: "access",
   tool: "inspect",

@@ -1,7 +1,7 @@
 // Keeps the status, the floor plan and the progress figures up to date.
 
 import { abortReads, fetchJson } from "./api.js";
-import { TileState } from "./grid.js";
+import { LEVEL_TOLERANCE_M, TileState } from "./grid.js";
 import { decodePlan, revertTiles } from "./plan_data.js";
 import { state, updateState, watchState } from "./store.js";
 import { createTask } from "./tasks.js";
@@ -51,31 +51,46 @@ export function getContentKey(tiles, status = state.status) {
   return String(tiles ? tiles.map((tile) => sequences[tile]) : sequences);
 }
 
-/** The last plan of each floor, which stays available without a connection. */
+/** The last plan of each floor and deck, which stays available without a connection. */
 const plans = new Map();
+
+function getPlanKey(floor, deckLevelM) {
+  return `${floor}/${deckLevelM}`;
+}
 
 export function isPlanCurrent(plan) {
   return plan.contentKey === getContentKey(plan.tiles);
 }
 
-async function refreshPlan(floor = state.floor) {
+async function refreshPlan(floor = state.floor, deckLevelM = state.deckLevelM) {
   const { status } = state;
-  const previous = plans.get(floor);
+  const key = getPlanKey(floor, deckLevelM);
+  const previous = plans.get(key);
   if (!status || (previous && isPlanCurrent(previous))) return;
   const minimumVersions = readMinimumVersions();
-  const plan = decodePlan(await fetchJson(`floors/${floor}/plan`));
-  if (state.layout.is_live && plans.get(floor)?.t > plan.t) return; // The final plan came first.
-  revertTiles(plan, previous, listRolledBackTiles(plan.tiles, plan.versions, minimumVersions));
+  const plan = decodePlan(await fetchJson(`floors/${floor}/plan`, { query: { z: deckLevelM } }));
+  if (state.layout.is_live && plans.get(key)?.t > plan.t) return; // The final plan came first.
+  const olderTiles = listRolledBackTiles(plan.tiles, plan.versions, minimumVersions);
+  revertTiles(plan, previous?.level_m === plan.level_m ? previous : undefined, olderTiles);
   recordVersions(plan.tiles, plan.versions);
   plan.contentKey = getContentKey(plan.tiles, status);
-  plans.set(floor, plan);
-  if (floor === state.floor) updateState({ plan });
+  plans.set(key, plan);
+  if (key === getPlanKey(state.floor, state.deckLevelM)) updateState({ plan });
+}
+
+function listDeckLevels(floor) {
+  return plans.get(getPlanKey(floor, null))?.deck_levels_m ?? [];
+}
+
+async function refreshFloorPlans(floor) {
+  await refreshPlan(floor, null);
+  await Promise.all(listDeckLevels(floor).map((levelM) => refreshPlan(floor, levelM)));
 }
 
 /** The server exits a few seconds after the end of its mission. */
 function loadFinalPlans() {
   if (state.status?.has_ended) {
-    Promise.allSettled(state.layout.floors.map((_, floor) => refreshPlan(floor)));
+    Promise.allSettled(state.layout.floors.map((_, floor) => refreshFloorPlans(floor)));
   }
 }
 
@@ -115,15 +130,21 @@ function createRefresh(name, after) {
   };
 }
 
-export function selectFloor(floor) {
-  if (floor !== state.floor) updateState({ floor, plan: plans.get(floor) ?? null });
+export function selectFloor(floor, deckLevelM = null) {
+  if (floor === state.floor && deckLevelM === state.deckLevelM) return;
+  updateState({ floor, deckLevelM, plan: plans.get(getPlanKey(floor, deckLevelM)) ?? null });
+}
+
+/** Returns the level of the highest known deck of `floor` at or below `z`, or null. */
+export function findDeckLevel(floor, z) {
+  return listDeckLevels(floor).findLast((levelM) => levelM <= z + LEVEL_TOLERANCE_M) ?? null;
 }
 
 export function startSync() {
   const isLive = state.layout.is_live;
   setInterval(refreshStatus, isLive ? LIVE_POLL_INTERVAL_MS : RECORDING_POLL_INTERVAL_MS);
   watchState(["atS"], refreshStatus);
-  watchState(["status", "floor"], createTask(refreshPlan));
+  watchState(["status", "floor", "deckLevelM"], createTask(refreshPlan));
   if (isLive) watchState(["status"], loadFinalPlans);
   // On a server that has just started, each of these would delay the one before it.
   for (const [name, after] of Object.entries({ progress: "plan", changes: "progress" })) {

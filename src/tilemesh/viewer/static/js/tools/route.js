@@ -91,6 +91,7 @@ function* listWarnings(route, target) {
   if (route.hazardKey !== getHazardKey()) yield "A hazard has changed. Finding the route again…";
   if (state.status.may_lack_markers) yield "Hazard markers may be missing.";
   if (route.ledge) yield "Passes within 0.5 m of a drop or of unseen ground. Check it on site.";
+  if (route.railing_gap) yield "Passes between posts, where a thin rail may be unseen.";
   const dropM = target.position[2] - route.points.at(-1)[2];
   if (target.body.traveler === "person" && dropM >= MIN_REPORTED_END_DROP_M) {
     yield `Ends ${formatLength(dropM)} below the target.`;

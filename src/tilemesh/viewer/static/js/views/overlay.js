@@ -134,6 +134,9 @@ export class Overlay {
       const label = `Tightest: ${formatClearance(route.tightest.width_m)} wide`;
       this.#drawSymbol(drawRing, route.tightest, COLORS.tightest, label);
     }
+    if (route?.railing_gap) {
+      this.#drawSymbol(drawRing, { position: route.railing_gap }, COLORS.failure, "Possible rail");
+    }
     if (route?.ledge) {
       this.#drawSymbol(drawRing, { position: route.ledge }, COLORS.failure, "Beside a drop");
     }

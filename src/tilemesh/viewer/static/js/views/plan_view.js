@@ -7,7 +7,7 @@ import {
   getTileOrigin,
   listColumnTiles,
 } from "../grid.js";
-import { readPixel } from "../plan_data.js";
+import { isDeckPlan, readPixel } from "../plan_data.js";
 import { state } from "../store.js";
 import { createFrameTask } from "../tasks.js";
 import { beginDrawing } from "./canvas.js";
@@ -146,7 +146,8 @@ export class PlanView {
   pickPoint(point) {
     const position = this.#unprojectPoint(point);
     if (!state.plan || findColumn(position) === null) return null;
-    return { floor: state.floor, position: [...position, readPixel(state.plan, position).z] };
+    const { z } = readPixel(state.plan, position);
+    return { floor: state.floor, position: [...position, z], hasHeight: isDeckPlan(state.plan) };
   }
 
   drawView() {
@@ -159,7 +160,7 @@ export class PlanView {
     if (state.plan) {
       context.save();
       context.transform(1, 0, 0, -1, left, top + height);
-      const photo = this.#photo.getImage();
+      const photo = isDeckPlan(state.plan) ? null : this.#photo.getImage();
       const backdrop = state.view === "photo" ? [this.#getImage("underPhoto"), photo] : [];
       for (const image of [...backdrop, this.#getImage(state.view)].filter(Boolean)) {
         context.imageSmoothingEnabled = image === photo;

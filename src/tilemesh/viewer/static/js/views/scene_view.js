@@ -9,7 +9,7 @@ import {
   getTileOrigin,
   listTilesBetween,
 } from "../grid.js";
-import { findPointFloor } from "../plan_data.js";
+import { findPointFloor, getPlanLevel } from "../plan_data.js";
 import { state, updateState, watchState } from "../store.js";
 import { createFrameTask, createTask } from "../tasks.js";
 import { Camera, getFocalPixels } from "./camera.js";
@@ -38,7 +38,7 @@ const MAX_MOVING_TILE_COUNT = 1024;
 const SETTLE_DELAY_MS = 400;
 
 function getClipRange() {
-  const levelM = state.layout.floors[state.floor].level_m;
+  const levelM = getPlanLevel(state.plan);
   const bottomM = state.isIsolated ? levelM - DESCENT_M : state.layout.origin[2] - 1;
   return [bottomM, levelM + state.cutHeightM];
 }
@@ -267,10 +267,9 @@ export class SceneView {
   }
 
   #createFrame() {
-    const { origin, floors } = state.layout;
+    const { origin } = state.layout;
     const size = getGridSize();
     const [bottomM, topM] = getClipRange();
-    const levelM = floors[state.floor].level_m;
     this.#followFloor();
     const visibleTiles = this.#listVisibleTiles();
     const nearTiles = new Set(this.#listNearTiles(visibleTiles));
@@ -293,7 +292,7 @@ export class SceneView {
       clipMinimum: [origin[0] - 1, origin[1] + (state.cutDepthM || -1), bottomM],
       clipMaximumZ: topM,
       maskBox: [origin[0], origin[1], size[0], size[1]],
-      maskZ: levelM + MASK_HEIGHT_M,
+      maskZ: getPlanLevel(state.plan) + MASK_HEIGHT_M,
       isHoleClosed: false,
       meshes: tiles.filter((tile) => !isTileStale(tile)).map(getMesh),
       staleMeshes: tiles.filter(isTileStale).map(getMesh),

@@ -3,7 +3,7 @@
 import { getElement } from "../dom.js";
 import { formatClock, formatCount } from "../format.js";
 import { state, updateState, watchState } from "../store.js";
-import { isPlanCurrent, selectFloor } from "../sync.js";
+import { findDeckLevel, isPlanCurrent, selectFloor } from "../sync.js";
 import { createFrameTask } from "../tasks.js";
 import { beginDrawing } from "./canvas.js";
 import { listenForGestures } from "./gestures.js";
@@ -30,7 +30,7 @@ export function getActiveView() {
 
 /** Selects the point's floor, and moves the view to it unless it is already in sight. */
 export function showPoint({ floor, position }) {
-  selectFloor(floor);
+  selectFloor(floor, findDeckLevel(floor, position[2]));
   const [view, { clientWidth, clientHeight }] = [getActiveView(), getElement("overlay")];
   const [x, y] = view?.projectPoint(position) ?? [-1, -1];
   if (x < 0 || x > clientWidth || y < 0 || y > clientHeight) view?.centerView(position);

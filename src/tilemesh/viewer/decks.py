@@ -1,0 +1,82 @@
+"""Finds the mezzanines and half levels that lie between a mission's floor levels.
+
+A plan has one surface for each position, so each such deck needs a plan of its own. It keeps the
+index of the floor below it, by which markers and the swarm's reports name it.
+"""
+
+import math
+from collections.abc import Iterator
+from dataclasses import replace
+from typing import Final
+
+import numpy as np
+from numpy.typing import NDArray
+from scipy import ndimage
+
+from tilemesh.protocol.geometry import CELL_FREE
+from tilemesh.viewer.floor_plan import WALKABLE_SPACES, FloorPlan, mark_level_pixels
+from tilemesh.viewer.floors import Floor
+from tilemesh.viewer.tile_geometry import CROSSING_STEPS, FLOOR, IS_UNDERSIDE, PIXELS_PER_CELL
+from tilemesh.viewer.volume import Volume
+
+_MIN_FLOOR_DISTANCE_M: Final = 1.1
+"""A surface that is nearer to a floor's level is a slope, an obstacle or a drop on that plan."""
+_MIN_DECK_DISTANCE_M: Final = 0.6
+_MIN_AREA_M2: Final = 20.0
+_WINDOW_M: Final = 2.25
+"""The least width of a deck."""
+_MAX_RISE_M: Final = 0.2
+"""Within `_WINDOW_M`. Ramps and hanging slabs are steeper."""
+_MIN_MAPPED_SHARE: Final = 0.8
+
+
+def find_decks(volume: Volume, plan: FloorPlan) -> list[Floor]:
+    """Return the decks that `plan` omits, from below. `volume` is that of `plan`."""
+    floor, levels_m = plan.floor, list[float]()
+    for _, level_m in sorted(_iterate_level_surfaces(volume, plan), reverse=True):
+        is_between = min(level_m - floor.level_m, floor.top_m - level_m) >= _MIN_FLOOR_DISTANCE_M
+        if is_between and all(abs(level_m - other) >= _MIN_DECK_DISTANCE_M for other in levels_m):
+            levels_m.append(level_m)
+    return [
+        replace(floor, level_m=level_m, deck=index + 1)
+        for index, level_m in enumerate(sorted(levels_m))
+    ]
+
+
+def _iterate_level_surfaces(volume: Volume, plan: FloorPlan) -> Iterator[tuple[float, float]]:
+    """Yield the area and level of each large surface that `plan` omits, possibly twice."""
+    grid, floor = volume.grid, plan.floor
+    first, stop = (
+        (z_m - grid.origin[2]) / grid.cell_m
+        for z_m in (floor.level_m + _MIN_FLOOR_DISTANCE_M, floor.top_m - _MIN_FLOOR_DISTANCE_M)
+    )
+    size, min_count = round(_WINDOW_M / plan.pixel_m) | 1, _MIN_AREA_M2 / plan.pixel_m**2
+    lower_m = np.full(plan.spaces.shape, np.nan)
+    for layer in range(max(math.floor(first), 0), math.ceil(stop)):
+        upper_m = _measure_hidden_tops(volume, plan, layer)
+        tops_m, lower_m = np.fmax(lower_m, upper_m), upper_m  # A deck can straddle two layers.
+        is_top = np.isfinite(tops_m)
+        if np.count_nonzero(is_top) < min_count:
+            continue
+        highest_m = ndimage.maximum_filter(np.where(is_top, tops_m, -np.inf), size)
+        lowest_m = ndimage.minimum_filter(np.where(is_top, tops_m, np.inf), size)
+        shares = ndimage.uniform_filter(is_top.astype(np.float32), size, mode="constant")
+        is_center = (shares >= _MIN_MAPPED_SHARE) & (highest_m - lowest_m <= _MAX_RISE_M)
+        labels = ndimage.label(ndimage.maximum_filter(is_center, size))[0] * is_top
+        counts = np.bincount(labels.ravel())
+        for label in np.flatnonzero(counts[1:] >= min_count) + 1:
+            level_m = round(float(np.median(tops_m[labels == label])), 1)
+            yield float(counts[label] * plan.pixel_m**2), level_m
+
+
+def _measure_hidden_tops(volume: Volume, plan: FloorPlan, layer: int) -> NDArray[np.float64]:
+    """Return the height of the open surface in `layer`; NaN if there is none or `plan` shows it."""
+    codes = volume.crossings[:, :, layer]
+    layers = layer + (codes[..., FLOOR] - 1.0) / CROSSING_STEPS
+    tops_m = volume.grid.origin[2] + layers * volume.grid.cell_m
+    is_open = (volume.cells[:, :, layer + 1 : layer + 3] == CELL_FREE).any(axis=2)
+    is_top = is_open.repeat(PIXELS_PER_CELL, 0).repeat(PIXELS_PER_CELL, 1)
+    is_top &= (codes[..., FLOOR] > 0) & (codes[..., IS_UNDERSIDE] == 0)
+    offsets_m = (tops_m - plan.floor.level_m - plan.elevation_m).astype(np.float32)
+    is_shown = np.isin(plan.spaces, WALKABLE_SPACES) & mark_level_pixels(offsets_m)
+    return np.where(is_top & ~is_shown, tops_m, np.nan)

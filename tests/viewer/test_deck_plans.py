@@ -1,0 +1,120 @@
+"""A mezzanine or half level between the given floor levels has a plan of its own."""
+
+import base64
+import subprocess
+
+import numpy as np
+import pytest
+
+from testbed.browser import serve_finished_run
+from tests.viewer.box_maps import FLOORS, BoxMap
+from tests.viewer.test_api import create_client
+from tests.viewer.test_split_levels_and_rails import fly_boxes, list_hall_boxes
+from tilemesh.viewer.decks import find_decks
+from tilemesh.viewer.exports import export_map
+from tilemesh.viewer.floor_plan import WALKABLE_SPACES, Space, compute_floor_plan
+from tilemesh.viewer.floors import Floor
+
+HALL = Floor(0, 0.0, 6.0, range(0))
+
+
+def compute_plans(building, floor):
+    plan = compute_floor_plan(building.volume, floor)
+    decks = find_decks(building.volume, plan)
+    return [plan, *(compute_floor_plan(building.volume, deck) for deck in decks)]
+
+
+def list_walkable_heights(plans, pixel):
+    return [
+        plan.floor.level_m + plan.elevation_m[pixel]
+        for plan in plans
+        if plan.spaces[pixel] in WALKABLE_SPACES
+    ]
+
+
+@pytest.mark.parametrize("origin_z", [0, -0.2])
+@pytest.mark.parametrize("heights_m", [[1.45], [2.0], [2.5], [3.15], [4.6], [1.6, 3.4]])
+@pytest.mark.parametrize("width_m", [2.5, 6])
+def test_each_deck_and_the_space_below_it_are_on_a_plan(origin_z, heights_m, width_m):
+    building = BoxMap(openings=[(0, 0, 12, 12)], origin_z=origin_z)
+    for height_m in heights_m:
+        building.add_box((12 - width_m, 0, height_m - 0.1), (12, 12, height_m))
+    plans = compute_plans(building, HALL)
+    assert list_walkable_heights(plans, (44, 20)) == pytest.approx([0.15, *heights_m], abs=0.01)
+    assert [plan.spaces[20, 20] for plan in plans[1:]] == [Space.HOLE] * len(heights_m)
+
+
+def test_half_level_under_the_next_floor_and_its_crawl_space_are_on_a_plan():
+    building = BoxMap()
+    building.add_box((6, 0, 1.3), (12, 12, 1.45))
+    heights_m = list_walkable_heights(compute_plans(building, FLOORS[0]), (36, 20))
+    assert heights_m == pytest.approx([0.15, 1.45], abs=0.01)
+
+
+def test_hanging_slab_is_no_deck_and_hides_no_void():
+    building = BoxMap(openings=[(0, 0, 12, 12)])
+    for step in range(24):
+        x, z = 4 + step / 4, 1.3 + 0.04 * step
+        building.add_box((x, 2, z), (x + 0.25, 10, z + 0.15))
+    (plan,) = compute_plans(building, HALL)
+    assert np.isin(plan.spaces[16:40, 8:40], WALKABLE_SPACES).all()
+    assert plan.elevation_m.max() < 0.2
+
+
+def test_small_platform_and_listed_floor_are_no_decks():
+    building = BoxMap()
+    building.add_box((2, 2, 1.3), (6, 6, 1.45))
+    assert [len(compute_plans(building, floor)) for floor in FLOORS] == [1, 1]
+
+
+@pytest.fixture(scope="module")
+def mezzanine_run(tmp_path_factory):
+    """Stairs lead to a mezzanine at 3 m beyond x = 9, which has a hole at (13, 5)."""
+    boxes = list_hall_boxes(16, 10, 6)
+    boxes += [(9, 0, 2.75, 12.2, 10, 3), (13.8, 0, 2.75, 16, 10, 3)]
+    boxes += [(12.2, 0, 2.75, 13.8, 4.2, 3), (12.2, 5.8, 2.75, 13.8, 10, 3)]
+    boxes += [(3.4 + 0.28 * i, 0, 0, 3.68 + 0.28 * i, 1.8, 0.15 * (i + 1)) for i in range(20)]
+    return fly_boxes(tmp_path_factory.mktemp("mezzanine"), boxes, "floor_levels_m = [0]\n")
+
+
+def test_api_serves_the_plan_of_a_mezzanine(mezzanine_run):
+    client = create_client(mezzanine_run)
+    origin = client.get("/api/layout").json()["origin"]
+
+    def read_space(plan, x, y):
+        column, row = (np.subtract((x, y), origin[:2]) // plan["pixel_m"]).astype(int)
+        return base64.b64decode(plan["spaces"])[row * plan["width"] + column]
+
+    plans = [client.get(f"/api/floors/0/plan{query}").json() for query in ("", "?z=3")]
+    assert [plan["level_m"] for plan in plans] == pytest.approx([0, 3], abs=0.11)
+    assert [plan["deck_levels_m"] for plan in plans] == [[plans[1]["level_m"]]] * 2
+    assert [read_space(plan, 13, 5) for plan in plans] == [Space.FREE, Space.HOLE]
+    assert [read_space(plan, 15, 8) for plan in plans] == [Space.FREE, Space.FREE]
+    route = client.get("/api/route?floor=0&x=13&y=5&z=3").json()
+    assert route["reason"] == "target_unsupported"
+    query = "first=15&first=8&first=3&second=13&second=5&second=3&floor=0&floor=0"
+    ends = client.get(f"/api/measurement?{query}").json()["ends"]
+    assert [end["position"][2] for end in ends] == pytest.approx([3, 0], abs=0.15)
+    assert client.get("/api/progress").json()[0]["walkable_area_m2"] > 16 * 10
+
+
+def test_exports_include_a_mezzanine(mezzanine_run, tmp_path):
+    paths = export_map(mezzanine_run, tmp_path / "map.pgm")
+    assert [path.name for path in paths if path.suffix == ".pgm"] == ["map.pgm", "map_deck1.pgm"]
+    (path,) = export_map(mezzanine_run, tmp_path / "map.pdf")
+    text = subprocess.check_output(["pdftotext", path, "-"], text=True)
+    assert "Floor 0, deck 1" in text.split("\f")[1]
+
+
+def test_page_shows_a_mezzanine_and_routes_onto_it(mezzanine_run, open_page):
+    with serve_finished_run(mezzanine_run) as url:
+        tablet = open_page(url)
+        tablet.page.locator("#decks button", has_text="Deck").click()
+        tablet.wait_for_state("state.plan?.level_m > 2")
+        tablet.press_button("Route")
+        tablet.tap_position((15, 8, 3))
+        tablet.wait_for_state("state.route")
+        assert tablet.read_state("state.route.points.at(-1)[2]") == pytest.approx(3, abs=0.15)
+        tablet.page.locator("#decks button", has_text="Floor 0").click()
+        tablet.wait_for_state("state.plan?.level_m < 2")
+        tablet.page.goto("about:blank")
