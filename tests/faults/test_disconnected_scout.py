@@ -8,12 +8,11 @@ from tests.faults.verdict import check_case
 from tilemesh.runtime.run_directory import RunDirectory
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it explores on until duration_s")
-def test_no_scout_ends_out_of_contact_with_unsent_samples(tmp_path):
-    for seed in range(2, 12):
-        layout = FieldLayout(replica_count=3, scout_count=2, floor_count=10, seed=seed)
-        check_case(Case(1, "floors", layout, duration_s=120, is_field=True), tmp_path / str(seed))
-        directory = RunDirectory(tmp_path / str(seed))
-        for name in {"scout-004", "scout-005"} - {c.node for c in directory.read_run().collisions}:
-            status = directory.read_final_telemetry(name)[-1].status
-            assert status["mesh"]["neighbour_count"] or not status["samples"]["buffered"]
+@pytest.mark.parametrize("seed", range(2, 12))
+def test_no_scout_ends_out_of_contact_with_unsent_samples(tmp_path, seed):
+    layout = FieldLayout(replica_count=3, scout_count=2, floor_count=10, seed=seed)
+    check_case(Case(1, "floors", layout, duration_s=120, is_field=True), tmp_path)
+    directory = RunDirectory(tmp_path)
+    for name in {"scout-004", "scout-005"} - {c.node for c in directory.read_run().collisions}:
+        status = directory.read_final_telemetry(name)[-1].status
+        assert status["mesh"]["neighbour_count"] or not status["samples"]["buffered"]

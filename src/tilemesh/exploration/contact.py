@@ -27,6 +27,8 @@ _ANCHOR_MARGIN_M: Final = 1.0
 _LANDING_S: Final = 2.0
 """Exceeds the interval of updates, so that a later frame was received on the ground."""
 _STRONG_LINK_SHARE: Final = 0.8
+_RECENT_SIGNAL_S: Final = 4.5
+"""Two beacon intervals."""
 _APPROACH_S: Final = 6.0
 """A drone that has a weak uplink again flies on for at most this long."""
 _RELAY_SPACING_SHARE: Final = 0.45
@@ -71,6 +73,18 @@ class Links(NamedTuple):
         """Whether a neighbour's route to the tablet may pass through this node."""
         uplink_cost = self.uplink.tablet_cost if self.uplink else math.inf
         return any(neighbour.tablet_cost > uplink_cost + 1.5 for neighbour in self.neighbours)
+
+    def remove_weak_links(self, plan: MissionPlan, now: float) -> "Links":
+        """Keep the neighbours that were heard recently, with a strong signal."""
+        neighbours = [
+            neighbour
+            for neighbour in self.neighbours
+            if neighbour.distance_m <= _STRONG_LINK_SHARE * plan.radio.range_m
+            and neighbour.heard_s > now - _RECENT_SIGNAL_S
+        ]
+        connected = (item for item in neighbours if self.uplink and item.tablet_cost < math.inf)
+        uplink = min(connected, key=lambda item: item.distance_m, default=None)
+        return self._replace(neighbours=neighbours, uplink=uplink)
 
     def list_nearby_relay_ids(self, plan: MissionPlan) -> list[int]:
         """Return the landed relays that are close enough to replace this node as a relay."""

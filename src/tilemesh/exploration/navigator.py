@@ -24,6 +24,10 @@ from tilemesh.protocol.stations import estimate_flight_s
 _LANDING_RESERVE_M: Final = 4.0
 _RETURN_FACTOR: Final = 2.0
 _RETURN_RESERVE_M: Final = 25.0
+_FINAL_APPROACH_S: Final = 15.0
+"""This long before the sensors stop, a scout cannot wait for a weak link to time out."""
+_FINAL_LANDING_S: Final = 5.0
+"""A link that breaks later than this before the sensors stop cannot be regained."""
 _TAKE_OFF_HEIGHT_M: Final = 1.0
 _LOW_FLOOR_COUNT: Final = 3
 _UNUSED_RELAY_TIMEOUT_S: Final = 30.0
@@ -140,10 +144,15 @@ class Navigator:
         is_idle = not (has_work or self.is_relay or self.is_flying or is_memory_low)
         if self._check_group_outage(now, links) and is_idle:
             return None
+        sensing_s = (self._plan.duration_s or math.inf) - now  # No drone can fly without frames.
+        is_ending = sensing_s < _FINAL_APPROACH_S
+        if is_ending and self.is_flying and not self.is_relay:
+            links = links.remove_weak_links(self._plan, now)
         must_return = False
-        if not (links.neighbours or self.is_relay):
+        if links.uplink is None and not self.is_relay:
             reserve_s = self._estimate_reserve_s(position, search.contact_position)
             must_return = is_memory_low or not has_work or state.remaining_s < reserve_s
+            must_return = (must_return and not links.neighbours) or sensing_s < reserve_s
         if search.update(
             now,
             position,
@@ -154,11 +163,12 @@ class Navigator:
             must_return=must_return,
         ):
             self._station, self._needed_s = position, now
-        elif self._survey is not None and self.is_relay:
+        elif self._survey is not None and self.is_relay and not is_ending:
             self._release_unused_station(now, links, has_work=has_work)
-        self._restore_planned_station(now, links, state)
+        self._restore_planned_station(now, links, min(state.remaining_s, sensing_s))
         if search.is_active:
             self._approach = None
+        has_work &= sensing_s > (_FINAL_LANDING_S if self.is_flying else _FINAL_APPROACH_S)
         has_task = self.is_flying if self.is_relay else has_work and not must_return
         has_task, self._is_take_off_due = has_task or self._is_take_off_due, False
         if state.remaining_s > _LANDING_RESERVE_M / speed_m_s and (has_task or search.is_active):
@@ -219,14 +229,14 @@ class Navigator:
         elif now > self._needed_s + _UNUSED_RELAY_TIMEOUT_S:
             self._station = self._approach = None
 
-    def _restore_planned_station(self, now: float, links: Links, state: FlightState) -> None:
-        """The battery must last for the flight there, and for another search."""
+    def _restore_planned_station(self, now: float, links: Links, remaining_s: float) -> None:
+        """`remaining_s` must last for the flight there, and for another search."""
         planned, station = self._return, self._station
         if (
             planned
             and station
             and planned.check_due(now, station, links, is_flying=self.is_flying)
-            and state.remaining_s > self._estimate_reserve_s(station, planned.station)
+            and remaining_s > self._estimate_reserve_s(station, planned.station)
         ):
             self._station = planned.station
             self._is_take_off_due = True

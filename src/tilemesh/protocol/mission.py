@@ -81,7 +81,7 @@ class MissionPlan(msgspec.Struct, frozen=True, kw_only=True):
     model_hash: int | None = None
     """Of the weights that every host must have. Only `tilemesh plan` sets it."""
     duration_s: float | None = None
-    """The mission time at which the sensors stop. None in a plan of version 3 or earlier."""
+    """The mission time at which the sensors stop. A node takes it from its scenario."""
 
     def get_host(self, node_id: int) -> int:
         """Return a number that is equal for nodes that one computer's failure takes together."""

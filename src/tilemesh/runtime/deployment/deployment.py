@@ -132,7 +132,7 @@ def read_config(path: Path) -> tuple[NodeConfig, RunDirectory]:
 def run_config(path: Path, world: World, options: RunOptions = DEFAULT_OPTIONS) -> RunRecord:
     """Run the nodes of the config at `path` until the mission ends, from their present disks."""
     config, directory = read_config(path)
-    plan = directory.read_plan()
+    plan = msgspec.structs.replace(directory.read_plan(), duration_s=world.scenario.duration_s)
     if directory.read_plan_version() == 1:
         raise ScenarioError(f"{directory.path} was planned by the first release; plan it again")
     if config.building_digest not in (None, world.building.compute_digest()):
@@ -146,7 +146,6 @@ def run_config(path: Path, world: World, options: RunOptions = DEFAULT_OPTIONS) 
         node_hosts=plan.node_hosts,
         model_hash=plan.model_hash,
         has_floor_shards=plan.has_floor_shards,
-        duration_s=plan.duration_s,
     )
     if rebuilt != plan or flight_error_m > _FLIGHT_TOLERANCE_M:
         raise ScenarioError(
