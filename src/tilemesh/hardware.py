@@ -213,7 +213,8 @@ class _HardwareHost:
     def __init__(
         self, files: RunDirectory, node_id: int, disk: Disk | None, hardware: Hardware
     ) -> None:
-        plan, scenario = files.read_plan(), files.read_scenario()
+        scenario = files.read_scenario()
+        plan = msgspec.structs.replace(files.read_plan(), duration_s=scenario.duration_s)
         radio, self._duration_s = scenario.radio, scenario.duration_s
         self._readings = ReadingFilter(plan, scenario.sensor.range_m)
         self._name = name = plan.get_node_name(node_id)
