@@ -38,8 +38,8 @@ reserves, an ignored recovery, and no restoration after one.
 
 - [A run drained on two copies](drain-ended-on-two-copies.md). Fixed.
 - **A scout can end out of contact.** In field seed 9100031 it lost its last link at 155 s and explored on. Its sensor stopped at
-  170 s, so it could not fly back, and 26,206 samples never arrived. Three replicas in ten floors show it without a fault. No fix
-  was tried: scouts would have to turn back before `duration_s`. `test_disconnected_scout.py` is an expected failure.
+  170 s, so it could not fly back, and 26,206 samples never arrived. Three replicas in ten floors show it without a fault.
+  [Fixed](scout-ended-out-of-contact.md).
 - Of ten seeds that destroy two floors, five needed the operator, four of them for all ten shards.
 - The first `overlapping_outages` allowed no recovery, and one seed stalled. A replica and the tablet had crashed, and two of five
   replicas were destroyed while the tablet was still a voter. No quorum is left if a restarted disk may be old. The mix now permits
