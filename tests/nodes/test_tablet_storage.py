@@ -193,7 +193,6 @@ def test_reader_serves_its_views_while_a_new_database_cannot_be_written(path):
         assert archive.read_snapshot() == snapshot
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SQLite needs room for its WAL index")
 def test_tablet_starts_on_a_disk_without_any_room(start_swarm):
     swarm = start_swarm()
     swarm.simulator.kill_node(TABLET_ID)

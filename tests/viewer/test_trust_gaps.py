@@ -38,9 +38,6 @@ def test_floor_stays_untrusted_through_a_wipe_while_its_scouts_are_out_of_range(
     assert not list_trusted_tiles(swarm)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a silent scout is assumed to stay within 12 m"
-)
 def test_tiles_that_only_a_silent_scout_has_seen_are_untrusted(start_swarm):
     swarm = start_swarm(
         "building.floors=1", "building.width_m=96", "duration_s=60", format_dropout(2)
@@ -73,9 +70,6 @@ def test_evidence_from_a_fast_clock_does_not_look_fresh_after_a_wipe(start_swarm
     assert max(filter(None, read_status(swarm)["tile_observed_s"]), default=0) <= 45
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="sensors that stop at duration_s count as failed"
-)
 def test_no_scout_is_impaired_in_the_drain(start_swarm):
     swarm = start_swarm("duration_s=15")
     swarm.run_for(35)

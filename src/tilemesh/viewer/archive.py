@@ -10,6 +10,7 @@ import threading
 from contextlib import closing, suppress
 from dataclasses import dataclass, field
 from pathlib import Path
+from typing import Final
 
 from tilemesh.model.scene_model import SceneModel
 from tilemesh.nodes.tablet.store import StoredView, SwarmStatus, TabletStore
@@ -18,6 +19,10 @@ from tilemesh.replication.storage.failures import DATABASE_ERRORS
 from tilemesh.runtime.disk import connect_read_only
 from tilemesh.runtime.run_directory import DATABASE_NAME, RunDirectory
 from tilemesh.runtime.tablet_views import TABLET_NAME, check_model
+
+_INDEX_ERROR_CODES: Final = (sqlite3.SQLITE_IOERR_SHMOPEN, sqlite3.SQLITE_IOERR_SHMSIZE)
+_NO_INODE: Final = -1
+"""Makes each read try to open the file in place of its copy."""
 
 
 @dataclass(frozen=True)
@@ -79,7 +84,12 @@ class MapArchive:
         self._last_status: SwarmStatus | None = None
         self._is_superseded = False
         try:
-            self._open_database()
+            try:
+                self._open_database()
+            except sqlite3.OperationalError as error:
+                if error.sqlite_errorcode not in _INDEX_ERROR_CODES:
+                    raise
+                self._open_copy()
             self._store.check_structure()
             self.layout = self._store.read_layout()
             self._read_changes()
@@ -141,6 +151,15 @@ class MapArchive:
         inode = self._path.stat().st_ino
         self._database = connect_read_only(self._path, check_same_thread=False)
         self._store, self._inode = TabletStore(self._database), inode
+
+    def _open_copy(self) -> None:
+        """Read a database that has no room for its WAL's index, and therefore no writer."""
+        uri = f"{self._path.as_uri()}?mode=ro&vfs=unix-none"
+        self._database = sqlite3.connect(":memory:", check_same_thread=False)
+        with closing(sqlite3.connect(uri, uri=True)) as database:
+            database.execute("PRAGMA locking_mode = EXCLUSIVE")  # Keeps that index in memory.
+            database.backup(self._database)
+        self._store, self._inode = TabletStore(self._database), _NO_INODE
 
     def _apply_views(self, view_count: int) -> None:
         if view_count < self._applied_count:

@@ -16,9 +16,8 @@ from tilemesh.nodes.priority_region import PriorityRegion
 from tilemesh.nodes.replica.node import Replica
 from tilemesh.nodes.scout.node import Scout
 from tilemesh.nodes.tablet.node import Tablet
-from tilemesh.protocol.hardware import Platform, SensorFrame
+from tilemesh.protocol.hardware import SensorFrame
 from tilemesh.protocol.messages import Message
-from tilemesh.protocol.mission import MissionPlan
 from tilemesh.protocol.versions import get_epoch
 
 _PROBE_INTERVAL_S: Final = 5.0
@@ -74,20 +73,24 @@ class ExploringReplica(_NavigationMixin, Replica):
 
 
 class ExploringTablet(_NavigationMixin, Tablet):
-    def __init__(self, plan: MissionPlan, platform: Platform, now: float) -> None:
-        super().__init__(plan, platform, now)
-        self._gaps, self._probe_s = MapGaps(plan), now
+    def _start_services(self, now: float) -> None:
+        super()._start_services(now)
+        self._gaps, self._probe_s = MapGaps(self._context.plan), now
         for row in self._store.newest_views.values():
             with suppress(MalformedDataError):
                 self._record_view(row.tile, self._context.model.decode_view(row.data, row.quality))
 
     def poll(self, now: float) -> None:
+        if self._store.is_loaded:
+            self._add_survey_tasks(now)
+        super().poll(now)
+
+    def _add_survey_tasks(self, now: float) -> None:
         if tiles := self._gaps.pop_due_tiles(now, partial(self._has_shard_contact, now)):
             self._regions.add_tasks(now, tiles)
         if now >= self._probe_s and not self._regions.has_tasks:
             self._probe_s = now + _PROBE_INTERVAL_S
             self._regions.add_tasks(now, self._contacts.list_probe_tiles(now)[:1])
-        super().poll(now)
 
     def _has_shard_contact(self, now: float, tile: int) -> bool:
         contact_s = self._subscriptions[self._context.placement.tile_shards[tile]].contact_s

@@ -59,6 +59,12 @@ class ContactTable:
         )
         self.floor_visits = _load_floor_visits(plan, status.floor_visits)
         self._tile_centers = plan.grid.compute_tile_centers()
+        half_height_m = plan.grid.tile_size_m[2] / 2 - plan.grid.cell_m
+        self._tile_floors = [
+            np.array([plan.get_floor(z + offset_m) for z in self._tile_centers[:, 2].tolist()])
+            for offset_m in (-half_height_m, half_height_m)
+        ]
+        """By tile, its lowest floor and its highest one."""
         self.gateways: dict[int, int] = {}
         """By scout, the relay that last reported it. It is not stored."""
         self._floor_heard_s = dict(status.floor_contact_s)
@@ -83,10 +89,20 @@ class ContactTable:
             if report is None or start_s - report.t <= self._timeout_s < now - start_s:
                 self.unlocated_s.setdefault(name, now)
 
-    def list_unvisited_tiles(self) -> list[int]:
-        """Return the tiles that an unlocated scout may have been the last to observe."""
-        since_s = int(max(self.unlocated_s.values(), default=0))
-        return [int(tile) for tile in np.flatnonzero(self.tile_visits < since_s)]
+    def list_unvisited_tiles(self, now: float) -> list[int]:
+        """Return the tiles that an unlocated or silent scout may have been the last to observe.
+
+        A scout that was flying when it fell silent can be anywhere on its floor.
+        """
+        is_unvisited = self.tile_visits < int(max(self.unlocated_s.values(), default=0))
+        lowest_floors, highest_floors = self._tile_floors
+        for report in self.positions.values():
+            is_silent = not report.is_relay and now - report.t > self._timeout_s
+            if is_silent and decode_flight_report(report.flight_code or 0).is_flying:
+                floor = self._plan.get_floor(report.position[2])
+                is_on_floor = (lowest_floors <= floor) & (floor <= highest_floors)
+                is_unvisited |= is_on_floor & (self.tile_visits <= report.t + self._timeout_s)
+        return [int(tile) for tile in np.flatnonzero(is_unvisited)]
 
     def set_priority_tiles(self, tiles: Iterable[int]) -> None:
         self._priority_tiles = frozenset(tiles)
@@ -115,6 +131,8 @@ class ContactTable:
             is_confirmed = self._confirm_floor(name, heard_s, floor, relay_floor, is_carried)
             if previous and previous.backlog_box != box:
                 self._saved_s |= dict.fromkeys(self._list_unsaved_tiles(previous), now)
+            is_sensing = heard_s <= (self._plan.duration_s or math.inf)
+            is_sensor_off = node_id > self._plan.replica_count and not is_sensing
             self.positions[name] = ReportedPosition(
                 name,
                 heard_s,
@@ -123,7 +141,7 @@ class ContactTable:
                 False,
                 flight_code,
                 is_confirmed,
-                is_impaired,
+                is_impaired and (not is_sensor_off or bool(previous and previous.is_impaired)),
                 box,
             )
             self.unlocated_s.pop(name, None)

@@ -25,37 +25,46 @@ from tilemesh.replication.storage.failures import (
     copy_to_memory,
     diagnose_failure,
     drop_page_cache,
+    read_schema,
 )
 from tilemesh.replication.storage.owner import Owner, read_owner
+from tilemesh.replication.witness import VOTES
 
 _CHECK_INTERVAL_S: Final = 15.0
-_LOAD_RETRY_COUNT: Final = 3
+_LOAD_ATTEMPT_COUNT: Final = 4
 _logger = logging.getLogger(__name__)
 
 
 class MapWriter:
     def __init__(self, disk: Disk, layout: MapLayout) -> None:
-        """Raises `sqlite3.Error` if the database cannot be read, and is not proven damaged."""
         self._disk, self._layout = disk, layout
         self.newest_views: dict[int, StoredView] = {}
         self.status: SwarmStatus | None = None
         self.failure: Failure | None = None
-        """Why the last `sync` failed."""
+        """Why the last `load` or `sync` failed."""
+        self.is_loaded = False
+        """Until then, nothing may be appended."""
+        self.has_votes = False
+        """The loaded database has the witness's table, which a new one at a launch has too."""
         self.rebuild_count = 0
         self._sequence = self._synced_sequence = 0
         self._unsynced_views: list[StoredView] = []
         self._synced_status: SwarmStatus | None = None
         self._is_initialized = False
         self._check_s = 0.0
-        for remaining_count in range(_LOAD_RETRY_COUNT, -1, -1):
+        self.load()
+
+    def load(self) -> None:
+        """Read the database and set `is_loaded`, or set `failure`."""
+        for _ in range(_LOAD_ATTEMPT_COUNT):
             try:
                 self._load_database()
-                break
             except DATABASE_ERRORS as error:
-                if not remaining_count:
-                    raise
-                self._handle_error(error)
-        self.sync()
+                self.failure = self._handle_error(error)
+            else:
+                self.failure, self.is_loaded = None, True
+                self.sync()
+                return
 
     def append_view(self, t: float, tile: int, view_id: ViewId, data: bytes) -> None:
         self._sequence += 1
@@ -75,7 +84,8 @@ class MapWriter:
 
     def sync(self) -> None:
         """Commit what has been appended, or set `failure` and keep it for the next call."""
-        if self._is_initialized and not self._unsynced_views and self.status is self._synced_status:
+        is_synced = not self._unsynced_views and self.status is self._synced_status
+        if not self.is_loaded or (self._is_initialized and is_synced):
             return
         failure = self._write_changes()
         if failure is Failure.DAMAGE:
@@ -89,6 +99,7 @@ class MapWriter:
 
     def _load_database(self) -> None:
         check_database(self._disk.database)
+        self.has_votes = VOTES.schema in read_schema(self._disk.database)
         if FORMAT.read_version(self._disk.database):
             store = TabletStore(self._disk.database)
             self._sequence = store.read_last_sequence()

@@ -36,17 +36,17 @@ from tilemesh.protocol.mission import TABLET_ID, MissionPlan
 from tilemesh.protocol.pose_error import PoseError
 from tilemesh.replication.raft.messages import GroupMessage
 from tilemesh.replication.sharding.placement import plan_shards
-from tilemesh.replication.storage.failures import read_schema
 from tilemesh.replication.wire import CopyReport, RestoreReply
-from tilemesh.replication.witness import VOTES, WitnessService
+from tilemesh.replication.witness import WitnessService
 
 _TICK_S: Final = 0.25
 _MAX_CLOCK_SKEW_S: Final = 2.0
 """An observation time that is further in the future is from a wrong clock, and is ignored."""
 _STATUS_INTERVAL_S: Final = 1.0
+_LOAD_INTERVAL_S: Final = 1.0
 _MIN_RESTART_S: Final = 5.0
 """A later boot with an empty disk may follow a wipe."""
-_MAX_STATUS_AGE_S: Final = _STATUS_INTERVAL_S + 2 * _TICK_S
+MAX_STATUS_AGE_S: Final = _STATUS_INTERVAL_S + 2 * _TICK_S
 """A disk whose last status is older at a restart may have been replaced by an earlier copy."""
 _DRAINED_AFTER_S: Final = 15.0
 _GEOMETRY_RATE_WINDOW_S: Final = 8.0
@@ -75,21 +75,35 @@ def create_map_layout(plan: MissionPlan) -> MapLayout:
 class Tablet(MeshNode):
     def __init__(self, plan: MissionPlan, platform: Platform, now: float) -> None:
         super().__init__(TABLET_ID, plan, platform, now)
-        context = self._context
+        context, self._platform = self._context, platform
         self._store = MapWriter(platform.disk, create_map_layout(plan))
-        has_launch_disk = VOTES.schema in read_schema(platform.disk.database)
-        self._witness = WitnessService(plan, platform, self._mesh, now)
         self._views = ViewCache(context.model, math.inf)
+        self._directory = ShardDirectory(context)
+        self._permits = PermitIssuer(plan, self._mesh, now)
+        self._stalls = StallMonitor(context, self._directory, self._views)
+        self._restorer = ViewRestorer(context, self._directory, self._views)
+        self._priority_tiles = self._requested_priority_tiles = frozenset[int]()
+        self._regions = RegionDispatcher(plan, now, self._send_region)
+        self.marker_backup = MarkerBackup(context)
+        self._pose_acks: dict[int, PoseAck] = {}
+        self._tick_s = self._status_s = self._view_s = now
+        self._recent_geometry_bytes = 0.0
+        self._view_bytes = 0
+        self._may_have_old_disk = False
+        self._subscriptions: dict[int, ShardSubscription] = {}
+        if self._store.is_loaded:  # Otherwise the node only reports that failure, and retries.
+            self._start_services(now)
+
+    def _start_services(self, now: float) -> None:
+        context, plan, stored_status = self._context, self._context.plan, self._store.status
+        self._witness = WitnessService(plan, self._platform, self._mesh, now)
         for row in self._store.newest_views.values():
             name = ViewId(row.version, row.digest, row.quality)
             self._views.store_entry(row.tile, CachedView(name, row.data))
-        directory = ShardDirectory(context)
-        self._permits = PermitIssuer(plan, self._mesh, now)
-        stored_status = self._store.status
         self._subscriptions = {
             shard: ShardSubscription(
                 context,
-                directory,
+                self._directory,
                 self._views,
                 shard,
                 now,
@@ -98,20 +112,10 @@ class Tablet(MeshNode):
             for shard in range(len(context.placement.members))
             if len(context.placement.get_tiles(shard))
         }
-        self._stalls = StallMonitor(context, directory, self._views)
-        self._restorer = ViewRestorer(context, directory, self._views)
         self._restorer.load_observation_times(self._store.newest_views.values(), stored_status)
         self._contacts = ContactTable(plan, stored_status)
-        self._priority_tiles = self._requested_priority_tiles = frozenset[int]()
-        self._regions = RegionDispatcher(plan, now, self._send_region)
-        self.marker_backup = MarkerBackup(context)
         self._poses = PoseTable(plan, stored_status)
-        self._pose_acks: dict[int, PoseAck] = {}
-        self._tick_s = self._status_s = self._view_s = now
-        self._recent_geometry_bytes = 0.0
-        self._view_bytes = 0
-        self._may_have_old_disk = False
-        if stored_status is not None or now > _MIN_RESTART_S or not has_launch_disk:
+        if stored_status is not None or now > _MIN_RESTART_S or not self._store.has_votes:
             self._start_resync(now)
 
     def _start_resync(self, now: float) -> None:
@@ -121,7 +125,7 @@ class Tablet(MeshNode):
         self.marker_backup.start_resync(now)
         status = self._store.status
         self._may_have_old_disk |= (
-            status is None or now - status.t > _MAX_STATUS_AGE_S or bool(status.unverified_tiles)
+            status is None or now - status.t > MAX_STATUS_AGE_S or bool(status.unverified_tiles)
         )
         self._contacts.record_gap(status.t if status else 0.0, now)
         self._store_status(now)
@@ -140,6 +144,8 @@ class Tablet(MeshNode):
         return self._store.failure
 
     def _handle_message(self, now: float, source: int, message: Message) -> None:
+        if not self._store.is_loaded:
+            return
         match message:
             case FeedViews() if message.views:
                 self._handle_batch(now, message)
@@ -171,6 +177,12 @@ class Tablet(MeshNode):
     def poll(self, now: float) -> None:
         self._mesh.poll(now)
         if now < self._tick_s:
+            return
+        if not self._store.is_loaded:
+            self._tick_s = now + _LOAD_INTERVAL_S
+            self._store.load()
+            if self._store.is_loaded:
+                self._start_services(now)
             return
         resync_end_s = self._store.status.resync_deadline_s if self._store.status else 0.0
         has_skipped = now - self._tick_s > _MIN_RESTART_S  # It has learned the mission time.
@@ -282,7 +294,7 @@ class Tablet(MeshNode):
             for n, s in subscriptions.items()
         )
         outdated_tiles = {tile for s in subscriptions.values() for tile in s.outdated_tiles}
-        outdated_tiles.update(contacts.list_unvisited_tiles())
+        outdated_tiles.update(contacts.list_unvisited_tiles(now))
         tile_shards = self._context.placement.tile_shards
         outdated_tiles |= contacts.list_backlog_tiles(
             lambda tile: subscriptions[tile_shards[tile]].contact_s or 0.0

@@ -8,6 +8,7 @@ from typing import Annotated, NoReturn
 from fastapi import Depends, HTTPException, Query, Request
 from pydantic import BaseModel, ConfigDict, Field
 
+from tilemesh.nodes.tablet.node import MAX_STATUS_AGE_S
 from tilemesh.viewer.archive import Snapshot
 from tilemesh.viewer.clock import LiveClock
 from tilemesh.viewer.tablet_map import TabletMap
@@ -73,11 +74,14 @@ class _RollbackGuard:
     ) -> None:
         is_live = clock is not None and not clock.has_ended
         self._is_active = is_live and not accepts_rollback and "at_s" not in request.query_params
-        self._snapshot = snapshot
+        self._snapshot, self._clock = snapshot, clock
 
     def verify_tiles(self, tiles: Iterable[int]) -> Snapshot:
         """Return the snapshot, or raise a 503 if an earlier boot may have served newer `tiles`."""
-        status = self._snapshot.status
+        status, clock = self._snapshot.status, self._clock
+        is_earlier = clock and (status is None or status.t < clock.start_s - MAX_STATUS_AGE_S)
+        if self._is_active and is_earlier and (failure := self._snapshot.storage_failure):
+            _refuse_query(f"cannot verify its versions, since {failure}")
         if self._is_active and status is not None:
             if self._snapshot.t < status.resync_deadline_s:
                 _refuse_query("is fetching the tile versions that its disk may lack")
