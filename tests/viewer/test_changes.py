@@ -3,6 +3,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
+from tilemesh.nodes.tablet.change_backup import ChangeBackup
 from tilemesh.nodes.tablet.store import MapLayout, StoredView, SwarmStatus
 from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED, TILE_CELLS, TileGrid
 from tilemesh.protocol.messages import Quality
@@ -69,9 +70,6 @@ def test_change_has_the_time_of_its_latest_growth(monkeypatch):
     assert [change.t for change in log.list_changes(Snapshot(90, {}, None))] == [90]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only cells that become free are announced"
-)
 def test_new_debris_is_a_change(monkeypatch):
     log = create_log(monkeypatch, (30, 1, 0))
     log._archive.list_views(2)[0].data[2:6, 2:6, 1:3] = CELL_OCCUPIED
@@ -86,3 +84,40 @@ def test_slab_that_moves_by_its_error_radius_is_no_change(monkeypatch):
     log._archive.list_views(3)[0].data[2:5, 2:5, 2] = CELL_OCCUPIED
     status = SwarmStatus(30, [], [], [], tile_uncertainties=bytes([40, 40]))
     assert log.list_changes(Snapshot(30, {}, status)) == []
+
+
+@pytest.mark.parametrize(
+    ("t", "side", "layer", "radius_code", "expected"),
+    [
+        (30, 3, 1, 0, [Change(1, (1, 1), (2.5, 2.5), 2.25, 30, "debris")]),
+        (30, 2, 1, 0, []),
+        (10, 3, 1, 0, []),
+        (30, 3, 4, 0, []),
+        (30, 3, 1, 10, []),
+    ],
+    ids=["debris", "small", "first_survey", "overhead", "drift"],
+)
+def test_debris_needs_area_age_and_exact_poses(monkeypatch, t, side, layer, radius_code, expected):
+    log = create_log(monkeypatch, (t, 1, 0))
+    log._archive.list_views(2)[0].data[2 : 2 + side, 2 : 2 + side, layer] = CELL_OCCUPIED
+    status = SwarmStatus(t, [], [], [], tile_uncertainties=bytes([radius_code] * 2))
+    assert log.list_changes(Snapshot(t, {}, status)) == expected
+
+
+@pytest.mark.parametrize("is_repaired", [False, True])
+def test_records_restore_the_changes_that_still_hold(monkeypatch, is_repaired):
+    log = create_log(monkeypatch, (30, 0, 2), (30, 1, 2))
+    views = log._archive.list_views(0)
+    views[3].data[5:, 5:, 1] = CELL_OCCUPIED
+    expected = log.list_changes(Snapshot(30, {}, None))
+    assert {change.kind for change in expected} == {"gone", "debris"}
+    backup, wiped_backup = ChangeBackup(LAYOUT), ChangeBackup(LAYOUT)
+    for view in views:
+        backup.record_cells(view.t, view.tile, view.data)
+    backup.poll(b"")
+    wiped_backup.merge_records(backup.records.values())
+    assert wiped_backup.records == backup.records
+    fetched_views = [view._replace(t=60) for view in (views[:2] if is_repaired else views[2:])]
+    wiped_log = ChangeLog(SimpleNamespace(layout=LAYOUT, list_views=lambda _: fetched_views))
+    status = SwarmStatus(60, [], [], [], changed_cells=wiped_backup.changed_cells)
+    assert wiped_log.list_changes(Snapshot(60, {}, status)) == ([] if is_repaired else expected)

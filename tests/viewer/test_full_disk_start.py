@@ -24,6 +24,7 @@ def test_stored_map_is_served_until_the_tablet_resumes(start_swarm, navigation):
     with fail_calls("pwrite", range(10**9), errno.ENOSPC):
         swarm.simulator.start_node(TABLET_ID)
         swarm.run_for(2)
+        clock.start_s = swarm.now
         clock.set_time(swarm.now)
         clock.storage_failure = swarm.get_node(TABLET_ID).get_storage_failure()
         client = create_client(swarm.mission.directory.path, clock=clock)

@@ -181,9 +181,6 @@ def test_replicas_with_full_disks_cannot_save(start_swarm):
         assert not status["can_save"]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the list of changes is lost with the tablet's disk"
-)
 def test_changes_outlast_the_tablets_disk(start_swarm):
     fault = 'faults=[{at_s = 30, kind = "collapse", floors = [1]}]'
     swarm = start_swarm(*FULL_SENSOR, "building.width_m=20", "duration_s=120", fault)

@@ -12,6 +12,8 @@ import msgspec
 from tilemesh.protocol.messages import Message, Payload, Unsigned
 
 KEY_BYTES: Final = 16
+CHANGE_KEY_PREFIX: Final = b"change"
+"""Of the records of changed cells, whose keys are shorter than a marker's `KEY_BYTES`."""
 SUMMARY_INTERVAL_S: Final = 5.0
 _PAGE_BYTES: Final = 1000
 
@@ -19,7 +21,7 @@ Key = Annotated[bytes, msgspec.Meta(max_length=KEY_BYTES)]
 
 
 class MarkerRecord(msgspec.Struct, frozen=True, array_like=True):
-    """One marker, or its tombstone. Only the viewer decodes `data`."""
+    """One marker, its tombstone, or a tile's changed cells. No replica decodes `data`."""
 
     key: Key
     version: Unsigned

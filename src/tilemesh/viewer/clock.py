@@ -18,8 +18,8 @@ class LiveClock:
         self.has_ended = False
         self.storage_failure: str | None = None
         """Why the tablet node could not store views at its last report."""
-        self.start_s = -math.inf
-        """The first reported time. An older status may be from an earlier boot of the node."""
+        self.start_s: float | None = None
+        """When this server was started. An older status may be from an earlier boot of the node."""
         self.speed = 0.0
         """Mission seconds per wall second over the last reports."""
         self._samples = deque([(-math.inf, 0.0)], maxlen=_SAMPLE_COUNT)
@@ -27,8 +27,6 @@ class LiveClock:
     def set_time(self, t: float) -> None:
         (first_wall_s, first_t), wall_s = self._samples[0], time.monotonic()
         self._samples.append((wall_s, t))
-        if self.start_s == -math.inf:
-            self.start_s = t
         if wall_s - first_wall_s > _OVERDUE_S:
             self.speed = max(0.0, (t - first_t) / (wall_s - first_wall_s))
 

@@ -14,6 +14,7 @@ from tilemesh.viewer.trust import Freshness, Trust
 from tilemesh.viewer.uncertainty import compute_floor_uncertainty
 
 _MAX_CHANGE_COUNT: Final = 3
+_CHANGE_TEXTS: Final = {"gone": "mapped surface are gone", "debris": "new debris"}
 
 
 def list_floor_warnings(tablet_map: TabletMap, snapshot: Snapshot, floor: Floor) -> list[str]:
@@ -44,7 +45,7 @@ def list_floor_warnings(tablet_map: TabletMap, snapshot: Snapshot, floor: Floor)
     if floor.index in trust.unheard_floors:
         warnings.append("No drone has been heard from this floor: not reached yet, or cut off.")
     warnings += (
-        f"Changed at {change.t:.0f} s: {change.area_m2:.0f} m² of mapped surface are gone at "
+        f"Changed at {change.t:.0f} s: {change.area_m2:.0f} m² of {_CHANGE_TEXTS[change.kind]} at "
         f"x {change.minimum[0]:.0f} to {change.maximum[0]:.0f} m, "
         f"y {change.minimum[1]:.0f} to {change.maximum[1]:.0f} m."
         for change in changes[:_MAX_CHANGE_COUNT]

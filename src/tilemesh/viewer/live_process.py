@@ -20,6 +20,8 @@ def _follow_parent(clock: LiveClock, connections: Sized) -> None:
     for line in sys.stdin:
         if line.strip():
             t, _, storage_failure = line.strip().partition(" ")
+            if clock.start_s is None:
+                clock.start_s = float(t)
             clock.set_time(float(t))
             clock.storage_failure = storage_failure or None
         elif connections:

@@ -15,6 +15,7 @@ from tilemesh.network.mesh import Relay
 from tilemesh.nodes.mesh_node import NodeContext
 from tilemesh.protocol.hardware import TrafficClass
 from tilemesh.protocol.marker_messages import (
+    KEY_BYTES,
     SUMMARY_INTERVAL_S,
     MarkerRecord,
     MarkerRequest,
@@ -99,7 +100,9 @@ class MarkerBackup:
         stored_records = self.stored_records
         return bool(self._announced_s) and (
             len(self._unread_ids) >= self._write_quorum
-            or any(r.supersedes(stored_records.get(key)) for key, r in self._records.items())
+            or any(
+                r.supersedes(stored_records.get(key)) for key, r in self._select_markers().items()
+            )
         )
 
     def get_resync_deadline(self) -> float:
@@ -135,6 +138,14 @@ class MarkerBackup:
         if holder.after_key is None:
             holder.records, holder.after_key = {}, b""
 
+    def exchange_changes(self, records: Mapping[bytes, MarkerRecord]) -> list[MarkerRecord]:
+        """Add the tablet's `records` of changed cells, and return all that are known."""
+        self._merge_records(records)
+        return [record for key, record in self._records.items() if len(key) != KEY_BYTES]
+
+    def _select_markers(self) -> _Records:
+        return {key: record for key, record in self._records.items() if len(key) == KEY_BYTES}
+
     def poll(self, now: float) -> None:
         if self.awaits_relay and self._list_reachable_replicas():
             self._announced_s, self.awaits_relay = now + 2 * SUMMARY_INTERVAL_S, False
@@ -146,7 +157,7 @@ class MarkerBackup:
                 self._send_request(now, node_id, holder)
         if self._announced_s and self._unread_ids and now >= self._query_s:
             self._query_unread_replicas(now)
-        self.state = BackupState(dict(self._records), self._list_copied_records(now))
+        self.state = BackupState(self._select_markers(), self._list_copied_records(now))
 
     def _query_unread_replicas(self, now: float) -> None:
         """A replica without records announces nothing, which must not be taken for its answer."""

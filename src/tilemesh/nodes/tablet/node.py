@@ -2,8 +2,10 @@
 
 import math
 from collections.abc import Sequence
+from contextlib import suppress
 from typing import Any, Final
 
+from tilemesh.model.errors import MalformedDataError
 from tilemesh.model.field.views import TileView
 from tilemesh.model.scene_model import SceneModel
 from tilemesh.nodes.appearance_permit import PermitIssuer
@@ -20,6 +22,7 @@ from tilemesh.nodes.mesh_node import MeshNode
 from tilemesh.nodes.position_reporter import compute_silence_timeout
 from tilemesh.nodes.priority_region import PriorityRegion, RegionDispatcher, TaskStatus
 from tilemesh.nodes.shard_directory import ShardDirectory
+from tilemesh.nodes.tablet.change_backup import ChangeBackup
 from tilemesh.nodes.tablet.contacts import ContactTable
 from tilemesh.nodes.tablet.map_writer import MapWriter
 from tilemesh.nodes.tablet.marker_backup import MarkerBackup
@@ -76,7 +79,8 @@ class Tablet(MeshNode):
     def __init__(self, plan: MissionPlan, platform: Platform, now: float) -> None:
         super().__init__(TABLET_ID, plan, platform, now)
         context, self._platform = self._context, platform
-        self._store = MapWriter(platform.disk, create_map_layout(plan))
+        self._store = MapWriter(platform.disk, layout := create_map_layout(plan))
+        self._changes = ChangeBackup(layout)
         self._views = ViewCache(context.model, math.inf)
         self._directory = ShardDirectory(context)
         self._permits = PermitIssuer(plan, self._mesh, now)
@@ -115,6 +119,7 @@ class Tablet(MeshNode):
         self._restorer.load_observation_times(self._store.newest_views.values(), stored_status)
         self._contacts = ContactTable(plan, stored_status)
         self._poses = PoseTable(plan, stored_status)
+        self._changes.add_cells(stored_status.changed_cells if stored_status else {})
         if stored_status is not None or now > _MIN_RESTART_S or not self._store.has_votes:
             self._start_resync(now)
 
@@ -192,6 +197,8 @@ class Tablet(MeshNode):
             self._start_resync(now)
         self._tick_s = now + _TICK_S
         self._permits.poll(now)
+        self._changes.poll(self._store.status.tile_uncertainties if self._store.status else b"")
+        self._changes.merge_records(self.marker_backup.exchange_changes(self._changes.records))
         self.marker_backup.poll(now)
         self._witness.poll(now)
         self._restorer.poll(now)
@@ -274,6 +281,8 @@ class Tablet(MeshNode):
         view = self._views.decode_view(coded)
         if view is None:
             return False
+        if held is None or coded.version > held.version:
+            self._record_cells(now, coded.tile, view)
         entry = self._views.create_entry(coded, view)
         self._views.store_entry(coded.tile, entry)
         self._store.append_view(now, coded.tile, entry.name, entry.data)
@@ -281,6 +290,15 @@ class Tablet(MeshNode):
         self._permits.record_area(coded.tile, view.evidence)
         self._record_view(coded.tile, view)
         return True
+
+    def _record_cells(self, now: float, tile: int, view: TileView) -> None:
+        """The view from an earlier boot is decoded only once it has a successor."""
+        row = self._store.newest_views.get(tile)
+        if row and not self._changes.has_history(tile):
+            with suppress(MalformedDataError):
+                cells = self._context.model.decode_view(row.data, row.quality).cells
+                self._changes.record_cells(row.t, tile, cells)
+        self._changes.record_cells(now, tile, view.cells)
 
     def _record_view(self, tile: int, view: TileView) -> None:
         """Let a subclass follow the stored views."""
@@ -327,5 +345,6 @@ class Tablet(MeshNode):
                 if self.marker_backup.may_lack_records
                 else marker_deadline_s,
                 unverified_tiles=self._list_unverified_tiles() if self._may_have_old_disk else [],
+                changed_cells=self._changes.changed_cells,
             )
         )

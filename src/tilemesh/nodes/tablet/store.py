@@ -6,15 +6,17 @@ Each view and status has a CRC-32, except in version 1. Readers skip those that 
 
 import functools
 import logging
+import math
 import sqlite3
 import zlib
 from collections.abc import Iterable, Iterator
 from contextlib import closing, suppress
-from typing import Any, Final, NamedTuple
+from enum import IntEnum
+from typing import Annotated, Any, Final, NamedTuple
 
 import msgspec
 
-from tilemesh.protocol.geometry import TileGrid, Vector
+from tilemesh.protocol.geometry import TILE_CELLS, TileGrid, Vector
 from tilemesh.protocol.messages import Quality
 from tilemesh.replication.storage import failures
 from tilemesh.replication.storage.formats import DatabaseFormat
@@ -105,6 +107,20 @@ class ShardStall(msgspec.Struct, frozen=True):
     recovery_id: int
 
 
+class CellChange(IntEnum):
+    FREED = 0
+    FREED_STABLE = 1
+    """The cell had been occupied for long enough to count in a small area too."""
+    FILLED = 2
+
+
+class ChangedCell(NamedTuple):
+    cell_index: Annotated[int, msgspec.Meta(ge=0, lt=math.prod(TILE_CELLS))]
+    """In its tile's flattened cells."""
+    change: CellChange
+    t: Annotated[float, msgspec.Meta(ge=0)]
+
+
 class SwarmStatus(msgspec.Struct, frozen=True):
     """What the tablet had heard from the swarm by mission time `t`."""
 
@@ -144,6 +160,8 @@ class SwarmStatus(msgspec.Struct, frozen=True):
     """Until then, the restarted tablet is fetching markers that its disk may lack."""
     unverified_tiles: list[int] = []
     """Those of which a lost or newer disk may have served a higher version. It has no deadline."""
+    changed_cells: dict[int, list[ChangedCell]] = {}
+    """By tile, the cells of the changes that any boot has found. It outlasts the views' history."""
 
 
 class TabletStore:

@@ -79,7 +79,8 @@ class _RollbackGuard:
     def verify_tiles(self, tiles: Iterable[int]) -> Snapshot:
         """Return the snapshot, or raise a 503 if an earlier boot may have served newer `tiles`."""
         status, clock = self._snapshot.status, self._clock
-        is_earlier = clock and (status is None or status.t < clock.start_s - MAX_STATUS_AGE_S)
+        start_s = clock.start_s if clock else None
+        is_earlier = start_s and (status is None or status.t < start_s - MAX_STATUS_AGE_S)
         if self._is_active and is_earlier and (failure := self._snapshot.storage_failure):
             _refuse_query(f"cannot verify its versions, since {failure}")
         if self._is_active and status is not None:

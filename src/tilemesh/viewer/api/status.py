@@ -166,9 +166,9 @@ class FloorProgress(ApiModel):
     """The version of each of `tiles`."""
 
 
-@dataclass(frozen=True)
+@dataclass(frozen=True, kw_only=True)
 class VersionedChange(Change):
-    """Mapped surface that has become free space, with the `versions` of the `tiles` around it."""
+    """An area that differs from the earlier map, with the `versions` of the `tiles` around it."""
 
     tiles: list[int]
     versions: list[int]
@@ -252,7 +252,7 @@ def get_status(
 def list_changes(
     tablet_map: MapDependency, snapshot: TileSnapshotDependency
 ) -> list[VersionedChange]:
-    """Where mapped surface has disappeared since, as after a collapse. The latest comes first."""
+    """Where surface has gone or debris has appeared, as in a collapse. The latest comes first."""
     grid, changes = tablet_map.grid, []
     for change in tablet_map.changes.list_changes(snapshot):
         tiles = [

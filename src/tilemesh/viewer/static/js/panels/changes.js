@@ -1,4 +1,4 @@
-// A banner for mapped surface that has disappeared, which stays until the operator dismisses it.
+// A banner for vanished surface and new debris, which stays until the operator dismisses it.
 
 import { getElement } from "../dom.js";
 import { formatArea, formatClock, formatFloors } from "../format.js";
@@ -10,10 +10,11 @@ import { showPoint } from "../views/stage.js";
 const GROWTH_FACTOR = 2;
 const GROWTH_M2 = 2;
 
-function isDismissed({ floor, minimum, maximum, area_m2: areaM2 }) {
+function isDismissed({ floor, kind, minimum, maximum, area_m2: areaM2 }) {
   return state.dismissedChanges.some(
     (other) =>
       other.floor === floor &&
+      other.kind === kind &&
       areaM2 < Math.min(GROWTH_FACTOR * other.area_m2, other.area_m2 + GROWTH_M2) &&
       [0, 1].every((i) => minimum[i] < other.maximum[i] && other.minimum[i] < maximum[i]),
   );
@@ -41,9 +42,16 @@ export function startChanges() {
     getElement("change-banner").hidden = !changes.length;
     if (!changes.length) return;
     const floors = [...new Set(changes.map(({ floor }) => floor))].sort((a, b) => a - b);
-    const area = formatArea(changes.reduce((sum, change) => sum + change.area_m2, 0));
+    const debris = changes.filter(({ kind }) => kind === "debris");
+    const phrases = [
+      [changes.filter((change) => !debris.includes(change)), "of mapped surface are gone"],
+      [debris, "of debris are new"],
+    ].flatMap(([group, text]) => {
+      const areaM2 = group.reduce((sum, change) => sum + change.area_m2, 0);
+      return group.length ? [`${formatArea(areaM2)} ${text}`] : [];
+    });
     getElement("change-text").textContent =
-      `Changed: ${formatFloors(floors)}. ${area} of mapped surface are gone ` +
+      `Changed: ${formatFloors(floors)}. ${phrases.join(", and ")} ` +
       `(${formatClock(changes[0].t)}).` +
       (changes.some(hasDrift) ? " Positions are uncertain there, which can also cause this." : "");
   });
