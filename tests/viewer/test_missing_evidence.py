@@ -179,6 +179,7 @@ def test_replicas_with_full_disks_cannot_save(start_swarm):
         status = read_status(swarm)
         assert all(drone["is_recent"] for drone in status["drones"])
         assert not status["can_save"]
+        assert {r["shard"] for r in status["stalled_regions"]} == set(swarm.placement.tile_shards)
 
 
 def test_changes_outlast_the_tablets_disk(start_swarm):

@@ -8,6 +8,7 @@ from tests.localization.flights import FULL_SENSOR
 from tests.nodes.conftest import start_swarm  # noqa: F401
 from tests.viewer.test_missing_evidence import list_trusted_tiles, read_status
 from tests.viewer.test_warning_page import override_status
+from tilemesh.model.field.observation_times import get_observation_time
 from tilemesh.nodes.feed_messages import FeedViews
 from tilemesh.protocol.hardware import FlightPhase
 from tilemesh.protocol.mission import TABLET_ID
@@ -68,6 +69,19 @@ def test_evidence_from_a_fast_clock_does_not_look_fresh_after_a_wipe(start_swarm
     tablet._handle_batch = handle_shifted_batch
     swarm.run_for(20)
     assert max(filter(None, read_status(swarm)["tile_observed_s"]), default=0) <= 45
+
+
+@pytest.mark.parametrize("skew_s", [0, 12, 25])
+def test_lead_of_a_fast_clock_outlasts_a_wipe(start_swarm, monkeypatch, skew_s):
+    monkeypatch.setattr(
+        "tilemesh.nodes.replica.feed.get_observation_time",
+        lambda state: get_observation_time(state) + skew_s,
+    )
+    swarm = start_swarm()
+    swarm.run_for(70)
+    swarm.restart_node(TABLET_ID, wipes_disk=True)
+    swarm.run_for(20)
+    assert 25 < max(filter(None, read_status(swarm)["tile_observed_s"])) <= 42
 
 
 def test_no_scout_is_impaired_in_the_drain(start_swarm):

@@ -13,7 +13,8 @@ from tilemesh.protocol.messages import Message, Payload, Unsigned
 
 KEY_BYTES: Final = 16
 CHANGE_KEY_PREFIX: Final = b"change"
-"""Of the records of changed cells, whose keys are shorter than a marker's `KEY_BYTES`."""
+CLOCK_LEAD_KEY: Final = b"clock_lead"
+"""The keys of changed cells, and of the fastest clock's lead, are shorter than a marker's."""
 SUMMARY_INTERVAL_S: Final = 5.0
 _PAGE_BYTES: Final = 1000
 
@@ -21,7 +22,7 @@ Key = Annotated[bytes, msgspec.Meta(max_length=KEY_BYTES)]
 
 
 class MarkerRecord(msgspec.Struct, frozen=True, array_like=True):
-    """One marker, its tombstone, or a tile's changed cells. No replica decodes `data`."""
+    """One marker, its tombstone, or a record of the tablet node. No replica decodes `data`."""
 
     key: Key
     version: Unsigned

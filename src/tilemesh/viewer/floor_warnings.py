@@ -35,7 +35,8 @@ def list_floor_warnings(tablet_map: TabletMap, snapshot: Snapshot, floor: Floor)
     tiles = list_layer_tiles(tablet_map.grid, floor.layers)
     shards = {tablet_map.layout.tile_shards[tile] for tile in tiles}
     stalls = snapshot.status.stalls if snapshot.status else []
-    if stall_count := sum(stall.shard in shards for stall in stalls):
+    stall_count = len(shards) if trust.has_failing_disks else sum(s.shard in shards for s in stalls)
+    if stall_count:
         warnings.append(f"Stalled regions, in which nothing new can be saved: {stall_count}.")
     warnings += [] if failure else _list_swarm_warnings(trust)
     if tablet_map.annotations.read_marker_list().is_damaged:

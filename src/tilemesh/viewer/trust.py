@@ -56,6 +56,12 @@ class Trust:
     stalled_floors: list[int] = field(default_factory=list)
     """Those of `cut_off_floors` whose drones are not silent, but only a shard."""
 
+    @property
+    def has_failing_disks(self) -> bool:
+        """Two replicas are in contact, and yet no shard can save."""
+        replica_count = sum(d.is_replica and d.is_recent for d in self.roster.heard_drones)
+        return replica_count >= 2 and not self.can_save
+
 
 def assess_tiles(layout: MapLayout, snapshot: Snapshot) -> Trust:
     status = snapshot.status or SwarmStatus(0, [], [], [])

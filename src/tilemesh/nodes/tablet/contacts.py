@@ -16,6 +16,8 @@ from tilemesh.protocol.flight_report import decode_flight_report
 from tilemesh.protocol.geometry import Vector
 from tilemesh.protocol.mission import MissionPlan
 
+_MAX_CLOCK_SKEW_S: Final = 2.0
+"""An observation time that is further in the future is from a wrong clock, and is ignored."""
 _REVISIT_DISTANCE_M: Final = 5.0
 _PROBE_DELAY_FACTOR: Final = 3
 """Silence timeouts after which a drone is no longer expected from a floor without contact."""
@@ -53,10 +55,13 @@ class ContactTable:
         self.floor_silence_s = dict(status.floor_silence_s)
         self.joined_s = status.joined_s
         self.priority_visit_s = status.priority_visit_s
-        self.tile_visits = np.zeros(plan.grid.tile_count, VISIT_DTYPE)
-        self.tile_visits[: len(status.tile_visits) // 2] = np.frombuffer(
+        self._visits = np.zeros(plan.grid.tile_count, VISIT_DTYPE)
+        self._visits[: len(status.tile_visits) // 2] = np.frombuffer(
             status.tile_visits, VISIT_DTYPE
         )
+        self._evidence_times = np.zeros_like(self._visits)
+        """By tile, the time of its newest evidence on its observer's clock."""
+        self.clock_lead_s = status.clock_lead_s
         self.floor_visits = _load_floor_visits(plan, status.floor_visits)
         self._tile_centers = plan.grid.compute_tile_centers()
         half_height_m = plan.grid.tile_size_m[2] / 2 - plan.grid.cell_m
@@ -81,6 +86,22 @@ class ContactTable:
             self._record_floor_contact(plan.get_floor(report.position[2]), report.t)
         self.unlocated_s = dict(status.unlocated_s)
 
+    @property
+    def tile_visits(self) -> NDArray[np.uint16]:
+        """A view does not name its observer, so each is taken to have the fastest clock."""
+        lead_s = np.minimum(self._evidence_times, self.clock_lead_s)
+        return np.asarray(np.maximum(self._visits, self._evidence_times - lead_s))
+
+    def record_evidence_time(self, now: float, tile: int, observed_s: float) -> None:
+        """`observed_s` is on the observer's clock, which a time in the future shows to be fast."""
+        if observed_s <= now + _MAX_CLOCK_SKEW_S:
+            _record_time(self._evidence_times, [tile], min(observed_s, now))
+        else:
+            self.record_clock_lead(math.ceil(observed_s - now + _MAX_CLOCK_SKEW_S))
+
+    def record_clock_lead(self, lead_s: int) -> None:
+        self.clock_lead_s = min(max(lead_s, self.clock_lead_s), np.iinfo(VISIT_DTYPE).max)
+
     def record_gap(self, start_s: float, now: float) -> None:
         """The disk has no status after `start_s`, so a scout may have fallen silent anywhere."""
         plan, self._is_restarted = self._plan, True
@@ -94,14 +115,15 @@ class ContactTable:
 
         A scout that was flying when it fell silent can be anywhere on its floor.
         """
-        is_unvisited = self.tile_visits < int(max(self.unlocated_s.values(), default=0))
+        visits_s = self.tile_visits
+        is_unvisited = visits_s < int(max(self.unlocated_s.values(), default=0))
         lowest_floors, highest_floors = self._tile_floors
         for report in self.positions.values():
             is_silent = not report.is_relay and now - report.t > self._timeout_s
             if is_silent and decode_flight_report(report.flight_code or 0).is_flying:
                 floor = self._plan.get_floor(report.position[2])
                 is_on_floor = (lowest_floors <= floor) & (floor <= highest_floors)
-                is_unvisited |= is_on_floor & (self.tile_visits <= report.t + self._timeout_s)
+                is_unvisited |= is_on_floor & (visits_s <= report.t + self._timeout_s)
         return [int(tile) for tile in np.flatnonzero(is_unvisited)]
 
     def set_priority_tiles(self, tiles: Iterable[int]) -> None:
@@ -157,7 +179,7 @@ class ContactTable:
                 self._record_visit(heard_s, position)
 
     def record_observation(self, tiles: Sequence[int], observed_s: float) -> None:
-        _record_time(self.tile_visits, tiles, observed_s)
+        _record_time(self._visits, tiles, observed_s)
 
     def list_backlog_tiles(self, get_contact_time: Callable[[int], float]) -> set[int]:
         """Return the tiles with evidence that is on a scout, or that no shard has announced yet.

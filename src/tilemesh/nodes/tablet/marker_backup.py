@@ -138,10 +138,10 @@ class MarkerBackup:
         if holder.after_key is None:
             holder.records, holder.after_key = {}, b""
 
-    def exchange_changes(self, records: Mapping[bytes, MarkerRecord]) -> list[MarkerRecord]:
-        """Add the tablet's `records` of changed cells, and return all that are known."""
+    def exchange_records(self, records: Mapping[bytes, MarkerRecord]) -> _Records:
+        """Add the node's own `records`, and return all known ones that are no markers."""
         self._merge_records(records)
-        return [record for key, record in self._records.items() if len(key) != KEY_BYTES]
+        return {key: record for key, record in self._records.items() if len(key) != KEY_BYTES}
 
     def _select_markers(self) -> _Records:
         return {key: record for key, record in self._records.items() if len(key) == KEY_BYTES}

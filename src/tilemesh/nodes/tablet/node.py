@@ -33,7 +33,7 @@ from tilemesh.nodes.tablet.subscription import ShardSubscription
 from tilemesh.nodes.tablet.view_restorer import ViewRestorer
 from tilemesh.nodes.view_cache import CachedView, ViewCache, record_read
 from tilemesh.protocol.hardware import Platform, TrafficClass
-from tilemesh.protocol.marker_messages import MarkerSummary
+from tilemesh.protocol.marker_messages import CLOCK_LEAD_KEY, MarkerRecord, MarkerSummary
 from tilemesh.protocol.messages import CodedView, Message, ReadReply, Redirect, ViewId
 from tilemesh.protocol.mission import TABLET_ID, MissionPlan
 from tilemesh.protocol.pose_error import PoseError
@@ -43,8 +43,6 @@ from tilemesh.replication.wire import CopyReport, RestoreReply
 from tilemesh.replication.witness import WitnessService
 
 _TICK_S: Final = 0.25
-_MAX_CLOCK_SKEW_S: Final = 2.0
-"""An observation time that is further in the future is from a wrong clock, and is ignored."""
 _STATUS_INTERVAL_S: Final = 1.0
 _LOAD_INTERVAL_S: Final = 1.0
 _MIN_RESTART_S: Final = 5.0
@@ -198,7 +196,7 @@ class Tablet(MeshNode):
         self._tick_s = now + _TICK_S
         self._permits.poll(now)
         self._changes.poll(self._store.status.tile_uncertainties if self._store.status else b"")
-        self._changes.merge_records(self.marker_backup.exchange_changes(self._changes.records))
+        self._exchange_records()
         self.marker_backup.poll(now)
         self._witness.poll(now)
         self._restorer.poll(now)
@@ -240,6 +238,16 @@ class Tablet(MeshNode):
             "is_drained": is_current and self._tick_s - self._view_s > _DRAINED_AFTER_S,
         }
 
+    def _exchange_records(self) -> None:
+        """Back up what only the tablet knows, and take what a lost disk knew."""
+        records = dict(self._changes.records)
+        if lead_s := self._contacts.clock_lead_s:
+            records[CLOCK_LEAD_KEY] = MarkerRecord(CLOCK_LEAD_KEY, lead_s, b"")
+        records = self.marker_backup.exchange_records(records)
+        if record := records.pop(CLOCK_LEAD_KEY, None):
+            self._contacts.record_clock_lead(record.version)
+        self._changes.merge_records(records.values())
+
     def _list_unverified_tiles(self) -> list[int]:
         return sorted(tile for s in self._subscriptions.values() for tile in s.unverified_tiles)
 
@@ -266,8 +274,7 @@ class Tablet(MeshNode):
             for view, metadata in zip(batch.views, batch.metadata, strict=False):
                 if (held := self._views.get_name(view.tile)) and held.version == view.version:
                     self._restorer.record_observation_time(view.tile, metadata.observed_s)
-                if metadata.observed_s <= now + _MAX_CLOCK_SKEW_S:
-                    self._contacts.record_observation([view.tile], min(metadata.observed_s, now))
+                self._contacts.record_evidence_time(now, view.tile, metadata.observed_s)
                 pose_error = PoseError(metadata.radius_code, metadata.is_drifting)
                 if self._poses.record_pose_error(view.tile, pose_error):
                     self._status_s = now  # The radius is committed together with its view.
@@ -346,5 +353,6 @@ class Tablet(MeshNode):
                 else marker_deadline_s,
                 unverified_tiles=self._list_unverified_tiles() if self._may_have_old_disk else [],
                 changed_cells=self._changes.changed_cells,
+                clock_lead_s=contacts.clock_lead_s,
             )
         )

@@ -162,6 +162,8 @@ class SwarmStatus(msgspec.Struct, frozen=True):
     """Those of which a lost or newer disk may have served a higher version. It has no deadline."""
     changed_cells: dict[int, list[ChangedCell]] = {}
     """By tile, the cells of the changes that any boot has found. It outlasts the views' history."""
+    clock_lead_s: int = 0
+    """How far the fastest scout's clock is known to be ahead of the tablet's."""
 
 
 class TabletStore:

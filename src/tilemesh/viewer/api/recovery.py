@@ -5,6 +5,7 @@ from typing import Annotated
 import msgspec
 import numpy as np
 from fastapi import APIRouter, HTTPException, Path
+from pydantic import Field
 
 from tilemesh.protocol.geometry import Vector
 from tilemesh.viewer.api.dependencies import (
@@ -25,17 +26,18 @@ class StalledRegion(ApiModel):
     minimum: Vector
     maximum: Vector
     since_s: float
-    silent_members: list[str]
+    silent_members: list[str] = Field(default_factory=list)
     """Destroyed or cut off. If they are only cut off, their deltas are restored on their return."""
-    survivor: str
+    survivor: str | None = None
     """The replica from whose `entry_count` log entries a recovery continues."""
-    entry_count: int
-    is_survivor_current: bool
+    entry_count: int = 0
+    is_survivor_current: bool = False
     """It had every acknowledged delta when the shard stopped. Otherwise some may be lost."""
-    lost_entry_count: int
+    lost_entry_count: int = 0
     """Log entries that the tablet knows to be missing on the survivor."""
-    recovery_id: int
-    """Names exactly this recovery, and changes with the survivor's state."""
+    recovery_id: int | None = None
+    """Names exactly this recovery, and changes with the survivor's state. It is null, like
+    `survivor`, if the region only waits for the replicas' full or failing disks."""
     is_approved: bool
 
 
@@ -45,8 +47,14 @@ def list_stalled_regions(
 ) -> list[StalledRegion]:
     """The regions that need the operator, with what a recovery may lose."""
     grid, regions = tablet_map.grid, []
-    for stall in snapshot.status.stalls if snapshot.status else ():
-        tiles = [t for t, shard in enumerate(tablet_map.layout.tile_shards) if shard == stall.shard]
+    if (status := snapshot.status) is None:
+        return []
+    stalls = {stall.shard: msgspec.structs.asdict(stall) for stall in status.stalls}
+    if tablet_map.get_trust(snapshot).has_failing_disks:
+        for shard in set(tablet_map.layout.tile_shards) - stalls.keys():
+            stalls[shard] = {"shard": shard, "since_s": status.shard_contact_s[shard] or status.t}
+    for shard, stall in sorted(stalls.items()):
+        tiles = [t for t, owner in enumerate(tablet_map.layout.tile_shards) if owner == shard]
         layers = {grid.get_tile_index(tile)[2] for tile in tiles}
         origins = np.array([grid.get_tile_origin(tile) for tile in tiles])
         regions.append(
@@ -54,8 +62,8 @@ def list_stalled_regions(
                 floors=[f.index for f in tablet_map.floors if layers.intersection(f.layers)],
                 minimum=origins.min(axis=0).tolist(),
                 maximum=(origins.max(axis=0) + grid.tile_size_m).tolist(),
-                is_approved=stall.recovery_id in tablet_map.annotations.read_recovery_ids(),
-                **msgspec.structs.asdict(stall),
+                is_approved=stall.get("recovery_id") in tablet_map.annotations.read_recovery_ids(),
+                **stall,
             )
         )
     return regions

@@ -25,6 +25,13 @@ function hasDrift({ tiles }) {
   return tiles.some((tile) => uncertaintiesM[tile] > UNCERTAINTY_BANDS[0].maximumM);
 }
 
+function* describeChanges(changes, title, predicate) {
+  if (!changes.length) return;
+  const floors = [...new Set(changes.map(({ floor }) => floor))].sort((a, b) => a - b);
+  const area = formatArea(changes.reduce((sum, change) => sum + change.area_m2, 0));
+  yield `${title}: ${formatFloors(floors)}. ${area} ${predicate} (${formatClock(changes[0].t)}).`;
+}
+
 export function listNewChanges() {
   return state.changes.filter((change) => !isDismissed(change));
 }
@@ -41,18 +48,13 @@ export function startChanges() {
     const changes = listNewChanges();
     getElement("change-banner").hidden = !changes.length;
     if (!changes.length) return;
-    const floors = [...new Set(changes.map(({ floor }) => floor))].sort((a, b) => a - b);
     const debris = changes.filter(({ kind }) => kind === "debris");
-    const phrases = [
-      [changes.filter((change) => !debris.includes(change)), "of mapped surface are gone"],
-      [debris, "of debris are new"],
-    ].flatMap(([group, text]) => {
-      const areaM2 = group.reduce((sum, change) => sum + change.area_m2, 0);
-      return group.length ? [`${formatArea(areaM2)} ${text}`] : [];
-    });
+    const gone = changes.filter((change) => !debris.includes(change));
     getElement("change-text").textContent =
-      `Changed: ${formatFloors(floors)}. ${phrases.join(", and ")} ` +
-      `(${formatClock(changes[0].t)}).` +
+      [
+        ...describeChanges(gone, "Changed", "of mapped surface are gone"),
+        ...describeChanges(debris, "New debris", "were free before"),
+      ].join(" ") +
       (changes.some(hasDrift) ? " Positions are uncertain there, which can also cause this." : "");
   });
 }

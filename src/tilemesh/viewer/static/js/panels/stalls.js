@@ -22,7 +22,7 @@ function* describeLoss(region) {
     ? "The tablet has lost data, and tiles that are only on this page will become unknown."
     : "The tablet keeps what it shows now.";
   yield "Mark the region as Priority to map the rest again.";
-  if (!state.status.can_save) yield "One replica cannot store two copies, so saving will not resume.";
+  if (!state.status.can_save) yield "Fewer than two replicas can save, so saving will not resume.";
 }
 
 async function approveRecovery(id) {
@@ -38,6 +38,7 @@ function createActions(region) {
   if (!region) return [createElement("span", {}, "No longer stalled.")];
   const { recovery_id: id } = region;
   if (!state.layout.is_live || state.status.has_ended) return [];
+  if (id === null) return [createElement("span", {}, "The replicas' disks are full or failing.")];
   if (region.is_approved) return [createElement("span", {}, "Recovering…")];
   if (state.recoveryId !== id) {
     return [createButton("Recover…", () => updateState({ recoveryId: id }))];
