@@ -26,6 +26,18 @@ mapping retracts edges all the time, so on `field-demo` seed 9101, 32% of the ti
 | 9101 | 55 → 55 s | 6.9 → 7.5 MB | 2.5 → 15.8% | 0.1 → 1.8% |
 | 9102 | 60 → 55 s | 7.8 → 7.5 MB | 1.1 → 20.6% | 0.4 → 1.4% |
 
+**Without the delay.** A retraction is a hazard, so it is reported at once again. In a planned mission of 32 x 24 m with a collapse at
+70 s, sampled every 2 s:
+
+| Reported at once | Trusted with a retraction on a scout | Trusted with a gain over 1 m² on a scout | Stale until 60 s, and later |
+|---|---|---|---|
+| Nothing | 117 of 117 | 94% | 1%, 1% |
+| **Retractions** | 57 of 117 | 89% | 2%, 8% |
+| Gains too | 15 of 117 | 34% | 48%, 49% |
+
+A gain is measured against what that scout knows, which others may have mapped. The last row leaves half of a finished map stale, and
+was not kept. The rest is the reports' delay. On `field-demo` seed 41, the stale share rose from 2 to 19% at 30 s, and from 22 to 25% at 120 s.
+
 A collapse that no scout has seen leaves its tiles current, with a growing age. No node has evidence of it.
 
-**Tests.** Those of backlogs, lost views, first statuses and restarts in `tests/viewer/test_missing_evidence.py`.
+**Tests.** Those of backlogs, lost views, first statuses, restarts and retractions in `tests/viewer/test_missing_evidence.py`.

@@ -26,3 +26,21 @@ An area within the error radius now needs those 20 s too. That helps little: on 
 
 An independent test of the page found a second collapse dated to the first, since an area had its median time. It now has the time of its
 last 2 m².
+
+## Copies, debris, and another attempt at drift
+
+**A wipe.** The tablet node now runs the same search, around one tile in each tick, and keeps the cells of each change on the markers'
+holders, in one record for each tile. The viewer adds those cells to its history, and applies its rules again, so a change that the map
+has closed does not return. Observation times in a tile's state cannot tell retracted slab from retracted noise. The cost is the
+holders' three small messages every 5 s, from the first change on. A collapse that first arrives after the wipe has no earlier map to differ from.
+
+**Debris.** A cell counts if it was free for 20 s before it became occupied. With exact poses, 12 missions without a collapse, of generated
+buildings, meshes and a recording, had false areas of up to 9 columns, the largest 1.5 m or more above the floor. With a drift of 0.08 m they had up
+to 86. So debris needs 2 m², at most 1.8 m above the floor's level, and an error radius under half a cell. Those 13 missions then have none.
+The collapse of `demo` seed 31 gives two areas of about 4.5 m², under two of its three holes, 8 and 16 s after it.
+
+**Drift (failed).** Ignoring a freed cell if newer surface lies above or below it within the error radius passes the expected failure. It
+removed none of the five false areas in the first 208 s of `field-demo` seed 27, and would hide a slab that has dropped by that much. It was not kept.
+
+**Tests.** The last two of `tests/viewer/test_changes.py`, `test_new_debris_is_a_change` there, and `test_changes_outlast_the_tablets_disk`
+in `tests/viewer/test_missing_evidence.py`.

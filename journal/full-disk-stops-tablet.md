@@ -17,14 +17,16 @@ other node of the host, at its next line of history or telemetry.
   with the mission time through the server's pipe, to `storage_failure` in `/api/status` and a banner.
 - `LineWriter` keeps lines that it could not write, and writes them again at the same offset. Truncating the partial write was
   rejected, since a reader that follows the file may have passed it. A node's frames wait for its history, as the audit requires.
-- A tablet that cannot even open its file is started again each second. SQLite needs 32 kB for its WAL index before it reads.
+- SQLite needs 32 kB for its WAL index before it reads. A tablet that cannot open its file at first did not start, and so had no page. It now
+  starts, drops all messages, and tries again each second. Its server reads a copy in memory, taken without locks, since no writer can exist
+  without that index. That disk may be old, so programs need `accepts_rollback=true`.
 
 Serving the unsynced views from memory was rejected: a crash would take back versions that a client has seen.
 
 ## Cost
 
 The map is frozen while the disk is full, and the scouts and the tablet of that host send nothing. The time slider lacks the views
-that were superseded meanwhile. A tablet that starts with no room for the WAL index has no page until there is some.
+that were superseded meanwhile.
 
 Tests: `test_swarm_outlasts_a_full_host_disk` and `test_tablet_that_cannot_open_its_disk_starts_once_it_can` in
-`tests/nodes/test_tablet_storage.py`, `tests/runtime/test_line_files.py` and `tests/viewer/test_storage_banner.py`.
+`tests/nodes/test_tablet_storage.py`, `tests/runtime/test_line_files.py`, `tests/viewer/test_full_disk_start.py` and `tests/viewer/test_storage_banner.py`.

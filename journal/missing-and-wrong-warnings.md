@@ -13,8 +13,8 @@
 | "No contact" for good after a wipe | No silence and no visit was known | A restarted tablet sends a scout to each mapped floor that it has not heard |
 
 **Result.** On `field-demo` seed 26, the floor with destroyed scouts cleared 8 s after its partition, and the floor after the wipe
-6 s after it. With full disks `can_save` is false. Their regions can still be missing from `stalled_regions`, where a recovery would
-not help.
+6 s after it. With full disks `can_save` is false. Their leaders come and go, so with six replicas `stalled_regions` had none to five of six
+shards. It now has all of them, without a `recovery_id` where none is offered.
 
 **Cost.** Scouts fly to a silent floor repeatedly while it stays silent. Their flight time was not measured.
 

@@ -11,6 +11,7 @@ from tests.localization.flights import FULL_SENSOR
 from tests.nodes.conftest import start_swarm  # noqa: F401
 from tests.viewer.test_api import create_client
 from tilemesh.nodes.feed_messages import FeedStatus, FeedViews, PoseReport
+from tilemesh.nodes.scout.evidence import PendingTile
 from tilemesh.protocol.messages import OutcomeQuery, ReadRequest, Submit
 from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.viewer.clock import LiveClock
@@ -208,6 +209,17 @@ def test_radius_shows_before_drift_is_proven(start_swarm):
     poses = swarm.get_node(TABLET_ID)._poses
     swarm.wait_until(lambda: any(poses.radius_codes))
     assert any(poses.encode_uncertainties())
+
+
+def test_retraction_on_a_scout_is_reported_at_once(start_swarm):
+    swarm = start_swarm()
+    swarm.run_for(60)
+    assert 0 in list_trusted_tiles(swarm)
+    scout = swarm.get_node(swarm.scout_ids[0])
+    scout._start_writes = lambda now: None
+    scout._evidence.pending[0] = PendingTile(*[swarm.now] * 3, 0.3, is_contradicted=True)
+    swarm.run_for(12)
+    assert 0 not in list_trusted_tiles(swarm)
 
 
 @pytest.mark.xfail(

@@ -64,6 +64,16 @@ def test_skip_to_the_mission_time_does_not_end_the_resync(start_tablet, boot_s):
     assert TabletStore(database).read_status().resync_deadline_s > 102
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a pause looks like a skip to the mission time"
+)
+def test_pause_after_the_launch_is_no_restart(start_tablet):
+    tablet, database = start_tablet(0.0)
+    for now in (0.0, 1.0, 2.0, 9.0):
+        tablet.poll(now)
+    assert not TabletStore(database).read_status().resync_deadline_s
+
+
 @pytest.mark.parametrize("is_isolated", ["false", "true"])
 def test_tap_in_3d_on_the_deck_above_is_on_that_floor(open_page, live_url, is_isolated):
     def list_deck_floors():

@@ -27,11 +27,11 @@ class Backlog:
         }
 
     def list_overdue_tiles(self, now: float) -> set[int]:
-        """Return the unsaved tiles that have a backlog, or a late retraction or large gain."""
+        """Return the unsaved tiles that have a backlog, a retraction, or a late large gain."""
 
         def is_overdue(pending: PendingTile, gain_m2: float) -> bool:
             is_late = now - pending.mean_seen_s > _OVERDUE_S
-            if pending.is_backlog or (is_late and pending.is_contradicted):
+            if pending.is_backlog or pending.is_contradicted:
                 return pending.needs_read or pending.novelty_m2 >= pending.min_novelty_m2
             return is_late and not pending.is_transit and gain_m2 >= _MIN_OVERDUE_GAIN_M2
 
