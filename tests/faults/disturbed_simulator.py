@@ -123,6 +123,8 @@ class DisturbedSimulator(Simulator):
                 statement = f"UPDATE {damage.table} SET record = ? WHERE rowid = ?"
                 disk.database.execute(statement, (damaged, row_id))
                 self.counts["damaged_records"] += 1
+                if damage.log_index is not None:  # Only peers can then repair the entry.
+                    disk.database.execute("DELETE FROM log_parity")
             disk.sync()
             if damage.restarts_node:
                 self.injector.crash_node(damage.node_id, self.now + 1)

@@ -25,6 +25,7 @@ def test_view_of_a_replicas_stored_state_is_not_reported_as_invented(start_swarm
         "UPDATE log SET record = x'00' WHERE shard = ? AND log_index BETWEEN ? AND ?",
         (shard, last_index - 4, last_index - 1),
     )
+    disk.database.execute("DELETE FROM log_parity")
     disk.sync()
     swarm.restart_node(survivor)
     swarm.simulator.start_node(TABLET_ID)

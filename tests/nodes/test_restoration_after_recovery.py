@@ -161,6 +161,7 @@ def test_lone_survivor_with_a_corrupt_entry_restores_the_map_to_a_wiped_tablet(s
     disk.database.execute(
         "UPDATE log SET record = x'00' WHERE shard = ? AND log_index = 3", (shard,)
     )
+    disk.database.execute("DELETE FROM log_parity")
     disk.sync()
     swarm.restart_node(survivor)
     swarm.restart_node(TABLET_ID, wipes_disk=True)

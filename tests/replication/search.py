@@ -301,6 +301,8 @@ class FaultSearch:
             disk.database.execute(
                 f"UPDATE {table} SET record = ? WHERE rowid = ?", (bytes(damaged), row_id)
             )
+            if table == "log" and row_id % 2:  # Only peers can then repair the entry.
+                disk.database.execute("DELETE FROM log_parity")
             disk.database.commit()
             disk.database.execute("BEGIN")
         return self._restart_later(node_id)

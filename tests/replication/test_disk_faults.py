@@ -32,6 +32,8 @@ class FileDisk(SqliteDisk):
 
 
 def damage_table(disk, table, damage="changed"):
+    if table == "log":  # Otherwise the replica rebuilds the entry by itself.
+        disk.database.execute("DELETE FROM log_parity")
     disk.database.execute(DAMAGES[damage].format(table))
     disk.sync()
 

@@ -13,7 +13,9 @@ from tilemesh.replication.storage import store
 
 
 def damage_entries(replica, *indices, statement="UPDATE log SET record = x'00' || record"):
+    """The parity is lost too, so that the replica cannot rebuild the entries by itself."""
     for index in indices:
+        replica.disk.database.execute("DELETE FROM log_parity")
         replica.disk.database.execute(f"{statement} WHERE shard = 0 AND log_index = ?", (index,))
     replica.disk.sync()
 
@@ -197,7 +199,9 @@ def test_recovery_of_a_lone_log_without_its_outcomes_keeps_the_deltas_after_its_
 
 
 lacks_stored_bases = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only the last max_base_age bases are stored"
+    strict=True,
+    raises=AssertionError,
+    reason="the parity is lost too, and only the last max_base_age bases are stored",
 )
 
 

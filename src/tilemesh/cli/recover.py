@@ -209,16 +209,18 @@ def _describe_loss(
     acknowledgements: list[dict[str, Any]],
 ) -> str:
     from tilemesh.replication.sharding.placement import plan_shards
-    from tilemesh.replication.storage.archives import list_archives, read_intact_entries
+    from tilemesh.replication.storage.archives import list_archives
+    from tilemesh.replication.storage.store import LOG, convert_entry
 
     missing = {record["delta"]: record["tile"] for record in acknowledgements}
     with directory.open_databases(disk_names) as databases:
         for database in (databases[n] for n in databases.keys() - {TABLET_ID}):
             with suppress(sqlite3.Error, UnicodeDecodeError):
                 for key in (shard, *list_archives(database, shard)):
-                    for _, entry in read_intact_entries(database, key):
-                        if entry.command and entry.command.payload:  # A withdrawal is no copy.
-                            missing.pop(str(entry.command.delta_id), None)
+                    with suppress(sqlite3.Error):
+                        for entry in map(convert_entry, LOG.scan_repaired(database, key)):
+                            if entry.command and entry.command.payload:  # A withdrawal is no copy.
+                                missing.pop(str(entry.command.delta_id), None)
     scouts = map(plan.get_node_name, range(plan.replica_count + 1, plan.drone_count + 1))
     remote_count = sum(_is_remote(directory, name) for name in scouts)
     return (

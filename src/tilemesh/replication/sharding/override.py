@@ -185,7 +185,7 @@ def is_override_valid(
 
 
 def _read_copy(node_id: int, database: sqlite3.Connection, shard: int) -> _Copy:
-    """A damaged log counts up to its first corrupt entry."""
+    """A damaged log counts up to the first entry that parity cannot rebuild."""
     terms, configuration = [0], None
     with suppress(sqlite3.DatabaseError, UnicodeDecodeError):
         if node_id == TABLET_ID:
@@ -194,7 +194,7 @@ def _read_copy(node_id: int, database: sqlite3.Connection, shard: int) -> _Copy:
         if shard in store.list_shards(database):
             with suppress(sqlite3.DatabaseError):
                 configuration = store.read_shard_record(database, shard).configuration
-            terms.extend(entry.term for _, entry in store.read_entries(database, shard))
+            terms.extend(entry.term for entry in store.LOG.scan_repaired(database, shard))
             has_archive = bool(archives.list_archives(database, shard))
             return _Copy(
                 terms, store.read_shard_record(database, shard), has_archive, configuration

@@ -19,6 +19,12 @@ def list_archives(database: sqlite3.Connection, shard: int) -> list[int]:
     return [key for key in keys if key < 0 and ~key % _SHARD_LIMIT == shard]
 
 
+def repair_logs(database: sqlite3.Connection, shard: int) -> int:
+    """Rebuild entries of the log and the archives of `shard` from parity, and count them."""
+    keys = (shard, *list_archives(database, shard))
+    return sum(store.LOG.repair_records(database, key) for key in keys)
+
+
 def create_archive(database: sqlite3.Connection, shard: int) -> int:
     """Copy the intact entries of `shard` to a new archive, and return its key."""
     key = min(list_archives(database, shard), default=~shard + _SHARD_LIMIT) - _SHARD_LIMIT
@@ -29,6 +35,7 @@ def create_archive(database: sqlite3.Connection, shard: int) -> int:
 
 def archive_log(database: sqlite3.Connection, shard: int) -> None:
     """Archive the log of `shard`, which is not open, and let it start from nothing."""
+    repair_logs(database, shard)
     create_archive(database, shard)
     store.LOG.delete_from(database, shard)
     store.mark_state_lost(database, shard)

@@ -40,6 +40,7 @@ class RecordTable(Generic[Value]):
         self._scan_backwards = f"{select} <= ? ORDER BY {item} DESC"
         self._select_next = f"{select} > ? ORDER BY {item} LIMIT 1"
         self._select_items = f"SELECT CAST({item} AS BLOB) FROM {name} WHERE {key} BETWEEN ? AND ?"
+        self._select_indices = f"SELECT {item} FROM {name} WHERE {key} >= 0"
         self._select_owners = f"SELECT DISTINCT {owner} FROM {name} ORDER BY {owner}"
         self._delete_from = f"DELETE FROM {name} WHERE {key} >= ?"
         self._delete = f"DELETE FROM {name} WHERE {key} = ?"
@@ -48,9 +49,7 @@ class RecordTable(Generic[Value]):
         database.execute(self.schema.replace("TABLE", "TABLE IF NOT EXISTS", 1))
 
     def write(self, database: sqlite3.Connection, owner: int, item: Item, value: Value) -> None:
-        data = msgspec.msgpack.encode(value)
-        record = self._compute_checksum(owner, item, data) + data
-        database.execute(self._insert, (owner, item, record))
+        database.execute(self._insert, (owner, item, self._encode(owner, item, value)))
 
     def read(self, database: sqlite3.Connection, owner: int, item: Item) -> Value | None:
         row = database.execute(self._select, (owner, item)).fetchone()
@@ -83,6 +82,11 @@ class RecordTable(Generic[Value]):
         rows = database.execute(self._select_items, (owner, prefix, prefix + b"\xff"))
         return [item for (item,) in rows]
 
+    def list_indices(self, database: sqlite3.Connection, owner: int) -> list[int]:
+        """Return the integer items, whether or not their records are intact."""
+        rows = database.execute(self._select_indices, (owner,))
+        return [item for (item,) in rows if isinstance(item, int)]
+
     def list_owners(self, database: sqlite3.Connection) -> list[int]:
         rows = database.execute(self._select_owners)
         return [owner for (owner,) in rows if isinstance(owner, int)]
@@ -107,18 +111,25 @@ class RecordTable(Generic[Value]):
         for row_id in sorted(row_ids):
             try:
                 ((owner, item, record),) = damaged.execute(query, (row_id,))
-                value = self._decode(owner, item, record)
+                self._decode(owner, item, record)
             except (sqlite3.Error, ValueError, TypeError):
                 continue
-            self.write(database, owner, item, value)
+            database.execute(self._insert, (owner, item, record))
 
     def _compute_checksum(self, owner: int, item: Item, data: bytes) -> bytes:
         key = f"{self._name} {owner} {item!r}".encode()
         return zlib.crc32(data, zlib.crc32(key)).to_bytes(_CHECKSUM_BYTES)
 
-    def _decode(self, owner: int, item: Item, record: bytes | None) -> Value:
+    def _encode(self, owner: int, item: Item, value: Value) -> bytes:
+        data = msgspec.msgpack.encode(value)
+        return self._compute_checksum(owner, item, data) + data
+
+    def _is_intact(self, owner: int, item: Item, record: bytes | None) -> bool:
         record = record or b""
-        data = record[_CHECKSUM_BYTES:]
-        if record[:_CHECKSUM_BYTES] != self._compute_checksum(owner, item, data):
+        checksum = self._compute_checksum(owner, item, record[_CHECKSUM_BYTES:])
+        return record[:_CHECKSUM_BYTES] == checksum
+
+    def _decode(self, owner: int, item: Item, record: bytes | None) -> Value:
+        if record is None or not self._is_intact(owner, item, record):
             raise CorruptRecordError(f"record ({owner}, {item!r}) of {self._name} is corrupt")
-        return self._decoder.decode(data)
+        return self._decoder.decode(record[_CHECKSUM_BYTES:])

@@ -56,6 +56,7 @@ class Scrubber:
             index = 0
             while (index := index + 1) <= log.last_index:
                 yield log.estimate_entry_bytes(log.read_entry(index))
+            yield from store.LOG.parities.verify_records(database, log.group)
             if log.record.outcome_count:
                 yield from store.OUTCOMES.verify_records(database, log.group)
                 for tile in self._context.placement.get_tiles(log.group):

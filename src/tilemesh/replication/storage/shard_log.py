@@ -21,7 +21,7 @@ class ShardLog(Log[Submit]):
     record: ShardRecord
 
     def __init__(self, context: ReplicaContext, shard: int) -> None:
-        """Load and verify the log. It ends before its first corrupt entry.
+        """Load and verify the log. It ends before the first entry that parity cannot rebuild.
 
         Intact entries after that one stay on the disk, behind a `gap`. Until the gap is filled, the
         replica acts as a new copy, but its record keeps the id of the complete one.
@@ -30,6 +30,8 @@ class ShardLog(Log[Submit]):
         database = self._database = context.database
         self._counters = context.counters
         self.archive_count = len(archives.list_archives(database, shard))
+        if repaired_count := archives.repair_logs(database, shard):
+            self._counters["repaired_entries"] += repaired_count
         self.on_reset: Callable[[], None] = lambda: None
         """Called when applied entries have been deleted."""
         self.on_gap_archived: Callable[[int], None] = lambda key: None

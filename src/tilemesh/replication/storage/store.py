@@ -23,11 +23,14 @@ from tilemesh.replication.storage.formats import DatabaseFormat
 from tilemesh.replication.storage.formats import LaterFormatError as LaterFormatError
 from tilemesh.replication.storage.formats import UnknownFormatError as UnknownFormatError
 from tilemesh.replication.storage.owner import OWNER, create_owner, write_owner
+from tilemesh.replication.storage.parity import ParityTable
 from tilemesh.replication.storage.records import CorruptRecordError, RecordTable
 from tilemesh.replication.storage.tile_records import TileRecord, get_restore_range, restore_state
 
-FORMAT_VERSION: Final = 5
-"""Version 4 lacks the owner record. Version 3 also has at most seven voters, and no seal."""
+FORMAT_VERSION: Final = 6
+"""Version 5 lacks the log's parity, and version 4 also the owner record. Version 3 also has at
+most seven voters, and no seal.
+"""
 OLDEST_FORMAT_VERSION: Final = 2
 """The readers accept it too. Its shards had other tiles, so no replica can continue from it."""
 FORMAT: Final = DatabaseFormat("replica", FORMAT_VERSION, (OLDEST_FORMAT_VERSION,))
@@ -93,13 +96,13 @@ class LoggedDelta(NamedTuple):
 
 
 SHARDS: Final = RecordTable("shards", "shard", "slot", ShardRecord)
-LOG: Final = RecordTable("log", "shard", "log_index", StoredEntry)
+LOG: Final = ParityTable("log", "shard", "log_index", StoredEntry)
 OUTCOMES: Final = RecordTable("outcomes", "shard", "delta_id", OutcomeRecord)
 TILES: Final = RecordTable("tiles", "tile", "version", TileRecord)
 OVERRIDES: Final = RecordTable("overrides", "shard", "slot", Override)
 """Written by `tilemesh recover`."""
 MARKERS: Final = RecordTable("markers", "slot", "key", MarkerRecord)
-_TABLES: Final = (SHARDS, LOG, OUTCOMES, TILES, OVERRIDES, MARKERS, OWNER)
+_TABLES: Final = (SHARDS, LOG, LOG.parities, OUTCOMES, TILES, OVERRIDES, MARKERS, OWNER)
 
 
 def initialize_disk(disk: Disk, node_id: int, plan: MissionPlan) -> None:
@@ -157,7 +160,9 @@ def salvage_records(
     """
     create_tables(database)
     for table in _TABLES:
-        if table not in (OUTCOMES, TILES, OVERRIDES) and (copies_log or table is not LOG):
+        if table not in (OUTCOMES, TILES) and (
+            copies_log or table not in (LOG, LOG.parities, OVERRIDES)
+        ):
             table.copy_intact_records(damaged, database)
     for shard in SHARDS.list_owners(database):
         mark_state_lost(database, shard)
