@@ -47,6 +47,8 @@ def test_view_of_a_replicas_stored_state_is_not_reported_as_invented(start_swarm
         violations = audit_run(swarm.mission.directory.path).violations
         return {text.split(", which ")[1] for text in violations if "has merged version" in text}
 
+    violations = audit_run(swarm.mission.directory.path).violations
+    assert [text for text in violations if not text.startswith(("promise 1", "promise 2"))] == []
     assert audit_views() == set()
     assert audit_views(is_from_replica=False) == {"nobody read"}
     assert audit_views(base_version=999) == {"the submitted deltas cannot produce"}

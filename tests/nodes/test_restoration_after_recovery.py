@@ -13,7 +13,8 @@ from tilemesh.evaluation.audit.replay import replay_run
 from tilemesh.protocol.geometry import CELL_OCCUPIED
 from tilemesh.protocol.messages import Outcome, Status
 from tilemesh.protocol.mission import TABLET_ID
-from tilemesh.replication.wire import RestoreRequest
+from tilemesh.protocol.versions import remove_epoch
+from tilemesh.replication.wire import RestoreReply, RestoreRequest
 
 
 def require_precondition(is_met, description):
@@ -171,3 +172,38 @@ def test_lone_survivor_with_a_corrupt_entry_restores_the_map_to_a_wiped_tablet(s
     measured = measure_tablet_tiles(swarm)
     tiles = expected.keys() & set(swarm.placement.get_tiles(shard))
     assert [t for t in tiles if np.any(measured.get(t, 0) < 0.95 * expected[t])] == []
+
+
+def test_tile_is_outdated_while_a_returned_replica_restores_its_deltas(start_swarm):
+    swarm = start_swarm(*SWARM, "duration_s=40", "drain_s=400")
+    swarm.simulator.control._is_drained = lambda now: False
+    swarm.run_for(30)
+    shard, members = find_busiest_shard(swarm)
+    recover_without(swarm, members)
+    swarm.run_for(60)
+    withheld_tiles = set()
+
+    def drop_restored_deltas(envelope):
+        """Only the first request with deltas arrives, and the sender gets no reply to it."""
+        message = envelope.message
+        if isinstance(message, RestoreRequest) and message.shard == shard:
+            withheld_tiles.update(command.tile for command in message.commands)
+        return not (isinstance(message, RestoreReply) and message.shard == shard and withheld_tiles)
+
+    def read_outdated_tiles():
+        status = swarm.get_node(TABLET_ID)._store.status
+        return set(status.outdated_tiles) & set(swarm.placement.get_tiles(shard))
+
+    def read_counts():
+        return {tile: remove_epoch(name[0]) for tile, name in swarm.read_tiles().items()}
+
+    initial_tiles, swarm.accept_delivery = read_outdated_tiles(), drop_restored_deltas
+    swarm.simulator.start_node(members[0])
+    swarm.run_for(60)
+    outdated_tiles, counts = read_outdated_tiles(), read_counts()
+    swarm.accept_delivery = lambda envelope: True
+    swarm.run_for(90)
+    restored_tiles = {t for t, count in read_counts().items() if count > counts.get(t, 0)}
+    require_precondition(restored_tiles - initial_tiles, "current tiles gain restored deltas")
+    assert restored_tiles <= outdated_tiles
+    assert read_outdated_tiles() <= initial_tiles

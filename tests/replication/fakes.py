@@ -45,6 +45,7 @@ def flip_bit(path, offset, bit):
 
 class FakeDisk:
     quarantined_bytes = 0
+    override_token = None
 
     def __init__(self, image=None):
         self.database = sqlite3.connect(":memory:")

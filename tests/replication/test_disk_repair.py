@@ -91,13 +91,9 @@ def restart_with_damaged_page(cluster, node_id, path, name, used_share):
         ("tiles", 0.55),
         ("log", 0.65),
         ("sqlite_autoindex_log_1", 0.8),
-        pytest.param(
-            "shards",
-            0.75,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="the file's shards are unknown"
-            ),
-        ),
+        ("shards", 0.75),
+        ("sqlite_autoindex_shards_1", 0.6),
+        ("log_parity", 0.7),
     ],
 )
 def test_quarantined_file_is_deleted_only_once_others_hold_its_log(tmp_path, name, used_share):

@@ -172,7 +172,7 @@ def test_override_on_a_rolled_back_disk_begins_another_epoch():
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="it looks like the first start after `recover`"
+    strict=True, raises=AssertionError, reason="a block image equals the disk of the first start"
 )
 def test_override_of_a_stopped_replica_is_not_used_again():
     _, group = roll_back_to_override(is_running=False)

@@ -1,11 +1,18 @@
 """`recover` on the survivor's host reads only that disk."""
 
+import shutil
+
 import pytest
+from typer.testing import CliRunner
 
 from tests.replication.clients import Client, Writer
 from tests.replication.cluster import start_cluster
+from tests.replication.test_disk_faults import damage_table
+from tests.replication.test_disk_repair import FileDisk, restart_with_damaged_page
 from tests.replication.test_log_gaps import damage_entries
-from tests.replication.test_override import override_shard
+from tests.replication.test_override import move_to_directory, override_shard, stall_cluster
+from tilemesh.cli.main import app
+from tilemesh.protocol.versions import remove_epoch
 from tilemesh.replication.storage.store import OVERRIDES
 
 
@@ -61,12 +68,83 @@ def test_outdated_member_does_not_depose_a_live_leader(replica_count, loss):
     assert OVERRIDES.read(cluster.replicas[follower].disk.database, 0, 0) is None
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="it looks like a recovery after the command"
-)
 def test_member_that_missed_an_earlier_recovery_takes_over():
     cluster, survivor = stop_follower()
     cluster.allows_divergence = True
     cluster.get_group(cluster.find_leader()).force_leadership(cluster.now)
     cluster.run_for(60)
     assert_takeover(cluster, survivor)
+
+
+@pytest.mark.parametrize("table", ["outcomes", "tiles"])
+def test_stopped_survivor_that_must_rebuild_its_tiles_takes_over(table):
+    cluster, survivor = stop_follower()
+    damage_table(cluster.replicas[survivor].disk, table)
+    assert_takeover(cluster, survivor)
+
+
+def test_stopped_survivor_with_a_damaged_page_takes_over(tmp_path):
+    cluster, survivor = stop_follower()
+    lost_ids = cluster.replicas.keys() - {survivor}
+    for node_id in lost_ids:
+        cluster.replace_disk(node_id)
+    cluster.allows_divergence = True
+    override_shard(cluster, lost_ids, is_running=False)
+    restart_with_damaged_page(cluster, survivor, tmp_path / "node.sqlite", "tiles", 0.1)
+    cluster.run_for(60)
+    assert remove_epoch(cluster.replicas[cluster.find_leader()].service.get_tile_version(0)) == 8
+
+
+@pytest.mark.parametrize("loss", [0, 0.2])
+@pytest.mark.parametrize("replica_count", [3, 4, 6, 9])
+def test_member_that_missed_a_recovery_does_not_depose_its_leader(replica_count, loss):
+    cluster, follower = stop_follower(replica_count=replica_count)
+    cluster.allows_divergence = True
+    override_shard(cluster, cluster.replicas.keys() - {follower}, is_running=False)
+    cluster.get_group(cluster.find_leader()).force_leadership(cluster.now)
+    cluster.run_for(60)
+    epoch, cluster.loss = cluster.get_group(cluster.find_leader()).log.epoch, loss
+    cluster.start_all().run_for(60)
+    assert cluster.get_group(cluster.find_leader()).log.epoch == epoch
+    assert OVERRIDES.read(cluster.replicas[follower].disk.database, 0, 0) is None
+
+
+def test_disk_image_does_not_repeat_a_recovery_of_which_the_tablet_knows():
+    cluster, survivor = stop_follower()
+    lost_ids = cluster.replicas.keys() - {survivor}
+    override_shard(cluster, lost_ids, is_running=False)
+    image = cluster.replicas[survivor].disk.create_image()
+    assert_takeover(cluster, survivor)
+    cluster.replace_disk(survivor, image)
+    cluster.cut_links = cluster.list_boundary_links(lost_ids)
+    cluster.start_all().run_for(60)
+    assert not cluster.get_group(survivor).leader
+
+
+@pytest.mark.parametrize("copied_names", ["*", "node.sqlite"])
+def test_files_that_were_copied_after_the_command_do_not_repeat_it(tmp_path, copied_names):
+    cluster, _, (survivor, _) = stall_cluster()
+    directory = move_to_directory(cluster, tmp_path, gone=cluster.replicas.keys() - {survivor})
+    replica = cluster.replicas[survivor]
+    path = directory.get_database_path(cluster.plan.get_node_name(survivor))
+
+    def stop_survivor():
+        cluster.crash_replica(survivor)
+        replica.disk.close()
+
+    def start_survivor():
+        """Return whether it takes over."""
+        replica.disk = FileDisk(path, None, use_fsync=False)
+        cluster.start_replica(survivor)
+        cluster.run_for(30)
+        return bool(cluster.get_group(survivor).leader)
+
+    stop_survivor()
+    CliRunner().invoke(app, ["recover", str(tmp_path), "--yes"])
+    shutil.copytree(path.parent, tmp_path / "copy")
+    assert start_survivor()
+    stop_survivor()
+    for copy_path in (tmp_path / "copy").glob(copied_names):
+        shutil.copy2(copy_path, path.parent)
+    cluster.isolate_replica(survivor)
+    assert not start_survivor()

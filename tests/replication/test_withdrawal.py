@@ -77,12 +77,12 @@ def test_restorer_offers_no_entry_that_its_log_has_gained_in_the_current_epoch(c
     request = restorer.poll(now)
     shard.log.append_entry(Entry(TERMS_PER_EPOCH, create_submit(client.node_id, 1)))
     restorer.handle_reply(now, RestoreReply(0, request.request_id, (1,)))
+    request = restorer.poll(now)
+    assert (request.delta_ids, request.commands, any(request.pending_mask)) == ((), (), False)
+    restorer.handle_reply(now, RestoreReply(0, request.request_id, ()))
     assert restorer.poll(now) is None
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a stale delta's refusal is not logged"
-)
 def test_uncommitted_delta_that_was_refused_before_a_recovery_is_not_restored():
     cluster = start_cluster(replica_count=5)
     client, deposed = Client(cluster), cluster.find_leader()
@@ -110,3 +110,40 @@ def test_refusal_that_a_later_epoch_repeats_is_final():
     withdrawal = create_withdrawal(submit, client.send_request(survivor, submit)[-1])
     *_, outcome = client.send_request(survivor, withdrawal)
     assert (outcome.status, heal_partition(cluster)) == (Status.STALE_BASE, 0)
+
+
+@pytest.mark.parametrize("restarts_holder", [False, True])
+@pytest.mark.parametrize(("version_count", "expected_count"), [(4, 5), (5, 5), (9, 9)])
+def test_uncommitted_delta_is_restored_only_if_it_was_never_stale(
+    version_count, expected_count, restarts_holder
+):
+    cluster = start_cluster(replica_count=5)
+    client, deposed = Client(cluster), cluster.find_leader()
+    cluster.cut_links = cluster.list_boundary_links({deposed})
+    client.send_request(deposed, create_submit(client.node_id, 50), wait_s=60)
+    client.write_versions(version_count)
+    cluster.allows_divergence = True
+    cluster.get_group(cluster.find_leader()).force_leadership(cluster.now)
+    cluster.run_for(30)
+    assert heal_partition(cluster) == expected_count
+    if restarts_holder:
+        cluster.crash_replica(deposed)
+        assert heal_partition(cluster.start_all()) == expected_count
+
+
+def test_committed_delta_that_two_old_disks_have_lost_is_restored_although_it_is_stale():
+    cluster = start_cluster(replica_count=5)
+    client, holder, followers = Client(cluster), cluster.find_leader(), cluster.list_followers()
+    images = {n: r.disk.create_image() for n, r in cluster.replicas.items() if n != holder}
+    assert client.write_delta(50).status == Status.APPLIED
+    cluster.crash_replica(holder)
+    cluster.allows_divergence = True
+    for node_id, image in images.items():
+        cluster.replace_disk(node_id, image)
+        cluster.start_replica(node_id)
+    cluster.run_until(lambda: cluster.find_leader() in followers, 90)
+    cluster.run_for(30)
+    Client(cluster).write_versions(6)
+    cluster.get_group(cluster.find_leader()).force_leadership(cluster.now)
+    cluster.run_for(30)
+    assert heal_partition(cluster.start_all()) == 7

@@ -31,7 +31,7 @@ def recover_shards(
 ) -> None:
     """Make a shard that cannot recover by itself take writes again. Says first what may be lost."""
     from tilemesh.replication.sharding.override import write_override
-    from tilemesh.runtime.disk import is_database_open
+    from tilemesh.runtime.disk import create_override_token, is_database_open
     from tilemesh.runtime.run_directory import RunDirectory
 
     directory = RunDirectory(path)
@@ -84,9 +84,12 @@ def recover_shards(
         versions = (record.get("version", 0) for record in acknowledgements[diagnosis.shard])
         client_epoch = get_epoch(max(versions, default=0))
         try:
-            is_running = is_database_open(directory.get_database_path(name))
-            with closing(sqlite3.connect(directory.get_database_path(name))) as database, database:
-                write_override(database, diagnosis, client_epoch, is_running=is_running)
+            is_running = is_database_open(database_path := directory.get_database_path(name))
+            token = None if is_running else create_override_token(database_path)
+            with closing(sqlite3.connect(database_path)) as database, database:
+                write_override(
+                    database, diagnosis, client_epoch, is_running=is_running, token=token
+                )
         except sqlite3.Error as error:
             typer.echo(f"Shard {diagnosis.shard}: cannot write to the disk of {name}: {error}.")
             failed_shards.append(diagnosis.shard)
@@ -95,6 +98,8 @@ def recover_shards(
                 f"Shard {diagnosis.shard}: {name} takes over "
                 f"{'now' if is_running else 'at its next start'}, unless the shard heals first. "
                 "If it restarts before the shard takes writes, repeat this command."
+                + " Do so too if its files are copied or get another owner first."
+                * (not is_running)
             )
     if failed_shards:
         typer.echo(f"Shards NOT recovered: {', '.join(map(str, sorted(failed_shards)))}.")

@@ -71,6 +71,10 @@ class Disk(Protocol):
         Raises `sqlite3.Error` while the file cannot be opened.
         """
 
+    @property
+    def override_token(self) -> int | None:
+        """The number that `tilemesh recover` left for this boot. No copy of the files has it."""
+
     def sync(self) -> None:
         """Commit and fsync. A crash discards all writes since the last `sync`.
 

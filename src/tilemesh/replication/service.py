@@ -234,6 +234,11 @@ class ReplicationService:
         reachable = (n for n in (*guesses, members[0]) if context.mesh.estimate_cost(n) < math.inf)
         return Redirect(shard_id, next(reachable, None), members)
 
+    def get_restoration_mask(self, now: float, shard_id: int) -> int:
+        """Return a bit set over the shard's tiles: those whose restoration is pending."""
+        shard = self._shards.get(shard_id)
+        return shard.pending_restorations.get_tile_mask(now) if shard else 0
+
     def get_tile_version(self, tile: int) -> int:
         return self._tiles.versions[tile]
 

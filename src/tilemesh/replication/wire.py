@@ -89,6 +89,12 @@ class RestoreRequest(Message, frozen=True, tag=60):
     commands: Annotated[tuple[Restored, ...], msgspec.Meta(max_length=MAX_RESTORE_COUNT)]
     source_epoch: Unsigned = 0
     """The last epoch of the superseded log. A refusal in a later one is final."""
+    source_term: Unsigned = 0
+    """The term of the superseded log's last entry."""
+    uncommitted_ids: Annotated[tuple[DeltaId, ...], msgspec.Meta(max_length=MAX_RESTORE_COUNT)] = ()
+    """Those of `commands` whose entries were beyond the commit index of the superseded log."""
+    pending_mask: bytes = b""
+    """Little-endian bit set over the shard's tiles: those that the sender has not finished."""
 
     def is_answered_by(self, reply: RestoreReply) -> bool:
         version_count = len(self.delta_ids) + len(self.commands)

@@ -40,6 +40,7 @@ class SqliteDisk:
         self._database: sqlite3.Connection | None = None
         self._quarantined_bytes = 0
         self._inodes: dict[str, int] = {}
+        self.override_token: int | None = None
         try:
             self._database = self._open_database()
         except DATABASE_ERRORS as error:
@@ -76,6 +77,7 @@ class SqliteDisk:
 
     def _open_database(self) -> sqlite3.Connection:
         self._check_file()
+        self._consume_override_token()
         database = sqlite3.connect(self._path)
         try:
             self._configure_database(database)
@@ -86,6 +88,13 @@ class SqliteDisk:
             self.quarantine()
             return self._open_database()
         return database
+
+    def _consume_override_token(self) -> None:
+        path = _get_token_path(self._path)
+        with _convert_os_error(), suppress(FileNotFoundError):
+            token = path.stat().st_ctime_ns
+            path.unlink()
+            self.override_token = token
 
     def _configure_database(self, database: sqlite3.Connection) -> None:
         execute = database.execute
@@ -220,6 +229,24 @@ def is_database_open(path: Path) -> bool:
                 raise
             return True
     return False
+
+
+def create_override_token(path: Path) -> int:
+    """Return the `override_token` that the next boot on the closed database `path` will have.
+
+    It is the change time of an empty file, which that boot deletes. No copy can set that time.
+    """
+    token_path = _get_token_path(path)
+    with _convert_os_error():
+        with suppress(FileExistsError):
+            token_path.touch(exist_ok=False)
+        sync_path(token_path)
+        sync_path(path.parent)
+        return token_path.stat().st_ctime_ns
+
+
+def _get_token_path(path: Path) -> Path:
+    return path.with_name("override.token")
 
 
 def copy_database(source: Path, destination: Path) -> None:

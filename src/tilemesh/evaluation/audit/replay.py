@@ -4,6 +4,7 @@ The apply rule is written here a second time on purpose: a replica that applies 
 stale delta stores a tile that this replay does not reproduce.
 """
 
+from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
@@ -14,6 +15,7 @@ import msgspec
 
 from tilemesh.evaluation.audit.completeness import check_disks
 from tilemesh.evaluation.audit.replica_logs import TileLog, read_replica_logs
+from tilemesh.evaluation.history import AckEvent, HistoryEvent, ReadEvent, read_history
 from tilemesh.evaluation.parallel import map_in_workers
 from tilemesh.model.errors import MalformedDataError
 from tilemesh.model.field.tile_state import TileState
@@ -99,6 +101,30 @@ class TileReplay:
         epoch = get_epoch(version)
         return epoch in self.epoch_starts and remove_epoch(version) <= self._find_epoch_end(epoch)
 
+    def list_versions(self, events: Sequence[HistoryEvent]) -> list[int]:
+        """Return the version, with its epoch, that each of `applied` has created.
+
+        A recovery commits its survivor's uncommitted entries, and no log says which those were. If
+        `events` give the version of one to other content, it and the later ones count as entries
+        of the recovery's epoch, which is how clients see them.
+        """
+        contents = defaultdict(set)
+        for event in events:
+            if isinstance(event, AckEvent):
+                contents[event.version].add(event.delta)
+            elif isinstance(event, ReadEvent) and event.status == "ok" and event.digest:
+                contents[event.version].add(event.digest)
+        versions, min_epoch = [], 0
+        for count, epoch in enumerate(self.applied_epochs, 1):
+            content = {str(self.applied[count - 1].delta_id), format_digest(self.states[count])}
+            later_epochs = sorted(e for e in self.epoch_starts if e >= max(epoch, min_epoch))
+            min_epoch = next(
+                (e for e in later_epochs if contents[replace_epoch(count, e)] <= content),
+                later_epochs[-1],
+            )
+            versions.append(replace_epoch(count, min_epoch))
+        return versions
+
     def get_view(self, version: int, quality: Quality) -> TileView:
         if (version, quality) not in self._views:
             self._views[version, quality] = self._model.build_view(self.states[version], quality)
@@ -181,14 +207,19 @@ def replay_run(path: str | Path) -> ReplayResult:
     logs, model = read_replica_logs(directory, plan), SceneModel(plan.merge_rule)
     check_model(directory, model)
     check_model_hashes(directory, model, {submit.model_hash for submit in logs.list_submits()})
+    tile_events = read_history(directory).tile_events if any(logs.epochs.values()) else {}
 
     def replay_tile(tile: int) -> tuple[list[AppliedDelta], list[str]]:
         replays = TileReplays(model, plan, tile, logs.tiles[tile])
+        versions = {
+            replay: replay.list_versions(tile_events.get(tile, ()))
+            for replay in set(replays.replays.values())
+        }
         applied = [
             AppliedDelta(
                 name,
                 tile,
-                replace_epoch(version, replay.applied_epochs[version - 1]),
+                versions[replay][version - 1],
                 str(submit.delta_id),
                 submit.base_version,
                 submit.sample_count,

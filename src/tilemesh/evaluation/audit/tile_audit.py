@@ -51,11 +51,7 @@ class TileAudit:
             yield from self._check_refusal(refusal)
         yield from self._check_replaced_evidence()
         yield from self._check_order()
-        for event in self._events:
-            if isinstance(event, ReadEvent) and event.status == "ok":
-                yield from self._check_read(event)
-            elif isinstance(event, SubmitEvent):
-                yield from self._check_base(event)
+        yield from self._check_contents()
 
     def count_parameter_bytes(self) -> int:
         return self._replay.states[self._version].count_parameter_bytes()
@@ -80,6 +76,42 @@ class TileAudit:
         is_current = count == 0 or (count <= self._version and self._replay.has_version(version))
         superseded = [replay for replay in self._superseded_replays if replay.has_version(version)]
         return [self._replay] * is_current + superseded
+
+    def _check_contents(self) -> Iterator[Violation]:
+        unverified_count = 0
+        for event in self._events:
+            if isinstance(event, ReadEvent) and event.status == "ok":
+                version, violations = event.version, list(self._check_read(event))
+            elif isinstance(event, SubmitEvent):
+                version, violations = event.base_version, list(self._check_base(event))
+            else:
+                continue
+            if self._may_follow_gap(version):
+                unverified_count += bool(violations)
+            else:
+                yield from violations
+        if unverified_count:
+            yield (
+                2,
+                f"{unverified_count} reads and bases of tile {self._replays.tile} cannot be "
+                "verified, since a corrupt log entry before their versions had no other copy",
+            )
+
+    def _may_follow_gap(self, version: int) -> bool:
+        """A replica restores a view of its stored tile only if its log lacks one of the deltas."""
+        return any(
+            version <= view_version and 0 < remove_epoch(version) <= remove_epoch(view_version)
+            for view_version in self._gap_view_versions
+        )
+
+    @cached_property
+    def _gap_view_versions(self) -> set[int]:
+        return {
+            submit.base_version
+            for replay in (self._replay, *self._superseded_replays)
+            for submit in replay.submits
+            if isinstance(submit, RestoredView) and submit.is_from_replica
+        }
 
     def _check_agreement(self) -> Iterator[Violation]:
         for name in self._replays.logs:
@@ -178,7 +210,7 @@ class TileAudit:
         submit, name = self._submits.get(refusal.delta), _describe_delta(refusal)
         if refusal.reason not in _REFUSAL_REASONS:
             yield 4, f"{name} was refused without a final reason: {refusal.reason!r}"
-        if not self._list_replays(refusal.version):
+        if not (self._list_replays(refusal.version) or self._may_follow_gap(refusal.version)):
             yield 5, f"{name} was refused at version {refusal.version}, which no log produces"
         if submit is None:
             yield 2, f"{name} was refused, but never submitted"

@@ -297,7 +297,8 @@ class Feed:
             status = FeedStatus(shard, 0, is_leader, 0, b"")
         else:
             status = subscription.create_status(
-                info is not None and info.connected and self._can_serve(now, subscription)
+                info is not None and info.connected and self._can_serve(now, subscription),
+                self._service.get_restoration_mask(now, shard),
             )
         self._statuses[shard] = now, not status.pending_count
         self._context.send_message(

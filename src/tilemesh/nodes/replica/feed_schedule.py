@@ -148,16 +148,19 @@ class Subscription:
     def count_pending_tiles(self) -> int:
         return int(np.count_nonzero(self._rows["is_pending"])) + self._count_sent_views()
 
-    def create_status(self, is_connected: bool) -> FeedStatus:
+    def create_status(self, is_connected: bool, restoration_mask: int = 0) -> FeedStatus:
+        """`restoration_mask` is a bit set over `tiles`: those whose restoration is pending."""
         gains_m2, is_outdated = self._rows["gain_m2"], np.zeros_like(self._has_row)
         is_outdated[self._has_row] = (gains_m2 >= MIN_GAIN_M2) | np.isnan(gains_m2)
+        if restoration_mask:
+            is_outdated |= [bool(restoration_mask >> bit & 1) for bit in range(len(self.tiles))]
         batches = {n: b for n, b in self.batches.items() if b.priority != FeedPriority.REFINEMENT}
         sent_tiles = [old.tile for batch in batches.values() for old in batch.previous_versions]
         return FeedStatus(
             self.shard,
             self.epoch,
             is_connected,
-            self.count_pending_tiles(),
+            max(self.count_pending_tiles(), restoration_mask.bit_count()),
             _encode_mask(is_outdated),
             tuple(batches),
             _encode_mask(np.isin(self.tiles, sent_tiles)),

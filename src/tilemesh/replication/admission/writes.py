@@ -25,7 +25,7 @@ from tilemesh.protocol.messages import (
     Withdrawal,
 )
 from tilemesh.protocol.mission import TABLET_ID
-from tilemesh.protocol.versions import get_epoch, replace_epoch
+from tilemesh.protocol.versions import get_epoch, remove_epoch, replace_epoch
 from tilemesh.replication.admission.grants import Grants
 from tilemesh.replication.context import ReplicaContext
 from tilemesh.replication.sharding.placer import Placer
@@ -75,7 +75,7 @@ class WriteServer:
         self.leader = placer.leader
         self._placer = placer
         self._machine = machine
-        self._versions = tiles.versions
+        self._tiles, self._versions = tiles, tiles.versions
         self._reads = reads
         self._pending: dict[DeltaId, _PendingDelta] = {}
         self._pending_counts: Counter[int] = Counter()
@@ -143,7 +143,9 @@ class WriteServer:
         ):
             return
         for command in map(self._mark_if_in_view, request.commands):
-            if self._is_restorable(command.delta_id, request.source_epoch):
+            if self._was_refusable(command, request):
+                self._context.counters["stale_restorations"] += 1
+            elif self._is_restorable(command.delta_id, request.source_epoch):
                 self._add_pending(command, None)
                 self.leader.propose_command(command)
                 self._context.counters["restored"] += 1
@@ -236,6 +238,22 @@ class WriteServer:
         return outcome is None or (
             outcome.status != Status.APPLIED and get_epoch(outcome.version) <= source_epoch
         )
+
+    def _was_refusable(self, command: Restored, request: RestoreRequest) -> bool:
+        """Return whether the epoch of the sender's log may have refused `command` as stale.
+
+        That needs no log entry. A later leader of that epoch lacked the sender's entry, which was
+        thus never committed, and the delta was stale when this log left the epoch.
+        """
+        epoch = request.source_epoch
+        if not (
+            command.delta_id in request.uncommitted_ids
+            and get_epoch(command.base_version) == epoch < self._log.epoch
+            and request.source_term < self._log.find_last_term(epoch)
+        ):
+            return False
+        end_count, _ = self._tiles.load_epoch_end(command.tile, epoch)
+        return end_count - remove_epoch(command.base_version) > self._context.plan.max_base_age
 
     def _mark_if_in_view(self, command: Restored) -> Restored:
         if not isinstance(command, RestoredDelta):

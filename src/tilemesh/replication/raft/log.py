@@ -130,6 +130,10 @@ class Log(ABC, Generic[Command]):
     def list_epochs(self) -> set[int]:
         return set(map(get_term_epoch, self._terms))
 
+    def find_last_term(self, epoch: int) -> int:
+        """Return the term of the last entry of `epoch`, or 0."""
+        return max((term for term in self._terms if get_term_epoch(term) == epoch), default=0)
+
     def is_superseded(self, index: int) -> bool:
         """Return whether entry `index` is of an earlier epoch, so that the leader may lack it."""
         return 0 < index <= self.last_index and get_term_epoch(self.get_term(index)) < self.epoch

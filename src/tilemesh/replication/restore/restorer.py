@@ -8,9 +8,11 @@ recovery may have dropped the restored deltas. Outcome records make a repetition
 
 import math
 from array import array
-from collections.abc import Generator
+from collections.abc import Container, Generator
 from itertools import islice, takewhile
 from typing import Final
+
+import numpy as np
 
 from tilemesh.model.scene_model import SceneModel
 from tilemesh.protocol.messages import DeltaId, Restored, Submit
@@ -49,7 +51,11 @@ class Restorer:
         self._request: RestoreRequest | None = None
         self._reply_versions: tuple[int, ...] = ()
         self._batch: list[Restored] = []
-        self._source_epoch = 0
+        self._uncommitted_ids: list[DeltaId] = []
+        """Of `_batch`."""
+        self._source_term = 0
+        self._pending_tiles: Container[int] | None = None
+        """None stands for all, while a log has yet to be compared with the leader's."""
         self.attempt_count = 0
         self.deadline_s = math.inf
 
@@ -83,13 +89,19 @@ class Restorer:
             self.attempt_count, self.deadline_s = 0, now
 
     def _restore_logs(self) -> _Job:
-        log, self._batch = self._log, []
+        log, self._batch, self._uncommitted_ids, self._pending_tiles = self._log, [], [], None
         is_superseded = get_term_epoch(log.end[0]) < log.epoch
-        for key in list_archives(self._context.database, log.group) + [log.group] * is_superseded:
-            yield from self._restore_log(key)
+        keys = list_archives(self._context.database, log.group) + [log.group] * is_superseded
+        for key in keys:
+            yield from self._restore_log(key, is_last=key == keys[-1])
             yield from self._send_batch()
+        if keys:
+            self._pending_tiles = ()
+            yield self._create_request((), ())
 
-    def _restore_log(self, key: int) -> _Job:
+    def _restore_log(self, key: int, *, is_last: bool) -> _Job:
+        log, last_term = self._log, 0
+        commit_indices = log.record.archive_commit_indices | {log.group: log.commit_index}
         entry_tiles, epochs, incomplete_tiles = array("i"), {0}, set[int]()
         is_missing = bytearray()
         """Like `entry_tiles`, by index - 1."""
@@ -98,14 +110,17 @@ class Restorer:
             yield self._create_request(delta_ids, ())
             versions = dict(zip(delta_ids, self._reply_versions, strict=True))
             for entry in entries:
-                epochs.add(get_term_epoch(entry.term))
+                epochs.add(get_term_epoch(last_term := entry.term))
                 entry_tiles.append(entry.command.tile if entry.command else -1)
                 is_missing.append(bool(entry.command and not versions[entry.command.delta_id]))
                 if is_missing[-1]:
                     incomplete_tiles.add(entry_tiles[-1])
             self._job_bytes = 5 * len(entry_tiles) + 80 * len(incomplete_tiles)
-        table_bytes, self._source_epoch = self._job_bytes, max(epochs)
+        table_bytes, self._source_term = self._job_bytes, last_term
         for tile in sorted(incomplete_tiles):
+            if is_last:
+                first_tile = self._batch[0].tile if self._batch else tile
+                self._pending_tiles = {other for other in incomplete_tiles if other >= first_tile}
             replay = TileReplay(self._model, self._context.plan.max_base_age, epochs)
             for index in (i for i, other in enumerate(entry_tiles, 1) if other == tile):
                 entries = self._read_entries(key, index, 1)
@@ -114,6 +129,8 @@ class Restorer:
                 is_applied = replay.apply_command(get_term_epoch(entries[0].term), submit)
                 if is_applied and is_missing[index - 1]:
                     self._batch.append(replay.attach_base(submit))
+                    if index > commit_indices.get(key, math.inf):
+                        self._uncommitted_ids.append(submit.delta_id)
                 self._job_bytes = table_bytes + replay.nbytes
                 is_full = self._count_batch_bytes() >= RESTORE_BATCH_BYTES
                 if is_full or len(self._batch) == MAX_RESTORE_COUNT:
@@ -130,7 +147,7 @@ class Restorer:
     def _send_batch(self) -> _Job:
         if self._batch:
             yield self._create_request((), tuple(self._batch))
-            self._batch = []
+            self._batch, self._uncommitted_ids = [], []
 
     def _count_batch_bytes(self) -> int:
         return sum(command.payload_bytes for command in self._batch)
@@ -139,6 +156,18 @@ class Restorer:
         self, delta_ids: tuple[DeltaId, ...], commands: tuple[Restored, ...]
     ) -> RestoreRequest:
         log, request_id = self._log, self._context.random.getrandbits(32)
+        tiles, pending = self._context.placement.get_tiles(log.group), self._pending_tiles
+        mask = np.packbits(
+            [pending is None or tile in pending for tile in tiles], bitorder="little"
+        )
         return RestoreRequest(
-            log.group, request_id, log.epoch, delta_ids, commands, self._source_epoch
+            log.group,
+            request_id,
+            log.epoch,
+            delta_ids,
+            commands,
+            get_term_epoch(self._source_term),
+            self._source_term,
+            tuple(self._uncommitted_ids),
+            mask.tobytes(),
         )

@@ -12,7 +12,7 @@ from typing import NamedTuple
 
 from tilemesh.protocol.mission import TABLET_ID, MissionPlan
 from tilemesh.replication.raft import quorum
-from tilemesh.replication.raft.epochs import get_term_epoch
+from tilemesh.replication.raft.epochs import get_term_epoch, is_own_epoch
 from tilemesh.replication.raft.messages import Configuration, Incarnation
 from tilemesh.replication.raft.voter_selection import has_several_hosts
 from tilemesh.replication.sharding.placement import plan_shards
@@ -151,6 +151,7 @@ def write_override(
     client_epoch: int = 0,
     *,
     is_running: bool = True,
+    token: int | None = None,
 ) -> None:
     """Write the override to the survivor's database. The caller commits."""
     if not store.is_initialized(database):
@@ -159,17 +160,25 @@ def write_override(
     version = diagnosis.configuration_version
     known_epoch = max(client_epoch, get_term_epoch(version[0]))
     nonce = record.nonce if is_running else None
-    override = store.Override(record.applied_index, version, known_epoch, nonce)
+    is_state_lost = record.applied_index == store.UNKNOWN_APPLIED_INDEX
+    applied_index = diagnosis.last_index if is_state_lost else record.applied_index
+    override = store.Override(applied_index, version, known_epoch, nonce, token)
     store.OVERRIDES.write(database, diagnosis.shard, 0, override)
 
 
 def is_override_valid(
-    override: store.Override, node_id: int, record: store.ShardRecord, *, has_heard_leader: bool
+    override: store.Override,
+    node_id: int,
+    replica_count: int,
+    record: store.ShardRecord,
+    *,
+    has_heard_leader: bool,
 ) -> bool:
     """It is void if the shard has applied entries, been repaired or been recovered since.
 
-    A newer configuration shows a repair only if this boot `has_heard_leader`. Otherwise it may be
-    the last one of the lost members, which the command could not read.
+    A newer configuration shows a repair, or another replica's recovery, only if this boot
+    `has_heard_leader`. Otherwise it may be the last one of the lost members, which the command
+    could not read. A lower applied index only shows that damaged tiles are being rebuilt.
     """
     if override.nonce != record.nonce:
         return False
@@ -180,8 +189,10 @@ def is_override_valid(
         and configuration.allows_commits
         and configuration.members[0] != node_id
     )
-    is_recovered = get_term_epoch(configuration.term) > get_term_epoch(version[0])
-    return override.applied_index == record.applied_index and not (is_repaired or is_recovered)
+    epoch = get_term_epoch(configuration.term)
+    is_own_recovery = epoch > override.known_epoch and is_own_epoch(epoch, node_id, replica_count)
+    is_recovered = epoch > get_term_epoch(version[0]) and (has_heard_leader or is_own_recovery)
+    return record.applied_index <= override.applied_index and not (is_repaired or is_recovered)
 
 
 def _read_copy(node_id: int, database: sqlite3.Connection, shard: int) -> _Copy:

@@ -5,34 +5,53 @@ from collections.abc import Mapping
 
 from tilemesh.replication.raft.group import Group
 from tilemesh.replication.storage import store
+from tilemesh.replication.storage.failures import DATABASE_ERRORS
 
 
 def is_redundant(damaged: sqlite3.Connection, groups: Mapping[int, Group]) -> bool:
     """Raises one of `DATABASE_ERRORS` if the damage hides which shards `damaged` holds."""
-    shards = store.list_shards(damaged)
-    (result,) = damaged.execute("PRAGMA integrity_check(shards)").fetchall()[0]
-    records = {shard: store.read_shard_record(damaged, shard) for shard in shards}
+    try:
+        _check_table(damaged, "shards")
+        records = {s: store.read_shard_record(damaged, s) for s in store.list_shards(damaged)}
+    except DATABASE_ERRORS:
+        _check_table(damaged, "log")
+        keys = store.LOG.list_owners(damaged)
+        return all(key in groups and _has_replaced_copy(groups[key]) for key in keys)
+    return bool(records) and all(
+        record.term == 0 or (shard in groups and _has_other_copies(groups[shard], record))
+        for shard, record in records.items()
+    )
+
+
+def _check_table(damaged: sqlite3.Connection, name: str) -> None:
+    (result,) = damaged.execute(f"PRAGMA integrity_check({name})").fetchall()[0]
+    if result != "ok":
+        raise sqlite3.DatabaseError(result)
+
+
+def _has_replaced_copy(group: Group) -> bool:
+    """Without the earlier record, only a configuration that names this boot is surely later."""
+    log = group.log
+    return _is_settled(group) and log.incarnation in log.configuration.voters
+
+
+def _is_settled(group: Group) -> bool:
+    """Return whether two in-sync members have every acknowledged delta.
+
+    After a recovery, they may still lack the deltas of a superseded log.
+    """
+    configuration = group.log.configuration
     return (
-        result == "ok"
-        and bool(records)
-        and all(
-            record.term == 0 or (shard in groups and _has_other_copies(groups[shard], record))
-            for shard, record in records.items()
-        )
+        group.log.epoch == 0 and configuration.allows_commits and not configuration.previous_voters
     )
 
 
 def _has_other_copies(group: Group, record: store.ShardRecord) -> bool:
-    """Return whether a leader has since found two in-sync members without the copy of `record`.
-
-    After a recovery, those may still lack the deltas of a superseded log.
-    """
+    """Return whether a leader has since found two in-sync members without the copy of `record`."""
     log, configuration = group.log, group.log.configuration
     copies = {(voter.node_id, voter.copy_id) for voter in configuration.list_in_sync_voters()}
     return (
-        log.epoch == 0
+        _is_settled(group)
         and (configuration.version > record.configuration.version or not group.is_recovering)
-        and configuration.allows_commits
-        and not configuration.previous_voters
         and (log.incarnation.node_id, record.copy_id) not in copies
     )

@@ -24,6 +24,7 @@ from tilemesh.replication.admission.writes import WriteServer
 from tilemesh.replication.context import ReplicaContext
 from tilemesh.replication.raft.group import Group
 from tilemesh.replication.raft.messages import Append, GroupMessage, Heartbeat
+from tilemesh.replication.restore.pending import PendingRestorations
 from tilemesh.replication.restore.restorer import Restorer
 from tilemesh.replication.sharding.gap_repair import GapRepair
 from tilemesh.replication.sharding.launch import Dormancy
@@ -84,6 +85,7 @@ class Shard:
         )
         self._reads = ReadServer(context, self.log, tiles)
         self._restorer = Restorer(context, self.log, model)
+        self.pending_restorations = PendingRestorations()
         self._gap_repair = GapRepair(context, self.log, now)
         self._writes: WriteServer | None = None
         self._deferred_reads: dict[tuple[int, int], ReadRequest] = {}
@@ -183,6 +185,8 @@ class Shard:
         elif (writes := self._get_write_server()) and all(
             c.tile in tiles for c in message.commands
         ):
+            if message.epoch == self.log.epoch:
+                self.pending_restorations.record_request(now, source, message)
             writes.handle_restore(message, lambda t, reply: self._send_restore(t, source, reply))
 
     def handle_peer_message(self, now: float, source: int, message: GroupMessage) -> None:
@@ -274,13 +278,17 @@ class Shard:
         if override is None:
             self._has_boot_override = False
             return
-        if override.nonce is None:
+        if override.nonce is None and override.token == context.override_token:
             override = msgspec.structs.replace(override, nonce=log.record.nonce)
             OVERRIDES.write(context.database, log.group, 0, override)
         is_expired = is_connected and now - self._override_seen_s > _OVERRIDE_LIFETIME_S
         has_heard_leader = self.group.follower is not None or not self.group.is_recovering
         if not is_expired and is_override_valid(
-            override, context.node_id, log.record, has_heard_leader=has_heard_leader
+            override,
+            context.node_id,
+            context.replica_count,
+            log.record,
+            has_heard_leader=has_heard_leader,
         ):
             if now - self._connected_s < _OVERRIDE_DELAY_S:
                 due_s = self._connected_s + _OVERRIDE_DELAY_S

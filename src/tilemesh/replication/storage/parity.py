@@ -73,7 +73,7 @@ class ParityTable(RecordTable[Value]):
         return repaired_count
 
     def scan_repaired(self, database: sqlite3.Connection, owner: int) -> Iterator[Value]:
-        """Yield the values from item 1 on as `repair_records` would leave them, but write nothing."""
+        """Yield the values from item 1 on as `repair_records` would, but write nothing."""
         for item in range(1, max(self.list_indices(database, owner), default=0) + 1):
             (record,) = database.execute(self._select, (owner, item)).fetchone() or (None,)
             if not self._is_intact(owner, item, record):

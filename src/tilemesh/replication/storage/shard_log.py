@@ -138,7 +138,9 @@ class ShardLog(Log[Submit]):
         is_committed = first_index <= self.commit_index
         entries = self.read_entries(1 if is_committed else first_index, self.last_index)
         if any(entry.command for _, entry in entries):
-            archives.create_archive(self._database, self.group)
+            key = archives.create_archive(self._database, self.group)
+            self.record.archive_commit_indices[key] = self.commit_index
+            self.save_record()
             self.archive_count += 1
             self._counters["diverged_logs"] += 1
         if is_committed:

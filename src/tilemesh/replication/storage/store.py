@@ -53,6 +53,8 @@ class ShardRecord(msgspec.Struct, array_like=True):
     """Every replica that this one has known to be in sync. Only the audit reads it."""
     nonce: int = 0
     """Of the last start. Only `tilemesh recover` reads it."""
+    archive_commit_indices: dict[int, int] = {}
+    """By archive key, the commit index that its log had, if that is known."""
 
 
 class _MembershipChange(msgspec.Struct, array_like=True, tag=32):
@@ -80,6 +82,8 @@ class Override(msgspec.Struct, frozen=True, array_like=True):
     """The highest on any disk or in any history that the command has read."""
     nonce: int | None = None
     """Of the only boot that may use it, since a later one may have an old disk. None: the next."""
+    token: int | None = None
+    """The `Disk.override_token` of that next boot. Version 5 lacks this field."""
 
 
 class StoredTile(NamedTuple):
