@@ -139,14 +139,10 @@ class Observations:
         return [entry for each in versions for entry in self._find_exact_entries(tile, each)]
 
     def _find_exact_entries(self, tile, version):
-        """A recovery commits its survivor's tail, whose versions a superseded log may also have."""
-        applied = self.entries_by_version.get((tile, version))
-        if applied and len(self.epochs) == 1:
+        if applied := self.entries_by_version.get((tile, version)):
             return [applied]
-        entries = [applied] if applied else []
-        may_be_unapplied = not (applied or self.is_drained)
         stored = self.stored_entries_by_version.get((tile, version), ())
-        return entries + [each for each in stored if may_be_unapplied or self._is_superseded(each)]
+        return [each for each in stored if not self.is_drained or self._is_superseded(each)]
 
     def find_state_digests(self, tile, version):
         """Return the digests that the logs have at `version`; None stands for a blank tile."""

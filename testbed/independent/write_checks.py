@@ -125,12 +125,20 @@ def check_outcomes_consistent(observations):
 def check_real_time_order(observations):
     """A delta submitted after another's acknowledgement gets the higher version.
 
-    The sides of a recovery write separately until they meet, so each epoch has its own order.
+    The sides of a recovery write separately until they meet. So this holds within each epoch, and
+    across epochs for the deltas of each scout and for those that each log has not restored.
     """
-    pairs_by_tile = defaultdict(list)
+    pairs_by_scope, entries_by_delta = defaultdict(list), defaultdict(list)
+    for entry in observations.log if len(observations.epochs) > 1 else ():
+        entries_by_delta[entry["delta"]] += [entry] * (not is_restored(entry))
     for submit, ack in iterate_acknowledged(observations):
-        pairs_by_tile[ack["tile"], get_epoch(ack["version"])].append((submit, ack))
-    for pairs in pairs_by_tile.values():
+        pairs_by_scope[ack["tile"], get_epoch(ack["version"])].append((submit, ack))
+        if get_epoch(ack["version"]) == get_epoch(submit["base_version"]):  # It is not renumbered.
+            pairs_by_scope[ack["tile"], ack["node"]].append((submit, ack))
+        for entry in entries_by_delta[ack["delta"]]:
+            logged_ack = ack | {"version": entry["version"]}
+            pairs_by_scope[ack["tile"], entry["replica"]].append((submit, logged_ack))
+    for pairs in pairs_by_scope.values():
         latest_submit_s = float("-inf")
         for submit, ack in sorted(pairs, key=lambda pair: pair[1]["version"]):
             if ack["t"] + CLOCK_TOLERANCE_S < latest_submit_s:
@@ -175,16 +183,35 @@ def check_rebase_base_current(observations):
 
 
 def check_base_age(observations):
-    """A restored delta is judged by the version that it was acknowledged with."""
-    entries = observations.entries_by_version | {
-        (ack["tile"], ack["version"]): submit | ack
-        for submit, ack in iterate_acknowledged(observations)
-        if (ack["tile"], ack["version"]) not in observations.entries_by_version
-    }
-    for entry in entries.values():
-        age = entry["version"] - 1 - entry["base_version"]
-        if not (is_restored(entry) or 0 <= age <= observations.max_base_age):
-            yield f"{entry} was applied at base age {age}, limit {observations.max_base_age}"
+    """A restored delta needs an acknowledgement or a stored entry within the limit, unless a disk
+    that may have held that entry is lost.
+    """
+
+    def get_age(entry):
+        return get_delta_count(entry["version"]) - 1 - get_delta_count(entry["base_version"])
+
+    def is_within_limit(entry):
+        is_future_base = entry["base_version"] >= entry["version"]
+        return 0 <= get_age(entry) <= observations.max_base_age and not is_future_base
+
+    entries = [*observations.entries_by_version.values()]
+    entries += [submit | ack for submit, ack in iterate_acknowledged(observations)]
+    stored_entries = observations.stored_log if any(map(is_restored, entries)) else ()
+    valid_deltas = {e["delta"] for e in (*entries, *stored_entries) if is_within_limit(e)}
+    disk_losses = observations.list_replica_faults(DISK_LOSS_KINDS)
+    for entry in entries:
+        if is_restored(entry):
+            submit = observations.submissions.get(entry["delta"])  # A merged view has none.
+            is_valid = (
+                submit is None
+                or entry["delta"] in valid_deltas
+                or any(start_s >= submit["t"] for _, start_s, _ in disk_losses)
+            )
+        else:
+            is_valid = is_within_limit(entry)
+        if not is_valid:
+            limit = observations.max_base_age
+            yield f"{entry} was applied at base age {get_age(entry)}, limit {limit}"
 
 
 def check_refusal_reason(observations):

@@ -133,13 +133,23 @@ class FieldInjector(RecordingInjector):
     def _kill_nodes(self, index, nodes, end_s):
         """Floors can hold all copies of a shard, or half of its voters. It may then stop."""
         if self._case.faults[index]["target"] == "drones":
+            running_ids, lost_ids = self._read_statuses().keys(), self.lost_ids.union(nodes)
             self.recoverable_shards.update(
-                shard_id
-                for node_id in self._read_statuses()
-                for shard_id, shard in self._simulator.nodes[node_id]._service._shards.items()
-                if _exceeds_fault_model(shard.log.configuration, self.lost_ids.union(nodes))
+                shard
+                for node_ids in (running_ids, running_ids - lost_ids)
+                for shard, configuration in self._find_newest_configurations(node_ids).items()
+                if _exceeds_fault_model(configuration, lost_ids)
             )
         super()._kill_nodes(index, nodes, end_s)
+
+    def _find_newest_configurations(self, node_ids):
+        """By shard. A former voter keeps an old one, whose lost voters excuse nothing."""
+        pairs = (
+            (shard_id, shard.log.configuration)
+            for node_id in node_ids
+            for shard_id, shard in self._simulator.nodes[node_id]._service._shards.items()
+        )
+        return dict(sorted(pairs, key=lambda pair: (pair[1].version, not pair[1].previous_voters)))
 
     def _watch_configurations(self):
         now = self._simulator.now

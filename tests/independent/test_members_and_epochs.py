@@ -7,7 +7,13 @@ import pytest
 from testbed.independent.observations import read_memberships
 from testbed.independent.violations import find_violations
 from tests.independent import check
-from tests.independent.test_checks import REPLICAS, Example, create_entry, create_read
+from tests.independent.test_checks import (
+    REPLICAS,
+    Example,
+    create_entry,
+    create_read,
+    create_submit,
+)
 
 EPOCH_START = 3_000_000
 
@@ -87,6 +93,29 @@ class RecoveredExample(Example):
         return observations
 
 
+def restore_stale_delta(run):
+    """No log and no acknowledgement has `d` within the limit."""
+    run.history["submit_d"] = create_submit(61, "d", 0)
+    run.log += [create_entry(r, EPOCH_START + 4, "d") | {"base_version": 0} for r in REPLICAS]
+
+
+def acknowledge_in_later_epoch(run, submit_s, node):
+    submit = create_submit(submit_s, "e", EPOCH_START + 3) | {"node": node}
+    run.history["submit_e"] = submit
+    run.history["ack_e"] = submit | {"event": "ack", "version": EPOCH_START + 4}
+    run.log += [create_entry(replica, EPOCH_START + 4, "e") for replica in REPLICAS]
+
+
+@pytest.mark.parametrize(
+    ("submit_s", "node", "is_violation"),
+    [(15, "scout-005", True), (55, "scout-004", True), (55, "scout-005", False)],
+)
+def test_only_the_other_side_may_write_after_a_later_epoch(submit_s, node, is_violation):
+    run = RecoveredExample()
+    acknowledge_in_later_epoch(run, submit_s, node)
+    assert ("check_real_time_order" in run.find_violations()) == is_violation
+
+
 def test_recovered_run_passes():
     run = RecoveredExample()
     assert run.find_violations() == {}
@@ -106,6 +135,8 @@ def test_recovered_run_passes():
         ("applied_once", lambda run: run.add_entry(EPOCH_START + 4, "a")),
         ("versions_consecutive", lambda run: run.add_entry(4, "d")),
         ("base_age", lambda run: run.change("submit_c", base_version=0)),
+        ("base_age", restore_stale_delta),
+        ("acknowledged_version", lambda run: run.log.append(create_entry(REPLICAS[0], 2, "d"))),
         ("applied_was_submitted", lambda run: run.history.pop("tablet_last")),
     ],
 )

@@ -62,6 +62,8 @@ class Cluster:
         """Replicas that are nobody's direct neighbours."""
         self.draw_load = lambda: 0.0
         self.allows_divergence = False
+        self.recovered_shards = set()
+        """Only their logs may diverge, unless `allows_divergence`."""
         self.filter_message = lambda source, destination, message: True
         self.on_power_loss = lambda node_id: None
         self.message_counts = Counter()
@@ -242,10 +244,13 @@ class Cluster:
             if not is_lost and self.distant_ids.isdisjoint((source, destination)):
                 replica.mesh.heard_s[source] = self.now
 
+    def _may_diverge(self, shard):
+        return self.allows_divergence or shard in self.recovered_shards
+
     def _check_leaders(self, replica):
         """A leader holds every entry that was committed up to its term."""
         for shard_id, shard in replica.service._shards.items():
-            if shard.group.leader:
+            if shard.group.leader and not self._may_diverge(shard_id):
                 log, (index, term) = shard.log, self._commits.get(shard_id, (0, 0))
                 is_held = index <= log.last_index and log.get_term(index) == term
                 assert is_held or log.term < term, "a leader lacks a committed entry"
@@ -301,10 +306,9 @@ class Cluster:
             self._handle_power_loss(replica.node_id)
             return
         replica.model.merges.clear()
-        is_diverged = replica.service._diverged_shard is not None
-        if not self.allows_divergence:
-            assert not is_diverged, "the logs diverged"
-            self._check_leaders(replica)
+        diverged_shard = replica.service._diverged_shard
+        assert diverged_shard is None or self._may_diverge(diverged_shard), "the logs diverged"
+        self._check_leaders(replica)
         deadline_s = replica.service.get_deadline() - replica.clock_offset_s
         timer_s = max(deadline_s, replica.paused_until_s, self.now) + 1e-6
         if timer_s < replica.timer_s:
@@ -317,7 +321,7 @@ class Cluster:
             return
         for merge in replica.model.merges:
             tile, version = PAYLOAD.unpack(merge.payload)[0], merge.state.version
-            if self.allows_divergence:
+            if self._may_diverge(self.placement.tile_shards[tile]):
                 continue
             assert self.merges.setdefault((tile, version), merge) == merge, "replicas diverged"
             first_version = self.payload_versions.setdefault(merge.payload, version)

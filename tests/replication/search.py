@@ -161,7 +161,7 @@ class FaultSearch:
     def _recover_shard(self, shard):
         cluster, groups = self.cluster, self.cluster.list_groups(shard)
         node_id = max(groups.keys() - {TABLET_ID}, key=lambda n: groups[n].log.end)
-        cluster.allows_divergence = True
+        cluster.recovered_shards.add(shard)
         report = cluster.nodes[node_id].service._shards[shard].create_report()
         cluster.send_message(TABLET_ID, node_id, ForceRecovery(report))
         self.counts["operator_recoveries"] += 1

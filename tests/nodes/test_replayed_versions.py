@@ -1,0 +1,37 @@
+"""`replay` names a version as the clients saw it, also after a recovery."""
+
+from tests.nodes.test_recovery import SWARM, find_busiest_shard
+from tests.nodes.test_restoration_after_recovery import require_precondition
+from tilemesh.evaluation.audit.replay import replay_run
+from tilemesh.protocol.versions import get_epoch
+from tilemesh.replication.raft.messages import GroupMessage
+
+
+def test_uncommitted_entries_of_a_survivor_take_no_acknowledged_version(start_swarm):
+    swarm = start_swarm(*SWARM, "duration_s=150", "merge.send_redundant=true")
+    swarm.run_for(30)
+    shard, (survivor, *_) = find_busiest_shard(swarm)
+    group = swarm.get_node(survivor)._service._shards[shard].group
+
+    def is_replicated(envelope):
+        is_own = survivor in (envelope.source, envelope.destination)
+        return not (is_own and isinstance(envelope.message, GroupMessage))
+
+    swarm.accept_delivery = is_replicated
+    swarm.run_for(4)
+    log = group.log
+    tail = [entry.command for _, entry in log.read_entries(log.commit_index + 1, log.last_index)]
+    require_precondition(any(tail), "the leader has uncommitted entries")
+    swarm.accept_delivery = lambda e: survivor not in (e.source, e.destination)
+    swarm.run_for(60)
+    group.force_leadership(swarm.now)
+    swarm.accept_delivery = lambda envelope: True
+    swarm.run_for(60)
+    swarm.drain()
+    acknowledged = {
+        (ack["tile"], ack["version"]): ack["delta"] for ack in swarm.read_history("ack")
+    }
+    rows = replay_run(swarm.mission.directory.path).applied
+    assert [r for r in rows if acknowledged.get((r.tile, r.version), r.delta) != r.delta] == []
+    tail_ids = {str(command.delta_id) for command in tail if command}
+    assert any(get_epoch(row.version) for row in rows if row.delta in tail_ids)
