@@ -8,7 +8,7 @@ from tilemesh.replication.raft.messages import GroupMessage
 
 
 def test_uncommitted_entries_of_a_survivor_take_no_acknowledged_version(start_swarm):
-    swarm = start_swarm(*SWARM, "duration_s=150", "merge.send_redundant=true")
+    swarm = start_swarm(*SWARM, "duration_s=70", "merge.send_redundant=true")
     swarm.run_for(30)
     shard, (survivor, *_) = find_busiest_shard(swarm)
     group = swarm.get_node(survivor)._service._shards[shard].group
@@ -22,11 +22,14 @@ def test_uncommitted_entries_of_a_survivor_take_no_acknowledged_version(start_sw
     log = group.log
     tail = [entry.command for _, entry in log.read_entries(log.commit_index + 1, log.last_index)]
     require_precondition(any(tail), "the leader has uncommitted entries")
-    swarm.accept_delivery = lambda e: survivor not in (e.source, e.destination)
-    swarm.run_for(60)
-    group.force_leadership(swarm.now)
+    for scout in {command.delta_id.node_id for command in tail if command}:
+        swarm.restart_node(scout)  # It would submit the same delta to the next leader.
+    swarm.simulator.kill_node(survivor)
+    swarm.run_for(30)
+    swarm.simulator.start_node(survivor)
+    swarm.get_node(survivor)._service._shards[shard].group.force_leadership(swarm.now)
     swarm.accept_delivery = lambda envelope: True
-    swarm.run_for(60)
+    swarm.run_for(20)
     swarm.drain()
     acknowledged = {
         (ack["tile"], ack["version"]): ack["delta"] for ack in swarm.read_history("ack")
