@@ -152,3 +152,15 @@ def test_plan_is_read_after_the_telemetry_directory_was_emptied(tmp_path):
         directory.read_plan()
     except ScenarioError as error:
         raise AssertionError(str(error)) from error
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the file's shards are unknown")
+def test_quarantined_file_with_two_damaged_tables_is_deleted(tmp_path):
+    cluster, follower = write_long_log()
+    disk = cluster.replicas[follower].disk
+    image = bytearray(disk.create_image())
+    for name in ("shards", "log"):
+        image[find_page_offset(disk.database, name)] = 0
+    restart_from_file(cluster, follower, tmp_path / "node.sqlite", image, int(len(image) / 0.75))
+    cluster.run_for(120)
+    assert not (tmp_path / "node.sqlite.damaged").exists()
