@@ -41,7 +41,7 @@ def test_oversized_building_is_refused_with_its_size(tmp_path):
 
 
 def test_building_that_cannot_be_flown_is_still_described_and_drawn(tmp_path):
-    result = inspect_box(tmp_path, [6, 6, 3], "building.entrance=[50, 0, 0]")
+    result = inspect_box(tmp_path, [9, 9, 3], "building.entrance=[50, 0, 0]")
     assert isinstance(result.exception, ScenarioError)
     assert "building.entrance" in str(result.exception)
     assert "12 faces" in result.output

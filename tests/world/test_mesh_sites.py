@@ -139,7 +139,7 @@ def test_wing_without_a_slab_is_swept(tmp_path):
 
 @pytest.mark.parametrize("rise_m", [1.5, 6, -6])
 def test_climbing_tunnel_is_entered_and_swept_inside(tmp_path, rise_m):
-    building = load_site(tmp_path, create_climbing_tunnel(rise_m))
+    building = load_site(tmp_path, create_climbing_tunnel(rise_m), up_axis="z")
     x, y, z = np.vstack([building.entrance, FreeSpace(building, 0.15).sample_points]).T
     heights_m = z - x * rise_m / 30
     assert abs(x[0] - 15) > 14.5

@@ -218,14 +218,14 @@ def test_cavity_is_preferred_to_the_larger_solid_around_it(tmp_path):
     cavity = create_boxes((3, 3, 1, 9, 7, 4))
     cavity.invert()
     path = write_mesh(tmp_path / "cave.stl", create_boxes((0, 0, 0, 12, 10, 6)) + cavity)
-    points = create_world(path).flight_plan.flyable_points
+    points = create_world(path, 'building.up_axis="z"').flight_plan.flyable_points
     assert np.array_equal(points, points.clip(*cavity.bounds))
 
 
 def test_open_shell_is_flown_inside_only(tmp_path):
     tunnel = create_boxes((0, 0, 0, 14, 5, 3))
     tunnel.update_faces(np.abs(tunnel.face_normals[:, 0]) < 0.5)
-    world = create_world(write_mesh(tmp_path / "tunnel.obj", tunnel))
+    world = create_world(write_mesh(tmp_path / "tunnel.obj", tunnel), 'building.up_axis="z"')
     points = np.concatenate([item.keyframes[:, 1:] for item in world.flight_plan.flights.values()])
     assert np.array_equal(points[:, 1:], points[:, 1:].clip(0, (5, 3)))
     assert np.ptp(points[:, 0]) > 11

@@ -7,7 +7,6 @@ ambiguous unit or axis is an error that names the key to set.
 
 from collections.abc import Iterator
 from dataclasses import replace
-from functools import cache
 from pathlib import Path
 from typing import Final
 
@@ -20,7 +19,6 @@ from tilemesh.world.arrays import FloatArray, convert_to_vector
 from tilemesh.world.building import Building
 from tilemesh.world.coordinates import (
     ROTATIONS_TO_Z_UP,
-    Axis,
     describe_site_offset,
     find_site_offset,
 )
@@ -30,16 +28,15 @@ from tilemesh.world.mesh_import.files import MeshFile, read_mesh_file
 from tilemesh.world.mesh_import.orientation import (
     check_declared_axis,
     check_inferred_axis,
-    infer_scale,
     infer_up_axis,
 )
+from tilemesh.world.mesh_import.rooms import RoomSurvey
 from tilemesh.world.mesh_import.survey import (
     MIN_ROOM_AREA_M2,
     FloorSurvey,
-    RoomSection,
     measure_covered_area,
-    measure_room_section,
 )
+from tilemesh.world.mesh_import.units import infer_scale
 from tilemesh.world.planning.free_space import GROUND_DEPTH_M
 from tilemesh.world.raycast import RayCaster
 
@@ -100,34 +97,24 @@ def _convert_to_world(section: BuildingSection, file: MeshFile) -> Building:
         f"{name} was not found, so any colours in it are missing" for name in file.missing_assets
     ]
     file_box = find_site_box(file.triangles)
-
-    def rotate_mesh(axis: Axis) -> tuple[FloatArray, FloatArray]:
-        rotation = ROTATIONS_TO_Z_UP[axis].T
-        return file.triangles @ rotation, np.sort(file_box @ rotation, axis=0)
-
-    @cache
-    def measure_section(axis: Axis) -> RoomSection:
-        triangles, box = rotate_mesh(axis)
-        unscaled = _create_building(triangles - box[0], file.colors, box - box[0])
-        return measure_room_section(RayCaster(unscaled))
-
+    rooms, scale = RoomSurvey(file.triangles, file_box), section.scale or file.scale
     up_axis = section.up_axis or file.up_axis
     if up_axis is None:
-        up_axis = infer_up_axis(file.triangles.clip(*file_box), measure_section)
+        up_axis = infer_up_axis(rooms, scale)
         notes.append(f"the file declares no up axis: assuming {up_axis} (building.up_axis)")
     elif section.up_axis is None:
-        warnings += check_declared_axis(file.triangles.clip(*file_box), measure_section, up_axis)
-    triangles, box = rotate_mesh(up_axis)
-    scale = section.scale or file.scale
+        warnings += check_declared_axis(rooms, up_axis, scale)
     if scale is None:
-        scale = infer_scale(measure_section(up_axis))
-        headroom_m = measure_section(up_axis).headroom * scale
+        scale = infer_scale(rooms, up_axis)
+        headroom_m = rooms.measure_section(up_axis).headroom * scale
         notes.append(
             f"the file declares no unit: assuming {_UNIT_NAMES[scale]}, which makes the rooms "
             f"about {headroom_m:.1f} m high (building.scale)"
         )
     if not (section.up_axis or file.up_axis):
-        check_inferred_axis(np.ptp(file_box, axis=0), measure_section, up_axis, scale)
+        check_inferred_axis(rooms, up_axis, scale)
+    rotation = ROTATIONS_TO_Z_UP[up_axis].T
+    triangles, box = file.triangles @ rotation, np.sort(file_box @ rotation, axis=0)
     if (resolution_m := file.resolution * scale) > _MAX_RESOLUTION_M:
         warnings.append(
             f"the file's single-precision coordinates resolve only {resolution_m:.2g} m, which "

@@ -1,15 +1,14 @@
-"""Infers a mesh's up axis and unit, or refuses with the key to set if the geometry is ambiguous."""
+"""Infers a mesh's up axis, or refuses with the key to set if the geometry is ambiguous."""
 
-from collections.abc import Callable
+from collections import Counter
 from typing import Final
 
 import numpy as np
 
-from tilemesh.graphics.triangles import compute_area_vectors
 from tilemesh.scenario.errors import ScenarioError
-from tilemesh.world.arrays import FloatArray
 from tilemesh.world.coordinates import Axis
-from tilemesh.world.mesh_import.survey import RoomSection
+from tilemesh.world.mesh_import.rooms import RoomSurvey
+from tilemesh.world.mesh_import.units import KNOWN_SCALES
 from tilemesh.world.room_heights import MIN_ROOM_HEIGHT_M, is_room_height
 
 _MIN_UP_RATIO: Final = 1.25
@@ -25,121 +24,137 @@ _MIN_TOWER_RATIO: Final = 2.0
 """Of the longest side to the next. Above it, rooms as high as wide do not rule out a tower."""
 _MIN_ROOFLESS_HEADROOM_SHARE: Final = 0.4
 """Of the mesh's height."""
-_HEADROOM_RANGES_M: Final = {1.0: (0.6, 30.0), 0.01: (2.0, 12.0), 0.001: (2.0, 15.0)}
-"""The plausible median headroom by metres per unit. Below 2 m, centimetres may be inches, and
-millimetres the centimetres of a hall."""
-_MIN_HEADROOM_FEET: Final = 6.5
-_METRIC_SLAB_RANGE: Final = (0.14, 0.32)
-"""In feet, such a slab would be thicker than a board, and thinner than four inches."""
-_MIN_CENTIMETRE_SLAB: Final = 14.0
-"""Thinner slabs, or none, may be those of a hall in inches."""
 _MIN_STOREY_WIDTH_RATIO: Final = 3.5
 """Of a long building's width to its headroom. A shaft's section is less flat."""
 _MIN_CORRIDOR_RATIO: Final = 2.0
 """Of a lone space's length to its width."""
 _MAX_CORRIDOR_WIDTH_M: Final = 10.0
-_MIN_TUNNEL_HEIGHT_M: Final = 2.8
-"""A lone space along x that is this high with z up is taken for a tunnel, not a y-up corridor."""
 _MIN_HALL_HEIGHT_M: Final = 4.5
-_MAX_HALL_HEIGHTS_M: Final = {"y": 20.0, "z": 30.0}
-"""By up axis: the highest hall for which a wider, lower reading of the same mesh is refused."""
-
-SectionMeter = Callable[[Axis], RoomSection]
-"""Measures the mesh with the given axis up."""
-
-
-def infer_up_axis(triangles: FloatArray, measure_section: SectionMeter) -> Axis:
-    """Return y or z."""
-    if axis := _select_up_axis(triangles, measure_section):
-        return axis
-    raise ScenarioError(
-        "the mesh file declares no up axis, and its geometry does not show one; "
-        'set building.up_axis to "y" or "z"'
-    )
+_MIN_DOOR_RATIO: Final = 3
+"""Of the doors with one axis up to those with any other. A window in a corner can pass for one."""
+_MIN_ALIGNED_RATIO: Final = 5
+"""Of two axes' shares of their facing area that is perpendicular to them."""
+_KEY_HINT: Final = 'set building.up_axis to "y" or "z", or to another axis such as "x" or "-y"'
 
 
-def check_inferred_axis(
-    extents: FloatArray, measure_section: SectionMeter, up_axis: Axis, scale: float
-) -> None:
-    """Raises ScenarioError if the mesh, at `scale`, is also plausible with the other axis up."""
-    other_axis: Axis = "z" if up_axis == "y" else "y"
-    extents_m = dict(zip("xyz", extents * scale, strict=True))
-    width_m, length_m = sorted([extents_m["x"], extents_m[other_axis]])
-    headroom_m, other_headroom_m = (
-        measure_section(axis).headroom * scale for axis in (up_axis, other_axis)
-    )
-    is_undivided = other_headroom_m > extents_m[other_axis] / 2
-    is_tunnel = up_axis == "z" and extents_m["x"] == length_m and headroom_m > _MIN_TUNNEL_HEIGHT_M
-    may_be_aisles = (
-        is_undivided
-        and headroom_m < extents_m[up_axis] / 3
-        and extents_m["x"] > _MIN_FLAT_RATIO * width_m
-    )
-    may_be_corridor_or_shaft = (
-        is_undivided
-        and not is_tunnel
-        and headroom_m > extents_m[up_axis] / 2
-        and width_m < min(_MAX_CORRIDOR_WIDTH_M, length_m / _MIN_CORRIDOR_RATIO)
-    )
-    may_be_high_hall = (
-        headroom_m > _MIN_HALL_HEIGHT_M
-        and width_m < _MIN_FLAT_RATIO * headroom_m
-        and MIN_ROOM_HEIGHT_M < other_headroom_m < _MAX_HALL_HEIGHTS_M[other_axis]
-    )
-    may_be_narrow_house = (
-        is_room_height(other_headroom_m)
-        and headroom_m > _MIN_UP_RATIO * other_headroom_m
-        and width_m < _MIN_STOREY_WIDTH_RATIO * headroom_m
-    )
-    if may_be_aisles or may_be_corridor_or_shaft or may_be_high_hall or may_be_narrow_house:
-        raise ScenarioError(
-            f"the mesh file declares no up axis, and its rooms are about {headroom_m:.1f} m high "
-            f"with {up_axis} up, or {other_headroom_m:.1f} m with {other_axis} up; "
-            'set building.up_axis to "y" or "z"'
+def infer_up_axis(rooms: RoomSurvey, scale: float | None) -> Axis:
+    """Return y or z. `scale` is the metres per unit, if it is declared."""
+    by_shape, by_doors = _select_up_axis(rooms), _select_by_doors(rooms, scale)
+    if by_doors in ("y", "z"):
+        other_axis = _get_other_axis(by_doors)
+        headroom, other_headroom = (
+            rooms.measure_section(axis).headroom for axis in (by_doors, other_axis)
         )
+        # Lower storeys with the other axis up outweigh a door, which may be a corner window.
+        is_undivided = other_headroom > rooms.extents["xyz".index(other_axis)] / 2
+        if by_doors == by_shape or headroom < other_headroom or (is_undivided and not by_shape):
+            return by_doors
+    if by_shape and not by_doors:
+        return by_shape
+    raise ScenarioError(
+        f"the mesh file declares no up axis, and its geometry does not show one; {_KEY_HINT}"
+    )
 
 
-def check_declared_axis(
-    triangles: FloatArray, measure_section: SectionMeter, declared_axis: Axis
-) -> list[str]:
+def check_inferred_axis(rooms: RoomSurvey, up_axis: Axis, scale: float) -> None:
+    """Raises ScenarioError if the mesh, at `scale`, is also plausible with the other axis up."""
+    if _select_by_doors(rooms, scale) == up_axis or not _may_be_on_side(rooms, up_axis, scale):
+        return
+    other_axis = _get_other_axis(up_axis)
+    headroom_m, other_headroom_m = (
+        rooms.measure_section(axis).headroom * scale for axis in (up_axis, other_axis)
+    )
+    raise ScenarioError(
+        f"the mesh file declares no up axis, and its rooms are about {headroom_m:.1f} m high "
+        f"with {up_axis} up, or {other_headroom_m:.1f} m with {other_axis} up; {_KEY_HINT}"
+    )
+
+
+def check_declared_axis(rooms: RoomSurvey, declared_axis: Axis, scale: float | None) -> list[str]:
     """Return the warnings about `declared_axis`; raises ScenarioError if it is implausible."""
-    other_axis: Axis = "z" if declared_axis == "y" else "y"
-    if (
-        declared_axis == "x"
-        or _select_smaller(*np.ptp(triangles, axis=(0, 1))[1:]) != other_axis
-        or _select_up_axis(triangles, measure_section) != other_axis
-        or _select_lower_rooms(measure_section) != other_axis
+    other_axis = _get_other_axis(declared_axis)
+    if declared_axis == "x" or (by_rooms := _select_lower_rooms(rooms)) == declared_axis:
+        return []
+    if (by_doors := _select_by_doors(rooms, scale)) == declared_axis:
+        return []
+    has_other_doors = by_doors == other_axis
+    if not has_other_doors and not (
+        other_axis == by_rooms == _select_smaller(*rooms.extents[1:]) == _select_up_axis(rooms)
     ):
         return []
     message = (
         f"the file declares that {declared_axis} is up, but its geometry suggests {other_axis}; "
         'set building.up_axis to "y" or "z"'
     )
-    if _is_flat(triangles, other_axis):
+    if has_other_doors or _is_flat(rooms, other_axis):
         raise ScenarioError(message)
     return [message]
 
 
-def infer_scale(section: RoomSection) -> float:
-    """Return the metres per unit: 1, 0.01 or 0.001."""
-    has_metric_slabs = _METRIC_SLAB_RANGE[0] < section.slab_thickness < _METRIC_SLAB_RANGE[1]
-    may_be_feet = section.headroom > _MIN_HEADROOM_FEET and not has_metric_slabs
-    may_be_imperial = {1.0: may_be_feet, 0.01: section.slab_thickness < _MIN_CENTIMETRE_SLAB}
-    for scale, (minimum_m, maximum_m) in _HEADROOM_RANGES_M.items():
-        if minimum_m <= section.headroom * scale <= maximum_m and not may_be_imperial.get(scale):
-            return scale
-    raise ScenarioError(
-        f"the mesh file declares no unit, and its rooms are about {section.headroom:.4g} units "
-        "high, which does not identify one; set building.scale to the metres per unit: 1, 0.01, "
-        "0.001, 0.3048 for feet or 0.0254 for inches"
+def _select_by_doors(rooms: RoomSurvey, scale: float | None) -> Axis | None:
+    """Return the up axis, of all six, with which by far the most openings are doorways."""
+    scales = (scale,) if scale else KNOWN_SCALES
+    counts = Counter(item.up_axis for item in rooms.passages if any(map(item.is_door, scales)))
+    (axis, count), (_, next_count), *_ = *counts.most_common(2), (None, 0), (None, 0)
+    return axis if count >= _MIN_DOOR_RATIO * next_count else None
+
+
+def _may_be_on_side(rooms: RoomSurvey, up_axis: Axis, scale: float) -> bool:
+    """Return whether the proportions and the passages allow the other axis to be up."""
+    other_axis = _get_other_axis(up_axis)
+    extents_m = dict(zip("xyz", rooms.extents * scale, strict=True))
+    shares = rooms.aligned_areas / rooms.facing_areas.clip(min=np.finfo(float).tiny)
+    aligned_shares = dict(zip("xyz", shares, strict=True))
+    width_m = min(extents_m["x"], extents_m[other_axis])
+    headroom_m, other_headroom_m = (
+        rooms.measure_section(axis).headroom * scale for axis in (up_axis, other_axis)
     )
+    walkable_axes = {item.up_axis for item in rooms.passages if item.is_walkable(scale)}
+    # Walls may have any heading, but floors are level.
+    if aligned_shares[other_axis] > _MIN_ALIGNED_RATIO * aligned_shares[up_axis]:
+        return up_axis not in walkable_axes
+    has_oblique_walls = aligned_shares[up_axis] > _MIN_ALIGNED_RATIO * aligned_shares[other_axis]
+    if has_oblique_walls and up_axis in walkable_axes:
+        return False
+    has_storeys = headroom_m < extents_m[up_axis] / 2
+    is_undivided = other_headroom_m > extents_m[other_axis] / 2
+    if is_undivided and not has_storeys:  # A lone room, hall, corridor or shaft.
+        if up_axis in walkable_axes:
+            return other_axis in walkable_axes and _select_lower_rooms(rooms) != up_axis
+        length_m = max(extents_m["x"], extents_m[other_axis])
+        min_ratio = _MIN_FLAT_RATIO if headroom_m < _MIN_HALL_HEIGHT_M else _MIN_STOREY_WIDTH_RATIO
+        return bool(
+            other_axis in walkable_axes
+            or width_m < min_ratio * headroom_m
+            or width_m < min(_MAX_CORRIDOR_WIDTH_M, length_m / _MIN_CORRIDOR_RATIO)
+        )
+    may_be_aisles = (
+        is_undivided
+        and headroom_m < extents_m[up_axis] / 3
+        and extents_m["x"] > _MIN_FLAT_RATIO * width_m
+    )
+    may_be_high_hall = (
+        headroom_m > _MIN_HALL_HEIGHT_M
+        and width_m < _MIN_FLAT_RATIO * headroom_m
+        and other_headroom_m > MIN_ROOM_HEIGHT_M
+    )
+    # Partitions pass for slabs, and so do the long walls of a narrow house.
+    may_be_storeys = is_room_height(other_headroom_m) and (
+        has_storeys
+        or headroom_m > _MIN_UP_RATIO * other_headroom_m
+        or (width_m < _MIN_STOREY_WIDTH_RATIO * headroom_m and up_axis not in walkable_axes)
+    )
+    return bool(may_be_aisles or may_be_high_hall or may_be_storeys)
 
 
-def _select_up_axis(triangles: FloatArray, measure_section: SectionMeter) -> Axis | None:
+def _get_other_axis(axis: Axis) -> Axis:
+    return "z" if axis == "y" else "y"
+
+
+def _select_up_axis(rooms: RoomSurvey) -> Axis | None:
     """More surface usually faces the up axis, and the mesh and its rooms are shorter along it."""
-    areas = np.abs(compute_area_vectors(triangles)).sum(axis=0)
+    areas, extents = rooms.facing_areas, rooms.extents
     by_area = _select_smaller(areas[2], areas[1])
-    extents = np.ptp(triangles, axis=(0, 1))
     by_extent = _select_smaller(*extents[1:])
     length_index = int(extents.argmax())
     is_tube = areas[length_index] < _MAX_TUBE_END_SHARE * np.delete(areas, length_index).min()
@@ -153,33 +168,33 @@ def _select_up_axis(triangles: FloatArray, measure_section: SectionMeter) -> Axi
         )
     # Racks would pass for storeys if the length were along x. Along y or z, the rival is a shaft.
     if by_area and is_tube and length_index > 0 and by_area == by_extent:
-        is_wide = extents[0] > _MIN_STOREY_WIDTH_RATIO * measure_section(by_area).headroom
+        is_wide = extents[0] > _MIN_STOREY_WIDTH_RATIO * rooms.measure_section(by_area).headroom
         return by_area if is_wide else None
     # A tunnel on end is a shaft, and one on its side a narrow corridor.
     if is_tube and (length_index > 0 or by_area != "z"):
         return None
     if by_area == by_extent:
         # Both favour a narrow tower's shortest side, but its rooms are lower along its longest.
-        may_be_tower = by_area is not None and length_index > 0 and not _is_flat(triangles, by_area)
+        may_be_tower = by_area is not None and length_index > 0 and not _is_flat(rooms, by_area)
         if may_be_tower and not has_storeys:
-            by_rooms = _select_lower_rooms(measure_section)
+            by_rooms = _select_lower_rooms(rooms)
             is_slender = extents.max() > _MIN_TOWER_RATIO * np.median(extents)
             if by_rooms != by_area and (by_rooms or is_slender):
                 return None
         return by_area
-    by_rooms = _select_lower_rooms(measure_section)
+    by_rooms = _select_lower_rooms(rooms)
     if by_area and by_extent:
         if by_rooms != by_extent:
-            return None if _is_flat(triangles, by_extent) else by_rooms
+            return None if _is_flat(rooms, by_extent) else by_rooms
         # Walls exceed slabs if the roof is missing. Many low layers may be the gaps between ribs.
-        headroom_share = measure_section(by_extent).headroom / extents["xyz".index(by_extent)]
+        headroom_share = rooms.measure_section(by_extent).headroom / extents["xyz".index(by_extent)]
         return by_extent if headroom_share > _MIN_ROOFLESS_HEADROOM_SHARE else None
     axis = by_area or by_extent
     return axis if by_rooms in (None, axis) else None
 
 
-def _select_lower_rooms(measure_section: SectionMeter) -> Axis | None:
-    return _select_smaller(measure_section("y").headroom, measure_section("z").headroom)
+def _select_lower_rooms(rooms: RoomSurvey) -> Axis | None:
+    return _select_smaller(rooms.measure_section("y").headroom, rooms.measure_section("z").headroom)
 
 
 def _select_smaller(y_value: float, z_value: float) -> Axis | None:
@@ -188,6 +203,6 @@ def _select_smaller(y_value: float, z_value: float) -> Axis | None:
     return "z" if y_value > _MIN_UP_RATIO * z_value else None
 
 
-def _is_flat(triangles: FloatArray, axis: Axis) -> bool:
-    extents = np.ptp(triangles, axis=(0, 1))
+def _is_flat(rooms: RoomSurvey, axis: Axis) -> bool:
+    extents = rooms.extents
     return bool(np.median(extents) > _MIN_FLAT_RATIO * extents["xyz".index(axis)])

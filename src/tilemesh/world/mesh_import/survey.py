@@ -1,4 +1,4 @@
-"""Measures what a mesh file does not declare: the rooms' height, the ground and the floors.
+"""Measures what a mesh file does not declare: the ground and the floors.
 
 Vertical lines through the mesh, the same in every run, sample each surface evenly by area. They hit
 both sides of a face. Winding decides only about space that no drone can reach.
@@ -58,39 +58,6 @@ class _Gaps(NamedTuple):
     """Infinite under the sky."""
     is_solid: NDArray[np.bool_]
     """Whether a finite gap starts at a face that points down."""
-
-
-class RoomSection(NamedTuple):
-    """Medians, in the mesh's units."""
-
-    headroom: float
-    slab_thickness: float
-    """0 if the mesh has no solid slabs."""
-
-
-def measure_room_section(caster: RayCaster) -> RoomSection:
-    building = caster.building
-    box = np.array(building.bounds)
-    # Lines through level faces find a small building on wide terrain.
-    triangles, random = (
-        building.vertices[building.faces].astype(np.float64),
-        np.random.default_rng(0),
-    )
-    normals = np.abs(compute_area_vectors(triangles))
-    level_faces = np.flatnonzero(normals.argmax(axis=1) == 2)
-    faces = random.choice(level_faces if len(level_faces) else len(triangles), _LINE_COUNT)
-    origins = np.einsum("ij,ijk->ik", random.dirichlet((1, 1, 1), _LINE_COUNT), triangles[faces])
-    points, heights, is_solid = _find_gaps(caster, box, origins)
-    # A room without a roof is as high as the mesh.
-    clipped_heights = np.minimum(heights, box[1, 2] - points[:, 2]).clip(0)
-    points[:, 2] += clipped_heights / 2
-    is_room = np.isfinite(heights) | _find_enclosed(caster, points)
-    volumes = clipped_heights * is_room
-    headroom = float(np.ptp(box[:, 2]))
-    if volumes.any():
-        headroom = float(np.quantile(clipped_heights, 0.5, weights=volumes, method="inverted_cdf"))
-    slabs = heights[is_solid & (heights < headroom / 2)]
-    return RoomSection(headroom, float(np.median(slabs)) if len(slabs) else 0.0)
 
 
 class FloorSurvey:

@@ -1,0 +1,60 @@
+"""Infers a mesh's unit, or refuses with the key to set if the geometry is ambiguous."""
+
+from typing import Final
+
+from tilemesh.scenario.errors import ScenarioError
+from tilemesh.world.coordinates import Axis
+from tilemesh.world.mesh_import.rooms import RoomSurvey
+
+KNOWN_SCALES: Final = (1.0, 0.01, 0.001, 0.3048, 0.0254)
+"""Metres per unit. A door's height fits at most one of them."""
+
+_HEADROOM_RANGES_M: Final = {1.0: (0.6, 30.0), 0.01: (2.0, 12.0), 0.001: (2.0, 15.0)}
+"""The plausible median headroom by metres per unit. Below 2 m, centimetres may be inches, and
+millimetres the centimetres of a hall."""
+_MAX_HEADROOM_M: Final = 40.0
+"""Where doors show the unit."""
+_MIN_HEADROOM_FEET: Final = 6.5
+_METRIC_SLAB_RANGE: Final = (0.14, 0.32)
+"""In feet, such a slab would be thicker than a board, and thinner than four inches."""
+_CENTIMETRE_SLAB_RANGE: Final = (14.0, 80.0)
+"""Thinner slabs and walls may be those of a hall in inches, and thicker ones in millimetres."""
+
+
+def infer_scale(rooms: RoomSurvey, up_axis: Axis) -> float:
+    """Return the metres per unit: 1, 0.01 or 0.001."""
+    headroom = rooms.measure_section(up_axis).headroom
+    passages = [item for item in rooms.passages if item.up_axis == up_axis]
+    door_scales = [scale for scale in KNOWN_SCALES if any(item.is_door(scale) for item in passages)]
+    for scale, (minimum_m, maximum_m) in _HEADROOM_RANGES_M.items():
+        if door_scales == [scale] and minimum_m <= headroom * scale <= _MAX_HEADROOM_M:
+            return scale
+        if door_scales and scale not in door_scales:
+            continue
+        if minimum_m <= headroom * scale <= maximum_m and not _has_rival_unit(
+            rooms, up_axis, scale
+        ):
+            return scale
+    raise ScenarioError(
+        f"the mesh file declares no unit, and its rooms are about {headroom:.4g} units "
+        "high, which does not identify one; set building.scale to the metres per unit: 1, 0.01, "
+        "0.001, 0.3048 for feet or 0.0254 for inches"
+    )
+
+
+def _has_rival_unit(rooms: RoomSurvey, up_axis: Axis, scale: float) -> bool:
+    """Return whether rooms whose headroom fits `scale` may also be in another unit."""
+    section = rooms.measure_section(up_axis)
+    if scale == 1:
+        has_metric_slabs = _METRIC_SLAB_RANGE[0] < section.slab_thickness < _METRIC_SLAB_RANGE[1]
+        is_feet_height = section.upper_headroom > _MIN_HEADROOM_FEET
+        return is_feet_height and not has_metric_slabs
+    if scale == 0.01:
+        minimum, maximum = _CENTIMETRE_SLAB_RANGE
+        wall_thickness = min(
+            rooms.measure_section(axis).upper_slab_thickness
+            for axis in ("x", "y", "z")
+            if axis != up_axis[-1]
+        )
+        return not minimum <= section.slab_thickness <= maximum or wall_thickness < minimum
+    return False
