@@ -2,7 +2,7 @@
 
 A bag's declaration holds if its body frame is level. Otherwise the image rows, which are usually
 horizontal, suggest an axis, and it is checked against the axis about which the camera turns. If it
-hardly turns, the distances between opposite surfaces are checked too.
+hardly turns, its `Surroundings` must exclude the other axes.
 """
 
 from typing import Final
@@ -14,10 +14,11 @@ from tilemesh.scenario.errors import ScenarioError
 from tilemesh.world.arrays import FloatArray
 from tilemesh.world.coordinates import ROTATIONS_TO_Z_UP
 from tilemesh.world.recording.frames import RecordedFrames, sample_indices
+from tilemesh.world.recording.surroundings import USUAL_AXES, Surroundings
 from tilemesh.world.recording.survey import sample_surface
-from tilemesh.world.room_heights import MAX_ROOM_HEIGHT_M, MIN_ROOM_HEIGHT_M, is_room_height
 
 _MAX_ROLL_SINE: Final = 0.35
+_MIN_UPRIGHT_COSINE: Final = 0.4
 _MIN_TILT_DEG: Final = 1.0
 _WARNING_TILTS_DEG: Final = (6.0, 60.0)
 _SAME_VERTICAL_COSINE: Final = 0.996
@@ -26,12 +27,7 @@ _MIN_TURN_SPREAD: Final = 0.1
 """Of a world axis in the camera's frame, in radians. Less is a wobble, and shows no turn axis."""
 _MAX_PITCH_SPREAD: Final = 0.35
 """An axis with more spread is not up; one with less may be, under a camera that pitches."""
-_MIN_FACING_COSINE: Final = 0.9
-_MIN_FACING_SHARE: Final = 0.005
-"""Of the surface samples: the least that shows a floor, a ceiling or a wall."""
 _MIN_TRAVEL_M: Final = 0.5
-_USUAL_AXES: Final = ("z", "y", "-y")
-"""Of robots, of phones, and of visual SLAM."""
 
 
 def find_rotation_to_z_up(
@@ -106,9 +102,25 @@ def _infer_up_axis(frames: RecordedFrames, declared_axis: str | None) -> str:
         if declared_axis and turns_about_z and axis != "z":
             return declared_axis
         axis = axis if is_confirmed else None
-    if axis and not (is_z_refuted if axis[-1] == "z" else is_refuted(axis)):
-        rivals = [name for name in "xyz" if name != axis[-1] and spreads[name] < _MAX_PITCH_SPREAD]
-        if axis == declared_axis or not rivals or not _may_be_rolled(frames, rivals):
+    if (
+        axis
+        and axis == declared_axis
+        and not (is_z_refuted if axis[-1] == "z" else is_refuted(axis))
+    ):
+        return axis
+    if axis and not _turns_about_other_axis(frames, axis):
+        is_camera_world = _find_first_camera_axis(frames) is not None
+        surroundings = Surroundings(
+            frames, axis, _estimate_verticals(frames)[1] if is_camera_world else None
+        )
+        is_upright_z = axis == "z" and -frames.rotations[:, 2, 1].mean() > _MIN_UPRIGHT_COSINE
+        is_doubted = is_z_refuted if is_upright_z else is_refuted(axis)
+        if all(
+            surroundings.excludes_rival(name, is_doubted and name == turn_axis, is_refuted(name))
+            for name in "xyz"
+            if name != axis[-1]
+            and (spreads[name] < _MAX_PITCH_SPREAD or (is_doubted and name == turn_axis))
+        ):
             return axis
     raise ScenarioError(
         "the camera's orientations do not show which axis of the poses is up; set "
@@ -116,43 +128,26 @@ def _infer_up_axis(frames: RecordedFrames, declared_axis: str | None) -> str:
     )
 
 
-def _may_be_rolled(frames: RecordedFrames, rivals: list[str]) -> bool:
-    """Return whether the surfaces suit one of `rivals` as up, instead of the image's vertical."""
-    directions = np.vstack([np.eye(3), _estimate_verticals(frames)[1]])
-    clearances_m, extents_m = _measure_room(frames, directions)
-    rivals = [name for name in rivals if is_room_height(clearances_m["xyz".index(name)])]
-    if clearances_m[-1] < MIN_ROOM_HEIGHT_M or extents_m[-1] > MAX_ROOM_HEIGHT_M:
-        return bool(rivals)
-    return "z" in rivals and not _find_first_camera_axis(frames)
-
-
-def _measure_room(frames: RecordedFrames, directions: FloatArray) -> tuple[FloatArray, FloatArray]:
-    """Return the clearances and the visible extents around the camera along `directions`.
-
-    A clearance is the distance between opposite surfaces, and NaN unless both are seen.
-    """
-    points, normals, origins = sample_surface(frames)
-    distances_m = ((origins - points) * normals).sum(axis=1)
-
-    def measure_distance(normal: FloatArray) -> float:
-        facing_m = distances_m[normals @ normal > _MIN_FACING_COSINE]
-        return (
-            float(np.median(facing_m))
-            if len(facing_m) > _MIN_FACING_SHARE * len(points)
-            else np.nan
-        )
-
-    offsets_m = np.vstack([points - origins, np.zeros(3)]) @ directions.T
-    return (
-        np.array([measure_distance(item) + measure_distance(-item) for item in directions]),
-        np.ptp(np.quantile(offsets_m, [0.01, 0.99], axis=0), axis=0),
-    )
+def _turns_about_other_axis(frames: RecordedFrames, axis: str) -> bool:
+    """Return whether the camera turns further than it would pitch, about any other direction."""
+    vertical = ROTATIONS_TO_Z_UP[axis][2]
+    if _find_first_camera_axis(frames):
+        vertical = _estimate_verticals(frames)[1]
+    for part in frames.split_sources():
+        deviations = part.rotations - part.rotations.mean(axis=0)
+        covariance = np.einsum("nik,njk->ij", deviations, deviations) / len(part)
+        min_variance = np.linalg.eigvalsh(covariance)[0]
+        if vertical @ covariance @ vertical > max(_MAX_PITCH_SPREAD**2, 4 * min_variance):
+            return True
+    return False
 
 
 def _infer_axis_from_image_rows(frames: RecordedFrames, is_z_declared: bool) -> str | None:
     camera_up = -frames.rotations[:, :, 1].mean(axis=0)
     directions = {axis: rotation[2] for axis, rotation in ROTATIONS_TO_Z_UP.items()}
-    if (first_axis := _find_first_camera_axis(frames)) and camera_up @ directions[first_axis] > 0.4:
+    if (first_axis := _find_first_camera_axis(frames)) and camera_up @ directions[
+        first_axis
+    ] > _MIN_UPRIGHT_COSINE:
         return first_axis
     candidates = [
         axis
@@ -161,10 +156,14 @@ def _infer_axis_from_image_rows(frames: RecordedFrames, is_z_declared: bool) -> 
         and camera_up @ direction > -0.1
     ]
     # A z-up world with an inverted camera looks the same as a z-down world.
-    upright = [axis for axis in candidates if camera_up @ directions[axis] > 0.4 and axis != "-z"]
+    upright = [
+        axis
+        for axis in candidates
+        if camera_up @ directions[axis] > _MIN_UPRIGHT_COSINE and axis != "-z"
+    ]
     if "z" in upright or (is_z_declared and not {"y", "-y"} & set(upright)):
         return "z"
-    candidates = [axis for axis in candidates if axis in _USUAL_AXES] or upright
+    candidates = [axis for axis in candidates if axis in USUAL_AXES] or upright
     if len(candidates) > 1:
         # With a single heading, the direction of travel is taken to be horizontal.
         extents_m = np.ptp(frames.positions, axis=0)
