@@ -6,6 +6,7 @@ See journal/bag-faults.md.
 """
 
 from collections.abc import Iterator
+from copy import copy
 from itertools import product
 from typing import Final, NamedTuple
 
@@ -25,6 +26,7 @@ from tilemesh.world.recording.images import (
 from tilemesh.world.recording.mount import Mount, create_mount
 from tilemesh.world.recording.source import MAX_LAG_S
 from tilemesh.world.recording.tracking import remove_frozen_frames
+from tilemesh.world.recording.trajectory import smooth_poses
 
 _LAGS_S: Final = np.linspace(-MAX_LAG_S, MAX_LAG_S, 21)
 _START_ANGLES_DEG: Final = tuple(product(range(0, 360, 90), range(-80, 81, 40), range(0, 360, 45)))
@@ -47,6 +49,9 @@ _MIN_OFFSET_GAIN: Final = 0.03
 """From the opposite offset to the declared one, and again from that to the fitted one."""
 _MAX_SMALL_OFFSET_S: Final = 0.1
 """A larger offset must gain `_MIN_GAIN` over every rival, or noise may have set its size."""
+_SMOOTHING_RADII_S: Final = (0.26, 0.58, 1.13)
+"""No radius spaces the smoothing points by the period of a usual pose rate."""
+_MIN_SMOOTHING_GAIN: Final = 0.05
 _NEGLIGIBLE_COST: Final = 5e-5
 _MIN_SHIFT_M: Final = 0.1
 """A declared value stays if the fit moves the map by less."""
@@ -89,6 +94,7 @@ class _Pairs:
         self.count = len(pairs)
         self._times_s = frames.times_s[[index for pair in pairs for index in pair[:2]]]
         self._body_poses: dict[float, FloatArray] = {}
+        self._smoothing_radius_s = 0.0
         points = [
             pair.source_points[sample_indices(len(pair.source_points), _POINTS_PER_PAIR)]
             for pair in pairs
@@ -111,6 +117,11 @@ class _Pairs:
         self._intrinsics = tuple(
             np.array([item.intrinsics for item in images])[self._pair_indices].T
         )
+
+    def copy_with_smoothing(self, radius_s: float) -> "_Pairs":
+        pairs = copy(self)
+        pairs._body_poses, pairs._smoothing_radius_s = {}, radius_s
+        return pairs
 
     def compute_cost(self, alignment: _Alignment) -> float:
         """Return the mean capped error of the better pairs; the others may have lost tracking.
@@ -173,7 +184,12 @@ class _Pairs:
 
     def _compute_poses(self, alignment: _Alignment) -> tuple[FloatArray, FloatArray]:
         if (offset_s := alignment.offset_s) not in self._body_poses:
-            self._body_poses[offset_s] = self._source.compute_body_poses(self._times_s + offset_s)
+            compute_poses, times_s = self._source.compute_body_poses, self._times_s + offset_s
+            self._body_poses[offset_s] = (
+                smooth_poses(compute_poses, times_s, self._smoothing_radius_s)
+                if self._smoothing_radius_s
+                else compute_poses(times_s)
+            )
         return _compute_camera_poses(self._body_poses[offset_s], alignment, self._pose_scale)
 
     def _match_points(self, alignment: _Alignment) -> tuple[FloatArray, FloatArray, FloatArray]:
@@ -225,13 +241,20 @@ def _select_fit(
 
     `baselines` has an entry for each possible clock; the first has the declared `offset_s`.
     """
-    candidates = [
-        (_search_alignment(baseline, parameters, is_mount_missing), baseline.alignment.mount)
-        for baseline in filter(None, baselines)
-    ]
-    if not candidates:
+
+    def search_baselines(fits: list[_Fit | None]) -> tuple[_Fit, Mount]:
+        candidates = [
+            (_search_alignment(fit, parameters, is_mount_missing), fit.alignment.mount)
+            for fit in filter(None, fits)
+        ]
+        return min(candidates, key=lambda candidate: candidate[0].cost)
+
+    if not any(baselines):
         return None
-    best, mount = min(candidates, key=lambda candidate: candidate[0].cost)
+    best, mount = search_baselines(baselines)
+    if radius_s := _select_smoothing(best, parameters):
+        baselines = [item and _smooth_fit(item, radius_s, []) for item in baselines]
+        best, mount = search_baselines(baselines)
 
     def restore_values(restored: _Alignment, refitted: list[int], min_gain: float) -> _Fit:
         fit = best.pairs.refine_alignment(restored, [i for i in refitted if i in parameters])
@@ -252,6 +275,23 @@ def _select_fit(
         if not is_convincing or (shift_m < _MIN_SHIFT_M and not is_mount_missing):
             return None
     return (best, has_new_mount) if best.cost <= _MAX_FITTED_COST else None
+
+
+def _select_smoothing(fit: _Fit, parameters: list[int]) -> float:
+    """Return the radius in seconds at which the poses best explain the frames; 0 if not noisy.
+
+    With noisy poses, the cost is lowest wherever the frames fall between two samples.
+    """
+    selected_s, selected = 0.0, fit
+    for radius_s in _SMOOTHING_RADII_S if fit.cost > _EXACT_COST else ():
+        smoothed = _smooth_fit(fit, radius_s, parameters)
+        if _is_better(smoothed, selected, _MIN_SMOOTHING_GAIN):
+            selected_s, selected = radius_s, smoothed
+    return selected_s
+
+
+def _smooth_fit(fit: _Fit, radius_s: float, parameters: list[int]) -> _Fit:
+    return fit.pairs.copy_with_smoothing(radius_s).refine_alignment(fit.alignment, parameters)
 
 
 def _create_baseline(

@@ -1,5 +1,6 @@
 """Poses over time. A pose is a row `tx ty tz qx qy qz qw`; a row of NaN is an unknown pose."""
 
+from collections.abc import Callable
 from typing import Final
 
 import numpy as np
@@ -17,6 +18,7 @@ _MAX_GAP_RANGE_S: Final = (0.25, 1.1)
 _MAX_SPEED_M_S: Final = 20
 _SMALL_STEP_M: Final = 0.1
 _SMALL_TURN_RAD: Final = 0.05
+_SMOOTHING_POINT_COUNT: Final = 61
 
 
 def match_times(times_s: FloatArray, candidates_s: FloatArray, tolerance_s: float) -> IndexArray:
@@ -73,6 +75,25 @@ def extend_poses(samples: FloatArray, times_s: FloatArray, is_stepwise: bool) ->
     if is_stepwise:
         return poses[starts]
     return _blend_poses(poses[starts], poses[np.ceil(positions).astype(np.int64)], positions % 1)
+
+
+def smooth_poses(
+    compute_poses: Callable[[FloatArray], FloatArray], times_s: FloatArray, radius_s: float
+) -> FloatArray:
+    """Return the poses at `times_s`, from a quadratic fit to those within `radius_s` of each.
+
+    Unlike interpolation, it removes as much noise at a sample's time as between two samples.
+    A pose is not smoothed if another one within `radius_s` is unknown.
+    """
+    steps = np.linspace(-1, 1, _SMOOTHING_POINT_COUNT)
+    roots = np.cos(steps * np.pi / 2)  # Of a Hann window.
+    weights = np.linalg.pinv(np.vander(steps, 3) * roots[:, None])[-1] * roots
+    poses = compute_poses(np.add.outer(times_s, radius_s * steps).ravel())
+    poses = poses.reshape(len(times_s), len(steps), 7)
+    centers = poses[:, len(steps) // 2].copy()
+    poses[..., 3:] *= np.sign((poses[..., 3:] * centers[:, None, 3:]).sum(axis=2, keepdims=True))
+    smoothed = weights @ poses
+    return np.where(np.isfinite(smoothed).all(axis=1, keepdims=True), smoothed, centers)
 
 
 def measure_roughness(poses: FloatArray) -> float:
