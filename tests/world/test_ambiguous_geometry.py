@@ -59,7 +59,6 @@ def test_upright_camera_without_a_turn_keeps_its_up_axis(tmp_path, width_m, axes
     assert_has_heights(open_world(write_tum(tmp_path, capture.transform_world(axes))), capture)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="2.4 m may be a room's height")
 def test_rolled_y_up_camera_in_a_corridor_needs_the_up_axis(tmp_path):
     capture = render_straight_walk(2.4, 2.7, 90)
     capture = capture.transform_world(Rotation.from_euler("x", -90, degrees=True))
@@ -67,7 +66,6 @@ def test_rolled_y_up_camera_in_a_corridor_needs_the_up_axis(tmp_path):
         open_world(write_tum(tmp_path, capture))
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the z-up one must load")
 @pytest.mark.parametrize("size_m", [(36, 14, 23), (30, 3, 4)])
 def test_y_up_space_that_equals_a_z_up_one_needs_the_up_axis(tmp_path, size_m):
     path = write_mesh(tmp_path / "hall.obj", create_boxes((0, 0, 0, *size_m)), up_axis="y")
@@ -75,7 +73,6 @@ def test_y_up_space_that_equals_a_z_up_one_needs_the_up_axis(tmp_path, size_m):
         load_mesh(path, scale=1)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="20 units pass for 0.2 m")
 def test_hall_in_inches_with_thick_slabs_is_refused(tmp_path):
     path = write_mesh(tmp_path / "hall.obj", create_storeys(7.6, slab_m=0.5), 0.0254)
     with pytest.raises(ScenarioError, match=r"set building\.scale"):

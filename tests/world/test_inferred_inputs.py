@@ -17,19 +17,13 @@ from tilemesh.evaluation.flown_world import _read_flown_mesh
 from tilemesh.scenario.errors import ScenarioError
 
 
-def mark_failure(*values, reason, raises=AssertionError):
-    return pytest.param(*values, marks=pytest.mark.xfail(strict=True, raises=raises, reason=reason))
-
-
 def assert_has_extents(path, mesh, unit_m=1.0):
     building = load_mesh(write_mesh(path, mesh, unit_m), bounds=((-2, -2, -1), (12, 12, 5)))
     np.testing.assert_allclose(np.ptp(building.vertices, axis=0), mesh.extents, atol=0.01)
 
 
 @pytest.mark.parametrize("unit_m", [0.001, 0.3048])
-@pytest.mark.parametrize(
-    "shelf_count", [0, mark_failure(4, reason="a shelf's gap is the headroom")]
-)
+@pytest.mark.parametrize("shelf_count", [0, 4])
 def test_shelves_do_not_select_the_unit(tmp_path, shelf_count, unit_m):
     mesh = create_storeys(2.6, slab_m=0.2)
     for x in range(2, 2 + 2 * shelf_count, 2):
@@ -48,9 +42,7 @@ def test_large_deck_keeps_its_round_opening(tmp_path, corner_count):
     assert measure_area(mesh) == pytest.approx(2400 - corner_count * np.sin(step_rad) / 2, abs=0.01)
 
 
-@pytest.mark.parametrize(
-    "walls_y", [(4, 8), mark_failure((3, 5, 7, 9), reason="partitions pass for slabs")]
-)
+@pytest.mark.parametrize("walls_y", [(4, 8), (3, 5, 7, 9)])
 def test_apartment_block_stays_upright(tmp_path, walls_y):
     mesh = create_storeys(*[2.8] * 6, slab_m=0.2).apply_scale((20 / 12, 1.5, 1))
     mesh += create_boxes(*((1.2, y, 0, 20, y + 0.1, 18) for y in walls_y))
@@ -58,9 +50,7 @@ def test_apartment_block_stays_upright(tmp_path, walls_y):
         assert_has_extents(tmp_path / "block.obj", mesh)
 
 
-@pytest.mark.parametrize(
-    "length_m", [15, mark_failure(18, raises=ScenarioError, reason="it passes for a corridor")]
-)
+@pytest.mark.parametrize("length_m", [15, 18])
 def test_bungalow_needs_no_up_axis(tmp_path, length_m):
     mesh = create_storeys(2.6, slab_m=0.2).apply_scale((length_m / 12, 1, 1))
     mesh += create_boxes(*((x, 0, 0, x + 0.1, 6.8, 2.6) for x in (4, 8, 12)))
@@ -75,7 +65,7 @@ def compute_camera_poses(times_s):
 
 
 @pytest.mark.parametrize("seed", [0, 3])
-@pytest.mark.parametrize("pose_noise", [0, mark_failure(0.015, reason="noise decides the fit")])
+@pytest.mark.parametrize("pose_noise", [0, 0.015])
 def test_inferred_time_offset_is_near_the_true_one(tmp_path, pose_noise, seed):
     times_s = np.arange(-1, 21, 1 / 30)
     capture = render_capture(*compute_camera_poses(np.arange(100) / 5))
@@ -90,18 +80,14 @@ def test_inferred_time_offset_is_near_the_true_one(tmp_path, pose_noise, seed):
 
 
 @pytest.mark.parametrize(("height_m", "world_roll_deg"), [(2.6, -90), (2.05, 0)])
-@pytest.mark.parametrize(
-    "width_m", [4.5, mark_failure(3.5, raises=ScenarioError, reason="the width may be a height")]
-)
+@pytest.mark.parametrize("width_m", [4.5, 3.5])
 def test_upright_camera_in_a_room_needs_no_up_axis(tmp_path, width_m, height_m, world_roll_deg):
     capture = render_straight_walk(width_m, height_m, 0)
     axes = Rotation.from_euler("x", world_roll_deg, degrees=True)
     assert_has_heights(open_world(write_tum(tmp_path, capture.transform_world(axes))), capture)
 
 
-@pytest.mark.parametrize(
-    "low", [255, mark_failure(30, raises=ScenarioError, reason="the file's colours are read anew")]
-)
+@pytest.mark.parametrize("low", [255, 30])
 def test_earlier_run_keeps_its_clipped_vertex_colors(tmp_path, low):
     mesh, path = create_storeys(2.6), tmp_path / "site.obj"
     colors = np.random.default_rng(0).integers(low, 256, mesh.vertices.shape)
@@ -120,7 +106,6 @@ def compute_level_poses(times_s):
     return np.column_stack(columns), compute_camera_poses(times_s)[1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="noise gives a gain above 10%")
 def test_pose_noise_does_not_double_a_time_offset(tmp_path):
     times_s = np.arange(601) / 30
     capture = render_capture(*compute_level_poses(np.arange(100) / 5))

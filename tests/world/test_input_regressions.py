@@ -109,7 +109,6 @@ def test_long_building_keeps_its_up_axis(tmp_path):
     np.testing.assert_allclose(get_corners(building), mesh.bounds, atol=1e-3)
 
 
-@pytest.mark.xfail(strict=True, raises=ScenarioError, reason="pitch looks like another axis's turn")
 @pytest.mark.parametrize(("axes", "climb_m"), [(TO_Y_UP, 0), (IDENTITY, 1.2)])
 def test_upright_camera_that_pitches_keeps_its_up_axis(tmp_path, axes, climb_m):
     t = TIMES_S

@@ -9,6 +9,7 @@ import trimesh
 from msgspec.structs import replace
 from numpy.typing import ArrayLike
 
+from tilemesh.graphics.pinhole import Pixels
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.runtime.records import RunRecord
 from tilemesh.runtime.run_directory import RunDirectory
@@ -17,8 +18,9 @@ from tilemesh.scenario.schema import BuildingSection, Scenario
 from tilemesh.world.arrays import convert_to_vector
 from tilemesh.world.building import Building
 from tilemesh.world.coordinates import ROTATIONS_TO_Z_UP
-from tilemesh.world.mesh_import.files import read_mesh_file
-from tilemesh.world.recording.loader import list_camera_info_topics
+from tilemesh.world.mesh_import.files import MeshFile, read_mesh_file
+from tilemesh.world.recording.loader import list_camera_info_topics, list_root_frames
+from tilemesh.world.textures.texture import Texture
 from tilemesh.world.world import (
     World,
     build_planned_world,
@@ -55,8 +57,14 @@ def _list_earlier_sections(section: BuildingSection, plan: MissionPlan) -> list[
     if section.kind == "recording":
         axes = () if section.up_axis else ROTATIONS_TO_Z_UP
         topics = list_camera_info_topics(Path(section.paths[0]))
+        roots = () if section.world_frame else list_root_frames(Path(section.paths[0]))
         return [
             *(replace(section, up_axis=axis) for axis in axes),
+            *(
+                replace(section, world_frame=root, up_axis=axis)
+                for root in roots
+                for axis in (section.up_axis, *axes)
+            ),
             *(replace(section, camera_info_topic=topic) for topic in topics),
         ]
     if section.search_bounds and any(plan.site_offset):  # They were relative to the offset.
@@ -106,6 +114,27 @@ def _has_same_faces(mesh: trimesh.Trimesh, triangles: ArrayLike) -> bool:
     )
 
 
+def _select_flown_texture(
+    file: MeshFile, face_colors: Pixels, path: Path, truth_path: Path
+) -> Texture | None:
+    """Return the file's texture in the reading that gives the stored `face_colors`."""
+
+    def matches_stored_colors(colors: ArrayLike) -> bool:
+        return bool(
+            np.abs(np.subtract(colors, face_colors, dtype=float)).mean() <= _MAX_COLOR_ERROR
+        )
+
+    if file.texture is None or matches_stored_colors(file.colors):
+        return file.texture
+    # Earlier releases clipped an OBJ's vertex colours of 0 to 255 at 1.
+    clipped = file.texture.corner_colors.clip(max=1) * 255
+    has_only_vertex_colors = path.suffix.lower() == ".obj" and (file.texture.face_images < 0).all()
+    if has_only_vertex_colors and matches_stored_colors(clipped.mean(axis=1)):
+        is_uniform = (clipped == clipped[:, :1]).all()
+        return None if is_uniform else file.texture._replace(corner_colors=clipped)
+    raise ScenarioError(f"{path} no longer gives the colours of {truth_path}")
+
+
 def _read_flown_mesh(scenario: Scenario, plan: MissionPlan, truth_path: Path) -> Building:
     """Return the building as an earlier release inferred it. Only textures come from its file."""
     try:
@@ -117,8 +146,7 @@ def _read_flown_mesh(scenario: Scenario, plan: MissionPlan, truth_path: Path) ->
     file = read_mesh_file(Path(str(section.path)))
     if file.texture is not None and not _has_same_faces(mesh, file.triangles):
         raise ScenarioError(f"{section.path} no longer has the faces of {truth_path}")
-    if file.texture is not None and abs(file.colors - colors.astype(int)).mean() > _MAX_COLOR_ERROR:
-        raise ScenarioError(f"{section.path} no longer gives the colours of {truth_path}")
+    texture = _select_flown_texture(file, colors, Path(str(section.path)), truth_path)
     high = mesh.bounds[1] + _RELEASED_MARGIN_M
     if section.bounds:
         high = np.subtract(section.bounds[1], plan.site_offset)
@@ -140,5 +168,5 @@ def _read_flown_mesh(scenario: Scenario, plan: MissionPlan, truth_path: Path) ->
         plan.entrance,
         notes=(f"an earlier release flew this run, so it is scored against its {TRUTH_NAME}",),
         site_offset=plan.site_offset,
-        texture=file.texture,
+        texture=texture,
     )

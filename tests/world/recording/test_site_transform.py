@@ -68,7 +68,6 @@ def test_run_of_a_release_that_used_another_camera_info_is_scored_again(tmp_path
     )
 
 
-@pytest.mark.xfail(strict=True, raises=api.ScenarioError, reason="runs do not store their tf chain")
 def test_run_of_a_release_that_followed_other_transforms_is_scored_again(tmp_path):
     writer, axes = BagWriter(".mcap").add_robot(render_lap()), Rotation.from_euler("x", 0.5)
     writer.add_transform("/tf_static", 0, "earth", "odom", axes.apply([0, 0, 6_371_000]), axes)

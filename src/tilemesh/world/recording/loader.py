@@ -7,7 +7,7 @@ Every inference is recorded in `Building.notes`; an ambiguous one is an error th
 from collections.abc import Sequence
 from dataclasses import replace
 from pathlib import Path
-from typing import Final
+from typing import TYPE_CHECKING, Final
 
 import numpy as np
 from scipy.spatial.transform import Rotation
@@ -24,6 +24,9 @@ from tilemesh.world.recording.frames import RecordedFrames, concatenate_frames, 
 from tilemesh.world.recording.orientation import find_rotation_to_z_up
 from tilemesh.world.recording.source import MAX_FRAME_COUNT, FrameSource
 from tilemesh.world.recording.tum import INDEX_NAMES, TumSource
+
+if TYPE_CHECKING:
+    from tilemesh.world.recording.ros.bag import Bag
 
 MIN_FRAME_COUNT: Final = 5
 
@@ -66,11 +69,31 @@ def load_recordings(scenario: Scenario) -> tuple[RecordedFrames, Building]:
 
 def list_camera_info_topics(path: Path) -> list[str]:
     """Return none for a TUM directory."""
+    bag = _open_bag(path)
+    return bag.list_topics("CameraInfo") if bag else []
+
+
+def list_root_frames(path: Path) -> list[str]:
+    """Return the tf frames that have no parent; none for a TUM directory."""
+    from tilemesh.world.recording.ros.bag import get_frame_id
+    from tilemesh.world.recording.ros.transforms import TF_TYPES
+
+    if not (bag := _open_bag(path)):
+        return []
+    edges = {
+        (get_frame_id(transform), transform.child_frame_id.strip("/"))
+        for _, _, message in bag.read_messages(bag.list_topics(*TF_TYPES))
+        for transform in message.transforms
+    }
+    return sorted({parent for parent, _ in edges} - {child for _, child in edges})
+
+
+def _open_bag(path: Path) -> "Bag | None":
     from tilemesh.world.recording.ros.bag import Bag
     from tilemesh.world.recording.ros.parts import find_parts
 
     files = find_parts(path, [], []) if path.exists() else []
-    return Bag(path, files, []).list_topics("CameraInfo") if files else []
+    return Bag(path, files, []) if files else None
 
 
 def _open_sources(
