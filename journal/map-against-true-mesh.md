@@ -70,3 +70,20 @@ These were tuned on seeds 3000 to 3047. Both columns read the same flights of se
 | Flat pixels that the ROS map blocks | 643 | 679 |
 
 Three plans each lost about 200 pixels, mostly of slope, for a cause that was not traced.
+
+## After the fixes of decks, low rails and edges
+
+Both columns read the same flights of seeds 5000 to 5039, on which the rules were also checked.
+
+| Summed over the three times | Before | After |
+|---|---|---|
+| Walkable pixels | 552,606 | 552,189 |
+| Over a drop | 4 | 2 |
+| Beside an unmarked drop | 171 | 164 |
+| Headroom overstated | 92 | 65 |
+| A step between free pixels of the ROS map | 11 | 5 |
+| Routes found, of 7,200 | 4,496 | 4,496 |
+| Beside a drop, with no warning | 23 | 1 |
+| A warning with no drop within 1 m | 106 | 108 |
+| True floor that is red at the end, of 172,858 points | 350 | 350 |
+| That is walkable on no plan | 5,688 | 5,722 |

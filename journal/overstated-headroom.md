@@ -22,4 +22,10 @@ pixels overstated by over 0.15 m, and 0.08% still do. No route does.
 
 Most was at cracks and edges of ceilings, so headroom now ends at the lowest adjacent ceiling. Surface amid free cells is a ceiling too.
 In 48 buildings, 624 overstated pixels became 145. Letting the adjacent ceiling turn a pixel yellow gave fewer, but added half to the low
-area, and removing evidence then made pixels white. An edge that is mapped a pixel short remains, with an expected failure.
+area, and removing evidence then made pixels white.
+
+An edge that is mapped a pixel short lay in an occupied cell, whose empty pixels the viewer frees as it does beside a wall. Such a pixel now has
+the cell's lowest surface as its ceiling, if the cell below is free and it is part of 2 x 2 cells that are not free. Without the 2 x 2 cells,
+handrails blocked the pixel beside them; counting only occupied ones, removing evidence made pixels white. In
+[40 buildings](map-against-true-mesh.md#after-the-fixes-of-decks-low-rails-and-edges), 92 overstated pixels became 65, and the yellow area of one `field-demo`
+floor grew by 8%. Most of the examined rest lay under thin rails, or had over 2.2 m of headroom.

@@ -20,5 +20,21 @@ rounds a kerb of 0.2 m to 0.02, 0.08 and 0.15 m.
 ## The remainder
 
 The examined kerbs rose into unknown ground, which hid half of their height. Raised ground beside unknown ground now allows 0.05 m. A lower limit for
-all ground there blocked another tenth of an early map. In 48 buildings, 56 steps between free pixels became 20. A kerb that is rounded to a
-gentle slope remains, with an expected failure.
+all ground there blocked another tenth of an early map. In 48 buildings, 56 steps between free pixels became 20.
+
+## Beams, and kerbs that became slopes
+
+An independent test of the exports found a beam of 0.2 m free for 83% of its length. The model flattens a narrow top to about 0.07 m, and keeps its sides
+at 0.17 m. The step and the sides' height above that top were each compared with 0.1 m. The sides now count from the lowest adjacent ground. Gentle
+ground may also vary by only 0.13 m within 5 x 5 pixels, which closes a kerb that is spread over them.
+
+| Five flown halls, with obstacles of 0.15 to 0.25 m | Before | After |
+|---|---|---|
+| Of 855 lines across beams, free from side to side at the end | 90 | 43 |
+| The same at 20 s | 119 | 105 |
+| Of 1,500 points on platforms, free at the end | 128 | 2 |
+
+It costs 3% of the free pixels in 40 buildings, a quarter of which slope by up to 15%, and 1% on one `field-demo` floor. Flat floor that is
+occupied rose from 410 to 414 pixels.
+
+**Open.** Parts of a low beam have neither a top nor sides in the map. `test_beam_that_the_model_has_flattened_entirely_is_not_free` is an expected failure.

@@ -5,15 +5,18 @@ import subprocess
 
 import numpy as np
 import pytest
+import trimesh
 
 from testbed.browser import serve_finished_run
-from tests.viewer.box_maps import FLOORS, BoxMap
+from tests.viewer.box_maps import ENTRANCE, FLOORS, BoxMap
 from tests.viewer.test_api import create_client
 from tests.viewer.test_split_levels_and_rails import fly_boxes, list_hall_boxes
+from tilemesh.protocol.geometry import CELL_FREE
 from tilemesh.viewer.decks import find_decks
 from tilemesh.viewer.exports import export_map
 from tilemesh.viewer.floor_plan import WALKABLE_SPACES, Space, compute_floor_plan
 from tilemesh.viewer.floors import Floor
+from tilemesh.viewer.readiness import assess_readiness, combine_readiness
 
 HALL = Floor(0, 0.0, 6.0, range(0))
 
@@ -118,3 +121,28 @@ def test_page_shows_a_mezzanine_and_routes_onto_it(mezzanine_run, open_page):
         tablet.page.locator("#decks button", has_text="Floor 0").click()
         tablet.wait_for_state("state.plan?.level_m < 2")
         tablet.page.goto("about:blank")
+
+
+def test_glb_of_a_floor_keeps_its_stairs_and_mezzanine_but_no_ceiling(mezzanine_run, tmp_path):
+    (path,) = export_map(mezzanine_run, tmp_path / "map.glb", floor=0)
+    mesh = trimesh.load_scene(path, process=False).geometry["map"]
+    z, is_top = mesh.triangles_center[:, 2], mesh.face_normals[:, 2] > 0.5
+    assert mesh.area_faces[is_top & (z > 2.1) & (z < 2.8)].sum() > 1
+    assert mesh.area_faces[is_top & (abs(z - 3) < 0.2)].sum() > 55
+    assert not (np.abs(mesh.face_normals[z > 5.6, 2]) > 0.5).any()
+
+
+def test_roof_that_is_no_listed_floor_does_not_prevent_complete():
+    building = BoxMap()
+    building.volume.cells[:, :, 7:], building.volume.crossings[:, :, 7:] = CELL_FREE, 0
+    building.erase_box((7, 0, 3), (12, 12, 6))
+    parts = [assess_readiness(building.volume, p, ENTRANCE) for p in compute_plans(building, HALL)]
+    assert [part.is_complete for part in parts] == [True, False]
+    assert combine_readiness(parts).is_complete
+
+
+def test_floor_is_not_complete_before_its_mezzanine():
+    building = BoxMap(openings=[(0, 0, 4, 12)])
+    building.erase_box((8, 0, 3), (12, 12, 6))
+    parts = [assess_readiness(building.volume, p, ENTRANCE) for p in compute_plans(building, HALL)]
+    assert (parts[0].is_complete, combine_readiness(parts).is_complete) == (True, False)

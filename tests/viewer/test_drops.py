@@ -4,7 +4,9 @@ import numpy as np
 import pytest
 
 from tests.viewer.box_maps import PERSON, BoxMap
-from tilemesh.viewer.floor_plan import WALKABLE_SPACES, Space
+from tilemesh.protocol.geometry import CELL_FREE
+from tilemesh.viewer.floor_plan import WALKABLE_SPACES, Space, compute_floor_plan
+from tilemesh.viewer.floors import Floor
 from tilemesh.viewer.measurement import resolve_end
 
 
@@ -112,12 +114,14 @@ def build_overhung_hole(trace):
     building.volume.crossings[21, 21, 5:7] = 0
     if trace == "shallow wall":
         building.add_face((5, 5, 3.07), (5, 5.25, 3.07), (5, 5, 3.15))
+    elif trace == "one underside":
+        building.volume.crossings[20, 21, 6] = 0
     elif trace == "undersides":
         building.volume.crossings[20:22, 20:22, 6] = 0
     return building
 
 
-@pytest.mark.parametrize("trace", ["shallow wall", "undersides", None])
+@pytest.mark.parametrize("trace", ["shallow wall", "one underside", "undersides", None])
 def test_one_open_pixel_with_another_trace_of_a_hole_is_avoided_or_flagged(trace):
     building = build_overhung_hole(trace)
     is_walkable = np.isin(building.compute_plan(1).spaces[20:22, 20:22], WALKABLE_SPACES)
@@ -142,3 +146,18 @@ def test_slab_just_above_mapped_ground_has_no_shaft():
     building.volume.crossings[32, 20, 0] = 0
     building.add_face((8, 5, 0.25), (8, 5.25, 0.25), (8, 5, 0.45))
     assert (building.compute_plan(0).spaces[22:] == Space.SLOPE).all()
+
+
+@pytest.mark.parametrize("size_m", [0.5, 1, 2.5])
+@pytest.mark.parametrize(("has_edge", "space"), [(True, Space.HOLE), (False, Space.UNKNOWN)])
+def test_hole_in_a_floor_at_the_bottom_of_the_grid_is_red(size_m, has_edge, space):
+    building, size = BoxMap(origin_z=-0.25), round(4 * size_m)
+    hole = np.s_[20 : 20 + size, 20 : 20 + size]
+    building.volume.crossings[hole][:, :, 0] = 0
+    building.volume.cells[10 : 10 + size // 2, 10 : 10 + size // 2, 0] = CELL_FREE
+    for u in np.arange(5, 5 + size_m, 0.25)[: None if has_edge else 1]:
+        building.add_face((5, u, -0.1), (5, u + 0.25, -0.1), (5, u, 0.1))
+        if has_edge:
+            building.add_face((u + 0.25, 5, -0.1), (u, 5, -0.1), (u, 5, 0.1))
+    plan = compute_floor_plan(building.volume, Floor(0, 0.15, 3.0, range(0)))
+    assert (plan.spaces[hole] == space).all()

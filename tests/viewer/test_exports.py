@@ -123,7 +123,11 @@ def test_glb_of_one_floor_is_open_from_above_and_shows_its_markers(run_directory
         assert meshes[name].vertices[meshes[name].vertices[:, 2].argmin()] == pytest.approx(tip)
     is_high = meshes["map"].triangles_center[:, 2] > 2.5
     areas_m2 = meshes["map"].area_faces * np.abs(meshes["map"].face_normals[:, 2])
-    assert areas_m2[is_high].sum() < 0.02 * areas_m2.sum()
+    is_ramp = (meshes["map"].face_normals[:, 2] > 0.5) & (
+        meshes["map"].triangles_center[:, 2] < 2.8
+    )
+    assert areas_m2[is_high & ~is_ramp].sum() < 0.02 * areas_m2.sum()
+    assert not (meshes["map"].face_normals[is_high, 2] <= -0.5).any()
     assert is_high.any(), "the walls must keep their height"
 
 

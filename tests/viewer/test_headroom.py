@@ -48,11 +48,17 @@ def test_surface_amid_free_cells_is_a_ceiling():
     assert building.find_route(PERSON, 0, 10, 3).reason == "no_connection"
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the mapped edge of a slab can be a pixel short"
-)
 def test_pixel_under_the_unmapped_edge_of_a_low_slab_is_low():
     building = BoxMap()
     building.add_box((6, 0, 1.55), (8, 12, 1.92))
     building.volume.crossings[24, :, 3] = 0
     assert building.compute_plan(0).headroom_m[24, 20] <= 1.41
+
+
+def test_edge_of_a_slab_lowers_only_its_own_cell_and_a_solid_block_lowers_none():
+    building = BoxMap()
+    building.add_box((6.25, 0, 1.55), (8, 5, 1.92))
+    building.add_box((6.25, 7, 0), (8, 12, 1.92))
+    headroom_m = building.compute_plan(0).headroom_m
+    assert headroom_m[23, 10] >= 1.8 > headroom_m[24, 10]
+    assert headroom_m[24, 40] == pytest.approx(2.7, abs=0.01)

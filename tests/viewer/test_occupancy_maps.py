@@ -16,6 +16,7 @@ def export_free_pixels(building, floor, directory):
             grid=building.grid, get_floor_plan=lambda *_: building.compute_plan(floor)
         ),
         floors=[FLOORS[floor]],
+        floors_and_decks=[FLOORS[floor]],
         snapshot=None,
         create_metadata=lambda _: {},
     )
@@ -53,11 +54,27 @@ def test_rounded_kerb_with_an_unseen_top_is_not_free(tmp_path):
     assert (free[:22].all(), free[23].any(), free[32:].all()) == (True, False, True)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a kerb rounded over five pixels looks like a slope"
-)
 def test_kerb_that_the_model_has_rounded_to_a_slope_is_not_free(tmp_path):
     building = BoxMap()
     for step in range(4):
         building.add_box((8 + step / 4, 0, 0), (12, 12, 0.19 + 0.04 * step))
     assert not export_free_pixels(building, 0, tmp_path)[33].any()
+
+
+@pytest.mark.parametrize(("height_m", "top_m"), [(0.15, 0.06), (0.17, 0.08), (0.13, 0.04)])
+def test_beam_whose_top_the_model_has_flattened_is_not_free(tmp_path, height_m, top_m):
+    building = BoxMap()
+    building.add_box((6, 0, 0), (6.25, 12, 0.15 + top_m))
+    building.add_box((6.01, 0, 0), (6.05, 12, 0.15 + height_m))
+    free = export_free_pixels(building, 0, tmp_path)
+    assert (free[:23].all(), free[24].any(), free[26:].all()) == (True, False, True)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a short side of a flattened beam looks like noise"
+)
+def test_beam_that_the_model_has_flattened_entirely_is_not_free(tmp_path):
+    building = BoxMap()
+    building.add_box((6, 0, 0), (6.25, 12, 0.19))
+    building.add_box((6.01, 5, 0), (6.05, 5.5, 0.32))
+    assert not export_free_pixels(building, 0, tmp_path)[24].any()

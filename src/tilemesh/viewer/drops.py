@@ -9,6 +9,7 @@ from typing import Final
 
 import numpy as np
 from numpy.typing import NDArray
+from scipy import ndimage
 
 from tilemesh.kernels import compile_kernel
 from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED
@@ -31,6 +32,11 @@ _SHAFT_BOTTOM_PIXELS: Final = 4
 """The overhang cannot close a shaft whose bottom has more pixels."""
 _ROOM_PIXELS: Final = 3
 """A wall that was seen from a room has a free cell within this distance."""
+_MIN_RIM_WALL_PIXELS: Final = 3
+_MIN_WALLED_SHARE: Final = 0.6
+"""Of the border of a gap. The border of unseen floor has stray walls too, but fewer."""
+_MIN_WALLED_SHARE_IF_FREE: Final = 0.25
+_MIN_FREE_SHARE: Final = 0.8
 
 
 @compile_kernel(nogil=True)
@@ -180,7 +186,7 @@ def may_hide_hole(
             top = _find_top(crossings[i, j], floor - step, floor + step)
             top_count += not math.isnan(top)
             has_wall |= _has_wall_below(crossings[i, j], np.fmin(top, floor), _RIM_WALL_M, cell_m)
-    return has_wall or top_count < _MIN_CRACK_NEIGHBOR_COUNT
+    return has_wall or top_count <= _MIN_CRACK_NEIGHBOR_COUNT
 
 
 @compile_kernel(nogil=True)
@@ -218,3 +224,34 @@ def mark_rims(
                 marks[1, x, y] |= may_hide_hole(cells, crossings, i, j, float(floors[x, y]), cell_m)
     marks[2] &= ~is_foot
     return marks
+
+
+def mark_bottomless_holes(
+    cells: NDArray[np.uint8], crossings: NDArray[np.uint8], level: float, cell_m: float
+) -> NDArray[np.bool_]:
+    """Mark the holes of a floor whose `level` lies in the lowest layer of the grid.
+
+    No free cell and no deep wall fits under that floor, so a hole is a gap with a slab's edge
+    along its border.
+    """
+    if level >= 1 or cells.shape[2] < 2:
+        return np.zeros(cells.shape[:2], bool)
+    is_gap = ~crossings[:, :, :2, FLOOR].any(axis=2) & (cells[..., 1] == CELL_FREE)
+    codes = crossings[:, :, 0, WALL_BOTTOM]
+    is_wall = (codes > 0) & ((codes - 1.0) / CROSSING_STEPS <= level - _SHALLOW_WALL_M / cell_m)
+    is_border = is_gap & ~ndimage.binary_erosion(is_gap)
+    gaps, gap_count = ndimage.label(is_gap)
+    areas, free_areas, wall_counts, borders, walled_borders = (
+        np.bincount(gaps[is_counted & is_gap], minlength=gap_count + 1)
+        for is_counted in (
+            is_gap,
+            cells[..., 0] == CELL_FREE,
+            is_wall,
+            is_border,
+            is_border & ndimage.maximum_filter(is_wall, 3),
+        )
+    )
+    is_free = free_areas >= _MIN_FREE_SHARE * areas
+    min_shares = np.where(is_free, _MIN_WALLED_SHARE_IF_FREE, _MIN_WALLED_SHARE)
+    is_hole = (wall_counts >= _MIN_RIM_WALL_PIXELS) & (walled_borders > min_shares * borders)
+    return np.asarray(is_hole[gaps])

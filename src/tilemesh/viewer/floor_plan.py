@@ -15,9 +15,16 @@ from scipy import ndimage
 
 from tilemesh.kernels import compile_kernel
 from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED, TileGrid
-from tilemesh.viewer.drops import MIN_DROP_M, mark_rims, open_shafts
+from tilemesh.viewer.drops import MIN_DROP_M, mark_bottomless_holes, mark_rims, open_shafts
 from tilemesh.viewer.floors import Floor, find_tile_range, list_layer_tiles
-from tilemesh.viewer.tile_geometry import FLOOR, IS_UNDERSIDE, OBSTACLE, PIXELS_PER_CELL
+from tilemesh.viewer.tile_geometry import (
+    CEILING,
+    CROSSING_STEPS,
+    FLOOR,
+    IS_UNDERSIDE,
+    OBSTACLE,
+    PIXELS_PER_CELL,
+)
 from tilemesh.viewer.volume import (
     MAX_CLIMB_M,
     Volume,
@@ -113,7 +120,8 @@ def compute_floor_plan(volume: Volume, floor: Floor) -> FloorPlan:
         (z - grid.origin[2]) / cell_m - window.start for z in (floor.level_m, floor.top_m)
     )
     crossings = np.ascontiguousarray(volume.crossings[:, :, window])
-    cells = refine_cells(np.ascontiguousarray(volume.cells[:, :, window]), crossings)
+    raw_cells = np.ascontiguousarray(volume.cells[:, :, window])
+    cells = refine_cells(raw_cells, crossings)
     crossings = open_shafts(cells, crossings, cell_m)
     first = max(math.floor(level - _MAX_DESCENT_M / cell_m + 1e-6), 0)
     arrays = (
@@ -130,7 +138,9 @@ def compute_floor_plan(volume: Volume, floor: Floor) -> FloorPlan:
     spaces[is_void], heights[:, is_void] = Space.LOW, void_heights[:, is_void]
     _mark_drops(spaces, elevation, cells, crossings, level, cell_m)
     _block_obstacles(spaces, elevation, obstacle)
-    _limit_headroom(spaces, elevation, headroom)
+    floors = level + elevation / cell_m
+    edge_headroom = (_measure_edge_ceilings(raw_cells, cells, crossings, floors) - floors) * cell_m
+    _limit_headroom(spaces, elevation, headroom, edge_headroom)
     is_walkable = np.isin(spaces, WALKABLE_SPACES)
     return FloorPlan(
         floor,
@@ -197,6 +207,7 @@ def _mark_drops(
     _classify_unseen_gaps(spaces, rises_m, is_seen_through, np.asarray(is_top.any(axis=2)))
     is_gap = (spaces == Space.UNKNOWN) & ~(rises_m >= -MIN_DROP_M)
     is_shaft = ndimage.binary_dilation(is_drop & is_gap, _NEIGHBORS, _RIM_PIXELS, mask=is_gap)
+    is_shaft |= is_gap & mark_bottomless_holes(cells, crossings, level, cell_m)
     spaces[is_shaft] = Space.HOLE
     is_rim |= ndimage.binary_dilation(spaces == Space.HOLE, _NEIGHBORS)
     # A stray patch on the wall of a shaft lies below the rim, where no gap is sought.
@@ -205,23 +216,52 @@ def _mark_drops(
     spaces[is_rim & is_walkable] = Space.HOLE
 
 
+def _measure_edge_ceilings(
+    raw_cells: NDArray[np.uint8],
+    cells: NDArray[np.uint8],
+    crossings: NDArray[np.uint8],
+    floors: NDArray[np.float32],
+) -> NDArray[np.float64]:
+    """Return the lowest surface above `floors` in the overhanging cells of slabs, or infinity.
+
+    `refine_cells` frees the pixels beside such a surface, whose mapped edge can be a pixel short.
+    """
+    is_slab = ndimage.binary_opening(raw_cells[..., 1:] != CELL_FREE, np.ones((2, 2, 1), bool))
+    is_overhang = is_slab & (raw_cells[..., :-1] == CELL_FREE)
+    is_edge = is_overhang.repeat(PIXELS_PER_CELL, 0).repeat(PIXELS_PER_CELL, 1)
+    codes, layers = crossings[:, :, 1:, CEILING], np.arange(1, cells.shape[2])
+    is_edge &= (cells[..., 1:] == CELL_FREE) & (layers > floors[..., None] + 1)
+    # A probe line that meets a surface has its own lowest one, and any other has the cell's.
+    quarters = np.where(codes > 0, codes, np.inf).reshape(
+        len(raw_cells), PIXELS_PER_CELL, -1, PIXELS_PER_CELL, len(layers)
+    )
+    lowest = quarters.min(axis=(1, 3)).repeat(PIXELS_PER_CELL, 0).repeat(PIXELS_PER_CELL, 1)
+    heights = np.where(is_edge, layers + (lowest - 1) / CROSSING_STEPS, np.inf)
+    return np.asarray(heights.min(axis=2, initial=np.inf))
+
+
 def _limit_headroom(
-    spaces: NDArray[np.uint8], elevation: NDArray[np.float32], headroom: NDArray[np.float32]
+    spaces: NDArray[np.uint8],
+    elevation: NDArray[np.float32],
+    headroom: NDArray[np.float32],
+    edge_headroom: NDArray[np.float64],
 ) -> None:
     """Measure `headroom` from the highest adjacent ground to the lowest adjacent ceiling.
 
     The model rounds off each step, and a probe line can pass a crack or the edge of a ceiling.
     The adjacent ceiling does not change a pixel's space, which would widen every low area.
+    That of `edge_headroom` does, since the pixel's own cell holds it.
     """
     is_walkable = np.isin(spaces, WALKABLE_SPACES)
     ceilings_m = ndimage.minimum_filter(np.where(is_walkable, elevation + headroom, np.inf), 3)
+    np.fmin(headroom, edge_headroom, out=headroom)
     excess_m = np.where(is_walkable, elevation + headroom - ceilings_m, 0)
     highest_m = ndimage.maximum_filter(np.where(is_walkable, elevation, -np.inf), 3)
     headroom -= np.where(highest_m - elevation <= _MAX_RISER_M, highest_m - elevation, 0)
     spaces[is_walkable & (headroom < UPRIGHT_HEADROOM_M)] = Space.LOW
     spaces[is_walkable & (headroom < _CRAWL_HEADROOM_M)] = Space.BLOCKED
     least_m = np.where(spaces == Space.LOW, _CRAWL_HEADROOM_M, UPRIGHT_HEADROOM_M)
-    headroom[:] = np.maximum(headroom - excess_m, least_m)
+    headroom[:] = np.maximum(headroom - excess_m.clip(0), least_m)
 
 
 def _classify_unseen_gaps(

@@ -12,6 +12,7 @@ from trimesh.visual.color import srgb_to_linear
 from trimesh.visual.material import PBRMaterial
 
 from tilemesh.graphics.pictures import join_surfaces
+from tilemesh.protocol.geometry import TILE_CELLS
 from tilemesh.viewer.annotations import Marker
 from tilemesh.viewer.atlas import bake_atlas
 from tilemesh.viewer.exports.content import ExportContent
@@ -69,14 +70,33 @@ def write_glb(content: ExportContent, path: Path) -> None:
     parts = [_create_divided_mesh(content)] if content.spacing_m else _bake_meshes(content)
     meshes = {f"map_{index}" if index else "map": mesh for index, mesh in enumerate(parts)}
     if content.is_single_floor:
-        for mesh in parts:
-            heights_m = mesh.triangles_center[:, 2] - content.floors[0].level_m
-            is_overhead = heights_m > np.where(mesh.face_normals[:, 2] < 0, 0, _MIN_CEILING_M)
-            mesh.update_faces(~is_overhead | (np.abs(mesh.face_normals[:, 2]) < _MAX_WALL_SLANT))
+        _remove_ceilings(content, parts)
         meshes |= {f"{m.kind.capitalize()} {m.id}": _create_pin(m) for m in content.markers}
     for name, mesh in meshes.items():
         scene.add_geometry(mesh, node_name=name, geom_name=name, transform=_Z_UP_TO_Y_UP)
     scene.export(path, "glb", tree_postprocessor=_set_materials)  # type: ignore[no-untyped-call]
+
+
+def _remove_ceilings(content: ExportContent, parts: list[trimesh.Trimesh]) -> None:
+    """Remove the undersides above the single floor, and the roof of the top floor."""
+    floor, grid = content.floors[0], content.map.grid
+    shape = np.multiply(grid.shape, TILE_CELLS)[:2]
+    ceilings_m = np.full(shape, -np.inf if floor == content.map.floors[-1] else np.inf)
+    columns = [
+        ((mesh.triangles_center - grid.origin)[:, :2] // grid.cell_m).astype(int).clip(0, shape - 1)
+        for mesh in parts
+    ]
+    for mesh, indices in zip(parts, columns, strict=True):
+        is_underside = mesh.face_normals[:, 2] <= -_MAX_WALL_SLANT
+        heights_m = mesh.triangles_center[is_underside, 2]
+        np.maximum.at(ceilings_m, tuple(indices[is_underside].T), heights_m)
+    for mesh, indices in zip(parts, columns, strict=True):
+        heights_m, slopes = mesh.triangles_center[:, 2], mesh.face_normals[:, 2]
+        min_roof_m = np.maximum(
+            ceilings_m[*indices.T] - grid.cell_m, floor.level_m + _MIN_CEILING_M
+        )
+        is_overhead = heights_m > np.where(slopes < 0, floor.level_m, min_roof_m)
+        mesh.update_faces(~is_overhead | (np.abs(slopes) < _MAX_WALL_SLANT))
 
 
 def _create_pin(marker: Marker) -> trimesh.Trimesh:

@@ -18,8 +18,10 @@ _OCCUPIED: Final = 0
 _UNKNOWN: Final = 205
 _MAX_WHEEL_STEP_M: Final = 0.1
 """The most by which the ground rises within 3 x 3 pixels of a free one."""
+_MAX_WHEEL_SLOPE_M: Final = 0.13
+"""The same within 5 x 5 pixels, over which the model can spread a kerb."""
 _MAX_PARTIAL_STEP_M: Final = 0.05
-"""The same on raised ground beside unknown ground, in which the rise may continue."""
+"""Within 3 x 3 pixels, on raised ground beside unknown ground, in which the rise may continue."""
 _MAX_STRAY_PATCH_M: Final = 0.3
 _MIN_UPSTAND_PIXELS: Final = 4
 """Noisy normals leave upright patches on bare floor, in smaller groups than this."""
@@ -41,8 +43,11 @@ def mark_drivable_pixels(plan: FloorPlan) -> NDArray[np.bool_]:
     highest_m = ndimage.maximum_filter(np.where(is_walkable, plan.elevation_m, -np.inf), 3)
     lowest_m = ndimage.minimum_filter(np.where(is_walkable, plan.elevation_m, np.inf), 3)
     is_step = highest_m - lowest_m > _MAX_WHEEL_STEP_M
-    is_step |= _mark_upstands(plan.obstacle_m)
-    is_smooth = is_walkable & ~is_step & mark_level_pixels(plan.elevation_m)
+    # It also flattens the top of a narrow one, whose sides keep their height.
+    rises_m = np.where(is_walkable, plan.elevation_m + plan.obstacle_m - lowest_m, 0)
+    is_step |= _mark_upstands(rises_m) | (plan.obstacle_m > _MAX_STRAY_PATCH_M)
+    is_gentle = is_walkable & ~is_step
+    is_smooth = is_gentle & mark_level_pixels(plan.elevation_m)
     if not is_smooth.any():
         return np.asarray(is_smooth)
     median_m = np.quantile(plan.elevation_m[is_smooth], 0.5, method="lower")
@@ -50,17 +55,20 @@ def mark_drivable_pixels(plan: FloorPlan) -> NDArray[np.bool_]:
         highest_m - median_m > _MAX_WHEEL_STEP_M
     )
     is_smooth &= ~(is_rising & ndimage.maximum_filter(plan.spaces == Space.UNKNOWN, 3))
+    ranges_m = ndimage.maximum_filter(np.where(is_gentle, plan.elevation_m, -np.inf), 5)
+    ranges_m -= ndimage.minimum_filter(np.where(is_gentle, plan.elevation_m, np.inf), 5)
+    is_smooth &= ranges_m <= _MAX_WHEEL_SLOPE_M
     # Steps surround the top of a low obstacle and the bottom of a trench.
     offsets_m = np.abs(plan.elevation_m - median_m)
     is_floor = is_smooth & (offsets_m <= _MAX_WHEEL_STEP_M)
     return np.asarray(ndimage.binary_propagation(is_floor, mask=is_smooth))
 
 
-def _mark_upstands(obstacle_m: NDArray[np.float32]) -> NDArray[np.bool_]:
+def _mark_upstands(rises_m: NDArray[np.float32]) -> NDArray[np.bool_]:
     """Mark the low, thin obstacles between probe lines, but not the model's stray patches."""
-    labels = ndimage.label(obstacle_m > _MAX_WHEEL_STEP_M, np.ones((3, 3)))[0]
+    labels = ndimage.label(rises_m > _MAX_WHEEL_STEP_M, np.ones((3, 3)))[0]
     is_long = np.bincount(labels.ravel())[labels] >= _MIN_UPSTAND_PIXELS
-    return np.asarray((is_long & (labels > 0)) | (obstacle_m > _MAX_STRAY_PATCH_M))
+    return np.asarray(is_long & (labels > 0))
 
 
 def write_occupancy_maps(content: ExportContent, path: Path) -> None:

@@ -1,0 +1,20 @@
+# No hole in a mesh's lowest floor was red
+
+**Found by** an independent test of the exports.
+
+**How it showed.** Holes of up to 2 x 2 m with nothing modelled below them were unknown on the plan and in the ROS map, like unseen floor.
+
+**Cause.** The grid ends 0.25 m under that floor. A drop needed a whole free cell or 0.3 m of wall below the floor, and neither fits.
+
+**Fix.** For a floor in the grid's lowest layer, a gap is a hole if a slab's edge is mapped along 60% of its border, or along 25% if its
+cells are free. The grid is unchanged, so stored runs gain too.
+
+**Tried.** Accepting one shallow wall beside a gap, in `classify_drop`, found most holes. It also turned unseen floor red beside each stray
+patch: about 750 more pixels on the final maps below, and 1,100 at 20 s.
+
+**Result and cost.** All twelve holes of 0.6 to 2 m in three flights are wholly red at the end, and eleven at 20 s; none was before. In 29 halls, sound floor that is red
+rose from 332 to 386 pixels of about 80,000 at the end, and from 343 to 504 at 20 s.
+
+A grid that ends exactly at the floor's level has no room for the slab's edge, and such holes stay unknown.
+
+**Test.** `test_hole_in_a_floor_at_the_bottom_of_the_grid_is_red` in `tests/viewer/test_drops.py`.
