@@ -286,10 +286,14 @@ def _compute_offsets(frames: Records, camera: Doubles) -> Floats:
 
 @compile_kernel
 def _compare_offsets(offsets: Floats, error: Doubles, image: _Image) -> Integers:
-    """Count each frame's points that `image` sees, and that it sees through, if it has `error`."""
+    """Count each frame's points that `image` sees, and that it sees through, if it has `error`.
+
+    Conflicts at one pixel count once, since its ray may have missed one thin object.
+    """
     depth, image_projection, max_range_m, focal_length, (margin_m, margin_rad) = image
     height, width = depth.shape
     counts = np.zeros((len(offsets), 2), np.int64)
+    conflict_pixels = np.empty(_GRID_SIZE**2, np.int32)
     projection, point = np.empty((3, 3)), np.empty(3)
     for axis in range(3):
         projection[axis] = rotate_offset(image_projection[axis], -error[3])
@@ -311,8 +315,11 @@ def _compare_offsets(offsets: Floats, error: Doubles, image: _Image) -> Integers
         for i in range(row - radius, row + radius + 1, radius):
             for j in range(column - radius, column + radius + 1, radius):
                 is_conflict &= depth[i, j] > depth_m + tolerance_m
-        counts[index // _GRID_SIZE**2, 0] += abs(seen_m - depth_m) < tolerance_m
-        counts[index // _GRID_SIZE**2, 1] += is_conflict
+        frame_counts, pixel = counts[index // _GRID_SIZE**2], row * width + column
+        frame_counts[0] += abs(seen_m - depth_m) < tolerance_m
+        if is_conflict and pixel not in conflict_pixels[: frame_counts[1]]:
+            conflict_pixels[frame_counts[1]] = pixel
+            frame_counts[1] += 1
     return counts
 
 
