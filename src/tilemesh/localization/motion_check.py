@@ -285,10 +285,11 @@ def _compute_offsets(frames: Records, camera: Doubles) -> Floats:
 
 
 @compile_kernel
-def _compare_offsets(offsets: Floats, error: Doubles, image: _Image) -> Integers:
+def _compare_offsets(offsets: Floats, error: Doubles, image: _Image, is_dense: bool) -> Integers:
     """Count each frame's points that `image` sees, and that it sees through, if it has `error`.
 
-    Conflicts at one pixel count once, since its ray may have missed one thin object.
+    Conflicts at one pixel count once, since its ray may have missed one thin object. Unless the
+    sensor `is_dense`, it has too few pixels to notice a turn then.
     """
     depth, image_projection, max_range_m, focal_length, (margin_m, margin_rad) = image
     height, width = depth.shape
@@ -317,7 +318,7 @@ def _compare_offsets(offsets: Floats, error: Doubles, image: _Image) -> Integers
                 is_conflict &= depth[i, j] > depth_m + tolerance_m
         frame_counts, pixel = counts[index // _GRID_SIZE**2], row * width + column
         frame_counts[0] += abs(seen_m - depth_m) < tolerance_m
-        if is_conflict and pixel not in conflict_pixels[: frame_counts[1]]:
+        if is_conflict and not (is_dense and pixel in conflict_pixels[: frame_counts[1]]):
             conflict_pixels[frame_counts[1]] = pixel
             frame_counts[1] += 1
     return counts
@@ -328,7 +329,8 @@ def _compare_frames(
     frames: Records, offsets: Floats, latest: Records, error: Doubles, image: _Image
 ) -> Integers:
     """Add to `_compare_offsets` the points of `latest` in the thumbnail of each of `frames`."""
-    counts = _compare_offsets(offsets[: len(frames)], error, image)
+    is_dense = min(image[0].shape) >= _GRID_SIZE
+    counts = _compare_offsets(offsets[: len(frames)], error, image, is_dense)
     latest_offsets, translation = _compute_offsets(latest, latest[0]["camera"].copy()), np.zeros(4)
     for offset in latest_offsets[0]:
         offset[0], offset[1], _ = rotate_offset(offset, -error[3])
@@ -341,5 +343,5 @@ def _compare_frames(
         )
         translation[:3] = latest[0]["camera"] - frame["camera"] - error[:3]
         thumbnail = depth, projection, image[2], focal_length, image[4]
-        counts[index] += _compare_offsets(latest_offsets, translation, thumbnail)[0]
+        counts[index] += _compare_offsets(latest_offsets, translation, thumbnail, is_dense)[0]
     return counts

@@ -77,34 +77,52 @@ def _measure_azimuth(points: Floats) -> float:
 
 
 @compile_kernel
+def _is_vertical(point: Floats, below: Floats) -> bool:
+    lean_m = math.hypot(point[0] - below[0], point[1] - below[1])
+    return bool(lean_m < _MAX_LEAN * abs(point[2] - below[2]))
+
+
+@compile_kernel
+def _find_seen_point(
+    point: Floats, depth: Floats, projection: Doubles, unprojection: Doubles, seen: Floats
+) -> None:
+    """Set `seen` to the reading on the ray through `point` if that is near it, or else to NaN."""
+    seen[:], (height, width) = np.nan, depth.shape
+    u, v, depth_m = transform_vector(projection, (point[0], point[1], point[2]))
+    if 0 < u < (width - 1) * depth_m and 0 < v < (height - 1) * depth_m:
+        u, v = np.rint(u / depth_m), np.rint(v / depth_m)
+        seen_m = depth[int(v), int(u)]
+        if abs(seen_m - depth_m) < _MAX_GAP_SHARE * depth_m:
+            for axis, value in enumerate(transform_vector(unprojection, (u, v, 1.0))):
+                seen[axis] = value * seen_m
+
+
+@compile_kernel
 def _score_turns(
     grids: Floats, depth: Floats, projection: Doubles, unprojection: Doubles, sigma_rad: float
 ) -> Doubles:
     """Return the median turn of each grid's walls in standard deviations, or 0."""
-    (frame_count, size), (height, width) = grids.shape[:2], depth.shape
+    frame_count, size = grids.shape[:2]
     scores, turns = np.zeros(frame_count), np.empty(size * size)
-    seen = np.empty((size, 3), np.float32)
+    seen, seen_below = np.empty((size, 3), np.float32), np.empty(3, np.float32)
     for index, grid in enumerate(grids):
         count = 0
         for row in range(size - 1):
             for column in range(size):
                 point, below = grid[row, column], grid[row + 1, column]
-                seen[column] = np.nan
-                lean_m = math.hypot(point[0] - below[0], point[1] - below[1])
-                if not lean_m < _MAX_LEAN * abs(point[2] - below[2]):
-                    continue
-                u, v, depth_m = transform_vector(projection, (point[0], point[1], point[2]))
-                if not (0 < u < (width - 1) * depth_m and 0 < v < (height - 1) * depth_m):
-                    continue
-                u, v = np.rint(u / depth_m), np.rint(v / depth_m)
-                seen_m = depth[int(v), int(u)]
-                if abs(seen_m - depth_m) < _MAX_GAP_SHARE * depth_m:
-                    for axis, value in enumerate(transform_vector(unprojection, (u, v, 1.0))):
-                        seen[column, axis] = value * seen_m
+                if _is_vertical(point, below):
+                    _find_seen_point(point, depth, projection, unprojection, seen[column])
+                    _find_seen_point(below, depth, projection, unprojection, seen_below)
+                # A row of pixels on a floor or a ceiling is collinear too.
+                if not (_is_vertical(point, below) and _is_vertical(seen[column], seen_below)):
+                    seen[column] = np.nan
             for start in range(size - _SPAN):
                 stop = start + _SPAN + 1
                 azimuth = _measure_azimuth(seen[start:stop])
-                if not math.isnan(azimuth):
+                left, right = grid[row, start], grid[row, stop - 1]
+                # From behind, the camera sees whatever hides the wall.
+                is_front = left[0] * right[1] < left[1] * right[0]
+                if is_front and not math.isnan(azimuth):
                     turn = azimuth - _measure_azimuth(grid[row, start:stop])
                     turns[count] = (turn + math.pi) % math.tau - math.pi
                     count += abs(turns[count]) < _MAX_CHORD_TURN_RAD

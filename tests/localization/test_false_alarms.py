@@ -1,0 +1,61 @@
+"""Exact poses must not count as lost: a scout may never verify its pose again."""
+
+import pytest
+
+from testbed.exploration.buildings import SITES
+from testbed.exploration.swarm import Swarm
+from tests.sample_data import get_sample_path
+from tilemesh.api import load_scenario
+from tilemesh.localization.localizer import Localizer
+from tilemesh.scenario.loader import parse_scenario
+from tilemesh.world.world import build_world
+
+
+def is_ever_lost(world, timed_frames):
+    localizer = Localizer(world.grid, world.building.floor_levels_m, speed_m_s=1)
+    for t, frame in timed_frames:
+        localizer.correct_frame(t, frame)
+        if localizer.is_lost:
+            return True
+    return False
+
+
+def list_lost_planned_scouts(building, seed):
+    document = {"seed": seed, "duration_s": 30, "swarm": {"drones": 16}, "building": building}
+    world = build_world(parse_scenario(document))
+    return [
+        node_id
+        for node_id in world.flight_plan.flights
+        if is_ever_lost(
+            world,
+            (
+                (t, world.render_frame(node_id, index))
+                for index, t in enumerate(world.get_frame_times(node_id))
+            ),
+        )
+    ]
+
+
+@pytest.mark.parametrize("seed", [1, 3])
+def test_ceiling_in_front_of_a_wall_is_no_turn(tmp_path, seed):
+    section = SITES["home"](seed).load_scenario(tmp_path).building
+    building = {"kind": "mesh", "path": str(section.path), "up_axis": "z"}
+    assert list_lost_planned_scouts(building, seed) == []
+
+
+def test_wall_that_is_seen_from_behind_is_no_turn():
+    path = get_sample_path("meshes/duplex/meshes/duplex.glb")
+    assert list_lost_planned_scouts({"kind": "mesh", "path": str(path)}, 1) == []
+
+
+@pytest.mark.parametrize("seed", [1, 2, 3, 4])
+def test_thin_stairs_that_distant_rays_missed_are_no_wrong_motion(seed):
+    building = "building.floors=10", "building.width_m=16", "building.depth_m=16"
+    overrides = *building, "building.stairwells=1", "swarm.drones=9", "swarm.replicas=3"
+    sensor = "sensor.width=16", "sensor.height=12"
+    world = build_world(load_scenario("field-demo", (*overrides, *sensor, "faults=[]"), seed))
+    swarm = Swarm(world)
+    swarm.run_until(lambda: False, 60)
+    for node in swarm.launched_nodes[4:]:
+        frames = ((c.t, c.render_frame(world, node.node_id)) for c in node.captures)
+        assert not is_ever_lost(world, frames)
