@@ -6,6 +6,6 @@
 
 **Fix.** An exploring scout that boots within 2 m of the entrance skips that wait. It still needs the tablet's answer.
 
-**Cost.** One that restarts there with an error of which the tablet does not know is checked against its first read only.
+That [let a reset odometry pass](reset-odometry-passed-for-a-late-start.md), so the entrance must now be unmapped too.
 
 **Test.** `tests/nodes/test_late_launch.py`, which failed before.

@@ -13,3 +13,6 @@ camera twice. Exempting single dropped frames, and explaining without thumbnails
 
 **Test.** `test_passing_object_does_not_make_a_scout_discard_its_samples` in `tests/nodes/test_pose_false_alarms.py`, which failed before. Its last case is an expected failure, and on real
 processes one scout of four still shed 57%.
+
+Since [conflicts at one pixel count once](thin-stairs-made-scouts-lost.md), the first timing passes by chance, and the expected failure has
+another. With an object twice in every 20 s, 13 of 20 timings fail, against 11 before.

@@ -1,6 +1,8 @@
 """Scouts whose software starts late, while they are still at the entrance."""
 
 from tests.localization.flights import FULL_SENSOR
+from tests.nodes.test_pose_reports import get_pose_status
+from tilemesh.localization import relocalization
 
 
 def test_scouts_that_start_at_the_entrance_await_no_map(start_swarm):
@@ -13,3 +15,12 @@ def test_scouts_that_start_at_the_entrance_await_no_map(start_swarm):
             min(r["t"] for r in records if r["event"] == event) for event in ("read", "submit")
         )
         assert submit_s - read_s < 8
+
+
+def test_scout_at_a_mapped_entrance_is_not_verified_by_its_first_read(start_swarm, monkeypatch):
+    """Odometry that restarts with its drone reports the launch position, wherever it is."""
+    monkeypatch.setattr(relocalization, "search_shift", lambda *_: None)
+    fault = 'faults=[{kind = "crash", target = "scouts", count = 1, at_s = 0, duration_s = 45}]'
+    swarm = start_swarm(*FULL_SENSOR, "swarm.navigation=explore", "duration_s=90", fault)
+    swarm.run_for(58)
+    assert sum(not get_pose_status(swarm, scout)["is_verified"] for scout in swarm.scout_ids) == 1

@@ -62,7 +62,7 @@ def test_small_sensor_does_not_stop_an_exact_scout(width, height):
 
 
 @pytest.mark.parametrize(
-    "object_indices", [(), (12,), (26,), pytest.param((22, 26), marks=MOVING_OBJECT)]
+    "object_indices", [(), (12,), (26,), (22, 26), pytest.param((24, 28), marks=MOVING_OBJECT)]
 )
 def test_passing_object_does_not_make_a_scout_discard_its_samples(object_indices):
     building = "building={floors=1, width_m=20, depth_m=20, stairwells=1}"

@@ -9,10 +9,12 @@ import itertools
 import math
 from typing import Final
 
+import numpy as np
 from scipy.special import logit
 
 from tilemesh.localization.drift_estimator import PRIOR_DRIFT_PROBABILITY
 from tilemesh.localization.localizer import EXACT_PROBABILITY, MIN_RESTART_FLOWN_S, Localizer
+from tilemesh.model.field.views import TileView
 from tilemesh.nodes.feed_messages import (
     BASE_UNCERTAINTY_M,
     DRIFT_EVIDENCE_UNIT,
@@ -96,8 +98,13 @@ class PoseReporter:
         if code := _encode_uncertainty(uncertainty_m):
             self._uncertainties[tile] = max(code, self._uncertainties.get(tile, 0))
 
-    def record_read(self, now: float) -> None:
-        deadline_s = now + _VERIFICATION_TIMEOUT_S * (not self._is_at_launch)
+    def record_read(self, now: float, tile: int, view: TileView) -> None:
+        # Odometry that restarts reports the launch position too, but the entrance is mapped then.
+        plan = self._context.plan
+        offsets_m = np.subtract(plan.entrance, plan.grid.get_tile_origin(tile))
+        has_entrance = ((offsets_m >= 0) & (offsets_m < plan.grid.tile_size_m)).all()
+        is_late_start = self._is_at_launch and has_entrance and not view.codes.site_count
+        deadline_s = now + _VERIFICATION_TIMEOUT_S * (not is_late_start)
         self._verification_deadline_s = min(self._verification_deadline_s, deadline_s)
 
     def handle_ack(self, ack: PoseAck) -> None:

@@ -162,7 +162,7 @@ class Evidence:
         if localizer := self._context.platform.localizer:
             localizer.record_view(tile, view)
             localizer.verify_pose(now)
-            self._pose_reporter.record_read(now)
+            self._pose_reporter.record_read(now, tile, view)
         self._sample_counts["redundant"] += self._store.record_view(tile, view)
         if tile in self._store:
             pending = self.pending.setdefault(tile, PendingTile(now, now, now))
