@@ -20,6 +20,7 @@ left one rail open at its end.
 | Before | 10 | 5 | 3 |
 | After | 6 | 1 | 0 |
 
+In three later flights the fix changed nothing: of eleven rails, one of 0.50 m is crossed at the end, both before and after.
 The three early crossings that were examined led through parts of a rail that were not mapped yet. Six bare steps, twelve solid stairs and 88
 sampled targets on `field-demo` keep their routes. A rail on the very edge of a step can still be white on the plan.
 
