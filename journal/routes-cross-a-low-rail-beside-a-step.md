@@ -22,7 +22,13 @@ left one rail open at its end.
 
 In three later flights the fix changed nothing: of eleven rails, one of 0.50 m is crossed at the end, both before and after.
 The three early crossings that were examined led through parts of a rail that were not mapped yet. Six bare steps, twelve solid stairs and 88
-sampled targets on `field-demo` keep their routes. A rail on the very edge of a step can still be white on the plan.
+sampled targets on `field-demo` keep their routes.
+
+**The plan** had the same mistake, and now has the same rule. Of 41 rails, 15 had a walkable passage of two pixels on the final plan, and 3 have.
+Seven bare steps stay open, and 40 buildings lose 4 of 248,305 walkable pixels.
+
+**Open.** The model maps parts of a rail of 0.5 m at 0.4 m, which a person may step over.
+`test_no_route_crosses_a_rail_whose_top_is_partly_mapped_too_low` is an expected failure.
 
 **Tests.** `test_no_route_crosses_a_rail_beside_a_lower_platform` and `test_low_rail_closes_a_step_that_is_open_without_it` in
 `tests/viewer/test_rails.py`.

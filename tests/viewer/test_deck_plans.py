@@ -1,6 +1,7 @@
 """A mezzanine or half level between the given floor levels has a plan of its own."""
 
 import base64
+import re
 import subprocess
 
 import numpy as np
@@ -18,6 +19,14 @@ from tilemesh.viewer.floor_plan import WALKABLE_SPACES, Space, compute_floor_pla
 from tilemesh.viewer.floors import Floor
 from tilemesh.viewer.readiness import assess_readiness, combine_readiness
 
+RECORD_LABELS = """() => {
+  const { fillText } = CanvasRenderingContext2D.prototype;
+  window.labels = new Set();
+  CanvasRenderingContext2D.prototype.fillText = function (text, ...position) {
+    labels.add(text);
+    fillText.call(this, text, ...position);
+  };
+}"""
 HALL = Floor(0, 0.0, 6.0, range(0))
 
 
@@ -77,7 +86,11 @@ def mezzanine_run(tmp_path_factory):
     boxes += [(9, 0, 2.75, 12.2, 10, 3), (13.8, 0, 2.75, 16, 10, 3)]
     boxes += [(12.2, 0, 2.75, 13.8, 4.2, 3), (12.2, 5.8, 2.75, 13.8, 10, 3)]
     boxes += [(3.4 + 0.28 * i, 0, 0, 3.68 + 0.28 * i, 1.8, 0.15 * (i + 1)) for i in range(20)]
-    return fly_boxes(tmp_path_factory.mktemp("mezzanine"), boxes, "floor_levels_m = [0]\n")
+    run = fly_boxes(tmp_path_factory.mktemp("mezzanine"), boxes, "floor_levels_m = [0]\n")
+    for position in ([15, 2, 3], [11, 8, 0]):
+        marker = {"floor": 0, "position": position, "kind": "victim", "text": ""}
+        create_client(run).post("/api/markers", json=marker).raise_for_status()
+    return run
 
 
 def test_api_serves_the_plan_of_a_mezzanine(mezzanine_run):
@@ -106,7 +119,10 @@ def test_exports_include_a_mezzanine(mezzanine_run, tmp_path):
     assert [path.name for path in paths if path.suffix == ".pgm"] == ["map.pgm", "map_deck1.pgm"]
     (path,) = export_map(mezzanine_run, tmp_path / "map.pdf")
     text = subprocess.check_output(["pdftotext", path, "-"], text=True)
-    assert "Floor 0, deck 1" in text.split("\f")[1]
+    sheets = text.split("\f")[:2]
+    assert "Floor 0, deck 1" in sheets[1]
+    labels = [re.findall(r"Victim \d+, (?:above|below)", sheet) for sheet in sheets]
+    assert labels == [["Victim 1, above"], ["Victim 2, below"]]
 
 
 def test_page_shows_a_mezzanine_and_routes_onto_it(mezzanine_run, open_page):
@@ -114,6 +130,9 @@ def test_page_shows_a_mezzanine_and_routes_onto_it(mezzanine_run, open_page):
         tablet = open_page(url)
         tablet.page.locator("#decks button", has_text="Deck").click()
         tablet.wait_for_state("state.plan?.level_m > 2")
+        tablet.page.evaluate(RECORD_LABELS)
+        tablet.press_button("Fit")
+        tablet.page.wait_for_function("labels.has('Victim 1') && labels.has('Victim 2, below')")
         tablet.press_button("Route")
         tablet.tap_position((15, 8, 3))
         tablet.wait_for_state("state.route")

@@ -100,6 +100,26 @@ def test_low_rail_closes_a_step_that_is_open_without_it(edge_x, step_m):
     assert [reason is None for reason in reasons] == [False, True]
 
 
+@pytest.mark.parametrize("rail_x", [5.9, 6.1, 6.2])
+@pytest.mark.parametrize("step_m", [0.12, 0.2, 0.3])
+def test_low_rail_at_the_edge_of_a_step_is_blocked_on_the_plan(rail_x, step_m):
+    building = BoxMap()
+    building.add_box((6.25, 0, 0), (12, 12, 0.15 + step_m))
+    building.add_box((rail_x, 0, 0.66), (rail_x + 0.04, 6, 0.7))
+    is_blocked = np.isin(building.compute_plan(0).spaces, (Space.BLOCKED, Space.HOLE))
+    assert is_blocked[int(4 * rail_x), :24].all()
+    assert not is_blocked[:, 24:].any()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="parts of a rail of 0.5 m are mapped 0.1 m too low"
+)
+def test_no_route_crosses_a_rail_whose_top_is_partly_mapped_too_low():
+    building = build_rail(0, 0.7, (5, 7))
+    building.add_box((6.1, 5, 0.45), (6.14, 7, 0.55))
+    assert building.find_route(PERSON, 0, 11, 6).reason == "no_connection"
+
+
 @pytest.mark.parametrize("slope", [0, 0.2, -0.45, 0.7])
 @pytest.mark.parametrize("gap", [(6, 6.8), (5, 7), (4, 6.25)])
 def test_route_between_the_posts_of_a_railing_is_flagged(slope, gap):

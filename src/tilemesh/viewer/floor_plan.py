@@ -27,6 +27,8 @@ from tilemesh.viewer.tile_geometry import (
 )
 from tilemesh.viewer.volume import (
     MAX_CLIMB_M,
+    MIN_LOW_BARRIER_M,
+    STEP_RADIUS_PIXELS,
     Volume,
     find_run_end,
     probe_ceiling,
@@ -157,10 +159,27 @@ def mark_level_pixels(elevation_m: NDArray[np.float32]) -> NDArray[np.bool_]:
 def _block_obstacles(
     spaces: NDArray[np.uint8], elevation: NDArray[np.float32], obstacle: NDArray[np.float32]
 ) -> None:
-    """Block the pixels whose `obstacle` is too high to be the riser of adjacent ground."""
+    """Block the pixels whose `obstacle` is too high to be the riser of adjacent ground.
+
+    Beside a single step, a line of obstacles counts from the lower side, as it does for routes.
+    """
     is_walkable = np.isin(spaces, WALKABLE_SPACES)
-    highest_m = ndimage.maximum_filter(np.where(is_walkable, elevation, -np.inf), 3)
-    spaces[is_walkable & (elevation + obstacle - highest_m > MAX_CLIMB_M)] = Space.BLOCKED
+
+    def measure_range(heights_m: NDArray[np.float32], size: int) -> NDArray[np.float32]:
+        lowest_m = ndimage.minimum_filter(np.where(is_walkable, heights_m, np.inf), size)
+        highest_m = ndimage.maximum_filter(np.where(is_walkable, heights_m, -np.inf), size)
+        return np.stack([lowest_m, highest_m])
+
+    tops_m = np.where(np.isnan(elevation), -np.inf, elevation + obstacle)
+    is_blocked = tops_m > measure_range(elevation, 3)[1] + MAX_CLIMB_M
+    # A probe line that meets a rail takes it for the ground.
+    ground_m = ndimage.grey_opening(np.where(is_walkable, elevation, np.inf), 3)
+    low_m, high_m = measure_range(ground_m, 3)
+    far_low_m, far_high_m = measure_range(ground_m, 2 * STEP_RADIUS_PIXELS + 1)
+    is_barrier = (tops_m > high_m + MIN_LOW_BARRIER_M) & (tops_m > low_m + MAX_CLIMB_M)
+    is_barrier &= far_high_m < far_low_m + MAX_CLIMB_M
+    is_barrier &= ndimage.convolve(is_barrier | is_blocked, _NEIGHBORS, np.uint8, "constant") > 1
+    spaces[is_walkable & (is_blocked | is_barrier)] = Space.BLOCKED
 
 
 def _classify_off_level_surfaces(spaces: NDArray[np.uint8], elevation: NDArray[np.float32]) -> None:

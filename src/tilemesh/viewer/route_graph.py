@@ -17,6 +17,8 @@ from tilemesh.viewer.drops import NO_DROP, SEEN_DROP, classify_drop, may_hide_ho
 from tilemesh.viewer.tile_geometry import PIXELS_PER_CELL
 from tilemesh.viewer.volume import (
     MAX_CLIMB_M,
+    MIN_LOW_BARRIER_M,
+    STEP_RADIUS_PIXELS,
     find_run_end,
     probe_ceiling,
     probe_floor,
@@ -57,9 +59,6 @@ _MAX_EDGE_M: Final = 0.53
 """MAX_CLIMB_M, and the error of two mapped heights."""
 _MIN_BARRIER_M: Final = 0.35
 """The patch of a riser ends less than this above its tread."""
-_MIN_LOW_BARRIER_M: Final = 0.2
-"""The same for a single step, whose patch is not confused with those of other risers."""
-_GROUND_RADIUS_PIXELS: Final = 3
 _MAX_OBSTACLE_M: Final = 0.6
 """Surface this far above a pixel's floor is a railing or a wall, and less may be a riser."""
 
@@ -287,16 +286,16 @@ def _remove_obstructed_floors(
     original = floors.copy()
     for x, y, z in np.ndindex(floors.shape):
         top, floor, adjacent_count = obstacles[x, y, z], floors[x, y, z], 0
-        if not top - floor > _MIN_LOW_BARRIER_M:
+        if not top - floor > MIN_LOW_BARRIER_M:
             continue
         for move in range(UP):
             dx, dy, dz = _MOVE_OFFSETS[move, 0], _MOVE_OFFSETS[move, 1], links[x, y, z, move]
             if dz != NO_LINK:
                 adjacent_count += obstacles[x + dx, y + dy, z + dz] > top - _FLAT_TOLERANCE_M
         low, high = _measure_ground(original, links, x, y, z, 1)
-        far_low, far_high = _measure_ground(original, links, x, y, z, _GROUND_RADIUS_PIXELS)
+        far_low, far_high = _measure_ground(original, links, x, y, z, STEP_RADIUS_PIXELS)
         if far_high - far_low < MAX_CLIMB_M:  # At most one step is near, and so no stairs.
-            is_barrier = top - high > _MIN_LOW_BARRIER_M and top - low > MAX_CLIMB_M
+            is_barrier = top - high > MIN_LOW_BARRIER_M and top - low > MAX_CLIMB_M
             is_barrier &= adjacent_count >= 1
         else:
             is_barrier = top - high > _MIN_BARRIER_M and top - low >= _MAX_OBSTACLE_M
@@ -335,7 +334,7 @@ def _remove_rounded_edges(
         x, y, z = nodes[row, 0], nodes[row, 1], nodes[row, 2]
         floor = original[x, y, z]
         low, high = _measure_ground(original, links, x, y, z, 1)
-        far_low, far_high = _measure_ground(original, links, x, y, z, _GROUND_RADIUS_PIXELS)
+        far_low, far_high = _measure_ground(original, links, x, y, z, STEP_RADIUS_PIXELS)
         is_between = min(floor - low, high - floor) > _FLAT_TOLERANCE_M
         if is_between and high - low > max(_MAX_EDGE_M, far_high - far_low - _FLAT_TOLERANCE_M):
             floors[x, y, z] = np.nan

@@ -38,6 +38,10 @@ from tilemesh.viewer.tile_geometry import (
 
 MAX_CLIMB_M: Final = 0.45
 """The highest step or obstacle on a person's route."""
+MIN_LOW_BARRIER_M: Final = 0.2
+"""The patch of a single step's riser ends less than this above that step."""
+STEP_RADIUS_PIXELS: Final = 3
+"""Within this distance, stairs span over MAX_CLIMB_M, and a single step does not."""
 _SLAB_CELLS: Final = 0.5
 """The assumed thickness of a slab or a flight of stairs that was seen from one side only."""
 _MIN_SHEET_CELLS: Final = 0.05

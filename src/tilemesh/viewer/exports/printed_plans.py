@@ -188,7 +188,12 @@ def _list_symbols(content: ExportContent, floor: Floor) -> list[Symbol]:
     for marker in content.markers:
         if marker.floor == floor.index:
             kind = marker.kind.capitalize()
-            symbols.append(Symbol(marker.position[:2], kind, f"{kind} {marker.id}"))
+            label = f"{kind} {marker.id}"
+            base = content.map.floors[floor.index]
+            deck = content.map.select_plan(content.snapshot, base, marker.position[2]).floor.deck
+            if deck != floor.deck:
+                label += ", above" if deck > floor.deck else ", below"
+            symbols.append(Symbol(marker.position[:2], kind, label))
     return symbols
 
 

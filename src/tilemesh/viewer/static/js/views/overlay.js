@@ -4,7 +4,8 @@
 // `isFloorShown(floor)`.
 
 import { formatClearance, formatClock, formatLength } from "../format.js";
-import { findPointFloor } from "../plan_data.js";
+import { LEVEL_TOLERANCE_M } from "../grid.js";
+import { findPointFloor, getPlanLevel } from "../plan_data.js";
 import { state } from "../store.js";
 import { LabelLayer } from "./labels.js";
 import {
@@ -28,6 +29,15 @@ function splitSegments(points) {
     if (segments.at(-1)?.floor !== floor) segments.push({ floor, points: [position] });
   }
   return segments;
+}
+
+/** Says whether a point of the selected floor is on another of its plans than the shown one. */
+function describeDeck({ floor, position }) {
+  if (state.plan?.floor !== floor) return "";
+  const isBelow = (levelM) => levelM <= position[2] + LEVEL_TOLERANCE_M;
+  const levelM = state.plan.deck_levels_m.findLast(isBelow) ?? state.layout.floors[floor].level_m;
+  const riseM = levelM - getPlanLevel(state.plan);
+  return riseM ? `, ${riseM > 0 ? "above" : "below"}` : "";
 }
 
 export class Overlay {
@@ -60,7 +70,7 @@ export class Overlay {
     if (state.tool === "picture" && state.camera) this.#drawCamera(state.camera);
     for (const marker of status.markers) {
       const { label, color } = MARKER_KINDS[marker.kind];
-      this.#drawSymbol(drawDot, marker, color, `${label} ${marker.id}`);
+      this.#drawSymbol(drawDot, marker, color, `${label} ${marker.id}${describeDeck(marker)}`);
     }
     for (const draft of state.drafts) {
       this.#drawSymbol(drawRing, draft, MARKER_KINDS[draft.kind].color, "Not saved");
