@@ -137,6 +137,7 @@ def test_page_shows_a_mezzanine_and_routes_onto_it(mezzanine_run, open_page):
         tablet.tap_position((15, 8, 3))
         tablet.wait_for_state("state.route")
         assert tablet.read_state("state.route.points.at(-1)[2]") == pytest.approx(3, abs=0.15)
+        tablet.page.wait_for_function("labels.has('From level below')")
         tablet.page.locator("#decks button", has_text="Floor 0").click()
         tablet.wait_for_state("state.plan?.level_m < 2")
         tablet.page.goto("about:blank")

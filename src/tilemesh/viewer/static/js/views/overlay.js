@@ -4,8 +4,8 @@
 // `isFloorShown(floor)`.
 
 import { formatClearance, formatClock, formatLength } from "../format.js";
-import { LEVEL_TOLERANCE_M } from "../grid.js";
-import { findPointFloor, getPlanLevel } from "../plan_data.js";
+import { LEVEL_TOLERANCE_M, findColumn } from "../grid.js";
+import { findPointFloor, getPlanLevel, readPixel } from "../plan_data.js";
 import { state } from "../store.js";
 import { LabelLayer } from "./labels.js";
 import {
@@ -20,24 +20,30 @@ import {
 
 const COLORS = { route: "#008a3c", tightest: "#b85300", failure: "#b3121f", tool: "#0b57d0" };
 
-/** Splits a route into segments that each stay on one floor and share their end points. */
+/** Returns "above" or "below" for a point of the selected floor that is on another of its plans. */
+function findDeckSide({ floor, position }) {
+  const { plan } = state;
+  if (plan?.floor !== floor || findColumn(position) === null) return null;
+  const { headroomM, z } = readPixel(plan, position);
+  if (headroomM && Math.abs(z - position[2]) <= LEVEL_TOLERANCE_M) return null;
+  const isBelow = (levelM) => levelM <= position[2] + LEVEL_TOLERANCE_M;
+  const levelM = plan.deck_levels_m.findLast(isBelow) ?? state.layout.floors[floor].level_m;
+  if (levelM === getPlanLevel(plan)) return null;
+  return levelM > getPlanLevel(plan) ? "above" : "below";
+}
+
+/** Splits a route into segments that each stay on one plan and share their end points. */
 function splitSegments(points) {
   const segments = [];
   for (const position of points) {
-    const floor = findPointFloor(position);
-    segments.at(-1)?.points.push(position);
-    if (segments.at(-1)?.floor !== floor) segments.push({ floor, points: [position] });
+    const [floor, last] = [findPointFloor(position), segments.at(-1)];
+    const deckSide = findDeckSide({ floor, position });
+    last?.points.push(position);
+    if (last?.floor !== floor || last.deckSide !== deckSide) {
+      segments.push({ floor, deckSide, points: [position] });
+    }
   }
   return segments;
-}
-
-/** Says whether a point of the selected floor is on another of its plans than the shown one. */
-function describeDeck({ floor, position }) {
-  if (state.plan?.floor !== floor) return "";
-  const isBelow = (levelM) => levelM <= position[2] + LEVEL_TOLERANCE_M;
-  const levelM = state.plan.deck_levels_m.findLast(isBelow) ?? state.layout.floors[floor].level_m;
-  const riseM = levelM - getPlanLevel(state.plan);
-  return riseM ? `, ${riseM > 0 ? "above" : "below"}` : "";
 }
 
 export class Overlay {
@@ -70,7 +76,8 @@ export class Overlay {
     if (state.tool === "picture" && state.camera) this.#drawCamera(state.camera);
     for (const marker of status.markers) {
       const { label, color } = MARKER_KINDS[marker.kind];
-      this.#drawSymbol(drawDot, marker, color, `${label} ${marker.id}${describeDeck(marker)}`);
+      const text = [`${label} ${marker.id}`, findDeckSide(marker)].filter(Boolean).join(", ");
+      this.#drawSymbol(drawDot, marker, color, text);
     }
     for (const draft of state.drafts) {
       this.#drawSymbol(drawRing, draft, MARKER_KINDS[draft.kind].color, "Not saved");
@@ -117,7 +124,7 @@ export class Overlay {
 
   /** The selected floor's segments are solid; other visible or adjacent ones are dotted. */
   #drawSegments(segments) {
-    const isSelected = (segment) => segment?.floor === state.floor;
+    const isSelected = (segment) => segment?.floor === state.floor && !segment.deckSide;
     segments.forEach((segment, index) => {
       const [previous, next] = [segments[index - 1], segments[index + 1]];
       if (isSelected(segment)) {
@@ -127,7 +134,8 @@ export class Overlay {
           [next, segment.points.at(-1), "To"],
         ]) {
           const anchor = { floor: segment.floor, position };
-          if (other) this.#drawSymbol(null, anchor, COLORS.route, `${word} floor ${other.floor}`);
+          const name = other?.deckSide ? `level ${other.deckSide}` : `floor ${other?.floor}`;
+          if (other) this.#drawSymbol(null, anchor, COLORS.route, `${word} ${name}`);
         }
       } else if (
         this.#view.isFloorShown(segment.floor) ||
