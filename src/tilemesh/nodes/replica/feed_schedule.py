@@ -27,6 +27,7 @@ from tilemesh.nodes.feed_messages import (
 )
 from tilemesh.protocol.messages import Quality
 from tilemesh.protocol.mission import MissionPlan
+from tilemesh.protocol.versions import remove_epoch
 
 MIN_GAIN_M2: Final = 0.1
 """Smaller changes travel as refinements."""
@@ -152,8 +153,7 @@ class Subscription:
         """`restoration_mask` is a bit set over `tiles`: those whose restoration is pending."""
         gains_m2, is_outdated = self._rows["gain_m2"], np.zeros_like(self._has_row)
         is_outdated[self._has_row] = (gains_m2 >= MIN_GAIN_M2) | np.isnan(gains_m2)
-        if restoration_mask:
-            is_outdated |= [bool(restoration_mask >> bit & 1) for bit in range(len(self.tiles))]
+        mask = int.from_bytes(_encode_mask(is_outdated), "little") | restoration_mask
         batches = {n: b for n, b in self.batches.items() if b.priority != FeedPriority.REFINEMENT}
         sent_tiles = [old.tile for batch in batches.values() for old in batch.previous_versions]
         return FeedStatus(
@@ -161,7 +161,7 @@ class Subscription:
             self.epoch,
             is_connected,
             max(self.count_pending_tiles(), restoration_mask.bit_count()),
-            _encode_mask(is_outdated),
+            mask.to_bytes((mask.bit_length() + 7) // 8, "little"),
             tuple(batches),
             _encode_mask(np.isin(self.tiles, sent_tiles)),
         )
@@ -198,7 +198,8 @@ class Subscription:
         self._grown_s = now if gain_m2 >= _SMALL_GAIN_M2 else self._grown_s
 
     def record_version(self, now: float, tile: int, version: int) -> None:
-        if not (version or self._has_row[bisect.bisect_left(self.tiles, tile)]):
+        """A blank tile gets no row in any epoch, unless the tablet has reported a view of it."""
+        if not (remove_epoch(version) or self._has_row[bisect.bisect_left(self.tiles, tile)]):
             return
         row, held = self._get_row(tile), self.get_sent_version(tile)
         if row["gain_m2"] < MIN_GAIN_M2:

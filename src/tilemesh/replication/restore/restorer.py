@@ -6,13 +6,12 @@ order. It stores no progress: it starts again after a restart, and in each new e
 recovery may have dropped the restored deltas. Outcome records make a repetition harmless.
 """
 
+import bisect
 import math
 from array import array
-from collections.abc import Container, Generator
+from collections.abc import Generator
 from itertools import islice, takewhile
 from typing import Final
-
-import numpy as np
 
 from tilemesh.model.scene_model import SceneModel
 from tilemesh.protocol.messages import DeltaId, Restored, Submit
@@ -54,8 +53,8 @@ class Restorer:
         self._uncommitted_ids: list[DeltaId] = []
         """Of `_batch`."""
         self._source_term = 0
-        self._pending_tiles: Container[int] | None = None
-        """None stands for all, while a log has yet to be compared with the leader's."""
+        self._pending_tiles: set[int] = set()
+        """All that the logs have, until the last one has been compared with the leader's."""
         self.attempt_count = 0
         self.deadline_s = math.inf
 
@@ -63,7 +62,8 @@ class Restorer:
     def nbytes(self) -> int:
         if self._job is None:
             return 0
-        return self._job_bytes + self._count_batch_bytes() + MAX_RESTORE_COUNT * _COMMAND_BYTES
+        table_bytes = self._job_bytes + 80 * len(self._pending_tiles)
+        return table_bytes + self._count_batch_bytes() + MAX_RESTORE_COUNT * _COMMAND_BYTES
 
     def poll(self, now: float) -> RestoreRequest | None:
         """Do one step, and return a request if one is to be sent to the leader."""
@@ -89,14 +89,17 @@ class Restorer:
             self.attempt_count, self.deadline_s = 0, now
 
     def _restore_logs(self) -> _Job:
-        log, self._batch, self._uncommitted_ids, self._pending_tiles = self._log, [], [], None
+        log, self._batch, self._uncommitted_ids = self._log, [], []
         is_superseded = get_term_epoch(log.end[0]) < log.epoch
-        keys = list_archives(self._context.database, log.group) + [log.group] * is_superseded
+        database = self._context.database
+        keys = list_archives(database, log.group) + [log.group] * is_superseded
+        entries = (entry for key in keys for _, entry in read_intact_entries(database, key))
+        self._pending_tiles = {entry.command.tile for entry in entries if entry.command}
         for key in keys:
             yield from self._restore_log(key, is_last=key == keys[-1])
             yield from self._send_batch()
         if keys:
-            self._pending_tiles = ()
+            self._pending_tiles = set()
             yield self._create_request((), ())
 
     def _restore_log(self, key: int, *, is_last: bool) -> _Job:
@@ -156,10 +159,8 @@ class Restorer:
         self, delta_ids: tuple[DeltaId, ...], commands: tuple[Restored, ...]
     ) -> RestoreRequest:
         log, request_id = self._log, self._context.random.getrandbits(32)
-        tiles, pending = self._context.placement.get_tiles(log.group), self._pending_tiles
-        mask = np.packbits(
-            [pending is None or tile in pending for tile in tiles], bitorder="little"
-        )
+        tiles = self._context.placement.get_tiles(log.group)
+        mask = sum(1 << bisect.bisect_left(tiles, tile) for tile in self._pending_tiles)
         return RestoreRequest(
             log.group,
             request_id,
@@ -169,5 +170,5 @@ class Restorer:
             get_term_epoch(self._source_term),
             self._source_term,
             tuple(self._uncommitted_ids),
-            mask.tobytes(),
+            mask.to_bytes((mask.bit_length() + 7) // 8, "little"),
         )
