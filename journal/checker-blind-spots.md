@@ -28,3 +28,14 @@ was made with knowledge of the implementation, though the checker still imports 
 A run with a recovery or an unapplied version is replayed once more, and once for each generation of archives.
 `tests/independent/test_members_and_epochs.py` and `test_stalled_shard_may_keep_an_acknowledged_delta_unapplied` plant each defect.
 The fault search now applies the checker to every case with a recovery.
+
+## Four looser checks
+
+A later review found these. The first two have planted defects in the same test file.
+
+| Check | Now |
+|---|---|
+| Any delta on an earlier epoch's base was exempt from the age limit | Some acknowledgement or stored entry must have it within the limit, unless a disk was lost after its submission |
+| No order across epochs | Real-time order holds across epochs for each scout's deltas, and for those that a log has not restored. Two sides may still write at once |
+| Any replica's configuration, however old, could excuse a recovery after the loss of floors | Only a shard's newest, and its survivors' newest |
+| One recovery turned off the consensus search's checks of divergence in all shards | Only in that shard |

@@ -33,3 +33,5 @@ bases follow only from the corrupt delta, so no further repair was tried.
 
 **Tests.** The tests of a lone log in `tests/replication/test_log_gaps.py`, and
 `test_lone_survivor_with_a_corrupt_entry_restores_the_map_to_a_wiped_tablet`.
+
+[Parity](one-corrupt-entry-cost-a-tiles-later-deltas.md) now rebuilds a single corrupt entry, so all this applies only if that fails too.

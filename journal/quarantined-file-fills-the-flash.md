@@ -22,8 +22,11 @@ already had. And a leader does not ask a replica that lacked room again, so the 
 
 **Cost.** The damaged file is no longer there to be examined; a warning says so.
 
-**What stays.** The file is kept if the damage hides which shards it holds, or if one of them has been recovered, since it may then
-hold deltas that were never restored. The replica votes, but may take no log until the operator moves the file away. One test expects
-that failure.
+If the shards' records are damaged, the keys of the log name the shards. Each must then have a committed configuration that names this
+boot, since only that is surely later than the lost record.
 
-**Tests.** `tests/replication/test_disk_repair.py`, with five damaged pages and 50 to 80% of the flash used.
+**What stays.** The file is kept if both tables are damaged, if the replica is no longer a voter of a shard whose record is lost, or if a
+shard has been recovered, since the file may then hold deltas that were never restored. The replica votes, but may take no log until
+the operator moves the file away. One test expects that failure.
+
+**Tests.** `tests/replication/test_disk_repair.py`, with seven damaged pages and 50 to 80% of the flash used.

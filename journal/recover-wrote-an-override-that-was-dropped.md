@@ -19,7 +19,15 @@ survivor follows a leader, or a leader has named or dismissed it since its start
 
 **Cost.** A survivor that hears the tablet but no leader for 12 s after its start now takes over, as an isolated one always did.
 
-**What stays.** A survivor that learns of a later *epoch* than the command saw still drops the override, since another survivor may
-have been recovered after the command. No change was tried there. `test_member_that_missed_an_earlier_recovery_takes_over` expects that failure.
+**Three more causes,** the last two found by reading the first:
+
+| The stopped survivor | Fix |
+|---|---|
+| Learned from the tablet of a later epoch than the command saw | That too counts only if it hears a leader. An epoch that it has begun itself always counts, since its disk is then an old one |
+| Had a corrupt tile or outcome, so its applied index began at 0 | Only a higher index voids the override |
+| Had a damaged page, and the salvage left the override behind | The salvage copies it with the log |
+
+So a survivor that cannot hear another's concurrent recovery for 12 s now supersedes it, as an isolated one always did. The other side's
+deltas are restored. A survivor whose disk is from before its own earlier recovery, of which no history here knows, still drops the override.
 
 **Tests.** `tests/replication/test_override_validity.py`, in both directions.

@@ -35,10 +35,11 @@ side that a needless recovery has superseded, the prevailing log does not know o
 as in a run in which the other side was destroyed and the delta was acknowledged, where they must keep it. The audit reports this. In
 60 seeds of the recovery search, with about eight recoveries each, it hit 12 of 2,321 refusals.
 
-A replica that was away since before a recovery also restores its uncommitted entries, although a later leader may have refused one as
-stale. The leader could skip a log whose last term it has passed within that epoch. We did not build that: such a log can also be the
-last copy of deltas that two old disks or another recovery have lost, and a loss is worse than evidence that counts twice. Both limits
-have an expected failure.
+That limit has an expected failure. In 90 later seeds it hit 18 of 4,836 refusals before the following fix, and 26 of 4,856 with it; the
+runs diverge at the first restoration. Of those 26, 24 were withdrawals and 2 refusals as stale.
+
+A replica that was away since before a recovery also restored its uncommitted entries, although a later leader may have refused one as
+stale. That has [its own fix](uncommitted-delta-was-restored-after-its-refusal.md).
 
 **Tests.** `tests/replication/test_withdrawal.py`, `test_refused_delta_is_not_restored` in
 `tests/nodes/test_restoration_after_recovery.py`, and for the audit `test_recovery_during_a_partition_loses_nothing`. The recovery

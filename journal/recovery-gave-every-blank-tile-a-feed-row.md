@@ -1,0 +1,13 @@
+# In a large search box, a recovery got every replica stopped for its memory
+
+**Found by** an independent test of clients' records, on separate processes: with 57,760 tiles, three leaders in turn exceeded 2 MB.
+
+**Cause.** The feed keeps no row for a tile of version 0. In a later epoch a blank tile has a higher version, so each got a row and a view.
+
+**Fix.** The feed tests the count of deltas, without the epoch. A tile of which the tablet holds a view has a row anyway, so the tablet
+still learns the epoch. The same script then peaked at 1.09 MB, against 0.93 MB before the fault.
+
+**Cost.** The tablet keeps version 0 for a blank tile. If a recovery loses all of a tile's deltas and the tablet is wiped too, that
+version is below the one that a program has seen, until the tile is mapped again.
+
+**Test.** `tests/nodes/test_feed_after_recovery.py`.
