@@ -27,7 +27,12 @@ survivor follows a leader, or a leader has named or dismissed it since its start
 | Had a corrupt tile or outcome, so its applied index began at 0 | Only a higher index voids the override |
 | Had a damaged page, and the salvage left the override behind | The salvage copies it with the log |
 
-So a survivor that cannot hear another's concurrent recovery for 12 s now supersedes it, as an isolated one always did. The other side's
-deltas are restored. A survivor whose disk is from before its own earlier recovery, of which no history here knows, still drops the override.
+**The opposite error.** An independent test then let the shard heal after the command, and started the survivor during a partition. It
+heard of the repair from the tablet, and still took over. Only time tells that from the case above. So the override names the mission
+time of the command, and `PeerState` says when a leader delivered the configuration. A later one counts as a heard leader. A wrong clock
+can only void an override, or leave it as it was.
+
+**What stays.** A survivor that hears no voter with that time, since it is isolated or they have restarted, takes over. The other side's
+deltas are then restored. A survivor whose disk is from before its own earlier recovery, of which no history here knows, still drops the override.
 
 **Tests.** `tests/replication/test_override_validity.py`, in both directions.

@@ -37,7 +37,7 @@ def assert_takeover(cluster, survivor):
         cluster.replace_disk(node_id)
     cluster.allows_divergence = True
     cluster._commits.clear()
-    override_shard(cluster, lost_ids, is_running=False)
+    override_shard(cluster, lost_ids, is_running=False, written_s=cluster.now)
     cluster.start_all().run_for(60)
     assert cluster.find_leader() is not None
 
@@ -148,3 +148,21 @@ def test_files_that_were_copied_after_the_command_do_not_repeat_it(tmp_path, cop
         shutil.copy2(copy_path, path.parent)
     cluster.isolate_replica(survivor)
     assert not start_survivor()
+
+
+@pytest.mark.parametrize("is_recovered", [False, True])
+@pytest.mark.parametrize("replica_count", [3, 5])
+def test_override_is_void_if_the_tablet_knows_of_a_later_leader(replica_count, is_recovered):
+    cluster, follower = stop_follower(replica_count=replica_count)
+    other_ids = cluster.replicas.keys() - {follower}
+    override_shard(cluster, other_ids, is_running=False, written_s=cluster.now)
+    if is_recovered:
+        cluster.allows_divergence = True
+        cluster.get_group(cluster.find_leader()).force_leadership(cluster.now)
+        cluster.run_for(60)
+    else:
+        run_writer(cluster, 60)
+    cluster.cut_links = cluster.list_boundary_links(other_ids)
+    cluster.start_all().run_for(60)
+    assert not cluster.get_group(follower).leader
+    assert OVERRIDES.read(cluster.replicas[follower].disk.database, 0, 0) is None

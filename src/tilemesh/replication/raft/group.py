@@ -65,6 +65,8 @@ class Group:
         self._leaderless_s = math.inf
         self._probe_count = 0
         self._announcement_s = now
+        self.configured_s = 0
+        """See `PeerState`."""
         self._client_epoch, self._client_epoch_s = 0, math.inf
         """The highest epoch that a client has named, and when it first did."""
         if self.is_dormant:
@@ -328,6 +330,8 @@ class Group:
         for replica in append.silent_ids:
             self._host.peers.record_report(now, replica)
         if append.configuration:
+            if append.configuration.version > log.configuration.version:
+                self.configured_s = max(0, int(now))
             self._store_configuration(now, append.configuration)
         configuration = log.configuration
         is_committed = configuration.version == (append.term, append.committed_sequence)
@@ -347,6 +351,8 @@ class Group:
     def _handle_state(self, now: float, source: int, state: PeerState) -> None:
         was_recovering = self.is_recovering
         self._store_configuration(now, state.configuration)
+        if state.configuration.version == self.log.configuration.version:
+            self.configured_s = max(self.configured_s, state.configured_s)
         if state.term == self.log.term:
             self._drop_leader(now, source)
         if self.leader:
@@ -421,7 +427,10 @@ class Group:
             self._drop_leader(now, source)
 
     def _send_state(self, destination: int) -> None:
-        state = PeerState(self.log.group, self.log.term, self.log.configuration, bool(self.leader))
+        log = self.log
+        state = PeerState(
+            log.group, log.term, log.configuration, bool(self.leader), self.configured_s
+        )
         self._host.send_message(destination, state, key=("state", self.log.group))
 
     def _check_quorum(self, now: float, leader: Leader) -> None:

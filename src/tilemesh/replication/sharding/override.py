@@ -152,6 +152,7 @@ def write_override(
     *,
     is_running: bool = True,
     token: int | None = None,
+    written_s: float | None = None,
 ) -> None:
     """Write the override to the survivor's database. The caller commits."""
     if not store.is_initialized(database):
@@ -162,7 +163,7 @@ def write_override(
     nonce = record.nonce if is_running else None
     is_state_lost = record.applied_index == store.UNKNOWN_APPLIED_INDEX
     applied_index = diagnosis.last_index if is_state_lost else record.applied_index
-    override = store.Override(applied_index, version, known_epoch, nonce, token)
+    override = store.Override(applied_index, version, known_epoch, nonce, token, written_s)
     store.OVERRIDES.write(database, diagnosis.shard, 0, override)
 
 
@@ -177,8 +178,10 @@ def is_override_valid(
     """It is void if the shard has applied entries, been repaired or been recovered since.
 
     A newer configuration shows a repair, or another replica's recovery, only if this boot
-    `has_heard_leader`. Otherwise it may be the last one of the lost members, which the command
-    could not read. A lower applied index only shows that damaged tiles are being rebuilt.
+    `has_heard_leader`, or of one after the command. Otherwise it may be the last one of the lost
+    members, which the command could not read.
+
+    A lower applied index only shows that damaged tiles are being rebuilt.
     """
     if override.nonce != record.nonce:
         return False

@@ -282,7 +282,11 @@ class Shard:
             override = msgspec.structs.replace(override, nonce=log.record.nonce)
             OVERRIDES.write(context.database, log.group, 0, override)
         is_expired = is_connected and now - self._override_seen_s > _OVERRIDE_LIFETIME_S
-        has_heard_leader = self.group.follower is not None or not self.group.is_recovering
+        has_heard_leader = (
+            self.group.follower is not None
+            or not self.group.is_recovering
+            or self.group.configured_s > (override.written_s or math.inf)
+        )
         if not is_expired and is_override_valid(
             override,
             context.node_id,

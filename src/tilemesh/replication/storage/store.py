@@ -83,7 +83,9 @@ class Override(msgspec.Struct, frozen=True, array_like=True):
     nonce: int | None = None
     """Of the only boot that may use it, since a later one may have an old disk. None: the next."""
     token: int | None = None
-    """The `Disk.override_token` of that next boot. Version 5 lacks this field."""
+    """The `Disk.override_token` of that next boot. Version 5 lacks this field and the next."""
+    written_s: float | None = None
+    """The mission time of the command, if its host knows that."""
 
 
 class StoredTile(NamedTuple):
