@@ -13,8 +13,8 @@ fetches its versions and reserves its ids anew. While the time is unknown, the i
 An independent test found two faults in the first version (`tests/viewer/test_restart_timing.py`). Its range began at 400,000, so no
 later restart reserved anything. And an old disk resumes from its own last time, so a skip during any resync now begins it again.
 
-**Cost.** A pause that begins in the first 5 s counts as a restart, with about 10 s of 503: the node sees the same jump of
-its clock in both cases (`test_pause_after_the_launch_is_no_restart`, an expected failure). Ids can collide if over 200 markers were added. A spare that starts from an unused copy of the launch disk, against the manual,
+**Cost.** A pause that begins in the first 5 s counts as a restart, with about 10 s of 503, as
+[every long pause must](confirmed-marker-writes-were-undone.md). Ids can collide if over 200 markers were added. A spare that starts from an unused copy of the launch disk, against the manual,
 is a first boot until it hears another host.
 
 **Test.** `tests/viewer/test_replaced_tablet.py`. Its three cases of a restart failed before.

@@ -280,6 +280,25 @@ def test_retry_after_another_edit_repeats_no_word(tablet):
     assert tablet.page.locator("textarea").input_value() == "Urgent: two men, calm, one child"
 
 
+@pytest.mark.parametrize("is_new", [False, True])
+def test_retry_after_a_correction_offers_only_the_corrected_words(tablet, is_new):
+    type_note(tablet, "Van", (4, 4, 0))
+    if not is_new:
+        save_note(tablet)
+        tablet.page.locator(".row").tap()
+    type_note(tablet, "Van with 2 adults trapped")
+    drop_next_reply(tablet)
+    tablet.press_button("Save")
+    expect(tablet.page.locator(".problem")).to_contain_text("no connection")
+    (marker,) = tablet.fetch_json("markers")
+    change = {"kind": "victim", "text": "Van with 3 adults trapped"}
+    tablet.context.request.put(f"{tablet.url}api/markers/{marker['id']}", data=change)
+    type_note(tablet, "Red Van with 2 adults trapped")
+    tablet.press_button("Save")
+    expect(tablet.page.locator(".problem")).to_contain_text("save again")
+    assert tablet.page.locator("textarea").input_value() == "Red Van with 3 adults trapped"
+
+
 def test_double_tap_moves_a_marker_and_starts_no_other(tablet):
     type_note(tablet, "trapped", (4, 4, 0))
     save_note(tablet)

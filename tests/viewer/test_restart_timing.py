@@ -64,14 +64,15 @@ def test_skip_to_the_mission_time_does_not_end_the_resync(start_tablet, boot_s):
     assert TabletStore(database).read_status().resync_deadline_s > 102
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a pause looks like a skip to the mission time"
-)
-def test_pause_after_the_launch_is_no_restart(start_tablet):
+@pytest.mark.parametrize("pause_s", [3, 45])
+def test_long_pause_begins_a_resync_since_another_host_may_have_served(start_tablet, pause_s):
     tablet, database = start_tablet(0.0)
-    for now in (0.0, 1.0, 2.0, 9.0):
-        tablet.poll(now)
-    assert not TabletStore(database).read_status().resync_deadline_s
+    for now in (*range(26), 25 + pause_s):
+        tablet.poll(float(now))
+    status = TabletStore(database).read_status()
+    is_resyncing = status.resync_deadline_s > status.t, bool(status.unverified_tiles)
+    assert is_resyncing == (pause_s > 5,) * 2
+    assert tablet.marker_backup.reserved_s == (status.t if pause_s > 5 else 0)
 
 
 @pytest.mark.parametrize("is_isolated", ["false", "true"])

@@ -50,6 +50,10 @@ class Settings(msgspec.Struct):
     """Every new id and revision exceeds these."""
     copied_revisions: dict[int, int] = {}
     """By marker id, the revision that a replica holds."""
+    is_resyncing: bool = False
+    """The tablet has restarted or resumed, and replicas may hold records that it lacks."""
+    uncopied_writes: dict[bytes, bool] = {}
+    """By key, the edits and deletions without copies: whether they were made while resyncing."""
 
 
 class Content(NamedTuple):

@@ -4,6 +4,7 @@ import dataclasses
 import math
 import secrets
 import uuid
+from collections import deque
 from collections.abc import Iterable, Set
 from dataclasses import dataclass
 from pathlib import Path
@@ -46,9 +47,11 @@ class MarkerList(NamedTuple):
 
 
 class RevisionConflictError(Exception):
-    def __init__(self, marker: Marker, revision: int) -> None:
+    def __init__(self, marker: Marker, revision: int, earlier_texts: list[str]) -> None:
         super().__init__(f"marker {marker.id} has revision {marker.revision}, not {revision}")
         self.marker = marker
+        self.earlier_texts = earlier_texts
+        """Of the revisions between those two, as far as this process has replaced them."""
 
 
 class DeletedMarkerError(Exception):
@@ -76,6 +79,7 @@ class AnnotationStore:
         """Every method raises `ForeignDataError` if the file is not of `mission_id`."""
         self.directory = tablet_directory
         self._file = AnnotationFile(tablet_directory / DATABASE_NAME, mission_id)
+        self._replaced_markers = deque[Marker](maxlen=MAX_MARKER_COUNT)
 
     def read_markers(self) -> list[Marker]:
         return self.read_marker_list().markers
@@ -117,12 +121,21 @@ class AnnotationStore:
     def delete_marker(self, marker_id: int, revision: int | None = None) -> None:
         self._replace_marker(marker_id, revision, None)
 
-    def reserve_numbers(self, start_s: float) -> None:
-        """Skip the ids and revisions that a lost disk may have issued before `start_s`."""
+    def reserve_numbers(self, start_s: float, *, is_boot: bool = True) -> None:
+        """Begin a resync, and skip the numbers that another disk may have issued before `start_s`.
+
+        At a boot, the file may be an old copy, whose uncopied writes have been superseded since.
+        """
         if (number := math.ceil(start_s * _NUMBERS_PER_S)) > 0:
             with self._file.edit_content() as (_, settings, _):
                 settings.min_id = max(settings.min_id, number)
                 settings.min_revision = max(settings.min_revision, number)
+                settings.is_resyncing, writes = True, settings.uncopied_writes
+                settings.uncopied_writes = {k: v for k, v in writes.items() if v or not is_boot}
+
+    def end_resync(self) -> None:
+        with self._file.edit_content() as content:
+            content.settings.is_resyncing = False
 
     def read_records(self) -> dict[bytes, MarkerRecord]:
         return self._file.read_content().records
@@ -161,14 +174,19 @@ class AnnotationStore:
     ) -> bool:
         """Delete it if `changes` is None. Raises RevisionConflictError for another `revision`."""
         with self._file.edit_content() as content:
+            settings = content.settings
             for key, record in content.records.items():
                 if (marker := _decode_marker(record)) and marker.id == marker_id:
                     if revision is not None and revision != marker.revision:
-                        raise RevisionConflictError(marker, revision)
+                        earlier = (m for m in self._replaced_markers if m.id == marker_id)
+                        texts = [m.text for m in earlier if m.revision > revision]
+                        raise RevisionConflictError(marker, revision, texts)
+                    self._replaced_markers.append(marker)
                     _write_revision(content, key, marker, changes)
+                    settings.uncopied_writes[key] = settings.is_resyncing
                     return True
             is_deleted = marker_id in map(_decode_id, content.records.values())
-            if not is_deleted and marker_id <= content.settings.min_revision:
+            if not is_deleted and (settings.is_resyncing or marker_id <= settings.min_revision):
                 raise UnknownMarkerError(
                     f"the tablet has restarted, and no drone has returned marker {marker_id} yet"
                 )
@@ -208,6 +226,24 @@ def _write_revision(
     content.records[key] = _encode_record(key, revision, fields[:1] if changes is None else fields)
 
 
+def _keep_write(content: Content, remote: MarkerRecord, own: MarkerRecord) -> None:
+    """Keep the uncopied write `own`, which `remote` from another disk has just superseded.
+
+    A write during a resync is the later one, whatever the clocks say. Otherwise the order is
+    unknown, so both contents stay, each as a marker.
+    """
+    marker, remote_marker = _decode_marker(own), _decode_marker(remote)
+    if content.settings.uncopied_writes[own.key]:
+        if base := marker or remote_marker:
+            base = dataclasses.replace(base, revision=remote.version)
+            _write_revision(content, own.key, base, {} if marker else None)
+        return
+    del content.settings.uncopied_writes[own.key]
+    if marker and dataclasses.replace(marker, revision=remote.version) != remote_marker:
+        key = derive_key(secrets.token_hex())
+        _write_revision(content, key, marker, {"id": _get_next_id(content)})
+
+
 def _apply_retry(content: Content, original: MarkerRecord, retry: MarkerRecord) -> None:
     """A retry that a wiped tablet has saved with other content counts as an edit."""
     first, second = _decode_marker(original), _decode_marker(retry)
@@ -228,6 +264,8 @@ def _merge_content(
     for key, record in newer_records.items():
         if record.version == 0 and key in own_records:
             _apply_retry(content, record, own_records[key])
+        elif key in content.settings.uncopied_writes and key in own_records:
+            _keep_write(content, record, own_records[key])
         # Two markers share an id only if `_NUMBERS_PER_S` was exceeded, or the clock went back.
         if (marker := _decode_marker(content.records[key])) and keys.setdefault(
             marker.id, key
@@ -236,4 +274,9 @@ def _merge_content(
     copied_markers = _list_markers(filter(copied_records.__contains__, content.records.values()))
     previous_revisions = content.settings.copied_revisions
     content.settings.copied_revisions = {marker.id: marker.revision for marker in copied_markers}
-    return bool(newer_records) or content.settings.copied_revisions != previous_revisions
+    writes = content.settings.uncopied_writes
+    copied_keys = [key for key in writes if content.records.get(key) in copied_records]
+    for key in copied_keys:
+        del writes[key]
+    has_new_copies = content.settings.copied_revisions != previous_revisions
+    return bool(newer_records or copied_keys) or has_new_copies

@@ -69,7 +69,10 @@ def create_app(tablet_map: TabletMap, endpoint: Endpoint, clock: LiveClock | Non
 
     @app.exception_handler(RevisionConflictError)
     def describe_conflict(_: Request, error: RevisionConflictError) -> JSONResponse:
-        return JSONResponse({"detail": str(error), **dataclasses.asdict(error.marker)}, 409)
+        body = {"detail": str(error), **dataclasses.asdict(error.marker)}
+        if error.earlier_texts:
+            body["earlier_texts"] = error.earlier_texts
+        return JSONResponse(body, 409)
 
     @app.exception_handler(UnknownMarkerError)
     def describe_unknown_marker(_: Request, error: UnknownMarkerError) -> JSONResponse:

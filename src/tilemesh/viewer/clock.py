@@ -9,6 +9,13 @@ _TIMEOUT_S: Final = 5.0
 _OVERDUE_S: Final = 1.0
 """Wall time after the last report from which the mission time is extrapolated."""
 _SAMPLE_COUNT: Final = 12
+_RESUME_DELAY_S: Final = 3.0
+"""Wall time within which a resumed node has seen the mission time, and has begun its resync."""
+
+
+def _measure_suspended_time() -> float:
+    """Return how long the system has been suspended since its boot."""
+    return time.clock_gettime(time.CLOCK_BOOTTIME) - time.clock_gettime(time.CLOCK_MONOTONIC)
 
 
 class LiveClock:
@@ -23,6 +30,18 @@ class LiveClock:
         self.speed = 0.0
         """Mission seconds per wall second over the last reports."""
         self._samples = deque([(-math.inf, 0.0)], maxlen=_SAMPLE_COUNT)
+        self._resumed_s = -math.inf
+        self._suspended_s = _measure_suspended_time()
+
+    def record_resume(self) -> None:
+        self._resumed_s = time.monotonic()
+
+    def is_resuming(self) -> bool:
+        """Return whether this process has just been continued, or its system has just woken."""
+        if (suspended_s := _measure_suspended_time()) > self._suspended_s + _TIMEOUT_S:
+            self.record_resume()
+            self._suspended_s = suspended_s
+        return time.monotonic() - self._resumed_s < _RESUME_DELAY_S
 
     def set_time(self, t: float) -> None:
         (first_wall_s, first_t), wall_s = self._samples[0], time.monotonic()

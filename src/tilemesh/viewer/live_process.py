@@ -36,6 +36,8 @@ def main() -> None:
     os.nice(_NICENESS)
     directory, run_id, host, port, token = json.loads(sys.stdin.readline())
     clock = LiveClock()
+    signal.signal(signal.SIGCONT, lambda *_: clock.record_resume())
+    signal.pthread_sigmask(signal.SIG_UNBLOCK, {signal.SIGCONT})  # The supervisor blocks it.
     connections: set[Any] = set()
     threading.Thread(target=_follow_parent, args=(clock, connections), daemon=True).start()
 

@@ -52,7 +52,8 @@ class LiveViewer:
         mission_id = marker_backup.mission_id if marker_backup else None
         self._annotations = AnnotationStore(tablet_directory, mission_id)
         self._marker_backup = marker_backup
-        self._reserved_s = 0.0
+        self._reserved_s = self._synced_s = 0.0
+        self._is_booting = True
         self._set_priority_tiles = set_priority_tiles
         self._approve_recoveries = approve_recoveries
         self._get_time = get_time
@@ -108,10 +109,14 @@ class LiveViewer:
         try:
             backup.stored_records = self._annotations.read_records()
             if (reserved_s := backup.reserved_s) != self._reserved_s:
-                self._annotations.reserve_numbers(reserved_s)
+                self._annotations.reserve_numbers(reserved_s, is_boot=self._is_booting)
                 self._reserved_s = reserved_s
+            self._is_booting = False
             records, copied_records = backup.state
             self._annotations.merge_records(records.values(), copied_records)
+            if backup.synced_s == self._reserved_s != self._synced_s:
+                self._annotations.end_resync()
+                self._synced_s = self._reserved_s
         except sqlite3.Error as error:
             _logger.warning("cannot store the markers' copies: %s", error)
 

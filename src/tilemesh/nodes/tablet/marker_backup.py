@@ -70,6 +70,8 @@ class MarkerBackup:
         self.mission_id = context.plan.mission_id
         self.reserved_s = 0.0
         """An earlier boot may have issued the marker ids of the mission times before this."""
+        self.synced_s = 0.0
+        """The last `reserved_s` whose resync has ended."""
         self._context = context
         self._records: _Records = {}
         self._holders: dict[int, _Holder] = {}
@@ -86,13 +88,15 @@ class MarkerBackup:
         self._copy_count = max(_MIN_COPY_COUNT, voter_count // _REPLICAS_PER_COPY + 1)
         self._write_quorum = min(self._copy_count, math.ceil(voter_count / 2))
         self._unread_ids = set(self._voter_ids)
-        """The voters whose records this boot has not read."""
+        """The voters whose records this resync has not read."""
         self._query_s = 0.0
 
     def start_resync(self, now: float) -> None:
         """At a restart, `now` is 0 if the clock is before the launch: the time is unknown."""
         self.reserved_s = now or self._context.platform.random.uniform(*_UNKNOWN_TIME_RANGE_S)
         self._announced_s, self.awaits_relay = now + _HOLDER_TIMEOUT_S, True
+        self._unread_ids = set(self._voter_ids)
+        self._holders = {node_id: _Holder(now) for node_id in self._holders}
 
     @property
     def may_lack_records(self) -> bool:
@@ -157,6 +161,8 @@ class MarkerBackup:
                 self._send_request(now, node_id, holder)
         if self._announced_s and self._unread_ids and now >= self._query_s:
             self._query_unread_replicas(now)
+        if now >= self.get_resync_deadline() and not self.may_lack_records:
+            self.synced_s = self.reserved_s
         self.state = BackupState(self._select_markers(), self._list_copied_records(now))
 
     def _query_unread_replicas(self, now: float) -> None:

@@ -187,11 +187,8 @@ class Tablet(MeshNode):
             if self._store.is_loaded:
                 self._start_services(now)
             return
-        resync_end_s = self._store.status.resync_deadline_s if self._store.status else 0.0
-        has_skipped = now - self._tick_s > _MIN_RESTART_S  # It has learned the mission time.
-        if has_skipped and (
-            self._tick_s < max(_MIN_RESTART_S, resync_end_s) or self._list_unverified_tiles()
-        ):
+        # It has learned the mission time, or was paused while another host may have replaced it.
+        if now - self._tick_s > _MIN_RESTART_S:
             self._start_resync(now)
         self._tick_s = now + _TICK_S
         self._permits.poll(now)

@@ -79,6 +79,8 @@ class _RollbackGuard:
     def verify_tiles(self, tiles: Iterable[int]) -> Snapshot:
         """Return the snapshot, or raise a 503 if an earlier boot may have served newer `tiles`."""
         status, clock = self._snapshot.status, self._clock
+        if self._is_active and clock and clock.is_resuming():
+            _refuse_query("may have been replaced during its pause")
         start_s = clock.start_s if clock else None
         is_earlier = start_s and (status is None or status.t < start_s - MAX_STATUS_AGE_S)
         if self._is_active and is_earlier and (failure := self._snapshot.storage_failure):
@@ -96,7 +98,9 @@ class _RollbackGuard:
 
 
 def _refuse_query(reason: str) -> NoReturn:
-    detail = f"the tablet has restarted and {reason}; retry, or send accepts_rollback=true"
+    detail = (
+        f"the tablet has restarted or resumed, and {reason}; retry, or send accepts_rollback=true"
+    )
     raise HTTPException(503, detail, {"Retry-After": "1"})
 
 

@@ -9,7 +9,14 @@ from fastapi import APIRouter, Query
 from numpy.typing import NDArray
 
 from tilemesh.protocol.geometry import Vector
-from tilemesh.viewer.api.dependencies import ApiModel, Coordinate, MapDependency, SnapshotDependency
+from tilemesh.viewer.api.dependencies import (
+    ApiModel,
+    Coordinate,
+    GuardDependency,
+    MapDependency,
+    SnapshotDependency,
+    TileSnapshotDependency,
+)
 from tilemesh.viewer.floor_plan import list_source_tiles
 from tilemesh.viewer.floors import find_floor_index
 from tilemesh.viewer.measurement import MeasurementEnd
@@ -89,7 +96,7 @@ class Measurement(ApiModel):
 @router.get("/floors/{floor}/plan")
 def get_plan(
     tablet_map: MapDependency,
-    snapshot: SnapshotDependency,
+    guard: GuardDependency,
     floor: int,
     z: Annotated[
         Coordinate | None,
@@ -97,6 +104,7 @@ def get_plan(
     ] = None,
 ) -> Plan:
     """Free, blocked and unknown space, holes and headroom on one floor."""
+    snapshot = guard.verify_tiles(list_source_tiles(tablet_map.grid, tablet_map.get_floor(floor)))
     plan = tablet_map.select_plan(snapshot, tablet_map.get_floor(floor), z)
     decks = tablet_map.list_decks(snapshot, tablet_map.get_floor(floor))
     tiles = list_source_tiles(tablet_map.grid, plan.floor)
@@ -171,7 +179,7 @@ def get_route(
 @router.get("/measurement")
 def get_measurement(
     tablet_map: MapDependency,
-    snapshot: SnapshotDependency,
+    snapshot: TileSnapshotDependency,
     first: Position,
     second: Position,
     floor: Annotated[list[int], Query(min_length=2, max_length=2, description="Of each point.")],

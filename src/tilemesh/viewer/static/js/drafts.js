@@ -111,11 +111,16 @@ function rebaseDraft(draft, marker) {
   mergeFields(["kind"], `They made it a ${remote.kind}`);
   // If the other edit followed an attempt whose reply was lost, both continue that attempt.
   const sentTexts = draft.attempts.map((attempt) => JSON.parse(attempt).text);
+  // A marker with this draft's key exists only if an attempt before the last one has arrived.
+  const firstTexts = new Set(sentTexts.slice(0, -1));
+  const storedTexts = base ? marker.earlier_texts : firstTexts.size === 1 && [...firstTexts];
+  const storedText = (storedTexts || []).findLast((text) => sentTexts.includes(text));
   const sharedText =
     base && marker.revision <= draft.base.revision + 1
       ? undefined
       : sentTexts.findLast((text) => containsEdit(remote.text, base?.text ?? "", text));
-  draft.text = mergeTexts(sharedText ?? base?.text ?? null, getContent(draft).text, remote.text);
+  const baseText = storedText ?? sharedText ?? base?.text ?? null;
+  draft.text = mergeTexts(baseText, getContent(draft).text, remote.text);
   Object.assign(draft, { base: marker, attempts: [] });
   return differences;
 }
