@@ -50,6 +50,11 @@ class MarkerSummary(Message, frozen=True, tag=26):
     records: tuple[MarkerRecord, ...]
 
 
+def is_marker_key(key: bytes) -> bool:
+    """Return False for the records of the tablet node, which the viewer does not store."""
+    return len(key) == KEY_BYTES or not key.startswith((CHANGE_KEY_PREFIX, CLOCK_LEAD_KEY))
+
+
 def compute_digest(records: Iterable[MarkerRecord]) -> bytes:
     """`records` are in ascending order of key."""
     digest = hashlib.blake2s(digest_size=8)

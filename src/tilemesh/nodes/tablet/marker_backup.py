@@ -15,12 +15,12 @@ from tilemesh.network.mesh import Relay
 from tilemesh.nodes.mesh_node import NodeContext
 from tilemesh.protocol.hardware import TrafficClass
 from tilemesh.protocol.marker_messages import (
-    KEY_BYTES,
     SUMMARY_INTERVAL_S,
     MarkerRecord,
     MarkerRequest,
     MarkerSummary,
     compute_digest,
+    is_marker_key,
     take_page,
 )
 from tilemesh.protocol.mission import TABLET_ID
@@ -145,10 +145,10 @@ class MarkerBackup:
     def exchange_records(self, records: Mapping[bytes, MarkerRecord]) -> _Records:
         """Add the node's own `records`, and return all known ones that are no markers."""
         self._merge_records(records)
-        return {key: record for key, record in self._records.items() if len(key) != KEY_BYTES}
+        return {key: record for key, record in self._records.items() if not is_marker_key(key)}
 
     def _select_markers(self) -> _Records:
-        return {key: record for key, record in self._records.items() if len(key) == KEY_BYTES}
+        return {key: record for key, record in self._records.items() if is_marker_key(key)}
 
     def poll(self, now: float) -> None:
         if self.awaits_relay and self._list_reachable_replicas():
