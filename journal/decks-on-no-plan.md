@@ -26,7 +26,7 @@ plan. That hid the crawl space below it, also under a hanging slab, and left out
 
 Now `viewer/decks.py` finds each level surface of 20 m² that a floor's plan omits, and it gets a plan of its own on the page, in the PDF and
 as a ROS map. Adding floors was not possible: markers and the swarm's reports name floors by number, so a deck keeps its floor's. A floor is
-Complete only with its decks.
+Complete only with those of its decks that have a ceiling, since a roof that scouts glimpse from outside is such a surface too.
 
 Flown halls with a mezzanine at about 3 m or a half level at 1.8 m get one deck each, within 0.1 m of its true level. One `field-demo` map and
 two buildings of two storeys get none, and the plans of `field-demo` keep their pixel counts. It costs one more tap to see a half level, and a deck has no photograph.

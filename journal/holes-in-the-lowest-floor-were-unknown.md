@@ -12,8 +12,11 @@ cells are free. The grid is unchanged, so stored runs gain too.
 **Tried.** Accepting one shallow wall beside a gap, in `classify_drop`, found most holes. It also turned unseen floor red beside each stray
 patch: about 750 more pixels on the final maps below, and 1,100 at 20 s.
 
+The first version also turned all unseen outdoors red around three houses, whose outer wall reaches the grid's bottom. A gap at a side of the
+grid is no hole, and a wall that rises above the floor is no slab's edge.
+
 **Result and cost.** All twelve holes of 0.6 to 2 m in three flights are wholly red at the end, and eleven at 20 s; none was before. In 29 halls, sound floor that is red
-rose from 332 to 386 pixels of about 80,000 at the end, and from 343 to 504 at 20 s.
+rose from 332 to 375 pixels of about 80,000 at the end, and from 343 to 504 at 20 s.
 
 A grid that ends exactly at the floor's level has no room for the slab's edge, and such holes stay unknown.
 

@@ -5,7 +5,8 @@
 **How it showed.** With windows 0.5 m wide and sills at 0.7 m, two mapped floors ended at 88 and 77%, with openings marked outdoors.
 Both were Complete before [wings behind narrow doors were counted](complete-before-the-wing.md).
 
-In six simulated buildings with windows of 0.47 to 0.69 m, 6 of 12 floors were not Complete at the end.
+In six simulated buildings with windows of 0.47 to 0.69 m, 6 of 12 floors were not Complete at the end. Only one of those is Complete without
+`_mark_passage_ends`; the cause in the other five was not traced.
 
 **Cause**, from reading the code. `_mark_passage_ends` tests whole cells, here from 0.75 m up, and the view through a narrow window is
 too small to count as outdoors.

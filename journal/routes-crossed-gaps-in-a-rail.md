@@ -42,8 +42,8 @@ In flights with cables of 8 mm, the posts were mapped and whole spans were not. 
 so no rule on the map can close the one and open the other. A limit on the width was rejected, since gates and spans are both 1 to 2 m wide.
 
 Routes now avoid each gap of up to 3 m on the line of two posts or parts of a rail. If they cannot, `railing_gap` and the card say so. All 7
-routes through a true span, over three times, are flagged; none was before. So are 18 of 23 routes through a true gate, and none of 175 on
-`field-demo`. Demanding a post at both ends of the gap missed the span before a wall. In three later flights, all 9 routes through a span are flagged.
+routes through a true span, over three times, are flagged; none was before. So are 18 of 23 routes through a true gate, and 7 of 279 routes on 19 other final maps, mostly of
+garages with rubble. A drone's route keeps above or below such a gap. Demanding a post at both ends of the gap missed the span before a wall. In three later flights, all 9 routes through a span are flagged.
 
 **Open.** A rail with hardly any hit is not found, and the route through an unseen span is flagged but not refused.
 

@@ -152,9 +152,12 @@ def test_glb_of_a_floor_keeps_its_stairs_and_mezzanine_but_no_ceiling(mezzanine_
     assert not (np.abs(mesh.face_normals[z > 5.6, 2]) > 0.5).any()
 
 
-def test_roof_that_is_no_listed_floor_does_not_prevent_complete():
+@pytest.mark.parametrize("has_higher_wing", [False, True])
+def test_roof_that_is_no_listed_floor_does_not_prevent_complete(has_higher_wing):
     building = BoxMap()
     building.volume.cells[:, :, 7:], building.volume.crossings[:, :, 7:] = CELL_FREE, 0
+    if has_higher_wing:
+        building.add_box((0, 0, 3), (2, 12, 6))
     building.erase_box((7, 0, 3), (12, 12, 6))
     parts = [assess_readiness(building.volume, p, ENTRANCE) for p in compute_plans(building, HALL)]
     assert [part.is_complete for part in parts] == [True, False]

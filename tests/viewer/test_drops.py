@@ -161,3 +161,12 @@ def test_hole_in_a_floor_at_the_bottom_of_the_grid_is_red(size_m, has_edge, spac
             building.add_face((u + 0.25, 5, -0.1), (u, 5, -0.1), (u, 5, 0.1))
     plan = compute_floor_plan(building.volume, Floor(0, 0.15, 3.0, range(0)))
     assert (plan.spaces[hole] == space).all()
+
+
+def test_unseen_ground_around_a_building_at_the_bottom_of_the_grid_is_not_red():
+    building = BoxMap(origin_z=-0.25)
+    building.volume.crossings[44:, :, 0], building.volume.cells[22:, :, 0] = 0, CELL_FREE
+    for y in np.arange(0, 12, 0.25):
+        building.add_face((11, y, -0.1), (11, y + 0.25, -0.1), (11, y, 0.1))
+    plan = compute_floor_plan(building.volume, Floor(0, 0.15, 3.0, range(0)))
+    assert (plan.spaces[44:] == Space.UNKNOWN).all()

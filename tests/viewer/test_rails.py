@@ -3,9 +3,10 @@
 import numpy as np
 import pytest
 
-from tests.viewer.box_maps import PERSON, BoxMap
+from tests.viewer.box_maps import DRONE, PERSON, BoxMap
 from tilemesh.protocol.geometry import CELL_FREE
 from tilemesh.viewer.floor_plan import Space
+from tilemesh.viewer.routing import RoutePlanner
 
 
 def build_rail(slope, height_m, gap, has_posts=False):
@@ -135,6 +136,14 @@ def test_route_avoids_a_row_of_posts_or_is_flagged(last_y, is_flagged):
     route = building.find_route(PERSON, 0, 11, 2)
     assert (route.reason, route.railing_gap is not None) == (None, is_flagged)
     assert is_flagged or max(y for _, y, _ in route.points) > 6.1
+
+
+def test_drone_flies_over_the_span_between_two_posts():
+    building = build_rail(0, 1.2, (5, 7), has_posts=True)
+    planner = RoutePlanner(building.volume, DRONE)
+    route = planner.find_route((4.25, 6.25, 1.25), building.compute_plan(0), 8.25, 6.25, {})
+    assert (route.reason, route.railing_gap) == (None, None)
+    assert all(abs(z - 1.2) > 0.5 for x, _, z in route.points if abs(x - 6.1) < 0.25)
 
 
 def test_routes_through_a_door_and_along_railings_are_not_flagged():

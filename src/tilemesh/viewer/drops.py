@@ -232,13 +232,14 @@ def mark_bottomless_holes(
     """Mark the holes of a floor whose `level` lies in the lowest layer of the grid.
 
     No free cell and no deep wall fits under that floor, so a hole is a gap with a slab's edge
-    along its border.
+    along its border. A gap that reaches a side of the grid is the outdoors.
     """
     if level >= 1 or cells.shape[2] < 2:
         return np.zeros(cells.shape[:2], bool)
     is_gap = ~crossings[:, :, :2, FLOOR].any(axis=2) & (cells[..., 1] == CELL_FREE)
     codes = crossings[:, :, 0, WALL_BOTTOM]
     is_wall = (codes > 0) & ((codes - 1.0) / CROSSING_STEPS <= level - _SHALLOW_WALL_M / cell_m)
+    is_wall &= ~crossings[:, :, 2:4, WALL_BOTTOM].any(axis=2)  # The foot of the building's wall.
     is_border = is_gap & ~ndimage.binary_erosion(is_gap)
     gaps, gap_count = ndimage.label(is_gap)
     areas, free_areas, wall_counts, borders, walled_borders = (
@@ -254,4 +255,5 @@ def mark_bottomless_holes(
     is_free = free_areas >= _MIN_FREE_SHARE * areas
     min_shares = np.where(is_free, _MIN_WALLED_SHARE_IF_FREE, _MIN_WALLED_SHARE)
     is_hole = (wall_counts >= _MIN_RIM_WALL_PIXELS) & (walled_borders > min_shares * borders)
+    is_hole[gaps[[0, -1]]] = is_hole[gaps[:, [0, -1]]] = False
     return np.asarray(is_hole[gaps])

@@ -78,7 +78,8 @@ class Readiness:
     """The columns that `areas` counts."""
     has_unexplored_exit: bool = False
     """An opening leads through a finished side, into space whose size is unknown."""
-    is_roof_deck: bool = False
+    is_outdoors: bool = False
+    """Hardly any of the walkable area has a mapped ceiling."""
 
     @property
     def is_complete(self) -> bool:
@@ -106,8 +107,11 @@ def assess_readiness(volume: Volume, plan: FloorPlan, entrance: Vector) -> Readi
         is_structure |= _measure_pixel_shares(plan, *WALKABLE_SPACES) > 0
     is_enclosed = _mark_enclosed_columns(is_structure & columns.is_mapped, cell_m)
     areas = _measure_areas(plan, is_enclosed * cell_m**2)
+    walkable_shares = _measure_pixel_shares(plan, Space.FREE, Space.LOW)
+    roofed_count = walkable_shares[columns.is_roofed].sum()
+    is_outdoors = bool(roofed_count < _MAX_ROOFED_SHARE * walkable_shares.sum())
     unmapped = Readiness(
-        0.0, is_unknown.size * cell_m**2, [], areas, is_enclosed, False, is_roof_deck
+        0.0, is_unknown.size * cell_m**2, [], areas, is_enclosed, False, is_outdoors
     )
     if not is_structure.any():
         return unmapped
@@ -154,7 +158,7 @@ def assess_readiness(volume: Volume, plan: FloorPlan, entrance: Vector) -> Readi
         areas,
         is_enclosed,
         has_unexplored_exit,
-        is_roof_deck,
+        is_outdoors,
     )
 
 
@@ -163,7 +167,7 @@ def combine_readiness(parts: list[Readiness]) -> Readiness:
 
     A roof that is no listed floor does not count, since the swarm is not sent there.
     """
-    parts = [parts[0], *(part for part in parts[1:] if not part.is_roof_deck)]
+    parts = [parts[0], *(part for part in parts[1:] if not part.is_outdoors)]
     return Readiness(
         min(part.explored_share for part in parts),
         sum(part.unexplored_area_m2 for part in parts),
@@ -296,8 +300,7 @@ def _probe_columns(volume: Volume, plan: FloorPlan, is_roof_deck: bool) -> _Colu
 def _is_roof_deck(volume: Volume, plan: FloorPlan) -> bool:
     """Return whether `plan` is of a top floor with hardly any wall or ceiling above head height."""
     grid, floor = volume.grid, plan.floor
-    is_ground = floor.index == 0 and floor.deck == 0
-    if is_ground or floor.top_m < grid.origin[2] + grid.shape[2] * grid.tile_size_m[2]:
+    if floor.index == 0 or floor.top_m < grid.origin[2] + grid.shape[2] * grid.tile_size_m[2]:
         return False
     layer = math.ceil((floor.level_m + UPRIGHT_HEADROOM_M - grid.origin[2]) / grid.cell_m)
     tall_count = (volume.cells[:, :, layer:] == CELL_OCCUPIED).any(axis=2).sum()

@@ -73,6 +73,8 @@ _MAX_DESCENT_M: Final = 1.6
 _MIN_REACHED_M2: Final = 20.0
 _MIN_REACHED_SHARE: Final = 0.5
 """A route that reaches less than both of a floor's level ground ends on a landing."""
+_RAIL_TOLERANCE_M: Final = 0.25
+"""An unseen rail may be this far above or below the mapped top of its post."""
 _HOVER_HEIGHT_M: Final = 1.0
 _VERTICAL_WEIGHT: Final = 10.0
 """Makes the closest reachable point prefer the target's floor to the point directly below it."""
@@ -152,7 +154,7 @@ class Route:
     ledge: Vector | None = None
     """The first point at which a person's centre may be within 0.5 m of a drop or an unseen gap."""
     railing_gap: Vector | None = None
-    """The first point at which a person passes between posts, where a thin rail may be unseen."""
+    """The first point at which the body passes between posts, where a thin rail may be unseen."""
 
 
 @dataclass(frozen=True)
@@ -209,8 +211,8 @@ class RoutePlanner:
         self._height_offset_m = math.ceil(body.height_m / cell_m - 1e-6) * cell_m / 2
         if is_walking:
             self._weigh_ground(cells, crossings)
-            self._weigh_railing_gaps(cells, crossings)
             self._height_offset_m = 0.0
+        self._weigh_railing_gaps(self._refined, crossings)
         is_allowed = np.ones(graph.sizes.shape[:2], bool)
         self._is_open = mark_anchors(self._graph, self._footprint, is_allowed)
 
@@ -242,9 +244,12 @@ class RoutePlanner:
     def _weigh_railing_gaps(self, cells: NDArray[np.uint8], crossings: NDArray[np.uint8]) -> None:
         """Set `_is_railing_gap`, and add to `_penalties` there."""
         graph, spans = self._graph, list_open_spans(cells, crossings)
-        x, y = spans[:, :2].astype(int).T
+        x, y = spans[:, :2].astype(int).T // (1 if graph.is_walking else PIXELS_PER_CELL)
         heights_m = spans[:, 2:] * self._grid.cell_m - graph.floors[x, y]
-        rows, z = np.nonzero((heights_m > MAX_CLIMB_M) & (heights_m < self._body.height_m))
+        low_m, high_m = MAX_CLIMB_M, self._body.height_m
+        if not graph.is_walking:
+            low_m, high_m = -_RAIL_TOLERANCE_M, high_m + _RAIL_TOLERANCE_M
+        rows, z = np.nonzero((heights_m > low_m) & (heights_m < high_m))
         is_clear = graph.sizes > 0
         is_clear[x[rows], y[rows], z] = False
         sizes = measure_squares(is_clear, graph.links)
