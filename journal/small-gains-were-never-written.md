@@ -1,6 +1,6 @@
 # Gains under 0.15 m² of a tile were never written
 
-**Found by** a trace of the samples that scouts still held after a drain.
+**Found by** the project's own checks of its known limits, which had recorded it as an expected failure.
 
 **How it showed.** Scouts reported that they were drained while they held new surface. One or two patches, a thin cell, a single
 contradicted patch or up to seven free cells of a tile never reached the map.
@@ -11,7 +11,10 @@ contradicted patch or up to seven free cells of a tile never reached the map.
 In flight that takes 240 s, or 480 s while the map still grows. Any final gain is written, with the lowest priority, and a scout
 that holds one is not drained. A final remainder is written after its first read, and no longer after a second.
 
-**Cost.** `field-demo`, seed 9301:
+The first version broke `test_hot_tiles_apply_once_and_starve_no_scout`: fifty scouts landed together and wrote the same small gains,
+and 5.6% of the deltas were refused. Such a write now asks for a grant.
+
+**Cost.** `field-demo`, seed 9301, before the grants were added:
 
 | | Usable, s | Drained, s | Deltas | Sent, MB | Samples left buffered | `detail_precision_min` | Legible targets |
 |---|---|---|---|---|---|---|---|

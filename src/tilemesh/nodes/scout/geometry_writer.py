@@ -48,6 +48,8 @@ class GeometryWriter(TileWriter[Delta]):
     def start_write(self, now: float, tile: int, write_class: WriteClass) -> None:
         pending = self._evidence.pending[tile]
         needs_grant = self._needs_grant(is_rebase=bool(pending.replaces))
+        # Scouts that land together all write their small gains of a hot tile at once.
+        needs_grant |= write_class is WriteClass.REDUNDANT
         priority = write_class.write_priority + min(
             90, int(2 * self._forecast.predict_gain(tile, pending))
         )

@@ -3,7 +3,7 @@
     READ    fetch the base               -> SUBMIT with a fitted delta, unless nothing is new
     SUBMIT  send or offer the frozen delta -> done when its outcome is final
 
-A read asks for a write grant only where writers compete: for a rebase, and with `send_redundant`.
+A read asks for a grant only where writers compete: for a rebase, a small gain or `send_redundant`.
 A delta whose outcome is unknown is never dropped or changed. Writes that start together share their
 packets. After a timeout, one of them probes the shard and the others wait for its answer, and a
 payload is repeated only when the leader asks for it: so congestion lowers the load.
