@@ -35,9 +35,22 @@ in both orders, 574 of 740 of their cells were free before, and 79 are now. Ten 
 **Cost.** A wall that had really gone can come back from an old backlog, until a scout looks again. A delta on a marked tile can cost
 one more view to build. Tiles that have merged no view give the same states as before.
 
-**What stays.** The level top of taller rubble cannot be told from a deck that has fallen, so only its sides are kept. The same can
-happen to a low top at a tile's border or at the height of another floor. A hole in a surface within 1 m above another floor can stay
-covered. `test_backlog_adds_the_top_of_tall_rubble` is expected to fail.
+**Tall rubble and low decks.** Height alone misjudged both: the top of tall rubble went, and a fallen deck within 1 m of the floor below
+came back. `obstacles.py` now also uses the shape. Floor that stands on walls and ends within its tile is the top of a block, since no
+route can use it. Level surface that reaches all four sides of its tile in one layer is a deck.
+
+| Case, in both orders | Before | After |
+|---|---|---|
+| Tops of three blocks of 1.3 to 2.2 m, in the view or the backlog | 0 of 2.2 m² kept | All kept |
+| A fallen deck at 0.6, 1 or 1.25 m above the ground, in an older backlog | 1.9 of 2 m² came back | 0 |
+| A hole in such a deck of the view, which a backlog widens | Up to 1.8 of 2 m² stayed covered | 0 with the view first, else up to 0.5 |
+
+Accepting any top that lies behind a tall wall was not built: a collapsed dock or solid stair would come back as floor. The cost, not
+measured, is that a slab which lies level across a whole tile counts as a deck, so it can lose its top there.
+
+**What stays.** The top of tall rubble at a tile's border cannot be told from a deck that continues, so only its sides are kept, which is
+an expected failure. A low deck that does not span its tile still counts as an obstacle. The other expected failure, a view without
+`observed_s`, is of the model alone: the tablet and the replicas date every view that they restore.
 
 **Tests.** `tests/model/test_undated_view_evidence.py` merges in both orders; its 16 cases of rubble kept 0 to 34% of it before.
 Also `tests/model/test_backlog_after_view_merge.py`, `test_older_delta_leaves_the_rubble_of_the_view` and

@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from tests.model.scenes import create_floor
+from tests.model.test_late_reads import create_holed_deck
 from tests.model.test_observation_times import (
     BLANK,
     DECK,
@@ -16,6 +17,7 @@ from tests.model.test_unlearning import MODEL, create_box, measure_area
 from tilemesh.protocol.messages import Quality
 
 each_order = pytest.mark.parametrize("is_view_first", [True, False])
+GROUND = [create_floor(0.15)]
 
 
 def merge_view_and_backlog(viewed_scene, viewed_s, backlog_scene, backlog_s, is_view_first):
@@ -46,7 +48,6 @@ def test_rubble_stays(seed, is_rubble_in_view, is_view_first):
     assert measure_area(state, *box) > 0.9 * measure_area(expected, *box) > 0.7
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be a deck that has fallen")
 def test_backlog_adds_the_top_of_tall_rubble():
     ground = [create_floor(0.15)]
     scene = ground + create_box((1.2, 2.8), (1.2, 2.8), (0.15, 1.8))
@@ -55,6 +56,36 @@ def test_backlog_adds_the_top_of_tall_rubble():
     assert measure_area(state, *box) >= 0.9 * measure_area(
         write_store(observe(scene, 100), BLANK), *box
     )
+
+
+BORDER_BUG = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="it may be a deck that continues in the next tile"
+)
+
+
+@each_order
+@pytest.mark.parametrize("x", [0.9, 1.6, pytest.param(2.9, marks=BORDER_BUG)])
+def test_backlog_leaves_the_top_of_the_views_tall_rubble(x, is_view_first):
+    scene = GROUND + create_box((x, x + 1.3), (1.1, 2.4), (0.15, 2.1))
+    box = (x, 1.1, 1.9), (x + 1.3, 2.4, 2.3)
+    state = merge_view_and_backlog(scene, 100, GROUND, 10, is_view_first)
+    expected = write_store(observe(scene, 100), BLANK)
+    assert measure_area(state, *box) > 0.9 * measure_area(expected, *box) > 1
+
+
+@each_order
+@pytest.mark.parametrize("z", [0.75, 1.15, 1.4])
+def test_backlog_does_not_restore_a_low_deck(z, is_view_first):
+    deck = [create_floor(z), create_floor(z - 0.2), *GROUND]
+    state = merge_view_and_backlog(GROUND, 100, deck, 10, is_view_first)
+    assert measure_area(state, (0.5, 0.5, z - 0.1), (3.5, 3.5, z + 0.1)) == 0
+
+
+@pytest.mark.parametrize("z", [0.75, 1.15, 1.4])
+def test_backlog_widens_a_hole_in_a_low_deck_of_the_view(z):
+    small, wide = (GROUND + create_holed_deck(z, x, x, size) for x, size in ((1.7, 0.9), (1, 2)))
+    state = merge_view_and_backlog(small, 10, wide, 100, is_view_first=True)
+    assert measure_area(state, (1.3, 1.3, z - 0.1), (2.7, 2.7, z + 0.1)) < 0.05
 
 
 @pytest.mark.parametrize("seed", range(4))

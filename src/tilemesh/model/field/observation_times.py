@@ -32,6 +32,7 @@ from tilemesh.model.field.layout import (
     V_DOWN,
     V_UP,
 )
+from tilemesh.model.field.obstacles import find_obstacles, get_floor_masks
 from tilemesh.model.field.retraction import FIRST_CELL_KEY
 from tilemesh.model.field.site_codes import BLANK_CODES, MASK, SiteCodes
 from tilemesh.model.field.tile_state import TileState
@@ -53,9 +54,6 @@ _MIN_WALL_PATCH_COUNT: Final = 3
 """A narrower wall may be a post that stands between the rays of a free cell."""
 _MIN_SMALL_GAP_AGE_TICKS: Final = 30
 """Scouts that pass together leave single cells free in which another has just seen surface."""
-_MAX_OBSTACLE_HEIGHT_CELLS: Final = 2
-"""Level surface that is higher above a floor may be another deck."""
-_LAYER_NEIGHBORS: Final = ndimage.generate_binary_structure(2, 1)[..., None]
 _UPPER_BOUND_MARK: Final = UNTIMED
 """As a cell's tick of retracted walls, which refuses no site: its free tick is a view's."""
 
@@ -195,27 +193,6 @@ def remove_contradictions(
         free_ticks=times.free_ticks[~is_occupied],
         precedes_view=True,
     )
-
-
-def find_obstacles(codes: SiteCodes, floor_masks: Records) -> NDArray[np.bool_]:
-    """Flag the walls in `codes`, and the level sites just above `floor_masks`, patches by cell.
-
-    An obstacle hides the floor under it, so cells that floor encloses count as floor.
-    """
-    column_masks, masks_below = floor_masks.reshape(TILE_CELLS), np.zeros(TILE_CELLS, np.int64)
-    is_enclosed = ndimage.binary_fill_holes(column_masks, _LAYER_NEIGHBORS) & (column_masks == 0)
-    is_hidden = ndimage.binary_dilation(is_enclosed, np.ones((3, 3, 1)))
-    column_masks = np.where(is_hidden, 2**PATCH_COUNT - 1, column_masks)
-    for height in range(1, _MAX_OBSTACLE_HEIGHT_CELLS + 1):
-        masks_below[..., height:] |= column_masks[..., :-height]
-    sites = codes.sites
-    overlaps = codes.select_rows(sites)[:, MASK] & masks_below.ravel()[sites % CELL_COUNT]
-    return np.asarray((sites < FIRST_LEVEL_SITE) | (overlaps != 0))
-
-
-def get_floor_masks(codes: SiteCodes) -> Records:
-    """Return the patches that face up, by cell."""
-    return codes.select_rows(FIRST_LEVEL_SITE + np.arange(CELL_COUNT))[:, MASK]
 
 
 def _find_stale_sites(

@@ -11,13 +11,8 @@ import numpy as np
 
 from tilemesh.model.field import retraction
 from tilemesh.model.field.layout import CELL_COUNT, FIRST_LEVEL_DIRECTION
-from tilemesh.model.field.observation_times import (
-    MAX_TICK,
-    UNTIMED,
-    DeltaTimes,
-    find_obstacles,
-    get_floor_masks,
-)
+from tilemesh.model.field.observation_times import MAX_TICK, UNTIMED, DeltaTimes
+from tilemesh.model.field.obstacles import find_obstacles, get_floor_masks
 from tilemesh.model.field.site_codes import (
     CONFIDENCE,
     DELTA_KIND,
