@@ -231,7 +231,6 @@ def test_flat_frames_keep_the_slab_beyond_a_fallen_one(sensor, seed):
     assert measure_area(merged, (0.5, 1, 1), (edge_x - 0.6, 3, 1.3)) == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only one patch has enough evidence")
 def test_new_hole_around_a_single_patch_is_opened_after_its_frames_expire():
     z, x, y = np.random.default_rng(114).uniform((0.6, 1, 1), (1.6, 1.9, 1.9))
     state = write_store(observe_from_circle([create_floor(z)], 80, z + 1.3), BLANK)
@@ -240,12 +239,42 @@ def test_new_hole_around_a_single_patch_is_opened_after_its_frames_expire():
     assert len(store.take_samples(0).retracted_patches) > 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="every patch is seen edge-on")
 def test_frames_from_just_above_a_fallen_deck_retract_it():
     state, store = write_store(observe(DECK, 10), BLANK), SampleStore(GRID)
     for frame in render_frames([create_floor(-9)], [(-2, 2, 1.3)], frame_count=32, pitches=(0,)):
         store.add_frame(frame, time_s=100)
     assert measure_area(write_store(store, state), (0.5, 1, 1), (3, 3, 1.3)) == 0
+
+
+def measure_kept_share(mapped_scene, scene, height_m, **sensor):
+    """Return the share of the tile's middle that stays after frames from `height_m` over 1.15 m."""
+    state, store = write_store(observe(mapped_scene, 10), BLANK), SampleStore(GRID)
+    position, box = (-1.5, 1, 1.15 + height_m), ((0.5, 1, 0), (3, 3, 3))
+    for frame in render_frames(scene, [position], frame_count=32, pitches=(0,), **sensor):
+        store.add_frame(frame, time_s=100)
+    return measure_area(write_store(store, state), *box) / measure_area(state, *box)
+
+
+EDGE_ON_BUG = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the camera may be in the plane of the deck"
+)
+
+
+@each_sensor
+@pytest.mark.parametrize("height_m", [pytest.param(0.05, marks=EDGE_ON_BUG), 0.2, 0.3])
+def test_height_from_which_a_fallen_deck_is_retracted(sensor, height_m):
+    assert measure_kept_share(DECK, [create_floor(-9)], height_m, **sensor) < 0.05
+
+
+@each_sensor
+@pytest.mark.parametrize("height_m", [-0.15, 0, 0.15])
+@pytest.mark.parametrize(
+    "sheet",
+    [create_floor(1.15), create_floor(1.15, (1, 2.2)), create_floor(1.2, slope=-0.06)],
+    ids=["deck", "shelf", "slope"],
+)
+def test_flat_frames_keep_a_standing_sheet(sensor, height_m, sheet):
+    assert measure_kept_share([sheet], [sheet], height_m, **sensor) > 0.9
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -262,9 +291,23 @@ def test_unseen_floor_beside_a_small_hole_is_not_retracted(seed):
     assert measure_area(state, (2.1, 1.5, 1), (2.5, 2, 1.3)) > 0.17
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only level patches get such votes")
 def test_removed_wall_is_retracted_on_a_blank_base():
     state = write_store(observe(DECK + create_box((1.5, 2.5), (1.5, 2.5), (1.15, 3)), 10), BLANK)
     store = observe(DECK, 100)
     store.record_view(0, MODEL.build_view(state, Quality.EVIDENCE))
     assert (store.take_samples(0).retracted_patches["key"] < FIRST_LEVEL_KEY).any()
+
+
+@each_sensor
+@pytest.mark.parametrize("angle_rad", [0, 0.4, 0.78])
+@pytest.mark.parametrize("is_removed", [False, True])
+def test_blank_base_retracts_only_a_removed_wall(sensor, angle_rad, is_removed):
+    dx, dy = 1.5 * np.cos(angle_rad), 1.5 * np.sin(angle_rad)
+    floor = [create_floor(0.15)]
+    scene = [*floor, [(2.1 + s * dx, 2.1 + s * dy, z) for s in (-1, 1) for z in (0.15, 2.2)]]
+    state, store = write_store(observe_from_circle(scene, 10, 1.4), BLANK), SampleStore(GRID)
+    store.record_view(0, base := MODEL.build_view(state, Quality.EVIDENCE))
+    observe_from_circle(floor if is_removed else scene, 100, 1.4, store, **sensor)
+    merged = MODEL.merge_delta(state, base, MODEL.fit_delta(store.take_samples(0), base).payload)
+    share = measure_area(merged) / measure_area(state)
+    assert share < 0.25 if is_removed else share > 0.98  # The ends of the wall can be thin cells.

@@ -10,11 +10,11 @@ from tests.model.test_unlearning import MODEL, create_box
 from tilemesh.model.sampling.sample_store import SampleStore
 
 
-def measure_floor_share(scene, z, seed):
-    """Return the share of the tile's middle that faces up, after each of 12 passes of scouts."""
+def measure_floor_share(scene, z, seed, pass_count=12):
+    """Return the share of the tile's middle that faces up, after each pass of a scout."""
     random, state, shares = np.random.default_rng(seed), BLANK, []
     stores = [SampleStore(GRID) for _ in range(3)]
-    for index in range(12):
+    for index in range(pass_count):
         y, store = random.uniform(-3, 7), stores[index % 3]
         positions = [(x, y, z + 1.4) for x in np.linspace(-1, 5, 5)]
         for frame in render_frames(scene, positions, index, frame_count=4, pitches=(0, -0.3)):
@@ -48,9 +48,20 @@ def test_solid_floor_under_a_fence_stays(z):
     assert min(measure_floor_share(scene, z, 0)[4:]) > 0.95
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="from afar, the bars hide the gaps")
 def test_open_grid_is_no_floor_after_one_pass():
     assert measure_floor_share(create_grid(1.55, 0.2, 0.04), 1.55, 4)[0] < 0.15
+
+
+HIDDEN_GAPS_BUG = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="too few rays end on the side of a bar"
+)
+
+
+@pytest.mark.parametrize("seed", [3, 4, 9, 14, pytest.param(31, marks=HIDDEN_GAPS_BUG)])
+def test_first_pass_from_afar_tells_a_grid_from_a_floor(seed):
+    z, pitch_m = np.random.default_rng(seed).uniform((0.6, 0.17), (1.6, 0.25))
+    assert measure_floor_share(create_grid(z, pitch_m, 0.04), z, seed, pass_count=1)[0] < 0.15
+    assert measure_floor_share([create_floor(z)], z, seed, pass_count=1)[0] > 0.85
 
 
 FINE_GRATING_BUG = pytest.mark.xfail(

@@ -77,7 +77,7 @@ class CrossingLog:
         confirmed = append_patches(
             *(_select_confirmed_patches(item) for item in (patches, buffered))
         )
-        indices, has_fallen, _ = self._find_patches(tile, patches[candidates], confirmed)
+        indices, has_fallen, _ = self._find_patches(tile, patches[candidates], confirmed, buffered)
         patches["miss_score"][candidates[indices[has_fallen]]] = MAX_SCORE
         patches["drop_score"][candidates[indices[~has_fallen]]] = RETRACTION_SCORE
 
@@ -110,14 +110,18 @@ class CrossingLog:
         self._store_entry(tile, np.where(old_ticks, old_ticks, ticks), columns)
 
     def _find_patches(
-        self, tile: int, patches: Records, confirmed: Records = NO_PATCHES
+        self,
+        tile: int,
+        patches: Records,
+        confirmed: Records = NO_PATCHES,
+        buffered: Records = NO_PATCHES,
     ) -> plane_crossings.CrossedPatches:
         ticks, columns = self._load_entry(tile)
         self._charge_operations(
             _PATCH_OPERATIONS * len(patches) + plane_crossings.SEARCH_OPERATIONS
         )
         plane_crossings.cancel_crossings(columns, confirmed)
-        return plane_crossings.find_crossed_patches(columns, ticks, patches)
+        return plane_crossings.find_crossed_patches(columns, ticks, patches, buffered)
 
     def _load_entry(self, tile: int) -> tuple[Ticks, Records]:
         if tile in self:

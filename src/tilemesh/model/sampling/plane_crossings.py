@@ -48,6 +48,7 @@ _MARGIN_PLANE_COUNT: Final = 4
 """A tile also has this many planes of the tiles below and above it."""
 _PLANE_COUNT: Final = _TILE_PLANE_COUNT + 2 * _MARGIN_PLANE_COUNT
 TICK_SHAPE: Final = *TILE_CELLS[:2], _PLANE_COUNT
+VOLUME_SHAPE: Final = *COLUMN_SHAPE, _PLANE_COUNT
 _MIN_OVERSHOOT_CELLS: Final = 0.4
 _DEPTH_MARGIN: Final = 0.03
 _MIN_SLOPE: Final = 0.2
@@ -57,6 +58,8 @@ _CORE_HALF_WIDTH: Final = 0.3
 _SOLID_PLANE_OFFSET: Final = 2
 """From a patch to a plane inside its solid."""
 _SMALL_HOLE_PATCH_COUNTS: Final = (2, 16)
+"""One suffices in a gap of the buffered patches, if the plane behind it is crossed twice too."""
+_SIDES: Final = np.array([[0, 1, 0], [1, 0, 1], [0, 1, 0]], np.bool_)[..., None]
 _RAY_OPERATIONS: Final = 50
 _PLANE_OPERATIONS: Final = 40
 
@@ -166,6 +169,13 @@ def locate_level_patches(patches: Records) -> tuple[Records, Records, Records, R
     return indices, 2 * x + (quarters >> 1), 2 * y + (quarters & 1), planes
 
 
+def build_level_volume(patches: Records) -> NDArray[np.bool_]:
+    """Return the mask of shape `VOLUME_SHAPE` of the level ones of `patches`."""
+    volume = np.zeros(VOLUME_SHAPE, np.bool_)
+    volume[locate_level_patches(patches)[1:]] = True
+    return volume
+
+
 def cancel_crossings(columns: Records, patches: Records) -> None:
     """Clear the planes of `columns` near the level ones of the confirmed `patches`."""
     _, x, y, planes = locate_level_patches(patches)
@@ -189,7 +199,9 @@ def extend_crossings(columns: Records, ticks: Ticks, patches: Records) -> None:
         cell_ticks[(cell_ticks == 0) & (bits >> np.arange(_PLANE_COUNT) & 1 == 1)] = tick
 
 
-def find_crossed_patches(columns: Records, ticks: Ticks, patches: Records) -> CrossedPatches:
+def find_crossed_patches(
+    columns: Records, ticks: Ticks, patches: Records, buffered: Records
+) -> CrossedPatches:
     """Return those of the mapped `patches` that rays have crossed.
 
     Rays also cross a patch that overhangs an edge, or that is quantized to above a slope. So a
@@ -199,12 +211,12 @@ def find_crossed_patches(columns: Records, ticks: Ticks, patches: Records) -> Cr
     indices, x, y, planes = locate_level_patches(patches)
     records = columns[x * COLUMN_SHAPE[1] + y]
     is_repeated = records["twice"] >> planes & 1 == 1
-    if np.count_nonzero(is_repeated) < _SMALL_HOLE_PATCH_COUNTS[0]:
+    if not is_repeated.any():
         return indices[:0], is_repeated[:0], ticks[0, 0, :0]
 
     def build_volume(is_selected: NDArray[np.bool_]) -> NDArray[np.bool_]:
         """Patches are three planes thick, so that those of a slope touch."""
-        volume = np.zeros((*COLUMN_SHAPE, _PLANE_COUNT), np.bool_)
+        volume = np.zeros(VOLUME_SHAPE, np.bool_)
         for offset in (-1, 0, 1):
             volume[x[is_selected], y[is_selected], planes[is_selected] + offset] = True
         return volume
@@ -220,7 +232,13 @@ def find_crossed_patches(columns: Records, ticks: Ticks, patches: Records) -> Cr
     labels = ndimage.label(build_volume(is_crossed), np.ones((3, 3, 3)), np.int16)[0][x, y, planes]
     has_fallen = is_crossed & np.isin(labels, labels[squares[x + 1, y + 1, planes]])
     min_count, max_count = _SMALL_HOLE_PATCH_COUNTS
+    has_fallen &= np.count_nonzero(is_repeated) >= min_count  # Padding squares a corner patch.
     is_in_gap = is_repeated & (np.bincount(labels, is_repeated)[labels] >= min_count)
+    is_seen = ndimage.maximum_filter1d(build_level_volume(buffered), 5)
+    is_enclosed = ndimage.minimum_filter(is_seen, footprint=_SIDES, mode="constant") & ~is_seen
+    is_in_gap |= (
+        is_repeated & is_enclosed[x, y, planes] & (records["twice"] >> planes - signs & 1 == 1)
+    )
     is_in_gap &= np.bincount(labels)[labels] <= max_count
     patch_ticks = ticks[x // 2, y // 2, planes]
     for label in np.unique(labels[has_fallen]):  # A cell at an older hole's rim has an older tick.

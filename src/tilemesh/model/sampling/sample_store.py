@@ -42,6 +42,7 @@ from tilemesh.model.sampling import (
     frame_sampling,
     gap_patches,
     mapped_tile,
+    open_grids,
     thin_returns,
     tile_borders,
     tile_samples,
@@ -294,6 +295,11 @@ class SampleStore:
         """Remove and return the evidence on `tile`, which from now on counts as merged."""
         samples, entry = self._close_buffer(tile), self._cache.open_tile(tile)
         mapped, is_contradicted = self._build_coverage(entry)
+        scores = samples.patches["miss_score"]
+        indices = open_grids.find_doubtful_patches(
+            samples.patches, entry.patches, self._charge_operations
+        )
+        scores[indices] = scores[indices].clip(1)  # A patch with a miss goes into no delta.
         classes = self._classify_patches(samples.patches, mapped)
         samples.retracted_patches = entry.patches[is_contradicted]
         cells = samples.retracted_patches["key"] // PATCH_COUNT % CELL_COUNT

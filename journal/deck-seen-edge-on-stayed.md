@@ -1,0 +1,23 @@
+# A fallen deck stayed if it was seen through only at a flat angle
+
+**Found by** the project's own checks of its known limits, which had recorded it as an expected failure.
+
+**How it showed.** From 0.15 to 0.4 m above the deck's level and 2 m outside its tile, 32 frames retracted none of it.
+
+**Cause.** A thin sheet can lie between two rows of rays, so a patch that is seen at under 9 degrees got no vote against it.
+
+**Fix.** Such a vote now counts if the patch's whole sheet is level, spans at least one pixel along the view, and returns no ray there.
+The camera must be in front of the sheet, at least 0.1 m from its mapped plane.
+
+| Rule | Fallen deck, from 0.15 m | Falsely retracted |
+|---|---|---|
+| Before | Stays | 512 patches in 420 flat views of standing scenes |
+| Any camera 0.1 m from the plane | Goes | Up to 77% of a standing shelf, and 46% of a ramp |
+| The sheet spans a pixel and returns no ray | Goes | 849 patches; the excess was on slopes, with the camera in their plane |
+| **That, on level sheets only** | Goes | 515 patches |
+
+**What stays.** From 0.1 m, the distance is within the errors of the map and the pose, and the deck stays. The rule also does nothing
+for a slope, or where standing floor of the same tile lies along the ray.
+
+**Tests.** `test_frames_from_just_above_a_fallen_deck_retract_it`, `test_height_from_which_a_fallen_deck_is_retracted`, with an
+expected failure, and `test_flat_frames_keep_a_standing_sheet` in `tests/model/test_late_reads.py`.
