@@ -40,4 +40,16 @@ lacked one cell, and three had been seen in under 300 samples.
 **Open.** `field`'s colour was still 16.7 dB at 620 s, and only 57% of its tiles had any. Its feed carries geometry first, and those
 batches kept timing out. Most textures are still dropped for memory.
 
+Evicting cached views before bulk appearance was tried later, with three scouts of 1.15 MB on a textured floor of 40 m. Training needs
+those views to find the surface, so nothing was gained, and the order stays.
+
+| Evicted before bulk appearance | Colour, dB | Base reads, kB |
+|---|---|---|
+| Nothing | 18.14 | 44 |
+| Views above 80 kB | 18.17 | 46 |
+| All views that are out of sight | 17.90 | 40 |
+
+`tests/nodes/test_color_delay.py` shows the delay as an expected failure. Bulk waits until the map stops growing, so at 10 kbit/s no tile
+had a texture after 600 s, against 64 of 100 at 250 kbit/s. No fix was tried: it would take the air from geometry.
+
 **Tests.** `tests/nodes/test_markings.py` and `tests/model/appearance/test_markings.py`.

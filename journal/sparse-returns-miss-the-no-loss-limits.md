@@ -22,4 +22,8 @@ no normal. The 22 points of the backlog are what is left of 20,027 after removin
 **Not fixed.** Neither limit is reached even then, and these filters are what keeps outliers off the map and small holes open. Nothing
 was changed. Normals that are fitted across several frames might help the small sensor, and were not tried.
 
+Since [small gains are written](small-gains-were-never-written.md), the two figures are 0.876 and 20 of 22. Of the 500 points that the
+small sensor misses, 338 lie 0.15 to 0.25 m from mapped surface, and the backlog's two at 0.17 and 0.20 m. Drawing patches larger
+would reach them, but would also draw floor over the rim of every hole, so it was not built.
+
 **Tests.** `tests/evaluation/test_no_loss_limits.py`, as expected failures.
