@@ -81,7 +81,7 @@ class RouteAnswer(ApiModel):
     ledge: Vector | None
     """The first point at which a person's centre may be within 0.5 m of a drop or an unseen gap."""
     railing_gap: Vector | None
-    """The first point at which a person passes between posts, where a thin rail may be unseen."""
+    """The first point at which the body passes between posts, where a thin rail may be unseen."""
 
 
 class Measurement(ApiModel):
