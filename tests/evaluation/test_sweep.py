@@ -1,4 +1,5 @@
 import csv
+import json
 import shutil
 import signal
 
@@ -153,3 +154,24 @@ def test_command_writes_csv_plots_and_reports(tmp_path):
     ]
     assert all((tmp_path / row["directory"] / "report.html").exists() for row in rows)
     assert (tmp_path / "plot-radio.loss.png").read_bytes().startswith(b"\x89PNG")
+
+
+def test_sweep_is_not_extended_after_an_extension_has_changed(tmp_path, copy_mission, monkeypatch):
+    (metadata := tmp_path / "own_radio-1.dist-info").mkdir()
+    (metadata / "METADATA").write_text("Name: own-radio\nVersion: 1\n")
+    (metadata / "entry_points.txt").write_text("[tilemesh.radio_models]\nown = own_radio:create\n")
+    (tmp_path / "own_radio.py").write_text("LOSS = 0.1\n")
+    monkeypatch.syspath_prepend(tmp_path)
+    run_sweep(tmp_path / "sweep", copy_mission)
+    (tmp_path / "own_radio.py").write_text("LOSS = 0.9\n")
+    with pytest.raises(ScenarioError, match="another release"):
+        run_sweep(tmp_path / "sweep", copy_mission, seed_count=2)
+
+
+def test_first_releases_default_depth_scale_is_no_other_scenario(tmp_path, copy_mission):
+    run_sweep(tmp_path, copy_mission)
+    (path,) = tmp_path.glob("runs/*/scenario.json")
+    document = json.loads(path.read_text())
+    document["building"]["depth_scale"] = 5000
+    write_json(path, document)
+    assert run_sweep(tmp_path, copy_mission)[0].report

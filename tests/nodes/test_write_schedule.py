@@ -147,3 +147,9 @@ def test_small_evidence_waits_longer_on_one_channel_than_on_sixteen(start_swarm)
         scout = swarm.get_node(swarm.scout_ids[0])
         times_s.append(find_write_time(scout, 0, PendingTile(0, 0, 0, 8)))
     assert times_s[0] > 2 * times_s[1]
+
+
+def test_empty_space_in_the_search_box_does_not_delay_writes(start_swarm):
+    swarm = start_swarm("building.search_bounds=[[0, 0, 0], [120, 120, 21]]")
+    swarm.run_for(30)
+    assert swarm.read_history("ack")

@@ -32,3 +32,17 @@ def test_replaced_host_that_restarts_until_the_end_is_not_the_last(
     record_receptions(hosts[2], 2, range(25, reception_end_s))
     record_receptions(hosts[1], 3, muted_reception_times_s)
     assert collect_hosts(hosts).get_database_path(NAME).read_text() == "boot 2"
+
+
+@pytest.mark.parametrize("replacement_end_s", [END_S, END_S - 20])
+def test_partitioned_host_that_hears_only_its_own_nodes_is_not_the_last(hosts, replacement_end_s):
+    append_boot(hosts[1], 1, range(0, END_S, 2))
+    append_boot(hosts[2], 2, range(25, replacement_end_s, 2))
+    record_receptions(hosts[1], 1, [t / 6 for t in range(6 * END_S)])
+    record_receptions(hosts[2], 2, range(25, replacement_end_s))
+    for host, commit_end_s in ((hosts[1], 12), (hosts[2], 35)):
+        records = list(host.read_telemetry(NAME))
+        for record in records:
+            record.status["shards"] = {"0": {"commit_index": int(min(record.t, commit_end_s))}}
+        host.get_telemetry_path(NAME).write_bytes(msgspec.json.Encoder().encode_lines(records))
+    assert collect_hosts(hosts).get_database_path(NAME).read_text() == "boot 2"

@@ -106,11 +106,6 @@ def recover_shards(
         raise typer.Exit(1)
 
 
-def _is_remote(directory: "RunDirectory", name: str) -> bool:
-    """Each host of a planned mission has the launch disks of all nodes, but only its own run."""
-    return (directory.path / "configs").is_dir() and not directory.get_telemetry_path(name).exists()
-
-
 def _classify_disks(
     directory: "RunDirectory", plan: MissionPlan, lost_names: list[str]
 ) -> tuple[dict[int, str], dict[int, str]]:
@@ -125,7 +120,7 @@ def _classify_disks(
     for name, node_id in node_ids.items():
         if name in lost_names:
             continue
-        if _is_remote(directory, name):
+        if directory.is_remote(name):
             unread_reasons[node_id] = "runs on another host"
         elif directory.get_database_path(name).exists():
             if failure := _find_read_failure(directory, plan, node_id):
@@ -227,7 +222,7 @@ def _describe_loss(
                             if entry.command and entry.command.payload:  # A withdrawal is no copy.
                                 missing.pop(str(entry.command.delta_id), None)
     scouts = map(plan.get_node_name, range(plan.replica_count + 1, plan.drone_count + 1))
-    remote_count = sum(_is_remote(directory, name) for name in scouts)
+    remote_count = sum(directory.is_remote(name) for name in scouts)
     return (
         "  May be lost: every delta that only the lost replicas stored. The history here has "
         f"{len(missing)} such acknowledged deltas, on {len(set(missing.values()))} of the "

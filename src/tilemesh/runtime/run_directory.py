@@ -123,6 +123,10 @@ class RunDirectory:
                 if self.get_database_path(name).exists()
             }
 
+    def is_remote(self, name: str) -> bool:
+        """Each host of a planned mission has the launch disks of all nodes, but runs its own."""
+        return (self.path / "configs").is_dir() and not self.get_telemetry_path(name).exists()
+
     def read_scenario(self) -> Scenario:
         return read_json(self.path / "scenario.json", Scenario)
 

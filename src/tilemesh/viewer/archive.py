@@ -66,6 +66,11 @@ def find_tablet_directory(run_directory: Path) -> Path:
     path = directory.get_database_path(TABLET_NAME)
     if not path.is_file():
         raise ValueError(f"{run_directory} is not a run directory: {path} is missing")
+    if directory.is_remote(TABLET_NAME):
+        raise ValueError(
+            f"{run_directory} has only the tablet's launch disk: it has not started, or runs on "
+            "another host. Use that host's directory, or `collect` them all"
+        )
     check_model(directory, SceneModel(directory.read_plan().merge_rule))
     return path.parent
 

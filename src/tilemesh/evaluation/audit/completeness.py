@@ -40,6 +40,9 @@ def check_disks(directory: RunDirectory, plan: MissionPlan) -> None:
     for node_id in range(plan.replica_count + 1):
         name = plan.get_node_name(node_id)
         path = directory.get_database_path(name).relative_to(directory.path)
+        if directory.is_remote(name):
+            reason = f"it has no record of {name}; pass each host's directory to `collect`"
+            raise IncompleteRunError(directory, reason)
         if not directory.get_database_path(name).exists():
             if not _is_last_event(directory, name, losses):
                 raise IncompleteRunError(directory, f"{path} is missing")
@@ -86,15 +89,19 @@ def check_record_counts(directory: RunDirectory, plan: MissionPlan) -> None:
 def check_boots(
     directory: RunDirectory, plan: MissionPlan, history: History, delta_ids: Iterable[DeltaId]
 ) -> None:
-    """A logged delta of an unknown boot shows that a scout ran elsewhere during its outage."""
+    """A logged delta that is newer than its boot's records shows that an outage has cut them."""
     names = {outage.node for record in _read_records(directory) for outage in record.outages}
-    boots = {(event.node, event.boot) for event in history.submits.values()}
-    boots |= {(name, r.boot) for name in names for r in directory.read_final_telemetry(name)}
-    for node_id, boot_id in sorted({(item.node_id, item.boot_id) for item in delta_ids}):
-        name = plan.get_node_name(node_id)
-        if plan.get_role(node_id) == "scout" and name in names and (name, boot_id) not in boots:
-            reason = f"it lacks boot {boot_id:08x} of {name}; `collect` its replaced host too"
-            raise IncompleteRunError(directory, reason)
+    sequences = {(name, r.boot): -1 for name in names for r in directory.read_final_telemetry(name)}
+    for event in history.submits.values():
+        key, sequence = (event.node, event.boot), int(event.delta.rpartition("-")[2])
+        sequences[key] = max(sequence, sequences.get(key, -1))
+    for item in sorted(delta_ids):
+        key = (name := plan.get_node_name(item.node_id)), item.boot_id
+        is_scout = plan.get_role(item.node_id) == "scout"
+        if is_scout and name in names and item.sequence > sequences.get(key, -1):
+            part = "the end of " * (key in sequences)
+            reason = f"it lacks {part}boot {item.boot_id:08x} of {name}"
+            raise IncompleteRunError(directory, f"{reason}; `collect` its replaced host too")
 
 
 @contextmanager

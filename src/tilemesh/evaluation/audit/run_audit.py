@@ -2,6 +2,8 @@
 
 import sqlite3
 from dataclasses import dataclass
+from itertools import chain
+from math import inf
 from operator import itemgetter
 from pathlib import Path
 
@@ -87,6 +89,10 @@ class _Auditor:
         self.read_errors: list[Violation] = [(2, error) for error in self.logs.errors.values()]
         self.read_errors += [(3, f"incomplete record in {error}") for error in history.malformed]
         self._disk_losses = list_disk_losses(directory)
+        self._boot_periods_s: dict[tuple[str, int], tuple[float, float]] = {}
+        for event in chain.from_iterable(history.tile_events.values()):
+            start_s, end_s = self._boot_periods_s.get(key := (event.node, event.boot), (inf, -inf))
+            self._boot_periods_s[key] = min(start_s, event.t), max(end_s, event.t)
         self._tablet_views: dict[int, list[StoredView]] = {}
         try:
             self._tablet_views = group_views_by_tile(read_tablet_views(directory).views)
@@ -111,6 +117,7 @@ class _Auditor:
             events,
             self._plan.max_base_age,
             lambda t: self._list_lost_disks(tile, t),
+            self._boot_periods_s,
         )
         return list(audit.find_violations()), audit.count_parameter_bytes()
 

@@ -1,7 +1,7 @@
 """Checks everything that clients and replicas recorded about one tile against the five promises."""
 
 from collections import Counter
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from functools import cached_property
 from typing import Final
 
@@ -27,8 +27,13 @@ class TileAudit:
         events: Sequence[HistoryEvent],
         max_base_age: int,
         list_lost_disks: Callable[[float], set[str]],
+        boot_periods_s: Mapping[tuple[str, int], tuple[float, float]],
     ) -> None:
-        """`list_lost_disks(t)` names the shard's members that lost their disk after time `t`."""
+        """`list_lost_disks(t)` names the shard's members that lost their disk after time `t`.
+
+        `boot_periods_s` has the first and last time of each node's boots.
+        """
+        self._boot_periods_s = boot_periods_s
         self._replays = replays
         self._superseded_replays = superseded_replays
         self._events = events
@@ -230,17 +235,20 @@ class TileAudit:
 
     def _check_order(self) -> Iterator[Violation]:
         """A reader's versions never go back, also across restarts; a base was read before use."""
-        highest: dict[str, int] = {}
+        reads: dict[str, list[ReadEvent]] = {}
         versions_read: set[tuple[str, int, int]] = set()
         for event in self._events:
             if isinstance(event, ReadEvent) and event.status == "ok":
-                if event.version < highest.setdefault(event.node, event.version):
+                earlier = reads.setdefault(event.node, [])
+                versions = (r.version for r in earlier if self._precedes_read(r, event))
+                if (highest := max(versions, default=0)) > event.version:
                     yield (
                         3,
                         f"{event.node} read tile {event.tile} at version {event.version} "
-                        f"after version {highest[event.node]}",
+                        f"after version {highest}",
                     )
-                highest[event.node] = max(highest[event.node], event.version)
+                if not any(r.boot == event.boot and r.version >= event.version for r in earlier):
+                    earlier.append(event)
                 versions_read.add((event.node, event.boot, event.version))
             elif (
                 isinstance(event, SubmitEvent)
@@ -252,6 +260,14 @@ class TileAudit:
                     f"{_describe_delta(event)} names base version {event.base_version}, "
                     f"which {event.node} had not read",
                 )
+
+    def _precedes_read(self, first: ReadEvent, second: ReadEvent) -> bool:
+        """Two hosts that run one node at once, on both sides of a partition, are two readers."""
+        if first.boot == second.boot:
+            return True
+        start_s, _ = self._boot_periods_s[second.node, second.boot]
+        _, end_s = self._boot_periods_s[first.node, first.boot]
+        return first.t <= start_s or end_s <= second.t
 
     def _check_base(self, submit: SubmitEvent) -> Iterator[Violation]:
         version, quality = submit.base_version, submit.base_quality

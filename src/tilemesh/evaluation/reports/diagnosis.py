@@ -1,5 +1,6 @@
 """Finds why a mission failed: stalled shards, full disks, cut-off drones and pose error."""
 
+import math
 from collections.abc import Iterator, Sequence
 from typing import Final
 
@@ -11,7 +12,7 @@ from tilemesh.evaluation.scoring.frame_sources import PlannedFrames
 from tilemesh.evaluation.scoring.thresholds import TOLERANCE_M
 from tilemesh.evaluation.trajectories import read_positions
 from tilemesh.protocol.mission import TABLET_ID
-from tilemesh.replication.sharding.override import diagnose_shard
+from tilemesh.replication.sharding.override import ShardDiagnosis, diagnose_shard
 from tilemesh.runtime.radio_models import Link, RadioSite, load_radio_model
 from tilemesh.runtime.records import CRASH_KINDS, RunRecord
 from tilemesh.runtime.run_directory import RunDirectory
@@ -69,9 +70,19 @@ def list_stalled_shards(
     lost_nodes = down_nodes.intersection(
         name for fault in faults if fault.kind in ("destroy", "wipe") for name in fault.nodes
     )
+    paused_s = {
+        name: fault.at_s
+        for fault in faults
+        if fault.kind == "pause" and (fault.end_s is None or fault.end_s > run.end_s)
+        for name in fault.nodes
+    }
+    down_nodes |= paused_s.keys()
     running_count = sum(node.role == "replica" and node.name not in down_nodes for node in nodes)
     for shard in sorted({shard for node in nodes for shard in node.shard_voters}):
-        writable_s = max(node.shard_writable_s.get(shard, 0.0) for node in nodes)
+        writable_s = max(  # A paused node's last record repeats its state from before.
+            min(node.shard_writable_s.get(shard, 0.0), paused_s.get(node.name, math.inf))
+            for node in nodes
+        )
         if run.end_s - writable_s < _STALL_S:
             continue
         members, voters = ([nodes[n].name for n in ids] for ids in find_shard_voters(nodes, shard))
@@ -88,12 +99,19 @@ def list_stalled_shards(
             remedy = f"recover it from the tablet, or run `tilemesh recover DIR --shard {shard}`"
         elif len(down) > max_down_count or down_nodes.issuperset(members):
             cause = f"it has no quorum while {', '.join(down)} are down"
-            remedy = f"restart {', '.join(name for name in down if name not in lost_nodes)}"
+            verb = "resume" if paused_s.keys() >= set(down) - lost_nodes else "restart"
+            remedy = f"{verb} {', '.join(name for name in down if name not in lost_nodes)}"
         elif running_count < 2:
             cause = "only one replica is running, and a delta needs two copies"
             remedy = "restart a replica, or launch with more swarm.replicas"
-        elif lost and not _has_complete_log(directory, nodes, shard):
-            cause = f"{', '.join(lost)} are lost, and no other log is provably complete"
+        elif (diagnosis := _diagnose_disks(directory, nodes, shard)).is_stalled:
+            lost += [nodes[n].name for n in diagnosis.empty if nodes[n].name not in lost]
+            cause = (
+                "no other log is provably complete"
+                if not diagnosis.has_complete_log
+                else "the others cannot commit"
+            )
+            cause = f"{', '.join(lost) or 'some disks'} are lost, and {cause}"
             remedy = f"recover it from the tablet, or run `tilemesh recover DIR --shard {shard}`"
         else:
             cause = "a quorum of its voters is running, but is still repairing or out of contact"
@@ -103,10 +121,12 @@ def list_stalled_shards(
         yield StalledShard(shard, round(writable_s, 1), cause, remedy, lacks_replicas=not full)
 
 
-def _has_complete_log(directory: RunDirectory, nodes: Sequence[NodeSeries], shard: int) -> bool:
+def _diagnose_disks(
+    directory: RunDirectory, nodes: Sequence[NodeSeries], shard: int
+) -> ShardDiagnosis:
     names = {node_id: node.name for node_id, node in enumerate(nodes)}
     with directory.open_databases(names) as databases:
-        return diagnose_shard(directory.read_plan(), shard, databases).has_complete_log
+        return diagnose_shard(directory.read_plan(), shard, databases)
 
 
 def list_cut_off_nodes(

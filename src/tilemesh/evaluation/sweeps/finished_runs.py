@@ -2,13 +2,17 @@
 
 import hashlib
 from collections.abc import Collection, Iterable, Sequence
-from importlib import resources
+from importlib.metadata import entry_points
+from importlib.util import find_spec
 from pathlib import Path
 from typing import Any
 
 import msgspec
+from msgspec.structs import replace
 
 from tilemesh.evaluation.sweeps.plan import SweepRun
+from tilemesh.model import merge_rules
+from tilemesh.runtime import radio_models
 from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.scenario.loader import split_key
@@ -17,10 +21,15 @@ from tilemesh.world.world import build_world, load_building
 
 
 def compute_release_digest() -> str:
-    """Identify the installed code and model weights. Releases share their version number."""
-    root, digest = Path(str(resources.files("tilemesh"))), hashlib.blake2s(digest_size=16)
-    for path in sorted([*root.rglob("*.py"), *root.rglob("*.npz")]):
-        digest.update(path.read_bytes())
+    """Identify the installed code, extensions and weights. Releases share their version number."""
+    groups = merge_rules.ENTRY_POINT_GROUP, radio_models.ENTRY_POINT_GROUP
+    names = {entry.module.partition(".")[0] for g in groups for entry in entry_points(group=g)}
+    digest = hashlib.blake2s(digest_size=16)
+    for spec in filter(None, map(find_spec, sorted({"tilemesh", *names}))):
+        roots = list(map(Path, spec.submodule_search_locations or ()))
+        paths = [path for root in roots for name in ("*.py", "*.npz") for path in root.rglob(name)]
+        for path in sorted(paths) if roots else [Path(str(spec.origin))]:
+            digest.update(path.read_bytes())
     return digest.hexdigest()
 
 
@@ -33,7 +42,7 @@ def match_finished_runs(
     names: dict[bytes, list[str]] = {}
     for path in paths:
         scenario = RunDirectory(path).read_scenario()
-        is_same = planned.get(path.name, scenario) == scenario
+        is_same = _encode_scenario(planned.get(path.name, scenario)) == _encode_scenario(scenario)
         if not is_same or _encode_base(scenario, swept_keys) not in bases:
             raise ScenarioError(
                 f"{path} was flown with a different scenario; choose another --output"
@@ -63,6 +72,8 @@ def check_buildings(paths: Iterable[Path]) -> None:
 
 def _encode_scenario(scenario: Scenario) -> bytes:
     """Decoding turns a default such as 64 into 64.0, as reading `scenario.json` does."""
+    if scenario.building.kind != "recording":  # The first release stored an unused default.
+        scenario = replace(scenario, building=replace(scenario.building, depth_scale=None))
     return msgspec.json.encode(msgspec.json.decode(msgspec.json.encode(scenario), type=Scenario))
 
 

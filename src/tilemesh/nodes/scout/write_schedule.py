@@ -28,6 +28,8 @@ _RADIOS_PER_CHANNEL: Final = 4
 """One shared channel counts as one replica's radio, and each further one as this many."""
 _MAX_CHANNEL_TILE_COUNT: Final = 200
 """A larger site reuses its channels."""
+_MAX_SCOUT_TILE_COUNT: Final = 64
+"""Further tiles, such as the empty ones of a large search box, add no traffic per second."""
 _FULL_TILE_COUNT: Final = 64
 """From this many tiles per replica on, the limits below take their second value."""
 _BATCH_GAINS_M2: Final = (0.75, 60.0)
@@ -89,7 +91,8 @@ class Batch(NamedTuple):
 
 def _compute_tile_load(plan: MissionPlan) -> float:
     """Return the tiles that one radio of 250 kbit/s would have to serve."""
-    tile_count, radio = plan.grid.tile_count, plan.radio
+    radio, scout_count = plan.radio, plan.drone_count - plan.replica_count
+    tile_count = min(plan.grid.tile_count, _MAX_SCOUT_TILE_COUNT * scout_count)
     load = tile_count / plan.replica_count
     if radio.shared_channel:
         radio_count = 1 + _RADIOS_PER_CHANNEL * (radio.channels - 1)

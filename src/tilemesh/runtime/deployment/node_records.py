@@ -6,6 +6,7 @@ from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from itertools import pairwise
+from operator import attrgetter
 from pathlib import Path
 from typing import Final, Literal, NamedTuple
 
@@ -69,7 +70,8 @@ def read_boot_times(directory: RunDirectory, name: str) -> list[list[float]]:
 def select_last_source(sources: Sequence[RunDirectory], name: str) -> RunDirectory | None:
     """Return the source that ran the node last.
 
-    Of several at once, it is the one that had the radio, or else the one that started last.
+    Of several at once, it is the one whose disk got data last. If that does not decide, it is the
+    one that had the radio, or else the one that started last.
     """
     activities = {
         _Activity(boots[-1][0], _find_running_time(boots[-1]), boots[-1][-1], str(item.path)): item
@@ -78,10 +80,32 @@ def select_last_source(sources: Sequence[RunDirectory], name: str) -> RunDirecto
     }
     if not activities:
         return None
-    min_running_s = max(activity.running_s for activity in activities) - MAX_RECORD_GAP_S
-    candidates = [item for item in activities if item.running_s >= min_running_s]
+    last = max(activities, key=attrgetter("running_s"))
+    # A host without a network runs its own air, so its nodes still receive each other's frames.
+    progress_s = {
+        item: _find_progress_time(source, name)
+        for item, source in activities.items()
+        if item.running_s >= min(last.boot_s, last.running_s - MAX_RECORD_GAP_S)
+    }
+    candidates = [
+        i for i, t in progress_s.items() if t >= max(progress_s.values()) - MAX_RECORD_GAP_S
+    ]
+    min_running_s = max(item.running_s for item in candidates) - MAX_RECORD_GAP_S
+    candidates = [item for item in candidates if item.running_s >= min_running_s]
     receptions = (_read_reception(activities[item], name, min_running_s) for item in candidates)
     return activities[max(zip(receptions, candidates, strict=True))[1]]
+
+
+def _find_progress_time(directory: RunDirectory, name: str) -> float:
+    """Return when a replica last committed a new entry, or the tablet last received a view."""
+    progress_s, totals = -math.inf, Counter[int | str]()
+    for record in directory.read_telemetry(name):
+        counts = Counter[int | str]({record.boot: record.status.get("view_bytes", 0)})
+        for shard, state in record.status.get("shards", {}).items():
+            counts[shard] = state["commit_index"]
+        if counts - totals:
+            progress_s, totals = max(progress_s, record.t), totals | counts
+    return progress_s
 
 
 def _read_reception(directory: RunDirectory, name: str, start_s: float) -> tuple[int, float]:
