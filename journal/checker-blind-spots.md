@@ -39,3 +39,7 @@ A later review found these. The first two have planted defects in the same test 
 | No order across epochs | Real-time order holds across epochs for each scout's deltas, and for those that a log has not restored. Two sides may still write at once |
 | Any replica's configuration, however old, could excuse a recovery after the loss of floors | Only a shard's newest, and its survivors' newest |
 | One recovery turned off the consensus search's checks of divergence in all shards | Only in that shard |
+
+The fault search then showed a false alarm, with seeds 9330000 and 9330002 of its recoveries. The other side had applied a delta whose
+acknowledgement was lost, and the scout had withdrawn it. A replica that was no longer a voter kept that superseded log without
+archiving it, and the checker took it for a merge. It now exempts a log that ends before the refusal's epoch, as it did an archive.

@@ -17,6 +17,17 @@ pre-vote, since only the first let voters refuse for a leader that they hear. Th
 **Cost.** About six short messages from each leader of a crashed member. Writes wait for the member while it is kept.
 
 **What remains.** A member that nobody hears is still replaced. The crash of a leader that is no follower's neighbour still takes over
-10 s to notice: its route is the only evidence, and a shorter timeout would depose leaders on congested paths. We did not try one.
+10 s to notice: its route is the only evidence, and a shorter timeout would depose leaders on congested paths. Three changes
+were tried in the test cluster, with eight seeds each, and none was kept:
+
+| Change, added to those above it | Crash to the next write | Live leaders deposed in 30 minutes at 50% loss |
+|---|---|---|
+| None | 15.0 to 15.8 s | 0 |
+| Probe as soon as a client waits | 14.0 to 14.8 s | 0 |
+| The successor ignores the route to the leader that it gave up on | 11.2 to 13.2 s | 0 |
+| A timeout of 6 s instead of 8 while a client waits | 9.2 to 11.0 s | 1 |
+
+Only the last reaches 10 s, and only since that cluster's routes have a cost of 1. A relayed path has a timeout of 9.6 s or more. The
+first two are worth measuring on a real mesh, which we did not do.
 
 **Tests.** `tests/replication/test_timing_limits.py`.

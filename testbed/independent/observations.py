@@ -152,9 +152,9 @@ class Observations:
 
     @cached_property
     def tile_shards(self):
-        """The shard of each tile that has an acknowledged delta on some disk."""
+        """The shard of each tile that has an acknowledged or refused delta on some disk."""
         shards = {}
-        for ack in self.select_events("ack"):
+        for ack in self.select_events("ack", "refuse"):
             for path in self.database_paths.values():
                 if ack["tile"] not in shards:
                     rows = stored_logs.read_delta_rows(path, ack["delta"])

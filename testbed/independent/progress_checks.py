@@ -71,7 +71,10 @@ def check_three_copies(observations):
     expected_count = min(3, observations.replica_count - destroyed_count)
     lost = {name for name, t, _ in observations.list_replica_faults(DISK_LOSS_KINDS) if t >= end_s}
     deltas = [ack["delta"] for ack in select_due_records(observations, "ack")]
-    for delta in observations.holders if observations.is_drained else deltas:
+    if observations.is_drained:  # `check_refused_not_applied` judges a refused delta.
+        refused = {refusal["delta"] for refusal in observations.select_events("refuse")}
+        deltas = [delta for delta in observations.holders if delta not in refused]
+    for delta in deltas:
         holders = observations.holders.get(delta, set())
         if lost and len(holders) < expected_count:
             tile = observations.submissions[delta]["tile"]

@@ -227,8 +227,17 @@ def check_refusal_reason(observations):
 
 
 def check_refused_not_applied(observations):
+    """A former member keeps its log as it is, instead of archiving it. If that log ends before the
+    refusal's epoch, the refusal has superseded it.
+    """
     for refusal in observations.select_events("refuse"):
-        if holders := observations.holders.get(refusal["delta"]):
+        tile, epoch = refusal["tile"], get_epoch(refusal["version"])
+        if holders := [
+            replica
+            for replica in observations.holders.get(refusal["delta"], ())
+            if tile not in observations.tile_shards
+            or observations.get_log_epoch(replica, tile) >= epoch
+        ]:
             yield f"refused delta {refusal['delta']} is applied on {sorted(holders)}"
 
 

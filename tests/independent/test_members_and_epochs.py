@@ -116,6 +116,21 @@ def test_only_the_other_side_may_write_after_a_later_epoch(submit_s, node, is_vi
     assert ("check_real_time_order" in run.find_violations()) == is_violation
 
 
+@pytest.mark.parametrize(
+    ("log_epoch", "refusal_version", "is_violation"),
+    [(0, EPOCH_START + 1, False), (3, EPOCH_START + 1, True), (0, 1, True)],
+)
+def test_only_a_superseded_log_may_have_applied_a_refused_delta(
+    log_epoch, refusal_version, is_violation
+):
+    run = Example()
+    run.change("refuse_b", version=refusal_version)
+    run.add_entry(3, "b")
+    observations = run.create_observations()
+    observations.tile_shards, observations._replica_epochs = {7: 0}, {REPLICAS[0]: {(0, log_epoch)}}
+    assert ("check_refused_not_applied" in find_violations(observations)) == is_violation
+
+
 def test_recovered_run_passes():
     run = RecoveredExample()
     assert run.find_violations() == {}
