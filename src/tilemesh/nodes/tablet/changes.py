@@ -67,12 +67,15 @@ class CellHistory(NamedTuple):
         is_free, time_s = cells == CELL_FREE, np.float32(t)
         is_freed = is_free & (self.occupied_s <= t - _MIN_LIFETIME_S)
         occupied_s = np.where(is_free & ~is_freed, np.float32(np.inf), self.occupied_s)
-        return CellHistory(
-            cells,
+        arrays = (
             np.where(cells == CELL_OCCUPIED, np.minimum(occupied_s, time_s), occupied_s),
             np.where(is_free, np.minimum(self.first_free_s, time_s), self.first_free_s),
             np.where(is_freed, np.fmin(self.freed_s, time_s), np.float32(np.nan)),
         )
+        # The viewer keeps every state of a tile, so unchanged arrays are shared.
+        pairs = zip(self[1:], arrays, strict=True)
+        times_s = (old if old.tobytes() == new.tobytes() else new for old, new in pairs)
+        return CellHistory(cells.copy(), *times_s)
 
     def restore_changes(self, changed_cells: Sequence[ChangedCell]) -> "CellHistory":
         """Return the history with those of `changed_cells` that it lacks, and that still hold."""

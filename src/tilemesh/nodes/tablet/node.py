@@ -46,7 +46,7 @@ _TICK_S: Final = 0.25
 _STATUS_INTERVAL_S: Final = 1.0
 _LOAD_INTERVAL_S: Final = 1.0
 _MIN_RESTART_S: Final = 5.0
-"""A later boot with an empty disk may follow a wipe."""
+"""A later boot with an empty disk may follow a wipe, and a longer pause another host's service."""
 MAX_STATUS_AGE_S: Final = _STATUS_INTERVAL_S + 2 * _TICK_S
 """A disk whose last status is older at a restart may have been replaced by an earlier copy."""
 _DRAINED_AFTER_S: Final = 15.0
