@@ -3,6 +3,7 @@
 import resource
 
 import msgspec
+import pytest
 
 from tests.nodes.swarm import build_small_world
 from tilemesh.runtime.deployment.shared_clock import read_min_time
@@ -55,3 +56,12 @@ def test_flipped_bit_in_the_last_telemetry_line_blocks_no_start(tmp_path):
             damaged[index] ^= mask
             path.write_bytes(first + b"\n" + damaged + b"\n")
             assert read_min_time(directory, ["scout-001"]) in (2, 4)
+
+
+@pytest.mark.parametrize("times_s", [(112, 914), (112, 1e14), (912, 114), (112, 114)])
+def test_flipped_digit_in_a_telemetry_time_skips_no_mission_time(tmp_path, times_s):
+    directory = RunDirectory(tmp_path)
+    (path := directory.get_telemetry_path("scout-001")).parent.mkdir()
+    records = [Telemetry(t=t, node="s", boot=1, status={}, counters=Counters()) for t in times_s]
+    path.write_bytes(msgspec.json.Encoder().encode_lines(records))
+    assert 114 <= read_min_time(directory, ["scout-001"]) <= 120

@@ -2,8 +2,9 @@
 
 import logging
 import os
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
+from itertools import islice
 from pathlib import Path
 
 import msgspec
@@ -114,10 +115,16 @@ class TelemetryTail:
 
     def read_latest(self) -> list[Telemetry]:
         """Return the newest intact record of each node that wrote one since the last call."""
-        records = []
-        for tail in self._tails:
-            for line in reversed(tail.read_new_lines()):
-                with suppress(msgspec.DecodeError, UnicodeDecodeError):
-                    records.append(self._decoder.decode(line))
-                    break
-        return records
+        return [record for records in self.read_newest_records(1) for record in records]
+
+    def read_newest_records(self, count: int) -> list[list[Telemetry]]:
+        """Return, by node, up to `count` intact records since the last call, the newest first."""
+        return [
+            list(islice(self._decode_lines(reversed(tail.read_new_lines())), count))
+            for tail in self._tails
+        ]
+
+    def _decode_lines(self, lines: Iterable[bytes]) -> Iterator[Telemetry]:
+        for line in lines:
+            with suppress(msgspec.DecodeError, UnicodeDecodeError):
+                yield self._decoder.decode(line)

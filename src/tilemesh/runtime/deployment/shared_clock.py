@@ -20,6 +20,8 @@ from tilemesh.runtime.run_directory import RunDirectory
 
 _MAX_READING_AGE_S: Final = 0.1
 """Wall seconds. A reading that is less far behind may only have been delayed."""
+_MAX_RECORD_GAP_S: Final = 6.0
+"""Telemetry has no checksum, so its last time counts only up to this far beyond the one before."""
 _LOGGER: Final = logging.getLogger(__name__)
 
 
@@ -30,7 +32,11 @@ class ClockReading(NamedTuple):
 
 def read_min_time(directory: RunDirectory, names: Sequence[str]) -> float:
     """Return the last mission time that earlier boots of the nodes have recorded, or 0."""
-    times_s = [record.t for record in TelemetryTail(directory, names).read_latest()]
+    times_s = [
+        min(record.t + index * _MAX_RECORD_GAP_S for index, record in enumerate(records))
+        for records in TelemetryTail(directory, names).read_newest_records(2)
+        if records
+    ]
     if "tablet" in names:  # A power cut can take the telemetry, but not the stored statuses.
         with suppress(*DATABASE_ERRORS), closing(directory.open_database("tablet")) as database:
             if status := TabletStore(database).read_status():
