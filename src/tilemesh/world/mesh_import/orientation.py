@@ -30,6 +30,9 @@ _MIN_CORRIDOR_RATIO: Final = 2.0
 """Of a lone space's length to its width."""
 _MAX_CORRIDOR_WIDTH_M: Final = 10.0
 _MIN_HALL_HEIGHT_M: Final = 4.5
+_MIN_HALL_WIDTH_RATIO: Final = 3.0
+"""Of a hall's width to its headroom. Few halls are that much higher than wide."""
+_MIN_ROOF_SHARE: Final = 0.6
 _MIN_DOOR_RATIO: Final = 3
 """Of the doors with one axis up to those with any other. A window in a corner can pass for one."""
 _MIN_ALIGNED_RATIO: Final = 5
@@ -121,8 +124,10 @@ def _may_be_on_side(rooms: RoomSurvey, up_axis: Axis, scale: float) -> bool:
     if is_undivided and not has_storeys:  # A lone room, hall, corridor or shaft.
         if up_axis in walkable_axes:
             return other_axis in walkable_axes and _select_lower_rooms(rooms) != up_axis
+        if rooms.measure_roof_share(up_axis) > _MIN_ROOF_SHARE:
+            return False
         length_m = max(extents_m["x"], extents_m[other_axis])
-        min_ratio = _MIN_FLAT_RATIO if headroom_m < _MIN_HALL_HEIGHT_M else _MIN_STOREY_WIDTH_RATIO
+        min_ratio = _MIN_FLAT_RATIO if headroom_m < _MIN_HALL_HEIGHT_M else _MIN_HALL_WIDTH_RATIO
         return bool(
             other_axis in walkable_axes
             or width_m < min_ratio * headroom_m

@@ -23,6 +23,8 @@ _UPPER_QUANTILE: Final = 0.75
 _THICK_SLAB_QUANTILE: Final = 0.9
 _MAX_LAYER_COUNT: Final = 6
 """Of a slab: its finishes, its structure and a suspended ceiling."""
+_ROOF_COSINE_RANGE: Final = (0.5, 0.996)
+"""Slopes of 60 to 5 degrees."""
 _MIN_ALIGNED_COSINE: Final = 0.999
 
 
@@ -62,6 +64,20 @@ class RoomSurvey:
         """The area that is perpendicular to each axis, as a level floor is to the up axis."""
         areas = np.linalg.norm(self._area_vectors, axis=1)
         return np.asarray(areas @ (abs(self._area_vectors) > _MIN_ALIGNED_COSINE * areas[:, None]))
+
+    def measure_roof_share(self, up_axis: Axis) -> float:
+        """Return the share of the plan under a gable or a vault; negative for an inverted one."""
+        rotation = ROTATIONS_TO_Z_UP[up_axis]
+        normals, extents = self._area_vectors @ rotation.T, np.abs(rotation @ self.extents)
+        cosines = np.abs(normals[:, 2]) / np.linalg.norm(normals, axis=1).clip(min=1e-30)
+        is_sloped = (cosines > _ROOF_COSINE_RANGE[0]) & (cosines < _ROOF_COSINE_RANGE[1])
+        heights = (self._clipped_triangles.mean(axis=1) - self.extents / 2) @ rotation[2]
+        areas = np.abs(normals[:, 2]) * is_sloped * np.sign(heights)
+        # Opposite slopes cancel, unlike that of a single oblique wall.
+        slopes = normals[:, :2] * np.sign(normals[:, 2:]) * is_sloped[:, None]
+        if np.linalg.norm(slopes.sum(axis=0)) > np.linalg.norm(slopes, axis=1).sum() / 2:
+            return 0.0
+        return float(areas.sum() / max(extents[:2].prod(), self._epsilon**2))
 
     @cached_property
     def passages(self) -> list[Passage]:

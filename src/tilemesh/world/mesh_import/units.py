@@ -17,6 +17,8 @@ _MAX_HEADROOM_M: Final = 40.0
 _MIN_HEADROOM_FEET: Final = 6.5
 _METRIC_SLAB_RANGE: Final = (0.14, 0.32)
 """In feet, such a slab would be thicker than a board, and thinner than four inches."""
+_MAX_WALL_RATIO: Final = 3.5
+"""Of the walls' thickness to the slabs'. Above it, the slabs may be boards in feet."""
 _CENTIMETRE_SLAB_RANGE: Final = (14.0, 80.0)
 """Thinner slabs and walls may be those of a hall in inches, and thicker ones in millimetres."""
 
@@ -45,16 +47,21 @@ def infer_scale(rooms: RoomSurvey, up_axis: Axis) -> float:
 def _has_rival_unit(rooms: RoomSurvey, up_axis: Axis, scale: float) -> bool:
     """Return whether rooms whose headroom fits `scale` may also be in another unit."""
     section = rooms.measure_section(up_axis)
-    if scale == 1:
-        has_metric_slabs = _METRIC_SLAB_RANGE[0] < section.slab_thickness < _METRIC_SLAB_RANGE[1]
-        is_feet_height = section.upper_headroom > _MIN_HEADROOM_FEET
-        return is_feet_height and not has_metric_slabs
+    if scale == 1 and section.upper_headroom > _MIN_HEADROOM_FEET:
+        minimum, maximum = _METRIC_SLAB_RANGE
+        max_wall_thickness = _MAX_WALL_RATIO * section.slab_thickness
+        is_metric = minimum < section.slab_thickness < maximum
+        return not is_metric or _measure_wall_thickness(rooms, up_axis) > max_wall_thickness
     if scale == 0.01:
         minimum, maximum = _CENTIMETRE_SLAB_RANGE
-        wall_thickness = min(
-            rooms.measure_section(axis).upper_slab_thickness
-            for axis in ("x", "y", "z")
-            if axis != up_axis[-1]
-        )
-        return not minimum <= section.slab_thickness <= maximum or wall_thickness < minimum
+        is_metric = minimum <= section.slab_thickness <= maximum
+        return not is_metric or _measure_wall_thickness(rooms, up_axis) < minimum
     return False
+
+
+def _measure_wall_thickness(rooms: RoomSurvey, up_axis: Axis) -> float:
+    """Return that of the outer walls, along the axis where furniture adds less to it."""
+    axes: tuple[Axis, ...] = ("x", "y", "z")
+    return min(
+        rooms.measure_section(axis).upper_slab_thickness for axis in axes if axis != up_axis[-1]
+    )

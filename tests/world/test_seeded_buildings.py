@@ -1,0 +1,87 @@
+"""Furnished buildings of many kinds give their true geometry, or a refusal that names a key."""
+
+from contextlib import suppress
+
+import numpy as np
+import pytest
+import trimesh
+
+from tests.world.mesh_corpus import KINDS, create_building, cut_openings
+from tests.world.mesh_sites import create_boxes, create_storeys
+from tests.world.test_meshes import get_corners, load_mesh, write_mesh
+from tilemesh.scenario.errors import ScenarioError
+from tilemesh.scenario.schema import BuildingSection
+from tilemesh.world.mesh_import.files import read_mesh_file
+from tilemesh.world.mesh_import.loader import _convert_to_world
+
+
+def assert_has_true_corners(path, mesh):
+    building = _convert_to_world(BuildingSection(kind="mesh", path=str(path)), read_mesh_file(path))
+    np.testing.assert_allclose(get_corners(building), mesh.bounds, atol=0.02)
+
+
+def create_space_with_door(length_m, width_m, height_m):
+    return create_boxes(
+        *((0, 0, z, length_m, width_m, z + 0.2) for z in (-0.2, height_m)),
+        *((0, y, 0, length_m, y + 0.2, height_m) for y in (0, width_m - 0.2)),
+        (length_m - 0.2, 0, 0, length_m, width_m, height_m),
+        *cut_openings((0, 0, 0, 0.2, width_m, height_m), (1, 2), [((0.8, 1.7), (0, 2.1))]),
+    )
+
+
+@pytest.mark.parametrize("kind", KINDS)
+@pytest.mark.parametrize(("seed", "unit_m", "up_axis"), [(2, 0.001, "z"), (7, 0.3048, "y")])
+def test_seeded_building_is_true_or_refused(tmp_path, kind, seed, unit_m, up_axis):
+    mesh, _ = create_building(kind, seed)
+    with suppress(ScenarioError):
+        assert_has_true_corners(write_mesh(tmp_path / "site.ply", mesh, unit_m, up_axis), mesh)
+
+
+@pytest.mark.parametrize(("unit_m", "up_axis"), [(1, "y"), (0.01, "z")])
+@pytest.mark.parametrize("size_m", [(30, 4, 3), (36, 23, 14), (7, 5, 2.6), (4, 3.5, 30)])
+def test_door_decides_the_up_axis_and_the_unit(tmp_path, size_m, unit_m, up_axis):
+    mesh = create_space_with_door(*size_m)
+    assert_has_true_corners(write_mesh(tmp_path / "site.ply", mesh, unit_m, up_axis), mesh)
+
+
+@pytest.mark.parametrize("up_axis", ["y", "z"])
+@pytest.mark.parametrize("size_m", [(4, 3, 8), (6, 4, 7), (5, 2.5, 6)])
+def test_short_shaft_without_a_door_needs_the_up_axis(tmp_path, size_m, up_axis):
+    path = write_mesh(tmp_path / "shaft.ply", create_boxes((0, 0, 0, *size_m)), up_axis=up_axis)
+    with pytest.raises(ScenarioError, match=r"set building\.up_axis"):
+        load_mesh(path, scale=1)
+
+
+@pytest.mark.parametrize("name", ["site.ply", "site.glb"])
+def test_doors_that_contradict_the_axis_need_the_key(tmp_path, name):
+    """The PLY is upside down, and the GLB has z up although its format declares y."""
+    mesh = create_space_with_door(8, 6, 3).apply_scale(-1 if name == "site.ply" else 1)
+    with pytest.raises(ScenarioError, match=r"set building\.up_axis"):
+        load_mesh(write_mesh(tmp_path / name, mesh))
+
+
+@pytest.mark.parametrize("up_axis", ["y", "z"])
+def test_gable_shows_the_up_axis(tmp_path, up_axis):
+    section = [(0, 0), (9, 0), (0, 2.6), (9, 2.6), (4.5, 5.6)]
+    mesh = trimesh.convex.convex_hull([(x, y, z) for x in (0, 12) for y, z in section])
+    assert_has_true_corners(write_mesh(tmp_path / "house.ply", mesh, up_axis=up_axis), mesh)
+
+
+def test_house_in_feet_with_thin_slabs_is_refused(tmp_path):
+    path = write_mesh(tmp_path / "house.ply", create_storeys(2.6, 2.6, slab_m=0.05), 0.3048)
+    with pytest.raises(ScenarioError, match=r"set building\.scale"):
+        load_mesh(path)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only doors show the sign")
+def test_inverted_house_without_doors_needs_the_up_axis(tmp_path):
+    mesh = create_storeys(2.6) + create_boxes((3, 3, 0, 5, 4, 0.5))
+    with pytest.raises(ScenarioError, match=r"set building\.up_axis"):
+        load_mesh(write_mesh(tmp_path / "house.ply", mesh.apply_scale(-1)))
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it equals a room in cm")
+def test_hall_in_inches_with_thick_walls_and_no_door_is_refused(tmp_path):
+    mesh = create_storeys(7.6, slab_m=0.5).apply_scale((2, 2, 1))
+    with pytest.raises(ScenarioError, match=r"set building\.scale"):
+        load_mesh(write_mesh(tmp_path / "hall.ply", mesh, 0.0254), up_axis="z")
