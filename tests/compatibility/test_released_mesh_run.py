@@ -73,3 +73,17 @@ def test_run_is_not_scored_against_the_texture_of_other_triangles(extract_run):
     trimesh.Trimesh(vertices, faces, vertex_colors=colors, process=False).export("building.ply")
     with pytest.raises(api.ScenarioError, match="no longer has the faces"):
         api.evaluate_mission(mission.directory)
+
+
+def test_run_is_not_scored_without_the_colours_of_a_missing_file(extract_run):
+    mission = extract_run("mesh")
+    truth = trimesh.load(mission.directory / "truth.ply", process=False)
+    Path("building.obj").write_text(
+        "mtllib missing.mtl\n" + truth.export(file_type="obj", include_color=False)
+    )
+    truth.visual.face_colors = 200, 60, 40
+    truth.export(mission.directory / "truth.ply")
+    path = mission.directory / "scenario.json"
+    path.write_text(path.read_text().replace("building.ply", "building.obj"))
+    with pytest.raises(api.ScenarioError, match=r"no longer gives the colours.*missing\.mtl"):
+        api.evaluate_mission(mission.directory)

@@ -124,6 +124,14 @@ def _select_flown_texture(
             np.abs(np.subtract(colors, face_colors, dtype=float)).mean() <= _MAX_COLOR_ERROR
         )
 
+    # Unless they were missing during the run too, the stored colours come from those files.
+    if (
+        file.missing_assets
+        and file.texture is None
+        and not np.array_equal(np.unique(file.colors, axis=0), np.unique(face_colors, axis=0))
+    ):
+        missing = ", ".join(file.missing_assets)
+        raise ScenarioError(f"{path} no longer gives the colours of {truth_path}: no {missing}")
     if file.texture is None or matches_stored_colors(file.colors):
         return file.texture
     # Earlier releases clipped an OBJ's vertex colours of 0 to 255 at 1.

@@ -57,7 +57,7 @@ def normalize_depth(raw_depth: NDArray[Any], name: object) -> NDArray[np.float32
         raise ScenarioError(f"{name}: expected a 16-bit or float, single-channel depth image")
     # By REP 117, NaN is no reading, -inf too near to measure, and +inf nothing in range.
     depth = np.where(raw_depth > 0, raw_depth, 0).astype(np.float32)
-    if raw_depth.dtype.itemsize == 2:
+    if raw_depth.dtype.kind in "iu":  # Pillow widens a 16-bit PGM to 32 bits.
         depth[depth == np.iinfo(np.uint16).max] = 0  # Some drivers write it for no reading.
     return depth
 

@@ -12,6 +12,7 @@ from typing import TYPE_CHECKING, Final
 import numpy as np
 from scipy.spatial.transform import Rotation
 
+from tilemesh.protocol.geometry import TILE_CELLS
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.scenario.schema import BAG_SUFFIXES, BuildingSection, Scenario
 from tilemesh.world.arrays import FloatArray, convert_to_vector
@@ -57,7 +58,7 @@ def load_recordings(scenario: Scenario) -> tuple[RecordedFrames, Building]:
     )
     notes += describe_site_offset(offset)
     conflict_share = tracking.measure_revisit_conflict(frames, warnings)
-    building = _create_building(frames, section, offset, notes)
+    building = _create_building(frames, scenario, offset, notes)
     return frames, replace(
         building,
         notes=tuple(notes),
@@ -156,9 +157,9 @@ def _verify_frames(frames: RecordedFrames, section: BuildingSection) -> Recorded
 
 
 def _create_building(
-    frames: RecordedFrames, section: BuildingSection, offset: FloatArray, notes: list[str]
+    frames: RecordedFrames, scenario: Scenario, offset: FloatArray, notes: list[str]
 ) -> Building:
-    points = survey.collect_points(frames)
+    section, points = scenario.building, survey.collect_points(frames)
     if len(points) == 0:
         raise ScenarioError(
             f"building.path: no depth reading is within sensor.range_m = {frames.range_m:g}; "
@@ -179,6 +180,9 @@ def _create_building(
         )
     if not section.bounds and (stray_count := np.count_nonzero(~is_inside)):
         notes.append(f"{stray_count} stray points are outside the mapped volume (building.bounds)")
+    if section.bounds:  # The grid has whole tiles, so the map may extend a tile further.
+        tile_size_m = np.multiply(TILE_CELLS, scenario.model.tile_m / TILE_CELLS[0])
+        is_inside = survey.is_within_bounds(points, np.array([bounds[0], bounds[1] + tile_size_m]))
     levels_m = tuple(level_m - float(offset[2]) for level_m in section.floor_levels_m or ())
     if levels_m and levels_m[-1] >= bounds[1, 2]:
         raise ScenarioError(

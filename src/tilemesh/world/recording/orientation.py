@@ -21,6 +21,14 @@ _MAX_ROLL_SINE: Final = 0.35
 _MIN_UPRIGHT_COSINE: Final = 0.4
 _MIN_TILT_DEG: Final = 1.0
 _WARNING_TILTS_DEG: Final = (6.0, 60.0)
+_MIN_WORLD_TILT_DEG: Final = 0.5
+_MAX_WORLD_TILT_DEG: Final = 30.0
+_MAX_FLOOR_RISE_M: Final = 0.3
+"""Across the site. A floor plan tolerates that much."""
+_MIN_WALL_COSINE: Final = 0.7
+_MIN_WALL_SHARE: Final = 0.02
+"""Of the surface samples."""
+_MAX_UPWARD_COSINE: Final = 0.7
 _SAME_VERTICAL_COSINE: Final = 0.996
 _SAME_NORMAL_COSINE: Final = 0.985
 _MIN_TURN_SPREAD: Final = 0.1
@@ -55,6 +63,13 @@ def find_rotation_to_z_up(
     if is_slam_world and tilt_deg > _MIN_TILT_DEG:
         notes.append(f"the floor is tilted by {tilt_deg:.0f} degrees in the poses: levelling it")
         return np.asarray(leveling.as_matrix() @ rotation)
+    is_tilted = _is_world_tilted(frames, rotation[2], floor_normal)
+    if is_tilted and up_axis is None:
+        warnings.append(
+            f"The floor and the walls are tilted by {tilt_deg:.2g} degrees in the poses, and are "
+            f'levelled. If the site itself leans, set building.up_axis = "{axis}".'
+        )
+        return np.asarray(leveling.as_matrix() @ rotation)
     is_corroborated = camera_vertical @ floor_normal > _SAME_VERTICAL_COSINE
     if up_axis is None and (frames.rotations[:, :, 1] @ rotation[2]).mean() > 0.5:
         direction, opposite_axis = ("up", "z") if axis == "-z" else ("down", "-z")
@@ -62,13 +77,35 @@ def find_rotation_to_z_up(
             f"The camera is upside down. If z points {direction} instead, set "
             f'building.up_axis = "{opposite_axis}".'
         )
-    elif is_corroborated and _WARNING_TILTS_DEG[0] < tilt_deg < _WARNING_TILTS_DEG[1]:
+    elif is_tilted or (
+        is_corroborated and _WARNING_TILTS_DEG[0] < tilt_deg < _WARNING_TILTS_DEG[1]
+    ):
         warnings.append(
             f"Both the floor and the camera are tilted by {tilt_deg:.0f} degrees. Unless the site "
             "slopes, the poses are not aligned with gravity, and floor plans will be wrong. "
             "For a bag, set building.world_frame to a level frame."
         )
     return rotation
+
+
+def _is_world_tilted(frames: RecordedFrames, up: FloatArray, floor_normal: FloatArray) -> bool:
+    """Return whether the floor rises too far for a plan, and the walls lean with it.
+
+    On a sloping site, the walls that face along the slope are plumb.
+    """
+    sine = float(np.linalg.norm(slope := floor_normal - (floor_normal @ up) * up))
+    if not np.sin(np.radians(_MIN_WORLD_TILT_DEG)) < sine < np.sin(np.radians(_MAX_WORLD_TILT_DEG)):
+        return False
+    points, normals, _ = sample_surface(frames)
+    if not (normals @ floor_normal > _SAME_NORMAL_COSINE).any():
+        return False
+    rise_m = np.ptp(np.quantile(points @ slope, [0.01, 0.99]))
+    facings = normals @ slope / sine
+    wall_normals = (normals * np.sign(facings)[:, None])[np.abs(facings) > _MIN_WALL_COSINE]
+    if rise_m < _MAX_FLOOR_RISE_M or len(wall_normals) < _MIN_WALL_SHARE * len(normals):
+        return False
+    floor_lean, up_lean = (abs(np.median(wall_normals @ item)) for item in (floor_normal, up))
+    return bool(floor_lean < up_lean / 3)
 
 
 def _infer_up_axis(frames: RecordedFrames, declared_axis: str | None) -> str:
@@ -108,7 +145,10 @@ def _infer_up_axis(frames: RecordedFrames, declared_axis: str | None) -> str:
         and not (is_z_refuted if axis[-1] == "z" else is_refuted(axis))
     ):
         return axis
-    if axis and not _turns_about_other_axis(frames, axis):
+    # A camera that seems to look at the ceiling more likely looks down, in a z-down world.
+    view = frames.rotations[:, :, 2].mean(axis=0)
+    looks_up = axis and view @ ROTATIONS_TO_Z_UP[axis][2] > _MAX_UPWARD_COSINE
+    if axis and not looks_up and not _turns_about_other_axis(frames, axis):
         is_camera_world = _find_first_camera_axis(frames) is not None
         surroundings = Surroundings(
             frames, axis, _estimate_verticals(frames)[1] if is_camera_world else None

@@ -13,7 +13,7 @@ from tilemesh.world.arrays import FloatArray
 from tilemesh.world.coordinates import ROTATIONS_TO_Z_UP
 from tilemesh.world.recording.frames import RecordedFrames
 from tilemesh.world.recording.survey import sample_surface
-from tilemesh.world.room_heights import MAX_ROOM_HEIGHT_M
+from tilemesh.world.room_heights import MAX_ROOM_HEIGHT_M, MIN_ROOM_HEIGHT_M
 
 USUAL_AXES: Final = ("z", "y", "-y")
 """Of robots, of phones, and of visual SLAM."""
@@ -87,7 +87,11 @@ class Surroundings:
         by_floor = upright.has_near_floor() - rival.has_near_floor()
         by_climb = upright.is_steadier(rival) - rival.is_steadier(upright)
         clues = by_headroom, by_floor, by_climb
-        if is_turn_axis and (by_headroom < 1 or sum(clues) < 1):
+        has_level_flight = self._up_axis == "z" and by_floor == by_climb == 1
+        may_pitch = (
+            self._has_usual_axes and sum(clues) > 0 and (by_headroom > 0 or has_level_flight)
+        )
+        if is_turn_axis and not may_pitch:
             return False
         if is_unusual:
             return sum(clues) >= 0 or (
@@ -99,7 +103,8 @@ class Surroundings:
         if axis == "z" and self._has_usual_axes:
             return min(clues) >= 0 and sum(clues) + is_tilting > 0
         if sum(clues) == 0:
-            return (is_preferred or is_tilting) and (by_floor > 0 or not any(clues))
+            is_low = upright.headroom_m < MIN_ROOM_HEIGHT_M and rival_rating == 1
+            return (is_preferred or is_tilting) and (by_floor > 0 or not (any(clues) or is_low))
         return sum(clues) > 0
 
     def _may_look_down(self, axis: str, is_preferred: bool) -> bool:

@@ -12,6 +12,7 @@ from tilemesh.world.arrays import FloatArray, IndexArray
 from tilemesh.world.recording.frames import RecordedFrames, sample_indices
 from tilemesh.world.recording.images import compute_points_and_normals
 from tilemesh.world.recording.source import track_progress
+from tilemesh.world.room_heights import MIN_ROOM_HEIGHT_M
 from tilemesh.world.sensor.camera import unproject_frame
 
 MARGIN_M: Final = 0.1
@@ -80,12 +81,10 @@ def find_floor_levels(frames: RecordedFrames, bounds: FloatArray) -> tuple[float
     rays = _thin_points(np.hstack([points, origins], dtype=np.float32)[is_level], _CUBE_M)
     surfaces_m = _find_level_surfaces(rays)
     ascending_m = np.sort(surfaces_m)
-    heights_m = frames.positions[:, 2]
     # Index 0 counts the cameras below every surface, as on a slope or over an unseen floor.
-    camera_counts = np.bincount(
-        np.searchsorted(ascending_m, heights_m[heights_m >= bounds[0, 2]]),
-        minlength=len(surfaces_m) + 1,
-    )
+    positions = frames.positions[frames.positions[:, 2] >= bounds[0, 2]]
+    indices = _find_surface_indices(positions, ascending_m, rays[:, :3])
+    camera_counts = np.bincount(indices, minlength=len(surfaces_m) + 1)
     is_visited = camera_counts >= np.clip(0.02 * len(frames), 1, 20)
     visited_m = np.append(bounds[0, 2] + MARGIN_M, ascending_m)[is_visited].tolist()
     levels_m = {*visited_m, *surfaces_m[:1]} or {bounds[0, 2] + MARGIN_M}
@@ -94,6 +93,28 @@ def find_floor_levels(frames: RecordedFrames, bounds: FloatArray) -> tuple[float
 
 def is_within_bounds(points: NDArray[np.floating], bounds: FloatArray) -> NDArray[np.bool_]:
     return np.asarray(((points >= bounds[0]) & (points <= bounds[1])).all(axis=1))
+
+
+def _find_surface_indices(
+    positions: FloatArray, levels_m: FloatArray, points: Points
+) -> IndexArray:
+    """Return, counting from 1, the one of the ascending `levels_m` over which each position is.
+
+    No storey fits under a low platform, such as the roofs of cars. A camera beside it, and nearer
+    to the level below, is not over it.
+    """
+
+    def measure_distances(level_m: float) -> FloatArray:
+        layer = points[np.abs(points[:, 2] - level_m) < _FLOOR_TOLERANCE_M]
+        return np.asarray(KDTree(layer[:, :2]).query(positions[:, :2])[0])
+
+    indices = np.searchsorted(levels_m, positions[:, 2])
+    for index in range(len(levels_m), 1, -1):
+        lower_m, upper_m = levels_m[index - 2 : index]
+        if upper_m - lower_m < MIN_ROOM_HEIGHT_M:
+            is_beside = measure_distances(upper_m) > measure_distances(lower_m) + _CUBE_M
+            indices[(indices == index) & is_beside] -= 1
+    return indices
 
 
 def _find_level_surfaces(rays: Points) -> list[float]:

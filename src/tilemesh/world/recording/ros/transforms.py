@@ -59,7 +59,7 @@ class PoseChain:
 
     def __init__(self, transforms: list[Transform], times_s: FloatArray) -> None:
         self._transforms = transforms
-        self.tracker = max(transforms, key=_rank_tracker)
+        self.tracker = _select_tracker(transforms)
         # A correction may follow gradual drift, or cancel a jump of the transform below it.
         self._is_stepwise = min(
             (False, True),
@@ -339,6 +339,14 @@ def _invert_rigid_transform(transform: Transform) -> Transform:
     rotation = Rotation.from_quat(sample[4:]).inv()
     samples = np.array([[sample[0], *rotation.apply(-sample[1:4]), *rotation.as_quat()]])
     return Transform(transform.child, transform.parent, samples, transform.latencies_s[:1])
+
+
+def _select_tracker(transforms: list[Transform]) -> Transform:
+    """Without odometry, a localizer's correction carries the motion, and not a gimbal's joint."""
+    tracker = max(transforms, key=_rank_tracker)
+    farthest = max(transforms, key=lambda transform: measure_travel(transform.samples))
+    is_joint = _has_only_joints([tracker]) and measure_travel(farthest.samples) > _MAX_JOINT_RANGE_M
+    return farthest if is_joint else tracker
 
 
 def _rank_tracker(transform: Transform) -> tuple[bool, float]:

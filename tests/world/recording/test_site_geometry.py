@@ -1,0 +1,115 @@
+"""A recording's tilt, floors, invalid depth and bounds, and its up axis under other mounts."""
+
+from contextlib import suppress
+from dataclasses import replace
+
+import numpy as np
+import pytest
+from PIL import Image
+from scipy.spatial.transform import Rotation
+
+from tests.world.mesh_sites import create_boxes
+from tests.world.recording.capture_corpus import MOTIONS, render_flight
+from tests.world.recording.captures import (
+    INTRINSICS,
+    OPTICAL_AXES,
+    open_world,
+    render_capture,
+    render_lap,
+    write_tum,
+)
+from tests.world.recording.test_bag_frames import IDENTITY, create_flight, create_writer
+from tests.world.test_input_regressions import TO_Y_UP, assert_has_heights
+from tilemesh.graphics.pinhole import compute_pixel_rays
+from tilemesh.graphics.raycast import MeshRayCaster
+from tilemesh.scenario.errors import ScenarioError
+from tilemesh.world.recording.images import decode_image, normalize_depth
+
+
+def render_mesh(mesh, capture):
+    """Return `capture` with the depth of `mesh`."""
+    caster, rays = MeshRayCaster(mesh.vertices, mesh.faces), compute_pixel_rays(80, 60, INTRINSICS)
+    poses = zip(capture.positions, capture.rotations.as_matrix(), strict=True)
+    depths_m = np.array([caster.cast(origin, rays @ turn.T)[0] for origin, turn in poses])
+    return replace(capture, depths_m=np.where(depths_m < 12, depths_m, 0).reshape(-1, 60, 80))
+
+
+@pytest.mark.parametrize(("axis", "angle_deg"), [("y", 3), ("x", -5), ("y", 20)])
+def test_tilted_z_up_world_is_levelled(tmp_path, axis, angle_deg):
+    capture = render_lap()
+    tilted = capture.transform_world(Rotation.from_euler(axis, angle_deg, degrees=True))
+    world = open_world(write_tum(tmp_path, tilted))
+    assert_has_heights(world, capture)
+    assert "building.up_axis" in world.building.warnings[0]
+
+
+def test_sloping_floor_between_plumb_walls_is_not_levelled(tmp_path):
+    mesh = create_boxes((0, 0, 0, 8, 6, 3))
+    mesh.vertices[:, 2] += 0.08 * (mesh.vertices[:, 0] - 4)
+    capture = render_mesh(mesh, render_lap())
+    assert_has_heights(open_world(write_tum(tmp_path, capture)), capture)
+
+
+@pytest.mark.parametrize(("offset_m", "expected_levels_m"), [(0, [-0.1]), (3.5, [-0.1, 1.3])])
+def test_low_platform_is_a_floor_only_under_the_camera(tmp_path, offset_m, expected_levels_m):
+    t = np.linspace(0, 1, 80)
+    y = 6 + offset_m * np.clip(4 * t - 1.5, 0, 1)
+    positions = np.column_stack([2 + 6 * t, y, np.full_like(t, 2)])
+    cameras = Rotation.from_euler("ZY", np.column_stack([20 * t, 0.4 + 0 * t])) * OPTICAL_AXES
+    mesh = create_boxes((0, 0, 0, 10, 12, 3.5), (0, 0, 0, 10, 4, 1.4), (0, 8, 0, 10, 12, 1.4))
+    capture = render_mesh(mesh, render_capture(positions, cameras))
+    levels_m = open_world(write_tum(tmp_path, capture)).building.floor_levels_m
+    assert levels_m == pytest.approx(expected_levels_m, abs=0.02)
+
+
+@pytest.mark.parametrize("name", ["depth.png", "depth.pgm"])
+def test_saturated_depth_is_no_reading(tmp_path, name):
+    Image.fromarray(np.array([[65535, 5000]], np.uint16)).save(path := tmp_path / name)
+    assert normalize_depth(decode_image(path, name), name).tolist() == [[0, 5000]]
+
+
+def test_true_points_cover_the_whole_grid(tmp_path):
+    bounds = [[-0.2, -0.2, -0.2], [4.5, 6.2, 3.2]]
+    world = open_world(write_tum(tmp_path, render_lap()) | {"bounds": bounds})
+    grid_end_m = world.grid.origin[0] + world.grid.shape[0] * world.grid.tile_size_m[0]
+    assert 4.6 < grid_end_m <= world.building.vertices[:, 0].max()
+
+
+def test_gimbal_does_not_bridge_a_gap_in_the_localizer(tmp_path):
+    joints = Rotation.from_euler("y", 0.3 * np.sin(np.arange(40) / 5)[:, None])
+    capture, bodies = create_flight(joints)
+    writer = create_writer(capture)
+    writer.add_transform("/tf_static", 0, "odom", "base_link", (0, 0, 0), IDENTITY)
+    for index, time_s in enumerate(capture.times_s):
+        camera_pose = (0, 0, 0), joints[index] * OPTICAL_AXES
+        writer.add_transform("/tf", time_s, "base_link", "camera", *camera_pose)
+        if index not in range(15, 25):
+            body_pose = capture.positions[index], bodies[index]
+            writer.add_transform("/tf", time_s, "map", "odom", *body_pose)
+    frames = open_world({"path": str(writer.write_bag(tmp_path))}).recording.frames
+    expected = np.delete(capture.positions, range(15, 25), axis=0)
+    np.testing.assert_allclose(frames.positions, expected, atol=1e-3)
+
+
+@pytest.mark.parametrize("motion", MOTIONS)
+@pytest.mark.parametrize("mount", ["rolled", "downward"])
+@pytest.mark.parametrize("axes", [TO_Y_UP, None], ids=["y-up", "first-camera"])
+def test_rolled_or_downward_camera_in_a_hall_is_upright_or_refused(tmp_path, axes, mount, motion):
+    capture = render_flight("hall", mount, motion, 1)
+    if axes is None:
+        axes = capture.rotations[0].inv()
+        capture = capture.transform_world(IDENTITY, -capture.positions[0])
+    with suppress(ScenarioError):
+        world = open_world(write_tum(tmp_path, capture.transform_world(axes)))
+        up = Rotation.from_rotvec(world.building.site_rotation).apply((0, 0, 1))
+        np.testing.assert_allclose(up, axes.apply((0, 0, 1)), atol=0.02)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it equals a walk along a corridor")
+def test_camera_that_descends_a_shaft_is_upright_or_refused(tmp_path):
+    t = np.arange(20)
+    positions = np.column_stack([1.5 + 0.2 * np.sin(t), np.full(20, 1.3), 9 - 0.3 * t])
+    cameras = Rotation.from_euler("ZY", [(90, 90)] * 20, degrees=True) * OPTICAL_AXES
+    capture = render_capture(positions, cameras, np.array([[0, 0, 0], [3, 2.7, 10]]))
+    with suppress(ScenarioError):
+        assert_has_heights(open_world(write_tum(tmp_path, capture)), capture)
