@@ -53,7 +53,7 @@ def list_floor_warnings(tablet_map: TabletMap, snapshot: Snapshot, floor: Floor)
     )
     if changes[_MAX_CHANGE_COUNT:]:
         warnings.append(f"Earlier changes: {len(changes) - _MAX_CHANGE_COUNT}.")
-    observed_s = compute_floor_observation_time(tablet_map.grid, snapshot, floor)
+    observed_s = compute_floor_observation_time(tablet_map, snapshot, floor)
     if observed_s is not None and (age_s := snapshot.t - observed_s) > OBSERVATION_TIMEOUT_S:
         warnings.append(
             f"No scout has been near parts of this floor for {age_s:.0f} s. "

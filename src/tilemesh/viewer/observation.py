@@ -1,18 +1,19 @@
 """When each part of the map was last observed. A later change of the building is not in the map."""
 
 import math
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from dataclasses import replace
 from typing import Final
 
 import numpy as np
 
-from tilemesh.nodes.tablet.store import VISIT_DTYPE
-from tilemesh.protocol.geometry import TileGrid
+from tilemesh.nodes.tablet.store import VISIT_DTYPE, StoredView
+from tilemesh.protocol.geometry import CELL_OCCUPIED, TileGrid
 from tilemesh.protocol.messages import Quality
 from tilemesh.viewer.annotations import PriorityRegion
 from tilemesh.viewer.archive import Snapshot
 from tilemesh.viewer.floors import Floor, list_layer_tiles
+from tilemesh.viewer.tablet_map import TabletMap
 
 OBSERVATION_TIMEOUT_S: Final = 45.0
 _FLOOR_QUANTILE: Final = 0.1
@@ -42,26 +43,46 @@ def _list_floor_visits(grid: TileGrid, snapshot: Snapshot, floor: Floor) -> dict
     return {tile: visits_s[tile % column_count] for tile in list_layer_tiles(grid, floor.layers)}
 
 
-def list_observation_times(
-    grid: TileGrid, snapshot: Snapshot, floors: Iterable[Floor]
-) -> list[float | None]:
-    """Return the time of each tile, for the one of `floors` that was visited least recently."""
-    times_s = _list_tile_times(grid, snapshot)
-    for floor in floors:
-        for tile, visit_s in _list_floor_visits(grid, snapshot, floor).items():
-            if (t := times_s[tile]) is not None:
-                times_s[tile] = min(t, visit_s)
+def _has_floor_surface(tablet_map: TabletMap, view: StoredView, floor: Floor) -> bool:
+    """Return whether `view` has an occupied cell from the slab of `floor` to its top."""
+    cell_m, cells = tablet_map.grid.cell_m, tablet_map.get_geometry(view).cells
+    bottoms_m = tablet_map.grid.get_tile_origin(view.tile)[2] + cell_m * np.arange(cells.shape[2])
+    is_on_floor = (bottoms_m + 1.5 * cell_m > floor.level_m) & (bottoms_m < floor.top_m)
+    return bool((cells[..., is_on_floor] == CELL_OCCUPIED).any())
+
+
+def _list_floor_times(
+    tablet_map: TabletMap, snapshot: Snapshot, floor: Floor, tile_times_s: list[float | None]
+) -> dict[int, float]:
+    """Return the times of the mapped tiles of `floor`.
+
+    A shared tile that no scout of `floor` has visited may hold only another floor's surface.
+    """
+    return {
+        tile: min(t, visit_s)
+        for tile, visit_s in _list_floor_visits(tablet_map.grid, snapshot, floor).items()
+        if (t := tile_times_s[tile]) is not None
+        and (visit_s or not t or _has_floor_surface(tablet_map, snapshot.views[tile], floor))
+    }
+
+
+def list_observation_times(tablet_map: TabletMap, snapshot: Snapshot) -> list[float | None]:
+    """Return the time of each tile, for the one of its floors that was visited least recently."""
+    times_s = _list_tile_times(tablet_map.grid, snapshot)
+    for floor in tablet_map.floors:
+        for tile, t in _list_floor_times(tablet_map, snapshot, floor, times_s).items():
+            times_s[tile] = t
     return times_s
 
 
 def compute_floor_observation_time(
-    grid: TileGrid, snapshot: Snapshot, floor: Floor
+    tablet_map: TabletMap, snapshot: Snapshot, floor: Floor
 ) -> float | None:
     """Return the time since which a tenth of the mapped tiles of `floor` are unobserved."""
-    tiles = list_layer_tiles(grid, floor.layers)
+    tiles = list_layer_tiles(tablet_map.grid, floor.layers)
     views = {tile: snapshot.views[tile] for tile in tiles if tile in snapshot.views}
-    tile_times_s = list_observation_times(grid, replace(snapshot, views=views), [floor])
-    times_s = sorted(t for t in tile_times_s if t is not None)
+    tile_times_s = _list_tile_times(tablet_map.grid, replace(snapshot, views=views))
+    times_s = sorted(_list_floor_times(tablet_map, snapshot, floor, tile_times_s).values())
     return times_s[int(_FLOOR_QUANTILE * len(times_s))] if times_s else None
 
 

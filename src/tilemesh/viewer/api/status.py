@@ -205,7 +205,7 @@ def get_status(
     """Everything that changes, without tile content. The page polls this."""
     trust = tablet_map.get_trust(snapshot)
     views = [snapshot.views.get(tile) for tile in range(tablet_map.grid.tile_count)]
-    observed_s = list_observation_times(tablet_map.grid, snapshot, tablet_map.floors)
+    observed_s = list_observation_times(tablet_map, snapshot)
     region = tablet_map.annotations.read_priority_region()
     marker_list = tablet_map.annotations.read_marker_list()
     return Status(
@@ -223,7 +223,7 @@ def get_status(
         tile_uncertainties_m=[get_tile_uncertainty(snapshot, tile) for tile in range(len(views))],
         tile_observed_s=observed_s,
         floor_observed_s=[
-            compute_floor_observation_time(tablet_map.grid, snapshot, floor)
+            compute_floor_observation_time(tablet_map, snapshot, floor)
             for floor in tablet_map.floors
         ],
         cut_off_tiles=sorted(trust.cut_off_tiles),

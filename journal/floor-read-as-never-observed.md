@@ -1,0 +1,15 @@
+# A visited floor read as unobserved since the launch
+
+**Found by** the comparison of seeded buildings, after a test of low storeys had suggested it.
+
+**How it showed.** At 60 s, six floors above the cellars of 16 buildings had the age of the whole mission, although three of them were Complete.
+
+**Cause.** [Visits are recorded by floor](visit-from-another-floor.md) where floors share a layer of tiles. A tile that held only the ground outdoors
+counted for the floor above it too, whose scouts never come near.
+
+**Fix.** A tile that no scout of a floor has visited counts for that floor only if it has an occupied cell at that floor's heights.
+
+**Result and cost.** None of those floors has that age now. Cellars that no scout has entered keep it. In such buildings, a status decodes
+those tiles once, into the cache that the plans use.
+
+**Test.** `test_unvisited_column_ages_only_a_floor_that_has_surface_in_it` in `tests/viewer/test_floor_visits.py`.
