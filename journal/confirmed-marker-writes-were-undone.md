@@ -26,3 +26,9 @@ machine, but takes a busy machine for a pause.
 The suspend of a system was not tested.
 
 **Tests.** `tests/viewer/test_concurrent_disks.py`, and `test_long_pause_begins_a_resync_since_another_host_may_have_served` in `tests/viewer/test_restart_timing.py`.
+
+## The id of a retry
+
+A record of clients' requests showed that a `POST` that is repeated on a wiped tablet gets an id that vanishes when the first record
+returns. Its `DELETE` then got 204 and deleted nothing. The merge now keeps both ids as aliases of the key, on this disk
+(`test_both_ids_of_a_retried_marker_reach_it`).

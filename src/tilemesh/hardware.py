@@ -193,10 +193,11 @@ def run_node(
         if disk := open_node_disk(files, plan, node_id, use_fsync=True):
             stack.enter_context(closing(disk))
         host = _HardwareHost(files, node_id, disk, hardware)
-        if viewer is not None:
+        if node_id == TABLET_ID:
+            from tilemesh.viewer.marker_exchange import start_marker_exchange
             from tilemesh.viewer.server import create_viewer_hook
 
-            hook = create_viewer_hook(viewer)
+            hook = start_marker_exchange if viewer is None else create_viewer_hook(viewer)
             if stop_viewer := hook(
                 host.node, files.get_node_directory(name), host.platform.get_time
             ):

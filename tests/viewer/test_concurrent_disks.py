@@ -89,3 +89,18 @@ def test_resumed_server_waits_for_its_node(run_directory):
     clock._resumed_s = float("inf")  # It stays within the delay on a slow machine too.
     assert client.get("/api/status").status_code == 503
     assert client.get("/api/status?accepts_rollback=true").json()["may_lack_markers"]
+
+
+@pytest.mark.parametrize("is_edited", [False, True])
+@pytest.mark.parametrize("index", [0, 1], ids=["first_id", "retry_id"])
+def test_both_ids_of_a_retried_marker_reach_it(stores, is_edited, index):
+    stores[1].reserve_numbers(100)
+    ids = [store.add_marker(70, 0, (2, 2, 0), "hazard", "gas", "key").id for store in stores]
+    if is_edited:
+        stores[1].update_marker(ids[1], text="gas")
+    merge_stores(*stores)
+    stores[1].end_resync()
+    assert stores[1].update_marker(ids[index], text="fire")
+    assert merge_stores(*stores) == ["safe", "fire"]
+    stores[1].delete_marker(ids[index])
+    assert merge_stores(*stores) == ["safe"]

@@ -4,6 +4,7 @@ import shutil
 from contextlib import closing
 
 import pytest
+import yaml
 
 from tests.nodes.conftest import start_swarm  # noqa: F401
 from tests.viewer.test_marker_copies import MarkerSwarm
@@ -11,6 +12,8 @@ from tests.viewer.test_missing_evidence import read_status, restart_out_of_range
 from tilemesh.nodes.feed_messages import FeedStatus, FeedViews
 from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.runtime.disk import copy_database
+from tilemesh.viewer.exports import export_map
+from tilemesh.viewer.marker_exchange import start_marker_exchange
 
 # ruff: noqa: F811
 
@@ -76,6 +79,35 @@ def test_warning_lasts_until_the_fetched_markers_are_stored(tmp_path):
         swarm.replace_tablet_disk()
         swarm.run_for(40)  # Nothing writes the markers' file.
         assert read_status(swarm)["may_lack_markers"]
+
+
+def test_tablet_without_a_page_stores_the_fetched_markers(tmp_path):
+    with closing(MarkerSwarm(tmp_path / "run")) as swarm:
+        marker = swarm.add_marker("trapped")
+        swarm.wait_for_copies()
+        swarm.replace_tablet_disk()
+        stop_exchange = start_marker_exchange(swarm.get_node(TABLET_ID), swarm.path.parent, float)
+        swarm.run_for(20)
+        stop_exchange(True)
+        assert swarm.store.read_markers() == [marker]
+
+
+def test_export_says_what_it_may_lack(start_swarm, tmp_path, caplog):
+    def export_metadata(at_s):
+        export_map(swarm.mission.directory.path, tmp_path / "map.yaml", at_s, floor=0)
+        return yaml.safe_load((tmp_path / "map.yaml").read_text())
+
+    swarm = start_swarm()
+    swarm.run_for(20)
+    swarm.simulator.kill_node(TABLET_ID)
+    swarm.run_for(15)
+    swarm.simulator.start_node(TABLET_ID)
+    assert export_metadata(19).keys().isdisjoint({"last_record_s", "may_lack_markers"})
+    assert "map.yaml" not in caplog.text
+    assert 18 < export_metadata(30)["last_record_s"] <= 21
+    assert export_metadata(None)["may_lack_markers"]
+    assert "was down" in caplog.text
+    assert "may lack markers" in caplog.text
 
 
 @pytest.mark.parametrize("restarts_again", [False, True])

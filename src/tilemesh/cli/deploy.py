@@ -86,14 +86,15 @@ def run_planned_nodes(
     from tilemesh.evaluation.precompilation import compile_in_background
     from tilemesh.runtime.deployment.deployment import read_config, run_config
     from tilemesh.runtime.mission import Mission
-    from tilemesh.runtime.options import RunOptions
+    from tilemesh.runtime.options import RunOptions, TabletHook
     from tilemesh.runtime.processes.warm_up import warm_kernels
     from tilemesh.viewer.endpoint import create_endpoint
+    from tilemesh.viewer.marker_exchange import start_marker_exchange
     from tilemesh.viewer.server import create_viewer_hook
     from tilemesh.world.world import build_planned_world
 
     config, directory = read_config(config_path)
-    tablet_hook = None
+    tablet_hook: TabletHook = start_marker_exchange
     if viewer and TABLET_ID in config.node_ids:
         endpoint = create_endpoint(viewer_host, viewer_port, directory.path)
         tablet_hook = create_viewer_hook(endpoint)

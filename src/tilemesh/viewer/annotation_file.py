@@ -50,6 +50,8 @@ class Settings(msgspec.Struct):
     """Every new id and revision exceeds these."""
     copied_revisions: dict[int, int] = {}
     """By marker id, the revision that a replica holds."""
+    id_aliases: dict[int, bytes] = {}
+    """The key of each id that a retry has got on another disk, and that a merge has replaced."""
     is_resyncing: bool = False
     """The tablet has restarted or resumed, and replicas may hold records that it lacks."""
     uncopied_writes: dict[bytes, bool] = {}

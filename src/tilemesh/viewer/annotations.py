@@ -175,6 +175,10 @@ class AnnotationStore:
         """Delete it if `changes` is None. Raises RevisionConflictError for another `revision`."""
         with self._file.edit_content() as content:
             settings = content.settings
+            ids = {_decode_id(record) for record in content.records.values()}
+            alias_record = content.records.get(settings.id_aliases.get(marker_id, b""))
+            if alias_record and marker_id not in ids:
+                marker_id = _decode_id(alias_record)
             for key, record in content.records.items():
                 if (marker := _decode_marker(record)) and marker.id == marker_id:
                     if revision is not None and revision != marker.revision:
@@ -185,7 +189,7 @@ class AnnotationStore:
                     _write_revision(content, key, marker, changes)
                     settings.uncopied_writes[key] = settings.is_resyncing
                     return True
-            is_deleted = marker_id in map(_decode_id, content.records.values())
+            is_deleted = marker_id in ids
             if not is_deleted and (settings.is_resyncing or marker_id <= settings.min_revision):
                 raise UnknownMarkerError(
                     f"the tablet has restarted, and no drone has returned marker {marker_id} yet"
@@ -260,6 +264,14 @@ def _merge_content(
     keys = {_decode_id(record): key for key, record in content.records.items()}
     content.settings.min_id = _get_next_id(content) - 1  # A superseded retry takes its id along.
     own_records = dict(content.records)
+    aliases = {
+        marker_id: record.key
+        for record in records
+        if (own := own_records.get(record.key, record)) != record
+        and len(ids := {_decode_id(own), _decode_id(record)}) > 1
+        for marker_id in ids - content.settings.id_aliases.keys()
+    }
+    content.settings.id_aliases = content.settings.id_aliases | aliases
     content.records.update(newer_records)
     for key, record in newer_records.items():
         if record.version == 0 and key in own_records:
@@ -279,4 +291,4 @@ def _merge_content(
     for key in copied_keys:
         del writes[key]
     has_new_copies = content.settings.copied_revisions != previous_revisions
-    return bool(newer_records or copied_keys) or has_new_copies
+    return bool(newer_records or copied_keys or aliases) or has_new_copies

@@ -19,6 +19,7 @@ from tilemesh.protocol.hardware import Node
 from tilemesh.runtime.options import TabletHook
 from tilemesh.viewer.annotations import AnnotationStore
 from tilemesh.viewer.endpoint import Endpoint
+from tilemesh.viewer.marker_exchange import MarkerExchange
 
 _TICK_S: Final = 0.25
 _RESTART_DELAY_S: Final = 3.0
@@ -51,9 +52,7 @@ class LiveViewer:
         self._has_running_clock = has_running_clock
         mission_id = marker_backup.mission_id if marker_backup else None
         self._annotations = AnnotationStore(tablet_directory, mission_id)
-        self._marker_backup = marker_backup
-        self._reserved_s = self._synced_s = 0.0
-        self._is_booting = True
+        self._markers = MarkerExchange(self._annotations, marker_backup) if marker_backup else None
         self._set_priority_tiles = set_priority_tiles
         self._approve_recoveries = approve_recoveries
         self._get_time = get_time
@@ -91,7 +90,8 @@ class LiveViewer:
         pipe.write(json.dumps(self._settings).encode() + b"\n")
         reported_s = 0.0
         while not self._is_stopping.is_set():
-            self._exchange_markers()
+            if self._markers:
+                self._markers.exchange_records()
             self._apply_annotations()
             # This thread also runs while the supervisor, and so the node, is stopped.
             if (t := self._get_time()) != reported_s or not t or not self._has_running_clock:
@@ -102,23 +102,6 @@ class LiveViewer:
     def _format_tick(self, t: float) -> str:
         """A storage failure follows the time, since the database cannot carry it."""
         return f"{t} {self._get_storage_failure() or ''}"
-
-    def _exchange_markers(self) -> None:
-        if (backup := self._marker_backup) is None:
-            return
-        try:
-            backup.stored_records = self._annotations.read_records()
-            if (reserved_s := backup.reserved_s) != self._reserved_s:
-                self._annotations.reserve_numbers(reserved_s, is_boot=self._is_booting)
-                self._reserved_s = reserved_s
-            self._is_booting = False
-            records, copied_records = backup.state
-            self._annotations.merge_records(records.values(), copied_records)
-            if backup.synced_s == self._reserved_s != self._synced_s:
-                self._annotations.end_resync()
-                self._synced_s = self._reserved_s
-        except sqlite3.Error as error:
-            _logger.warning("cannot store the markers' copies: %s", error)
 
     def _apply_annotations(self) -> None:
         try:

@@ -54,6 +54,15 @@ def export_map(
         )
     check_spacing_applies(output_path.suffix.lower(), spacing_m)
     content = ExportContent(*_read_map(Path(run_directory), at_s), floor, spacing_m)
+    gaps = content.describe_gaps()
+    if "may_lack_markers" in gaps:
+        _logger.warning("%s may lack markers, after a restart or damage to their file", output_path)
+    if (record_s := gaps.get("last_record_s")) is not None:
+        _logger.warning(
+            "%s has the map of %g s: the tablet was down from then on, or has lost those records",
+            output_path,
+            record_s,
+        )
     if output_path.suffix.lower() in SURFACE_EXTENSIONS:
         try:
             content.check_surface()

@@ -23,6 +23,8 @@ from tilemesh.viewer.tile_geometry import PIXELS_PER_CELL
 
 MIN_SPACING_M: Final = 0.01
 MAX_FACE_COUNT: Final = 100_000_000
+_MAX_RECORD_AGE_S: Final = 5.0
+"""A running tablet stores a status every second."""
 _FRONT_DISTANCE_M: Final = 0.3
 _MIN_SUNKEN_DEPTH_M: Final = 0.2
 _DECK_WINDOW_PIXELS: Final = 5
@@ -129,6 +131,16 @@ class ExportContent:
         rotation = Rotation.from_rotvec(layout.site_rotation)
         return np.asarray(rotation.apply(np.add(points, layout.site_offset)))
 
+    def describe_gaps(self) -> dict[str, Any]:
+        """Return the metadata that says what the export may lack, which is usually none."""
+        snapshot, gaps = self.snapshot, dict[str, Any]()
+        if self.map.annotations.read_marker_list().is_damaged or snapshot.is_fetching_markers:
+            gaps["may_lack_markers"] = True
+        times_s = [record.t for record in (snapshot.status, *snapshot.views.values()) if record]
+        if snapshot.t - (record_s := max(times_s, default=0.0)) > _MAX_RECORD_AGE_S:
+            gaps["last_record_s"] = round(record_s, 1)
+        return gaps
+
     def create_metadata(
         self, floor: int | None = None, is_offset_applied: bool = False
     ) -> dict[str, Any]:
@@ -137,6 +149,7 @@ class ExportContent:
         transform = {"site_offset_m": layout.site_offset, "site_rotation_rad": layout.site_rotation}
         return {
             "mission_time_s": round(self.snapshot.t, 1),
+            **self.describe_gaps(),
             **{
                 key: list(value)
                 for key, value in transform.items()
