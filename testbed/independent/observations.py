@@ -135,12 +135,16 @@ class Observations:
         entries, epoch = self._find_exact_entries(tile, version), get_epoch(version)
         if entries or epoch not in self.epochs:
             return entries
-        versions = (e * EPOCH_STRIDE + get_delta_count(version) for e in self.epochs if e < epoch)
-        return [entry for each in versions for entry in self._find_exact_entries(tile, each)]
+        # If no client has named the earlier number, each side may have its own entry there.
+        versions = [e * EPOCH_STRIDE + get_delta_count(version) for e in self.epochs if e < epoch]
+        applied = [e for e in self.log if e["tile"] == tile and e["version"] in versions]
+        return applied + [e for each in versions for e in self._find_stored_entries(tile, each)]
 
     def _find_exact_entries(self, tile, version):
-        if applied := self.entries_by_version.get((tile, version)):
-            return [applied]
+        applied = self.entries_by_version.get((tile, version))
+        return [applied] if applied else self._find_stored_entries(tile, version)
+
+    def _find_stored_entries(self, tile, version):
         stored = self.stored_entries_by_version.get((tile, version), ())
         return [each for each in stored if not self.is_drained or self._is_superseded(each)]
 

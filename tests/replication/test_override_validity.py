@@ -1,7 +1,10 @@
 """`recover` on the survivor's host reads only that disk."""
 
 import shutil
+from contextlib import closing
+from types import SimpleNamespace
 
+import msgspec
 import pytest
 from typer.testing import CliRunner
 
@@ -14,6 +17,8 @@ from tests.replication.test_override import move_to_directory, override_shard, s
 from tilemesh.cli.main import app
 from tilemesh.protocol.versions import remove_epoch
 from tilemesh.replication.storage.store import OVERRIDES
+from tilemesh.runtime.deployment import mission_time
+from tilemesh.runtime.deployment.deployment import NodeConfig
 
 
 def stop_follower(**options):
@@ -166,3 +171,32 @@ def test_override_is_void_if_the_tablet_knows_of_a_later_leader(replica_count, i
     cluster.start_all().run_for(60)
     assert not cluster.get_group(follower).leader
     assert OVERRIDES.read(cluster.replicas[follower].disk.database, 0, 0) is None
+
+
+@pytest.mark.parametrize(("elapsed_s", "expected_s"), [(50, 150), (-50, None)])
+def test_command_writes_the_mission_time_of_its_host(tmp_path, monkeypatch, elapsed_s, expected_s):
+    cluster, _, (survivor, _) = stall_cluster()
+    directory = move_to_directory(cluster, tmp_path, gone=cluster.replicas.keys() - {survivor})
+    for name in ("configs", "telemetry"):
+        (tmp_path / name).mkdir()
+    directory.get_telemetry_path(cluster.plan.get_node_name(survivor)).touch()
+    empty_fields = {"node_ids": (), "key": b"", "hosts": (), "node_hosts": ()}
+    config = NodeConfig(start_unix_s=1000, speed=3, flight_checksum_m=0, **empty_fields)
+    (tmp_path / "configs/host-0.json").write_bytes(msgspec.json.encode(config))
+    monkeypatch.setattr(mission_time, "time", SimpleNamespace(time=lambda: 1000 + elapsed_s))
+    lost = [f"--lost={cluster.plan.get_node_name(n)}" for n in cluster.nodes.keys() - {survivor}]
+    assert CliRunner().invoke(app, ["recover", str(tmp_path), "--yes", *lost]).exit_code == 0
+    with closing(directory.open_database(cluster.plan.get_node_name(survivor))) as database:
+        assert OVERRIDES.read(database, 0, 0).written_s == expected_s
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no voter can tell it of the repair")
+def test_isolated_survivor_does_not_take_over_a_shard_that_has_healed():
+    cluster, follower = stop_follower()
+    other_ids = cluster.replicas.keys() - {follower}
+    override_shard(cluster, other_ids, is_running=False, written_s=cluster.now)
+    run_writer(cluster, 60)
+    cluster.isolate_replica(follower)
+    cluster.allows_divergence = True
+    cluster.start_all().run_for(30)
+    assert not cluster.get_group(follower).leader

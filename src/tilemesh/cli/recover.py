@@ -31,6 +31,7 @@ def recover_shards(
 ) -> None:
     """Make a shard that cannot recover by itself take writes again. Says first what may be lost."""
     from tilemesh.replication.sharding.override import write_override
+    from tilemesh.runtime.deployment.mission_time import estimate_mission_time
     from tilemesh.runtime.disk import create_override_token, is_database_open
     from tilemesh.runtime.run_directory import RunDirectory
 
@@ -88,7 +89,12 @@ def recover_shards(
             token = None if is_running else create_override_token(database_path)
             with closing(sqlite3.connect(database_path)) as database, database:
                 write_override(
-                    database, diagnosis, client_epoch, is_running=is_running, token=token
+                    database,
+                    diagnosis,
+                    client_epoch,
+                    is_running=is_running,
+                    token=token,
+                    written_s=estimate_mission_time(directory),
                 )
         except sqlite3.Error as error:
             typer.echo(f"Shard {diagnosis.shard}: cannot write to the disk of {name}: {error}.")
