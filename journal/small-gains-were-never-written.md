@@ -23,5 +23,8 @@ and 5.6% of the deltas were refused. Such a write now asks for a grant.
 
 The flights diverge after 65 s, and the ninth target was not traced. The samples that stay buffered add nothing to the map.
 
+Appearance waits for a tile's geometry, so it finishes later. On seed 9303 the feed emptied at about 340 s, against 322 s without small
+gains and 328 s without their grants. With the grants and unrelated changes, seed 9301 was no longer drained at its limit of 300 s.
+
 **Tests.** `test_drained_scout_holds_no_new_surface` and `test_flying_scout_writes_small_gains_of_tiles_that_it_has_left` in
 `tests/nodes/test_sample_loss.py`.

@@ -47,6 +47,7 @@ def test_each_further_delta_of_a_batch_has_a_header_of_under_8_bytes():
 def test_keyed_messages_share_one_packet_and_are_queued_until_it_is_acknowledged(start_swarm):
     swarm = start_swarm("radio.loss=0", "duration_s=5")
     swarm.drain()
+    swarm.deliveries.clear()  # The mission itself releases grants.
     context, tiles = swarm.get_node(swarm.scout_ids[0])._context, [0, 1, 2, 1]
     with patch.object(Mesh, "send", autospec=True, side_effect=Mesh.send) as send:
         for tile in tiles:
