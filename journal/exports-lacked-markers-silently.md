@@ -11,3 +11,6 @@
 **Cost.** None. Both keys are absent otherwise.
 
 **Tests.** `test_tablet_without_a_page_stores_the_fetched_markers` and `test_export_says_what_it_may_lack` in `tests/viewer/test_unverified_restart.py`.
+
+The same test saved a marker at a height of 1e39 m, which put `Infinity` into a GLB. Its coordinates now have the bounds of all others
+(`test_height_that_no_export_can_hold_is_refused`).

@@ -104,3 +104,9 @@ def test_both_ids_of_a_retried_marker_reach_it(stores, is_edited, index):
     assert merge_stores(*stores) == ["safe", "fire"]
     stores[1].delete_marker(ids[index])
     assert merge_stores(*stores) == ["safe"]
+
+
+def test_height_that_no_export_can_hold_is_refused(run_directory):
+    client, marker = create_client(run_directory), {"floor": 0, "position": [4, 4, 1e39]}
+    assert client.post("/api/markers", json=marker).status_code == 422
+    assert client.put("/api/markers/1", json=marker).status_code == 422

@@ -75,6 +75,19 @@ def test_long_pause_begins_a_resync_since_another_host_may_have_served(start_tab
     assert tablet.marker_backup.reserved_s == (status.t if pause_s > 5 else 0)
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a clock that resumes from an old disk hides its age"
+)
+def test_disk_with_a_reset_clock_is_not_taken_for_the_last_one(start_tablet):
+    tablet, _ = start_tablet(0.0)
+    for now in range(21):
+        tablet.poll(float(now))
+    tablet, database = start_tablet(20.0)  # A reset clock resumes from the disk's last time.
+    for now in range(21, 45):
+        tablet.poll(float(now))
+    assert TabletStore(database).read_status().unverified_tiles
+
+
 @pytest.mark.parametrize("is_isolated", ["false", "true"])
 def test_tap_in_3d_on_the_deck_above_is_on_that_floor(open_page, live_url, is_isolated):
     def list_deck_floors():

@@ -6,7 +6,6 @@ from typing import Annotated, Any, Final
 from fastapi import APIRouter, Header, HTTPException, Path
 from pydantic import AfterValidator, Field
 
-from tilemesh.protocol.geometry import Vector
 from tilemesh.viewer.annotations import Marker, MarkerKind, PriorityRegion
 from tilemesh.viewer.api.dependencies import (
     ApiModel,
@@ -29,6 +28,7 @@ _DELETED_RESPONSES: Final[dict[int | str, dict[str, Any]]] = {
 
 router = APIRouter(tags=["annotations"])
 MarkerId = Annotated[int, Path(ge=1, lt=2**63)]
+_Position = tuple[Coordinate, Coordinate, Coordinate]
 
 
 def _normalize_text(text: str) -> str:
@@ -47,12 +47,12 @@ class MarkerContent(ApiModel):
 
 class NewMarker(MarkerContent):
     floor: int
-    position: Vector
+    position: _Position
 
 
 class MarkerUpdate(MarkerContent):
     floor: int | None = None
-    position: Vector | None = None
+    position: _Position | None = None
     """Moves the marker, to `floor` if given. A move keeps an omitted `kind` or `text`."""
     revision: int | None = None
     """The revision that this update is based on. Default: overwrite any revision."""
