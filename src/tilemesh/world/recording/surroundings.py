@@ -27,6 +27,8 @@ _MIN_HEADROOM_M: Final = 1.95
 _MAX_CAMERA_HEIGHT_M: Final = 2.3
 _MIN_SWAY_M: Final = 0.15
 _MIN_SWAY_RATIO: Final = 2.0
+_MAX_STRAFE_M: Final = 1.0
+"""Along the axis about which a camera pitches. More travel may be a climb while it pans."""
 _MIN_DOWNWARD_COSINE: Final = 0.7
 
 
@@ -91,7 +93,7 @@ class Surroundings:
         may_pitch = (
             self._has_usual_axes and sum(clues) > 0 and (by_headroom > 0 or has_level_flight)
         )
-        if is_turn_axis and not may_pitch:
+        if is_turn_axis and (not may_pitch or rival.climb_m > _MAX_STRAFE_M):
             return False
         if is_unusual:
             return sum(clues) >= 0 or (
