@@ -11,3 +11,7 @@
 **Left.** Slabs over 14 inches pass for centimetres. Refusing all centimetres would refuse the sample tunnel.
 
 **Test:** `test_hall_in_inches_is_refused` in `tests/world/test_mesh_axes.py`.
+
+## Thick slabs
+
+[Walls and doors](furniture-sets-the-unit.md) are now checked too, so a hall with thick slabs alone is refused.

@@ -22,3 +22,7 @@ No file became wrong. The first attempt refused three z-up sites of the test sui
 **Left.** A y-up corridor of 3 x 4 m is the same file as a z-up tunnel of 4 x 3 m, and a y-up hall of 14 x 23 m the same as a z-up one of 23 x 14 m. Both are read with z up. Doorways, which touch the floor, were not tried as a clue.
 
 **Tests:** `tests/world/test_ambiguous_geometry.py`, `test_mesh_axes.py`, `test_input_regressions.py`.
+
+## Doorways
+
+Both cases are now refused, or [decided by a doorway](apartment-block-read-on-its-side.md). A bare z-up tunnel needs the key too.

@@ -21,3 +21,7 @@ Such inputs are refused again, and the test above is an expected failure. `tests
 The image's vertical was accepted if floor and ceiling were 2.1 to 4 m apart and the room was 1.5 times as wide and long. On
 [288 seeded recordings](rolled-camera-without-turns-on-its-side.md) that read 10 more correctly, or 4 if limited to pitch about x.
 Both variants laid a downward camera in a shaft on its side, which had been refused, so neither was kept.
+
+## A third attempt, which is kept
+
+A camera may pitch if only the suggested axis has the headroom of a room, [the other clues](rolled-camera-without-turns-on-its-side.md) do not outweigh that, and it travels under 1 m along its pitch axis. One that looks along a rival axis must also advance and hold its height, which the climbing downward camera does not. Both tests pass. Allowing this in the frame of a first camera laid three recordings in shafts on their side, and was dropped.

@@ -1,9 +1,9 @@
-# An upright camera in a narrow room is refused
+# An upright camera in a narrow room was refused
 
-**Found by** an independent test of the inputs. A straight walk through a room 3.5 m wide is refused without `building.up_axis`, with y up or under a ceiling of 2.05 m. At 4.5 m it loads.
+**Found by** an independent test of the inputs. A straight walk through a room 3.5 m wide was refused without `building.up_axis`, with y up or under a ceiling of 2.05 m.
 
-**Cause.** The room's width may be the height seen by a [rolled camera](rolled-camera-without-turns-on-its-side.md).
+**Cause.** The room's width may be the height seen by a [rolled camera](rolled-camera-without-turns-on-its-side.md), and nothing else was considered.
 
-**Open.** No fix was tried. A looser rule risks mapping that camera's room on its side.
+**Fix.** A camera that holds its height, and sways twice as far sideways, is upright. That entry has the figures.
 
-**Tests:** `test_upright_camera_in_a_room_needs_no_up_axis` (xfail) in `tests/world/test_inferred_inputs.py`.
+**Tests:** `test_upright_camera_in_a_room_needs_no_up_axis` in `tests/world/test_inferred_inputs.py`.

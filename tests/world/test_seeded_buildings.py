@@ -73,6 +73,23 @@ def test_house_in_feet_with_thin_slabs_is_refused(tmp_path):
         load_mesh(path)
 
 
+def test_furniture_in_feet_does_not_pass_for_doors_in_metres(tmp_path):
+    mesh, _ = create_building("apartment block", 205)
+    with pytest.raises(ScenarioError, match="set building"):
+        assert_has_true_corners(write_mesh(tmp_path / "block.ply", mesh, 0.3048), mesh)
+
+
+@pytest.mark.parametrize("is_hollow", [True, False])
+def test_deep_pit_or_pile_adds_no_floor(tmp_path, is_hollow):
+    slab = cut_openings((0, 0, -0.3, 12, 8, 0), (0, 1), [((5, 6), (4, 5))] * is_hollow)
+    pit = cut_openings((4.8, 3.8, -3, 6.2, 5.2, -0.3), (0, 1), [((5, 6), (4, 5))] * is_hollow)
+    mesh = create_storeys(3, has_ground_slab=False)
+    mesh += create_boxes(*slab, *pit, (4.8, 3.8, -3.2, 6.2, 5.2, -3))
+    building = load_mesh(write_mesh(tmp_path / "hall.ply", mesh), up_axis="z", scale=1)
+    assert building.floor_levels_m == (0,)
+    assert building.entrance[2] > 0
+
+
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only doors show the sign")
 def test_inverted_house_without_doors_needs_the_up_axis(tmp_path):
     mesh = create_storeys(2.6) + create_boxes((3, 3, 0, 5, 4, 0.5))
@@ -85,3 +102,10 @@ def test_hall_in_inches_with_thick_walls_and_no_door_is_refused(tmp_path):
     mesh = create_storeys(7.6, slab_m=0.5).apply_scale((2, 2, 1))
     with pytest.raises(ScenarioError, match=r"set building\.scale"):
         load_mesh(write_mesh(tmp_path / "hall.ply", mesh, 0.0254), up_axis="z")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they pass for a storey's columns")
+def test_piles_add_no_floor(tmp_path):
+    piles = create_boxes(*((x, y, -4, x + 0.4, y + 0.4, -0.3) for x in (0, 11.6) for y in (0, 7.6)))
+    path = write_mesh(tmp_path / "hall.ply", create_storeys(3) + piles)
+    assert load_mesh(path, up_axis="z", scale=1).floor_levels_m == (0,)

@@ -28,6 +28,8 @@ _MIN_FLOOR_RADIUS_M: Final = 0.35
 _UPRIGHT_HEADROOM_M: Final = 1.7
 _GROUND_QUANTILE: Final = 0.05
 _MAX_FOUNDATION_M: Final = 2.0
+_MAX_PIT_WIDTH_M: Final = 2.0
+"""Outside its walls. A wider part may be a stair core that carries the building."""
 _MIN_TERRAIN_SHARE: Final = 0.3
 """Of the plan area."""
 _FLOOR_THICKNESS_M: Final = 0.5
@@ -105,7 +107,20 @@ class FloorSurvey:
         is_terrain = self._is_open & (self._heights_m < top_floor_z + _FLOOR_THICKNESS_M)
         has_terrain = is_terrain.sum() >= _MIN_TERRAIN_SHARE * _LINE_COUNT
         is_foundation = has_terrain or ground_z - self._bottom_z <= _MAX_FOUNDATION_M
-        return ground_z if is_foundation else None
+        return ground_z if is_foundation or self._has_only_pit_below(ground_z) else None
+
+    def _has_only_pit_below(self, ground_z: float) -> bool:
+        """Return whether walled rooms at `ground_z` have only a sump or a pile deep below them.
+
+        The columns or walls of a storey without a slab span the plan, and a canopy has no walls.
+        """
+        vertices = self._caster.building.vertices
+        deep_vertices = vertices[vertices[:, 2] < ground_z - _MAX_FOUNDATION_M]
+        is_lowest = self._select_indoors() & (self._heights_m < ground_z + _FLOOR_THICKNESS_M)
+        if not len(deep_vertices) or not is_lowest.any():
+            return False
+        has_walls = _find_enclosed(self._caster, self.probes[is_lowest]).mean() > 0.5
+        return bool(has_walls and np.ptp(deep_vertices[:, :2], axis=0).max() <= _MAX_PIT_WIDTH_M)
 
     def find_floor_levels(self) -> tuple[float, ...]:
         """Return the heights of the large floors, of cellars and decks, and of a missing slab."""

@@ -28,6 +28,10 @@ def infer_scale(rooms: RoomSurvey, up_axis: Axis) -> float:
     headroom = rooms.measure_section(up_axis).headroom
     passages = [item for item in rooms.passages if item.up_axis == up_axis]
     door_scales = [scale for scale in KNOWN_SCALES if any(item.is_door(scale) for item in passages)]
+    # In feet, a niche of 0.6 m between furniture has a door's size, and the storeys pass for halls.
+    has_storeys = headroom < rooms.extents["xyz".index(up_axis[-1])] / 2
+    if door_scales == [1] and has_storeys and headroom > _MIN_HEADROOM_FEET:
+        door_scales = []
     for scale, (minimum_m, maximum_m) in _HEADROOM_RANGES_M.items():
         if door_scales == [scale] and minimum_m <= headroom * scale <= _MAX_HEADROOM_M:
             return scale
