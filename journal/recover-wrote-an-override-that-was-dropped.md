@@ -30,9 +30,9 @@ survivor follows a leader, or a leader has named or dismissed it since its start
 **The opposite error.** An independent test then let the shard heal after the command, and started the survivor during a partition. It
 heard of the repair from the tablet, and still took over. Only time tells that from the case above. So the override names the mission
 time of the command, and `PeerState` says when a leader delivered the configuration. A later one counts as a heard leader. A wrong clock
-can only void an override, or leave it as it was.
+can only void an override, or leave it as it was. That test's script then saw no recovery and no archive.
 
-**What stays.** A survivor that hears no voter with that time, since it is isolated or they have restarted, takes over. The other side's
+**What stays.** A survivor that hears no voter with that time, since it is isolated or they have restarted, takes over, which one test expects. The other side's
 deltas are then restored. A survivor whose disk is from before its own earlier recovery, of which no history here knows, still drops the override.
 
 **Tests.** `tests/replication/test_override_validity.py`, in both directions.

@@ -46,6 +46,7 @@ def test_only_coded_deltas_coded_views_and_tables_of_flags_are_opaque():
     tables = {
         "FeedStatus.outdated_mask",
         "FeedStatus.unacknowledged_mask",
+        "RestoreRequest.pending_mask",
         "Coverage.levels",
         "Digest.versions",
         "Opening.mask",
