@@ -34,7 +34,7 @@ ground may also vary by only 0.13 m within 5 x 5 pixels, which closes a kerb tha
 | The same at 20 s | 119 | 105 |
 | Of 1,500 points on platforms, free at the end | 128 | 2 |
 
-It costs 3% of the free pixels in 40 buildings, a quarter of which slope by up to 15%, and 1% on one `field-demo` floor. Flat floor that is
-occupied rose from 410 to 414 pixels.
+It costs 3% of the free pixels in 40 buildings, a quarter of which slope by up to 15%. Flat floor that is occupied stays at about 410 pixels.
+Without an exemption for level 3 x 3 pixels, the wider window blocked flat floor two pixels from a noisy spot.
 
 **Open.** Parts of a low beam have neither a top nor sides in the map. `test_beam_that_the_model_has_flattened_entirely_is_not_free` is an expected failure.

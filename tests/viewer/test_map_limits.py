@@ -49,3 +49,11 @@ def test_no_route_crosses_a_span_of_rail_that_no_ray_has_hit():
         building.add_post(6.1, y, 1.15)
     building.volume.cells[12, 10:14, 2], building.volume.crossings[24, 20:28, 2] = CELL_FREE, 0
     assert building.find_route(PERSON, 0, 10, 6).reason == "no_connection"
+
+
+@expect_failure("sealed space of any size counts as solid, like the inside of a car")
+def test_floor_is_not_complete_with_a_sealed_flat_inside_its_outer_walls():
+    building = BoxMap()
+    building.add_box((5.5, 0, 3), (12, 12, 6))
+    building.erase_box((6, 0.5, 3), (11.5, 11.5, 6))
+    assert not assess_readiness(building.volume, building.compute_plan(1), ENTRANCE).is_complete

@@ -78,3 +78,11 @@ def test_beam_that_the_model_has_flattened_entirely_is_not_free(tmp_path):
     building.add_box((6, 0, 0), (6.25, 12, 0.19))
     building.add_box((6.01, 5, 0), (6.05, 5.5, 0.32))
     assert not export_free_pixels(building, 0, tmp_path)[24].any()
+
+
+def test_flat_floor_two_pixels_from_a_bump_and_a_dent_is_free(tmp_path):
+    building = BoxMap()
+    building.add_box((6, 6, 0), (6.25, 6.25, 0.24))
+    building.volume.crossings[20, 24, 0] = 0
+    building.add_box((5, 6, 0), (5.25, 6.25, 0.07))
+    assert export_free_pixels(building, 0, tmp_path)[22, 24]

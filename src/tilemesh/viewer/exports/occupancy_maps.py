@@ -57,7 +57,8 @@ def mark_drivable_pixels(plan: FloorPlan) -> NDArray[np.bool_]:
     is_smooth &= ~(is_rising & ndimage.maximum_filter(plan.spaces == Space.UNKNOWN, 3))
     ranges_m = ndimage.maximum_filter(np.where(is_gentle, plan.elevation_m, -np.inf), 5)
     ranges_m -= ndimage.minimum_filter(np.where(is_gentle, plan.elevation_m, np.inf), 5)
-    is_smooth &= ranges_m <= _MAX_WHEEL_SLOPE_M
+    is_flat = np.maximum(highest_m - median_m, median_m - lowest_m) <= _MAX_PARTIAL_STEP_M
+    is_smooth &= (ranges_m <= _MAX_WHEEL_SLOPE_M) | is_flat
     # Steps surround the top of a low obstacle and the bottom of a trench.
     offsets_m = np.abs(plan.elevation_m - median_m)
     is_floor = is_smooth & (offsets_m <= _MAX_WHEEL_STEP_M)
