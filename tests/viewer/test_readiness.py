@@ -119,3 +119,14 @@ def test_room_whose_floor_continues_beyond_its_mapped_ceiling_is_not_complete():
     box_map.erase_box((10, 0, 0), (12, 12, 6))
     readiness = assess_ground_floor(box_map)
     assert (readiness.is_complete, len(readiness.openings)) == (False, 1)
+
+
+def test_flat_that_was_glimpsed_up_its_own_stairs_is_an_opening():
+    box_map = BoxMap()
+    box_map.add_box((5.5, 0, 3), (12, 12, 6))
+    box_map.erase_box((6, 0.5, 3), (11.5, 11.5, 6))
+    box_map.add_box((10.5, 5, 3), (11.5, 7, 3.9))
+    box_map.volume.cells[22, 10:14, 8] = CELL_FREE
+    readiness = assess_readiness(box_map.volume, box_map.compute_plan(1), ENTRANCE)
+    assert not readiness.is_complete
+    assert readiness.openings[0].position == pytest.approx((11, 6, 3), abs=1.5)

@@ -35,6 +35,8 @@ _OPENING_DEPTH_M: Final = 4.0
 """Unknown space this near to an opening counts even behind a finished side."""
 _MIN_OPENING_AREA_M2: Final = 2.0
 """Less unknown space behind an opening lowers the explored share, but is not marked."""
+_MIN_GLIMPSED_AREA_M2: Final = 30.0
+"""Enclosed unknown space of this size is no vehicle or solid stair, if a ray has reached it."""
 _MAX_DOOR_WIDTH_M: Final = 2.0
 _MAX_GATE_FRONT_M: Final = 4.0 + 2 * _HULL_MARGIN_M
 """The front of the open space outside a gate of 4 m."""
@@ -145,6 +147,7 @@ def assess_readiness(volume: Volume, plan: FloorPlan, entrance: Vector) -> Readi
         is_beyond = _mark_ground_beyond_open_sides(volume, plan, is_open, columns, entrance)
         is_behind |= ndimage.binary_dilation(is_beyond)
         is_frontier |= is_behind & is_wide & ~is_at_entrance
+        is_frontier |= _mark_glimpses(is_wide & is_enclosed, columns, cell_m)
     has_unexplored_exit = bool((is_frontier & ~is_inside).any())
     is_inside |= _grow_mask(is_frontier, is_wide, _OPENING_DEPTH_M / cell_m)
 
@@ -213,6 +216,13 @@ def _mark_passage_ends(volume: Volume, plan: FloorPlan, is_open: Mask, is_outsid
     is_passage &= is_free | is_door
     is_end = ndimage.binary_dilation(is_passage) & is_clear & ~is_known
     return _average_pixels(is_end) > 0
+
+
+def _mark_glimpses(is_unknown: Mask, columns: _Columns, cell_m: float) -> Mask:
+    """Mark where a large region of `is_unknown` touches free cells, as above another stairwell."""
+    labels = ndimage.label(is_unknown)[0]
+    is_large = np.bincount(labels.ravel())[labels] * cell_m**2 >= _MIN_GLIMPSED_AREA_M2
+    return np.asarray(is_unknown & is_large & columns.is_exposed)
 
 
 def _mark_ground_beyond_open_sides(
