@@ -31,6 +31,8 @@
 | Before | 191 | 255 | 94 |
 | After | 168 | 344 | 28 |
 
+On seeds 300 to 302, right / refused / wrong went from 195 / 248 / 97 to 173 / 347 / 20, and none that was refused is wrong. A first run had one, a rolled camera that pans in an aisle; since then a turn about z never counts as pitch.
+
 **Cost.** 23 fewer load without the key; upright cameras in z-up worlds went from 56 to 47 of 60. Two downward cameras in shafts that were refused are now wrong.
 
 **Left.** 17 in shafts, 6 in aisles and 5 in corridors; none in a room or a hall. A camera that descends a shaft at a constant distance from one wall has the poses and the depth of a walk along a corridor.

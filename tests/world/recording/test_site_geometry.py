@@ -113,3 +113,8 @@ def test_camera_that_descends_a_shaft_is_upright_or_refused(tmp_path):
     capture = render_capture(positions, cameras, np.array([[0, 0, 0], [3, 2.7, 10]]))
     with suppress(ScenarioError):
         assert_has_heights(open_world(write_tum(tmp_path, capture)), capture)
+
+
+def test_rolled_camera_that_pans_in_an_aisle_needs_the_up_axis(tmp_path):
+    with pytest.raises(ScenarioError, match=r"set building\.up_axis"):
+        open_world(write_tum(tmp_path, render_flight("aisle", "rolled", "panning", 300)))

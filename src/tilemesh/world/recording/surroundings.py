@@ -93,7 +93,7 @@ class Surroundings:
         may_pitch = (
             self._has_usual_axes and sum(clues) > 0 and (by_headroom > 0 or has_level_flight)
         )
-        if is_turn_axis and (not may_pitch or rival.climb_m > _MAX_STRAFE_M):
+        if is_turn_axis and (axis == "z" or not may_pitch or rival.climb_m > _MAX_STRAFE_M):
             return False
         if is_unusual:
             return sum(clues) >= 0 or (
