@@ -14,3 +14,16 @@
 
 The same test saved a marker at a height of 1e39 m, which put `Infinity` into a GLB. Its coordinates now have the bounds of all others
 (`test_height_that_no_export_can_hold_is_refused`).
+
+## The same mistake elsewhere
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| After a wipe, `--at-s` and `status?at_s=` gave an empty list of markers as complete | The markers were the present ones, and the flag that of the earlier time | The flag comes from the newest status. A download during a resume has it too |
+| `export` wrote the map of a tablet that was still fetching its tiles, where a download gets 503 | Only the server checked | `may_lack_updates`, a warning and a line on the sheet |
+| The PDF, the PLY and `render` did not say that the records end earlier | They have no JSON metadata | A line, header comments and a warning |
+| "The tablet held no surface at 70 s", although it had lost that history | One message for both cases | It names the gap |
+| A stored marker with z = 1e39 put `Infinity` into a GLB | Single precision | The pin is clamped to the map |
+
+`--at-s` still lists later markers, on purpose: they have no history, and a hazard must not vanish from a sheet. The exit code stays 0, since the
+file is the best map there is. The tests are in `tests/viewer/test_export_gaps.py`.

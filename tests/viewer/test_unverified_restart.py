@@ -101,9 +101,12 @@ def test_export_says_what_it_may_lack(start_swarm, tmp_path, caplog):
     swarm.run_for(20)
     swarm.simulator.kill_node(TABLET_ID)
     swarm.run_for(15)
-    swarm.simulator.start_node(TABLET_ID)
     assert export_metadata(19).keys().isdisjoint({"last_record_s", "may_lack_markers"})
     assert "map.yaml" not in caplog.text
+    swarm.simulator.start_node(TABLET_ID)
+    assert export_metadata(19).keys() & {"last_record_s", "may_lack_markers"} == {
+        "may_lack_markers"
+    }
     assert 18 < export_metadata(30)["last_record_s"] <= 21
     assert export_metadata(None)["may_lack_markers"]
     assert "was down" in caplog.text

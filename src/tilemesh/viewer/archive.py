@@ -37,10 +37,14 @@ class Snapshot:
     """By tile, when its version first arrived. A later view of it only has more detail."""
     storage_failure: str | None = None
     """Why the live tablet cannot store what it receives, including its contacts."""
+    is_fetching_markers: bool = False
+    """At the newest record, whatever `t` is: markers have no history."""
 
     @property
-    def is_fetching_markers(self) -> bool:
-        return self.status is not None and self.t < self.status.marker_deadline_s
+    def is_fetching_tiles(self) -> bool:
+        """Whether the restarted tablet may have served higher versions than `views` have."""
+        status = self.status
+        return bool(status and (self.t < status.resync_deadline_s or status.unverified_tiles))
 
     def get_version(self, tile: int) -> int:
         view = self.views.get(tile)
@@ -119,7 +123,13 @@ class MapArchive:
             )
             status = last_status if at_s >= end_s else self._store.read_status(at_s)
             self._apply_views(bisect.bisect_right(self._views, at_s, key=lambda view: view.t))
-            return Snapshot(min(at_s, end_s), self._newest_views, status, self._written_s)
+            return Snapshot(
+                min(at_s, end_s),
+                self._newest_views,
+                status,
+                self._written_s,
+                is_fetching_markers=bool(last_status and end_s < last_status.marker_deadline_s),
+            )
 
     def list_views(self, after_sequence: int) -> list[StoredView]:
         """Return the views that `read_snapshot` has read, from after a sequence and in order."""

@@ -14,14 +14,36 @@ from tilemesh.viewer.trust import Freshness, Trust
 from tilemesh.viewer.uncertainty import compute_floor_uncertainty
 
 _MAX_CHANGE_COUNT: Final = 3
+_MAX_RECORD_AGE_S: Final = 5.0
+"""A running tablet stores a status every second."""
 _CHANGE_TEXTS: Final = {"gone": "mapped surface are gone", "debris": "new debris"}
+
+
+def find_gap_start(snapshot: Snapshot) -> float | None:
+    """Return the time of the last record, if the tablet has none from shortly before `t`."""
+    records = filter(None, (snapshot.status, *snapshot.views.values()))
+    record_s = max((record.t for record in records), default=0.0)
+    return round(record_s, 1) if snapshot.t - record_s > _MAX_RECORD_AGE_S else None
+
+
+def list_record_warnings(snapshot: Snapshot) -> list[str]:
+    """Return why `snapshot` may differ from the map that the tablet showed at its time."""
+    warnings = []
+    if (record_s := find_gap_start(snapshot)) is not None and not snapshot.storage_failure:
+        warnings.append(
+            f"This is the map of {record_s:.0f} s: the tablet was down from then on, "
+            "or has lost those records."
+        )
+    if snapshot.is_fetching_tiles:
+        warnings.append("The tablet has restarted, and tiles may still be older or missing.")
+    return warnings
 
 
 def list_floor_warnings(tablet_map: TabletMap, snapshot: Snapshot, floor: Floor) -> list[str]:
     """Return the most severe warning first."""
     trust, readiness = tablet_map.get_trust(snapshot), tablet_map.get_readiness(snapshot, floor)
     changes = [c for c in tablet_map.changes.list_changes(snapshot) if c.floor == floor.index]
-    warnings = []
+    warnings = list_record_warnings(snapshot)
     if failure := snapshot.storage_failure:
         warnings.append(f"The map is frozen, since the tablet cannot store updates: {failure}.")
     elif floor.index in trust.cut_off_floors:

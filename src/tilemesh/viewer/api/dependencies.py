@@ -49,7 +49,10 @@ def _read_snapshot(
         return snapshot
     t = min(limit_s, max(snapshot.t, clock.get_time()))
     failure = clock.storage_failure if at_s is None else None
-    return dataclasses.replace(snapshot, t=t, storage_failure=failure)
+    is_fetching_markers = snapshot.is_fetching_markers or clock.is_resuming()
+    return dataclasses.replace(
+        snapshot, t=t, storage_failure=failure, is_fetching_markers=is_fetching_markers
+    )
 
 
 UnverifiedSnapshotDependency = Annotated[Snapshot, Depends(_read_snapshot)]

@@ -240,9 +240,7 @@ def get_status(
         stalled_regions=list_stalled_regions(tablet_map, snapshot),
         markers=marker_list.markers,
         uncopied_marker_ids=marker_list.uncopied_ids,
-        may_lack_markers=marker_list.is_damaged
-        or snapshot.is_fetching_markers
-        or bool(clock and clock.is_resuming()),
+        may_lack_markers=marker_list.is_damaged or snapshot.is_fetching_markers,
         priority_region=region,
         priority_visit_s=find_priority_visit_time(
             tablet_map.grid, snapshot, tablet_map.floors, region

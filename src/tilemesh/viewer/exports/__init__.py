@@ -17,6 +17,7 @@ from tilemesh.graphics.pictures import BACKGROUND_COLOR, Camera
 from tilemesh.runtime.disk import sync_path
 from tilemesh.viewer.archive import Snapshot, find_tablet_directory
 from tilemesh.viewer.exports.content import ExportContent
+from tilemesh.viewer.floor_warnings import list_record_warnings
 from tilemesh.viewer.tablet_map import TabletMap
 
 _WRITERS: Final = {
@@ -54,15 +55,9 @@ def export_map(
         )
     check_spacing_applies(output_path.suffix.lower(), spacing_m)
     content = ExportContent(*_read_map(Path(run_directory), at_s), floor, spacing_m)
-    gaps = content.describe_gaps()
-    if "may_lack_markers" in gaps:
+    if content.may_lack_markers:
         _logger.warning("%s may lack markers, after a restart or damage to their file", output_path)
-    if (record_s := gaps.get("last_record_s")) is not None:
-        _logger.warning(
-            "%s has the map of %g s: the tablet was down from then on, or has lost those records",
-            output_path,
-            record_s,
-        )
+    _log_record_warnings(output_path, content.snapshot)
     if output_path.suffix.lower() in SURFACE_EXTENSIONS:
         try:
             content.check_surface()
@@ -80,6 +75,7 @@ def export_picture(
             f"output {output_path.name!r} must end in one of {', '.join(_PICTURE_EXTENSIONS)}"
         )
     tablet_map, snapshot = _read_map(run_directory, at_s)
+    _log_record_warnings(output_path, snapshot)
     pixels = tablet_map.render_picture(snapshot, camera)
     if (pixels == BACKGROUND_COLOR).all():
         grid = tablet_map.grid
@@ -104,6 +100,11 @@ def write_export(content: ExportContent, path: Path) -> list[Path]:
     module, function = _WRITERS[path.suffix.lower()]
     getattr(importlib.import_module(f"{__name__}.{module}"), function)(content, path)
     return sorted(path.parent.iterdir())
+
+
+def _log_record_warnings(output_path: Path, snapshot: Snapshot) -> None:
+    for warning in list_record_warnings(snapshot):
+        _logger.warning("%s: %s", output_path, warning)
 
 
 def _read_map(run_directory: Path, at_s: float | None) -> tuple[TabletMap, Snapshot]:

@@ -17,14 +17,13 @@ from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.viewer.archive import Snapshot
 from tilemesh.viewer.exports.subdivision import count_divisions, divide_surface
 from tilemesh.viewer.floor_plan import FloorPlan, get_probe_interval
+from tilemesh.viewer.floor_warnings import find_gap_start, list_record_warnings
 from tilemesh.viewer.floors import Floor, find_tile_range, list_layer_tiles
 from tilemesh.viewer.tablet_map import TabletMap
 from tilemesh.viewer.tile_geometry import PIXELS_PER_CELL
 
 MIN_SPACING_M: Final = 0.01
 MAX_FACE_COUNT: Final = 100_000_000
-_MAX_RECORD_AGE_S: Final = 5.0
-"""A running tablet stores a status every second."""
 _FRONT_DISTANCE_M: Final = 0.3
 _MIN_SUNKEN_DEPTH_M: Final = 0.2
 _DECK_WINDOW_PIXELS: Final = 5
@@ -60,11 +59,9 @@ class ExportContent:
         self.snapshot = snapshot
         self.is_single_floor = floor is not None
         self.floors = tablet_map.floors if floor is None else [tablet_map.get_floor(floor)]
-        self.markers = [
-            marker
-            for marker in tablet_map.annotations.read_markers()
-            if floor in (None, marker.floor)
-        ]
+        marker_list = tablet_map.annotations.read_marker_list()
+        self.markers = [marker for marker in marker_list.markers if floor in (None, marker.floor)]
+        self.may_lack_markers = marker_list.is_damaged or snapshot.is_fetching_markers
         layers = range(tablet_map.grid.shape[2])
         if floor is not None:  # A face belongs to the floor that it faces, even from the next tile.
             interval_m = get_probe_interval(tablet_map.grid, self.floors[0])
@@ -105,7 +102,10 @@ class ExportContent:
         """Raises ValueError if a mesh or a point cloud of this content would be empty."""
         if not self.surfaces:
             scope = f" of floor {self.floors[0].index}" if len(self.floors) == 1 else ""
-            raise ValueError(f"the tablet held no surface{scope} at {self.snapshot.t:.0f} s")
+            causes = list_record_warnings(self.snapshot)
+            verb = "has a record of" if causes else "held"
+            problem = f"the tablet {verb} no surface{scope} at {self.snapshot.t:.0f} s"
+            raise ValueError(f"{problem}. {causes[0]}" if causes else problem)
 
     def merge_surfaces(self) -> MergedSurface:
         parts = [
@@ -133,12 +133,13 @@ class ExportContent:
 
     def describe_gaps(self) -> dict[str, Any]:
         """Return the metadata that says what the export may lack, which is usually none."""
-        snapshot, gaps = self.snapshot, dict[str, Any]()
-        if self.map.annotations.read_marker_list().is_damaged or snapshot.is_fetching_markers:
+        gaps = dict[str, Any]()
+        if self.may_lack_markers:
             gaps["may_lack_markers"] = True
-        times_s = [record.t for record in (snapshot.status, *snapshot.views.values()) if record]
-        if snapshot.t - (record_s := max(times_s, default=0.0)) > _MAX_RECORD_AGE_S:
-            gaps["last_record_s"] = round(record_s, 1)
+        if self.snapshot.is_fetching_tiles:
+            gaps["may_lack_updates"] = True
+        if (record_s := find_gap_start(self.snapshot)) is not None:
+            gaps["last_record_s"] = record_s
         return gaps
 
     def create_metadata(

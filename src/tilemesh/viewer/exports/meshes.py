@@ -1,5 +1,6 @@
 """The coloured surface as a triangle mesh, in metres."""
 
+import json
 from pathlib import Path
 from typing import Any, Final
 
@@ -12,7 +13,7 @@ from trimesh.visual.color import srgb_to_linear
 from trimesh.visual.material import PBRMaterial
 
 from tilemesh.graphics.pictures import join_surfaces
-from tilemesh.protocol.geometry import TILE_CELLS
+from tilemesh.protocol.geometry import TILE_CELLS, TileGrid
 from tilemesh.viewer.annotations import Marker
 from tilemesh.viewer.atlas import bake_atlas
 from tilemesh.viewer.exports.content import ExportContent
@@ -46,8 +47,12 @@ end_header
 
 def write_ply(content: ExportContent, path: Path) -> None:
     """Write in chunks, since trimesh's exporter needs seven times the file's size in memory."""
-    surface, offset = content.merge_surfaces(), content.map.layout.site_offset
-    comment = "comment site_offset_m {!r} {!r} {!r}\n".format(*offset) if any(offset) else ""
+    surface = content.merge_surfaces()
+    comment = "".join(
+        f"comment {key} {' '.join(map(json.dumps, np.ravel(value).tolist()))}\n"
+        for key, value in content.create_metadata().items()
+        if key not in ("markers", "may_lack_markers")
+    )
     with path.open("wb") as file:
         file.write(_PLY_HEADER.format(comment, len(surface.vertices), len(surface.faces)).encode())
         for start in range(0, len(surface.vertices), _CHUNK_ROWS):
@@ -71,7 +76,10 @@ def write_glb(content: ExportContent, path: Path) -> None:
     meshes = {f"map_{index}" if index else "map": mesh for index, mesh in enumerate(parts)}
     if content.is_single_floor:
         _remove_ceilings(content, parts)
-        meshes |= {f"{m.kind.capitalize()} {m.id}": _create_pin(m) for m in content.markers}
+        for marker in content.markers:
+            meshes[f"{marker.kind.capitalize()} {marker.id}"] = _create_pin(
+                marker, content.map.grid
+            )
     for name, mesh in meshes.items():
         scene.add_geometry(mesh, node_name=name, geom_name=name, transform=_Z_UP_TO_Y_UP)
     scene.export(path, "glb", tree_postprocessor=_set_materials)  # type: ignore[no-untyped-call]
@@ -99,10 +107,12 @@ def _remove_ceilings(content: ExportContent, parts: list[trimesh.Trimesh]) -> No
         mesh.update_faces(~is_overhead | (np.abs(slopes) < _MAX_WALL_SLANT))
 
 
-def _create_pin(marker: Marker) -> trimesh.Trimesh:
-    """Return a cone that stands on its tip."""
+def _create_pin(marker: Marker, grid: TileGrid) -> trimesh.Trimesh:
+    """Return a cone that stands on its tip, within `grid`: a marker's height can be far outside."""
+    corner = np.add(grid.origin, np.multiply(grid.shape, grid.tile_size_m))
+    tip = np.clip(marker.position, grid.origin, corner)
     cone = trimesh.creation.cone(_PIN_HEIGHT_M / 5, _PIN_HEIGHT_M, sections=12)
-    vertices = (cone.vertices - (0, 0, _PIN_HEIGHT_M)) * (1, -1, -1) + marker.position
+    vertices = (cone.vertices - (0, 0, _PIN_HEIGHT_M)) * (1, -1, -1) + tip
     colors = np.tile(_PIN_COLORS[marker.kind], (len(vertices), 1))
     return _create_colored_mesh(vertices, cone.faces, colors)
 

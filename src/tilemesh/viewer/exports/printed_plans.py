@@ -97,10 +97,26 @@ def _describe_sheet(content: ExportContent, floor: Floor, scale: float) -> list[
         f"Entrance (arrow): floor {find_floor_index(layout, layout.entrance[2])}, "
         f"{_find_entrance_side(content)} side.    The map shows shape, not strength.",
     ]
-    if any(layout.site_offset):
+    if any(layout.site_rotation):
+        lines += _list_site_formulas(content)
+    elif any(layout.site_offset):
         offsets = ", ".join(f"{offset_m:.2f}" for offset_m in layout.site_offset)
         lines.append(f"Add ({offsets}) m for site coordinates.")
     return lines
+
+
+def _list_site_formulas(content: ExportContent) -> list[str]:
+    """Return each coordinate of the input as a function of the sheet's x, y and level."""
+    origin, lines = content.convert_to_site(np.zeros(3)), []
+    matrix = (content.convert_to_site(np.eye(3)) - origin).T.round(6)
+    for name, constant_m, factors in zip("xyz", origin.round(2) + 0.0, matrix, strict=True):
+        terms = (
+            f" {'-' if factor < 0 else '+'} {'' if abs(factor) == 1 else f'{abs(factor):f} '}{axis}"
+            for axis, factor in zip("xyz", factors, strict=True)
+            if factor
+        )
+        lines.append(f"Site {name} = {constant_m:.2f}{''.join(terms)}")
+    return [f"{lines[0]}    (in m; z is the level)", *lines[1:]]
 
 
 def _list_warning_lines(content: ExportContent, floor: Floor) -> list[str]:
