@@ -1,6 +1,7 @@
 """`tilemesh plan`, `node` and `collect`: one mission across several hosts."""
 
 import time
+from functools import partial
 from pathlib import Path
 from typing import Annotated
 
@@ -42,7 +43,7 @@ def plan_hosts(
     from tilemesh.evaluation.extensions import check_extensions
     from tilemesh.runtime.deployment.deployment import plan_deployment
     from tilemesh.runtime.deployment.host_assignment import list_host_warnings
-    from tilemesh.runtime.deployment.hosts_file import read_hosts
+    from tilemesh.runtime.deployment.hosts_file import list_address_warnings, read_hosts
     from tilemesh.runtime.options import RunOptions
     from tilemesh.runtime.run_directory import RunDirectory
     from tilemesh.world.inspection.memory import check_memory
@@ -55,7 +56,7 @@ def plan_hosts(
     world = build_world(scenario)
     check_memory(world)
     config = plan_deployment(world, hosts, directory.path, start_in_s, RunOptions(speed=speed))
-    for warning in list_host_warnings(directory.read_plan()):
+    for warning in (*list_address_warnings(hosts), *list_host_warnings(directory.read_plan())):
         typer.echo(f"warning: {warning}", err=True)
     start = time.strftime("%Y-%m-%d %H:%M:%S %Z", time.localtime(config.start_unix_s))
     if scenario.building.kind == "site":
@@ -126,8 +127,7 @@ def collect_hosts(
     from tilemesh.runtime.deployment.collection import collect_run
     from tilemesh.runtime.run_directory import RunDirectory
 
-    collect_run(source_paths, output_directory)
-    _collect_markers(source_paths, output_directory)
+    collect_run(source_paths, output_directory, partial(_collect_markers, source_paths))
     if RunDirectory(output_directory).read_scenario().building.kind == "site":
         audit_promises(output_directory)  # Exits. A site has no truth to score against.
     raise typer.Exit(print_summary(api.evaluate_mission(output_directory)))

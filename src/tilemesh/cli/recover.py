@@ -32,7 +32,7 @@ def recover_shards(
     """Make a shard that cannot recover by itself take writes again. Says first what may be lost."""
     from tilemesh.replication.sharding.override import write_override
     from tilemesh.runtime.deployment.mission_time import estimate_mission_time
-    from tilemesh.runtime.disk import create_override_token, is_database_open
+    from tilemesh.runtime.disk import connect_writable, create_override_token, is_database_open
     from tilemesh.runtime.run_directory import RunDirectory
 
     directory = RunDirectory(path)
@@ -43,6 +43,9 @@ def recover_shards(
             "recover this mission with the release that began it"
         )
     disk_names, unread_reasons = _classify_disks(directory, plan, lost_names or [])
+    for node_id, reason in unread_reasons.items():
+        if not directory.is_remote(name := plan.get_node_name(node_id)):
+            typer.echo(f"warning: the disk of {name} {reason}", err=True)
     diagnoses = _diagnose_shards(directory, plan, shard, disk_names, set(unread_reasons))
     if shard is not None and not (diagnoses[0].lost_count or diagnoses[0].is_stalled):
         raise ScenarioError(
@@ -87,7 +90,7 @@ def recover_shards(
         try:
             is_running = is_database_open(database_path := directory.get_database_path(name))
             token = None if is_running else create_override_token(database_path)
-            with closing(sqlite3.connect(database_path)) as database, database:
+            with connect_writable(database_path) as database, database:
                 write_override(
                     database,
                     diagnosis,
@@ -110,6 +113,8 @@ def recover_shards(
     if failed_shards:
         typer.echo(f"Shards NOT recovered: {', '.join(map(str, sorted(failed_shards)))}.")
         raise typer.Exit(1)
+    if not disk_names.keys() - {TABLET_ID} and unread_reasons.keys() - {TABLET_ID}:
+        raise ScenarioError(f"no replica's disk in {path} can be read, so no shard was checked")
 
 
 def _classify_disks(

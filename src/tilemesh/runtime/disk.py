@@ -155,11 +155,34 @@ class SqliteDisk:
     def close(self) -> None:
         """Close the database, which discards all writes since the last `sync`."""
         if self._database is not None:
-            self._database.close()
+            close_database(self._database, self._path)
 
     def measure_size(self) -> int:
         paths = (self._path, Path(f"{self._path}-wal"))
         return self._quarantined_bytes + sum(path.stat().st_size for path in paths if path.exists())
+
+
+def close_database(database: sqlite3.Connection, path: Path) -> None:
+    """Close a writable connection, and leave an empty WAL where SQLite deletes the file.
+
+    Otherwise a copy of the directory over an earlier copy would keep the earlier WAL, whose pages
+    SQLite reads in place of the newer ones.
+    """
+    database.close()
+    with suppress(OSError):
+        status = path.stat()
+        (wal_path := Path(f"{path}-wal")).touch(exist_ok=False)
+        wal_path.chmod(status.st_mode)  # Like SQLite, so that the database's owner can write it.
+        os.chown(wal_path, status.st_uid, status.st_gid)
+
+
+@contextmanager
+def connect_writable(path: Path, timeout_s: float = 5.0) -> Iterator[sqlite3.Connection]:
+    database = sqlite3.connect(path, timeout=timeout_s)
+    try:
+        yield database
+    finally:
+        close_database(database, path)
 
 
 def quarantine_database(path: Path, use_fsync: bool = True) -> Path:
@@ -221,7 +244,7 @@ def connect_read_only(path: Path, *, check_same_thread: bool = True) -> sqlite3.
 
 def is_database_open(path: Path) -> bool:
     """In WAL mode, a connection holds a shared lock on the file from its first read on."""
-    with closing(sqlite3.connect(path, timeout=0)) as database:
+    with connect_writable(path, timeout_s=0) as database:
         try:
             database.executescript("PRAGMA locking_mode = EXCLUSIVE; BEGIN EXCLUSIVE; ROLLBACK")
         except sqlite3.OperationalError as error:

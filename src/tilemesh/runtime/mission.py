@@ -1,5 +1,6 @@
 """What all nodes of one run share, and the preparation of the run directory."""
 
+import sqlite3
 from collections.abc import Iterable
 from contextlib import closing
 from pathlib import Path
@@ -11,6 +12,7 @@ from tilemesh.runtime.node_files import open_node_disk
 from tilemesh.runtime.options import RunOptions
 from tilemesh.runtime.radio_models import load_radio_model
 from tilemesh.runtime.run_directory import RunDirectory
+from tilemesh.scenario.errors import ScenarioError
 from tilemesh.world.motion.positions import SwarmPositions
 from tilemesh.world.radio.air import Air
 from tilemesh.world.radio.links import Links
@@ -46,9 +48,12 @@ class Mission:
             self.directory.get_node_directory(self.names[node_id]).mkdir()
         for node_id in self.filter_disk_owners(self.node_ids):
             path = self.get_database_path(node_id)
-            with closing(SqliteDisk(path, flash_bytes=None, use_fsync=False)) as disk:
-                initialize_disk(node_id, self.plan, disk)
-                disk.sync()
+            try:
+                with closing(SqliteDisk(path, flash_bytes=None, use_fsync=False)) as disk:
+                    initialize_disk(node_id, self.plan, disk)
+                    disk.sync()
+            except sqlite3.OperationalError as error:
+                raise ScenarioError(f"cannot write {path}: {error}") from error
 
     def filter_disk_owners(self, node_ids: Iterable[int]) -> list[int]:
         return [node_id for node_id in node_ids if self.plan.get_role(node_id) != "scout"]

@@ -1,8 +1,11 @@
 """Checks before a node starts that its files are its own, writable and of a known format."""
 
+import fcntl
+import logging
 import os
 import sqlite3
-from contextlib import closing, suppress
+from collections.abc import Iterable, Iterator
+from contextlib import ExitStack, closing, contextmanager, suppress
 from functools import partial
 from pathlib import Path
 from typing import Final
@@ -15,6 +18,7 @@ from tilemesh.replication.storage.failures import DATABASE_ERRORS, Failure, diag
 from tilemesh.replication.storage.formats import DatabaseFormat, LaterFormatError
 from tilemesh.replication.storage.owner import ForeignDataError, check_owner, create_owner
 from tilemesh.runtime.disk import SqliteDisk, connect_read_only, sync_path
+from tilemesh.runtime.disk_progress import describe_outdated_disk
 from tilemesh.runtime.history_owners import count_history_records
 from tilemesh.runtime.run_directory import MISSION_STAMP_PREFIX, RunDirectory
 from tilemesh.scenario.errors import ScenarioError
@@ -23,6 +27,7 @@ ANNOTATIONS_NAME: Final = "annotations.sqlite"
 ANNOTATIONS_FORMAT: Final = DatabaseFormat("annotations", 4, (1, 2, 3))
 _FIRST_OWNED_VERSIONS: Final = {"tablet": 3, "replica": 5, "annotations": 4}
 """By format, the first version that has the owner record."""
+_logger = logging.getLogger(__name__)
 
 
 def claim_node_files(directory: RunDirectory, plan: MissionPlan, node_ids: tuple[int, ...]) -> None:
@@ -57,8 +62,48 @@ def claim_node_files(directory: RunDirectory, plan: MissionPlan, node_ids: tuple
             path.mkdir(parents=True, exist_ok=True)
             (path / f"{MISSION_STAMP_PREFIX}{plan.mission_id}").touch()
             sync_path(path)
+        for name in map(plan.get_node_name, node_ids):
+            directory.get_node_stamp_path(plan, name).touch()
+        sync_path(directory.path / "telemetry")
     except OSError as error:
         raise ScenarioError(f"cannot write to {directory.path}: {error}") from error
+
+
+@contextmanager
+def lock_node_files(
+    directory: RunDirectory, plan: MissionPlan, node_ids: Iterable[int]
+) -> Iterator[None]:
+    """Lock claimed files, since two boots on one disk would overwrite each other's log."""
+    with ExitStack() as stack:
+        for name in map(plan.get_node_name, node_ids):
+            file = stack.enter_context(directory.get_node_stamp_path(plan, name).open("ab"))
+            try:
+                fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            except BlockingIOError as error:
+                raise ScenarioError(
+                    f"{name} is already running from {directory.path}; stop it, or remove its id "
+                    "from node_ids in its host's config"
+                ) from error
+            except OSError:  # The file system has no locks.
+                continue
+            stack.callback(fcntl.flock, file, fcntl.LOCK_UN)  # Forked processes share the lock.
+        yield
+
+
+def check_tablet_files(directory: RunDirectory, plan: MissionPlan) -> None:
+    """Refuse foreign markers, and warn of an outdated map, which may be the only one left."""
+    check_marker_file(directory, plan)
+    with suppress(ScenarioError):  # Damaged telemetry says nothing about the map.
+        if description := describe_outdated_disk(directory, plan.get_node_name(TABLET_ID)):
+            _logger.warning("This is not the tablet's last map. %s.", description)
+
+
+def check_marker_file(directory: RunDirectory, plan: MissionPlan) -> None:
+    """Raise `ScenarioError` if the tablet's directory has the markers of another mission."""
+    path = directory.get_node_directory(plan.get_node_name(TABLET_ID)) / ANNOTATIONS_NAME
+    remedy = "Move it elsewhere, or copy its host's directory again, to an unused path"
+    with suppress(sqlite3.Error):
+        _check_file(directory, plan, TABLET_ID, path, ANNOTATIONS_FORMAT, remedy)
 
 
 def open_node_disk(
@@ -112,6 +157,7 @@ def _check_file(
     node_id: int,
     path: Path,
     database_format: DatabaseFormat,
+    remedy: str | None = None,
 ) -> None:
     """Raise `ScenarioError` for a foreign or later database, and `sqlite3.Error` if unreadable.
 
@@ -138,7 +184,8 @@ def _check_file(
         except LaterFormatError as error:
             raise ScenarioError(f"{path}: {error}; start the release that wrote it") from error
         except ForeignDataError as error:
-            raise ScenarioError(
-                f"{path}: {error}. Move {path.parent} elsewhere, and start again: "
+            remedy = remedy or (
+                f"Move {path.parent} elsewhere, and start again: "
                 "the node then fetches its data from the others"
-            ) from error
+            )
+            raise ScenarioError(f"{path}: {error}. {remedy}") from error

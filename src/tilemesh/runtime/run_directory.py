@@ -149,6 +149,10 @@ class RunDirectory:
     def has_stamped_plan(self, plan: MissionPlan) -> bool:
         return (self.path / f"{MISSION_STAMP_PREFIX}{plan.mission_id}").exists()
 
+    def get_node_stamp_path(self, plan: MissionPlan, name: str) -> Path:
+        """An empty file that precedes the node's first record, and is locked while it runs."""
+        return self.path / "telemetry" / f"{MISSION_STAMP_PREFIX}{plan.mission_id}-{name}"
+
     def _find_foreign_files(self, plan: MissionPlan) -> Iterator[Path]:
         own_stamp = f"{MISSION_STAMP_PREFIX}{plan.mission_id}"
         for pattern in ("history", "telemetry", "flights", "results", "nodes/*"):
@@ -157,6 +161,9 @@ class RunDirectory:
         # Only an earlier release leaves telemetry without a stamp in any directory.
         if self.has_stamped_plan(plan) and not any(self.path.glob(f"*/{own_stamp}")):
             yield from self.path.glob("telemetry/*.jsonl")
+        elif any(self.path.glob(f"telemetry/{own_stamp}-*")):
+            paths = self.path.glob("telemetry/*.jsonl")
+            yield from (p for p in paths if not self.get_node_stamp_path(plan, p.stem).exists())
 
     def read_plan_version(self) -> int:
         return read_format_version(self.path / "plan.json")

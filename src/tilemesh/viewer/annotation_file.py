@@ -170,6 +170,8 @@ class AnnotationFile:
         with closing(sqlite3.connect(path)) as database:
             # With a rollback journal, only EXTRA makes a commit survive a power loss.
             database.execute("PRAGMA synchronous = EXTRA")
+            if path == self._path:  # An empty journal overwrites the hot one of an earlier copy.
+                database.execute("PRAGMA journal_mode = TRUNCATE")
             with database:
                 database.execute("BEGIN IMMEDIATE")
                 for table in _TABLES:

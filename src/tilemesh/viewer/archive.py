@@ -17,6 +17,7 @@ from tilemesh.nodes.tablet.store import StoredView, SwarmStatus, TabletStore
 from tilemesh.protocol.versions import remove_epoch
 from tilemesh.replication.storage.failures import DATABASE_ERRORS
 from tilemesh.runtime.disk import connect_read_only
+from tilemesh.runtime.node_files import check_tablet_files
 from tilemesh.runtime.run_directory import DATABASE_NAME, RunDirectory
 from tilemesh.runtime.tablet_views import TABLET_NAME, check_model
 
@@ -75,7 +76,9 @@ def find_tablet_directory(run_directory: Path) -> Path:
             f"{run_directory} has only the tablet's launch disk: it has not started, or runs on "
             "another host. Use that host's directory, or `collect` them all"
         )
-    check_model(directory, SceneModel(directory.read_plan().merge_rule))
+    plan = directory.read_plan()
+    check_model(directory, SceneModel(plan.merge_rule))
+    check_tablet_files(directory, plan)
     return path.parent
 
 

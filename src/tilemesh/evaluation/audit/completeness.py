@@ -14,6 +14,7 @@ from tilemesh.replication.storage.failures import (
     diagnose_failure,
     read_schema,
 )
+from tilemesh.runtime.disk_progress import describe_outdated_disk
 from tilemesh.runtime.history_owners import count_history_records
 from tilemesh.runtime.host_results import read_host_results
 from tilemesh.runtime.line_files import read_damaged_tail
@@ -35,8 +36,12 @@ def list_disk_losses(directory: RunDirectory) -> list[FaultRecord]:
 
 
 def check_disks(directory: RunDirectory, plan: MissionPlan) -> None:
-    """Each disk that no fault removed must be readable. A damaged one is left to the verdict."""
+    """Each disk that no fault removed must be readable and current. Damage is left to the verdict.
+
+    So is what a disk lacks after a fault of the scenario has killed its node.
+    """
     losses = list_disk_losses(directory)
+    crashes = [f for f in _list_faults(directory) if f.index >= 0 and f.kind in CRASH_KINDS]
     for node_id in range(plan.replica_count + 1):
         name = plan.get_node_name(node_id)
         path = directory.get_database_path(name).relative_to(directory.path)
@@ -48,6 +53,10 @@ def check_disks(directory: RunDirectory, plan: MissionPlan) -> None:
                 raise IncompleteRunError(directory, f"{path} is missing")
         elif (failure := _find_read_failure(directory, name)) not in (None, Failure.DAMAGE):
             raise IncompleteRunError(directory, f"{path} cannot be read: {failure}")
+        elif not _is_last_event(directory, name, crashes) and (
+            description := describe_outdated_disk(directory, name)
+        ):
+            raise IncompleteRunError(directory, description)
 
 
 def check_histories(directory: RunDirectory, plan: MissionPlan) -> None:

@@ -1,6 +1,7 @@
 """Merges the hosts' copies of a planned run directory into one ordinary run directory."""
 
 import shutil
+import sqlite3
 import stat
 import statistics
 import tempfile
@@ -22,6 +23,7 @@ from tilemesh.runtime.deployment.node_records import (
 )
 from tilemesh.runtime.host_results import read_host_results
 from tilemesh.runtime.line_files import get_quarantine_path, read_damaged_tail
+from tilemesh.runtime.node_files import check_marker_file
 from tilemesh.runtime.records import OutageRecord, RunRecord, describe_outages
 from tilemesh.runtime.reported_poses import write_reported_trajectory
 from tilemesh.runtime.run_directory import RunDirectory
@@ -44,18 +46,24 @@ _TIME_READERS: Final[dict[Callable[[RunDirectory, str], Path], Callable[[bytes],
 }
 
 
-def collect_run(source_paths: Sequence[Path], output_directory: Path) -> RunRecord | None:
+def collect_run(
+    source_paths: Sequence[Path],
+    output_directory: Path,
+    complete_run: Callable[[Path], None] = lambda path: None,
+) -> RunRecord | None:
     """Create `output_directory` from the sources, which stay unchanged and may be in any order.
 
     A node may appear in several sources if its host was replaced or restored. Its files then hold
     the records of all of them, and its disk is that of the last. A site whose nodes all used the
-    hardware API has no record.
+    hardware API has no record. `complete_run` may add to the staging directory, so that an
+    interruption leaves no run without those additions.
     """
     sources = [RunDirectory(path) for path in source_paths]
     plan, scenario = sources[0].read_plan(), sources[0].read_scenario()
     for source in sources:
         if source.read_plan() != plan:
             raise ScenarioError(f"{source.path} and {sources[0].path} are from different plans")
+        check_marker_file(source, plan)
     results = read_host_results(sources)
     output, record = RunDirectory(output_directory), None
     output.check_unused()
@@ -68,10 +76,11 @@ def collect_run(source_paths: Sequence[Path], output_directory: Path) -> RunReco
                 _collect_node(plan.get_node_name(node_id), sources, staging)
             if results or scenario.building.kind != "site":
                 staging.write_run(record := _create_record(staging, plan, results))
+            complete_run(staging.path)
             # No command reads a directory before it has plan.json.
             for path in sorted(staging.path.iterdir(), key=lambda path: path.name == "plan.json"):
                 path.rename(output.path / path.name)
-    except OSError as error:
+    except (OSError, sqlite3.OperationalError) as error:
         raise ScenarioError(f"cannot collect into {output.path}: {error}") from error
     return record
 

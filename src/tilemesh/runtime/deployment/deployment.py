@@ -26,7 +26,7 @@ from tilemesh.runtime.faults.targets import LeaderLoads
 from tilemesh.runtime.flight_log import restore_position
 from tilemesh.runtime.json_files import read_versioned_json, write_private_json
 from tilemesh.runtime.mission import Mission
-from tilemesh.runtime.node_files import claim_node_files
+from tilemesh.runtime.node_files import claim_node_files, lock_node_files
 from tilemesh.runtime.options import DEFAULT_OPTIONS, RunOptions
 from tilemesh.runtime.processes.launcher import bind_socket, run_nodes
 from tilemesh.runtime.processes.messages import Address
@@ -167,7 +167,10 @@ def run_config(path: Path, world: World, options: RunOptions = DEFAULT_OPTIONS) 
     lowest_id = min(config.node_ids)
     listener = bind_listener(sockets[lowest_id].getsockname())
     leader_loads = _estimate_leader_loads(world, plan)
-    with closing(AddressBook(addresses[:lowest_id])) as lower_addresses:
+    with (
+        lock_node_files(directory, plan, config.node_ids),
+        closing(AddressBook(addresses[:lowest_id])) as lower_addresses,
+    ):
         peers = Peers(config.start_unix_s, listener, lower_addresses, leader_loads)
         return run_nodes(mission, sockets, peers, directory.path / "results" / f"{path.stem}.json")
 

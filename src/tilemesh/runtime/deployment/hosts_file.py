@@ -1,6 +1,7 @@
 """The hosts file of `tilemesh plan`."""
 
 import re
+from collections import Counter
 from pathlib import Path
 from typing import Final
 
@@ -24,7 +25,7 @@ class Host(msgspec.Struct, frozen=True):
 
 def read_hosts(path: Path, node_count: int) -> list[Host]:
     """Parse lines of `ADDRESS[:BASE_PORT] [BIND_ADDRESS]`; `#` starts a comment."""
-    hosts = []
+    hosts: list[Host] = []
     for line_number, line in enumerate(read_text_file(path, _MAX_FILE_CHARACTERS).split("\n"), 1):
         if not (entry := line.partition("#")[0].strip()):
             continue
@@ -41,7 +42,22 @@ def read_hosts(path: Path, node_count: int) -> list[Host]:
                 f"{path}, line {line_number}: {node_count} nodes need a base port "
                 f"from 1 to {65_536 - node_count}, got {base_port}"
             )
-        hosts.append(Host(address, base_port, bind_address or address))
+        if (host := Host(address.lower(), base_port, (bind_address or address).lower())) in hosts:
+            raise ScenarioError(
+                f"{path}, line {line_number}: {entry!r} repeats an earlier line; each line counts "
+                "as a separate computer for the copies of a delta"
+            )
+        hosts.append(host)
     if not 1 <= len(hosts) <= node_count:
         raise ScenarioError(f"{path} lists {len(hosts)} hosts; expected 1 to {node_count}")
     return hosts
+
+
+def list_address_warnings(hosts: list[Host]) -> list[str]:
+    """Only behind NAT do several computers share an address."""
+    return [
+        f"{count} hosts have the address {address}; if they are one computer, its loss can take "
+        "every copy of a delta, so list it once"
+        for address, count in Counter(host.address for host in hosts).items()
+        if count > 1
+    ]

@@ -1,5 +1,6 @@
 """Field sheets: one A4 page for each floor and deck, followed by the list of all markers."""
 
+import io
 import math
 from datetime import datetime
 from pathlib import Path
@@ -58,10 +59,11 @@ _SETTINGS: Final[dict[Any, Any]] = {
 def write_pdf(content: ExportContent, path: Path) -> None:
     site = content.read_site_name()
     footer = f"{site}    Printed {datetime.now().astimezone():%Y-%m-%d %H:%M %Z}"
+    buffer = io.BytesIO()  # After a failed write, Matplotlib raises zlib.error instead of OSError.
     with (
         matplotlib.rc_context(_SETTINGS),
         use_fonts(site + "".join(marker.text for marker in content.markers)),
-        PdfPages(path, metadata={"Title": f"Floor plans: {site}"}) as pdf,
+        PdfPages(buffer, metadata={"Title": f"Floor plans: {site}"}) as pdf,
     ):
         notes = NoteList(content.markers)
         page_count = len(content.floors_and_decks) + notes.count_pages()
@@ -85,6 +87,7 @@ def write_pdf(content: ExportContent, path: Path) -> None:
             notes.write_floor_notes(page, floor.index)
             pdf.savefig(page.figure)
         notes.write_pages(pdf, footers)
+    path.write_bytes(buffer.getvalue())
 
 
 def _describe_sheet(content: ExportContent, floor: Floor, scale: float) -> list[str]:
