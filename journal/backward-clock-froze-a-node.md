@@ -9,6 +9,6 @@
 **Fix.** A backward step of over 2 s is added to the node's time offset. The software transceiver's retries, which use the
 driver's clock, no longer wait for it either.
 
-**Cost.** The node keeps its earlier, fast time, and so ends its mission that much sooner.
+**Cost.** The node keeps its earlier, fast time. At first that also [ended its mission early](corrected-clock-ended-a-hardware-node.md).
 
 **Test.** `tests/cli/test_backward_clock.py`, which failed before.

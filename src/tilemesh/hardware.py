@@ -1,5 +1,6 @@
 """Runs one node on the caller's own sensor, pose estimate, radio and flight controller."""
 
+import logging
 import secrets
 import time
 from abc import ABC, abstractmethod
@@ -33,8 +34,8 @@ from tilemesh.runtime.deployment.shared_clock import read_min_time
 from tilemesh.runtime.deployment.udp_radio import UdpRadio
 from tilemesh.runtime.driver_readings import ReadingFilter
 from tilemesh.runtime.host import TELEMETRY_INTERVAL_S
-from tilemesh.runtime.line_files import LineWriter
-from tilemesh.runtime.node_files import claim_node_files, open_node_disk
+from tilemesh.runtime.line_files import LineWriter, TelemetryTail
+from tilemesh.runtime.node_files import claim_node_files, lock_node_files, open_node_disk
 from tilemesh.runtime.node_platform import NodePlatform
 from tilemesh.runtime.processes.warm_up import load_node_kernels
 from tilemesh.runtime.radio_port import RadioPort
@@ -78,6 +79,7 @@ __all__ = [
 
 _MIN_CLOCK_STEP_S: Final = 2.0
 """A driver's time that gains this much on the wall clock at once has been corrected."""
+_logger = logging.getLogger(__name__)
 
 
 class Hardware(ABC):
@@ -140,6 +142,14 @@ class _HardwarePlatform(NodePlatform):
         self._driver_s, self._wall_s = hardware.get_time(), time.monotonic()
         self.time_offset_s = max(0.0, min_time_s - self._driver_s) if min_time_s else 0.0
         """Makes up for a clock that a restart or a correction has set back."""
+        if self.time_offset_s > _MIN_CLOCK_STEP_S:
+            _logger.warning(
+                "%s has records up to %.0f s, but get_time() is %.0f s, so its times continue from "
+                "those records. If they are from a bench test, plan a new mission.",
+                name,
+                min_time_s,
+                self._driver_s,
+            )
 
     def get_time(self) -> float:
         return float(self._hardware.get_time() + self.time_offset_s)
@@ -150,6 +160,7 @@ class _HardwarePlatform(NodePlatform):
         step_s = self._driver_s - previous_s
         if step_s < -_MIN_CLOCK_STEP_S:  # Otherwise every timer would wait for that long.
             self.time_offset_s -= step_s
+            _logger.warning("get_time() stepped back by %.0f s; the node's time does not.", -step_s)
         elif step_s - (self._wall_s - previous_wall_s) > _MIN_CLOCK_STEP_S:
             self.time_offset_s = max(0.0, self.time_offset_s - step_s)
         self.now = max(self.now, float(self._driver_s + self.time_offset_s))
@@ -190,6 +201,8 @@ def run_node(
     if (late_s := hardware.get_time() - end_s) >= 0:
         raise ScenarioError(f"the mission ended {late_s:.0f} s before {name} was ready")
     with ExitStack() as stack:
+        stack.enter_context(lock_node_files(files, plan, (node_id,)))
+        _check_unfinished(files, name, end_s)
         if disk := open_node_disk(files, plan, node_id, use_fsync=True):
             stack.enter_context(closing(disk))
         host = _HardwareHost(files, node_id, disk, hardware)
@@ -202,12 +215,23 @@ def run_node(
                 host.node, files.get_node_directory(name), host.platform.get_time
             ):
                 stack.push(lambda error_type, *_: stop_viewer(error_type is None))
-        while host.platform.update_time() < end_s:
+        while host.platform.update_time() < end_s + host.get_clock_lead():
             host.run_cycle()
         host.write_telemetry(is_running=False)
         state = host.platform.get_flight_state()
         if node_id != TABLET_ID and state.phase is FlightPhase.FLYING and not state.has_autopilot:
             hardware.land()
+
+
+def _check_unfinished(files: RunDirectory, name: str, end_s: float) -> None:
+    """A second flight would show the first one's map without the time between them."""
+    records = TelemetryTail(files, [name]).read_latest()
+    if any(record.t >= end_s and not record.is_running for record in records):
+        raise ScenarioError(
+            f"{name} has already flown this mission to its end at {end_s:.0f} s; plan a new one. "
+            f"If it ended early because its clock was fast, move {files.get_telemetry_path(name)} "
+            "elsewhere, and start again"
+        )
 
 
 class _HardwareHost:
@@ -216,6 +240,7 @@ class _HardwareHost:
     ) -> None:
         scenario = files.read_scenario()
         plan = msgspec.structs.replace(files.read_plan(), duration_s=scenario.duration_s)
+        self._plan, self._end_s = plan, scenario.duration_s + scenario.drain_s
         radio, self._duration_s = scenario.radio, scenario.duration_s
         self._readings = ReadingFilter(plan, scenario.sensor.range_m)
         self._name = name = plan.get_node_name(node_id)
@@ -234,13 +259,24 @@ class _HardwareHost:
         )
         self.node = create_node(node_id, plan, platform, platform.update_time())
 
+    def get_clock_lead(self) -> float:
+        """Return the seconds by which the node's time may be ahead of the mission's.
+
+        A clock that went back may have been fast before, unless it lost more than a whole mission.
+        """
+        offset_s = self.platform.time_offset_s
+        return offset_s if offset_s <= self._end_s else 0.0
+
     def run_cycle(self) -> None:
         """History records are durable before the next frame leaves, as the audit requires."""
         node, platform, hardware, port = self.node, self.platform, self._hardware, self._port
+        now = platform.update_time()
+        # Sensing ends by the driver's time, but the node compares `duration_s` with its own.
+        sensing_end_s = self._duration_s + self.get_clock_lead()
+        msgspec.structs.force_setattr(self._plan, "duration_s", sensing_end_s)
         if self._poses is not None:
-            now = platform.update_time()
             self._poses.add_pose(now, platform.get_position(), platform.get_flight_state())
-            reading = hardware.read_sensor() if now < self._duration_s else None
+            reading = hardware.read_sensor() if now < sensing_end_s else None
             if reading and (sensor_frame := self._readings.filter_frame(reading)):
                 self._poses.add_frame(now := platform.update_time(), sensor_frame)
                 node.handle_sensor_frame(now, sensor_frame)

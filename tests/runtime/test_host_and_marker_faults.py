@@ -148,4 +148,5 @@ def test_pause_counts_as_mission_time_after_a_restart_with_a_reset_clock(directo
     with pytest.raises(KeyboardInterrupt):
         run_node(directory.path, "tablet", CrashingDriver())
     run_node(directory.path, "tablet", driver := PausedDriver())
-    assert driver.t < 7  # The mission ends at 10 s, and the last record was at 4 s.
+    last_record = directory.read_final_telemetry("tablet")[-1]
+    assert last_record.t - driver.t > 3  # The first boot's last record was at 4 s.
