@@ -2,7 +2,7 @@
 
 **Found by** an independent test of the operator's tools, on four loopback hosts.
 
-**How it showed.** A replica's disk was as of 12 s in 5 of 5 runs. If the other hosts were stopped early, the collected run had an empty
+**How it showed.** A replica's disk was as of 12 s in 5 of 7 runs. If the other hosts were stopped early, the collected run had an empty
 map and no victim, with no message. The audit took the two tablets for one reader whose versions fell.
 
 **Cause.** [The choice by radio](collect-takes-the-disk-of-a-host-without-radio.md) assumed that such a host hears nothing. But it runs

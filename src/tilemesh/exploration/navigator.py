@@ -146,13 +146,15 @@ class Navigator:
             return None
         sensing_s = (self._plan.duration_s or math.inf) - now  # No drone can fly without frames.
         is_ending = sensing_s < _FINAL_APPROACH_S
-        if is_ending and self.is_flying and not self.is_relay:
+        is_mobile = self._survey is not None and (self.is_flying or not self.is_relay)
+        if is_ending and is_mobile and self.is_flying:
             links = links.remove_weak_links(self._plan, now)
         must_return = False
-        if links.uplink is None and not self.is_relay:
+        if links.uplink is None and is_mobile:
             reserve_s = self._estimate_reserve_s(position, search.contact_position)
             must_return = is_memory_low or not has_work or state.remaining_s < reserve_s
-            must_return = (must_return and not links.neighbours) or sensing_s < reserve_s
+            must_return &= not (links.neighbours or self.is_relay)
+            must_return |= sensing_s < reserve_s
         if search.update(
             now,
             position,
@@ -168,8 +170,9 @@ class Navigator:
         self._restore_planned_station(now, links, min(state.remaining_s, sensing_s))
         if search.is_active:
             self._approach = None
-        has_work &= sensing_s > (_FINAL_LANDING_S if self.is_flying else _FINAL_APPROACH_S)
         has_task = self.is_flying if self.is_relay else has_work and not must_return
+        if is_mobile:
+            has_task &= sensing_s > (_FINAL_LANDING_S if self.is_flying else _FINAL_APPROACH_S)
         has_task, self._is_take_off_due = has_task or self._is_take_off_due, False
         if state.remaining_s > _LANDING_RESERVE_M / speed_m_s and (has_task or search.is_active):
             return None if self.is_flying else self._take_off(now, position, state)

@@ -28,7 +28,7 @@ MIN_NOVELTY_M2: Final = 0.15
 
 _MIN_FINAL_NOVELTY_M2: Final = 0.01
 """Any new patch or free cell. No more will be seen, since the scout left the tile long ago."""
-_PENDING_TILE_BYTES: Final = 460
+_PENDING_TILE_BYTES: Final = 468
 _GROWTH_M2: Final = 0.25
 _REDUNDANT_LIFETIME_S: Final = 15.0
 """Further frames may yet turn such samples into new surface."""
