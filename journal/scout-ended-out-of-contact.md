@@ -22,6 +22,9 @@ could no longer fly, and held up to 70,000 samples until the run timed out.
 The missions have 2 to 4 scouts and last 76 to 129 s. The four that remained were scouts that took off or climbed in the last
 seconds, and probably one whose relay left. The same seeds guided the fix.
 
+Other changes then shifted one seed into a further case: a scout that was to relay sought a landing site on a marginal link until
+the end. The rules now hold for every scout in flight, and 18 of 18 missions end in contact.
+
 **Cost.** These short missions observe about 5% fewer samples. Default missions finish exploring long before `duration_s`.
 A relay that is destroyed in the last seconds can still leave a scout cut off.
 

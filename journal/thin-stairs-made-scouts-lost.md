@@ -21,4 +21,8 @@ The errors are turns of 20 and 90 degrees, steps of 0.5 to 0.8 m and a jump of 2
 back, and counting agreements once too left 1 false alarm and 2 such turns. So a sensor under 12 pixels counts as before, and
 [its bug stays open](small-sensor-gets-lost.md).
 
-**Test.** `test_thin_stairs_that_distant_rays_missed_are_no_wrong_motion`, of which two seeds failed before.
+**One of the three first cases remains.** That was noticed only when they were rerun later. Its stairs fall on a line of 14 pixels, against a
+threshold of 8. Counting blocks of 2 x 2 pixels once leaves 10, and at 24 x 18 notices 36 instead of 49 of 88 turns of 8 degrees, so it was not kept.
+Not tried: keeping the frames from before an alarm, and ending it once a full rotation has agreed with them.
+
+**Tests.** `test_thin_stairs_that_distant_rays_missed_are_no_wrong_motion`, of which two seeds failed before, and the expected failure after it.

@@ -4,9 +4,13 @@ import pytest
 
 from testbed.exploration.buildings import SITES
 from testbed.exploration.swarm import Swarm
+from tests.faults.cases import Case
+from tests.faults.field_cases import FieldLayout
+from tests.faults.verdict import check_case
 from tests.sample_data import get_sample_path
 from tilemesh.api import load_scenario
 from tilemesh.localization.localizer import Localizer
+from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.scenario.loader import parse_scenario
 from tilemesh.world.world import build_world
 
@@ -59,3 +63,11 @@ def test_thin_stairs_that_distant_rays_missed_are_no_wrong_motion(seed):
     for node in swarm.launched_nodes[4:]:
         frames = ((c.t, c.render_frame(world, node.node_id)) for c in node.captures)
         assert not is_ever_lost(world, frames)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a line of rays misses the stairs")
+def test_long_flight_of_stairs_that_is_seen_edge_on_is_no_wrong_motion(tmp_path):
+    layout = FieldLayout(replica_count=3, scout_count=2, floor_count=10, seed=3)
+    check_case(Case(1, "floors", layout, duration_s=30, is_field=True), tmp_path)
+    records = RunDirectory(tmp_path).read_telemetry("scout-004")
+    assert not any(record.status["pose"].get("is_lost") for record in records)
