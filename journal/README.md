@@ -103,8 +103,9 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 | Entry | Bug |
 |---|---|
 | [acknowledgement-after-a-lost-copy](acknowledgement-after-a-lost-copy.md) | An acknowledgement can leave when only one copy exists |
-| [apartment-block-read-on-its-side](apartment-block-read-on-its-side.md) | An apartment block is read on its side |
+| [apartment-block-read-on-its-side](apartment-block-read-on-its-side.md) | An apartment block was read on its side |
 | [ascii-ply-with-tabs-refused](ascii-ply-with-tabs-refused.md) | An ASCII PLY with tabs was refused |
+| [audit-after-a-restored-backup](audit-after-a-restored-backup.md) | After a host was restored from a backup, the audit reported invented deltas |
 | [audit-took-a-replicas-view-for-the-tablets](audit-took-a-replicas-view-for-the-tablets.md) | The audit reported a replica's restored view as invented content |
 | [audit-with-another-model](audit-with-another-model.md) | Without the tablet's disk, `audit` and `replay` accepted another model |
 | [backlog-erased-mapped-floor](backlog-erased-mapped-floor.md) | A backlog erased floor that was already mapped |
@@ -113,15 +114,24 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 | [banners-hid-the-notices](banners-hid-the-notices.md) | On a phone, two banners hid every other warning |
 | [barriers-were-erased](barriers-were-erased.md) | Grilles and guard rails were mapped and then erased |
 | [bay-behind-a-wall](bay-behind-a-wall.md) | All scouts landed while a bay behind a wall was unmapped |
+| [blank-base-kept-removed-walls](blank-base-kept-removed-walls.md) | With a blank base, removed walls stayed |
+| [bounds-made-a-recording-unusable](bounds-made-a-recording-unusable.md) | With bounds, an exact map of a recording was not usable |
+| [car-roofs-were-a-floor](car-roofs-were-a-floor.md) | The roofs of cars were a floor of a recording |
+| [ceiling-taken-for-a-turned-wall](ceiling-taken-for-a-turned-wall.md) | In small rooms, a scout with exact poses was lost for good |
 | [checker-blind-spots](checker-blind-spots.md) | The independent checker counted any lost disk as a copy, and passed what it had not compared |
 | [clock-offsets](clock-offsets.md) | A host whose clock was ahead of the air's saved nothing |
 | [clock-past-the-end-refused](clock-past-the-end-refused.md) | A host whose clock was past the mission's end could not join it |
 | [collect-dropped-records](collect-dropped-records.md) | `collect` dropped histories and flights, and took the wrong disk |
 | [collect-hid-a-dead-host](collect-hid-a-dead-host.md) | `collect` called a run valid although a host had died |
 | [collect-takes-the-disk-of-a-host-without-radio](collect-takes-the-disk-of-a-host-without-radio.md) | `collect` took the disks of a host that had no radio, because it started last |
+| [collect-took-a-partitioned-hosts-disk](collect-took-a-partitioned-hosts-disk.md) | `collect` took the disks of a replaced host that ran on without a network |
 | [complete-before-the-wing](complete-before-the-wing.md) | A floor was Complete while a wing, or half of its one room, was unmapped |
+| [complete-with-a-sealed-flat](complete-with-a-sealed-flat.md) | A storey was Complete with one of its two flats unexplored |
 | [concurrent-deltas-closed-small-holes](concurrent-deltas-closed-small-holes.md) | New holes stayed closed after concurrent writes, flat frames, late reads or on a blank base |
 | [concurrent-recoveries](concurrent-recoveries.md) | Recoveries on two hosts at once discarded the shard's whole log |
+| [confirmed-marker-writes-were-undone](confirmed-marker-writes-were-undone.md) | A spare or resumed tablet confirmed marker writes, and undid them when the copies returned |
+| [copy-back-kept-an-earlier-missions-victims](copy-back-kept-an-earlier-missions-victims.md) | The first mission after an upgrade showed the victims of the one before |
+| [corrected-clock-ended-a-hardware-node](corrected-clock-ended-a-hardware-node.md) | A hardware node ended early after a clock correction, and a second launch returned silently |
 | [correcting-tap-saved-a-victim](correcting-tap-saved-a-victim.md) | A second tap during a move started a new victim |
 | [corrupt-entry-drops-log](corrupt-entry-drops-log.md) | One corrupt log record made a replica delete all later ones |
 | [crawl-voids-were-black](crawl-voids-were-black.md) | Voids up to 1.15 m high were black, and a start in one lay on its slab |
@@ -131,6 +141,7 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 | [damaged-byte-blocks-start](damaged-byte-blocks-start.md) | One damaged byte kept a node from ever starting |
 | [damaged-markers](damaged-markers.md) | One damaged byte in the markers' file blocked the whole map |
 | [damaged-record-beside-one-member](damaged-record-beside-one-member.md) | With two members, one damaged shard record stopped the shard for good |
+| [deck-seen-edge-on-stayed](deck-seen-edge-on-stayed.md) | A fallen deck stayed if it was seen through only at a flat angle |
 | [decks-on-no-plan](decks-on-no-plan.md) | Split levels and roof decks were on no plan, while the building was Complete |
 | [deleted-database-counts-as-copy](deleted-database-counts-as-copy.md) | A running replica whose database was deleted still counted as a copy |
 | [dismissal-hid-a-second-collapse](dismissal-hid-a-second-collapse.md) | A second collapse beside a dismissed one was never announced |
@@ -146,6 +157,7 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 | [elections-outlasted-their-timeouts](elections-outlasted-their-timeouts.md) | Upper shards abandoned each election before it could finish |
 | [epoch-changed-no-tile-for-the-feed](epoch-changed-no-tile-for-the-feed.md) | After a second recovery on the same leader, the tablet never got its shard again |
 | [export-after-a-rollback](export-after-a-rollback.md) | The page exported and measured versions below those that it had shown |
+| [exports-lacked-markers-silently](exports-lacked-markers-silently.md) | Exports lacked markers, or held an earlier map, without saying so |
 | [exports-stop-server](exports-stop-server.md) | One marker's text broke every PDF, and exports exhausted or blocked the server |
 | [failed-disk-in-idle-shard](failed-disk-in-idle-shard.md) | A member whose disk had failed stayed in sync in an idle shard |
 | [fallen-floor-stayed-walkable](fallen-floor-stayed-walkable.md) | Floor that fell during a dropout stayed walkable |
@@ -155,17 +167,21 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 | [fast-radio-delivers-nothing](fast-radio-delivers-nothing.md) | On several shared channels, a faster radio delivered almost nothing |
 | [files-of-another-mission](files-of-another-mission.md) | A plan copied over the last one showed the old building and its victims |
 | [fine-gratings-read-as-holes](fine-gratings-read-as-holes.md) | A walkable steel grating reads as a hole (open) |
+| [flipped-digit-skipped-the-mission](flipped-digit-skipped-the-mission.md) | One flipped digit in a telemetry file could skip the mission |
 | [flipped-telemetry-blocked-a-host](flipped-telemetry-blocked-a-host.md) | One flipped bit in a node's telemetry kept its host from starting |
 | [floor-exports](floor-exports.md) | A floor's export held other floors |
+| [floor-glb-omitted-ramps](floor-glb-omitted-ramps.md) | The upper part of each ramp was in no floor's GLB |
+| [floor-read-as-never-observed](floor-read-as-never-observed.md) | A visited floor read as unobserved since the launch |
 | [flown-steps-taken-for-jumps](flown-steps-taken-for-jumps.md) | Late frames, a fast autopilot or a stopped clock shifted exact poses |
 | [foreign-radio-frame](foreign-radio-frame.md) | A foreign frame made plain radios transmit on a channel outside the plan |
 | [forgotten-radii-and-ages](forgotten-radii-and-ages.md) | Forgotten error radii and ages read as exact and fresh |
 | [full-disk-stops-tablet](full-disk-stops-tablet.md) | Two seconds of a full disk ended the tablet and its page |
 | [full-tile-dropped-surface](full-tile-dropped-surface.md) | A full tile dropped acknowledged surface |
-| [furniture-sets-the-unit](furniture-sets-the-unit.md) | Furniture sets a mesh's unit |
+| [furniture-sets-the-unit](furniture-sets-the-unit.md) | Furniture set a mesh's unit |
 | [future-observation-time-counted-as-now](future-observation-time-counted-as-now.md) | After a wipe, tiles of scouts whose clocks were ahead counted as just observed |
 | [gaps-in-jumps-wipes-and-view-merges](gaps-in-jumps-wipes-and-view-merges.md) | Three gaps remain in the fixes for jumps, wipes and merged views |
 | [gates-with-thin-posts-stay-closed](gates-with-thin-posts-stay-closed.md) | An open gate between thin posts stays closed (open) |
+| [gimbal-passed-for-the-tracker](gimbal-passed-for-the-tracker.md) | A gimbal passed for a bag's tracker |
 | [grounded-replicas-never-launched](grounded-replicas-never-launched.md) | Replicas that waited on the ground for their first waypoint never took off |
 | [groups-apart-behind-a-marginal-link](groups-apart-behind-a-marginal-link.md) | Groups of relays that share only a marginal link to the tablet stay apart |
 | [hall-in-inches-read-as-centimetres](hall-in-inches-read-as-centimetres.md) | A tall hall in inches was read as centimetres |
@@ -174,6 +190,7 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 | [healthy-nodes-stopped-for-memory](healthy-nodes-stopped-for-memory.md) | Accepted scenarios got healthy nodes stopped for their memory |
 | [high-hall-read-on-its-side](high-hall-read-on-its-side.md) | A hall or corridor that is higher than wide was read on its side |
 | [history-behind-a-killed-simulation](history-behind-a-killed-simulation.md) | After a killed simulation, the audit reported invented deltas |
+| [holes-in-the-lowest-floor-were-unknown](holes-in-the-lowest-floor-were-unknown.md) | No hole in a mesh's lowest floor was red |
 | [host-died-in-the-last-seconds](host-died-in-the-last-seconds.md) | `collect` did not name a host that died in the last 5 s |
 | [host-names](host-names.md) | A host with a new address was never joined, and a vanished name blocked every start |
 | [host-outage-scored-as-loss](host-outage-scored-as-loss.md) | A host's outage was scored as lost data, and blamed on the mesh |
@@ -186,6 +203,7 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 | [interrupted-host-ends-page](interrupted-host-ends-page.md) | After Ctrl-C and a restart, open pages kept an old map as the final one |
 | [jump-during-a-frames-delivery-was-taken-for-lag](jump-during-a-frames-delivery-was-taken-for-lag.md) | A jump of the odometry between a frame's exposure and its delivery was not undone |
 | [killed-node-process](killed-node-process.md) | A node's killed process stayed down, and no command could start it |
+| [large-search-box-delayed-writes](large-search-box-delayed-writes.md) | A generous search box kept the tablet empty for three minutes |
 | [las-of-rotated-recording](las-of-rotated-recording.md) | The LAS of a levelled recording was not in the input's coordinates |
 | [last-host-was-offered-no-recovery](last-host-was-offered-no-recovery.md) | A shard that waited for a second host was offered no recovery |
 | [last-open-pixel-of-a-hole](last-open-pixel-of-a-hole.md) | Routes crossed overhung holes and unseen treads without a warning |
@@ -219,11 +237,14 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 | [noisy-poses-doubled-a-time-offset](noisy-poses-doubled-a-time-offset.md) | Noisy poses doubled a time offset |
 | [non-planar-polygon-was-filled](non-planar-polygon-was-filled.md) | A non-planar concave polygon was filled |
 | [odd-readings](odd-readings.md) | One odd value from a driver or a caller ended a node, the report or the interpreter |
+| [one-corrupt-entry-cost-a-tiles-later-deltas](one-corrupt-entry-cost-a-tiles-later-deltas.md) | One corrupt entry on a lone survivor cost its tile's later deltas |
 | [one-host-held-every-copy](one-host-held-every-copy.md) | One host came to hold every copy of a shard, or half of its voters |
+| [one-hosts-directory-passed-for-a-run](one-hosts-directory-passed-for-a-run.md) | `replay` passed one host's directory, and `export` wrote its blank map |
 | [open-grids-became-floor](open-grids-became-floor.md) | Holes under an open grid of bars became floor |
 | [open-page-lost-changes-after-a-quick-refill](open-page-lost-changes-after-a-quick-refill.md) | An open page lost "Changed" when a wiped tablet refilled quickly |
 | [open-riser-stairs-lack-a-route](open-riser-stairs-lack-a-route.md) | Stairs with open risers often get no route (open) |
-| [ordinary-houses-refused-as-corridors](ordinary-houses-refused-as-corridors.md) | Ordinary houses are refused as ambiguous |
+| [operator-commands-hid-failures](operator-commands-hid-failures.md) | `plan`, `recover` and `collect` hid four failures |
+| [ordinary-houses-refused-as-corridors](ordinary-houses-refused-as-corridors.md) | Ordinary houses were refused as ambiguous |
 | [ordinary-inputs-refused](ordinary-inputs-refused.md) | Ordinary files were refused, and one damaged image or page cost a whole bag |
 | [outage-shrank-the-voters](outage-shrank-the-voters.md) | A passing outage shrank the voters, and a survivable loss then stopped every shard for good |
 | [override-stays-armed](override-stays-armed.md) | An override that was not needed fired at a later partition |
@@ -234,7 +255,9 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 | [passing-object-shed-samples](passing-object-shed-samples.md) | A passing object beside a dropped frame made exact scouts shed up to 67% of their samples |
 | [paused-supervisor](paused-supervisor.md) | While its supervisor was paused, the tablet served a frozen status as current |
 | [pdf-omitted-a-frozen-map](pdf-omitted-a-frozen-map.md) | With the tablet's disk full, the PDF blamed the radio and tiles stayed current |
+| [pgm-depth-erased-walls](pgm-depth-erased-walls.md) | Invalid depth in a PGM erased walls |
 | [phone-bag-without-turns-on-its-side](phone-bag-without-turns-on-its-side.md) | A phone's y-up bag without turns was read on its side |
+| [pit-added-an-underground-floor](pit-added-an-underground-floor.md) | A pit gave a mesh a floor in the earth |
 | [pitching-camera-refused](pitching-camera-refused.md) | An upright camera that pitches was refused |
 | [planned-swarm-repaired-no-mesh](planned-swarm-repaired-no-mesh.md) | On planned flights, destroyed replicas cut the mesh for good |
 | [pose-errors-that-remain](pose-errors-that-remain.md) | Slides along a corridor go unnoticed, and bent corridors keep their drift |
@@ -249,6 +272,7 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 | [recover-restarts-running-replica](recover-restarts-running-replica.md) | `recover` made a running replica treat its healthy disk as failed |
 | [recover-wrote-an-override-that-was-dropped](recover-wrote-an-override-that-was-dropped.md) | `recover` announced a takeover, but the survivor dropped the override |
 | [recovery-dialog-after-a-wipe](recovery-dialog-after-a-wipe.md) | "The tablet keeps what it shows now" was false after a wipe |
+| [recovery-gave-every-blank-tile-a-feed-row](recovery-gave-every-blank-tile-a-feed-row.md) | In a large search box, a recovery got every replica stopped for its memory |
 | [recovery-reuses-versions](recovery-reuses-versions.md) | A recovery used versions again, blanked the map, blocked the scouts and dropped deltas that a disk still held |
 | [redundant-samples-filled-scouts](redundant-samples-filled-scouts.md) | Scouts in range shed samples, and evicted their frames for samples that added nothing |
 | [refused-delta-is-restored-beside-its-replacement](refused-delta-is-restored-beside-its-replacement.md) | A delta that a new epoch had refused was restored beside its replacement |
@@ -256,16 +280,19 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 | [repair-filled-every-replica](repair-filled-every-replica.md) | The repair of a full replica filled all others |
 | [repeated-static-frame-excluded-the-robot](repeated-static-frame-excluded-the-robot.md) | A repeated static frame discarded the only robot's tf |
 | [replaced-tablet-with-a-slow-clock](replaced-tablet-with-a-slow-clock.md) | A replaced tablet with a slow clock and a late link used marker ids again |
+| [replay-gave-an-acknowledged-version-away](replay-gave-an-acknowledged-version-away.md) | After a recovery, `replay` gave an acknowledged version to another delta |
 | [replayed-beacons](replayed-beacons.md) | A recorded beacon created a route to a destroyed relay |
 | [replicas-stayed-at-the-entrance](replicas-stayed-at-the-entrance.md) | After a passing outage, replicas stayed at the entrance, and one floor held every copy |
 | [report-counts-an-epoch-as-base-age](report-counts-an-epoch-as-base-age.md) | The report counted an epoch as a million versions of base age |
+| [report-denied-a-needed-recovery](report-denied-a-needed-recovery.md) | The report said "it needs no recovery" of a shard that only a recovery could restart |
 | [report-on-a-changed-mesh](report-on-a-changed-mesh.md) | `report` scored a run against a changed mesh |
+| [reset-odometry-passed-for-a-late-start](reset-odometry-passed-for-a-late-start.md) | A scout whose odometry restarted at the launch position wrote from a pose 5 to 8 m off |
 | [restart-erased-a-hosts-result](restart-erased-a-hosts-result.md) | Repeating `node` overwrote the host's result, so an invalid run became valid |
 | [restart-forgets-lost-pose](restart-forgets-lost-pose.md) | A lost scout wrote again after a restart |
 | [restart-without-tablet-or-map](restart-without-tablet-or-map.md) | Without the tablet, a scout that restarts in unmapped space writes nothing (open) |
 | [restored-delta-closes-a-hole-of-the-merged-view](restored-delta-closes-a-hole-of-the-merged-view.md) | A returning replica restored a fallen slab over a hole that the tablet showed |
 | [restored-disk-repeats-a-recovery](restored-disk-repeats-a-recovery.md) | A disk that was restored from between `recover` and its takeover repeated the recovery |
-| [retry-repeats-corrected-words](retry-repeats-corrected-words.md) | A retry after someone's correction offers both wordings (no fix) |
+| [retry-repeats-corrected-words](retry-repeats-corrected-words.md) | A retry after someone's correction offered both wordings |
 | [reused-sequence-kept-an-old-tile](reused-sequence-kept-an-old-tile.md) | A sequence that a wiped tablet used again could keep an old tile on the page |
 | [ribbed-open-garage-on-its-side](ribbed-open-garage-on-its-side.md) | An open garage with ribbed slabs was laid on its side |
 | [rollback-across-a-recovery](rollback-across-a-recovery.md) | A tablet disk from before a recovery made versions fall, with every shard in reach |
@@ -283,20 +310,25 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 | [route-width-at-its-ends](route-width-at-its-ends.md) | A route's width ignored its first and last metres |
 | [routes-before-the-markers-returned](routes-before-the-markers-returned.md) | A wiped tablet routed through saved hazards until its markers were back |
 | [routes-climbed-beams-and-barriers](routes-climbed-beams-and-barriers.md) | Routes climbed narrow beams, seat backs and steps of 0.6 m |
-| [routes-cross-a-low-rail-beside-a-step](routes-cross-a-low-rail-beside-a-step.md) | A route crosses a knee-high rail beside a step (open) |
+| [routes-cross-a-low-rail-beside-a-step](routes-cross-a-low-rail-beside-a-step.md) | A route crossed a knee-high rail beside a step |
 | [routes-crossed-gaps-in-a-rail](routes-crossed-gaps-in-a-rail.md) | Routes passed through the gaps in a single mapped rail |
 | [salvaged-log-committed-its-end](salvaged-log-committed-its-end.md) | A salvaged log took its uncommitted end for committed |
+| [scout-ended-out-of-contact](scout-ended-out-of-contact.md) | An exploring scout was out of contact when its sensor stopped, and never delivered |
 | [scout-without-a-camera-kept-its-task](scout-without-a-camera-kept-its-task.md) | A scout whose camera had failed kept the priority region, which was shown as observed |
 | [searches-excused-stalls](searches-excused-stalls.md) | The fault searches excused stalls, and omitted the faults behind the worst bugs |
+| [second-copy-kept-an-old-wal](second-copy-kept-an-old-wal.md) | A host that was copied back twice silently gave the map of the first copy |
 | [second-epoch-freezes-the-tablets-view-merge](second-epoch-freezes-the-tablets-view-merge.md) | A second epoch during the tablet's view merge froze those tiles on the tablet |
 | [second-jump-and-jump-in-a-gap](second-jump-and-jump-in-a-gap.md) | A second jump of the odometry, or one during a gap in the frames, went unnoticed |
 | [seen-surface-stays-unmapped](seen-surface-stays-unmapped.md) | Some surface that scouts saw never reaches the map |
 | [setpoint-replaced-tracked-poses](setpoint-replaced-tracked-poses.md) | A setpoint topic replaced the tracked poses of a hovering drone |
 | [signs-never-reached-the-tablet](signs-never-reached-the-tablet.md) | Signs, people and colour were missing even from a drained run |
-| [silent-scout-is-assumed-to-stay-near](silent-scout-is-assumed-to-stay-near.md) | Tiles stay current while a scout out of range maps them (open) |
+| [silent-scout-is-assumed-to-stay-near](silent-scout-is-assumed-to-stay-near.md) | Tiles stayed current while a scout out of range mapped them |
+| [single-patch-hole-stayed-closed](single-patch-hole-stayed-closed.md) | A new hole that contained only one whole patch stayed closed after a late read |
+| [site-coordinates-omitted-the-rotation](site-coordinates-omitted-the-rotation.md) | The PDF and the PLY gave wrong site coordinates |
 | [skin-in-bind-pose-refused](skin-in-bind-pose-refused.md) | A glTF skin in its bind pose got the whole building refused |
 | [slab-edges-closed-aisles](slab-edges-closed-aisles.md) | Ragged edges of slabs counted as rails, whose continuations closed bare aisles |
 | [slope-moved-exact-poses](slope-moved-exact-poses.md) | A slight slope moved exact poses with a coarse sensor |
+| [small-gains-were-never-written](small-gains-were-never-written.md) | Gains under 0.15 m² of a tile were never written |
 | [small-sensor-gets-lost](small-sensor-gets-lost.md) | With an 8 x 8 sensor, exact scouts count as lost (open) |
 | [solid-stairs-lacked-a-route](solid-stairs-lacked-a-route.md) | Solid stairs have no route while their top tread is unmapped |
 | [sparse-returns-miss-the-no-loss-limits](sparse-returns-miss-the-no-loss-limits.md) | Surface with only a few returns misses the limits of "no loss" |
@@ -304,18 +336,24 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 | [stopped-sensors-were-listed-as-failing](stopped-sensors-were-listed-as-failing.md) | After a planned mission's end, healthy scouts were listed as "Camera or disk failing" |
 | [sunken-deck-marker-a-floor-too-low](sunken-deck-marker-a-floor-too-low.md) | A victim marked in 3D on a sunken deck was saved one floor too low |
 | [sunken-deck-was-exported-with-the-floor-below](sunken-deck-was-exported-with-the-floor-below.md) | A floor's sunken deck was exported with the floor below |
+| [sweep-mixed-extensions](sweep-mixed-extensions.md) | A resumed sweep mixed two versions of an extension, and refused the first release's sweeps |
 | [sweep-mixed-inputs](sweep-mixed-inputs.md) | A resumed sweep mixed meshes, releases and scenarios, and repeated finished runs |
 | [tablet-loses-views](tablet-loses-views.md) | The tablet lost views silently, and showed older ones as current |
 | [tablet-restart-forgot-a-displaced-scout](tablet-restart-forgot-a-displaced-scout.md) | After the tablet and a displaced scout had restarted, the scout wrote 12 m off |
 | [tablet-wipe-ended-a-cut-off](tablet-wipe-ended-a-cut-off.md) | The tablet's wipe ended "Cut off" while all scouts were out of range |
 | [tests-looser-than-first-release](tests-looser-than-first-release.md) | Some tests were still looser than at 84237d2 |
+| [thin-stairs-made-scouts-lost](thin-stairs-made-scouts-lost.md) | With a coarse sensor, thin stairs made exact scouts lost for the rest of their flight |
+| [tile-was-current-during-its-restoration](tile-was-current-during-its-restoration.md) | A tile was "current" while a returned replica was still restoring its deltas |
+| [tilted-recording-gave-a-sloping-floor](tilted-recording-gave-a-sloping-floor.md) | A recording's tilted world gave a sloping floor |
 | [time-offset-invented-or-missed](time-offset-invented-or-missed.md) | A time offset was invented from noisy poses, and a small one was missed |
 | [true-jump-taken-for-flight](true-jump-taken-for-flight.md) | A true jump of the odometry was taken for flight, and the scout wrote 2 m off |
+| [two-boots-on-one-disk](two-boots-on-one-disk.md) | `run_node` started on a disk that another process was using |
 | [two-old-disks-elected-a-short-log](two-old-disks-elected-a-short-log.md) | Two old disks elected a short log, even beside a member with the whole log |
+| [uncommitted-delta-was-restored-after-its-refusal](uncommitted-delta-was-restored-after-its-refusal.md) | An uncommitted delta was refused as stale, and restored after a recovery |
 | [unfinished-mission-not-collected](unfinished-mission-not-collected.md) | A mission whose hosts were all down at its end could not be collected |
 | [unmarked-shafts-and-edges](unmarked-shafts-and-edges.md) | Shafts, holes in slopes and open edges were not red, and routes passed them without a warning |
 | [unverified-wal](unverified-wal.md) | Damage outside the records accumulated unnoticed |
-| [upright-camera-in-a-narrow-room-refused](upright-camera-in-a-narrow-room-refused.md) | An upright camera in a narrow room is refused |
+| [upright-camera-in-a-narrow-room-refused](upright-camera-in-a-narrow-room-refused.md) | An upright camera in a narrow room was refused |
 | [vanished-outcome](vanished-outcome.md) | A vanished outcome record let a delta apply twice |
 | [verdict-on-an-incomplete-directory](verdict-on-an-incomplete-directory.md) | `audit` and `replay` gave a verdict on an incomplete directory |
 | [versions-fell-after-a-tablet-restart](versions-fell-after-a-tablet-restart.md) | HTTP clients saw versions fall after the tablet's wipe, and some answers named none |
