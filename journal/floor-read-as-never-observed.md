@@ -13,3 +13,14 @@ counted for the floor above it too, whose scouts never come near.
 those tiles once, into the cache that the plans use.
 
 **Test.** `test_unvisited_column_ages_only_a_floor_that_has_surface_in_it` in `tests/viewer/test_floor_visits.py`.
+
+## A sloping tunnel
+
+An independent test of the exports found that each sheet of a fully mapped tunnel had the mission's age. Its floors are 1.9 m apart, so
+a scout's height was on another floor than the ground or the roof beside it.
+
+An unvisited column now has its tile's age if it is one space, without a slab, that extends into another floor. At 160 s, 30 s after the last
+frame, the four ages fell from 160 s to 98, 115, 106 and 140 s. No tile's age changed in two explored buildings with storeys of 2.4 and 3.7 m and a collapse.
+Applying the rule to every overdue column gained at most 12 s more, and was dropped.
+
+**Test.** `test_scout_above_a_floor_without_a_ceiling_has_visited_it` in the same file.

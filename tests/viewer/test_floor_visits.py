@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from tests.nodes.conftest import start_swarm  # noqa: F401
 from tests.viewer.test_missing_evidence import read_status
 from tilemesh.nodes.tablet.store import VISIT_DTYPE, StoredView
-from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED, TILE_CELLS, TileGrid
+from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED, CELL_UNKNOWN, TILE_CELLS, TileGrid
 from tilemesh.protocol.messages import Quality
 from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.viewer.annotations import AnnotationStore, PriorityRegion
@@ -61,3 +61,31 @@ def test_unvisited_column_ages_only_a_floor_that_has_surface_in_it(has_upper_sla
     snapshot = Snapshot(60, views, status)
     assert compute_floor_observation_time(tablet_map, snapshot, floors[1]) == expected_s
     assert list_observation_times(tablet_map, snapshot) == [50, 0 if has_upper_slab else 55]
+
+
+@pytest.mark.parametrize(
+    ("layers", "expected_s"),
+    [
+        ("#....#", 55),  # A tunnel whose ground is on floor 0, and whose scouts fly on floor 1.
+        ("#.#...", 0),  # Two storeys.
+        ("#.#???", 0),  # The lower storey alone.
+    ],
+)
+def test_scout_above_a_floor_without_a_ceiling_has_visited_it(layers, expected_s):
+    codes = {"#": CELL_OCCUPIED, ".": CELL_FREE, "?": CELL_UNKNOWN}
+    column = np.array([codes[layer] for layer in layers + "??????"], np.uint8).reshape(2, 1, 1, -1)
+    cells = np.broadcast_to(column, (2, *TILE_CELLS))
+    floors = [Floor(0, 0.25, 1.4, range(1)), Floor(1, 1.4, 6.0, range(2))]
+    tablet_map = SimpleNamespace(
+        grid=TileGrid((0, 0, 0), (1, 1, 2)),
+        floors=floors,
+        get_geometry=lambda view: SimpleNamespace(cells=cells[view.tile]),
+    )
+    status = SimpleNamespace(
+        t=60,
+        tile_visits=np.array([55, 55], VISIT_DTYPE).tobytes(),
+        floor_visits=np.array([[0], [55]], VISIT_DTYPE).tobytes(),
+    )
+    views = {tile: StoredView(1 + tile, 10, tile, 1, 0, Quality.GEOMETRY, b"") for tile in (0, 1)}
+    snapshot = Snapshot(60, views, status)
+    assert compute_floor_observation_time(tablet_map, snapshot, floors[0]) == expected_s

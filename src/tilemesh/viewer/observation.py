@@ -8,7 +8,7 @@ from typing import Final
 import numpy as np
 
 from tilemesh.nodes.tablet.store import VISIT_DTYPE, StoredView
-from tilemesh.protocol.geometry import CELL_OCCUPIED, TileGrid
+from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED, CELL_UNKNOWN, TILE_CELLS, TileGrid
 from tilemesh.protocol.messages import Quality
 from tilemesh.viewer.annotations import PriorityRegion
 from tilemesh.viewer.archive import Snapshot
@@ -51,6 +51,31 @@ def _has_floor_surface(tablet_map: TabletMap, view: StoredView, floor: Floor) ->
     return bool((cells[..., is_on_floor] == CELL_OCCUPIED).any())
 
 
+def _is_open_to_another_floor(
+    tablet_map: TabletMap, snapshot: Snapshot, tile: int, floor: Floor
+) -> bool:
+    """Return whether the column of `tile` is one space that extends above or below `floor`.
+
+    In a sloping tunnel, a scout's height is often on another floor than the ground beneath it.
+    """
+    grid = tablet_map.grid
+    x, y, _ = grid.get_tile_index(tile)
+    layers = range(max(floor.layers.start - 1, 0), min(floor.layers.stop + 1, grid.shape[2]))
+    views = (snapshot.views.get(grid.get_tile_id(x, y, layer)) for layer in layers)
+    unknown_cells = np.full(TILE_CELLS, CELL_UNKNOWN)
+    cells = np.dstack([tablet_map.get_geometry(v).cells if v else unknown_cells for v in views])
+    is_free = cells == CELL_FREE
+    has_space_below = np.logical_or.accumulate(is_free, axis=2)
+    has_space_above = np.logical_or.accumulate(is_free[..., ::-1], axis=2)[..., ::-1]
+    has_space_above[..., -1] |= layers.stop == grid.shape[2]  # The grid may end at a slab.
+    if (has_space_below & has_space_above & (cells == CELL_OCCUPIED)).any():
+        return False
+    bottom_m = grid.origin[2] + layers.start * grid.tile_size_m[2]
+    heights_m = bottom_m + grid.cell_m * (np.arange(cells.shape[2]) + 0.5)
+    is_on_floor = (floor.level_m <= heights_m) & (heights_m < floor.top_m)
+    return bool(is_free[..., ~is_on_floor].any())
+
+
 def _list_floor_times(
     tablet_map: TabletMap, snapshot: Snapshot, floor: Floor, tile_times_s: list[float | None]
 ) -> dict[int, float]:
@@ -58,12 +83,15 @@ def _list_floor_times(
 
     A shared tile that no scout of `floor` has visited may hold only another floor's surface.
     """
-    return {
-        tile: min(t, visit_s)
-        for tile, visit_s in _list_floor_visits(tablet_map.grid, snapshot, floor).items()
-        if (t := tile_times_s[tile]) is not None
-        and (visit_s or not t or _has_floor_surface(tablet_map, snapshot.views[tile], floor))
-    }
+    times_s = {}
+    for tile, visit_s in _list_floor_visits(tablet_map.grid, snapshot, floor).items():
+        if (t := tile_times_s[tile]) is None:
+            continue
+        if visit_s or not t:
+            times_s[tile] = min(t, visit_s)
+        elif _has_floor_surface(tablet_map, snapshot.views[tile], floor):
+            times_s[tile] = t if _is_open_to_another_floor(tablet_map, snapshot, tile, floor) else 0
+    return times_s
 
 
 def list_observation_times(tablet_map: TabletMap, snapshot: Snapshot) -> list[float | None]:
