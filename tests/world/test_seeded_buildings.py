@@ -7,7 +7,7 @@ import pytest
 import trimesh
 
 from tests.world.mesh_corpus import KINDS, create_building, cut_openings
-from tests.world.mesh_sites import create_boxes, create_storeys
+from tests.world.mesh_sites import create_boxes, create_storeys, create_walls
 from tests.world.test_meshes import get_corners, load_mesh, write_mesh
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.scenario.schema import BuildingSection
@@ -104,8 +104,27 @@ def test_hall_in_inches_with_thick_walls_and_no_door_is_refused(tmp_path):
         load_mesh(write_mesh(tmp_path / "hall.ply", mesh, 0.0254), up_axis="z")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they pass for a storey's columns")
-def test_piles_add_no_floor(tmp_path):
-    piles = create_boxes(*((x, y, -4, x + 0.4, y + 0.4, -0.3) for x in (0, 11.6) for y in (0, 7.6)))
+def test_ribbon_windows_hide_neither_a_storey_without_a_slab_nor_piles(tmp_path):
+    def create_storey(z):
+        bands = (create_walls(z + low, z + high) for low, high in ((0, 0.8), (2.4, 3)))
+        return trimesh.util.concatenate([*bands, create_boxes((0, 0, z + 3, 12, 8, z + 3.3))])
+
+    path = write_mesh(tmp_path / "site.ply", create_storey(0) + create_storey(3.3))
+    assert load_mesh(path, up_axis="z", scale=1).floor_levels_m[:2] == (0, 3.3)
+    piles = [(x, y, -4, x + 0.4, y + 0.4, -0.3) for x in (0, 11.6) for y in (0, 7.6)]
+    path = write_mesh(path, create_storey(0) + create_boxes((0, 0, -0.3, 12, 8, 0), *piles))
+    with pytest.raises(ScenarioError, match=r"set building\.floor_levels_m"):
+        load_mesh(path, up_axis="z", scale=1)
+
+
+@pytest.mark.parametrize(("depth_m", "count"), [(4, 2), (2.5, 3), (3, 5), (25, 4)])
+def test_piles_add_no_floor(tmp_path, depth_m, count):
+    """They equal the columns of an open storey, so the key decides."""
+    corners = [(x, y) for x in np.linspace(0, 11.6, count) for y in np.linspace(0, 7.6, count)]
+    piles = create_boxes(*((x, y, -depth_m, x + 0.4, y + 0.4, -0.3) for x, y in corners))
     path = write_mesh(tmp_path / "hall.ply", create_storeys(3) + piles)
-    assert load_mesh(path, up_axis="z", scale=1).floor_levels_m == (0,)
+    with pytest.raises(ScenarioError, match=r"set building\.floor_levels_m"):
+        load_mesh(path, up_axis="z", scale=1)
+    for levels_m in ((0,), (-depth_m, 0)):
+        building = load_mesh(path, up_axis="z", scale=1, floor_levels_m=levels_m)
+        assert levels_m[0] - 1 < building.bounds[0][2] < levels_m[0] < building.entrance[2]

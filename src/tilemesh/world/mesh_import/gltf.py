@@ -11,6 +11,7 @@ import struct
 from typing import Any, Final, NamedTuple
 
 import numpy as np
+from trimesh.exchange.gltf import extensions
 
 from tilemesh.world.arrays import FloatArray
 from tilemesh.world.mesh_import.assets import AssetResolver
@@ -18,6 +19,7 @@ from tilemesh.world.mesh_import.gltf_skins import has_posed_skin
 from tilemesh.world.textures.texture import WrapMode
 
 _MESHOPT_EXTENSIONS: Final = {"EXT_meshopt_compression", "KHR_meshopt_compression"}
+_DRACO_EXTENSION: Final = "KHR_draco_mesh_compression"
 _PLACEMENT_EXTENSIONS: Final = {"EXT_mesh_gpu_instancing", "CESIUM_RTC"}
 _WRAP_MODES: Final = {33071: WrapMode.CLAMP, 33648: WrapMode.MIRROR}
 _GLB_HEADER: Final = struct.Struct("<4sIII4s")
@@ -86,6 +88,8 @@ def normalize_glb(data: bytes) -> bytes:
 
 def normalize_gltf(text: bytes) -> bytes:
     document: dict[str, Any] = json.loads(text)
+    if isinstance(document.get("meshes"), dict):  # Its `asset.version` is optional.
+        raise ValueError("glTF 1.0 is not supported; convert it to glTF 2.0")
     # Optional compression comes with uncompressed data; optional placement has no equivalent.
     unsupported = _MESHOPT_EXTENSIONS & set(document.get("extensionsRequired", ()))
     unsupported |= _PLACEMENT_EXTENSIONS & set(document.get("extensionsUsed", ()))
@@ -97,8 +101,11 @@ def normalize_gltf(text: bytes) -> bytes:
     for mesh in document.get("meshes", ()):
         for primitive in mesh["primitives"]:
             attributes = primitive["attributes"]
+            if draco := primitive.get("extensions", {}).get(_DRACO_EXTENSION, {}):
+                for name, index in attributes.items():  # Decoding replaces an accessor's type.
+                    attributes[name] = len(document["accessors"])
+                    document["accessors"].append(document["accessors"][index])
             if "material" in primitive:
-                draco = primitive.get("extensions", {}).get("KHR_draco_mesh_compression", {})
                 for table in attributes, draco.get("attributes", {}):
                     _select_uv_set(table, uv_names[primitive["material"]])
             used = map(attributes.get, ("POSITION", "TEXCOORD_0", "COLOR_0"))
@@ -106,6 +113,21 @@ def normalize_gltf(text: bytes) -> bytes:
                 if index is not None and "sparse" in document["accessors"][index]:
                     raise ValueError("sparse accessors are not supported; export without them")
     return json.dumps(document).encode()
+
+
+def _decode_draco(context: Any) -> None:
+    """Restore the declared integer types, which DracoPy widens and `normalized` depends on."""
+    accessors = context["accessors"]
+    dtypes = {
+        index: accessors[index].dtype for index in context["primitive"]["attributes"].values()
+    }
+    extensions.draco_decode(context)
+    for index, dtype in dtypes.items():
+        if dtype.kind in "iu" and np.array_equal(accessors[index], accessors[index].astype(dtype)):
+            accessors[index] = accessors[index].astype(dtype)
+
+
+extensions.register_handler(_DRACO_EXTENSION, scope="primitive_preprocess")(_decode_draco)
 
 
 def _normalize_material(material: dict[str, Any], document: dict[str, Any]) -> str:

@@ -65,6 +65,8 @@ def load_mesh_building(
     def find_bottom() -> float:
         if section.bounds:
             return float(bounds[0, 2])
+        if levels_m and survey.find_slab_on_columns() is not None:
+            return min(levels_m) - GROUND_DEPTH_M
         return min(survey.find_ground(), *(levels_m or survey.find_floor_levels())) - GROUND_DEPTH_M
 
     # The second pass is for a lowest "floor" that proves to be the inside of a solid.
@@ -75,6 +77,12 @@ def load_mesh_building(
         survey.is_reachable = space.find_reachable(survey.probes) & survey.is_reachable
         if abs(find_bottom() - bounds[0, 2]) < GROUND_DEPTH_M:
             break
+    if not levels_m and (slab_z := survey.find_slab_on_columns()) is not None:
+        raise ScenarioError(
+            f"only columns or shafts lie below the rooms at z = {slab_z + offset[2]:z.2f}; set "
+            "building.floor_levels_m, from that level if they are in the earth, or from "
+            f"{box[0, 2] + offset[2]:.2f} if they stand in an open storey"
+        )
     building = replace(building, floor_levels_m=levels_m or survey.find_floor_levels())
     _check_floor_levels(building)
     if entrance is None:

@@ -30,6 +30,7 @@ _GROUND_QUANTILE: Final = 0.05
 _MAX_FOUNDATION_M: Final = 2.0
 _MAX_PIT_WIDTH_M: Final = 2.0
 """Outside its walls. A wider part may be a stair core that carries the building."""
+_MIN_SILL_HEIGHT_M: Final = 0.3
 _MIN_TERRAIN_SHARE: Final = 0.3
 """Of the plan area."""
 _FLOOR_THICKNESS_M: Final = 0.5
@@ -119,8 +120,32 @@ class FloorSurvey:
         is_lowest = self._select_indoors() & (self._heights_m < ground_z + _FLOOR_THICKNESS_M)
         if not len(deep_vertices) or not is_lowest.any():
             return False
-        has_walls = _find_enclosed(self._caster, self.probes[is_lowest]).mean() > 0.5
+        has_walls = self._has_room_walls(self.probes[is_lowest], ground_z)
         return bool(has_walls and np.ptp(deep_vertices[:, :2], axis=0).max() <= _MAX_PIT_WIDTH_M)
+
+    def find_slab_on_columns(self) -> float | None:
+        """Return the height of the lowest rooms if only columns or shafts extend far below them.
+
+        Those may be piles in the earth, or an open storey that the mesh gives no slab.
+        """
+        is_indoors = self._select_indoors()
+        if self._find_ground_surface() is not None or not is_indoors.any():
+            return None
+        slab_z = float(np.quantile(self._heights_m[is_indoors], _GROUND_QUANTILE))
+        probes = self.probes[is_indoors & (np.abs(self._heights_m - slab_z) < _FLOOR_THICKNESS_M)]
+        if slab_z - self._bottom_z <= _MAX_FOUNDATION_M or not len(probes):
+            return None
+        lower_heights_m = slab_z - _MAX_FOUNDATION_M, self._bottom_z + _MIN_SILL_HEIGHT_M
+        has_lower_walls = self._has_walls(probes, *lower_heights_m)
+        return slab_z if self._has_room_walls(probes, slab_z) and not has_lower_walls else None
+
+    def _has_room_walls(self, probes: FloatArray, level_m: float) -> bool:
+        return self._has_walls(probes, level_m + _MIN_SILL_HEIGHT_M, level_m + _MAX_PROBE_HEIGHT_M)
+
+    def _has_walls(self, probes: FloatArray, *heights_m: float) -> bool:
+        """Return whether most of `probes` are enclosed at one of `heights_m`."""
+        layers = (np.insert(probes[:, :2], 2, z, axis=1) for z in heights_m)
+        return any(_find_enclosed(self._caster, points).mean() > 0.5 for points in layers)
 
     def find_floor_levels(self) -> tuple[float, ...]:
         """Return the heights of the large floors, of cellars and decks, and of a missing slab."""

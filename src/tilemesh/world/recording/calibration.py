@@ -185,7 +185,10 @@ def _check_agreement(frames: RecordedFrames, pairs: list[FramePair], scales: Flo
     """Refuse, or warn of, neighbouring frames that disagree at every one of `scales`."""
     errors = _measure_errors(frames, pairs, scales)
     quantiles = [np.nanquantile(row, [0.5, 0.75]) for row in errors if np.isfinite(row).any()]
-    advice = "Check building.intrinsics, building.camera_mount and building.time_offset_s."
+    advice = (
+        "Check building.intrinsics, building.camera_mount and building.time_offset_s, "
+        "and for a bag building.pose_topic."
+    )
     if not quantiles:
         frames.source.warnings.append(f"Consecutive frames do not overlap. {advice}")
         return

@@ -28,6 +28,9 @@ POSE_TYPES: Final = ("Odometry", "PoseStamped", "PoseWithCovarianceStamped", "Tr
 
 _WORLD_FRAME_PATTERN: Final = re.compile("odom|map|world|earth", re.IGNORECASE)
 _MAX_JOINT_RANGE_M: Final = 1.0
+_MAX_MAST_RANGE_M: Final = 3.0
+"""Of a straight joint on the robot's base."""
+_BASE_FRAME_SUFFIXES: Final = ("base_link", "base_footprint")
 _MAX_JOINT_DEVIATION_M: Final = 0.01
 """The standard deviation of a joint's positions from a straight line."""
 _EARTH_RADII_M: Final = (6.35e6, 6.39e6)
@@ -145,7 +148,10 @@ class TransformTree:
         chain = self._list_ancestors(camera_frame)
         frames = [camera_frame, *(transform.parent for transform in chain)]
         rigid_count, missing_mount = len(_list_rigid_transforms(chain)), ""
-        if odometry := self._select_odometry(chain, frames, depth_topic):
+        if world_path := self._find_inverted_path(frames):
+            chain = chain[: frames.index(world_path[0].child)] + world_path
+            rigid_count = len(_list_rigid_transforms(chain))
+        elif odometry := self._select_odometry(chain, frames, depth_topic):
             body = odometry.child or frames[-1 if _has_only_joints(chain) else rigid_count]
             if not odometry.child and "base_link" in frames:
                 body = "base_link"
@@ -192,6 +198,22 @@ class TransformTree:
             )
         return not other_topics
 
+    def _find_inverted_path(self, frames: list[str]) -> list[Transform]:
+        """Return the transforms from one of `frames` down to `world_frame`, if they hold the poses.
+
+        Legged robots publish their odometry as a child of the body.
+        """
+        world = (self._section.world_frame or "").strip("/")
+        has_pose_topic = self._section.pose_topic or any(
+            topic and parent == world for topic, parent, _ in self._samples
+        )
+        path = list(takewhile(lambda item: item.child not in frames, self._list_ancestors(world)))
+        if has_pose_topic or not path or path[-1].parent not in frames:
+            return []
+        path = [_invert_transform(transform) for transform in reversed(path)]
+        chain = self._list_ancestors(frames[0])[: frames.index(path[0].child)] + path
+        return [] if all(transform.is_constant for transform in chain) else path
+
     def _find_rigid_path(self, frames: list[str], body: str, world: str) -> list[Transform]:
         """Return the static transforms, in either direction, from one of `frames` to `body`."""
         edges = [
@@ -199,7 +221,7 @@ class TransformTree:
             for item in self._list_transforms("")
             if item.is_constant and world not in (item.parent, item.child)
             if np.isfinite(item.samples).all()
-            for edge in (item, _invert_rigid_transform(item))
+            for edge in (item, _invert_transform(item))
         ]
         paths: dict[str, list[Transform]] = {body: []}
         queue = [body]
@@ -252,6 +274,18 @@ class TransformTree:
         """Return the one tf transform that travels, for a camera that tf does not attach to it."""
         bodies = [item for item in self._list_transforms("") if _rank_tracker(item) > (True, 0)]
         bodies = [item for item in bodies if "base" in item.child] or bodies
+        worlds = [
+            item.child
+            for item in self._list_transforms("")
+            if item.parent in frames and not _WORLD_FRAME_PATTERN.search(item.parent)
+            if "base" not in item.child and measure_travel(item.samples) > _MAX_JOINT_RANGE_M
+        ]
+        if worlds and all(item.child in worlds for item in bodies):
+            raise ScenarioError(
+                f"{self._bag.path} has no moving transform above {' < '.join(frames)}, but "
+                f"has some below it, to {', '.join(worlds)}; if one of those frames is fixed in "
+                "the world, set building.world_frame to it"
+            )
         if len(bodies) == 1:
             return bodies[0]
         problem = (
@@ -302,14 +336,18 @@ def _has_only_joints(chain: list[Transform]) -> bool:
     """Return whether `chain` ends at a body, not at a world frame, and nothing in it travels."""
     # Above the robot's base, any motion is a tracker's. Without a base, motion off a line is.
     outer_chain = list(takewhile(lambda item: "base" not in item.parent, reversed(chain)))
-    has_base = bool(outer_chain) and outer_chain[-1].child.endswith(("base_link", "base_footprint"))
+    has_base = bool(outer_chain) and outer_chain[-1].child.endswith(_BASE_FRAME_SUFFIXES)
     if any(not item.is_constant if has_base else _moves_off_line(item) for item in outer_chain):
         return False
-    return all(
-        not _WORLD_FRAME_PATTERN.search(transform.parent)
-        and np.ptp(transform.samples[:, 1:4], axis=0).max() < _MAX_JOINT_RANGE_M
-        for transform in chain
-    )
+    is_on_base = False
+    for transform in reversed(chain):
+        is_on_base |= transform.parent.endswith(_BASE_FRAME_SUFFIXES)
+        is_mast = is_on_base and not _moves_off_line(transform)
+        range_m = np.ptp(transform.samples[:, 1:4], axis=0).max()
+        is_short = range_m < (_MAX_MAST_RANGE_M if is_mast else _MAX_JOINT_RANGE_M)
+        if _WORLD_FRAME_PATTERN.search(transform.parent) or not is_short:
+            return False
+    return True
 
 
 def _moves_off_line(transform: Transform) -> bool:
@@ -334,11 +372,15 @@ def _measure_z_alignment(poses: FloatArray) -> float:
     return float(np.median(np.abs(cosines))) if len(cosines) else 0.0
 
 
-def _invert_rigid_transform(transform: Transform) -> Transform:
-    sample = transform.samples[0]
-    rotation = Rotation.from_quat(sample[4:]).inv()
-    samples = np.array([[sample[0], *rotation.apply(-sample[1:4]), *rotation.as_quat()]])
-    return Transform(transform.child, transform.parent, samples, transform.latencies_s[:1])
+def _invert_transform(transform: Transform) -> Transform:
+    """Invalid poses stay invalid."""
+    samples = transform.samples.copy()
+    samples[:, 4:7] *= -1
+    is_known = np.isfinite(samples).all(axis=1) & (np.linalg.norm(samples[:, 4:], axis=1) > 0)
+    if is_known.any():
+        rotations = Rotation.from_quat(samples[is_known, 4:])
+        samples[is_known, 1:4] = rotations.apply(-samples[is_known, 1:4])
+    return Transform(transform.child, transform.parent, samples, transform.latencies_s)
 
 
 def _select_tracker(transforms: list[Transform]) -> Transform:
