@@ -1,6 +1,7 @@
 """Every export says what it may lack, and how its coordinates relate to those of the input."""
 
 import json
+import math
 import re
 import struct
 from contextlib import closing
@@ -17,7 +18,7 @@ from tests.viewer.test_marker_copies import MarkerSwarm
 from tests.viewer.test_missing_evidence import restart_out_of_range, send_request
 from tilemesh.graphics.pictures import aim_camera
 from tilemesh.protocol.mission import TABLET_ID
-from tilemesh.viewer.archive import find_tablet_directory
+from tilemesh.viewer.archive import MapArchive, find_tablet_directory
 from tilemesh.viewer.exports import export_map, export_picture, write_export
 from tilemesh.viewer.exports.content import ExportContent
 from tilemesh.viewer.tablet_map import TabletMap
@@ -134,3 +135,19 @@ def test_pin_of_a_marker_with_any_stored_height_is_within_the_map(run_directory,
     document = json.loads(data[20 : 20 + struct.unpack_from("<I", data, 12)[0]])
     positions = (mesh["primitives"][0]["attributes"]["POSITION"] for mesh in document["meshes"])
     assert max(max(document["accessors"][index]["max"]) for index in positions) < 30
+
+
+def test_wait_for_markers_ends_at_its_deadline_without_a_further_status(tmp_path):
+    def read_status():
+        with closing(MapArchive(swarm.path.parent)) as archive:
+            return archive.read_snapshot().status
+
+    with closing(MarkerSwarm(tmp_path / "run")) as swarm:
+        swarm.add_marker("trapped")
+        swarm.wait_for_copies()
+        swarm.restart_node(TABLET_ID)
+        swarm.exchange_until(lambda: swarm.now < read_status().marker_deadline_s < math.inf)
+        swarm.simulator.kill_node(TABLET_ID)
+        assert send_request(swarm, "status?accepts_rollback=true").json()["may_lack_markers"]
+        swarm.run_for(30)
+        assert not send_request(swarm, "status?accepts_rollback=true").json()["may_lack_markers"]

@@ -49,7 +49,8 @@ def _read_snapshot(
         return snapshot
     t = min(limit_s, max(snapshot.t, clock.get_time()))
     failure = clock.storage_failure if at_s is None else None
-    is_fetching_markers = snapshot.is_fetching_markers or clock.is_resuming()
+    is_expired = at_s is None and snapshot.status and t >= snapshot.status.marker_deadline_s
+    is_fetching_markers = (snapshot.is_fetching_markers and not is_expired) or clock.is_resuming()
     return dataclasses.replace(
         snapshot, t=t, storage_failure=failure, is_fetching_markers=is_fetching_markers
     )
