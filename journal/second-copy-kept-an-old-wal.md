@@ -11,9 +11,12 @@ reads in place of the newer ones. No check compared a disk with its node's recor
 **Fix.** Every writer of a node's database, `recover` included, leaves an empty WAL, which overwrites the old one. The markers' file had the
 same mistake with its rollback journal, which is now truncated instead of deleted. `SQLITE_FCNTL_PERSIST_WAL` is not available in Python's `sqlite3`.
 
-For the runs of earlier releases and for partial copies, `audit`, `replay` and `collect` refuse a tablet whose last status is over 3 s older than
-its last telemetry interval, and a replica that ended with more committed entries than its disk has. `view` and `export` only warn, since that
+For the runs of earlier releases and for partial copies, `audit`, `replay` and `collect` refuse a tablet whose last status is older than
+the `stored_s` of its telemetry, and a replica that ended with more committed entries than its disk has. `view` and `export` only warn, since that
 map may be the only one left. A disk whose node a fault of the scenario killed last is left to the verdict.
+
+At first the status was compared with the telemetry's own time. The fault search, which skews the nodes' clocks, then got four false refusals.
+Only the runs of earlier releases, which lack `stored_s`, are still compared that way.
 
 **Cost.** One empty file for each database. Of boots that ran at once, the disk need only match one. A replica that was killed is not compared.
 

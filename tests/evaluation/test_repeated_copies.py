@@ -5,7 +5,9 @@ import sqlite3
 from contextlib import closing
 from functools import partial
 
+import msgspec
 import pytest
+from msgspec.structs import replace
 
 from tests.runtime.fakes import create_hosts, create_world
 from tests.runtime.test_collection import append_boot
@@ -15,6 +17,7 @@ from tilemesh.replication.storage import store
 from tilemesh.runtime.deployment.collection import collect_run
 from tilemesh.runtime.deployment.deployment import plan_deployment
 from tilemesh.runtime.disk import SqliteDisk, connect_read_only, is_database_open
+from tilemesh.runtime.disk_progress import describe_outdated_disk
 from tilemesh.runtime.node_files import ANNOTATIONS_NAME, claim_node_files
 from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.scenario.errors import ScenarioError
@@ -123,3 +126,9 @@ def test_viewer_warns_of_a_map_that_is_older_than_the_telemetry(run_copy, caplog
         revert_tablet(database)
     find_tablet_directory(run_copy.path)
     assert "not the tablet's last map" in caplog.text
+
+
+def test_tablet_whose_clock_was_behind_its_hosts_is_not_outdated(run_copy):
+    records = [replace(record, t=record.t + 30) for record in run_copy.read_telemetry("tablet")]
+    run_copy.get_telemetry_path("tablet").write_bytes(msgspec.json.Encoder().encode_lines(records))
+    assert describe_outdated_disk(run_copy, "tablet") is None

@@ -64,5 +64,5 @@ def test_locked_file_is_not_set_aside(tmp_path):
         other.execute("BEGIN EXCLUSIVE")
         with pytest.raises(sqlite3.OperationalError, match="locked"):
             store.delete_marker(1)
-    assert list(tmp_path.iterdir()) == [path]
+    assert sorted(tmp_path.iterdir()) == [path, path.with_name(f"{path.name}-journal")]
     assert len(store.read_markers()) == 20

@@ -61,7 +61,9 @@ def _describe_tablet_lag(database: sqlite3.Connection, records: Sequence[Telemet
     if not records or any(record.status.get("storage_failure", "unknown") for record in records):
         return None
     status = TabletStore(database).read_status()
-    if (stored_s := status.t if status else 0.0) < records[0].t - _MAX_STATUS_LAG_S:
+    # Only earlier releases lack `stored_s`, which is independent of the host's clock.
+    expected_s = records[0].status.get("stored_s", records[0].t - _MAX_STATUS_LAG_S)
+    if (stored_s := status.t if status else 0.0) < expected_s:
         return f"it ends at {stored_s:.0f} s, but the tablet ran until {records[-1].t:.0f} s"
     return None
 

@@ -54,6 +54,10 @@ class MapWriter:
         self._check_s = 0.0
         self.load()
 
+    def get_stored_time(self) -> float:
+        """Return the time of the last committed status, or 0."""
+        return self._synced_status.t if self._synced_status else 0.0
+
     def load(self) -> None:
         """Read the database and set `is_loaded`, or set `failure`."""
         for _ in range(_LOAD_ATTEMPT_COUNT):

@@ -231,6 +231,7 @@ class Tablet(MeshNode):
             "tile_count": len(self._views),
             "database_rebuilds": self._store.rebuild_count,
             "storage_failure": self._store.failure,
+            "stored_s": self._store.get_stored_time(),
             "view_bytes": self._view_bytes,
             "is_drained": is_current and self._tick_s - self._view_s > _DRAINED_AFTER_S,
         }
