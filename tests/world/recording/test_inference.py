@@ -229,7 +229,8 @@ def test_georeferenced_poses_keep_their_precision(tmp_path):
     bounds = ((-1, -1, -1), (4, 7, 4))
     keys = {"bounds": (bounds + offset).tolist(), "floor_levels_m": [0, 2]}
     cropped = open_world(building | keys).building
-    assert (cropped.bounds, cropped.floor_levels_m) == (bounds, (0, 2))
+    # The tiles of 2 m end at x = 4, where the bounds cut the room.
+    assert (cropped.bounds, cropped.floor_levels_m) == (((-2, -1, -1), bounds[1]), (0, 2))
     with pytest.raises(ScenarioError, match="bounds contains none of the recording"):
         open_world({**building, "bounds": bounds})
 

@@ -6,13 +6,17 @@ from dataclasses import replace
 import numpy as np
 import pytest
 from PIL import Image
+from scipy.spatial import KDTree
 from scipy.spatial.transform import Rotation
 
+from tests.evaluation.maps import create_updates
 from tests.world.mesh_sites import create_boxes
 from tests.world.recording.capture_corpus import MOTIONS, render_flight
 from tests.world.recording.captures import (
     INTRINSICS,
     OPTICAL_AXES,
+    ROOM,
+    collect_scout_points,
     open_world,
     render_capture,
     render_lap,
@@ -20,6 +24,7 @@ from tests.world.recording.captures import (
 )
 from tests.world.recording.test_bag_frames import IDENTITY, create_flight, create_writer
 from tests.world.test_input_regressions import TO_Y_UP, assert_has_heights
+from tilemesh.evaluation.scoring import Scorer
 from tilemesh.graphics.pinhole import compute_pixel_rays
 from tilemesh.graphics.raycast import MeshRayCaster
 from tilemesh.scenario.errors import ScenarioError
@@ -68,11 +73,44 @@ def test_saturated_depth_is_no_reading(tmp_path, name):
     assert normalize_depth(decode_image(path, name), name).tolist() == [[0, 5000]]
 
 
-def test_true_points_cover_the_whole_grid(tmp_path):
-    bounds = [[-0.2, -0.2, -0.2], [4.5, 6.2, 3.2]]
-    world = open_world(write_tum(tmp_path, render_lap()) | {"bounds": bounds})
-    grid_end_m = world.grid.origin[0] + world.grid.shape[0] * world.grid.tile_size_m[0]
-    assert 4.6 < grid_end_m <= world.building.vertices[:, 0].max()
+def score_cropped_room(tmp_path, min_x_m, false_side_m=0.0):
+    """Score the room's visible surface within the grid, and a false slab inside the bounds."""
+    bounds = [[min_x_m, -0.2, -0.2], [4, 6.2, 3.2]]
+    world = open_world(write_tum(tmp_path, render_lap(120)) | {"bounds": bounds})
+    grid, scorer = world.grid, Scorer(world)
+    triangles = create_boxes(ROOM.ravel()).subdivide_to_size(0.2).triangles
+    centers = triangles.mean(axis=1)
+    indices = (centers - grid.origin) // grid.tile_size_m
+    is_mapped = ((indices >= 0) & (indices < grid.shape)).all(axis=1)
+    is_mapped &= KDTree(collect_scout_points(world)[0]).query(centers)[0] < 0.08
+    slab = create_boxes((1, 1, 1, 1 + false_side_m, 1 + false_side_m, 1.001))
+    triangles = np.vstack([triangles[is_mapped], slab.subdivide_to_size(0.2).triangles])
+    cells = np.zeros(scorer.truth.visibility.cells.shape, np.uint8)
+    scorer.add_updates(create_updates(grid, 1, triangles, cells))
+    return scorer.finish(10)
+
+
+@pytest.mark.parametrize(
+    "min_x_m",
+    [
+        -0.2,
+        pytest.param(
+            1.5,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="the last tile extends past the bounds"
+            ),
+        ),
+    ],
+)
+def test_exact_map_within_bounds_is_usable(tmp_path, min_x_m):
+    scores = score_cropped_room(tmp_path, min_x_m)
+    assert scores.precision_min > 0.99
+    assert scores.time_to_usable_s is not None
+
+
+@pytest.mark.parametrize(("min_x_m", "false_side_m"), [(-0.2, 2.45), (1.5, 1.75)])
+def test_surface_outside_the_bounds_excuses_no_false_surface(tmp_path, min_x_m, false_side_m):
+    assert score_cropped_room(tmp_path, min_x_m, false_side_m).time_to_usable_s is None
 
 
 def test_gimbal_does_not_bridge_a_gap_in_the_localizer(tmp_path):

@@ -58,7 +58,7 @@ def load_recordings(scenario: Scenario) -> tuple[RecordedFrames, Building]:
     )
     notes += describe_site_offset(offset)
     conflict_share = tracking.measure_revisit_conflict(frames, warnings)
-    building = _create_building(frames, scenario, offset, notes)
+    building = _create_building(frames, scenario, offset, notes, warnings)
     return frames, replace(
         building,
         notes=tuple(notes),
@@ -157,7 +157,11 @@ def _verify_frames(frames: RecordedFrames, section: BuildingSection) -> Recorded
 
 
 def _create_building(
-    frames: RecordedFrames, scenario: Scenario, offset: FloatArray, notes: list[str]
+    frames: RecordedFrames,
+    scenario: Scenario,
+    offset: FloatArray,
+    notes: list[str],
+    warnings: list[str],
 ) -> Building:
     section, points = scenario.building, survey.collect_points(frames)
     if len(points) == 0:
@@ -180,21 +184,42 @@ def _create_building(
         )
     if not section.bounds and (stray_count := np.count_nonzero(~is_inside)):
         notes.append(f"{stray_count} stray points are outside the mapped volume (building.bounds)")
-    if section.bounds:  # The grid has whole tiles, so the map may extend a tile further.
-        tile_size_m = np.multiply(TILE_CELLS, scenario.model.tile_m / TILE_CELLS[0])
-        is_inside = survey.is_within_bounds(points, np.array([bounds[0], bounds[1] + tile_size_m]))
     levels_m = tuple(level_m - float(offset[2]) for level_m in section.floor_levels_m or ())
     if levels_m and levels_m[-1] >= bounds[1, 2]:
         raise ScenarioError(
             f"building.floor_levels_m: {levels_m[-1] + offset[2]:g} is not below the top of the "
             f"bounds at {bounds[1, 2] + offset[2]:.2f}; levels are in metres with z up"
         )
+    levels_m = levels_m or survey.find_floor_levels(frames, bounds)
+    if section.bounds:
+        bounds[0] = _align_grid_origin(bounds, extent, scenario.model.tile_m, warnings)
     return Building(
         vertices=points[is_inside],
         faces=np.empty((0, 3), np.int32),
         face_colors=np.empty((0, 3), np.uint8),
         bounds=(convert_to_vector(bounds[0]), convert_to_vector(bounds[1])),
-        floor_levels_m=levels_m or survey.find_floor_levels(frames, bounds),
+        floor_levels_m=levels_m,
         entrance=convert_to_vector(frames.positions[0]),
         site_offset=convert_to_vector(offset),
     )
+
+
+def _align_grid_origin(
+    bounds: FloatArray, extent: FloatArray, tile_m: float, warnings: list[str]
+) -> FloatArray:
+    """Return the minimum of `bounds`, lowered into empty space so that tiles end at their maximum.
+
+    The grid has whole tiles, and surface that it maps outside `bounds` is scored as false.
+    """
+    tile_size_m = np.multiply(TILE_CELLS, tile_m / TILE_CELLS[0])
+    size_m = bounds[1] - bounds[0]
+    excess_m = np.ceil(size_m / tile_size_m - 1e-6) * tile_size_m - size_m
+    has_excess_surface = (bounds[1] < extent[1]) & (excess_m > survey.MARGIN_M)
+    is_movable = bounds[0] <= extent[0]
+    for axis in np.flatnonzero(has_excess_surface & ~is_movable):
+        warnings.append(
+            f"The map extends {excess_m[axis]:.2f} m beyond building.bounds along {'xyz'[axis]}, "
+            f"where its surface is scored as false. Make that side a multiple of "
+            f"{tile_size_m[axis]:g} m long."
+        )
+    return np.asarray(bounds[0] - excess_m * (has_excess_surface & is_movable))
