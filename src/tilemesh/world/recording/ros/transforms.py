@@ -210,9 +210,11 @@ class TransformTree:
         path = list(takewhile(lambda item: item.child not in frames, self._list_ancestors(world)))
         if has_pose_topic or not path or path[-1].parent not in frames:
             return []
-        path = [_invert_transform(transform) for transform in reversed(path)]
-        chain = self._list_ancestors(frames[0])[: frames.index(path[0].child)] + path
-        return [] if all(transform.is_constant for transform in chain) else path
+        chain = self._list_ancestors(frames[0])[: frames.index(path[-1].parent)]
+        is_rigid = all(transform.is_constant for transform in chain + path)
+        if is_rigid or (_has_only_joints(chain) and _has_only_joints(path)):
+            return []
+        return [_invert_transform(transform) for transform in reversed(path)]
 
     def _find_rigid_path(self, frames: list[str], body: str, world: str) -> list[Transform]:
         """Return the static transforms, in either direction, from one of `frames` to `body`."""
@@ -263,7 +265,17 @@ class TransformTree:
                 topics = extensions
             elif not all(transform.is_constant for transform in chain):
                 topics = [topic for topic in topics if by_topic[topic].parent not in frames]
-                if not topics or not _has_only_joints(chain):
+                has_only_joints, is_default = _has_only_joints(chain), not self._section.world_frame
+                if is_default and has_only_joints and not topics:
+                    self._check_inverted_world(frames, [])
+                is_on_base = frames[-1].endswith(_BASE_FRAME_SUFFIXES)
+                if is_default and is_on_base and topics and not has_only_joints:
+                    raise ScenarioError(
+                        f"{self._bag.path}: {frames[0]} travels in {frames[-1]}; set "
+                        f"building.pose_topic to one of {', '.join(topics)} if that is an arm, or "
+                        f"building.world_frame to {frames[-1]} if that frame is fixed"
+                    )
+                if not topics or not has_only_joints:
                     return None
             elif not topics:
                 return self._find_tracked_body(frames, depth_topic)
@@ -274,18 +286,7 @@ class TransformTree:
         """Return the one tf transform that travels, for a camera that tf does not attach to it."""
         bodies = [item for item in self._list_transforms("") if _rank_tracker(item) > (True, 0)]
         bodies = [item for item in bodies if "base" in item.child] or bodies
-        worlds = [
-            item.child
-            for item in self._list_transforms("")
-            if item.parent in frames and not _WORLD_FRAME_PATTERN.search(item.parent)
-            if "base" not in item.child and measure_travel(item.samples) > _MAX_JOINT_RANGE_M
-        ]
-        if worlds and all(item.child in worlds for item in bodies):
-            raise ScenarioError(
-                f"{self._bag.path} has no moving transform above {' < '.join(frames)}, but "
-                f"has some below it, to {', '.join(worlds)}; if one of those frames is fixed in "
-                "the world, set building.world_frame to it"
-            )
+        self._check_inverted_world(frames, bodies)
         if len(bodies) == 1:
             return bodies[0]
         problem = (
@@ -302,6 +303,22 @@ class TransformTree:
             f"{problem}, and tf has no moving transform above {' < '.join(frames)}. For a split "
             "bag, set building.path to the directory that holds all parts"
         )
+
+    def _check_inverted_world(self, frames: list[str], bodies: list[Transform]) -> None:
+        """Refuse a travelling child of one of `frames`, unless one of `bodies` is another frame."""
+        worlds = [
+            item.child
+            for item in self._list_transforms("")
+            if item.parent in frames and not _WORLD_FRAME_PATTERN.search(item.parent)
+            if item.child not in frames and "base" not in item.child
+            if not _has_only_joints([item]) and measure_travel(item.samples) > _MAX_JOINT_RANGE_M
+        ]
+        if worlds and all(item.child in worlds for item in bodies):
+            raise ScenarioError(
+                f"{self._bag.path}: nothing travels above {' < '.join(frames)} in tf, but "
+                f"{', '.join(worlds)} below it does; set building.world_frame to the frame that is "
+                "fixed in the world"
+            )
 
     def _list_ancestors(self, frame: str) -> list[Transform]:
         """Return the tf transforms from `frame` up to its root."""
