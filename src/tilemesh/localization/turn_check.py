@@ -121,7 +121,8 @@ def _score_turns(
                 azimuth = _measure_azimuth(seen[start:stop])
                 left, right = grid[row, start], grid[row, stop - 1]
                 # From behind, the camera sees whatever hides the wall.
-                is_front = left[0] * right[1] < left[1] * right[0]
+                is_upright = left[2] > grid[row + 1, start, 2]
+                is_front = (left[0] * right[1] < left[1] * right[0]) == is_upright
                 if is_front and not math.isnan(azimuth):
                     turn = azimuth - _measure_azimuth(grid[row, start:stop])
                     turns[count] = (turn + math.pi) % math.tau - math.pi
