@@ -49,7 +49,7 @@ Accepting any top that lies behind a tall wall was not built: a collapsed dock o
 measured, is that a slab which lies level across a whole tile counts as a deck, so it can lose its top there.
 
 **What stays.** The top of tall rubble at a tile's border cannot be told from a deck that continues, so only its sides are kept, which is
-an expected failure. A low deck that does not span its tile still counts as an obstacle. The other expected failure, a view without
+an expected failure. A low deck that does not span its tile [still counts as an obstacle](small-fallen-deck-counted-as-an-obstacle.md). Another expected failure, a view without
 `observed_s`, is of the model alone: the tablet and the replicas date every view that they restore.
 
 **Tests.** `tests/model/test_undated_view_evidence.py` merges in both orders; its 16 cases of rubble kept 0 to 34% of it before.

@@ -10,7 +10,13 @@ from numpy.typing import NDArray
 from scipy import ndimage
 
 from tilemesh.model.field.cell_sets import CellMask
-from tilemesh.model.field.layout import CELL_COUNT, FIRST_LEVEL_SITE, PATCH_COUNT
+from tilemesh.model.field.layout import (
+    CELL_COUNT,
+    FIRST_LEVEL_DIRECTION,
+    FIRST_LEVEL_SITE,
+    PATCH_COUNT,
+    get_direction_sign,
+)
 from tilemesh.model.field.site_codes import MASK, SiteCodes
 from tilemesh.model.kernel import Records
 from tilemesh.protocol.geometry import TILE_CELLS
@@ -19,6 +25,8 @@ _MAX_OBSTACLE_HEIGHT_CELLS: Final = 2
 """Level surface that is higher above a floor may be another deck."""
 _MIN_SIDE_DEPTH_CELLS: Final = 2
 """The sides of a block reach this far below its top, and the edge of a deck does not."""
+_MIN_SIDE_COUNT: Final = 2
+"""A deck can end on one wall."""
 _LAYER_NEIGHBORS: Final = ndimage.generate_binary_structure(2, 1)[..., None]
 
 
@@ -62,15 +70,30 @@ def _find_decks(codes: SiteCodes) -> CellMask:
     return np.asarray(is_level & np.all(is_spanning, axis=0)).ravel()
 
 
+def _find_sides(codes: SiteCodes, is_floor: CellMask, direction: int) -> CellMask:
+    """Flag the floor cells at which a wall ends that faces `direction`, away from the floor.
+
+    The walls of a shaft face their deck or pass it, and a deck overhangs its columns.
+    """
+    is_wall = _build_volume(codes.sites[codes.sites // CELL_COUNT == direction])
+    step, depth = np.zeros(3, np.int64), _MIN_SIDE_DEPTH_CELLS
+    step[direction // 2] = get_direction_sign(direction)
+    layers = np.arange(TILE_CELLS[2])
+    is_side = is_wall[..., layers - depth] & (layers >= depth)
+    is_side &= ~is_wall.take(layers + depth, axis=2, mode="clip")
+    is_side |= ndimage.shift(is_side, -step, order=0)
+    return np.asarray(is_side & is_floor & ~ndimage.shift(is_floor, -step, order=0))
+
+
 def _find_block_tops(codes: SiteCodes) -> CellMask:
-    """Flag the cells of floor that stands on walls and ends within the tile: no route uses it."""
+    """Flag the cells of floor that has sides and ends within the tile: no route uses it."""
     is_floor = get_floor_masks(codes).reshape(TILE_CELLS) > 0
     labels = ndimage.label(is_floor, np.ones((3, 3, 3)))[0]
-    is_wall = _build_volume(codes.sites[codes.sites < FIRST_LEVEL_SITE])
-    is_wall = ndimage.binary_dilation(is_wall, np.ones((3, 3, 1)))
-    is_top = np.isin(
-        labels, labels[..., _MIN_SIDE_DEPTH_CELLS:][is_wall[..., :-_MIN_SIDE_DEPTH_CELLS]]
+    side_counts = sum(
+        np.isin(labels, labels[_find_sides(codes, is_floor, direction)])
+        for direction in range(FIRST_LEVEL_DIRECTION)
     )
+    is_top = side_counts >= _MIN_SIDE_COUNT
     for border in (*_list_border_labels(labels), labels[..., -1]):
         is_top &= ~np.isin(labels, border)
     return np.asarray(is_top & is_floor).ravel()
