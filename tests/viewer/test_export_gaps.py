@@ -3,6 +3,7 @@
 import json
 import math
 import re
+import sqlite3
 import struct
 from contextlib import closing
 
@@ -151,3 +152,20 @@ def test_wait_for_markers_ends_at_its_deadline_without_a_further_status(tmp_path
         assert send_request(swarm, "status?accepts_rollback=true").json()["may_lack_markers"]
         swarm.run_for(30)
         assert not send_request(swarm, "status?accepts_rollback=true").json()["may_lack_markers"]
+
+
+@pytest.mark.parametrize("is_newest", [False, True])
+def test_export_says_that_a_view_is_damaged(run_directory, tmp_path, is_newest):
+    def is_flagged(at_s):
+        export_map(run_directory, tmp_path / "map.ply", at_s)
+        return "may_lack_updates" in read_ply_comments(tmp_path / "map.ply")
+
+    with closing(sqlite3.connect(run_directory / "nodes/tablet/node.sqlite")) as database, database:
+        query = "SELECT tile FROM views GROUP BY tile ORDER BY count(DISTINCT t) DESC"
+        tile = database.execute(query).fetchone()
+        query = "SELECT max(sequence), t FROM views WHERE tile = ? GROUP BY t ORDER BY t"
+        rows = database.execute(query, tile).fetchall()
+        sequence, damaged_s = rows[-1 if is_newest else 1]
+        database.execute("UPDATE views SET checksum = checksum + 1 WHERE sequence = ?", (sequence,))
+    assert is_flagged(damaged_s)
+    assert is_flagged(None) == is_flagged(rows[0][1]) == is_newest

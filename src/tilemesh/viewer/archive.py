@@ -40,6 +40,8 @@ class Snapshot:
     """Why the live tablet cannot store what it receives, including its contacts."""
     is_fetching_markers: bool = False
     """At the newest record, whatever `t` is: markers have no history."""
+    lacks_damaged_views: bool = False
+    """A tile is older or missing, since the view that it had at `t` may be a damaged one."""
 
     @property
     def is_fetching_tiles(self) -> bool:
@@ -132,6 +134,7 @@ class MapArchive:
                 status,
                 self._written_s,
                 is_fetching_markers=bool(last_status and end_s < last_status.marker_deadline_s),
+                lacks_damaged_views=self._lacks_damaged_views(),
             )
 
     def list_views(self, after_sequence: int) -> list[StoredView]:
@@ -147,6 +150,19 @@ class MapArchive:
 
     def close(self) -> None:
         self._database.close()
+
+    def _lacks_damaged_views(self) -> bool:
+        """A damaged view has no reliable time, so the sequences around it stand for that."""
+        if not self._store.damaged_views:
+            return False
+        later_views = self._views[self._applied_count : self._applied_count + 1]
+        next_sequence = later_views[0].sequence if later_views else math.inf
+        tiles = {view.tile for view in self._views}
+        held_sequences = {tile: view.sequence for tile, view in self._newest_views.items()}
+        return any(
+            tile is None or tile not in tiles or held_sequences.get(tile, 0) < n < next_sequence
+            for n, tile in self._store.damaged_views.items()
+        )
 
     def _read_changes(self) -> None:
         """The status is read first, so that it never vouches for a view that is not yet read."""

@@ -36,6 +36,8 @@ def list_record_warnings(snapshot: Snapshot) -> list[str]:
         )
     if snapshot.is_fetching_tiles:
         warnings.append("The tablet has restarted, and tiles may still be older or missing.")
+    if snapshot.lacks_damaged_views:
+        warnings.append("The tablet's database is damaged, so tiles may be older or missing.")
     return warnings
 
 

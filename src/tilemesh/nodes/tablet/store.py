@@ -172,6 +172,8 @@ class TabletStore:
     def __init__(self, database: sqlite3.Connection) -> None:
         self._database = database
         self._version = FORMAT.read_version(database)
+        self.damaged_views: dict[int, int | None] = {}
+        """By sequence, the tile of each damaged view that `read_views` has skipped, if known."""
 
     @property
     def _checksum_column(self) -> str:
@@ -234,6 +236,7 @@ class TabletStore:
             query = "SELECT sequence, tile FROM views INDEXED BY view_tiles WHERE sequence > ?"
             indexed_tiles = dict(self._database.execute(query, (after_sequence,)))
             tiles = {n: tile if n in views else indexed_tiles.get(n) for n, tile in tiles.items()}
+        self.damaged_views |= {n: tile for n, tile in tiles.items() if n not in views}
         is_newest_intact = {tile: sequence in views for sequence, tile in tiles.items()}
         if damaged_tiles := [tile for tile, is_intact in is_newest_intact.items() if not is_intact]:
             logging.getLogger(__name__).warning(

@@ -136,7 +136,7 @@ class ExportContent:
         gaps = dict[str, Any]()
         if self.may_lack_markers:
             gaps["may_lack_markers"] = True
-        if self.snapshot.is_fetching_tiles:
+        if self.snapshot.is_fetching_tiles or self.snapshot.lacks_damaged_views:
             gaps["may_lack_updates"] = True
         if (record_s := find_gap_start(self.snapshot)) is not None:
             gaps["last_record_s"] = record_s
