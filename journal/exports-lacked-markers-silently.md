@@ -22,6 +22,7 @@ The same test saved a marker at a height of 1e39 m, which put `Infinity` into a 
 | After a wipe, `--at-s` and `status?at_s=` gave an empty list of markers as complete | The markers were the present ones, and the flag that of the earlier time | The flag comes from the newest status. A download during a resume has it too |
 | `export` wrote the map of a tablet that was still fetching its tiles, where a download gets 503 | Only the server checked | `may_lack_updates`, a warning and a line on the sheet |
 | A damaged view left its tile out of the file, or with `--at-s` at an earlier version | The reader skipped it, and at most logged that | The same key, for the times at which that view applied |
+| A tablet that started from an old disk without room omitted a hazard, on the page too. Found by an independent test of the tablet | The flag came only from the stored status, which it could not replace | A status from an earlier boot sets both flags while storage fails |
 | The PDF, the PLY and `render` did not say that the records end earlier | They have no JSON metadata | A line, header comments and a warning |
 | "The tablet held no surface at 70 s", although it had lost that history | One message for both cases | It names the gap |
 | A stored marker with z = 1e39 put `Infinity` into a GLB | Single precision | The pin is clamped to the map |

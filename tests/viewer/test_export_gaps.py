@@ -14,12 +14,14 @@ import yaml
 from scipy.spatial.transform import Rotation
 
 from tests.nodes.conftest import start_swarm  # noqa: F401
+from tests.viewer.test_api import create_client
 from tests.viewer.test_exports import run_program
 from tests.viewer.test_marker_copies import MarkerSwarm
 from tests.viewer.test_missing_evidence import restart_out_of_range, send_request
 from tilemesh.graphics.pictures import aim_camera
 from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.viewer.archive import MapArchive, find_tablet_directory
+from tilemesh.viewer.clock import LiveClock
 from tilemesh.viewer.exports import export_map, export_picture, write_export
 from tilemesh.viewer.exports.content import ExportContent
 from tilemesh.viewer.tablet_map import TabletMap
@@ -169,3 +171,15 @@ def test_export_says_that_a_view_is_damaged(run_directory, tmp_path, is_newest):
         database.execute("UPDATE views SET checksum = checksum + 1 WHERE sequence = ?", (sequence,))
     assert is_flagged(damaged_s)
     assert is_flagged(None) == is_flagged(rows[0][1]) == is_newest
+
+
+@pytest.mark.parametrize("has_restarted", [False, True])
+def test_tablet_that_cannot_store_its_restart_says_what_it_may_lack(run_directory, has_restarted):
+    clock = LiveClock()
+    clock.start_s, clock.storage_failure = 200.0 if has_restarted else 0.1, "its disk is full"
+    clock.set_time(210)
+    client = create_client(run_directory, clock=clock)
+    for query in ("accepts_rollback=true", "at_s=50"):
+        assert client.get(f"/api/status?{query}").json()["may_lack_markers"] == has_restarted
+    data = client.get("/api/exports/map.las?accepts_rollback=true").content
+    assert (b"may_lack_markers" in data) == (b"may_lack_updates" in data) == has_restarted

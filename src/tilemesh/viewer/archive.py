@@ -42,12 +42,16 @@ class Snapshot:
     """At the newest record, whatever `t` is: markers have no history."""
     lacks_damaged_views: bool = False
     """A tile is older or missing, since the view that it had at `t` may be a damaged one."""
+    has_unverified_disk: bool = False
+    """The live tablet cannot store a status, and `status` is from an earlier boot."""
 
     @property
     def is_fetching_tiles(self) -> bool:
         """Whether the restarted tablet may have served higher versions than `views` have."""
         status = self.status
-        return bool(status and (self.t < status.resync_deadline_s or status.unverified_tiles))
+        return self.has_unverified_disk or bool(
+            status and (self.t < status.resync_deadline_s or status.unverified_tiles)
+        )
 
     def get_version(self, tile: int) -> int:
         view = self.views.get(tile)
@@ -147,6 +151,10 @@ class MapArchive:
     def get_first_view_time(self) -> float | None:
         with self._lock:
             return self._views[0].t if self._views else None
+
+    def get_last_status_time(self) -> float:
+        with self._lock:
+            return self._last_status.t if self._last_status else -math.inf
 
     def close(self) -> None:
         self._database.close()

@@ -51,8 +51,15 @@ def _read_snapshot(
     failure = clock.storage_failure if at_s is None else None
     is_expired = at_s is None and snapshot.status and t >= snapshot.status.marker_deadline_s
     is_fetching_markers = (snapshot.is_fetching_markers and not is_expired) or clock.is_resuming()
+    status_s = tablet_map.archive.get_last_status_time()
+    is_earlier = clock.start_s and status_s < clock.start_s - MAX_STATUS_AGE_S
+    has_unverified_disk = bool(is_earlier and clock.storage_failure)
     return dataclasses.replace(
-        snapshot, t=t, storage_failure=failure, is_fetching_markers=is_fetching_markers
+        snapshot,
+        t=t,
+        storage_failure=failure,
+        is_fetching_markers=is_fetching_markers or has_unverified_disk,
+        has_unverified_disk=has_unverified_disk and at_s is None,
     )
 
 
@@ -85,10 +92,8 @@ class _RollbackGuard:
         status, clock = self._snapshot.status, self._clock
         if self._is_active and clock and clock.is_resuming():
             _refuse_query("may have been replaced during its pause")
-        start_s = clock.start_s if clock else None
-        is_earlier = start_s and (status is None or status.t < start_s - MAX_STATUS_AGE_S)
-        if self._is_active and is_earlier and (failure := self._snapshot.storage_failure):
-            _refuse_query(f"cannot verify its versions, since {failure}")
+        if self._is_active and self._snapshot.has_unverified_disk:
+            _refuse_query(f"cannot verify its versions, since {self._snapshot.storage_failure}")
         if self._is_active and status is not None:
             if self._snapshot.t < status.resync_deadline_s:
                 _refuse_query("is fetching the tile versions that its disk may lack")
