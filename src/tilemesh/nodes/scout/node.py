@@ -100,6 +100,8 @@ class Scout(MeshNode):
             if not has_evicted or 2 * evidence.count_unsaved_bytes() > evidence.nbytes:
                 self._schedule.low_memory_s = now
             has_released = has_evicted or evidence.pack_buffer() or appearance.release_memory()
+            # With a link, the replies in flight may be coded against the bases.
+            has_released = has_released or (not self._is_attached and self._writer.evict_base())
             if not (has_released or evidence.shed_least_novel_tile()):
                 break
 

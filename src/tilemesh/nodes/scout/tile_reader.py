@@ -32,6 +32,12 @@ class TileReader:
     def nbytes(self) -> int:
         return self._bases.nbytes + len(self._versions) * _VERSION_ENTRY_BYTES
 
+    def evict_base(self) -> bool:
+        """Return False if no base is cached."""
+        has_base = bool(self._bases)
+        self._bases.release_memory(1)
+        return has_base
+
     def load_cached_base(self, tile: int) -> tuple[int, TileView] | None:
         name = self._bases.get_name(tile)
         return None if name is None else (name.version, self._bases.load_view(tile))

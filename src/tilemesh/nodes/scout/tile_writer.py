@@ -161,6 +161,9 @@ class TileWriter(ABC, Generic[_Delta]):
         )
         self._transmit(now, write, sends_payload=False)
 
+    def evict_base(self) -> bool:
+        return self._reader.evict_base()
+
     def suspend_writes(self) -> None:
         """Cancel reads when the link is lost. Sent deltas are offered once it is back."""
         self._writes = {tile: write for tile, write in self._writes.items() if write.delta}
