@@ -34,7 +34,7 @@ def create_log(monkeypatch, *removals):
 def test_hole_is_a_change_from_when_both_faces_are_gone_until_it_closes(monkeypatch):
     log = create_log(monkeypatch, (10, 0, 4), (20, 1, 4), (30, 1, 0))
     changes = {t: log.list_changes(Snapshot(t, {}, None)) for t in (35, 5, 25, 15)}
-    assert changes == {5: [], 15: [], 25: [Change(1, (1, 1), (3, 3), 4, 10)], 35: []}
+    assert changes == {5: [], 15: [], 25: [Change(1, (1, 1), (3, 3), 4, 10, z_m=3.25)], 35: []}
 
 
 @pytest.mark.parametrize(("t", "side", "change_count"), [(10, 2, 0), (10, 3, 1), (3, 3, 0)])
@@ -45,7 +45,7 @@ def test_small_or_short_lived_surface_is_no_change(monkeypatch, t, side, change_
 
 def test_hole_of_one_square_metre_in_stable_surface_is_a_change(monkeypatch):
     log = create_log(monkeypatch, (30, 0, 2), (30, 1, 2))
-    assert log.list_changes(Snapshot(30, {}, None)) == [Change(1, (1, 1), (2, 2), 1, 30)]
+    assert log.list_changes(Snapshot(30, {}, None)) == [Change(1, (1, 1), (2, 2), 1, 30, z_m=3.25)]
 
 
 def test_hole_of_one_cell_is_a_change(monkeypatch):
@@ -89,7 +89,7 @@ def test_slab_that_moves_by_its_error_radius_is_no_change(monkeypatch):
 @pytest.mark.parametrize(
     ("t", "side", "layer", "radius_code", "expected"),
     [
-        (30, 3, 1, 0, [Change(1, (1, 1), (2.5, 2.5), 2.25, 30, "debris")]),
+        (30, 3, 1, 0, [Change(1, (1, 1), (2.5, 2.5), 2.25, 30, "debris", 4)]),
         (30, 2, 1, 0, []),
         (10, 3, 1, 0, []),
         (30, 3, 4, 0, []),

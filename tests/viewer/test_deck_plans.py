@@ -3,6 +3,7 @@
 import base64
 import re
 import subprocess
+from collections import defaultdict
 
 import numpy as np
 import pytest
@@ -12,7 +13,10 @@ from testbed.browser import serve_finished_run
 from tests.viewer.box_maps import ENTRANCE, FLOORS, BoxMap
 from tests.viewer.test_api import create_client
 from tests.viewer.test_split_levels_and_rails import fly_boxes, list_hall_boxes
-from tilemesh.protocol.geometry import CELL_FREE
+from tilemesh.nodes.tablet.changes import Change
+from tilemesh.nodes.tablet.store import CellChange, ChangedCell
+from tilemesh.protocol.geometry import CELL_FREE, TILE_CELLS
+from tilemesh.viewer.changes import ChangeLog
 from tilemesh.viewer.decks import find_decks
 from tilemesh.viewer.exports import export_map
 from tilemesh.viewer.floor_plan import WALKABLE_SPACES, Space, compute_floor_plan
@@ -30,9 +34,9 @@ RECORD_LABELS = """() => {
 HALL = Floor(0, 0.0, 6.0, range(0))
 
 
-def compute_plans(building, floor):
+def compute_plans(building, floor, changed_cells=None):
     plan = compute_floor_plan(building.volume, floor)
-    decks = find_decks(building.volume, plan)
+    decks = find_decks(building.volume, plan, changed_cells)
     return [plan, *(compute_floor_plan(building.volume, deck) for deck in decks)]
 
 
@@ -77,6 +81,55 @@ def test_small_platform_and_listed_floor_are_no_decks():
     building = BoxMap()
     building.add_box((2, 2, 1.3), (6, 6, 1.45))
     assert [len(compute_plans(building, floor)) for floor in FLOORS] == [1, 1]
+
+
+def remove_deck_part(building, y_m, layer):
+    """Free the cells of `layer` beyond x = 7 m and `y_m`, and return them as changed cells."""
+    changed_cells, first_y = defaultdict(list), int(2 * y_m)
+    building.volume.cells[14:, first_y:, layer] = CELL_FREE
+    building.volume.crossings[28:, 2 * first_y :, layer] = 0
+    for x, y in np.ndindex(10, 16 - first_y):
+        tile_index, cell = np.divmod((14 + x, first_y + y, layer), TILE_CELLS)
+        index = int(np.ravel_multi_index(cell, TILE_CELLS))
+        tile = building.grid.get_tile_id(*tile_index.tolist())
+        changed_cells[tile].append(ChangedCell(index, CellChange.FREED_STABLE, 60))
+    return changed_cells
+
+
+@pytest.mark.parametrize("standing_m", [0, 1, 3.5])
+@pytest.mark.parametrize("height_m", [1.7, 2.9])
+def test_deck_keeps_its_plan_after_a_collapse(standing_m, height_m):
+    building = BoxMap(openings=[(0, 0, 12, 12)])
+    building.add_box((7, 0, height_m - 0.1), (12, 8, height_m))
+    changed_cells = remove_deck_part(building, standing_m, int(2 * height_m))
+    plans = compute_plans(building, HALL, changed_cells)
+    assert [plan.floor.level_m for plan in plans] == pytest.approx([0, height_m], abs=0.25)
+    assert [plan.spaces[40, 24] for plan in plans] == [Space.FREE, Space.HOLE]
+    assert plans[1].spaces[40, 1] == (Space.FREE if standing_m else Space.HOLE)
+    parts = [assess_readiness(building.volume, plan, ENTRANCE) for plan in plans]
+    assert combine_readiness(parts).is_complete
+
+
+@pytest.mark.parametrize("rise_m", [-0.5, 0.2, 0.35, 0.45, 0.55])
+@pytest.mark.parametrize("gap_m", [0, 2])
+def test_deck_slightly_above_another_is_on_a_plan(rise_m, gap_m):
+    building = BoxMap(openings=[(0, 0, 12, 12)])
+    building.add_box((6, 0, 2.3), (12, 6, 2.4))
+    building.add_box((6, 6 + gap_m, 2.3 + rise_m), (12, 12, 2.4 + rise_m))
+    plans = compute_plans(building, HALL)
+    for pixel, height_m in (((40, 10), 2.4), ((40, 42), 2.4 + rise_m)):
+        assert pytest.approx(height_m, abs=0.01) in list_walkable_heights(plans, pixel)
+
+
+def test_ground_on_the_plan_of_a_half_level_is_counted_once():
+    building = BoxMap(openings=[(0, 0, 12, 12)])
+    building.add_box((8, 0, 1.55), (12, 12, 1.7))
+    for step in range(7):
+        building.add_box((4.5 + step / 2, 0, 0), (5 + step / 2, 2, 0.35 + 0.2 * step))
+    plans = compute_plans(building, HALL)
+    assert [plan.spaces[8, 30] for plan in plans] == [Space.FREE, Space.SLOPE]
+    parts = [assess_readiness(building.volume, plan, ENTRANCE) for plan in plans]
+    assert combine_readiness(parts).areas.walkable_m2 == pytest.approx(12 * 12 + 4 * 12, rel=0.06)
 
 
 @pytest.fixture(scope="module")
@@ -140,6 +193,62 @@ def test_page_shows_a_mezzanine_and_routes_onto_it(mezzanine_run, open_page):
         tablet.page.wait_for_function("labels.has('From level below')")
         tablet.page.locator("#decks button", has_text="Floor 0").click()
         tablet.wait_for_state("state.plan?.level_m < 2")
+        tablet.page.goto("about:blank")
+
+
+def test_plan_at_the_level_of_an_unmapped_deck_is_not_that_of_the_ground(mezzanine_run):
+    client = create_client(mezzanine_run)
+    plan = client.get("/api/floors/0/plan?z=3&at_s=1").json()
+    assert (plan["level_m"], plan["deck_levels_m"]) == (3, [])
+    assert "outside floor 0" in client.get("/api/floors/0/plan?z=50").json()["detail"]
+
+
+def test_page_stays_on_a_deck_that_is_not_on_the_map(mezzanine_run, open_page):
+    with serve_finished_run(mezzanine_run) as url:
+        tablet = open_page(url)
+        tablet.page.locator("#decks button", has_text="Deck").click()
+        tablet.wait_for_state("state.plan?.level_m > 2")
+        tablet.page.locator("input[type=range]").last.fill("1")
+        tablet.wait_for_state("state.plan.t === 1")
+        assert tablet.read_state("state.plan.level_m") == pytest.approx(3, abs=0.11)
+        assert "Deck" in tablet.page.locator("#decks [aria-pressed=true]").inner_text()
+        tablet.page.goto("about:blank")
+
+
+def test_page_shows_a_change_on_its_deck(mezzanine_run, open_page, monkeypatch):
+    change = Change(0, (12.0, 4.0), (14.0, 6.0), 4.0, 30.0, "gone", 3.25)
+    monkeypatch.setattr(ChangeLog, "list_changes", lambda *_: [change])
+    changes = create_client(mezzanine_run).get("/api/changes").json()
+    with serve_finished_run(mezzanine_run) as url:
+        tablet = open_page(url)
+        tablet.page.route("**/api/changes?*", lambda route: route.fulfill(json=changes))
+        tablet.load_page()
+        tablet.page.evaluate(RECORD_LABELS)
+        tablet.wait_for_state("state.changes.length")
+        tablet.press_button("Fit")
+        tablet.page.wait_for_function("labels.has('Changed 0:30, above')")
+        tablet.page.tap("#change-show")
+        tablet.wait_for_state("state.plan?.level_m > 2")
+        tablet.page.goto("about:blank")
+
+
+def test_page_says_that_a_point_is_on_another_deck(mezzanine_run, open_page):
+    with serve_finished_run(mezzanine_run) as url:
+        tablet = open_page(url)
+        tablet.page.locator("#decks button", has_text="Deck").click()
+        tablet.wait_for_state("state.plan?.level_m > 2")
+        tablet.press_button("Route")
+        tablet.tap_position((15, 8, 3))
+        tablet.page.evaluate(RECORD_LABELS)
+        tablet.page.locator("#decks button", has_text="Floor 0").click()
+        tablet.page.wait_for_function("labels.has('Target, above')")
+        tablet.press_button("Inspect")
+        tablet.press_button("3D")
+        tablet.read_state("void (state.cutHeightM = 4)")
+        tablet.wait_for_state("view.pickPoint(view.projectPoint([15, 8, 3]))?.position[2] > 2.8")
+        tablet.tap_position((15, 8, 3))
+        tablet.press_button("Show that level")
+        tablet.wait_for_state("state.plan?.level_m > 2")
         tablet.page.goto("about:blank")
 
 

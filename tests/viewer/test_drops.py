@@ -170,3 +170,15 @@ def test_unseen_ground_around_a_building_at_the_bottom_of_the_grid_is_not_red():
         building.add_face((11, y, -0.1), (11, y + 0.25, -0.1), (11, y, 0.1))
     plan = compute_floor_plan(building.volume, Floor(0, 0.15, 3.0, range(0)))
     assert (plan.spaces[44:] == Space.UNKNOWN).all()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="stray upright patches look like a slab's edge"
+)
+def test_unseen_floor_with_stray_upright_patches_is_not_red():
+    building = BoxMap(origin_z=-0.25)
+    building.volume.crossings[20:23, 20:23, 0] = 0
+    for y in (5, 5.25, 5.5):
+        building.add_face((5.25, y, -0.2), (5.25, y + 0.25, -0.2), (5.25, y, 0.3))
+    plan = compute_floor_plan(building.volume, Floor(0, 0.15, 3.0, range(0)))
+    assert not (plan.spaces == Space.HOLE).any()

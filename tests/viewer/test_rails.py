@@ -155,3 +155,15 @@ def test_routes_through_a_door_and_along_railings_are_not_flagged():
             building.add_post(x, y, 1.15)
     route = building.find_route(PERSON, 0, 11, 5.7)
     assert (route.reason, route.railing_gap) == (None, None)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="two stray patches of a riser look like a low rail"
+)
+def test_narrow_door_on_a_step_with_stray_patches_has_a_route():
+    building = BoxMap()
+    building.add_box((6, 0, 0), (12, 12, 0.38))
+    building.add_wall(6, door_y=5, door_width_m=0.5)
+    for y, top_m in ((5.05, 0.57), (5.3, 0.63)):
+        building.add_box((6.01, y, 0), (6.05, y + 0.04, top_m))
+    assert building.find_route(PERSON, 0, 11, 6).reason is None

@@ -5,7 +5,7 @@ index of the floor below it, by which markers and the swarm's reports name it.
 """
 
 import math
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from dataclasses import replace
 from typing import Final
 
@@ -13,16 +13,25 @@ import numpy as np
 from numpy.typing import NDArray
 from scipy import ndimage
 
-from tilemesh.protocol.geometry import CELL_FREE
-from tilemesh.viewer.floor_plan import WALKABLE_SPACES, FloorPlan, mark_level_pixels
+from tilemesh.nodes.tablet.store import CellChange, ChangedCell
+from tilemesh.protocol.geometry import CELL_FREE, TILE_CELLS
+from tilemesh.viewer.floor_plan import (
+    WALKABLE_SPACES,
+    FloorPlan,
+    compute_floor_plan,
+    mark_level_pixels,
+)
 from tilemesh.viewer.floors import Floor
 from tilemesh.viewer.tile_geometry import CROSSING_STEPS, FLOOR, IS_UNDERSIDE, PIXELS_PER_CELL
 from tilemesh.viewer.volume import Volume
 
 _MIN_FLOOR_DISTANCE_M: Final = 1.1
 """A surface that is nearer to a floor's level is a slope, an obstacle or a drop on that plan."""
-_MIN_DECK_DISTANCE_M: Final = 0.6
+_MIN_DECK_DISTANCES_M: Final = (0.6, 0.25)
+"""Between two decks; the second applies to a surface that the other decks' plans omit too."""
 _MIN_AREA_M2: Final = 20.0
+_FALLEN_WEIGHT: Final = 2.0
+"""Of fallen surface in a deck's area, since an announced change omits its ragged border."""
 _WINDOW_M: Final = 2.25
 """The least width of a deck."""
 _MAX_RISE_M: Final = 0.2
@@ -30,43 +39,73 @@ _MAX_RISE_M: Final = 0.2
 _MIN_MAPPED_SHARE: Final = 0.8
 
 
-def find_decks(volume: Volume, plan: FloorPlan) -> list[Floor]:
-    """Return the decks that `plan` omits, from below. `volume` is that of `plan`."""
-    floor, levels_m = plan.floor, list[float]()
-    for _, level_m in sorted(_iterate_level_surfaces(volume, plan), reverse=True):
-        is_between = min(level_m - floor.level_m, floor.top_m - level_m) >= _MIN_FLOOR_DISTANCE_M
-        if is_between and all(abs(level_m - other) >= _MIN_DECK_DISTANCE_M for other in levels_m):
-            levels_m.append(level_m)
+def find_decks(
+    volume: Volume, plan: FloorPlan, changed_cells: Mapping[int, list[ChangedCell]] | None = None
+) -> list[Floor]:
+    """Return the decks that `plan` omits, from below. `volume` is that of `plan`.
+
+    A deck includes its part that has fallen, by `SwarmStatus.changed_cells`.
+    """
+    floor, plans, levels_m = plan.floor, [plan], list[float]()
+    is_gone = _mark_gone_cells(volume, changed_cells or {})
+    for min_distance_m in _MIN_DECK_DISTANCES_M:
+        plans += [compute_floor_plan(volume, replace(floor, level_m=z_m)) for z_m in levels_m]
+        for _, level_m in sorted(_iterate_level_surfaces(volume, plans, is_gone), reverse=True):
+            is_between = (
+                min(level_m - floor.level_m, floor.top_m - level_m) >= _MIN_FLOOR_DISTANCE_M
+            )
+            if is_between and all(abs(level_m - other) >= min_distance_m for other in levels_m):
+                levels_m.append(level_m)
+        if not levels_m:
+            break
+        is_gone[:] = False  # No plan shows those cells, so they would be found again.
     return [
         replace(floor, level_m=level_m, deck=index + 1)
         for index, level_m in enumerate(sorted(levels_m))
     ]
 
 
-def _iterate_level_surfaces(volume: Volume, plan: FloorPlan) -> Iterator[tuple[float, float]]:
-    """Yield the area and level of each large surface that `plan` omits, possibly twice."""
-    grid, floor = volume.grid, plan.floor
+def _mark_gone_cells(
+    volume: Volume, changed_cells: Mapping[int, list[ChangedCell]]
+) -> NDArray[np.bool_]:
+    is_gone = np.zeros(volume.cells.shape, bool)
+    for tile, cells in changed_cells.items():
+        indices = np.array([c.cell_index for c in cells if c.change != CellChange.FILLED], int)
+        first_cell = np.multiply(volume.grid.get_tile_index(tile), TILE_CELLS)
+        is_gone[*(np.unravel_index(indices, TILE_CELLS) + first_cell[:, None])] = True
+    return np.asarray(is_gone & (volume.cells == CELL_FREE))
+
+
+def _iterate_level_surfaces(
+    volume: Volume, plans: list[FloorPlan], is_gone: NDArray[np.bool_]
+) -> Iterator[tuple[float, float]]:
+    """Yield the area and level of each large surface that `plans` omit, possibly twice."""
+    grid, floor, pixel_m = volume.grid, plans[0].floor, plans[0].pixel_m
     first, stop = (
         (z_m - grid.origin[2]) / grid.cell_m
         for z_m in (floor.level_m + _MIN_FLOOR_DISTANCE_M, floor.top_m - _MIN_FLOOR_DISTANCE_M)
     )
-    size, min_count = round(_WINDOW_M / plan.pixel_m) | 1, _MIN_AREA_M2 / plan.pixel_m**2
-    lower_m = np.full(plan.spaces.shape, np.nan)
+    size, min_count = round(_WINDOW_M / pixel_m) | 1, _MIN_AREA_M2 / pixel_m**2
+    lower_m = np.full(plans[0].spaces.shape, np.nan)
     for layer in range(max(math.floor(first), 0), math.ceil(stop)):
-        upper_m = _measure_hidden_tops(volume, plan, layer)
+        upper_m = np.maximum.reduce([_measure_hidden_tops(volume, plan, layer) for plan in plans])
         tops_m, lower_m = np.fmax(lower_m, upper_m), upper_m  # A deck can straddle two layers.
         is_top = np.isfinite(tops_m)
-        if np.count_nonzero(is_top) < min_count:
+        is_fallen = is_gone[:, :, layer].repeat(PIXELS_PER_CELL, 0).repeat(PIXELS_PER_CELL, 1)
+        weights = np.where(is_fallen, _FALLEN_WEIGHT, is_top)
+        if weights.sum() < min_count:
             continue
         highest_m = ndimage.maximum_filter(np.where(is_top, tops_m, -np.inf), size)
         lowest_m = ndimage.minimum_filter(np.where(is_top, tops_m, np.inf), size)
-        shares = ndimage.uniform_filter(is_top.astype(np.float32), size, mode="constant")
+        shares = ndimage.uniform_filter((weights > 0).astype(np.float32), size, mode="constant")
         is_center = (shares >= _MIN_MAPPED_SHARE) & (highest_m - lowest_m <= _MAX_RISE_M)
-        labels = ndimage.label(ndimage.maximum_filter(is_center, size))[0] * is_top
-        counts = np.bincount(labels.ravel())
+        labels = ndimage.label(ndimage.maximum_filter(is_center, size))[0]
+        counts = np.bincount(labels.ravel(), weights.ravel())
         for label in np.flatnonzero(counts[1:] >= min_count) + 1:
-            level_m = round(float(np.median(tops_m[labels == label])), 1)
-            yield float(counts[label] * plan.pixel_m**2), level_m
+            heights_m = tops_m[(labels == label) & is_top]
+            center_m = grid.origin[2] + (layer + 0.5) * grid.cell_m
+            level_m = float(np.median(heights_m)) if len(heights_m) else center_m
+            yield float(counts[label] * pixel_m**2), round(level_m, 1)
 
 
 def _measure_hidden_tops(volume: Volume, plan: FloorPlan, layer: int) -> NDArray[np.float64]:

@@ -22,6 +22,7 @@ from tilemesh.viewer.floor_plan import (
     FloorPlan,
     Space,
     get_probe_interval,
+    mark_level_pixels,
 )
 from tilemesh.viewer.tile_geometry import FLOOR, OBSTACLE, PIXELS_PER_CELL
 from tilemesh.viewer.volume import Volume
@@ -78,10 +79,11 @@ class Readiness:
     areas: FloorAreas
     is_inside: Mask
     """The columns that `areas` counts."""
+    plan: FloorPlan
     has_unexplored_exit: bool = False
     """An opening leads through a finished side, into space whose size is unknown."""
     is_outdoors: bool = False
-    """Hardly any of the walkable area has a mapped ceiling."""
+    """Hardly any of the walkable area, if there is any, has a mapped ceiling."""
 
     @property
     def is_complete(self) -> bool:
@@ -111,9 +113,9 @@ def assess_readiness(volume: Volume, plan: FloorPlan, entrance: Vector) -> Readi
     areas = _measure_areas(plan, is_enclosed * cell_m**2)
     walkable_shares = _measure_pixel_shares(plan, Space.FREE, Space.LOW)
     roofed_count = walkable_shares[columns.is_roofed].sum()
-    is_outdoors = bool(roofed_count < _MAX_ROOFED_SHARE * walkable_shares.sum())
+    is_outdoors = bool(roofed_count <= _MAX_ROOFED_SHARE * walkable_shares.sum())
     unmapped = Readiness(
-        0.0, is_unknown.size * cell_m**2, [], areas, is_enclosed, False, is_outdoors
+        0.0, is_unknown.size * cell_m**2, [], areas, is_enclosed, plan, False, is_outdoors
     )
     if not is_structure.any():
         return unmapped
@@ -160,6 +162,7 @@ def assess_readiness(volume: Volume, plan: FloorPlan, entrance: Vector) -> Readi
         _list_openings(volume.grid, plan.floor.level_m, is_frontier, is_unexplored),
         areas,
         is_enclosed,
+        plan,
         has_unexplored_exit,
         is_outdoors,
     )
@@ -171,18 +174,32 @@ def combine_readiness(parts: list[Readiness]) -> Readiness:
     A roof that is no listed floor does not count, since the swarm is not sent there.
     """
     parts = [parts[0], *(part for part in parts[1:] if not part.is_outdoors)]
+    decks_m2 = sum(_measure_added_area(parts[i], parts[:i]) for i in range(1, len(parts)))
     return Readiness(
         min(part.explored_share for part in parts),
         sum(part.unexplored_area_m2 for part in parts),
         [opening for part in parts for opening in part.openings],
         # The air beside a deck is no hole in the floor, and its area is mapped already.
         parts[0].areas._replace(
-            mapped_m2=parts[0].areas.mapped_m2 + sum(part.areas.walkable_m2 for part in parts[1:]),
-            walkable_m2=sum(part.areas.walkable_m2 for part in parts),
+            mapped_m2=parts[0].areas.mapped_m2 + decks_m2,
+            walkable_m2=parts[0].areas.walkable_m2 + decks_m2,
         ),
         parts[0].is_inside,
+        parts[0].plan,
         any(part.has_unexplored_exit for part in parts),
     )
+
+
+def _measure_added_area(part: Readiness, others: list[Readiness]) -> float:
+    """Return the walkable area of `part` that is not on the plans of `others` too."""
+    plan = part.plan
+    is_added = np.isin(plan.spaces, WALKABLE_SPACES)
+    for other in (other.plan for other in others):
+        rise_m = np.float32(plan.floor.level_m - other.floor.level_m)
+        offsets_m = plan.elevation_m - other.elevation_m + rise_m
+        is_added &= ~(np.isin(other.spaces, WALKABLE_SPACES) & mark_level_pixels(offsets_m))
+    column_count = _average_pixels(is_added)[part.is_inside].sum()
+    return float(column_count * (plan.pixel_m * PIXELS_PER_CELL) ** 2)
 
 
 def _mark_passage_ends(volume: Volume, plan: FloorPlan, is_open: Mask, is_outside: Mask) -> Mask:

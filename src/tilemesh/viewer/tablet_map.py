@@ -3,6 +3,7 @@
 import functools
 import threading
 from collections.abc import Mapping
+from dataclasses import replace
 from pathlib import Path
 from typing import Final
 
@@ -53,7 +54,7 @@ class TabletMap:
         self._volume = Volume(self.grid, self.get_geometry)
         self._volume_lock = threading.Lock()
         self._plans: dict[tuple[int, int], tuple[list[int], FloorPlan]] = {}
-        self._decks: dict[int, tuple[FloorPlan, list[Floor]]] = {}
+        self._decks: dict[int, tuple[FloorPlan, object, list[Floor]]] = {}
         self._readiness: dict[tuple[int, int], tuple[FloorPlan, Readiness]] = {}
         self._trust: tuple[Snapshot, Trust] | None = None
         self._planners: dict[tuple[BodySize, tuple[int, ...]], RoutePlanner] = {}
@@ -96,18 +97,33 @@ class TabletMap:
     def list_decks(self, snapshot: Snapshot, floor: Floor) -> list[Floor]:
         """Return the mezzanines and half levels that the plan of `floor` omits, from below."""
         plan, cached = self.get_floor_plan(snapshot, floor), self._decks.get(floor.index)
-        if cached is None or cached[0] is not plan:
+        changed_cells = snapshot.status.changed_cells if snapshot.status else {}
+        if cached is None or cached[0] is not plan or cached[1] != changed_cells:
             with self._volume_lock:
                 self._volume.update_tiles(snapshot, list_source_tiles(self.grid, floor))
-                cached = plan, find_decks(self._volume, plan)
+                cached = plan, changed_cells, find_decks(self._volume, plan, changed_cells)
             self._decks[floor.index] = cached
-        return cached[1]
+        return cached[2]
+
+    def select_level(self, snapshot: Snapshot, floor: Floor, level_m: float) -> Floor:
+        """Return `floor` or its deck at `level_m`, or else a deck that only names that level."""
+        decks = [floor, *self.list_decks(snapshot, floor)]
+        deck = min(decks, key=lambda deck: abs(deck.level_m - level_m))
+        if abs(deck.level_m - level_m) <= _DECK_TOLERANCE_M:
+            return deck
+        if not floor.level_m < level_m < floor.top_m:
+            raise ValueError(
+                f"z = {level_m:g} m is outside floor {floor.index} "
+                f"({floor.level_m:g} to {floor.top_m:g} m)"
+            )
+        return replace(floor, level_m=level_m, deck=len(decks))
 
     def select_plan(self, snapshot: Snapshot, floor: Floor, z_m: float | None) -> FloorPlan:
-        """Return the plan of the highest deck of `floor` at or below `z_m`, or else its own."""
+        """Return the plan of the nearest deck of `floor` at or below `z_m`, or else its own."""
         if z_m is not None:
             decks = self.list_decks(snapshot, floor)
-            floor = [floor, *(d for d in decks if d.level_m <= z_m + _DECK_TOLERANCE_M)][-1]
+            decks = [floor, *(d for d in decks if d.level_m <= z_m + _DECK_TOLERANCE_M)]
+            floor = min(decks, key=lambda deck: abs(deck.level_m - z_m))
         return self.get_floor_plan(snapshot, floor)
 
     def get_readiness(self, snapshot: Snapshot, floor: Floor) -> Readiness:

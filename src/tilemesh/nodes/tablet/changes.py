@@ -45,6 +45,8 @@ class Change:
     """The mission time at which the area last grew by 2 m², or by half, on the tablet."""
     kind: Literal["gone", "debris"] = "gone"
     """Mapped surface has become free space, or free space has become surface."""
+    z_m: float = 0.0
+    """The median height of the tops of its cells."""
 
 
 class CellHistory(NamedTuple):
@@ -192,7 +194,8 @@ def _describe_area(
     count = len(column_times_s)
     t = round(sorted(column_times_s.values())[max(count - _MIN_COLUMN_COUNT, count // 2)], 1)
     kind: Final = "debris" if changes[0] == CellChange.FILLED else "gone"
-    return Change(floor, (x0, y0), (x1, y1), count * grid.cell_m**2, t, kind), changed_cells
+    z_m = round(grid.origin[2] + (float(np.median(positions[:, 2])) + 1) * grid.cell_m, 2)
+    return Change(floor, (x0, y0), (x1, y1), count * grid.cell_m**2, t, kind, z_m), changed_cells
 
 
 def _mark_enclosed_cells(is_freed: _Mask, is_occupied: _Mask) -> _Mask:

@@ -100,14 +100,18 @@ def get_plan(
     floor: int,
     z: Annotated[
         Coordinate | None,
-        Query(description="Selects the highest deck at or below it. Default: the floor itself."),
+        Query(
+            description="The level of a deck, whether or not it is mapped. Default: the floor's."
+        ),
     ] = None,
 ) -> Plan:
     """Free, blocked and unknown space, holes and headroom on one floor."""
-    snapshot = guard.verify_tiles(list_source_tiles(tablet_map.grid, tablet_map.get_floor(floor)))
-    plan = tablet_map.select_plan(snapshot, tablet_map.get_floor(floor), z)
-    decks = tablet_map.list_decks(snapshot, tablet_map.get_floor(floor))
-    tiles = list_source_tiles(tablet_map.grid, plan.floor)
+    base = tablet_map.get_floor(floor)
+    snapshot = guard.verify_tiles(list_source_tiles(tablet_map.grid, base))
+    deck = base if z is None else tablet_map.select_level(snapshot, base, z)
+    tiles = list_source_tiles(tablet_map.grid, deck)
+    plan = tablet_map.get_floor_plan(guard.verify_tiles(tiles), deck)
+    decks = tablet_map.list_decks(snapshot, base)
     return Plan(
         floor=floor,
         level_m=plan.floor.level_m,

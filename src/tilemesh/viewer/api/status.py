@@ -170,6 +170,8 @@ class FloorProgress(ApiModel):
 class VersionedChange(Change):
     """An area that differs from the earlier map, with the `versions` of the `tiles` around it."""
 
+    level_m: float
+    """Of the floor or deck whose plan shows it."""
     tiles: list[int]
     versions: list[int]
 
@@ -264,7 +266,11 @@ def list_changes(
             )
         ]
         versions = list(map(snapshot.get_version, tiles))
-        changes.append(VersionedChange(**vars(change), tiles=tiles, versions=versions))
+        z_m = change.z_m if change.kind == "gone" else None
+        deck = tablet_map.select_plan(snapshot, tablet_map.floors[change.floor], z_m).floor
+        changes.append(
+            VersionedChange(**vars(change), level_m=deck.level_m, tiles=tiles, versions=versions)
+        )
     return changes
 
 

@@ -69,9 +69,33 @@ export function readPixel(plan, [x, y]) {
   };
 }
 
-/** Returns whether `plan` is of a mezzanine or half level. */
+/** Returns whether `plan` is of a mezzanine or half level, which need not be mapped. */
 export function isDeckPlan(plan) {
-  return Boolean(plan?.deck_levels_m.includes(plan.level_m));
+  return Boolean(plan) && plan.level_m > state.layout.floors[plan.floor].level_m + LEVEL_TOLERANCE_M;
+}
+
+/** Returns the ascending levels of the decks of `plan`'s floor, including that of `plan`. */
+export function listDeckLevels(plan) {
+  const levelsM = new Set(plan?.deck_levels_m);
+  if (isDeckPlan(plan)) levelsM.add(plan.level_m);
+  return [...levelsM].sort((a, b) => a - b);
+}
+
+/** Returns the level of the nearest deck of `plan`'s floor at or below `z`, or null. */
+export function findDeckLevel(plan, z) {
+  const levelsM = listDeckLevels(plan).filter((levelM) => levelM <= z + LEVEL_TOLERANCE_M);
+  return levelsM.sort((a, b) => Math.abs(a - z) - Math.abs(b - z))[0] ?? null;
+}
+
+/** Returns "above" or "below" for a point of the selected floor that is on another of its plans. */
+export function findDeckSide({ position, floor = findPointFloor(position) }) {
+  const { plan } = state;
+  if (plan?.floor !== floor || findColumn(position) === null) return null;
+  const { headroomM, z } = readPixel(plan, position);
+  if (headroomM && Math.abs(z - position[2]) <= LEVEL_TOLERANCE_M) return null;
+  const levelM = findDeckLevel(plan, position[2]) ?? state.layout.floors[floor].level_m;
+  if (levelM === getPlanLevel(plan)) return null;
+  return levelM > getPlanLevel(plan) ? "above" : "below";
 }
 
 /** Returns the level of `plan`, or that of the selected floor if `plan` is null. */

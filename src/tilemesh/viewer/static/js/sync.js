@@ -1,8 +1,8 @@
 // Keeps the status, the floor plan and the progress figures up to date.
 
 import { abortReads, fetchJson } from "./api.js";
-import { LEVEL_TOLERANCE_M, TileState } from "./grid.js";
-import { decodePlan, revertTiles } from "./plan_data.js";
+import { TileState } from "./grid.js";
+import { decodePlan, listDeckLevels, revertTiles } from "./plan_data.js";
 import { state, updateState, watchState } from "./store.js";
 import { createTask } from "./tasks.js";
 import { listRolledBackTiles, readMinimumVersions, recordVersions } from "./versions.js";
@@ -78,13 +78,15 @@ async function refreshPlan(floor = state.floor, deckLevelM = state.deckLevelM) {
   if (key === getPlanKey(state.floor, state.deckLevelM)) updateState({ plan });
 }
 
-function listDeckLevels(floor) {
-  return plans.get(getPlanKey(floor, null))?.deck_levels_m ?? [];
+/** Returns the last plan of `floor` itself, if one has been loaded. */
+export function getFloorPlan(floor) {
+  return plans.get(getPlanKey(floor, null));
 }
 
 async function refreshFloorPlans(floor) {
   await refreshPlan(floor, null);
-  await Promise.all(listDeckLevels(floor).map((levelM) => refreshPlan(floor, levelM)));
+  const levelsM = listDeckLevels(getFloorPlan(floor));
+  await Promise.all(levelsM.map((levelM) => refreshPlan(floor, levelM)));
 }
 
 /** The server exits a few seconds after the end of its mission. */
@@ -133,11 +135,6 @@ function createRefresh(name, after) {
 export function selectFloor(floor, deckLevelM = null) {
   if (floor === state.floor && deckLevelM === state.deckLevelM) return;
   updateState({ floor, deckLevelM, plan: plans.get(getPlanKey(floor, deckLevelM)) ?? null });
-}
-
-/** Returns the level of the highest known deck of `floor` at or below `z`, or null. */
-export function findDeckLevel(floor, z) {
-  return listDeckLevels(floor).findLast((levelM) => levelM <= z + LEVEL_TOLERANCE_M) ?? null;
 }
 
 export function startSync() {

@@ -2,6 +2,7 @@
 
 import { getElement } from "../dom.js";
 import { formatArea, formatClock, formatFloors } from "../format.js";
+import { LEVEL_TOLERANCE_M } from "../grid.js";
 import { state, updateState, watchState } from "../store.js";
 import { UNCERTAINTY_BANDS } from "../views/palette.js";
 import { showPoint } from "../views/stage.js";
@@ -38,9 +39,10 @@ export function listNewChanges() {
 
 export function startChanges() {
   getElement("change-show").onclick = () => {
-    const [{ floor, minimum, maximum }] = listNewChanges();
+    const [{ floor, minimum, maximum, level_m: levelM }] = listNewChanges();
     const center = minimum.map((value, axis) => (value + maximum[axis]) / 2);
-    showPoint({ floor, position: [...center, state.layout.floors[floor].level_m] });
+    const isOnDeck = levelM > state.layout.floors[floor].level_m + LEVEL_TOLERANCE_M;
+    showPoint({ floor, position: [...center, levelM] }, isOnDeck ? levelM : null);
   };
   getElement("change-dismiss").onclick = () =>
     updateState({ dismissedChanges: [...state.dismissedChanges, ...listNewChanges()] });

@@ -1,6 +1,7 @@
 // Selects the plan of a mezzanine or half level within the current floor.
 
 import { fillChoice, getElement } from "../dom.js";
+import { listDeckLevels } from "../plan_data.js";
 import { state, watchState } from "../store.js";
 import { selectFloor } from "../sync.js";
 
@@ -11,7 +12,7 @@ export function startDeckChoice() {
     const { plan, floor } = state;
     // A deck that has not loaded keeps its buttons, so that the operator can go back.
     if (!plan && state.deckLevelM !== null) return;
-    const levelsM = plan?.deck_levels_m ?? [];
+    const levelsM = listDeckLevels(plan);
     const selectedM = levelsM.includes(plan?.level_m) ? plan.level_m : null;
     const key = JSON.stringify([floor, levelsM, selectedM]);
     if (key === shownKey) return;

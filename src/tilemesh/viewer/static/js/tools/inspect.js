@@ -2,6 +2,7 @@
 
 import { fetchJson } from "../api.js";
 import {
+  createButton,
   createCard,
   createElement,
   createDefinitionList,
@@ -11,10 +12,11 @@ import {
 } from "../dom.js";
 import { formatArea, formatClearance, formatDuration, formatShare } from "../format.js";
 import { TileState, findColumn, getColumnCount, listColumnTiles } from "../grid.js";
-import { readPixel } from "../plan_data.js";
+import { findDeckSide, readPixel } from "../plan_data.js";
 import { state, updateState, watchState } from "../store.js";
 import { createTask } from "../tasks.js";
 import { readMinimumVersions, recordVersions } from "../versions.js";
+import { showPoint } from "../views/stage.js";
 import { MARKER_KINDS } from "../views/symbols.js";
 
 const MARKER_RADIUS_M = 2;
@@ -92,6 +94,11 @@ function createTileCard(tile) {
 
 function createPointCard({ floor, position }) {
   if (state.plan?.floor !== floor) return null;
+  const side = findDeckSide({ floor, position });
+  if (side) {
+    const button = createButton("Show that level", () => showPoint(state.selection));
+    return createCard("", `On the level ${side}`, button);
+  }
   const { space, headroomM } = readPixel(state.plan, position);
   const definitions = createDefinitionList({
     Headroom: headroomM ? `${formatClearance(headroomM)} confirmed` : null,

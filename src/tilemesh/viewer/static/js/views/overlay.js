@@ -4,8 +4,7 @@
 // `isFloorShown(floor)`.
 
 import { formatClearance, formatClock, formatLength } from "../format.js";
-import { LEVEL_TOLERANCE_M, findColumn } from "../grid.js";
-import { findPointFloor, getPlanLevel, readPixel } from "../plan_data.js";
+import { findDeckSide, findPointFloor } from "../plan_data.js";
 import { state } from "../store.js";
 import { LabelLayer } from "./labels.js";
 import {
@@ -19,18 +18,6 @@ import {
 } from "./symbols.js";
 
 const COLORS = { route: "#008a3c", tightest: "#b85300", failure: "#b3121f", tool: "#0b57d0" };
-
-/** Returns "above" or "below" for a point of the selected floor that is on another of its plans. */
-function findDeckSide({ floor, position }) {
-  const { plan } = state;
-  if (plan?.floor !== floor || findColumn(position) === null) return null;
-  const { headroomM, z } = readPixel(plan, position);
-  if (headroomM && Math.abs(z - position[2]) <= LEVEL_TOLERANCE_M) return null;
-  const isBelow = (levelM) => levelM <= position[2] + LEVEL_TOLERANCE_M;
-  const levelM = plan.deck_levels_m.findLast(isBelow) ?? state.layout.floors[floor].level_m;
-  if (levelM === getPlanLevel(plan)) return null;
-  return levelM > getPlanLevel(plan) ? "above" : "below";
-}
 
 /** Splits a route into segments that each stay on one plan and share their end points. */
 function splitSegments(points) {
@@ -70,17 +57,16 @@ export class Overlay {
     if (status.priority_region) this.#drawRegion(status.priority_region, COLORS.tool, "Priority");
     if (state.route?.points) this.#drawSegments(splitSegments(state.route.points));
     this.#drawSymbol(drawDot, { position: layout.entrance }, TEXT_COLOR, "Entrance");
-    if (state.routeStart) this.#drawSymbol(drawDot, state.routeStart, COLORS.route, "Start");
+    if (state.routeStart) this.#drawPoint(drawDot, state.routeStart, COLORS.route, "Start");
     if (state.routeTarget) this.#drawRouteSymbols(state.route, state.routeTarget);
     this.#drawMeasurement(state.measurement);
     if (state.tool === "picture" && state.camera) this.#drawCamera(state.camera);
     for (const marker of status.markers) {
       const { label, color } = MARKER_KINDS[marker.kind];
-      const text = [`${label} ${marker.id}`, findDeckSide(marker)].filter(Boolean).join(", ");
-      this.#drawSymbol(drawDot, marker, color, text);
+      this.#drawPoint(drawDot, marker, color, `${label} ${marker.id}`);
     }
     for (const draft of state.drafts) {
-      this.#drawSymbol(drawRing, draft, MARKER_KINDS[draft.kind].color, "Not saved");
+      this.#drawPoint(drawRing, draft, MARKER_KINDS[draft.kind].color, "Not saved");
     }
     if (selection) this.#drawSymbol(drawRing, selection, COLORS.tool);
     this.#labels.drawLabels();
@@ -93,6 +79,11 @@ export class Overlay {
     draw?.(this.#context, point, color);
     if (text)
       this.#labels.addLabel(point, floor === state.floor ? text : `${text}, floor ${floor}`, color);
+  }
+
+  /** Like `#drawSymbol`, but the label also says if `point` is on another deck of its floor. */
+  #drawPoint(draw, point, color, text) {
+    this.#drawSymbol(draw, point, color, [text, findDeckSide(point)].filter(Boolean).join(", "));
   }
 
   #drawPath(positions, ...style) {
@@ -114,12 +105,14 @@ export class Overlay {
     }
   }
 
-  #drawRegion({ floor, minimum: [x0, y0], maximum: [x1, y1] }, color, label) {
+  #drawRegion({ floor, minimum: [x0, y0], maximum: [x1, y1], level_m: levelM }, color, label) {
     if (!this.#view.isFloorShown(floor)) return;
-    const z = state.layout.floors[floor].level_m;
+    const z = levelM ?? state.layout.floors[floor].level_m;
     const corners = [x0, x1, x1, x0, x0].map((x, index) => [x, index & 2 ? y1 : y0, z]);
     this.#drawPath(corners, color, 4, [14, 6]);
-    this.#drawSymbol(null, { floor, position: [(x0 + x1) / 2, y1, z] }, color, label);
+    const anchor = { floor, position: [(x0 + x1) / 2, y1, z] };
+    if (levelM === undefined) this.#drawSymbol(null, anchor, color, label);
+    else this.#drawPoint(null, anchor, color, label);
   }
 
   /** The selected floor's segments are solid; other visible or adjacent ones are dotted. */
@@ -150,24 +143,24 @@ export class Overlay {
   #drawRouteSymbols(route, target) {
     if (route?.tightest) {
       const label = `Tightest: ${formatClearance(route.tightest.width_m)} wide`;
-      this.#drawSymbol(drawRing, route.tightest, COLORS.tightest, label);
+      this.#drawPoint(drawRing, route.tightest, COLORS.tightest, label);
     }
     if (route?.railing_gap) {
-      this.#drawSymbol(drawRing, { position: route.railing_gap }, COLORS.failure, "Possible rail");
+      this.#drawPoint(drawRing, { position: route.railing_gap }, COLORS.failure, "Possible rail");
     }
     if (route?.ledge) {
-      this.#drawSymbol(drawRing, { position: route.ledge }, COLORS.failure, "Beside a drop");
+      this.#drawPoint(drawRing, { position: route.ledge }, COLORS.failure, "Beside a drop");
     }
     if (route?.closest_point) {
-      this.#drawSymbol(
+      this.#drawPoint(
         drawRing,
         { position: route.closest_point },
         COLORS.route,
         "Closest reachable",
       );
     }
-    if (route?.message) this.#drawSymbol(drawDot, target, COLORS.failure, "No route");
-    else this.#drawSymbol(drawDot, target, COLORS.route, "Target");
+    if (route?.message) this.#drawPoint(drawDot, target, COLORS.failure, "No route");
+    else this.#drawPoint(drawDot, target, COLORS.route, "Target");
   }
 
   #drawCamera(camera) {

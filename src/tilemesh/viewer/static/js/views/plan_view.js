@@ -7,7 +7,7 @@ import {
   getTileOrigin,
   listColumnTiles,
 } from "../grid.js";
-import { isDeckPlan, readPixel } from "../plan_data.js";
+import { findDeckSide, isDeckPlan, readPixel } from "../plan_data.js";
 import { state } from "../store.js";
 import { createFrameTask } from "../tasks.js";
 import { beginDrawing } from "./canvas.js";
@@ -210,6 +210,7 @@ export class PlanView {
   #drawOpenings(context) {
     const sidePx = Math.min(Math.max(this.#pixelsPerMetre / 3, 3), 8);
     for (const { position, outline } of state.progress?.[state.floor].openings ?? []) {
+      if (findDeckSide({ floor: state.floor, position })) continue;
       context.fillStyle = OPENING_COLOR;
       for (const [x, y] of outline.map((point) => this.projectPoint(point))) {
         context.fillRect(x - sidePx / 2, y - sidePx / 2, sidePx, sidePx);

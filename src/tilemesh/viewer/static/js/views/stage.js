@@ -2,8 +2,9 @@
 
 import { getElement } from "../dom.js";
 import { formatClock, formatCount } from "../format.js";
+import { findDeckLevel } from "../plan_data.js";
 import { state, updateState, watchState } from "../store.js";
-import { findDeckLevel, isPlanCurrent, selectFloor } from "../sync.js";
+import { getFloorPlan, isPlanCurrent, selectFloor } from "../sync.js";
 import { createFrameTask } from "../tasks.js";
 import { beginDrawing } from "./canvas.js";
 import { listenForGestures } from "./gestures.js";
@@ -28,9 +29,14 @@ export function getActiveView() {
   return views[name] ?? null;
 }
 
-/** Selects the point's floor, and moves the view to it unless it is already in sight. */
-export function showPoint({ floor, position }) {
-  selectFloor(floor, findDeckLevel(floor, position[2]));
+function findPointDeckLevel({ floor, position }) {
+  return findDeckLevel(state.plan?.floor === floor ? state.plan : getFloorPlan(floor), position[2]);
+}
+
+/** Selects the point's floor and deck, and moves the view to it unless it is already in sight. */
+export function showPoint(point, deckLevelM = findPointDeckLevel(point)) {
+  const { floor, position } = point;
+  selectFloor(floor, deckLevelM);
   const [view, { clientWidth, clientHeight }] = [getActiveView(), getElement("overlay")];
   const [x, y] = view?.projectPoint(position) ?? [-1, -1];
   if (x < 0 || x > clientWidth || y < 0 || y > clientHeight) view?.centerView(position);
